@@ -1,0 +1,23 @@
+cmake_minimum_required(VERSION 3.25)
+project(eagerpipe VERSION 0.1.0 LANGUAGES C CXX)
+
+option(EAGERPIPE_FUZZ "Build the libFuzzer targets in tests/fuzz" OFF)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+# Fused multiply-add would make stage output depend on the processor.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
+
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+enable_testing()
+
+file(GLOB components CONFIGURE_DEPENDS
+  src/*/CMakeLists.txt stages/*/CMakeLists.txt sim/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt)
+foreach(component ${components})
+  cmake_path(GET component PARENT_PATH directory)
+  add_subdirectory(${directory})
+endforeach()

@@ -1,0 +1,26 @@
+PRESET ?= release
+BUILD_DIRECTORY := build/$(PRESET)
+# A system test starts a cluster of about 25 processes.
+SYSTEM_TEST_JOBS := $(shell echo $$(( ($$(nproc) + 5) / 6 )))
+
+.PHONY: build configure test lint format
+
+build: configure
+	cmake --build $(BUILD_DIRECTORY) --target eagerpipe eagerpipe-bench
+
+configure:
+	@scripts/install-packages build
+	cmake --preset $(PRESET) --log-level=WARNING
+
+test: configure
+	@scripts/install-packages test
+	cmake --build $(BUILD_DIRECTORY)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $$(nproc) --output-on-failure
+	EAGERPIPE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3 -m pytest -n $(SYSTEM_TEST_JOBS)
+
+lint: configure
+	@scripts/install-packages lint
+	scripts/lint
+
+format:
+	git ls-files '*.cpp' '*.h' | xargs clang-format-16 -i

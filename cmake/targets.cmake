@@ -1,0 +1,32 @@
+# Defines the static library eagerpipe_NAME from every source below the current directory. Further arguments are its
+# dependencies.
+function(eagerpipe_add_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_library(eagerpipe_${name} STATIC ${sources})
+  target_include_directories(eagerpipe_${name}
+    PUBLIC ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR})
+  target_link_libraries(eagerpipe_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Defines the GoogleTest program NAME_test from every source below the current directory. Further arguments are its
+# dependencies.
+function(eagerpipe_add_test name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  target_compile_definitions(${name}_test PRIVATE EAGERPIPE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()
+
+# Defines the libFuzzer program NAME_fuzzer from NAME_fuzzer.cpp. Other presets only compile the source, so that it
+# stays valid and is linted.
+function(eagerpipe_add_fuzzer name)
+  if(EAGERPIPE_FUZZ)
+    add_executable(${name}_fuzzer ${name}_fuzzer.cpp)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name}_fuzzer OBJECT ${name}_fuzzer.cpp)
+  endif()
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+endfunction()

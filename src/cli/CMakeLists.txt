@@ -1,0 +1,7 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(eagerpipe ${sources})
+target_compile_definitions(eagerpipe PRIVATE EAGERPIPE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(eagerpipe PRIVATE
+  CLI11::CLI11
+  eagerpipe_base
+)

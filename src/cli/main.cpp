@@ -1,0 +1,36 @@
+#include <exception>
+
+#include <fmt/core.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "cli/commands.h"
+
+int main(int argc, char** argv) {
+  using eagerpipe::ExitCode;
+  spdlog::set_default_logger(spdlog::stderr_color_mt("eagerpipe"));
+  spdlog::cfg::load_env_levels();
+
+  CLI::App app{"A distributed pipeline for packet-capture streams.", "eagerpipe"};
+  app.set_version_flag("--version", "eagerpipe " EAGERPIPE_VERSION);
+  app.require_subcommand(1);
+  for (const auto add_command : eagerpipe::CommandRegistration::get_all()) {
+    add_command(app);
+  }
+
+  ExitCode exit_code = ExitCode::kSuccess;
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    exit_code = app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kUsage;
+  } catch (const eagerpipe::Error& error) {
+    fmt::print(stderr, "eagerpipe: {}\n", error.what());
+    exit_code = error.get_exit_code();
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "eagerpipe: {}\n", error.what());
+    exit_code = ExitCode::kFailure;
+  }
+  return static_cast<int>(exit_code);
+}

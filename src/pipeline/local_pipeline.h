@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "eagerpipe/stage.h"
+#include "pipeline/pipeline_spec.h"
+
+namespace eagerpipe {
+
+/// Runs every stage in the calling thread: the sequential computation that a cluster's results must equal.
+class LocalPipeline {
+ public:
+  /// Receives consecutive parts of a chunk's result.
+  using ResultHandler = std::function<void(ByteView)>;
+
+  /// One stream's processors. It must not outlive its pipeline.
+  struct Stream {
+    std::vector<std::unique_ptr<StreamProcessor>> processors;
+  };
+
+  /// Throws std::invalid_argument if `spec` is wrong.
+  explicit LocalPipeline(const PipelineSpec& spec);
+  ~LocalPipeline();
+
+  /// `snapshots` is empty, or has one element per stage.
+  Stream open_stream(const StreamInfo& info, const std::vector<Bytes>& snapshots = {});
+
+  void process_chunk(Stream& stream, const ChunkInfo& chunk, ByteView bytes, const ResultHandler& handle_result);
+
+ private:
+  class Connector;
+
+  uint32_t version_;
+  std::vector<std::unique_ptr<Stage>> stages_;
+  std::vector<std::unique_ptr<Connector>> connectors_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <memory>
+
+#include "eagerpipe/stage.h"
+#include "pipeline/pipeline_spec.h"
+
+namespace eagerpipe {
+
+/// Throws std::invalid_argument if the type is unknown or a setting is wrong.
+std::unique_ptr<Stage> create_stage(const StageSpec& spec);
+
+}  // namespace eagerpipe
