@@ -1,0 +1,178 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "eagerpipe/bytes.h"
+
+namespace eagerpipe {
+
+/// Parts of a pool that cannot starve each other (I2).
+enum class Reserve : uint8_t {
+  /// Transport: granted credit, and frames that are received but not consumed.
+  kInput,
+  /// Transport: bytes that are queued or await acknowledgment.
+  kOutput,
+  /// Log: bytes that await the disk.
+  kLogWrite,
+  /// Log: bytes read for replay, backfill and consumers.
+  kLogRead,
+  /// Ingress: received bytes that await their route's credit. They are also in the log, so they may be dropped.
+  kForward,
+};
+inline constexpr size_t kReserveCount = 5;
+
+class BufferPool;
+
+/// A reference to a range of a pooled buffer. While any slice of a reserve refers to a buffer, the whole buffer is
+/// charged to that reserve. Slices stay on their pool's thread; other threads may only read or fill the bytes.
+class Slice {
+ public:
+  Slice() = default;
+  Slice(const Slice& other) : Slice(other, other.reserve_) {}
+  Slice(Slice&& other) noexcept { swap(other); }
+  Slice& operator=(Slice other) noexcept {
+    swap(other);
+    return *this;
+  }
+  ~Slice();
+
+  const uint8_t* data() const { return data_; }
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  ByteView get_bytes() const { return {data_, size_}; }
+  /// For the creator of the buffer, before it shares that range.
+  MutableByteView get_mutable_bytes() const { return {data_, size_}; }
+  /// The size of the buffer that this slice keeps allocated.
+  size_t get_footprint() const { return buffer_ == nullptr ? 0 : buffer_->capacity; }
+
+  Slice get_subslice(size_t offset, size_t size) const {
+    Slice part = *this;
+    part.remove_prefix(offset);
+    part.truncate(size);
+    return part;
+  }
+  void remove_prefix(size_t size) {
+    data_ += size;
+    size_ -= size;
+  }
+  void truncate(size_t size) { size_ = size; }
+  /// Extends this slice by `next` if that directly follows it in the same buffer.
+  bool try_merge(const Slice& next) {
+    const bool is_adjacent = buffer_ == next.buffer_ && data_ + size_ == next.data_;
+    size_ += is_adjacent ? next.size_ : 0;
+    return is_adjacent;
+  }
+
+ private:
+  friend class BufferPool;
+
+  /// Precedes the bytes in one allocation.
+  struct alignas(64) Buffer {
+    BufferPool* pool;
+    uint32_t capacity;
+    uint32_t size_class;
+    uint32_t reference_count;
+    std::array<uint32_t, kReserveCount> reserve_reference_counts;
+  };
+
+  Slice(const Slice& other, Reserve reserve);
+  void acquire();
+  void swap(Slice& other) noexcept {
+    std::swap(buffer_, other.buffer_);
+    std::swap(data_, other.data_);
+    std::swap(size_, other.size_);
+    std::swap(reserve_, other.reserve_);
+  }
+
+  Buffer* buffer_ = nullptr;
+  uint8_t* data_ = nullptr;
+  uint32_t size_ = 0;
+  Reserve reserve_ = Reserve::kInput;
+};
+
+/// One shard's transfer memory (I1). Buffers are recycled most recently used first, so they are likely to be in cache.
+///
+/// The owner of a reserve starts new work only while get_available_bytes is positive. It may then exceed its share by
+/// one buffer; the shares leave room for that.
+class BufferPool {
+ public:
+  static constexpr size_t kMaxBufferBytes = 320U << 10;
+  static constexpr size_t kMinLimitBytes = 8U << 20;
+
+  /// `has_log` selects the shares: without a log, input and output get everything.
+  BufferPool(size_t limit_bytes, bool has_log);
+  BufferPool(const BufferPool&) = delete;
+  BufferPool& operator=(const BufferPool&) = delete;
+  ~BufferPool();
+
+  /// Returns `size` <= kMaxBufferBytes uninitialized bytes, in a buffer that is at most a quarter and 128 bytes larger.
+  Slice allocate(Reserve reserve, size_t size);
+  Slice copy(Reserve reserve, ByteView bytes);
+  /// Returns the same bytes charged to `reserve`. Shares the buffer, unless the reserve is half full and `slice` is
+  /// under half of its buffer: small slices then cannot fill the reserve with bytes that nobody needs.
+  Slice retain(Reserve reserve, const Slice& slice);
+
+  size_t get_share_bytes(Reserve reserve) const { return get_account(reserve).share_bytes; }
+  size_t get_used_bytes(Reserve reserve) const { return get_account(reserve).used_bytes; }
+  size_t get_available_bytes(Reserve reserve) const {
+    const Account& account = get_account(reserve);
+    return account.used_bytes < account.share_bytes ? account.share_bytes - account.used_bytes : 0;
+  }
+  /// Calls `handler` once, when `reserve` next shrinks. It runs inside a destructor, so it may only schedule work.
+  /// Replaces the previous handler of that reserve.
+  void notify_on_release(Reserve reserve, std::function<void()> handler) {
+    get_account(reserve).release_handler = std::move(handler);
+  }
+
+  size_t get_limit_bytes() const { return limit_bytes_; }
+  /// Bytes of all buffers in use, each counted once.
+  size_t get_used_bytes() const { return used_bytes_; }
+  size_t get_peak_bytes() const { return peak_bytes_; }
+
+ private:
+  friend class Slice;
+
+  struct Account {
+    size_t share_bytes = 0;
+    size_t used_bytes = 0;
+    std::function<void()> release_handler;
+  };
+
+  Account& get_account(Reserve reserve) { return accounts_[static_cast<size_t>(reserve)]; }
+  const Account& get_account(Reserve reserve) const { return accounts_[static_cast<size_t>(reserve)]; }
+  void release(Slice::Buffer* buffer, Reserve reserve);
+  void shrink_cache(size_t target_bytes);
+
+  size_t limit_bytes_;
+  size_t used_bytes_ = 0;
+  size_t peak_bytes_ = 0;
+  size_t cached_bytes_ = 0;
+  std::array<Account, kReserveCount> accounts_;
+  std::vector<std::vector<Slice::Buffer*>> free_lists_;
+};
+
+inline Slice::Slice(const Slice& other, Reserve reserve)
+    : buffer_(other.buffer_), data_(other.data_), size_(other.size_), reserve_(reserve) {
+  if (buffer_ != nullptr) {
+    acquire();
+  }
+}
+
+inline void Slice::acquire() {
+  if (buffer_->reserve_reference_counts[static_cast<size_t>(reserve_)]++ == 0) {
+    ++buffer_->reference_count;
+    buffer_->pool->get_account(reserve_).used_bytes += buffer_->capacity;
+  }
+}
+
+inline Slice::~Slice() {
+  if (buffer_ != nullptr && --buffer_->reserve_reference_counts[static_cast<size_t>(reserve_)] == 0) {
+    buffer_->pool->release(buffer_, reserve_);
+  }
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,121 @@
+// Service::kTap. A tap opens one channel per stream to the primary of the stream's ingress partition and sends
+// OpenStream. After StreamOpened it sends, per chunk, ChunkHeader and then `byte_count` data bytes.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "eagerpipe/stream.h"
+
+namespace eagerpipe {
+
+inline constexpr uint32_t kLatestGeneration = 0xffffffff;
+
+struct OpenStream {
+  static constexpr uint8_t kType = 1;
+
+  /// Must equal the credential's tenant, unless that is an administrator's.
+  std::string tenant;
+  std::string name;
+  /// kLatestGeneration opens the latest, or creates generation 0. The latest + 1 creates it, and closes the latest.
+  uint32_t generation = kLatestGeneration;
+  /// Random, and constant while the tap runs.
+  uint64_t tap_id = 0;
+  /// Increases with each OpenStream of this tap for this stream. Ingress refuses lower numbers.
+  uint32_t session = 0;
+  /// The tap has had StreamOpened for `generation`. It is refused if another tap has opened the stream since.
+  bool is_reconnect = false;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(tenant, name, generation, tap_id, session, is_reconnect);
+  }
+};
+
+/// A header abandons the previous chunk if that is incomplete.
+struct ChunkHeader {
+  static constexpr uint8_t kType = 2;
+
+  ChunkInfo chunk;
+  /// The tap's checksum of the stream up to the end of this chunk. Ingress only stores it.
+  uint64_t stream_checksum = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(chunk, stream_checksum);
+  }
+};
+
+/// The end of a stream's accepted chunks.
+struct StreamPosition {
+  uint64_t next_sequence = 0;
+  uint64_t byte_count = 0;
+  uint64_t stream_checksum = 0;
+  /// The last chunk is accepted.
+  bool is_closed = false;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(next_sequence, byte_count, stream_checksum, is_closed);
+  }
+};
+
+// Replies.
+
+/// Acknowledges every chunk below `position.next_sequence`.
+struct StreamOpened {
+  static constexpr uint8_t kType = 3;
+
+  uint32_t generation = 0;
+  StreamPosition position;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(generation, position);
+  }
+};
+
+/// Every chunk below `next_sequence` is on two disks.
+struct ChunksAccepted {
+  static constexpr uint8_t kType = 4;
+
+  uint64_t next_sequence = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(next_sequence);
+  }
+};
+
+/// Refuses chunk `sequence` and all that the tap sends before it sends that header again (I8); the tap may stop in the
+/// middle of a chunk. In reply to OpenStream, it refuses a new stream; the tap may repeat OpenStream on the channel.
+struct Busy {
+  static constexpr uint8_t kType = 5;
+
+  uint64_t sequence = 0;
+  uint32_t retry_delay_ms = 0;
+  std::string reason;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(sequence, retry_delay_ms, reason);
+  }
+};
+
+/// Ends the stream for this tap. A channel that closes without it, as when the shard is not the partition's primary,
+/// is opened again according to the newest map.
+struct StreamRefused {
+  static constexpr uint8_t kType = 6;
+
+  enum class Cause : uint8_t { kInvalidRequest, kAccessDenied, kSuperseded, kDataLost };
+
+  Cause cause = Cause::kInvalidRequest;
+  std::string message;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(cause, message);
+  }
+};
+
+}  // namespace eagerpipe

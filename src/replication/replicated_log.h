@@ -1,0 +1,127 @@
+// The interface of the replicated log to ingress and sink.
+//
+// A partition is a set of live entries with increasing indexes. An entry has a key, small metadata that stays in
+// memory, and a payload on disk. It stays live until a later entry that releases it commits. A role's state must be a
+// function of the live entries, because that is all a new primary has. A released entry may reappear after a restart or
+// failover if the entry that released it was itself released; roles tolerate that and release it again.
+//
+// Handlers are called from the event loop, never from inside a method of these classes.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/buffer_pool.h"
+#include "base/identifiers.h"
+
+namespace eagerpipe {
+
+/// Starts at 1 and is consecutive within a partition. A committed index always names the same entry.
+using EntryIndex = uint64_t;
+
+inline constexpr size_t kMaxEntryMetadataBytes = 2U << 10;
+
+/// Releases the entries of `key` with an index below `end_index`, which is at most the releasing entry's index + 1.
+struct Release {
+  uint64_t key = 0;
+  EntryIndex end_index = 0;
+};
+
+struct EntryHeader {
+  uint64_t key = 0;
+  ByteView metadata;
+  /// At most four.
+  absl::InlinedVector<Release, 2> releases;
+};
+
+/// `metadata` is valid during the call that passes it.
+struct EntryView {
+  EntryIndex index = 0;
+  uint64_t key = 0;
+  uint64_t payload_bytes = 0;
+  ByteView metadata;
+};
+
+enum class SpaceClass : uint8_t {
+  /// Chunks and results.
+  kData,
+  /// Entries that free space, such as checkpoints. They may also use a reserve that data cannot.
+  kRelease,
+};
+
+/// An entry whose payload is still arriving. Fragments go to the disk and the other holders at once. Destroying it
+/// without `finish` abandons it. It survives a change of backup, and is destroyed when its partition is lost.
+class EntryWriter {
+ public:
+  virtual ~EntryWriter() = default;
+
+  /// Reserves log space for `size` more payload bytes. False if a holder is too full.
+  virtual bool reserve_space(size_t size) = 0;
+  /// Needs reserved space, and ReplicatedLog::is_writable.
+  virtual void append(const Slice& fragment) = 0;
+  /// Gives the entry the next index. Always possible.
+  virtual EntryIndex finish(const EntryHeader& header) = 0;
+};
+
+/// A read in progress. Destroying it cancels the handler, also from the handler.
+class PendingRead {
+ public:
+  virtual ~PendingRead() = default;
+};
+
+class LogHandler {
+ public:
+  virtual ~LogHandler() = default;
+
+  /// This shard has become the primary, and all entries that it holds are committed (I5).
+  virtual void on_partition_acquired(PartitionId partition) = 0;
+  /// The callee destroys its writers and reads of the partition. Not called if only the backups change.
+  virtual void on_partition_lost(PartitionId partition) = 0;
+  /// In index order, for each entry that was finished since on_partition_acquired. Its releases are already applied.
+  virtual void on_committed(PartitionId partition, const EntryView& entry) = 0;
+  /// Some partition for which is_writable returned false may now be writable.
+  virtual void on_log_writable() = 0;
+};
+
+/// One shard's log.
+class ReplicatedLog {
+ public:
+  /// Gets the bytes, charged to Reserve::kLogRead. They are empty if the entry is released or fails its checksum; the
+  /// log then gives up its corrupt copy.
+  using ReadHandler = std::function<void(Slice)>;
+
+  virtual ~ReplicatedLog() = default;
+
+  virtual void set_handler(LogHandler& handler) = 0;
+
+  // The following need a partition between on_partition_acquired and on_partition_lost.
+
+  virtual uint32_t get_epoch(PartitionId partition) const = 0;
+  virtual EntryIndex get_next_index(PartitionId partition) const = 0;
+  /// Visits the live committed entries in index order.
+  virtual void visit_entries(PartitionId partition, const std::function<void(const EntryView&)>& visitor) const = 0;
+  /// Whether the disk queue and the partition's other holders take one more fragment or entry now. A slow holder of
+  /// other partitions does not matter (I3).
+  virtual bool is_writable(PartitionId partition) = 0;
+  /// Reserves log space for the entry and `payload_bytes`. Null if a holder is too full.
+  virtual std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) = 0;
+  /// Reads a non-empty prefix, of at most BufferPool::kMaxBufferBytes, of the payload from `offset` on; less than
+  /// `max_size` only at the payload's end or at a checksum boundary. The entry is finished, but need not be committed.
+  /// Waits for room in the read reserve. Many small reads may be outstanding; they are batched.
+  virtual std::unique_ptr<PendingRead> read(PartitionId partition, EntryIndex index, uint64_t offset, size_t max_size,
+                                            ReadHandler handler) = 0;
+
+  /// The space that SpaceClass::kData may fill.
+  virtual uint64_t get_capacity_bytes() const = 0;
+  /// The part of it that is live or reserved, for all partitions of which this shard is any holder.
+  virtual uint64_t get_used_bytes() const = 0;
+  /// Bytes that this shard writes before an entry that is written now is in the oldest segment and must be copied
+  /// forward. Roles release entries well before that, judged by get_written_bytes.
+  virtual uint64_t get_wrap_bytes() const = 0;
+  virtual uint64_t get_written_bytes() const = 0;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,27 @@
+#include "routing/cluster_map.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace eagerpipe {
+
+PartitionId ClusterMap::get_partition(std::string_view tenant, std::string_view stream_name) const {
+  constexpr uint8_t kSeparator[] = {0};
+  const uint32_t prefix_crc = compute_crc32c(kSeparator, compute_crc32c(to_bytes(tenant)));
+  return compute_crc32c(to_bytes(stream_name), prefix_crc) % ingress_partitions.size();
+}
+
+const Endpoint* ClusterMap::find_endpoint(ShardId shard) const {
+  if (shard.node >= nodes.size() || shard.index >= nodes[shard.node].shards.size()) {
+    return nullptr;
+  }
+  return &nodes[shard.node].shards[shard.index];
+}
+
+const PipelineSpec* ClusterMap::find_pipeline(uint32_t pipeline_version) const {
+  const auto pipeline = std::ranges::find(pipelines, pipeline_version, &PipelineSpec::version);
+  return pipeline == pipelines.end() ? nullptr : &*pipeline;
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "pipeline/pipeline_spec.h"
+
+namespace eagerpipe {
+
+inline constexpr std::string_view kControllerRole = "controller";
+inline constexpr std::string_view kIngressRole = "ingress";
+inline constexpr std::string_view kSinkRole = "sink";
+
+enum class NodeState : uint8_t { kUp, kDraining, kDown, kRemoved };
+
+struct NodeInfo {
+  std::string name;
+  std::string role;
+  std::string zone;
+  /// Differs for each start of the process.
+  uint64_t incarnation = 0;
+  NodeState state = NodeState::kDown;
+  std::vector<Endpoint> shards;
+  std::string admin_url;
+
+  bool is_running() const { return state == NodeState::kUp || state == NodeState::kDraining; }
+  bool operator==(const NodeInfo&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(name, role, zone, incarnation, state, shards, admin_url);
+  }
+};
+
+enum class HolderState : uint8_t {
+  /// Has every committed entry.
+  kComplete,
+  /// Was complete, but has restarted, and its disk is not yet compared with another holder's (I7).
+  kUnverified,
+  /// Takes new entries, and lacks older ones.
+  kBackfilling,
+};
+
+struct Holder {
+  ShardId shard;
+  /// Only this incarnation of the node may act as the holder (I6).
+  uint64_t incarnation = 0;
+  HolderState state = HolderState::kComplete;
+
+  bool operator==(const Holder&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(shard, incarnation, state);
+  }
+};
+
+enum class PartitionState : uint8_t {
+  /// holders[0] is the primary. An entry commits when all holders, and at least two, have it.
+  kActive,
+  /// No holder may become primary yet: each is down or unverified.
+  kWaiting,
+  /// Every complete copy is gone.
+  kLost,
+};
+
+struct PartitionInfo {
+  /// Increases whenever the holders, their order or their incarnations change; 0 before the first assignment.
+  uint32_t epoch = 0;
+  PartitionState state = PartitionState::kWaiting;
+  /// On different nodes: two, or three during a planned move.
+  std::vector<Holder> holders;
+
+  /// Invalid unless the partition is active.
+  ShardId get_primary() const { return state == PartitionState::kActive ? holders[0].shard : ShardId{}; }
+  bool operator==(const PartitionInfo&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(epoch, state, holders);
+  }
+};
+
+struct ConsumerInfo {
+  /// The map version that created the consumer, so that a name that is used again gets a new cursor.
+  uint64_t id = 0;
+  std::string name;
+  /// Empty if it reads every tenant.
+  std::string tenant;
+
+  bool operator==(const ConsumerInfo&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(id, name, tenant);
+  }
+};
+
+/// The controller's decisions. Immutable once published.
+struct ClusterMap {
+  uint64_t cluster_id = 0;
+  /// 0 for the empty map of a process that has none yet.
+  uint64_t version = 0;
+  /// Indexed by NodeId.
+  std::vector<NodeInfo> nodes;
+  /// Indexed by PartitionId. Both have the same size, 4,096 by default, which never changes.
+  std::vector<PartitionInfo> ingress_partitions;
+  std::vector<PartitionInfo> sink_partitions;
+  /// In increasing version. All have the same roles and stage types; the last is current.
+  std::vector<PipelineSpec> pipelines;
+  std::vector<ConsumerInfo> consumers;
+
+  /// CRC-32C of tenant, a zero byte and name, modulo the partition count.
+  PartitionId get_partition(std::string_view tenant, std::string_view stream_name) const;
+  /// Null if the map does not have that shard.
+  const Endpoint* find_endpoint(ShardId shard) const;
+  /// Null if the map does not have that version.
+  const PipelineSpec* find_pipeline(uint32_t pipeline_version) const;
+
+  bool operator==(const ClusterMap&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(cluster_id, version, nodes, ingress_partitions, sink_partitions, pipelines, consumers);
+  }
+};
+
+}  // namespace eagerpipe

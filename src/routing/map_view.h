@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+
+#include "routing/cluster_map.h"
+
+namespace eagerpipe {
+
+/// The newest cluster map that one event loop knows.
+class MapView {
+ public:
+  /// Calls a function after each update, for as long as it lives. Subscribers are called in the order of their
+  /// creation.
+  class Subscription {
+   public:
+    Subscription(MapView& view, std::function<void()> handler)
+        : view_(view), position_(view.handlers_.insert(view.handlers_.end(), std::move(handler))) {}
+    Subscription(const Subscription&) = delete;
+    Subscription& operator=(const Subscription&) = delete;
+    ~Subscription() { view_.handlers_.erase(position_); }
+
+   private:
+    MapView& view_;
+    std::list<std::function<void()>>::iterator position_;
+  };
+
+  const ClusterMap& get() const { return *map_; }
+  const std::shared_ptr<const ClusterMap>& get_shared() const { return map_; }
+
+  /// Ignores a map that is not newer. A handler must not destroy its own subscription.
+  void update(std::shared_ptr<const ClusterMap> map) {
+    if (map->version > map_->version) {
+      map_ = std::move(map);
+      for (const auto& handler : handlers_) {
+        handler();
+      }
+    }
+  }
+
+ private:
+  std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
+  std::list<std::function<void()>> handlers_;
+};
+
+}  // namespace eagerpipe

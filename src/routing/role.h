@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string_view>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "routing/map_view.h"
+#include "transport/transport.h"
+
+namespace eagerpipe {
+
+/// What a role may use. It all belongs to one shard's thread and outlives the role. A role is created once the map
+/// lists this incarnation of its node.
+struct ShardContext {
+  EventLoop& loop;
+  BufferPool& pool;
+  Transport& transport;
+  MapView& map;
+  ShardId id;
+  uint64_t incarnation;
+};
+
+/// The protocol logic of one shard: ingress, a stage worker or a sink.
+class Role {
+ public:
+  virtual ~Role() = default;
+
+  /// Answers an administrative request, such as "status". Returns null if the role has no such request.
+  virtual nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) = 0;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/identifiers.h"
+#include "eagerpipe/bytes.h"
+
+namespace eagerpipe {
+
+/// Calls come from the event loop, never from inside a Socket method. A handler may destroy its socket.
+class SocketHandler {
+ public:
+  virtual ~SocketHandler() = default;
+  /// Level-triggered: repeats in each iteration until the bytes are read.
+  virtual void on_readable() = 0;
+  /// Once when the socket has connected, and once after each write that was not complete.
+  virtual void on_writable() = 0;
+  /// The connection failed or ended; all bytes before an orderly end were read. No call follows.
+  virtual void on_closed(const std::string& reason) = 0;
+};
+
+/// A non-blocking TCP connection. Destroying it closes it.
+class Socket {
+ public:
+  virtual ~Socket() = default;
+  virtual void set_handler(SocketHandler& handler) = 0;
+  /// Return the number of bytes transferred. Errors return 0 and are reported by on_closed.
+  virtual size_t read(std::span<const MutableByteView> buffers) = 0;
+  virtual size_t write(std::span<const ByteView> buffers) = 0;
+  virtual std::string describe_peer() const = 0;
+};
+
+/// Accepts connections until it is destroyed.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+/// One shard's view of its node's network ports: real, emulated, encrypted or simulated.
+class Network {
+ public:
+  using AcceptHandler = std::function<void(std::unique_ptr<Socket>)>;
+
+  virtual ~Network() = default;
+  /// A client has one port.
+  virtual size_t get_port_count() const = 0;
+  /// Throws Error if `address` cannot be bound.
+  virtual std::unique_ptr<Listener> listen(size_t port_index, const Address& address, AcceptHandler handler) = 0;
+  virtual std::unique_ptr<Socket> connect(size_t port_index, const Address& address) = 0;
+};
+
+}  // namespace eagerpipe

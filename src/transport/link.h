@@ -1,0 +1,170 @@
+// The transport's interface to the roles.
+//
+// A Link joins two shards, or a client and a shard, over several TCP connections. It carries small control messages,
+// and channels: one-way, ordered, flow-controlled sequences of data bytes and small messages.
+//
+// Handlers are called from the event loop, never from inside a method of these classes, and may destroy any link or
+// channel. A handler that throws FormatError closes its link, and the peer is told why. A channel may outlive its link;
+// it then gets on_closed, and its methods do nothing.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/buffer_pool.h"
+#include "base/identifiers.h"
+#include "base/time.h"
+#include "eagerpipe/serialization.h"
+
+namespace eagerpipe {
+
+/// Message types are scoped to a service. Type 0 is data.
+using MessageType = uint8_t;
+inline constexpr MessageType kDataType = 0;
+inline constexpr size_t kMaxChannelMessageBytes = 4U << 10;
+inline constexpr size_t kMaxControlMessageBytes = 60U << 10;
+
+/// Encodes `message` into a buffer that is valid until this thread's next call.
+template <class Message>
+ByteView encode_temporary(const Message& message) {
+  thread_local Bytes bytes;
+  thread_local ByteWriter writer(bytes);
+  bytes.clear();
+  writer(message);
+  return bytes;
+}
+
+enum class TrafficClass : uint8_t {
+  kLive,
+  /// Replay and backfill: yields to live traffic, but keeps a minimum share.
+  kRecovery,
+};
+
+class SenderHandler {
+ public:
+  virtual ~SenderHandler() = default;
+  /// Once after get_writable_bytes returned 0.
+  virtual void on_writable() = 0;
+  virtual void on_reply(MessageType type, ByteView body) = 0;
+  /// The receiver was destroyed, after its replies were delivered, or the link was lost. No call follows.
+  virtual void on_sender_closed(bool is_link_lost) = 0;
+};
+
+/// The sending end of a channel. Destroying it discards what the receiver has not consumed.
+class ChannelSender {
+ public:
+  virtual ~ChannelSender() = default;
+
+  /// Data bytes that the stream's credit and the output reserve admit now. If it is positive, the caller may send that
+  /// many, in a bounded number of calls, and a few messages. An excess of up to 64 KiB is queued until it has credit.
+  virtual size_t get_writable_bytes() = 0;
+  /// Sends without a copy. The receiver may get the bytes split or merged differently.
+  virtual void send_data(const Slice& data) = 0;
+  virtual void send_message(MessageType type, ByteView body) = 0;
+  virtual void set_traffic_class(TrafficClass traffic_class) = 0;
+
+  template <class Message>
+  void send(const Message& message) {
+    send_message(Message::kType, encode_temporary(message));
+  }
+};
+
+class ReceiverHandler {
+ public:
+  virtual ~ReceiverHandler() = default;
+  /// New items have arrived. It is not repeated for items that stay queued.
+  virtual void on_readable() = 0;
+  /// The sender was destroyed or the link was lost; queued items are gone. No call follows.
+  virtual void on_receiver_closed(bool is_link_lost) = 0;
+};
+
+/// A whole message, or some data bytes.
+struct ChannelItem {
+  MessageType type = kDataType;
+  Slice bytes;
+};
+
+/// The receiving end of a channel. Items stay charged to the input reserve and the stream's window until consumed.
+class ChannelReceiver {
+ public:
+  virtual ~ChannelReceiver() = default;
+
+  virtual void set_handler(ReceiverHandler& handler) = 0;
+  /// The oldest item, or null. It is valid until the next consume or return to the event loop.
+  virtual const ChannelItem* peek() = 0;
+  /// Removes the first `size` bytes of the oldest item, and the item when none remain. A message is consumed whole.
+  virtual void consume(size_t size) = 0;
+  virtual size_t get_queued_bytes() const = 0;
+  /// Sends a control message to this channel's sender.
+  virtual void send_reply(MessageType type, ByteView body) = 0;
+
+  template <class Message>
+  void reply(const Message& message) {
+    send_reply(Message::kType, encode_temporary(message));
+  }
+};
+
+/// What a link is for. The connecting side names it in the handshake.
+enum class Service : uint8_t {
+  kMap = 1,
+  kTap = 2,
+  kConsumer = 3,
+  kRoute = 4,
+  kFeedback = 5,
+  kReplication = 6,
+  kControl = 7,
+};
+
+enum class CredentialKind : uint8_t { kTap, kConsumer, kAdmin, kNode };
+
+/// Who connected, according to the credential in the handshake.
+struct PeerIdentity {
+  CredentialKind kind = CredentialKind::kNode;
+  std::string credential_id;
+  /// Empty for an administrator or a node.
+  std::string tenant;
+};
+
+struct LinkError {
+  /// The peer refused the credential or the protocol version, so a retry is futile.
+  bool is_refused = false;
+  std::string message;
+};
+
+class LinkHandler {
+ public:
+  virtual ~LinkHandler() = default;
+  /// On the connecting side, when the peer has accepted the handshake.
+  virtual void on_connected() {}
+  virtual void on_message(MessageType /*type*/, ByteView /*body*/) { throw FormatError("unexpected control message"); }
+  /// The peer opened a channel. The callee sets its handler, which gets on_readable afterwards.
+  virtual void on_channel(std::unique_ptr<ChannelReceiver> /*channel*/) { throw FormatError("unexpected channel"); }
+  /// Called before the channels' handlers. No call follows.
+  virtual void on_link_closed(const LinkError& error) = 0;
+};
+
+/// Delivers reliably until it closes: when the peer ends it, or stays silent for its timeout. Destroying it closes it.
+/// It may be used before it has connected. Either side may open channels.
+class Link {
+ public:
+  virtual ~Link() = default;
+
+  virtual void set_handler(LinkHandler& handler) = 0;
+  /// Control messages need no credit and overtake data. They are ordered among themselves and with replies.
+  virtual void send_message(MessageType type, ByteView body) = 0;
+  /// `key` identifies the stream for port selection.
+  virtual std::unique_ptr<ChannelSender> open_channel(uint64_t key, SenderHandler& handler) = 0;
+  /// For an accepted link.
+  virtual const PeerIdentity& get_peer() const = 0;
+  /// How long data has recently waited in this link, from being queued until acknowledged; at least the age of the
+  /// oldest unacknowledged frame.
+  virtual Duration get_queue_delay() const = 0;
+
+  template <class Message>
+  void send(const Message& message) {
+    send_message(Message::kType, encode_temporary(message));
+  }
+};
+
+}  // namespace eagerpipe
