@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "eagerpipe/bytes.h"
+#include "stages/reassembly/capture_framer.h"
+
+namespace eagerpipe {
+
+inline constexpr uint32_t kDefaultChunkBytes = 4'000'000;
+
+/// Cuts a capture into chunks at record boundaries, as its bytes arrive.
+///
+/// A chunk is the longest run of whole records of at most `chunk_bytes`; a larger record is a chunk of its own. Unless
+/// flush() is used, the cuts do not depend on how the bytes arrive. Input that is not a capture, or follows a corrupt
+/// record, is cut every `chunk_bytes` and passed on, so that the reassembly stage reports it.
+///
+/// The bytes of a returned chunk are valid until the next call of get_space() or append().
+class ChunkCutter {
+ public:
+  struct Chunk {
+    ByteView bytes;
+    /// Position of the first byte in the input.
+    uint64_t offset = 0;
+    bool is_last = false;
+  };
+
+  /// `chunk_bytes` is from 1 to kMaxChunkBytes.
+  explicit ChunkCutter(uint32_t chunk_bytes) : chunk_bytes_(chunk_bytes) {}
+
+  /// Returns `size` bytes to read input into; commit() then says how many were filled.
+  MutableByteView get_space(size_t size);
+  void commit(size_t size) { end_ += size; }
+  void append(ByteView bytes);
+
+  /// Declares the end of the input. take_chunk() then returns the rest. The last chunk is empty only if no byte is left.
+  void finish() { is_finished_ = true; }
+
+  /// Returns the next full chunk, if there is one. Call it until it returns nothing.
+  std::optional<Chunk> take_chunk();
+
+  /// For a flush timer: returns the next full chunk or else the whole records so far, if there are any.
+  std::optional<Chunk> flush();
+
+  /// Bytes that were added and not yet returned in a chunk.
+  size_t get_buffered_bytes() const { return end_ - start_; }
+
+ private:
+  /// Advances boundary_, and returns whether the chunk that ends there cannot grow.
+  bool scan_records();
+  Chunk cut(size_t cut_index, bool is_last);
+
+  uint32_t chunk_bytes_;
+  CaptureFramer framer_;
+  Bytes buffer_;
+  /// Indexes into buffer_: the current chunk's start, the end of its whole records, and the end of the input.
+  size_t start_ = 0;
+  size_t boundary_ = 0;
+  size_t end_ = 0;
+  uint64_t offset_ = 0;
+  bool is_damaged_ = false;
+  bool is_finished_ = false;
+  bool has_returned_last_ = false;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,27 @@
+// Reads a PipelineSpec from TOML:
+//
+//   [[pipeline.stages]]
+//   role = "classification"           # default: the type
+//   type = "classification"
+//   settings = { rules_file = "rules.toml" }
+//
+// A setting `X_file = "path"` becomes `X` with that file's text.
+#pragma once
+
+#include <filesystem>
+
+#include <toml++/toml.h>
+
+#include "pipeline/pipeline_spec.h"
+
+namespace eagerpipe {
+
+/// Reads the `pipeline` table of `document` and ignores its other keys. Without one, returns the default pipeline.
+/// Relative paths start at `base_directory`. Throws Error (kUsage), naming the key, if the table is wrong. Does not
+/// check the stages' settings: create_stage does.
+PipelineSpec parse_pipeline_config(const toml::table& document, const std::filesystem::path& base_directory);
+
+/// The same, from the file at `path`.
+PipelineSpec read_pipeline_config(const std::filesystem::path& path);
+
+}  // namespace eagerpipe
