@@ -1,0 +1,166 @@
+// The sending side of the tap protocol, for any number of streams on one event loop.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "protocol/tap_messages.h"
+#include "routing/map_view.h"
+#include "transport/transport.h"
+
+namespace eagerpipe {
+
+struct TapSettings {
+  /// Chunks of one stream that may be started and not yet accepted.
+  uint64_t max_unaccepted_chunk_count = 256;
+  /// The range of the delay after a busy reply that gives none.
+  Duration min_busy_retry_delay = 50ms;
+  Duration max_busy_retry_delay = 250ms;
+  /// Streams that lose their channel open it again at a random time within this delay, which doubles with each
+  /// consecutive failure up to the maximum. A map change that concerns the stream restores the initial value.
+  Duration initial_reconnect_delay = 50ms;
+  Duration max_reconnect_delay = 1s;
+  /// A stream that awaits a reply for this long is opened again, which tells it what was accepted.
+  Duration reply_timeout = 4s;
+};
+
+struct TapChunk {
+  ChunkHeader header;
+  /// Paces this attempt; 0 sends as fast as credit allows.
+  double max_bytes_per_s = 0;
+};
+
+/// Owns a stream's data. The handler may destroy its stream in on_accepted and on_refused only.
+class TapStreamHandler {
+ public:
+  virtual ~TapStreamHandler() = default;
+
+  /// Once, and once after each open_next_generation; never for a reconnect. Sending starts at `opened.position`.
+  virtual void on_opened(const StreamOpened& opened) = 0;
+  /// Starts an attempt to send chunk `sequence`, which follows the previous one or, for a resend, is any that is not
+  /// accepted. Every attempt has the same header and bytes. If it returns nothing, the stream waits for wake().
+  virtual std::optional<TapChunk> start_chunk(uint64_t sequence) = 0;
+  /// Stores the next bytes of the started chunk and returns their number. If that is less than `destination.size()`,
+  /// the stream waits for wake().
+  virtual size_t read_chunk(MutableByteView destination) = 0;
+  /// An attempt has handed its last byte to the transport.
+  virtual void on_chunk_sent(uint64_t /*sequence*/) {}
+  /// Every chunk below `next_sequence`, which increases with each call, is accepted.
+  virtual void on_accepted(uint64_t next_sequence) = 0;
+  /// Ingress refused the opening, or chunk `busy.sequence` and all later ones. The stream retries by itself.
+  virtual void on_busy(const Busy& /*busy*/) {}
+  /// The stream has ended with an error. No call follows.
+  virtual void on_refused(const StreamRefused& refusal) = 0;
+};
+
+class TapStream;
+
+/// The links that a tap's streams share, one per ingress shard. It outlives its streams.
+class TapClient {
+ public:
+  /// `pool` is the transport's.
+  TapClient(EventLoop& loop, BufferPool& pool, Transport& transport, MapView& map, TapSettings settings = {});
+  ~TapClient();
+
+  /// Fault injection: while true, every reply from ingress is ignored.
+  void set_replies_dropped(bool are_dropped) { are_replies_dropped_ = are_dropped; }
+  /// Fault injection: destroys every link. Each stream opens again at a random time within `spread`.
+  void reset_links(Duration spread);
+
+ private:
+  friend class TapStream;
+  class IngressLink;
+
+  IngressLink& get_link(ShardId shard);
+  void follow_map();
+
+  EventLoop& loop_;
+  BufferPool& pool_;
+  Transport& transport_;
+  MapView& map_;
+  TapSettings settings_;
+  bool are_replies_dropped_ = false;
+  std::map<ShardId, std::unique_ptr<IngressLink>> links_;
+  std::list<TapStream*> streams_;
+  MapView::Subscription subscription_;
+};
+
+/// One stream. It opens as soon as the map is known, and after any failure reconnects and resends what is not accepted.
+/// It holds no payload: bytes go from the handler straight into pool buffers.
+class TapStream final : private SenderHandler {
+ public:
+  /// Opens the latest generation of the name, or creates generation 0.
+  TapStream(TapClient& client, std::string tenant, std::string name, TapStreamHandler& handler);
+  TapStream(const TapStream&) = delete;
+  TapStream& operator=(const TapStream&) = delete;
+  ~TapStream() override;
+
+  /// Says that the handler has a new chunk, or more bytes of the started one.
+  void wake();
+  /// After on_opened: leaves the opened generation, which ingress closes, and creates the next.
+  void open_next_generation();
+
+  /// The partition in both roles; valid after on_opened.
+  PartitionId get_partition() const { return partition_; }
+  /// What the stream last waited for, such as a busy reason or a link error. Empty since the last acceptance.
+  const std::string& get_wait_reason() const { return wait_reason_; }
+
+ private:
+  friend class TapClient;
+
+  enum class State : uint8_t { kDisconnected, kOpening, kOpenRefused, kSending, kBusy, kEnded };
+
+  void on_writable() override;
+  void on_reply(MessageType type, ByteView body) override;
+  void on_sender_closed(bool is_link_lost) override;
+
+  void on_timer();
+  void follow_map();
+  void connect();
+  void send_open();
+  void disconnect(Duration max_delay);
+  void retry_connection(std::string reason);
+  void refuse(const StreamRefused& refusal);
+
+  void handle_opened(const StreamOpened& opened);
+  void handle_busy(const Busy& busy);
+  void accept_chunks(uint64_t next_sequence);
+  void restart_reply_timeout();
+
+  void send_chunks();
+  bool send_header();
+  bool send_bytes(size_t writable_bytes);
+
+  TapClient& client_;
+  TapStreamHandler& handler_;
+  std::list<TapStream*>::iterator position_;
+  OpenStream request_;
+  State state_ = State::kDisconnected;
+  PartitionId partition_ = 0;
+  /// The partition's epoch and primary at the last attempt to connect.
+  uint32_t partition_epoch_ = 0;
+  ShardId primary_;
+  Duration reconnect_delay_;
+  std::string wait_reason_;
+
+  /// Chunks below accepted_sequence_ are accepted; send_sequence_ is being sent or is next; no chunk from
+  /// started_sequence_ on was ever started.
+  uint64_t accepted_sequence_ = 0;
+  uint64_t send_sequence_ = 0;
+  uint64_t started_sequence_ = 0;
+  /// Of chunk send_sequence_; nothing before its header is sent.
+  std::optional<uint32_t> unsent_bytes_;
+  double max_bytes_per_s_ = 0;
+  TimePoint next_send_time_;
+
+  std::unique_ptr<ChannelSender> channel_;
+  /// The reconnect delay, the busy delay or the reply timeout, according to state_.
+  Timer timer_;
+  Timer pacing_timer_;
+  Task send_task_;
+};
+
+}  // namespace eagerpipe
