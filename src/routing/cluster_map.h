@@ -112,6 +112,8 @@ struct ClusterMap {
   /// In increasing version. All have the same roles and stage types; the last is current.
   std::vector<PipelineSpec> pipelines;
   std::vector<ConsumerInfo> consumers;
+  /// Sorted.
+  std::vector<std::string> revoked_credential_ids;
 
   /// CRC-32C of tenant, a zero byte and name, modulo the partition count.
   PartitionId get_partition(std::string_view tenant, std::string_view stream_name) const;
@@ -124,7 +126,7 @@ struct ClusterMap {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(cluster_id, version, nodes, ingress_partitions, sink_partitions, pipelines, consumers);
+    archive(cluster_id, version, nodes, ingress_partitions, sink_partitions, pipelines, consumers, revoked_credential_ids);
   }
 };
 

@@ -1,0 +1,117 @@
+#include "access/admin_client.h"
+
+#include <thread>
+
+#include <fmt/core.h>
+#include <httplib.h>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+namespace {
+
+/// Longer than an election after the loss of the leader and its etcd member.
+constexpr Duration kElectionTimeout = 10s;
+constexpr Duration kRetryDelay = 50ms;
+
+ExitCode to_exit_code(int http_status) {
+  switch (http_status) {
+    case 400:
+    case 404:
+      return ExitCode::kBadInput;
+    case 401:
+    case 403:
+      return ExitCode::kAccessDenied;
+    case 503:
+      return ExitCode::kUnavailable;
+    default:
+      return ExitCode::kFailure;
+  }
+}
+
+ConsumerInfo parse_consumer(const nlohmann::json& consumer) {
+  return {.id = consumer.at("id"), .name = consumer.at("name"), .tenant = consumer.at("tenant")};
+}
+
+}  // namespace
+
+nlohmann::json AdminClient::get_json(const std::string& admin_url, const std::string& path) const {
+  return send_request(admin_url, path, nullptr);
+}
+
+nlohmann::json AdminClient::post_json(const std::string& admin_url, const std::string& path,
+                                      const nlohmann::json& arguments) const {
+  return send_request(admin_url, path, arguments.is_null() ? nlohmann::json::object() : arguments);
+}
+
+nlohmann::json AdminClient::send_request(const std::string& admin_url, const std::string& path,
+                                         const nlohmann::json& arguments) const {
+  httplib::Client client(admin_url);
+  client.set_connection_timeout(timeout_);
+  client.set_read_timeout(timeout_);
+  client.set_write_timeout(timeout_);
+  client.set_tcp_nodelay(true);
+  client.set_ca_cert_path(config_.ca_file);
+  const bool has_admin_credential = config_.credentials.contains(CredentialKind::kAdmin);
+  client.set_bearer_token_auth(
+      config_.get_credential(has_admin_credential ? CredentialKind::kAdmin : CredentialKind::kConsumer));
+  const httplib::Result response =
+      arguments.is_null() ? client.Get(path) : client.Post(path, arguments.dump(), "application/json");
+  if (!response) {
+    throw Error(ExitCode::kUnreachable,
+                fmt::format("no answer from {}: {} failure", admin_url, httplib::to_string(response.error())));
+  }
+  auto body = nlohmann::json::parse(response->body, nullptr, false);
+  if (response->status != 200 || body.is_discarded()) {
+    throw Error(to_exit_code(response->status),
+                body.contains("error") ? body["error"].get<std::string>()
+                                       : fmt::format("{}{}: HTTP status {}", admin_url, path, response->status));
+  }
+  return body;
+}
+
+nlohmann::json AdminClient::call_controller(const std::string& name, const nlohmann::json& arguments) const {
+  if (config_.controller_urls.empty()) {
+    throw Error(ExitCode::kBadConfiguration, "the client configuration has no controller_urls");
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kElectionTimeout;
+  while (true) {
+    std::string refusal;
+    std::string failure;
+    for (const std::string& url : config_.controller_urls) {
+      try {
+        return post_json(url, "/controller/" + name, arguments);
+      } catch (const Error& error) {
+        if (error.get_exit_code() != ExitCode::kUnavailable && error.get_exit_code() != ExitCode::kUnreachable) {
+          throw;
+        }
+        (error.get_exit_code() == ExitCode::kUnavailable ? refusal : failure) = error.what();
+      }
+    }
+    if (refusal.empty()) {
+      throw Error(ExitCode::kUnreachable, fmt::format("no controller is reachable ({})", failure));
+    }
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw Error(ExitCode::kUnavailable, fmt::format("no controller leads ({})", refusal));
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
+ConsumerInfo AdminClient::create_consumer(const std::string& name, const std::string& tenant) const {
+  return parse_consumer(call_controller("create_consumer", {{"name", name}, {"tenant", tenant}}));
+}
+
+std::vector<ConsumerInfo> AdminClient::list_consumers() const {
+  std::vector<ConsumerInfo> consumers;
+  for (const nlohmann::json& consumer : call_controller("list_consumers")) {
+    consumers.push_back(parse_consumer(consumer));
+  }
+  return consumers;
+}
+
+void AdminClient::delete_consumer(const std::string& name) const {
+  call_controller("delete_consumer", {{"name", name}});
+}
+
+}  // namespace eagerpipe

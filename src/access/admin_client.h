@@ -1,0 +1,45 @@
+// A blocking client of the admin HTTP API that every node serves. docs/admin-api.md describes the requests.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include <nlohmann/json.hpp>
+
+#include "access/client_config.h"
+#include "base/time.h"
+#include "routing/cluster_map.h"
+
+namespace eagerpipe {
+
+/// Thread-safe. Methods throw Error: kUnreachable without an answer, kUnavailable if no controller leads,
+/// kAccessDenied, or kBadInput with the server's message if the request is wrong.
+class AdminClient {
+ public:
+  /// `timeout` bounds each HTTP request.
+  explicit AdminClient(ClientConfig config, Duration timeout = 3s) : config_(std::move(config)), timeout_(timeout) {}
+
+  nlohmann::json get_json(const std::string& admin_url, const std::string& path) const;
+  nlohmann::json post_json(const std::string& admin_url, const std::string& path,
+                           const nlohmann::json& arguments = nlohmann::json::object()) const;
+
+  /// Posts to /controller/`name` of whichever controller leads, and waits through an election.
+  nlohmann::json call_controller(const std::string& name,
+                                 const nlohmann::json& arguments = nlohmann::json::object()) const;
+
+  /// Returns the consumer once the map that lists it is stored; the existing one if `name` exists with that tenant.
+  /// An empty `tenant` reads all tenants. A consumer credential manages only its own tenant's consumers.
+  ConsumerInfo create_consumer(const std::string& name, const std::string& tenant) const;
+  std::vector<ConsumerInfo> list_consumers() const;
+  void delete_consumer(const std::string& name) const;
+
+ private:
+  /// A null `arguments` selects GET.
+  nlohmann::json send_request(const std::string& admin_url, const std::string& path,
+                              const nlohmann::json& arguments) const;
+
+  ClientConfig config_;
+  Duration timeout_;
+};
+
+}  // namespace eagerpipe

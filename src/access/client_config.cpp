@@ -1,0 +1,84 @@
+#include "access/client_config.h"
+
+#include <fmt/core.h>
+
+#include "access/credentials.h"
+#include "base/error.h"
+#include "config/config_reader.h"
+
+namespace eagerpipe {
+namespace {
+
+void read_credential(ConfigReader& reader, CredentialKind kind, ClientConfig& config) {
+  const std::string key = fmt::format("credentials.{}", get_name(kind));
+  std::string credential;
+  reader.visit(key, credential);
+  if (credential.empty()) {
+    return;
+  }
+  const std::optional<PeerIdentity> identity = parse_credential(credential);
+  if (!identity || identity->kind != kind) {
+    throw Error(ExitCode::kAccessDenied, fmt::format("{} is not a credential of kind {}", key, get_name(kind)));
+  }
+  if (!identity->tenant.empty()) {
+    if (config.credentials.contains(CredentialKind::kTap) && identity->tenant != config.tenant) {
+      throw Error(ExitCode::kBadConfiguration, fmt::format("credentials.tap is of tenant {}, but {} is of tenant {}",
+                                                           config.tenant, key, identity->tenant));
+    }
+    config.tenant = identity->tenant;
+  }
+  config.credentials[kind] = credential;
+}
+
+}  // namespace
+
+const std::string& ClientConfig::get_credential(CredentialKind kind) const {
+  for (const CredentialKind candidate : {kind, CredentialKind::kAdmin}) {
+    if (const auto credential = credentials.find(candidate); credential != credentials.end()) {
+      return credential->second;
+    }
+  }
+  throw Error(ExitCode::kAccessDenied, fmt::format("the client configuration has no credentials.{}", get_name(kind)));
+}
+
+ClientConfig load_client_config(const std::filesystem::path& path) {
+  ConfigReader reader(std::filesystem::is_directory(path) ? path / "client.toml" : path);
+  ClientConfig config;
+  std::vector<Address> seeds;
+  reader.visit("seeds", seeds);
+  if (seeds.empty()) {
+    reader.reject("seeds", "at least one HOST:PORT");
+  }
+  for (const Address& seed : seeds) {
+    config.seeds.push_back({seed});
+  }
+  reader.visit("controller_urls", config.controller_urls);
+  reader.visit("ca_file", config.ca_file);
+  for (const CredentialKind kind : {CredentialKind::kTap, CredentialKind::kConsumer, CredentialKind::kAdmin}) {
+    read_credential(reader, kind, config);
+  }
+  reader.reject_unread_keys();
+  return config;
+}
+
+std::string format_client_config(const ClientConfig& config) {
+  std::vector<Address> seeds;
+  seeds.reserve(config.seeds.size());
+  for (const Endpoint& seed : config.seeds) {
+    seeds.push_back(seed.front());
+  }
+  toml::array controller_urls;
+  controller_urls.insert(controller_urls.end(), config.controller_urls.begin(), config.controller_urls.end());
+  toml::table credentials;
+  for (const auto& [kind, credential] : config.credentials) {
+    credentials.insert(get_name(kind), credential);
+  }
+  toml::table document{
+      {"seeds", to_toml_array(seeds)}, {"controller_urls", controller_urls}, {"credentials", credentials}};
+  if (!config.ca_file.empty()) {
+    document.insert("ca_file", config.ca_file.string());
+  }
+  return format_toml(document) + "\n";
+}
+
+}  // namespace eagerpipe

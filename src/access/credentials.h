@@ -1,0 +1,51 @@
+// A credential is the text "ep1.KIND.TENANT.ID.SIGNATURE". The signature is an HMAC-SHA-256 under the cluster secret,
+// so every node verifies credentials without a controller (I12).
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "routing/cluster_map.h"
+#include "transport/link.h"
+
+namespace eagerpipe {
+
+/// In the order of CredentialKind.
+inline constexpr std::array<std::string_view, 4> kCredentialKindNames = {"tap", "consumer", "admin", "node"};
+
+inline std::string_view get_name(CredentialKind kind) {
+  return kCredentialKindNames.at(static_cast<size_t>(kind));
+}
+
+/// Returns `byte_count` cryptographically random bytes in hexadecimal.
+std::string generate_random_hex(size_t byte_count);
+
+/// Whether `name` has 1 to 64 ASCII letters, digits, '_' or '-'. Tenants, roles and consumers have such names.
+bool is_valid_name(std::string_view name);
+
+/// Returns what a credential claims, without verifying it; nothing if it is malformed.
+std::optional<PeerIdentity> parse_credential(std::string_view credential);
+
+/// Holds the cluster secret. Thread-safe.
+class CredentialAuthority {
+ public:
+  explicit CredentialAuthority(std::string secret) : secret_(std::move(secret)) {}
+
+  /// Signs `identity`. Throws Error (kBadInput) unless exactly a tap or a consumer has a tenant, with a valid name.
+  std::string sign(const PeerIdentity& identity) const;
+  /// Signs an identity with a new random identifier.
+  std::string issue(CredentialKind kind, const std::string& tenant) const;
+  /// Throws Error (kAccessDenied) if the signature is wrong or `map` revokes the credential.
+  PeerIdentity verify(std::string_view credential, const ClusterMap& map) const;
+  /// Also throws if the credential's kind may not use `service`.
+  PeerIdentity authorize(Service service, std::string_view credential, const ClusterMap& map) const;
+
+ private:
+  std::string compute_signature(std::string_view claims) const;
+
+  std::string secret_;
+};
+
+}  // namespace eagerpipe

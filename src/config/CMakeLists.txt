@@ -1,0 +1,1 @@
+eagerpipe_add_library(config eagerpipe_base tomlplusplus::tomlplusplus)

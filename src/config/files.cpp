@@ -1,0 +1,40 @@
+#include "config/files.h"
+
+#include <cstdio>
+#include <cstring>
+#include <fstream>
+#include <sstream>
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+
+std::string read_file(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file || std::filesystem::is_directory(path)) {
+    throw Error(ExitCode::kBadConfiguration,
+                fmt::format("cannot read {}: {}", path.string(), std::strerror(file ? EISDIR : errno)));
+  }
+  std::ostringstream content;
+  content << file.rdbuf();
+  return std::move(content).str();
+}
+
+void write_private_file(const std::filesystem::path& path, std::string_view content) {
+  const std::string temporary_path = path.string() + ".new";
+  const int descriptor = open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  std::FILE* file = descriptor < 0 ? nullptr : fdopen(descriptor, "w");
+  if (file == nullptr) {
+    throw fmt::system_error(errno, "cannot create {}", temporary_path);
+  }
+  const bool is_written = std::fwrite(content.data(), 1, content.size(), file) == content.size();
+  if (std::fclose(file) != 0 || !is_written) {
+    throw fmt::system_error(errno, "cannot write {}", temporary_path);
+  }
+  std::filesystem::rename(temporary_path, path);
+}
+
+}  // namespace eagerpipe

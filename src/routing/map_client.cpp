@@ -1,0 +1,62 @@
+#include "routing/map_client.h"
+
+#include <algorithm>
+
+namespace eagerpipe {
+namespace {
+
+/// A node that is cut off from the controllers keeps its links, but its map is old.
+constexpr Duration kConfirmationTimeout = 2s;
+constexpr Duration kRetryDelayStep = 2ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+
+}  // namespace
+
+MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, std::vector<Endpoint> seeds,
+                     ErrorHandler handle_error)
+    : transport_(transport),
+      view_(view),
+      seeds_(std::move(seeds)),
+      handle_error_(std::move(handle_error)),
+      assembler_(view.get_shared()),
+      source_index_(loop.generate_random() >> 32),
+      reconnect_timer_(loop, [this] { connect(); }) {
+  connect();
+}
+
+void MapClient::connect() {
+  std::vector<const Endpoint*> sources;
+  for (const Endpoint& seed : seeds_) {
+    sources.push_back(&seed);
+  }
+  // A tap outside the cluster's network can reach only these roles.
+  for (const NodeInfo& node : view_.get().nodes) {
+    if (node.is_running() && (node.role == kIngressRole || node.role == kSinkRole)) {
+      sources.push_back(&node.shards.at(source_index_ % node.shards.size()));
+    }
+  }
+  link_ = transport_.connect(*sources[++source_index_ % sources.size()], Service::kMap, *this);
+  assembler_ = MapAssembler(view_.get_shared());
+  link_->send(FollowMap{view_.get().version});
+  reconnect_timer_.start_after(kConfirmationTimeout);
+}
+
+void MapClient::on_message(MessageType type, ByteView body) {
+  failure_count_ = 0;
+  if (type == kMapIsCurrentType) {
+    reconnect_timer_.start_after(kConfirmationTimeout);
+  } else if (type != MapFragment::kType) {
+    LinkHandler::on_message(type, body);
+  } else if (auto map = assembler_.add_fragment(decode<MapFragment>(body))) {
+    view_.update(std::move(map));
+  }
+}
+
+void MapClient::on_link_closed(const LinkError& error) {
+  reconnect_timer_.start_after(std::min<Duration>(kRetryDelayStep * failure_count_++, kMaxRetryDelay));
+  if (handle_error_) {
+    handle_error_(error);
+  }
+}
+
+}  // namespace eagerpipe

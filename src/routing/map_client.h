@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "routing/map_transfer.h"
+#include "routing/map_view.h"
+#include "transport/transport.h"
+
+namespace eagerpipe {
+
+/// Keeps a client's MapView current through Service::kMap. Any shard of any node serves it, so no controller is needed
+/// (I12). When its source fails, it tries the seeds and the nodes of the newest map, without end.
+class MapClient : private LinkHandler {
+ public:
+  /// Called after each failed attempt or lost link, while the client continues. It must not destroy the client.
+  /// `error.is_refused` means that the credential or protocol version was refused.
+  using ErrorHandler = std::function<void(const LinkError& error)>;
+
+  /// `seeds` is not empty.
+  MapClient(EventLoop& loop, Transport& transport, MapView& view, std::vector<Endpoint> seeds,
+            ErrorHandler handle_error = {});
+
+ private:
+  void connect();
+  void on_message(MessageType type, ByteView body) override;
+  void on_link_closed(const LinkError& error) override;
+
+  Transport& transport_;
+  MapView& view_;
+  std::vector<Endpoint> seeds_;
+  ErrorHandler handle_error_;
+  std::unique_ptr<Link> link_;
+  MapAssembler assembler_;
+  size_t source_index_;
+  size_t failure_count_ = 0;
+  /// Replaces the source if it does not confirm in time that it follows a controller.
+  Timer reconnect_timer_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,163 @@
+#include "routing/map_transfer.h"
+
+#include <algorithm>
+
+#include <cereal/types/utility.hpp>
+#include <fmt/core.h>
+#include <zstd.h>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+constexpr size_t kFragmentBytes = 48U << 10;
+constexpr size_t kMaxUpdateBytes = 256U << 20;
+constexpr uint32_t kMaxElementCount = 1U << 16;
+
+/// Turns one vector into another.
+template <class T>
+struct VectorDelta {
+  uint32_t size = 0;
+  std::vector<std::pair<uint32_t, T>> changes;
+
+  VectorDelta() = default;
+  VectorDelta(const std::vector<T>& base, const std::vector<T>& target) : size(target.size()) {
+    for (uint32_t index = 0; index < size; ++index) {
+      if (index >= base.size() || base[index] != target[index]) {
+        changes.emplace_back(index, target[index]);
+      }
+    }
+  }
+
+  void apply_to(std::vector<T>& elements) {
+    if (size > kMaxElementCount) {
+      throw FormatError(fmt::format("a cluster map list has {} elements; the limit is {}", size, kMaxElementCount));
+    }
+    elements.resize(size);
+    for (auto& [index, element] : changes) {
+      if (index >= size) {
+        throw FormatError(fmt::format("a cluster map update changes element {} of {}", index, size));
+      }
+      elements[index] = std::move(element);
+    }
+  }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(size, changes);
+  }
+};
+
+struct MapDelta {
+  uint64_t cluster_id = 0;
+  uint64_t base_version = 0;
+  uint64_t version = 0;
+  VectorDelta<NodeInfo> nodes;
+  VectorDelta<PartitionInfo> ingress_partitions;
+  VectorDelta<PartitionInfo> sink_partitions;
+  VectorDelta<PipelineSpec> pipelines;
+  VectorDelta<ConsumerInfo> consumers;
+  VectorDelta<std::string> revoked_credential_ids;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(cluster_id, base_version, version, nodes, ingress_partitions, sink_partitions, pipelines, consumers,
+            revoked_credential_ids);
+  }
+};
+
+Bytes decompress(ByteView compressed) {
+  const auto size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
+  if (size > kMaxUpdateBytes) {
+    throw FormatError("a cluster map update has an invalid zstd header");
+  }
+  Bytes bytes(size);
+  const size_t result = ZSTD_decompress(bytes.data(), bytes.size(), compressed.data(), compressed.size());
+  if (ZSTD_isError(result) != 0) {
+    throw FormatError(fmt::format("a cluster map update is corrupt: {}", ZSTD_getErrorName(result)));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map) {
+  const Bytes delta = encode(MapDelta{map.cluster_id,
+                                      base.version,
+                                      map.version,
+                                      {base.nodes, map.nodes},
+                                      {base.ingress_partitions, map.ingress_partitions},
+                                      {base.sink_partitions, map.sink_partitions},
+                                      {base.pipelines, map.pipelines},
+                                      {base.consumers, map.consumers},
+                                      {base.revoked_credential_ids, map.revoked_credential_ids}});
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  Bytes update(1 + ZSTD_compressBound(delta.size()));
+  update[0] = kFormatVersion;
+  const size_t size = ZSTD_compress2(context.get(), &update[1], update.size() - 1, delta.data(), delta.size());
+  EAGERPIPE_CHECK(ZSTD_isError(size) == 0);
+  update.resize(1 + size);
+  return update;
+}
+
+std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update) {
+  if (const auto format = decode<uint8_t>(update); format != kFormatVersion) {
+    throw FormatError(fmt::format("the cluster map has format {}; this program reads {}", format, kFormatVersion));
+  }
+  auto delta = decode<MapDelta>(decompress(update.subspan(1)));
+  const bool is_snapshot = delta.base_version == 0;
+  if (!is_snapshot && delta.base_version != base.version) {
+    throw FormatError(fmt::format("a delta from map version {} follows version {}", delta.base_version, base.version));
+  }
+  auto map = is_snapshot ? std::make_shared<ClusterMap>() : std::make_shared<ClusterMap>(base);
+  map->cluster_id = delta.cluster_id;
+  map->version = delta.version;
+  delta.nodes.apply_to(map->nodes);
+  delta.ingress_partitions.apply_to(map->ingress_partitions);
+  delta.sink_partitions.apply_to(map->sink_partitions);
+  delta.pipelines.apply_to(map->pipelines);
+  delta.consumers.apply_to(map->consumers);
+  delta.revoked_credential_ids.apply_to(map->revoked_credential_ids);
+  return map;
+}
+
+void MapSender::set_map(std::shared_ptr<const ClusterMap> map) {
+  previous_map_ = std::exchange(map_, std::move(map));
+  delta_.reset();
+  snapshot_.reset();
+}
+
+void MapSender::send_update(Link& link, uint64_t& peer_version) {
+  if (peer_version >= map_->version) {
+    return;
+  }
+  const bool is_delta = peer_version == previous_map_->version;
+  std::optional<Bytes>& update = is_delta ? delta_ : snapshot_;
+  if (!update) {
+    update = is_delta ? encode_map_update(*previous_map_, *map_) : encode_map_update({}, *map_);
+  }
+  for (ByteView rest = *update; !rest.empty();) {
+    const ByteView part = rest.first(std::min(rest.size(), kFragmentBytes));
+    rest = rest.subspan(part.size());
+    link.send(MapFragment{{part.begin(), part.end()}, rest.empty()});
+  }
+  peer_version = map_->version;
+}
+
+std::shared_ptr<const ClusterMap> MapAssembler::add_fragment(const MapFragment& fragment) {
+  append_bytes(update_, fragment.bytes);
+  if (update_.size() > kMaxUpdateBytes) {
+    throw FormatError(fmt::format("a cluster map update exceeds {} bytes", kMaxUpdateBytes));
+  }
+  if (!fragment.is_last) {
+    return nullptr;
+  }
+  base_ = apply_map_update(*base_, std::exchange(update_, {}));
+  return base_;
+}
+
+}  // namespace eagerpipe
