@@ -1,0 +1,115 @@
+// What a shard's log tells the controller. Every list is level-triggered: an item repeats until the map or the
+// condition changes. A list can name every partition, so a report can exceed one control message.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "eagerpipe/serialization.h"
+
+namespace eagerpipe {
+
+enum class CopyState : uint8_t {
+  /// A gapless prefix of the partition's history. A partition that never had an entry is usable too.
+  kUsable,
+  /// The disk does not know the partition: it was wiped, or the holder stopped within milliseconds of its assignment.
+  kEmpty,
+  /// Backfill had not ended, or the disk is corrupt.
+  kIncomplete,
+};
+
+/// A durable copy of a partition that is not active. Among usable copies the highest (epoch, last_index) wins (I7).
+struct CopyPosition {
+  PartitionId partition = 0;
+  /// The partition's epoch in the map that this shard had. The position cannot change unless the partition is active.
+  uint32_t map_epoch = 0;
+  CopyState state = CopyState::kEmpty;
+  /// The last epoch in which this copy was the primary's or was synchronized with it.
+  uint32_t epoch = 0;
+  uint64_t last_index = 0;
+  /// A lower bound of the committed index. A winner whose last_index is below another copy's bound has lost data.
+  uint64_t committed_index = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, map_epoch, state, epoch, last_index, committed_index);
+  }
+};
+
+/// A follower that the map does not list as kComplete, and that has every committed entry in `epoch`.
+struct SynchronizedFollower {
+  PartitionId partition = 0;
+  uint32_t epoch = 0;
+  ShardId shard;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, epoch, shard);
+  }
+};
+
+struct FollowerFault {
+  enum class Cause : uint8_t {
+    /// No link for a second.
+    kUnreachable,
+    /// Has not acknowledged an entry for two seconds.
+    kSlow,
+    /// Its disk fails, or its log cannot take entries that this primary has accepted.
+    kOutOfDisk,
+  };
+
+  ShardId shard;
+  uint64_t incarnation = 0;
+  Cause cause = Cause::kUnreachable;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(shard, incarnation, cause);
+  }
+};
+
+/// A copy that the map lists as kComplete in `epoch`, but that failed a checksum. It is repaired when this shard is a
+/// kBackfilling follower in a new epoch.
+struct CorruptCopy {
+  PartitionId partition = 0;
+  uint32_t epoch = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, epoch);
+  }
+};
+
+struct PartitionLoad {
+  PartitionId partition = 0;
+  uint64_t bytes_per_s = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, bytes_per_s);
+  }
+};
+
+struct LogReport {
+  /// For each partition that is not active and lists this shard, under any incarnation.
+  std::vector<CopyPosition> positions;
+  std::vector<SynchronizedFollower> synchronized_followers;
+  std::vector<FollowerFault> follower_faults;
+  std::vector<CorruptCopy> corrupt_copies;
+  /// Why this shard's writes fail or have stalled for two seconds; empty if they work.
+  std::string disk_error;
+  /// Payload rates over the last second. The partitions are the 16 heaviest of which this shard is the primary.
+  std::vector<PartitionLoad> heaviest_partitions;
+  uint64_t primary_bytes_per_s = 0;
+  uint64_t backup_bytes_per_s = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(positions, synchronized_followers, follower_faults, corrupt_copies, disk_error, heaviest_partitions,
+            primary_bytes_per_s, backup_bytes_per_s);
+  }
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <span>
+#include <system_error>
+#include <vector>
+
+#include "base/time.h"
+#include "eagerpipe/bytes.h"
+
+namespace eagerpipe {
+
+class EventLoop;
+
+using FileId = uint32_t;
+
+struct DiskRead {
+  FileId file = 0;
+  uint64_t offset = 0;
+  MutableByteView destination;
+};
+
+/// Fault injection.
+struct DiskFaults {
+  /// Added to each write.
+  Duration write_delay{};
+  /// Writes fail with ENOSPC.
+  bool is_full = false;
+};
+
+/// One shard's numbered files, real or simulated. It is used on that shard's thread only.
+///
+/// Handlers are called from the event loop, never from inside a method. The arguments of an operation stay valid until
+/// its handler runs or cancel_operations returns.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // These four block, so they are for start-up only. They throw Error.
+
+  /// In increasing order. What the files contain is durable when this returns.
+  virtual std::vector<FileId> list_files() = 0;
+  /// Returns up to `max_size` leading bytes. A part that cannot be read is zero.
+  virtual Bytes load_file(FileId file, size_t max_size) = 0;
+  /// Creates `file` with `size` zero bytes, all written.
+  virtual void create_file(FileId file, size_t size) = 0;
+  virtual void remove_file(FileId file) = 0;
+
+  /// Writes `buffers`, creating the file if need be, and makes them durable. One write is outstanding at most.
+  virtual void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
+                     std::function<void(std::error_code)> handler) = 0;
+  /// A destination that cannot be read is zeroed, so that its checksum fails. One batch is outstanding at most.
+  virtual void read(std::span<const DiskRead> reads, std::function<void()> handler) = 0;
+  /// Waits until no operation uses its arguments, and drops the handlers.
+  virtual void cancel_operations() = 0;
+
+  virtual void set_faults(const DiskFaults& faults) = 0;
+};
+
+/// Creates `directory` if need be, or throws Error. `loop` outlives the disk.
+std::unique_ptr<Disk> open_file_disk(EventLoop& loop, const std::filesystem::path& directory);
+
+}  // namespace eagerpipe
