@@ -34,7 +34,8 @@ class ChunkCutter {
   void commit(size_t size) { end_ += size; }
   void append(ByteView bytes);
 
-  /// Declares the end of the input. take_chunk() then returns the rest. The last chunk is empty only if no byte is left.
+  /// Declares the end of the input. take_chunk() then returns the rest. The last chunk is empty only if no byte is
+  /// left.
   void finish() { is_finished_ = true; }
 
   /// Returns the next full chunk, if there is one. Call it until it returns nothing.
@@ -49,7 +50,7 @@ class ChunkCutter {
  private:
   /// Advances boundary_, and returns whether the chunk that ends there cannot grow.
   bool scan_records();
-  Chunk cut(size_t cut_index, bool is_last);
+  Chunk cut(bool is_last);
 
   uint32_t chunk_bytes_;
   CaptureFramer framer_;

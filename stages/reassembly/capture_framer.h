@@ -8,17 +8,17 @@
 
 namespace eagerpipe {
 
-/// Limits one pcap record or pcapng block. Wireshark's largest packet for a network link type is 256 KiB.
+/// Limits one pcap packet or pcapng block. Wireshark's largest packet for a network link type is 256 KiB.
 inline constexpr uint32_t kMaxCaptureRecordBytes = 16U << 20;
 
-enum class CaptureFormat : uint8_t { kUnknown, kPcapMicroseconds, kPcapNanoseconds, kPcapng };
+/// kPcapModified has 8 more bytes in each record header; some routers write it.
+enum class CaptureFormat : uint8_t { kUnknown, kPcapng, kPcapMicroseconds, kPcapNanoseconds, kPcapModified };
 
 /// Finds the record boundaries of pcap and pcapng files, which may be concatenated in any order.
 class CaptureFramer {
  public:
   /// No record is shorter, and this many bytes determine a record's size.
   static constexpr size_t kPrefixBytes = 12;
-  static constexpr uint32_t kPcapRecordHeaderBytes = 16;
 
   enum class Kind : uint8_t { kInvalid, kPcapHeader, kPcapPacket, kPcapngSection, kPcapngBlock };
 
@@ -46,6 +46,7 @@ class CaptureFramer {
   std::string describe_invalid_record(const uint8_t* prefix) const;
 
   CaptureFormat get_format() const { return format_; }
+  uint32_t get_pcap_record_header_bytes() const { return format_ == CaptureFormat::kPcapModified ? 24 : 16; }
 
   /// Loads an integer in the current file's byte order.
   template <class Integer>
@@ -59,22 +60,20 @@ class CaptureFramer {
   }
 
  private:
-  bool is_pcap() const {
-    return format_ == CaptureFormat::kPcapMicroseconds || format_ == CaptureFormat::kPcapNanoseconds;
-  }
+  bool is_pcap() const { return format_ >= CaptureFormat::kPcapMicroseconds; }
 
   /// Every magic number starts with one of these byte pairs.
   static bool may_be_file_header(const uint8_t* prefix) {
     const auto first = load_native<uint16_t>(prefix);
-    return first == 0xb2a1 || first == 0xc3d4 || first == 0x3c4d || first == 0x0d0a;
+    return first == 0xb2a1 || first == 0xc3d4 || first == 0x3c4d || first == 0xcd34 || first == 0x0d0a;
   }
 
   Record measure_pcap_packet(const uint8_t* prefix) const {
     const auto captured_bytes = load<uint32_t>(prefix + 8);
-    if (captured_bytes > kMaxCaptureRecordBytes - kPcapRecordHeaderBytes) {
+    if (captured_bytes > kMaxCaptureRecordBytes) {
       return {};
     }
-    return {Kind::kPcapPacket, kPcapRecordHeaderBytes + captured_bytes};
+    return {Kind::kPcapPacket, get_pcap_record_header_bytes() + captured_bytes};
   }
 
   Record measure_other(const uint8_t* prefix) const;

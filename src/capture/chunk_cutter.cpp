@@ -1,0 +1,71 @@
+#include "capture/chunk_cutter.h"
+
+#include <algorithm>
+
+namespace eagerpipe {
+
+MutableByteView ChunkCutter::get_space(size_t size) {
+  if (start_ > 0) {
+    std::memmove(buffer_.data(), buffer_.data() + start_, end_ - start_);
+    boundary_ -= start_;
+    end_ -= start_;
+    start_ = 0;
+  }
+  buffer_.resize(std::max(buffer_.size(), end_ + size));
+  return MutableByteView(buffer_).subspan(end_, size);
+}
+
+void ChunkCutter::append(ByteView bytes) {
+  std::ranges::copy(bytes, get_space(bytes.size()).begin());
+  commit(bytes.size());
+}
+
+bool ChunkCutter::scan_records() {
+  while (!is_damaged_ && end_ - boundary_ >= CaptureFramer::kPrefixBytes) {
+    const uint8_t* const prefix = &buffer_[boundary_];
+    const CaptureFramer::Record record = framer_.measure(prefix);
+    if (record.kind == CaptureFramer::Kind::kInvalid) {
+      is_damaged_ = true;
+    } else if (boundary_ > start_ && boundary_ - start_ + record.size > chunk_bytes_) {
+      return true;
+    } else if (record.size > end_ - boundary_) {
+      break;
+    } else {
+      framer_.advance(record, prefix);
+      boundary_ += record.size;
+    }
+  }
+  is_damaged_ |= is_finished_;
+  if (is_damaged_) {  // What follows is not whole records, so any cut will do.
+    boundary_ = std::max(boundary_, std::min(end_, start_ + chunk_bytes_));
+    return boundary_ < end_;
+  }
+  return false;
+}
+
+ChunkCutter::Chunk ChunkCutter::cut(bool is_last) {
+  const Chunk chunk{ByteView(buffer_).subspan(start_, boundary_ - start_), offset_, is_last};
+  offset_ += chunk.bytes.size();
+  start_ = boundary_;
+  has_returned_last_ = is_last;
+  return chunk;
+}
+
+std::optional<ChunkCutter::Chunk> ChunkCutter::take_chunk() {
+  if (scan_records()) {
+    return cut(false);
+  }
+  if (is_finished_ && !has_returned_last_) {
+    return cut(true);
+  }
+  return std::nullopt;
+}
+
+std::optional<ChunkCutter::Chunk> ChunkCutter::flush() {
+  if (auto chunk = take_chunk()) {
+    return chunk;
+  }
+  return boundary_ > start_ ? std::optional(cut(false)) : std::nullopt;
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,128 @@
+#include <cerrno>
+#include <cstdio>
+#include <cstring>
+#include <filesystem>
+#include <optional>
+#include <system_error>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "capture/chunk_cutter.h"
+#include "capture/input_reader.h"
+#include "cli/commands.h"
+#include "pipeline/local_pipeline.h"
+#include "pipeline/pipeline_config.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kReadBytes = 256U << 10;
+
+struct AnalyzeOptions {
+  std::string path;
+  std::string stream_name;
+  std::string config_path;
+  uint32_t chunk_bytes = kDefaultChunkBytes;
+};
+
+/// Writes result lines to stdout, and keeps the first `error` event's message.
+class ResultPrinter {
+ public:
+  void print(ByteView part) {
+    if (std::fwrite(part.data(), 1, part.size(), stdout) != part.size()) {
+      throw std::system_error(errno, std::generic_category(), "cannot write to stdout");
+    }
+    if (!error_message_) {
+      const std::string_view text = to_text(part);
+      const size_t line_end = text.rfind('\n') + 1;
+      partial_line_ += text.substr(0, line_end);
+      if (line_end > 0) {
+        find_error(partial_line_);
+        partial_line_.clear();
+      }
+      partial_line_ += text.substr(line_end);
+    }
+  }
+
+  const std::optional<std::string>& get_error_message() const { return error_message_; }
+
+ private:
+  void find_error(const std::string& lines) {
+    // Quotes inside JSON strings are escaped, so text from the wire cannot match.
+    const char* const match = std::strstr(lines.c_str(), R"("event_type":"error")");
+    if (match != nullptr) {
+      const size_t start = lines.rfind('\n', match - lines.data()) + 1;
+      const auto event = nlohmann::json::parse(lines.substr(start, lines.find('\n', start) - start));
+      error_message_ = event.value("/error/message"_json_pointer, "a stage reported an error");
+    }
+  }
+
+  std::string partial_line_;
+  std::optional<std::string> error_message_;
+};
+
+std::unique_ptr<LocalPipeline> create_pipeline(const std::string& config_path) {
+  try {
+    return std::make_unique<LocalPipeline>(config_path.empty() ? make_default_pipeline()
+                                                               : read_pipeline_config(config_path));
+  } catch (const std::invalid_argument& error) {
+    throw Error(ExitCode::kBadConfiguration, fmt::format("{}: {}", config_path, error.what()));
+  }
+}
+
+std::string get_stream_name(const AnalyzeOptions& options) {
+  const std::string base_name = options.path == "-" ? "stdin" : std::filesystem::path(options.path).filename().string();
+  return options.stream_name.empty() ? base_name : options.stream_name;
+}
+
+void run_analyze(const AnalyzeOptions& options) {
+  const auto pipeline = create_pipeline(options.config_path);
+  InputReader reader(options.path);
+  auto stream = pipeline->open_stream({.tenant = "default", .name = get_stream_name(options)});
+  ChunkCutter cutter(options.chunk_bytes);
+  ResultPrinter printer;
+  std::exception_ptr read_error;
+  for (ChunkInfo info; !info.is_last;) {
+    if (const auto chunk = cutter.take_chunk()) {
+      info.offset = chunk->offset;
+      info.byte_count = chunk->bytes.size();
+      info.is_last = chunk->is_last;
+      pipeline->process_chunk(stream, info, chunk->bytes, [&](ByteView part) { printer.print(part); });
+      ++info.sequence;
+      continue;
+    }
+    size_t size = 0;
+    try {
+      size = reader.read(cutter.get_space(kReadBytes));
+    } catch (const Error&) {  // What was read before the damage is still analyzed.
+      read_error = std::current_exception();
+    }
+    size > 0 ? cutter.commit(size) : cutter.finish();
+  }
+  if (std::fflush(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to stdout");
+  }
+  if (read_error) {
+    std::rethrow_exception(read_error);
+  }
+  if (const auto& message = printer.get_error_message()) {
+    throw Error(ExitCode::kBadInput, fmt::format("{}: {}", options.path, *message));
+  }
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  const auto options = std::make_shared<AnalyzeOptions>();
+  CLI::App* const command = app.add_subcommand("analyze", "Run the pipeline on a capture in one process");
+  command->add_option("FILE", options->path, "A pcap or pcapng file, plain, gzip or zstd; - is stdin")->required();
+  command->add_option("--chunk-bytes", options->chunk_bytes, "Maximum chunk size")
+      ->check(CLI::Range(1U, kMaxChunkBytes))
+      ->capture_default_str();
+  command->add_option("--stream", options->stream_name, "Stream name in the results; default: the file's base name");
+  command->add_option("--config", options->config_path, "TOML file with [[pipeline.stages]] tables");
+  command->callback([options] { run_analyze(*options); });
+});
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,117 @@
+#include "pipeline/pipeline_config.h"
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr std::string_view kFileSuffix = "_file";
+
+[[noreturn]] void throw_config_error(const toml::source_region& source, const std::string& cause) {
+  throw Error(ExitCode::kBadConfiguration,
+              source.path ? fmt::format("{}:{}: {}", *source.path, source.begin.line, cause) : cause);
+}
+
+const toml::table& get_table(const toml::node& node, std::string_view name) {
+  if (!node.is_table()) {
+    throw_config_error(node.source(), fmt::format("{} must be a table", name));
+  }
+  return *node.as_table();
+}
+
+std::string get_string(const toml::node& node, std::string_view name) {
+  if (node.value_or(std::string_view()).empty()) {
+    throw_config_error(node.source(), fmt::format("{} must be a string that is not empty", name));
+  }
+  return node.as_string()->get();
+}
+
+void check_keys(const toml::table& table, std::string_view name, std::initializer_list<std::string_view> known_keys) {
+  for (const auto& [key, value] : table) {
+    if (std::ranges::find(known_keys, key.str()) == known_keys.end()) {
+      throw_config_error(value.source(),
+                         fmt::format("unknown key {}.{}; expected {}", name, key.str(), fmt::join(known_keys, ", ")));
+    }
+  }
+}
+
+std::string read_setting_file(const toml::node& node, std::string_view name,
+                              const std::filesystem::path& base_directory) {
+  const std::filesystem::path path = base_directory / get_string(node, name);
+  std::ifstream file(path, std::ios::binary);
+  if (!file || std::filesystem::is_directory(path)) {
+    throw_config_error(node.source(), fmt::format("{}: {} is not a readable file", name, path.string()));
+  }
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+std::string convert_settings(const toml::table& settings, const std::filesystem::path& base_directory) {
+  std::stringstream text;
+  text << toml::json_formatter(settings);
+  nlohmann::json json = nlohmann::json::parse(text);
+  for (const auto& [key, value] : settings) {
+    if (!key.str().ends_with(kFileSuffix)) {
+      continue;
+    }
+    const std::string name(key.str().substr(0, key.length() - kFileSuffix.size()));
+    if (settings.contains(name)) {
+      throw_config_error(value.source(), fmt::format("set {} or {}, not both", name, key.str()));
+    }
+    json.erase(std::string(key.str()));
+    json[name] = read_setting_file(value, key.str(), base_directory);
+  }
+  try {
+    return json.dump();
+  } catch (const nlohmann::json::type_error& error) {
+    throw_config_error(settings.source(), fmt::format("a setting's file is not UTF-8 text: {}", error.what()));
+  }
+}
+
+StageSpec parse_stage(const toml::table& table, const std::filesystem::path& base_directory) {
+  check_keys(table, "pipeline.stages", {"role", "type", "settings"});
+  if (!table.contains("type")) {
+    throw_config_error(table.source(), "pipeline.stages.type is missing");
+  }
+  StageSpec stage{.type = get_string(table.at("type"), "pipeline.stages.type")};
+  stage.role = table.contains("role") ? get_string(table.at("role"), "pipeline.stages.role") : stage.type;
+  if (table.contains("settings")) {
+    stage.settings_json = convert_settings(get_table(table.at("settings"), "pipeline.stages.settings"), base_directory);
+  }
+  return stage;
+}
+
+}  // namespace
+
+PipelineSpec parse_pipeline_config(const toml::table& document, const std::filesystem::path& base_directory) {
+  if (!document.contains("pipeline")) {
+    return make_default_pipeline();
+  }
+  const toml::table& table = get_table(document.at("pipeline"), "pipeline");
+  check_keys(table, "pipeline", {"stages"});
+  const toml::array* const stages = table["stages"].as_array();
+  if (stages == nullptr || stages->empty()) {
+    throw_config_error(table.source(), "pipeline needs at least one [[pipeline.stages]] table");
+  }
+  PipelineSpec pipeline;
+  for (const toml::node& node : *stages) {
+    pipeline.stages.push_back(parse_stage(get_table(node, "each element of pipeline.stages"), base_directory));
+  }
+  return pipeline;
+}
+
+PipelineSpec read_pipeline_config(const std::filesystem::path& path) {
+  try {
+    return parse_pipeline_config(toml::parse_file(path.string()), path.parent_path());
+  } catch (const toml::parse_error& error) {
+    throw_config_error(error.source(), std::string(error.description()));
+  }
+}
+
+}  // namespace eagerpipe

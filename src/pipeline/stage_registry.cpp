@@ -1,0 +1,26 @@
+#include "pipeline/stage_registry.h"
+
+#include <map>
+#include <ranges>
+#include <stdexcept>
+
+#include <fmt/format.h>
+
+#include "stages/reassembly/reassembly_stage.h"
+#include "stages/synthetic/synthetic_stage.h"
+
+namespace eagerpipe {
+
+std::unique_ptr<Stage> create_stage(const StageSpec& spec) {
+  static const std::map<std::string_view, StageFactory> kFactories{
+      {"reassembly", create_reassembly_stage},
+      {"synthetic", create_synthetic_stage},
+  };
+  if (const auto factory = kFactories.find(spec.type); factory != kFactories.end()) {
+    return factory->second(spec.settings_json);
+  }
+  throw std::invalid_argument(fmt::format("unknown stage type \"{}\"; the built-in types are {}", spec.type,
+                                          fmt::join(std::views::keys(kFactories), ", ")));
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "eagerpipe/bytes.h"
+#include "stages/reassembly/capture_framer.h"
+
+namespace eagerpipe {
+
+/// Timestamps are clamped to [0, kMaxTimeNs], the year 2116, so that sums of them cannot overflow.
+inline constexpr int64_t kMaxTimeNs = int64_t{1} << 62;
+
+struct CapturedPacket {
+  static constexpr int64_t kNoTime = -1;
+
+  ByteView bytes;
+  /// No less than bytes.size().
+  uint32_t wire_bytes = 0;
+  uint16_t link_type = 0;
+  int64_t time_ns = kNoTime;
+};
+
+/// Interprets whole pcap records and pcapng blocks, and keeps the current file's interfaces.
+class CaptureParser {
+ public:
+  enum class Outcome : uint8_t {
+    kPacket,
+    kMetadata,
+    kUnknownInterface,
+    /// The block's contents are corrupt, but the next block's position is known.
+    kCorruptContents,
+    kTooManyInterfaces,
+    kLengthMismatch,
+  };
+
+  static constexpr size_t kMaxInterfaceCount = 65'536;
+
+  const CaptureFramer& get_framer() const { return framer_; }
+
+  /// `record` is get_framer().measure(bytes), and all its bytes are present. Sets `packet` if it returns kPacket.
+  Outcome parse(CaptureFramer::Record record, const uint8_t* bytes, CapturedPacket& packet) {
+    if (record.kind == CaptureFramer::Kind::kPcapPacket && !interfaces_.empty()) [[likely]] {
+      parse_pcap_packet({bytes, record.size}, packet);
+      return Outcome::kPacket;
+    }
+    return parse_other(record, bytes, packet);
+  }
+
+  size_t get_state_bytes() const { return interfaces_.size() * sizeof(Interface); }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(framer_, interfaces_);
+  }
+
+ private:
+  struct Interface {
+    int64_t time_offset_s = 0;
+    uint32_t snapshot_length = 0;
+    uint16_t link_type = 0;
+    /// pcapng's if_tsresol: a tick is 10^-n seconds, or 2^-n if the high bit is set.
+    uint8_t time_resolution = 6;
+
+    int64_t convert_to_ns(uint64_t ticks) const;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(time_offset_s, snapshot_length, link_type, time_resolution);
+    }
+  };
+
+  void parse_pcap_packet(ByteView record, CapturedPacket& packet) const {
+    const int64_t tick_ns = framer_.get_format() == CaptureFormat::kPcapNanoseconds ? 1 : 1000;
+    packet.bytes = record.subspan(framer_.get_pcap_record_header_bytes());
+    packet.wire_bytes = std::max<uint32_t>(framer_.load<uint32_t>(&record[12]), packet.bytes.size());
+    packet.link_type = interfaces_[0].link_type;
+    packet.time_ns =
+        framer_.load<uint32_t>(record.data()) * int64_t{1'000'000'000} + framer_.load<uint32_t>(&record[4]) * tick_ns;
+  }
+
+  Outcome parse_other(CaptureFramer::Record record, const uint8_t* bytes, CapturedPacket& packet);
+  Outcome parse_interface_block(ByteView body);
+  Outcome parse_packet_block(ByteView body, bool is_obsolete_type, CapturedPacket& packet) const;
+  Outcome parse_simple_packet_block(ByteView body, CapturedPacket& packet) const;
+
+  CaptureFramer framer_;
+  std::vector<Interface> interfaces_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,161 @@
+#include "stages/reassembly/flow.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "stages/reassembly/byte_order.h"
+#include "stages/reassembly/capture_parser.h"
+#include "stages/reassembly/entropy.h"
+
+namespace eagerpipe {
+namespace {
+
+// Most words of FlowFields are small or zero. A snapshot has each word's byte count in a nibble, then those low bytes.
+constexpr size_t kWordCount = sizeof(FlowFields) / sizeof(uint64_t);
+constexpr size_t kNibbleBytes = (kWordCount + 1) / 2;
+static_assert(sizeof(FlowFields) % sizeof(uint64_t) == 0 && std::has_unique_object_representations_v<FlowFields>);
+
+void write_packed(const FlowFields& fields, ByteWriter& writer) {
+  std::array<uint8_t, kNibbleBytes + sizeof fields> packed;
+  std::fill_n(packed.begin(), kNibbleBytes, 0);
+  size_t size = kNibbleBytes;
+#pragma GCC unroll 2
+  for (size_t index = 0; index < kWordCount; ++index) {
+    const auto word = load_native<uint64_t>(reinterpret_cast<const uint8_t*>(&fields) + index * sizeof(uint64_t));
+    const size_t byte_count = (std::bit_width(word | 1) + 7) / 8 - (word == 0);
+    std::memcpy(&packed[size], &word, sizeof word);
+    size += byte_count;
+    packed[index / 2] |= byte_count << (index % 2 * 4);
+  }
+  writer.write(packed.data(), size);
+}
+
+FlowFields read_packed(ByteReader& reader) {
+  std::array<uint8_t, kNibbleBytes> nibbles;
+  reader.read(nibbles.data(), nibbles.size());
+  std::array<uint64_t, kWordCount> words{};
+  for (size_t index = 0; index < kWordCount; ++index) {
+    reader.read(&words[index], std::min<size_t>(nibbles[index / 2] >> (index % 2 * 4) & 0x0f, sizeof(uint64_t)));
+  }
+  return std::bit_cast<FlowFields>(words);
+}
+
+void count_interval(FlowCounters& counters, int64_t time_ns, bool is_first_interval) {
+  const uint64_t interval_us = std::clamp<int64_t>((time_ns - counters.end_ns) / 1000, 0, UINT32_MAX);
+  counters.min_interval_us =
+      is_first_interval ? interval_us : std::min<uint32_t>(counters.min_interval_us, interval_us);
+  counters.max_interval_us = std::max<uint32_t>(counters.max_interval_us, interval_us);
+  if (__builtin_add_overflow(counters.interval_square_sum_us2, interval_us * interval_us,
+                             &counters.interval_square_sum_us2)) {
+    counters.interval_square_sum_us2 = UINT64_MAX;
+  }
+}
+
+}  // namespace
+
+void Flow::count_packet(Direction direction, const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
+  DirectionCounters& sent = counters.directions[direction];
+  const uint64_t earlier_count = sent.packet_count + counters.directions[get_opposite(direction)].packet_count;
+  if (earlier_count > 0) {
+    count_interval(counters, time_ns, earlier_count == 1);
+  }
+  counters.start_ns = std::min(counters.start_ns, time_ns);
+  counters.end_ns = std::max(counters.end_ns, time_ns);
+  counters.first_offset = std::min(counters.first_offset, origin.first_offset);
+  counters.last_offset = origin.last_offset;
+
+  uint64_t size = origin.wire_bytes;
+  if (origin.record_count > 1) [[unlikely]] {  // Fragments count as simultaneous packets of their mean size.
+    size /= origin.record_count;
+    counters.min_interval_us = 0;
+  }
+  const auto saturated_size = static_cast<uint16_t>(std::min<uint64_t>(size, UINT16_MAX));
+  sent.min_packet_size = sent.packet_count == 0 ? saturated_size : std::min(sent.min_packet_size, saturated_size);
+  sent.max_packet_size = std::max(sent.max_packet_size, saturated_size);
+  sent.packet_count += origin.record_count;
+  sent.byte_count += origin.wire_bytes;
+  sent.packet_size_square_sum += size * origin.wire_bytes;
+  sent.tcp_flags |= packet.tcp_flags;
+
+  if (first_payload_count < counters.first_payload_sizes.size() && packet.payload.get_size() > 0) {
+    const int payload_size = static_cast<int>(std::min<size_t>(packet.payload.get_size(), INT16_MAX));
+    counters.first_payload_sizes[first_payload_count++] = direction == kToServer ? payload_size : -payload_size;
+  }
+}
+
+void Flow::count_payload(Direction direction, ByteView bytes, StreamContext& context) {
+  DirectionCounters& sent = counters.directions[direction];
+  if (sent.payload_bytes == 0) {
+    sent.entropy_millibits = compute_entropy_millibits(bytes);
+  }
+  sent.payload_bytes += bytes.size();
+  if (context.is_in_input(bytes)) [[likely]] {
+    context.get_hasher().add(hashes[direction], bytes);
+  } else {
+    context.get_hasher().add_copy(hashes[direction], bytes);
+  }
+}
+
+FlowIdentity Flow::get_identity(uint64_t first_flow_id) const {
+  constexpr uint64_t kFlowIdMask = (uint64_t{1} << 51) - 1;
+  const bool is_icmp = key.protocol == kIcmp || key.protocol == kIcmpv6;
+  return {.flow_id = (first_flow_id + serial_number) & kFlowIdMask,
+          .client_address = key.addresses[client_index],
+          .server_address = key.addresses[client_index ^ 1],
+          .client_port = key.ports[client_index],
+          .server_port = is_icmp ? uint16_t{icmp_code} : key.ports[client_index ^ 1],
+          .vlan_ids = key.vlan_ids,
+          .tunnel_id = tunnel_id,
+          .tunnel_type = tunnel_type,
+          .ip_version = static_cast<uint8_t>(key.ip_version),
+          .protocol = static_cast<uint8_t>(key.protocol),
+          .is_midstream = is_midstream};
+}
+
+FlowState Flow::get_state() const {
+  if (is_closed()) {
+    return FlowState::kClosed;
+  }
+  const bool is_two_way =
+      counters.directions[kToServer].packet_count > 0 && counters.directions[kToClient].packet_count > 0;
+  return is_two_way ? FlowState::kEstablished : FlowState::kNew;
+}
+
+void Flow::save(ByteWriter& writer) const {
+  write_packed(*this, writer);
+  for (const Direction direction : {kToServer, kToClient}) {
+    if (counters.directions[direction].payload_bytes > 0) {
+      hashes[direction].save(writer);
+    }
+  }
+  const uint8_t buffer_mask = (out_of_order[kToServer] ? 1 : 0) | (out_of_order[kToClient] ? 2 : 0);
+  writer.write(&buffer_mask, sizeof buffer_mask);
+  for (const auto& buffer : out_of_order) {
+    if (buffer) {
+      buffer->save(writer);
+    }
+  }
+}
+
+void Flow::load(ByteReader& reader) {
+  static_cast<FlowFields&>(*this) = read_packed(reader);
+  if (client_index > 1 || counters.start_ns < 0 || counters.end_ns < counters.start_ns ||
+      counters.end_ns > kMaxTimeNs || tunnel_type > TunnelType::kGtpu) {
+    throw FormatError("a flow's client index, times or tunnel type are out of range");
+  }
+  for (const Direction direction : {kToServer, kToClient}) {
+    if (counters.directions[direction].payload_bytes > 0) {
+      hashes[direction].load(reader);
+    }
+  }
+  uint8_t buffer_mask = 0;
+  reader(buffer_mask);
+  for (const Direction direction : {kToServer, kToClient}) {
+    if ((buffer_mask >> direction & 1) != 0) {
+      out_of_order[direction] = std::make_unique<SegmentBuffer>();
+      out_of_order[direction]->load(reader);
+    }
+  }
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,257 @@
+#include "stages/reassembly/flow_tracker.h"
+
+#include <algorithm>
+#include <functional>
+
+#include <xxhash.h>
+
+namespace eagerpipe {
+namespace {
+
+/// Also the longest time for which a timer is set, so that a close never has to move one.
+constexpr uint64_t kClosedTimeoutNs = 30 * kSecondNs;
+constexpr uint64_t kUpdateIntervalNs = 60 * kSecondNs;
+
+/// An ICMP request and its reply get mirrored ports, so they form one flow. Other messages are one-way.
+std::array<uint16_t, 2> get_key_ports(const DecodedPacket& packet) {
+  if (packet.protocol != kIcmp && packet.protocol != kIcmpv6) [[likely]] {
+    return {packet.source_port, packet.destination_port};
+  }
+  const auto counterpart = get_icmp_counterpart_type(packet.protocol, packet.source_port);
+  return {packet.source_port, static_cast<uint16_t>(counterpart ? *counterpart : 256 + packet.destination_port)};
+}
+
+/// Orders the endpoints, so that both directions have one key. Any fixed order does.
+uint8_t get_source_index(const DecodedPacket& packet, std::array<uint16_t, 2> ports) {
+  if (ports[0] != ports[1]) [[likely]] {
+    return ports[0] > ports[1] ? 1 : 0;
+  }
+  const size_t address_bytes = packet.ip_version == 4 ? 4 : 16;
+  return std::memcmp(packet.addresses, packet.addresses + address_bytes, address_bytes) > 0 ? 1 : 0;
+}
+
+/// Decides for a flow's first packet. Without a handshake, a system or registered port is taken for the server's.
+bool is_from_server(const DecodedPacket& packet) {
+  const auto is_source_below = [&](uint16_t port) {
+    return packet.source_port < port && packet.destination_port >= port;
+  };
+  if (packet.protocol == kUdp) {
+    return is_source_below(1024);
+  }
+  if ((packet.tcp_flags & kSyn) != 0) {
+    return (packet.tcp_flags & kAck) != 0;
+  }
+  return packet.protocol == kTcp && (is_source_below(1024) || is_source_below(32768));
+}
+
+uint64_t compute_first_flow_id(const StreamInfo& stream) {
+  const Bytes identity = encode(stream);
+  return XXH3_64bits(identity.data(), identity.size());
+}
+
+}  // namespace
+
+FlowTracker::FlowTracker(const StreamInfo& stream, StreamContext& context)
+    : context_(context), tcp_(context), first_flow_id_(compute_first_flow_id(stream)) {}
+
+void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
+  const auto ports = get_key_ports(packet);
+  const uint8_t source_index = get_source_index(packet, ports);
+  FlowKey key = make_address_key(packet, source_index);
+  key.ports = {ports[source_index], ports[source_index ^ 1]};
+
+  const auto position = flows_.find(key);
+  const bool is_new = position == flows_.end();
+  Flow& flow = is_new ? create_flow(key, source_index, packet, time_ns) : **position;
+  const auto get_direction = [&] { return static_cast<Direction>(source_index ^ flow.client_index); };
+  flow.is_recently_used = is_new ? 0 : 1;
+  if ((packet.tcp_flags & kSyn) != 0 && TcpReassembler::is_new_connection(flow, get_direction(), packet)) {
+    emit_flow_end(flow, FlowEndReason::kTcpReuse);
+    flow = Flow{{.key = key, .index = flow.index}};
+    start_flow(flow, source_index, packet, time_ns);
+  }
+
+  const Direction direction = get_direction();
+  flow.last_packet_clock_ns = context_.get_clock_ns();
+  flow.count_packet(direction, packet, origin, time_ns);
+  if (packet.protocol == kTcp) {
+    tcp_.add_segment(flow, direction, packet);
+    tcp_.skip_lost_bytes(flow);
+  } else {
+    add_datagram(flow, direction, packet.payload);
+  }
+  if (flow.last_packet_clock_ns - flow.last_update_clock_ns >= kUpdateIntervalNs && !flow.is_closed()) [[unlikely]] {
+    flow.last_update_clock_ns = flow.last_packet_clock_ns;
+    context_.emit(FlowUpdateRecord{summarize(flow, FlowEndReason::kNone)});
+  }
+}
+
+Flow& FlowTracker::create_flow(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns) {
+  while ((timers_.size() + 1) * kFlowStateBytes > context_.get_settings().get_max_flow_bytes()) {
+    evict_flow();
+  }
+  auto owner = std::make_unique_for_overwrite<Flow>();
+  Flow& flow = *owner;
+  flow.key = key;
+  if (free_indexes_.empty()) {
+    flow.index = timers_.size();
+  } else {
+    flow.index = free_indexes_.back();
+    free_indexes_.pop_back();
+  }
+  start_flow(flow, source_index, packet, time_ns);
+  flows_.insert(&flow);
+  set_timer(std::move(owner));
+  return flow;
+}
+
+void FlowTracker::start_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns) {
+  flow.last_packet_clock_ns = flow.last_update_clock_ns = context_.get_clock_ns();
+  flow.serial_number = started_flow_count_++;
+  flow.tunnel_id = packet.tunnel_id;
+  flow.tunnel_type = packet.tunnel_type;
+  flow.client_index = source_index ^ (is_from_server(packet) ? 1 : 0);
+  flow.is_midstream = packet.protocol == kTcp && (packet.tcp_flags & kSyn) == 0 ? 1 : 0;
+  flow.icmp_code = static_cast<uint8_t>(packet.destination_port);
+  flow.counters.start_ns = flow.counters.end_ns = time_ns;
+  flow.counters.first_offset = UINT64_MAX;
+  context_.emit(
+      FlowStartRecord{.time_ns = time_ns, .flow_index = flow.index, .identity = flow.get_identity(first_flow_id_)});
+}
+
+void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payload) {
+  DirectionCounters& sent = flow.counters.directions[direction];
+  sent.gap_bytes += payload.missing_bytes;
+  if (payload.captured.empty()) {
+    return;
+  }
+  if (context_.get_settings().forwards_all_payload || is_datagram_decodable(payload.captured, sent.packet_count)) {
+    emit_payload(flow, direction, payload.captured, context_);
+  }
+  flow.count_payload(direction, payload.captured, context_);
+}
+
+FlowSummary FlowTracker::summarize(const Flow& flow, FlowEndReason reason) const {
+  return {.time_ns = context_.get_time_ns(),
+          .flow_index = flow.index,
+          .state = flow.get_state(),
+          .reason = reason,
+          .identity = flow.get_identity(first_flow_id_),
+          .counters = flow.counters};
+}
+
+void FlowTracker::emit_flow_end(Flow& flow, FlowEndReason reason) {
+  tcp_.finish_flow(flow);
+  PayloadHasher& hasher = context_.get_hasher();
+  context_.emit(FlowEndRecord{summarize(flow, reason),
+                              {hasher.finish(flow.hashes[kToServer]), hasher.finish(flow.hashes[kToClient])}});
+}
+
+void FlowTracker::remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason) {
+  emit_flow_end(*flow, reason);
+  flows_.erase(flow.get());
+  free_indexes_.push_back(flow->index);
+  if (timers_.empty()) {  // An idle stream keeps nothing of its busiest time.
+    flows_ = decltype(flows_)();
+    timers_ = std::vector<Timer>();
+    free_indexes_ = std::vector<uint32_t>();
+  }
+}
+
+/// The second-chance policy: a flood of one-packet flows evicts its own flows, not the active ones.
+void FlowTracker::evict_flow() {
+  std::unique_ptr<Flow> flow = pop_timer();
+  while (flow->is_recently_used != 0 && get_deadline_ns(*flow) > context_.get_clock_ns()) {
+    set_timer(std::move(flow));
+    flow = pop_timer();
+  }
+  context_.count_anomaly(Anomaly::kFlowEvicted);
+  remove_flow(std::move(flow), FlowEndReason::kForced);
+}
+
+bool FlowTracker::shut_down_flow() {
+  if (timers_.empty()) {
+    return false;
+  }
+  remove_flow(pop_timer(), FlowEndReason::kShutdown);
+  return true;
+}
+
+uint64_t FlowTracker::get_deadline_ns(const Flow& flow) const {
+  const ReassemblySettings& settings = context_.get_settings();
+  if (flow.key.protocol != kTcp) {
+    return flow.last_packet_clock_ns + settings.other_timeout_ns;
+  }
+  return flow.last_packet_clock_ns +
+         (flow.is_closed() ? std::min(kClosedTimeoutNs, settings.tcp_timeout_ns) : settings.tcp_timeout_ns);
+}
+
+void FlowTracker::set_timer(std::unique_ptr<Flow> flow) {
+  flow->is_recently_used = 0;
+  const uint64_t clock_ns = std::min(get_deadline_ns(*flow), context_.get_clock_ns() + kClosedTimeoutNs);
+  timers_.push_back({clock_ns, timer_count_++, std::move(flow)});
+  std::push_heap(timers_.begin(), timers_.end(), std::greater());
+}
+
+std::unique_ptr<Flow> FlowTracker::pop_timer() {
+  std::pop_heap(timers_.begin(), timers_.end(), std::greater());
+  std::unique_ptr<Flow> flow = std::move(timers_.back().flow);
+  timers_.pop_back();
+  if (!timers_.empty()) {
+    prefetch_flow(*timers_.front().flow);
+  }
+  return flow;
+}
+
+void FlowTracker::fire_timer() {
+  std::unique_ptr<Flow> flow = pop_timer();
+  if (get_deadline_ns(*flow) <= context_.get_clock_ns()) {
+    remove_flow(std::move(flow), FlowEndReason::kTimeout);
+  } else {
+    tcp_.skip_lost_bytes(*flow);
+    set_timer(std::move(flow));
+  }
+}
+
+void FlowTracker::save(ByteWriter& writer) const {
+  constexpr size_t kPrefetchDistance = 4;
+  writer(started_flow_count_, timer_count_, free_indexes_, static_cast<uint32_t>(timers_.size()));
+  for (size_t index = 0; index < timers_.size(); ++index) {
+    prefetch_flow(*timers_[std::min(index + kPrefetchDistance, timers_.size() - 1)].flow);
+    const Timer& timer = timers_[index];
+    const std::array<uint64_t, 2> order{timer.clock_ns, timer.serial_number};
+    writer.write(&order, sizeof order);
+    timer.flow->save(writer);
+  }
+}
+
+void FlowTracker::load(ByteReader& reader) {
+  uint32_t flow_count = 0;
+  reader(started_flow_count_, timer_count_, free_indexes_, flow_count);
+  reader.require(size_t{flow_count} * 2 * sizeof(uint64_t));
+  flows_.reserve(flow_count);
+  timers_.resize(flow_count);
+  std::vector<bool> is_index_used(flow_count + free_indexes_.size());
+  const auto claim_index = [&](uint32_t index) {
+    if (index >= is_index_used.size() || is_index_used[index]) {
+      throw FormatError("flow index " + std::to_string(index) + " is out of range or occurs twice");
+    }
+    is_index_used[index] = true;
+  };
+  std::ranges::for_each(free_indexes_, claim_index);
+  for (Timer& timer : timers_) {
+    timer.flow = std::make_unique_for_overwrite<Flow>();
+    reader(timer.clock_ns, timer.serial_number);
+    timer.flow->load(reader);
+    claim_index(timer.flow->index);
+    if (!flows_.insert(timer.flow.get()).second) {
+      throw FormatError("a flow key occurs twice");
+    }
+    tcp_.add_restored_flow(*timer.flow);
+  }
+  if (!std::is_heap(timers_.begin(), timers_.end(), std::greater())) {
+    throw FormatError("the flow timers are out of order");
+  }
+}
+
+}  // namespace eagerpipe

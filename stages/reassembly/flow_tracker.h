@@ -1,0 +1,98 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "eagerpipe/stream.h"
+#include "stages/reassembly/flow.h"
+#include "stages/reassembly/stream_context.h"
+#include "stages/reassembly/tcp_reassembler.h"
+
+namespace eagerpipe {
+
+/// One stream's flows: assigns packets to them, and ends them by timeout, at the state limit or with the stream.
+///
+/// Each flow has one timer in a heap. A packet does not move the timer: a timer that fires early is set again. The
+/// heap gives every order that the output depends on; the hash table is never iterated.
+class FlowTracker {
+ public:
+  FlowTracker(const StreamInfo& stream, StreamContext& context);
+
+  void add_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns);
+
+  /// Ends the flows that timed out.
+  void expire() {
+    while (!timers_.empty() && timers_.front().clock_ns <= context_.get_clock_ns()) [[unlikely]] {
+      fire_timer();
+    }
+  }
+
+  /// Ends one flow because the stream ends. Returns false if there was none.
+  bool shut_down_flow();
+
+  size_t get_state_bytes() const { return timers_.size() * kFlowStateBytes + tcp_.get_state_bytes(); }
+
+  void save(ByteWriter& writer) const;
+  void load(ByteReader& reader);
+
+ private:
+  /// A Flow, its allocation header, and its share of the heap and the hash table. Eviction depends on this constant.
+  static constexpr size_t kFlowStateBytes = 640;
+  static_assert(sizeof(Flow) + 64 <= kFlowStateBytes);
+
+  struct Timer {
+    uint64_t clock_ns = 0;
+    /// Orders equal times, first set first.
+    uint64_t serial_number = 0;
+    std::unique_ptr<Flow> flow;
+
+    bool operator>(const Timer& other) const {
+      return clock_ns != other.clock_ns ? clock_ns > other.clock_ns : serial_number > other.serial_number;
+    }
+  };
+
+  /// The standard hash is seeded per process, so traffic cannot be built to collide.
+  struct KeyHash {
+    using is_transparent = void;
+    size_t operator()(const FlowKey& key) const {
+      return absl::Hash<std::string_view>()({reinterpret_cast<const char*>(&key), sizeof key});
+    }
+    size_t operator()(const Flow* flow) const { return (*this)(flow->key); }
+  };
+
+  struct KeyEqual {
+    using is_transparent = void;
+    bool operator()(const Flow* flow, const FlowKey& key) const { return flow->key == key; }
+    bool operator()(const Flow* left, const Flow* right) const { return left == right || left->key == right->key; }
+  };
+
+  Flow& create_flow(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
+
+  /// Fills in a flow that has only its key and index.
+  void start_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
+  void add_datagram(Flow& flow, Direction direction, PacketBytes payload);
+  FlowSummary summarize(const Flow& flow, FlowEndReason reason) const;
+  void emit_flow_end(Flow& flow, FlowEndReason reason);
+  void remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason);
+  void evict_flow();
+
+  uint64_t get_deadline_ns(const Flow& flow) const;
+  void set_timer(std::unique_ptr<Flow> flow);
+  std::unique_ptr<Flow> pop_timer();
+  void fire_timer();
+
+  StreamContext& context_;
+  absl::flat_hash_set<Flow*, KeyHash, KeyEqual> flows_;
+  /// A min-heap that owns the flows.
+  std::vector<Timer> timers_;
+  TcpReassembler tcp_;
+  /// With the flows' indexes, these are 0 to timers_.size() + free_indexes_.size() - 1.
+  std::vector<uint32_t> free_indexes_;
+  uint64_t first_flow_id_;
+  uint64_t started_flow_count_ = 0;
+  uint64_t timer_count_ = 0;
+};
+
+}  // namespace eagerpipe

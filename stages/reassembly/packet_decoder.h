@@ -1,0 +1,72 @@
+// Decodes link layers, tunnels and IP down to the innermost transport header. Stateless; checksums are ignored.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "eagerpipe/records.h"
+
+namespace eagerpipe {
+
+/// The captured part of a header's payload, and the size of the part that the snapshot length cut off.
+struct PacketBytes {
+  ByteView captured;
+  uint32_t missing_bytes = 0;
+
+  size_t get_size() const { return captured.size() + missing_bytes; }
+
+  /// Drops a prefix of `size` <= get_size() bytes.
+  PacketBytes skip(size_t size) const {
+    if (size <= captured.size()) {
+      return {captured.subspan(size), missing_bytes};
+    }
+    return {{}, static_cast<uint32_t>(get_size() - size)};
+  }
+
+  /// Applies a header's length field: drops padding, or notes missing bytes.
+  PacketBytes resize(size_t size) const {
+    if (size <= captured.size()) {
+      return {captured.first(size), 0};
+    }
+    return {captured, static_cast<uint32_t>(size - captured.size())};
+  }
+};
+
+struct DecodedPacket {
+  /// 4 or 16 bytes in the captured packet: the source address, followed by the destination address.
+  const uint8_t* addresses = nullptr;
+  PacketBytes payload;
+  std::array<uint16_t, 2> vlan_ids{};
+  uint32_t tunnel_id = 0;
+  TunnelType tunnel_type = TunnelType::kNone;
+  uint8_t ip_version = 0;
+  uint8_t protocol = 0;
+  uint8_t tcp_flags = 0;
+  /// The type and the code for ICMP.
+  uint16_t source_port = 0;
+  uint16_t destination_port = 0;
+  uint32_t sequence_number = 0;
+  uint32_t acknowledgment_number = 0;
+  uint32_t fragment_id = 0;
+  uint16_t fragment_offset = 0;
+  bool has_more_fragments = false;
+  uint8_t tunnel_depth = 0;
+};
+
+enum class DecodeStatus : uint8_t {
+  kDecoded,
+  /// `payload` is an IP fragment's data, and the fields from `tcp_flags` to `acknowledgment_number` are not set.
+  kFragment,
+  kUnsupportedLinkType,
+  kNotIp,
+  kTruncatedHeader,
+  kInvalidHeader,
+};
+
+/// `packet` starts out default-constructed. A tunnel whose contents cannot be decoded is itself the innermost packet.
+DecodeStatus decode_packet(uint16_t link_type, PacketBytes frame, DecodedPacket& packet);
+
+/// Continues with the reassembled payload of the datagram that the fragment in `packet` completed.
+DecodeStatus decode_reassembled(PacketBytes datagram, DecodedPacket& packet);
+
+}  // namespace eagerpipe

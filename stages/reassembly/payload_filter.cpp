@@ -1,0 +1,166 @@
+#include "stages/reassembly/payload_filter.h"
+
+#include <algorithm>
+#include <charconv>
+#include <optional>
+
+#include "stages/reassembly/byte_order.h"
+
+namespace eagerpipe {
+namespace {
+
+/// Two ClientHellos of the largest record size, as after a HelloRetryRequest.
+constexpr uint64_t kClientHelloPrefixBytes = 32U << 10;
+constexpr uint64_t kOtherTlsPrefixBytes = 512;
+constexpr uint64_t kSshPrefixBytes = 1024;
+constexpr uint64_t kAlwaysForwardedDatagramCount = 8;
+constexpr uint64_t kMaxBodyBytes = uint64_t{1} << 55;
+constexpr std::string_view kHttpVersion = "HTTP/1.";
+
+/// Returns how many bytes to forward if `bytes` start an encrypted protocol, or else 0.
+uint64_t get_encrypted_prefix_bytes(ByteView bytes) {
+  if (to_text(bytes).starts_with("SSH-")) {
+    return kSshPrefixBytes;
+  }
+  const bool is_tls = bytes.size() >= 6 && bytes[0] >= 20 && bytes[0] <= 23 && bytes[1] == 3 && bytes[2] <= 4 &&
+                      load_big_endian<uint16_t>(&bytes[3]) <= (16U << 10) + 2048;
+  if (!is_tls) {
+    return 0;
+  }
+  return bytes[0] == 22 && bytes[5] == 1 ? kClientHelloPrefixBytes : kOtherTlsPrefixBytes;
+}
+
+/// `name` is lowercase letters and punctuation.
+bool has_field_name(std::string_view line, std::string_view name) {
+  return line.size() >= name.size() && std::equal(name.begin(), name.end(), line.begin(),
+                                                  [](char left, char right) { return left == (right | 0x20); });
+}
+
+std::optional<uint64_t> parse_content_length(std::string_view value) {
+  value.remove_prefix(std::min(value.find_first_not_of(' '), value.size()));
+  uint64_t length = 0;
+  const auto [end, error] = std::from_chars(value.data(), value.data() + value.size(), length);
+  if (error != std::errc() || end != value.data() + value.size() || length > kMaxBodyBytes) {
+    return std::nullopt;
+  }
+  return length;
+}
+
+/// Removes and returns a line that ends with CRLF.
+std::optional<std::string_view> take_line(std::string_view& text) {
+  const size_t end = text.find('\n');
+  if (end == std::string_view::npos || end == 0 || text[end - 1] != '\r') {
+    return std::nullopt;
+  }
+  const std::string_view line = text.substr(0, end - 1);
+  text.remove_prefix(end + 1);
+  return line;
+}
+
+struct HttpFraming {
+  size_t head_bytes = 0;
+  uint64_t body_bytes = 0;
+  bool is_response = false;
+};
+
+/// Succeeds only if `text` starts with a whole HTTP/1 head that gives the body's length without ambiguity.
+std::optional<HttpFraming> parse_http_framing(std::string_view text) {
+  std::string_view rest = text;
+  const auto start_line = take_line(rest);
+  if (!start_line || start_line->size() < 12) {
+    return std::nullopt;
+  }
+  const bool is_response = start_line->starts_with(kHttpVersion);
+  if (!is_response && !start_line->substr(start_line->size() - 8).starts_with(kHttpVersion)) {
+    return std::nullopt;
+  }
+  constexpr std::string_view kContentLength = "content-length:";
+  std::optional<uint64_t> body_bytes;
+  for (auto line = take_line(rest); line != ""; line = take_line(rest)) {
+    if (!line || has_field_name(*line, "transfer-encoding")) {
+      return std::nullopt;
+    }
+    if (has_field_name(*line, kContentLength)) {
+      const bool is_repeated = body_bytes.has_value();
+      body_bytes = parse_content_length(line->substr(kContentLength.size()));
+      if (is_repeated || !body_bytes) {
+        return std::nullopt;
+      }
+    }
+  }
+  if (is_response) {
+    const std::string_view status = start_line->substr(9, 3);
+    if (status[0] == '1' || status == "204" || status == "304") {
+      body_bytes = 0;
+    } else if (!body_bytes) {
+      return std::nullopt;
+    }
+  }
+  return HttpFraming{text.size() - rest.size(), body_bytes.value_or(0), is_response};
+}
+
+}  // namespace
+
+size_t TcpPayloadFilter::start_message(ByteView bytes) {
+  if (const uint64_t prefix_bytes = get_encrypted_prefix_bytes(bytes); prefix_bytes > 0) {
+    mode_ = Mode::kPrefix;
+    boundary_ += prefix_bytes;
+    return 0;
+  }
+  const auto framing = parse_http_framing(to_text(bytes));
+  if (!framing) {
+    mode_ = Mode::kEverything;
+    return 0;
+  }
+  mode_ = framing->is_response ? Mode::kPossibleResponseBody : Mode::kMessages;
+  body_bytes_ = framing->body_bytes;
+  boundary_ += framing->head_bytes + (framing->is_response ? 0 : framing->body_bytes);
+  return framing->head_bytes;
+}
+
+ByteView TcpPayloadFilter::select_part(uint64_t offset, ByteView bytes) {
+  // Indexes into `bytes`. A body between two heads is forwarded with them.
+  size_t start = mode_ == Mode::kMessages && boundary_ > offset ? std::min(boundary_ - offset, bytes.size()) : 0;
+  size_t end = start;
+  while (mode_ == Mode::kMessages || mode_ == Mode::kPossibleResponseBody) {
+    if (boundary_ < offset) {  // The boundary was in a gap.
+      mode_ = Mode::kEverything;
+      break;
+    }
+    const uint64_t index = boundary_ - offset;
+    if (index >= bytes.size()) {
+      return bytes.subspan(start, end - start);
+    }
+    const ByteView rest = bytes.subspan(index);
+    if (mode_ == Mode::kMessages) {
+      end = index + start_message(rest);
+    } else if (const std::string_view text = to_text(rest); body_bytes_ == 0) {
+      mode_ = Mode::kMessages;
+    } else if (kHttpVersion.starts_with(text.substr(0, kHttpVersion.size()))) {
+      mode_ = Mode::kEverything;
+    } else {
+      // The decoder needs the first bytes to draw the same conclusion if it did not see the request.
+      end = index + std::min<uint64_t>({kHttpVersion.size() + 1, body_bytes_, rest.size()});
+      mode_ = Mode::kMessages;
+      boundary_ += body_bytes_;
+    }
+  }
+  end = mode_ == Mode::kPrefix ? std::min(boundary_ - offset, bytes.size()) : bytes.size();
+  return bytes.subspan(start, end - start);
+}
+
+bool is_datagram_decodable(ByteView payload, uint64_t packet_count) {
+  if (packet_count <= kAlwaysForwardedDatagramCount) {
+    return true;
+  }
+  if (payload.size() < 12) {
+    return false;
+  }
+  // Each of a DNS header's four record counts is below 256 in a datagram.
+  const bool may_be_dns = (payload[4] | payload[6] | payload[8] | payload[10]) == 0 && (payload[5] | payload[7]) != 0;
+  const auto version = load_big_endian<uint32_t>(&payload[1]);
+  const bool is_quic_long_header = (payload[0] & 0x80) != 0 && (version == 1 || version == 0x6b3343cf);
+  return may_be_dns || is_quic_long_header;
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,265 @@
+#include "stages/reassembly/reassembly_stage.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "stages/reassembly/capture_parser.h"
+#include "stages/reassembly/flow_tracker.h"
+#include "stages/reassembly/fragment_table.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr uint8_t kSnapshotVersion = 1;
+constexpr size_t kPrefixBytes = CaptureFramer::kPrefixBytes;
+
+Anomaly get_anomaly(DecodeStatus status) {
+  switch (status) {
+    case DecodeStatus::kUnsupportedLinkType:
+      return Anomaly::kUnsupportedLinkType;
+    case DecodeStatus::kNotIp:
+      return Anomaly::kNotIp;
+    case DecodeStatus::kTruncatedHeader:
+      return Anomaly::kTruncatedHeader;
+    default:
+      return Anomaly::kInvalidHeader;
+  }
+}
+
+class ReassemblyProcessor final : public StreamProcessor {
+ public:
+  ReassemblyProcessor(const ReassemblySettings& settings, PayloadHasher& hasher, const StreamInfo& stream,
+                      ByteView snapshot)
+      : context_(settings, hasher), flows_(stream, context_) {
+    if (!snapshot.empty()) {
+      restore(snapshot);
+    }
+  }
+
+  void begin_chunk(const ChunkInfo& chunk, StageOutput& output) override {
+    context_.begin_call({}, output);
+    has_finished_chunk_ = false;
+    if (chunk.is_quarantined) {
+      emit_error(fmt::format("chunk {} ({} bytes at offset {}) made a stage fail and is quarantined", chunk.sequence,
+                             chunk.byte_count, chunk.offset));
+      partial_ = Bytes();
+      offset_ = chunk.offset + chunk.byte_count;
+    }
+  }
+
+  size_t process(ByteView input, StageOutput& output) override {
+    context_.begin_call(input, output);
+    if (!context_.drain_backlog()) {
+      return 0;
+    }
+    ByteView rest = input;
+    while (!rest.empty() && !output.is_full()) {
+      const size_t size = partial_.empty() ? consume_record(rest) : 0;
+      rest = rest.subspan(size > 0 ? size : extend_partial(rest));
+    }
+    context_.get_hasher().flush();
+    return input.size() - rest.size();
+  }
+
+  bool finish_chunk(const ChunkInfo& chunk, StageOutput& output) override {
+    context_.begin_call({}, output);
+    if (context_.drain_backlog() && !has_finished_chunk_) {
+      if (std::min(chunk.time_ns, kMaxTimeNs) > context_.get_time_ns()) {
+        advance_time(std::min(chunk.time_ns, kMaxTimeNs));
+      }
+      has_finished_chunk_ = !chunk.is_last || finish_stream(output);
+      if (has_finished_chunk_) {
+        context_.emit(ChunkSummaryRecord{context_.get_time_ns(), std::exchange(packet_count_, 0),
+                                         context_.take_undecoded_packet_count()});
+      }
+      context_.get_hasher().flush();
+    }
+    return has_finished_chunk_ && context_.drain_backlog();
+  }
+
+  void write_snapshot(Bytes& snapshot) const override {
+    snapshot.reserve(snapshot.size() + get_state_bytes() / 2);
+    ByteWriter{snapshot}(kSnapshotVersion, offset_, is_skipping_, partial_, parser_, context_, fragments_, flows_);
+  }
+
+  size_t get_state_bytes() const override {
+    return sizeof *this + partial_.size() + parser_.get_state_bytes() + fragments_.get_state_bytes() +
+           flows_.get_state_bytes();
+  }
+
+ private:
+  void restore(ByteView snapshot) {
+    if (snapshot[0] != kSnapshotVersion) {
+      throw FormatError(fmt::format("reassembly snapshot has version {}; expected {}", snapshot[0], kSnapshotVersion));
+    }
+    ByteReader{snapshot.subspan(1)}(offset_, is_skipping_, partial_, parser_, context_, fragments_, flows_);
+    if (partial_.size() >= get_required_bytes(partial_)) {
+      throw FormatError("reassembly snapshot holds a whole capture record as a partial one");
+    }
+  }
+
+  /// How many bytes consume_record needs, as far as `bytes` tell.
+  size_t get_required_bytes(ByteView bytes) const {
+    return bytes.size() < kPrefixBytes
+               ? kPrefixBytes
+               : std::max<size_t>(parser_.get_framer().measure(bytes.data()).size, kPrefixBytes);
+  }
+
+  /// Copies a record that straddles calls, and handles it once it is whole. Returns the size taken from `input`.
+  size_t extend_partial(ByteView input) {
+    const size_t size = std::min(get_required_bytes(partial_) - partial_.size(), input.size());
+    append_bytes(partial_, input.first(size));
+    if (const size_t consumed_bytes = consume_record(partial_); consumed_bytes > 0) {
+      partial_ = Bytes(partial_.begin() + static_cast<ptrdiff_t>(consumed_bytes), partial_.end());
+      // While skipping, one byte is consumed. If the others all came from `input`, parsing in place can resume.
+      if (partial_.size() <= size) {
+        return size - std::exchange(partial_, {}).size();
+      }
+    }
+    return size;
+  }
+
+  /// Handles the record at the start of `bytes` and returns its size, or returns 0 if it is incomplete.
+  size_t consume_record(ByteView bytes) {
+    if (bytes.size() < kPrefixBytes) {
+      return 0;
+    }
+    const CaptureFramer::Record record = parser_.get_framer().measure(bytes.data());
+    if (record.kind == CaptureFramer::Kind::kInvalid) [[unlikely]] {
+      if (!is_skipping_) {
+        skip_to_next_file(parser_.get_framer().describe_invalid_record(bytes.data()));
+      }
+      ++offset_;
+      return 1;
+    }
+    if (record.size > bytes.size()) {
+      return 0;
+    }
+    __builtin_prefetch(bytes.data() + record.size);
+    CapturedPacket packet;
+    if (const auto outcome = parser_.parse(record, bytes.data(), packet); outcome == CaptureParser::Outcome::kPacket) {
+      handle_packet(packet);
+    } else {
+      handle_other_record(outcome);
+    }
+    offset_ += record.size;
+    return record.size;
+  }
+
+  void handle_other_record(CaptureParser::Outcome outcome) {
+    using enum CaptureParser::Outcome;
+    is_skipping_ = false;
+    if (outcome == kUnknownInterface) {
+      ++packet_count_;
+      context_.count_undecoded(Anomaly::kUnknownInterface, 1);
+    } else if (outcome == kCorruptContents) {
+      emit_error(fmt::format("corrupt pcapng block at offset {}: its contents exceed its length", offset_));
+    } else if (outcome == kTooManyInterfaces) {
+      skip_to_next_file(fmt::format("pcapng section has more than {} interfaces", CaptureParser::kMaxInterfaceCount));
+    } else if (outcome == kLengthMismatch) {
+      skip_to_next_file("corrupt pcapng block: its leading and trailing lengths differ");
+    }
+  }
+
+  void skip_to_next_file(std::string_view cause) {
+    emit_error(fmt::format("{} (offset {}); input is skipped until the next file header", cause, offset_));
+    parser_ = {};
+    is_skipping_ = true;
+  }
+
+  void handle_packet(const CapturedPacket& captured) {
+    ++packet_count_;
+    const int64_t time_ns = captured.time_ns == CapturedPacket::kNoTime ? context_.get_time_ns() : captured.time_ns;
+    advance_time(time_ns);
+    const PacketBytes frame{captured.bytes, static_cast<uint32_t>(captured.wire_bytes - captured.bytes.size())};
+    DecodedPacket packet;
+    const DecodeStatus status = decode_packet(captured.link_type, frame, packet);
+    handle_decoded(status, packet, {offset_, offset_, 1, captured.wire_bytes}, time_ns);
+  }
+
+  void handle_decoded(DecodeStatus status, DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
+    if (status == DecodeStatus::kDecoded) [[likely]] {
+      flows_.add_packet(packet, origin, time_ns);
+    } else if (status == DecodeStatus::kFragment) {
+      handle_fragment(packet, origin, time_ns);
+    } else {
+      context_.count_undecoded(get_anomaly(status), origin.record_count);
+    }
+  }
+
+  void handle_fragment(DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
+    if (const auto datagram = fragments_.add(packet, origin, context_)) {
+      const DecodeStatus status = decode_reassembled({datagram->captured, datagram->missing_bytes}, packet);
+      handle_decoded(status, packet, datagram->origin, time_ns);
+    }
+  }
+
+  void advance_time(int64_t time_ns) {
+    context_.observe_time(time_ns);
+    flows_.expire();
+    fragments_.expire(context_.get_clock_ns(), context_);
+    if (context_.are_anomalies_due()) [[unlikely]] {
+      context_.emit_anomalies();
+    }
+  }
+
+  /// Returns false, if the output is full, to be called again.
+  bool finish_stream(const StageOutput& output) {
+    while (flows_.shut_down_flow()) {
+      if (output.is_full()) {
+        return false;
+      }
+    }
+    fragments_.expire(UINT64_MAX, context_);
+    context_.emit_anomalies();
+    if (is_skipping_) {
+      return true;
+    }
+    if (offset_ == 0 && partial_.size() < kPrefixBytes) {
+      emit_error(fmt::format("not a pcap or pcapng capture: it has only {} bytes", partial_.size()));
+    } else if (!partial_.empty()) {
+      emit_error(
+          fmt::format("truncated capture: it ends {} bytes into the record at offset {}", partial_.size(), offset_));
+    }
+    return true;
+  }
+
+  void emit_error(std::string_view message) { context_.emit(ErrorRecord{context_.get_time_ns()}, to_bytes(message)); }
+
+  /// The stream offset of the current record.
+  uint64_t offset_ = 0;
+  uint32_t packet_count_ = 0;
+  /// After damage, until the next file header.
+  bool is_skipping_ = false;
+  bool has_finished_chunk_ = false;
+  /// The start of the current record, if it did not arrive whole.
+  Bytes partial_;
+  CaptureParser parser_;
+  StreamContext context_;
+  FlowTracker flows_;
+  FragmentTable fragments_;
+};
+
+class ReassemblyStage final : public Stage {
+ public:
+  explicit ReassemblyStage(const ReassemblySettings& settings) : settings_(settings) {}
+
+  std::unique_ptr<StreamProcessor> create_processor(const StreamInfo& stream, uint32_t /*pipeline_version*/,
+                                                    ByteView snapshot) override {
+    return std::make_unique<ReassemblyProcessor>(settings_, hasher_, stream, snapshot);
+  }
+
+ private:
+  ReassemblySettings settings_;
+  /// Empty between calls.
+  PayloadHasher hasher_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stage> create_reassembly_stage(std::string_view settings_json) {
+  return std::make_unique<ReassemblyStage>(parse_reassembly_settings(settings_json));
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace eagerpipe {
+
+inline constexpr uint64_t kSecondNs = 1'000'000'000;
+
+struct ReassemblySettings {
+  /// Off by default: decode uses a small part of the payload, and the rest would cross the network for nothing (see
+  /// journal/payload-forwarding.md). Turn it on with `forward_payload = "all"` for a plugin that reads payload.
+  bool forwards_all_payload = false;
+  uint64_t tcp_timeout_ns = 300 * kSecondNs;
+  uint64_t other_timeout_ns = 60 * kSecondNs;
+  /// Per stream. Each kind of state has a fixed share, so that a flood of one kind evicts only that kind.
+  uint64_t max_state_bytes = 128U << 20;
+
+  uint64_t get_max_flow_bytes() const { return max_state_bytes / 16 * 12; }
+  uint64_t get_max_out_of_order_bytes() const { return max_state_bytes / 16 * 3; }
+  uint64_t get_max_fragment_bytes() const { return max_state_bytes / 16; }
+};
+
+/// Throws std::invalid_argument, naming the setting, if one is unknown or wrong.
+ReassemblySettings parse_reassembly_settings(std::string_view settings_json);
+
+}  // namespace eagerpipe

@@ -1,0 +1,131 @@
+#include "stages/reassembly/sha256_kernels.h"
+
+#include <cstring>
+
+// Only the deprecated interface exposes the chaining state, which snapshots need.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
+
+#ifdef __x86_64__
+#include <cpuid.h>
+#include <immintrin.h>
+#endif
+
+namespace eagerpipe {
+namespace {
+
+void compress_with_openssl(const Sha256Lane* lane, size_t block_count) {
+  SHA256_CTX context{};
+  std::memcpy(context.h, lane->words, sizeof context.h);
+  SHA256_Update(&context, lane->blocks, block_count * kSha256BlockBytes);
+  std::memcpy(lane->words, context.h, sizeof context.h);
+}
+
+#ifdef __x86_64__
+
+alignas(64) constexpr std::array<uint32_t, 64> kRoundConstants{
+    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
+    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
+    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
+    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
+    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
+    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
+    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
+    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2};
+
+__m128i load_vector(const void* source) {
+  return _mm_loadu_si128(static_cast<const __m128i*>(source));
+}
+
+/// One message's registers, in the layout of the SHA extensions.
+struct ShaNiLane {
+  __m128i abef;
+  __m128i cdgh;
+  __m128i schedule[4];
+
+  [[gnu::target("sha,sse4.1"), gnu::always_inline]] void load(const Sha256Words& words) {
+    const __m128i cdab = _mm_shuffle_epi32(load_vector(words.data()), 0xb1);
+    const __m128i efgh = _mm_shuffle_epi32(load_vector(&words[4]), 0x1b);
+    abef = _mm_alignr_epi8(cdab, efgh, 8);
+    cdgh = _mm_blend_epi16(efgh, cdab, 0xf0);
+  }
+
+  [[gnu::target("sha,sse4.1"), gnu::always_inline]] void store(Sha256Words& words) const {
+    const __m128i feba = _mm_shuffle_epi32(abef, 0x1b);
+    const __m128i dchg = _mm_shuffle_epi32(cdgh, 0xb1);
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(words.data()), _mm_blend_epi16(feba, dchg, 0xf0));
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(&words[4]), _mm_alignr_epi8(dchg, feba, 8));
+  }
+
+  /// Runs rounds 4 * step to 4 * step + 3 of `block`.
+  [[gnu::target("sha,sse4.1"), gnu::always_inline]] void run_four_rounds(size_t step, const uint8_t* block) {
+    __m128i& words = schedule[step % 4];
+    if (step < 4) {
+      words = _mm_shuffle_epi8(load_vector(block + 16 * step), _mm_set_epi64x(0x0c0d0e0f08090a0b, 0x0405060700010203));
+    } else {
+      const __m128i previous = schedule[(step + 3) % 4];
+      const __m128i partial = _mm_add_epi32(_mm_sha256msg1_epu32(words, schedule[(step + 1) % 4]),
+                                            _mm_alignr_epi8(previous, schedule[(step + 2) % 4], 4));
+      words = _mm_sha256msg2_epu32(partial, previous);
+    }
+    const __m128i sums = _mm_add_epi32(words, load_vector(&kRoundConstants[4 * step]));
+    cdgh = _mm_sha256rnds2_epu32(cdgh, abef, sums);
+    abef = _mm_sha256rnds2_epu32(abef, cdgh, _mm_shuffle_epi32(sums, 0x0e));
+  }
+};
+
+/// One message's rounds form a dependency chain that leaves the SHA unit idle half of the time; a second fills it.
+template <size_t kLaneCount>
+[[gnu::target("sha,sse4.1")]] void compress_with_sha_ni(const Sha256Lane* lanes, size_t block_count) {
+  std::array<ShaNiLane, kLaneCount> registers;
+#pragma GCC unroll 4
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    registers[lane].load(*lanes[lane].words);
+  }
+  for (size_t offset = 0; offset < block_count * kSha256BlockBytes; offset += kSha256BlockBytes) {
+    const auto before = registers;
+#pragma GCC unroll 16
+    for (size_t step = 0; step < 16; ++step) {
+#pragma GCC unroll 4
+      for (size_t lane = 0; lane < kLaneCount; ++lane) {
+        registers[lane].run_four_rounds(step, lanes[lane].blocks + offset);
+      }
+    }
+#pragma GCC unroll 4
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      registers[lane].abef = _mm_add_epi32(registers[lane].abef, before[lane].abef);
+      registers[lane].cdgh = _mm_add_epi32(registers[lane].cdgh, before[lane].cdgh);
+    }
+  }
+#pragma GCC unroll 4
+  for (size_t lane = 0; lane < kLaneCount; ++lane) {
+    registers[lane].store(*lanes[lane].words);
+  }
+}
+
+bool has_sha_extensions() {
+  unsigned eax = 0;
+  unsigned ebx = 0;
+  unsigned ecx = 0;
+  unsigned edx = 0;
+  return __get_cpuid_count(7, 0, &eax, &ebx, &ecx, &edx) != 0 && (ebx & bit_SHA) != 0;
+}
+
+#endif
+
+}  // namespace
+
+Sha256Kernels get_portable_sha256_kernels() {
+  return {.one_lane = compress_with_openssl};
+}
+
+Sha256Kernels select_sha256_kernels() {
+#ifdef __x86_64__
+  if (has_sha_extensions()) {
+    return {.one_lane = compress_with_sha_ni<1>, .two_lanes = compress_with_sha_ni<2>};
+  }
+#endif
+  return get_portable_sha256_kernels();
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "stages/reassembly/flow.h"
+#include "stages/reassembly/stream_context.h"
+
+namespace eagerpipe {
+
+/// Orders the segments of a stream's TCP flows, and emits their PayloadRecords and GapRecords.
+class TcpReassembler {
+ public:
+  explicit TcpReassembler(StreamContext& context) : context_(context) {}
+
+  /// Whether `packet`, which has the SYN flag, belongs to a later connection than `flow`.
+  static bool is_new_connection(const Flow& flow, Direction direction, const DecodedPacket& packet);
+
+  /// Call it after Flow::count_packet.
+  void add_segment(Flow& flow, Direction direction, const DecodedPacket& packet);
+
+  /// Skips the holes that the receiver acknowledged and that the capture has not filled in time.
+  void skip_lost_bytes(Flow& flow) {
+    if (flow.out_of_order[kToServer] || flow.out_of_order[kToClient]) [[unlikely]] {
+      release_segments(flow, kToServer, false);
+      release_segments(flow, kToClient, false);
+    }
+  }
+
+  /// Delivers everything that is buffered.
+  void finish_flow(Flow& flow);
+
+  /// Accounts for the buffers of a flow that was loaded from a snapshot.
+  void add_restored_flow(const Flow& flow);
+
+  size_t get_state_bytes() const { return buffered_bytes_; }
+
+ private:
+  void buffer_segment(Flow& flow, Direction direction, uint64_t offset, PacketBytes bytes);
+
+  /// Delivers buffered segments up to the first hole that can still be filled.
+  void release_segments(Flow& flow, Direction direction, bool is_final);
+
+  /// Delivers the direction's next bytes.
+  void deliver(Flow& flow, Direction direction, PacketBytes bytes);
+
+  StreamContext& context_;
+  size_t buffered_bytes_ = 0;
+};
+
+/// Emits `bytes` as one PayloadRecord or, above the size of the largest IP datagram, as several.
+void emit_payload(const Flow& flow, Direction direction, ByteView bytes, StreamContext& context);
+
+}  // namespace eagerpipe
