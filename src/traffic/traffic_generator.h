@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "eagerpipe/bytes.h"
+#include "traffic/flow.h"
 
 namespace eagerpipe {
 
@@ -37,7 +38,7 @@ struct TrafficCounters {
 /// Produces one stream: a pcap file in chunks of whole records. The bytes depend only on the constructor's arguments and
 /// the arguments of start_chunk, not on how calls of generate divide them.
 ///
-/// The object is about 200 bytes and trivially copyable, whatever the number of concurrent flows: a copy that is taken
+/// The object is about 250 bytes and trivially copyable, whatever the number of concurrent flows: a copy that is taken
 /// before start_chunk produces the same chunk again.
 class TrafficGenerator {
  public:
@@ -59,16 +60,35 @@ class TrafficGenerator {
  private:
   static constexpr size_t kFlowClassCount = 7;
 
-  void select_step();
+  uint64_t generate_random();
   size_t select_flow_class();
-  size_t write_record(uint8_t* destination, const struct Flow& flow, struct Packet& packet) const;
-  void finish_record(const struct Flow& flow, const struct Packet& packet, size_t record_bytes);
-  struct Flow get_current_flow() const;
+  void select_step();
+  /// Writes the next record, or the file header, and returns its length. It is repeatable until finish_record.
+  size_t write_record(uint8_t* destination, const traffic::Step& step);
+  size_t write_packet(uint8_t* destination, const traffic::Flow& flow, const traffic::Packet& packet) const;
+  void finish_record(const traffic::Step& step, size_t record_bytes);
+  void count_flow(const traffic::Flow& flow);
 
   uint64_t seed_;
-  double bits_per_s_;
-  TrafficShape shape_;
+  uint64_t random_state_;
+  double gbit_s_;
+  double us_per_byte_ = 0;
+  double elapsed_us_ = 0;
+  double next_short_step_us_ = 0;
+  std::array<uint64_t, kFlowClassCount> step_counts_{};
   TrafficCounters counters_;
+
+  traffic::Flow flow_;
+  uint32_t step_index_ = 0;
+  uint32_t client_count_;
+  /// Bytes of the chunk from the start of the next record, and those of that record that are already generated.
+  uint32_t remaining_bytes_ = 0;
+  uint16_t record_offset_ = 0;
+  uint8_t packet_index_ = 0;
+  /// The record that write_record last wrote fills the chunk and is not the step's next packet.
+  bool is_filler_ = false;
+  bool has_sent_filler_ = false;
+  TrafficShape shape_;
 };
 
 }  // namespace eagerpipe

@@ -1,0 +1,1 @@
+eagerpipe_add_library(traffic eagerpipe_base OpenSSL::Crypto)
