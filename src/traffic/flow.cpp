@@ -206,7 +206,7 @@ Flow make_session(uint64_t id, uint32_t step_count, uint8_t burst_length, uint32
   RandomDigits digits(flow.hash(2));
   flow.step_count = step_count;
   flow.burst_length = burst_length;
-  flow.ack_interval = digits.take_below(5) == 0 ? 1 : 2;
+  flow.ack_interval = digits.take_below(2) == 0 ? 1 : 2;
   flow.segment_bytes = kSegmentSizes[digits.take_below(kSegmentSizes.size())] - (flow.is_ipv6 ? 20 : 0);
   flow.is_upload = digits.take_below(10) == 0;
   flow.server_port = 443;

@@ -20,8 +20,8 @@ auto select_option(const Options& options, uint64_t bits) {
 /// The labels of a server's name, under the domains that RFC 2606 reserves.
 std::array<std::string, 3> get_name_labels(uint32_t server_index) {
   static constexpr std::array kHosts{"www", "api", "cdn", "static", "mail", "img", "login", "video"};
-  static constexpr std::array kSyllables{"ba", "ko", "mi", "ra", "tel", "no", "su", "ve",
-                                         "lin", "da", "po", "ger", "fi", "zu", "ne", "sto"};
+  static constexpr std::array kSyllables{"ba",  "ko", "mi", "ra",  "tel", "no", "su", "ve",
+                                         "lin", "da", "po", "ger", "fi",  "zu", "ne", "sto"};
   std::string site;
   for (uint32_t digits = server_index / 4 + 16; digits != 0; digits /= 16) {
     site += select_option(kSyllables, digits);
@@ -167,11 +167,10 @@ void write_http_head(WireWriter& writer, const Flow& flow, bool is_from_server, 
                     "Content-Length: {}\r\nConnection: keep-alive\r\nCache-Control: max-age=3600\r\nSet-Cookie: id=",
                     is_text ? "text/plain" : "application/octet-stream", flow.get_bulk_bytes()));
   } else {
-    writer.write_text(
-        fmt::format("GET /assets/{:x}.{} HTTP/1.1\r\nHost: {}\r\nUser-Agent: {}\r\nAccept: */*\r\n"
-                    "Accept-Language: en-US,en;q=0.9\r\nAccept-Encoding: gzip, deflate\r\nCookie: id=",
-                    flow.hash(18), is_text ? "txt" : "bin", get_server_name(flow),
-                    select_option(kUserAgents, flow.client_index)));
+    writer.write_text(fmt::format(
+        "GET /assets/{:x}.{} HTTP/1.1\r\nHost: {}\r\nUser-Agent: {}\r\nAccept: */*\r\n"
+        "Accept-Language: en-US,en;q=0.9\r\nAccept-Encoding: gzip, deflate\r\nCookie: id=",
+        flow.hash(18), is_text ? "txt" : "bin", get_server_name(flow), select_option(kUserAgents, flow.client_index)));
   }
   fill_text(writer.skip(get_remaining_bytes(writer, end) - 4), flow.hash(19));
   writer.write_text("\r\n\r\n");

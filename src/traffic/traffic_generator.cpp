@@ -37,10 +37,10 @@ constexpr size_t kFirstBulkClass = 3;
 constexpr std::array<FlowClass, 7> kFlowClasses{{
     {400},
     {140},
-    {2930, 400, traffic::kMinSessionStepCount, 9, 1, 2},    // About 10 kB in 1 s.
-    {900, 200, 8, 40, 2, 4},                                // 80 kB in 5 s.
-    {2400, 200, 64, 320, 3, 6},                             // 1 MB in 15 s.
-    {5500, 160, 500, 2500, 4, traffic::kMaxBurstLength},    // 12 MB in 40 s.
+    {2930, 400, traffic::kMinSessionStepCount, 9, 1, 2},   // About 10 kB in 1 s.
+    {900, 200, 8, 40, 2, 4},                               // 80 kB in 5 s.
+    {2400, 200, 64, 320, 3, 6},                            // 1 MB in 15 s.
+    {5500, 160, 500, 2500, 4, traffic::kMaxBurstLength},   // 12 MB in 40 s.
     {5500, 60, 4000, 20000, 4, traffic::kMaxBurstLength},  // 100 MB in 120 s.
 }};
 

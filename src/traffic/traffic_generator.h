@@ -35,8 +35,8 @@ struct TrafficCounters {
   TrafficCounters& operator+=(const TrafficCounters& other);
 };
 
-/// Produces one stream: a pcap file in chunks of whole records. The bytes depend only on the constructor's arguments and
-/// the arguments of start_chunk, not on how calls of generate divide them.
+/// Produces one stream: a pcap file in chunks of whole records. The bytes depend only on the constructor's arguments
+/// and the arguments of start_chunk, not on how calls of generate divide them.
 ///
 /// The object is about 250 bytes and trivially copyable, whatever the number of concurrent flows: a copy that is taken
 /// before start_chunk produces the same chunk again.
