@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <vector>
@@ -8,8 +9,83 @@
 
 namespace eagerpipe {
 
-class Task;
-class Timer;
+class EventLoop;
+
+/// A node of a circular intrusive list, or its head.
+class ListNode {
+ public:
+  ListNode() = default;
+  ListNode(const ListNode&) = delete;
+  ListNode& operator=(const ListNode&) = delete;
+  ~ListNode() { unlink(); }
+
+  bool is_linked() const { return next_ != this; }
+  ListNode& get_next() const { return *next_; }
+  void link_before(ListNode& node) {
+    previous_ = node.previous_;
+    next_ = &node;
+    previous_->next_ = this;
+    node.previous_ = this;
+  }
+  void unlink() {
+    previous_->next_ = next_;
+    next_->previous_ = previous_;
+    previous_ = next_ = this;
+  }
+
+ private:
+  ListNode* previous_ = this;
+  ListNode* next_ = this;
+};
+
+/// A coalescing deferred call. Destroying it cancels it, also from its own function.
+class Task : private ListNode {
+ public:
+  /// kEvents delivers I/O events. kFlush follows kCompute, so everything that an iteration produces shares one write.
+  enum class Phase : uint8_t { kEvents, kCompute, kFlush };
+
+  Task(EventLoop& loop, std::function<void()> function, Phase phase = Phase::kCompute)
+      : loop_(loop), function_(std::move(function)), phase_(phase) {}
+  ~Task();
+
+  void schedule();
+  void cancel() { unlink(); }
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  std::function<void()> function_;
+  Phase phase_;
+};
+
+/// Calls a function at a deadline. Destroying it cancels it, also from its own function. Equal deadlines fire in the
+/// order in which they were set. A deadline in the past counts as the present.
+class Timer {
+ public:
+  Timer(EventLoop& loop, std::function<void()> function) : loop_(loop), function_(std::move(function)) {}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer();
+
+  /// These replace the current deadline.
+  void start_at(TimePoint deadline);
+  void start_after(Duration delay);
+  /// Periods that a late loop has missed are skipped.
+  void start_periodic(Duration interval);
+  void cancel();
+  bool is_active() const { return heap_index_ != kInactive; }
+
+ private:
+  friend class EventLoop;
+
+  static constexpr size_t kInactive = SIZE_MAX;
+
+  EventLoop& loop_;
+  std::function<void()> function_;
+  Duration interval_{};
+  size_t heap_index_ = kInactive;
+};
 
 /// The clock and scheduler of one shard, real or simulated. Only `post` may be called from another thread.
 ///
@@ -36,38 +112,46 @@ class EventLoop {
   virtual void spin_for(Duration duration) = 0;
 
  protected:
+  /// TimePoint::min() if a task is scheduled, else the first timer's deadline, or TimePoint::max() without one.
+  TimePoint get_next_deadline() const;
+  void run_iteration();
+
   TimePoint time_;
+
+ private:
+  friend class Task;
+  friend class Timer;
+
+  struct TimerEntry {
+    TimePoint deadline;
+    uint64_t sequence;
+    Timer* timer;
+
+    bool precedes(const TimerEntry& other) const {
+      return deadline != other.deadline ? deadline < other.deadline : sequence < other.sequence;
+    }
+  };
+
+  void run_tasks(Task::Phase phase);
+  void run_timers();
+  void call_function(std::function<void()>& function);
+  void forget_function(const std::function<void()>& function);
+  void set_deadline(Timer& timer, TimePoint deadline);
+  void remove_timer(Timer& timer);
+  void sift_timer(size_t index, TimerEntry entry);
+
+  std::array<ListNode, 3> task_lists_;
+  /// A 4-ary min-heap.
+  std::vector<TimerEntry> timer_heap_;
+  uint64_t next_timer_sequence_ = 0;
+  /// Null once the owner of the running function is destroyed.
+  const std::function<void()>* running_function_ = nullptr;
 };
 
-/// A coalescing deferred call. Destroying it cancels it, also from its own function.
-class Task {
- public:
-  /// kFlush follows kCompute, so everything that an iteration produces shares one write.
-  enum class Phase : uint8_t { kCompute, kFlush };
-
-  Task(EventLoop& loop, std::function<void()> function, Phase phase = Phase::kCompute);
-  Task(const Task&) = delete;
-  Task& operator=(const Task&) = delete;
-  ~Task();
-
-  void schedule();
-};
-
-/// Calls a function at a deadline. Destroying it cancels it, also from its own function. Equal deadlines fire in the
-/// order in which they were set.
-class Timer {
- public:
-  Timer(EventLoop& loop, std::function<void()> function);
-  Timer(const Timer&) = delete;
-  Timer& operator=(const Timer&) = delete;
-  ~Timer();
-
-  /// These replace the current deadline.
-  void start_at(TimePoint deadline);
-  void start_after(Duration delay);
-  void start_periodic(Duration interval);
-  void cancel();
-  bool is_active() const;
-};
+inline void Task::schedule() {
+  if (!is_linked()) {
+    link_before(loop_.task_lists_[static_cast<size_t>(phase_)]);
+  }
+}
 
 }  // namespace eagerpipe

@@ -1,0 +1,422 @@
+#include "sim/runtime/simulated_fabric.h"
+
+#include <algorithm>
+#include <cstring>
+#include <deque>
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "runtime/basic_socket.h"
+#include "runtime/socket_address.h"
+#include "sim/runtime/simulation.h"
+
+namespace eagerpipe {
+namespace {
+
+/// Connections that share a port take turns after each segment.
+constexpr size_t kMaxSegmentBytes = 16U << 10;
+constexpr const char* kResetReason = "Connection reset by peer";
+
+Duration get_serialization_time(const SimulatedHost::Port& port, size_t size) {
+  return port.settings.rate_mbit_s == 0 ? Duration{} : from_seconds(size * 8e-6 / port.settings.rate_mbit_s);
+}
+
+}  // namespace
+
+/// Two ends, of which end 0 connects. Each sends a sequence of positions: one for its SYN, one for each byte, and one
+/// for its FIN or reset.
+class SimulatedFabric::Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  struct End {
+    Attachment attachment;
+    SimulatedSocket* socket = nullptr;
+    /// What this end has written, from `buffer_position` on.
+    Bytes buffer;
+    uint64_t buffer_position = 1;
+    /// In increasing order: read by the peer, delivered, arrived but perhaps dropped, transmitted, written.
+    uint64_t read_position = 1;
+    uint64_t delivered_position = 0;
+    uint64_t arrived_position = 0;
+    uint64_t transmitted_position = 0;
+    uint64_t written_position = 0;
+    /// Set by closing: the reason that the peer gets.
+    const char* close_reason = nullptr;
+    TimePoint last_arrival_time;
+    bool is_transmitting = false;
+    bool is_write_blocked = false;
+
+    uint64_t get_end_position() const { return written_position + (close_reason != nullptr ? 1 : 0); }
+    bool is_close_delivered() const { return delivered_position > written_position; }
+    size_t get_unread_bytes() const {
+      return std::max(std::min(delivered_position, written_position), read_position) - read_position;
+    }
+  };
+
+  Connection(SimulatedFabric& fabric, Address address) : fabric_(fabric), address_(std::move(address)) {}
+
+  void open(size_t side) {
+    ends[side].written_position = 1;
+    transmit(side);
+  }
+  void close(size_t side, const char* reason);
+  void transmit(size_t side);
+  void deliver(size_t side);
+  void reset();
+  bool is_finished() const { return ends[0].socket == nullptr && ends[1].socket == nullptr; }
+
+  std::array<End, 2> ends;
+
+ private:
+  void accept();
+
+  SimulatedFabric& fabric_;
+  Address address_;
+};
+
+class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
+ public:
+  SimulatedSocket(SimulatedFabric& fabric, std::shared_ptr<Connection> connection, size_t side)
+      : BufferedSocket(*connection->ends[side].attachment.loop),
+        fabric_(fabric),
+        connection_(std::move(connection)),
+        side_(side),
+        local_(connection_->ends[side]),
+        remote_(connection_->ends[1 - side]) {
+    local_.socket = this;
+  }
+  ~SimulatedSocket() override { connection_->close(side_, "the peer closed the connection"); }
+
+  size_t read(std::span<const MutableByteView> buffers) override {
+    const size_t size = fabric_.shorten_transfer(std::min(get_total_size(buffers), get_unread_bytes()));
+    size_t remaining_size = size;
+    for (size_t index = 0; remaining_size > 0; ++index) {
+      const size_t part_size = std::min(buffers[index].size(), remaining_size);
+      std::copy_n(&remote_.buffer[remote_.read_position - remote_.buffer_position], part_size, buffers[index].data());
+      remote_.read_position += part_size;
+      remaining_size -= part_size;
+    }
+    if (const size_t dead_size = remote_.read_position - remote_.buffer_position; dead_size > remote_.buffer.size() / 2) {
+      remote_.buffer.erase(remote_.buffer.begin(), remote_.buffer.begin() + dead_size);
+      remote_.buffer_position = remote_.read_position;
+    }
+    if (remote_.socket != nullptr) {
+      remote_.socket->update_writable();
+    }
+    update_readable(!is_polled_);
+    return size;
+  }
+
+  size_t write(std::span<const ByteView> buffers) override {
+    const size_t total_size = get_total_size(buffers);
+    const size_t size = fabric_.shorten_transfer(std::min(total_size, get_free_bytes()));
+    size_t remaining_size = size;
+    for (size_t index = 0; remaining_size > 0; ++index) {
+      const ByteView part = buffers[index].first(std::min(buffers[index].size(), remaining_size));
+      local_.buffer.insert(local_.buffer.end(), part.begin(), part.end());
+      remaining_size -= part.size();
+    }
+    local_.written_position += size;
+    local_.is_write_blocked |= size < total_size;
+    update_writable();
+    connection_->transmit(side_);
+    return size;
+  }
+
+  std::string describe_peer() const override {
+    return remote_.attachment.host == nullptr ? "an unknown host" : remote_.attachment.host->name;
+  }
+
+  size_t poll_received_bytes() override {
+    is_polled_ = true;
+    set_readable(false);
+    return get_unread_bytes();
+  }
+  void grow_receive_buffer(size_t /*size*/) override {}
+
+  void update_writable() {
+    if (local_.is_write_blocked && get_free_bytes() > fabric_.options_.socket_buffer_bytes / 3) {
+      local_.is_write_blocked = false;
+      report_writable();
+    }
+  }
+
+  void update_readable(bool is_notifying) {
+    if (is_notifying || get_unread_bytes() == 0) {
+      set_readable(get_unread_bytes() > 0);
+    }
+    if (remote_.is_close_delivered() && get_unread_bytes() == 0) {
+      report_closed(remote_.close_reason);
+    }
+  }
+
+  void abort(const char* reason) {
+    set_readable(false);
+    report_closed(reason);
+  }
+
+ private:
+  bool is_open() const { return local_.socket == this && remote_.delivered_position > 0; }
+  size_t get_unread_bytes() const { return is_open() ? remote_.get_unread_bytes() : 0; }
+  size_t get_free_bytes() const {
+    return is_open() ? fabric_.options_.socket_buffer_bytes - (local_.written_position - local_.read_position) : 0;
+  }
+
+  SimulatedFabric& fabric_;
+  std::shared_ptr<Connection> connection_;
+  size_t side_;
+  Connection::End& local_;
+  Connection::End& remote_;
+  bool is_polled_ = false;
+};
+
+class SimulatedFabric::SimulatedListener final : public Listener {
+ public:
+  SimulatedListener(SimulatedFabric& fabric, EventLoop& loop, Network::AcceptHandler handler)
+      : fabric_(fabric),
+        loop_(loop),
+        handler_(std::move(handler)),
+        task_(
+            loop, [this] { accept_connection(); }, Task::Phase::kEvents) {}
+  ~SimulatedListener() override {
+    std::erase_if(fabric_.listeners_, [this](const auto& entry) { return entry.second == this; });
+  }
+
+  EventLoop& get_loop() const { return loop_; }
+  void add_to_backlog(std::unique_ptr<Socket> socket) {
+    backlog_.push_back(std::move(socket));
+    task_.schedule();
+  }
+
+ private:
+  void accept_connection() {
+    std::unique_ptr<Socket> socket = std::move(backlog_.front());
+    backlog_.pop_front();
+    if (!backlog_.empty()) {
+      task_.schedule();
+    }
+    handler_(std::move(socket));
+  }
+
+  SimulatedFabric& fabric_;
+  EventLoop& loop_;
+  Network::AcceptHandler handler_;
+  std::deque<std::unique_ptr<Socket>> backlog_;
+  Task task_;
+};
+
+void SimulatedFabric::Connection::close(size_t side, const char* reason) {
+  End& end = ends[side];
+  if (std::exchange(end.socket, nullptr) == nullptr) {
+    return;
+  }
+  if (end.attachment.host->is_powered) {
+    end.close_reason = reason;
+    transmit(side);
+  } else {
+    // The peer learns of the loss only when its own bytes reach the restarted host.
+    end.written_position = end.transmitted_position = end.arrived_position = end.delivered_position;
+  }
+}
+
+void SimulatedFabric::Connection::transmit(size_t side) {
+  End& end = ends[side];
+  if (end.is_transmitting || end.transmitted_position == end.get_end_position() ||
+      !fabric_.is_reachable(end.attachment, ends[1 - side].attachment)) {
+    return;
+  }
+  Simulation& simulation = fabric_.simulation_;
+  SimulatedHost::Port& source = end.attachment.get_port();
+  SimulatedHost::Port& destination = ends[1 - side].attachment.get_port();
+  const size_t size = std::min(end.get_end_position() - end.transmitted_position, kMaxSegmentBytes);
+  const TimePoint now =
+      end.attachment.loop == nullptr ? simulation.get_time() : std::max(simulation.get_time(), end.attachment.loop->get_time());
+  source.transmit_end_time = std::max(source.transmit_end_time, now) + get_serialization_time(source, size);
+  destination.receive_end_time = std::max(destination.receive_end_time, now) + get_serialization_time(destination, size);
+  source.sent_bytes += size;
+  destination.received_bytes += size;
+  end.transmitted_position += size;
+  end.is_transmitting = true;
+
+  const TimePoint end_time = std::max(source.transmit_end_time, destination.receive_end_time);
+  const Duration jitter(simulation.generate_random(fabric_.options_.jitter.count() + 1));
+  end.last_arrival_time =
+      std::max(end.last_arrival_time, end_time + source.settings.delay + destination.settings.delay + jitter);
+  simulation.schedule_at(end_time, [self = shared_from_this(), side] {
+    self->ends[side].is_transmitting = false;
+    self->transmit(side);
+  });
+  simulation.schedule_at(end.last_arrival_time, [self = shared_from_this(), side, position = end.transmitted_position] {
+    End& sender = self->ends[side];
+    sender.arrived_position = std::min(position, sender.transmitted_position);
+    self->deliver(side);
+  });
+}
+
+void SimulatedFabric::Connection::deliver(size_t side) {
+  End& end = ends[side];
+  End& peer = ends[1 - side];
+  if (end.arrived_position <= end.delivered_position || !fabric_.is_reachable(end.attachment, peer.attachment)) {
+    return;
+  }
+  const bool is_syn = std::exchange(end.delivered_position, end.arrived_position) == 0;
+  if (is_syn && side == 0) {
+    accept();
+  }
+  if (peer.socket != nullptr) {
+    peer.socket->update_writable();
+    peer.socket->update_readable(true);
+  } else if (peer.close_reason == nullptr) {
+    peer.close_reason = peer.written_position == 0 ? "Connection refused" : kResetReason;
+    transmit(1 - side);
+  }
+}
+
+void SimulatedFabric::Connection::accept() {
+  if (const auto entry = fabric_.listeners_.find(address_); entry != fabric_.listeners_.end()) {
+    ends[1].attachment.loop = &entry->second->get_loop();
+    entry->second->add_to_backlog(std::make_unique<SimulatedSocket>(fabric_, shared_from_this(), 1));
+    open(1);
+  }
+}
+
+void SimulatedFabric::Connection::reset() {
+  for (End& end : ends) {
+    if (SimulatedSocket* socket = std::exchange(end.socket, nullptr)) {
+      socket->abort(kResetReason);
+    }
+  }
+}
+
+Endpoint SimulatedHost::get_endpoint(uint16_t tcp_port) const {
+  Endpoint endpoint;
+  for (size_t index = 0; index < ports.size(); ++index) {
+    endpoint.push_back({fmt::format("{}.{}", name, index), tcp_port});
+  }
+  return endpoint;
+}
+
+void SimulatedFabric::set_port(const std::string& host_name, size_t port_index, const SimulatedPort& settings) {
+  hosts_.at(host_name).ports.at(port_index).settings = settings;
+  resume_connections();
+}
+
+void SimulatedFabric::set_blocked(const std::string& source_name, const std::string& destination_name, bool is_blocked) {
+  const std::pair pair(&get_host(source_name), &get_host(destination_name));
+  if (is_blocked) {
+    blocked_pairs_.insert(pair);
+  } else {
+    blocked_pairs_.erase(pair);
+    resume_connections();
+  }
+}
+
+void SimulatedFabric::set_partitioned(const std::string& first_name, const std::string& second_name,
+                                      bool is_partitioned) {
+  set_blocked(first_name, second_name, is_partitioned);
+  set_blocked(second_name, first_name, is_partitioned);
+}
+
+void SimulatedFabric::reset_connections(const std::string& host_name, size_t port_index) {
+  const auto is_selected = [&, host = &get_host(host_name)](const Connection::End& end) {
+    return end.attachment.host == host && (port_index == SIZE_MAX || end.attachment.port_index == port_index);
+  };
+  visit_connections([&](Connection& connection) {
+    if (std::ranges::any_of(connection.ends, is_selected)) {
+      connection.reset();
+    }
+  });
+}
+
+void SimulatedFabric::heal() {
+  blocked_pairs_.clear();
+  for (auto& [name, host] : hosts_) {
+    for (SimulatedHost::Port& port : host.ports) {
+      port.settings.drops_transmit = port.settings.drops_receive = false;
+    }
+  }
+  resume_connections();
+}
+
+SimulatedHost& SimulatedFabric::add_host(const std::string& name, size_t port_count, const SimulatedPort& port) {
+  const auto [entry, is_new] = hosts_.try_emplace(name, SimulatedHost{name, {port_count, {port}}});
+  SimulatedHost& host = entry->second;
+  for (size_t index = 0; const Address& address : host.get_endpoint(0)) {
+    ports_by_host_name_[address.host] = {nullptr, &host, index++};
+  }
+  return host;
+}
+
+void SimulatedFabric::set_powered(SimulatedHost& host, bool is_powered) {
+  if (std::exchange(host.is_powered, is_powered) != is_powered && is_powered) {
+    resume_connections();
+  }
+}
+
+std::unique_ptr<Listener> SimulatedFabric::listen(const Attachment& local, const Address& address,
+                                                  Network::AcceptHandler handler) {
+  const auto port = ports_by_host_name_.find(address.host);
+  if (port == ports_by_host_name_.end() || port->second.host != local.host || listeners_.contains(address)) {
+    throw Error(ExitCode::kFailure,
+                fmt::format("cannot listen on {}: it is in use or of another host", format_address(address)));
+  }
+  auto listener = std::make_unique<SimulatedListener>(*this, *local.loop, std::move(handler));
+  listeners_[address] = listener.get();
+  return listener;
+}
+
+std::unique_ptr<Socket> SimulatedFabric::connect(const Attachment& local, const Address& address) {
+  auto connection = std::make_shared<Connection>(*this, address);
+  connection->ends[0].attachment = local;
+  connection->ends[0].is_write_blocked = true;
+  auto socket = std::make_unique<SimulatedSocket>(*this, connection, 0);
+  if (const auto port = ports_by_host_name_.find(address.host); port != ports_by_host_name_.end()) {
+    connection->ends[1].attachment = port->second;
+    connection->open(0);
+    connections_.push_back(std::move(connection));
+  } else {
+    connection->ends[0].socket = nullptr;
+    socket->abort("cannot resolve the host name");
+  }
+  return socket;
+}
+
+void SimulatedFabric::close_sockets(const EventLoop& loop) {
+  std::erase_if(listeners_, [&](const auto& entry) { return &entry.second->get_loop() == &loop; });
+  visit_connections([&](Connection& connection) {
+    for (size_t side = 0; side < 2; ++side) {
+      if (connection.ends[side].attachment.loop == &loop) {
+        connection.close(side, kResetReason);
+      }
+    }
+  });
+}
+
+bool SimulatedFabric::is_reachable(const Attachment& source, const Attachment& destination) const {
+  return destination.host != nullptr && source.host->is_powered && destination.host->is_powered &&
+         !source.get_port().settings.drops_transmit && !destination.get_port().settings.drops_receive &&
+         !blocked_pairs_.contains({source.host, destination.host});
+}
+
+size_t SimulatedFabric::shorten_transfer(size_t size) {
+  const bool is_short = size > 1 && simulation_.generate_random(100) < options_.short_transfer_percent;
+  return is_short ? 1 + simulation_.generate_random(size - 1) : size;
+}
+
+void SimulatedFabric::visit_connections(const std::function<void(Connection&)>& visitor) {
+  connections_.remove_if([](const auto& connection) { return connection->is_finished(); });
+  for (const auto& connection : connections_) {
+    visitor(*connection);
+  }
+}
+
+void SimulatedFabric::resume_connections() {
+  visit_connections([](Connection& connection) {
+    for (size_t side = 0; side < 2; ++side) {
+      connection.deliver(side);
+      connection.transmit(side);
+    }
+  });
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace eagerpipe {
+
+class Simulation;
+
+struct SimulatedNetworkOptions {
+  /// Bytes that one direction of a connection holds: written, but not yet read.
+  size_t socket_buffer_bytes = 512U << 10;
+  /// The share of reads and writes that transfer fewer bytes than they could.
+  uint32_t short_transfer_percent = 5;
+  /// A random addition of up to this much to each delay.
+  Duration jitter = 10us;
+};
+
+struct SimulatedPort {
+  /// In each direction, across all peers. 0 is unlimited.
+  double rate_mbit_s = 10'000;
+  /// One way; a hop crosses two ports.
+  Duration delay = 50us;
+  /// Dropped bytes stall, and continue when the drop ends.
+  bool drops_transmit = false;
+  bool drops_receive = false;
+};
+
+struct SimulatedHost {
+  struct Port {
+    SimulatedPort settings;
+    uint64_t sent_bytes = 0;
+    uint64_t received_bytes = 0;
+    TimePoint transmit_end_time;
+    TimePoint receive_end_time;
+  };
+
+  std::string name;
+  std::vector<Port> ports;
+  bool is_powered = true;
+
+  /// Port i has the host name "NAME.i".
+  Endpoint get_endpoint(uint16_t tcp_port) const;
+};
+
+/// The simulated network between all hosts. Its sockets are BufferedSockets.
+class SimulatedFabric {
+ public:
+  /// Where a socket or listener is.
+  struct Attachment {
+    EventLoop* loop = nullptr;
+    SimulatedHost* host = nullptr;
+    size_t port_index = 0;
+
+    SimulatedHost::Port& get_port() const { return host->ports.at(port_index); }
+  };
+
+  SimulatedFabric(Simulation& simulation, const SimulatedNetworkOptions& options)
+      : simulation_(simulation), options_(options) {}
+
+  const SimulatedHost& get_host(const std::string& name) const { return hosts_.at(name); }
+  void set_port(const std::string& host_name, size_t port_index, const SimulatedPort& settings);
+  /// Drops what one host sends to another, or stops dropping it.
+  void set_blocked(const std::string& source_name, const std::string& destination_name, bool is_blocked);
+  /// The same in both directions.
+  void set_partitioned(const std::string& first_name, const std::string& second_name, bool is_partitioned);
+  /// Both ends of each connection of the host, or of each one on that port, get a reset.
+  void reset_connections(const std::string& host_name, size_t port_index = SIZE_MAX);
+  /// Ends every drop and partition.
+  void heal();
+
+ private:
+  friend class Simulation;
+  friend class SimulatedProcess;
+  class Connection;
+  class SimulatedSocket;
+  class SimulatedListener;
+
+  SimulatedHost& add_host(const std::string& name, size_t port_count, const SimulatedPort& port);
+  void set_powered(SimulatedHost& host, bool is_powered);
+  std::unique_ptr<Listener> listen(const Attachment& local, const Address& address, Network::AcceptHandler handler);
+  std::unique_ptr<Socket> connect(const Attachment& local, const Address& address);
+  void close_sockets(const EventLoop& loop);
+  bool is_reachable(const Attachment& source, const Attachment& destination) const;
+  size_t shorten_transfer(size_t size);
+  void visit_connections(const std::function<void(Connection&)>& visitor);
+  void resume_connections();
+
+  Simulation& simulation_;
+  SimulatedNetworkOptions options_;
+  std::map<std::string, SimulatedHost> hosts_;
+  std::map<std::string, Attachment> ports_by_host_name_;
+  std::set<std::pair<const SimulatedHost*, const SimulatedHost*>> blocked_pairs_;
+  std::map<Address, SimulatedListener*> listeners_;
+  std::list<std::shared_ptr<Connection>> connections_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+#include "sim/runtime/simulated_fabric.h"
+
+namespace eagerpipe {
+
+class Simulation;
+
+/// One event loop with its network: a client, or one shard of a node. The Simulation owns it, and keeps it after its
+/// end, so the objects that use it can be destroyed at any later time.
+class SimulatedProcess final : public EventLoop, public Network {
+ public:
+  SimulatedProcess(Simulation& simulation, SimulatedHost& host);
+
+  EventLoop& get_loop() { return *this; }
+  Network& get_network() { return *this; }
+  SimulatedHost& get_host() { return host_; }
+  /// One address per port of the host.
+  Endpoint get_endpoint(uint16_t tcp_port) const { return host_.get_endpoint(tcp_port); }
+
+  /// As SIGSTOP and SIGCONT: the host still accepts connections and fills receive buffers.
+  void pause() { is_paused_ = true; }
+  void resume() { is_paused_ = false; }
+  /// The loop never runs again. Peers get a reset.
+  void kill();
+  /// The loop never runs again, and the host is silent until it gets a new process. Call it on each of its processes.
+  void crash();
+  bool is_alive() const { return is_alive_; }
+
+  TimePoint refresh_time() override;
+  int64_t get_wall_time_s() const override;
+  uint64_t generate_random() override;
+  void post(std::function<void()> function) override;
+  Duration get_idle_time() const override { return time_ - start_time_ - busy_time_; }
+  void spin_for(Duration duration) override;
+
+  size_t get_port_count() const override { return host_.ports.size(); }
+  std::unique_ptr<Listener> listen(size_t port_index, const Address& address, AcceptHandler handler) override;
+  std::unique_ptr<Socket> connect(size_t port_index, const Address& address) override;
+
+ private:
+  friend class Simulation;
+
+  TimePoint get_wake_time() const;
+  void run_once();
+
+  Simulation& simulation_;
+  SimulatedHost& host_;
+  TimePoint start_time_;
+  Duration busy_time_{};
+  std::vector<std::function<void()>> posted_functions_;
+  Task posted_task_;
+  bool is_alive_ = true;
+  bool is_paused_ = false;
+};
+
+/// Runs any number of processes on one thread in virtual time. The seed determines everything that it does. Declare it
+/// before the objects that use its processes.
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed, const SimulatedNetworkOptions& options = {});
+  ~Simulation();
+
+  /// Processes with the same `host_name` share the host's ports: the shards of a node, or a node before and after a
+  /// restart. The first one's `port_count` and `port` configure them.
+  SimulatedProcess& add_process(const std::string& host_name, size_t port_count = 1, const SimulatedPort& port = {});
+  /// For rates, delays and network faults.
+  SimulatedFabric& get_fabric() { return fabric_; }
+
+  TimePoint get_time() const { return time_; }
+  uint64_t generate_random() { return random_(); }
+  /// Uniform in [0, limit).
+  uint64_t generate_random(uint64_t limit) { return random_() % limit; }
+  /// Calls `function` at `time`, outside any process.
+  void schedule_at(TimePoint time, std::function<void()> function);
+
+  void run_for(Duration duration);
+  /// Evaluates `condition` after each step. Returns false if it is still false after `timeout`.
+  bool run_until(const std::function<bool()>& condition, Duration timeout = 60s);
+
+ private:
+  struct Event {
+    TimePoint time;
+    uint64_t sequence;
+    std::function<void()> function;
+
+    bool operator<(const Event& other) const { return std::tie(time, sequence) > std::tie(other.time, other.sequence); }
+  };
+
+  /// Returns false if nothing is due by `deadline`.
+  bool run_step(TimePoint deadline);
+
+  TimePoint time_{1h};
+  std::mt19937_64 random_;
+  SimulatedFabric fabric_;
+  std::vector<std::unique_ptr<SimulatedProcess>> processes_;
+  std::vector<SimulatedProcess*> living_processes_;
+  /// A heap with the earliest event first.
+  std::vector<Event> events_;
+  uint64_t next_event_sequence_ = 0;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace eagerpipe {
+
+/// Calls a SocketHandler as its contract demands. Every implementation of Socket derives from it.
+class BasicSocket : public Socket {
+ public:
+  ~BasicSocket() override;
+
+  void set_handler(SocketHandler& handler) final;
+
+ protected:
+  explicit BasicSocket(EventLoop& loop);
+
+  /// These take effect in the next iteration, or in dispatch_events.
+  void set_readable(bool is_readable);
+  void report_writable();
+  /// The first reason is reported, once the socket is not readable.
+  void report_closed(std::string reason);
+  /// Calls the handler, which may destroy this socket. Only for use in a call from the event loop.
+  void dispatch_events();
+
+  bool is_closed() const { return close_reason_.has_value(); }
+
+ private:
+  SocketHandler* handler_ = nullptr;
+  Task dispatch_task_;
+  /// Points into the frame of dispatch_events while that runs.
+  bool* is_destroyed_ = nullptr;
+  std::optional<std::string> close_reason_;
+  bool is_readable_ = false;
+  bool is_writable_ = false;
+};
+
+/// A socket whose receive buffer can hold bytes for the link emulator, which therefore needs no copy of them.
+class BufferedSocket : public BasicSocket {
+ public:
+  /// Returns the size of the receive buffer's content. From the first call, on_readable reports only new arrivals.
+  virtual size_t poll_received_bytes() = 0;
+  /// Lets the receive buffer hold at least `size` bytes, if the system allows that.
+  virtual void grow_receive_buffer(size_t size) = 0;
+
+ protected:
+  using BasicSocket::BasicSocket;
+};
+
+template <class View>
+size_t get_total_size(std::span<const View> buffers) {
+  size_t total_size = 0;
+  for (const View& buffer : buffers) {
+    total_size += buffer.size();
+  }
+  return total_size;
+}
+
+}  // namespace eagerpipe

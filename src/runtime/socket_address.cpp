@@ -1,0 +1,53 @@
+#include "runtime/socket_address.h"
+
+#include <netdb.h>
+
+#include <array>
+#include <cstring>
+
+#include <fmt/format.h>
+
+namespace eagerpipe {
+namespace {
+
+SocketAddress look_up_address(const Address& address, int flags) {
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* entries = nullptr;
+  const int status = getaddrinfo(address.host.c_str(), std::to_string(address.tcp_port).c_str(), &hints, &entries);
+  if (status != 0) {
+    return {.error = gai_strerror(status)};
+  }
+  SocketAddress result;
+  for (const addrinfo* entry = entries; entry != nullptr && result.get_family() != AF_INET; entry = entry->ai_next) {
+    if (entry == entries || entry->ai_family == AF_INET) {
+      result.size = entry->ai_addrlen;
+      std::memcpy(&result.storage, entry->ai_addr, result.size);
+    }
+  }
+  freeaddrinfo(entries);
+  return result;
+}
+
+}  // namespace
+
+Address SocketAddress::to_address() const {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  getnameinfo(get(), size, host.data(), host.size(), port.data(), port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
+  return {host.data(), static_cast<uint16_t>(std::atoi(port.data()))};
+}
+
+SocketAddress parse_address(const Address& address) {
+  return look_up_address(address, AI_NUMERICHOST);
+}
+
+SocketAddress resolve_address(const Address& address) {
+  return look_up_address(address, 0);
+}
+
+std::string format_address(const Address& address) {
+  const bool is_ipv6 = address.host.find(':') != std::string::npos;
+  return fmt::format("{}{}{}:{}", is_ipv6 ? "[" : "", address.host, is_ipv6 ? "]" : "", address.tcp_port);
+}
+
+}  // namespace eagerpipe

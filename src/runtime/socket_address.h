@@ -1,0 +1,29 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <string>
+
+#include "base/identifiers.h"
+
+namespace eagerpipe {
+
+/// An IPv4 or IPv6 address with a TCP port, or the reason why there is none.
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = 0;
+  const char* error = nullptr;
+
+  int get_family() const { return storage.ss_family; }
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  Address to_address() const;
+};
+
+/// Accepts only numeric hosts, so it never blocks.
+SocketAddress parse_address(const Address& address);
+/// May block. Prefers IPv4, so that both ends choose the same address of a name.
+SocketAddress resolve_address(const Address& address);
+/// HOST:PORT, with an IPv6 host in brackets.
+std::string format_address(const Address& address);
+
+}  // namespace eagerpipe

@@ -1,0 +1,307 @@
+#include "runtime/tcp_network.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+
+#include <climits>
+#include <cstring>
+#include <thread>
+
+#include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "runtime/basic_socket.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr const char* kEndOfStreamReason = "the peer closed the connection";
+
+using IoVectors = absl::InlinedVector<iovec, 64>;
+
+void set_option(const FileDescriptor& socket, int level, int name, int value = 1) {
+  setsockopt(socket.get(), level, name, &value, sizeof(value));
+}
+
+/// Accepted sockets inherit these options from their listener.
+FileDescriptor create_socket(int family) {
+  FileDescriptor socket(::socket(family, SOCK_STREAM | kSocketFlags, 0));
+  if (socket.is_valid()) {
+    set_option(socket, SOL_SOCKET, SO_REUSEADDR);
+    set_option(socket, IPPROTO_TCP, TCP_NODELAY);
+    // Refused without privileges unless net.ipv4.tcp_allowed_congestion_control lists it; the default then applies.
+    constexpr std::string_view kAlgorithm = "cubic";
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+  }
+  return socket;
+}
+
+template <class View>
+IoVectors create_io_vectors(std::span<const View> buffers) {
+  IoVectors vectors;
+  for (const View& buffer : buffers.first(std::min<size_t>(buffers.size(), IOV_MAX))) {
+    vectors.push_back({const_cast<uint8_t*>(buffer.data()), buffer.size()});
+  }
+  return vectors;
+}
+
+/// Edge-triggered, so that a message costs no epoll_ctl. TCP_INQ makes each read report whether bytes remain.
+class TcpSocket final : public BufferedSocket {
+ public:
+  TcpSocket(EpollLoop& loop, FileDescriptor descriptor, Address peer)
+      : BufferedSocket(loop), loop_(loop), peer_(std::move(peer)), is_connected_(true) {
+    start_watching(std::move(descriptor));
+  }
+
+  TcpSocket(EpollLoop& loop, const SocketAddress& source, Address peer)
+      : BufferedSocket(loop), loop_(loop), peer_(std::move(peer)), is_write_blocked_(true) {
+    const SocketAddress destination = parse_address(peer_);
+    if (destination.error == nullptr) {
+      start_connecting(source, destination);
+    } else {
+      start_resolving(source);
+    }
+  }
+
+  ~TcpSocket() override {
+    if (resolution_ != nullptr) {
+      const std::lock_guard lock(resolution_->mutex);
+      resolution_->socket = nullptr;
+    }
+  }
+
+  size_t read(std::span<const MutableByteView> buffers) override {
+    if (!may_have_input_ || get_total_size(buffers) == 0) {
+      return 0;
+    }
+    IoVectors vectors = create_io_vectors(buffers);
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+    msghdr message{.msg_iov = vectors.data(),
+                   .msg_iovlen = vectors.size(),
+                   .msg_control = control.data(),
+                   .msg_controllen = control.size()};
+    const ssize_t size = recvmsg(descriptor_.get(), &message, 0);
+    if (size <= 0) {
+      if (size == 0 || errno != EAGAIN) {
+        report_closed(size == 0 ? end_reason_ : std::strerror(errno));
+      }
+      may_have_input_ = false;
+      set_readable(false);
+      return 0;
+    }
+    int remaining_size = 1;
+    if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
+      std::memcpy(&remaining_size, CMSG_DATA(header), sizeof(remaining_size));
+    }
+    may_have_input_ = remaining_size > 0 || has_ended_;
+    if (!is_polled_ || has_ended_) {
+      set_readable(may_have_input_);
+    }
+    return size;
+  }
+
+  size_t write(std::span<const ByteView> buffers) override {
+    if (is_write_blocked_ || has_write_failed_) {
+      return 0;
+    }
+    IoVectors vectors = create_io_vectors(buffers);
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t result = sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0 && errno != EAGAIN) {
+      has_write_failed_ = true;
+      end_reason_ = std::strerror(errno);
+      // The reader first gets the bytes that have arrived, and then the end of the stream.
+      shutdown(descriptor_.get(), SHUT_RDWR);
+      return 0;
+    }
+    const size_t size = std::max<ssize_t>(result, 0);
+    is_write_blocked_ = size < get_total_size(buffers.first(vectors.size()));
+    if (!is_write_blocked_ && vectors.size() < buffers.size()) {
+      return size + write(buffers.subspan(vectors.size()));
+    }
+    return size;
+  }
+
+  std::string describe_peer() const override { return format_address(peer_); }
+
+  size_t poll_received_bytes() override {
+    is_polled_ = true;
+    int size = 0;
+    ioctl(descriptor_.get(), FIONREAD, &size);
+    may_have_input_ = size > 0;
+    set_readable(false);
+    if (size == 0 && has_ended_) {
+      report_closed(take_error().value_or(end_reason_));
+    }
+    return size;
+  }
+
+  void grow_receive_buffer(size_t size) override {
+    // Unlike SO_RCVBUF, a low-water mark keeps automatic tuning and is not limited by net.core.rmem_max.
+    set_option(descriptor_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(size));
+    set_option(descriptor_, SOL_SOCKET, SO_RCVLOWAT, 1);
+  }
+
+ private:
+  /// Shared with the resolver thread, which may outlive the socket and the loop.
+  struct Resolution {
+    std::mutex mutex;
+    TcpSocket* socket = nullptr;
+  };
+
+  void start_resolving(const SocketAddress& source) {
+    resolution_ = std::make_shared<Resolution>();
+    resolution_->socket = this;
+    std::thread([resolution = resolution_, source, peer = peer_] {
+      const SocketAddress destination = resolve_address(peer);
+      const std::lock_guard lock(resolution->mutex);
+      if (resolution->socket != nullptr) {
+        resolution->socket->loop_.post([resolution, source, destination] {
+          if (resolution->socket != nullptr) {
+            resolution->socket->start_connecting(source, destination);
+          }
+        });
+      }
+    }).detach();
+  }
+
+  void start_connecting(const SocketAddress& source, const SocketAddress& destination) {
+    if (destination.error != nullptr) {
+      report_closed(fmt::format("cannot resolve {}: {}", peer_.host, destination.error));
+      return;
+    }
+    FileDescriptor descriptor = create_socket(destination.get_family());
+    bool is_started = descriptor.is_valid();
+    if (is_started && source.get_family() == destination.get_family()) {
+      // Otherwise each connection would take a TCP port for itself, whatever its destination.
+      set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
+      is_started = bind(descriptor.get(), source.get(), source.size) == 0;
+    }
+    if (is_started && (::connect(descriptor.get(), destination.get(), destination.size) == 0 || errno == EINPROGRESS)) {
+      start_watching(std::move(descriptor));
+    } else {
+      report_closed(std::strerror(errno));
+    }
+  }
+
+  void start_watching(FileDescriptor descriptor) {
+    descriptor_ = std::move(descriptor);
+    set_option(descriptor_, IPPROTO_TCP, TCP_INQ);
+    watch_.emplace(loop_, descriptor_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+                   [this](uint32_t events) { handle_events(events); });
+  }
+
+  std::optional<std::string> take_error() {
+    int error = 0;
+    socklen_t size = sizeof(error);
+    getsockopt(descriptor_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    return error == 0 ? std::nullopt : std::optional<std::string>(std::strerror(error));
+  }
+
+  void handle_events(uint32_t events) {
+    has_ended_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    if (!is_connected_ && (events & (EPOLLHUP | EPOLLERR)) != 0) {
+      report_closed(take_error().value_or(end_reason_));
+    } else {
+      is_connected_ = true;
+      if (has_ended_ || (events & EPOLLIN) != 0) {
+        may_have_input_ = true;
+        set_readable(true);
+      }
+      if (is_write_blocked_ && (events & EPOLLOUT) != 0) {
+        is_write_blocked_ = false;
+        report_writable();
+      }
+    }
+    dispatch_events();
+  }
+
+  EpollLoop& loop_;
+  Address peer_;
+  std::shared_ptr<Resolution> resolution_;
+  FileDescriptor descriptor_;
+  std::optional<EpollLoop::Watch> watch_;
+  std::string end_reason_ = kEndOfStreamReason;
+  bool is_connected_ = false;
+  bool is_write_blocked_ = false;
+  bool has_write_failed_ = false;
+  bool may_have_input_ = false;
+  /// Nothing follows the bytes in the receive buffer.
+  bool has_ended_ = false;
+  bool is_polled_ = false;
+};
+
+class TcpListener final : public Listener {
+ public:
+  TcpListener(EpollLoop& loop, FileDescriptor descriptor, Network::AcceptHandler handler)
+      : loop_(loop),
+        descriptor_(std::move(descriptor)),
+        handler_(std::move(handler)),
+        retry_timer_(loop, [this] { accept_connection(); }),
+        watch_(loop, descriptor_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_connection(); }) {}
+
+ private:
+  /// Takes one connection per call, so that the handler may destroy the listener.
+  void accept_connection() {
+    SocketAddress peer{.size = sizeof(peer.storage)};
+    FileDescriptor descriptor(
+        accept4(descriptor_.get(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size, kSocketFlags));
+    if (descriptor.is_valid()) {
+      is_failing_ = false;
+      retry_timer_.start_after({});
+      handler_(std::make_unique<TcpSocket>(loop_, std::move(descriptor), peer.to_address()));
+    } else if (errno != EAGAIN) {
+      // Without file descriptors or memory, connections wait in the backlog.
+      if (!std::exchange(is_failing_, true)) {
+        spdlog::warn("cannot accept a connection: {}", std::strerror(errno));
+      }
+      retry_timer_.start_after(kAcceptRetryDelay);
+    }
+  }
+
+  EpollLoop& loop_;
+  FileDescriptor descriptor_;
+  Network::AcceptHandler handler_;
+  Timer retry_timer_;
+  EpollLoop::Watch watch_;
+  bool is_failing_ = false;
+};
+
+SocketAddress resolve_local_address(const Address& address) {
+  SocketAddress resolved = resolve_address(address);
+  if (resolved.error != nullptr) {
+    throw Error(ExitCode::kBadConfiguration, fmt::format("cannot resolve {}: {}", address.host, resolved.error));
+  }
+  return resolved;
+}
+
+}  // namespace
+
+TcpNetwork::TcpNetwork(EpollLoop& loop, const std::vector<std::string>& source_hosts) : loop_(loop) {
+  for (const std::string& host : source_hosts) {
+    source_addresses_.push_back(host.empty() ? SocketAddress{} : resolve_local_address({host, 0}));
+  }
+}
+
+std::unique_ptr<Listener> TcpNetwork::listen(size_t /*port_index*/, const Address& address, AcceptHandler handler) {
+  const SocketAddress local = resolve_local_address(address);
+  FileDescriptor descriptor = create_socket(local.get_family());
+  if (!descriptor.is_valid() || bind(descriptor.get(), local.get(), local.size) != 0 ||
+      ::listen(descriptor.get(), SOMAXCONN) != 0) {
+    const char* reason = std::strerror(errno);
+    throw Error(ExitCode::kFailure, fmt::format("cannot listen on {}: {}", format_address(address), reason));
+  }
+  return std::make_unique<TcpListener>(loop_, std::move(descriptor), std::move(handler));
+}
+
+std::unique_ptr<Socket> TcpNetwork::connect(size_t port_index, const Address& address) {
+  return std::make_unique<TcpSocket>(loop_, source_addresses_.at(port_index), address);
+}
+
+}  // namespace eagerpipe
