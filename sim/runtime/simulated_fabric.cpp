@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <deque>
+#include <utility>
 
 #include <fmt/format.h>
 
@@ -96,7 +97,8 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
       remote_.read_position += part_size;
       remaining_size -= part_size;
     }
-    if (const size_t dead_size = remote_.read_position - remote_.buffer_position; dead_size > remote_.buffer.size() / 2) {
+    if (const size_t dead_size = remote_.read_position - remote_.buffer_position;
+        dead_size > remote_.buffer.size() / 2) {
       remote_.buffer.erase(remote_.buffer.begin(), remote_.buffer.begin() + dead_size);
       remote_.buffer_position = remote_.read_position;
     }
@@ -229,10 +231,12 @@ void SimulatedFabric::Connection::transmit(size_t side) {
   SimulatedHost::Port& source = end.attachment.get_port();
   SimulatedHost::Port& destination = ends[1 - side].attachment.get_port();
   const size_t size = std::min(end.get_end_position() - end.transmitted_position, kMaxSegmentBytes);
-  const TimePoint now =
-      end.attachment.loop == nullptr ? simulation.get_time() : std::max(simulation.get_time(), end.attachment.loop->get_time());
+  const TimePoint now = end.attachment.loop == nullptr
+                            ? simulation.get_time()
+                            : std::max(simulation.get_time(), end.attachment.loop->get_time());
   source.transmit_end_time = std::max(source.transmit_end_time, now) + get_serialization_time(source, size);
-  destination.receive_end_time = std::max(destination.receive_end_time, now) + get_serialization_time(destination, size);
+  destination.receive_end_time =
+      std::max(destination.receive_end_time, now) + get_serialization_time(destination, size);
   source.sent_bytes += size;
   destination.received_bytes += size;
   end.transmitted_position += size;
@@ -301,7 +305,8 @@ void SimulatedFabric::set_port(const std::string& host_name, size_t port_index, 
   resume_connections();
 }
 
-void SimulatedFabric::set_blocked(const std::string& source_name, const std::string& destination_name, bool is_blocked) {
+void SimulatedFabric::set_blocked(const std::string& source_name, const std::string& destination_name,
+                                  bool is_blocked) {
   const std::pair pair(&get_host(source_name), &get_host(destination_name));
   if (is_blocked) {
     blocked_pairs_.insert(pair);

@@ -1,6 +1,7 @@
 #include "sim/runtime/simulation.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace eagerpipe {
 namespace {
@@ -76,7 +77,8 @@ void SimulatedProcess::run_once() {
   spin_for(kIterationTime);
 }
 
-Simulation::Simulation(uint64_t seed, const SimulatedNetworkOptions& options) : random_(seed), fabric_(*this, options) {}
+Simulation::Simulation(uint64_t seed, const SimulatedNetworkOptions& options)
+    : random_(seed), fabric_(*this, options) {}
 
 Simulation::~Simulation() {
   // Pending functions may own sockets, whose destructors use the members.

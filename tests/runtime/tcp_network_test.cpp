@@ -1,0 +1,76 @@
+#include "runtime/tcp_network.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include "tests/runtime/real_loop.h"
+#include "tests/runtime/test_peer.h"
+
+namespace eagerpipe {
+namespace {
+
+using testing::HasSubstr;
+
+class TcpNetworkTest : public testing::Test {
+ protected:
+  EpollLoop loop;
+  TcpNetwork network{loop, {"", "127.0.0.9"}};
+  ReservedAddress reserved;
+  TestPeer client;
+  TestPeer server;
+  std::unique_ptr<Listener> listener = network.listen(0, reserved.address, server.create_accept_handler());
+};
+
+TEST_F(TcpNetworkTest, TransfersInBothDirectionsFromThePortsAddress) {
+  client.send(20'000'000);
+  server.send(10'000'000);
+  client.attach(network.connect(1, reserved.address));
+  ASSERT_TRUE(run_until(loop, [&] { return server.received_bytes + client.received_bytes == 30'000'000; }));
+  EXPECT_EQ(server.wrong_byte_count + client.wrong_byte_count, 0);
+  EXPECT_THAT(server.socket->describe_peer(), HasSubstr("127.0.0.9:"));
+}
+
+TEST_F(TcpNetworkTest, DeliversAllBytesBeforeTheClose) {
+  server.read_size = 100;
+  client.send(10'000);
+  client.attach(network.connect(0, {"localhost", reserved.address.tcp_port}));
+  ASSERT_TRUE(run_until(loop, [&] { return client.sent_bytes == 10'000; }));
+  client.socket.reset();
+  ASSERT_TRUE(run_until(loop, [&] { return server.close_reason.has_value(); }));
+  EXPECT_EQ(server.received_bytes, 10'000);
+}
+
+TEST_F(TcpNetworkTest, ReportsARefusedConnection) {
+  listener.reset();
+  client.attach(network.connect(0, reserved.address));
+  ASSERT_TRUE(run_until(loop, [&] { return client.close_reason.has_value(); }));
+  EXPECT_THAT(*client.close_reason, HasSubstr("refused"));
+  EXPECT_FALSE(client.is_connected);
+}
+
+TEST_F(TcpNetworkTest, WritingToAClosedPeerEndsTheSocketWithoutASignal) {
+  client.attach(network.connect(0, reserved.address));
+  ASSERT_TRUE(run_until(loop, [&] { return client.is_connected && server.socket != nullptr; }));
+  server.socket.reset();
+  client.send(10'000'000);
+  EXPECT_TRUE(run_until(loop, [&] { return client.close_reason.has_value(); }));
+}
+
+TEST_F(TcpNetworkTest, RefusesAnAddressThatIsInUse) {
+  EXPECT_THROW(network.listen(0, reserved.address, {}), Error);
+}
+
+TEST_F(TcpNetworkTest, AcceptsOnceFileDescriptorsAreAvailableAgain) {
+  client.attach(network.connect(0, reserved.address));
+  rlimit original{};
+  getrlimit(RLIMIT_NOFILE, &original);
+  const rlimit exhausted{0, original.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &exhausted);
+  run_until(loop, [&] { return client.is_connected; });
+  setrlimit(RLIMIT_NOFILE, &original);
+  EXPECT_EQ(server.socket, nullptr);
+  EXPECT_TRUE(run_until(loop, [&] { return server.socket != nullptr; }));
+}
+
+}  // namespace
+}  // namespace eagerpipe
