@@ -1,0 +1,7 @@
+eagerpipe_add_library(classification eagerpipe_events fmt::fmt tomlplusplus::tomlplusplus)
+
+# The default rules are compiled in as a string literal.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS default_rules.toml)
+file(READ default_rules.toml default_rules)
+file(CONFIGURE OUTPUT default_rules.inc CONTENT [[R"toml(@default_rules@)toml"]] @ONLY)
+target_include_directories(eagerpipe_classification PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,239 @@
+#include "stages/classification/classification_stage.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "stages/classification/event_objects.h"
+#include "stages/classification/flow_identity.h"
+#include "stages/classification/xgboost_model.h"
+#include "stages/events/expiring_table.h"
+#include "stages/events/record_processor.h"
+#include "stages/events/settings_reader.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr uint8_t kSnapshotVersion = 1;
+
+/// What the streams of a stage share: its configuration and scratch memory.
+struct Classifier {
+  RuleSet rules;
+  std::optional<XgboostModel> model;
+  std::vector<std::string> model_labels;
+  uint32_t max_suppression_entries = 0;
+
+  JsonWriter json;
+  FlowIdentityWriter identity_writer;
+
+  Classification classify(const RuleInput& flow) {
+    const LabelRule& rule = rules.find_label(flow);
+    if (!model) {
+      return {rule.label, rule.score};
+    }
+    const Prediction prediction = model->predict(*flow.features);
+    return {model_labels[prediction.class_index], prediction.score, rule.label};
+  }
+};
+
+/// Depends on the signature_id, not on the rule's position, so that suppression survives a change of the rules.
+uint64_t hash_suppression_key(const AlertRule& rule, const RuleInput& input) {
+  const FlowIdentity& flow = input.identity;
+  const std::array<uint32_t, 4> scope{rule.signature_id, flow.tunnel_id, flow.vlan_ids[0], flow.vlan_ids[1]};
+  uint64_t hash = XXH3_64bits(&scope, sizeof scope);
+  for (const RuleAttribute& attribute : rule.suppress_by) {
+    const RuleValue value = attribute.get_value(input);
+    if (const auto* const number = std::get_if<double>(&value)) {
+      hash = XXH3_64bits_withSeed(number, sizeof *number, hash);
+    } else if (const auto* const text = std::get_if<std::string_view>(&value)) {
+      hash = XXH3_64bits_withSeed(text->data(), text->size(), hash);
+    } else if (const auto* const address = std::get_if<ByteView>(&value)) {
+      hash = XXH3_64bits_withSeed(address->data(), address->size(), hash);
+    }
+  }
+  return hash;
+}
+
+class ClassificationProcessor final : public RecordProcessor<ClassificationProcessor> {
+ public:
+  ClassificationProcessor(Classifier& classifier, const StreamInfo& stream, uint32_t pipeline_version,
+                          ByteView snapshot)
+      : classifier_(classifier), pipeline_version_(pipeline_version) {
+    read_snapshot(snapshot, kSnapshotVersion, [this](ByteReader& reader) { reader(match_counts_); });
+    JsonWriter& json = classifier_.json;
+    json.clear();
+    json.write_key("tenant").write_text(stream.tenant);
+    json.write_key("stream_name").write_text(stream.name);
+    json.write_key("generation").write_integer(stream.generation);
+    stream_members_ = json.get_text();
+  }
+
+  void begin_chunk(const ChunkInfo& chunk, StageOutput& /*output*/) override {
+    sequence_ = chunk.sequence;
+    event_index_ = 0;
+    chunk_summary_ = {};
+  }
+
+  void process_record(const RecordView& record, StageOutput& output) {
+    if (record.type == EventRecord::kType) {
+      write_event(record.get_body<EventRecord>(), record.get_tail<EventRecord>(), output);
+    } else if (record.type == FlowFeaturesRecord::kType) {
+      write_flow(record.get_body<FlowFeaturesRecord>(), output);
+    } else if (record.type == ChunkSummaryRecord::kType) {
+      chunk_summary_ = record.get_body<ChunkSummaryRecord>();
+    } else if (record.type == AnomalyRecord::kType) {
+      write_anomaly(record.get_body<AnomalyRecord>(), to_text(record.get_tail<AnomalyRecord>()), output);
+    } else if (record.type == ErrorRecord::kType) {
+      JsonWriter& json = begin_line(record.get_body<ErrorRecord>().time_ns, "error");
+      json.write_key("error").begin_object();
+      json.write_key("message").write_text(to_text(record.get_tail<ErrorRecord>()));
+      json.end_object();
+      end_line(output);
+    }
+  }
+
+  bool finish_chunk(const ChunkInfo& chunk, StageOutput& output) override {
+    write_chunk_object(chunk, chunk_summary_, pipeline_version_, begin_line(chunk_summary_.time_ns, "chunk"));
+    end_line(output);
+    return true;
+  }
+
+  void write_snapshot(Bytes& snapshot) const override { ByteWriter{snapshot}(kSnapshotVersion, match_counts_); }
+
+  size_t get_state_bytes() const override {
+    return sizeof *this + stream_members_.size() + match_counts_.get_state_bytes();
+  }
+
+ private:
+  JsonWriter& begin_line(int64_t time_ns, std::string_view event_type) {
+    JsonWriter& json = classifier_.json;
+    json.clear();
+    json.begin_object();
+    json.write_key("timestamp").write_timestamp(time_ns);
+    json.write_key("event_type").write_name(event_type);
+    json.write_fragment(stream_members_);
+    json.write_key("sequence").write_integer(sequence_);
+    json.write_key("event_index").write_integer(event_index_++);
+    return json;
+  }
+
+  JsonWriter& begin_flow_line(int64_t time_ns, std::string_view event_type, const FlowIdentity& flow) {
+    JsonWriter& json = begin_line(time_ns, event_type);
+    classifier_.identity_writer.write_members(flow, json);
+    return json;
+  }
+
+  void end_line(StageOutput& output) {
+    classifier_.json.end_line();
+    output.write(to_bytes(classifier_.json.get_text()));
+  }
+
+  void write_event(const EventRecord& event, ByteView fields, StageOutput& output) {
+    // Flows have their own record type, and their rules need features.
+    if (event.event_type <= EventType::kFlowUpdate || event.event_type > EventType::kAnomaly) {
+      return;
+    }
+    const std::string_view name = get_enumerator_name(kEventTypeNames, event.event_type);
+    write_field_object(name, fields, begin_flow_line(event.time_ns, name, event.identity));
+    end_line(output);
+    const RuleInput input{.identity = event.identity, .app_protocol = event.app_protocol, .fields = fields};
+    write_alerts(event.event_type, input, event.time_ns, output);
+  }
+
+  void write_flow(const FlowFeaturesRecord& record, StageOutput& output) {
+    const FlowSummary& summary = record.flow.summary;
+    RuleInput input{
+        .identity = summary.identity, .app_protocol = record.flow.app_protocol, .features = &record.features};
+    const Classification classification = classifier_.classify(input);
+    const std::string_view name = record.flow.is_final() ? "flow" : "flow_update";
+    write_flow_members(record, classification, begin_flow_line(summary.time_ns, name, summary.identity));
+    end_line(output);
+    input.label = classification.label;
+    input.score = classification.score;
+    write_alerts(EventType::kFlow, input, summary.time_ns, output);
+  }
+
+  void write_alerts(EventType event_type, const RuleInput& input, int64_t time_ns, StageOutput& output) {
+    const uint32_t now_s = to_table_seconds(time_ns);
+    for (const AlertRule& rule : classifier_.rules.get_alert_rules(event_type)) {
+      if (matches_all(rule.conditions, input) && count_match(rule, input, now_s) == 1) {
+        write_alert_members(rule, input, begin_flow_line(time_ns, "alert", input.identity));
+        end_line(output);
+      }
+    }
+    if (const size_t count = match_counts_.enforce_limits(now_s, classifier_.max_suppression_entries); count > 0) {
+      write_anomaly({time_ns, count}, "classification.suppression_evicted", output);
+    }
+  }
+
+  /// Returns the number of this match among those that share one alert.
+  uint32_t count_match(const AlertRule& rule, const RuleInput& input, uint32_t now_s) {
+    return rule.suppress_s == 0
+               ? 1
+               : ++match_counts_.find_or_insert(hash_suppression_key(rule, input), now_s, rule.suppress_s).value;
+  }
+
+  void write_anomaly(const AnomalyRecord& anomaly, std::string_view name, StageOutput& output) {
+    JsonWriter& json = begin_line(anomaly.time_ns, "anomaly");
+    json.write_key("anomaly").begin_object();
+    json.write_key("event").write_text(name);
+    json.write_key("count").write_integer(anomaly.count);
+    json.end_object();
+    end_line(output);
+  }
+
+  Classifier& classifier_;
+  uint32_t pipeline_version_;
+  /// The JSON members that name the stream.
+  std::string stream_members_;
+  /// For each suppression key, the matches since its last alert, that one included.
+  ExpiringTable<uint32_t> match_counts_;
+
+  uint64_t sequence_ = 0;
+  uint64_t event_index_ = 0;
+  ChunkSummaryRecord chunk_summary_;
+};
+
+class ClassificationStage final : public Stage {
+ public:
+  explicit ClassificationStage(Classifier classifier) : classifier_(std::move(classifier)) {}
+
+  std::unique_ptr<StreamProcessor> create_processor(const StreamInfo& stream, uint32_t pipeline_version,
+                                                    ByteView snapshot) override {
+    return std::make_unique<ClassificationProcessor>(classifier_, stream, pipeline_version, snapshot);
+  }
+
+ private:
+  Classifier classifier_;
+};
+
+/// Without `model_labels`, a class's label is its number.
+void complete_model_labels(size_t class_count, std::vector<std::string>& labels) {
+  if (labels.empty()) {
+    for (size_t index = 0; index < class_count; ++index) {
+      labels.push_back(std::to_string(index));
+    }
+  } else if (labels.size() != class_count) {
+    throw std::invalid_argument(
+        fmt::format("setting model_labels has {} labels, but the model has {} classes", labels.size(), class_count));
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Stage> create_classification_stage(std::string_view settings_json) {
+  std::vector<std::string> model_labels;
+  uint32_t max_suppression_entries = 1U << 16;
+  SettingsReader reader("classification", settings_json);
+  const std::string rules = reader.read_text("rules").value_or(std::string(get_default_rules()));
+  const std::optional<std::string> model = reader.read_text("model");
+  reader.read_texts("model_labels", model_labels);
+  reader.read_integer("max_suppression_entries", 16, 1U << 24, max_suppression_entries);
+  reader.reject_unknown();
+
+  Classifier classifier{RuleSet(rules), std::optional<XgboostModel>(model), std::move(model_labels),
+                        max_suppression_entries};
+  complete_model_labels(classifier.model ? classifier.model->get_class_count() : 0, classifier.model_labels);
+  return std::make_unique<ClassificationStage>(std::move(classifier));
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,161 @@
+#include "stages/classification/event_objects.h"
+
+#include <utility>
+
+namespace eagerpipe {
+namespace {
+
+constexpr auto kStateNames = std::to_array<std::string_view>({"new", "established", "closed"});
+constexpr auto kReasonNames =
+    std::to_array<std::string_view>({"unknown", "timeout", "forced", "shutdown", "tcp_reuse"});
+
+void write_app_protocol(AppProtocol protocol, JsonWriter& json) {
+  json.write_key("app_proto").write_name(get_enumerator_name(kAppProtocolNames, protocol));
+}
+
+void write_flow_object(const DecodedFlowRecord& flow, JsonWriter& json) {
+  const FlowCounters& counters = flow.summary.counters;
+  json.write_key("flow").begin_object();
+  json.write_key("pkts_toserver").write_integer(counters.directions[kToServer].packet_count);
+  json.write_key("pkts_toclient").write_integer(counters.directions[kToClient].packet_count);
+  json.write_key("bytes_toserver").write_integer(counters.directions[kToServer].byte_count);
+  json.write_key("bytes_toclient").write_integer(counters.directions[kToClient].byte_count);
+  json.write_key("start").write_timestamp(counters.start_ns);
+  json.write_key("end").write_timestamp(counters.end_ns);
+  json.write_key("state").write_name(get_enumerator_name(kStateNames, flow.summary.state));
+  if (flow.is_final()) {
+    json.write_key("reason").write_name(get_enumerator_name(kReasonNames, flow.summary.reason));
+  }
+  json.write_key("first_offset").write_integer(counters.first_offset);
+  json.write_key("last_offset").write_integer(counters.last_offset);
+  json.end_object();
+}
+
+void write_payload_object(const DecodedFlowRecord& flow, Direction direction, JsonWriter& json) {
+  const DirectionCounters& counters = flow.summary.counters.directions[direction];
+  json.begin_object();
+  json.write_key("length").write_integer(counters.payload_bytes);
+  if (flow.is_final()) {
+    json.write_key("sha256").write_hex(flow.payload_sha256[direction]);
+  }
+  json.write_key("gap_bytes").write_integer(counters.gap_bytes);
+  json.end_object();
+}
+
+void write_rule_value(const RuleValue& value, JsonWriter& json) {
+  if (const auto* const number = std::get_if<double>(&value)) {
+    // A flow_id has more digits than a float.
+    const bool is_count =
+        *number >= 0 && *number < 0x1p53 && *number == static_cast<double>(static_cast<uint64_t>(*number));
+    is_count ? json.write_integer(static_cast<uint64_t>(*number)) : json.write_float(static_cast<float>(*number));
+  } else if (const auto* const text = std::get_if<std::string_view>(&value)) {
+    json.write_text(*text);
+  } else {
+    json.write_address(std::get<ByteView>(value));
+  }
+}
+
+}  // namespace
+
+void write_flow_members(const FlowFeaturesRecord& record, const Classification& classification, JsonWriter& json) {
+  write_app_protocol(record.flow.app_protocol, json);
+  write_flow_object(record.flow, json);
+
+  json.write_key("flow_payload").begin_object();
+  write_payload_object(record.flow, kToServer, json.write_key("toserver"));
+  write_payload_object(record.flow, kToClient, json.write_key("toclient"));
+  json.end_object();
+
+  json.write_key("features").begin_object();
+  json.write_key("version").write_integer(kFeatureVersion);
+  json.write_key("values").begin_array();
+  for (const float value : record.features) {
+    json.write_float(value);
+  }
+  json.end_array();
+  json.end_object();
+
+  json.write_key("classification").begin_object();
+  json.write_key("label").write_text(classification.label);
+  json.write_key("score").write_float(static_cast<float>(classification.score));
+  if (classification.rule_label) {
+    json.write_key("rule_label").write_text(*classification.rule_label);
+  }
+  json.end_object();
+}
+
+void write_field_object(std::string_view event_type, ByteView fields, JsonWriter& json) {
+  // The nested object and the key of each FieldId.
+  static constexpr auto kPaths = [] {
+    std::array<std::pair<std::string_view, std::string_view>, kFields.size()> paths;
+    std::ranges::transform(kFields, paths.begin(), [](const FieldInfo& field) {
+      const size_t key_offset = field.name.find('.') + 1;
+      return std::pair(field.name.substr(0, std::max<size_t>(key_offset, 1) - 1), field.name.substr(key_offset));
+    });
+    return paths;
+  }();
+
+  json.write_key(event_type).begin_object();
+  std::string_view open_object;
+  const auto enter_object = [&](std::string_view object) {
+    if (object != open_object && !open_object.empty()) {
+      json.end_object();
+    }
+    if (object != open_object && !object.empty()) {
+      json.write_key(object).begin_object();
+    }
+    open_object = object;
+  };
+  while (const std::optional<Field> field = take_field(fields)) {
+    const auto index = static_cast<size_t>(field->id);
+    enter_object(kPaths[index].first);
+    json.write_key(kPaths[index].second);
+    switch (kFields[index].kind) {
+      case FieldKind::kText:
+        json.write_text(field->value);
+        break;
+      case FieldKind::kInteger:
+        json.write_integer(field->get_integer());
+        break;
+      case FieldKind::kJson:
+        json.write_json(field->value);
+        break;
+    }
+  }
+  enter_object({});
+  json.end_object();
+}
+
+void write_alert_members(const AlertRule& rule, const RuleInput& input, JsonWriter& json) {
+  write_app_protocol(input.app_protocol, json);
+  json.write_key("alert").begin_object();
+  json.write_key("signature_id").write_integer(rule.signature_id);
+  json.write_key("signature").write_text(rule.signature);
+  json.write_key("category").write_text(rule.category);
+  json.write_key("severity").write_integer(rule.severity);
+  json.write_key("matched").begin_object();
+  std::string_view previous_name;
+  for (const RuleCondition& condition : rule.conditions) {
+    const RuleAttribute& attribute = condition.get_attribute();
+    if (std::exchange(previous_name, attribute.get_name()) != attribute.get_name()) {
+      write_rule_value(attribute.get_value(input), json.write_key(attribute.get_name()));
+    }
+  }
+  json.end_object();
+  json.end_object();
+}
+
+void write_chunk_object(const ChunkInfo& chunk, const ChunkSummaryRecord& summary, uint32_t pipeline_version,
+                        JsonWriter& json) {
+  json.write_key("chunk").begin_object();
+  json.write_key("offset").write_integer(chunk.offset);
+  json.write_key("bytes").write_integer(chunk.byte_count);
+  json.write_key("packet_count").write_integer(summary.packet_count);
+  json.write_key("undecoded_packet_count").write_integer(summary.undecoded_packet_count);
+  json.write_key("dropped_packet_count").write_integer(chunk.dropped_packet_count);
+  json.write_key("pipeline_version").write_integer(pipeline_version);
+  json.write_key("is_last").write_boolean(chunk.is_last);
+  json.end_object();
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,26 @@
+// The members of a result line that depend on its event_type. docs/results.md describes them.
+#pragma once
+
+#include "stages/classification/rule_set.h"
+#include "stages/events/json_writer.h"
+
+namespace eagerpipe {
+
+struct Classification {
+  std::string_view label;
+  double score = 0;
+  /// What the rules say, if a model gave `label`.
+  std::optional<std::string_view> rule_label;
+};
+
+void write_flow_members(const FlowFeaturesRecord& record, const Classification& classification, JsonWriter& json);
+
+/// Writes the object named `event_type` from an EventRecord's fields.
+void write_field_object(std::string_view event_type, ByteView fields, JsonWriter& json);
+
+void write_alert_members(const AlertRule& rule, const RuleInput& input, JsonWriter& json);
+
+void write_chunk_object(const ChunkInfo& chunk, const ChunkSummaryRecord& summary, uint32_t pipeline_version,
+                        JsonWriter& json);
+
+}  // namespace eagerpipe

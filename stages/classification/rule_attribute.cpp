@@ -1,0 +1,80 @@
+#include "stages/classification/rule_attribute.h"
+
+#include <cmath>
+
+#include "stages/classification/flow_identity.h"
+
+namespace eagerpipe {
+namespace {
+
+template <auto Member>
+RuleValue get_identity_number(const RuleInput& input, size_t /*index*/) {
+  return static_cast<double>(input.identity.*Member);
+}
+
+template <auto Member>
+RuleValue get_address(const RuleInput& input, size_t /*index*/) {
+  return get_address_bytes(input.identity, input.identity.*Member);
+}
+
+RuleValue get_ip_protocol(const RuleInput& input, size_t /*index*/) {
+  return get_ip_protocol_name(input.identity.protocol);
+}
+
+RuleValue get_app_protocol(const RuleInput& input, size_t /*index*/) {
+  return get_enumerator_name(kAppProtocolNames, input.app_protocol);
+}
+
+RuleValue get_label(const RuleInput& input, size_t /*index*/) {
+  return input.label;
+}
+
+RuleValue get_score(const RuleInput& input, size_t /*index*/) {
+  return input.score;
+}
+
+RuleValue get_feature(const RuleInput& input, size_t index) {
+  const double value = (*input.features)[index];
+  return std::isnan(value) ? RuleValue() : value;
+}
+
+RuleValue get_field(const RuleInput& input, size_t index) {
+  const std::optional<Field> field = find_field(input.fields, static_cast<FieldId>(index));
+  if (!field) {
+    return {};
+  }
+  return kFields[index].kind == FieldKind::kInteger ? RuleValue(static_cast<double>(field->get_integer()))
+                                                    : field->value;
+}
+
+}  // namespace
+
+std::optional<RuleAttribute> RuleAttribute::find(std::string_view name, EventType event_type, bool is_alert_rule) {
+  std::vector<RuleAttribute> attributes{
+      {"flow_id", Type::kNumber, get_identity_number<&FlowIdentity::flow_id>},
+      {"src_ip", Type::kAddress, get_address<&FlowIdentity::client_address>},
+      {"src_port", Type::kNumber, get_identity_number<&FlowIdentity::client_port>},
+      {"dest_ip", Type::kAddress, get_address<&FlowIdentity::server_address>},
+      {"dest_port", Type::kNumber, get_identity_number<&FlowIdentity::server_port>},
+      {"proto", Type::kText, get_ip_protocol},
+      {"app_proto", Type::kText, get_app_protocol},
+  };
+  if (event_type == EventType::kFlow && is_alert_rule) {
+    attributes.push_back({"label", Type::kText, get_label});
+    attributes.push_back({"score", Type::kNumber, get_score});
+  }
+  for (size_t index = 0; event_type == EventType::kFlow && index < kFeatureNames.size(); ++index) {
+    attributes.push_back({kFeatureNames[index], Type::kNumber, get_feature, index});
+  }
+  for (size_t index = 0; index < kFields.size(); ++index) {
+    if (const FieldInfo& field = kFields[index];
+        field.event_type == (event_type == EventType::kQuic ? EventType::kTls : event_type)) {
+      attributes.push_back(
+          {field.name, field.kind == FieldKind::kInteger ? Type::kNumber : Type::kText, get_field, index});
+    }
+  }
+  const auto attribute = std::ranges::find(attributes, name, &RuleAttribute::name_);
+  return attribute == attributes.end() ? std::nullopt : std::optional(*attribute);
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <variant>
+
+#include "eagerpipe/analysis_records.h"
+
+namespace eagerpipe {
+
+/// What a rule can test: a flow with its features, or a protocol event with its fields.
+struct RuleInput {
+  const FlowIdentity& identity;
+  AppProtocol app_protocol = AppProtocol::kUnknown;
+  const FeatureVector* features = nullptr;
+  ByteView fields;
+  std::string_view label;
+  double score = 0;
+};
+
+/// Missing, a number, text, or an IP address. The views point into the RuleInput.
+using RuleValue = std::variant<std::monostate, double, std::string_view, ByteView>;
+
+/// A named value of a RuleInput.
+class RuleAttribute {
+ public:
+  enum class Type : uint8_t { kNumber, kText, kAddress };
+
+  /// Returns nothing if events of `event_type` have no such value. Only alert rules have `label` and `score`.
+  static std::optional<RuleAttribute> find(std::string_view name, EventType event_type, bool is_alert_rule);
+
+  std::string_view get_name() const { return name_; }
+  Type get_type() const { return type_; }
+  RuleValue get_value(const RuleInput& input) const { return getter_(input, index_); }
+
+ private:
+  using Getter = RuleValue (*)(const RuleInput& input, size_t index);
+
+  constexpr RuleAttribute(std::string_view name, Type type, Getter getter, size_t index = 0)
+      : name_(name), type_(type), getter_(getter), index_(index) {}
+
+  std::string_view name_;
+  Type type_;
+  Getter getter_;
+  /// The Feature or FieldId.
+  size_t index_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "stages/classification/rule_condition.h"
+
+namespace eagerpipe {
+
+struct LabelRule {
+  std::string label;
+  double score = 0;
+  std::vector<RuleCondition> conditions;
+};
+
+struct AlertRule {
+  uint32_t signature_id = 0;
+  std::string signature;
+  std::string category;
+  uint32_t severity = 0;
+  /// The conditions of one attribute are adjacent.
+  std::vector<RuleCondition> conditions;
+  /// After an alert, the rule raises none for suppress_s while these attributes have the same values.
+  std::vector<RuleAttribute> suppress_by;
+  uint32_t suppress_s = 0;
+};
+
+class RuleSet {
+ public:
+  /// Throws std::invalid_argument, naming the line and the cause, if `toml_text` is not valid rules.
+  explicit RuleSet(std::string_view toml_text);
+
+  /// Returns the first rule that matches, or one with the label "unknown".
+  const LabelRule& find_label(const RuleInput& input) const;
+
+  /// The rules of EventType::kFlow also apply to updates.
+  std::span<const AlertRule> get_alert_rules(EventType event_type) const {
+    return alert_rules_[static_cast<size_t>(event_type)];
+  }
+
+ private:
+  /// The last one has no conditions.
+  std::vector<LabelRule> label_rules_;
+  std::array<std::vector<AlertRule>, kEventTypeNames.size()> alert_rules_;
+};
+
+/// The text of default_rules.toml.
+std::string_view get_default_rules();
+
+}  // namespace eagerpipe

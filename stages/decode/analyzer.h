@@ -1,0 +1,93 @@
+// What the protocol analyzers share. An analyzer is one flow's parser state: a value without pointers, so that a
+// snapshot can hold it. Directions are those of the application protocol: kToServer is what its client sends.
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "eagerpipe/analysis_records.h"
+#include "stages/decode/client_hello.h"
+#include "stages/decode/quic_initial.h"
+#include "stages/events/json_writer.h"
+
+namespace eagerpipe {
+
+/// Buffers and library contexts that all streams of a stage share. Nothing in it outlives one record.
+struct DecodeScratch {
+  Bytes fields;
+  std::string line;
+  JsonWriter json;
+  ClientHelloParser client_hello_parser;
+  QuicDecryptor quic_decryptor;
+};
+
+/// What decode knows of a flow, whatever its protocol.
+struct FlowDescription {
+  FlowIdentity identity;
+  uint32_t event_count = 0;
+  AppProtocol app_protocol = AppProtocol::kUnknown;
+  bool has_reported_anomaly = false;
+};
+
+/// The surroundings of one call to an analyzer.
+struct AnalyzerContext {
+  DecodeScratch& scratch;
+  StageOutput& output;
+  FlowDescription& flow;
+  int64_t time_ns = 0;
+
+  /// Returns the scratch field list, empty.
+  Bytes& begin_fields() {
+    scratch.fields.clear();
+    return scratch.fields;
+  }
+
+  void emit_event(EventType type, ByteView fields, int64_t event_time_ns) {
+    const EventRecord record{
+        .time_ns = event_time_ns, .event_type = type, .app_protocol = flow.app_protocol, .identity = flow.identity};
+    write_record(output, record, fields);
+    ++flow.event_count;
+  }
+
+  /// Emits the scratch field list.
+  void emit_event(EventType type) { emit_event(type, scratch.fields, time_ns); }
+
+  void emit_login(std::string_view mechanism) {
+    append_field(begin_fields(), FieldId::kLoginMechanism, mechanism);
+    emit_event(EventType::kLogin);
+  }
+
+  /// Emits the flow's first anomaly only: after it, a parser is usually out of step.
+  void report_anomaly(std::string_view name) {
+    if (!std::exchange(flow.has_reported_anomaly, true)) {
+      append_field(begin_fields(), FieldId::kAnomalyEvent, name);
+      append_field(scratch.fields, FieldId::kAnomalyCount, 1);
+      emit_event(EventType::kAnomaly);
+    }
+  }
+};
+
+/// The interface of an analyzer, with defaults that ignore everything. `process` and `skip` return false when the
+/// analyzer needs no more of the flow; it is then finished and replaced by this one.
+struct NullAnalyzer {
+  bool process(Direction /*direction*/, ByteView /*payload*/, AnalyzerContext& /*context*/) { return true; }
+  bool skip(Direction /*direction*/, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) { return false; }
+  /// Emits what is still pending.
+  void finish(AnalyzerContext& /*context*/) {}
+  /// Whether a TLS ClientHello may come next, as after STARTTLS or CONNECT.
+  bool accepts_tls() const { return true; }
+  /// Counts sizes, not capacities, so that it is the same after a snapshot.
+  size_t get_buffered_bytes() const { return 0; }
+
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
+/// Removes and returns up to `size` leading bytes.
+inline ByteView take_prefix(ByteView& bytes, uint64_t size) {
+  const ByteView prefix = bytes.first(std::min<uint64_t>(size, bytes.size()));
+  bytes = bytes.subspan(prefix.size());
+  return prefix;
+}
+
+}  // namespace eagerpipe

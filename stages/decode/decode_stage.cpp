@@ -1,0 +1,181 @@
+#include "stages/decode/decode_stage.h"
+
+#include <cereal/types/memory.hpp>
+
+#include "stages/decode/flow_decoder.h"
+#include "stages/events/record_processor.h"
+#include "stages/events/settings_reader.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr uint8_t kSnapshotVersion = 1;
+/// Far above the flow count of `reassembly`. It bounds the table for damaged input.
+constexpr uint32_t kMaxFlowIndex = 1U << 24;
+
+struct DecodeSettings {
+  /// Of one stream's partial messages and waiting requests.
+  size_t max_buffered_bytes = 16U << 20;
+  /// Gives a plugin after this stage the payload and gap records. Off because no built-in stage reads them and they
+  /// are most of this stage's input; turn it on for such a plugin (journal/protocol-decoding.md).
+  bool forwards_payload = false;
+};
+
+class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
+ public:
+  DecodeProcessor(const DecodeSettings& settings, DecodeScratch& scratch, ByteView snapshot)
+      : settings_(settings), scratch_(scratch) {
+    read_snapshot(snapshot, kSnapshotVersion, [this](ByteReader& reader) { reader(last_payload_ns_, flows_); });
+    for (const auto& flow : flows_) {
+      flow_count_ += flow ? 1 : 0;
+      buffered_bytes_ += flow ? flow->get_buffered_bytes() : 0;
+    }
+  }
+
+  void process_record(const RecordView& record, StageOutput& output) {
+    switch (record.type) {
+      case RecordType::kFlowStart:
+        start_flow(record.get_body<FlowStartRecord>());
+        break;
+      case RecordType::kPayload:
+      case RecordType::kGap:
+        process_bytes(record, output);
+        if (!settings_.forwards_payload) {
+          return;
+        }
+        break;
+      case RecordType::kFlowUpdate:
+        write_flow({.summary = record.get_body<FlowUpdateRecord>().summary}, output);
+        return;
+      case RecordType::kFlowEnd: {
+        const auto end = record.get_body<FlowEndRecord>();
+        write_flow({.summary = end.summary, .payload_sha256 = end.payload_sha256}, output);
+        return;
+      }
+      default:
+        break;
+    }
+    output.write(record.bytes);
+  }
+
+  void write_snapshot(Bytes& snapshot) const override {
+    ByteWriter{snapshot}(kSnapshotVersion, last_payload_ns_, flows_);
+  }
+
+  size_t get_state_bytes() const override {
+    return sizeof *this + flows_.capacity() * sizeof(void*) + flow_count_ * sizeof(FlowDecoder) + buffered_bytes_;
+  }
+
+ private:
+  void start_flow(const FlowStartRecord& start) {
+    if (start.flow_index >= kMaxFlowIndex || find_flow(start.flow_index) != nullptr) {
+      throw std::runtime_error("a flow starts with the invalid flow_index " + std::to_string(start.flow_index));
+    }
+    flows_.resize(std::max<size_t>(flows_.size(), start.flow_index + 1));
+    flows_[start.flow_index] = std::make_unique<FlowDecoder>(start.identity);
+    ++flow_count_;
+  }
+
+  FlowDecoder* find_flow(uint32_t flow_index) const {
+    return flow_index < flows_.size() ? flows_[flow_index].get() : nullptr;
+  }
+
+  /// Calls `operation(FlowDecoder&, AnalyzerContext&)` if the flow exists, and keeps buffered_bytes_ exact.
+  template <class Operation>
+  void update_flow(uint32_t flow_index, int64_t time_ns, StageOutput& output, Operation&& operation) {
+    if (FlowDecoder* const flow = find_flow(flow_index)) {
+      AnalyzerContext context{scratch_, output, flow->get_description(), time_ns};
+      buffered_bytes_ -= flow->get_buffered_bytes();
+      operation(*flow, context);
+      buffered_bytes_ += flow->get_buffered_bytes();
+    }
+  }
+
+  void process_bytes(const RecordView& record, StageOutput& output) {
+    if (record.type == RecordType::kGap) {
+      const auto gap = record.get_body<GapRecord>();
+      update_flow(gap.flow_index, last_payload_ns_, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
+        flow.process_gap(static_cast<Direction>(gap.direction & 1), gap.byte_count, context);
+      });
+      return;
+    }
+    const auto payload = record.get_body<PayloadRecord>();
+    last_payload_ns_ = payload.time_ns;
+    update_flow(payload.flow_index, payload.time_ns, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
+      flow.process_payload(static_cast<Direction>(payload.direction & 1), record.get_tail<PayloadRecord>(), context);
+    });
+    if (buffered_bytes_ > settings_.max_buffered_bytes) {
+      evict_largest_buffers(output);
+    }
+  }
+
+  void write_flow(DecodedFlowRecord record, StageOutput& output) {
+    const FlowSummary& summary = record.summary;
+    update_flow(summary.flow_index, summary.counters.end_ns, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
+      if (record.is_final()) {
+        flow.stop_analyzer(context);
+      }
+      flow.complete_record(record);
+    });
+    write_record(output, record);
+    if (record.is_final() && find_flow(summary.flow_index) != nullptr) {
+      flows_[summary.flow_index].reset();
+      if (--flow_count_ == 0) {
+        flows_ = decltype(flows_)();
+      }
+    }
+  }
+
+  /// Frees an eighth of the limit at once, so that the scan of all flows is amortized over that much input.
+  void evict_largest_buffers(StageOutput& output) {
+    std::vector<std::pair<size_t, uint32_t>> candidates;
+    for (uint32_t index = 0; index < flows_.size(); ++index) {
+      if (const size_t size = flows_[index] ? flows_[index]->get_buffered_bytes() : 0; size > 0) {
+        candidates.emplace_back(size, index);
+      }
+    }
+    std::ranges::sort(candidates, std::greater());
+    uint64_t count = 0;
+    for (; buffered_bytes_ > settings_.max_buffered_bytes / 8 * 7; ++count) {
+      update_flow(candidates[count].second, last_payload_ns_, output,
+                  [](FlowDecoder& flow, AnalyzerContext& context) { flow.stop_analyzer(context); });
+    }
+    write_record(output, AnomalyRecord{last_payload_ns_, count}, to_bytes("decode.buffer_evicted"));
+  }
+
+  const DecodeSettings& settings_;
+  DecodeScratch& scratch_;
+  /// Indexed by flow_index; null where there is no flow.
+  std::vector<std::unique_ptr<FlowDecoder>> flows_;
+  size_t flow_count_ = 0;
+  size_t buffered_bytes_ = 0;
+  /// The time of events that a GapRecord causes, since it has none.
+  int64_t last_payload_ns_ = 0;
+};
+
+class DecodeStage final : public Stage {
+ public:
+  explicit DecodeStage(const DecodeSettings& settings) : settings_(settings) {}
+
+  std::unique_ptr<StreamProcessor> create_processor(const StreamInfo& /*stream*/, uint32_t /*pipeline_version*/,
+                                                    ByteView snapshot) override {
+    return std::make_unique<DecodeProcessor>(settings_, scratch_, snapshot);
+  }
+
+ private:
+  DecodeSettings settings_;
+  DecodeScratch scratch_;
+};
+
+}  // namespace
+
+std::unique_ptr<Stage> create_decode_stage(std::string_view settings_json) {
+  DecodeSettings settings;
+  SettingsReader reader("decode", settings_json);
+  reader.read_integer("max_buffered_bytes", 1U << 10, 1U << 30, settings.max_buffered_bytes);
+  reader.read_boolean("forward_payload", settings.forwards_payload);
+  reader.reject_unknown();
+  return std::make_unique<DecodeStage>(settings);
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,298 @@
+#include "stages/decode/dns_message.h"
+
+#include <algorithm>
+
+#include "stages/decode/wire_reader.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr uint32_t kEveDnsVersion = 2;
+constexpr size_t kMaxNameBytes = 255;
+/// Compression lets a message expand 100-fold. These limits bound its events and the time to write them.
+constexpr uint32_t kMaxQuestionCount = 128;
+constexpr size_t kMaxAnswersJsonBytes = 32U << 10;
+constexpr size_t kMaxTextBytes = 4U << 10;
+constexpr uint32_t kMaxRecordCount = 0xffff / 11;
+
+enum RecordTypeCode : uint16_t {
+  kA = 1,
+  kNs = 2,
+  kCname = 5,
+  kSoa = 6,
+  kNull = 10,
+  kPtr = 12,
+  kMx = 15,
+  kTxt = 16,
+  kAaaa = 28,
+  kSrv = 33,
+  kDname = 39
+};
+
+struct CodeName {
+  uint16_t code;
+  std::string_view name;
+};
+
+constexpr auto kRecordTypeNames = std::to_array<CodeName>(
+    {{kA, "A"},     {kAaaa, "AAAA"},    {kCname, "CNAME"}, {65, "HTTPS"}, {kPtr, "PTR"},   {kNs, "NS"},
+     {kSoa, "SOA"}, {kNull, "NULL"},    {13, "HINFO"},     {kMx, "MX"},   {kTxt, "TXT"},   {24, "SIG"},
+     {25, "KEY"},   {29, "LOC"},        {kSrv, "SRV"},     {35, "NAPTR"}, {37, "CERT"},    {kDname, "DNAME"},
+     {41, "OPT"},   {43, "DS"},         {44, "SSHFP"},     {46, "RRSIG"}, {47, "NSEC"},    {48, "DNSKEY"},
+     {50, "NSEC3"}, {51, "NSEC3PARAM"}, {52, "TLSA"},      {59, "CDS"},   {60, "CDNSKEY"}, {64, "SVCB"},
+     {99, "SPF"},   {249, "TKEY"},      {250, "TSIG"},     {251, "IXFR"}, {252, "AXFR"},   {255, "ANY"},
+     {256, "URI"},  {257, "CAA"}});
+
+constexpr auto kResponseCodeNames = std::to_array<CodeName>({{0, "NOERROR"},
+                                                             {1, "FORMERR"},
+                                                             {2, "SERVFAIL"},
+                                                             {3, "NXDOMAIN"},
+                                                             {4, "NOTIMP"},
+                                                             {5, "REFUSED"},
+                                                             {6, "YXDOMAIN"},
+                                                             {7, "YXRRSET"},
+                                                             {8, "NXRRSET"},
+                                                             {9, "NOTAUTH"},
+                                                             {10, "NOTZONE"}});
+
+/// Returns the mnemonic of `code`, or else its decimal digits. Either fits in a std::string without allocation.
+std::string format_code(std::span<const CodeName> names, uint16_t code) {
+  const auto entry = std::ranges::find(names, code, &CodeName::code);
+  return entry == names.end() ? std::to_string(code) : std::string(entry->name);
+}
+
+struct Header {
+  uint16_t id = 0;
+  uint16_t flags = 0;
+  uint16_t question_count = 0;
+  uint16_t answer_count = 0;
+  /// Of the answer, authority and additional sections.
+  uint32_t record_count = 0;
+
+  bool is_response() const { return (flags & 0x8000) != 0; }
+};
+
+struct Question {
+  std::string_view name;
+  uint16_t type = 0;
+  uint16_t record_class = 0;
+};
+
+struct ResourceRecord : Question {
+  uint32_t ttl = 0;
+  ByteView data;
+};
+
+/// Reads the sections of a message in order. A returned name is valid until the next read.
+class MessageReader {
+ public:
+  explicit MessageReader(ByteView message) : message_(message), reader_(message) {
+    header_.id = reader_.read_integer(2);
+    header_.flags = reader_.read_integer(2);
+    header_.question_count = reader_.read_integer(2);
+    header_.answer_count = reader_.read_integer(2);
+    header_.record_count = header_.answer_count + reader_.read_integer(2) + reader_.read_integer(2);
+  }
+
+  const Header& get_header() const { return header_; }
+  bool is_valid() const { return reader_.is_valid(); }
+  bool has_remaining() const { return reader_.has_remaining(); }
+
+  Question read_question() {
+    // The elements of a braced list are evaluated in order.
+    return {read_name(reader_), static_cast<uint16_t>(reader_.read_integer(2)),
+            static_cast<uint16_t>(reader_.read_integer(2))};
+  }
+
+  ResourceRecord read_record() { return {read_question(), reader_.read_integer(4), reader_.read_vector(2)}; }
+
+  /// Reads a name of this message from `reader`, which fails if the name is invalid.
+  std::string_view read_name(WireReader& reader) {
+    size_t size = 0;
+    WireReader target({});
+    WireReader* source = &reader;
+    // A valid name has fewer labels and pointers than bytes, so this bound ends pointer loops.
+    for (size_t step = 0; step < kMaxNameBytes && source->is_valid(); ++step) {
+      const uint32_t length = source->read_integer(1);
+      if (length == 0 && source->is_valid()) {
+        return {name_.data(), std::max<size_t>(size, 1) - 1};
+      }
+      if (length >= 0xc0) {
+        const size_t offset = (length & 0x3f) << 8 | source->read_integer(1);
+        target = WireReader(message_.subspan(std::min(offset, message_.size())));
+        source = &target;
+      } else if (length < 0x40 && size + length + 1 < kMaxNameBytes) {
+        *std::ranges::copy(source->read_bytes(length), &name_[size]).out = '.';
+        size += length + 1;
+      } else {
+        break;
+      }
+    }
+    reader.fail();
+    return {};
+  }
+
+ private:
+  ByteView message_;
+  WireReader reader_;
+  Header header_;
+  std::array<char, kMaxNameBytes> name_;
+};
+
+/// Writes the members that EVE has for the data of `record`, if any.
+void write_record_data(const ResourceRecord& record, MessageReader& message, DecodeScratch& scratch) {
+  JsonWriter& json = scratch.json;
+  WireReader data(record.data);
+  switch (record.type) {
+    case kA:
+    case kAaaa:
+      if (record.data.size() == (record.type == kA ? 4 : 16)) {
+        json.write_key("rdata").write_address(record.data);
+      }
+      break;
+    case kMx:
+      data.read_integer(2);  // Preference.
+      [[fallthrough]];
+    case kNs:
+    case kCname:
+    case kPtr:
+    case kDname:
+      json.write_key("rdata").write_text(message.read_name(data));
+      break;
+    case kTxt:
+      for (scratch.line.clear(); data.has_remaining();) {
+        scratch.line += to_text(data.read_vector(1));
+      }
+      json.write_key("rdata").write_text(std::string_view(scratch.line).substr(0, kMaxTextBytes));
+      break;
+    case kNull:
+      json.write_key("rdata").write_text(to_text(record.data).substr(0, kMaxTextBytes));
+      break;
+    case kSoa:
+      json.write_key("soa").begin_object();
+      for (const std::string_view key : {"mname", "rname"}) {
+        json.write_key(key).write_text(message.read_name(data));
+      }
+      for (const std::string_view key : {"serial", "refresh", "retry", "expire", "minimum"}) {
+        json.write_key(key).write_integer(data.read_integer(4));
+      }
+      json.end_object();
+      break;
+    case kSrv:
+      json.write_key("srv").begin_object();
+      for (const std::string_view key : {"priority", "weight", "port"}) {
+        json.write_key(key).write_integer(data.read_integer(2));
+      }
+      json.write_key("name").write_text(message.read_name(data));
+      json.end_object();
+      break;
+    default:
+      break;
+  }
+}
+
+void append_answers(MessageReader& message, DecodeScratch& scratch) {
+  JsonWriter& json = scratch.json;
+  json.clear();
+  json.begin_array();
+  uint32_t omitted_count = message.get_header().answer_count;
+  for (; omitted_count > 0 && json.get_size() < kMaxAnswersJsonBytes; --omitted_count) {
+    const ResourceRecord record = message.read_record();
+    if (!message.is_valid()) {
+      break;
+    }
+    json.begin_object();
+    json.write_key("rrname").write_text(record.name);
+    json.write_key("rrtype").write_name(format_code(kRecordTypeNames, record.type));
+    json.write_key("ttl").write_integer(record.ttl);
+    write_record_data(record, message, scratch);
+    json.end_object();
+  }
+  json.end_array();
+  append_field(scratch.fields, FieldId::kDnsAnswers, json.get_value());
+  if (omitted_count > 0) {
+    append_field(scratch.fields, FieldId::kDnsOmittedAnswerCount, omitted_count);
+  }
+}
+
+/// Starts an event with the header and, if the message has any, its next question.
+void begin_event(MessageReader& message, AnalyzerContext& context) {
+  const Header& header = message.get_header();
+  Bytes& fields = context.begin_fields();
+  append_field(fields, FieldId::kDnsVersion, kEveDnsVersion);
+  append_field(fields, FieldId::kDnsType, header.is_response() ? "answer" : "query");
+  append_field(fields, FieldId::kDnsId, header.id);
+  if (header.question_count > 0) {
+    const Question question = message.read_question();
+    append_field(fields, FieldId::kDnsName, question.name);
+    append_field(fields, FieldId::kDnsRecordType, format_code(kRecordTypeNames, question.type));
+  }
+}
+
+void decode_query(MessageReader& message, AnalyzerContext& context) {
+  for (uint32_t index = 0; index < message.get_header().question_count; ++index) {
+    begin_event(message, context);
+    if (!message.is_valid()) {
+      return;
+    }
+    context.emit_event(EventType::kDns);
+  }
+}
+
+void decode_answer(MessageReader& message, AnalyzerContext& context) {
+  begin_event(message, context);
+  if (!message.is_valid()) {
+    return;
+  }
+  for (uint32_t index = 1; index < message.get_header().question_count; ++index) {
+    message.read_question();
+  }
+  const uint16_t response_code = message.get_header().flags & 15;
+  append_field(context.scratch.fields, FieldId::kDnsResponseCode, format_code(kResponseCodeNames, response_code));
+  append_answers(message, context.scratch);
+  context.emit_event(EventType::kDns);
+}
+
+}  // namespace
+
+bool has_dns_header(ByteView message) {
+  const MessageReader reader(message);
+  const Header& header = reader.get_header();
+  const uint32_t opcode = header.flags >> 11 & 15;
+  return reader.is_valid() && opcode <= 6 && opcode != 3 && header.question_count <= kMaxQuestionCount &&
+         header.record_count <= kMaxRecordCount;
+}
+
+bool starts_as_dns_message(ByteView message) {
+  MessageReader reader(message);
+  if (reader.get_header().question_count + reader.get_header().record_count > 0) {
+    reader.read_question();  // A record starts with the same fields.
+  }
+  return reader.is_valid() && has_dns_header(message);
+}
+
+bool is_dns_message(ByteView message) {
+  MessageReader reader(message);
+  if (reader.get_header().question_count != 1 || !has_dns_header(message)) {
+    return false;
+  }
+  constexpr std::array<uint16_t, 4> kClasses{1, 3, 4, 255};
+  const uint16_t question_class = reader.read_question().record_class;
+  for (uint32_t index = 0; index < reader.get_header().record_count && reader.is_valid(); ++index) {
+    reader.read_record();
+  }
+  return reader.is_valid() && !reader.has_remaining() && std::ranges::count(kClasses, question_class) > 0;
+}
+
+void decode_dns_message(ByteView message, AnalyzerContext& context) {
+  MessageReader reader(message);
+  const bool has_header = has_dns_header(message);
+  if (has_header) {
+    (reader.get_header().is_response() ? decode_answer : decode_query)(reader, context);
+  }
+  if (!has_header || !reader.is_valid()) {
+    context.report_anomaly("dns.malformed_message");
+  }
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,191 @@
+#include "stages/decode/protocol_detector.h"
+
+#include "stages/decode/dns_message.h"
+#include "stages/decode/http_analyzer.h"
+#include "stages/decode/tls_analyzer.h"
+#include "stages/decode/wire_reader.h"
+#include "stages/events/text.h"
+
+namespace eagerpipe {
+namespace {
+
+using namespace std::string_view_literals;
+using enum AppProtocol;
+
+constexpr uint16_t kDnsPort = 53;
+
+struct Signature {
+  AppProtocol protocol;
+  /// The bytes at `offset`. A question mark matches any byte.
+  std::string_view pattern;
+  uint16_t offset = 0;
+  /// If not 0, one endpoint must have this port.
+  uint16_t port = 0;
+};
+
+constexpr auto kTcpSignatures = std::to_array<Signature>({
+    {kSsh, "SSH-?."},
+    {kHttp2, "PRI * HTTP/2.0\r\n"},
+    {kSmb, "\0???\xffSMB"sv},
+    {kSmb, "\0???\xfeSMB"sv},
+    {kSmb, "\0???\xfdSMB"sv},
+    {kNetbios, "\x81\0\0? "sv},
+    {kDcerpc, "\5\0\x0b?\x10\0\0\0"sv},
+    {kRdp, "\3\0???\xe0\0\0"sv, 0, 3389},
+    {kRdp, "Cookie: msts", 11},
+    {kRfb, "RFB 00?.00?\n"},
+    {kTelnet, "\xff\xfb?\xff"},
+    {kTelnet, "\xff\xfd?\xff"},
+    {kTelnet, "\xff", 0, 23},
+    {kPop3, "+OK "},
+    {kImap, "* OK "},
+    {kImap, "* PREAUTH "},
+    {kMysql, "?\0\0\0\n?."sv},
+    {kMysql, "?\0\0\0\n??."sv},
+    {kPgsql, "\0\0\0\x08\x04\xd2\x16"sv},
+    {kPgsql, "\0\0??\0\3\0?user\0"sv},
+    {kPgsql, "\0\0??\0\3\0"sv, 0, 5432},
+    {kRedis, "*?\r\n$"},
+    {kMqtt, "\x10?\0\4MQTT"sv},
+    {kMqtt, "\x10??\0\4MQTT"sv},
+    {kMqtt, "\x10?\0\6MQIsdp"sv},
+    {kLdap, "\x30", 0, 389},
+    {kLdap, "\x30", 0, 3268},
+    {kKerberos, "\0\0"sv, 0, 88},
+    {kIrc, "NICK "},
+    {kIrc, "CAP LS"},
+    {kIrc, "NOTICE AUTH "},
+    {kBittorrent, "\023BitTorrent protocol"},
+    {kStun, "\x21\x12\xa4\x42", 4},
+    {kSip, "SIP/2.0 "},
+    {kRtsp, "RTSP/1.0 "},
+    {kTls, "\x80?\1\3"},  // A ClientHello in the format of SSL 2.
+});
+
+constexpr auto kUdpSignatures = std::to_array<Signature>({
+    {kStun, "\x21\x12\xa4\x42", 4}, {kDhcp, "\x63\x82\x53\x63", 236},
+    {kDhcp, "????\0"sv, 0, 547},    {kDtls, "\x16\xfe?\0\0\0\0\0"sv},
+    {kDtls, "\x17\xfe\xfd\0\1"sv},  {kQuic, "Q0", 9, 443},          // Google QUIC before and after version 46.
+    {kQuic, "Q0", 1, 443},          {kQuic, "\xff\0\0"sv, 1, 443},  // Drafts.
+    {kNtp, "?", 47, 123},           {kSnmp, "\x30?\2\1?\4"},
+    {kSnmp, "\x30", 0, 161},        {kSnmp, "\x30", 0, 162},
+    {kSsdp, "M-SEARCH * HTTP/1.1"}, {kSsdp, "NOTIFY * HTTP/1.1"},
+    {kSsdp, "HTTP/1.1 200 OK\r\n"}, {kSip, "SIP/2.0 "},
+    {kNetbios, " ", 14, 138},       {kKerberos, "\x30", 4, 88},
+    {kKerberos, "\x30", 3, 88},     {kLdap, "\x30", 0, 389},
+    {kBittorrent, "d1:ad2:id20:"},  {kBittorrent, "d1:rd2:id20:"},
+    {kSyslog, "<", 0, 514},         {kTftp, "\0\1"sv, 0, 69},
+    {kTftp, "\0\2"sv, 0, 69},       {kIke, "?", 27, 500},
+    {kIke, "\0\0\0\0"sv, 0, 4500},
+});
+
+bool has_port(const FlowIdentity& flow, uint16_t port) {
+  return flow.server_port == port || flow.client_port == port;
+}
+
+bool matches_pattern(std::string_view text, std::string_view pattern) {
+  return text.size() >= pattern.size() &&
+         std::equal(pattern.begin(), pattern.end(), text.begin(),
+                    [](char expected, char actual) { return expected == actual || expected == '?'; });
+}
+
+AppProtocol match_signatures(std::span<const Signature> signatures, const FlowIdentity& flow, std::string_view text) {
+  const auto match = std::ranges::find_if(signatures, [&](const Signature& signature) {
+    return (signature.port == 0 || has_port(flow, signature.port)) && text.size() > signature.offset &&
+           matches_pattern(text.substr(signature.offset), signature.pattern);
+  });
+  return match == signatures.end() ? kUnknown : match->protocol;
+}
+
+/// Protocols whose first line identifies them, but not by a fixed pattern.
+AppProtocol match_first_line(std::string_view text) {
+  const std::string_view line = text.substr(0, text.find('\r'));
+  if (line.ends_with(" SIP/2.0") || line.ends_with(" RTSP/1.0")) {
+    return line.ends_with(" SIP/2.0") ? kSip : kRtsp;
+  }
+  // FTP and SMTP servers both greet with 220. If the greeting names neither, the client's first command decides.
+  const bool is_greeting = line.starts_with("220 ") || line.starts_with("220-");
+  const auto is_command = [&](std::string_view command) { return starts_with_ignoring_case(line, command); };
+  if ((is_greeting && contains_ignoring_case(line, "SMTP")) || is_command("EHLO ") || is_command("HELO ")) {
+    return kSmtp;
+  }
+  if ((is_greeting && contains_ignoring_case(line, "FTP")) || is_command("USER ") || is_command("AUTH TLS")) {
+    return kFtp;
+  }
+  return kUnknown;
+}
+
+Direction get_dns_direction(ByteView message) {
+  return (message[2] & 0x80) == 0 ? kToServer : kToClient;
+}
+
+Detection detect_datagram(const FlowIdentity& flow, ByteView datagram) {
+  constexpr std::array<std::pair<uint16_t, AppProtocol>, 4> kDnsFormatPorts{
+      {{kDnsPort, kDns}, {5353, kMdns}, {5355, kLlmnr}, {137, kNetbios}}};
+  for (const auto& [port, protocol] : kDnsFormatPorts) {
+    if (has_port(flow, port) && starts_as_dns_message(datagram)) {
+      return {protocol};
+    }
+  }
+  if (ByteView rest = datagram; take_quic_packet(rest)) {
+    return {kQuic, kToServer};
+  }
+  if (is_dns_message(datagram)) {
+    return {kDns};
+  }
+  const std::string_view text = to_text(datagram);
+  if ((text.size() == 148 && text.starts_with("\1\0\0\0"sv)) || (text.size() == 92 && text.starts_with("\2\0\0\0"sv))) {
+    return {kWireguard};
+  }
+  const AppProtocol protocol = match_signatures(kUdpSignatures, flow, text);
+  return {protocol == kUnknown && match_first_line(text) == kSip ? kSip : protocol};
+}
+
+bool starts_with_tls_record(ByteView bytes) {
+  constexpr uint32_t kMaxRecordBytes = (16U << 10) + 2048;
+  WireReader reader(bytes);
+  const uint32_t content_type = reader.read_integer(1);
+  const uint32_t version = reader.read_integer(2);
+  const uint32_t size = reader.read_integer(2);
+  // Without a byte of content, this may be the start of a ClientHello.
+  return reader.has_remaining() && content_type >= 20 && content_type <= 23 && version >> 8 == 3 &&
+         (version & 0xff) <= 4 && size > 0 && size <= kMaxRecordBytes;
+}
+
+}  // namespace
+
+Detection detect_protocol_at_segment(const FlowIdentity& flow, ByteView segment) {
+  if (starts_with_client_hello(segment)) {
+    return {kTls, kToServer};
+  }
+  if (starts_with_tls_record(segment)) {
+    return {kTls};
+  }
+  if (starts_with_http_request(to_text(segment))) {
+    return {kHttp, kToServer};
+  }
+  if (starts_with_http_response(to_text(segment))) {
+    return {kHttp, kToClient};
+  }
+  WireReader reader(segment);
+  const uint32_t size = reader.read_integer(2);
+  ByteView rest = reader.get_remaining();
+  const ByteView message = take_prefix(rest, size);
+  if (has_port(flow, kDnsPort) ? starts_as_dns_message(message) : message.size() == size && is_dns_message(message)) {
+    return {kDns, get_dns_direction(message)};
+  }
+  return {};
+}
+
+Detection detect_protocol(const FlowIdentity& flow, ByteView bytes) {
+  if (flow.protocol != kTcp) {
+    return detect_datagram(flow, bytes);
+  }
+  if (const Detection detection = detect_protocol_at_segment(flow, bytes); detection.protocol != kUnknown) {
+    return detection;
+  }
+  const AppProtocol protocol = match_signatures(kTcpSignatures, flow, to_text(bytes));
+  return {protocol == kUnknown ? match_first_line(to_text(bytes)) : protocol};
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "stages/decode/analyzer.h"
+
+namespace eagerpipe {
+
+struct Detection {
+  AppProtocol protocol = AppProtocol::kUnknown;
+  /// The direction in which the protocol sends the matched bytes, if it has only one.
+  std::optional<Direction> direction;
+};
+
+/// Detects the protocol of a UDP datagram, or of the first bytes of a TCP direction. Content decides. A port only
+/// tells protocols with one format apart, or confirms a signature that is too short by itself.
+Detection detect_protocol(const FlowIdentity& flow, ByteView bytes);
+
+/// Detects the protocols that can start at a later TCP segment: after a gap, a mid-stream start or a proxy handshake.
+Detection detect_protocol_at_segment(const FlowIdentity& flow, ByteView segment);
+
+/// The state of a flow whose protocol is not yet detected: the first bytes of each direction.
+struct PendingDetection : NullAnalyzer {
+  static constexpr size_t kMaxPrefixBytes = 64;
+
+  /// Every byte of a direction so far, unless is_past_start.
+  std::array<Bytes, 2> prefixes;
+  std::array<bool, 2> is_past_start{};
+
+  void leave_start(Direction direction) {
+    prefixes[direction] = Bytes();
+    is_past_start[direction] = true;
+  }
+
+  bool skip(Direction direction, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) {
+    leave_start(direction);
+    return true;
+  }
+
+  size_t get_buffered_bytes() const { return prefixes[0].size() + prefixes[1].size(); }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(prefixes[0], prefixes[1], is_past_start[0], is_past_start[1]);
+  }
+};
+
+}  // namespace eagerpipe

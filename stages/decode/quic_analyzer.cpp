@@ -1,0 +1,119 @@
+#include "stages/decode/quic_analyzer.h"
+
+#include <xxhash.h>
+
+#include "stages/decode/wire_reader.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kMaxCryptoBytes = 16U << 10;
+
+enum FrameType : uint8_t { kPaddingFrame = 0, kPingFrame = 1, kAckFrame = 2, kAckEcnFrame = 3, kCryptoFrame = 6 };
+
+void skip_ack_frame(WireReader& reader, bool has_ecn_counts) {
+  reader.read_varint();  // Largest acknowledged.
+  reader.read_varint();  // Delay.
+  uint64_t varint_count = 2 * reader.read_varint() + 1 + (has_ecn_counts ? 3 : 0);
+  for (; varint_count > 0 && reader.is_valid(); --varint_count) {
+    reader.read_varint();
+  }
+}
+
+}  // namespace
+
+bool QuicAnalyzer::process(Direction direction, ByteView datagram, AnalyzerContext& context) {
+  if (direction != kToServer) {
+    return true;
+  }
+  while (const std::optional<QuicPacket> packet = take_quic_packet(datagram)) {
+    if (const auto frames = packet->is_initial ? decrypt(*packet, context.scratch.quic_decryptor) : std::nullopt) {
+      read_frames(*frames);
+      emit_client_hello_if_complete(context);
+    }
+  }
+  return true;
+}
+
+void QuicAnalyzer::finish(AnalyzerContext& context) {
+  if (!crypto_data_.empty()) {
+    context.report_anomaly("quic.unreadable_client_hello");
+  }
+}
+
+// The keys stay those of the first destination id when the client switches to the server's id. They change after a
+// Retry packet, and for a new connection on the same ports.
+std::optional<ByteView> QuicAnalyzer::decrypt(const QuicPacket& packet, QuicDecryptor& decryptor) {
+  if (const auto frames = has_keys_ ? decryptor.decrypt(packet, keys_) : std::nullopt) {
+    return frames;
+  }
+  const QuicKeys keys = decryptor.derive_client_keys(packet.version, packet.destination_id);
+  const std::optional<ByteView> frames = decryptor.decrypt(packet, keys);
+  if (frames) {
+    keys_ = keys;
+    has_keys_ = true;
+    restart_crypto_stream(0);
+  }
+  return frames;
+}
+
+void QuicAnalyzer::read_frames(ByteView frames) {
+  for (WireReader reader(frames); reader.has_remaining();) {
+    switch (const uint64_t type = reader.read_varint()) {
+      case kPaddingFrame:
+        reader.read_bytes(to_text(reader.get_remaining()).find_first_not_of('\0'));
+        break;
+      case kPingFrame:
+        break;
+      case kAckFrame:
+      case kAckEcnFrame:
+        skip_ack_frame(reader, type == kAckEcnFrame);
+        break;
+      case kCryptoFrame: {
+        const uint64_t offset = reader.read_varint();
+        add_crypto_data(offset, reader.read_bytes(reader.read_varint()));
+        break;
+      }
+      default:
+        return;
+    }
+  }
+}
+
+void QuicAnalyzer::add_crypto_data(uint64_t offset, ByteView data) {
+  offset += take_prefix(data, crypto_offset_ - std::min<uint64_t>(offset, crypto_offset_)).size();
+  const uint64_t start = offset - crypto_offset_;
+  if (data.empty() || start + data.size() > kMaxCryptoBytes) {
+    return;
+  }
+  crypto_data_.resize(std::max(crypto_data_.size(), start + data.size()));
+  is_received_.resize(crypto_data_.size());
+  std::memcpy(&crypto_data_[start], data.data(), data.size());
+  std::memset(&is_received_[start], 1, data.size());
+}
+
+void QuicAnalyzer::emit_client_hello_if_complete(AnalyzerContext& context) {
+  ByteView data = crypto_data_;
+  WireReader reader(take_prefix(data, to_text(is_received_).find('\0')));
+  const uint32_t type = reader.read_integer(1);
+  const ByteView body = reader.read_vector(3);
+  if (!reader.is_valid() || type != kClientHelloType) {
+    return;
+  }
+  if (const uint64_t hash = XXH3_64bits(body.data(), body.size()); std::exchange(last_hello_hash_, hash) != hash) {
+    if (context.scratch.client_hello_parser.append_fields(body, true, context.begin_fields())) {
+      context.emit_event(EventType::kQuic);
+    } else {
+      finish(context);
+    }
+  }
+  restart_crypto_stream(crypto_offset_ + kHandshakeHeaderBytes + body.size());
+}
+
+void QuicAnalyzer::restart_crypto_stream(uint32_t offset) {
+  crypto_offset_ = offset;
+  crypto_data_ = Bytes();
+  is_received_ = Bytes();
+}
+
+}  // namespace eagerpipe

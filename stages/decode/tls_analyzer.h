@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cereal/types/array.hpp>
+
+#include "stages/decode/analyzer.h"
+
+namespace eagerpipe {
+
+/// Whether `payload` starts with a TLS handshake record that starts a ClientHello.
+inline bool starts_with_client_hello(ByteView payload) {
+  return payload.size() >= 6 && payload[0] == 22 && payload[1] == 3 && payload[2] <= 4 &&
+         payload[5] == kClientHelloType;
+}
+
+/// Emits each ClientHello of a TLS client, however records and segments split it.
+class TlsAnalyzer : public NullAnalyzer {
+ public:
+  bool process(Direction direction, ByteView payload, AnalyzerContext& context);
+  bool skip(Direction direction, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) {
+    return direction == kToClient;
+  }
+  void finish(AnalyzerContext& context);
+  bool accepts_tls() const { return false; }
+  size_t get_buffered_bytes() const { return handshake_.size(); }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(record_header_, record_header_size_, record_remaining_bytes_, has_client_hello_, handshake_);
+  }
+
+ private:
+  /// Takes the content of a handshake record. Returns false at any message but a valid ClientHello.
+  bool process_handshake(ByteView content, AnalyzerContext& context);
+
+  std::array<uint8_t, 5> record_header_{};
+  uint8_t record_header_size_ = 0;
+  uint16_t record_remaining_bytes_ = 0;
+  bool has_client_hello_ = false;
+  /// The start of a handshake message.
+  Bytes handshake_;
+};
+
+}  // namespace eagerpipe

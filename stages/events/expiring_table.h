@@ -1,0 +1,103 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdlib>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "eagerpipe/serialization.h"
+
+namespace eagerpipe {
+
+/// Converts packet time to the seconds that an ExpiringTable stores. Differences are right across the wraparound.
+inline uint32_t to_table_seconds(int64_t time_ns) {
+  return static_cast<uint32_t>(time_ns / 1'000'000'000);
+}
+
+/// A bounded map from 64-bit hashes to small values, each with a lifetime in packet time. It is ordered, so that
+/// eviction and snapshots are deterministic. Value is a struct of integers without padding.
+template <class Value>
+class ExpiringTable {
+ public:
+  struct Entry {
+    uint32_t start_s = 0;
+    uint32_t lifetime_s = 0;
+    Value value{};
+
+    /// Packet time can jump either way, so an entry from far in the future has expired too.
+    bool is_live(uint32_t now_s) const {
+      return std::abs(int64_t{static_cast<int32_t>(now_s - start_s)}) < int64_t{lifetime_s};
+    }
+  };
+
+  const Value* find(uint64_t key, uint32_t now_s) const {
+    const auto position = entries_.find(key);
+    return position != entries_.end() && position->second.is_live(now_s) ? &position->second.value : nullptr;
+  }
+
+  /// Returns the live entry of `key`, or else a new one with a zero value. It is valid until the next insertion.
+  Entry& find_or_insert(uint64_t key, uint32_t now_s, uint32_t lifetime_s) {
+    Entry& entry = entries_[key];
+    if (!entry.is_live(now_s)) {
+      entry = {now_s, lifetime_s};
+    }
+    return entry;
+  }
+
+  /// Erases expired entries once in a while. If more than `max_size` remain, evicts the oldest down to three quarters
+  /// of it, and returns their number.
+  size_t enforce_limits(uint32_t now_s, size_t max_size) {
+    const bool is_full = entries_.size() > max_size;
+    if (!is_full && Entry{last_sweep_s_, kSweepIntervalS}.is_live(now_s)) {
+      return 0;
+    }
+    last_sweep_s_ = now_s;
+    absl::erase_if(entries_, [&](const auto& pair) { return !pair.second.is_live(now_s); });
+    const size_t target_size = max_size / 4 * 3;
+    return is_full && entries_.size() > target_size ? evict_oldest(entries_.size() - target_size) : 0;
+  }
+
+  size_t get_state_bytes() const { return entries_.size() * kEntryBytes * 5 / 4; }
+
+  void save(ByteWriter& writer) const {
+    writer(last_sweep_s_, static_cast<uint32_t>(entries_.size()));
+    for (const auto& [key, entry] : entries_) {
+      writer.write(&key, sizeof key);
+      writer.write(&entry, sizeof entry);
+    }
+  }
+
+  void load(ByteReader& reader) {
+    uint32_t size = 0;
+    reader(last_sweep_s_, size);
+    for (; size > 0; --size) {
+      std::pair<uint64_t, Entry> pair;
+      reader.read(&pair.first, sizeof pair.first);
+      reader.read(&pair.second, sizeof pair.second);
+      entries_.insert(entries_.end(), pair);
+    }
+  }
+
+ private:
+  static_assert(std::has_unique_object_representations_v<Entry>);
+  static constexpr size_t kEntryBytes = sizeof(uint64_t) + sizeof(Entry);
+  static constexpr uint32_t kSweepIntervalS = 60;
+
+  size_t evict_oldest(size_t count) {
+    std::vector<std::pair<uint32_t, uint64_t>> ages;
+    for (const auto& [key, entry] : entries_) {
+      ages.emplace_back(entry.start_s, key);
+    }
+    const auto newest_evicted = ages.begin() + static_cast<ptrdiff_t>(count - 1);
+    std::ranges::nth_element(ages, newest_evicted);
+    absl::erase_if(entries_,
+                   [&](const auto& pair) { return std::pair(pair.second.start_s, pair.first) <= *newest_evicted; });
+    return count;
+  }
+
+  absl::btree_map<uint64_t, Entry> entries_;
+  uint32_t last_sweep_s_ = 0;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,163 @@
+#include "stages/events/json_writer.h"
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <cmath>
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kMaxEscapeBytes = 6;
+
+char* copy_text(std::string_view text, char* output) {
+  return std::copy(text.begin(), text.end(), output);
+}
+
+constexpr bool is_plain(uint8_t byte) {
+  return byte >= 0x20 && byte < 0x7f && byte != '"' && byte != '\\';
+}
+
+/// is_plain for eight bytes. A borrow or carry between bytes occurs only beside a byte that fails anyway.
+bool is_plain_word(uint64_t word) {
+  constexpr uint64_t kOnes = 0x0101010101010101;
+  const uint64_t failures =
+      word | (word + kOnes) | (word - kOnes * 0x20) | ((word ^ kOnes * '"') - kOnes) | ((word ^ kOnes * '\\') - kOnes);
+  return (failures & kOnes * 0x80) == 0;
+}
+
+/// Returns the size of the multi-byte UTF-8 sequence that starts `bytes`, or 0 if there is none (RFC 3629, section 4).
+size_t get_sequence_size(ByteView bytes) {
+  const uint8_t lead = bytes[0];
+  const size_t size = lead < 0xe0 ? 2 : lead < 0xf0 ? 3 : 4;
+  if (lead < 0xc2 || lead > 0xf4 || size > bytes.size()) {
+    return 0;
+  }
+  const uint8_t min_second = lead == 0xe0 ? 0xa0 : lead == 0xf0 ? 0x90 : 0x80;
+  const uint8_t max_second = lead == 0xed ? 0x9f : lead == 0xf4 ? 0x8f : 0xbf;
+  const bool is_valid = bytes[1] >= min_second && bytes[1] <= max_second &&
+                        std::ranges::all_of(bytes.subspan(2, size - 2), [](uint8_t byte) { return byte >> 6 == 2; });
+  return is_valid ? size : 0;
+}
+
+/// Writes the character that starts `bytes` and is not plain, and removes it.
+char* escape_character(ByteView& bytes, char* output) {
+  const uint8_t lead = bytes[0];
+  const size_t sequence_size = get_sequence_size(bytes);
+  const ByteView character = bytes.first(std::max<size_t>(sequence_size, 1));
+  bytes = bytes.subspan(character.size());
+  if (lead == '"' || lead == '\\') {
+    return copy_text(to_text(character), copy_text("\\", output));
+  }
+  if (lead == 0 || (lead >= 0x80 && sequence_size == 0)) {
+    return format_hex(character, copy_text("\\\\x", output));
+  }
+  if (lead < 0x80 || (lead == 0xc2 && character[1] < 0xa0)) {
+    return format_hex(character.last(1), copy_text("\\u00", output));
+  }
+  return copy_text(to_text(character), output);
+}
+
+void format_two_digits(uint32_t value, char* output) {
+  output[0] = static_cast<char>('0' + value / 10);
+  output[1] = static_cast<char>('0' + value % 10);
+}
+
+}  // namespace
+
+char* format_hex(ByteView bytes, char* output) {
+  static constexpr auto kDigitPairs = [] {
+    constexpr std::string_view kDigits = "0123456789abcdef";
+    std::array<std::array<char, 2>, 256> pairs{};
+    for (size_t byte = 0; byte < pairs.size(); ++byte) {
+      pairs[byte] = {kDigits[byte >> 4], kDigits[byte & 15]};
+    }
+    return pairs;
+  }();
+  for (const uint8_t byte : bytes) {
+    std::memcpy(output, kDigitPairs[byte].data(), 2);
+    output += 2;
+  }
+  return output;
+}
+
+void JsonWriter::write_text(std::string_view text) {
+  char* output = reserve(text.size() * kMaxEscapeBytes + 3);
+  *output++ = '"';
+  for (ByteView bytes = to_bytes(text); !bytes.empty();) {
+    uint64_t word = 0;
+    if (bytes.size() >= sizeof word) {
+      std::memcpy(&word, bytes.data(), sizeof word);
+    }
+    if (is_plain_word(word)) {
+      std::memcpy(output, &word, sizeof word);
+      output += sizeof word;
+      bytes = bytes.subspan(sizeof word);
+    } else if (is_plain(bytes[0])) {
+      *output++ = static_cast<char>(bytes[0]);
+      bytes = bytes.subspan(1);
+    } else {
+      output = escape_character(bytes, output);
+    }
+  }
+  *output++ = '"';
+  end_value(output);
+}
+
+void JsonWriter::write_float(float value) {
+  char* const output = reserve(kMaxNumberBytes + 1);
+  // Features are whole numbers, and integer formatting is several times faster.
+  if (std::abs(value) < 0x1p31F && static_cast<float>(static_cast<int32_t>(value)) == value) {
+    end_value(std::to_chars(output, output + kMaxNumberBytes, static_cast<int32_t>(value)).ptr);
+  } else if (std::isfinite(value)) {
+    end_value(std::to_chars(output, output + kMaxNumberBytes, value).ptr);
+  } else {
+    write_json("null");
+  }
+}
+
+void JsonWriter::write_hex(ByteView bytes) {
+  end_value(copy_text("\"", format_hex(bytes, copy_text("\"", reserve(2 * bytes.size() + 3)))));
+}
+
+void JsonWriter::write_address(ByteView address) {
+  char* output = copy_text("\"", reserve(sizeof R"("0000:0000:0000:0000:0000:0000:0000:0000",)"));
+  if (address.size() == 4) {
+    for (const uint8_t byte : address) {
+      output = copy_text(".", std::to_chars(output, output + 3, byte).ptr);
+    }
+  } else {
+    for (size_t offset = 0; offset < 16; offset += 2) {
+      output = copy_text(":", format_hex(address.subspan(offset, 2), output));
+    }
+  }
+  output[-1] = '"';
+  end_value(output);
+}
+
+void JsonWriter::write_timestamp(int64_t time_ns) {
+  namespace chrono = std::chrono;
+  const auto time =
+      chrono::sys_time<chrono::microseconds>(chrono::floor<chrono::microseconds>(chrono::nanoseconds(time_ns)));
+  const auto day = chrono::floor<chrono::days>(time);
+  const chrono::year_month_day date(day);
+  const auto year = static_cast<uint32_t>(static_cast<int>(date.year()));
+  const auto second = static_cast<uint32_t>((time - day).count() / 1'000'000);
+  const auto microsecond = static_cast<uint32_t>((time - day).count() % 1'000'000);
+
+  constexpr std::string_view kTemplate = R"("0000-00-00T00:00:00.000000+0000",)";
+  char* const output = extend(kTemplate.size());
+  copy_text(kTemplate, output);
+  format_two_digits(year / 100, output + 1);
+  format_two_digits(year % 100, output + 3);
+  format_two_digits(static_cast<unsigned>(date.month()), output + 6);
+  format_two_digits(static_cast<unsigned>(date.day()), output + 9);
+  format_two_digits(second / 3600, output + 12);
+  format_two_digits(second / 60 % 60, output + 15);
+  format_two_digits(second % 60, output + 18);
+  format_two_digits(microsecond / 10'000, output + 21);
+  format_two_digits(microsecond / 100 % 100, output + 23);
+  format_two_digits(microsecond % 100, output + 25);
+}
+
+}  // namespace eagerpipe

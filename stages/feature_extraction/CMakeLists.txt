@@ -1,0 +1,1 @@
+eagerpipe_add_library(feature_extraction eagerpipe_events)

@@ -1,0 +1,151 @@
+#include "stages/feature_extraction/host_tracker.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "stages/events/text.h"
+#include "stages/feature_extraction/flow_features.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kMinLongSubdomainBytes = 24;
+/// Connections closer than this are one burst, such as a browser's parallel connections.
+constexpr int32_t kMinIntervalMs = 1000;
+/// A new interval weighs at least 1/8 in the moving averages.
+constexpr int64_t kMaxAveragedIntervals = 8;
+
+template <class Value>
+uint64_t hash_value(const Value& value, uint64_t seed) {
+  return XXH3_64bits_withSeed(&value, sizeof value, seed);
+}
+
+uint64_t hash_client(const FlowIdentity& flow) {
+  return hash_value(flow.client_address,
+                    uint64_t{flow.tunnel_id} << 32 | uint64_t{flow.vlan_ids[0]} << 16 | flow.vlan_ids[1]);
+}
+
+/// Hashes that identify the client together with other parts of a flow.
+struct FlowKeys {
+  explicit FlowKeys(const FlowIdentity& flow)
+      : client(hash_client(flow)),
+        client_and_server(hash_value(flow.server_address, client)),
+        client_and_port(hash_value(uint32_t{flow.protocol} << 16 | flow.server_port, client)) {}
+
+  uint64_t get_service_key() const { return client_and_server ^ client_and_port; }
+
+  uint64_t client;
+  uint64_t client_and_server;
+  uint64_t client_and_port;
+};
+
+/// Returns the size of the labels before the registered domain, which is taken to be the last two labels, or three
+/// for endings like co.uk.
+size_t get_subdomain_size(std::string_view name) {
+  const auto remove_label = [&name] {
+    const size_t dot = name.rfind('.');
+    const size_t size = name.size() - (dot + 1);
+    name = name.substr(0, dot == std::string_view::npos ? 0 : dot);
+    return size;
+  };
+  const size_t top_level_size = remove_label();
+  if (remove_label() <= 3 && top_level_size == 2) {
+    // A tunnel under a short domain such as t.co has data in the third label, and must keep one counter.
+    const std::string_view subdomain = name;
+    return remove_label() < kMinLongSubdomainBytes ? name.size() : subdomain.size();
+  }
+  return name.size();
+}
+
+}  // namespace
+
+void ConnectionPeriod::add_interval(uint32_t interval_ms) {
+  const int64_t difference = int64_t{interval_ms} - mean_ms;
+  mean_ms += difference / std::min(int64_t{repeat_count} + 1, kMaxAveragedIntervals);
+  if (repeat_count > 0) {
+    deviation_ms += (std::abs(difference) - deviation_ms) / std::min(int64_t{repeat_count}, kMaxAveragedIntervals);
+  }
+  ++repeat_count;
+}
+
+void HostTracker::add_flow_start(const FlowStartRecord& start) {
+  const uint32_t now_s = to_table_seconds(start.time_ns);
+  const auto now_ms = static_cast<uint32_t>(start.time_ns / 1'000'000);
+  auto& entry = periods_.find_or_insert(FlowKeys(start.identity).get_service_key(), now_s, settings_.max_period_s + 1);
+  ConnectionPeriod& period = entry.value;
+  if (const auto interval_ms = static_cast<int32_t>(now_ms - period.last_start_ms);
+      entry.start_s != now_s && interval_ms >= kMinIntervalMs) {
+    period.add_interval(interval_ms);
+  }
+  period.last_start_ms = now_ms;
+  entry.start_s = now_s;
+}
+
+void HostTracker::add_flow(const DecodedFlowRecord& flow, FeatureVector& features) {
+  const uint32_t now_s = to_table_seconds(flow.summary.time_ns);
+  const FlowKeys keys(flow.summary.identity);
+
+  ClientActivity& client = clients_.find_or_insert(keys.client, now_s, settings_.window_s).value;
+  client.flow_count += flow.is_final() ? 1 : 0;
+  client.servers.add(keys.client_and_server);
+  client.ports.add(keys.client_and_port);
+  set_feature(features, Feature::kClientFlowCount, client.flow_count);
+  set_feature(features, Feature::kClientServerCount, client.servers.estimate_count());
+  set_feature(features, Feature::kClientPortCount, client.ports.estimate_count());
+
+  const bool is_counted = flow.is_final() && is_probe(flow.summary);
+  set_feature(features, Feature::kProbedPortCount,
+              count_probe(keys.client_and_server, keys.client_and_port, is_counted, now_s));
+  set_feature(features, Feature::kProbedHostCount,
+              count_probe(keys.client_and_port, keys.client_and_server, is_counted, now_s));
+
+  const ConnectionPeriod* const period = periods_.find(keys.get_service_key(), now_s);
+  const uint32_t repeat_count = period != nullptr ? period->repeat_count : 0;
+  set_feature(features, Feature::kRepeatCount, repeat_count);
+  if (repeat_count >= 1) {
+    set_feature(features, Feature::kPeriodMs, period->mean_ms);
+  }
+  if (repeat_count >= 2) {
+    set_feature(features, Feature::kPeriodJitterPermille, 1000.0 * period->deviation_ms / period->mean_ms);
+  }
+}
+
+uint32_t HostTracker::count_probe(uint64_t key, uint64_t item, bool is_counted, uint32_t now_s) {
+  if (is_counted) {
+    probes_.find_or_insert(key, now_s, settings_.window_s).value.add(item);
+  }
+  const DistinctCounter* const counter = probes_.find(key, now_s);
+  return counter != nullptr ? counter->estimate_count() : 0;
+}
+
+void HostTracker::add_dns_query(const EventRecord& event, std::string_view name, Bytes& fields) {
+  const size_t subdomain_size = get_subdomain_size(name);
+  if (subdomain_size < kMinLongSubdomainBytes) {
+    return;
+  }
+  // Resolvers randomize the case of names.
+  std::array<char, 256> lowercase_name{};
+  name = name.substr(0, lowercase_name.size());
+  std::ranges::transform(name, lowercase_name.begin(), to_lowercase);
+  const size_t domain_offset = std::min(subdomain_size, name.size());
+  const uint64_t key = XXH3_64bits_withSeed(lowercase_name.data() + domain_offset, name.size() - domain_offset,
+                                            hash_client(event.identity));
+  DistinctCounter& subdomains = domains_.find_or_insert(key, to_table_seconds(event.time_ns), settings_.window_s).value;
+  subdomains.add(XXH3_64bits(lowercase_name.data(), domain_offset));
+  append_field(fields, FieldId::kDnsSubdomainLength, static_cast<uint32_t>(subdomain_size));
+  append_field(fields, FieldId::kDnsLongSubdomainCount, subdomains.estimate_count());
+}
+
+size_t HostTracker::enforce_limits(int64_t time_ns) {
+  const uint32_t now_s = to_table_seconds(time_ns);
+  const size_t max_size = settings_.max_table_entries;
+  return clients_.enforce_limits(now_s, max_size) + probes_.enforce_limits(now_s, max_size) +
+         periods_.enforce_limits(now_s, max_size) + domains_.enforce_limits(now_s, max_size);
+}
+
+size_t HostTracker::get_state_bytes() const {
+  return clients_.get_state_bytes() + probes_.get_state_bytes() + periods_.get_state_bytes() +
+         domains_.get_state_bytes();
+}
+
+}  // namespace eagerpipe
