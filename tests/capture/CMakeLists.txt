@@ -1,0 +1,1 @@
+eagerpipe_add_test(capture eagerpipe_capture)

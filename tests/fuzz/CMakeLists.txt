@@ -1,0 +1,3 @@
+eagerpipe_add_fuzzer(packet_decoder eagerpipe_base eagerpipe_reassembly)
+eagerpipe_add_fuzzer(reassembly eagerpipe_capture)
+eagerpipe_add_fuzzer(reassembly_snapshot eagerpipe_base eagerpipe_reassembly)

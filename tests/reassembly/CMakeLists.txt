@@ -1,0 +1,1 @@
+eagerpipe_add_test(reassembly eagerpipe_base eagerpipe_reassembly)

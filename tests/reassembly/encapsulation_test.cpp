@@ -1,0 +1,179 @@
+#include <gmock/gmock.h>
+
+#include "tests/reassembly/reassembly_report.h"
+
+namespace eagerpipe::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Pair;
+
+std::string make_inner_packet() {
+  return make_ipv4(kUdp, make_udp(40000, 9000, "inner"), {7, 8});
+}
+std::string make_inner_frame() {
+  return make_frame(make_inner_packet());
+}
+std::string make_vlan_frame(uint16_t vlan_id) {
+  return make_ethernet(0x8100) + encode16(vlan_id) + encode16(0x0800) + make_inner_packet();
+}
+
+std::string wrap_in_udp(uint16_t port, const std::string& payload) {
+  return make_ipv4(kUdp, make_udp(50000, port, payload));
+}
+std::string wrap_in_vxlan(uint32_t vni, const std::string& frame) {
+  return wrap_in_udp(4789, encode32(0x08000000) + encode32(vni << 8) + frame);
+}
+std::string wrap_in_gtpu(uint32_t teid, const std::string& packet) {
+  return wrap_in_udp(2152, encode16(0x34ff) + encode16(8 + packet.size()) + encode32(teid) + encode32(0x85) +
+                               encode32(0x01000100) + packet);
+}
+std::string wrap_in_erspan(uint16_t session_id, const std::string& frame) {
+  return make_ipv4(47, encode32(0x100088be) + encode32(1) + encode32(0x10000000 + session_id) + encode32(0) + frame);
+}
+
+FlowIdentity expect_inner_flow(const std::string& frame, uint32_t link_type = 1) {
+  const auto report = reassemble(PcapBuilder({.link_type = link_type}).add(frame).bytes);
+  const ReportedFlow& flow = report.flows.at(0);
+  EXPECT_EQ(flow.payloads[kToServer], "inner");
+  EXPECT_EQ(flow.identity.client_address[flow.identity.ip_version == 4 ? 3 : 15], 7);
+  EXPECT_EQ(flow.identity.server_port, 9000);
+  EXPECT_EQ(flow.counters.directions[kToServer].byte_count, frame.size());
+  return flow.identity;
+}
+
+TEST(Encapsulation, DecodesLinkLayers) {
+  const std::string ip = make_inner_packet();
+  const std::string pppoe = encode32(0x11000001) + encode16(2 + ip.size()) + encode16(0x21) + ip;
+  const std::vector<std::tuple<const char*, uint32_t, std::string>> cases{
+      {"Ethernet with padding", 1, make_inner_frame() + make_zeros(20)},
+      {"Ethernet with FCS bits in the link type", 0x24000001, make_inner_frame() + "CRC!"},
+      {"SNAP", 1, make_ethernet(8 + ip.size()) + encode32(0xaaaa0300) + encode32(0x0800) + ip},
+      {"two MPLS labels", 1, make_ethernet(0x8847) + encode32(0x10040) + encode32(0x20140) + ip},
+      {"MPLS pseudowire", 1, make_ethernet(0x8847) + encode32(0x20140) + encode32(0) + make_inner_frame()},
+      {"PPPoE", 1, make_ethernet(0x8864) + pppoe},
+      {"PPP", 9, encode32(0xff030021) + ip},
+      {"SLL", 113, make_zeros(14) + encode16(0x0800) + ip},
+      {"SLL2", 276, encode16(0x0800) + make_zeros(18) + ip},
+      {"raw IP", 101, ip},
+      {"legacy raw IP", 12, ip},
+      {"null", 0, encode32(0x02000000) + ip},
+      {"loop", 108, encode32(2) + ip},
+  };
+  for (const auto& [name, link_type, frame] : cases) {
+    SCOPED_TRACE(name);
+    expect_inner_flow(frame, link_type);
+  }
+}
+
+TEST(Encapsulation, ReportsQinqTags) {
+  const std::string frame = make_ethernet(0x88a8) + encode32(0xe0058100) + encode32(0x00060800) + make_inner_packet();
+  EXPECT_THAT(expect_inner_flow(frame).vlan_ids, ElementsAre(5, 6));
+}
+
+TEST(Encapsulation, DecodesTunnels) {
+  using enum TunnelType;
+  const std::string ip = make_inner_packet();
+  const std::string frame = make_inner_frame();
+  const std::vector<std::tuple<TunnelType, uint32_t, std::string>> cases{
+      {kIpInIp, 0, make_ipv4(4, ip)},
+      {kIpInIp, 0, make_ipv6(4, ip)},
+      {kIpInIp, 0, make_ipv4(41, make_ipv6(kUdp, make_udp(40000, 9000, "inner"), {7, 8}))},
+      {kGre, 0, make_ipv4(47, encode32(0x0800) + ip)},
+      {kGre, 77, make_ipv4(47, encode32(0xb0006558) + encode32(0) + encode32(77) + encode32(1) + frame)},
+      {kErspan, 0, make_ipv4(47, encode32(0x88be) + frame)},
+      {kErspan, 9, wrap_in_erspan(9, make_vlan_frame(3))},
+      {kErspan, 9,
+       make_ipv4(47, encode32(0x22eb) + encode32(0x20000009) + encode32(0) + encode32(1) + make_zeros(8) + frame)},
+      {kVxlan, 123, wrap_in_vxlan(123, frame)},
+      {kGeneve, 5, wrap_in_udp(6081, encode32(0x01006558) + encode32(5 << 8) + encode32(0) + frame)},
+      {kGtpu, 42, wrap_in_gtpu(42, ip)},
+      {kVxlan, 1, wrap_in_gtpu(42, wrap_in_erspan(9, make_frame(wrap_in_vxlan(1, frame))))},
+      {kErspan, 9, wrap_in_vxlan(1, make_frame(make_ipv4(4, wrap_in_erspan(9, frame))))},
+  };
+  for (size_t index = 0; index < cases.size(); ++index) {
+    SCOPED_TRACE(index);
+    const auto& [tunnel_type, tunnel_id, packet] = cases[index];
+    const FlowIdentity identity = expect_inner_flow(packet, 101);
+    EXPECT_EQ(identity.tunnel_type, tunnel_type);
+    EXPECT_EQ(identity.tunnel_id, tunnel_id);
+  }
+}
+
+TEST(Encapsulation, SeparatesFlowsByVlanAndVniButNotByTeid) {
+  PcapBuilder pcap;
+  pcap.add(make_vlan_frame(1)).add(make_vlan_frame(2));
+  pcap.add(make_frame(wrap_in_vxlan(1, make_inner_frame()))).add(make_frame(wrap_in_vxlan(2, make_inner_frame())));
+  pcap.add(make_frame(wrap_in_gtpu(1, make_inner_packet()))).add(make_frame(wrap_in_gtpu(2, make_inner_packet())));
+  EXPECT_EQ(reassemble(pcap.bytes).flows.size(), 5);
+}
+
+TEST(Encapsulation, KeepsOtherTrafficOnTunnelPortAsUdp) {
+  const std::string payload(60, '\x08');
+  const auto report = reassemble(PcapBuilder().add(make_frame(wrap_in_udp(4789, payload))).bytes);
+  EXPECT_EQ(report.flows.at(0).payloads[kToServer], payload);
+}
+
+TEST(Encapsulation, StopsAtNestingLimit) {
+  std::string packet = make_inner_packet();
+  for (int depth = 0; depth < 2000; ++depth) {
+    packet = make_ipv4(4, packet);
+  }
+  EXPECT_EQ(reassemble(PcapBuilder().add(make_frame(packet)).bytes).flows.at(0).identity.protocol, 4);
+}
+
+TEST(Encapsulation, SkipsIpv6ExtensionHeaders) {
+  const std::string hop_by_hop = encode8(43) + make_zeros(7);
+  const std::string routing = encode16(0x3301) + make_zeros(14);
+  const std::string authentication = encode16(0x2c01) + make_zeros(10);
+  const std::string atomic_fragment = encode8(kUdp) + make_zeros(7);
+  expect_inner_flow(
+      make_ipv6(0, hop_by_hop + routing + authentication + atomic_fragment + make_udp(40000, 9000, "inner"), {7, 8}),
+      101);
+}
+
+TEST(Encapsulation, CountsPacketsThatItCannotDecode) {
+  PcapBuilder pcap;
+  pcap.add(make_ethernet(0x0806) + make_zeros(28)).add(make_inner_frame(), 36).add(make_frame(std::string(40, '\x41')));
+  pcap.bytes += PcapBuilder({.link_type = 147}).add("private").bytes + PcapBuilder().add(make_inner_frame()).bytes;
+  const auto report = reassemble(pcap.bytes);
+  EXPECT_THAT(report.anomaly_counts,
+              ElementsAre(Pair("decoder.invalid_header", 1), Pair("decoder.not_ip", 1),
+                          Pair("decoder.truncated_header", 1), Pair("decoder.unsupported_link_type", 1)));
+  EXPECT_EQ(report.flows.size(), 1);
+}
+
+TEST(Fragments, ReassemblesReorderedAndDuplicatedFragmentsOfTunnel) {
+  const std::string datagram = wrap_in_vxlan(1, make_inner_frame()).substr(20);
+  const std::string last = make_frame(make_ipv4(kUdp, datagram.substr(24), {}, 3));
+  const auto report = reassemble(
+      PcapBuilder().add(last).add(last).add(make_frame(make_ipv4(kUdp, datagram.substr(0, 24), {}, 0x2000))).bytes);
+  EXPECT_EQ(report.flows.at(0).payloads[kToServer], "inner");
+  EXPECT_EQ(report.flows.at(0).counters.directions[kToServer].packet_count, 3);
+  EXPECT_EQ(report.flows.at(0).counters.first_offset, 24);
+  EXPECT_THAT(report.anomaly_counts, IsEmpty());
+}
+
+TEST(Fragments, KeepsFirstBytesOfConflictingIpv6Fragments) {
+  const auto make_fragment = [](uint16_t field, const std::string& data) {
+    return make_ipv6(44, encode16(kUdp << 8) + encode16(field) + encode32(9) + data);
+  };
+  PcapBuilder pcap({.link_type = 101});
+  pcap.add(make_fragment(1, make_udp(40000, 9000, "original-end").substr(0, 16))).add(make_fragment(8, "REPLACED-end"));
+  const auto report = reassemble(pcap.bytes);
+  EXPECT_EQ(report.flows.at(0).payloads[kToServer], "original-end");
+  EXPECT_THAT(report.anomaly_counts, ElementsAre(Pair("defrag.conflicting_overlap", 1)));
+}
+
+TEST(Fragments, DoesNotJoinFragmentsAcrossTimeout) {
+  const std::string datagram = make_udp(40000, 9000, "12345678");
+  PcapBuilder pcap;
+  pcap.add(make_frame(make_ipv4(kUdp, datagram.substr(0, 8), {}, 0x2000)));
+  const auto report = reassemble(pcap.advance(31).add(make_frame(make_ipv4(kUdp, datagram.substr(8), {}, 1))).bytes);
+  EXPECT_THAT(report.flows, IsEmpty());
+  EXPECT_THAT(report.anomaly_counts, ElementsAre(Pair("defrag.incomplete", 2)));
+}
+
+}  // namespace
+}  // namespace eagerpipe::testing

@@ -1,0 +1,101 @@
+#include <gmock/gmock.h>
+
+#include "tests/reassembly/reassembly_report.h"
+
+namespace eagerpipe::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Pair;
+
+TEST(Flow, AccumulatesSizesIntervalsAndEntropy) {
+  PcapBuilder pcap;
+  pcap.add(make_udp_frame("aabb"))
+      .advance(1)
+      .add(make_frame(make_ipv4(kUdp, make_udp(9000, 40000, "zzzzzzzz"), {2, 1})));
+  const ReportedFlow flow = reassemble(pcap.advance(3).add(make_udp_frame("c")).bytes).flows.at(0);
+  const DirectionCounters& sent = flow.counters.directions[kToServer];
+  EXPECT_EQ(sent.byte_count, 46 + 43);
+  EXPECT_EQ(sent.packet_size_square_sum, 46 * 46 + 43 * 43);
+  EXPECT_EQ(sent.min_packet_size, 43);
+  EXPECT_EQ(sent.max_packet_size, 46);
+  EXPECT_EQ(sent.entropy_millibits, 1000);
+  EXPECT_EQ(flow.counters.directions[kToClient].entropy_millibits, 0);
+  EXPECT_EQ(flow.counters.min_interval_us, 1'000'000);
+  EXPECT_EQ(flow.counters.max_interval_us, 3'000'000);
+  EXPECT_EQ(flow.counters.interval_square_sum_us2, 10'000'000'000'000);
+  EXPECT_THAT(flow.counters.first_payload_sizes, ElementsAre(4, -8, 1, 0, 0, 0, 0, 0));
+  EXPECT_THAT(flow.payload_sha256, ElementsAre(compute_sha256("aabbc"), compute_sha256("zzzzzzzz")));
+  EXPECT_EQ(flow.state, FlowState::kEstablished);
+}
+
+TEST(Flow, PairsIcmpRequestWithReplyButNotWithError) {
+  PcapBuilder pcap({.link_type = 101});
+  pcap.add(make_ipv4(kIcmp, encode32(0x08000000))).add(make_ipv4(kIcmp, encode32(0), {2, 1}));
+  pcap.add(make_ipv4(kIcmp, encode32(0x03010000), {2, 1}));
+  pcap.add(make_ipv6(kIcmpv6, encode32(0x80000000))).add(make_ipv6(kIcmpv6, encode32(0x81000000), {2, 1}));
+  const auto report = reassemble(pcap.bytes);
+  ASSERT_EQ(report.flows.size(), 3);
+  EXPECT_EQ(report.flows[0].state, FlowState::kEstablished);
+  EXPECT_EQ(report.flows[1].identity.client_port, 3);
+  EXPECT_EQ(report.flows[1].identity.server_port, 1);
+  EXPECT_EQ(report.flows[2].state, FlowState::kEstablished);
+}
+
+TEST(Flow, SeparatesDirectionsWithEqualPorts) {
+  PcapBuilder pcap({.link_type = 101});
+  pcap.add(make_ipv4(kUdp, make_udp(123, 123, "ask"), {2, 1})).add(make_ipv4(kUdp, make_udp(123, 123, "answer")));
+  EXPECT_THAT(reassemble(pcap.bytes).flows.at(0).payloads, ElementsAre("ask", "answer"));
+}
+
+TEST(Flow, EndsExactlyAtIdleTimeout) {
+  const std::string udp = make_udp_frame("x");
+  const std::string tcp = make_tcp_frame(kToServer, kAck, 1);
+  const auto count_flows = [](const std::string& frame, int idle_s, const char* settings = "{}") {
+    return reassemble(PcapBuilder().add(frame).advance(5).add(frame).advance(idle_s).add(frame).bytes, settings)
+        .flows.size();
+  };
+  EXPECT_EQ(count_flows(udp, 59), 1);
+  EXPECT_EQ(count_flows(udp, 60), 2);
+  EXPECT_EQ(count_flows(tcp, 299), 1);
+  EXPECT_EQ(count_flows(tcp, 300), 2);
+  EXPECT_EQ(count_flows(udp, 10, R"({"other_timeout_s": 10})"), 2);
+  EXPECT_EQ(count_flows(tcp, 10, R"({"tcp_timeout_s": 10})"), 2);
+}
+
+TEST(Flow, TimesOutWhenQuietTapAdvancesTime) {
+  const auto report = reassemble({{{}, PcapBuilder().add(make_udp_frame("x")).bytes},
+                                  {{.sequence = 1, .time_ns = (kStartSeconds + 61) * 1'000'000'000}, ""},
+                                  {{.sequence = 2, .is_last = true}, ""}});
+  EXPECT_EQ(report.flows.at(0).reason, FlowEndReason::kTimeout);
+  EXPECT_EQ(report.flows.at(0).end_sequence, 1);
+}
+
+TEST(Flow, ReportsLongFlowEveryMinute) {
+  PcapBuilder pcap;
+  for (int index = 0; index < 20; ++index) {
+    pcap.add(make_udp_frame("x")).advance(10);
+  }
+  EXPECT_EQ(reassemble(pcap.bytes).flows.at(0).update_count, 3);
+}
+
+TEST(Flow, ToleratesTimestampThatGoesBackwards) {
+  const auto report = reassemble(PcapBuilder().add(make_udp_frame("a")).advance(-1000).add(make_udp_frame("b")).bytes);
+  ASSERT_EQ(report.flows.size(), 1);
+  EXPECT_EQ(report.flows[0].counters.end_ns - report.flows[0].counters.start_ns, 1'000'000'000'000);
+  EXPECT_EQ(report.flows[0].counters.max_interval_us, 0);
+}
+
+TEST(Flow, TimesOutAgainAfterTimestampInFuture) {
+  PcapBuilder pcap;
+  pcap.advance(1'000'000).add(make_udp_frame("future", 2000)).advance(-1'000'000).add(make_udp_frame("idle", 2001));
+  for (int index = 0; index < 400; ++index) {
+    pcap.advance(1).add(make_udp_frame("busy"));
+  }
+  const auto report = reassemble(pcap.bytes);
+  EXPECT_EQ(report.flows.at(1).reason, FlowEndReason::kTimeout);
+  EXPECT_THAT(report.anomaly_counts, ElementsAre(Pair("capture.time_reset", 1)));
+}
+
+}  // namespace
+}  // namespace eagerpipe::testing
