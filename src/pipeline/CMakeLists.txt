@@ -1,5 +1,8 @@
 eagerpipe_add_library(pipeline
   eagerpipe_base
+  eagerpipe_classification
+  eagerpipe_decode
+  eagerpipe_feature_extraction
   eagerpipe_reassembly
   eagerpipe_synthetic
   fmt::fmt

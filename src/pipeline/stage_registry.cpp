@@ -6,6 +6,9 @@
 
 #include <fmt/format.h>
 
+#include "stages/classification/classification_stage.h"
+#include "stages/decode/decode_stage.h"
+#include "stages/feature_extraction/feature_extraction_stage.h"
 #include "stages/reassembly/reassembly_stage.h"
 #include "stages/synthetic/synthetic_stage.h"
 
@@ -13,6 +16,9 @@ namespace eagerpipe {
 
 std::unique_ptr<Stage> create_stage(const StageSpec& spec) {
   static const std::map<std::string_view, StageFactory> kFactories{
+      {"classification", create_classification_stage},
+      {"decode", create_decode_stage},
+      {"feature_extraction", create_feature_extraction_stage},
       {"reassembly", create_reassembly_stage},
       {"synthetic", create_synthetic_stage},
   };
