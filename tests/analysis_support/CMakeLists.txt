@@ -1,0 +1,1 @@
+eagerpipe_add_library(analysis_support eagerpipe_decode eagerpipe_feature_extraction eagerpipe_classification)

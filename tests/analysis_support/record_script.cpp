@@ -1,0 +1,122 @@
+#include "tests/analysis_support/record_script.h"
+
+#include "eagerpipe/stage_testing.h"
+#include "stages/classification/classification_stage.h"
+#include "stages/classification/rule_condition.h"
+#include "stages/decode/decode_stage.h"
+#include "stages/feature_extraction/feature_extraction_stage.h"
+
+namespace eagerpipe {
+namespace {
+
+/// Bounds the number of snapshots of a long script.
+constexpr size_t kMaxChunkCount = 64;
+
+Events remove_chunk_positions(Events events) {
+  std::erase_if(events, [](const nlohmann::json& event) { return event.at("event_type") == "chunk"; });
+  for (nlohmann::json& event : events) {
+    event.erase("sequence");
+    event.erase("event_index");
+  }
+  return events;
+}
+
+std::vector<Bytes> join_records(const std::vector<Bytes>& records, size_t chunk_count) {
+  std::vector<Bytes> chunks(chunk_count);
+  for (size_t index = 0; index < records.size(); ++index) {
+    append_bytes(chunks[index * chunk_count / records.size()], records[index]);
+  }
+  return chunks;
+}
+
+}  // namespace
+
+FlowIdentity make_identity(uint8_t protocol, uint16_t server_port, const std::string& client, const std::string& server,
+                           uint16_t client_port) {
+  const Bytes client_address = AddressRange::parse(client).value().prefix;
+  FlowIdentity identity{.client_port = client_port,
+                        .server_port = server_port,
+                        .ip_version = static_cast<uint8_t>(client_address.size() == 4 ? 4 : 6),
+                        .protocol = protocol};
+  std::ranges::copy(client_address, identity.client_address.begin());
+  std::ranges::copy(AddressRange::parse(server).value().prefix, identity.server_address.begin());
+  return identity;
+}
+
+uint32_t RecordScript::start_flow(FlowIdentity identity) {
+  const auto flow_index = static_cast<uint32_t>(flows_.size());
+  identity.flow_id = 1000 + flow_index;
+  flows_.push_back({.flow_index = flow_index, .identity = identity, .counters = {time_ns_, time_ns_}});
+  add_record(FlowStartRecord{.time_ns = time_ns_, .flow_index = flow_index, .identity = identity});
+  return flow_index;
+}
+
+void RecordScript::add_payload(uint32_t flow_index, Direction direction, std::string_view payload) {
+  FlowCounters& counters = get_counters(flow_index);
+  counters.end_ns = time_ns_;
+  ++counters.directions[direction].packet_count;
+  counters.directions[direction].payload_bytes += payload.size();
+  counters.directions[direction].tcp_flags |= kAck;
+  add_record(PayloadRecord{time_ns_, flow_index, direction}, payload);
+}
+
+void RecordScript::add_gap(uint32_t flow_index, Direction direction, uint64_t byte_count) {
+  add_record(GapRecord{byte_count, flow_index, direction});
+}
+
+void RecordScript::update_flow(uint32_t flow_index) {
+  flows_.at(flow_index).time_ns = time_ns_;
+  add_record(FlowUpdateRecord{flows_[flow_index]});
+}
+
+void RecordScript::end_flow(uint32_t flow_index) {
+  flows_.at(flow_index).time_ns = time_ns_;
+  flows_[flow_index].reason = FlowEndReason::kTimeout;
+  add_record(FlowEndRecord{flows_[flow_index]});
+}
+
+AnalysisPipeline::AnalysisPipeline(const AnalysisSettings& settings)
+    : stages_{create_decode_stage(settings.decode.dump()),
+              create_feature_extraction_stage(settings.feature_extraction.dump()),
+              create_classification_stage(settings.classification.dump())} {}
+
+Events AnalysisPipeline::run(const RecordScript& script) {
+  const std::vector<Bytes>& records = script.get_records();
+  Events events = run_chunks(join_records(records, 1));
+  const Events cut_events = run_chunks(join_records(records, std::clamp<size_t>(records.size(), 1, kMaxChunkCount)));
+  if (remove_chunk_positions(events) != remove_chunk_positions(cut_events)) {
+    throw std::logic_error("the events depend on where chunks are cut");
+  }
+  return events;
+}
+
+Events AnalysisPipeline::run_chunks(std::vector<Bytes> chunks) {
+  const std::vector<ChunkInfo> infos = make_chunk_infos(chunks);
+  for (const std::unique_ptr<Stage>& stage : stages_) {
+    chunks = run_stage_checked(*stage, {"tenant", "stream"}, infos, chunks);
+  }
+  Events events;
+  for (const Bytes& result : chunks) {
+    for (std::string_view text = to_text(result); !text.empty(); text.remove_prefix(text.find('\n') + 1)) {
+      events.push_back(nlohmann::json::parse(text.substr(0, text.find('\n'))));
+    }
+  }
+  return events;
+}
+
+Events select_events(const Events& events, std::string_view event_type) {
+  Events selected;
+  std::ranges::copy_if(events, std::back_inserter(selected),
+                       [&](const nlohmann::json& event) { return event.at("event_type") == event_type; });
+  return selected;
+}
+
+nlohmann::json collect_values(const Events& events, std::string_view event_type, const std::string& path) {
+  nlohmann::json values = nlohmann::json::array();
+  for (const nlohmann::json& event : select_events(events, event_type)) {
+    values.push_back(event.value(nlohmann::json::json_pointer(path), nlohmann::json()));
+  }
+  return values;
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,1 @@
+eagerpipe_add_test(classification eagerpipe_analysis_support)

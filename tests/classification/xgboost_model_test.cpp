@@ -1,0 +1,81 @@
+#include "stages/classification/xgboost_model.h"
+
+#include <filesystem>
+#include <fstream>
+
+#include <gmock/gmock.h>
+
+#include "tests/analysis_support/record_script.h"
+
+namespace eagerpipe {
+namespace {
+
+const std::filesystem::path kModelDirectory = EAGERPIPE_SOURCE_DIRECTORY "/tests/classification/models";
+
+std::string read_text(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+FeatureVector make_features(const nlohmann::json& columns, const nlohmann::json& row) {
+  FeatureVector features;
+  features.fill(NAN);
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const auto feature = std::ranges::find(kFeatureNames, columns[index].get<std::string>()) - kFeatureNames.begin();
+    features.at(feature) = row[index].is_null() ? NAN : row[index].get<float>();
+  }
+  return features;
+}
+
+TEST(XgboostModel, PredictsWhatXgboostPredicts) {
+  size_t row_count = 0;
+  for (std::filesystem::path path : std::filesystem::directory_iterator(kModelDirectory)) {
+    if (path.extension() != ".json") {
+      continue;
+    }
+    XgboostModel model(read_text(path));
+    const auto fixture = nlohmann::json::parse(read_text(path.replace_extension(".predictions")));
+    for (size_t index = 0; index < fixture.at("rows").size(); ++index, ++row_count) {
+      const Prediction actual = model.predict(make_features(fixture.at("columns"), fixture.at("rows")[index]));
+      const nlohmann::json& expected = fixture.at("predictions")[index];
+      const auto best = std::max_element(expected.begin(), expected.end());
+      EXPECT_NEAR(actual.score, best->get<double>(), 1e-6) << path << " row " << index;
+      EXPECT_EQ(actual.class_index, expected.is_array() ? best - expected.begin() : expected > 0.5) << path << " row " << index;
+    }
+  }
+  EXPECT_GE(row_count, 80U);
+}
+
+TEST(XgboostModel, LabelsFlowsAndFeedsAlertRules) {
+  RecordScript script;
+  script.end_flow(script.start_flow(make_identity(kTcp, 80)));
+  AnalysisSettings settings{.classification = {{"model", read_text(kModelDirectory / "multiclass_xgboost2.json")},
+                                               {"model_labels", {"class_a", "class_b", "class_c"}},
+                                               {"rules", "[[alert]]\nsignature_id = 1\nsignature = 'a'\nwhen = { label.prefix = 'class_', score.min = 0.33 }"}}};
+  const Events events = AnalysisPipeline(settings).run(script);
+  nlohmann::json expected = collect_values(events, "alert", "/alert/matched").at(0);
+  expected["rule_label"] = "unknown";
+  EXPECT_EQ(collect_values(events, "flow", "/classification").at(0), expected);
+
+  settings.classification["model_labels"].erase(0);
+  EXPECT_THROW(AnalysisPipeline{settings}, std::invalid_argument);
+}
+
+TEST(XgboostModel, NamesWhatItDoesNotSupport) {
+  const auto valid = nlohmann::json::parse(read_text(kModelDirectory / "binary_xgboost2.json"));
+  for (const auto& [path, value, message] : std::vector<std::tuple<std::string, nlohmann::json, std::string>>{
+           {"/objective/name", "rank:ndcg", "the objective is rank:ndcg"},
+           {"/gradient_booster/name", "gblinear", "the booster is gblinear"},
+           {"/learner_model_param/num_feature", "7", "7 features without names"},
+           {"/feature_names", nlohmann::json::array({"color"}), "no feature \"color\""},
+           {"/gradient_booster/model/trees/0/left_children/0", 0, "do not form a tree"},
+           {"/gradient_booster/model/trees/0/split_indices/0", 500, "feature 500"},
+           {"", nullptr, "not a model that XGBoost's save_model wrote"}}) {
+    nlohmann::json model = valid;
+    model[nlohmann::json::json_pointer("/learner" + path)] = value;
+    EXPECT_THAT([&] { XgboostModel{model.dump()}; }, testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(message)));
+  }
+}
+
+}  // namespace
+}  // namespace eagerpipe

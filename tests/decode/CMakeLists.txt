@@ -1,0 +1,1 @@
+eagerpipe_add_test(decode eagerpipe_analysis_support)

@@ -1,0 +1,120 @@
+#include "tests/decode/conversation.h"
+
+namespace eagerpipe {
+namespace {
+
+std::string make_request(const std::string& method_and_url, const std::string& header_fields = "") {
+  return method_and_url + " HTTP/1.1\r\nHost: a.test\r\n" + header_fields + "\r\n";
+}
+
+std::string make_response(int status, const std::string& header_fields = "Content-Length: 0\r\n") {
+  return "HTTP/1.1 " + std::to_string(status) + " Reason\r\n" + header_fields + "\r\n";
+}
+
+/// Returns [url, status] of each event.
+nlohmann::json list_exchanges(const Events& events) {
+  nlohmann::json exchanges = nlohmann::json::array();
+  for (const nlohmann::json& http : collect_values(events, "http", "/http")) {
+    exchanges.push_back(nlohmann::json::array({http.at("url"), http.value("status", nlohmann::json())}));
+  }
+  return exchanges;
+}
+
+nlohmann::json decode_exchanges(const std::vector<Segment>& segments) {
+  return list_exchanges(decode_tcp_flow(8081, segments, "http"));
+}
+
+TEST(Http, DecodesTheFieldsOfAnExchange) {
+  const Events events = decode_tcp_flow(4444,
+      {{kToServer, "GET /a%20b?c=\xff HTTP/1.0\nhOsT:  WWW.a.test:8080 \nHost: second\nUser-Agent: x/1\nReferer: /r\n\n"},
+       {kToClient, make_response(404, "Content-Type: text/html; charset=utf-8\r\n")}}, "http");
+  EXPECT_EQ(collect_values(events, "http", "/http"), R"([{"http_method":"GET", "url":"/a%20b?c=\\xff",
+    "protocol":"HTTP/1.0", "hostname":"www.a.test", "http_port":8080, "http_user_agent":"x/1", "http_refer":"/r",
+    "status":404, "http_content_type":"text/html"}])"_json);
+}
+
+TEST(Http, SplitsIpv6Hosts) {
+  const Events events = decode_tcp_flow(80, {{kToServer, "GET / HTTP/1.1\r\nHost: [::1]:81\r\n\r\nGET / HTTP/1.1\r\nHost: [::2]\r\n\r\n"}}, "http");
+  EXPECT_EQ(collect_values(events, "http", "/http/hostname"), R"(["::1", "::2"])"_json);
+  EXPECT_EQ(collect_values(events, "http", "/http/http_port"), "[81, null]"_json);
+}
+
+TEST(Http, MatchesPipelinedResponsesWithAndWithoutBodies) {
+  const std::string decoy = make_response(500);
+  const std::string length = "Content-Length: " + std::to_string(decoy.size()) + "\r\n";
+  EXPECT_EQ(decode_exchanges({{kToServer, make_request("GET /1") + make_request("HEAD /2") + make_request("GET /3") + make_request("PROPFIND /4") + make_request("GET /5")},
+                              {kToClient, make_response(200, length) + decoy + make_response(201, length) + make_response(304, length) + make_response(207)}}),
+            R"([["/1",200], ["/2",201], ["/3",304], ["/4",207], ["/5",null]])"_json);
+}
+
+TEST(Http, SkipsChunkedBodiesWithExtensionsAndTrailers) {
+  const std::string header = "Content-Length: 3\r\nTransfer-Encoding: gzip, Chunked\r\n";
+  const std::string body = "1A;x=y\r\n\r\nGET /hidden HTTP/1.1\r\n\r\n\r\n0\r\nTrailer: 1\r\n\r\n";
+  EXPECT_EQ(decode_exchanges({{kToServer, make_request("POST /1", header) + body + make_request("GET /2")},
+                              {kToClient, make_response(200, header) + body + make_response(404)}}),
+            R"([["/1",200], ["/2",404]])"_json);
+}
+
+TEST(Http, ReportsTheFinalStatusAfter100Continue) {
+  EXPECT_EQ(decode_exchanges({{kToServer, make_request("PUT /1", "Expect: 100-continue\r\nContent-Length: 2\r\n")},
+                              {kToClient, make_response(100, "")}, {kToServer, "ab"}, {kToClient, make_response(201)}}),
+            R"([["/1",201]])"_json);
+}
+
+TEST(Http, CountsAGapOffTheBody) {
+  EXPECT_EQ(decode_exchanges({{kToServer, make_request("GET /1") + make_request("GET /2")},
+                              {kToClient, make_response(200, "Content-Length: 5000000002\r\n")},
+                              {kToClient, "ab" + make_response(404), 5'000'000'000}}),
+            R"([["/1",200], ["/2",404]])"_json);
+}
+
+TEST(Http, AssignsNoStatusAcrossLostResponses) {
+  const Events events = decode_flow(make_identity(kTcp, 80), {{kToServer, make_request("GET /1") + make_request("GET /2")},
+                                            {kToClient, make_response(404) + "end of a body", 100},
+                                            {kToServer, "end of a body", 100},
+                                            {kToServer, make_request("GET /3")}, {kToClient, make_response(200)}});
+  EXPECT_EQ(list_exchanges(events), R"([["/1",null], ["/2",null], ["/3",200]])"_json);
+}
+
+TEST(Http, KeepsStatusesAlignedPastThePipelineLimit) {
+  std::vector<Segment> segments{{kToServer}, {kToClient}};
+  for (int index = 0; index < 300; ++index) {
+    segments[0].payload += make_request("GET /" + std::to_string(200 + index));
+    segments[1].payload += make_response(200 + index);
+  }
+  const nlohmann::json exchanges = list_exchanges(decode_flow(make_identity(kTcp, 80), segments));
+  ASSERT_EQ(exchanges.size(), 300U);
+  EXPECT_EQ(exchanges[43], R"(["/243",null])"_json);
+  EXPECT_EQ(exchanges[44], R"(["/244",244])"_json);
+  EXPECT_EQ(exchanges[299], R"(["/499",499])"_json);
+}
+
+TEST(Http, TruncatesAVeryLongUrlAndContinues) {
+  const nlohmann::json exchanges = list_exchanges(decode_flow(make_identity(kTcp, 80),
+      {{kToServer, make_request("GET /" + std::string(100'000, 'a')) + make_request("GET /2")}}, 1460));
+  ASSERT_EQ(exchanges.size(), 2U);
+  EXPECT_EQ(exchanges[0][0], "/" + std::string((32 << 10) - 5, 'a'));
+  EXPECT_EQ(exchanges[1][0], "/2");
+}
+
+TEST(Http, DecodesTlsAfterConnectAndNothingAfterAnUpgrade) {
+  const Events events = decode_flow(make_identity(kTcp, 3128), {{kToServer, make_request("CONNECT a.test:443")}, {kToClient, make_response(200, "")},
+                                            {kToServer, make_tls_record(make_client_hello("a.test"))}});
+  EXPECT_EQ(list_exchanges(events), R"([["a.test:443",200]])"_json);
+  EXPECT_EQ(collect_values(events, "tls", "/tls/sni"), R"(["a.test"])"_json);
+  EXPECT_EQ(decode_exchanges({{kToServer, make_request("GET /ws")}, {kToClient, make_response(101, "")}, {kToServer, make_request("GET /frame")}}),
+            R"([["/ws",101]])"_json);
+}
+
+TEST(Http, CorrectsTheClientOfAMidstreamFlow) {
+  FlowIdentity reversed = make_identity(kTcp, 3000, "198.51.100.1", "10.0.0.1", 8080);
+  reversed.is_midstream = 1;
+  const Events events = decode_flow(reversed, {{kToServer, "end of a body"}, {kToClient, make_request("GET /1")}, {kToServer, make_response(200)}});
+  EXPECT_EQ(list_exchanges(events), R"([["/1",200]])"_json);
+  EXPECT_EQ(collect_values(events, "http", "/dest_port"), "[8080]"_json);
+  EXPECT_EQ(collect_values(events, "flow", "/src_ip"), R"(["10.0.0.1"])"_json);
+  EXPECT_EQ(collect_values(events, "flow", "/flow/pkts_toclient"), "[2]"_json);
+}
+
+}  // namespace
+}  // namespace eagerpipe

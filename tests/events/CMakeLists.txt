@@ -1,0 +1,1 @@
+eagerpipe_add_test(events eagerpipe_analysis_support)

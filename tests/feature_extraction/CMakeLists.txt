@@ -1,0 +1,1 @@
+eagerpipe_add_test(feature_extraction eagerpipe_analysis_support)
