@@ -96,7 +96,7 @@ uint32_t to_integer(const toml::node& node, std::string_view key, int64_t min, i
 }
 
 double to_number(const toml::node& node, std::string_view key) {
-  const double value = node.value_or(NAN);
+  const double value = node.value<double>().value_or(NAN);
   require(node.is_number() && !std::isnan(value), node, "{} must be a number", key);
   return value;
 }
