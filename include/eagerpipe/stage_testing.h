@@ -67,7 +67,8 @@ Bytes run_chunk(StreamProcessor& processor, const ChunkInfo& info, ByteView inpu
   while (!input.empty()) {
     output.drain();
     // A copy, so that a sanitizer finds a pointer that the stage keeps or a read past the end.
-    const Bytes part(input.begin(), input.begin() + static_cast<ptrdiff_t>(std::min<size_t>(get_part_size(), input.size())));
+    const Bytes part(input.begin(),
+                     input.begin() + static_cast<ptrdiff_t>(std::min<size_t>(get_part_size(), input.size())));
     const size_t consumed_size = processor.process(part, output);
     if (consumed_size > part.size() || (consumed_size < part.size() && !output.is_full())) {
       throw std::logic_error("process returned a wrong size in chunk " + std::to_string(info.sequence));
@@ -100,7 +101,8 @@ inline std::vector<Bytes> run_stage_checked(Stage& stage, const StreamInfo& stre
   std::vector<Bytes> outputs;
   for (size_t index = 0; index < inputs.size(); ++index) {
     outputs.push_back(run_chunk(*reference, infos.at(index), inputs[index], reference_output, [] { return SIZE_MAX; }));
-    const std::unique_ptr<StreamProcessor> restored = stage.create_processor(stream, kPipelineVersion, std::exchange(snapshot, {}));
+    const std::unique_ptr<StreamProcessor> restored =
+        stage.create_processor(stream, kPipelineVersion, std::exchange(snapshot, {}));
     if (run_chunk(*restored, infos[index], inputs[index], full_output, get_random_size) != outputs.back()) {
       throw std::logic_error("the output of chunk " + std::to_string(index) +
                              " changes with the split of the input or after a snapshot");

@@ -59,7 +59,8 @@ std::string make_dns_record(uint16_t type, std::string_view data) {
 
 std::string make_dns_answer(std::string_view name, const std::vector<std::string>& records, uint8_t response_code) {
   std::string message = make_dns_query(name);
-  message.replace(2, 6, encode_codes({static_cast<uint16_t>(0x8180 | response_code), 1, static_cast<uint16_t>(records.size())}));
+  message.replace(
+      2, 6, encode_codes({static_cast<uint16_t>(0x8180 | response_code), 1, static_cast<uint16_t>(records.size())}));
   for (const std::string& record : records) {
     message += record;
   }
@@ -79,12 +80,15 @@ std::string make_client_hello(std::string_view server_name, const std::vector<st
       {0x10, encode_vector(alpn_list, 2)},
       {0x2b, encode_vector(encode_codes({0x7a7a, 0x304, 0x303}), 1)}};
   std::string extensions;
-  for (const uint16_t type : {0x1a1a, 0x1b, 0, 0x33, 0x10, 0x4469, 0x17, 0x2d, 0x0d, 5, 0x23, 0x12, 0x2b, 0xff01, 0x0b, 0x0a, 0x15}) {
+  for (const uint16_t type :
+       {0x1a1a, 0x1b, 0, 0x33, 0x10, 0x4469, 0x17, 0x2d, 0x0d, 5, 0x23, 0x12, 0x2b, 0xff01, 0x0b, 0x0a, 0x15}) {
     extensions += encode_integer(type, 2) + encode_vector(contents[type], 2);
   }
   const std::string ciphers = encode_codes({0x2a2a, 0x1301, 0x1302, 0x1303, 0xc02b, 0xc02f, 0xc02c, 0xc030, 0xcca9,
                                             0xcca8, 0xc013, 0xc014, 0x9c, 0x9d, 0x2f, 0x35});
-  return '\1' + encode_vector("\3\3" + std::string(32, 'r') + '\0' + encode_vector(ciphers, 2) + "\1\0"s + encode_vector(extensions, 2), 3);
+  return '\1' + encode_vector("\3\3" + std::string(32, 'r') + '\0' + encode_vector(ciphers, 2) + "\1\0"s +
+                                  encode_vector(extensions, 2),
+                              3);
 }
 
 std::string make_tls_record(std::string_view content, uint8_t content_type) {

@@ -38,12 +38,17 @@ TEST(ResultLines, EndWithOneChunkEventAndCountFromZero) {
   const std::string stream = R"("tenant":"t","stream_name":"a\"b","generation":2,"sequence":9,)";
   EXPECT_EQ(to_text(result),
             R"({"timestamp":"2023-11-14T22:13:20.000000+0000","event_type":"anomaly",)" + stream +
-                R"("event_index":0,"anomaly":{"event":"some.event","count":3}})" "\n"
-                R"({"timestamp":"2023-11-14T22:13:20.000000+0000","event_type":"error",)" + stream +
-                R"("event_index":1,"error":{"message":"some message"}})" "\n"
-                R"({"timestamp":"2023-11-14T22:13:20.000001+0000","event_type":"chunk",)" + stream +
+                R"("event_index":0,"anomaly":{"event":"some.event","count":3}})"
+                "\n"
+                R"({"timestamp":"2023-11-14T22:13:20.000000+0000","event_type":"error",)" +
+                stream +
+                R"("event_index":1,"error":{"message":"some message"}})"
+                "\n"
+                R"({"timestamp":"2023-11-14T22:13:20.000001+0000","event_type":"chunk",)" +
+                stream +
                 R"("event_index":2,"chunk":{"offset":100,"bytes":50,"packet_count":5,"undecoded_packet_count":2,)"
-                R"("dropped_packet_count":4,"pipeline_version":1,"is_last":true}})" "\n");
+                R"("dropped_packet_count":4,"pipeline_version":1,"is_last":true}})"
+                "\n");
 }
 
 TEST(ResultLines, HaveHashesAndAReasonOnlyAtTheEndOfAFlow) {
@@ -65,21 +70,28 @@ TEST(ResultLines, HaveHashesAndAReasonOnlyAtTheEndOfAFlow) {
 
 TEST(CommunityId, MatchesTheSpecificationInBothDirections) {
   const auto compute_id = [](const FlowIdentity& identity) { return get_flow_event(identity).at("community_id"); };
-  EXPECT_EQ(compute_id(make_identity(kTcp, 80, "128.232.110.120", "66.35.250.204", 34855)), "1:LQU9qZlK+B5F3KDmev6m5PMibrg=");
-  EXPECT_EQ(compute_id(make_identity(kTcp, 34855, "66.35.250.204", "128.232.110.120", 80)), "1:LQU9qZlK+B5F3KDmev6m5PMibrg=");
+  EXPECT_EQ(compute_id(make_identity(kTcp, 80, "128.232.110.120", "66.35.250.204", 34855)),
+            "1:LQU9qZlK+B5F3KDmev6m5PMibrg=");
+  EXPECT_EQ(compute_id(make_identity(kTcp, 34855, "66.35.250.204", "128.232.110.120", 80)),
+            "1:LQU9qZlK+B5F3KDmev6m5PMibrg=");
   EXPECT_EQ(compute_id(make_identity(kIcmp, 0, "192.168.0.89", "192.168.0.1", 8)), "1:X0snYXpgwiv9TZtqg64sgzUn6Dk=");
   EXPECT_EQ(compute_id(make_identity(kIcmp, 0, "192.168.0.1", "192.168.0.89", 0)), "1:X0snYXpgwiv9TZtqg64sgzUn6Dk=");
-  EXPECT_EQ(compute_id(make_identity(kTcp, 80, "::1", "::1", 50000)), compute_id(make_identity(kTcp, 50000, "::1", "::1", 80)));
+  EXPECT_EQ(compute_id(make_identity(kTcp, 80, "::1", "::1", 50000)),
+            compute_id(make_identity(kTcp, 50000, "::1", "::1", 80)));
 }
 
 TEST(Rules, TestEventFieldsAndReportTheValuesThatMatched) {
   RecordScript script;
-  for (const auto& [client, name] : std::vector<std::pair<std::string, std::string>>{
-           {"10.0.0.1", "A.Bad.test"}, {"10.0.0.1", "good.test"}, {"10.128.0.1", "b.bad.test"}, {"10.0.0.2", "ok.bad.test"}}) {
-    script.add_payload(script.start_flow(make_identity(kTcp, 443, client)), kToServer, make_tls_record(make_client_hello(name)));
+  for (const auto& [client, name] : std::vector<std::pair<std::string, std::string>>{{"10.0.0.1", "A.Bad.test"},
+                                                                                     {"10.0.0.1", "good.test"},
+                                                                                     {"10.128.0.1", "b.bad.test"},
+                                                                                     {"10.0.0.2", "ok.bad.test"}}) {
+    script.add_payload(script.start_flow(make_identity(kTcp, 443, client)), kToServer,
+                       make_tls_record(make_client_hello(name)));
   }
   const Events events = run_with_rules(kAlertHead + R"(event = ["tls", "quic"]
-    when = { sni = { suffix = ".bad.test", not_prefix = "ok." }, src_ip = ["10.0.0.0/9", "fd00::/8"], dest_port = { min = 443, max = 444 }, ja3.hash.is_not = "0" })", script);
+    when = { sni = { suffix = ".bad.test", not_prefix = "ok." }, src_ip = ["10.0.0.0/9", "fd00::/8"], dest_port = { min = 443, max = 444 }, ja3.hash.is_not = "0" })",
+                                       script);
   nlohmann::json expected = R"([{"signature_id":1, "signature":"test", "category":"", "severity":3,
     "matched":{"sni":"A.Bad.test", "src_ip":"10.0.0.1", "dest_port":443}}])"_json;
   expected[0]["matched"]["ja3.hash"] = collect_values(events, "tls", "/tls/ja3/hash").at(0);
@@ -99,7 +111,8 @@ TEST(Rules, SuppressRepeatsForTheirDuration) {
     script.end_flow(script.start_flow(make_identity(kTcp, 80)));
     script.advance_time(10);
   }
-  EXPECT_EQ(collect_values(run_with_rules(kAlertHead + "suppress_s = 40", script), "alert", "/flow_id"), "[1000, 1004, 1008]"_json);
+  EXPECT_EQ(collect_values(run_with_rules(kAlertHead + "suppress_s = 40", script), "alert", "/flow_id"),
+            "[1000, 1004, 1008]"_json);
   EXPECT_EQ(select_events(run_with_rules(kAlertHead + "suppress_s = 0", script), "alert").size(), 10U);
 }
 
@@ -117,7 +130,8 @@ TEST(Rules, KeepTheirSuppressionWhenOtherRulesChange) {
   };
   EXPECT_THAT(run_chunk_with_rules(kAlertHead), testing::HasSubstr(R"("signature_id":1,)"));
   EXPECT_THAT(run_chunk_with_rules("[[alert]]\nsignature_id = 2\nsignature = 'new'\n" + kAlertHead),
-              testing::AllOf(testing::HasSubstr(R"("signature_id":2,)"), testing::Not(testing::HasSubstr(R"("signature_id":1,)"))));
+              testing::AllOf(testing::HasSubstr(R"("signature_id":2,)"),
+                             testing::Not(testing::HasSubstr(R"("signature_id":1,)"))));
 }
 
 TEST(Rules, AcceptAByteOrderMarkAndCrlf) {
@@ -142,7 +156,8 @@ TEST(Rules, NameTheLineAndCauseOfAnError) {
            {kAlertHead + "when.dest_port = []", "is empty"},
            {kAlertHead + "event = 'chunk'", "event is \"chunk\""}}) {
     const std::string settings = nlohmann::json{{"rules", rules}}.dump();
-    EXPECT_THAT([&] { create_classification_stage(settings); }, testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(message)));
+    EXPECT_THAT([&] { create_classification_stage(settings); },
+                testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(message)));
   }
 }
 

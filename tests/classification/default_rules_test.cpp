@@ -16,7 +16,8 @@ SignatureIds list_alerts(const RecordScript& script) {
   return collect_values(AnalysisPipeline().run(script), "alert", "/alert/signature_id");
 }
 
-void add_exchange(RecordScript& script, const FlowIdentity& identity, std::string_view request, std::string_view reply = "") {
+void add_exchange(RecordScript& script, const FlowIdentity& identity, std::string_view request,
+                  std::string_view reply = "") {
   const uint32_t flow = script.start_flow(identity);
   if (!reply.empty()) {
     script.add_payload(flow, kToClient, reply);
@@ -32,10 +33,12 @@ SignatureIds list_exchange_alerts(uint16_t port, std::string_view request, std::
 }
 
 /// Flows without payload to `port_count` ports of `host_count` hosts.
-SignatureIds list_scan_alerts(uint8_t protocol, int host_count, int port_count, uint8_t client_flags, double interval_s = 0.01) {
+SignatureIds list_scan_alerts(uint8_t protocol, int host_count, int port_count, uint8_t client_flags,
+                              double interval_s = 0.01) {
   RecordScript script;
   for (int index = 0; index < std::max(host_count, port_count); ++index) {
-    const uint32_t flow = script.start_flow(make_identity(protocol, 1000 + index % port_count, "10.0.0.1", "10.1.0." + std::to_string(index % host_count)));
+    const uint32_t flow = script.start_flow(
+        make_identity(protocol, 1000 + index % port_count, "10.0.0.1", "10.1.0." + std::to_string(index % host_count)));
     script.get_counters(flow).directions[kToServer] = {.packet_count = 1, .tcp_flags = client_flags};
     script.end_flow(flow);
     script.advance_time(interval_s);
@@ -75,7 +78,8 @@ TEST(DefaultRules, Beaconing) {
   EXPECT_EQ(list_beacon_alerts(make_identity(kTcp, 443), 30, 0.9), SignatureIds{}) << "irregular";
   EXPECT_EQ(list_beacon_alerts(make_identity(kTcp, 443), 8, 0), SignatureIds{}) << "too few";
   EXPECT_EQ(list_beacon_alerts(make_identity(kUdp, 123), 30, 0), SignatureIds{}) << "NTP";
-  EXPECT_EQ(list_beacon_alerts(make_identity(kTcp, 443, "10.0.0.1", "10.0.0.2"), 30, 0), SignatureIds{}) << "internal monitoring";
+  EXPECT_EQ(list_beacon_alerts(make_identity(kTcp, 443, "10.0.0.1", "10.0.0.2"), 30, 0), SignatureIds{})
+      << "internal monitoring";
 }
 
 template <class NameFunction>
@@ -89,11 +93,18 @@ SignatureIds list_query_alerts(NameFunction&& make_name) {
 
 TEST(DefaultRules, DnsTunneling) {
   const std::string data(50, 'x');
-  EXPECT_EQ(list_query_alerts([&](const std::string& number) { return data + number + ".t.example.com"; }), SignatureIds{1000004});
-  EXPECT_EQ(list_query_alerts([&](const std::string&) { return data + ".t.example.com"; }), SignatureIds{}) << "one name";
-  EXPECT_EQ(list_query_alerts([&](const std::string& number) { return data + ".example" + number + ".com"; }), SignatureIds{}) << "many domains";
-  EXPECT_EQ(list_query_alerts([&](const std::string& number) { return "edge" + number + ".example.com"; }), SignatureIds{}) << "short names";
-  EXPECT_EQ(list_query_alerts([&](const std::string& number) { return data + number + ".ip6.arpa"; }), SignatureIds{}) << "reverse lookups";
+  EXPECT_EQ(list_query_alerts([&](const std::string& number) { return data + number + ".t.example.com"; }),
+            SignatureIds{1000004});
+  EXPECT_EQ(list_query_alerts([&](const std::string&) { return data + ".t.example.com"; }), SignatureIds{})
+      << "one name";
+  EXPECT_EQ(list_query_alerts([&](const std::string& number) { return data + ".example" + number + ".com"; }),
+            SignatureIds{})
+      << "many domains";
+  EXPECT_EQ(list_query_alerts([&](const std::string& number) { return "edge" + number + ".example.com"; }),
+            SignatureIds{})
+      << "short names";
+  EXPECT_EQ(list_query_alerts([&](const std::string& number) { return data + number + ".ip6.arpa"; }), SignatureIds{})
+      << "reverse lookups";
 }
 
 TEST(DefaultRules, CleartextLogin) {
@@ -139,7 +150,8 @@ SignatureIds list_upload_alerts(const std::string& server, uint64_t upload_bytes
 }
 
 TEST(DefaultRules, LargeUpload) {
-  EXPECT_EQ(list_upload_alerts("198.51.100.1", 150'000'000, 5000), SignatureIds{1000008}) << "once for the update and the end";
+  EXPECT_EQ(list_upload_alerts("198.51.100.1", 150'000'000, 5000), SignatureIds{1000008})
+      << "once for the update and the end";
   EXPECT_EQ(list_upload_alerts("198.51.100.1", 50'000'000, 5000), SignatureIds{});
   EXPECT_EQ(list_upload_alerts("198.51.100.1", 5000, 150'000'000), SignatureIds{}) << "a download";
   EXPECT_EQ(list_upload_alerts("198.51.100.1", 150'000'000, 150'000'000), SignatureIds{}) << "a video call";
@@ -153,10 +165,11 @@ TEST(DefaultRules, UnexpectedPort) {
     uint16_t unexpected_port;
     uint32_t signature_id;
   };
-  for (const Example& example : std::vector<Example>{{"SSH-2.0-a\r\n", 22, 443, 1000009},
-                                                     {"\0\0\0\x40\xfeSMB"s, 445, 8080, 1000010},
-                                                     {"GET / HTTP/1.1\r\n\r\n", 8081, 443, 1000011},
-                                                     {make_tls_record(make_client_hello("a.test")), 5223, 53, 1000012}}) {
+  for (const Example& example :
+       std::vector<Example>{{"SSH-2.0-a\r\n", 22, 443, 1000009},
+                            {"\0\0\0\x40\xfeSMB"s, 445, 8080, 1000010},
+                            {"GET / HTTP/1.1\r\n\r\n", 8081, 443, 1000011},
+                            {make_tls_record(make_client_hello("a.test")), 5223, 53, 1000012}}) {
     EXPECT_EQ(list_exchange_alerts(example.unexpected_port, example.request), SignatureIds{example.signature_id});
     EXPECT_EQ(list_exchange_alerts(example.usual_port, example.request), SignatureIds{});
   }

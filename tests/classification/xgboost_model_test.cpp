@@ -40,7 +40,8 @@ TEST(XgboostModel, PredictsWhatXgboostPredicts) {
       const nlohmann::json& expected = fixture.at("predictions")[index];
       const auto best = std::max_element(expected.begin(), expected.end());
       EXPECT_NEAR(actual.score, best->get<double>(), 1e-6) << path << " row " << index;
-      EXPECT_EQ(actual.class_index, expected.is_array() ? best - expected.begin() : expected > 0.5) << path << " row " << index;
+      EXPECT_EQ(actual.class_index, expected.is_array() ? best - expected.begin() : expected > 0.5)
+          << path << " row " << index;
     }
   }
   EXPECT_GE(row_count, 80U);
@@ -49,9 +50,12 @@ TEST(XgboostModel, PredictsWhatXgboostPredicts) {
 TEST(XgboostModel, LabelsFlowsAndFeedsAlertRules) {
   RecordScript script;
   script.end_flow(script.start_flow(make_identity(kTcp, 80)));
-  AnalysisSettings settings{.classification = {{"model", read_text(kModelDirectory / "multiclass_xgboost2.json")},
-                                               {"model_labels", {"class_a", "class_b", "class_c"}},
-                                               {"rules", "[[alert]]\nsignature_id = 1\nsignature = 'a'\nwhen = { label.prefix = 'class_', score.min = 0.33 }"}}};
+  AnalysisSettings settings{
+      .classification = {
+          {"model", read_text(kModelDirectory / "multiclass_xgboost2.json")},
+          {"model_labels", {"class_a", "class_b", "class_c"}},
+          {"rules",
+           "[[alert]]\nsignature_id = 1\nsignature = 'a'\nwhen = { label.prefix = 'class_', score.min = 0.33 }"}}};
   const Events events = AnalysisPipeline(settings).run(script);
   nlohmann::json expected = collect_values(events, "alert", "/alert/matched").at(0);
   expected["rule_label"] = "unknown";
@@ -73,7 +77,8 @@ TEST(XgboostModel, NamesWhatItDoesNotSupport) {
            {"", nullptr, "not a model that XGBoost's save_model wrote"}}) {
     nlohmann::json model = valid;
     model[nlohmann::json::json_pointer("/learner" + path)] = value;
-    EXPECT_THAT([&] { XgboostModel{model.dump()}; }, testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(message)));
+    EXPECT_THAT([&] { XgboostModel{model.dump()}; },
+                testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(message)));
   }
 }
 

@@ -19,7 +19,8 @@ TEST(Tls, ComputesTheFingerprintsOfTheJa4Specification) {
 
 TEST(Tls, EncodesUnusualAlpnValuesInJa4) {
   for (const auto& [alpn, expected] : std::map<std::string, std::string>{{"", "00"}, {"x", "xx"}, {"\x30\xab", "3b"}}) {
-    const Events events = decode_flow(make_identity(kTcp, 443), {{kToServer, make_tls_record(make_client_hello("a", {alpn}))}});
+    const Events events =
+        decode_flow(make_identity(kTcp, 443), {{kToServer, make_tls_record(make_client_hello("a", {alpn}))}});
     EXPECT_EQ(collect_values(events, "tls", "/tls/ja4").at(0).get<std::string>().substr(8, 2), expected);
   }
 }
@@ -32,23 +33,29 @@ TEST(Tls, DecodesAClientHelloWithoutExtensions) {
 
 TEST(Tls, JoinsRecordsAndFindsTheSecondClientHelloAfterARetry) {
   const std::string hello = make_client_hello("first.test");
-  const Events events = decode_tcp_flow(443,
-      {{kToServer, make_tls_record(hello.substr(0, 2)) + make_tls_record(hello.substr(2)) + make_tls_record("early", 23)},
-       {kToClient, make_tls_record("\2\0\0\0"s)},
-       {kToServer, make_tls_record("\1", 20) + make_tls_record(make_client_hello("second.test"))}}, "tls");
+  const Events events =
+      decode_tcp_flow(443,
+                      {{kToServer, make_tls_record(hello.substr(0, 2)) + make_tls_record(hello.substr(2)) +
+                                       make_tls_record("early", 23)},
+                       {kToClient, make_tls_record("\2\0\0\0"s)},
+                       {kToServer, make_tls_record("\1", 20) + make_tls_record(make_client_hello("second.test"))}},
+                      "tls");
   EXPECT_EQ(collect_values(events, "tls", "/tls/sni"), R"(["first.test", "second.test"])"_json);
   EXPECT_TRUE(select_events(events, "anomaly").empty());
 }
 
 TEST(Tls, ReportsAClientHelloWithAGapInsteadOfAWrongFingerprint) {
   const std::string record = make_tls_record(make_client_hello("a.test"));
-  const Events events = decode_flow(make_identity(kTcp, 443), {{kToServer, record.substr(0, 60)}, {kToServer, record.substr(70) + record, 10}});
+  const Events events = decode_flow(make_identity(kTcp, 443),
+                                    {{kToServer, record.substr(0, 60)}, {kToServer, record.substr(70) + record, 10}});
   EXPECT_TRUE(select_events(events, "tls").empty());
   EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/event"), R"(["tls.unreadable_client_hello"])"_json);
 }
 
 TEST(Tls, DecodesTheClientHelloAfterStarttls) {
-  const Events events = decode_flow(make_identity(kTcp, 25), {{kToClient, "220 mail.test\r\n"}, {kToServer, "EHLO a\r\nSTARTTLS\r\n"},
+  const Events events =
+      decode_flow(make_identity(kTcp, 25), {{kToClient, "220 mail.test\r\n"},
+                                            {kToServer, "EHLO a\r\nSTARTTLS\r\n"},
                                             {kToServer, make_tls_record(make_client_hello("mail.test"))}});
   EXPECT_EQ(collect_values(events, "tls", "/tls/sni"), R"(["mail.test"])"_json);
   EXPECT_EQ(collect_values(events, "flow", "/app_proto"), R"(["smtp"])"_json);
@@ -69,12 +76,15 @@ TEST(Quic, DerivesTheKeysOfRfc9001AndRfc9369) {
 
 TEST(Quic, JoinsCryptoFramesThatAreOutOfOrderAndRepeated) {
   const std::string hello = make_client_hello("a.test");
-  const auto make_frame = [&](size_t offset, size_t size) { return make_crypto_frame(offset, hello.substr(offset, size)); };
+  const auto make_frame = [&](size_t offset, size_t size) {
+    return make_crypto_frame(offset, hello.substr(offset, size));
+  };
   const std::string ack = "\2\5\0\1\0\0\0"s;
   for (const uint32_t version : {kQuicVersion1, kQuicVersion2}) {
     const std::string first = QuicInitial{version}.protect(make_frame(100, 999) + "\0\0\1"s + make_frame(0, 30));
     const std::string second = QuicInitial{version, "firstcid", "servercid", 300}.protect(ack + make_frame(20, 80));
-    const Events events = decode_flow(make_identity(kUdp, 4444), {{kToServer, first}, {kToServer, first + second}, {kToServer, first + second}});
+    const Events events = decode_flow(make_identity(kUdp, 4444),
+                                      {{kToServer, first}, {kToServer, first + second}, {kToServer, first + second}});
     EXPECT_EQ(collect_values(events, "quic", "/quic/sni"), R"(["a.test"])"_json);
     EXPECT_EQ(collect_values(events, "quic", "/quic/ja4"), R"(["q13d1516h2_8daaf6152771_e5627efa2ab1"])"_json);
     EXPECT_TRUE(select_events(events, "anomaly").empty());
@@ -84,11 +94,12 @@ TEST(Quic, JoinsCryptoFramesThatAreOutOfOrderAndRepeated) {
 TEST(Quic, EmitsEachDistinctClientHelloOnce) {
   const std::string hello = make_client_hello("a.test");
   const QuicInitial after_retry{.key_id = "retrycid"};
-  const Events events = decode_flow(make_identity(kUdp, 443),
-                  {{kToServer, QuicInitial().protect(make_crypto_frame(0, hello))},
-                   {kToServer, after_retry.protect(make_crypto_frame(0, hello))},
-                   {kToServer, after_retry.protect(make_crypto_frame(hello.size(), make_client_hello("second.test")))},
-                   {kToServer, QuicInitial{.key_id = "othercid"}.protect(make_crypto_frame(0, make_client_hello("new.test")))}});
+  const Events events = decode_flow(
+      make_identity(kUdp, 443),
+      {{kToServer, QuicInitial().protect(make_crypto_frame(0, hello))},
+       {kToServer, after_retry.protect(make_crypto_frame(0, hello))},
+       {kToServer, after_retry.protect(make_crypto_frame(hello.size(), make_client_hello("second.test")))},
+       {kToServer, QuicInitial{.key_id = "othercid"}.protect(make_crypto_frame(0, make_client_hello("new.test")))}});
   EXPECT_EQ(collect_values(events, "quic", "/quic/sni"), R"(["a.test", "second.test", "new.test"])"_json);
 }
 
@@ -96,7 +107,9 @@ TEST(Quic, IgnoresADamagedPacketAndReportsTheIncompleteClientHello) {
   const std::string hello = make_client_hello("a.test");
   std::string damaged = QuicInitial().protect(make_crypto_frame(50, hello.substr(50)));
   damaged[100] ^= 1;
-  const Events events = decode_flow(make_identity(kUdp, 443), {{kToServer, QuicInitial().protect(make_crypto_frame(0, hello.substr(0, 50)))}, {kToServer, damaged}});
+  const Events events = decode_flow(
+      make_identity(kUdp, 443),
+      {{kToServer, QuicInitial().protect(make_crypto_frame(0, hello.substr(0, 50)))}, {kToServer, damaged}});
   EXPECT_TRUE(select_events(events, "quic").empty());
   EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/event"), R"(["quic.unreadable_client_hello"])"_json);
 }

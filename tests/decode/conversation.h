@@ -38,7 +38,8 @@ inline Events decode_flow(const FlowIdentity& identity, const std::vector<Segmen
 inline Events decode_tcp_flow(uint16_t port, const std::vector<Segment>& segments, const std::string& event_type) {
   Events events = decode_flow(make_identity(kTcp, port), segments);
   for (const size_t max_payload_bytes : {1, 7}) {
-    EXPECT_EQ(collect_values(decode_flow(make_identity(kTcp, port), segments, max_payload_bytes), event_type, "/" + event_type),
+    EXPECT_EQ(collect_values(decode_flow(make_identity(kTcp, port), segments, max_payload_bytes), event_type,
+                             "/" + event_type),
               collect_values(events, event_type, "/" + event_type))
         << "segments of " << max_payload_bytes << " bytes";
   }

@@ -22,25 +22,39 @@ Bytes run_script(StreamProcessor& processor, const RecordScript& script) {
 }
 
 TEST(Ssh, ReportsBothBannersAfterOtherLines) {
-  const Events events = decode_tcp_flow(22, {{kToClient, "Welcome\r\nSSH-1.99-Server_1 comment\r\nbinary"}, {kToServer, "SSH-2.0-Client-2\n"}}, "ssh");
+  const Events events = decode_tcp_flow(
+      22, {{kToClient, "Welcome\r\nSSH-1.99-Server_1 comment\r\nbinary"}, {kToServer, "SSH-2.0-Client-2\n"}}, "ssh");
   EXPECT_EQ(collect_values(events, "ssh", "/ssh"), R"([{"client":{"proto_version":"2.0", "software_version":"Client-2"},
     "server":{"proto_version":"1.99", "software_version":"Server_1"}}])"_json);
 }
 
 TEST(Ssh, ReportsASingleBannerAtTheEndOfTheFlow) {
   const Events events = decode_tcp_flow(22, {{kToClient, "SSH-2.0-Server\r\n"}}, "ssh");
-  EXPECT_EQ(collect_values(events, "ssh", "/ssh"), R"([{"server":{"proto_version":"2.0", "software_version":"Server"}}])"_json);
+  EXPECT_EQ(collect_values(events, "ssh", "/ssh"),
+            R"([{"server":{"proto_version":"2.0", "software_version":"Server"}}])"_json);
 }
 
 TEST(Detection, LabelsTcpByContentOnAnyPort) {
   const std::vector<std::pair<std::string, std::string>> examples{
-      {"smb", "\0\0\0\x40\xfeSMB"s}, {"ftp", "220 (vsFTPd 3.0.3)\r\n"}, {"smtp", "220 a.test ESMTP\r\n"},
-      {"pop3", "+OK ready\r\n"}, {"imap", "* OK IMAP4rev1\r\n"}, {"http2", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"},
-      {"rdp", "\3\0\0\x2b\x26\xe0\0\0\0\0\0Cookie: mstshash=a\r\n"s}, {"rfb", "RFB 003.008\n"},
-      {"mysql", "\x4a\0\0\0\n8.0.36\0"s}, {"pgsql", "\0\0\0\x08\x04\xd2\x16\x2f"s}, {"redis", "*1\r\n$4\r\nPING\r\n"},
-      {"mqtt", "\x10\x10\0\4MQTT\4"s}, {"rtsp", "OPTIONS /a RTSP/1.0\r\n"}, {"sip", "INVITE sip:a@b SIP/2.0\r\n"},
-      {"bittorrent", "\023BitTorrent protocol"}, {"telnet", "\xff\xfd\x18\xff\xfd\x20"}, {"irc", "NICK a\r\n"},
-      {"tls", make_tls_record("mid-stream", 23)}, {"failed", "GET the milk\r\n"}};
+      {"smb", "\0\0\0\x40\xfeSMB"s},
+      {"ftp", "220 (vsFTPd 3.0.3)\r\n"},
+      {"smtp", "220 a.test ESMTP\r\n"},
+      {"pop3", "+OK ready\r\n"},
+      {"imap", "* OK IMAP4rev1\r\n"},
+      {"http2", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"},
+      {"rdp", "\3\0\0\x2b\x26\xe0\0\0\0\0\0Cookie: mstshash=a\r\n"s},
+      {"rfb", "RFB 003.008\n"},
+      {"mysql", "\x4a\0\0\0\n8.0.36\0"s},
+      {"pgsql", "\0\0\0\x08\x04\xd2\x16\x2f"s},
+      {"redis", "*1\r\n$4\r\nPING\r\n"},
+      {"mqtt", "\x10\x10\0\4MQTT\4"s},
+      {"rtsp", "OPTIONS /a RTSP/1.0\r\n"},
+      {"sip", "INVITE sip:a@b SIP/2.0\r\n"},
+      {"bittorrent", "\023BitTorrent protocol"},
+      {"telnet", "\xff\xfd\x18\xff\xfd\x20"},
+      {"irc", "NICK a\r\n"},
+      {"tls", make_tls_record("mid-stream", 23)},
+      {"failed", "GET the milk\r\n"}};
   for (const auto& [expected, payload] : examples) {
     EXPECT_EQ(detect_label(kTcp, 4444, {{kToServer, payload}}), expected);
   }
@@ -68,7 +82,8 @@ TEST(Detection, LeavesRandomBytesUnlabelled) {
     }
     script.end_flow(flow);
   }
-  EXPECT_EQ(collect_values(AnalysisPipeline().run(script), "flow", "/app_proto"), std::vector<std::string>(400, "failed"));
+  EXPECT_EQ(collect_values(AnalysisPipeline().run(script), "flow", "/app_proto"),
+            std::vector<std::string>(400, "failed"));
 }
 
 TEST(DecodeStage, EvictsTheLargestBuffersAndReportsIt) {

@@ -25,16 +25,20 @@ nlohmann::json decode_exchanges(const std::vector<Segment>& segments) {
 }
 
 TEST(Http, DecodesTheFieldsOfAnExchange) {
-  const Events events = decode_tcp_flow(4444,
-      {{kToServer, "GET /a%20b?c=\xff HTTP/1.0\nhOsT:  WWW.a.test:8080 \nHost: second\nUser-Agent: x/1\nReferer: /r\n\n"},
-       {kToClient, make_response(404, "Content-Type: text/html; charset=utf-8\r\n")}}, "http");
+  const Events events = decode_tcp_flow(
+      4444,
+      {{kToServer,
+        "GET /a%20b?c=\xff HTTP/1.0\nhOsT:  WWW.a.test:8080 \nHost: second\nUser-Agent: x/1\nReferer: /r\n\n"},
+       {kToClient, make_response(404, "Content-Type: text/html; charset=utf-8\r\n")}},
+      "http");
   EXPECT_EQ(collect_values(events, "http", "/http"), R"([{"http_method":"GET", "url":"/a%20b?c=\\xff",
     "protocol":"HTTP/1.0", "hostname":"www.a.test", "http_port":8080, "http_user_agent":"x/1", "http_refer":"/r",
     "status":404, "http_content_type":"text/html"}])"_json);
 }
 
 TEST(Http, SplitsIpv6Hosts) {
-  const Events events = decode_tcp_flow(80, {{kToServer, "GET / HTTP/1.1\r\nHost: [::1]:81\r\n\r\nGET / HTTP/1.1\r\nHost: [::2]\r\n\r\n"}}, "http");
+  const Events events = decode_tcp_flow(
+      80, {{kToServer, "GET / HTTP/1.1\r\nHost: [::1]:81\r\n\r\nGET / HTTP/1.1\r\nHost: [::2]\r\n\r\n"}}, "http");
   EXPECT_EQ(collect_values(events, "http", "/http/hostname"), R"(["::1", "::2"])"_json);
   EXPECT_EQ(collect_values(events, "http", "/http/http_port"), "[81, null]"_json);
 }
@@ -42,8 +46,10 @@ TEST(Http, SplitsIpv6Hosts) {
 TEST(Http, MatchesPipelinedResponsesWithAndWithoutBodies) {
   const std::string decoy = make_response(500);
   const std::string length = "Content-Length: " + std::to_string(decoy.size()) + "\r\n";
-  EXPECT_EQ(decode_exchanges({{kToServer, make_request("GET /1") + make_request("HEAD /2") + make_request("GET /3") + make_request("PROPFIND /4") + make_request("GET /5")},
-                              {kToClient, make_response(200, length) + decoy + make_response(201, length) + make_response(304, length) + make_response(207)}}),
+  EXPECT_EQ(decode_exchanges({{kToServer, make_request("GET /1") + make_request("HEAD /2") + make_request("GET /3") +
+                                              make_request("PROPFIND /4") + make_request("GET /5")},
+                              {kToClient, make_response(200, length) + decoy + make_response(201, length) +
+                                              make_response(304, length) + make_response(207)}}),
             R"([["/1",200], ["/2",201], ["/3",304], ["/4",207], ["/5",null]])"_json);
 }
 
@@ -57,7 +63,9 @@ TEST(Http, SkipsChunkedBodiesWithExtensionsAndTrailers) {
 
 TEST(Http, ReportsTheFinalStatusAfter100Continue) {
   EXPECT_EQ(decode_exchanges({{kToServer, make_request("PUT /1", "Expect: 100-continue\r\nContent-Length: 2\r\n")},
-                              {kToClient, make_response(100, "")}, {kToServer, "ab"}, {kToClient, make_response(201)}}),
+                              {kToClient, make_response(100, "")},
+                              {kToServer, "ab"},
+                              {kToClient, make_response(201)}}),
             R"([["/1",201]])"_json);
 }
 
@@ -69,10 +77,12 @@ TEST(Http, CountsAGapOffTheBody) {
 }
 
 TEST(Http, AssignsNoStatusAcrossLostResponses) {
-  const Events events = decode_flow(make_identity(kTcp, 80), {{kToServer, make_request("GET /1") + make_request("GET /2")},
+  const Events events =
+      decode_flow(make_identity(kTcp, 80), {{kToServer, make_request("GET /1") + make_request("GET /2")},
                                             {kToClient, make_response(404) + "end of a body", 100},
                                             {kToServer, "end of a body", 100},
-                                            {kToServer, make_request("GET /3")}, {kToClient, make_response(200)}});
+                                            {kToServer, make_request("GET /3")},
+                                            {kToClient, make_response(200)}});
   EXPECT_EQ(list_exchanges(events), R"([["/1",null], ["/2",null], ["/3",200]])"_json);
 }
 
@@ -90,26 +100,32 @@ TEST(Http, KeepsStatusesAlignedPastThePipelineLimit) {
 }
 
 TEST(Http, TruncatesAVeryLongUrlAndContinues) {
-  const nlohmann::json exchanges = list_exchanges(decode_flow(make_identity(kTcp, 80),
-      {{kToServer, make_request("GET /" + std::string(100'000, 'a')) + make_request("GET /2")}}, 1460));
+  const nlohmann::json exchanges = list_exchanges(
+      decode_flow(make_identity(kTcp, 80),
+                  {{kToServer, make_request("GET /" + std::string(100'000, 'a')) + make_request("GET /2")}}, 1460));
   ASSERT_EQ(exchanges.size(), 2U);
   EXPECT_EQ(exchanges[0][0], "/" + std::string((32 << 10) - 5, 'a'));
   EXPECT_EQ(exchanges[1][0], "/2");
 }
 
 TEST(Http, DecodesTlsAfterConnectAndNothingAfterAnUpgrade) {
-  const Events events = decode_flow(make_identity(kTcp, 3128), {{kToServer, make_request("CONNECT a.test:443")}, {kToClient, make_response(200, "")},
-                                            {kToServer, make_tls_record(make_client_hello("a.test"))}});
+  const Events events =
+      decode_flow(make_identity(kTcp, 3128), {{kToServer, make_request("CONNECT a.test:443")},
+                                              {kToClient, make_response(200, "")},
+                                              {kToServer, make_tls_record(make_client_hello("a.test"))}});
   EXPECT_EQ(list_exchanges(events), R"([["a.test:443",200]])"_json);
   EXPECT_EQ(collect_values(events, "tls", "/tls/sni"), R"(["a.test"])"_json);
-  EXPECT_EQ(decode_exchanges({{kToServer, make_request("GET /ws")}, {kToClient, make_response(101, "")}, {kToServer, make_request("GET /frame")}}),
+  EXPECT_EQ(decode_exchanges({{kToServer, make_request("GET /ws")},
+                              {kToClient, make_response(101, "")},
+                              {kToServer, make_request("GET /frame")}}),
             R"([["/ws",101]])"_json);
 }
 
 TEST(Http, CorrectsTheClientOfAMidstreamFlow) {
   FlowIdentity reversed = make_identity(kTcp, 3000, "198.51.100.1", "10.0.0.1", 8080);
   reversed.is_midstream = 1;
-  const Events events = decode_flow(reversed, {{kToServer, "end of a body"}, {kToClient, make_request("GET /1")}, {kToServer, make_response(200)}});
+  const Events events = decode_flow(
+      reversed, {{kToServer, "end of a body"}, {kToClient, make_request("GET /1")}, {kToServer, make_response(200)}});
   EXPECT_EQ(list_exchanges(events), R"([["/1",200]])"_json);
   EXPECT_EQ(collect_values(events, "http", "/dest_port"), "[8080]"_json);
   EXPECT_EQ(collect_values(events, "flow", "/src_ip"), R"(["10.0.0.1"])"_json);

@@ -46,7 +46,8 @@ TEST(JsonWriter, TreatsEveryByteAlikeAtEveryPositionOfAWord) {
     const std::string escaped = nlohmann::json::parse(format_value(&JsonWriter::write_text, character));
     for (size_t position = 0; position < 16; ++position) {
       const std::string text = std::string(16, 'a').replace(position, 1, character);
-      ASSERT_EQ(nlohmann::json::parse(format_value(&JsonWriter::write_text, text)), std::string(16, 'a').replace(position, 1, escaped));
+      ASSERT_EQ(nlohmann::json::parse(format_value(&JsonWriter::write_text, text)),
+                std::string(16, 'a').replace(position, 1, escaped));
     }
   }
 }
@@ -63,7 +64,8 @@ TEST(JsonWriter, FormatsTimestampsAsEve) {
 TEST(JsonWriter, WritesFloatsThatReadBackExactly) {
   std::mt19937 random(1);
   for (int index = 0; index < 10'000; ++index) {
-    const float value = index % 2 == 0 ? std::bit_cast<float>(static_cast<uint32_t>(random())) : static_cast<float>(static_cast<int32_t>(random()) >> index % 32);
+    const float value = index % 2 == 0 ? std::bit_cast<float>(static_cast<uint32_t>(random()))
+                                       : static_cast<float>(static_cast<int32_t>(random()) >> index % 32);
     const nlohmann::json parsed = nlohmann::json::parse(format_value(&JsonWriter::write_float, value));
     ASSERT_TRUE(std::isfinite(value) ? parsed.get<float>() == value : parsed.is_null()) << value;
   }

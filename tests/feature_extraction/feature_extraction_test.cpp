@@ -27,10 +27,14 @@ TEST(Features, FollowFromTheCounters) {
   RecordScript script;
   const uint32_t flow = script.start_flow(make_identity(kTcp, 443, "10.0.0.1", "192.168.0.2"));
   // Packets of 100 and 300 bytes, 1 ms apart, and after 3 ms a reply of 60 bytes.
-  script.get_counters(flow) = {.start_ns = kScriptStartNs, .end_ns = kScriptStartNs + 4'000'000,
-                               .interval_square_sum_us2 = 10'000'000, .min_interval_us = 1000, .max_interval_us = 3000,
-                               .first_payload_sizes = {46, 246},
-                               .directions = {{{2, 400, 100'000, 292, 8, 100, 300, 4500, kSyn | kAck}, {1, 60, 3600, 0, 0, 60, 60, 0, kRst}}}};
+  script.get_counters(flow) = {
+      .start_ns = kScriptStartNs,
+      .end_ns = kScriptStartNs + 4'000'000,
+      .interval_square_sum_us2 = 10'000'000,
+      .min_interval_us = 1000,
+      .max_interval_us = 3000,
+      .first_payload_sizes = {46, 246},
+      .directions = {{{2, 400, 100'000, 292, 8, 100, 300, 4500, kSyn | kAck}, {1, 60, 3600, 0, 0, 60, 60, 0, kRst}}}};
   script.end_flow(flow);
   EXPECT_EQ(get_last_features(AnalysisPipeline().run(script)), R"({
     "ip_protocol":6, "client_port":50000, "server_port":443, "server_scope":1, "app_protocol":0, "is_midstream":0,
@@ -84,8 +88,8 @@ TEST(Features, CountLongSubdomainsPerRegisteredDomain) {
   RecordScript script;
   const uint32_t flow = script.start_flow(make_identity(kUdp, 53));
   const std::string label(30, 'x');
-  for (const std::string& name : {label + ".a.co.uk", "b." + label + ".A.CO.uk", label + ".b.co.uk", std::string("www.a.co.uk"),
-                                  label + "1.t.co", label + "2.t.co"}) {
+  for (const std::string& name : {label + ".a.co.uk", "b." + label + ".A.CO.uk", label + ".b.co.uk",
+                                  std::string("www.a.co.uk"), label + "1.t.co", label + "2.t.co"}) {
     script.add_payload(flow, kToServer, make_dns_query(name));
   }
   const Events events = AnalysisPipeline().run(script);
