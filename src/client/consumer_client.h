@@ -36,7 +36,8 @@ class ConsumerHandler {
   virtual void on_refused(const std::string& message) = 0;
 };
 
-/// Delivers each result exactly once and in per-stream order, through any failure, by tracking one cursor per partition.
+/// Delivers each result exactly once and in per-stream order, through any failure, by tracking one cursor per
+/// partition.
 class ConsumerClient {
  public:
   ConsumerClient(EventLoop& loop, Transport& transport, MapView& map, ConsumerOptions options,
@@ -76,13 +77,12 @@ class ConsumerClient {
 
   void select_partitions();
   void assign_partitions();
-  SinkLink& get_link(ShardId shard);
-  void send_commits(const std::vector<PartitionId>& partitions);
+  void request_partitions(ShardId shard, const std::vector<PartitionId>& ids);
   Partition& get_partition(PartitionId partition);
   void deliver_result(ShardId shard, const ResultHeader& header, ByteView lines);
   void mark_caught_up(Partition& partition);
   void release_partition(Partition& partition);
-  void drop_link(ShardId shard);
+  void drop_link(ShardId shard, std::string reason);
   void refuse(const std::string& message);
 
   EventLoop& loop_;

@@ -38,7 +38,8 @@ class TapStreamHandler {
  public:
   virtual ~TapStreamHandler() = default;
 
-  /// Once, and once after each open_next_generation; never for a reconnect. Sending starts at `opened.position`.
+  /// Once, and once after each open_next_generation; never for a reconnect. Sending starts at `opened.position`,
+  /// unless that is closed.
   virtual void on_opened(const StreamOpened& opened) = 0;
   /// Starts an attempt to send chunk `sequence`, which follows the previous one or, for a resend, is any that is not
   /// accepted. Every attempt has the same header and bytes. If it returns nothing, the stream waits for wake().
@@ -123,6 +124,7 @@ class TapStream final : private SenderHandler {
   void send_open();
   void disconnect(Duration max_delay);
   void retry_connection(std::string reason);
+  void end();
   void refuse(const StreamRefused& refusal);
 
   void handle_opened(const StreamOpened& opened);
@@ -132,7 +134,7 @@ class TapStream final : private SenderHandler {
 
   void send_chunks();
   bool send_header();
-  bool send_bytes(size_t writable_bytes);
+  bool send_bytes();
 
   TapClient& client_;
   TapStreamHandler& handler_;
@@ -153,6 +155,10 @@ class TapStream final : private SenderHandler {
   uint64_t started_sequence_ = 0;
   /// Of chunk send_sequence_; nothing before its header is sent.
   std::optional<uint32_t> unsent_bytes_;
+  /// The stream's last chunk, once it was started.
+  std::optional<uint64_t> last_sequence_;
+  uint64_t last_checksum_ = 0;
+  bool is_window_full_ = false;
   double max_bytes_per_s_ = 0;
   TimePoint next_send_time_;
 

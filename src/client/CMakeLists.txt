@@ -1,0 +1,1 @@
+eagerpipe_add_library(client eagerpipe_routing eagerpipe_transport)

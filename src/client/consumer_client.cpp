@@ -1,0 +1,325 @@
+// A sink shard sends a partition's committed results without gaps, from a cursor that this client had reached. So a
+// result is new exactly if its index is above the cursor, whichever shard sent it, and even if that is no longer
+// primary.
+#include "client/consumer_client.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include <fmt/core.h>
+
+#include "client/random_delay.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 80ms;
+constexpr size_t kMaxCursorsPerMessage = 4096;
+/// A result buffer that has grown beyond this is freed after use.
+constexpr size_t kMaxKeptBufferBytes = 4U << 20;
+
+template <class Message>
+void send_cursors(Link& link, const std::vector<PartitionCursor>& cursors) {
+  for (size_t start = 0; start < cursors.size(); start += kMaxCursorsPerMessage) {
+    const auto part = std::span(cursors).subspan(start, std::min(kMaxCursorsPerMessage, cursors.size() - start));
+    link.send(Message{{part.begin(), part.end()}});
+  }
+}
+
+}  // namespace
+
+class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandler {
+ public:
+  SinkLink(ConsumerClient& client, ShardId shard)
+      : incarnation(client.map_.get().nodes[shard.node].incarnation),
+        link(client.transport_.connect(*client.map_.get().find_endpoint(shard), Service::kConsumer, *this)),
+        read_task(client.loop_, [this] { read_items(); }),
+        client_(client),
+        shard_(shard) {
+    link->send(client.options_.subscription);
+  }
+
+  uint64_t incarnation;
+  std::unique_ptr<Link> link;
+  Task read_task;
+
+ private:
+  void on_message(MessageType type, ByteView body) override {
+    if (type == CursorsCommitted::kType) {
+      for (const PartitionCursor& cursor : decode<CursorsCommitted>(body).cursors) {
+        uint64_t& confirmed_index = client_.get_partition(cursor.partition).confirmed_commit_index;
+        confirmed_index = std::max(confirmed_index, cursor.index);
+      }
+    } else if (type == SubscriptionRefused::kType) {
+      client_.refuse(decode<SubscriptionRefused>(body).message);
+    } else {
+      LinkHandler::on_message(type, body);
+    }
+  }
+
+  void on_channel(std::unique_ptr<ChannelReceiver> channel) override {
+    channel_ = std::move(channel);
+    channel_->set_handler(*this);
+  }
+
+  void on_link_closed(const LinkError& error) override {
+    error.is_refused ? client_.refuse(error.message) : client_.drop_link(shard_, error.message);
+  }
+
+  void on_receiver_closed(bool /*is_link_lost*/) override { client_.drop_link(shard_, "the sink closed its channel"); }
+
+  void on_readable() override { read_items(); }
+
+  void read_items() {
+    try {
+      const ChannelItem* item = nullptr;
+      while (channel_ != nullptr && !client_.is_paused_ && (item = channel_->peek()) != nullptr) {
+        const ByteView bytes = item->bytes.get_bytes();
+        item->type == kDataType ? read_data(bytes) : read_message(item->type, bytes);
+        channel_->consume(bytes.size());
+      }
+    } catch (const FormatError& error) {
+      client_.drop_link(shard_, error.what());
+    }
+  }
+
+  void read_message(MessageType type, ByteView body) {
+    header_.reset();
+    lines_.clear();
+    if (type == ResultHeader::kType) {
+      header_ = decode<ResultHeader>(body);
+      if (header_->byte_count == 0) {
+        read_data({});
+      }
+    } else if (type == PartitionsCaughtUp::kType) {
+      for (const PartitionId id : decode<PartitionsCaughtUp>(body).partitions) {
+        if (Partition& partition = client_.get_partition(id); partition.reader == shard_) {
+          partition.is_served = true;
+          client_.mark_caught_up(partition);
+        }
+      }
+    } else if (type == PartitionsUnavailable::kType) {
+      for (const PartitionId id : decode<PartitionsUnavailable>(body).partitions) {
+        if (Partition& partition = client_.get_partition(id); partition.reader == shard_) {
+          client_.release_partition(partition);
+        }
+      }
+    } else {
+      throw FormatError(fmt::format("sink message of type {} is unknown", type));
+    }
+  }
+
+  void read_data(ByteView bytes) {
+    if (!header_ || bytes.size() > header_->byte_count - lines_.size()) {
+      throw FormatError("the sink sent bytes that belong to no result");
+    }
+    if (bytes.size() < header_->byte_count) {
+      append_bytes(lines_, bytes);
+      bytes = lines_;
+    }
+    if (bytes.size() == header_->byte_count) {
+      client_.deliver_result(shard_, *header_, bytes);
+      header_.reset();
+      if (lines_.capacity() > kMaxKeptBufferBytes) {
+        lines_ = Bytes();
+      }
+    }
+  }
+
+  ConsumerClient& client_;
+  ShardId shard_;
+  std::unique_ptr<ChannelReceiver> channel_;
+  /// The result that is arriving, and its bytes so far if they came in several items.
+  std::optional<ResultHeader> header_;
+  Bytes lines_;
+};
+
+ConsumerClient::ConsumerClient(EventLoop& loop, Transport& transport, MapView& map, ConsumerOptions options,
+                               ConsumerHandler& handler)
+    : loop_(loop),
+      transport_(transport),
+      map_(map),
+      options_(std::move(options)),
+      handler_(handler),
+      assign_timer_(loop, [this] { assign_partitions(); }),
+      subscription_(map, [this] { assign_timer_.start_after(0s); }) {
+  assign_timer_.start_after(0s);
+}
+
+ConsumerClient::~ConsumerClient() = default;
+
+void ConsumerClient::set_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) && !is_paused) {
+    for (const auto& [shard, link] : links_) {
+      link->read_task.schedule();
+    }
+  }
+}
+
+std::vector<PartitionCursor> ConsumerClient::take_advanced_cursors() {
+  std::vector<PartitionCursor> cursors;
+  for (const PartitionId id : std::exchange(advanced_partitions_, {})) {
+    partitions_[id].has_advanced = false;
+    cursors.push_back({id, partitions_[id].delivered_index});
+  }
+  return cursors;
+}
+
+void ConsumerClient::commit_cursors(const std::vector<PartitionCursor>& cursors) {
+  std::map<ShardId, std::vector<PartitionCursor>> requests;
+  for (const PartitionCursor& cursor : cursors) {
+    Partition& partition = partitions_.at(cursor.partition);
+    partition.requested_commit_index = std::max(partition.requested_commit_index, cursor.index);
+    if (partition.reader.is_valid()) {
+      requests[partition.reader].push_back(cursor);
+    }
+  }
+  for (const auto& [shard, request] : requests) {
+    send_cursors<CommitCursors>(*links_.at(shard)->link, request);
+  }
+}
+
+bool ConsumerClient::has_unconfirmed_commits() const {
+  return std::ranges::any_of(partitions_, [](const Partition& partition) {
+    return !partition.is_lost && partition.requested_commit_index > partition.confirmed_commit_index;
+  });
+}
+
+size_t ConsumerClient::count_unavailable_partitions() const {
+  return std::ranges::count_if(partitions_, [](const Partition& partition) {
+    return partition.is_selected && !partition.is_lost && !partition.is_served;
+  });
+}
+
+void ConsumerClient::select_partitions() {
+  const ClusterMap& map = map_.get();
+  const Subscribe& filter = options_.subscription;
+  const bool is_one_stream = !filter.tenant.empty() && !filter.stream_name.empty();
+  const size_t stream_partition = map.get_partition(filter.tenant, filter.stream_name);
+  partitions_.resize(map.sink_partitions.size());
+  for (size_t id = options_.reader_index; id < partitions_.size(); id += options_.reader_count) {
+    partitions_[id].is_selected = !is_one_stream || id == stream_partition;
+    lagging_partition_count_ += partitions_[id].is_selected ? 1 : 0;
+  }
+  for (const PartitionCursor& cursor : options_.start_cursors) {
+    Partition& partition = partitions_.at(cursor.partition);
+    partition.delivered_index = cursor.index;
+    // A crash may have come between storing the cursor and committing it.
+    partition.requested_commit_index = partition.is_selected && filter.consumer_id != 0 ? cursor.index : 0;
+  }
+  if (lagging_partition_count_ == 0) {
+    handler_.on_caught_up();
+  }
+}
+
+void ConsumerClient::assign_partitions() {
+  const ClusterMap& map = map_.get();
+  if (is_refused_ || map.sink_partitions.empty()) {
+    return;
+  }
+  if (partitions_.empty()) {
+    select_partitions();
+  }
+  for (auto entry = links_.begin(); entry != links_.end();) {
+    const auto& [shard, link] = *entry++;
+    if (const NodeInfo& node = map.nodes[shard.node]; !node.is_running() || node.incarnation != link->incarnation) {
+      drop_link(shard, fmt::format("{} has stopped", node.name));
+    }
+  }
+  std::map<ShardId, std::vector<PartitionId>> requests;
+  for (size_t id = 0; id < partitions_.size(); ++id) {
+    Partition& partition = partitions_[id];
+    if (!partition.is_selected) {
+      continue;
+    }
+    const bool is_lost = map.sink_partitions[id].state == PartitionState::kLost;
+    if (!std::exchange(partition.is_lost, is_lost) && is_lost) {
+      handler_.on_partition_lost(id);
+      mark_caught_up(partition);
+    }
+    if (const ShardId primary = map.sink_partitions[id].get_primary(); primary != partition.reader) {
+      partition.reader = {};
+      partition.is_served = false;
+      if (map.find_endpoint(primary) != nullptr) {
+        requests[primary].push_back(id);
+      }
+    }
+  }
+  for (const auto& [shard, ids] : requests) {
+    request_partitions(shard, ids);
+  }
+}
+
+void ConsumerClient::request_partitions(ShardId shard, const std::vector<PartitionId>& ids) {
+  std::unique_ptr<SinkLink>& sink = links_[shard];
+  if (sink == nullptr) {
+    sink = std::make_unique<SinkLink>(*this, shard);
+  }
+  std::vector<PartitionCursor> cursors;
+  std::vector<PartitionCursor> commits;
+  for (const PartitionId id : ids) {
+    Partition& partition = partitions_[id];
+    partition.reader = shard;
+    cursors.push_back({id, partition.delivered_index});
+    if (partition.requested_commit_index > partition.confirmed_commit_index) {
+      commits.push_back({id, partition.requested_commit_index});
+    }
+  }
+  send_cursors<ReadPartitions>(*sink->link, cursors);
+  send_cursors<CommitCursors>(*sink->link, commits);
+}
+
+ConsumerClient::Partition& ConsumerClient::get_partition(PartitionId partition) {
+  if (partition >= partitions_.size() || !partitions_[partition].is_selected) {
+    throw FormatError(fmt::format("the sink named partition {}, which was not requested", partition));
+  }
+  return partitions_[partition];
+}
+
+void ConsumerClient::deliver_result(ShardId shard, const ResultHeader& header, ByteView lines) {
+  Partition& partition = get_partition(header.cursor.partition);
+  partition.is_served |= partition.reader == shard;
+  if (header.cursor.index > partition.delivered_index) {
+    partition.delivered_index = header.cursor.index;
+    if (!std::exchange(partition.has_advanced, true)) {
+      advanced_partitions_.push_back(header.cursor.partition);
+    }
+    handler_.on_result(header, lines);
+  }
+}
+
+void ConsumerClient::mark_caught_up(Partition& partition) {
+  if (!std::exchange(partition.has_caught_up, true) && --lagging_partition_count_ == 0) {
+    handler_.on_caught_up();
+  }
+}
+
+void ConsumerClient::release_partition(Partition& partition) {
+  partition.reader = {};
+  partition.is_served = false;
+  if (!assign_timer_.is_active()) {
+    assign_timer_.start_after(draw_delay(loop_, kMinRetryDelay, kMaxRetryDelay));
+  }
+}
+
+void ConsumerClient::drop_link(ShardId shard, std::string reason) {
+  last_error_ = std::move(reason);
+  for (Partition& partition : partitions_) {
+    if (partition.reader == shard) {
+      release_partition(partition);
+    }
+  }
+  links_.erase(shard);
+}
+
+void ConsumerClient::refuse(const std::string& message) {
+  is_refused_ = true;
+  last_error_ = message;
+  std::ranges::for_each(partitions_, [](Partition& partition) { partition.reader = {}; });
+  links_.clear();
+  handler_.on_refused(last_error_);
+}
+
+}  // namespace eagerpipe

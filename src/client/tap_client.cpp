@@ -1,0 +1,368 @@
+#include "client/tap_client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <fmt/core.h>
+
+#include "base/hash.h"
+#include "client/random_delay.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kMaxPieceBytes = 128U << 10;
+/// A paced stream sends this much time's worth of bytes at once, and at least kMinPacedPieceBytes.
+constexpr Duration kPacingInterval = 2ms;
+constexpr size_t kMinPacedPieceBytes = 4U << 10;
+
+}  // namespace
+
+class TapClient::IngressLink final : public LinkHandler {
+ public:
+  IngressLink(TapClient& client, ShardId shard)
+      : incarnation(client.map_.get().nodes[shard.node].incarnation),
+        link(client.transport_.connect(*client.map_.get().find_endpoint(shard), Service::kTap, *this)),
+        client_(client) {}
+
+  void on_link_closed(const LinkError& link_error) override {
+    error = link_error;
+    retry_time = client_.loop_.get_time() + client_.settings_.initial_reconnect_delay;
+    link.reset();
+  }
+
+  uint64_t incarnation;
+  /// Null once it has closed with `error`. It is replaced no earlier than `retry_time`, however many streams ask.
+  std::unique_ptr<Link> link;
+  LinkError error;
+  TimePoint retry_time;
+
+ private:
+  TapClient& client_;
+};
+
+TapClient::TapClient(EventLoop& loop, BufferPool& pool, Transport& transport, MapView& map, TapSettings settings)
+    : loop_(loop), pool_(pool), transport_(transport), map_(map), settings_(settings), subscription_(map, [this] {
+        follow_map();
+      }) {}
+
+TapClient::~TapClient() = default;
+
+void TapClient::reset_links(Duration spread) {
+  links_.clear();
+  for (TapStream* stream : streams_) {
+    if (stream->state_ != TapStream::State::kEnded) {
+      stream->disconnect(spread);
+    }
+  }
+}
+
+TapClient::IngressLink& TapClient::get_link(ShardId shard) {
+  std::unique_ptr<IngressLink>& entry = links_[shard];
+  if (entry == nullptr || (entry->link == nullptr && loop_.get_time() >= entry->retry_time)) {
+    entry = std::make_unique<IngressLink>(*this, shard);
+  }
+  return *entry;
+}
+
+void TapClient::follow_map() {
+  std::erase_if(links_, [this](const auto& entry) {
+    const NodeInfo& node = map_.get().nodes[entry.first.node];
+    return !node.is_running() || node.incarnation != entry.second->incarnation;
+  });
+  for (TapStream* stream : streams_) {
+    stream->follow_map();
+  }
+}
+
+TapStream::TapStream(TapClient& client, std::string tenant, std::string name, TapStreamHandler& handler)
+    : client_(client),
+      handler_(handler),
+      position_(client.streams_.insert(client.streams_.end(), this)),
+      request_{.tenant = std::move(tenant), .name = std::move(name), .tap_id = client.loop_.generate_random()},
+      reconnect_delay_(client.settings_.initial_reconnect_delay),
+      timer_(client.loop_, [this] { on_timer(); }),
+      pacing_timer_(client.loop_, [this] { send_chunks(); }),
+      send_task_(client.loop_, [this] { send_chunks(); }) {
+  timer_.start_after(0s);
+}
+
+TapStream::~TapStream() {
+  client_.streams_.erase(position_);
+}
+
+void TapStream::wake() {
+  send_task_.schedule();
+}
+
+void TapStream::open_next_generation() {
+  ++request_.generation;
+  request_.is_reconnect = false;
+  last_sequence_.reset();
+  disconnect(0s);
+}
+
+void TapStream::on_timer() {
+  switch (state_) {
+    case State::kDisconnected:
+      connect();
+      break;
+    case State::kOpenRefused:
+      send_open();
+      break;
+    case State::kBusy:
+      state_ = State::kSending;
+      restart_reply_timeout();
+      send_chunks();
+      break;
+    default:
+      retry_connection("ingress does not reply");
+  }
+}
+
+/// Only sets the timer, because the client iterates over its streams.
+void TapStream::follow_map() {
+  const ClusterMap& map = client_.map_.get();
+  if (state_ == State::kEnded || map.ingress_partitions.empty()) {
+    return;
+  }
+  if (partition_epoch_ == 0) {
+    disconnect(0s);
+    return;
+  }
+  const PartitionInfo& partition = map.ingress_partitions[partition_];
+  const bool has_changed = partition.get_primary() != primary_ || partition.state == PartitionState::kLost ||
+                           (state_ == State::kDisconnected && partition.epoch != partition_epoch_);
+  if (has_changed) {
+    primary_ = partition.get_primary();
+    partition_epoch_ = partition.epoch;
+    reconnect_delay_ = client_.settings_.initial_reconnect_delay;
+    disconnect(reconnect_delay_);
+  }
+}
+
+void TapStream::connect() {
+  const ClusterMap& map = client_.map_.get();
+  if (map.ingress_partitions.empty()) {
+    wait_reason_ = "the cluster map is not known";
+    return;
+  }
+  partition_ = map.get_partition(request_.tenant, request_.name);
+  const PartitionInfo& partition = map.ingress_partitions[partition_];
+  partition_epoch_ = partition.epoch;
+  primary_ = partition.get_primary();
+  if (partition.state == PartitionState::kLost) {
+    refuse({StreamRefused::Cause::kDataLost, fmt::format("every copy of ingress partition {} is lost", partition_)});
+  } else if (map.find_endpoint(primary_) == nullptr) {
+    wait_reason_ = fmt::format("ingress partition {} has no primary", partition_);
+  } else if (const TapClient::IngressLink& ingress = client_.get_link(primary_); ingress.link == nullptr) {
+    retry_connection(ingress.error.message);
+  } else {
+    channel_ = ingress.link->open_channel(mix_bits(request_.tap_id), *this);
+    send_open();
+  }
+}
+
+void TapStream::send_open() {
+  ++request_.session;
+  channel_->send(request_);
+  state_ = State::kOpening;
+  timer_.start_after(client_.settings_.reply_timeout);
+}
+
+void TapStream::disconnect(Duration max_delay) {
+  channel_.reset();
+  state_ = State::kDisconnected;
+  timer_.start_after(draw_delay(client_.loop_, 0s, max_delay));
+}
+
+void TapStream::retry_connection(std::string reason) {
+  wait_reason_ = std::move(reason);
+  disconnect(reconnect_delay_);
+  reconnect_delay_ = std::min(2 * reconnect_delay_, client_.settings_.max_reconnect_delay);
+}
+
+void TapStream::end() {
+  state_ = State::kEnded;
+  channel_.reset();
+  timer_.cancel();
+}
+
+void TapStream::refuse(const StreamRefused& refusal) {
+  end();
+  handler_.on_refused(refusal);
+}
+
+void TapStream::on_writable() {
+  send_chunks();
+}
+
+void TapStream::on_sender_closed(bool is_link_lost) {
+  const auto entry = client_.links_.find(primary_);
+  if (!is_link_lost || entry == client_.links_.end() || entry->second->link != nullptr) {
+    retry_connection("ingress closed the stream's channel");
+  } else if (const LinkError error = entry->second->error; error.is_refused) {
+    refuse({StreamRefused::Cause::kAccessDenied, error.message});
+  } else {
+    retry_connection(error.message);
+  }
+}
+
+void TapStream::on_reply(MessageType type, ByteView body) {
+  if (client_.are_replies_dropped_) {
+    return;
+  }
+  if (type == ChunksAccepted::kType && (state_ == State::kSending || state_ == State::kBusy)) {
+    accept_chunks(decode<ChunksAccepted>(body).next_sequence);
+  } else if (type == StreamOpened::kType && state_ == State::kOpening) {
+    handle_opened(decode<StreamOpened>(body));
+  } else if (type == Busy::kType) {
+    handle_busy(decode<Busy>(body));
+  } else if (type == StreamRefused::kType) {
+    refuse(decode<StreamRefused>(body));
+  } else {
+    throw FormatError(fmt::format("tap reply of type {} is unknown or out of order", type));
+  }
+}
+
+void TapStream::handle_opened(const StreamOpened& opened) {
+  const uint64_t next_sequence = opened.position.next_sequence;
+  const bool is_reconnect = std::exchange(request_.is_reconnect, true);
+  request_.generation = opened.generation;
+  state_ = State::kSending;
+  send_sequence_ = next_sequence;
+  unsent_bytes_.reset();
+  reconnect_delay_ = client_.settings_.initial_reconnect_delay;
+  timer_.cancel();
+  wake();
+  if (!is_reconnect) {
+    accepted_sequence_ = started_sequence_ = next_sequence;
+    wait_reason_.clear();
+    if (opened.position.is_closed) {
+      end();
+    }
+    handler_.on_opened(opened);
+  } else if (next_sequence < accepted_sequence_) {
+    refuse({StreamRefused::Cause::kDataLost,
+            fmt::format("ingress has {} chunks, but had accepted {}", next_sequence, accepted_sequence_)});
+  } else if (opened.position.is_closed &&
+             (last_sequence_ != next_sequence - 1 || last_checksum_ != opened.position.stream_checksum)) {
+    refuse({StreamRefused::Cause::kSuperseded, "the stream was closed while the tap was disconnected"});
+  } else {
+    accept_chunks(next_sequence);
+  }
+}
+
+void TapStream::handle_busy(const Busy& busy) {
+  if (state_ == State::kOpening) {
+    state_ = State::kOpenRefused;
+  } else if (state_ == State::kSending && busy.sequence >= accepted_sequence_ && busy.sequence <= send_sequence_) {
+    state_ = State::kBusy;
+    send_sequence_ = busy.sequence;
+    unsent_bytes_.reset();
+  } else {
+    return;
+  }
+  const TapSettings& settings = client_.settings_;
+  timer_.start_after(busy.retry_delay_ms > 0
+                         ? std::chrono::milliseconds(busy.retry_delay_ms)
+                         : draw_delay(client_.loop_, settings.min_busy_retry_delay, settings.max_busy_retry_delay));
+  wait_reason_ = "ingress is busy: " + busy.reason;
+  handler_.on_busy(busy);
+}
+
+void TapStream::accept_chunks(uint64_t next_sequence) {
+  if (next_sequence > started_sequence_) {
+    refuse({StreamRefused::Cause::kSuperseded, "the stream has chunks that this tap did not send"});
+    return;
+  }
+  if (next_sequence <= accepted_sequence_) {
+    return;
+  }
+  accepted_sequence_ = next_sequence;
+  if (state_ == State::kSending) {
+    wait_reason_.clear();
+    restart_reply_timeout();
+    if (is_window_full_) {
+      wake();
+    }
+  }
+  if (last_sequence_ == next_sequence - 1) {
+    end();
+  }
+  handler_.on_accepted(next_sequence);
+}
+
+void TapStream::restart_reply_timeout() {
+  if (send_sequence_ > accepted_sequence_) {
+    timer_.start_after(client_.settings_.reply_timeout);
+  } else {
+    timer_.cancel();
+  }
+}
+
+void TapStream::send_chunks() {
+  while (state_ == State::kSending && (unsent_bytes_ || send_header())) {
+    if (*unsent_bytes_ > 0 && !send_bytes()) {
+      return;
+    }
+    if (*unsent_bytes_ == 0) {
+      unsent_bytes_.reset();
+      ++send_sequence_;
+      if (!timer_.is_active()) {
+        restart_reply_timeout();
+      }
+      handler_.on_chunk_sent(send_sequence_ - 1);
+    }
+  }
+}
+
+bool TapStream::send_header() {
+  is_window_full_ = send_sequence_ - accepted_sequence_ >= client_.settings_.max_unaccepted_chunk_count;
+  if (is_window_full_ || (last_sequence_ && send_sequence_ > *last_sequence_) || channel_->get_writable_bytes() == 0) {
+    return false;
+  }
+  const std::optional<TapChunk> chunk = handler_.start_chunk(send_sequence_);
+  if (!chunk) {
+    return false;
+  }
+  if (chunk->header.chunk.is_last) {
+    last_sequence_ = send_sequence_;
+    last_checksum_ = chunk->header.stream_checksum;
+  }
+  channel_->send(chunk->header);
+  started_sequence_ = std::max(started_sequence_, send_sequence_ + 1);
+  unsent_bytes_ = chunk->header.chunk.byte_count;
+  max_bytes_per_s_ = chunk->max_bytes_per_s;
+  return true;
+}
+
+bool TapStream::send_bytes() {
+  size_t size = std::min<size_t>(*unsent_bytes_, kMaxPieceBytes);
+  const TimePoint now = client_.loop_.get_time();
+  if (max_bytes_per_s_ > 0) {
+    if (now < next_send_time_) {
+      pacing_timer_.start_at(next_send_time_);
+      return false;
+    }
+    size = std::min(size,
+                    std::max(kMinPacedPieceBytes, static_cast<size_t>(max_bytes_per_s_ * to_seconds(kPacingInterval))));
+  }
+  size = std::min(size, channel_->get_writable_bytes());
+  if (size == 0) {
+    return false;
+  }
+  Slice piece = client_.pool_.allocate(Reserve::kOutput, size);
+  piece.truncate(handler_.read_chunk(piece.get_mutable_bytes()));
+  if (!piece.empty()) {
+    channel_->send_data(piece);
+    *unsent_bytes_ -= piece.size();
+  }
+  if (max_bytes_per_s_ > 0) {
+    // A late timer may be made up for, but idle time is not.
+    next_send_time_ = std::max(next_send_time_, now - kPacingInterval) + from_seconds(piece.size() / max_bytes_per_s_);
+  }
+  return piece.size() == size;
+}
+
+}  // namespace eagerpipe
