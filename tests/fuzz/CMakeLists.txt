@@ -1,3 +1,6 @@
 eagerpipe_add_fuzzer(packet_decoder eagerpipe_base eagerpipe_reassembly)
 eagerpipe_add_fuzzer(reassembly eagerpipe_capture)
 eagerpipe_add_fuzzer(reassembly_snapshot eagerpipe_base eagerpipe_reassembly)
+eagerpipe_add_fuzzer(analysis_snapshot eagerpipe_analysis_support)
+eagerpipe_add_fuzzer(classifier_settings eagerpipe_classification)
+eagerpipe_add_fuzzer(protocols eagerpipe_analysis_support)

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <utility>
+
+#include "stages/decode/wire_reader.h"
+#include "tests/analysis_support/protocol_messages.h"
+#include "tests/analysis_support/record_script.h"
+
+namespace eagerpipe {
+
+/// Interprets any bytes as the traffic of one flow. The first byte selects the transport and the port. Each step is
+/// then a control byte (bit 0 the direction, bits 1 to 3 the operation) and data after a 16-bit size.
+inline RecordScript make_fuzz_script(ByteView input) {
+  constexpr std::array<uint16_t, 8> kPorts{4444, 53, 443, 5353, 23, 123, 88, 137};
+  enum Operation : uint8_t { kGap = 1, kQuicFrames, kUpdate, kNextFlow };
+  WireReader reader(input);
+  const uint32_t selector = reader.read_integer(1);
+  FlowIdentity identity = make_identity((selector & 8) != 0 ? kUdp : kTcp, kPorts[selector % kPorts.size()]);
+  identity.is_midstream = selector >> 4 & 1;
+  RecordScript script;
+  uint32_t flow = script.start_flow(identity);
+  while (reader.has_remaining()) {
+    const uint32_t control = reader.read_integer(1);
+    const auto direction = static_cast<Direction>(control & 1);
+    const uint32_t size = reader.read_integer(2);
+    const uint32_t operation = control >> 1 & 7;
+    if (operation == kGap) {
+      script.add_gap(flow, direction, size);
+    } else if (operation == kUpdate) {
+      script.advance_time(static_cast<int16_t>(size));
+      script.update_flow(flow);
+    } else if (operation == kNextFlow) {
+      script.end_flow(std::exchange(flow, script.start_flow(identity)));
+    } else if (const auto data = to_text(reader.read_bytes(std::min<size_t>(size, reader.get_remaining().size())));
+               !data.empty()) {
+      // A fuzzer cannot forge the authentication tag that precedes QUIC's frame parser.
+      script.add_payload(flow, direction, operation == kQuicFrames ? QuicInitial().protect(std::string(data)) : data);
+    }
+  }
+  script.end_flow(flow);
+  return script;
+}
+
+}  // namespace eagerpipe

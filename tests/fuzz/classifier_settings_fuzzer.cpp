@@ -1,0 +1,30 @@
+// Any text as an XGBoost model, if it starts with a brace, or else as rules: it is refused, or it can be evaluated.
+#include <cmath>
+
+#include "stages/classification/rule_set.h"
+#include "stages/classification/xgboost_model.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace eagerpipe;
+  const std::string_view text = to_text({data, size});
+  FeatureVector features{6, 50000, NAN, -1, 2, 1e10};
+  try {
+    if (text.starts_with('{')) {
+      XgboostModel model(text);
+      if (model.predict(features).class_index >= model.get_class_count()) {
+        std::abort();
+      }
+      return 0;
+    }
+    const RuleSet rules(text);
+    const FlowIdentity identity;
+    const RuleInput input{.identity = identity, .features = &features};
+    rules.find_label(input);
+    for (const AlertRule& rule : rules.get_alert_rules(EventType::kFlow)) {
+      matches_all(rule.conditions, input);
+    }
+  } catch (const std::invalid_argument&) {
+    return 0;
+  }
+  return 0;
+}
