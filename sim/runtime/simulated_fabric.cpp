@@ -9,7 +9,6 @@
 
 #include "base/error.h"
 #include "runtime/basic_socket.h"
-#include "runtime/socket_address.h"
 #include "sim/runtime/simulation.h"
 
 namespace eagerpipe {
@@ -43,6 +42,8 @@ class SimulatedFabric::Connection : public std::enable_shared_from_this<Connecti
     uint64_t written_position = 0;
     /// Set by closing: the reason that the peer gets.
     const char* close_reason = nullptr;
+    /// Each earlier delivered_position that is not yet read, and its time.
+    std::deque<std::pair<uint64_t, TimePoint>> deliveries;
     TimePoint last_arrival_time;
     bool is_transmitting = false;
     bool is_write_blocked = false;
@@ -102,6 +103,9 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
       remote_.buffer.erase(remote_.buffer.begin(), remote_.buffer.begin() + dead_size);
       remote_.buffer_position = remote_.read_position;
     }
+    while (!remote_.deliveries.empty() && remote_.deliveries.front().first <= remote_.read_position) {
+      remote_.deliveries.pop_front();
+    }
     if (remote_.socket != nullptr) {
       remote_.socket->update_writable();
     }
@@ -129,10 +133,13 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
     return remote_.attachment.host == nullptr ? "an unknown host" : remote_.attachment.host->name;
   }
 
-  size_t poll_received_bytes() override {
+  Arrival peek_arrival(size_t max_size) override {
     is_polled_ = true;
     set_readable(false);
-    return get_unread_bytes();
+    const size_t size = std::min(get_unread_bytes(), max_size);
+    const auto delivery =
+        std::ranges::lower_bound(remote_.deliveries, std::pair(remote_.read_position + size, TimePoint()));
+    return size == 0 ? Arrival{} : Arrival{size, delivery->second};
   }
   void grow_receive_buffer(size_t /*size*/) override {}
 
@@ -264,6 +271,7 @@ void SimulatedFabric::Connection::deliver(size_t side) {
     return;
   }
   const bool is_syn = std::exchange(end.delivered_position, end.arrived_position) == 0;
+  end.deliveries.emplace_back(end.delivered_position, fabric_.simulation_.get_time());
   if (is_syn && side == 0) {
     accept();
   }

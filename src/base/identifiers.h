@@ -44,6 +44,12 @@ struct Address {
   }
 };
 
+/// HOST:PORT, with an IPv6 host in brackets.
+inline std::string format_address(const Address& address) {
+  const bool is_ipv6 = address.host.find(':') != std::string::npos;
+  return (is_ipv6 ? '[' + address.host + ']' : address.host) + ':' + std::to_string(address.tcp_port);
+}
+
 /// Where a shard listens: one address per network port of its node.
 using Endpoint = std::vector<Address>;
 

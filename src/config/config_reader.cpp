@@ -241,11 +241,6 @@ std::string format_toml(const toml::node& node) {
   return std::move(text).str();
 }
 
-std::string format_address(const Address& address) {
-  return address.host.find(':') == std::string::npos ? fmt::format("{}:{}", address.host, address.tcp_port)
-                                                     : fmt::format("[{}]:{}", address.host, address.tcp_port);
-}
-
 toml::array to_toml_array(const std::vector<Address>& addresses) {
   toml::array array;
   for (const Address& address : addresses) {

@@ -12,8 +12,8 @@
 
 namespace eagerpipe {
 
-/// Reads values by dotted key from a TOML document. An absent key leaves the destination unchanged. A wrong value throws
-/// Error (kBadConfiguration) that names the file, the key and the value.
+/// Reads values by dotted key from a TOML document. An absent key leaves the destination unchanged. A wrong value
+/// throws Error (kBadConfiguration) that names the file, the key and the value.
 class ConfigReader : public SettingVisitor {
  public:
   explicit ConfigReader(const std::filesystem::path& path);
@@ -65,7 +65,6 @@ toml::table parse_toml_file(const std::filesystem::path& path);
 void apply_assignment(toml::table& document, std::string_view assignment);
 
 std::string format_toml(const toml::node& node);
-std::string format_address(const Address& address);
 toml::array to_toml_array(const std::vector<Address>& addresses);
 
 }  // namespace eagerpipe

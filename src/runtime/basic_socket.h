@@ -40,8 +40,15 @@ class BasicSocket : public Socket {
 /// A socket whose receive buffer can hold bytes for the link emulator, which therefore needs no copy of them.
 class BufferedSocket : public BasicSocket {
  public:
-  /// Returns the size of the receive buffer's content. From the first call, on_readable reports only new arrivals.
-  virtual size_t poll_received_bytes() = 0;
+  struct Arrival {
+    size_t size = 0;
+    /// When the last of these bytes arrived, or later.
+    TimePoint time;
+  };
+
+  /// Describes up to `max_size` leading bytes of the receive buffer. From the first call, on_readable reports only new
+  /// arrivals.
+  virtual Arrival peek_arrival(size_t max_size) = 0;
   /// Lets the receive buffer hold at least `size` bytes, if the system allows that.
   virtual void grow_receive_buffer(size_t size) = 0;
 

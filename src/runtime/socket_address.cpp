@@ -1,11 +1,9 @@
 #include "runtime/socket_address.h"
 
-#include <netdb.h>
-
 #include <array>
 #include <cstring>
 
-#include <fmt/format.h>
+#include <netdb.h>
 
 namespace eagerpipe {
 namespace {
@@ -43,11 +41,6 @@ SocketAddress parse_address(const Address& address) {
 
 SocketAddress resolve_address(const Address& address) {
   return look_up_address(address, 0);
-}
-
-std::string format_address(const Address& address) {
-  const bool is_ipv6 = address.host.find(':') != std::string::npos;
-  return fmt::format("{}{}{}:{}", is_ipv6 ? "[" : "", address.host, is_ipv6 ? "]" : "", address.tcp_port);
 }
 
 }  // namespace eagerpipe

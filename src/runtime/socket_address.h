@@ -1,8 +1,8 @@
 #pragma once
 
-#include <sys/socket.h>
-
 #include <string>
+
+#include <sys/socket.h>
 
 #include "base/identifiers.h"
 
@@ -23,7 +23,5 @@ struct SocketAddress {
 SocketAddress parse_address(const Address& address);
 /// May block. Prefers IPv4, so that both ends choose the same address of a name.
 SocketAddress resolve_address(const Address& address);
-/// HOST:PORT, with an IPv6 host in brackets.
-std::string format_address(const Address& address);
 
 }  // namespace eagerpipe

@@ -1,17 +1,16 @@
 #include "runtime/tcp_network.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <sys/epoll.h>
-#include <sys/ioctl.h>
-
 #include <climits>
 #include <cstring>
 #include <thread>
 
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+#include <sys/syscall.h>
 
 #include "base/error.h"
 #include "runtime/basic_socket.h"
@@ -51,6 +50,30 @@ IoVectors create_io_vectors(std::span<const View> buffers) {
   return vectors;
 }
 
+/// The argument of recvmsg, with room for control messages.
+struct ReceiveMessage {
+  explicit ReceiveMessage(std::span<iovec> vectors)
+      : header{.msg_iov = vectors.data(),
+               .msg_iovlen = vectors.size(),
+               .msg_control = control.data(),
+               .msg_controllen = control.size()} {}
+
+  template <class Value>
+  std::optional<Value> find(int level, int type) {
+    for (cmsghdr* entry = CMSG_FIRSTHDR(&header); entry != nullptr; entry = CMSG_NXTHDR(&header, entry)) {
+      if (entry->cmsg_level == level && entry->cmsg_type == type) {
+        Value value;
+        std::memcpy(&value, CMSG_DATA(entry), sizeof(value));
+        return value;
+      }
+    }
+    return std::nullopt;
+  }
+
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr header;
+};
+
 /// Edge-triggered, so that a message costs no epoll_ctl. TCP_INQ makes each read report whether bytes remain.
 class TcpSocket final : public BufferedSocket {
  public:
@@ -81,25 +104,12 @@ class TcpSocket final : public BufferedSocket {
       return 0;
     }
     IoVectors vectors = create_io_vectors(buffers);
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-    msghdr message{.msg_iov = vectors.data(),
-                   .msg_iovlen = vectors.size(),
-                   .msg_control = control.data(),
-                   .msg_controllen = control.size()};
-    const ssize_t size = recvmsg(descriptor_.get(), &message, 0);
-    if (size <= 0) {
-      if (size == 0 || errno != EAGAIN) {
-        report_closed(size == 0 ? end_reason_ : std::strerror(errno));
-      }
-      may_have_input_ = false;
-      set_readable(false);
+    ReceiveMessage message(vectors);
+    const ssize_t size = recvmsg(descriptor_.get(), &message.header, 0);
+    if (!check_received_size(size)) {
       return 0;
     }
-    int remaining_size = 1;
-    if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
-      std::memcpy(&remaining_size, CMSG_DATA(header), sizeof(remaining_size));
-    }
-    may_have_input_ = remaining_size > 0 || has_ended_;
+    may_have_input_ = message.find<int>(IPPROTO_TCP, TCP_CM_INQ) != 0 || has_ended_;
     if (!is_polled_ || has_ended_) {
       set_readable(may_have_input_);
     }
@@ -130,16 +140,24 @@ class TcpSocket final : public BufferedSocket {
 
   std::string describe_peer() const override { return format_address(peer_); }
 
-  size_t poll_received_bytes() override {
-    is_polled_ = true;
-    int size = 0;
-    ioctl(descriptor_.get(), FIONREAD, &size);
-    may_have_input_ = size > 0;
-    set_readable(false);
-    if (size == 0 && has_ended_) {
-      report_closed(take_error().value_or(end_reason_));
+  Arrival peek_arrival(size_t max_size) override {
+    if (!std::exchange(is_polled_, true)) {
+      set_option(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS);
     }
-    return size;
+    iovec vector{nullptr, std::min<size_t>(max_size, INT_MAX)};
+    ReceiveMessage message({&vector, 1});
+    // MSG_TRUNC copies nothing. The sanitizers' recvmsg does not know that, hence the direct system call.
+    const ssize_t size = syscall(SYS_recvmsg, descriptor_.get(), &message.header, MSG_PEEK | MSG_TRUNC);
+    set_readable(false);
+    if (!check_received_size(size)) {
+      return {};
+    }
+    may_have_input_ = true;
+    Duration age{};
+    if (const auto time = message.find<timespec>(SOL_SOCKET, SO_TIMESTAMPNS)) {
+      age = std::chrono::system_clock::now().time_since_epoch() - (time->tv_sec * 1s + time->tv_nsec * 1ns);
+    }
+    return {static_cast<size_t>(size), loop_.refresh_time() - std::max(age, Duration::zero())};
   }
 
   void grow_receive_buffer(size_t size) override {
@@ -154,6 +172,18 @@ class TcpSocket final : public BufferedSocket {
     std::mutex mutex;
     TcpSocket* socket = nullptr;
   };
+
+  /// Returns true if `size`, the result of recvmsg, is positive.
+  bool check_received_size(ssize_t size) {
+    if (size <= 0) {
+      if (size == 0 || errno != EAGAIN) {
+        report_closed(size == 0 ? end_reason_ : std::strerror(errno));
+      }
+      may_have_input_ = false;
+      set_readable(false);
+    }
+    return size > 0;
+  }
 
   void start_resolving(const SocketAddress& source) {
     resolution_ = std::make_shared<Resolution>();
@@ -197,17 +227,17 @@ class TcpSocket final : public BufferedSocket {
                    [this](uint32_t events) { handle_events(events); });
   }
 
-  std::optional<std::string> take_error() {
+  std::string take_error() {
     int error = 0;
     socklen_t size = sizeof(error);
     getsockopt(descriptor_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-    return error == 0 ? std::nullopt : std::optional<std::string>(std::strerror(error));
+    return error == 0 ? end_reason_ : std::strerror(error);
   }
 
   void handle_events(uint32_t events) {
     has_ended_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
     if (!is_connected_ && (events & (EPOLLHUP | EPOLLERR)) != 0) {
-      report_closed(take_error().value_or(end_reason_));
+      report_closed(take_error());
     } else {
       is_connected_ = true;
       if (has_ended_ || (events & EPOLLIN) != 0) {
