@@ -16,7 +16,8 @@ include(cmake/targets.cmake)
 enable_testing()
 
 file(GLOB components CONFIGURE_DEPENDS
-  src/*/CMakeLists.txt stages/*/CMakeLists.txt sim/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt)
+  src/*/CMakeLists.txt stages/*/CMakeLists.txt sim/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt
+  experiments/*/CMakeLists.txt)
 foreach(component ${components})
   cmake_path(GET component PARENT_PATH directory)
   add_subdirectory(${directory})

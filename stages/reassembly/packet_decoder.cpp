@@ -54,7 +54,13 @@ enum NextHeader : uint8_t {
   kDestinationOptions = 60,
 };
 
-enum UdpPort : uint16_t { kGtpuPort = 2152, kVxlanPort = 4789, kGenevePort = 6081, kLinuxVxlanPort = 8472 };
+enum UdpPort : uint16_t {
+  kGtpuPort = 2152,
+  kVxlanPort = 4789,
+  kVxlanGpePort = 4790,
+  kGenevePort = 6081,
+  kLinuxVxlanPort = 8472
+};
 
 bool has_bytes(const PacketBytes& bytes, size_t size) {
   return bytes.captured.size() >= size;
@@ -159,8 +165,10 @@ DecodeStatus decode_udp(PacketBytes bytes, DecodedPacket& packet) {
     return kDecoded;
   }
   const uint8_t first_byte = payload.captured[0];
-  if ((port == kVxlanPort || port == kLinuxVxlanPort) && (first_byte & 0x08) != 0) {
-    return enter_tunnel(TunnelType::kVxlan, load32(payload, 4) >> 8, kEtherBridged, payload.skip(8), packet);
+  if ((port == kVxlanPort || port == kVxlanGpePort || port == kLinuxVxlanPort) && (first_byte & 0x08) != 0) {
+    const bool is_ip = port == kVxlanGpePort && (payload.captured[3] == 1 || payload.captured[3] == 2);
+    return enter_tunnel(TunnelType::kVxlan, load32(payload, 4) >> 8, is_ip ? kEtherIpv4 : kEtherBridged,
+                        payload.skip(8), packet);
   }
   if (const size_t header_bytes = 8 + 4 * first_byte;
       port == kGenevePort && first_byte < 0x40 && has_bytes(payload, header_bytes)) {
@@ -249,10 +257,10 @@ DecodeStatus decode_ip_payload(PacketBytes bytes, DecodedPacket& packet) {
   }
 }
 
-DecodeStatus decode_ipv4(PacketBytes bytes, DecodedPacket& packet) {
+DecodeStatus decode_ipv4(PacketBytes bytes, size_t max_bytes, DecodedPacket& packet) {
   const size_t header_bytes = 4 * (bytes.captured[0] & 0x0f);
   // Segmentation offload leaves the length 0.
-  const size_t total_bytes = load16(bytes, 2) == 0 ? bytes.get_size() : load16(bytes, 2);
+  const size_t total_bytes = std::min<size_t>(load16(bytes, 2) == 0 ? bytes.get_size() : load16(bytes, 2), max_bytes);
   if (header_bytes < 20 || header_bytes > total_bytes) {
     return kInvalidHeader;
   }
@@ -270,14 +278,15 @@ DecodeStatus decode_ipv4(PacketBytes bytes, DecodedPacket& packet) {
   return decode_ip_payload(payload, packet);
 }
 
-/// The version field decides, whichever version the link layer announced.
-DecodeStatus decode_ip(PacketBytes bytes, DecodedPacket& packet) {
+/// The version field decides, whichever version the link layer announced. `max_bytes` is the link layer's length,
+/// which excludes padding that some equipment adds to the IPv4 length.
+DecodeStatus decode_ip(PacketBytes bytes, DecodedPacket& packet, size_t max_bytes = SIZE_MAX) {
   if (!has_bytes(bytes, 20)) {
     return kTruncatedHeader;
   }
   const int version = bytes.captured[0] >> 4;
   if (version == 4) {
-    return decode_ipv4(bytes, packet);
+    return decode_ipv4(bytes, max_bytes, packet);
   }
   if (version != 6) {
     return kInvalidHeader;
@@ -329,6 +338,7 @@ NextLayer parse_llc(const PacketBytes& bytes) {
 
 DecodeStatus decode_ether_type(uint16_t type, PacketBytes bytes, DecodedPacket& packet) {
   size_t vlan_count = 0;
+  size_t max_bytes = SIZE_MAX;
   while (type != kEtherIpv4 && type != kEtherIpv6) {
     // No header below is longer, and each has at least an IP header after it.
     if (!has_bytes(bytes, 14)) {
@@ -348,6 +358,7 @@ DecodeStatus decode_ether_type(uint16_t type, PacketBytes bytes, DecodedPacket& 
       next = parse_mpls(bytes);
     } else if (type == kEtherPppoe) {
       next = {kEtherPpp, 6};
+      max_bytes = load16(bytes, 4) == 0 ? SIZE_MAX : 6 + load16(bytes, 4);
     } else if (type == kEtherPpp) {
       next = parse_ppp(bytes);
     } else if (type <= kMaxIeee8023Length) {
@@ -358,8 +369,9 @@ DecodeStatus decode_ether_type(uint16_t type, PacketBytes bytes, DecodedPacket& 
     }
     type = next.ether_type;
     bytes = bytes.skip(next.header_bytes);
+    max_bytes -= next.header_bytes;
   }
-  return decode_ip(bytes, packet);
+  return decode_ip(bytes, packet, max_bytes);
 }
 
 DecodeStatus decode_link_header(size_t header_bytes, size_t type_index, PacketBytes frame, DecodedPacket& packet) {

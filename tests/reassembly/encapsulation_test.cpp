@@ -53,6 +53,9 @@ TEST(Encapsulation, DecodesLinkLayers) {
       {"two MPLS labels", 1, make_ethernet(0x8847) + encode32(0x10040) + encode32(0x20140) + ip},
       {"MPLS pseudowire", 1, make_ethernet(0x8847) + encode32(0x20140) + encode32(0) + make_inner_frame()},
       {"PPPoE", 1, make_ethernet(0x8864) + pppoe},
+      {"PPPoE with padding in the IPv4 length", 1,
+       make_ethernet(0x8864) + pppoe.substr(0, 8) +
+           make_ipv4(kUdp, encode16(40000) + encode16(9000) + encode32(0) + "inner" + make_zeros(6), {7, 8})},
       {"PPP", 9, encode32(0xff030021) + ip},
       {"SLL", 113, make_zeros(14) + encode16(0x0800) + ip},
       {"SLL2", 276, encode16(0x0800) + make_zeros(18) + ip},
@@ -87,6 +90,7 @@ TEST(Encapsulation, DecodesTunnels) {
       {kErspan, 9,
        make_ipv4(47, encode32(0x22eb) + encode32(0x20000009) + encode32(0) + encode32(1) + make_zeros(8) + frame)},
       {kVxlan, 123, wrap_in_vxlan(123, frame)},
+      {kVxlan, 4, wrap_in_udp(4790, encode32(0x0c000001) + encode32(4 << 8) + ip)},
       {kGeneve, 5, wrap_in_udp(6081, encode32(0x01006558) + encode32(5 << 8) + encode32(0) + frame)},
       {kGtpu, 42, wrap_in_gtpu(42, ip)},
       {kVxlan, 1, wrap_in_gtpu(42, wrap_in_erspan(9, make_frame(wrap_in_vxlan(1, frame))))},
