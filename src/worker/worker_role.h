@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <stdexcept>
 
 #include "base/settings.h"
 #include "eagerpipe/stage.h"
@@ -21,12 +22,19 @@ struct WorkerSettings {
 
 using StageCreator = std::function<std::unique_ptr<Stage>(const StageSpec&)>;
 
-/// Runs the pipeline's stage whose role is this node's. Requests:
+/// An isolated processor lost its state because another stream's chunk ended the child process.
+class StateLostError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// Runs the pipeline's stage whose role is this node's. Suspect chunks run on a stage from `create_isolated_stage`, if
+/// that is set. Requests:
 /// - "status": counters, `busy_s`, `backpressured_s`, `load` and `heaviest_streams`.
 /// - "set_cost_factor" with `factor`: makes the stage that much slower. A fault injection.
 /// - "trace": returns and clears the compute intervals recorded since the last such request, each with `name`,
 ///   `sequence`, `start_ns` and `end_ns` of the monotonic clock. Records the next `max_interval_count`.
 std::unique_ptr<Role> create_worker_role(const ShardContext& context, const WorkerSettings& settings,
-                                         const RoutingSettings& routing, StageCreator create_stage);
+                                         const RoutingSettings& routing, StageCreator create_stage, StageCreator create_isolated_stage = nullptr);
 
 }  // namespace eagerpipe

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/container/devector.hpp>
+#include <boost/intrusive/list.hpp>
+
+namespace eagerpipe {
+
+/// A contiguous queue that, unlike std::deque, allocates nothing while it has never held an element.
+template <class T>
+using Fifo = boost::container::devector<T>;
+
+/// A base class for the elements of a WaitList. An element leaves its list when it is destroyed.
+template <class Tag = void>
+using WaitListHook =
+    boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>, boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+/// A queue of objects that it does not own. An object is in at most one list of a Tag.
+template <class T, class Tag = void>
+class WaitList {
+ public:
+  bool empty() const { return list_.empty(); }
+
+  /// Does nothing if `element` is already in a list of this Tag.
+  void push(T& element) {
+    if (!static_cast<WaitListHook<Tag>&>(element).is_linked()) {
+      list_.push_back(element);
+    }
+  }
+
+  T& pop() {
+    T& element = list_.front();
+    list_.pop_front();
+    return element;
+  }
+
+  /// Pops each current element and calls `function`, which may push or destroy any element.
+  template <class Function>
+  void drain(Function function) {
+    WaitList current;
+    current.list_.swap(list_);
+    while (!current.empty()) {
+      function(current.pop());
+    }
+  }
+
+ private:
+  boost::intrusive::list<T, boost::intrusive::base_hook<WaitListHook<Tag>>, boost::intrusive::constant_time_size<false>>
+      list_;
+};
+
+}  // namespace eagerpipe

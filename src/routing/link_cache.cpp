@@ -1,0 +1,131 @@
+#include "routing/link_cache.h"
+
+#include <algorithm>
+
+namespace eagerpipe {
+
+class LinkCache::Peer final : public LinkHandler {
+ public:
+  Peer(LinkCache& cache, ShardId shard, uint64_t incarnation)
+      : cache_(cache), shard_(shard), incarnation_(incarnation) {}
+
+  uint64_t get_incarnation() const { return incarnation_; }
+
+  Link* request_link(const Endpoint& endpoint) {
+    if (link_ == nullptr && cache_.context_.loop.get_time() >= retry_time_) {
+      link_ = cache_.context_.transport.connect(endpoint, cache_.service_, *this);
+    }
+    return is_connected_ ? link_.get() : nullptr;
+  }
+
+ private:
+  static constexpr Duration kMinBackoff = 20ms;
+  static constexpr Duration kMaxBackoff = 500ms;
+
+  void on_connected() override {
+    is_connected_ = true;
+    backoff_ = kMinBackoff;
+    cache_.on_connected_();
+  }
+
+  void on_message(MessageType type, ByteView body) override {
+    if (!cache_.on_message_) {
+      LinkHandler::on_message(type, body);
+    }
+    cache_.on_message_(shard_, type, body);
+  }
+
+  void on_link_closed(const LinkError& /*error*/) override {
+    link_.reset();
+    is_connected_ = false;
+    retry_time_ = cache_.context_.loop.get_time() + backoff_;
+    backoff_ = std::min(backoff_ * 2, kMaxBackoff);
+  }
+
+  LinkCache& cache_;
+  ShardId shard_;
+  uint64_t incarnation_;
+  std::unique_ptr<Link> link_;
+  bool is_connected_ = false;
+  TimePoint retry_time_;
+  Duration backoff_ = kMinBackoff;
+};
+
+LinkCache::LinkCache(const ShardContext& context, Service service, std::function<void()> on_connected,
+                     MessageHandler on_message)
+    : context_(context),
+      service_(service),
+      on_connected_(std::move(on_connected)),
+      on_message_(std::move(on_message)),
+      map_subscription_(context.map, [this] { drop_stopped_peers(); }) {}
+
+LinkCache::~LinkCache() = default;
+
+Link* LinkCache::request_link(ShardId shard) {
+  const ClusterMap& map = context_.map.get();
+  const Endpoint* endpoint = map.find_endpoint(shard);
+  if (endpoint == nullptr || !map.nodes[shard.node].is_running()) {
+    return nullptr;
+  }
+  std::unique_ptr<Peer>& peer = peers_[shard];
+  if (peer == nullptr) {
+    peer = std::make_unique<Peer>(*this, shard, map.nodes[shard.node].incarnation);
+  }
+  return peer->request_link(*endpoint);
+}
+
+void LinkCache::drop_stopped_peers() {
+  std::erase_if(peers_, [this](const auto& entry) {
+    const NodeInfo& node = context_.map.get().nodes[entry.first.node];
+    return !node.is_running() || node.incarnation != entry.second->get_incarnation();
+  });
+}
+
+class AcceptedLinks::Entry final : public LinkHandler {
+ public:
+  Entry(AcceptedLinks& owner, uint64_t id, std::unique_ptr<Link> link)
+      : owner_(owner), id_(id), link_(std::move(link)) {
+    link_->set_handler(*this);
+  }
+
+  Link& get_link() { return *link_; }
+
+ private:
+  void on_message(MessageType type, ByteView body) override {
+    if (!owner_.handlers_.on_message) {
+      LinkHandler::on_message(type, body);
+    }
+    owner_.handlers_.on_message(type, body);
+  }
+
+  void on_channel(std::unique_ptr<ChannelReceiver> channel) override {
+    owner_.handlers_.on_channel(std::move(channel), link_->get_peer());
+  }
+
+  void on_link_closed(const LinkError& /*error*/) override { owner_.entries_.erase(uint64_t{id_}); }
+
+  AcceptedLinks& owner_;
+  uint64_t id_;
+  std::unique_ptr<Link> link_;
+};
+
+AcceptedLinks::AcceptedLinks(Transport& transport, Service service, Handlers handlers)
+    : handlers_(std::move(handlers)) {
+  transport.register_service(service, [this](std::unique_ptr<Link> link) {
+    const uint64_t id = next_id_++;
+    Entry& entry = *(entries_[id] = std::make_unique<Entry>(*this, id, std::move(link)));
+    if (handlers_.on_accepted) {
+      handlers_.on_accepted(entry.get_link());
+    }
+  });
+}
+
+AcceptedLinks::~AcceptedLinks() = default;
+
+void AcceptedLinks::visit_links(const std::function<void(Link&)>& visitor) {
+  for (const auto& [id, entry] : entries_) {
+    visitor(entry->get_link());
+  }
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "routing/role.h"
+
+namespace eagerpipe {
+
+/// One service's outgoing links to other shards. A link opens on demand, reopens with a backoff, and is dropped when
+/// the map says that its peer has stopped.
+class LinkCache {
+ public:
+  using MessageHandler = std::function<void(ShardId, MessageType, ByteView)>;
+
+  /// `on_connected` runs whenever a link becomes usable.
+  LinkCache(const ShardContext& context, Service service, std::function<void()> on_connected,
+            MessageHandler on_message = nullptr);
+  ~LinkCache();
+
+  /// Returns the link if it is connected. Otherwise returns null, and connects unless an attempt has just failed.
+  Link* request_link(ShardId shard);
+
+ private:
+  class Peer;
+
+  void drop_stopped_peers();
+
+  const ShardContext& context_;
+  Service service_;
+  std::function<void()> on_connected_;
+  MessageHandler on_message_;
+  std::map<ShardId, std::unique_ptr<Peer>> peers_;
+  MapView::Subscription map_subscription_;
+};
+
+/// One service's accepted links.
+class AcceptedLinks {
+ public:
+  using ChannelHandler = std::function<void(std::unique_ptr<ChannelReceiver>, const PeerIdentity&)>;
+
+  struct Handlers {
+    ChannelHandler on_channel;
+    std::function<void(Link&)> on_accepted;
+    std::function<void(MessageType, ByteView)> on_message;
+  };
+
+  AcceptedLinks(Transport& transport, Service service, Handlers handlers);
+  ~AcceptedLinks();
+
+  void visit_links(const std::function<void(Link&)>& visitor);
+
+ private:
+  class Entry;
+
+  Handlers handlers_;
+  uint64_t next_id_ = 0;
+  std::map<uint64_t, std::unique_ptr<Entry>> entries_;
+};
+
+}  // namespace eagerpipe

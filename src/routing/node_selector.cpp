@@ -1,0 +1,189 @@
+#include "routing/node_selector.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kMaxCandidateCount = 32;
+constexpr Duration kUpdateInterval = 100ms;
+/// Matches the time constant of the load that a stage reports.
+constexpr double kAssignedLoadDecay = 0.85;
+/// A shard may take a stream while it stays within this factor of the mean.
+constexpr double kLoadBound = 1.05;
+/// A shard above this factor of the mean, plus the margin, is asked to shed streams.
+constexpr double kOverloadFactor = 1.1;
+constexpr double kOverloadMargin = 0.01;
+
+/// The running shards of `role`, ordered so that neighbors are on different nodes.
+std::vector<ShardId> list_shards(const ClusterMap& map, std::string_view role) {
+  std::vector<ShardId> shards;
+  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    if (map.nodes[node].role == role && map.nodes[node].is_running()) {
+      for (size_t index = 0; index < map.nodes[node].shards.size(); ++index) {
+        shards.push_back({node, static_cast<uint16_t>(index)});
+      }
+    }
+  }
+  std::ranges::stable_sort(shards, {}, &ShardId::index);
+  return shards;
+}
+
+/// Removes the elements that satisfy `predicate`, unless all do.
+template <class T, class Predicate>
+void avoid_if(std::vector<T>& elements, Predicate predicate) {
+  if (!std::ranges::all_of(elements, predicate)) {
+    std::erase_if(elements, predicate);
+  }
+}
+
+}  // namespace
+
+double get_queueing_penalty(Duration queue_delay) {
+  return std::clamp(to_seconds(queue_delay - 30ms) / 0.3, 0.0, 1.5);
+}
+
+RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop) {
+  return {.cause = RouteReset::Cause::kHopLost,
+          .suspect = hop,
+          .message = "the link to node " + map.nodes[hop.node].name + " was lost"};
+}
+
+NodeSelector::NodeSelector(const ShardContext& context, const RoutingSettings& settings, size_t stage_index,
+                           std::function<void()> on_available)
+    : context_(context),
+      settings_(settings),
+      stage_index_(stage_index),
+      links_(context, Service::kRoute, std::move(on_available),
+             [this](ShardId shard, MessageType /*type*/, ByteView body) { handle_report(shard, body); }),
+      map_subscription_(context.map, [this] { update_candidates(); }),
+      timer_(context.loop, [this] { update_loads(); }) {
+  update_candidates();
+  timer_.start_periodic(kUpdateInterval);
+}
+
+void NodeSelector::update_candidates() {
+  const ClusterMap& map = context_.map.get();
+  std::vector<ShardId> shards = list_shards(map, map.pipelines.back().stages[stage_index_].role);
+  if (shards.size() > kMaxCandidateCount) {
+    // The producers' windows start at even distances, so each shard has about as many producers as any other.
+    const std::vector<ShardId> producers = list_shards(map, map.nodes[context_.id.node].role);
+    const auto rank = static_cast<size_t>(std::ranges::find(producers, context_.id) - producers.begin());
+    std::ranges::rotate(shards, shards.begin() + rank * shards.size() / (producers.size() + 1));
+    const size_t min_cover_count = 4 * shards.size() / (producers.size() + 1);
+    shards.resize(std::clamp(min_cover_count, kMaxCandidateCount, shards.size()));
+  }
+  std::vector<Candidate> candidates;
+  for (const ShardId shard : shards) {
+    const auto previous = std::ranges::find(candidates_, shard, &Candidate::shard);
+    candidates.push_back(previous == candidates_.end() ? Candidate{.shard = shard} : *previous);
+    candidates.back().is_draining = map.nodes[shard.node].state == NodeState::kDraining;
+    links_.request_link(shard);
+  }
+  candidates_ = std::move(candidates);
+}
+
+void NodeSelector::handle_report(ShardId shard, ByteView body) {
+  if (const auto candidate = std::ranges::find(candidates_, shard, &Candidate::shard); candidate != candidates_.end()) {
+    candidate->report = decode<LoadReport>(body);
+    candidate->assigned_count = 0;
+  }
+}
+
+std::vector<NodeSelector::Option> NodeSelector::get_options() {
+  std::vector<Option> options;
+  for (Candidate& candidate : candidates_) {
+    if (Link* link = links_.request_link(candidate.shard)) {
+      const double load =
+          candidate.report.load + candidate.assigned_load + get_queueing_penalty(link->get_queue_delay());
+      options.push_back({&candidate, link, load});
+    }
+  }
+  avoid_if(options, [](const Option& option) { return option.candidate->is_draining; });
+  return options;
+}
+
+void NodeSelector::update_loads() {
+  for (Candidate& candidate : candidates_) {
+    candidate.assigned_load *= kAssignedLoadDecay;
+  }
+  const std::vector<Option> options = get_options();
+  double mean_load = 0;
+  double downstream_load = 0;
+  for (const Option& option : options) {
+    mean_load += option.load / static_cast<double>(options.size());
+    downstream_load += option.candidate->report.downstream_load / static_cast<double>(options.size());
+  }
+  pipeline_load_ = std::max(mean_load, downstream_load);
+  if (settings_.node_policy == RoutingSettings::NodePolicy::kStaticHash) {
+    return;
+  }
+  for (const Option& option : options) {
+    if (option.load > mean_load * kOverloadFactor + kOverloadMargin) {
+      option.link->send(OverloadNotice{static_cast<float>(option.load), static_cast<float>(mean_load)});
+    }
+  }
+}
+
+std::optional<NodeSelector::Choice> NodeSelector::choose_shard(const RouteOpen& route) {
+  std::vector<Option> options = get_options();
+  if (options.empty()) {
+    return std::nullopt;
+  }
+  avoid_if(options, [&](const Option& option) { return std::ranges::count(route.suspects, option.candidate->shard) > 0; });
+  const auto previous = std::ranges::find_if(
+      options, [&](const Option& option) { return option.candidate->shard == route.hops[stage_index_]; });
+  if (previous != options.end()) {
+    return Choice{previous->candidate->shard, previous->link};
+  }
+  avoid_if(options, [](const Option& option) { return option.candidate->report.is_full; });
+  const Option& option = choose_option(options, route);
+  option.candidate->assigned_load += route.byte_rate * option.candidate->report.load_per_byte_rate;
+  ++option.candidate->assigned_count;
+  return Choice{option.candidate->shard, option.link};
+}
+
+const NodeSelector::Option& NodeSelector::choose_option(std::vector<Option>& options, const RouteOpen& route) const {
+  std::ranges::sort(options, {}, [&](const Option& option) {
+    return hash_to_unit_interval(route.stream_id, option.candidate->shard.to_number());
+  });
+  if (settings_.node_policy == RoutingSettings::NodePolicy::kStaticHash) {
+    return options.front();
+  }
+  const auto get_count = [](const Option& option) {
+    return option.candidate->report.stream_count + option.candidate->assigned_count;
+  };
+  double mean_load = 0;
+  double mean_count = 0;
+  double mean_load_per_byte_rate = 0;
+  const auto option_count = static_cast<double>(options.size());
+  for (const Option& option : options) {
+    mean_load += option.load / option_count;
+    mean_count += get_count(option) / option_count;
+    mean_load_per_byte_rate += option.candidate->report.load_per_byte_rate / option_count;
+  }
+  for (const Option& option : options) {
+    // A shard that has had no input does not know its speed.
+    if (option.candidate->report.load_per_byte_rate == 0) {
+      option.candidate->report.load_per_byte_rate = static_cast<float>(mean_load_per_byte_rate);
+    }
+  }
+  if (settings_.node_policy == RoutingSettings::NodePolicy::kTwoChoices) {
+    options.resize(std::min<size_t>(options.size(), 2));
+  } else {
+    // The load of a new stream is unknown, and the reported loads lag, so new streams are spread by count.
+    const auto within_bound = std::ranges::find_if(options, [&](const Option& option) {
+      return route.byte_rate == 0
+                 ? get_count(option) <= mean_count * kLoadBound && option.load <= mean_load * 1.25 + 0.05
+                 : option.load + route.byte_rate * option.candidate->report.load_per_byte_rate <= mean_load * kLoadBound;
+    });
+    if (within_bound != options.end()) {
+      return *within_bound;
+    }
+  }
+  return *std::ranges::min_element(options, {}, &Option::load);
+}
+
+}  // namespace eagerpipe

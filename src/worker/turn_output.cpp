@@ -1,0 +1,108 @@
+#include "worker/turn_output.h"
+
+#include <algorithm>
+
+#include "protocol/route_messages.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kBufferBytes = (128U << 10) - 64;
+/// Below this size, a copy is cheaper than an item of its own.
+constexpr size_t kMinSharedBytes = 2U << 10;
+
+}  // namespace
+
+void TurnOutput::begin_turn(size_t budget_bytes) {
+  budget_bytes_ = budget_bytes;
+  is_full_ = false;
+  has_declared_cost_ = false;
+  declared_idle_cost_ = {};
+}
+
+size_t TurnOutput::get_remaining_budget() {
+  seal_written_bytes();
+  return budget_bytes_;
+}
+
+void TurnOutput::push_data(Slice data) {
+  budget_bytes_ -= std::min(budget_bytes_, data.size());
+  is_full_ = budget_bytes_ == 0;
+  if (items_.empty() || items_.back().type != kDataType || !items_.back().bytes.try_merge(data)) {
+    items_.push_back({kDataType, std::move(data)});
+  }
+}
+
+void TurnOutput::seal_written_bytes() {
+  if (space_.data() != nullptr && space_.data() != buffer_.data()) {
+    const auto size = static_cast<size_t>(space_.data() - buffer_.data());
+    push_data(buffer_.get_subslice(0, size));
+    buffer_.remove_prefix(size);
+  }
+  space_ = {};
+}
+
+void TurnOutput::replace_space(size_t min_size) {
+  seal_written_bytes();
+  if (buffer_.size() < min_size) {
+    buffer_ = context_.pool.allocate(Reserve::kOutput, kBufferBytes);
+  }
+  // The space ends at the budget, so that the next write finds the output full.
+  const size_t size = std::max(min_size, is_full_ ? kMaxAllocationBytes : budget_bytes_);
+  space_ = buffer_.get_mutable_bytes().first(std::min(size, buffer_.size()));
+}
+
+void TurnOutput::add_data(const Slice& data) {
+  seal_written_bytes();
+  push_data(data);
+}
+
+void TurnOutput::add_message(const ChannelItem& message) {
+  seal_written_bytes();
+  items_.push_back(message);
+}
+
+void TurnOutput::add_section_end() {
+  add_message({.type = SectionEnd::kType});
+}
+
+void TurnOutput::forward(ByteView input_part) {
+  if (input_ == nullptr || input_part.size() < kMinSharedBytes) {
+    write(input_part);
+  } else {
+    add_data(input_->get_subslice(input_part.data() - input_->data(), input_part.size()));
+  }
+}
+
+void TurnOutput::add_cost(Duration cost, bool uses_cpu) {
+  has_declared_cost_ = true;
+  cost = from_seconds(to_seconds(cost) * cost_factor_);
+  if (uses_cpu) {
+    context_.loop.spin_for(cost);
+  } else {
+    declared_idle_cost_ += cost;
+  }
+}
+
+Duration TurnOutput::get_idle_cost(Duration elapsed) const {
+  return has_declared_cost_ ? declared_idle_cost_ : from_seconds(to_seconds(elapsed) * std::max(cost_factor_ - 1, 0.0));
+}
+
+void TurnOutput::send_to(ChannelSender& sender) {
+  seal_written_bytes();
+  for (const ChannelItem& item : items_) {
+    if (item.type == kDataType) {
+      sender.send_data(item.bytes);
+    } else {
+      sender.send_message(item.type, item.bytes.get_bytes());
+    }
+  }
+  items_.clear();
+}
+
+void TurnOutput::discard() {
+  seal_written_bytes();
+  items_.clear();
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "eagerpipe/stage.h"
+#include "routing/role.h"
+
+namespace eagerpipe {
+
+/// Collects what one stream produces in one turn on the shard, in pool buffers. Consecutive turns share a buffer.
+class TurnOutput final : public StageOutput {
+ public:
+  explicit TurnOutput(const ShardContext& context) : context_(context) {}
+
+  /// The output is full after `budget_bytes`.
+  void begin_turn(size_t budget_bytes);
+  size_t get_remaining_budget();
+
+  /// `forward` shares `input`'s buffer. Null outside StreamProcessor::process.
+  void set_input(const Slice* input) { input_ = input; }
+  void add_data(const Slice& data);
+  void add_message(const ChannelItem& message);
+  void add_section_end();
+
+  void forward(ByteView input_part) override;
+  void add_cost(Duration cost, bool uses_cpu) override;
+
+  void set_cost_factor(double factor) { cost_factor_ = factor; }
+  /// The time for which the shard must stay idle to complete a turn that took `elapsed`.
+  Duration get_idle_cost(Duration elapsed) const;
+
+  void send_to(ChannelSender& sender);
+  void discard();
+
+ private:
+  void replace_space(size_t min_size) override;
+  /// Turns the bytes that the stage has written into an item.
+  void seal_written_bytes();
+  void push_data(Slice data);
+
+  const ShardContext& context_;
+  std::vector<ChannelItem> items_;
+  /// The part of the current buffer that is in no item. space_ lies within it.
+  Slice buffer_;
+  const Slice* input_ = nullptr;
+  size_t budget_bytes_ = 0;
+  double cost_factor_ = 1;
+  bool has_declared_cost_ = false;
+  Duration declared_idle_cost_{};
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,245 @@
+#include "worker/worker.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "routing/store_and_forward.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 100ms;
+/// Streams move after this many overloaded intervals in a row, so a burst moves nothing and a move takes effect first.
+constexpr uint32_t kOverloadedIntervalCount = 5;
+/// Below this load, balance gains nothing.
+constexpr double kMinShedLoad = 0.08;
+constexpr size_t kMaxMoveCount = 250;
+
+size_t find_stage_index(const ShardContext& context) {
+  const ClusterMap& map = context.map.get();
+  const std::vector<StageSpec>& stages = map.pipelines.back().stages;
+  const auto stage = std::ranges::find(stages, map.nodes[context.id.node].role, &StageSpec::role);
+  EAGERPIPE_CHECK(stage != stages.end());
+  return stage - stages.begin();
+}
+
+}  // namespace
+
+Worker::Worker(const ShardContext& context, const WorkerSettings& settings, const RoutingSettings& routing,
+               StageCreator create_stage, StageCreator create_isolated_stage)
+    : context_(context),
+      settings_(settings),
+      create_stage_(std::move(create_stage)),
+      create_isolated_stage_(std::move(create_isolated_stage)),
+      stage_index_(find_stage_index(context)),
+      connect_task_(context.loop, [this] { connect_routes(); }),
+      producer_links_(context.transport, Service::kRoute,
+                      {.on_channel = [this](auto channel, const auto& /*peer*/) { accept_route(std::move(channel)); },
+                       .on_accepted = [this](Link& link) { link.send(report_); },
+                       .on_message =
+                           [this](MessageType /*type*/, ByteView body) {
+                             const auto notice = decode<OverloadNotice>(body);
+                             notice_sum_ = {notice_sum_.load + notice.load, notice_sum_.mean_load + notice.mean_load};
+                             ++notice_count_;
+                             has_new_notice_ = true;
+                           }}),
+      scheduler_(context_),
+      map_subscription_(context.map, [this] { connect_task_.schedule(); }),
+      maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
+  const auto on_available = [this] { connect_task_.schedule(); };
+  if (stage_index_ + 1 < context.map.get().pipelines.back().stages.size()) {
+    selector_.emplace(context_, routing, stage_index_ + 1, on_available);
+  } else {
+    sink_links_.emplace(context_, Service::kRoute, on_available);
+  }
+  maintenance_timer_.start_periodic(kMaintenanceInterval);
+}
+
+Stage& Worker::get_stage(uint32_t pipeline_version, bool is_isolated) {
+  is_isolated = is_isolated && create_isolated_stage_;
+  std::unique_ptr<Stage>& stage = stages_[{pipeline_version, is_isolated}];
+  if (stage == nullptr) {
+    const StageSpec& spec = context_.map.get().find_pipeline(pipeline_version)->stages[stage_index_];
+    stage = is_isolated ? create_isolated_stage_(spec) : create_stage_(spec);
+  }
+  return *stage;
+}
+
+void Worker::accept_route(std::unique_ptr<ChannelReceiver> channel) {
+  const uint64_t id = next_route_id_++;
+  routes_[id] = std::make_unique<WorkerRoute>(*this, id, accept_route_channel(context_, std::move(channel)));
+}
+
+std::optional<NodeSelector::Choice> Worker::choose_next_hop(const RouteOpen& route) {
+  if (selector_) {
+    return selector_->choose_shard(route);
+  }
+  const ShardId sink = context_.map.get().sink_partitions[route.partition].get_primary();
+  Link* link = sink_links_->request_link(sink);
+  return link == nullptr ? std::nullopt : std::optional(NodeSelector::Choice{sink, link});
+}
+
+void Worker::connect_routes() {
+  unconnected_routes_.drain([](WorkerRoute& route) { route.connect_next_hop(); });
+}
+
+void Worker::remove(WorkerRoute& route) {
+  scheduler_.cancel(route);
+  routes_.erase(route.get_id());
+}
+
+void Worker::run_maintenance() {
+  ++interval_count_;
+  connect_routes();
+  inspect_routes();
+  report_load();
+  shed_load();
+}
+
+void Worker::inspect_routes() {
+  // Reading every processor's size is too slow for each interval.
+  const bool measures_state = interval_count_ % 10 == 0;
+  state_bytes_ = measures_state ? 0 : state_bytes_;
+  std::map<ShardId, size_t> blocked_bytes;
+  for (const auto& [id, route] : routes_) {
+    if (const size_t size = route->get_blocked_bytes(); size > 0) {
+      blocked_bytes[route->get_next_hop()] += size;
+    }
+    state_bytes_ += measures_state ? route->get_runner().get_state_bytes() : 0;
+  }
+  if (!blocked_bytes.empty()) {
+    backpressured_time_ += kMaintenanceInterval;
+    reset_blocked_routes(blocked_bytes);
+  }
+}
+
+void Worker::reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes) {
+  size_t total_bytes = 0;
+  for (const auto& [hop, size] : blocked_bytes) {
+    total_bytes += size;
+  }
+  const auto [hop, hop_bytes] = *std::ranges::max_element(blocked_bytes, {}, [](const auto& entry) { return entry.second; });
+  const bool has_alternative = !selector_ || selector_->get_candidate_count() > 1;
+  const size_t limit_bytes = context_.pool.get_share_bytes(Reserve::kInput) / 2;
+  if (!has_alternative || hop_bytes < limit_bytes || hop_bytes < total_bytes / 4 * 3) {
+    return;
+  }
+  const RouteReset reset{.suspect = hop, .message = "node " + context_.map.get().nodes[hop.node].name + " is too slow"};
+  size_t remaining_bytes = hop_bytes;
+  for (WorkerRoute* route : sort_routes_by_rate()) {
+    if (remaining_bytes > limit_bytes / 2 && route->get_next_hop() == hop && route->get_blocked_bytes() > 0) {
+      remaining_bytes -= route->get_blocked_bytes();
+      route->reset_route(reset);
+    }
+  }
+}
+
+void Worker::report_load() {
+  const double utilization = scheduler_.get_utilization();
+  const double byte_rate = chunk_byte_rate_.get_rate(context_.loop.get_time());
+  const LoadReport report{
+      .load = static_cast<float>(utilization + get_queueing_penalty(scheduler_.take_queue_delay())),
+      .load_per_byte_rate = utilization > 0.002 && byte_rate > 1 ? static_cast<float>(utilization / byte_rate) : report_.load_per_byte_rate,
+      .stream_count = static_cast<uint32_t>(routes_.size()),
+      .downstream_load = selector_ ? static_cast<float>(selector_->get_pipeline_load()) : 0,
+      .is_full = state_bytes_ > settings_.state_limit_bytes};
+  constexpr double kMinChange = 0.002;
+  if (std::abs(report.load - report_.load) > kMinChange ||
+      std::abs(report.downstream_load - report_.downstream_load) > 5 * kMinChange ||
+      report.stream_count != report_.stream_count || report.is_full != report_.is_full) {
+    report_ = report;
+    producer_links_.visit_links([&](Link& link) { link.send(report); });
+  }
+}
+
+void Worker::shed_load() {
+  const bool is_draining = context_.map.get().nodes[context_.id.node].state == NodeState::kDraining;
+  overloaded_interval_count_ = std::exchange(has_new_notice_, false) ? overloaded_interval_count_ + 1 : 0;
+  const auto notice_count = static_cast<float>(std::exchange(notice_count_, 0));
+  const OverloadNotice sum = std::exchange(notice_sum_, {});
+  if (!is_draining && (overloaded_interval_count_ < kOverloadedIntervalCount || sum.load / notice_count < kMinShedLoad)) {
+    return;
+  }
+  overloaded_interval_count_ = 0;
+  // Queueing overstates the excess, so at most a third of the bytes move at once.
+  const TimePoint now = context_.loop.get_time();
+  double excess_byte_rate =
+      is_draining ? INFINITY : chunk_byte_rate_.get_rate(now) * std::min(0.8 * (1 - sum.mean_load / sum.load), 0.33);
+  size_t move_count = 0;
+  for (WorkerRoute* route : sort_routes_by_rate()) {
+    const double byte_rate = route->get_byte_rate(now);
+    const bool is_worth_moving = is_draining || (byte_rate <= excess_byte_rate && byte_rate > excess_byte_rate / 1000);
+    if (move_count < kMaxMoveCount && is_worth_moving && route->request_move()) {
+      excess_byte_rate -= byte_rate;
+      ++move_count;
+      // The rest is within the measurement's error.
+      if (excess_byte_rate < chunk_byte_rate_.get_rate(now) * 0.02) {
+        break;
+      }
+    }
+  }
+  move_request_count_ += move_count;
+}
+
+std::vector<WorkerRoute*> Worker::sort_routes_by_rate() const {
+  std::vector<std::pair<double, WorkerRoute*>> entries;
+  entries.reserve(routes_.size());
+  for (const auto& [id, route] : routes_) {
+    entries.emplace_back(route->get_byte_rate(context_.loop.get_time()), route.get());
+  }
+  std::ranges::stable_sort(entries, std::greater(), [](const auto& entry) { return entry.first; });
+  std::vector<WorkerRoute*> routes(entries.size());
+  std::ranges::transform(entries, routes.begin(), [](const auto& entry) { return entry.second; });
+  return routes;
+}
+
+nlohmann::json Worker::get_status() const {
+  std::vector<WorkerRoute*> routes = sort_routes_by_rate();
+  routes.resize(std::min<size_t>(routes.size(), 5));
+  nlohmann::json heaviest = nlohmann::json::array();
+  for (const WorkerRoute* route : routes) {
+    heaviest.push_back({{"tenant", route->get_stream().tenant},
+                        {"name", route->get_stream().name},
+                        {"bytes_per_s", route->get_byte_rate(context_.loop.get_time())}});
+  }
+  return {{"stream_count", routes_.size()},
+          {"input_bytes", scheduler_.get_input_bytes()},
+          {"state_bytes", state_bytes_},
+          {"busy_s", to_seconds(scheduler_.get_busy_time())},
+          {"backpressured_s", to_seconds(backpressured_time_)},
+          {"load", report_.load},
+          {"move_request_count", move_request_count_},
+          {"heaviest_streams", heaviest}};
+}
+
+nlohmann::json Worker::handle_request(std::string_view name, const nlohmann::json& arguments) {
+  if (name == "status") {
+    return get_status();
+  }
+  if (name == "set_cost_factor") {
+    scheduler_.set_cost_factor(arguments.at("factor").get<double>());
+    return nlohmann::json::object();
+  }
+  if (name == "trace") {
+    nlohmann::json intervals = nlohmann::json::array();
+    for (const auto& interval : scheduler_.restart_trace(arguments.value("max_interval_count", size_t{0}))) {
+      intervals.push_back({{"name", interval.name},
+                           {"sequence", interval.sequence},
+                           {"start_ns", interval.start.time_since_epoch().count()},
+                           {"end_ns", interval.end.time_since_epoch().count()}});
+    }
+    return intervals;
+  }
+  return nullptr;
+}
+
+std::unique_ptr<Role> create_worker_role(const ShardContext& context, const WorkerSettings& settings,
+                                         const RoutingSettings& routing, StageCreator create_stage,
+                                         StageCreator create_isolated_stage) {
+  return std::make_unique<Worker>(context, settings, routing, std::move(create_stage), std::move(create_isolated_stage));
+}
+
+}  // namespace eagerpipe

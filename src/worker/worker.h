@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include <absl/container/btree_map.h>
+
+#include "routing/node_selector.h"
+#include "worker/turn_scheduler.h"
+#include "worker/worker_role.h"
+
+namespace eagerpipe {
+
+/// One shard of a stage node: owns its routes, reports its load, and sheds streams when it has too many.
+class Worker final : public Role {
+ public:
+  Worker(const ShardContext& context, const WorkerSettings& settings, const RoutingSettings& routing,
+         StageCreator create_stage, StageCreator create_isolated_stage);
+
+  nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) override;
+
+  const ShardContext& get_context() const { return context_; }
+  size_t get_stage_index() const { return stage_index_; }
+  /// The map has `pipeline_version`.
+  Stage& get_stage(uint32_t pipeline_version, bool is_isolated);
+
+  std::optional<NodeSelector::Choice> choose_next_hop(const RouteOpen& route);
+  void wait_for_next_hop(WorkerRoute& route) { unconnected_routes_.push(route); }
+  void schedule(WorkerRoute& route) { scheduler_.schedule(route); }
+  void count_chunk_bytes(double byte_count) { chunk_byte_rate_.add(byte_count, context_.loop.get_time()); }
+  /// Destroys `route`.
+  void remove(WorkerRoute& route);
+
+ private:
+  void accept_route(std::unique_ptr<ChannelReceiver> channel);
+  void connect_routes();
+  void run_maintenance();
+  void report_load();
+  void shed_load();
+  void inspect_routes();
+  /// Resets the routes that wait for one next hop, if they fill the input reserve while other hops work (I3).
+  void reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes);
+  std::vector<WorkerRoute*> sort_routes_by_rate() const;
+  nlohmann::json get_status() const;
+
+  ShardContext context_;
+  WorkerSettings settings_;
+  StageCreator create_stage_;
+  StageCreator create_isolated_stage_;
+  size_t stage_index_;
+  /// By pipeline version and isolation.
+  std::map<std::pair<uint32_t, bool>, std::unique_ptr<Stage>> stages_;
+
+  Task connect_task_;
+  /// The last stage has sink_links_, the others selector_.
+  std::optional<NodeSelector> selector_;
+  std::optional<LinkCache> sink_links_;
+  AcceptedLinks producer_links_;
+  TurnScheduler scheduler_;
+  WaitList<WorkerRoute> unconnected_routes_;
+  uint64_t next_route_id_ = 0;
+  absl::btree_map<uint64_t, std::unique_ptr<WorkerRoute>> routes_;
+
+  LoadReport report_;
+  RateMeter<600> chunk_byte_rate_;
+  /// Sums of the notices since the last decision to shed, and the number of intervals in a row that had any.
+  OverloadNotice notice_sum_;
+  uint32_t notice_count_ = 0;
+  bool has_new_notice_ = false;
+  uint32_t overloaded_interval_count_ = 0;
+  uint64_t interval_count_ = 0;
+  uint64_t state_bytes_ = 0;
+  uint64_t move_request_count_ = 0;
+  Duration backpressured_time_{};
+
+  MapView::Subscription map_subscription_;
+  Timer maintenance_timer_;
+};
+
+}  // namespace eagerpipe

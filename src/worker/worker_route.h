@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/containers.h"
+#include "base/rate_meter.h"
+#include "worker/section_runner.h"
+
+namespace eagerpipe {
+
+class Worker;
+
+/// One route's passage through this shard: its two channels and its stage state. It is in the worker's list of routes
+/// that wait for a next hop, or in a run queue, or waits for input or credit.
+class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
+ public:
+  WorkerRoute(Worker& worker, uint64_t id, std::unique_ptr<ChannelReceiver> input);
+
+  /// Opens the output channel, or waits for another attempt, or resets the route after a timeout.
+  void connect_next_hop();
+
+  /// Runs the stage. Returns the input byte count, or nothing if the route is blocked or was reset.
+  std::optional<size_t> run_turn(TurnOutput& output, size_t max_input_bytes);
+  /// Sends the turn's output, and queues the route again if it has more input.
+  void finish_turn(TurnOutput& output);
+
+  /// Reports `reset` upstream and destroys this route.
+  void reset_route(const RouteReset& reset);
+  /// Asks ingress to move the stream away from this shard. Returns false if it has just done that.
+  bool request_move();
+
+  uint64_t get_id() const { return id_; }
+  const StreamInfo& get_stream() const { return open_.stream; }
+  const SectionRunner& get_runner() const { return runner_; }
+  ShardId get_next_hop() const { return next_hop_; }
+  /// Bytes per second, in the size that the chunks had at ingress.
+  double get_byte_rate(TimePoint time) const { return byte_rate_.get_rate(time); }
+  /// The input that waits for the next hop's credit.
+  size_t get_blocked_bytes() const { return is_blocked_ ? input_->get_queued_bytes() : 0; }
+
+  /// When the route last entered a run queue.
+  TimePoint ready_time;
+
+ private:
+  void on_readable() override;
+  void on_receiver_closed(bool is_link_lost) override;
+  void on_writable() override;
+  void on_reply(MessageType type, ByteView body) override;
+  void on_sender_closed(bool is_link_lost) override;
+
+  void read_route_open();
+
+  Worker& worker_;
+  uint64_t id_;
+  std::unique_ptr<ChannelReceiver> input_;
+  std::unique_ptr<ChannelSender> output_;
+  RouteOpen open_;
+  ShardId next_hop_;
+  SectionRunner runner_;
+  RateMeter<2000> byte_rate_;
+  TimePoint open_time_;
+  TimePoint next_move_time_;
+  bool is_blocked_ = false;
+};
+
+}  // namespace eagerpipe
