@@ -11,8 +11,8 @@ using Fifo = boost::container::devector<T>;
 
 /// A base class for the elements of a WaitList. An element leaves its list when it is destroyed.
 template <class Tag = void>
-using WaitListHook =
-    boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>, boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+using WaitListHook = boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>,
+                                                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 /// A queue of objects that it does not own. An object is in at most one list of a Tag.
 template <class T, class Tag = void>

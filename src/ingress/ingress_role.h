@@ -29,6 +29,10 @@ struct IngressSettings {
 /// - "streams": each stream's `tenant`, `name`, `generation`, `partition`, positions, and `route`, the NodeIds of its
 ///   stages and sink.
 /// - "close_stream" with `tenant` and `name`.
+/// - "quarantines": each quarantined chunk's `tenant`, `name`, `generation`, `sequence`, `byte_count` and `reason`.
+/// - "read_quarantine" with `tenant`, `name`, `generation`, `sequence` and `offset`: repeated until `is_ready`;
+/// `base64`
+///   then has some bytes from `offset` on.
 std::unique_ptr<Role> create_ingress_role(const ShardContext& context, ReplicatedLog& log,
                                           const IngressSettings& settings, const RoutingSettings& routing);
 

@@ -1,8 +1,8 @@
 // Service::kRoute and Service::kFeedback.
 //
 // A route is a chain of channels from ingress through every stage to the sink, for one stream epoch. Each carries
-// RouteOpen and then sections. A section is a begin message, data bytes and SectionEnd; the first is the restore section.
-// The sink completes the route with a feedback channel to ingress. Closing any channel closes them all.
+// RouteOpen and then sections. A section is a begin message, data bytes and SectionEnd; the first is the restore
+// section. The sink completes the route with a feedback channel to ingress. Closing any channel closes them all.
 //
 // A checkpoint is, for each stage in order, a 64-bit size and that stage's snapshot.
 #pragma once
@@ -46,7 +46,8 @@ struct RouteOpen {
   uint64_t map_version = 0;
   /// Bytes per second at ingress; 0 for a new stream.
   double byte_rate = 0;
-  /// One shard per stage: the chosen one up to the receiver, and after it the previous route's, which is kept if usable.
+  /// One shard per stage: the chosen one up to the receiver, and after it the previous route's, which is kept if
+  /// usable.
   std::vector<ShardId> hops;
   /// Shards to avoid while there is an alternative.
   std::vector<ShardId> suspects;

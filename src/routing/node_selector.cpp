@@ -132,7 +132,8 @@ std::optional<NodeSelector::Choice> NodeSelector::choose_shard(const RouteOpen& 
   if (options.empty()) {
     return std::nullopt;
   }
-  avoid_if(options, [&](const Option& option) { return std::ranges::count(route.suspects, option.candidate->shard) > 0; });
+  avoid_if(options,
+           [&](const Option& option) { return std::ranges::count(route.suspects, option.candidate->shard) > 0; });
   const auto previous = std::ranges::find_if(
       options, [&](const Option& option) { return option.candidate->shard == route.hops[stage_index_]; });
   if (previous != options.end()) {
@@ -177,7 +178,8 @@ const NodeSelector::Option& NodeSelector::choose_option(std::vector<Option>& opt
     const auto within_bound = std::ranges::find_if(options, [&](const Option& option) {
       return route.byte_rate == 0
                  ? get_count(option) <= mean_count * kLoadBound && option.load <= mean_load * 1.25 + 0.05
-                 : option.load + route.byte_rate * option.candidate->report.load_per_byte_rate <= mean_load * kLoadBound;
+                 : option.load + route.byte_rate * option.candidate->report.load_per_byte_rate <=
+                       mean_load * kLoadBound;
     });
     if (within_bound != options.end()) {
       return *within_bound;

@@ -93,7 +93,8 @@ bool SectionRunner::end_section(TurnOutput& output) {
 }
 
 size_t SectionRunner::read_snapshot(const Slice& data, TurnOutput& output) {
-  const size_t expected_size = kSizePrefixBytes + (snapshot_.size() < kSizePrefixBytes ? 0 : decode<uint64_t>(snapshot_));
+  const size_t expected_size =
+      kSizePrefixBytes + (snapshot_.size() < kSizePrefixBytes ? 0 : decode<uint64_t>(snapshot_));
   if (snapshot_.size() == expected_size) {
     output.add_data(data);
     return data.size();

@@ -121,7 +121,8 @@ void Worker::reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes
   for (const auto& [hop, size] : blocked_bytes) {
     total_bytes += size;
   }
-  const auto [hop, hop_bytes] = *std::ranges::max_element(blocked_bytes, {}, [](const auto& entry) { return entry.second; });
+  const auto [hop, hop_bytes] =
+      *std::ranges::max_element(blocked_bytes, {}, [](const auto& entry) { return entry.second; });
   const bool has_alternative = !selector_ || selector_->get_candidate_count() > 1;
   const size_t limit_bytes = context_.pool.get_share_bytes(Reserve::kInput) / 2;
   if (!has_alternative || hop_bytes < limit_bytes || hop_bytes < total_bytes / 4 * 3) {
@@ -140,12 +141,13 @@ void Worker::reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes
 void Worker::report_load() {
   const double utilization = scheduler_.get_utilization();
   const double byte_rate = chunk_byte_rate_.get_rate(context_.loop.get_time());
-  const LoadReport report{
-      .load = static_cast<float>(utilization + get_queueing_penalty(scheduler_.take_queue_delay())),
-      .load_per_byte_rate = utilization > 0.002 && byte_rate > 1 ? static_cast<float>(utilization / byte_rate) : report_.load_per_byte_rate,
-      .stream_count = static_cast<uint32_t>(routes_.size()),
-      .downstream_load = selector_ ? static_cast<float>(selector_->get_pipeline_load()) : 0,
-      .is_full = state_bytes_ > settings_.state_limit_bytes};
+  const LoadReport report{.load = static_cast<float>(utilization + get_queueing_penalty(scheduler_.take_queue_delay())),
+                          .load_per_byte_rate = utilization > 0.002 && byte_rate > 1
+                                                    ? static_cast<float>(utilization / byte_rate)
+                                                    : report_.load_per_byte_rate,
+                          .stream_count = static_cast<uint32_t>(routes_.size()),
+                          .downstream_load = selector_ ? static_cast<float>(selector_->get_pipeline_load()) : 0,
+                          .is_full = state_bytes_ > settings_.state_limit_bytes};
   constexpr double kMinChange = 0.002;
   if (std::abs(report.load - report_.load) > kMinChange ||
       std::abs(report.downstream_load - report_.downstream_load) > 5 * kMinChange ||
@@ -160,7 +162,8 @@ void Worker::shed_load() {
   overloaded_interval_count_ = std::exchange(has_new_notice_, false) ? overloaded_interval_count_ + 1 : 0;
   const auto notice_count = static_cast<float>(std::exchange(notice_count_, 0));
   const OverloadNotice sum = std::exchange(notice_sum_, {});
-  if (!is_draining && (overloaded_interval_count_ < kOverloadedIntervalCount || sum.load / notice_count < kMinShedLoad)) {
+  if (!is_draining &&
+      (overloaded_interval_count_ < kOverloadedIntervalCount || sum.load / notice_count < kMinShedLoad)) {
     return;
   }
   overloaded_interval_count_ = 0;
@@ -239,7 +242,8 @@ nlohmann::json Worker::handle_request(std::string_view name, const nlohmann::jso
 std::unique_ptr<Role> create_worker_role(const ShardContext& context, const WorkerSettings& settings,
                                          const RoutingSettings& routing, StageCreator create_stage,
                                          StageCreator create_isolated_stage) {
-  return std::make_unique<Worker>(context, settings, routing, std::move(create_stage), std::move(create_isolated_stage));
+  return std::make_unique<Worker>(context, settings, routing, std::move(create_stage),
+                                  std::move(create_isolated_stage));
 }
 
 }  // namespace eagerpipe

@@ -35,6 +35,7 @@ class StateLostError : public std::runtime_error {
 /// - "trace": returns and clears the compute intervals recorded since the last such request, each with `name`,
 ///   `sequence`, `start_ns` and `end_ns` of the monotonic clock. Records the next `max_interval_count`.
 std::unique_ptr<Role> create_worker_role(const ShardContext& context, const WorkerSettings& settings,
-                                         const RoutingSettings& routing, StageCreator create_stage, StageCreator create_isolated_stage = nullptr);
+                                         const RoutingSettings& routing, StageCreator create_stage,
+                                         StageCreator create_isolated_stage = nullptr);
 
 }  // namespace eagerpipe

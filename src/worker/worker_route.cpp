@@ -66,8 +66,9 @@ void WorkerRoute::connect_next_hop() {
   } else if (context.loop.get_time() - open_time_ < kNextHopTimeout) {
     worker_.wait_for_next_hop(*this);
   } else {
-    reset_route({.suspect = context.id,
-                 .message = fmt::format("node {} cannot reach a next hop", context.map.get().nodes[context.id.node].name)});
+    reset_route(
+        {.suspect = context.id,
+         .message = fmt::format("node {} cannot reach a next hop", context.map.get().nodes[context.id.node].name)});
   }
 }
 

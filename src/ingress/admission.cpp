@@ -1,0 +1,170 @@
+#include "ingress/admission.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace eagerpipe {
+namespace {
+
+/// A backlog of this many seconds, with a stage fully loaded, is an overload.
+constexpr double kOverloadBacklogS = 0.2;
+/// Below this backlog, streams that were steady kEstablishedAge before the overload are not refused.
+constexpr double kSevereBacklogS = 4;
+constexpr Duration kEstablishedAge = 5s;
+/// The share of the delivered rate that is admitted in an overload; the rest drains the backlog.
+constexpr double kDrainFactor = 0.85;
+constexpr double kRecoveryFactor = 1.02;
+constexpr double kMaxQuarantinesPerSecond = 1;
+
+double get_demand(const IngressStream& stream, TimePoint now) {
+  return stream.admission.refused_byte_rate.value_or(stream.admission.byte_rate.get_rate(now));
+}
+
+}  // namespace
+
+double Admission::get_load_limit() const {
+  const ClusterMap& map = context_.map.get();
+  ptrdiff_t min_node_count = PTRDIFF_MAX;
+  for (const StageSpec& stage : map.pipelines.back().stages) {
+    min_node_count = std::min(min_node_count, std::ranges::count_if(map.nodes, [&](const NodeInfo& node) {
+                                return node.role == stage.role && node.state != NodeState::kRemoved;
+                              }));
+  }
+  // The survivors of one failure must be able to carry the load. A single node has no survivor to plan for.
+  return min_node_count < 2 ? 0.9 : 1 - 1 / static_cast<double>(min_node_count);
+}
+
+std::string_view Admission::check_new_stream(const std::string& tenant) const {
+  if (log_.get_used_bytes() > log_.get_capacity_bytes() / 10 * 9) {
+    return kLogFullReason;
+  }
+  if (!is_enabled_ || (!byte_rate_limit_ && (pipeline_load_ < 0.5 || pipeline_load_ < get_load_limit()))) {
+    return {};
+  }
+  double total_demand = 0;
+  for (const auto& [name, demand] : tenant_demands_) {
+    total_demand += demand;
+  }
+  // A tenant below its share displaces the excess of another. A shard without traffic knows no shares.
+  const auto own = tenant_demands_.find(tenant);
+  const bool is_below_share = own == tenant_demands_.end()
+                                  ? total_demand > 0
+                                  : own->second < 0.9 * total_demand / static_cast<double>(tenant_demands_.size());
+  return is_below_share ? "" : "the pipeline has no headroom for a new stream";
+}
+
+std::string_view Admission::check_chunk(const IngressStream& stream, bool is_log_writable) const {
+  if (!is_log_writable &&
+      context_.pool.get_used_bytes(Reserve::kInput) > context_.pool.get_share_bytes(Reserve::kInput) / 4 * 3) {
+    // Waiting chunks would take the memory that the streams of healthy partitions need (I3).
+    return "the ingress log is too slow";
+  }
+  if (!is_enabled_) {
+    return {};
+  }
+  if (stream.get_backlog_bytes() >
+          (log_.get_capacity_bytes() - std::min(log_.get_capacity_bytes(), log_.get_used_bytes())) / 2 &&
+      stream.get_backlog_bytes() > log_.get_capacity_bytes() / 32) {
+    return stream.get_problem().empty() ? std::string_view("the stream's backlog is at its limit")
+                                        : stream.get_problem();
+  }
+  return stream.admission.refused_byte_rate ? "the pipeline is overloaded" : "";
+}
+
+bool Admission::admit_quarantine() {
+  if (quarantine_rate_.get_rate(context_.loop.get_time()) >= kMaxQuarantinesPerSecond) {
+    return false;
+  }
+  quarantine_rate_.add(1, context_.loop.get_time());
+  return true;
+}
+
+void Admission::count_delivered_bytes(uint64_t byte_count) {
+  delivered_byte_rate_.add(static_cast<double>(byte_count), context_.loop.get_time());
+}
+
+void Admission::update(std::span<IngressStream* const> streams, double pipeline_load) {
+  pipeline_load_ = pipeline_load;
+  tenant_demands_.clear();
+  if (!is_enabled_ || (pipeline_load < 0.4 && !byte_rate_limit_)) {
+    return;
+  }
+  const TimePoint now = context_.loop.get_time();
+  const double delivered_byte_rate = std::max(delivered_byte_rate_.get_rate(now), 1.0);
+  const double heavy_byte_rate = 4 * delivered_byte_rate / static_cast<double>(streams.size() + 1);
+  double live_backlog_bytes = 0;
+  for (IngressStream* stream : streams) {
+    StreamAdmission& state = stream->admission;
+    const double demand = get_demand(*stream, now);
+    tenant_demands_[stream->get_log().get_record().info.tenant] += demand;
+    live_backlog_bytes += stream->is_recovering() ? 0 : static_cast<double>(stream->get_backlog_bytes());
+    // The slow meter reaches only this share of a steady rate.
+    const double warm_up_factor = 1 - std::exp(-to_seconds(now - state.priority_time) / 30);
+    if (!state.refused_byte_rate && demand > heavy_byte_rate && !stream->is_recovering() &&
+        demand * warm_up_factor > 3 * state.established_byte_rate.get_rate(now)) {
+      state.priority_time = now;
+    }
+  }
+  update_byte_rate_limit(live_backlog_bytes);
+  if (byte_rate_limit_) {
+    const bool is_severe = live_backlog_bytes > kSevereBacklogS * delivered_byte_rate ||
+                           log_.get_used_bytes() > log_.get_capacity_bytes() / 4 * 3;
+    if (select_refused_streams(streams, !is_severe) == 0 && pipeline_load < 1) {
+      byte_rate_limit_.reset();
+    }
+  }
+}
+
+void Admission::update_byte_rate_limit(double live_backlog_bytes) {
+  const TimePoint now = context_.loop.get_time();
+  const double delivered_byte_rate = delivered_byte_rate_.get_rate(now);
+  if (pipeline_load_ > 1 && live_backlog_bytes > kOverloadBacklogS * delivered_byte_rate) {
+    overload_time_ = byte_rate_limit_ ? overload_time_ : now;
+    byte_rate_limit_ = delivered_byte_rate * kDrainFactor;
+  } else if (byte_rate_limit_ && pipeline_load_ < 0.8) {
+    // With the pipeline half idle, nothing is gained by a slow start.
+    byte_rate_limit_ = std::max(*byte_rate_limit_ * (pipeline_load_ < 0.5 ? 1.25 : kRecoveryFactor), 1e5);
+  }
+}
+
+double Admission::get_tenant_limit(double total_byte_rate) const {
+  std::vector<double> demands;
+  for (const auto& [tenant, demand] : tenant_demands_) {
+    demands.push_back(demand);
+  }
+  std::ranges::sort(demands);
+  for (size_t i = 0; i < demands.size(); ++i) {
+    const double share = total_byte_rate / static_cast<double>(demands.size() - i);
+    if (demands[i] > share) {
+      return share;
+    }
+    total_byte_rate -= demands[i];
+  }
+  return INFINITY;
+}
+
+size_t Admission::select_refused_streams(std::span<IngressStream* const> streams, bool spares_established) {
+  const TimePoint now = context_.loop.get_time();
+  const double tenant_limit = get_tenant_limit(*byte_rate_limit_);
+  std::vector<IngressStream*> ordered(streams.begin(), streams.end());
+  std::ranges::stable_sort(ordered, {}, [](const IngressStream* stream) { return stream->admission.priority_time; });
+  std::map<std::string_view, double> admitted_rates;
+  size_t refused_count = 0;
+  for (IngressStream* stream : ordered) {
+    double& admitted_rate = admitted_rates[stream->get_log().get_record().info.tenant];
+    const double demand = get_demand(*stream, now);
+    const bool is_spared = spares_established && stream->admission.priority_time < overload_time_ - kEstablishedAge;
+    const bool is_refused = !is_spared && admitted_rate > tenant_limit;
+    admitted_rate += demand;
+    if (stream->admission.refused_byte_rate && !is_refused) {
+      // The meter has decayed, but the tap's demand has not.
+      stream->admission.byte_rate.add(2 * std::max(demand - stream->admission.byte_rate.get_rate(now), 0.0), now);
+    }
+    stream->admission.refused_byte_rate = is_refused ? std::optional(demand) : std::nullopt;
+    refused_count += is_refused ? 1 : 0;
+  }
+  return refused_count;
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/rate_meter.h"
+#include "ingress/ingress_stream.h"
+
+namespace eagerpipe {
+
+inline constexpr std::string_view kLogFullReason = "the ingress log is full";
+
+/// Decides which streams and chunks of one shard get a busy reply (P4). A tap cannot pause its traffic, so the log
+/// absorbs failures and bursts; chunks are refused only while a whole stage is overloaded.
+class Admission {
+ public:
+  Admission(const ShardContext& context, const ReplicatedLog& log, bool is_enabled)
+      : context_(context), log_(log), is_enabled_(is_enabled) {}
+
+  // These return the reason for a busy reply, or nothing.
+  std::string_view check_new_stream(const std::string& tenant) const;
+  std::string_view check_chunk(const IngressStream& stream, bool is_log_writable) const;
+
+  /// Limits the rate of quarantines, so that a broken stage does not discard whole streams at once.
+  bool admit_quarantine();
+  void count_delivered_bytes(uint64_t byte_count);
+
+  /// `pipeline_load` is the highest mean load of a stage.
+  void update(std::span<IngressStream* const> streams, double pipeline_load);
+
+ private:
+  void update_byte_rate_limit(double live_backlog_bytes);
+  /// Refuses the streams that do not fit byte_rate_limit_, and returns their number.
+  size_t select_refused_streams(std::span<IngressStream* const> streams, bool spares_established);
+  /// The largest rate per tenant at which all tenants together stay within `total_byte_rate`.
+  double get_tenant_limit(double total_byte_rate) const;
+  double get_load_limit() const;
+
+  const ShardContext& context_;
+  const ReplicatedLog& log_;
+  bool is_enabled_;
+  double pipeline_load_ = 0;
+  /// Bytes per second, refused streams included.
+  std::map<std::string, double> tenant_demands_;
+  RateMeter<500> delivered_byte_rate_;
+  /// Set from the start of an overload until no stream is refused.
+  std::optional<double> byte_rate_limit_;
+  TimePoint overload_time_;
+  RateMeter<10000> quarantine_rate_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,217 @@
+#include "ingress/ingress.h"
+
+#include <algorithm>
+
+namespace eagerpipe {
+namespace {
+
+/// Each stream is maintained every 100 ms, a tenth of them at a time, so that their barriers are spread.
+constexpr Duration kMaintenanceInterval = 10ms;
+constexpr uint64_t kMaintenanceGroupCount = 10;
+constexpr uint64_t kTombstoneIntervalCount = 100;
+
+}  // namespace
+
+/// Holds a feedback channel until its first message names its route.
+class Ingress::FeedbackAcceptor final : ReceiverHandler {
+ public:
+  FeedbackAcceptor(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel)
+      : ingress_(ingress), id_(id), channel_(std::move(channel)) {
+    channel_->set_handler(*this);
+  }
+
+ private:
+  void on_readable() override {
+    const ChannelItem* item = channel_->peek();
+    if (item == nullptr) {
+      return;
+    }
+    const auto attached = decode<RouteAttached>(item->bytes.get_bytes());
+    channel_->consume(item->bytes.size());
+    if (const auto stream = ingress_.streams_by_id_.find(attached.stream_id); stream != ingress_.streams_by_id_.end()) {
+      stream->second->attach_route(attached, std::move(channel_));
+    }
+    on_receiver_closed(false);
+  }
+
+  void on_receiver_closed(bool /*is_link_lost*/) override { ingress_.feedback_acceptors_.erase(uint64_t{id_}); }
+
+  Ingress& ingress_;
+  uint64_t id_;
+  std::unique_ptr<ChannelReceiver> channel_;
+};
+
+Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressSettings& settings,
+                 const RoutingSettings& routing)
+    : context_(context),
+      log_(log),
+      settings_(settings),
+      routing_(routing),
+      is_primary_(context.map.get().ingress_partitions.size()),
+      admission_(context_, log, settings.is_admission_enabled),
+      selector_(context_, routing, 0, [] {}),
+      tap_links_(context.transport, Service::kTap,
+                 {.on_channel =
+                      [this](std::unique_ptr<ChannelReceiver> channel, const PeerIdentity& peer) {
+                        const uint64_t id = next_id_++;
+                        sessions_[id] = std::make_unique<TapSession>(*this, id, std::move(channel), peer.tenant);
+                      }}),
+      feedback_links_(context.transport, Service::kFeedback,
+                      {.on_channel =
+                           [this](std::unique_ptr<ChannelReceiver> channel, const PeerIdentity& /*peer*/) {
+                             const uint64_t id = next_id_++;
+                             feedback_acceptors_[id] =
+                                 std::make_unique<FeedbackAcceptor>(*this, id, std::move(channel));
+                           }}),
+      streams_by_partition_(is_primary_.size()),
+      retry_task_(context.loop, [this] { retry_opening_sessions(); }),
+      map_subscription_(context.map, [this] { retry_task_.schedule(); }),
+      maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
+  log.set_handler(*this);
+  maintenance_timer_.start_after(kMaintenanceInterval);
+}
+
+Ingress::~Ingress() {
+  // A session that closes calls its stream.
+  while (!sessions_.empty()) {
+    sessions_.begin()->second->close();
+  }
+}
+
+IngressStream* Ingress::find_latest_stream(const std::string& tenant, const std::string& name) {
+  const auto next = streams_.upper_bound({tenant, name, UINT32_MAX});
+  if (next == streams_.begin()) {
+    return nullptr;
+  }
+  const auto& [key, stream] = *std::prev(next);
+  return std::get<0>(key) == tenant && std::get<1>(key) == name ? stream.get() : nullptr;
+}
+
+IngressStream* Ingress::create_stream(PartitionId partition, const StreamRecord& record) {
+  auto stream = std::make_unique<IngressStream>(*this, partition, context_.loop.generate_random() & ~kEntryKindMask);
+  if (!stream->get_log().append_record(record)) {
+    return nullptr;
+  }
+  IngressStream* const created = stream.get();
+  add_stream(std::move(stream));
+  return created;
+}
+
+void Ingress::add_stream(std::unique_ptr<IngressStream> stream) {
+  const StreamLog& log = stream->get_log();
+  const StreamInfo& info = log.get_record().info;
+  StreamName name{info.tenant, info.name, info.generation};
+  if (const auto expired = streams_.find(name); expired != streams_.end()) {
+    // A tombstone that was released has reappeared, and its name is in use again.
+    expired->second->get_log().release_all();
+    remove_stream(*expired->second);
+  }
+  streams_by_id_[log.get_id()] = stream.get();
+  streams_by_partition_[log.get_partition()].push_back(stream.get());
+  streams_[std::move(name)] = std::move(stream);
+}
+
+void Ingress::remove_stream(IngressStream& stream) {
+  const StreamLog& log = stream.get_log();
+  const StreamInfo& info = log.get_record().info;
+  streams_by_id_.erase(log.get_id());
+  std::erase(streams_by_partition_[log.get_partition()], &stream);
+  streams_.erase({info.tenant, info.name, info.generation});
+}
+
+void Ingress::on_partition_acquired(PartitionId partition) {
+  is_primary_[partition] = true;
+  std::vector<std::unique_ptr<IngressStream>> streams;
+  absl::flat_hash_map<uint64_t, IngressStream*> loading;
+  log_.visit_entries(partition, [&](const EntryView& entry) {
+    const uint64_t id = entry.key & ~kEntryKindMask;
+    IngressStream*& stream = loading[id];
+    if (stream == nullptr) {
+      stream = streams.emplace_back(std::make_unique<IngressStream>(*this, partition, id)).get();
+    }
+    stream->get_log().load_entry(entry);
+  });
+  for (std::unique_ptr<IngressStream>& stream : streams) {
+    if (stream->get_log().finish_loading()) {
+      stream->recover();
+      add_stream(std::move(stream));
+    }
+  }
+  for (IngressStream* stream : streams_by_partition_[partition]) {
+    const StreamInfo& info = stream->get_log().get_record().info;
+    if (find_latest_stream(info.tenant, info.name) != stream) {
+      stream->close();
+    }
+  }
+  retry_task_.schedule();
+}
+
+void Ingress::on_partition_lost(PartitionId partition) {
+  is_primary_[partition] = false;
+  quarantine_read_ = {};
+  for (auto& streams = streams_by_partition_[partition]; !streams.empty();) {
+    remove_stream(*streams.back());
+  }
+  retry_task_.schedule();
+}
+
+void Ingress::on_committed(PartitionId /*partition*/, const EntryView& entry) {
+  if (const auto stream = streams_by_id_.find(entry.key & ~kEntryKindMask); stream != streams_by_id_.end()) {
+    stream->second->handle_commit(entry);
+  }
+}
+
+void Ingress::on_log_writable() {
+  // Checkpoints go first, because they free space.
+  unwritable_routes_.drain([](IngressRoute& route) { route.read_feedback(); });
+  unwritable_sessions_.drain([](TapSession& session) { session.read_items(); });
+}
+
+void Ingress::retry_opening_sessions() {
+  opening_sessions_.drain([](TapSession& session) { session.read_items(); });
+  // These may wait for a partition that is lost.
+  on_log_writable();
+}
+
+void Ingress::run_maintenance() {
+  // An idle shard wakes less often.
+  maintenance_timer_.start_after(kMaintenanceInterval * (unfinished_streams_.empty() ? 4 : 1));
+  const uint64_t group = ++maintenance_count_ % kMaintenanceGroupCount;
+  for (size_t partition = group; partition < streams_by_partition_.size(); partition += kMaintenanceGroupCount) {
+    for (IngressStream* stream : streams_by_partition_[partition]) {
+      if (!stream->get_log().is_finished()) {
+        stream->run_maintenance();
+      }
+    }
+  }
+  if (group != 0) {
+    return;
+  }
+  unfinished_streams_.clear();
+  for (const std::vector<IngressStream*>& streams : streams_by_partition_) {
+    std::ranges::copy_if(streams, std::back_inserter(unfinished_streams_),
+                         [](const IngressStream* stream) { return !stream->get_log().is_finished(); });
+  }
+  admission_.update(unfinished_streams_, selector_.get_pipeline_load());
+  if (maintenance_count_ % kTombstoneIntervalCount == 0) {
+    expire_tombstones();
+  }
+}
+
+void Ingress::expire_tombstones() {
+  const int64_t max_finish_time_s = context_.loop.get_wall_time_s() - settings_.tombstone_lifetime / 1s;
+  for (auto position = streams_.begin(); position != streams_.end();) {
+    IngressStream& stream = *(position++)->second;
+    StreamLog& log = stream.get_log();
+    if (log.is_finished() && log.get_record().finish_time_s < max_finish_time_s && log.release_all()) {
+      remove_stream(stream);
+    }
+  }
+}
+
+std::unique_ptr<Role> create_ingress_role(const ShardContext& context, ReplicatedLog& log,
+                                          const IngressSettings& settings, const RoutingSettings& routing) {
+  return std::make_unique<Ingress>(context, log, settings, routing);
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "ingress/admission.h"
+#include "ingress/ingress_role.h"
+#include "ingress/ingress_stream.h"
+#include "ingress/tap_session.h"
+#include "routing/node_selector.h"
+
+namespace eagerpipe {
+
+struct IngressCounters {
+  uint64_t chunk_count = 0;
+  uint64_t received_bytes = 0;
+  uint64_t busy_reply_count = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t checkpoint_bytes = 0;
+  uint64_t reroute_count = 0;
+  uint64_t move_count = 0;
+};
+
+/// One shard of an ingress node: owns the streams of the partitions that it leads, and the tap sessions.
+class Ingress final : public Role, LogHandler {
+ public:
+  Ingress(const ShardContext& context, ReplicatedLog& log, const IngressSettings& settings,
+          const RoutingSettings& routing);
+  ~Ingress() override;
+
+  nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) override;
+
+  const ShardContext& get_context() const { return context_; }
+  ReplicatedLog& get_log() { return log_; }
+  const IngressSettings& get_settings() const { return settings_; }
+  const RoutingSettings& get_routing_settings() const { return routing_; }
+  NodeSelector& get_selector() { return selector_; }
+  Admission& get_admission() { return admission_; }
+  IngressCounters& get_counters() { return counters_; }
+
+  bool is_primary(PartitionId partition) const { return is_primary_[partition]; }
+  StreamEpoch create_stream_epoch(PartitionId partition) { return {log_.get_epoch(partition), ++epoch_counter_}; }
+  IngressStream* find_latest_stream(const std::string& tenant, const std::string& name);
+  /// Null if the log has no space.
+  IngressStream* create_stream(PartitionId partition, const StreamRecord& record);
+
+  void retry_when_acquired(TapSession& session) { opening_sessions_.push(session); }
+  void retry_when_writable(TapSession& session) { unwritable_sessions_.push(session); }
+  void retry_when_writable(IngressRoute& route) { unwritable_routes_.push(route); }
+  void remove_session(uint64_t id) { sessions_.erase(id); }
+
+ private:
+  class FeedbackAcceptor;
+  using StreamName = std::tuple<std::string, std::string, uint32_t>;
+
+  /// A part of a quarantined chunk that an administrator is reading.
+  struct QuarantineRead {
+    std::string request;
+    std::unique_ptr<PendingRead> read;
+    std::optional<std::string> bytes;
+  };
+
+  void on_partition_acquired(PartitionId partition) override;
+  void on_partition_lost(PartitionId partition) override;
+  void on_committed(PartitionId partition, const EntryView& entry) override;
+  void on_log_writable() override;
+
+  void add_stream(std::unique_ptr<IngressStream> stream);
+  void remove_stream(IngressStream& stream);
+  void retry_opening_sessions();
+  void run_maintenance();
+  void expire_tombstones();
+
+  nlohmann::json get_status() const;
+  nlohmann::json list_streams() const;
+  nlohmann::json list_quarantines() const;
+  nlohmann::json read_quarantine(const nlohmann::json& arguments);
+
+  ShardContext context_;
+  ReplicatedLog& log_;
+  IngressSettings settings_;
+  RoutingSettings routing_;
+  IngressCounters counters_;
+  uint64_t epoch_counter_ = 0;
+  uint64_t next_id_ = 0;
+  uint64_t maintenance_count_ = 0;
+  std::vector<bool> is_primary_;
+  Admission admission_;
+  NodeSelector selector_;
+  AcceptedLinks tap_links_;
+  AcceptedLinks feedback_links_;
+
+  WaitList<TapSession> opening_sessions_;
+  WaitList<TapSession> unwritable_sessions_;
+  WaitList<IngressRoute> unwritable_routes_;
+  std::map<uint64_t, std::unique_ptr<TapSession>> sessions_;
+  std::map<uint64_t, std::unique_ptr<FeedbackAcceptor>> feedback_acceptors_;
+
+  std::map<StreamName, std::unique_ptr<IngressStream>> streams_;
+  absl::flat_hash_map<uint64_t, IngressStream*> streams_by_id_;
+  std::vector<std::vector<IngressStream*>> streams_by_partition_;
+  /// Rebuilt for each use of Admission::update.
+  std::vector<IngressStream*> unfinished_streams_;
+  QuarantineRead quarantine_read_;
+
+  Task retry_task_;
+  MapView::Subscription map_subscription_;
+  Timer maintenance_timer_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,253 @@
+#include "ingress/ingress_route.h"
+
+#include <algorithm>
+
+#include "ingress/ingress.h"
+#include "routing/store_and_forward.h"
+
+namespace eagerpipe {
+
+IngressRoute::IngressRoute(IngressStream& stream, Link& link, const RouteOpen& open)
+    : stream_(stream),
+      epoch_(open.epoch),
+      first_hop_(open.hops.front()),
+      output_(open_route_channel(stream.get_context(), link, open.stream_id, *this)),
+      section_bytes_(stream.get_log().get_checkpoint().byte_count),
+      next_sequence_(stream.get_log().get_checkpoint().position.next_sequence),
+      barrier_time_(stream.get_context().loop.get_time()),
+      progress_time_(barrier_time_) {
+  output_->send(open);
+}
+
+void IngressRoute::attach(std::unique_ptr<ChannelReceiver> feedback) {
+  feedback_ = std::move(feedback);
+  feedback_->set_handler(*this);
+  record_progress();
+  output_->set_traffic_class(stream_.get_traffic_class());
+  output_->send(RestoreBegin{});
+  send_accept_mark();
+  send_sections();
+}
+
+void IngressRoute::send_accept_mark() {
+  const uint64_t accepted_count = stream_.get_log().get_accepted_position().next_sequence;
+  if (feedback_ != nullptr && accepted_count > marked_count_) {
+    marked_count_ = accepted_count;
+    feedback_->reply(AcceptMark{accepted_count});
+  }
+}
+
+void IngressRoute::send_sections() {
+  is_out_of_credit_ = false;
+  while (feedback_ != nullptr && read_ == nullptr && (section_ == kDataType ? begin_section() : send_section_data())) {
+  }
+}
+
+bool IngressRoute::begin_section() {
+  const StreamLog& log = stream_.get_log();
+  const bool has_barrier = is_checkpoint_due();
+  const StoredChunk* chunk = is_moving_ || stream_.is_held(next_sequence_) ? nullptr : log.find_chunk(next_sequence_);
+  if (!has_barrier && chunk == nullptr) {
+    return false;
+  }
+  if (output_->get_writable_bytes() == 0) {
+    is_out_of_credit_ = true;
+    return false;
+  }
+  if (has_barrier) {
+    barrier_ = Barrier{{log.find_chunk(next_sequence_ - 1)->get_end_position(), log.get_checkpoint().pipeline_version}};
+    barrier_time_ = stream_.get_context().loop.get_time();
+    // A new pipeline version starts at a checkpoint beyond which the sink has no result (I9).
+    is_moving_ |= stream_.has_old_pipeline() && next_sequence_ >= stream_.get_result_count();
+    output_->send(BarrierBegin{});
+    output_->send(SectionEnd{});
+    return true;
+  }
+  const ChunkBegin begin = stream_.make_chunk_begin(*chunk);
+  output_->set_traffic_class(stream_.get_traffic_class());
+  output_->send(begin);
+  section_ = ChunkBegin::kType;
+  section_bytes_ = begin.chunk.is_quarantined ? 0 : begin.chunk.byte_count;
+  sent_bytes_ = 0;
+  return true;
+}
+
+bool IngressRoute::send_section_data() {
+  if (sent_bytes_ == section_bytes_) {
+    output_->send(SectionEnd{});
+    next_sequence_ = get_begun_count();
+    section_ = kDataType;
+    return true;
+  }
+  const size_t max_size = std::min<uint64_t>(output_->get_writable_bytes(), section_bytes_ - sent_bytes_);
+  if (max_size == 0) {
+    is_out_of_credit_ = true;
+    return false;
+  }
+  const StreamLog& log = stream_.get_log();
+  EntryIndex index = log.get_checkpoint().index;
+  if (section_ == ChunkBegin::kType) {
+    const StoredChunk& chunk = *log.find_chunk(next_sequence_);
+    if (const Slice bytes = stream_.get_cache().take(chunk.header.chunk.offset + sent_bytes_, max_size);
+        !bytes.empty()) {
+      send_data(bytes);
+      return true;
+    }
+    index = chunk.index;
+  }
+  if (index != 0) {
+    read_ = stream_.get_ingress().get_log().read(
+        log.get_partition(), index, sent_bytes_, max_size, [this](const Slice& bytes) {
+          if (bytes.empty()) {
+            stream_.handle_reset({.message = "the ingress log cannot be read"});
+            return;
+          }
+          send_data(bytes);
+          read_.reset();
+          send_sections();
+        });
+  }
+  return false;
+}
+
+void IngressRoute::send_data(const Slice& bytes) {
+  output_->send_data(bytes);
+  sent_bytes_ += bytes.size();
+  // Sending later chunks proves nothing about the oldest one that lacks a result.
+  if (next_sequence_ <= stream_.get_result_count()) {
+    record_progress();
+  }
+}
+
+bool IngressRoute::is_checkpoint_due() const {
+  const StreamLog& stream_log = stream_.get_log();
+  const Checkpoint& checkpoint = stream_log.get_checkpoint();
+  if (barrier_ || next_sequence_ == checkpoint.position.next_sequence) {
+    return false;
+  }
+  const StreamPosition position = stream_log.find_chunk(next_sequence_ - 1)->get_end_position();
+  if (position.is_closed || is_moving_) {
+    return !position.is_closed;
+  }
+  const ReplicatedLog& log = stream_.get_ingress().get_log();
+  const uint64_t input_bytes = position.byte_count - checkpoint.position.byte_count;
+  const Duration age = stream_.get_context().loop.get_time() - barrier_time_;
+  if (input_bytes >= log.get_capacity_bytes() / 8 || age >= 30s) {
+    return true;
+  }
+  if (age >= 1s && (input_bytes >= 10 * checkpoint.byte_count || stream_.has_old_pipeline())) {
+    return true;
+  }
+  const uint64_t log_age_bytes =
+      log.get_written_bytes() - stream_log.find_chunk(checkpoint.position.next_sequence)->log_position;
+  const bool is_log_filling = log.get_used_bytes() > log.get_capacity_bytes() / 3 * 2;
+  return age >= 100ms && (log_age_bytes > log.get_wrap_bytes() / 5 * 3 || is_log_filling);
+}
+
+void IngressRoute::read_feedback() {
+  for (const ChannelItem* item = feedback_->peek(); item != nullptr && handle_feedback(*item);
+       item = feedback_->peek()) {
+    record_progress();
+    feedback_->consume(item->bytes.size());
+  }
+  if (barrier_ && barrier_->is_complete && barrier_->checkpoint.position.next_sequence <= stream_.get_result_count()) {
+    log_checkpoint();
+  }
+  if (is_moving_) {
+    prepare_move();
+  } else {
+    send_sections();
+    stream_.finish_if_complete();
+  }
+}
+
+bool IngressRoute::handle_feedback(const ChannelItem& item) {
+  if (item.type == RouteProgress::kType) {
+    stream_.handle_progress(decode<RouteProgress>(item.bytes.get_bytes()));
+    return true;
+  }
+  if (!barrier_ || barrier_->is_complete) {
+    throw FormatError("feedback item of type " + std::to_string(item.type) + " is out of order");
+  }
+  ReplicatedLog& log = stream_.get_ingress().get_log();
+  const PartitionId partition = stream_.get_log().get_partition();
+  if (!log.is_writable(partition)) {
+    stream_.get_ingress().retry_when_writable(*this);
+    return false;
+  }
+  if (item.type == BarrierBegin::kType) {
+    barrier_->writer = log.begin_entry(partition, 0, SpaceClass::kRelease);
+  } else if (item.type == SectionEnd::kType) {
+    barrier_->is_complete = true;
+  } else if (barrier_->writer != nullptr && barrier_->writer->reserve_space(item.bytes.size())) {
+    barrier_->writer->append(item.bytes);
+    barrier_->checkpoint.byte_count += item.bytes.size();
+  } else {
+    barrier_->writer.reset();
+  }
+  return true;
+}
+
+void IngressRoute::log_checkpoint() {
+  Checkpoint& checkpoint = barrier_->checkpoint;
+  const uint64_t sequence = checkpoint.position.next_sequence;
+  if (barrier_->writer == nullptr) {
+    is_moving_ = false;
+  } else {
+    if (is_moving_ && sequence == get_begun_count() && sequence == stream_.get_result_count()) {
+      checkpoint.pipeline_version = stream_.get_context().map.get().pipelines.back().version;
+    }
+    stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint);
+    ++stream_.get_ingress().get_counters().checkpoint_count;
+    stream_.get_ingress().get_counters().checkpoint_bytes += checkpoint.byte_count;
+  }
+  barrier_.reset();
+}
+
+void IngressRoute::prepare_move() {
+  is_moving_ = true;
+  send_sections();
+  if (get_begun_count() == stream_.get_log().get_checkpoint().position.next_sequence) {
+    stream_.move_route();
+  } else {
+    stream_.finish_if_complete();
+  }
+}
+
+void IngressRoute::record_progress() {
+  progress_time_ = stream_.get_context().loop.get_time();
+}
+
+Duration IngressRoute::get_stall_time() {
+  const uint64_t accepted_count = stream_.get_log().get_accepted_position().next_sequence;
+  const bool awaits_result = stream_.get_result_count() < std::min(next_sequence_, accepted_count);
+  const bool awaits_checkpoint = barrier_ && !barrier_->is_complete;
+  // A route that waits for this shard's log is not at fault.
+  if (is_linked() || !(feedback_ == nullptr || awaits_result || awaits_checkpoint || is_out_of_credit_)) {
+    record_progress();
+  }
+  return stream_.get_context().loop.get_time() - progress_time_;
+}
+
+void IngressRoute::on_reply(MessageType type, ByteView body) {
+  if (type == MoveRequest::kType) {
+    stream_.handle_move_request(decode<MoveRequest>(body).shard);
+  } else {
+    stream_.handle_reset(decode<RouteReset>(body));
+  }
+}
+
+void IngressRoute::on_sender_closed(bool is_link_lost) {
+  stream_.handle_reset(is_link_lost ? make_hop_lost_reset(stream_.get_context().map.get(), first_hop_)
+                                    : RouteReset{.message = "a hop closed the route"});
+}
+
+void IngressRoute::on_receiver_closed(bool /*is_link_lost*/) {
+  // The report that names the cause takes the longer way, back along the route.
+  feedback_.reset();
+  read_.reset();
+  this->unlink();
+  stream_.await_reset();
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "ingress/stream_log.h"
+
+namespace eagerpipe {
+
+class IngressStream;
+
+/// The start of one route, which lasts for one stream epoch. It sends the checkpoint and every later chunk, injects
+/// barriers, and logs the checkpoints that come back. Its stream destroys it when it fails or has prepared a move.
+class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler {
+ public:
+  IngressRoute(IngressStream& stream, Link& link, const RouteOpen& open);
+
+  const StreamEpoch& get_epoch() const { return epoch_; }
+  bool is_attached() const { return feedback_ != nullptr; }
+  /// The number of the stream's chunks of which this route has sent any part, or that precede its checkpoint.
+  uint64_t get_begun_count() const { return next_sequence_ + (section_ == ChunkBegin::kType ? 1 : 0); }
+
+  /// Takes the feedback channel after its RouteAttached.
+  void attach(std::unique_ptr<ChannelReceiver> feedback);
+  /// Sends what is available and has credit.
+  void send_sections();
+  void send_accept_mark();
+  /// Handles the feedback channel's items. May destroy this route.
+  void read_feedback();
+  /// Stops after the current chunk and takes a checkpoint there. May destroy this route.
+  void prepare_move();
+
+  /// How long the route has had work outstanding without progress.
+  Duration get_stall_time();
+
+ private:
+  /// A checkpoint in progress.
+  struct Barrier {
+    Checkpoint checkpoint;
+    /// Null before the section arrives, and if the log has no space for it.
+    std::unique_ptr<EntryWriter> writer;
+    bool is_complete = false;
+  };
+
+  void on_writable() override { send_sections(); }
+  void on_reply(MessageType type, ByteView body) override;
+  void on_sender_closed(bool is_link_lost) override;
+  void on_readable() override { read_feedback(); }
+  void on_receiver_closed(bool is_link_lost) override;
+
+  // These return false if the route must wait.
+  bool begin_section();
+  bool send_section_data();
+  bool handle_feedback(const ChannelItem& item);
+
+  void send_data(const Slice& bytes);
+  bool is_checkpoint_due() const;
+  void log_checkpoint();
+  void record_progress();
+
+  IngressStream& stream_;
+  StreamEpoch epoch_;
+  ShardId first_hop_;
+  std::unique_ptr<ChannelSender> output_;
+  std::unique_ptr<ChannelReceiver> feedback_;
+  std::unique_ptr<PendingRead> read_;
+
+  /// The type of the open section's begin message, or kDataType between sections.
+  MessageType section_ = RestoreBegin::kType;
+  uint64_t section_bytes_;
+  uint64_t sent_bytes_ = 0;
+  /// The open section's chunk, or the next.
+  uint64_t next_sequence_;
+  uint64_t marked_count_ = 0;
+
+  std::optional<Barrier> barrier_;
+  TimePoint barrier_time_;
+  TimePoint progress_time_;
+  bool is_moving_ = false;
+  bool is_out_of_credit_ = false;
+};
+
+}  // namespace eagerpipe

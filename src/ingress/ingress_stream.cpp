@@ -1,0 +1,379 @@
+#include "ingress/ingress_stream.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "ingress/ingress.h"
+
+namespace eagerpipe {
+namespace {
+
+/// Hops report failures, so this only covers a lost report. It doubles with each failure, up to eight times.
+constexpr Duration kStallTimeout = 4s;
+constexpr Duration kResetReportTimeout = 50ms;
+constexpr Duration kRouteRetryInterval = 100ms;
+/// A recovering stream has caught up when it forwards a chunk this young.
+constexpr Duration kCaughtUpAge = 50ms;
+constexpr size_t kMaxSuspectCount = 6;
+
+}  // namespace
+
+IngressStream::IngressStream(Ingress& ingress, PartitionId partition, uint64_t id)
+    : admission{.priority_time = ingress.get_context().loop.get_time()},
+      ingress_(ingress),
+      log_(ingress.get_context(), ingress.get_log(), partition, id),
+      tap_change_time_(admission.priority_time),
+      result_time_(admission.priority_time),
+      route_timer_(ingress.get_context().loop, [this] {
+        if (route_ == nullptr) {
+          open_route();
+        } else {
+          handle_reset({.message = "the sink closed the route"});
+        }
+      }) {}
+
+IngressStream::~IngressStream() {
+  if (tap_ != nullptr) {
+    tap_->close();
+  }
+}
+
+const ShardContext& IngressStream::get_context() const {
+  return ingress_.get_context();
+}
+
+void IngressStream::recover() {
+  result_count_ = log_.get_checkpoint().position.next_sequence;
+  admission.priority_time -=
+      std::max<int64_t>(get_context().loop.get_wall_time_s() - log_.get_record().creation_time_s, 0) * 1s;
+  is_closing_ = log_.get_record().tap_id == 0;
+  is_recovering_ = true;
+  request_route();
+}
+
+void IngressStream::handle_commit(const EntryView& entry) {
+  log_.handle_commit(entry);
+  if (route_ != nullptr) {
+    route_->send_accept_mark();
+    if (failed_sequence_) {
+      route_->send_sections();
+    }
+  } else if (!route_timer_.is_active()) {
+    open_route();
+  }
+  if (tap_ != nullptr) {
+    tap_->handle_commit();
+  }
+}
+
+void IngressStream::run_maintenance() {
+  const TimePoint now = get_context().loop.get_time();
+  if (tap_ == nullptr && now - tap_change_time_ > ingress_.get_settings().abandon_timeout) {
+    is_closing_ = true;
+  }
+  if (is_closing_) {
+    append_last_chunk();
+  }
+  if (route_ == nullptr) {
+    cache_.clear();
+    return;
+  }
+  const Duration stall_time = route_->get_stall_time();
+  if (stall_time > 200ms) {
+    cache_.clear();
+  }
+  if (stall_time > kStallTimeout * (1 << std::min(failure_count_, 3U))) {
+    if (!hops_.empty()) {
+      std::for_each(hops_.begin(), hops_.end() - 1, [this](ShardId hop) { add_suspect(hop); });
+    }
+    handle_reset({.message = fmt::format("the route made no progress for {:.1f} s", to_seconds(stall_time))});
+    return;
+  }
+  route_->send_sections();
+  finish_if_complete();
+}
+
+void IngressStream::close() {
+  is_closing_ = true;
+  append_last_chunk();
+}
+
+void IngressStream::append_last_chunk() {
+  const StreamPosition position = log_.get_appended_position();
+  if (position.is_closed) {
+    return;
+  }
+  if (tap_ != nullptr) {
+    tap_->refuse(StreamRefused::Cause::kSuperseded, "the stream was closed");
+  }
+  // The tap must not take the acknowledgment of this chunk for one of its own.
+  StreamRecord record = log_.get_record();
+  if ((std::exchange(record.tap_id, 0) == 0 || log_.append_record(record)) &&
+      ingress_.get_log().is_writable(log_.get_partition())) {
+    begin_chunk({{.sequence = position.next_sequence, .offset = position.byte_count, .is_last = true},
+                 position.stream_checksum});
+  }
+}
+
+void IngressStream::set_tap(TapSession* tap) {
+  if (tap != nullptr && tap_ != nullptr) {
+    tap_->refuse(StreamRefused::Cause::kSuperseded, "a newer connection has opened the stream");
+  }
+  abandon_chunk();
+  tap_ = tap;
+  tap_change_time_ = get_context().loop.get_time();
+  is_closing_ = is_closing_ && tap == nullptr;
+}
+
+bool IngressStream::begin_chunk(const ChunkHeader& header) {
+  if (!log_.begin_chunk(header)) {
+    return false;
+  }
+  const TimePoint now = get_context().loop.get_time();
+  admission.byte_rate.add(header.chunk.byte_count, now);
+  admission.established_byte_rate.add(header.chunk.byte_count, now);
+  if (route_ == nullptr) {
+    request_route();
+  } else if (header.chunk.byte_count == 0) {
+    route_->send_sections();
+  }
+  return true;
+}
+
+void IngressStream::append_fragment(const Slice& fragment) {
+  const ChunkInfo& chunk = log_.find_chunk(log_.get_appended_position().next_sequence)->header.chunk;
+  const uint64_t offset = chunk.offset + chunk.byte_count - log_.get_missing_bytes();
+  log_.append_fragment(fragment);
+  BufferPool& pool = get_context().pool;
+  cache_.push(offset, pool.retain(Reserve::kForward, fragment));
+  if (route_ != nullptr) {
+    route_->send_sections();
+  }
+  if (cache_.get_byte_count() > 0 && (pool.get_available_bytes(Reserve::kForward) == 0 ||
+                                      cache_.get_byte_count() > pool.get_share_bytes(Reserve::kForward) / 3)) {
+    cache_.drop_newest();
+  }
+}
+
+void IngressStream::abandon_chunk() {
+  if (!log_.is_receiving()) {
+    return;
+  }
+  log_.abandon_chunk();
+  cache_.clear();
+  // A second attempt at a partly forwarded chunk needs a new stream epoch (I10).
+  if (route_ != nullptr && route_->get_begun_count() > log_.get_appended_position().next_sequence) {
+    route_.reset();
+    route_timer_.start_after({});
+  }
+}
+
+void IngressStream::request_route() {
+  if (!route_timer_.is_active()) {
+    route_timer_.start_after({});
+  }
+}
+
+void IngressStream::open_route() {
+  const ShardContext& context = get_context();
+  const ClusterMap& map = context.map.get();
+  const Checkpoint& checkpoint = log_.get_checkpoint();
+  // After a failure, an idle stream waits for its next chunk, which spreads the reroutes.
+  const bool is_idle = is_recovering_ && log_.find_chunk(checkpoint.position.next_sequence) == nullptr;
+  if (is_idle || log_.is_finished() || !log_.is_committed() || quarantine_writer_ != nullptr) {
+    return;
+  }
+  const PartitionId partition = log_.get_partition();
+  if (const PartitionState state = map.sink_partitions[partition].state; state != PartitionState::kActive) {
+    wait_for_route(fmt::format("sink partition {} {}", partition,
+                               state == PartitionState::kLost ? "has lost both copies" : "has no primary"));
+    return;
+  }
+  RouteOpen open{.partition = partition,
+                 .stream_id = log_.get_id(),
+                 .stream = log_.get_record().info,
+                 .epoch = ingress_.create_stream_epoch(partition),
+                 .ingress = context.id,
+                 .pipeline_version = checkpoint.pipeline_version,
+                 .map_version = map.version,
+                 .byte_rate = admission.byte_rate.get_rate(context.loop.get_time()),
+                 .hops = hops_,
+                 .suspects = suspects_};
+  open.hops.resize(map.pipelines.back().stages.size());
+  const std::optional<NodeSelector::Choice> choice = ingress_.get_selector().choose_shard(open);
+  if (!choice) {
+    wait_for_route(fmt::format("no {} node is reachable", map.pipelines.back().stages.front().role));
+    return;
+  }
+  open.hops.front() = choice->shard;
+  route_ = std::make_unique<IngressRoute>(*this, *choice->link, open);
+}
+
+void IngressStream::wait_for_route(std::string problem) {
+  problem_ = std::move(problem);
+  route_timer_.start_after(kRouteRetryInterval / 2 +
+                           Duration(get_context().loop.generate_random() % kRouteRetryInterval.count()));
+}
+
+void IngressStream::attach_route(const RouteAttached& attached, std::unique_ptr<ChannelReceiver> feedback) {
+  if (route_ == nullptr || route_->get_epoch() != attached.epoch || route_->is_attached()) {
+    return;
+  }
+  hops_ = attached.hops;
+  hops_.push_back(attached.sink);
+  if (attached.committed_count < log_.get_checkpoint().position.next_sequence ||
+      attached.committed_count > log_.get_accepted_position().next_sequence) {
+    failure_count_ = UINT16_MAX;
+    handle_reset({.message = fmt::format("data was lost: the sink has {} results, and ingress has chunks {} to {}",
+                                         attached.committed_count, log_.get_checkpoint().position.next_sequence,
+                                         log_.get_accepted_position().next_sequence)});
+    return;
+  }
+  handle_progress({attached.committed_count});
+  route_->attach(std::move(feedback));
+  route_->read_feedback();
+}
+
+void IngressStream::handle_progress(const RouteProgress& progress) {
+  if (progress.committed_count > log_.get_accepted_position().next_sequence) {
+    throw FormatError("the sink reports a result of a chunk that is not accepted");
+  }
+  if (progress.committed_count > result_count_) {
+    const uint64_t backlog_bytes = get_backlog_bytes();
+    result_count_ = progress.committed_count;
+    result_time_ = get_context().loop.get_time();
+    ingress_.get_admission().count_delivered_bytes(backlog_bytes - get_backlog_bytes());
+    failure_count_ = 0;
+    suspects_.clear();
+    problem_.clear();
+    failed_sequence_ = failed_sequence_ < result_count_ ? std::nullopt : failed_sequence_;
+  }
+  if (progress.is_sink_full) {
+    problem_ = "the sink's log is full";
+  }
+}
+
+void IngressStream::handle_reset(const RouteReset& reset) {
+  const bool is_poison = isolate_suspect_chunks(reset);
+  route_.reset();
+  problem_ = reset.message;
+  add_suspect(reset.suspect);
+  is_recovering_ = true;
+  ++ingress_.get_counters().reroute_count;
+  spdlog::debug("stream {:x} is rerouted: {}", log_.get_id(), reset.message);
+  if (is_poison && ingress_.get_admission().admit_quarantine()) {
+    route_timer_.cancel();
+    quarantine_chunk(reset);
+    return;
+  }
+  const Duration backoff = failure_count_ > 20 ? 2s : 20ms * (1 << std::min(failure_count_, 4U));
+  ++failure_count_;
+  route_timer_.start_after(Duration(get_context().loop.generate_random() % backoff.count()));
+}
+
+bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {
+  const auto stage = static_cast<size_t>(std::ranges::find(hops_, reset.suspect) - hops_.begin());
+  if (reset.cause == RouteReset::Cause::kUnavailable || stage + 1 >= hops_.size()) {
+    return false;
+  }
+  const bool was_isolated = isolated_stage_ == stage && reset.sequence < isolation_end_;
+  isolated_stage_ = static_cast<uint8_t>(stage);
+  isolation_end_ = std::max(isolation_end_, route_->get_begun_count());
+  if (reset.cause != RouteReset::Cause::kStageFailed || reset.sequence < result_count_) {
+    return false;
+  }
+  // The route held the chunk until the sink, which has fenced older epochs, confirmed that it is next.
+  const bool was_held = std::exchange(failed_sequence_, reset.sequence) == reset.sequence;
+  return was_isolated && was_held && !log_.get_quarantines().contains(reset.sequence);
+}
+
+void IngressStream::quarantine_chunk(const RouteReset& reset) {
+  const Quarantine quarantine{log_.find_chunk(reset.sequence)->header.chunk, reset.message};
+  spdlog::warn("quarantining chunk {} of stream {:?}: {:?}", reset.sequence, log_.get_record().info.name,
+               reset.message);
+  quarantine_writer_ =
+      std::make_unique<QuarantineWriter>(get_context().loop, ingress_.get_log(), log_, quarantine, [this] {
+        suspects_.clear();
+        request_route();
+        quarantine_writer_.reset();
+      });
+}
+
+void IngressStream::await_reset() {
+  route_timer_.start_after(kResetReportTimeout);
+}
+
+void IngressStream::add_suspect(ShardId shard) {
+  if (shard.is_valid() && std::ranges::count(suspects_, shard) == 0) {
+    suspects_.insert(suspects_.begin(), shard);
+    suspects_.resize(std::min(suspects_.size(), kMaxSuspectCount));
+  }
+}
+
+void IngressStream::handle_move_request(ShardId shard) {
+  if (route_->is_attached()) {
+    overloaded_hop_ = shard;
+    route_->prepare_move();
+  }
+}
+
+void IngressStream::move_route() {
+  route_.reset();
+  route_timer_.cancel();
+  is_recovering_ = false;
+  add_suspect(std::exchange(overloaded_hop_, {}));
+  ++ingress_.get_counters().move_count;
+  open_route();
+}
+
+void IngressStream::finish_if_complete() {
+  const StreamPosition& position = log_.get_accepted_position();
+  if (position.is_closed && result_count_ == position.next_sequence && log_.append_tombstone()) {
+    route_timer_.cancel();
+    cache_.clear();
+    hops_ = {};
+    problem_.clear();
+    route_.reset();
+  }
+}
+
+ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
+  const uint64_t sequence = chunk.header.chunk.sequence;
+  is_recovering_ = is_recovering_ && get_context().loop.get_time() - chunk.arrival_time > kCaughtUpAge;
+  ChunkBegin begin{.chunk = chunk.header.chunk, .is_recovery = get_traffic_class() == TrafficClass::kRecovery};
+  begin.chunk.is_quarantined = log_.get_quarantines().contains(sequence);
+  if (sequence >= result_count_ && sequence < isolation_end_) {
+    begin.isolated_stage = isolated_stage_;
+  }
+  return begin;
+}
+
+TrafficClass IngressStream::get_traffic_class() const {
+  return is_recovering_ && ingress_.get_routing_settings().is_recovery_paced ? TrafficClass::kRecovery
+                                                                             : TrafficClass::kLive;
+}
+
+bool IngressStream::is_held(uint64_t sequence) const {
+  return failed_sequence_ == sequence &&
+         (result_count_ < sequence || log_.get_accepted_position().next_sequence <= sequence);
+}
+
+bool IngressStream::has_old_pipeline() const {
+  return log_.get_checkpoint().pipeline_version < get_context().map.get().pipelines.back().version;
+}
+
+uint64_t IngressStream::get_backlog_bytes() const {
+  const StoredChunk* oldest = log_.find_chunk(result_count_);
+  return oldest == nullptr ? 0 : log_.get_appended_position().byte_count - oldest->header.chunk.offset;
+}
+
+Duration IngressStream::get_stall_time() const {
+  if (result_count_ >= log_.get_accepted_position().next_sequence) {
+    return {};
+  }
+  return get_context().loop.get_time() - std::max(result_time_, log_.find_chunk(result_count_)->arrival_time);
+}
+
+}  // namespace eagerpipe

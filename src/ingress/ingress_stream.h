@@ -1,0 +1,126 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/rate_meter.h"
+#include "ingress/forward_cache.h"
+#include "ingress/ingress_route.h"
+#include "ingress/quarantine_writer.h"
+#include "ingress/stream_log.h"
+
+namespace eagerpipe {
+
+class Ingress;
+class TapSession;
+
+/// What admission control knows and decides about a stream.
+struct StreamAdmission {
+  RateMeter<2000> byte_rate;
+  RateMeter<30000> established_byte_rate;
+  /// When the stream opened, or last exceeded its established rate by far. The latest are refused first.
+  TimePoint priority_time;
+  /// While chunks are refused: the rate before that.
+  std::optional<double> refused_byte_rate;
+};
+
+/// A stream on its ingress primary. It takes chunks from a tap session, and keeps a route open for them: after any
+/// failure, or for a move, it starts a new stream epoch from the latest checkpoint.
+class IngressStream {
+ public:
+  IngressStream(Ingress& ingress, PartitionId partition, uint64_t id);
+  ~IngressStream();
+
+  Ingress& get_ingress() const { return ingress_; }
+  const ShardContext& get_context() const;
+  StreamLog& get_log() { return log_; }
+  const StreamLog& get_log() const { return log_; }
+  ForwardCache& get_cache() { return cache_; }
+
+  /// Starts a stream that was loaded from the log.
+  void recover();
+  void handle_commit(const EntryView& entry);
+  void run_maintenance();
+  /// Ends the stream with an empty last chunk, and refuses its tap from now on.
+  void close();
+
+  // For the tap session.
+
+  /// Replaces the current session, if any, and abandons its incomplete chunk.
+  void set_tap(TapSession* tap);
+  /// Returns false if the log has no space.
+  bool begin_chunk(const ChunkHeader& header);
+  void append_fragment(const Slice& fragment);
+  void abandon_chunk();
+
+  // For the route. handle_reset, handle_move_request, move_route and finish_if_complete may destroy it.
+
+  /// Drops `feedback` unless it belongs to the current route.
+  void attach_route(const RouteAttached& attached, std::unique_ptr<ChannelReceiver> feedback);
+  void handle_progress(const RouteProgress& progress);
+  void handle_reset(const RouteReset& reset);
+  /// Resets the route shortly, unless a report does so first.
+  void await_reset();
+  void handle_move_request(ShardId shard);
+  void move_route();
+  void finish_if_complete();
+  ChunkBegin make_chunk_begin(const StoredChunk& chunk);
+  TrafficClass get_traffic_class() const;
+  /// A chunk that made a stage fail waits until it is accepted and next at the sink.
+  bool is_held(uint64_t sequence) const;
+  bool has_old_pipeline() const;
+
+  /// The results that the sink is known to have committed.
+  uint64_t get_result_count() const { return result_count_; }
+  /// The appended bytes without a result.
+  uint64_t get_backlog_bytes() const;
+  bool is_recovering() const { return is_recovering_; }
+  /// How long an accepted chunk has waited without any new result.
+  Duration get_stall_time() const;
+  /// Why the route last failed or waits; empty once it delivers.
+  const std::string& get_problem() const { return problem_; }
+  /// The stages' shards and then the sink's, of the last route that opened.
+  const std::vector<ShardId>& get_hops() const { return hops_; }
+
+  StreamAdmission admission;
+
+ private:
+  void request_route();
+  void open_route();
+  void wait_for_route(std::string problem);
+  void add_suspect(ShardId shard);
+  /// Marks the chunks that may have made a stage fail. Returns true if `reset` proves that one did.
+  bool isolate_suspect_chunks(const RouteReset& reset);
+  void quarantine_chunk(const RouteReset& reset);
+  void append_last_chunk();
+
+  Ingress& ingress_;
+  StreamLog log_;
+  ForwardCache cache_;
+  TapSession* tap_ = nullptr;
+  TimePoint tap_change_time_;
+  bool is_closing_ = false;
+
+  uint64_t result_count_ = 0;
+  TimePoint result_time_;
+  std::unique_ptr<IngressRoute> route_;
+  std::vector<ShardId> hops_;
+  std::vector<ShardId> suspects_;
+  /// The hop that a planned move leaves.
+  ShardId overloaded_hop_;
+  std::string problem_;
+  uint32_t failure_count_ = 0;
+  bool is_recovering_ = false;
+
+  /// The chunks from result_count_ up to isolation_end_ run in a child process at isolated_stage_.
+  uint8_t isolated_stage_ = ChunkBegin::kNoStage;
+  uint64_t isolation_end_ = 0;
+  std::optional<uint64_t> failed_sequence_;
+  std::unique_ptr<QuarantineWriter> quarantine_writer_;
+
+  /// Opens a route; if there is one, resets it.
+  Timer route_timer_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,146 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/containers.h"
+#include "protocol/route_messages.h"
+#include "protocol/tap_messages.h"
+#include "replication/replicated_log.h"
+#include "routing/role.h"
+
+namespace eagerpipe {
+
+/// The kinds of a stream's entries, in the low bits of their keys. Their metadata is stored data: a change needs a new
+/// kind.
+enum class IngressEntryKind : uint8_t { kRecord = 0, kChunk = 1, kCheckpoint = 2, kQuarantine = 3 };
+
+/// A stream's identity and tap session. It is also the tombstone of a finished stream.
+struct StreamRecord {
+  StreamInfo info;
+  /// 0 after ingress has closed the stream itself.
+  uint64_t tap_id = 0;
+  uint32_t session = 0;
+  uint32_t first_pipeline_version = 0;
+  int64_t creation_time_s = 0;
+  /// When the sink had committed the last result; 0 before that.
+  int64_t finish_time_s = 0;
+  StreamPosition final_position;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(info, tap_id, session, first_pipeline_version, creation_time_s, finish_time_s, final_position);
+  }
+};
+
+struct Checkpoint {
+  StreamPosition position;
+  /// For the chunks from `position` on (I9).
+  uint32_t pipeline_version = 0;
+
+  // Not serialized. `index` is 0 at the start of the stream.
+  EntryIndex index = 0;
+  uint64_t byte_count = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(position, pipeline_version);
+  }
+};
+
+/// The entry's payload is the raw chunk.
+struct Quarantine {
+  ChunkInfo chunk;
+  std::string reason;
+
+  // Not serialized.
+  EntryIndex index = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(chunk, reason);
+  }
+};
+
+struct StoredChunk {
+  ChunkHeader header;
+  /// 0 while the chunk is arriving.
+  EntryIndex index = 0;
+  /// ReplicatedLog::get_written_bytes when it began.
+  uint64_t log_position = 0;
+  TimePoint arrival_time;
+
+  StreamPosition get_end_position() const {
+    return {header.chunk.sequence + 1, header.chunk.offset + header.chunk.byte_count, header.stream_checksum,
+            header.chunk.is_last};
+  }
+};
+
+/// One stream's entries in the ingress log: its record, its latest checkpoint, and every later chunk (I11). The state
+/// here changes when an entry is appended; only get_accepted_position and is_committed follow commits.
+class StreamLog {
+ public:
+  StreamLog(const ShardContext& context, ReplicatedLog& log, PartitionId partition, uint64_t stream_id)
+      : context_(context), log_(log), partition_(partition), id_(stream_id) {}
+
+  /// Adds a live entry of a partition that was just acquired. finish_loading follows the last.
+  void load_entry(const EntryView& entry);
+  /// Returns false, after releasing them, if the entries are only remains of a deleted stream.
+  bool finish_loading();
+  void handle_commit(const EntryView& entry);
+
+  PartitionId get_partition() const { return partition_; }
+  uint64_t get_id() const { return id_; }
+  const StreamRecord& get_record() const { return record_; }
+  bool is_finished() const { return record_.finish_time_s != 0; }
+  const Checkpoint& get_checkpoint() const { return checkpoint_; }
+  const StreamPosition& get_appended_position() const { return appended_; }
+  const StreamPosition& get_accepted_position() const { return accepted_; }
+  const std::map<uint64_t, Quarantine>& get_quarantines() const { return quarantines_; }
+  /// Whether the newest record, pipeline version and quarantine are committed. Nothing may act on them before.
+  bool is_committed() const { return undecided_index_ == 0; }
+  /// Null if the chunk is before the checkpoint or has not begun.
+  const StoredChunk* find_chunk(uint64_t sequence) const;
+  bool is_receiving() const { return chunk_writer_ != nullptr; }
+
+  // These return false if the log cannot take the entry now.
+  bool append_record(const StreamRecord& record);
+  /// Releases all but the record and the quarantined chunks.
+  bool append_tombstone();
+  bool release_all();
+
+  /// Needs a writable log. Returns false if it has no space.
+  bool begin_chunk(const ChunkHeader& header);
+  /// Needs a writable log. The last fragment finishes the chunk's entry.
+  void append_fragment(const Slice& fragment);
+  /// The bytes that the arriving chunk still lacks.
+  size_t get_missing_bytes() const { return missing_bytes_; }
+  void abandon_chunk();
+
+  /// `writer` has the payload.
+  void append_checkpoint(EntryWriter& writer, Checkpoint checkpoint);
+  void append_quarantine(EntryWriter& writer, Quarantine quarantine);
+
+ private:
+  uint64_t get_key(IngressEntryKind kind) const { return id_ | static_cast<uint64_t>(kind); }
+  /// Appends a record entry that releases all earlier entries of `kinds`. Without metadata it releases itself too.
+  bool append_record_entry(ByteView metadata, std::initializer_list<IngressEntryKind> kinds);
+  void finish_chunk();
+
+  const ShardContext& context_;
+  ReplicatedLog& log_;
+  PartitionId partition_;
+  uint64_t id_;
+  StreamRecord record_;
+  Checkpoint checkpoint_;
+  Fifo<StoredChunk> chunks_;
+  std::map<uint64_t, Quarantine> quarantines_;
+  StreamPosition appended_;
+  StreamPosition accepted_;
+  EntryIndex undecided_index_ = 0;
+  std::unique_ptr<EntryWriter> chunk_writer_;
+  size_t missing_bytes_ = 0;
+};
+
+}  // namespace eagerpipe

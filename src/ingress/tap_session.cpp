@@ -1,0 +1,258 @@
+#include "ingress/tap_session.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "ingress/ingress.h"
+
+namespace eagerpipe {
+namespace {
+
+using Cause = StreamRefused::Cause;
+
+constexpr uint32_t kMinRetryDelayMs = 50;
+constexpr uint32_t kRetryJitterMs = 200;
+
+bool is_valid_name(const std::string& name) {
+  try {
+    // Serializing validates UTF-8.
+    return !name.empty() && name.size() <= kMaxNameBytes && name.find('\0') == std::string::npos &&
+           !nlohmann::json(name).dump().empty();
+  } catch (const nlohmann::json::type_error&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+TapSession::TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel,
+                       std::string permitted_tenant)
+    : ingress_(ingress), id_(id), channel_(std::move(channel)), permitted_tenant_(std::move(permitted_tenant)) {
+  channel_->set_handler(*this);
+}
+
+void TapSession::on_readable() {
+  // A waiting session keeps its position in the queue.
+  if (!is_linked()) {
+    read_items();
+  }
+}
+
+void TapSession::read_items() {
+  while (const ChannelItem* item = channel_->peek()) {
+    Outcome outcome = Outcome::kHandled;
+    try {
+      outcome = handle_item(*item);
+    } catch (const FormatError& error) {
+      outcome = reject_invalid(fmt::format("tap message of type {} is malformed: {}", item->type, error.what()));
+    }
+    if (outcome != Outcome::kHandled) {
+      return;
+    }
+    channel_->consume(item->bytes.size());
+  }
+}
+
+TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
+  if (item.type == kDataType && is_opened_) {
+    return append_data(item.bytes);
+  }
+  if (item.type == ChunkHeader::kType && is_opened_) {
+    return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()));
+  }
+  if (item.type == OpenStream::kType && stream_ == nullptr) {
+    return open_stream(decode<OpenStream>(item.bytes.get_bytes()));
+  }
+  return reject_invalid(fmt::format("tap message of type {} is unknown or out of order", item.type));
+}
+
+TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
+  if (!is_valid_name(request.tenant) || !is_valid_name(request.name)) {
+    return reject_invalid(
+        fmt::format("tenant and stream name must be 1 to {} bytes of UTF-8 without NUL", kMaxNameBytes));
+  }
+  if (request.tap_id == 0) {
+    return reject_invalid("tap_id must not be 0");
+  }
+  if (!permitted_tenant_.empty() && permitted_tenant_ != request.tenant) {
+    return reject(Cause::kAccessDenied, "the credential does not permit writing to another tenant");
+  }
+  const PartitionId partition = ingress_.get_context().map.get().get_partition(request.tenant, request.name);
+  if (!ingress_.is_primary(partition)) {
+    return wait_for_partition(partition);
+  }
+  IngressStream* latest = ingress_.find_latest_stream(request.tenant, request.name);
+  const uint32_t generation = latest == nullptr ? 0 : latest->get_log().get_record().info.generation;
+  if (latest != nullptr && (request.generation == kLatestGeneration || request.generation == generation)) {
+    return resume_stream(request, *latest);
+  }
+  if (latest != nullptr && request.generation < generation) {
+    return reject(Cause::kSuperseded, fmt::format("another tap has opened generation {}", generation));
+  }
+  if (request.is_reconnect) {
+    return reject(Cause::kDataLost, fmt::format("ingress partition {} no longer has the stream", partition));
+  }
+  if (latest != nullptr && request.generation != generation + 1) {
+    return reject_invalid(fmt::format("generation {} does not follow generation {}", request.generation, generation));
+  }
+  return create_stream(request, partition, latest);
+}
+
+TapSession::Outcome TapSession::wait_for_partition(PartitionId partition) {
+  const PartitionInfo& info = ingress_.get_context().map.get().ingress_partitions[partition];
+  if (info.state == PartitionState::kLost) {
+    return reject(Cause::kDataLost, fmt::format("ingress partition {} has lost both copies", partition));
+  }
+  if (info.get_primary() != ingress_.get_context().id) {
+    close();
+    return Outcome::kDestroyed;
+  }
+  ingress_.retry_when_acquired(*this);
+  return Outcome::kWaiting;
+}
+
+TapSession::Outcome TapSession::create_stream(const OpenStream& request, PartitionId partition,
+                                              IngressStream* previous) {
+  if (const std::string_view reason = ingress_.get_admission().check_new_stream(request.tenant); !reason.empty()) {
+    return reply_busy(0, reason);
+  }
+  if (!ingress_.get_log().is_writable(partition)) {
+    return wait_until_writable();
+  }
+  const ShardContext& context = ingress_.get_context();
+  stream_ = ingress_.create_stream(
+      partition,
+      {.info = {request.tenant, request.name, request.generation == kLatestGeneration ? 0 : request.generation},
+       .tap_id = request.tap_id,
+       .session = request.session,
+       .first_pipeline_version = context.map.get().pipelines.back().version,
+       .creation_time_s = context.loop.get_wall_time_s()});
+  if (stream_ == nullptr) {
+    return reply_busy(0, kLogFullReason);
+  }
+  stream_->set_tap(this);
+  if (previous != nullptr) {
+    previous->close();
+  }
+  return Outcome::kHandled;
+}
+
+TapSession::Outcome TapSession::resume_stream(const OpenStream& request, IngressStream& stream) {
+  StreamRecord record = stream.get_log().get_record();
+  if (record.tap_id != request.tap_id && request.is_reconnect) {
+    return reject(Cause::kSuperseded,
+                  record.tap_id == 0 ? "the stream was closed" : "another tap has opened the stream");
+  }
+  if (record.tap_id == request.tap_id && request.session <= record.session) {
+    return reject(Cause::kSuperseded, "a newer connection has opened the stream");
+  }
+  if (!ingress_.get_log().is_writable(stream.get_log().get_partition())) {
+    return wait_until_writable();
+  }
+  // A tap that finds the stream closed sends nothing, and must not displace the tap that awaits the last
+  // acknowledgment.
+  if (record.tap_id == request.tap_id || !stream.get_log().get_appended_position().is_closed) {
+    record.tap_id = request.tap_id;
+    record.session = request.session;
+  }
+  if (!stream.get_log().append_record(record)) {
+    return reply_busy(0, kLogFullReason);
+  }
+  stream_ = &stream;
+  stream.set_tap(this);
+  return Outcome::kHandled;
+}
+
+void TapSession::handle_commit() {
+  const StreamLog& log = stream_->get_log();
+  const StreamPosition& position = log.get_accepted_position();
+  if (!is_opened_ && log.is_committed()) {
+    is_opened_ = true;
+    channel_->reply(StreamOpened{log.get_record().info.generation, position});
+  } else if (is_opened_ && position.next_sequence > acknowledged_count_) {
+    channel_->reply(ChunksAccepted{position.next_sequence});
+  }
+  acknowledged_count_ = position.next_sequence;
+}
+
+TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header) {
+  const ChunkInfo& chunk = header.chunk;
+  stream_->abandon_chunk();
+  const StreamPosition& position = stream_->get_log().get_appended_position();
+  if (is_discarding_ && chunk.sequence > position.next_sequence) {
+    return Outcome::kHandled;
+  }
+  if (position.is_closed || chunk.is_quarantined) {
+    return reject_invalid(position.is_closed ? "the stream is closed" : "a tap must not set is_quarantined");
+  }
+  if (chunk.sequence != position.next_sequence || chunk.offset != position.byte_count) {
+    return reject_invalid(fmt::format("chunk {} at offset {} is not the next, which is chunk {} at offset {}",
+                                      chunk.sequence, chunk.offset, position.next_sequence, position.byte_count));
+  }
+  ReplicatedLog& log = ingress_.get_log();
+  if (const uint64_t max_bytes = std::min<uint64_t>(kMaxChunkBytes, log.get_capacity_bytes());
+      chunk.byte_count > max_bytes) {
+    return reject_invalid(fmt::format("a chunk of {} bytes exceeds the limit of {} bytes{}", chunk.byte_count,
+                                      max_bytes, max_bytes < kMaxChunkBytes ? " that log.limit_bytes sets" : ""));
+  }
+  const bool is_writable = log.is_writable(stream_->get_log().get_partition());
+  if (const std::string_view reason = ingress_.get_admission().check_chunk(*stream_, is_writable); !reason.empty()) {
+    return reply_busy(chunk.sequence, reason);
+  }
+  if (!is_writable) {
+    return wait_until_writable();
+  }
+  if (!stream_->begin_chunk(header)) {
+    return reply_busy(chunk.sequence, kLogFullReason);
+  }
+  is_discarding_ = false;
+  ++ingress_.get_counters().chunk_count;
+  return Outcome::kHandled;
+}
+
+TapSession::Outcome TapSession::append_data(const Slice& data) {
+  if (is_discarding_) {
+    return Outcome::kHandled;
+  }
+  if (data.size() > stream_->get_log().get_missing_bytes()) {
+    return reject_invalid("the data exceeds the byte_count of its chunk header");
+  }
+  if (!ingress_.get_log().is_writable(stream_->get_log().get_partition())) {
+    return wait_until_writable();
+  }
+  stream_->append_fragment(data);
+  ingress_.get_counters().received_bytes += data.size();
+  return Outcome::kHandled;
+}
+
+TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view reason) {
+  const auto jitter_ms = static_cast<uint32_t>(ingress_.get_context().loop.generate_random() % kRetryJitterMs);
+  channel_->reply(Busy{sequence, kMinRetryDelayMs + jitter_ms, std::string(reason)});
+  ++ingress_.get_counters().busy_reply_count;
+  is_discarding_ = true;
+  return Outcome::kHandled;
+}
+
+TapSession::Outcome TapSession::wait_until_writable() {
+  ingress_.retry_when_writable(*this);
+  return Outcome::kWaiting;
+}
+
+TapSession::Outcome TapSession::reject(Cause cause, const std::string& message) {
+  refuse(cause, message);
+  return Outcome::kDestroyed;
+}
+
+void TapSession::refuse(Cause cause, const std::string& message) {
+  channel_->reply(StreamRefused{cause, message});
+  close();
+}
+
+void TapSession::close() {
+  if (stream_ != nullptr) {
+    stream_->set_tap(nullptr);
+  }
+  ingress_.remove_session(id_);
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/containers.h"
+#include "protocol/tap_messages.h"
+#include "transport/link.h"
+
+namespace eagerpipe {
+
+class Ingress;
+class IngressStream;
+
+/// One channel from a tap: validates what it sends, passes it to the stream, and replies.
+class TapSession final : public WaitListHook<>, ReceiverHandler {
+ public:
+  TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel, std::string permitted_tenant);
+
+  /// Handles the queued items. May destroy this session.
+  void read_items();
+  /// Called when an entry of the stream has committed.
+  void handle_commit();
+
+  // These destroy this session.
+  /// The tap does not retry.
+  void refuse(StreamRefused::Cause cause, const std::string& message);
+  /// The tap opens the stream again.
+  void close();
+
+ private:
+  enum class Outcome : uint8_t { kHandled, kWaiting, kDestroyed };
+
+  void on_readable() override;
+  void on_receiver_closed(bool /*is_link_lost*/) override { close(); }
+
+  Outcome handle_item(const ChannelItem& item);
+  Outcome open_stream(const OpenStream& request);
+  Outcome wait_for_partition(PartitionId partition);
+  Outcome create_stream(const OpenStream& request, PartitionId partition, IngressStream* previous);
+  Outcome resume_stream(const OpenStream& request, IngressStream& stream);
+  Outcome begin_chunk(const ChunkHeader& header);
+  Outcome append_data(const Slice& data);
+  Outcome reply_busy(uint64_t sequence, std::string_view reason);
+  Outcome wait_until_writable();
+  Outcome reject(StreamRefused::Cause cause, const std::string& message);
+  Outcome reject_invalid(const std::string& message) { return reject(StreamRefused::Cause::kInvalidRequest, message); }
+
+  Ingress& ingress_;
+  uint64_t id_;
+  std::unique_ptr<ChannelReceiver> channel_;
+  /// Empty for any.
+  std::string permitted_tenant_;
+  IngressStream* stream_ = nullptr;
+  bool is_opened_ = false;
+  /// From a busy reply until the refused chunk is sent again.
+  bool is_discarding_ = false;
+  uint64_t acknowledged_count_ = 0;
+};
+
+}  // namespace eagerpipe

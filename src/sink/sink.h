@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "routing/link_cache.h"
+#include "sink/sink_route.h"
+#include "sink/subscription.h"
+
+namespace eagerpipe {
+
+/// One shard of a sink node: owns the partitions that it leads, their routes, and the consumers' subscriptions.
+class Sink final : public Role, LogHandler {
+ public:
+  Sink(const ShardContext& context, ReplicatedLog& log, const SinkSettings& settings);
+
+  nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) override;
+
+  const ShardContext& get_context() const { return context_; }
+  ReplicatedLog& get_log() { return log_; }
+  /// Null unless this shard is the primary.
+  ResultPartition* find_partition(PartitionId id) { return id < partitions_.size() ? partitions_[id].get() : nullptr; }
+  Link* request_ingress_link(ShardId shard) { return ingress_links_.request_link(shard); }
+
+  // Each of these leads to SinkRoute::advance.
+  void retry_when_writable(SinkRoute& route) { unwritable_routes_.push(route); }
+  void retry_later(SinkRoute& route) { waiting_routes_.push(route); }
+  void report_later(SinkRoute& route);
+
+  void remove(SinkRoute& route) { routes_.erase(route.get_id()); }
+  void remove_subscription(uint64_t id) { subscriptions_.erase(id); }
+
+ private:
+  void on_partition_acquired(PartitionId id) override;
+  void on_partition_lost(PartitionId id) override;
+  void on_committed(PartitionId id, const EntryView& entry) override;
+  void on_log_writable() override;
+
+  void run_maintenance();
+
+  ShardContext context_;
+  ReplicatedLog& log_;
+  SinkSettings settings_;
+  std::vector<std::unique_ptr<ResultPartition>> partitions_;
+  size_t next_released_partition_ = 0;
+  uint64_t result_count_ = 0;
+  uint64_t result_bytes_ = 0;
+
+  Task retry_task_;
+  LinkCache ingress_links_;
+  AcceptedLinks route_links_;
+  WaitList<SinkRoute> unwritable_routes_;
+  WaitList<SinkRoute> waiting_routes_;
+  WaitList<SinkRoute> reporting_routes_;
+  uint64_t next_id_ = 0;
+  std::map<uint64_t, std::unique_ptr<SinkRoute>> routes_;
+  std::map<uint64_t, std::unique_ptr<Subscription>> subscriptions_;
+
+  MapView::Subscription map_subscription_;
+  Timer report_timer_;
+  Timer maintenance_timer_;
+};
+
+}  // namespace eagerpipe

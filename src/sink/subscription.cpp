@@ -1,0 +1,273 @@
+#include "sink/subscription.h"
+
+#include <algorithm>
+
+#include "sink/sink.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kMaxReadAheadBytes = 512U << 10;
+/// What a result's header takes from the channel's credit, at most.
+constexpr size_t kHeaderBytes = 128;
+/// Bounds the results that a stream filter skips in one iteration.
+constexpr size_t kMaxStepCount = 4096;
+constexpr size_t kMaxListSize = 1024;
+
+}  // namespace
+
+Subscription::Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link)
+    : sink_(sink), id_(id), link_(std::move(link)), task_(sink.get_context().loop, [this] { send_output(); }) {
+  link_->set_handler(*this);
+}
+
+void Subscription::on_message(MessageType type, ByteView body) {
+  if (type == Subscribe::kType && channel_ == nullptr) {
+    subscribe(decode<Subscribe>(body));
+  } else if (type == ReadPartitions::kType && channel_ != nullptr) {
+    std::ranges::for_each(decode<ReadPartitions>(body).cursors, [this](const auto& cursor) { start_reading(cursor); });
+  } else if (type == CommitCursors::kType && request_.consumer_id != 0) {
+    std::ranges::for_each(decode<CommitCursors>(body).cursors, [this](const auto& cursor) { commit_cursor(cursor); });
+  } else {
+    throw FormatError("consumer message of type " + std::to_string(type) + " is unknown or out of order");
+  }
+}
+
+void Subscription::subscribe(Subscribe request) {
+  const std::string& tenant = link_->get_peer().tenant;
+  if (!tenant.empty() && !request.tenant.empty() && request.tenant != tenant) {
+    refuse("the credential does not permit reading another tenant");
+    return;
+  }
+  request_ = std::move(request);
+  request_.tenant = tenant.empty() ? request_.tenant : tenant;
+  if (const std::string error = check_consumer(); !error.empty()) {
+    refuse(error);
+    return;
+  }
+  channel_ = link_->open_channel(id_, *this);
+}
+
+std::string Subscription::check_consumer() const {
+  const ClusterMap& map = sink_.get_context().map.get();
+  // A consumer that is newer than this shard's map is checked later, and cannot commit until then.
+  if (request_.consumer_id == 0 || request_.consumer_id > map.version) {
+    return {};
+  }
+  const auto consumer = std::ranges::find(map.consumers, request_.consumer_id, &ConsumerInfo::id);
+  const std::string& tenant = link_->get_peer().tenant;
+  if (consumer == map.consumers.end() || (!tenant.empty() && consumer->tenant != tenant)) {
+    return "consumer " + std::to_string(request_.consumer_id) + " does not exist";
+  }
+  return {};
+}
+
+void Subscription::refuse(const std::string& message) {
+  link_->send(SubscriptionRefused{message});
+  sink_.remove_subscription(id_);
+}
+
+void Subscription::run_maintenance() {
+  if (const std::string error = check_consumer(); !error.empty()) {
+    refuse(error);
+    return;
+  }
+  for (auto& [partition, cursor] : pending_cursors_) {
+    append_cursor(partition, cursor);
+  }
+}
+
+void Subscription::start_reading(const PartitionCursor& cursor) {
+  const ResultPartition* partition = sink_.find_partition(cursor.partition);
+  if (partition == nullptr) {
+    unavailable_partitions_.push_back(cursor.partition);
+    task_.schedule();
+    return;
+  }
+  // A repeated request must not send a result twice.
+  Reader& reader = readers_[cursor.partition];
+  reader.position = std::max({reader.position, cursor.index, partition->get_cursor(request_.consumer_id)});
+  reader.catch_up_index = partition->get_committed_index();
+  handle_new_result(cursor.partition);
+}
+
+void Subscription::commit_cursor(const PartitionCursor& cursor) {
+  const ResultPartition* partition = sink_.find_partition(cursor.partition);
+  if (partition == nullptr) {
+    unavailable_partitions_.push_back(cursor.partition);
+  } else if (cursor.index > partition->get_committed_index()) {
+    throw FormatError("cursor " + std::to_string(cursor.index) + " is beyond the end of its partition");
+  } else if (cursor.index <= partition->get_cursor(request_.consumer_id)) {
+    committed_cursors_.cursors.push_back(cursor);
+  } else if (PendingCursor& pending = pending_cursors_[cursor.partition]; cursor.index > pending.index) {
+    pending = {.index = cursor.index};
+    append_cursor(cursor.partition, pending);
+  }
+  task_.schedule();
+}
+
+void Subscription::append_cursor(PartitionId partition, PendingCursor& cursor) {
+  if (!cursor.is_appended && request_.consumer_id <= sink_.get_context().map.get().version &&
+      check_consumer().empty()) {
+    cursor.is_appended = sink_.find_partition(partition)->append_cursor(request_.consumer_id, cursor.index);
+  }
+}
+
+void Subscription::handle_cursor_commit(PartitionId partition, uint64_t consumer_id) {
+  const auto pending = pending_cursors_.find(partition);
+  if (consumer_id == request_.consumer_id && pending != pending_cursors_.end()) {
+    const EntryIndex index = sink_.find_partition(partition)->get_cursor(consumer_id);
+    committed_cursors_.cursors.push_back({partition, std::min(index, pending->second.index)});
+    if (index >= pending->second.index) {
+      pending_cursors_.erase(pending);
+    }
+    task_.schedule();
+  }
+}
+
+void Subscription::handle_new_result(PartitionId partition) {
+  if (const auto reader = readers_.find(partition); reader != readers_.end() && !reader->second.is_queued) {
+    reader->second.is_queued = true;
+    ready_partitions_.push_back(partition);
+    task_.schedule();
+  }
+}
+
+void Subscription::drop_partition(PartitionId partition) {
+  if (readers_.erase(partition) + pending_cursors_.erase(partition) == 0) {
+    return;
+  }
+  const auto dropped = std::ranges::remove_if(transfers_, [&](const std::unique_ptr<Transfer>& transfer) {
+    const bool is_dropped = transfer->header.cursor.partition == partition;
+    transfer_bytes_ -= is_dropped ? transfer->header.byte_count - transfer->read_offset + transfer->bytes.size() : 0;
+    return is_dropped;
+  });
+  transfers_.erase(dropped.begin(), dropped.end());
+  std::erase(caught_up_partitions_, partition);
+  unavailable_partitions_.push_back(partition);
+  task_.schedule();
+}
+
+void Subscription::send_output() {
+  for (auto& cursors = committed_cursors_.cursors; !cursors.empty();) {
+    const auto first = cursors.end() - static_cast<ptrdiff_t>(std::min(cursors.size(), kMaxListSize));
+    link_->send(CursorsCommitted{{first, cursors.end()}});
+    cursors.erase(first, cursors.end());
+  }
+  send_transfers();
+  // Notices may not overtake or interrupt a result, so reading pauses until they are sent.
+  if (caught_up_partitions_.empty() && unavailable_partitions_.empty()) {
+    start_transfers();
+  }
+  if (transfers_.empty()) {
+    send_partition_list<PartitionsCaughtUp>(caught_up_partitions_);
+    send_partition_list<PartitionsUnavailable>(unavailable_partitions_);
+  }
+}
+
+template <class Message>
+void Subscription::send_partition_list(std::vector<PartitionId>& partitions) {
+  while (!partitions.empty() && channel_->get_writable_bytes() > 0) {
+    const auto first = partitions.end() - static_cast<ptrdiff_t>(std::min(partitions.size(), kMaxListSize));
+    channel_->send(Message{{first, partitions.end()}});
+    partitions.erase(first, partitions.end());
+    task_.schedule();
+  }
+}
+
+void Subscription::send_transfers() {
+  for (; !transfers_.empty() && transfers_.front()->read == nullptr; transfers_.pop_front()) {
+    Transfer& transfer = *transfers_.front();
+    if (!std::exchange(transfer.is_header_sent, true)) {
+      channel_->send(transfer.header);
+    }
+    if (!transfer.bytes.empty()) {
+      transfer_bytes_ -= transfer.bytes.size();
+      channel_->send_data(std::exchange(transfer.bytes, {}));
+    }
+    if (transfer.read_offset < transfer.header.byte_count) {
+      // Only the last transfer can exceed the credit that start_transfers saw. The others must not wait for the output
+      // reserve, which those behind them may fill.
+      const size_t max_size = transfers_.size() > 1 ? kMaxReadAheadBytes : channel_->get_writable_bytes();
+      if (max_size > 0) {
+        start_read(transfer, max_size);
+      }
+      return;
+    }
+  }
+}
+
+void Subscription::start_transfers() {
+  if (ready_partitions_.empty()) {
+    return;
+  }
+  const size_t budget_bytes = std::min(channel_->get_writable_bytes(), kMaxReadAheadBytes);
+  for (size_t step = 0; !ready_partitions_.empty(); ++step) {
+    const size_t used_bytes = transfer_bytes_ + transfers_.size() * kHeaderBytes;
+    if (used_bytes >= budget_bytes) {
+      return;
+    }
+    if (step == kMaxStepCount) {
+      task_.schedule();
+      return;
+    }
+    const PartitionId partition = ready_partitions_.front();
+    ready_partitions_.pop_front();
+    const auto position = readers_.find(partition);
+    if (position == readers_.end()) {
+      continue;
+    }
+    Reader& reader = position->second;
+    const ResultRecord* result = sink_.find_partition(partition)->find_next_result(request_.tenant, reader.position);
+    if (reader.catch_up_index && (result == nullptr || result->index > *reader.catch_up_index)) {
+      reader.catch_up_index.reset();
+      caught_up_partitions_.push_back(partition);
+    }
+    reader.is_queued = result != nullptr;
+    if (result == nullptr) {
+      continue;
+    }
+    ready_partitions_.push_back(partition);
+    reader.position = result->index;
+    if (request_.stream_name.empty() || request_.stream_name == result->stream->info.name) {
+      transfers_.push_back(std::make_unique<Transfer>(ResultHeader{
+          {partition, result->index}, result->stream->info, result->sequence, result->is_last, result->byte_count}));
+      transfer_bytes_ += result->byte_count;
+      start_read(*transfers_.back(), budget_bytes - used_bytes);
+    }
+  }
+}
+
+void Subscription::start_read(Transfer& transfer, size_t max_size) {
+  if (transfer.header.byte_count == 0) {
+    task_.schedule();
+    return;
+  }
+  const PartitionCursor cursor = transfer.header.cursor;
+  const auto handle_bytes = [this, &transfer](const Slice& bytes) {
+    if (bytes.empty()) {
+      drop_partition(transfer.header.cursor.partition);
+      return;
+    }
+    transfer.read_offset += bytes.size();
+    // The read reserve must stay free for the transfers before this one.
+    transfer.bytes = sink_.get_context().pool.retain(Reserve::kOutput, bytes);
+    task_.schedule();
+    transfer.read.reset();
+  };
+  transfer.read = sink_.get_log().read(cursor.partition, cursor.index, transfer.read_offset, max_size, handle_bytes);
+}
+
+void Subscription::on_reply(MessageType type, ByteView /*body*/) {
+  throw FormatError("consumer reply of type " + std::to_string(type) + " is unknown");
+}
+
+void Subscription::on_link_closed(const LinkError& /*error*/) {
+  sink_.remove_subscription(id_);
+}
+
+void Subscription::on_sender_closed(bool /*is_link_lost*/) {
+  sink_.remove_subscription(id_);
+}
+
+}  // namespace eagerpipe

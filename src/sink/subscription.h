@@ -1,0 +1,94 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/containers.h"
+#include "protocol/consumer_messages.h"
+#include "sink/result_partition.h"
+
+namespace eagerpipe {
+
+class Sink;
+
+/// One consumer's link to this shard: sends it committed results, round robin over its partitions, and logs its
+/// cursors. It reads only what its channel can take, so a paused consumer holds no memory of others (I3).
+class Subscription final : LinkHandler, SenderHandler {
+ public:
+  Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link);
+
+  void handle_new_result(PartitionId partition);
+  void handle_cursor_commit(PartitionId partition, uint64_t consumer_id);
+  /// Stops reading `partition`, and tells the consumer if it was reading or committing it.
+  void drop_partition(PartitionId partition);
+  /// Retries the cursors that the log could not take, and ends the subscription of a deleted consumer.
+  void run_maintenance();
+
+ private:
+  struct Reader {
+    EntryIndex position = 0;
+    /// The committed index when reading began, until the consumer is told that it has caught up.
+    std::optional<EntryIndex> catch_up_index;
+    bool is_queued = false;
+  };
+
+  /// A result that is being read. Those behind the first are read ahead, and wait in `bytes`.
+  struct Transfer {
+    ResultHeader header;
+    uint64_t read_offset = 0;
+    bool is_header_sent = false;
+    Slice bytes;
+    std::unique_ptr<PendingRead> read;
+  };
+
+  struct PendingCursor {
+    EntryIndex index = 0;
+    bool is_appended = false;
+  };
+
+  void on_message(MessageType type, ByteView body) override;
+  void on_link_closed(const LinkError& error) override;
+  void on_writable() override { task_.schedule(); }
+  void on_reply(MessageType type, ByteView body) override;
+  void on_sender_closed(bool is_link_lost) override;
+
+  void subscribe(Subscribe request);
+  void refuse(const std::string& message);
+  /// Returns why the map does not permit the subscription, or nothing.
+  std::string check_consumer() const;
+  void start_reading(const PartitionCursor& cursor);
+  void commit_cursor(const PartitionCursor& cursor);
+  void append_cursor(PartitionId partition, PendingCursor& cursor);
+
+  void send_output();
+  void send_transfers();
+  void start_transfers();
+  void start_read(Transfer& transfer, size_t max_size);
+  template <class Message>
+  void send_partition_list(std::vector<PartitionId>& partitions);
+
+  Sink& sink_;
+  uint64_t id_;
+  std::unique_ptr<Link> link_;
+  std::unique_ptr<ChannelSender> channel_;
+  Subscribe request_;
+
+  absl::flat_hash_map<PartitionId, Reader> readers_;
+  Fifo<PartitionId> ready_partitions_;
+  Fifo<std::unique_ptr<Transfer>> transfers_;
+  /// The bytes of transfers_ that are not sent yet.
+  uint64_t transfer_bytes_ = 0;
+  /// Sent when transfers_ has drained.
+  std::vector<PartitionId> caught_up_partitions_;
+  std::vector<PartitionId> unavailable_partitions_;
+
+  std::map<PartitionId, PendingCursor> pending_cursors_;
+  CursorsCommitted committed_cursors_;
+  Task task_;
+};
+
+}  // namespace eagerpipe
