@@ -149,12 +149,8 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
   if (!ingress_.get_log().is_writable(stream.get_log().get_partition())) {
     return wait_until_writable();
   }
-  // A tap that finds the stream closed sends nothing, and must not displace the tap that awaits the last
-  // acknowledgment.
-  if (record.tap_id == request.tap_id || !stream.get_log().get_appended_position().is_closed) {
-    record.tap_id = request.tap_id;
-    record.session = request.session;
-  }
+  record.tap_id = request.tap_id;
+  record.session = request.session;
   if (!stream.get_log().append_record(record)) {
     return reply_busy(0, kLogFullReason);
   }
