@@ -1,0 +1,1 @@
+eagerpipe_add_library(sandbox eagerpipe_base)
