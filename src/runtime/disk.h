@@ -39,10 +39,11 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
-  // These four block, so they are for start-up only. They throw Error.
+  // These five block, so they are for start-up only. They throw Error.
 
   /// In increasing order. What the files contain is durable when this returns.
   virtual std::vector<FileId> list_files() = 0;
+  virtual uint64_t get_file_size(FileId file) = 0;
   /// Returns up to `max_size` leading bytes. A part that cannot be read is zero.
   virtual Bytes load_file(FileId file, size_t max_size) = 0;
   /// Creates `file` with `size` zero bytes, all written.

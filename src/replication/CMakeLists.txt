@@ -1,0 +1,1 @@
+eagerpipe_add_library(replication eagerpipe_routing eagerpipe_storage eagerpipe_transport)

@@ -1,0 +1,152 @@
+#include "replication/entry_channel.h"
+
+#include <algorithm>
+
+namespace eagerpipe::replication {
+namespace {
+
+/// Stands for an entry's messages in the flow control of reads, and so bounds the entries in flight.
+constexpr size_t kEntryOverheadBytes = 256;
+
+}  // namespace
+
+EntryChannel::EntryChannel(TransferContext& context, Link& link, TrafficClass traffic_class, bool is_backfill,
+                           std::function<void()> on_closed)
+    : context_(context),
+      is_backfill_(is_backfill),
+      on_closed_(std::move(on_closed)),
+      sender_(link.open_channel(context.next_writer++, *this)) {
+  sender_->set_traffic_class(traffic_class);
+}
+
+EntryChannel::~EntryChannel() {
+  context_.in_flight_bytes -= in_flight_bytes_;
+}
+
+WriterId EntryChannel::open_writer(uint32_t reserve_bytes, bool may_use_reserve) {
+  const WriterId writer = context_.next_writer++;
+  select_writer({writer, reserve_bytes, true, may_use_reserve});
+  return writer;
+}
+
+void EntryChannel::reserve_space(WriterId writer, uint32_t size, bool may_use_reserve) {
+  select_writer({writer, size, false, may_use_reserve});
+}
+
+void EntryChannel::send_data(WriterId writer, const Slice& data) {
+  if (writer != selected_writer_) {
+    select_writer({.writer = writer});
+  }
+  sender_->send_data(data);
+}
+
+void EntryChannel::send_entry(const std::shared_ptr<Session>& session, EntryPointer entry, WriterId writer) {
+  if (writer != 0 && session->queued_count == 0) {
+    send_finish(*session, *entry, writer);
+    return;
+  }
+  const uint32_t sent_bytes = writer != 0 ? entry->fields.payload_bytes : 0;
+  transfers_.push_back({session, std::move(entry), writer, sent_bytes});
+  session->queued_count += is_backfill_ ? 0 : 1;
+  context_.on_progress();
+}
+
+void EntryChannel::run_transfers(absl::FunctionRef<bool(uint64_t)> may_start) {
+  send_completed_reads();
+  // Bytes are read only if they can be sent on arrival, so a follower that is blocked holds none of the read reserve.
+  const size_t shared_limit_bytes = std::min(context_.pool.get_share_bytes(Reserve::kLogRead) / 2,
+                                             context_.pool.get_available_bytes(Reserve::kOutput));
+  while (requested_count_ < transfers_.size() &&
+         sender_->get_writable_bytes() > in_flight_bytes_ + requested_count_ * kEntryOverheadBytes &&
+         context_.in_flight_bytes <= shared_limit_bytes) {
+    Transfer& transfer = transfers_[requested_count_];
+    if (!transfer.needs_read()) {
+      ++requested_count_;
+      send_completed_reads();
+    } else if (!start_read(transfer, may_start)) {
+      break;
+    }
+  }
+}
+
+void EntryChannel::select_writer(const SelectWriter& message) {
+  sender_->send(message);
+  selected_writer_ = message.writer;
+  sent_charge_bytes_ += get_charge(message);
+}
+
+void EntryChannel::send_finish(const Session& session, const Entry& entry, WriterId writer) {
+  message_.clear();
+  append_bytes(message_, view_struct(FinishEntry{writer, session.id}));
+  append_bytes(message_, view_struct(entry.fields));
+  append_bytes(message_, entry.tail);
+  sender_->send_message(FinishEntry::kType, message_);
+}
+
+bool EntryChannel::start_read(Transfer& transfer, absl::FunctionRef<bool(uint64_t)> may_start) {
+  const Entry& entry = *transfer.entry;
+  if (transfer.requested_bytes == 0 &&
+      !may_start(kEntryReservationBytes + get_payload_charge(entry.fields.payload_bytes))) {
+    return false;
+  }
+  Read& read = reads_.emplace_back();
+  read.size = std::ranges::lower_bound(entry.extents, transfer.requested_bytes, {}, &Extent::payload_offset)->size;
+  read.request.emplace(context_.store.get_reader(), transfer.entry, transfer.requested_bytes, read.size,
+                       [this, &read](Slice data) {
+                         read.data = std::move(data);
+                         context_.on_progress();
+                       });
+  transfer.requested_bytes += read.size;
+  ++transfer.pending_read_count;
+  in_flight_bytes_ += read.size;
+  context_.in_flight_bytes += read.size;
+  return true;
+}
+
+void EntryChannel::send_completed_reads() {
+  while (!transfers_.empty()) {
+    Transfer& transfer = transfers_.front();
+    if (transfer.pending_read_count == 0 && requested_count_ > 0) {
+      complete_transfer(transfer);
+      transfers_.pop_front();
+      --requested_count_;
+      continue;
+    }
+    if (transfer.pending_read_count == 0 || !reads_.front().data) {
+      return;
+    }
+    const Read& read = reads_.front();
+    if (!transfer.is_obsolete()) {
+      if (transfer.writer == 0) {
+        transfer.writer = open_writer(transfer.entry->fields.payload_bytes, transfer.entry->fields.release_count > 0);
+      }
+      send_data(transfer.writer, *read.data);
+    }
+    --transfer.pending_read_count;
+    in_flight_bytes_ -= read.size;
+    context_.in_flight_bytes -= read.size;
+    reads_.pop_front();
+  }
+}
+
+void EntryChannel::complete_transfer(const Transfer& transfer) {
+  Session& session = *transfer.session;
+  session.queued_count -= is_backfill_ ? 0 : 1;
+  if (transfer.is_obsolete()) {
+    if (transfer.writer != 0) {
+      abandon_writer(transfer.writer);
+    }
+    if (transfer.entry && transfer.entry->is_live) {
+      // No later entry may be sent past a corrupt one of the tail, because acknowledgments are cumulative.
+      (is_backfill_ ? session.has_backfill_failed : session.has_ended) = true;
+    }
+  } else if (transfer.entry) {
+    const bool may_use_reserve = transfer.entry->fields.release_count > 0;
+    send_finish(session, *transfer.entry, transfer.writer != 0 ? transfer.writer : open_writer(0, may_use_reserve));
+  } else if (!session.has_backfill_failed) {
+    const EntryIndex committed_index = context_.store.get_partition(session.partition).header.committed_index;
+    sender_->send(BackfillEnd{{session.partition, session.id, committed_index}});
+  }
+}
+
+}  // namespace eagerpipe::replication

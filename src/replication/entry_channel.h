@@ -1,0 +1,111 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "replication/messages.h"
+#include "storage/log_store.h"
+
+namespace eagerpipe::replication {
+
+/// The primary's side of a session.
+struct Session {
+  SessionId id = 0;
+  PartitionId partition = 0;
+  EntryIndex manifest_committed_index = 0;
+  EntryIndex manifest_last_index = 0;
+  /// The follower has answered the manifest.
+  bool is_streaming = false;
+  /// Queued transfers of an ended session are skipped.
+  bool has_ended = false;
+  /// An entry to backfill is corrupt here, so the follower must not be told that it has everything.
+  bool has_backfill_failed = false;
+  /// Null until the follower has the whole uncommitted tail.
+  std::optional<EntryIndex> acknowledged_index;
+  bool is_complete = false;
+  /// Transfers on the live channel. Later entries queue behind them, to keep the index order.
+  size_t queued_count = 0;
+  bool is_commit_queued = false;
+};
+
+/// What all of a primary's channels share.
+struct TransferContext {
+  LogStore& store;
+  BufferPool& pool;
+  /// Runs when a channel may be able to send or read more.
+  std::function<void()> on_progress;
+  WriterId next_writer = 1;
+  /// Read for transfers but not yet sent.
+  size_t in_flight_bytes = 0;
+};
+
+/// One channel to a follower. It carries payloads as they arrive, and transfers stored entries from the disk.
+class EntryChannel final : private SenderHandler {
+ public:
+  EntryChannel(TransferContext& context, Link& link, TrafficClass traffic_class, bool is_backfill,
+               std::function<void()> on_closed);
+  ~EntryChannel() override;
+
+  bool is_writable() { return sender_->get_writable_bytes() > 0; }
+  /// The total charge of the SelectWriter messages sent.
+  uint64_t get_sent_charge_bytes() const { return sent_charge_bytes_; }
+
+  WriterId open_writer(uint32_t reserve_bytes, bool may_use_reserve);
+  void reserve_space(WriterId writer, uint32_t size, bool may_use_reserve);
+  void send_data(WriterId writer, const Slice& data);
+  void abandon_writer(WriterId writer) { sender_->send(AbandonWriter{writer}); }
+  /// Sends `entry` after the session's earlier transfers. `writer` has sent its payload, or is 0 to read it from disk.
+  void send_entry(const std::shared_ptr<Session>& session, EntryPointer entry, WriterId writer);
+  void send_backfill_end(const std::shared_ptr<Session>& session) { transfers_.push_back({.session = session}); }
+
+  /// Continues the transfers. `may_start` says whether the follower has room for an entry with that charge.
+  void run_transfers(absl::FunctionRef<bool(uint64_t)> may_start);
+
+ private:
+  struct Transfer {
+    std::shared_ptr<Session> session;
+    /// Null for the end of a backfill.
+    EntryPointer entry;
+    WriterId writer = 0;
+    /// Of the payload: sent, or being read.
+    uint32_t requested_bytes = 0;
+    size_t pending_read_count = 0;
+
+    bool is_obsolete() const { return session->has_ended || (entry && (!entry->is_live || entry->is_corrupt)); }
+    bool needs_read() const { return entry && !is_obsolete() && requested_bytes < entry->fields.payload_bytes; }
+  };
+
+  struct Read {
+    size_t size = 0;
+    std::optional<PayloadRead> request;
+    std::optional<Slice> data;
+  };
+
+  void on_writable() override { context_.on_progress(); }
+  void on_reply(MessageType /*type*/, ByteView /*body*/) override { throw FormatError("unexpected reply"); }
+  void on_sender_closed(bool /*is_link_lost*/) override { on_closed_(); }
+
+  void select_writer(const SelectWriter& message);
+  void send_finish(const Session& session, const Entry& entry, WriterId writer);
+  bool start_read(Transfer& transfer, absl::FunctionRef<bool(uint64_t)> may_start);
+  void send_completed_reads();
+  void complete_transfer(const Transfer& transfer);
+
+  TransferContext& context_;
+  const bool is_backfill_;
+  const std::function<void()> on_closed_;
+  const std::unique_ptr<ChannelSender> sender_;
+  WriterId selected_writer_ = 0;
+  uint64_t sent_charge_bytes_ = 0;
+  std::deque<Transfer> transfers_;
+  /// The leading transfers that need no further read.
+  size_t requested_count_ = 0;
+  /// In the order of the transfers.
+  std::deque<Read> reads_;
+  size_t in_flight_bytes_ = 0;
+  Bytes message_;
+};
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "replication/log_shard.h"
+#include "replication/primary_link.h"
+
+namespace eagerpipe::replication {
+
+/// Keeps this shard's copies of the partitions that it follows equal to their primaries' copies. It accepts a session
+/// only from the primary of its own map's epoch, and only under the incarnation that the map lists (I6).
+class Follower final : private PrimaryLinkHandler {
+ public:
+  Follower(const ShardContext& context, LogStore& store, PartitionTable table);
+
+  void accept_link(std::unique_ptr<Link> link) { links_.emplace_back(context_.loop, store_, get_handler(), std::move(link)); }
+  /// Starts, continues or, with null, stops following the partition.
+  void apply_assignment(PartitionId partition, const PartitionInfo* assignment);
+  /// Handles the manifests that came before the map of their epoch. Call it after the assignments of a new map.
+  void retry_early_manifests();
+  void handle_disk_progress();
+  /// Tells each primary the space, if that has changed.
+  void report_space();
+  /// Returns the payload bytes received since the last call.
+  uint64_t take_received_bytes();
+
+ private:
+  struct Partition {
+    /// 0 unless this shard is a follower.
+    uint32_t epoch = 0;
+    /// The newest session of the epoch. It has ended if `link` is null.
+    SessionId session = 0;
+    PrimaryLink* link = nullptr;
+    EntryIndex manifest_committed_index = 0;
+    EntryIndex manifest_last_index = 0;
+    /// The last missing entry of the manifest's uncommitted tail, or 0 once that has arrived.
+    EntryIndex awaited_tail_index = 0;
+    /// Exists while the backfill lasts: by key, the highest end index of the releases that have committed meanwhile. An
+    /// entry can be released after it was sent and before it arrives.
+    std::unique_ptr<absl::flat_hash_map<uint64_t, EntryIndex>> backfill_releases;
+  };
+
+  struct EarlyManifest {
+    PrimaryLink* link = nullptr;
+    Manifest manifest;
+  };
+
+  void on_manifest(PrimaryLink& link, Manifest manifest) override;
+  void on_commit(PrimaryLink& link, const SessionIndex& position) override;
+  void on_entry(PrimaryLink& link, SessionId session, ByteView descriptor, PayloadWriter* writer) override;
+  void on_backfill_end(PrimaryLink& link, const SessionIndex& position) override;
+  void on_link_lost(PrimaryLink& link) override;
+
+  PrimaryLinkHandler& get_handler() { return *this; }
+  const PartitionInfo& get_assignment(PartitionId partition) const;
+  void start_session(PrimaryLink& link, const Manifest& manifest);
+  /// Null if the session has ended.
+  Partition* find_session(const PrimaryLink& link, PartitionId partition, SessionId session);
+  /// Logs and acknowledges the arrival of the whole tail, or the end of the backfill.
+  void record_progress(PartitionId partition);
+  void acknowledge(PartitionId partition);
+
+  const ShardContext context_;
+  LogStore& store_;
+  const PartitionTable table_;
+  std::vector<Partition> partitions_;
+  std::list<PrimaryLink> links_;
+  std::map<PartitionId, EarlyManifest> early_manifests_;
+  uint64_t reported_used_bytes_ = 0;
+};
+
+}  // namespace eagerpipe::replication

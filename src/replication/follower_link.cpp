@@ -1,0 +1,116 @@
+#include "replication/follower_link.h"
+
+namespace eagerpipe::replication {
+namespace {
+
+/// A follower needs commits only to free space, so they are sent in batches.
+constexpr Duration kCommitInterval = 5ms;
+
+}  // namespace
+
+FollowerLink::FollowerLink(const ShardContext& context, TransferContext& transfers, FollowerLinkHandler& handler,
+                           const Holder& follower, TrafficClass backfill_class)
+    : context_(context),
+      transfers_(transfers),
+      handler_(handler),
+      shard_(follower.shard),
+      incarnation_(follower.incarnation),
+      backfill_class_(backfill_class),
+      reachable_time_(context.loop.get_time()),
+      update_task_(context.loop, [this] { send_update(); }) {}
+
+void FollowerLink::connect() {
+  const Endpoint* endpoint = context_.map.get().find_endpoint(shard_);
+  if (is_open() || endpoint == nullptr) {
+    return;
+  }
+  link_ = context_.transport.connect(*endpoint, Service::kReplication, *this);
+  link_->send(Hello{context_.id, context_.incarnation});
+  first_writer_ = transfers_.next_writer;
+  live_channel_.emplace(transfers_, *link_, TrafficClass::kLive, false, [this] { close(); });
+}
+
+bool FollowerLink::has_space(uint64_t charge_bytes, SpaceLimit limit) const {
+  if (!space_) {
+    return true;
+  }
+  const uint64_t sent_bytes =
+      live_channel_->get_sent_charge_bytes() + (backfill_channel_ ? backfill_channel_->get_sent_charge_bytes() : 0);
+  const uint64_t unconfirmed_bytes = sent_bytes - space_->received_charge_bytes;
+  return space_->used_bytes + unconfirmed_bytes + charge_bytes <= get_space_bytes(space_->limit_bytes, limit);
+}
+
+EntryChannel& FollowerLink::get_backfill_channel() {
+  if (!backfill_channel_) {
+    backfill_channel_.emplace(transfers_, *link_, backfill_class_, true, [this] { close(); });
+  }
+  return *backfill_channel_;
+}
+
+void FollowerLink::run_transfers() {
+  // Nothing commits until the tail is sent, so only the follower may refuse it.
+  live_channel_->run_transfers([](uint64_t /*charge_bytes*/) { return true; });
+  if (backfill_channel_) {
+    backfill_channel_->run_transfers(
+        [this](uint64_t charge_bytes) { return has_space(charge_bytes, SpaceLimit::kBackfill); });
+  }
+}
+
+void FollowerLink::queue_manifest(Manifest manifest) {
+  update_.manifests.push_back(std::move(manifest));
+  update_task_.schedule();
+}
+
+void FollowerLink::queue_commit(const std::shared_ptr<Session>& session) {
+  if (!std::exchange(session->is_commit_queued, true)) {
+    committed_sessions_.push_back(session);
+  }
+}
+
+void FollowerLink::send_update() {
+  for (const auto& session : committed_sessions_) {
+    session->is_commit_queued = false;
+    if (!session->has_ended) {
+      const EntryIndex index = transfers_.store.get_partition(session->partition).header.committed_index;
+      update_.commits.push_back({session->partition, session->id, index});
+    }
+  }
+  committed_sessions_.clear();
+  if (!update_.manifests.empty() || !update_.commits.empty()) {
+    send_in_parts(*link_, PrimaryUpdate::kType, encode_temporary(update_));
+    update_time_ = context_.loop.get_time();
+  }
+  update_.manifests.clear();
+  update_.commits.clear();
+}
+
+void FollowerLink::piggyback_commits() {
+  if (context_.loop.get_time() - update_time_ >= kCommitInterval) {
+    send_update();
+  }
+}
+
+void FollowerLink::on_message(MessageType type, ByteView body) {
+  if (const auto message = assembler_.add(type, body)) {
+    if (type != FollowerUpdate::kType) {
+      throw FormatError("unexpected message type " + std::to_string(type) + " from a follower");
+    }
+    const auto update = decode<FollowerUpdate>(*message);
+    space_ = update.space;
+    handler_.on_update(update);
+  }
+}
+
+void FollowerLink::close() {
+  reachable_time_ = get_reachable_time();
+  backfill_channel_.reset();
+  live_channel_.reset();
+  link_.reset();
+  assembler_ = {};
+  space_.reset();
+  update_ = {};
+  committed_sessions_.clear();
+  handler_.on_link_lost(*this);
+}
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replication/entry_channel.h"
+#include "routing/role.h"
+
+namespace eagerpipe::replication {
+
+class FollowerLink;
+
+class FollowerLinkHandler {
+ public:
+  virtual ~FollowerLinkHandler() = default;
+  virtual void on_update(const FollowerUpdate& update) = 0;
+  /// Every session of the link has ended.
+  virtual void on_link_lost(FollowerLink& link) = 0;
+};
+
+/// A primary's link to one incarnation of one follower shard. It outlives lost connections.
+class FollowerLink final : private LinkHandler {
+ public:
+  FollowerLink(const ShardContext& context, TransferContext& transfers, FollowerLinkHandler& handler,
+               const Holder& follower, TrafficClass backfill_class);
+
+  ShardId get_shard() const { return shard_; }
+  uint64_t get_incarnation() const { return incarnation_; }
+
+  void connect();
+  bool is_open() const { return link_ != nullptr; }
+  /// The last time at which an open link had heard from the follower, or the creation time.
+  TimePoint get_reachable_time() const { return is_open() && space_ ? context_.loop.get_time() : reachable_time_; }
+  /// Whether `writer` was opened on the current connection.
+  bool has_writer(WriterId writer) const { return is_open() && writer >= first_writer_; }
+
+  /// True until the follower has reported its space.
+  bool has_space(uint64_t charge_bytes, SpaceLimit limit) const;
+  bool has_disk_failed() const { return space_ && space_->limit_bytes == 0; }
+
+  // The following need an open link.
+
+  EntryChannel& get_live_channel() { return *live_channel_; }
+  EntryChannel& get_backfill_channel();
+  void run_transfers();
+  /// Manifests are sent at the end of this iteration.
+  void queue_manifest(Manifest manifest);
+  /// The session's committed index is sent with the next send_update.
+  void queue_commit(const std::shared_ptr<Session>& session);
+  void send_update();
+  /// Lets waiting commits share a write with the data of this iteration, so that they cost the follower no wake-up.
+  void piggyback_commits();
+
+ private:
+  void on_message(MessageType type, ByteView body) override;
+  void on_link_closed(const LinkError& /*error*/) override { close(); }
+  void close();
+
+  const ShardContext context_;
+  TransferContext& transfers_;
+  FollowerLinkHandler& handler_;
+  const ShardId shard_;
+  const uint64_t incarnation_;
+  const TrafficClass backfill_class_;
+  TimePoint reachable_time_;
+
+  std::unique_ptr<Link> link_;
+  std::optional<EntryChannel> live_channel_;
+  std::optional<EntryChannel> backfill_channel_;
+  MessageAssembler assembler_;
+  WriterId first_writer_ = 0;
+  std::optional<FollowerSpace> space_;
+  PrimaryUpdate update_;
+  std::vector<std::shared_ptr<Session>> committed_sessions_;
+  TimePoint update_time_;
+  Task update_task_;
+};
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,228 @@
+#include "replication/log_shard.h"
+
+#include <algorithm>
+
+#include <nlohmann/json.hpp>
+
+#include "replication/follower.h"
+#include "replication/primary.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr Duration kRateInterval = 1s;
+
+class EntryRead final : public PendingRead {
+ public:
+  EntryRead(PayloadReader& reader, EntryPointer entry, uint64_t offset, size_t max_size, PayloadRead::Handler handler)
+      : read_(reader, std::move(entry), offset, max_size, std::move(handler)) {}
+
+ private:
+  PayloadRead read_;
+};
+
+bool is_fully_replicated(const PartitionInfo& assignment) {
+  return assignment.state == PartitionState::kActive && assignment.holders.size() >= 2 &&
+         std::ranges::all_of(assignment.holders,
+                             [](const Holder& holder) { return holder.state == HolderState::kComplete; });
+}
+
+CopyState get_copy_state(const CopyHeader& header) {
+  if (header.has_holes) {
+    return CopyState::kIncomplete;
+  }
+  return header.epoch == 0 ? CopyState::kEmpty : CopyState::kUsable;
+}
+
+/// Gives each partition to the primary or the follower logic, as the map says.
+class MappedLogShard final : public LogShard {
+ public:
+  MappedLogShard(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, bool is_preallocated)
+      : store_(loop, pool, disk, limit_bytes, is_preallocated), tick_timer_(loop, [this] { run_tick(); }) {}
+
+  ~MappedLogShard() override {
+    if (context_) {
+      context_->transport.register_service(Service::kReplication, [](std::unique_ptr<Link> /*link*/) {});
+    }
+  }
+
+  void start(const ShardContext& context, PartitionTable table, const RoutingSettings& routing) override {
+    context_.emplace(context);
+    table_ = table;
+    store_.ensure_partition_count(get_assignments().size());
+    primary_.emplace(context, store_, get_assignments().size(),
+                     routing.is_recovery_paced ? TrafficClass::kRecovery : TrafficClass::kLive);
+    follower_.emplace(context, store_, table);
+    store_.set_progress_handler([this] { handle_disk_progress(); });
+    context.transport.register_service(Service::kReplication,
+                                       [this](std::unique_ptr<Link> link) { follower_->accept_link(std::move(link)); });
+    subscription_.emplace(context.map, [this] { apply_map(); });
+    rate_time_ = context.loop.get_time();
+    tick_timer_.start_periodic(replication::Primary::kTickInterval);
+    apply_map();
+  }
+
+  LogReport get_report() const override {
+    LogReport report;
+    for (size_t i = 0; i < get_assignments().size(); ++i) {
+      add_copy_to_report(static_cast<PartitionId>(i), report);
+    }
+    primary_->add_to_report(report);
+    report.disk_error = store_.get_segments().describe_disk_error();
+    report.backup_bytes_per_s = backup_bytes_per_s_;
+    return report;
+  }
+
+  nlohmann::json get_status() const override {
+    size_t acquired_count = 0;
+    size_t copy_count = 0;
+    size_t incomplete_count = 0;
+    size_t entry_count = 0;
+    for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
+      const PartitionCopy& copy = store_.get_partition(partition);
+      acquired_count += primary_->is_acquired(partition) ? 1 : 0;
+      copy_count += copy.header != CopyHeader{} ? 1 : 0;
+      incomplete_count += copy.header.has_holes ? 1 : 0;
+      entry_count += copy.get_entries().size();
+    }
+    const SegmentLog& segments = store_.get_segments();
+    return {{"limit_bytes", store_.get_limit_bytes()},
+            {"capacity_bytes", get_capacity_bytes()},
+            {"used_bytes", get_used_bytes()},
+            {"written_bytes", get_written_bytes()},
+            {"copied_bytes", store_.get_copied_bytes()},
+            {"sync_count", segments.get_sync_count()},
+            {"segment_count", segments.get_segment_count()},
+            {"entry_count", entry_count},
+            {"partition_count", copy_count},
+            {"primary_partition_count", acquired_count},
+            {"incomplete_partition_count", incomplete_count},
+            {"disk_error", segments.describe_disk_error()}};
+  }
+
+  void set_handler(LogHandler& handler) override { primary_->set_handler(handler); }
+  uint32_t get_epoch(PartitionId partition) const override { return primary_->get_epoch(partition); }
+  EntryIndex get_next_index(PartitionId partition) const override {
+    return store_.get_partition(partition).header.last_index + 1;
+  }
+
+  void visit_entries(PartitionId partition, const std::function<void(const EntryView&)>& visitor) const override {
+    // The visitor may finish entries, which invalidates iterators.
+    const PartitionCopy& copy = store_.get_partition(partition);
+    const PartitionCopy::Entries& entries = copy.get_entries();
+    for (auto entry = entries.begin(); entry != entries.end() && entry->first <= copy.header.committed_index;) {
+      const EntryView view = entry->second->get_view();
+      visitor(view);
+      entry = entries.upper_bound(view.index);
+    }
+  }
+
+  bool is_writable(PartitionId partition) override { return primary_->is_writable(partition); }
+
+  std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) override {
+    return primary_->begin_entry(partition, payload_bytes, space);
+  }
+
+  std::unique_ptr<PendingRead> read(PartitionId partition, EntryIndex index, uint64_t offset, size_t max_size,
+                                    ReadHandler handler) override {
+    return std::make_unique<EntryRead>(store_.get_reader(), store_.get_partition(partition).find_entry(index), offset,
+                                       max_size, std::move(handler));
+  }
+
+  uint64_t get_capacity_bytes() const override { return get_space_bytes(store_.get_limit_bytes(), SpaceLimit::kData); }
+  uint64_t get_used_bytes() const override { return store_.get_used_bytes(); }
+  uint64_t get_wrap_bytes() const override { return store_.get_wrap_bytes(); }
+  uint64_t get_written_bytes() const override { return store_.get_segments().get_written_bytes(); }
+
+ private:
+  const std::vector<PartitionInfo>& get_assignments() const { return context_->map.get().*table_; }
+
+  /// Null unless the map lists this shard, under any incarnation.
+  const Holder* find_own_holder(const PartitionInfo& assignment) const {
+    const auto holder = std::ranges::find(assignment.holders, context_->id, &Holder::shard);
+    return holder == assignment.holders.end() ? nullptr : &*holder;
+  }
+
+  void apply_map() {
+    for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
+      const PartitionInfo& assignment = get_assignments()[partition];
+      const Holder* holder = find_own_holder(assignment);
+      const bool is_acting = holder != nullptr && holder->incarnation == context_->incarnation &&
+                             assignment.state == PartitionState::kActive;
+      const bool is_primary = is_acting && holder == assignment.holders.data();
+      primary_->apply_assignment(partition, is_primary ? &assignment : nullptr);
+      follower_->apply_assignment(partition, is_acting && !is_primary ? &assignment : nullptr);
+      if (holder == nullptr && store_.get_partition(partition).header != CopyHeader{} &&
+          is_fully_replicated(assignment)) {
+        // The empty header goes first, so that no crash leaves a copy that looks usable and lacks its entries.
+        store_.set_header(partition, {});
+        store_.drop_entries(partition, 0, UINT64_MAX);
+      }
+    }
+    follower_->retry_early_manifests();
+  }
+
+  void handle_disk_progress() {
+    // When the disk is the bottleneck, the first to resume gets all of the free queue, so they take turns.
+    const bool is_primary_first = store_.get_segments().get_sync_count() % 2 == 0;
+    if (is_primary_first) {
+      primary_->handle_disk_progress();
+    }
+    follower_->handle_disk_progress();
+    if (!is_primary_first) {
+      primary_->handle_disk_progress();
+    }
+  }
+
+  void run_tick() {
+    primary_->run_tick();
+    follower_->report_space();
+    const Duration interval = context_->loop.get_time() - rate_time_;
+    if (interval >= kRateInterval) {
+      rate_time_ += interval;
+      primary_->measure_rates(interval);
+      backup_bytes_per_s_ = static_cast<uint64_t>(static_cast<double>(follower_->take_received_bytes()) / to_seconds(interval));
+    }
+  }
+
+  void add_copy_to_report(PartitionId partition, LogReport& report) const {
+    const PartitionInfo& assignment = get_assignments()[partition];
+    const Holder* holder = find_own_holder(assignment);
+    if (holder == nullptr) {
+      return;
+    }
+    const PartitionCopy& copy = store_.get_partition(partition);
+    const CopyHeader& header = copy.header;
+    if (assignment.state != PartitionState::kActive) {
+      if (copy.end_position <= store_.get_segments().get_durable_position()) {
+        report.positions.push_back({partition, assignment.epoch, get_copy_state(header), header.epoch,
+                                    header.last_index, header.committed_index});
+      }
+    } else if (header.has_holes && holder->state == HolderState::kComplete &&
+               holder->incarnation == context_->incarnation) {
+      report.corrupt_copies.push_back({partition, assignment.epoch});
+    }
+  }
+
+  LogStore store_;
+  // These are set by `start`.
+  std::optional<ShardContext> context_;
+  PartitionTable table_ = nullptr;
+  std::optional<replication::Primary> primary_;
+  std::optional<replication::Follower> follower_;
+  std::optional<MapView::Subscription> subscription_;
+
+  Timer tick_timer_;
+  TimePoint rate_time_;
+  uint64_t backup_bytes_per_s_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<LogShard> open_log_shard(EventLoop& loop, BufferPool& pool, Disk& disk, const LogSettings& settings,
+                                         size_t shard_count) {
+  const uint64_t limit_bytes = std::max(settings.limit_bytes / shard_count, LogSettings::kMinShardLimitBytes);
+  return std::make_unique<MappedLogShard>(loop, pool, disk, limit_bytes, settings.is_preallocated);
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,43 @@
+#include "replication/messages.h"
+
+#include "storage/log_space.h"
+
+namespace eagerpipe::replication {
+namespace {
+
+constexpr MessageType kLeadingPartType = 8;
+
+}  // namespace
+
+void add_to_runs(std::vector<EntryRun>& runs, EntryIndex index, uint32_t epoch) {
+  if (!runs.empty() && runs.back().get_end_index() == index && runs.back().epoch == epoch) {
+    ++runs.back().count;
+  } else {
+    runs.push_back({index, 1, epoch});
+  }
+}
+
+uint64_t get_charge(const SelectWriter& message) {
+  return get_payload_charge(message.reserve_bytes) + (message.is_new ? kEntryReservationBytes : 0);
+}
+
+void send_in_parts(Link& link, MessageType type, ByteView body) {
+  for (; body.size() > kMaxControlMessageBytes; body = body.subspan(kMaxControlMessageBytes)) {
+    link.send_message(kLeadingPartType, body.first(kMaxControlMessageBytes));
+  }
+  link.send_message(type, body);
+}
+
+std::optional<ByteView> MessageAssembler::add(MessageType type, ByteView body) {
+  if (is_complete_) {
+    parts_ = {};
+  }
+  is_complete_ = type != kLeadingPartType;
+  if (is_complete_ && parts_.empty()) {
+    return body;
+  }
+  append_bytes(parts_, body);
+  return is_complete_ ? std::optional<ByteView>(parts_) : std::nullopt;
+}
+
+}  // namespace eagerpipe::replication

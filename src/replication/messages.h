@@ -1,0 +1,213 @@
+// Service::kReplication. A primary has one link to each shard that follows any of its partitions. See
+// docs/replication.md.
+//
+// A session is one synchronization of one follower with one partition, and the entries that follow it. It ends with
+// the link, with the epoch, or when the follower rejects it. Messages of an ended session are ignored.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "storage/entry_header.h"
+#include "transport/link.h"
+
+namespace eagerpipe::replication {
+
+/// Increases within a primary's process.
+using SessionId = uint64_t;
+/// Unique within a link.
+using WriterId = uint64_t;
+
+// Control messages to the follower.
+
+struct Hello {
+  static constexpr uint8_t kType = 1;
+
+  ShardId primary;
+  uint64_t primary_incarnation = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(primary, primary_incarnation);
+  }
+};
+
+/// Consecutive live entries that were finished in one epoch.
+struct EntryRun {
+  EntryIndex first_index = 0;
+  uint32_t count = 0;
+  uint32_t epoch = 0;
+
+  EntryIndex get_end_index() const { return first_index + count; }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(first_index, count, epoch);
+  }
+};
+
+/// Starts a session.
+struct Manifest {
+  PartitionId partition = 0;
+  uint32_t epoch = 0;
+  SessionId session = 0;
+  EntryIndex committed_index = 0;
+  EntryIndex last_index = 0;
+  /// All live entries, in index order.
+  std::vector<EntryRun> runs;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, epoch, session, committed_index, last_index, runs);
+  }
+};
+
+struct SessionIndex {
+  PartitionId partition = 0;
+  SessionId session = 0;
+  EntryIndex index = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, session, index);
+  }
+};
+
+struct PrimaryUpdate {
+  static constexpr uint8_t kType = 2;
+
+  std::vector<Manifest> manifests;
+  std::vector<SessionIndex> commits;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(manifests, commits);
+  }
+};
+
+// Channel messages to the follower.
+
+/// The data that follows on the channel is this writer's payload.
+struct SelectWriter {
+  static constexpr uint8_t kType = 3;
+
+  WriterId writer = 0;
+  /// Added to the writer's reservation.
+  uint32_t reserve_bytes = 0;
+  bool is_new = false;
+  bool may_use_reserve = false;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(writer, reserve_bytes, is_new, may_use_reserve);
+  }
+};
+
+/// The entry's descriptor follows in the same message. Within a session, entries above the manifest's committed index
+/// come in index order.
+struct FinishEntry {
+  static constexpr uint8_t kType = 4;
+
+  WriterId writer = 0;
+  SessionId session = 0;
+};
+
+struct AbandonWriter {
+  static constexpr uint8_t kType = 5;
+
+  WriterId writer = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(writer);
+  }
+};
+
+/// Each missing committed entry was sent, or is released by an entry up to the committed index in `position`.
+struct BackfillEnd {
+  static constexpr uint8_t kType = 6;
+
+  SessionIndex position;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(position);
+  }
+};
+
+// Control messages to the primary.
+
+/// Answers a manifest.
+struct MissingEntries {
+  PartitionId partition = 0;
+  SessionId session = 0;
+  std::vector<EntryRun> runs;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, session, runs);
+  }
+};
+
+/// The entries above the manifest's committed index and up to `position.index` are durable.
+struct Acknowledgment {
+  SessionIndex position;
+  /// So are all earlier ones.
+  bool is_complete = false;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(position, is_complete);
+  }
+};
+
+struct FollowerSpace {
+  /// 0 while the disk fails.
+  uint64_t limit_bytes = 0;
+  uint64_t used_bytes = 0;
+  /// The total charge of this link's SelectWriter messages that `used_bytes` reflects.
+  uint64_t received_charge_bytes = 0;
+
+  bool operator==(const FollowerSpace&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(limit_bytes, used_bytes, received_charge_bytes);
+  }
+};
+
+struct FollowerUpdate {
+  static constexpr uint8_t kType = 7;
+
+  FollowerSpace space;
+  std::vector<MissingEntries> missing;
+  std::vector<Acknowledgment> acknowledgments;
+  /// Sessions that have ended because an entry did not fit.
+  std::vector<SessionIndex> rejections;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(space, missing, acknowledgments, rejections);
+  }
+};
+
+/// Appends `index` to the last run if it continues it.
+void add_to_runs(std::vector<EntryRun>& runs, EntryIndex index, uint32_t epoch);
+uint64_t get_charge(const SelectWriter& message);
+
+/// Sends a control message of any size, in parts that a MessageAssembler joins.
+void send_in_parts(Link& link, MessageType type, ByteView body);
+
+class MessageAssembler {
+ public:
+  /// Returns the whole body, valid until the next call, unless this is a leading part.
+  std::optional<ByteView> add(MessageType type, ByteView body);
+
+ private:
+  Bytes parts_;
+  bool is_complete_ = true;
+};
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,309 @@
+#include "replication/primary.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace eagerpipe::replication {
+namespace {
+
+constexpr Duration kUnreachableTimeout = 1s;
+constexpr uint32_t kSlowTickCount = 2s / Primary::kTickInterval;
+constexpr size_t kHeaviestPartitionCount = 16;
+
+}  // namespace
+
+Primary::Primary(const ShardContext& context, LogStore& store, size_t partition_count, TrafficClass backfill_class)
+    : context_(context),
+      store_(store),
+      backfill_class_(backfill_class),
+      resume_task_(context.loop, [this] { resume_work(); }),
+      transfers_{store, context.pool, [this] { resume_task_.schedule(); }},
+      partitions_(partition_count) {}
+
+void Primary::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
+  Partition& state = partitions_[partition];
+  if (state.epoch != (assignment != nullptr ? assignment->epoch : 0)) {
+    std::ranges::for_each(state.replicas, end_session);
+    state.replicas.clear();
+    if (assignment != nullptr) {
+      start_epoch(partition, *assignment);
+    } else if (std::exchange(state, {}).is_acquired) {
+      handler_->on_partition_lost(partition);
+    }
+  }
+  for (size_t i = 0; i < state.replicas.size(); ++i) {
+    state.replicas[i].is_listed_complete = assignment->holders[i + 1].state == HolderState::kComplete;
+  }
+}
+
+void Primary::handle_disk_progress() {
+  const LogPosition durable_position = store_.get_segments().get_durable_position();
+  while (!unsynced_indexes_.empty() && unsynced_indexes_.front().position <= durable_position) {
+    const UnsyncedIndex synced = unsynced_indexes_.front();
+    unsynced_indexes_.pop_front();
+    if (partitions_[synced.partition].epoch == synced.epoch) {
+      partitions_[synced.partition].durable_index = synced.index;
+      advance_commit(synced.partition);
+    }
+  }
+  if (is_role_waiting_) {
+    resume_task_.schedule();
+  }
+}
+
+void Primary::run_tick() {
+  std::erase_if(links_, [](const auto& link) { return link.second.use_count() == 1; });
+  for (const auto& [id, link] : links_) {
+    link->connect();
+    link->send_update();
+  }
+  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+    for (Replica& replica : partitions_[partition].replicas) {
+      if (!replica.session) {
+        start_session(partition, replica);
+      }
+      probe_replica(partition, replica);
+    }
+  }
+  resume_task_.schedule();
+}
+
+void Primary::measure_rates(Duration interval) {
+  heaviest_partitions_.clear();
+  bytes_per_s_ = 0;
+  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+    if (const uint64_t bytes = std::exchange(partitions_[partition].appended_bytes, 0)) {
+      const auto bytes_per_s = static_cast<uint64_t>(static_cast<double>(bytes) / to_seconds(interval));
+      heaviest_partitions_.push_back({static_cast<PartitionId>(partition), bytes_per_s});
+      bytes_per_s_ += bytes_per_s;
+    }
+  }
+  std::ranges::stable_sort(heaviest_partitions_, std::greater{}, &PartitionLoad::bytes_per_s);
+  heaviest_partitions_.resize(std::min(heaviest_partitions_.size(), kHeaviestPartitionCount));
+}
+
+void Primary::add_to_report(LogReport& report) const {
+  std::map<std::pair<ShardId, uint64_t>, FollowerFault::Cause> faults;
+  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+    const Partition& state = partitions_[partition];
+    for (const Replica& replica : state.replicas) {
+      const ShardId shard = replica.link->get_shard();
+      if (!replica.is_listed_complete && replica.session && replica.session->is_complete) {
+        report.synchronized_followers.push_back({static_cast<PartitionId>(partition), state.epoch, shard});
+      }
+      if (const auto cause = find_fault(replica)) {
+        faults[{shard, replica.link->get_incarnation()}] = *cause;
+      }
+    }
+  }
+  for (const auto& [follower, cause] : faults) {
+    report.follower_faults.push_back({follower.first, follower.second, cause});
+  }
+  report.heaviest_partitions = heaviest_partitions_;
+  report.primary_bytes_per_s = bytes_per_s_;
+}
+
+bool Primary::is_writable(PartitionId partition) {
+  const auto& replicas = partitions_[partition].replicas;
+  const bool is_writable = store_.is_writable() && !replicas.empty() &&
+                           std::ranges::all_of(replicas, [](const Replica& replica) {
+                             return replica.is_streaming() && replica.link->get_live_channel().is_writable();
+                           });
+  is_role_waiting_ |= !is_writable;
+  return is_writable;
+}
+
+void Primary::on_update(const FollowerUpdate& update) {
+  for (const MissingEntries& missing : update.missing) {
+    if (Replica* replica = find_replica(missing.partition, missing.session); replica && !replica->is_streaming()) {
+      send_missing_entries(*replica, missing);
+    }
+  }
+  for (const auto& [position, is_complete] : update.acknowledgments) {
+    if (Replica* replica = find_replica(position.partition, position.session)) {
+      replica->session->acknowledged_index = position.index;
+      replica->session->is_complete = is_complete;
+      replica->was_rejected = false;
+      advance_commit(position.partition);
+    }
+  }
+  for (const SessionIndex& rejection : update.rejections) {
+    if (Replica* replica = find_replica(rejection.partition, rejection.session)) {
+      end_session(*replica);
+      replica->was_rejected = true;
+    }
+  }
+  resume_task_.schedule();
+}
+
+void Primary::on_link_lost(FollowerLink& link) {
+  for (Partition& state : partitions_) {
+    for (Replica& replica : state.replicas) {
+      if (replica.link.get() == &link) {
+        end_session(replica);
+      }
+    }
+  }
+}
+
+void Primary::start_epoch(PartitionId partition, const PartitionInfo& assignment) {
+  Partition& state = partitions_[partition];
+  state.epoch = assignment.epoch;
+  state.durable_index.reset();
+  const PartitionCopy& copy = store_.get_partition(partition);
+  CopyHeader header = copy.header;
+  header.epoch = assignment.epoch;
+  // The controller makes an incomplete copy the primary only if an operator has accepted the loss.
+  header.has_holes = header.has_holes && copy.has_corrupt_entry();
+  store_.set_header(partition, header);
+  await_sync(partition);
+  for (const Holder& holder : std::span(assignment.holders).subspan(1)) {
+    start_session(partition, state.replicas.emplace_back(Replica{.link = get_link(holder)}));
+  }
+}
+
+std::shared_ptr<FollowerLink> Primary::get_link(const Holder& holder) {
+  std::shared_ptr<FollowerLink>& link = links_[{holder.shard, holder.incarnation}];
+  if (!link) {
+    link = std::make_shared<FollowerLink>(context_, transfers_, static_cast<FollowerLinkHandler&>(*this), holder,
+                                          backfill_class_);
+    link->connect();
+  }
+  return link;
+}
+
+void Primary::start_session(PartitionId partition, Replica& replica) {
+  if (!replica.link->is_open()) {
+    return;
+  }
+  const PartitionCopy& copy = store_.get_partition(partition);
+  Manifest manifest{partition, get_epoch(partition), next_session_++, copy.header.committed_index,
+                    copy.header.last_index};
+  for (const auto& [index, entry] : copy.get_entries()) {
+    add_to_runs(manifest.runs, index, entry->fields.epoch);
+  }
+  replica.session =
+      std::make_shared<Session>(Session{manifest.session, partition, manifest.committed_index, manifest.last_index});
+  replica.link->queue_manifest(std::move(manifest));
+}
+
+void Primary::end_session(Replica& replica) {
+  if (replica.session) {
+    std::exchange(replica.session, nullptr)->has_ended = true;
+  }
+}
+
+Primary::Replica* Primary::find_replica(PartitionId partition, SessionId session) {
+  if (partition >= partitions_.size()) {
+    throw FormatError("a follower names the unknown partition " + std::to_string(partition));
+  }
+  for (Replica& replica : partitions_[partition].replicas) {
+    if (replica.session && replica.session->id == session && !replica.session->has_ended) {
+      return &replica;
+    }
+  }
+  return nullptr;
+}
+
+void Primary::send_missing_entries(Replica& replica, const MissingEntries& missing) {
+  const std::shared_ptr<Session>& session = replica.session;
+  const auto& entries = store_.get_partition(session->partition).get_entries();
+  const auto send_range = [&](EntryIndex first_index, EntryIndex end_index) {
+    for (auto entry = entries.lower_bound(first_index); entry != entries.end() && entry->first < end_index; ++entry) {
+      const bool is_backfill = entry->first <= session->manifest_committed_index;
+      (is_backfill ? replica.link->get_backfill_channel() : replica.link->get_live_channel())
+          .send_entry(session, entry->second, 0);
+    }
+  };
+  for (const EntryRun& run : missing.runs) {
+    send_range(run.first_index, run.get_end_index());
+  }
+  if (!missing.runs.empty() && missing.runs.front().first_index <= session->manifest_committed_index) {
+    replica.link->get_backfill_channel().send_backfill_end(session);
+  }
+  send_range(session->manifest_last_index + 1, UINT64_MAX);
+  session->is_streaming = true;
+}
+
+void Primary::await_sync(PartitionId partition) {
+  const PartitionCopy& copy = store_.get_partition(partition);
+  unsynced_indexes_.push_back({copy.end_position, partition, get_epoch(partition), copy.header.last_index});
+}
+
+void Primary::advance_commit(PartitionId partition) {
+  Partition& state = partitions_[partition];
+  // A null optional is below every index.
+  std::optional<EntryIndex> index = state.replicas.empty() ? std::nullopt : state.durable_index;
+  for (const Replica& replica : state.replicas) {
+    index = std::min(index, replica.session ? replica.session->acknowledged_index : std::nullopt);
+  }
+  if (!index) {
+    return;
+  }
+  const CopyHeader& header = store_.get_partition(partition).header;
+  if (*index > header.committed_index) {
+    for (const Replica& replica : state.replicas) {
+      replica.link->queue_commit(replica.session);
+    }
+    store_.commit(partition, *index, [&](const Entry& entry) {
+      if (state.is_acquired) {
+        handler_->on_committed(partition, entry.get_view());
+      }
+    });
+  }
+  if (!state.is_acquired && header.committed_index >= header.last_index) {
+    state.is_acquired = true;
+    handler_->on_partition_acquired(partition);
+  }
+}
+
+void Primary::probe_replica(PartitionId partition, Replica& replica) {
+  const bool has_answered = replica.is_streaming() && replica.session->acknowledged_index >= replica.probe_index;
+  // An entry that this shard cannot read back from its own disk yet is not the follower's fault.
+  if (has_answered || partitions_[partition].durable_index < replica.probe_index) {
+    replica.probe_tick_count = 0;
+  } else {
+    ++replica.probe_tick_count;
+  }
+  if (has_answered) {
+    replica.probe_index = store_.get_partition(partition).header.last_index;
+  }
+}
+
+std::optional<FollowerFault::Cause> Primary::find_fault(const Replica& replica) const {
+  const bool is_late = replica.probe_tick_count >= kSlowTickCount && !(replica.session && replica.session->has_ended);
+  if (context_.loop.get_time() - replica.link->get_reachable_time() >= kUnreachableTimeout) {
+    return FollowerFault::Cause::kUnreachable;
+  }
+  if (replica.link->has_disk_failed() || (is_late && replica.was_rejected)) {
+    return FollowerFault::Cause::kOutOfDisk;
+  }
+  return is_late ? std::optional(FollowerFault::Cause::kSlow) : std::nullopt;
+}
+
+bool Primary::has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const {
+  const SpaceLimit limit = space == SpaceClass::kData ? SpaceLimit::kData : SpaceLimit::kRelease;
+  return store_.has_space(charge_bytes, limit) &&
+         std::ranges::all_of(partitions_[partition].replicas,
+                             [&](const Replica& replica) { return replica.link->has_space(charge_bytes, limit); });
+}
+
+void Primary::resume_work() {
+  // The links share the read budget, so a random one goes first.
+  const size_t first_link = links_.size() > 1 ? context_.loop.generate_random() % links_.size() : 0;
+  const auto middle = std::next(links_.begin(), static_cast<ptrdiff_t>(first_link));
+  for (const auto& [begin, end] : {std::pair(middle, links_.end()), std::pair(links_.begin(), middle)}) {
+    std::for_each(begin, end, [](const auto& link) {
+      if (link.second->is_open()) {
+        link.second->run_transfers();
+      }
+    });
+  }
+  if (is_role_waiting_ && store_.is_writable()) {
+    is_role_waiting_ = false;
+    handler_->on_log_writable();
+  }
+}
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+
+#include "replication/follower_link.h"
+#include "replication/log_report.h"
+#include "replication/replicated_log.h"
+
+namespace eagerpipe::replication {
+
+/// Leads the partitions of which the map makes this shard the primary: synchronizes their followers, replicates new
+/// entries, and commits an entry when every holder has it on disk (I5).
+class Primary final : private FollowerLinkHandler {
+ public:
+  /// The period of run_tick.
+  static constexpr Duration kTickInterval = 100ms;
+
+  Primary(const ShardContext& context, LogStore& store, size_t partition_count, TrafficClass backfill_class);
+
+  void set_handler(LogHandler& handler) { handler_ = &handler; }
+  /// Starts, continues or, with null, stops leading the partition.
+  void apply_assignment(PartitionId partition, const PartitionInfo* assignment);
+  void handle_disk_progress();
+  /// Reconnects, repeats rejected sessions, sends waiting commits and measures delays.
+  void run_tick();
+  /// Ends the second over which rates are measured.
+  void measure_rates(Duration interval);
+  void add_to_report(LogReport& report) const;
+
+  bool is_acquired(PartitionId partition) const { return partitions_[partition].is_acquired; }
+  uint32_t get_epoch(PartitionId partition) const { return partitions_[partition].epoch; }
+  bool is_writable(PartitionId partition);
+  std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space);
+
+ private:
+  class Writer;
+
+  /// One follower of one partition.
+  struct Replica {
+    std::shared_ptr<FollowerLink> link;
+    /// Null while the link is closed, and from a rejection to the next tick.
+    std::shared_ptr<Session> session;
+    bool is_listed_complete = false;
+    bool was_rejected = false;
+    /// For how many ticks the follower has owed the acknowledgment of `probe_index`.
+    EntryIndex probe_index = 0;
+    uint32_t probe_tick_count = 0;
+
+    bool is_streaming() const { return session && session->is_streaming && !session->has_ended; }
+  };
+
+  struct Partition {
+    /// 0 unless this shard is the primary.
+    uint32_t epoch = 0;
+    bool is_acquired = false;
+    /// Null until this epoch's partition record is durable.
+    std::optional<EntryIndex> durable_index;
+    absl::InlinedVector<Replica, 1> replicas;
+    uint64_t appended_bytes = 0;
+  };
+
+  /// `index` is durable once `position` is.
+  struct UnsyncedIndex {
+    LogPosition position = 0;
+    PartitionId partition = 0;
+    uint32_t epoch = 0;
+    EntryIndex index = 0;
+  };
+
+  void on_update(const FollowerUpdate& update) override;
+  void on_link_lost(FollowerLink& link) override;
+
+  void start_epoch(PartitionId partition, const PartitionInfo& assignment);
+  std::shared_ptr<FollowerLink> get_link(const Holder& holder);
+  void start_session(PartitionId partition, Replica& replica);
+  static void end_session(Replica& replica);
+  /// Null if the session has ended.
+  Replica* find_replica(PartitionId partition, SessionId session);
+  void send_missing_entries(Replica& replica, const MissingEntries& missing);
+  void await_sync(PartitionId partition);
+  void advance_commit(PartitionId partition);
+  void probe_replica(PartitionId partition, Replica& replica);
+  std::optional<FollowerFault::Cause> find_fault(const Replica& replica) const;
+  bool has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const;
+  /// Continues transfers, and then wakes the role.
+  void resume_work();
+
+  const ShardContext context_;
+  LogStore& store_;
+  const TrafficClass backfill_class_;
+  LogHandler* handler_ = nullptr;
+  Task resume_task_;
+  TransferContext transfers_;
+  /// By shard and incarnation. A link that only this map refers to is removed at the next tick.
+  std::map<std::pair<ShardId, uint64_t>, std::shared_ptr<FollowerLink>> links_;
+  std::vector<Partition> partitions_;
+  std::deque<UnsyncedIndex> unsynced_indexes_;
+  SessionId next_session_ = 1;
+  bool is_role_waiting_ = false;
+  std::vector<PartitionLoad> heaviest_partitions_;
+  uint64_t bytes_per_s_ = 0;
+};
+
+}  // namespace eagerpipe::replication

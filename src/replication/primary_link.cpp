@@ -1,0 +1,198 @@
+#include "replication/primary_link.h"
+
+#include <spdlog/spdlog.h>
+
+namespace eagerpipe::replication {
+
+/// Consumes a channel as fast as the disk queue takes it.
+class PrimaryLink::Channel final : private ReceiverHandler {
+ public:
+  Channel(PrimaryLink& link, std::unique_ptr<ChannelReceiver> receiver) : link_(link), receiver_(std::move(receiver)) {
+    receiver_->set_handler(*this);
+  }
+
+  bool is_waiting() const { return is_waiting_; }
+
+  void on_readable() override {
+    is_waiting_ = false;
+    while (const ChannelItem* item = receiver_->peek()) {
+      if (!link_.store_.is_writable()) {
+        is_waiting_ = true;
+        return;
+      }
+      handle_item(*item);
+      receiver_->consume(item->bytes.size());
+    }
+  }
+
+ private:
+  void on_receiver_closed(bool /*is_link_lost*/) override { link_.handler_.on_link_lost(link_); }
+
+  void handle_item(const ChannelItem& item) {
+    const ByteView body = item.bytes.get_bytes();
+    switch (item.type) {
+      case kDataType:
+        append(item.bytes);
+        break;
+      case SelectWriter::kType: {
+        const auto message = decode<SelectWriter>(body);
+        link_.select_writer(message);
+        selected_writer_ = message.writer;
+        break;
+      }
+      case FinishEntry::kType:
+        link_.finish_entry(body);
+        break;
+      case AbandonWriter::kType:
+        link_.writers_.erase(decode<AbandonWriter>(body).writer);
+        break;
+      case BackfillEnd::kType:
+        link_.handler_.on_backfill_end(link_, decode<BackfillEnd>(body).position);
+        break;
+      default:
+        throw FormatError("unexpected message type " + std::to_string(item.type) + " on a replication channel");
+    }
+  }
+
+  void append(const Slice& data) {
+    const auto writer = link_.writers_.find(selected_writer_);
+    if (writer == link_.writers_.end()) {
+      return;
+    }
+    if (data.size() > writer->second->get_unused_bytes()) {
+      throw FormatError("a replicated payload exceeds its reservation");
+    }
+    writer->second->append(data);
+    link_.received_bytes_ += data.size();
+  }
+
+  PrimaryLink& link_;
+  const std::unique_ptr<ChannelReceiver> receiver_;
+  WriterId selected_writer_ = 0;
+  bool is_waiting_ = false;
+};
+
+PrimaryLink::PrimaryLink(EventLoop& loop, LogStore& store, PrimaryLinkHandler& handler, std::unique_ptr<Link> link)
+    : store_(store),
+      handler_(handler),
+      link_(std::move(link)),
+      update_task_(loop, [this] { send_update(); }),
+      resume_task_(loop, [this] { resume_channels(); }) {
+  link_->set_handler(*this);
+  update_task_.schedule();
+}
+
+PrimaryLink::~PrimaryLink() = default;
+
+void PrimaryLink::send_missing_entries(MissingEntries missing) {
+  update_.missing.push_back(std::move(missing));
+  update_task_.schedule();
+}
+
+void PrimaryLink::send_rejection(const SessionIndex& position) {
+  update_.rejections.push_back(position);
+  update_task_.schedule();
+}
+
+void PrimaryLink::acknowledge_when_durable(const Acknowledgment& acknowledgment) {
+  unsynced_acknowledgments_.emplace_back(store_.get_segments().get_end_position(), acknowledgment);
+}
+
+void PrimaryLink::send_update() {
+  const FollowerSpace space{store_.get_segments().has_write_failed() ? 0 : store_.get_limit_bytes(),
+                            store_.get_used_bytes(), received_charge_bytes_};
+  if (space == update_.space && update_.missing.empty() && update_.acknowledgments.empty() &&
+      update_.rejections.empty()) {
+    return;
+  }
+  update_.space = space;
+  send_in_parts(*link_, FollowerUpdate::kType, encode_temporary(update_));
+  update_.missing.clear();
+  update_.acknowledgments.clear();
+  update_.rejections.clear();
+}
+
+void PrimaryLink::handle_disk_progress() {
+  const LogPosition durable_position = store_.get_segments().get_durable_position();
+  auto& acknowledgments = update_.acknowledgments;
+  while (!unsynced_acknowledgments_.empty() && unsynced_acknowledgments_.front().first <= durable_position) {
+    const Acknowledgment& acknowledgment = unsynced_acknowledgments_.front().second;
+    if (!acknowledgments.empty() && acknowledgments.back().position.session == acknowledgment.position.session) {
+      acknowledgments.pop_back();
+    }
+    acknowledgments.push_back(acknowledgment);
+    unsynced_acknowledgments_.pop_front();
+  }
+  if (!acknowledgments.empty()) {
+    send_update();
+  }
+  if (std::ranges::any_of(channels_, &Channel::is_waiting)) {
+    resume_task_.schedule();
+  }
+}
+
+void PrimaryLink::on_message(MessageType type, ByteView body) {
+  const auto message = assembler_.add(type, body);
+  if (!message) {
+    return;
+  }
+  if (type == Hello::kType) {
+    hello_ = decode<Hello>(*message);
+  } else if (type == PrimaryUpdate::kType) {
+    auto update = decode<PrimaryUpdate>(*message);
+    for (const SessionIndex& commit : update.commits) {
+      handler_.on_commit(*this, commit);
+    }
+    for (Manifest& manifest : update.manifests) {
+      handler_.on_manifest(*this, std::move(manifest));
+    }
+  } else {
+    throw FormatError("unexpected message type " + std::to_string(type) + " from a primary");
+  }
+}
+
+void PrimaryLink::on_channel(std::unique_ptr<ChannelReceiver> channel) {
+  channels_.emplace_back(*this, std::move(channel));
+}
+
+void PrimaryLink::resume_channels() {
+  try {
+    for (Channel& channel : channels_) {
+      channel.on_readable();
+    }
+  } catch (const FormatError& error) {
+    spdlog::warn("closing a replication link: {}", error.what());
+    handler_.on_link_lost(*this);
+  }
+}
+
+void PrimaryLink::select_writer(const SelectWriter& message) {
+  const uint64_t charge_bytes = get_charge(message);
+  if (charge_bytes == 0) {
+    return;
+  }
+  received_charge_bytes_ += charge_bytes;
+  const auto writer = message.is_new ? writers_.try_emplace(writers_.end(), message.writer) : writers_.find(message.writer);
+  if (writer == writers_.end()) {
+    return;
+  }
+  if (!store_.has_space(charge_bytes, message.may_use_reserve ? SpaceLimit::kPhysical : SpaceLimit::kFollowerData)) {
+    writers_.erase(writer);
+    return;
+  }
+  if (message.is_new) {
+    writer->second = std::make_unique<PayloadWriter>(store_);
+  }
+  if (!writer->second->can_grow(message.reserve_bytes)) {
+    throw FormatError("a replicated payload exceeds 4 GiB");
+  }
+  writer->second->reserve_space(message.reserve_bytes);
+}
+
+void PrimaryLink::finish_entry(ByteView message) {
+  const auto [writer_id, session] = load_struct<FinishEntry>(message);
+  const auto writer = writers_.extract(writer_id);
+  handler_.on_entry(*this, session, message.subspan(sizeof(FinishEntry)), writer ? writer.mapped().get() : nullptr);
+}
+
+}  // namespace eagerpipe::replication

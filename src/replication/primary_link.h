@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+
+#include "replication/messages.h"
+#include "runtime/event_loop.h"
+#include "storage/log_store.h"
+
+namespace eagerpipe::replication {
+
+class PrimaryLink;
+
+class PrimaryLinkHandler {
+ public:
+  virtual ~PrimaryLinkHandler() = default;
+  virtual void on_manifest(PrimaryLink& link, Manifest manifest) = 0;
+  virtual void on_commit(PrimaryLink& link, const SessionIndex& position) = 0;
+  /// `writer` has the whole payload, or is null if that did not fit.
+  virtual void on_entry(PrimaryLink& link, SessionId session, ByteView descriptor, PayloadWriter* writer) = 0;
+  virtual void on_backfill_end(PrimaryLink& link, const SessionIndex& position) = 0;
+  /// The callee destroys the link.
+  virtual void on_link_lost(PrimaryLink& link) = 0;
+};
+
+/// A follower's link from one primary shard: it writes the payloads that arrive, and batches the replies.
+class PrimaryLink final : private LinkHandler {
+ public:
+  PrimaryLink(EventLoop& loop, LogStore& store, PrimaryLinkHandler& handler, std::unique_ptr<Link> link);
+  ~PrimaryLink() override;
+
+  const Hello& get_primary() const { return hello_; }
+  uint64_t take_received_bytes() { return std::exchange(received_bytes_, 0); }
+
+  void send_missing_entries(MissingEntries missing);
+  void send_rejection(const SessionIndex& position);
+  /// Sends `acknowledgment` once all that the store has been given so far is durable.
+  void acknowledge_when_durable(const Acknowledgment& acknowledgment);
+  /// Sends what is due, and the space if that has changed.
+  void send_update();
+  /// Sends the acknowledgments that have become due, and resumes the channels that waited for the disk.
+  void handle_disk_progress();
+
+ private:
+  class Channel;
+
+  void on_message(MessageType type, ByteView body) override;
+  void on_channel(std::unique_ptr<ChannelReceiver> channel) override;
+  void on_link_closed(const LinkError& /*error*/) override { handler_.on_link_lost(*this); }
+
+  void resume_channels();
+  void select_writer(const SelectWriter& message);
+  void finish_entry(ByteView message);
+
+  LogStore& store_;
+  PrimaryLinkHandler& handler_;
+  const std::unique_ptr<Link> link_;
+  std::list<Channel> channels_;
+  Hello hello_;
+  MessageAssembler assembler_;
+  /// A writer that did not fit is absent.
+  absl::btree_map<WriterId, std::unique_ptr<PayloadWriter>> writers_;
+  std::deque<std::pair<LogPosition, Acknowledgment>> unsynced_acknowledgments_;
+  FollowerUpdate update_;
+  uint64_t received_charge_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
+  Task update_task_;
+  Task resume_task_;
+};
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,113 @@
+#include <algorithm>
+
+#include "base/error.h"
+#include "replication/primary.h"
+
+namespace eagerpipe::replication {
+
+/// Streams its payload to the followers that the partition had at its start. A follower that joins or reconnects later
+/// gets the finished entry from the disk.
+class Primary::Writer final : public EntryWriter {
+ public:
+  Writer(Primary& primary, PartitionId partition, size_t payload_bytes, SpaceClass space)
+      : primary_(primary), partition_(partition), space_(space), payload_(primary.store_) {
+    payload_.reserve_space(payload_bytes);
+    for (const Replica& replica : get_state().replicas) {
+      if (replica.link->is_open()) {
+        const WriterId id = replica.link->get_live_channel().open_writer(payload_bytes, may_use_reserve());
+        remote_writers_.push_back({replica.link, id});
+      }
+    }
+  }
+
+  ~Writer() override {
+    visit_remote_writers([](EntryChannel& channel, WriterId id) { channel.abandon_writer(id); });
+  }
+
+  bool reserve_space(size_t size) override {
+    if (!payload_.can_grow(size) || !primary_.has_space(partition_, get_payload_charge(size), space_)) {
+      return false;
+    }
+    payload_.reserve_space(size);
+    visit_remote_writers([&](EntryChannel& channel, WriterId id) { channel.reserve_space(id, size, may_use_reserve()); });
+    return true;
+  }
+
+  void append(const Slice& fragment) override {
+    if (!fragment.empty()) {
+      visit_remote_writers([&](EntryChannel& channel, WriterId id) { channel.send_data(id, fragment); });
+      payload_.append(fragment);
+      get_state().appended_bytes += fragment.size();
+    }
+  }
+
+  EntryIndex finish(const EntryHeader& header) override {
+    Partition& state = get_state();
+    EAGERPIPE_CHECK(state.is_acquired);
+    const EntryIndex index = primary_.store_.get_partition(partition_).header.last_index + 1;
+    payload_.close_payload().set_header(partition_, index, state.epoch, header);
+    const EntryPointer entry = payload_.finish();
+    primary_.await_sync(partition_);
+    for (const Replica& replica : state.replicas) {
+      if (replica.is_streaming()) {
+        replica.link->get_live_channel().send_entry(replica.session, entry, take_remote_writer(*replica.link));
+        replica.link->piggyback_commits();
+      }
+    }
+    return index;
+  }
+
+ private:
+  struct RemoteWriter {
+    std::shared_ptr<FollowerLink> link;
+    WriterId id = 0;
+  };
+
+  Partition& get_state() { return primary_.partitions_[partition_]; }
+  bool may_use_reserve() const { return space_ == SpaceClass::kRelease; }
+
+  /// First forgets the remote writers whose connection is lost, and abandons those of former followers.
+  template <class Visitor>
+  void visit_remote_writers(const Visitor& visitor) {
+    const auto& replicas = get_state().replicas;
+    for (auto remote = remote_writers_.begin(); remote != remote_writers_.end();) {
+      const bool is_connected = remote->link->has_writer(remote->id);
+      if (is_connected && std::ranges::find(replicas, remote->link, &Replica::link) != replicas.end()) {
+        visitor(remote->link->get_live_channel(), remote->id);
+        ++remote;
+        continue;
+      }
+      if (is_connected) {
+        remote->link->get_live_channel().abandon_writer(remote->id);
+      }
+      remote = remote_writers_.erase(remote);
+    }
+  }
+
+  /// Returns 0 unless the follower has the whole payload.
+  WriterId take_remote_writer(const FollowerLink& link) {
+    for (auto remote = remote_writers_.begin(); remote != remote_writers_.end(); ++remote) {
+      if (const WriterId id = remote->id; remote->link.get() == &link && link.has_writer(id)) {
+        remote_writers_.erase(remote);
+        return id;
+      }
+    }
+    return 0;
+  }
+
+  Primary& primary_;
+  const PartitionId partition_;
+  const SpaceClass space_;
+  PayloadWriter payload_;
+  absl::InlinedVector<RemoteWriter, 1> remote_writers_;
+};
+
+std::unique_ptr<EntryWriter> Primary::begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) {
+  if (payload_bytes > UINT32_MAX ||
+      !has_space(partition, kEntryReservationBytes + get_payload_charge(payload_bytes), space)) {
+    return nullptr;
+  }
+  return std::make_unique<Writer>(*this, partition, payload_bytes, space);
+}
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,322 @@
+#include "runtime/disk.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <utility>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "runtime/event_loop.h"
+#include "runtime/file_descriptor.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr const char* kFilePrefix = "segment-";
+
+std::error_code get_last_error() {
+  return {errno, std::generic_category()};
+}
+
+/// Consumes `vectors`.
+std::error_code write_all(int descriptor, std::span<iovec> vectors, uint64_t offset) {
+  while (!vectors.empty()) {
+    const ssize_t result = pwritev(descriptor, vectors.data(), std::min<size_t>(vectors.size(), IOV_MAX), offset);
+    if (result < 0 && errno != EINTR) {
+      return get_last_error();
+    }
+    size_t size = std::max<ssize_t>(result, 0);
+    offset += size;
+    for (; !vectors.empty() && size >= vectors.front().iov_len; vectors = vectors.subspan(1)) {
+      size -= vectors.front().iov_len;
+    }
+    if (size > 0) {
+      vectors.front() = {static_cast<uint8_t*>(vectors.front().iov_base) + size, vectors.front().iov_len - size};
+    }
+  }
+  return {};
+}
+
+/// Returns whether it has filled `destination`.
+bool try_read(int descriptor, MutableByteView destination, uint64_t offset, int flags) {
+  const iovec vector{destination.data(), destination.size()};
+  return preadv2(descriptor, &vector, 1, offset, flags) == static_cast<ssize_t>(destination.size());
+}
+
+void read_or_zero(int descriptor, MutableByteView destination, uint64_t offset) {
+  if (!try_read(descriptor, destination, offset, 0)) {
+    std::ranges::fill(destination, 0);
+  }
+}
+
+/// Runs one blocking job at a time on its own thread, and then `on_done` on the loop.
+class BlockingWorker {
+ public:
+  BlockingWorker(EventLoop& loop, std::function<void()> job, std::function<void()> on_done)
+      : loop_(loop),
+        job_(std::move(job)),
+        on_done_(std::make_shared<std::function<void()>>(std::move(on_done))),
+        thread_([this] { run_jobs(); }) {}
+
+  /// Waits for a job that has started, and drops `on_done`.
+  ~BlockingWorker() {
+    set_state(State::kStopping);
+    thread_.join();
+  }
+
+  void start_job() { set_state(State::kRequested); }
+
+ private:
+  enum class State : uint8_t { kWaiting, kRequested, kStopping };
+
+  void set_state(State state) {
+    {
+      const std::lock_guard lock(mutex_);
+      state_ = state;
+    }
+    condition_.notify_one();
+  }
+
+  bool wait_for_job() {
+    std::unique_lock lock(mutex_);
+    condition_.wait(lock, [this] { return state_ != State::kWaiting; });
+    return std::exchange(state_, State::kWaiting) == State::kRequested;
+  }
+
+  void run_jobs() {
+    while (wait_for_job()) {
+      job_();
+      loop_.post([weak_handler = std::weak_ptr(on_done_)] {
+        if (const auto handler = weak_handler.lock()) {
+          (*handler)();
+        }
+      });
+    }
+  }
+
+  EventLoop& loop_;
+  const std::function<void()> job_;
+  const std::shared_ptr<std::function<void()>> on_done_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  State state_ = State::kWaiting;
+  std::thread thread_;
+};
+
+/// What can wait for a device runs on a worker thread, which costs two wake-ups. Reads that hit the page cache, and all
+/// operations on tmpfs, cannot, so they run inline, while the bytes are in this core's cache. See
+/// journal/log-storage.md.
+class FileDisk final : public Disk {
+ public:
+  FileDisk(EventLoop& loop, std::filesystem::path directory)
+      : loop_(loop),
+        directory_(std::move(directory)),
+        write_task_(loop, [this] { complete_write(); }),
+        read_task_(loop, [this] { complete_read(); }),
+        delay_timer_(loop, [this] { start_write(); }) {
+    create_directory(std::filesystem::absolute(directory_));
+    directory_descriptor_ = FileDescriptor(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    struct statfs file_system {};
+    if (fstatfs(directory_descriptor_.get(), &file_system) != 0) {
+      throw_if_failed(get_last_error(), "open", directory_);
+    }
+    is_in_memory_ = file_system.f_type == TMPFS_MAGIC;
+  }
+
+  std::vector<FileId> list_files() override {
+    std::vector<FileId> files;
+    for (const auto& item : std::filesystem::directory_iterator(directory_)) {
+      FileId file = 0;
+      const std::string name = item.path().filename();
+      if (absl::SimpleAtoi(absl::StripPrefix(name, kFilePrefix), &file) && item.path() == get_path(file)) {
+        // A killed process can leave bytes in the page cache that are not yet durable.
+        throw_if_failed(write_and_sync(file, descriptors_[file], {}, 0), "open", item.path());
+        files.push_back(file);
+      }
+    }
+    std::ranges::sort(files);
+    return files;
+  }
+
+  uint64_t get_file_size(FileId file) override { return std::filesystem::file_size(get_path(file)); }
+
+  Bytes load_file(FileId file, size_t max_size) override {
+    constexpr size_t kBlockBytes = 256U << 10;
+    Bytes bytes(std::min<uint64_t>(max_size, get_file_size(file)));
+    for (size_t offset = 0; offset < bytes.size(); offset += kBlockBytes) {
+      read_or_zero(descriptors_.at(file).get(), {&bytes[offset], std::min(kBlockBytes, bytes.size() - offset)}, offset);
+    }
+    return bytes;
+  }
+
+  void create_file(FileId file, size_t size) override {
+    Bytes zeros(64U << 10);
+    std::vector<iovec> vectors(size / zeros.size(), {zeros.data(), zeros.size()});
+    vectors.push_back({zeros.data(), size % zeros.size()});
+    throw_if_failed(write_and_sync(file, descriptors_[file], vectors, 0), "write", get_path(file));
+  }
+
+  void remove_file(FileId file) override {
+    descriptors_.erase(file);
+    std::error_code error;
+    std::filesystem::remove(get_path(file), error);
+    throw_if_failed(error, "remove", get_path(file));
+  }
+
+  void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
+             std::function<void(std::error_code)> handler) override {
+    write_.file = file;
+    write_.descriptor = &descriptors_[file];
+    write_.offset = offset;
+    write_.handler = std::move(handler);
+    write_.vectors.clear();
+    for (const ByteView buffer : buffers) {
+      write_.vectors.push_back({const_cast<uint8_t*>(buffer.data()), buffer.size()});
+    }
+    if (faults_.write_delay > 0s) {
+      delay_timer_.start_after(faults_.write_delay);
+    } else {
+      start_write();
+    }
+  }
+
+  void read(std::span<const DiskRead> reads, std::function<void()> handler) override {
+    read_handler_ = std::move(handler);
+    uncached_reads_.clear();
+    for (const DiskRead& read : reads) {
+      const int descriptor = descriptors_.at(read.file).get();
+      if (!try_read(descriptor, read.destination, read.offset, is_in_memory_ ? 0 : RWF_NOWAIT)) {
+        uncached_reads_.emplace_back(descriptor, read);
+      }
+    }
+    if (uncached_reads_.empty()) {
+      read_task_.schedule();
+      return;
+    }
+    if (!reader_) {
+      reader_.emplace(loop_, [this] { perform_reads(); }, [this] { complete_read(); });
+    }
+    reader_->start_job();
+  }
+
+  void cancel_operations() override {
+    writer_.reset();
+    reader_.reset();
+    write_task_.cancel();
+    read_task_.cancel();
+    delay_timer_.cancel();
+  }
+
+  void set_faults(const DiskFaults& faults) override { faults_ = faults; }
+
+ private:
+  struct Write {
+    FileId file = 0;
+    FileDescriptor* descriptor = nullptr;
+    uint64_t offset = 0;
+    std::vector<iovec> vectors;
+    std::error_code error;
+    std::function<void(std::error_code)> handler;
+  };
+
+  static void throw_if_failed(std::error_code error, std::string_view action, const std::filesystem::path& path) {
+    if (error) {
+      throw Error(ExitCode::kFailure, fmt::format("cannot {} {}: {}", action, path.string(), error.message()));
+    }
+  }
+
+  /// Creates the missing ancestors too, and makes each new name durable.
+  static void create_directory(const std::filesystem::path& path) {
+    std::error_code error;
+    if (std::filesystem::is_directory(path, error)) {
+      return;
+    }
+    create_directory(path.parent_path());
+    std::filesystem::create_directory(path, error);
+    throw_if_failed(error, "create", path);
+    const FileDescriptor parent(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    throw_if_failed(fsync(parent.get()) == 0 ? error : get_last_error(), "create", path);
+  }
+
+  std::filesystem::path get_path(FileId file) const { return directory_ / fmt::format("{}{:06}", kFilePrefix, file); }
+
+  /// Sets `descriptor` once the file's name is durable.
+  std::error_code open_file(FileId file, FileDescriptor& descriptor) const {
+    FileDescriptor opened(open(get_path(file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+    if (!opened.is_valid() || fsync(directory_descriptor_.get()) != 0) {
+      return get_last_error();
+    }
+    descriptor = std::move(opened);
+    return {};
+  }
+
+  std::error_code write_and_sync(FileId file, FileDescriptor& descriptor, std::span<iovec> vectors,
+                                 uint64_t offset) const {
+    std::error_code error = !descriptor.is_valid() ? open_file(file, descriptor) : std::error_code{};
+    error = error ? error : write_all(descriptor.get(), vectors, offset);
+    return error || fdatasync(descriptor.get()) == 0 ? error : get_last_error();
+  }
+
+  void start_write() {
+    if (faults_.is_full) {
+      write_.error = std::make_error_code(std::errc::no_space_on_device);
+      write_task_.schedule();
+    } else if (is_in_memory_) {
+      perform_write();
+      write_task_.schedule();
+    } else {
+      if (!writer_) {
+        writer_.emplace(loop_, [this] { perform_write(); }, [this] { complete_write(); });
+      }
+      writer_->start_job();
+    }
+  }
+
+  void perform_write() { write_.error = write_and_sync(write_.file, *write_.descriptor, write_.vectors, write_.offset); }
+  void complete_write() { std::exchange(write_.handler, nullptr)(write_.error); }
+
+  void perform_reads() {
+    for (const auto& [descriptor, read] : uncached_reads_) {
+      read_or_zero(descriptor, read.destination, read.offset);
+    }
+  }
+  void complete_read() { std::exchange(read_handler_, nullptr)(); }
+
+  EventLoop& loop_;
+  const std::filesystem::path directory_;
+  FileDescriptor directory_descriptor_;
+  bool is_in_memory_ = false;
+  std::map<FileId, FileDescriptor> descriptors_;
+  DiskFaults faults_;
+  /// These two belong to their worker while its job runs.
+  Write write_;
+  std::vector<std::pair<int, DiskRead>> uncached_reads_;
+  std::function<void()> read_handler_;
+  Task write_task_;
+  Task read_task_;
+  Timer delay_timer_;
+  std::optional<BlockingWorker> writer_;
+  std::optional<BlockingWorker> reader_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> open_file_disk(EventLoop& loop, const std::filesystem::path& directory) {
+  return std::make_unique<FileDisk>(loop, directory);
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "storage/log_store.h"
+
+namespace eagerpipe {
+
+/// Frees the oldest segment by copying its live records to the end of the log. It does so when free segments run short,
+/// and earlier if next to nothing is live, so that a lightly used log keeps to a few files and recovers quickly.
+class Compactor {
+ public:
+  static constexpr int64_t kStartFreeSegmentCount = 8;
+
+  /// Segments up to `damaged_sequence` are freed at once, so that the next recovery does not meet the damage again.
+  Compactor(EventLoop& loop, LogStore& store, uint64_t damaged_sequence);
+
+  /// Does what is possible without waiting for the disk.
+  void run();
+  uint64_t get_copied_bytes() const { return copied_bytes_; }
+
+ private:
+  /// An extent of the entry, or with kRecord, its entry record.
+  struct Move {
+    static constexpr size_t kRecord = SIZE_MAX;
+
+    EntryPointer entry;
+    size_t extent_index = kRecord;
+  };
+
+  bool is_oldest_segment_due() const;
+  void plan_moves();
+  void plan_entry(const EntryPointer& entry);
+  void start_move(const Move& move);
+  void move_extent(const Move& move, const Slice& data);
+  void release_segment();
+
+  LogStore& store_;
+  SegmentLog& segments_;
+  const uint64_t damaged_sequence_;
+  std::deque<Move> moves_;
+  std::list<PayloadRead> reads_;
+  size_t pending_read_count_ = 0;
+  uint64_t copied_bytes_ = 0;
+  Task task_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include <absl/container/inlined_vector.h>
+
+#include "storage/entry_header.h"
+#include "storage/segment_format.h"
+
+namespace eagerpipe {
+
+/// Where the bytes of one fragment are.
+struct Extent {
+  LogPosition position = 0;
+  uint32_t payload_offset = 0;
+  uint32_t size = 0;
+  uint32_t crc = 0;
+};
+
+/// The in-memory part of an entry, from its first fragment on. Reads, transfers and the compactor share it, and check
+/// `is_live` after they have waited.
+struct Entry {
+  /// Zero until the entry is finished, except that `payload_bytes` is the total of the extents.
+  EntryFields fields;
+  /// The releases, then the metadata.
+  absl::InlinedVector<uint8_t, 88> tail;
+  /// Consecutive from payload offset 0.
+  absl::InlinedVector<Extent, 1> extents;
+  uint64_t payload_id = 0;
+  /// Of the entry record; 0 until the entry is finished.
+  LogPosition record_position = 0;
+  bool is_live = true;
+  /// The payload failed its checksum, and `extents` is empty.
+  bool is_corrupt = false;
+
+  void set_header(PartitionId partition, EntryIndex index, uint32_t epoch, const EntryHeader& header);
+  /// Sets `fields` and `tail` from their concatenation, or throws FormatError.
+  void parse_descriptor(ByteView descriptor);
+
+  Release get_release(size_t release_index) const {
+    return load_struct<Release>(ByteView(tail).subspan(release_index * sizeof(Release)));
+  }
+  EntryView get_view() const {
+    return {fields.index, fields.key, fields.payload_bytes, ByteView(tail).last(fields.metadata_bytes)};
+  }
+};
+
+using EntryPointer = std::shared_ptr<Entry>;
+
+}  // namespace eagerpipe

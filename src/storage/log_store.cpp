@@ -1,0 +1,278 @@
+#include "storage/log_store.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "storage/compactor.h"
+
+namespace eagerpipe {
+namespace {
+
+/// Left to the compactor: it may fill them before the segment that it copies is free.
+constexpr int64_t kReservedSegmentCount = 3;
+/// A fragment is never split between segments, so this bounds the unused end of a segment.
+constexpr size_t kMinFragmentsPerSegment = 16;
+
+uint64_t get_charge(const Entry& entry) {
+  return kEntryChargeBytes + entry.fields.metadata_bytes + get_payload_charge(entry.fields.payload_bytes);
+}
+
+size_t get_record_bytes(const Entry& entry) {
+  return sizeof(RecordPrefix) + sizeof(EntryRecord) + sizeof entry.fields + entry.tail.size();
+}
+
+uint64_t sum_charges(const std::vector<PartitionCopy>& partitions) {
+  uint64_t charge = 0;
+  for (const PartitionCopy& partition : partitions) {
+    for (const auto& [index, entry] : partition.get_entries()) {
+      charge += get_charge(*entry);
+    }
+  }
+  return charge;
+}
+
+/// A log that is too small for its entries could not release any.
+uint64_t fit_limit(uint64_t limit_bytes, uint64_t used_bytes) {
+  if (used_bytes <= get_space_bytes(limit_bytes, SpaceLimit::kPhysical)) {
+    return limit_bytes;
+  }
+  const uint64_t raised_bytes = used_bytes / static_cast<uint64_t>(SpaceLimit::kData) * 100;
+  spdlog::warn("the log's entries do not fit into a limit of {} bytes; it may use {} until the next start", limit_bytes,
+               raised_bytes);
+  return raised_bytes;
+}
+
+}  // namespace
+
+LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, bool is_preallocated)
+    : LogStore(loop, pool, disk, recover_log(disk), limit_bytes) {
+  segments_.prepare_files(is_preallocated);
+}
+
+LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes)
+    : disk_(disk),
+      partitions_(std::move(log.partitions)),
+      used_bytes_(sum_charges(partitions_)),
+      limit_bytes_(fit_limit(limit_bytes, used_bytes_)),
+      segments_(loop, pool, disk, std::move(log.layout), limit_bytes_,
+                [this] {
+                  reader_.handle_progress();
+                  compactor_->run();
+                  if (progress_handler_) {
+                    progress_handler_();
+                  }
+                }),
+      reader_(loop, pool, disk, segments_, [this](Entry& entry) { mark_corrupt(entry); }),
+      compactor_(std::make_unique<Compactor>(loop, *this, log.damaged_sequence)) {
+  if (log.damaged_sequence != 0) {
+    spdlog::error("the log is corrupt in segment {}; its partitions are restored from their other holders",
+                  log.damaged_sequence);
+  }
+  for (const PartitionCopy& partition : partitions_) {
+    for (const auto& [index, entry] : partition.get_entries()) {
+      add_live_bytes(entry->record_position, get_record_bytes(*entry));
+      register_entry(*entry, entry->record_position);
+      for (const Extent& extent : entry->extents) {
+        add_live_bytes(extent.position, extent.size);
+        register_entry(*entry, extent.position);
+      }
+    }
+  }
+}
+
+LogStore::~LogStore() {
+  disk_.cancel_operations();
+}
+
+void LogStore::set_header(PartitionId partition, const CopyHeader& header) {
+  partitions_[partition].header = header;
+  write_partition_record(partition);
+}
+
+void LogStore::drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index) {
+  PartitionCopy& copy = partitions_[partition];
+  copy.remove_range(first_index, end_index, [this](Entry& entry) { discard_entry(entry); });
+  segments_.append_record(LogRecordType::kDrop, {view_struct(DropRecord{first_index, end_index, partition})});
+  copy.end_position = segments_.get_end_position();
+}
+
+void LogStore::commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed) {
+  PartitionCopy& copy = partitions_[partition];
+  while (copy.header.committed_index < index) {
+    const auto next = copy.get_entries().upper_bound(copy.header.committed_index);
+    if (next == copy.get_entries().end() || next->first > index) {
+      copy.header.committed_index = index;
+      return;
+    }
+    const EntryPointer entry = next->second;
+    copy.header.committed_index = entry->fields.index;
+    copy.apply_releases(*entry, [this](Entry& released) { discard_entry(released); });
+    on_committed(*entry);
+  }
+}
+
+bool LogStore::is_writable() const {
+  return segments_.has_buffer_space() && segments_.get_free_segment_count() > kReservedSegmentCount;
+}
+
+uint64_t LogStore::get_wrap_bytes() const {
+  return (segments_.get_max_segment_count() - Compactor::kStartFreeSegmentCount - 1) * segments_.get_segment_bytes();
+}
+
+uint64_t LogStore::get_copied_bytes() const {
+  return compactor_->get_copied_bytes();
+}
+
+void LogStore::write_partition_record(PartitionId partition) {
+  PartitionCopy& copy = partitions_[partition];
+  const CopyHeader& header = copy.header;
+  const PartitionRecord record{header.last_index, header.committed_index, header.epoch, partition, header.has_holes};
+  copy.record_position = segments_.append_record(LogRecordType::kPartition, {view_struct(record)});
+  copy.end_position = segments_.get_end_position();
+  copy.logged_header = header;
+}
+
+void LogStore::write_entry_record(Entry& entry) {
+  PartitionCopy& copy = partitions_[entry.fields.partition];
+  if (entry.record_position != 0) {
+    remove_live_bytes(entry.record_position, get_record_bytes(entry));
+  }
+  const EntryRecord record{entry.payload_id, copy.header.committed_index};
+  entry.record_position =
+      segments_.append_record(LogRecordType::kEntry, {view_struct(record), view_struct(entry.fields), entry.tail});
+  add_live_bytes(entry.record_position, get_record_bytes(entry));
+  register_entry(entry, entry.record_position);
+  copy.logged_header.committed_index = record.committed_index;
+  copy.logged_header.last_index = std::max(copy.logged_header.last_index, entry.fields.index);
+}
+
+Extent LogStore::write_fragment(const Entry& entry, const FragmentRecord& record, ByteView prefix, const Slice& data) {
+  const LogPosition position = segments_.append_fragment(record, prefix, data);
+  add_live_bytes(position, record.size);
+  if (entry.record_position != 0) {
+    register_entry(entry, position);
+  }
+  return {position, record.payload_offset, record.size, record.crc};
+}
+
+void LogStore::insert_entry(EntryPointer entry) {
+  PartitionCopy& copy = partitions_[entry->fields.partition];
+  for (const Extent& extent : entry->extents) {
+    register_entry(*entry, extent.position);
+  }
+  write_entry_record(*entry);
+  used_bytes_ += get_charge(*entry);
+  copy.header.last_index = std::max(copy.header.last_index, entry->fields.index);
+  copy.end_position = segments_.get_end_position();
+  if (entry->is_corrupt) {
+    mark_corrupt(*entry);
+  }
+  copy.insert(std::move(entry));
+}
+
+void LogStore::register_entry(const Entry& entry, LogPosition position) {
+  auto& entry_ids = segments_.get_segment(get_sequence(position)).entry_ids;
+  const std::pair id{entry.fields.partition, entry.fields.index};
+  if (entry_ids.empty() || entry_ids.back() != id) {
+    entry_ids.push_back(id);
+  }
+}
+
+void LogStore::remove_live_bytes(LogPosition position, size_t size) {
+  Segment& segment = segments_.get_segment(get_sequence(position));
+  segment.live_bytes -= size;
+  if (segment.live_bytes == 0) {
+    segment.entry_ids.clear();
+  }
+}
+
+void LogStore::discard_extents(Entry& entry) {
+  for (const Extent& extent : entry.extents) {
+    remove_live_bytes(extent.position, extent.size);
+  }
+  entry.extents.clear();
+}
+
+void LogStore::discard_entry(Entry& entry) {
+  discard_extents(entry);
+  remove_live_bytes(entry.record_position, get_record_bytes(entry));
+  used_bytes_ -= get_charge(entry);
+  entry.is_live = false;
+}
+
+void LogStore::mark_corrupt(Entry& entry) {
+  discard_extents(entry);
+  entry.is_corrupt = true;
+  if (entry.record_position != 0) {
+    spdlog::error("entry {} of partition {} fails its checksum", entry.fields.index, entry.fields.partition);
+    partitions_[entry.fields.partition].header.has_holes = true;
+    write_partition_record(entry.fields.partition);
+  }
+}
+
+PayloadWriter::PayloadWriter(LogStore& store) : store_(store), writer_index_(store.writers_.size()) {
+  store_.writers_.push_back(this);
+  store_.used_bytes_ += kEntryReservationBytes;
+}
+
+PayloadWriter::~PayloadWriter() {
+  if (entry_) {
+    store_.discard_extents(*entry_);
+    entry_->is_live = false;
+    store_.used_bytes_ -= kEntryReservationBytes + get_payload_charge(reserved_bytes_);
+  }
+  store_.writers_[writer_index_] = store_.writers_.back();
+  store_.writers_[writer_index_]->writer_index_ = writer_index_;
+  store_.writers_.pop_back();
+}
+
+void PayloadWriter::reserve_space(uint64_t size) {
+  store_.used_bytes_ += get_payload_charge(reserved_bytes_ + size) - get_payload_charge(reserved_bytes_);
+  reserved_bytes_ += size;
+}
+
+void PayloadWriter::append(Slice data) {
+  EAGERPIPE_CHECK(data.size() <= get_unused_bytes());
+  const size_t max_size = std::min(kMaxFragmentBytes, store_.segments_.get_segment_bytes() / kMinFragmentsPerSegment);
+  while (gathered_.size() + data.size() >= kMinFragmentBytes) {
+    const size_t size = std::min(data.size(), max_size - gathered_.size());
+    write_fragment(data.get_subslice(0, size));
+    data.remove_prefix(size);
+  }
+  const size_t gathered_bytes = gathered_.size();
+  gathered_.resize(gathered_bytes + data.size());
+  std::copy_n(data.data(), data.size(), gathered_.data() + gathered_bytes);
+}
+
+Entry& PayloadWriter::close_payload() {
+  if (!gathered_.empty()) {
+    write_fragment({});
+  }
+  return *entry_;
+}
+
+EntryPointer PayloadWriter::finish() {
+  store_.used_bytes_ -= kEntryReservationBytes + get_payload_charge(reserved_bytes_);
+  store_.insert_entry(entry_);
+  return std::move(entry_);
+}
+
+void PayloadWriter::write_fragment(const Slice& data) {
+  Entry& entry = *entry_;
+  const auto size = static_cast<uint32_t>(gathered_.size() + data.size());
+  if (!entry.is_corrupt) {
+    if (entry.extents.empty()) {
+      entry.payload_id = store_.segments_.get_end_position();
+    }
+    const uint32_t crc = compute_crc32c(data.get_bytes(), gathered_.empty() ? 0 : compute_crc32c(gathered_));
+    const FragmentRecord record{entry.payload_id, entry.fields.payload_bytes, size, crc};
+    entry.extents.push_back(store_.write_fragment(entry, record, gathered_, data));
+  }
+  entry.fields.payload_bytes += size;
+  gathered_.clear();
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "storage/log_space.h"
+#include "storage/partition_copy.h"
+#include "storage/payload_reader.h"
+#include "storage/segment_log.h"
+
+namespace eagerpipe {
+
+class Compactor;
+class PayloadWriter;
+
+/// One shard's copies of all partitions: the index in memory, the segments on disk, and the space that they use. It
+/// knows nothing of other holders. A change is durable once the segment log's durable position has passed the end
+/// position that the log had after the change.
+class LogStore {
+ public:
+  /// Recovers the log from `disk`, which blocks. `limit_bytes` is raised if the recovered entries do not fit.
+  LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, bool is_preallocated);
+  ~LogStore();
+
+  /// `handler` runs when the durable position has advanced, which is also when is_writable may have become true.
+  void set_progress_handler(std::function<void()> handler) { progress_handler_ = std::move(handler); }
+  /// Makes the partitions below `count` known. It invalidates references to partitions.
+  void ensure_partition_count(size_t count) { partitions_.resize(std::max(count, partitions_.size())); }
+  const PartitionCopy& get_partition(PartitionId partition) const { return partitions_[partition]; }
+
+  /// Replaces the partition's header and logs it.
+  void set_header(PartitionId partition, const CopyHeader& header);
+  /// Deletes the entries in [first_index, end_index) for good.
+  void drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index);
+  /// Raises the committed index to `index`, applying each entry's releases and then passing it to `on_committed`.
+  void commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed);
+
+  /// Whether the disk queue takes one more fragment or entry.
+  bool is_writable() const;
+  bool has_space(uint64_t charge_bytes, SpaceLimit limit) const {
+    return !segments_.has_write_failed() && used_bytes_ + charge_bytes <= get_space_bytes(limit_bytes_, limit);
+  }
+  uint64_t get_limit_bytes() const { return limit_bytes_; }
+  /// The charges of live and unfinished entries.
+  uint64_t get_used_bytes() const { return used_bytes_; }
+  /// Bytes written after which a live record is copied forward.
+  uint64_t get_wrap_bytes() const;
+  uint64_t get_copied_bytes() const;
+  const SegmentLog& get_segments() const { return segments_; }
+  PayloadReader& get_reader() { return reader_; }
+
+ private:
+  friend class Compactor;
+  friend class PayloadWriter;
+
+  LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes);
+
+  void write_partition_record(PartitionId partition);
+  /// Writes the record of a new entry, or moves that of an old one.
+  void write_entry_record(Entry& entry);
+  /// Writes a fragment and returns its extent, which is then live.
+  Extent write_fragment(const Entry& entry, const FragmentRecord& record, ByteView prefix, const Slice& data);
+  void insert_entry(EntryPointer entry);
+  void register_entry(const Entry& entry, LogPosition position);
+  void add_live_bytes(LogPosition position, size_t size) { segments_.get_segment(get_sequence(position)).live_bytes += size; }
+  void remove_live_bytes(LogPosition position, size_t size);
+  void discard_extents(Entry& entry);
+  /// Returns the space of an entry that has left the index.
+  void discard_entry(Entry& entry);
+  void mark_corrupt(Entry& entry);
+
+  Disk& disk_;
+  std::vector<PartitionCopy> partitions_;
+  uint64_t used_bytes_;
+  const uint64_t limit_bytes_;
+  SegmentLog segments_;
+  PayloadReader reader_;
+  std::vector<PayloadWriter*> writers_;
+  std::unique_ptr<Compactor> compactor_;
+  std::function<void()> progress_handler_;
+};
+
+/// Writes one entry's fragments as they arrive. Destroying it without `finish` abandons them.
+class PayloadWriter {
+ public:
+  /// Charges kEntryReservationBytes. The caller has checked the space, here and in reserve_space.
+  explicit PayloadWriter(LogStore& store);
+  PayloadWriter(const PayloadWriter&) = delete;
+  PayloadWriter& operator=(const PayloadWriter&) = delete;
+  ~PayloadWriter();
+
+  /// Whether a payload may have `size` more bytes than are reserved.
+  bool can_grow(uint64_t size) const { return size <= UINT32_MAX - reserved_bytes_; }
+  void reserve_space(uint64_t size);
+  uint64_t get_unused_bytes() const { return reserved_bytes_ - get_payload_bytes(); }
+  uint64_t get_payload_bytes() const { return entry_->fields.payload_bytes + gathered_.size(); }
+  /// A fragment failed its checksum when it was copied forward.
+  bool is_corrupt() const { return entry_->is_corrupt; }
+
+  /// `data` fits into the unused bytes.
+  void append(Slice data);
+  /// Writes the last fragment. The caller then sets the entry's descriptor and calls `finish`, or destroys the writer.
+  Entry& close_payload();
+  /// Adds the entry to its partition, which has no live entry with that index.
+  EntryPointer finish();
+
+ private:
+  friend class Compactor;
+
+  void write_fragment(const Slice& data);
+
+  LogStore& store_;
+  EntryPointer entry_ = std::make_shared<Entry>();
+  /// Fewer than kMinFragmentBytes that are not yet written.
+  absl::InlinedVector<uint8_t, 128> gathered_;
+  uint64_t reserved_bytes_ = 0;
+  /// Into LogStore::writers_.
+  size_t writer_index_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "base/buffer_pool.h"
+#include "runtime/disk.h"
+#include "runtime/event_loop.h"
+#include "storage/entry.h"
+#include "storage/segment_log.h"
+
+namespace eagerpipe {
+
+class PayloadReader;
+
+/// Reads an entry's payload from `offset` to the end of that extent, or `max_size` bytes if that is less. The handler
+/// gets an empty slice if the entry is null, not live or corrupt. Destroying the read cancels it, also from the handler.
+class PayloadRead {
+ public:
+  using Handler = std::function<void(Slice)>;
+
+  PayloadRead(PayloadReader& reader, EntryPointer entry, uint64_t offset, size_t max_size, Handler handler);
+  PayloadRead(const PayloadRead&) = delete;
+  PayloadRead& operator=(const PayloadRead&) = delete;
+  ~PayloadRead();
+
+ private:
+  friend class PayloadReader;
+
+  /// Null if there is nothing to read.
+  const Extent* find_extent() const;
+
+  EntryPointer entry_;
+  uint64_t offset_;
+  size_t max_size_;
+  Handler handler_;
+  /// Where the reader points to this read; null once it is complete.
+  PayloadRead** slot_ = nullptr;
+};
+
+/// Serves reads in batches, in the order of their creation, as the read reserve allows. Verifies each whole extent.
+class PayloadReader {
+ public:
+  PayloadReader(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLog& segments,
+                std::function<void(Entry&)> on_corrupt);
+  ~PayloadReader();
+
+  /// Retries the reads of extents that were not yet durable.
+  void handle_progress();
+  uint64_t get_read_bytes() const { return read_bytes_; }
+
+ private:
+  friend class PayloadRead;
+
+  struct ActiveRead {
+    PayloadRead* request = nullptr;
+    Extent extent;
+    Slice buffer;
+  };
+
+  static void enqueue(std::deque<PayloadRead*>& queue, PayloadRead& request);
+  void submit_batch();
+  void start_read(PayloadRead& request);
+  void complete_batch();
+  void complete_read(PayloadRead& request, ActiveRead& read);
+
+  BufferPool& pool_;
+  Disk& disk_;
+  SegmentLog& segments_;
+  const std::function<void(Entry&)> on_corrupt_;
+  /// A cancelled read leaves a null.
+  std::deque<PayloadRead*> queue_;
+  std::deque<PayloadRead*> awaiting_sync_;
+  std::deque<ActiveRead> batch_;
+  std::vector<DiskRead> disk_reads_;
+  uint64_t read_bytes_ = 0;
+  Task submit_task_;
+};
+
+}  // namespace eagerpipe

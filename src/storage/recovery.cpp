@@ -1,0 +1,234 @@
+#include "storage/recovery.h"
+
+#include <algorithm>
+#include <map>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/hash.h"
+
+namespace eagerpipe {
+namespace {
+
+/// A file holds at most one record beyond the segment size.
+constexpr size_t kMaxFileBytes = kMaxSegmentBytes + 2 * kMaxFragmentBytes;
+constexpr size_t kHeaderBytes = 512;
+
+struct SegmentFile {
+  FileId file = 0;
+  BatchRecord header;
+};
+
+struct Fragment {
+  Extent extent;
+  bool is_damaged = false;
+};
+
+class LogScanner {
+ public:
+  explicit LogScanner(Disk& disk) : disk_(disk) {}
+
+  RecoveredLog scan() && {
+    for (const FileId file : disk_.list_files()) {
+      const auto header = parse_segment_header(disk_.load_file(file, kHeaderBytes));
+      if (!header || !segments_.try_emplace(header->sequence, SegmentFile{file, *header}).second) {
+        log_.layout.free_files.push_back(file);
+      }
+    }
+    if (!segments_.empty()) {
+      scan_segments();
+    }
+    for (PartitionCopy& partition : log_.partitions) {
+      partition.logged_header = partition.header;
+      partition.header.has_holes |= has_lost_records_;
+      apply_committed_releases(partition);
+      attach_payloads(partition);
+    }
+    return std::move(log_);
+  }
+
+ private:
+  void scan_segments() {
+    const auto& [last_sequence, last] = *segments_.rbegin();
+    const Bytes last_bytes = disk_.load_file(last.file, kMaxFileBytes);
+    size_t last_batch_offset = 0;
+    for (size_t offset = 0; offset < last_bytes.size(); offset = find_next_batch(last_bytes, last.header.salt, offset)) {
+      last_batch_offset = offset;
+    }
+    const auto last_batch = load_struct<BatchRecord>(ByteView(last_bytes).subspan(last_batch_offset + sizeof(RecordPrefix)));
+    auto segment = segments_.begin();
+    for (; segment->first < std::min(last_batch.head_sequence, last_sequence); ++segment) {
+      log_.layout.free_files.push_back(segment->second.file);
+    }
+    log_.layout.head_sequence = segment->first;
+    if (segment->first != last_batch.head_sequence) {
+      note_lost_records(segment->first);
+    }
+    for (; segment->first != last_sequence; ++segment) {
+      scan_sealed_segment(segment->second, std::next(segment)->second.header);
+    }
+    log_.layout.files.emplace_back(last.file);
+    log_.layout.last_segment_bytes = scan_segment(last.header, last_bytes, last_batch_offset);
+  }
+
+  void scan_sealed_segment(const SegmentFile& segment, const BatchRecord& next) {
+    // Only damage leaves a gap, and only bytes that were never a log leave one this long.
+    constexpr uint64_t kMaxGapSegments = 1U << 16;
+    const uint64_t gap = next.sequence - segment.header.sequence - 1;
+    if (gap > kMaxGapSegments) {
+      throw FormatError("the log's segment numbers jump from " + std::to_string(segment.header.sequence) + " to " +
+                        std::to_string(next.sequence));
+    }
+    log_.layout.files.emplace_back(segment.file);
+    log_.layout.files.resize(log_.layout.files.size() + gap);
+    const size_t size = gap > 0 ? kMaxFileBytes : std::min<uint64_t>(next.previous_segment_bytes, kMaxFileBytes);
+    if (scan_segment(segment.header, disk_.load_file(segment.file, size), size) != size) {
+      note_lost_records(next.sequence - 1);
+    }
+  }
+
+  /// Damage below `synced_bytes` is corruption; later damage is a torn write. Returns the end of the last record.
+  size_t scan_segment(const BatchRecord& header, ByteView bytes, size_t synced_bytes) {
+    size_t offset = 0;
+    while (offset < bytes.size()) {
+      const auto record = parse_record(bytes, header.salt, offset);
+      const bool is_intact = record && (record->payload.empty() || compute_crc32c(record->payload) ==
+                                                                       load_struct<FragmentRecord>(record->body).crc);
+      if (!is_intact && offset >= synced_bytes) {
+        break;
+      }
+      if (record) {
+        apply_record(*record, make_position(header.sequence, offset), !is_intact);
+        offset += record->get_size();
+      } else {
+        note_lost_records(header.sequence);
+        offset = find_next_batch(bytes, header.salt, offset);
+      }
+    }
+    return offset;
+  }
+
+  void apply_record(const ParsedRecord& record, LogPosition position, bool is_payload_damaged) {
+    switch (record.type) {
+      case LogRecordType::kBatch:
+        break;
+      case LogRecordType::kFragment:
+        add_fragment(load_struct<FragmentRecord>(record.body), position, is_payload_damaged);
+        break;
+      case LogRecordType::kEntry:
+        add_entry(record.body, position);
+        break;
+      case LogRecordType::kPartition: {
+        const auto state = load_struct<PartitionRecord>(record.body);
+        PartitionCopy& partition = get_partition(state.partition);
+        partition.header = {state.epoch, state.has_holes != 0, state.last_index, state.committed_index};
+        partition.record_position = position;
+        break;
+      }
+      case LogRecordType::kDrop: {
+        const auto drop = load_struct<DropRecord>(record.body);
+        get_partition(drop.partition).remove_range(drop.first_index, drop.end_index, [](Entry&) {});
+        break;
+      }
+      default:
+        throw FormatError("a log record has the unknown type " + std::to_string(static_cast<int>(record.type)));
+    }
+  }
+
+  void add_fragment(const FragmentRecord& record, LogPosition position, bool is_damaged) {
+    const LogPosition payload_position = position + sizeof(RecordPrefix) + sizeof record;
+    fragments_[{record.payload_id, record.payload_offset}] = {
+        {payload_position, record.payload_offset, record.size, record.crc}, is_damaged};
+  }
+
+  void add_entry(ByteView body, LogPosition position) {
+    const auto record = load_struct<EntryRecord>(body);
+    auto entry = std::make_shared<Entry>();
+    entry->parse_descriptor(body.subspan(sizeof record));
+    entry->payload_id = record.payload_id;
+    entry->record_position = position;
+    PartitionCopy& partition = get_partition(entry->fields.partition);
+    const EntryIndex index = entry->fields.index;
+    partition.header.last_index = std::max(partition.header.last_index, index);
+    partition.header.committed_index = std::max(partition.header.committed_index, record.committed_index);
+    if (index == UINT64_MAX) {
+      throw FormatError("a log entry has the index " + std::to_string(index));
+    }
+    partition.remove_range(index, index + 1, [](Entry&) {});
+    partition.insert(std::move(entry));
+  }
+
+  /// A copy of an entry can follow the entry that releases it, so releases are applied after the scan.
+  static void apply_committed_releases(PartitionCopy& partition) {
+    std::vector<EntryPointer> releasing_entries;
+    for (const auto& [index, entry] : partition.get_entries()) {
+      if (index <= partition.header.committed_index && entry->fields.release_count > 0) {
+        releasing_entries.push_back(entry);
+      }
+    }
+    for (const EntryPointer& entry : releasing_entries) {
+      partition.apply_releases(*entry, [](Entry&) {});
+    }
+  }
+
+  void attach_payloads(PartitionCopy& partition) const {
+    std::vector<EntryIndex> reclaimed_indexes;
+    const bool had_holes = partition.header.has_holes;
+    for (const auto& [index, entry] : partition.get_entries()) {
+      const auto [payload_bytes, is_damaged] = attach_extents(*entry);
+      if (payload_bytes == entry->fields.payload_bytes) {
+        continue;
+      }
+      if (is_damaged || had_holes || index > partition.header.committed_index) {
+        entry->extents.clear();
+        entry->is_corrupt = true;
+        partition.header.has_holes = true;
+      } else {
+        // Only a released entry loses fragments with its segment. The entry that released it is gone too.
+        reclaimed_indexes.push_back(index);
+      }
+    }
+    for (const EntryIndex index : reclaimed_indexes) {
+      partition.remove_range(index, index + 1, [](Entry&) {});
+    }
+  }
+
+  /// Returns the size of the payload's intact prefix, and whether a damaged fragment ends it.
+  std::pair<uint64_t, bool> attach_extents(Entry& entry) const {
+    uint64_t offset = 0;
+    while (offset < entry.fields.payload_bytes) {
+      const auto fragment = fragments_.find({entry.payload_id, static_cast<uint32_t>(offset)});
+      if (fragment == fragments_.end() || fragment->second.is_damaged) {
+        return {offset, fragment != fragments_.end()};
+      }
+      entry.extents.push_back(fragment->second.extent);
+      offset += fragment->second.extent.size;
+    }
+    return {offset, false};
+  }
+
+  PartitionCopy& get_partition(PartitionId partition) {
+    log_.partitions.resize(std::max<size_t>(log_.partitions.size(), partition + 1));
+    return log_.partitions[partition];
+  }
+
+  void note_lost_records(uint64_t sequence) {
+    has_lost_records_ = true;
+    log_.damaged_sequence = std::max(log_.damaged_sequence, sequence);
+  }
+
+  Disk& disk_;
+  RecoveredLog log_;
+  std::map<uint64_t, SegmentFile> segments_;
+  /// By payload identifier and offset.
+  absl::flat_hash_map<std::pair<uint64_t, uint32_t>, Fragment> fragments_;
+  bool has_lost_records_ = false;
+};
+
+}  // namespace
+
+RecoveredLog recover_log(Disk& disk) {
+  return LogScanner(disk).scan();
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "runtime/disk.h"
+#include "storage/partition_copy.h"
+
+namespace eagerpipe {
+
+/// Which files hold the log.
+struct SegmentLayout {
+  /// The sequence number of `files[0]`.
+  uint64_t head_sequence = 1;
+  /// Null for a segment that is lost.
+  std::deque<std::optional<FileId>> files;
+  /// The valid bytes of the last segment.
+  size_t last_segment_bytes = 0;
+  std::vector<FileId> free_files;
+};
+
+struct RecoveredLog {
+  SegmentLayout layout;
+  /// Indexed by PartitionId, up to the highest that has a record.
+  std::vector<PartitionCopy> partitions;
+  /// The last segment in which synced bytes are damaged, or 0.
+  uint64_t damaged_sequence = 0;
+};
+
+/// Rebuilds the index and verifies every checksum. A torn last write ends the log. A damaged payload gives its
+/// partition holes; any other damage gives all partitions holes. Throws Error only if the disk or the version is wrong.
+RecoveredLog recover_log(Disk& disk);
+
+}  // namespace eagerpipe

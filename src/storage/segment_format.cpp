@@ -1,0 +1,79 @@
+#include "storage/segment_format.h"
+
+#include <cstddef>
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "base/hash.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kSaltOffset = sizeof(RecordPrefix) + offsetof(BatchRecord, salt);
+
+std::optional<ParsedRecord> parse_batch(ByteView segment, uint64_t salt, size_t offset) {
+  const auto record = parse_record(segment, salt, offset);
+  const bool is_batch = record && record->type == LogRecordType::kBatch && record->body.size() >= sizeof(BatchRecord);
+  return is_batch ? record : std::nullopt;
+}
+
+}  // namespace
+
+uint32_t compute_record_crc(ByteView record, uint64_t salt, size_t offset) {
+  return compute_crc32c(record.subspan(sizeof(RecordPrefix::crc)), static_cast<uint32_t>(mix_bits(salt + offset)));
+}
+
+std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt, size_t offset) {
+  if (offset + sizeof(RecordPrefix) > segment.size()) {
+    return std::nullopt;
+  }
+  const ByteView rest = segment.subspan(offset);
+  const auto prefix = load_struct<RecordPrefix>(rest);
+  const size_t size = sizeof prefix + prefix.body_bytes;
+  if (prefix.body_bytes == 0 || size > rest.size() || compute_record_crc(rest.first(size), salt, offset) != prefix.crc) {
+    return std::nullopt;
+  }
+  ParsedRecord record{.type = prefix.type, .body = rest.subspan(sizeof prefix, prefix.body_bytes)};
+  if (prefix.type == LogRecordType::kFragment) {
+    const size_t payload_bytes =
+        record.body.size() == sizeof(FragmentRecord) ? load_struct<FragmentRecord>(record.body).size : 0;
+    if (payload_bytes == 0 || payload_bytes > std::min(kMaxFragmentBytes, rest.size() - size)) {
+      return std::nullopt;
+    }
+    record.payload = rest.subspan(size, payload_bytes);
+  }
+  return record;
+}
+
+std::optional<BatchRecord> parse_segment_header(ByteView segment) {
+  if (segment.size() < sizeof(RecordPrefix) + sizeof(BatchRecord)) {
+    return std::nullopt;
+  }
+  const auto header = load_struct<BatchRecord>(segment.subspan(sizeof(RecordPrefix)));
+  if (header.magic != kSegmentMagic || !parse_batch(segment, header.salt, 0)) {
+    return std::nullopt;
+  }
+  if (header.version != kSegmentFormatVersion) {
+    throw Error(ExitCode::kFailure, fmt::format("a log segment has format version {}, but this program reads version {}",
+                                                header.version, kSegmentFormatVersion));
+  }
+  return header;
+}
+
+size_t find_next_batch(ByteView segment, uint64_t salt, size_t offset) {
+  while (offset + 1 + kSaltOffset < segment.size()) {
+    const ByteView rest = segment.subspan(offset + 1 + kSaltOffset);
+    const auto* match = static_cast<const uint8_t*>(memmem(rest.data(), rest.size(), &salt, sizeof salt));
+    if (match == nullptr) {
+      break;
+    }
+    offset = match - segment.data() - kSaltOffset;
+    if (parse_batch(segment, salt, offset)) {
+      return offset;
+    }
+  }
+  return segment.size();
+}
+
+}  // namespace eagerpipe

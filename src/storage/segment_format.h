@@ -1,0 +1,138 @@
+// The records of a segment file. See docs/replication.md.
+//
+// A record is a RecordPrefix and a body; a fragment's payload follows its body. Structs are stored as they are in
+// memory: little-endian, without implicit padding, not aligned.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <type_traits>
+
+#include "base/identifiers.h"
+#include "eagerpipe/serialization.h"
+#include "storage/entry_header.h"
+
+namespace eagerpipe {
+
+inline constexpr uint32_t kSegmentMagic = 0x474c5045;  // "EPLG"
+inline constexpr uint32_t kSegmentFormatVersion = 1;
+inline constexpr size_t kMaxSegmentBytes = 64U << 20;
+inline constexpr size_t kMaxFragmentBytes = 256U << 10;
+
+/// A segment's sequence number and an offset in it. Positions increase and never repeat.
+using LogPosition = uint64_t;
+inline constexpr int kSegmentOffsetBits = 27;
+
+constexpr LogPosition make_position(uint64_t sequence, size_t offset) {
+  return sequence << kSegmentOffsetBits | offset;
+}
+constexpr uint64_t get_sequence(LogPosition position) {
+  return position >> kSegmentOffsetBits;
+}
+constexpr size_t get_offset(LogPosition position) {
+  return position & ((1U << kSegmentOffsetBits) - 1);
+}
+
+enum class LogRecordType : uint16_t { kBatch = 1, kFragment = 2, kEntry = 3, kPartition = 4, kDrop = 5 };
+
+struct RecordPrefix {
+  /// Of the rest of the prefix and the body. It is seeded with the segment's salt and the offset, so bytes that remain
+  /// from an earlier use of the file, and payloads that look like records, never pass.
+  uint32_t crc = 0;
+  LogRecordType type{};
+  uint16_t body_bytes = 0;
+};
+
+/// Starts each group commit, and so each segment. It is written only when everything before it is durable.
+struct BatchRecord {
+  uint32_t magic = kSegmentMagic;
+  uint32_t version = kSegmentFormatVersion;
+  /// Random, and constant within a segment.
+  uint64_t salt = 0;
+  uint64_t sequence = 0;
+  /// Older segments are no longer part of the log.
+  uint64_t head_sequence = 0;
+  uint64_t previous_segment_bytes = 0;
+};
+
+/// A part of a payload. A later record with the same identifier and offset is a copy that replaces it.
+struct FragmentRecord {
+  uint64_t payload_id = 0;
+  uint32_t payload_offset = 0;
+  uint32_t size = 0;
+  uint32_t crc = 0;
+  uint32_t reserved = 0;
+};
+
+/// Starts an entry's descriptor, which goes on with the releases and the metadata. All holders store the same one.
+struct EntryFields {
+  EntryIndex index = 0;
+  uint64_t key = 0;
+  /// The epoch in which the entry was finished. With the index, it identifies the entry.
+  uint32_t epoch = 0;
+  uint32_t payload_bytes = 0;
+  PartitionId partition = 0;
+  uint16_t release_count = 0;
+  uint32_t metadata_bytes = 0;
+};
+
+/// Follows all fragments of its payload. The descriptor follows it.
+struct EntryRecord {
+  uint64_t payload_id = 0;
+  EntryIndex committed_index = 0;
+};
+
+/// A partition's position. Later entry records raise the indexes.
+struct PartitionRecord {
+  EntryIndex last_index = 0;
+  EntryIndex committed_index = 0;
+  uint32_t epoch = 0;
+  PartitionId partition = 0;
+  uint16_t has_holes = 0;
+};
+
+/// Deletes the partition's earlier entry records with an index in [first_index, end_index).
+struct DropRecord {
+  EntryIndex first_index = 0;
+  EntryIndex end_index = 0;
+  uint64_t partition = 0;
+};
+
+template <class T>
+ByteView view_struct(const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return {reinterpret_cast<const uint8_t*>(&value), sizeof value};
+}
+
+/// Reads the start of `bytes`, or throws FormatError.
+template <class T>
+T load_struct(ByteView bytes) {
+  if (bytes.size() < sizeof(T)) {
+    throw FormatError("a log record of " + std::to_string(bytes.size()) + " bytes is too short for its type");
+  }
+  T value;
+  std::memcpy(&value, bytes.data(), sizeof value);
+  return value;
+}
+
+/// `record` is a prefix and a body.
+uint32_t compute_record_crc(ByteView record, uint64_t salt, size_t offset);
+
+struct ParsedRecord {
+  LogRecordType type{};
+  ByteView body;
+  /// A fragment's, not yet verified.
+  ByteView payload;
+
+  size_t get_size() const { return sizeof(RecordPrefix) + body.size() + payload.size(); }
+};
+
+/// Null unless a record with a valid prefix and body starts at `offset`.
+std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt, size_t offset);
+/// Null unless `segment` starts with a valid batch record. Throws Error if that has another version.
+std::optional<BatchRecord> parse_segment_header(ByteView segment);
+/// Returns the offset of the first valid batch record after `offset`, or the segment's size.
+size_t find_next_batch(ByteView segment, uint64_t salt, size_t offset);
+
+}  // namespace eagerpipe

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <initializer_list>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer_pool.h"
+#include "runtime/disk.h"
+#include "runtime/event_loop.h"
+#include "storage/entry.h"
+#include "storage/recovery.h"
+
+namespace eagerpipe {
+
+struct Segment {
+  /// Assigned when the segment's first batch is written.
+  std::optional<FileId> file;
+  /// Of the extents and entry records that are still needed.
+  uint64_t live_bytes = 0;
+  /// Every finished entry that has live bytes here, and some that no longer have.
+  std::vector<std::pair<PartitionId, EntryIndex>> entry_ids;
+};
+
+/// Appends records to a sequence of recycled segment files, with group commit. One batch is written at a time, so the
+/// durable records are always a prefix. A batch that fails stays in memory and is written again until it succeeds.
+class SegmentLog {
+ public:
+  /// `on_progress` runs after each batch has become durable.
+  SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLayout layout, uint64_t limit_bytes,
+             std::function<void()> on_progress);
+
+  /// Removes the free files beyond the limit. With `is_preallocated`, writes all others once.
+  void prepare_files(bool is_preallocated);
+
+  /// The body is the concatenation of `parts`. Returns the record's position.
+  LogPosition append_record(LogRecordType type, std::initializer_list<ByteView> parts);
+  /// The payload is `prefix`, which is copied, and `data`, which is not. Returns the payload's position.
+  LogPosition append_fragment(const FragmentRecord& record, ByteView prefix, const Slice& data);
+  /// Takes the oldest segment out of the log. Its file is reused once everything appended so far is durable.
+  void release_oldest_segment();
+
+  /// Whether there is memory for one more record.
+  bool has_buffer_space() const { return pool_.get_available_bytes(Reserve::kLogWrite) > 0; }
+  /// Segments that may still be opened. The limit is exceeded rather than a record refused.
+  int64_t get_free_segment_count() const {
+    return static_cast<int64_t>(max_segment_count_) - static_cast<int64_t>(segments_.size() + released_files_.size());
+  }
+  size_t get_segment_count() const { return segments_.size(); }
+  size_t get_max_segment_count() const { return max_segment_count_; }
+  size_t get_segment_bytes() const { return segment_bytes_; }
+  uint64_t get_head_sequence() const { return head_sequence_; }
+  /// The segment must be part of the log.
+  Segment& get_segment(uint64_t sequence) { return segments_[sequence - head_sequence_]; }
+
+  LogPosition get_end_position() const { return end_position_; }
+  /// Everything below it is durable.
+  LogPosition get_durable_position() const { return durable_position_; }
+  uint64_t get_written_bytes() const { return written_bytes_; }
+  uint64_t get_sync_count() const { return sync_count_; }
+  bool has_write_failed() const { return !!write_error_; }
+  /// Why writes fail or are persistently slow; empty if they work.
+  std::string describe_disk_error() const;
+
+ private:
+  struct Batch {
+    LogPosition position = 0;
+    size_t size = 0;
+    uint64_t head_sequence = 0;
+    std::vector<Slice> buffers;
+  };
+
+  /// Makes the last batch take `size` more bytes, by starting a batch or a segment if need be.
+  void prepare_batch(size_t size);
+  void start_batch();
+  void start_segment();
+  LogPosition write_record(LogRecordType type, std::initializer_list<ByteView> parts, ByteView trailer = {});
+  void add_buffer(Slice buffer);
+  FileId take_free_file();
+  void submit_batch();
+  void complete_batch(std::error_code error);
+
+  EventLoop& loop_;
+  BufferPool& pool_;
+  Disk& disk_;
+  const size_t segment_bytes_;
+  const size_t max_segment_count_;
+  const std::function<void()> on_progress_;
+
+  uint64_t head_sequence_;
+  std::deque<Segment> segments_;
+  /// Released segments that the durable part of the log still includes, oldest first.
+  std::deque<std::pair<uint64_t, std::optional<FileId>>> released_files_;
+  /// Reused last in, first out, so a log that is nearly empty keeps to a few files.
+  std::vector<FileId> free_files_;
+  FileId next_file_ = 0;
+
+  /// Of the segment that is being appended to; its sequence is 0 before the first append.
+  BatchRecord header_;
+  LogPosition end_position_;
+  LogPosition durable_position_;
+  std::deque<Batch> batches_;
+  bool is_last_batch_open_ = false;
+  /// The unused rest of the buffer that takes prefixes, bodies and small payloads.
+  Slice record_space_;
+
+  std::vector<ByteView> write_buffers_;
+  std::optional<TimePoint> write_start_time_;
+  std::error_code write_error_;
+  /// The span of the consecutive slow writes that ended last.
+  TimePoint slow_start_time_;
+  TimePoint slow_end_time_;
+  uint64_t written_bytes_ = 0;
+  uint64_t sync_count_ = 0;
+  Task submit_task_;
+  Timer retry_timer_;
+};
+
+}  // namespace eagerpipe
