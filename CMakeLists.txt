@@ -16,6 +16,7 @@ include(cmake/targets.cmake)
 enable_testing()
 
 file(GLOB components CONFIGURE_DEPENDS
+  bench/emulator/CMakeLists.txt
   src/*/CMakeLists.txt stages/*/CMakeLists.txt sim/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt
   experiments/*/CMakeLists.txt)
 foreach(component ${components})

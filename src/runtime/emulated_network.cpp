@@ -22,6 +22,8 @@ constexpr Duration kMaxCatchUp = 50ms;
 constexpr Duration kMinTransmitDelay = 500us;
 /// What a sender can write into a port that drops, as into a send buffer.
 constexpr size_t kSendBufferBytes = 256U << 10;
+/// Several loopback segments of 64 KiB; with fewer, a slow port idles between window updates.
+constexpr size_t kMinWindowBytes = 512U << 10;
 /// Limits the bytes in flight on a connection with a long delay, as a TCP window does.
 constexpr size_t kMaxWindowBytes = 16U << 20;
 
@@ -213,8 +215,8 @@ class EmulatedNetwork::Connection final : private SocketHandler {
   /// The kernel sizes the buffer for its own round trip, which lacks the time that bytes are held here.
   void grow_receive_buffer() {
     if (!std::exchange(is_buffer_grown_, true)) {
-      inner_->grow_receive_buffer(
-          std::min(get_bytes_within(port_, get_receive_delay() + 4 * kQuantumTime), kMaxWindowBytes));
+      const size_t held_bytes = get_bytes_within(port_, get_receive_delay() + 4 * kQuantumTime);
+      inner_->grow_receive_buffer(std::clamp(held_bytes, kMinWindowBytes, kMaxWindowBytes));
     }
   }
 

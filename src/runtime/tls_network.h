@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+struct ssl_ctx_st;
+
+namespace eagerpipe {
+
+/// PEM files.
+struct TlsFiles {
+  /// A server is trusted if this authority signed its certificate, whatever the names in it, so the authority must
+  /// sign for this cluster only.
+  std::filesystem::path authority;
+  /// Both are empty for a client, which does not listen.
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
+};
+
+/// TLS 1.3 on every connection of another network. A socket is connected when its handshake is complete. Clients are
+/// not authenticated here. See journal/tls.md.
+class TlsNetwork final : public Network {
+ public:
+  /// Throws Error (kBadConfiguration) that names the file at fault.
+  TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files);
+
+  size_t get_port_count() const override { return inner_.get_port_count(); }
+  std::unique_ptr<Listener> listen(size_t port_index, const Address& address, AcceptHandler handler) override;
+  std::unique_ptr<Socket> connect(size_t port_index, const Address& address) override;
+
+ private:
+  EventLoop& loop_;
+  Network& inner_;
+  std::shared_ptr<ssl_ctx_st> context_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,87 @@
+#include "runtime/tls_network.h"
+
+#include <fstream>
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "runtime/certificates.h"
+#include "sim/runtime/simulation.h"
+#include "tests/runtime/test_peer.h"
+
+namespace eagerpipe {
+namespace {
+
+using testing::HasSubstr;
+
+class TlsNetworkTest : public testing::Test {
+ protected:
+  ~TlsNetworkTest() override { std::filesystem::remove_all(directory); }
+
+  TlsFiles create_files(const std::string& name) const {
+    const Certificate authority = create_certificate_authority("authority");
+    const Certificate node = create_certificate(authority, "node", {"127.0.0.1", "::1", "node.example"});
+    std::filesystem::create_directories(directory / name);
+    TlsFiles files{directory / name / "ca.pem", directory / name / "node.pem", directory / name / "node.key"};
+    std::ofstream(files.authority) << authority.certificate_pem;
+    std::ofstream(files.certificate) << node.certificate_pem;
+    std::ofstream(files.private_key) << node.private_key_pem;
+    return files;
+  }
+
+  std::filesystem::path directory = testing::TempDir() + "tls-" + std::to_string(getpid());
+  TlsFiles files = create_files("cluster");
+  Simulation simulation{1, {.socket_buffer_bytes = 30'000, .short_transfer_percent = 50}};
+  SimulatedProcess& client_process = simulation.add_process("client");
+  SimulatedProcess& server_process = simulation.add_process("server");
+  TlsNetwork client_network{client_process, client_process, {files.authority}};
+  TlsNetwork server_network{server_process, server_process, files};
+  Address address = server_process.get_endpoint(1)[0];
+  TestPeer client;
+  TestPeer server;
+  std::unique_ptr<Listener> listener = server_network.listen(0, address, server.create_accept_handler());
+};
+
+TEST_F(TlsNetworkTest, TransfersInBothDirectionsAndDeliversAllBytesBeforeTheClose) {
+  server.read_size = 700;
+  client.send(3'000'000);
+  server.send(2'000'000);
+  client.attach(client_network.connect(0, address));
+  ASSERT_TRUE(simulation.run_until([&] { return client.received_bytes + server.received_bytes == 5'000'000; }));
+  client.send(5000);
+  simulation.run_for(20us);
+  client.socket.reset();
+  ASSERT_TRUE(simulation.run_until([&] { return server.close_reason.has_value(); }));
+  EXPECT_EQ(server.received_bytes, 3'005'000);
+  EXPECT_EQ(client.wrong_byte_count + server.wrong_byte_count, 0);
+}
+
+TEST_F(TlsNetworkTest, ClientSendsNothingToAServerOfAnotherAuthority) {
+  TlsNetwork other_network(client_process, client_process, {create_files("other").authority});
+  client.send(100);
+  client.attach(other_network.connect(0, address));
+  simulation.run_for(1s);
+  EXPECT_THAT(client.close_reason, testing::Optional(HasSubstr("certificate is not trusted")));
+  EXPECT_EQ(client.sent_bytes, 0);
+}
+
+TEST_F(TlsNetworkTest, ServerRefusesPlaintext) {
+  client.send(1000);
+  client.attach(client_process.connect(0, address));
+  simulation.run_for(1s);
+  EXPECT_THAT(server.close_reason, testing::Optional(HasSubstr("TLS failed")));
+  EXPECT_EQ(server.received_bytes, 0);
+}
+
+TEST_F(TlsNetworkTest, ErrorNamesAMissingFileAndAWrongKey) {
+  const auto load = [&](const TlsFiles& wrong_files) {
+    return [&, wrong_files] { TlsNetwork(client_process, client_process, wrong_files); };
+  };
+  EXPECT_THAT(load({directory / "missing.pem"}), testing::ThrowsMessage<Error>(HasSubstr("missing.pem: No such")));
+  EXPECT_THAT(load({files.authority, files.certificate, create_files("other").private_key}),
+              testing::ThrowsMessage<Error>(HasSubstr("other/node.key: key values mismatch")));
+}
+
+}  // namespace
+}  // namespace eagerpipe
