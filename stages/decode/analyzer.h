@@ -21,13 +21,31 @@ struct DecodeScratch {
   QuicDecryptor quic_decryptor;
 };
 
-/// What decode knows of a flow, whatever its protocol.
+/// What decode knows of a flow, whatever its protocol. A snapshot holds its bytes, so any value of a member is safe.
 struct FlowDescription {
+  enum class Phase : uint8_t {
+    kNoFlow,
+    kDetecting,
+    /// With an analyzer, or past the part of the flow that needed one.
+    kAnalyzing,
+    /// DNS over UDP, which needs no state.
+    kDnsDatagrams,
+  };
+  enum Flag : uint8_t {
+    /// The analyzer's client is the server of `reassembly`.
+    kIsReversed = 1,
+    /// Also `identity` is reversed, because `reassembly` could only guess the client.
+    kIsIdentitySwapped = 2,
+  };
+
   FlowIdentity identity;
   uint32_t event_count = 0;
   AppProtocol app_protocol = AppProtocol::kUnknown;
-  bool has_reported_anomaly = false;
+  Phase phase = Phase::kNoFlow;
+  uint8_t flags = 0;
+  uint8_t has_reported_anomaly = 0;
 };
+static_assert(std::has_unique_object_representations_v<FlowDescription>);
 
 /// The surroundings of one call to an analyzer.
 struct AnalyzerContext {
@@ -59,7 +77,7 @@ struct AnalyzerContext {
 
   /// Emits the flow's first anomaly only: after it, a parser is usually out of step.
   void report_anomaly(std::string_view name) {
-    if (!std::exchange(flow.has_reported_anomaly, true)) {
+    if (std::exchange(flow.has_reported_anomaly, 1) == 0) {
       append_field(begin_fields(), FieldId::kAnomalyEvent, name);
       append_field(scratch.fields, FieldId::kAnomalyCount, 1);
       emit_event(EventType::kAnomaly);
@@ -67,9 +85,9 @@ struct AnalyzerContext {
   }
 };
 
-/// The interface of an analyzer, with defaults that ignore everything. `process` and `skip` return false when the
-/// analyzer needs no more of the flow; it is then finished and replaced by this one.
-struct NullAnalyzer {
+/// The interface of an analyzer. `process` and `skip` return false when the analyzer needs no more of the flow; it is
+/// then finished and released.
+struct AnalyzerDefaults {
   bool process(Direction /*direction*/, ByteView /*payload*/, AnalyzerContext& /*context*/) { return true; }
   bool skip(Direction /*direction*/, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) { return false; }
   /// Emits what is still pending.
@@ -78,9 +96,6 @@ struct NullAnalyzer {
   bool accepts_tls() const { return true; }
   /// Counts sizes, not capacities, so that it is the same after a snapshot.
   size_t get_buffered_bytes() const { return 0; }
-
-  template <class Archive>
-  void serialize(Archive& /*archive*/) {}
 };
 
 /// Removes and returns up to `size` leading bytes.

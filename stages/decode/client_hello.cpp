@@ -21,6 +21,7 @@ enum ExtensionType : uint16_t {
   kPointFormatsExtension = 11,
   kSignatureAlgorithmsExtension = 13,
   kAlpnExtension = 16,
+  kEarlyDataExtension = 42,
   kSupportedVersionsExtension = 43,
 };
 
@@ -101,6 +102,10 @@ bool ClientHelloParser::append_fields(ByteView body, bool is_quic, Bytes& fields
   append_ja3(fields);
   append_ja4(is_quic, fields);
   return true;
+}
+
+bool ClientHelloParser::offers_early_data() const {
+  return std::ranges::binary_search(extensions_, kEarlyDataExtension);
 }
 
 bool ClientHelloParser::parse(ByteView body) {

@@ -18,6 +18,9 @@ class ClientHelloParser {
   /// Appends the event fields of `body`, a ClientHello without its handshake header. Returns false if it is malformed.
   bool append_fields(ByteView body, bool is_quic, Bytes& fields);
 
+  /// Whether the ClientHello of the last call announced 0-RTT data.
+  bool offers_early_data() const;
+
  private:
   /// The code lists are in wire order and have no GREASE values (RFC 8701).
   using Codes = std::vector<uint16_t>;

@@ -1,7 +1,5 @@
 #include "stages/decode/decode_stage.h"
 
-#include <cereal/types/memory.hpp>
-
 #include "stages/decode/flow_decoder.h"
 #include "stages/events/record_processor.h"
 #include "stages/events/settings_reader.h"
@@ -11,11 +9,11 @@ namespace {
 
 constexpr uint8_t kSnapshotVersion = 1;
 /// Far above the flow count of `reassembly`. It bounds the table for damaged input.
-constexpr uint32_t kMaxFlowIndex = 1U << 24;
+constexpr uint32_t kMaxFlowIndex = 1U << 23;
 
 struct DecodeSettings {
-  /// Of one stream's partial messages and waiting requests.
-  size_t max_buffered_bytes = 16U << 20;
+  /// Of one stream's analyzers, with their partial messages and waiting requests.
+  size_t max_buffered_bytes = 32U << 20;
   /// Gives a plugin after this stage the payload and gap records. Off because no built-in stage reads them and they
   /// are most of this stage's input; turn it on for such a plugin (journal/protocol-decoding.md).
   bool forwards_payload = false;
@@ -26,9 +24,9 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   DecodeProcessor(const DecodeSettings& settings, DecodeScratch& scratch, ByteView snapshot)
       : settings_(settings), scratch_(scratch) {
     read_snapshot(snapshot, kSnapshotVersion, [this](ByteReader& reader) { reader(last_payload_ns_, flows_); });
-    for (const auto& flow : flows_) {
-      flow_count_ += flow ? 1 : 0;
-      buffered_bytes_ += flow ? flow->get_buffered_bytes() : 0;
+    for (const FlowDecoder& flow : flows_) {
+      flow_count_ += flow.has_flow() ? 1 : 0;
+      buffered_bytes_ += flow.get_buffered_bytes();
     }
   }
 
@@ -63,7 +61,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   }
 
   size_t get_state_bytes() const override {
-    return sizeof *this + flows_.capacity() * sizeof(void*) + flow_count_ * sizeof(FlowDecoder) + buffered_bytes_;
+    return sizeof *this + flows_.capacity() * sizeof(FlowDecoder) + buffered_bytes_;
   }
 
  private:
@@ -72,12 +70,12 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
       throw std::runtime_error("a flow starts with the invalid flow_index " + std::to_string(start.flow_index));
     }
     flows_.resize(std::max<size_t>(flows_.size(), start.flow_index + 1));
-    flows_[start.flow_index] = std::make_unique<FlowDecoder>(start.identity);
+    flows_[start.flow_index] = FlowDecoder(start.identity);
     ++flow_count_;
   }
 
-  FlowDecoder* find_flow(uint32_t flow_index) const {
-    return flow_index < flows_.size() ? flows_[flow_index].get() : nullptr;
+  FlowDecoder* find_flow(uint32_t flow_index) {
+    return flow_index < flows_.size() && flows_[flow_index].has_flow() ? &flows_[flow_index] : nullptr;
   }
 
   /// Calls `operation(FlowDecoder&, AnalyzerContext&)` if the flow exists, and keeps buffered_bytes_ exact.
@@ -119,7 +117,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     });
     write_record(output, record);
     if (record.is_final() && find_flow(summary.flow_index) != nullptr) {
-      flows_[summary.flow_index].reset();
+      flows_[summary.flow_index] = {};
       if (--flow_count_ == 0) {
         flows_ = decltype(flows_)();
       }
@@ -130,7 +128,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   void evict_largest_buffers(StageOutput& output) {
     std::vector<std::pair<size_t, uint32_t>> candidates;
     for (uint32_t index = 0; index < flows_.size(); ++index) {
-      if (const size_t size = flows_[index] ? flows_[index]->get_buffered_bytes() : 0; size > 0) {
+      if (const size_t size = flows_[index].get_buffered_bytes(); size > 0) {
         candidates.emplace_back(size, index);
       }
     }
@@ -145,8 +143,8 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
 
   const DecodeSettings& settings_;
   DecodeScratch& scratch_;
-  /// Indexed by flow_index; null where there is no flow.
-  std::vector<std::unique_ptr<FlowDecoder>> flows_;
+  /// Indexed by flow_index.
+  std::vector<FlowDecoder> flows_;
   size_t flow_count_ = 0;
   size_t buffered_bytes_ = 0;
   /// The time of events that a GapRecord causes, since it has none.

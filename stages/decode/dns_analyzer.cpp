@@ -19,10 +19,6 @@ size_t get_missing_size(ByteView partial) {
 }  // namespace
 
 bool DnsAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext& context) {
-  if (context.flow.identity.protocol != kTcp) {
-    decode_dns_message(payload, context);
-    return true;
-  }
   Side& side = sides_[direction];
   side.discard_bytes -= take_prefix(payload, side.discard_bytes).size();
   while (!payload.empty()) {

@@ -4,8 +4,8 @@
 
 namespace eagerpipe {
 
-/// DNS over UDP, and over TCP with its 16-bit length prefix.
-class DnsAnalyzer : public NullAnalyzer {
+/// DNS over TCP, where a 16-bit length precedes each message.
+class DnsAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);

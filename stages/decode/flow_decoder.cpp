@@ -1,39 +1,49 @@
 #include "stages/decode/flow_decoder.h"
 
+#include <cereal/types/memory.hpp>
 #include <cereal/types/variant.hpp>
+
+#include "stages/decode/dns_message.h"
 
 namespace eagerpipe {
 
 void FlowDecoder::process_payload(Direction direction, ByteView payload, AnalyzerContext& context) {
-  if (std::holds_alternative<PendingDetection>(analyzer_)) {
+  if (description_.phase == Phase::kDetecting) {
     detect(direction, payload, context);
     return;
   }
   if (description_.identity.protocol == kTcp && starts_with_client_hello(payload) &&
-      std::visit([](const auto& analyzer) { return analyzer.accepts_tls(); }, analyzer_)) {
+      (!analyzer_ || std::visit([](const auto& analyzer) { return analyzer.accepts_tls(); }, *analyzer_))) {
     stop_analyzer(context);
-    analyzer_ = TlsAnalyzer();
-    is_reversed_ = direction == kToClient;
+    set_analyzer<TlsAnalyzer>();
+    description_.flags ^= get_protocol_direction(direction) == kToClient ? FlowDescription::kIsReversed : 0;
   }
   analyze(direction, payload, context);
 }
 
 void FlowDecoder::process_gap(Direction direction, uint64_t gap_bytes, AnalyzerContext& context) {
+  if (description_.phase == Phase::kDetecting && !analyzer_) {
+    set_analyzer<PendingDetection>();
+  }
   direction = get_protocol_direction(direction);
-  if (!std::visit([&](auto& analyzer) { return analyzer.skip(direction, gap_bytes, context); }, analyzer_)) {
+  if (analyzer_ &&
+      !std::visit([&](auto& analyzer) { return analyzer.skip(direction, gap_bytes, context); }, *analyzer_)) {
     stop_analyzer(context);
   }
 }
 
 void FlowDecoder::stop_analyzer(AnalyzerContext& context) {
-  std::visit([&](auto& analyzer) { analyzer.finish(context); }, analyzer_);
-  analyzer_ = NullAnalyzer();
+  if (analyzer_) {
+    std::visit([&](auto& analyzer) { analyzer.finish(context); }, *analyzer_);
+    analyzer_.reset();
+    description_.phase = Phase::kAnalyzing;
+  }
 }
 
 void FlowDecoder::complete_record(DecodedFlowRecord& record) const {
   record.app_protocol = description_.app_protocol;
   record.event_count = description_.event_count;
-  if (is_identity_swapped_) {
+  if ((description_.flags & FlowDescription::kIsIdentitySwapped) != 0) {
     FlowCounters& counters = record.summary.counters;
     record.summary.identity = description_.identity;
     std::swap(counters.directions[kToServer], counters.directions[kToClient]);
@@ -45,26 +55,40 @@ void FlowDecoder::complete_record(DecodedFlowRecord& record) const {
 }
 
 void FlowDecoder::save(ByteWriter& writer) const {
-  writer.write(&description_.identity, sizeof description_.identity);
-  writer(description_.event_count, description_.app_protocol, description_.has_reported_anomaly, is_reversed_,
-         is_identity_swapped_, analyzer_);
+  writer(has_flow());
+  if (has_flow()) {
+    writer.write(&description_, sizeof description_);
+    writer(analyzer_);
+  }
 }
 
 void FlowDecoder::load(ByteReader& reader) {
-  reader.read(&description_.identity, sizeof description_.identity);
-  reader(description_.event_count, description_.app_protocol, description_.has_reported_anomaly, is_reversed_,
-         is_identity_swapped_, analyzer_);
+  bool is_present = false;
+  reader(is_present);
+  if (is_present) {
+    reader.read(&description_, sizeof description_);
+    reader(analyzer_);
+  }
+  if (is_present != has_flow()) {
+    throw FormatError("a flow in the snapshot has no phase");
+  }
+}
+
+PendingDetection FlowDecoder::take_pending_detection() {
+  const std::unique_ptr<Analyzer> analyzer = std::move(analyzer_);
+  PendingDetection* const pending = std::get_if<PendingDetection>(analyzer.get());
+  return pending != nullptr ? std::move(*pending) : PendingDetection();
 }
 
 void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext& context) {
-  auto& pending = std::get<PendingDetection>(analyzer_);
+  PendingDetection pending = take_pending_detection();
   const FlowIdentity& identity = description_.identity;
   Bytes& prefix = pending.prefixes[direction];
   const bool has_prefix = !prefix.empty();
   if (has_prefix) {
     append_bytes(prefix, payload);
   }
-  const bool is_at_start = identity.protocol != kTcp || !pending.is_past_start[direction];
+  const bool is_at_start = !pending.is_past_start[direction];
   Detection detection = is_at_start ? detect_protocol(identity, has_prefix ? prefix : payload) : Detection();
   const size_t start_size = has_prefix ? prefix.size() : payload.size();
   if (detection.protocol == AppProtocol::kUnknown && (has_prefix || !is_at_start)) {
@@ -75,26 +99,30 @@ void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext&
   }
 
   if (detection.protocol != AppProtocol::kUnknown) {
-    const std::array<Bytes, 2> prefixes = std::move(pending.prefixes);
-    const auto other_direction = static_cast<Direction>(direction ^ 1);
     start_analyzer(detection, direction);
-    if (!prefixes[other_direction].empty()) {
-      analyze(other_direction, prefixes[other_direction], context);
+    if (const auto other_direction = static_cast<Direction>(direction ^ 1);
+        !pending.prefixes[other_direction].empty()) {
+      analyze(other_direction, pending.prefixes[other_direction], context);
     }
-    analyze(direction, prefixes[direction].empty() ? payload : prefixes[direction], context);
-  } else if (identity.protocol != kTcp || !is_at_start || start_size > PendingDetection::kMaxPrefixBytes) {
-    pending.leave_start(direction);
-  } else if (!has_prefix) {
-    append_bytes(prefix, payload);
+    analyze(direction, prefix.empty() ? payload : prefix, context);
+  } else if (identity.protocol == kTcp) {
+    if (!is_at_start || start_size > PendingDetection::kMaxPrefixBytes) {
+      pending.leave_start(direction);
+    } else if (!has_prefix) {
+      append_bytes(prefix, payload);
+    }
+    set_analyzer(std::move(pending));
   }
 }
 
 void FlowDecoder::start_analyzer(const Detection& detection, Direction direction) {
   FlowIdentity& identity = description_.identity;
   description_.app_protocol = detection.protocol;
-  is_reversed_ = detection.direction.value_or(direction) != direction;
-  is_identity_swapped_ = is_reversed_ && identity.is_midstream != 0;
-  if (is_identity_swapped_) {
+  description_.phase = Phase::kAnalyzing;
+  const bool is_reversed = detection.direction.value_or(direction) != direction;
+  description_.flags = is_reversed ? FlowDescription::kIsReversed : 0;
+  if (is_reversed && identity.is_midstream != 0) {
+    description_.flags |= FlowDescription::kIsIdentitySwapped;
     std::swap(identity.client_address, identity.server_address);
     std::swap(identity.client_port, identity.server_port);
   }
@@ -103,36 +131,44 @@ void FlowDecoder::start_analyzer(const Detection& detection, Direction direction
     case kDns:
     case kMdns:
     case kLlmnr:
-      analyzer_ = DnsAnalyzer();
+      if (identity.protocol == kTcp) {
+        set_analyzer<DnsAnalyzer>();
+      } else {
+        description_.phase = Phase::kDnsDatagrams;
+      }
       break;
     case kHttp:
-      analyzer_ = HttpAnalyzer();
+      set_analyzer<HttpAnalyzer>();
       break;
     case kFtp:
     case kImap:
     case kPop3:
     case kSmtp:
-      analyzer_ = LoginAnalyzer();
+      set_analyzer<LoginAnalyzer>();
       break;
     case kQuic:
-      analyzer_ = QuicAnalyzer();
+      set_analyzer<QuicAnalyzer>();
       break;
     case kSsh:
-      analyzer_ = SshAnalyzer();
+      set_analyzer<SshAnalyzer>();
       break;
     case kTls:
       // Only a ClientHello has a known direction.
-      analyzer_ = detection.direction ? Analyzer(TlsAnalyzer()) : NullAnalyzer();
+      if (detection.direction) {
+        set_analyzer<TlsAnalyzer>();
+      }
       break;
     default:
-      analyzer_ = NullAnalyzer();
       break;
   }
 }
 
 void FlowDecoder::analyze(Direction direction, ByteView payload, AnalyzerContext& context) {
   direction = get_protocol_direction(direction);
-  if (!std::visit([&](auto& analyzer) { return analyzer.process(direction, payload, context); }, analyzer_)) {
+  if (description_.phase == Phase::kDnsDatagrams) {
+    decode_dns_message(payload, context);
+  } else if (analyzer_ &&
+             !std::visit([&](auto& analyzer) { return analyzer.process(direction, payload, context); }, *analyzer_)) {
     stop_analyzer(context);
   }
 }

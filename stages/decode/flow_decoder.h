@@ -16,8 +16,10 @@ namespace eagerpipe {
 /// Detects one flow's protocol and runs its analyzer. Directions in this interface are those of `reassembly`.
 class FlowDecoder {
  public:
-  explicit FlowDecoder(const FlowIdentity& identity = {}) : description_{identity} {}
+  FlowDecoder() = default;
+  explicit FlowDecoder(const FlowIdentity& identity) : description_{.identity = identity, .phase = Phase::kDetecting} {}
 
+  bool has_flow() const { return description_.phase != Phase::kNoFlow; }
   FlowDescription& get_description() { return description_; }
 
   void process_payload(Direction direction, ByteView payload, AnalyzerContext& context);
@@ -29,31 +31,38 @@ class FlowDecoder {
   /// Adds what decode knows to `record`, and swaps its directions if the content showed that the client is the server.
   void complete_record(DecodedFlowRecord& record) const;
 
+  /// The analyzer and its buffers.
   size_t get_buffered_bytes() const {
-    return std::visit([](const auto& analyzer) { return analyzer.get_buffered_bytes(); }, analyzer_);
+    const auto get_size = [](const auto& analyzer) { return sizeof(Analyzer) + analyzer.get_buffered_bytes(); };
+    return analyzer_ ? std::visit(get_size, *analyzer_) : 0;
   }
 
   void save(ByteWriter& writer) const;
   void load(ByteReader& reader);
 
  private:
-  using Analyzer = std::variant<PendingDetection, NullAnalyzer, DnsAnalyzer, HttpAnalyzer, LoginAnalyzer, QuicAnalyzer,
-                                SshAnalyzer, TlsAnalyzer>;
+  using Phase = FlowDescription::Phase;
+  using Analyzer =
+      std::variant<PendingDetection, DnsAnalyzer, HttpAnalyzer, LoginAnalyzer, QuicAnalyzer, SshAnalyzer, TlsAnalyzer>;
 
   /// Analyzes the payload, and the bytes kept before it, if it reveals the protocol.
   void detect(Direction direction, ByteView payload, AnalyzerContext& context);
   void start_analyzer(const Detection& detection, Direction direction);
   void analyze(Direction direction, ByteView payload, AnalyzerContext& context);
+  PendingDetection take_pending_detection();
+
+  template <class Type>
+  void set_analyzer(Type analyzer = {}) {
+    analyzer_ = std::make_unique<Analyzer>(std::move(analyzer));
+  }
+
   Direction get_protocol_direction(Direction direction) const {
-    return static_cast<Direction>(direction ^ (is_reversed_ ? 1 : 0));
+    return static_cast<Direction>(direction ^ (description_.flags & FlowDescription::kIsReversed));
   }
 
   FlowDescription description_;
-  /// The analyzer's client is the server of `reassembly`.
-  bool is_reversed_ = false;
-  /// Also description_.identity is reversed, because `reassembly` could only guess the client.
-  bool is_identity_swapped_ = false;
-  Analyzer analyzer_;
+  /// Null for most flows, which only wait for their timeout.
+  std::unique_ptr<Analyzer> analyzer_;
 };
 
 }  // namespace eagerpipe

@@ -9,6 +9,8 @@ constexpr size_t kMaxMethodBytes = 20;
 constexpr size_t kMaxPipelinedRequests = 256;
 constexpr size_t kTypicalRequestBytes = 384;
 constexpr std::string_view kVersionPrefix = "HTTP/1.";
+/// A request without a version or a header.
+constexpr std::string_view kSimpleVersion = "HTTP/0.9";
 constexpr size_t kVersionBytes = kVersionPrefix.size() + 1;
 
 size_t count_method_characters(std::string_view text) {
@@ -50,7 +52,11 @@ std::optional<RequestLine> parse_request_line(std::string_view line) {
       rest.substr(space + 1).starts_with(kVersionPrefix)) {
     return RequestLine{method, trim_blanks(rest.substr(0, space)), rest.substr(space + 1)};
   }
-  return line.size() == LineReader::kMaxLineBytes ? std::optional(RequestLine{method, rest}) : std::nullopt;
+  if (line.size() == LineReader::kMaxLineBytes) {
+    return RequestLine{method, rest};
+  }
+  const bool is_simple = method == "GET" && rest.starts_with('/') && space == std::string_view::npos;
+  return is_simple ? std::optional(RequestLine{method, rest, kSimpleVersion}) : std::nullopt;
 }
 
 /// Appends a Host header as a lowercase host name without IPv6 brackets, and a port if it has one.
@@ -186,7 +192,7 @@ void HttpAnalyzer::begin_request(std::string_view line, AnalyzerContext& context
   if (!request_line->version.empty()) {
     append_field(fields, FieldId::kHttpProtocol, request_line->version);
   }
-  sides_[kToServer] = {.phase = Phase::kHeaders};
+  sides_[kToServer] = {.phase = request_line->version == kSimpleVersion ? Phase::kStartLine : Phase::kHeaders};
 }
 
 void HttpAnalyzer::begin_response(std::string_view line) {

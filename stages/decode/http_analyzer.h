@@ -11,7 +11,7 @@ bool starts_with_http_response(std::string_view text);
 
 /// HTTP/1. Emits one event for each request, with the request's time, when its final response header or the flow ends.
 /// After a gap or a syntax error it resumes at the next request or status line.
-class HttpAnalyzer : public NullAnalyzer {
+class HttpAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);

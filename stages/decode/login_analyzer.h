@@ -7,7 +7,7 @@ namespace eagerpipe {
 
 /// Emits a `login` event for the first FTP, POP3, IMAP or SMTP command that sends a password in the clear. The event
 /// never has the password.
-class LoginAnalyzer : public NullAnalyzer {
+class LoginAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) {

@@ -20,7 +20,7 @@ Detection detect_protocol(const FlowIdentity& flow, ByteView bytes);
 Detection detect_protocol_at_segment(const FlowIdentity& flow, ByteView segment);
 
 /// The state of a flow whose protocol is not yet detected: the first bytes of each direction.
-struct PendingDetection : NullAnalyzer {
+struct PendingDetection : AnalyzerDefaults {
   static constexpr size_t kMaxPrefixBytes = 64;
 
   /// Every byte of a direction so far, unless is_past_start.

@@ -7,7 +7,7 @@
 namespace eagerpipe {
 
 /// Emits each ClientHello in a QUIC client's Initial packets, whose CRYPTO frames may come in any order.
-class QuicAnalyzer : public NullAnalyzer {
+class QuicAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView datagram, AnalyzerContext& context);
   void finish(AnalyzerContext& context);

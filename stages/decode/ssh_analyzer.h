@@ -6,7 +6,7 @@
 namespace eagerpipe {
 
 /// Emits one event with the identification strings of both sides (RFC 4253, section 4.2), or with those that it got.
-class SshAnalyzer : public NullAnalyzer {
+class SshAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);

@@ -9,8 +9,7 @@ enum ContentType : uint8_t { kChangeCipherSpec = 20, kHandshake = 22, kApplicati
 
 }  // namespace
 
-// Other records are skipped, because ChangeCipherSpec and early data can precede the ClientHello that answers a
-// HelloRetryRequest.
+// ChangeCipherSpec and early data can precede the ClientHello that answers a HelloRetryRequest.
 bool TlsAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext& context) {
   while (direction == kToServer && !payload.empty()) {
     if (record_remaining_bytes_ > 0) {
@@ -21,7 +20,8 @@ bool TlsAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext
       }
     } else if (record_header_size_ < record_header_.size()) {
       record_header_[record_header_size_++] = take_prefix(payload, 1)[0];
-    } else if (record_header_[0] >= kChangeCipherSpec && record_header_[0] <= kApplicationData) {
+    } else if (const uint8_t type = record_header_[0];
+               type == kHandshake || type == kChangeCipherSpec || (type == kApplicationData && expects_early_data_)) {
       record_header_size_ = 0;
       record_remaining_bytes_ = record_header_[3] << 8 | record_header_[4];
     } else {
@@ -53,6 +53,7 @@ bool TlsAnalyzer::process_handshake(ByteView content, AnalyzerContext& context) 
   }
   context.emit_event(EventType::kTls);
   has_client_hello_ = true;
+  expects_early_data_ = context.scratch.client_hello_parser.offers_early_data();
   handshake_ = Bytes();
   return true;
 }

@@ -13,7 +13,7 @@ inline bool starts_with_client_hello(ByteView payload) {
 }
 
 /// Emits each ClientHello of a TLS client, however records and segments split it.
-class TlsAnalyzer : public NullAnalyzer {
+class TlsAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) {
@@ -25,7 +25,8 @@ class TlsAnalyzer : public NullAnalyzer {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(record_header_, record_header_size_, record_remaining_bytes_, has_client_hello_, handshake_);
+    archive(record_header_, record_header_size_, record_remaining_bytes_, has_client_hello_, expects_early_data_,
+            handshake_);
   }
 
  private:
@@ -36,6 +37,7 @@ class TlsAnalyzer : public NullAnalyzer {
   uint8_t record_header_size_ = 0;
   uint16_t record_remaining_bytes_ = 0;
   bool has_client_hello_ = false;
+  bool expects_early_data_ = false;
   /// The start of a handshake message.
   Bytes handshake_;
 };

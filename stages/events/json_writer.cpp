@@ -81,6 +81,10 @@ char* format_hex(ByteView bytes, char* output) {
   return output;
 }
 
+void JsonWriter::grow(size_t size) {
+  buffer_.resize(2 * (size_ + size) + 1);
+}
+
 void JsonWriter::write_text(std::string_view text) {
   char* output = reserve(text.size() * kMaxEscapeBytes + 3);
   *output++ = '"';

@@ -23,8 +23,8 @@ class JsonWriter {
   /// A complete top-level value, without its comma.
   std::string_view get_value() const { return get_text().substr(0, size_ - 1); }
 
-  /// `key` must need no escaping.
-  JsonWriter& write_key(std::string_view key) {
+  /// `key` must need no escaping. Inlined, a literal key becomes a few stores instead of calls of strlen and memcpy.
+  [[gnu::always_inline]] JsonWriter& write_key(std::string_view key) {
     char* const output = extend(key.size() + 3);
     output[0] = '"';
     std::memcpy(output + 1, key.data(), key.size());
@@ -78,9 +78,11 @@ class JsonWriter {
  private:
   static constexpr size_t kMaxNumberBytes = 24;
 
+  void grow(size_t size);
+
   char* reserve(size_t size) {
-    if (size >= buffer_.size() - size_) {
-      buffer_.resize(2 * (size_ + size) + 1);
+    if (size >= buffer_.size() - size_) [[unlikely]] {
+      grow(size);
     }
     return buffer_.data() + size_;
   }

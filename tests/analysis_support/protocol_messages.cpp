@@ -67,7 +67,8 @@ std::string make_dns_answer(std::string_view name, const std::vector<std::string
   return message;
 }
 
-std::string make_client_hello(std::string_view server_name, const std::vector<std::string>& alpns) {
+std::string make_client_hello(std::string_view server_name, const std::vector<std::string>& alpns,
+                              bool offers_early_data) {
   std::string alpn_list;
   for (const std::string& alpn : alpns) {
     alpn_list += encode_vector(alpn, 1);
@@ -84,6 +85,7 @@ std::string make_client_hello(std::string_view server_name, const std::vector<st
        {0x1a1a, 0x1b, 0, 0x33, 0x10, 0x4469, 0x17, 0x2d, 0x0d, 5, 0x23, 0x12, 0x2b, 0xff01, 0x0b, 0x0a, 0x15}) {
     extensions += encode_integer(type, 2) + encode_vector(contents[type], 2);
   }
+  extensions += offers_early_data ? encode_codes({42, 0}) : "";
   const std::string ciphers = encode_codes({0x2a2a, 0x1301, 0x1302, 0x1303, 0xc02b, 0xc02f, 0xc02c, 0xc030, 0xcca9,
                                             0xcca8, 0xc013, 0xc014, 0x9c, 0x9d, 0x2f, 0x35});
   return '\1' + encode_vector("\3\3" + std::string(32, 'r') + '\0' + encode_vector(ciphers, 2) + "\1\0"s +

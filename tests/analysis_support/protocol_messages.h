@@ -18,7 +18,8 @@ std::string make_dns_record(uint16_t type, std::string_view data);
 std::string make_dns_answer(std::string_view name, const std::vector<std::string>& records, uint8_t response_code = 0);
 
 /// The handshake message of the JA4 specification's example, with GREASE values added.
-std::string make_client_hello(std::string_view server_name, const std::vector<std::string>& alpns = {"h2", "http/1.1"});
+std::string make_client_hello(std::string_view server_name, const std::vector<std::string>& alpns = {"h2", "http/1.1"},
+                              bool offers_early_data = false);
 std::string make_tls_record(std::string_view content, uint8_t content_type = 22);
 
 std::string make_crypto_frame(size_t offset, std::string_view data);

@@ -32,7 +32,7 @@ TEST(Tls, DecodesAClientHelloWithoutExtensions) {
 }
 
 TEST(Tls, JoinsRecordsAndFindsTheSecondClientHelloAfterARetry) {
-  const std::string hello = make_client_hello("first.test");
+  const std::string hello = make_client_hello("first.test", {}, true);
   const Events events =
       decode_tcp_flow(443,
                       {{kToServer, make_tls_record(hello.substr(0, 2)) + make_tls_record(hello.substr(2)) +

@@ -36,6 +36,12 @@ TEST(Http, DecodesTheFieldsOfAnExchange) {
     "status":404, "http_content_type":"text/html"}])"_json);
 }
 
+TEST(Http, DecodesARequestWithoutAVersion) {
+  const Events events = decode_tcp_flow(80, {{kToServer, "GET /a\r\n"}, {kToClient, "<html>"}}, "http");
+  EXPECT_EQ(collect_values(events, "http", "/http"),
+            R"([{"http_method":"GET", "url":"/a", "protocol":"HTTP/0.9"}])"_json);
+}
+
 TEST(Http, SplitsIpv6Hosts) {
   const Events events = decode_tcp_flow(
       80, {{kToServer, "GET / HTTP/1.1\r\nHost: [::1]:81\r\n\r\nGET / HTTP/1.1\r\nHost: [::2]\r\n\r\n"}}, "http");
