@@ -164,6 +164,7 @@ void TapStream::connect() {
 }
 
 void TapStream::send_open() {
+  handler_.on_opening();
   ++request_.session;
   channel_->send(request_);
   state_ = State::kOpening;

@@ -38,6 +38,8 @@ class TapStreamHandler {
  public:
   virtual ~TapStreamHandler() = default;
 
+  /// Starts an attempt to open the stream, also for a reconnect or after a busy reply.
+  virtual void on_opening() {}
   /// Once, and once after each open_next_generation; never for a reconnect. Sending starts at `opened.position`,
   /// unless that is closed.
   virtual void on_opened(const StreamOpened& opened) = 0;
