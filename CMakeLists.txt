@@ -13,6 +13,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
+include(cmake/stage_package.cmake)
 enable_testing()
 
 file(GLOB components CONFIGURE_DEPENDS

@@ -1,4 +1,4 @@
-// The records that `decode` and `feature_extraction` emit. See docs/records.md.
+// The records that `decode`, `feature_extraction` and plugins emit. See docs/records.md.
 #pragma once
 
 #include "eagerpipe/event_fields.h"
@@ -45,7 +45,30 @@ struct FlowFeaturesRecord {
   FeatureVector features;
 };
 
+/// An event of a plugin, for `classification` to write. The tail is the event's type and then a JSON object.
+struct CustomEventRecord {
+  static constexpr RecordType kType = make_analysis_type(3);
+
+  int64_t time_ns = 0;
+  uint32_t event_type_size = 0;
+  /// 1 if `identity` is set.
+  uint32_t has_flow = 0;
+  FlowIdentity identity;
+};
+
+/// Adds a result line whose member `event_type` is `json_object`. `event_type` has lowercase letters, digits and
+/// underscores, and is no built-in event type or member of a line. `flow` may be null.
+inline void write_custom_event(StageOutput& output, int64_t time_ns, const FlowIdentity* flow,
+                               std::string_view event_type, std::string_view json_object) {
+  const CustomEventRecord record{time_ns, static_cast<uint32_t>(event_type.size()), flow != nullptr ? 1U : 0U,
+                                 flow != nullptr ? *flow : FlowIdentity()};
+  write_record_head(output, record, event_type.size() + json_object.size());
+  output.write(to_bytes(event_type));
+  output.write(to_bytes(json_object));
+}
+
 static_assert(std::has_unique_object_representations_v<EventRecord> &&
+              std::has_unique_object_representations_v<CustomEventRecord> &&
               std::has_unique_object_representations_v<DecodedFlowRecord> &&
               sizeof(FlowFeaturesRecord) == sizeof(DecodedFlowRecord) + sizeof(FeatureVector));
 

@@ -81,6 +81,12 @@ StageSpec parse_stage(const toml::table& table, const std::filesystem::path& bas
   }
   StageSpec stage{.type = get_string(table.at("type"), "pipeline.stages.type")};
   stage.role = table.contains("role") ? get_string(table.at("role"), "pipeline.stages.role") : stage.type;
+  if (stage.is_plugin()) {
+    if (!table.contains("role")) {
+      throw_config_error(table.source(), "pipeline.stages.role is missing: a plugin has no default role");
+    }
+    stage.type = std::filesystem::absolute(base_directory / stage.type).lexically_normal();
+  }
   if (table.contains("settings")) {
     stage.settings_json = convert_settings(get_table(table.at("settings"), "pipeline.stages.settings"), base_directory);
   }

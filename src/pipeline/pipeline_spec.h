@@ -14,6 +14,8 @@ struct StageSpec {
   /// A JSON object. It holds the text of rule and model files, so a spec is self-contained.
   std::string settings_json = "{}";
 
+  bool is_plugin() const { return type.ends_with(".so"); }
+
   bool operator==(const StageSpec&) const = default;
 
   template <class Archive>

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "eagerpipe/record_processor.h"
 #include "stages/classification/event_objects.h"
 #include "stages/classification/flow_identity.h"
 #include "stages/classification/xgboost_model.h"
 #include "stages/events/expiring_table.h"
-#include "stages/events/record_processor.h"
 #include "stages/events/settings_reader.h"
 
 namespace eagerpipe {
@@ -83,11 +83,9 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     } else if (record.type == AnomalyRecord::kType) {
       write_anomaly(record.get_body<AnomalyRecord>(), to_text(record.get_tail<AnomalyRecord>()), output);
     } else if (record.type == ErrorRecord::kType) {
-      JsonWriter& json = begin_line(record.get_body<ErrorRecord>().time_ns, "error");
-      json.write_key("error").begin_object();
-      json.write_key("message").write_text(to_text(record.get_tail<ErrorRecord>()));
-      json.end_object();
-      end_line(output);
+      write_error(record.get_body<ErrorRecord>().time_ns, to_text(record.get_tail<ErrorRecord>()), output);
+    } else if (record.type == CustomEventRecord::kType) {
+      write_plugin_event(record.get_body<CustomEventRecord>(), to_text(record.get_tail<CustomEventRecord>()), output);
     }
   }
 
@@ -170,6 +168,31 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     return rule.suppress_s == 0
                ? 1
                : ++match_counts_.find_or_insert(hash_suppression_key(rule, input), now_s, rule.suppress_s).value;
+  }
+
+  void write_plugin_event(const CustomEventRecord& event, std::string_view tail, StageOutput& output) {
+    const std::string_view name = tail.substr(0, event.event_type_size);
+    const std::string_view json_object = tail.substr(name.size());
+    if (!is_valid_custom_event(name, json_object)) {
+      write_error(
+          event.time_ns,
+          fmt::format("a plugin's event \"{}\" has a reserved or invalid type, or is not a JSON object on one line",
+                      name),
+          output);
+      return;
+    }
+    JsonWriter& json =
+        event.has_flow != 0 ? begin_flow_line(event.time_ns, name, event.identity) : begin_line(event.time_ns, name);
+    json.write_key(name).write_json(json_object);
+    end_line(output);
+  }
+
+  void write_error(int64_t time_ns, std::string_view message, StageOutput& output) {
+    JsonWriter& json = begin_line(time_ns, "error");
+    json.write_key("error").begin_object();
+    json.write_key("message").write_text(message);
+    json.end_object();
+    end_line(output);
   }
 
   void write_anomaly(const AnomalyRecord& anomaly, std::string_view name, StageOutput& output) {

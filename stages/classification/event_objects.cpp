@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include <nlohmann/json.hpp>
+
 namespace eagerpipe {
 namespace {
 
@@ -124,6 +126,18 @@ void write_field_object(std::string_view event_type, ByteView fields, JsonWriter
   }
   enter_object({});
   json.end_object();
+}
+
+bool is_valid_custom_event(std::string_view event_type, std::string_view json_object) {
+  constexpr auto kOtherReservedNames = std::to_array<std::string_view>(
+      {"",           "alert",     "chunk",       "error",     "timestamp", "event_type",    "tenant", "stream_name",
+       "generation", "sequence",  "event_index", "flow_id",   "vlan",      "encapsulation", "src_ip", "src_port",
+       "dest_ip",    "dest_port", "proto",       "icmp_type", "icmp_code", "community_id"});
+  return event_type.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string_view::npos &&
+         std::ranges::count(kEventTypeNames, event_type) + std::ranges::count(kOtherReservedNames, event_type) == 0 &&
+         json_object.starts_with('{') &&
+         std::ranges::none_of(to_bytes(json_object), [](uint8_t byte) { return byte < ' '; }) &&
+         nlohmann::json::accept(json_object);
 }
 
 void write_alert_members(const AlertRule& rule, const RuleInput& input, JsonWriter& json) {

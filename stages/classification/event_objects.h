@@ -18,6 +18,9 @@ void write_flow_members(const FlowFeaturesRecord& record, const Classification& 
 /// Writes the object named `event_type` from an EventRecord's fields.
 void write_field_object(std::string_view event_type, ByteView fields, JsonWriter& json);
 
+/// Whether a plugin's event gives a valid line that cannot be taken for a built-in event.
+bool is_valid_custom_event(std::string_view event_type, std::string_view json_object);
+
 void write_alert_members(const AlertRule& rule, const RuleInput& input, JsonWriter& json);
 
 void write_chunk_object(const ChunkInfo& chunk, const ChunkSummaryRecord& summary, uint32_t pipeline_version,

@@ -1,7 +1,7 @@
 #include "stages/decode/decode_stage.h"
 
+#include "eagerpipe/record_processor.h"
 #include "stages/decode/flow_decoder.h"
-#include "stages/events/record_processor.h"
 #include "stages/events/settings_reader.h"
 
 namespace eagerpipe {

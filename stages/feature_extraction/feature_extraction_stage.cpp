@@ -1,6 +1,6 @@
 #include "stages/feature_extraction/feature_extraction_stage.h"
 
-#include "stages/events/record_processor.h"
+#include "eagerpipe/record_processor.h"
 #include "stages/events/settings_reader.h"
 #include "stages/feature_extraction/flow_features.h"
 #include "stages/feature_extraction/host_tracker.h"

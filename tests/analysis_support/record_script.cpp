@@ -1,6 +1,5 @@
 #include "tests/analysis_support/record_script.h"
 
-#include "eagerpipe/stage_testing.h"
 #include "stages/classification/classification_stage.h"
 #include "stages/classification/rule_condition.h"
 #include "stages/decode/decode_stage.h"
@@ -19,14 +18,6 @@ Events remove_chunk_positions(Events events) {
     event.erase("event_index");
   }
   return events;
-}
-
-std::vector<Bytes> join_records(const std::vector<Bytes>& records, size_t chunk_count) {
-  std::vector<Bytes> chunks(chunk_count);
-  for (size_t index = 0; index < records.size(); ++index) {
-    append_bytes(chunks[index * chunk_count / records.size()], records[index]);
-  }
-  return chunks;
 }
 
 }  // namespace
@@ -75,29 +66,37 @@ void RecordScript::end_flow(uint32_t flow_index) {
   add_record(FlowEndRecord{flows_[flow_index]});
 }
 
+std::vector<testing::TestChunk> RecordScript::make_chunks(size_t max_chunk_count) const {
+  std::vector<testing::TestChunk> chunks(std::clamp<size_t>(records_.size(), 1, max_chunk_count));
+  for (size_t index = 0; index < records_.size(); ++index) {
+    const size_t sequence = index * chunks.size() / records_.size();
+    chunks[sequence].info.sequence = sequence;
+    chunks[sequence].bytes += records_[index];
+  }
+  return chunks;
+}
+
 AnalysisPipeline::AnalysisPipeline(const AnalysisSettings& settings)
     : stages_{create_decode_stage(settings.decode.dump()),
               create_feature_extraction_stage(settings.feature_extraction.dump()),
               create_classification_stage(settings.classification.dump())} {}
 
 Events AnalysisPipeline::run(const RecordScript& script) {
-  const std::vector<Bytes>& records = script.get_records();
-  Events events = run_chunks(join_records(records, 1));
-  const Events cut_events = run_chunks(join_records(records, std::clamp<size_t>(records.size(), 1, kMaxChunkCount)));
+  Events events = run_chunks(script.make_chunks());
+  const Events cut_events = run_chunks(script.make_chunks(kMaxChunkCount));
   if (remove_chunk_positions(events) != remove_chunk_positions(cut_events)) {
     throw std::logic_error("the events depend on where chunks are cut");
   }
   return events;
 }
 
-Events AnalysisPipeline::run_chunks(std::vector<Bytes> chunks) {
-  const std::vector<ChunkInfo> infos = make_chunk_infos(chunks);
+Events AnalysisPipeline::run_chunks(std::vector<testing::TestChunk> chunks) {
   for (const std::unique_ptr<Stage>& stage : stages_) {
-    chunks = run_stage_checked(*stage, {"tenant", "stream"}, infos, chunks);
+    chunks = testing::check_stage(*stage, chunks);
   }
   Events events;
-  for (const Bytes& result : chunks) {
-    for (std::string_view text = to_text(result); !text.empty(); text.remove_prefix(text.find('\n') + 1)) {
+  for (const testing::TestChunk& result : chunks) {
+    for (std::string_view text = result.bytes; !text.empty(); text.remove_prefix(text.find('\n') + 1)) {
       events.push_back(nlohmann::json::parse(text.substr(0, text.find('\n'))));
     }
   }

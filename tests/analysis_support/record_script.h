@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "eagerpipe/records.h"
+#include "eagerpipe/stage_testing.h"
 
 namespace eagerpipe {
 
@@ -29,19 +29,17 @@ class RecordScript {
 
   template <class Body>
   void add_record(const Body& body, std::string_view tail = {}) {
-    const RecordHeader header{static_cast<uint32_t>(sizeof header + sizeof body + tail.size()), Body::kType};
-    Bytes& record = records_.emplace_back();
-    append_bytes(record, {reinterpret_cast<const uint8_t*>(&header), sizeof header});
-    append_bytes(record, {reinterpret_cast<const uint8_t*>(&body), sizeof body});
-    append_bytes(record, to_bytes(tail));
+    records_.push_back(testing::encode_record(body, tail));
   }
 
-  const std::vector<Bytes>& get_records() const { return records_; }
+  const std::vector<std::string>& get_records() const { return records_; }
+  /// Divides the records into at most `max_chunk_count` chunks.
+  std::vector<testing::TestChunk> make_chunks(size_t max_chunk_count = 1) const;
 
  private:
   int64_t time_ns_ = kScriptStartNs;
   std::vector<FlowSummary> flows_;
-  std::vector<Bytes> records_;
+  std::vector<std::string> records_;
 };
 
 /// The settings of decode, feature_extraction and classification.
@@ -62,7 +60,7 @@ class AnalysisPipeline {
   Events run(const RecordScript& script);
 
  private:
-  Events run_chunks(std::vector<Bytes> chunks);
+  Events run_chunks(std::vector<testing::TestChunk> chunks);
 
   std::array<std::unique_ptr<Stage>, 3> stages_;
 };

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "eagerpipe/analysis_records.h"
-#include "eagerpipe/stage_testing.h"
 #include "tests/analysis_support/protocol_messages.h"
 #include "tests/analysis_support/record_script.h"
 
@@ -29,14 +28,13 @@ TEST(ResultLines, EndWithOneChunkEventAndCountFromZero) {
   script.add_record(AnomalyRecord{kScriptStartNs, 3}, "some.event");
   script.add_record(ErrorRecord{kScriptStartNs}, "some message");
   script.add_record(ChunkSummaryRecord{kScriptStartNs + 1000, 5, 2});
-  Bytes input;
-  for (const Bytes& record : script.get_records()) {
-    append_bytes(input, record);
-  }
   const ChunkInfo chunk{.sequence = 9, .offset = 100, .byte_count = 50, .dropped_packet_count = 4, .is_last = true};
-  const Bytes result = run_stage_checked(*create_classification_stage("{}"), {"t", "a\"b", 2}, {chunk}, {input}).at(0);
+  const auto stage = create_classification_stage("{}");
+  const std::string result = testing::StageDriver(*stage, {.stream = {"t", "a\"b", 2}})
+                                 .run_chunk({chunk, script.make_chunks()[0].bytes})
+                                 .bytes;
   const std::string stream = R"("tenant":"t","stream_name":"a\"b","generation":2,"sequence":9,)";
-  EXPECT_EQ(to_text(result),
+  EXPECT_EQ(result,
             R"({"timestamp":"2023-11-14T22:13:20.000000+0000","event_type":"anomaly",)" + stream +
                 R"("event_index":0,"anomaly":{"event":"some.event","count":3}})"
                 "\n"
@@ -66,6 +64,23 @@ TEST(ResultLines, HaveHashesAndAReasonOnlyAtTheEndOfAFlow) {
   EXPECT_EQ(collect_values(events, "flow", "/flow/reason"), R"(["timeout"])"_json);
   EXPECT_EQ(collect_values(events, "flow", "/vlan"), "[[10, 20]]"_json);
   EXPECT_EQ(collect_values(events, "flow", "/encapsulation"), R"([{"type":"vxlan", "id":5000}])"_json);
+}
+
+TEST(ResultLines, IncludeOnlyValidEventsOfPlugins) {
+  RecordScript script;
+  for (const auto& [event_type, json_object] : std::vector<std::pair<std::string, std::string>>{{"mine", R"({"a":1})"},
+                                                                                                {"chunk", "{}"},
+                                                                                                {"sequence", "{}"},
+                                                                                                {"a\"b", "{}"},
+                                                                                                {"mine", "{"},
+                                                                                                {"mine", "{\n}"},
+                                                                                                {"mine", "1"}}) {
+    script.add_record(CustomEventRecord{.event_type_size = static_cast<uint32_t>(event_type.size())},
+                      event_type + json_object);
+  }
+  const Events events = AnalysisPipeline().run(script);
+  EXPECT_EQ(collect_values(events, "mine", "/mine"), R"([{"a":1}])"_json);
+  EXPECT_EQ(select_events(events, "error").size(), 6U);
 }
 
 TEST(CommunityId, MatchesTheSpecificationInBothDirections) {
@@ -122,16 +137,15 @@ TEST(Rules, KeepTheirSuppressionWhenOtherRulesChange) {
   Bytes snapshot;
   const auto run_chunk_with_rules = [&](const std::string& rules) {
     const auto stage = create_classification_stage(nlohmann::json{{"rules", rules}}.dump());
-    const auto processor = stage->create_processor({}, 1, std::exchange(snapshot, {}));
-    MemoryOutput output;
-    const Bytes result = run_chunk(*processor, {}, script.get_records()[0], output, [] { return SIZE_MAX; });
-    processor->write_snapshot(snapshot);
-    return std::string(to_text(result));
+    testing::StageDriver driver(*stage, {}, snapshot);
+    std::string result = driver.run_chunk(script.make_chunks()[0]).bytes;
+    snapshot = driver.take_snapshot();
+    return result;
   };
-  EXPECT_THAT(run_chunk_with_rules(kAlertHead), testing::HasSubstr(R"("signature_id":1,)"));
+  EXPECT_THAT(run_chunk_with_rules(kAlertHead), ::testing::HasSubstr(R"("signature_id":1,)"));
   EXPECT_THAT(run_chunk_with_rules("[[alert]]\nsignature_id = 2\nsignature = 'new'\n" + kAlertHead),
-              testing::AllOf(testing::HasSubstr(R"("signature_id":2,)"),
-                             testing::Not(testing::HasSubstr(R"("signature_id":1,)"))));
+              ::testing::AllOf(::testing::HasSubstr(R"("signature_id":2,)"),
+                               ::testing::Not(::testing::HasSubstr(R"("signature_id":1,)"))));
 }
 
 TEST(Rules, AcceptAByteOrderMarkAndCrlf) {
@@ -157,7 +171,7 @@ TEST(Rules, NameTheLineAndCauseOfAnError) {
            {kAlertHead + "event = 'chunk'", "event is \"chunk\""}}) {
     const std::string settings = nlohmann::json{{"rules", rules}}.dump();
     EXPECT_THAT([&] { create_classification_stage(settings); },
-                testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(message)));
+                ::testing::ThrowsMessage<std::invalid_argument>(::testing::HasSubstr(message)));
   }
 }
 

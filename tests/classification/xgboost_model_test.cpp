@@ -78,7 +78,7 @@ TEST(XgboostModel, NamesWhatItDoesNotSupport) {
     nlohmann::json model = valid;
     model[nlohmann::json::json_pointer("/learner" + path)] = value;
     EXPECT_THAT([&] { XgboostModel{model.dump()}; },
-                testing::ThrowsMessage<std::invalid_argument>(testing::HasSubstr(message)));
+                ::testing::ThrowsMessage<std::invalid_argument>(::testing::HasSubstr(message)));
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <random>
 
-#include "eagerpipe/stage_testing.h"
 #include "tests/decode/conversation.h"
 
 namespace eagerpipe {
@@ -10,15 +9,6 @@ namespace {
 
 std::string detect_label(uint8_t protocol, uint16_t port, const std::vector<Segment>& segments) {
   return collect_values(decode_flow(make_identity(protocol, port), segments), "flow", "/app_proto").at(0);
-}
-
-Bytes run_script(StreamProcessor& processor, const RecordScript& script) {
-  Bytes input;
-  for (const Bytes& record : script.get_records()) {
-    append_bytes(input, record);
-  }
-  MemoryOutput output;
-  return run_chunk(processor, {}, input, output, [] { return SIZE_MAX; });
 }
 
 TEST(Ssh, ReportsBothBannersAfterOtherLines) {
@@ -108,11 +98,10 @@ TEST(DecodeStage, PassesOnPayloadOnlyIfAskedAndReleasesEndedFlows) {
   script.end_flow(flow);
   for (const bool forwards_payload : {false, true}) {
     const auto stage = create_decode_stage(nlohmann::json{{"forward_payload", forwards_payload}}.dump());
-    const auto processor = stage->create_processor({}, 1, {});
-    const size_t idle_bytes = processor->get_state_bytes();
-    EXPECT_EQ(to_text(run_script(*processor, script)).find("some payload") != std::string_view::npos, forwards_payload);
-    EXPECT_EQ(processor->get_state_bytes(), idle_bytes);
-    EXPECT_LT(idle_bytes, 128U);
+    testing::StageDriver driver(*stage);
+    EXPECT_EQ(driver.run_chunk(script.make_chunks()[0]).bytes.find("some payload") != std::string::npos,
+              forwards_payload);
+    EXPECT_LT(driver.max_state_bytes, 128U);
   }
 }
 

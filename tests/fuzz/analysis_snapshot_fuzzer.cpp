@@ -1,6 +1,7 @@
 // Any bytes as a snapshot of decode, feature_extraction or classification: it is refused, or the stream continues from
 // it. The input is a byte that selects the stage, a 16-bit snapshot size, the snapshot and a fuzz script.
-#include "eagerpipe/stage_testing.h"
+#include <deque>
+
 #include "stages/classification/classification_stage.h"
 #include "stages/decode/decode_stage.h"
 #include "stages/feature_extraction/feature_extraction_stage.h"
@@ -14,27 +15,25 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   WireReader reader({data, size});
   const size_t stage_index = reader.read_integer(1) % stages.size();
   const ByteView snapshot = reader.read_vector(2);
-  std::vector<std::unique_ptr<StreamProcessor>> processors;
+  std::deque<testing::StageDriver> drivers;
   try {
     for (size_t index = 0; index < stages.size(); ++index) {
-      processors.push_back(stages[index]->create_processor({}, 1, index == stage_index ? snapshot : ByteView()));
+      drivers.emplace_back(*stages[index], testing::DriverOptions(), index == stage_index ? snapshot : ByteView());
     }
   } catch (const std::runtime_error&) {
     return 0;
   }
   // Without flow starts, decode applies the script to the flows of its snapshot.
   const RecordScript script = make_fuzz_script(reader.get_remaining());
-  Bytes bytes;
-  for (const Bytes& record : script.get_records()) {
-    if (stage_index != 0 || RecordType{record[4]} != RecordType::kFlowStart) {
-      append_bytes(bytes, record);
+  testing::TestChunk chunk;
+  for (const std::string& record : script.get_records()) {
+    if (stage_index != 0 || record[offsetof(RecordHeader, type)] != static_cast<char>(RecordType::kFlowStart)) {
+      chunk.bytes += record;
     }
   }
-  for (const std::unique_ptr<StreamProcessor>& processor : processors) {
-    MemoryOutput output;
-    bytes = run_chunk(*processor, {}, bytes, output, [] { return SIZE_MAX; });
-    Bytes next_snapshot;
-    processor->write_snapshot(next_snapshot);
+  for (testing::StageDriver& driver : drivers) {
+    chunk = driver.run_chunk(chunk);
+    driver.take_snapshot();
   }
   return 0;
 }

@@ -1,7 +1,7 @@
 // Any bytes as a capture: the cutter keeps them all, and the stage's output does not depend on how it is called.
 #include "capture/chunk_cutter.h"
+#include "eagerpipe/stage_testing.h"
 #include "stages/reassembly/reassembly_stage.h"
-#include "tests/reassembly/stage_driver.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace eagerpipe;

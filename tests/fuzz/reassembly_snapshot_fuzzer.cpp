@@ -1,8 +1,8 @@
 // Any bytes as a snapshot: it is refused, or the stream continues from it. The input is a 16-bit snapshot size, the
 // snapshot and the capture bytes that follow it.
+#include "eagerpipe/stage_testing.h"
 #include "stages/reassembly/byte_order.h"
 #include "stages/reassembly/reassembly_stage.h"
-#include "tests/reassembly/stage_driver.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace eagerpipe;

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "eagerpipe/records.h"
+#include "eagerpipe/stage_testing.h"
 #include "tests/reassembly/capture_builder.h"
-#include "tests/reassembly/stage_driver.h"
 
 namespace eagerpipe::testing {
 
