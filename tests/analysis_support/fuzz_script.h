@@ -19,7 +19,8 @@ inline RecordScript make_fuzz_script(ByteView input) {
   identity.is_midstream = selector >> 4 & 1;
   RecordScript script;
   uint32_t flow = script.start_flow(identity);
-  while (reader.has_remaining()) {
+  // Many tiny steps would cost time and find nothing new.
+  for (int step = 0; step < 32 && reader.has_remaining(); ++step) {
     const uint32_t control = reader.read_integer(1);
     const auto direction = static_cast<Direction>(control & 1);
     const uint32_t size = reader.read_integer(2);

@@ -1,4 +1,5 @@
 // Any bytes as a capture: the cutter keeps them all, and the stage's output does not depend on how it is called.
+#include "base/error.h"
 #include "capture/chunk_cutter.h"
 #include "eagerpipe/stage_testing.h"
 #include "stages/reassembly/reassembly_stage.h"
