@@ -85,7 +85,8 @@ struct ChannelItem {
   Slice bytes;
 };
 
-/// The receiving end of a channel. Items stay charged to the input reserve and the stream's window until consumed.
+/// The receiving end of a channel. Items stay charged to the input reserve and the stream's window until consumed. If
+/// that reserve is exhausted, a channel that has consumed nothing for two link timeouts is closed at both ends (I3).
 class ChannelReceiver {
  public:
   virtual ~ChannelReceiver() = default;
@@ -158,7 +159,7 @@ class Link {
   /// For an accepted link.
   virtual const PeerIdentity& get_peer() const = 0;
   /// How long data has recently waited in this link, from being queued until acknowledged; at least the age of the
-  /// oldest unacknowledged frame.
+  /// oldest unacknowledged frame, less the time for which the peer may delay its acknowledgment.
   virtual Duration get_queue_delay() const = 0;
 
   template <class Message>

@@ -14,12 +14,27 @@ namespace eagerpipe {
 
 struct TransportSettings {
   enum class TransferMode : uint8_t { kEager, kStoreAndForward };
+  enum class PortPolicy : uint8_t { kLoadAdjustedHash, kStaticHash, kFrameHash, kLeastQueue };
+  enum class CreditSizing : uint8_t { kDemandDriven, kFixed };
 
   /// kStoreAndForward is a baseline that the roles implement: a node passes a chunk on only when it has all of it.
   /// It gains nothing; see journal/eager-push.md.
   TransferMode transfer_mode = TransferMode::kEager;
   /// A link closes when its peer is silent for this long while an answer is due.
   Duration link_timeout = 1500ms;
+  /// The other policies are baselines that gain nothing: select one only to compare. See journal/multi-port-hashing.md.
+  PortPolicy port_policy = PortPolicy::kLoadAdjustedHash;
+  /// False is a baseline in which a slow receiver's memory is unbounded. See journal/credit-flow-control.md.
+  bool has_credits = true;
+  /// kFixed is a baseline that gives every peer an equal grant, which limits one heavy peer among many light ones.
+  /// See journal/credit-flow-control.md.
+  CreditSizing credit_sizing = CreditSizing::kDemandDriven;
+  /// Recovery traffic gets at least this share of a link that also has a live backlog.
+  uint64_t recovery_min_percent = 20;
+  /// Recovery traffic gets at most this share of a shard's bytes while live traffic is delayed.
+  uint64_t recovery_max_percent = 30;
+  /// A peer that opens more channels loses its link.
+  uint64_t max_channels_per_link = 100'000;
 
   void visit_settings(SettingVisitor& visitor);
 };
@@ -27,6 +42,17 @@ struct TransportSettings {
 struct PortStatus {
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+};
+
+struct TransportStatus {
+  size_t link_count = 0;
+  size_t connection_count = 0;
+  /// Link credit that peers hold, and that this transport holds. At rest, the sums over all transports are equal.
+  uint64_t granted_credit_bytes = 0;
+  uint64_t held_credit_bytes = 0;
+  uint64_t resent_frame_count = 0;
+  /// Channels that were closed because their unconsumed items had exhausted the input reserve.
+  uint64_t evicted_channel_count = 0;
 };
 
 /// One shard's or client's links, which share its ports and its pool's input and output reserves. It outlives them.
@@ -50,6 +76,12 @@ class Transport {
 
   const TransportSettings& get_settings() const;
   std::vector<PortStatus> get_port_statuses() const;
+  TransportStatus get_status() const;
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace eagerpipe

@@ -1,0 +1,1 @@
+eagerpipe_add_library(transport eagerpipe_base eagerpipe_runtime)

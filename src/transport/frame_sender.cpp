@@ -1,0 +1,277 @@
+#include "transport/frame_sender.h"
+
+#include <bit>
+
+#include <fmt/format.h>
+
+#include "base/hash.h"
+
+namespace eagerpipe::transport {
+namespace {
+
+/// Unacknowledged data beyond this is acknowledged at once, so that its buffers are reused while they are in cache.
+constexpr size_t kMaxLazyFlightBytes = 1U << 20;
+
+}  // namespace
+
+FrameSender::FrameSender(ShardContext& context, std::span<Path> paths, bool has_checksums, ControlQueue& control,
+                         OutboundChannels& channels)
+    : context_(context),
+      paths_(paths),
+      has_checksums_(has_checksums),
+      control_(control),
+      channels_(channels),
+      selector_(context, paths) {}
+
+bool FrameSender::send_frames(FrameHeader& status) {
+  const uint64_t previous_count = transmission_count_;
+  if (resend_frames(control_window_, status)) {
+    send_control_frames(status);
+    // A data frame depends on every control record before it, such as the one that opens its channel.
+    if (resend_frames(data_window_, status) && control_.empty()) {
+      send_data_frames(status);
+    }
+  }
+  return transmission_count_ != previous_count;
+}
+
+/// The receiver holds later frames back for these, so they do not wait for a window. Returns false if no path is
+/// healthy.
+bool FrameSender::resend_frames(Window& window, FrameHeader& status) {
+  for (size_t i = 0; i < window.frames.size() && resend_count_ > 0; ++i) {
+    OutgoingFrame& frame = window.frames[i];
+    if (!frame.is_acknowledged && frame.path_index == OutgoingFrame::kNoPath) {
+      Path* path = selector_.select_for_control();
+      if (path == nullptr) {
+        return false;
+      }
+      --resend_count_;
+      ++context_.resent_frame_count;
+      frame.is_resent = true;
+      transmit(window, i, *path, status);
+    }
+  }
+  return true;
+}
+
+void FrameSender::send_control_frames(FrameHeader& status) {
+  while (!control_.empty() && control_charge_ + kMaxControlFrameBytes + kFrameChargeBytes <= kControlWindowBytes) {
+    Path* path = selector_.select_for_control();
+    if (path == nullptr) {
+      return;
+    }
+    OutgoingFrame frame{.control_body = control_.take_frame_body()};
+    frame.body_bytes = frame.control_body.size();
+    frame.body_checksum = has_checksums_ ? compute_crc32c(frame.control_body) : 0;
+    control_charge_ += frame.get_charge();
+    control_window_.frames.push_back(std::move(frame));
+    transmit(control_window_, control_window_.frames.size() - 1, *path, status);
+  }
+}
+
+void FrameSender::send_data_frames(FrameHeader& status) {
+  // Only `static_hash` can have work for another path after one has failed.
+  const bool is_static = context_.settings.port_policy == TransportSettings::PortPolicy::kStaticHash;
+  is_path_limited_ = false;
+  for (size_t failure_count = 0; failure_count < (is_static ? paths_.size() : 1);) {
+    const std::optional<uint64_t> key = channels_.find_next_key();
+    if (!key || is_out_of_credit()) {
+      return;
+    }
+    Path* path = selector_.select_for_data(*key, channels_.get_backlog_charge());
+    if (path == nullptr) {
+      is_path_limited_ = true;
+      ++failure_count;
+      continue;
+    }
+    OutgoingFrame frame = channels_.build_frame(path->estimator.get_frame_bytes(), get_credit_bytes(),
+                                                [&](uint64_t other) { return selector_.may_carry(*path, other); });
+    if (frame.record_count == 0) {
+      ++failure_count;
+      continue;
+    }
+    for (size_t i = 0; has_checksums_ && i < frame.data_body.size(); ++i) {
+      frame.body_checksum = compute_crc32c(frame.data_body[i].get_bytes(), frame.body_checksum);
+    }
+    frame.control_dependency = control_window_.get_next_sequence();
+    used_credit_ += frame.get_charge();
+    sent_bytes_ += frame.body_bytes;
+    selector_.record_data_frame(*path, frame.body_bytes);
+    const bool is_large = frame.body_bytes >= kMaxDataFrameBytes / 2;
+    data_window_.frames.push_back(std::move(frame));
+    transmit(data_window_, data_window_.frames.size() - 1, *path, status);
+    if (is_large) {
+      path->connection->flush();  // The checksum has just loaded it into the cache.
+    }
+    failure_count = 0;
+  }
+}
+
+bool FrameSender::needs_acknowledgment_now(const Window& window, const Path& path) const {
+  if (window.kind == FrameKind::kControl) {
+    return control_charge_ > kControlWindowBytes / 4;
+  }
+  const size_t lazy_bytes = std::min(path.estimator.get_window_bytes() / 2, kMaxLazyFlightBytes);
+  return path.estimator.get_flight_bytes() > lazy_bytes || channels_.is_memory_low();
+}
+
+void FrameSender::transmit(Window& window, size_t index, Path& path, FrameHeader& status) {
+  OutgoingFrame& frame = window.frames[index];
+  path.has_progress = path.has_progress || !path.is_awaiting_answer();
+  frame.path_index = &path - paths_.data();
+  frame.send_time = context_.loop.refresh_time();
+  frame.flight_bytes = path.estimator.record_sent(frame.send_time, frame.body_bytes);
+  frame.is_urgent = frame.is_resent || needs_acknowledgment_now(window, path);
+
+  status.credit_request = get_credit_request();
+  FrameHeader header = status;
+  header.kind = window.kind;
+  header.flags |= frame.is_urgent ? kAcknowledgeNow : 0;
+  header.body_bytes = frame.body_bytes;
+  header.record_count = frame.record_count;
+  header.sequence = window.first_sequence + index;
+  header.control_dependency = frame.control_dependency;
+  path.connection->queue_header(header, frame.body_checksum);
+  path.connection->queue_copy(frame.control_body);
+  for (const Slice& slice : frame.data_body) {
+    path.connection->queue_slice(slice);
+  }
+  ++transmission_count_;
+}
+
+void FrameSender::apply_status(const FrameHeader& header) {
+  credit_limit_ = std::max(credit_limit_, header.credit_limit);
+  selector_.set_remote_loads(header.port_loads);
+  const auto& bits = header.selective_acknowledgments;
+  if (header.acknowledged_control_count <= control_window_.first_sequence &&
+      header.acknowledged_data_count <= data_window_.first_sequence && (bits[0] | bits[1]) == 0) {
+    return;
+  }
+  Deliveries deliveries{};
+  acknowledge_prefix(control_window_, header.acknowledged_control_count, deliveries);
+  acknowledge_prefix(data_window_, header.acknowledged_data_count, deliveries);
+  for (size_t word = 0; word < bits.size(); ++word) {
+    for (uint64_t remaining = bits[word]; remaining != 0; remaining &= remaining - 1) {
+      acknowledge(data_window_, header.acknowledged_data_count + word * 64 + std::countr_zero(remaining), deliveries);
+    }
+  }
+  record_deliveries(deliveries, std::chrono::microseconds(header.acknowledgment_delay_us));
+  channels_.review_waiting_channels();
+}
+
+void FrameSender::acknowledge_prefix(Window& window, uint64_t count, Deliveries& deliveries) {
+  for (; window.first_sequence < count; ++window.first_sequence) {
+    acknowledge(window, window.first_sequence, deliveries);
+    window.frames.pop_front();
+  }
+}
+
+void FrameSender::acknowledge(Window& window, uint64_t sequence, Deliveries& deliveries) {
+  if (sequence >= window.get_next_sequence()) {
+    throw FormatError(fmt::format("the peer acknowledged frame {}, which was not sent", sequence));
+  }
+  if (sequence < window.first_sequence || window.frames[sequence - window.first_sequence].is_acknowledged) {
+    return;
+  }
+  OutgoingFrame& frame = window.frames[sequence - window.first_sequence];
+  frame.is_acknowledged = true;
+  frame.data_body.clear();
+  if (window.kind == FrameKind::kControl) {
+    control_charge_ -= frame.get_charge();
+  } else {
+    channels_.release_frame(frame.body_bytes);
+  }
+  const size_t path_index = std::exchange(frame.path_index, OutgoingFrame::kNoPath);
+  if (path_index == OutgoingFrame::kNoPath) {
+    --resend_count_;
+    return;
+  }
+  paths_[path_index].estimator.record_removed(frame.body_bytes);
+  paths_[path_index].has_progress = true;
+  if (window.kind == FrameKind::kData && !frame.is_resent) {
+    Delivery& delivery = deliveries[path_index];
+    delivery = {.urgent_bytes = delivery.urgent_bytes + (frame.is_urgent ? frame.body_bytes : 0),
+                .flight_bytes = frame.flight_bytes,
+                .sequence = sequence,
+                .send_time = frame.send_time,
+                .queue_time = frame.queue_time,
+                .is_urgent = frame.is_urgent,
+                .has_live_items = frame.has_live_items};
+  }
+}
+
+void FrameSender::record_deliveries(const Deliveries& deliveries, Duration acknowledgment_delay) {
+  const TimePoint now = context_.loop.get_time();
+  const uint64_t last_sequence = std::ranges::max(deliveries, {}, &Delivery::sequence).sequence;
+  for (size_t i = 0; i < paths_.size(); ++i) {
+    const Delivery& delivery = deliveries[i];
+    PathEstimator& estimator = paths_[i].estimator;
+    estimator.record_burst(delivery.urgent_bytes);
+    // The reported delay applies only to the last frame.
+    if (delivery.flight_bytes == 0 || (!delivery.is_urgent && delivery.sequence != last_sequence)) {
+      continue;
+    }
+    const TimePoint answer_time = delivery.is_urgent ? now : now - acknowledgment_delay;
+    if (answer_time > delivery.send_time) {
+      estimator.record_delivery(now, delivery.flight_bytes, answer_time - delivery.send_time);
+      const Duration delay = answer_time - delivery.queue_time;
+      queue_delay_ += (delay - queue_delay_) / 8;
+      has_delay_sample_ = true;
+      if (delivery.has_live_items) {
+        context_.recovery_pacer.record_live_delay(delay - estimator.get_base_round_trip());
+      }
+    }
+  }
+}
+
+void FrameSender::withdraw_frames(Path& path) {
+  for (Window* window : {&control_window_, &data_window_}) {
+    for (size_t i = 0; i < window->frames.size(); ++i) {
+      if (OutgoingFrame& frame = window->frames[i]; frame.path_index == &path - paths_.data()) {
+        frame.path_index = OutgoingFrame::kNoPath;
+        path.estimator.record_removed(frame.body_bytes);
+        ++resend_count_;
+      }
+    }
+  }
+}
+
+uint64_t FrameSender::get_credit_request() const {
+  return used_credit_ + channels_.get_backlog_charge();
+}
+
+bool FrameSender::is_out_of_credit() const {
+  return get_credit_bytes() < std::min(kMinGrantBytes, channels_.get_backlog_charge());
+}
+
+uint64_t FrameSender::return_credit(uint64_t keep_bytes) {
+  keep_bytes = is_out_of_credit() ? 0 : std::max<uint64_t>(keep_bytes, channels_.get_backlog_charge());
+  const uint64_t bytes = get_credit_bytes() - std::min(get_credit_bytes(), keep_bytes);
+  used_credit_ += bytes;
+  return bytes;
+}
+
+void FrameSender::tick(Duration elapsed) {
+  path_limited_duration_ += is_path_limited_ ? elapsed : Duration::zero();
+  if (!std::exchange(has_delay_sample_, false)) {
+    queue_delay_ /= 2;
+  }
+}
+
+void FrameSender::clear() {
+  control_window_.frames.clear();
+  data_window_.frames.clear();
+  resend_count_ = 0;
+}
+
+Duration FrameSender::get_queue_delay() const {
+  const TimePoint now = context_.loop.get_time();
+  Duration delay = std::max(queue_delay_, now - channels_.get_oldest_queue_time());
+  if (!data_window_.frames.empty()) {
+    const OutgoingFrame& oldest = data_window_.frames.front();
+    delay = std::max(delay, now - oldest.queue_time - (oldest.is_urgent ? Duration::zero() : kTickInterval));
+  }
+  return delay;
+}
+
+}  // namespace eagerpipe::transport

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <span>
+
+#include "transport/control_queue.h"
+#include "transport/outbound_channels.h"
+#include "transport/outgoing_frame.h"
+#include "transport/path_selector.h"
+
+namespace eagerpipe::transport {
+
+/// Sends a link's frames within its credit, keeps them until they are acknowledged, and resends those of a lost path.
+class FrameSender {
+ public:
+  FrameSender(ShardContext& context, std::span<Path> paths, bool has_checksums, ControlQueue& control,
+              OutboundChannels& channels);
+
+  /// Queues on the connections whatever may be sent. `status` has the fields that every header carries.
+  /// Returns whether it queued a frame.
+  bool send_frames(FrameHeader& status);
+  /// Applies the acknowledgments, credit and port loads of a received header. Throws FormatError.
+  void apply_status(const FrameHeader& header);
+  /// Makes the unacknowledged frames of `path` wait for another path.
+  void withdraw_frames(Path& path);
+  /// Gives up the link credit beyond `keep_bytes` that the backlog does not need. Returns the amount.
+  uint64_t return_credit(uint64_t keep_bytes);
+  void tick(Duration elapsed);
+  void clear();
+
+  Path* select_control_path() { return selector_.select_for_control(); }
+  uint64_t get_credit_limit() const { return credit_limit_; }
+  uint64_t get_credit_bytes() const { return credit_limit_ - used_credit_; }
+  uint64_t get_credit_request() const;
+  bool is_out_of_credit() const;
+  /// An acknowledgment, a grant or a new path may let it send more.
+  bool has_backlog() const { return resend_count_ > 0 || !control_.empty() || channels_.get_backlog_charge() > 0; }
+  /// Returns and clears for about how long data has waited for a path.
+  Duration take_path_limited_duration() { return std::exchange(path_limited_duration_, {}); }
+  /// Returns and clears the count of data bytes sent.
+  size_t take_sent_bytes() { return std::exchange(sent_bytes_, 0); }
+  Duration get_queue_delay() const;
+
+ private:
+  /// The frames of one kind from the oldest unacknowledged one.
+  struct Window {
+    FrameKind kind;
+    uint64_t first_sequence = 0;
+    RingQueue<OutgoingFrame> frames;
+
+    uint64_t get_next_sequence() const { return first_sequence + frames.size(); }
+  };
+
+  /// What one header acknowledged on one path.
+  struct Delivery {
+    size_t urgent_bytes = 0;
+    /// Of the latest frame; `flight_bytes` is 0 if there is none.
+    size_t flight_bytes = 0;
+    uint64_t sequence = 0;
+    TimePoint send_time;
+    TimePoint queue_time;
+    bool is_urgent = false;
+    bool has_live_items = false;
+  };
+  using Deliveries = std::array<Delivery, kMaxPathCount>;
+
+  bool resend_frames(Window& window, FrameHeader& status);
+  void send_control_frames(FrameHeader& status);
+  void send_data_frames(FrameHeader& status);
+  void transmit(Window& window, size_t index, Path& path, FrameHeader& status);
+  bool needs_acknowledgment_now(const Window& window, const Path& path) const;
+  void acknowledge(Window& window, uint64_t sequence, Deliveries& deliveries);
+  void acknowledge_prefix(Window& window, uint64_t count, Deliveries& deliveries);
+  void record_deliveries(const Deliveries& deliveries, Duration acknowledgment_delay);
+
+  ShardContext& context_;
+  std::span<Path> paths_;
+  bool has_checksums_;
+  ControlQueue& control_;
+  OutboundChannels& channels_;
+  PathSelector selector_;
+  Window control_window_{FrameKind::kControl};
+  Window data_window_{FrameKind::kData};
+  size_t control_charge_ = 0;
+  size_t resend_count_ = 0;
+  uint64_t credit_limit_ = 0;
+  uint64_t used_credit_ = 0;
+  uint64_t transmission_count_ = 0;
+  size_t sent_bytes_ = 0;
+  bool is_path_limited_ = false;
+  Duration path_limited_duration_{};
+  bool has_delay_sample_ = false;
+  Duration queue_delay_{};
+};
+
+}  // namespace eagerpipe::transport

@@ -1,0 +1,257 @@
+#include "transport/inbound_channels.h"
+
+#include <fmt/format.h>
+
+namespace eagerpipe::transport {
+
+class InboundChannels::Channel final : public ChannelReceiver {
+ public:
+  Channel(InboundChannels& owner, uint32_t id) : owner_(&owner), id_(id) {}
+
+  ~Channel() override {
+    if (owner_ != nullptr) {
+      reset();
+      detach();
+    }
+  }
+
+  void set_handler(ReceiverHandler& handler) override {
+    handler_ = &handler;
+    if (!items_.empty()) {
+      mark_readable();
+      owner_->notify_task_.schedule();
+    }
+  }
+
+  const ChannelItem* peek() override { return items_.empty() ? nullptr : &items_.front(); }
+  size_t get_queued_bytes() const override { return queued_bytes_; }
+
+  void consume(size_t size) override {
+    if (items_.empty()) {
+      return;
+    }
+    ChannelItem& item = items_.front();
+    EAGERPIPE_CHECK(size <= item.bytes.size());
+    size = item.type == kDataType ? size : item.bytes.size();
+    item.bytes.remove_prefix(size);
+    queued_bytes_ -= size;
+    owner_->queued_bytes_ -= size;
+    consumed_charge_ += size;
+    if (item.bytes.empty()) {
+      items_.pop_front();
+      consumed_charge_ += kRecordChargeBytes;
+    }
+    progress_time_ = owner_->context_.loop.get_time();
+    review_report();
+  }
+
+  void send_reply(MessageType type, ByteView body) override {
+    if (owner_ != nullptr && !is_reset_) {
+      owner_->control_.append(RecordKind::kReply, id_, type, body);
+    }
+  }
+
+  void push(MessageType type, const Slice& bytes) {
+    if (is_reset_) {
+      return;
+    }
+    if (items_.empty()) {
+      progress_time_ = owner_->context_.loop.get_time();
+    }
+    items_.push_back({type, owner_->context_.pool.retain(Reserve::kInput, bytes)});
+    queued_bytes_ += bytes.size();
+    owner_->queued_bytes_ += bytes.size();
+    received_charge_ += bytes.size() + kRecordChargeBytes;
+    is_sender_limited_ = is_sender_limited_ || received_charge_ - reported_charge_ > get_window_bytes() / 4 * 3;
+    mark_readable();
+  }
+
+  void notify_readable() {
+    is_readable_listed_ = false;
+    if (handler_ != nullptr && !items_.empty()) {
+      handler_->on_readable();
+    }
+  }
+
+  bool is_report_due() const { return consumed_charge_ - reported_charge_ >= get_window_bytes() / 8; }
+
+  /// Lists the channel for a report, which is urgent if the sender is near the end of its window.
+  void review_report() {
+    const uint64_t window_bytes = get_window_bytes();
+    const bool should_grow = is_sender_limited_ && items_.empty();
+    if (!should_grow && !is_report_due()) {
+      return;
+    }
+    if (!std::exchange(is_report_listed_, true)) {
+      owner_->report_ids_.push_back(id_);
+      owner_->context_.request_tick();
+    }
+    const bool is_window_low = received_charge_ - reported_charge_ > window_bytes / 2;
+    if (should_grow || (is_window_low && consumed_charge_ - reported_charge_ >= window_bytes / 4 &&
+                        (is_sender_limited_ || window_factor_ > 1))) {
+      owner_->has_urgent_reports_ = true;
+      owner_->flush_task_.schedule();
+    }
+  }
+
+  /// The window grows if it made the consumer wait, and shrinks if it only holds a queue.
+  void write_report() {
+    is_report_listed_ = false;
+    if (is_sender_limited_ && items_.empty()) {
+      window_factor_ = std::min(window_factor_ * 4, owner_->context_.input_reserve.get_max_window_factor());
+      is_sender_limited_ = false;
+    } else if (queued_bytes_ > get_window_bytes() / 2) {
+      window_factor_ = std::max<uint64_t>(window_factor_ / 2, 1);
+    }
+    reported_charge_ = consumed_charge_;
+    owner_->control_.append(RecordKind::kStreamCredit, id_, 0,
+                            view_object(StreamCredit{consumed_charge_, window_factor_}));
+  }
+
+  bool is_blocked_since(TimePoint threshold) const { return !items_.empty() && progress_time_ < threshold; }
+
+  /// Drops the items, and tells the sender that the channel is closed.
+  void reset() {
+    drop_items();
+    if (!std::exchange(is_reset_, true)) {
+      owner_->control_.append(RecordKind::kCloseReceiver, id_);
+    }
+  }
+
+  ReceiverHandler* detach() {
+    drop_items();
+    std::exchange(owner_, nullptr)->channels_.erase(id_);
+    return handler_;
+  }
+
+ private:
+  uint64_t get_window_bytes() const {
+    return owner_->context_.input_reserve.get_stream_window_bytes() * window_factor_;
+  }
+
+  void mark_readable() {
+    if (!std::exchange(is_readable_listed_, true)) {
+      owner_->readable_ids_.push_back(id_);
+    }
+  }
+
+  void drop_items() {
+    items_.clear();
+    owner_->queued_bytes_ -= std::exchange(queued_bytes_, 0);
+  }
+
+  InboundChannels* owner_;
+  ReceiverHandler* handler_ = nullptr;
+  RingQueue<ChannelItem> items_;
+  size_t queued_bytes_ = 0;
+  uint64_t received_charge_ = 0;
+  uint64_t consumed_charge_ = 0;
+  uint64_t reported_charge_ = 0;
+  uint64_t window_factor_ = 1;
+  TimePoint progress_time_;
+  uint32_t id_;
+  bool is_readable_listed_ = false;
+  bool is_report_listed_ = false;
+  /// The sender has used most of its window since the window last grew.
+  bool is_sender_limited_ = false;
+  bool is_reset_ = false;
+};
+
+InboundChannels::InboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task, Task& notify_task)
+    : context_(context), control_(control), flush_task_(flush_task), notify_task_(notify_task) {}
+
+InboundChannels::~InboundChannels() {
+  for (const uint32_t id : channels_.get_ids()) {
+    channels_.find(id)->detach();
+  }
+}
+
+std::unique_ptr<ChannelReceiver> InboundChannels::open(uint32_t id) {
+  if (channels_.size() >= context_.settings.max_channels_per_link) {
+    throw FormatError(fmt::format("the link exceeds transport.max_channels_per_link = {}", channels_.size()));
+  }
+  if (channels_.find(id) != nullptr) {
+    throw FormatError(fmt::format("channel {} is already open", id));
+  }
+  auto channel = std::make_unique<Channel>(*this, id);
+  channels_.insert(id, *channel);
+  return channel;
+}
+
+void InboundChannels::deliver_frame(const Slice& body, size_t record_count) {
+  ByteView remaining = body.get_bytes();
+  for (size_t i = 0; i < record_count; ++i) {
+    const auto [header, bytes] = take_record(remaining);
+    if (header.kind != RecordKind::kItem) {
+      throw FormatError(fmt::format("a data frame has a record of kind {}", static_cast<int>(header.kind)));
+    }
+    if (header.type == kDataType ? bytes.empty() : bytes.size() > kMaxChannelMessageBytes) {
+      throw FormatError(fmt::format("a channel item of type {} has {} bytes", header.type, bytes.size()));
+    }
+    // An unknown channel was closed while the item was in flight.
+    if (Channel* channel = channels_.find(header.channel_id)) {
+      channel->push(header.type, body.get_subslice(bytes.data() - body.data(), bytes.size()));
+    }
+  }
+  if (!remaining.empty()) {
+    throw FormatError(fmt::format("a data frame has {} bytes after its {} records", remaining.size(), record_count));
+  }
+}
+
+void InboundChannels::close(uint32_t id, bool is_link_lost) {
+  if (Channel* channel = channels_.find(id)) {
+    if (ReceiverHandler* handler = channel->detach()) {
+      handler->on_receiver_closed(is_link_lost);
+    }
+  }
+}
+
+void InboundChannels::close_all() {
+  for (const uint32_t id : channels_.get_ids()) {
+    close(id, true);
+  }
+}
+
+void InboundChannels::notify_handlers() {
+  while (!evicted_ids_.empty()) {
+    close(evicted_ids_.pop_front(), false);
+  }
+  for (size_t count = readable_ids_.size(); count > 0; --count) {
+    if (Channel* channel = channels_.find(readable_ids_.pop_front())) {
+      channel->notify_readable();
+    }
+  }
+}
+
+void InboundChannels::write_reports() {
+  for (const uint32_t id : report_ids_) {
+    if (Channel* channel = channels_.find(id)) {
+      channel->write_report();
+    }
+  }
+  report_ids_.clear();
+  has_urgent_reports_ = false;
+}
+
+void InboundChannels::review_reports() {
+  for (const uint32_t id : channels_.select_ids(std::mem_fn(&Channel::is_report_due))) {
+    channels_.find(id)->review_report();
+  }
+}
+
+void InboundChannels::evict_blocked(TimePoint threshold) {
+  if (queued_bytes_ == 0 || !context_.input_reserve.is_exhausted()) {
+    return;
+  }
+  for (const uint32_t id :
+       channels_.select_ids([&](const Channel& channel) { return channel.is_blocked_since(threshold); })) {
+    if (context_.input_reserve.is_exhausted()) {
+      channels_.find(id)->reset();
+      evicted_ids_.push_back(id);
+      ++context_.evicted_channel_count;
+      notify_task_.schedule();
+    }
+  }
+}
+
+}  // namespace eagerpipe::transport

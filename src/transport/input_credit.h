@@ -1,0 +1,96 @@
+// Link credit: how the pool's input reserve is divided among the peers. See journal/credit-flow-control.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/buffer_pool.h"
+#include "transport/transport.h"
+
+namespace eagerpipe::transport {
+
+/// A shard's input reserve. Its memory is in use, promised by credit, or free (I1).
+class InputReserve {
+ public:
+  InputReserve(BufferPool& pool, const TransportSettings& settings);
+
+  /// Adapts the stream window to the memory in use.
+  void update_stream_window();
+  uint64_t get_stream_window_bytes() const { return stream_window_bytes_; }
+  /// The largest factor by which one channel's window may exceed the stream window.
+  uint64_t get_max_window_factor() const;
+  uint64_t get_promised_bytes() const { return promised_bytes_; }
+  bool has_waiting_links() const { return waiting_link_count_ > 0; }
+  /// Unconsumed items have filled the reserve so far that links with a queue get no credit.
+  bool is_exhausted() const;
+
+ private:
+  friend class InputCredit;
+
+  size_t get_share_bytes() const { return pool_.get_share_bytes(Reserve::kInput); }
+  /// The credit that can be granted before `eighths` / 8 of the reserve are in use or promised.
+  uint64_t get_room_bytes(size_t eighths) const;
+  uint64_t get_standing_bytes() const;
+  uint64_t get_max_stream_window_bytes() const;
+
+  BufferPool& pool_;
+  const TransportSettings& settings_;
+  uint64_t stream_window_bytes_ = 0;
+  uint64_t promised_bytes_ = 0;
+  size_t link_count_ = 0;
+  size_t waiting_link_count_ = 0;
+};
+
+/// The credit that one link grants to its peer. All counts are cumulative charges.
+class InputCredit {
+ public:
+  explicit InputCredit(InputReserve& reserve) : reserve_(reserve) {}
+  InputCredit(const InputCredit&) = delete;
+  InputCredit& operator=(const InputCredit&) = delete;
+  ~InputCredit() { close(); }
+
+  /// Starts granting. A link on which the peer opens no channel holds no credit.
+  void open();
+  /// Returns all credit to the reserve.
+  void close();
+
+  uint64_t get_limit() const { return limit_; }
+  uint64_t get_promised_bytes() const { return limit_ - used_; }
+  void set_request(uint64_t request);
+  /// Accounts for a received frame. Throws FormatError if the peer has less credit.
+  void charge(uint64_t bytes);
+  /// Accounts for the answer to a reclaim. Throws FormatError if the peer has less credit.
+  void accept_return(uint64_t bytes);
+
+  /// The peer is out of credit, or soon will be.
+  bool is_low() const { return request_ > limit_ || get_promised_bytes() < window_bytes_ / 2; }
+  /// The peer needs credit, and the reserve has none for it.
+  bool is_waiting() const { return is_waiting_; }
+  /// Raises the limit as far as the window and the reserve allow; returns whether it changed. `queued_bytes` are the
+  /// link's unconsumed items. Unless `has_priority`, it leaves scarce memory to the links that already wait.
+  bool grant(size_t queued_bytes, bool has_priority);
+  /// Shrinks the window of a slow link. Returns how much the peer may keep, if it should return the rest.
+  std::optional<uint64_t> tick(Duration elapsed);
+  /// How long a reclaim has been unanswered.
+  Duration get_reclaim_age() const { return reclaim_age_.value_or(Duration::zero()); }
+
+ private:
+  void spend(uint64_t bytes);
+  void set_waiting(bool is_waiting);
+  uint64_t compute_scarce_grant(size_t queued_bytes) const;
+
+  InputReserve& reserve_;
+  bool is_open_ = false;
+  bool is_waiting_ = false;
+  bool is_idle_ = true;
+  uint64_t limit_ = 0;
+  uint64_t used_ = 0;
+  uint64_t request_ = 0;
+  /// The credit that the peer should have.
+  uint64_t window_bytes_ = 0;
+  /// Received bytes, halved at each tick.
+  uint64_t recent_bytes_ = 0;
+  std::optional<Duration> reclaim_age_;
+};
+
+}  // namespace eagerpipe::transport

@@ -1,0 +1,416 @@
+#include "transport/outbound_channels.h"
+
+#include <fmt/format.h>
+
+namespace eagerpipe::transport {
+namespace {
+
+/// What a channel may queue. More would only wait here instead of with its producer.
+constexpr size_t kMaxChannelQueueBytes = 1U << 20;
+/// A channel's bytes per turn while others wait.
+constexpr size_t kQuantumBytes = 128U << 10;
+/// Smaller items are copied into the frame: that is cheaper than a write segment, and frees their buffers.
+constexpr size_t kMaxCopiedItemBytes = kMaxChannelMessageBytes;
+/// The room that each woken channel is expected to use.
+constexpr size_t kWakeBytes = 16U << 10;
+constexpr size_t kItemChargeBytes = sizeof(RecordHeader) + kRecordChargeBytes;
+
+}  // namespace
+
+/// Collects records in the shard's scratch buffer, with references to the large items between them.
+class OutboundChannels::FrameBuilder {
+ public:
+  FrameBuilder(ShardContext& context, size_t max_body_bytes, size_t max_charge)
+      : context_(context), max_body_bytes_(max_body_bytes), max_charge_(max_charge) {
+    context_.frame_scratch.clear();
+    frame.queue_time = context.loop.get_time();
+  }
+
+  /// The size of the largest item that fits.
+  size_t get_room_bytes() const {
+    const size_t body_bytes = frame.body_bytes + sizeof(RecordHeader);
+    const size_t charge = frame.get_charge() + kItemChargeBytes;
+    return body_bytes >= max_body_bytes_ || charge >= max_charge_
+               ? 0
+               : std::min(max_body_bytes_ - body_bytes, max_charge_ - charge);
+  }
+
+  void append(uint32_t channel_id, const ChannelItem& item, size_t size) {
+    Bytes& scratch = context_.frame_scratch;
+    append_bytes(scratch,
+                 view_object(RecordHeader{static_cast<uint32_t>(size), channel_id, RecordKind::kItem, item.type}));
+    if (size <= kMaxCopiedItemBytes) {
+      append_bytes(scratch, item.bytes.get_bytes().first(size));
+    } else {
+      references_.emplace_back(scratch.size(), item.bytes.get_subslice(0, size));
+    }
+    frame.body_bytes += sizeof(RecordHeader) + size;
+    ++frame.record_count;
+  }
+
+  OutgoingFrame finish() {
+    if (frame.record_count == 0) {
+      return {};
+    }
+    const Slice copied = context_.pool.copy(Reserve::kOutput, context_.frame_scratch);
+    size_t offset = 0;
+    for (auto& [end_offset, reference] : references_) {
+      frame.data_body.push_back(copied.get_subslice(offset, end_offset - offset));
+      frame.data_body.push_back(std::move(reference));
+      offset = end_offset;
+    }
+    if (offset < copied.size()) {
+      frame.data_body.push_back(copied.get_subslice(offset, copied.size() - offset));
+    }
+    return std::move(frame);
+  }
+
+  OutgoingFrame frame;
+
+ private:
+  ShardContext& context_;
+  size_t max_body_bytes_;
+  size_t max_charge_;
+  /// Each large item, and the scratch bytes before it.
+  absl::InlinedVector<std::pair<size_t, Slice>, 16> references_;
+};
+
+class OutboundChannels::Channel final : public ChannelSender {
+ public:
+  Channel(OutboundChannels& owner, uint32_t id, uint64_t key, SenderHandler& handler)
+      : owner_(&owner), handler_(handler), key_(key), id_(id) {}
+
+  ~Channel() override {
+    if (owner_ != nullptr) {
+      owner_->control_.append(RecordKind::kCloseSender, id_);
+      detach();
+    }
+  }
+
+  size_t get_writable_bytes() override {
+    if (owner_ == nullptr) {
+      return 0;
+    }
+    const size_t bytes = std::min(get_queue_room_bytes(), owner_->get_room_bytes());
+    if (bytes == 0) {
+      is_notification_due_ = true;
+      review_notification();
+    }
+    return bytes;
+  }
+
+  void send_data(const Slice& data) override {
+    if (owner_ == nullptr || data.empty()) {
+      return;
+    }
+    if (!items_.empty() && items_.back().type == kDataType && items_.back().bytes.try_merge(data)) {
+      add_queued_charge(data.size());
+    } else {
+      push({kDataType, owner_->context_.pool.retain(Reserve::kOutput, data)});
+    }
+  }
+
+  void send_message(MessageType type, ByteView body) override {
+    EAGERPIPE_CHECK(type != kDataType && body.size() <= kMaxChannelMessageBytes);
+    if (owner_ != nullptr) {
+      push({type, owner_->context_.pool.copy(Reserve::kOutput, body)});
+    }
+  }
+
+  /// It takes effect at the channel's next turn.
+  void set_traffic_class(TrafficClass traffic_class) override { traffic_class_ = traffic_class; }
+
+  uint64_t get_key() const { return key_; }
+  TimePoint get_queue_time() const { return queue_time_; }
+  TrafficClass get_turn_class() const { return turn_class_; }
+  SenderHandler& get_handler() const { return handler_; }
+  bool is_blocked() const { return (is_notification_due_ && !is_waiting_) || (!items_.empty() && !has_turn_); }
+
+  void apply_credit(const StreamCredit& credit) {
+    if (credit.consumed_charge > sent_charge_ || credit.window_factor == 0 || credit.window_factor > kMaxWindowFactor) {
+      throw FormatError(fmt::format("channel {} has invalid stream credit", id_));
+    }
+    consumed_charge_ = credit.consumed_charge;
+    window_factor_ = credit.window_factor;
+    resume();
+  }
+
+  /// Lists the channel for whatever its state now allows.
+  void resume() {
+    request_turn();
+    review_notification();
+  }
+
+  /// Moves up to `max_bytes` to the frame. Returns false if the next item does not fit in the frame.
+  bool fill(FrameBuilder& builder, size_t max_bytes) {
+    while (!items_.empty() && max_bytes > 0 && get_credit_bytes() > 0) {
+      ChannelItem& item = items_.front();
+      const size_t room_bytes = builder.get_room_bytes();
+      const size_t size = item.type == kDataType
+                              ? std::min({item.bytes.size(), max_bytes, room_bytes, get_credit_bytes()})
+                              : item.bytes.size();
+      if (room_bytes == 0 || size > room_bytes) {
+        return false;
+      }
+      builder.append(id_, item, size);
+      sent_charge_ += size + kRecordChargeBytes;
+      max_bytes -= std::min(max_bytes, size);
+      item.bytes.remove_prefix(size);
+      remove_queued_charge(size);
+      if (item.bytes.empty()) {
+        items_.pop_front();
+        remove_queued_charge(kItemChargeBytes);
+      }
+    }
+    return true;
+  }
+
+  void end_turn() {
+    has_turn_ = false;
+    resume();
+  }
+
+  void notify_writable() {
+    is_waiting_ = false;
+    if (get_queue_room_bytes() > 0) {
+      is_notification_due_ = false;
+      handler_.on_writable();
+    }
+  }
+
+  void detach() {
+    items_.clear();
+    remove_queued_charge(queued_charge_);
+    owner_->review_waiting_channels();
+    std::exchange(owner_, nullptr)->channels_.erase(id_);
+  }
+
+ private:
+  size_t get_credit_bytes() const {
+    const uint64_t limit = consumed_charge_ + owner_->stream_window_bytes_ * window_factor_;
+    return limit - std::min(limit, sent_charge_);
+  }
+
+  size_t get_queue_room_bytes() const {
+    const size_t limit = std::min(get_credit_bytes(), kMaxChannelQueueBytes);
+    return limit - std::min(limit, queued_charge_);
+  }
+
+  void push(ChannelItem item) {
+    add_queued_charge(item.bytes.size() + kItemChargeBytes);
+    items_.push_back(std::move(item));
+    request_turn();
+  }
+
+  void add_queued_charge(size_t charge) {
+    queued_charge_ += charge;
+    owner_->queued_charge_ += charge;
+  }
+
+  void remove_queued_charge(size_t charge) {
+    queued_charge_ -= charge;
+    owner_->queued_charge_ -= charge;
+  }
+
+  void request_turn() {
+    if (!has_turn_ && !items_.empty() && get_credit_bytes() > 0) {
+      has_turn_ = true;
+      turn_class_ = traffic_class_;
+      queue_time_ = owner_->context_.loop.get_time();
+      owner_->get_turns(turn_class_).push_back(id_);
+      if (!owner_->is_building_frame_) {
+        owner_->flush_task_.schedule();
+      }
+    }
+  }
+
+  void review_notification() {
+    if (is_notification_due_ && !is_waiting_ && get_queue_room_bytes() > 0) {
+      is_waiting_ = true;
+      owner_->waiting_ids_.push_back(id_);
+      owner_->review_waiting_channels();
+    }
+  }
+
+  OutboundChannels* owner_;
+  SenderHandler& handler_;
+  RingQueue<ChannelItem> items_;
+  uint64_t key_;
+  size_t queued_charge_ = 0;
+  uint64_t sent_charge_ = 0;
+  uint64_t consumed_charge_ = 0;
+  uint64_t window_factor_ = 1;
+  TimePoint queue_time_;
+  uint32_t id_;
+  TrafficClass traffic_class_ = TrafficClass::kLive;
+  TrafficClass turn_class_ = TrafficClass::kLive;
+  bool has_turn_ = false;
+  bool is_notification_due_ = false;
+  bool is_waiting_ = false;
+};
+
+OutboundChannels::OutboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task, Task& notify_task)
+    : context_(context), control_(control), flush_task_(flush_task), notify_task_(notify_task) {}
+
+OutboundChannels::~OutboundChannels() {
+  for (const uint32_t id : channels_.get_ids()) {
+    channels_.find(id)->detach();
+  }
+}
+
+std::unique_ptr<ChannelSender> OutboundChannels::open(uint64_t key, SenderHandler& handler) {
+  while (channels_.find(++next_id_) != nullptr) {
+  }
+  auto channel = std::make_unique<Channel>(*this, next_id_, key, handler);
+  channels_.insert(next_id_, *channel);
+  control_.append(RecordKind::kOpenChannel, next_id_);
+  return channel;
+}
+
+void OutboundChannels::deliver_reply(uint32_t id, MessageType type, ByteView body) {
+  if (Channel* channel = channels_.find(id)) {
+    channel->get_handler().on_reply(type, body);
+  }
+}
+
+void OutboundChannels::close(uint32_t id, bool is_link_lost) {
+  if (Channel* channel = channels_.find(id)) {
+    channel->detach();
+    channel->get_handler().on_sender_closed(is_link_lost);
+  }
+}
+
+void OutboundChannels::close_all() {
+  for (const uint32_t id : channels_.get_ids()) {
+    close(id, true);
+  }
+}
+
+void OutboundChannels::apply_stream_credit(uint32_t id, const StreamCredit& credit) {
+  if (Channel* channel = channels_.find(id)) {
+    channel->apply_credit(credit);
+  }
+}
+
+void OutboundChannels::set_stream_window(uint64_t window_bytes) {
+  window_bytes = std::clamp<uint64_t>(window_bytes, kMinStreamWindowBytes, uint64_t{1} << 48);
+  if (std::exchange(stream_window_bytes_, window_bytes) < window_bytes) {
+    for (const uint32_t id : channels_.select_ids(std::mem_fn(&Channel::is_blocked))) {
+      channels_.find(id)->resume();
+    }
+  }
+}
+
+/// A link may hold half of what is free, so a dead peer's link leaves two thirds of it to the others (I3).
+size_t OutboundChannels::get_room_bytes() const {
+  const size_t limit = context_.pool.get_available_bytes(Reserve::kOutput) / 2;
+  return limit - std::min(limit, queued_charge_ + frame_bytes_);
+}
+
+bool OutboundChannels::is_memory_low() const {
+  return get_room_bytes() < frame_bytes_ ||
+         context_.pool.get_available_bytes(Reserve::kOutput) < context_.pool.get_share_bytes(Reserve::kOutput) / 3 * 2;
+}
+
+void OutboundChannels::review_waiting_channels() {
+  if (waiting_ids_.empty()) {
+    return;
+  }
+  if (get_room_bytes() > 0) {
+    notify_task_.schedule();
+  } else {
+    context_.wait_for_release(Reserve::kOutput);
+  }
+}
+
+void OutboundChannels::notify_handlers() {
+  size_t count = std::min(waiting_ids_.size(), get_room_bytes() / kWakeBytes + 1);
+  for (; count > 0 && get_room_bytes() > 0; --count) {
+    if (Channel* channel = channels_.find(waiting_ids_.pop_front())) {
+      channel->notify_writable();
+    }
+  }
+  review_waiting_channels();
+}
+
+OutboundChannels::Channel* OutboundChannels::find_front_channel(TrafficClass traffic_class) {
+  for (auto& turns = get_turns(traffic_class); !turns.empty(); turns.pop_front()) {
+    if (Channel* channel = channels_.find(turns.front())) {
+      return channel;
+    }
+  }
+  return nullptr;
+}
+
+OutboundChannels::Channel* OutboundChannels::find_next_channel() {
+  Channel* live = find_front_channel(TrafficClass::kLive);
+  Channel* recovery = find_front_channel(TrafficClass::kRecovery);
+  const bool is_recovery_turn = live == nullptr ? context_.recovery_pacer.can_send() : recovery_deficit_bytes_ > 0;
+  return recovery != nullptr && is_recovery_turn ? recovery : live;
+}
+
+std::optional<uint64_t> OutboundChannels::find_next_key() {
+  const Channel* channel = find_next_channel();
+  return channel == nullptr ? std::nullopt : std::optional(channel->get_key());
+}
+
+void OutboundChannels::record_turn(TrafficClass traffic_class, size_t bytes) {
+  context_.recovery_pacer.record_sent(traffic_class, bytes);
+  if (get_turns(TrafficClass::kLive).empty() && get_turns(TrafficClass::kRecovery).empty()) {
+    recovery_deficit_bytes_ = 0;
+    return;
+  }
+  const uint64_t percent = context_.settings.recovery_min_percent;
+  const int64_t change = traffic_class == TrafficClass::kLive ? static_cast<int64_t>(bytes * percent / (100 - percent))
+                                                              : -static_cast<int64_t>(bytes);
+  constexpr auto kBound = static_cast<int64_t>(kMaxDataFrameBytes);
+  recovery_deficit_bytes_ = std::clamp(recovery_deficit_bytes_ + change, -kBound, kBound);
+}
+
+OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_charge, KeyFilter filter) {
+  FrameBuilder builder(context_, max_body_bytes, max_charge);
+  OutgoingFrame& frame = builder.frame;
+  is_building_frame_ = true;
+  size_t skipped_count = 0;
+  for (bool has_room = true; has_room && builder.get_room_bytes() > 0;) {
+    Channel* channel = find_next_channel();
+    if (channel == nullptr) {
+      break;
+    }
+    const TrafficClass traffic_class = channel->get_turn_class();
+    auto& turns = get_turns(traffic_class);
+    if (!filter(channel->get_key())) {
+      turns.push_back(turns.pop_front());
+      has_room = ++skipped_count < turns.size();
+      continue;
+    }
+    const size_t previous_bytes = frame.body_bytes;
+    has_room = channel->fill(builder, turns.size() > 1 ? kQuantumBytes : max_body_bytes);
+    const size_t bytes = frame.body_bytes - previous_bytes;
+    if (bytes > 0 && traffic_class == TrafficClass::kLive) {
+      frame.has_live_items = true;
+      frame.queue_time = std::min(frame.queue_time, channel->get_queue_time());
+    }
+    // A channel that got only the end of the frame also starts the next one.
+    if (has_room || previous_bytes == 0) {
+      turns.pop_front();
+      channel->end_turn();
+    }
+    record_turn(traffic_class, bytes);
+  }
+  is_building_frame_ = false;
+  frame_bytes_ += frame.body_bytes;
+  return builder.finish();
+}
+
+size_t OutboundChannels::get_backlog_charge() const {
+  return turns_[0].empty() && turns_[1].empty() ? 0 : queued_charge_ + kFrameChargeBytes + 1;
+}
+
+TimePoint OutboundChannels::get_oldest_queue_time() const {
+  const auto& turns = turns_[static_cast<size_t>(TrafficClass::kLive)];
+  const Channel* channel = turns.empty() ? nullptr : channels_.find(turns.front());
+  return channel == nullptr ? context_.loop.get_time() : channel->get_queue_time();
+}
+
+}  // namespace eagerpipe::transport

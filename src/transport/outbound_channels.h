@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include <absl/functional/function_ref.h>
+
+#include "transport/channel_table.h"
+#include "transport/control_queue.h"
+#include "transport/outgoing_frame.h"
+#include "transport/shard_context.h"
+
+namespace eagerpipe::transport {
+
+/// The sending ends of a link's channels: admits their items to the output reserve, and builds data frames from them in
+/// round-robin order.
+class OutboundChannels {
+ public:
+  using KeyFilter = absl::FunctionRef<bool(uint64_t key)>;
+
+  OutboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task, Task& notify_task);
+  ~OutboundChannels();
+
+  std::unique_ptr<ChannelSender> open(uint64_t key, SenderHandler& handler);
+  /// These call the channel's handler.
+  void deliver_reply(uint32_t id, MessageType type, ByteView body);
+  void close(uint32_t id, bool is_link_lost);
+  void close_all();
+  /// Calls the handlers of the channels that have become writable.
+  void notify_handlers();
+
+  /// Throws FormatError.
+  void apply_stream_credit(uint32_t id, const StreamCredit& credit);
+  void set_stream_window(uint64_t window_bytes);
+
+  /// The key of the channel whose turn it is, if any may send.
+  std::optional<uint64_t> find_next_key();
+  /// Takes items for a frame within both limits, from the channels that `filter` accepts. The frame may be empty.
+  OutgoingFrame build_frame(size_t max_body_bytes, size_t max_charge, KeyFilter filter);
+  /// Accounts for a frame of build_frame that is no longer kept.
+  void release_frame(size_t body_bytes) { frame_bytes_ -= body_bytes; }
+
+  /// The link credit that the queued items need, or 0 if none of them has stream credit.
+  size_t get_backlog_charge() const;
+  /// When the channel whose turn it is started to wait, or now.
+  TimePoint get_oldest_queue_time() const;
+  /// Unacknowledged frames will soon keep the channels from writing.
+  bool is_memory_low() const;
+  /// Schedules the handlers of the channels that wait for the output reserve, if it has room.
+  void review_waiting_channels();
+
+ private:
+  class Channel;
+  class FrameBuilder;
+
+  size_t get_room_bytes() const;
+  RingQueue<uint32_t>& get_turns(TrafficClass traffic_class) { return turns_[static_cast<size_t>(traffic_class)]; }
+  Channel* find_next_channel();
+  Channel* find_front_channel(TrafficClass traffic_class);
+  void record_turn(TrafficClass traffic_class, size_t bytes);
+
+  ShardContext& context_;
+  ControlQueue& control_;
+  Task& flush_task_;
+  Task& notify_task_;
+  ChannelTable<Channel> channels_;
+  uint32_t next_id_ = 0;
+  uint64_t stream_window_bytes_ = kMinStreamWindowBytes;
+  /// Per traffic class, the channels that have items and stream credit.
+  std::array<RingQueue<uint32_t>, 2> turns_;
+  /// Channels that have stream credit and are owed on_writable.
+  RingQueue<uint32_t> waiting_ids_;
+  /// What recovery channels may send before live ones: their minimum share.
+  int64_t recovery_deficit_bytes_ = 0;
+  size_t queued_charge_ = 0;
+  size_t frame_bytes_ = 0;
+  bool is_building_frame_ = false;
+};
+
+}  // namespace eagerpipe::transport

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/buffer_pool.h"
+#include "base/time.h"
+#include "transport/wire_format.h"
+
+namespace eagerpipe::transport {
+
+/// A control or data frame, from when it is built until it is acknowledged.
+struct OutgoingFrame {
+  static constexpr uint8_t kNoPath = 0xff;
+
+  size_t get_charge() const { return kFrameChargeBytes + body_bytes + record_count * kRecordChargeBytes; }
+
+  /// The body is in one of these.
+  Bytes control_body;
+  absl::InlinedVector<Slice, 4> data_body;
+  uint32_t body_bytes = 0;
+  uint32_t body_checksum = 0;
+  uint64_t control_dependency = 0;
+  uint16_t record_count = 0;
+  bool has_live_items = false;
+  /// When its oldest item started to wait for the link.
+  TimePoint queue_time;
+
+  /// Of the latest transmission. A frame without a path is acknowledged or must be sent again.
+  uint8_t path_index = kNoPath;
+  bool is_acknowledged = false;
+  bool is_urgent = false;
+  bool is_resent = false;
+  TimePoint send_time;
+  /// The path's bytes in flight, with this frame.
+  size_t flight_bytes = 0;
+};
+
+}  // namespace eagerpipe::transport

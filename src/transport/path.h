@@ -1,0 +1,83 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/time.h"
+#include "transport/connection.h"
+
+namespace eagerpipe::transport {
+
+/// Estimates, from acknowledgments alone (I4), how fast a path drains and how much it should have in flight.
+/// See journal/multi-port-hashing.md.
+class PathEstimator {
+ public:
+  /// Returns the bytes in flight, with these, that are not known or expected to have arrived.
+  size_t record_sent(TimePoint now, size_t bytes);
+  /// The bytes have left the path: they were acknowledged or moved to another path.
+  void record_removed(size_t bytes) { flight_bytes_ -= bytes; }
+  /// A frame that made `flight_bytes` in flight was acknowledged after `round_trip`.
+  void record_delivery(TimePoint now, size_t flight_bytes, Duration round_trip);
+  /// One acknowledgment covered `bytes` for which it was requested at once.
+  void record_burst(size_t bytes);
+  /// The round trip of a ping. Only one on an empty path can raise the base round trip.
+  void record_ping(Duration round_trip, bool was_path_empty);
+  void tick(TimePoint now);
+
+  size_t get_flight_bytes() const { return flight_bytes_; }
+  /// Bytes per second.
+  double get_rate() const { return sampled_bytes_ / sampled_seconds_; }
+  Duration get_base_round_trip() const { return base_round_trip_.value_or(Duration::zero()); }
+  size_t get_window_bytes() const;
+  bool is_window_full() const { return flight_bytes_ >= get_window_bytes(); }
+  size_t get_frame_bytes() const;
+  /// Seconds until `bytes` that are sent now would have arrived.
+  double predict_finish_seconds(TimePoint now, size_t bytes) const;
+
+ private:
+  size_t flight_bytes_ = 0;
+  /// Decaying sums of the samples. They start as one sample of 1 Gb/s.
+  double sampled_bytes_ = 125e3;
+  double sampled_seconds_ = 1e-3;
+  /// A decaying maximum.
+  size_t burst_bytes_ = 0;
+  std::optional<Duration> base_round_trip_;
+  /// When the bytes in flight are expected to have drained. Their acknowledgment may be delayed far longer.
+  TimePoint drain_time_;
+  TimePoint sample_time_;
+};
+
+/// One pair of a local and a remote port, and its current connection.
+struct Path {
+  enum class State : uint8_t { kClosed, kConnecting, kHealthy, kStalled };
+
+  bool is_established() const { return state == State::kHealthy || state == State::kStalled; }
+  bool is_healthy() const { return state == State::kHealthy; }
+  bool can_take_data() const { return is_healthy() && !connection->is_blocked() && !estimator.is_window_full(); }
+  bool is_awaiting_answer() const {
+    return state == State::kConnecting || estimator.get_flight_bytes() > 0 || ping_time.has_value();
+  }
+
+  State state = State::kClosed;
+  uint8_t local_port = 0;
+  uint8_t remote_port = 0;
+  std::unique_ptr<Connection> connection;
+  uint32_t connection_number = 0;
+  PathEstimator estimator;
+
+  /// The flags of the status frame that is due on this path.
+  uint8_t due_flags = 0;
+  /// When the unanswered ping was sent.
+  std::optional<TimePoint> ping_time;
+  bool was_empty_at_ping = false;
+  /// Since the last tick, an answer arrived or the first became due.
+  bool has_progress = false;
+  /// How long an answer has been due without progress.
+  Duration wait_duration{};
+  /// The connection is not opened again before this time.
+  TimePoint retry_time;
+  /// Data bytes in the current review period.
+  size_t period_bytes = 0;
+};
+
+}  // namespace eagerpipe::transport

@@ -1,0 +1,92 @@
+#include "transport/path_opener.h"
+
+#include <algorithm>
+
+namespace eagerpipe::transport {
+namespace {
+
+constexpr Duration kPeriod = 1s;
+/// A link is heavy from this many bytes in a period.
+constexpr size_t kHeavyBytes = 512U << 10;
+/// How long extra paths stay open after they were last needed.
+constexpr Duration kHoldDuration = 30s;
+/// While no path is healthy, another is opened at this interval.
+constexpr Duration kRescueInterval = 120ms;
+
+}  // namespace
+
+std::vector<Path> create_paths(size_t local_count, size_t remote_count) {
+  std::vector<Path> paths(std::min(local_count * remote_count, kMaxPathCount));
+  const size_t direct_count = std::max(local_count, remote_count);
+  for (size_t i = 0; i < paths.size(); ++i) {
+    const size_t port = i % direct_count;
+    const size_t shifted_port = port + i / direct_count;
+    paths[i].local_port = local_count < remote_count ? shifted_port % local_count : port;
+    paths[i].remote_port = local_count < remote_count ? port : shifted_port % remote_count;
+  }
+  return paths;
+}
+
+PathOpener::PathOpener(std::span<Path> paths, size_t direct_count, size_t first_index, bool is_always_heavy)
+    : paths_(paths), direct_count_(direct_count), first_index_(first_index), is_always_heavy_(is_always_heavy) {}
+
+bool PathOpener::record_bytes(size_t bytes) {
+  period_bytes_ += bytes;
+  return (period_bytes_ >= kHeavyBytes || is_always_heavy_) && !std::exchange(is_heavy_, true);
+}
+
+void PathOpener::request_cross_paths(TimePoint now) {
+  cross_until_ = now + kHoldDuration;
+}
+
+void PathOpener::tick(TimePoint now) {
+  if (now >= period_end_) {
+    if (std::exchange(period_bytes_, 0) >= kHeavyBytes) {
+      heavy_until_ = now + kHoldDuration;
+    }
+    is_heavy_ = now < heavy_until_ || (is_heavy_ && is_always_heavy_);
+    period_end_ = now + kPeriod;
+  }
+}
+
+size_t PathOpener::get_needed_count(TimePoint now) const {
+  if (now < cross_until_) {
+    return paths_.size();
+  }
+  return is_heavy_ ? direct_count_ : 0;
+}
+
+Path* PathOpener::find_path_to_open(TimePoint now, bool is_link_established) {
+  const auto can_open = [&](const Path& path) { return path.state == Path::State::kClosed && now >= path.retry_time; };
+  const auto needed_paths = paths_.first(is_link_established ? get_needed_count(now) : 0);
+  if (const auto path = std::ranges::find_if(needed_paths, can_open); path != needed_paths.end()) {
+    return &*path;
+  }
+  const bool is_all_closed =
+      std::ranges::all_of(paths_, [](const Path& path) { return path.state == Path::State::kClosed; });
+  if (std::ranges::any_of(paths_, &Path::is_healthy) || (now < next_rescue_time_ && !is_all_closed)) {
+    return nullptr;
+  }
+  // If every direct path has refused, nothing listens.
+  for (size_t i = 0; i < (is_all_closed ? direct_count_ : paths_.size()); ++i) {
+    if (Path& path = paths_[i < direct_count_ ? (first_index_ + i) % direct_count_ : i]; can_open(path)) {
+      next_rescue_time_ = now + kRescueInterval;
+      return &path;
+    }
+  }
+  return nullptr;
+}
+
+Path* PathOpener::find_path_to_close(TimePoint now) {
+  if (now < next_rescue_time_ + kHoldDuration || std::ranges::count_if(paths_, &Path::is_healthy) < 2) {
+    return nullptr;
+  }
+  for (size_t i = paths_.size(); i-- > get_needed_count(now);) {
+    if (i != first_index_ && paths_[i].is_healthy() && !paths_[i].is_awaiting_answer()) {
+      return &paths_[i];
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace eagerpipe::transport

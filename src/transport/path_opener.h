@@ -1,0 +1,44 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "transport/path.h"
+
+namespace eagerpipe::transport {
+
+/// Creates the paths between `local_count` and `remote_count` ports. The first max(local_count, remote_count) are the
+/// direct paths, which use every port. The rest are cross pairs.
+std::vector<Path> create_paths(size_t local_count, size_t remote_count);
+
+/// Decides, on the connecting side, which paths of a link have a connection: one while the link is light, the direct
+/// paths while it is heavy, all while its ports are unequal, and more while none is healthy.
+class PathOpener {
+ public:
+  PathOpener(std::span<Path> paths, size_t direct_count, size_t first_index, bool is_always_heavy);
+
+  /// Accounts for data in either direction. Returns true if the link has just become heavy.
+  bool record_bytes(size_t bytes);
+  void request_cross_paths(TimePoint now);
+  /// A closed path that should be opened now, or null.
+  Path* find_path_to_open(TimePoint now, bool is_link_established);
+  /// A path that the link no longer needs, or null.
+  Path* find_path_to_close(TimePoint now);
+  void tick(TimePoint now);
+
+ private:
+  size_t get_needed_count(TimePoint now) const;
+
+  std::span<Path> paths_;
+  size_t direct_count_;
+  size_t first_index_;
+  bool is_always_heavy_;
+  bool is_heavy_ = false;
+  size_t period_bytes_ = 0;
+  TimePoint period_end_;
+  TimePoint heavy_until_;
+  TimePoint cross_until_;
+  TimePoint next_rescue_time_;
+};
+
+}  // namespace eagerpipe::transport

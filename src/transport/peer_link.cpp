@@ -1,0 +1,435 @@
+#include "transport/peer_link.h"
+
+#include <fmt/format.h>
+
+namespace eagerpipe::transport {
+namespace {
+
+/// About 16 MiB. A peer that lets more control messages queue up loses its link.
+constexpr size_t kMaxQueuedControlFrames = 256;
+constexpr size_t kMaxCloseReasonBytes = 1024;
+
+Hello create_hello(ShardContext& context, Service service) {
+  return {.link_id = context.loop.generate_random(), .service = service, .credential = context.credential};
+}
+
+/// The text may reach a terminal or a log.
+std::string replace_control_characters(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char character) { return character < ' ' || character == 0x7f; }, '?');
+  return text;
+}
+
+}  // namespace
+
+class PeerLink::Handle final : public Link {
+ public:
+  explicit Handle(PeerLink& link) : link_(link) { link_.has_handle_ = true; }
+
+  ~Handle() override {
+    link_.has_handle_ = false;
+    link_.handler_ = nullptr;
+    link_.close({.message = "the link was ended"});
+    link_.context_.garbage_task.schedule();
+  }
+
+  void set_handler(LinkHandler& handler) override { link_.handler_ = &handler; }
+
+  void send_message(MessageType type, ByteView body) override {
+    if (link_.state_ < State::kClosing) {
+      link_.control_.append(RecordKind::kMessage, 0, type, body);
+    }
+  }
+
+  std::unique_ptr<ChannelSender> open_channel(uint64_t key, SenderHandler& handler) override {
+    if (link_.state_ >= State::kClosing) {
+      link_.is_close_notification_due_ = true;
+      link_.notify_task_.schedule();
+    }
+    return link_.outbound_.open(key, handler);
+  }
+
+  const PeerIdentity& get_peer() const override { return link_.peer_; }
+  Duration get_queue_delay() const override { return link_.sender_.get_queue_delay(); }
+
+ private:
+  PeerLink& link_;
+};
+
+PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths)
+    : context_(context),
+      hello_(std::move(hello)),
+      flush_task_(
+          context.loop, [this] { flush(); }, Task::Phase::kFlush),
+      notify_task_(context.loop, [this] { notify_handlers(); }),
+      paths_(std::move(paths)),
+      control_(flush_task_),
+      outbound_(context, control_, flush_task_, notify_task_),
+      inbound_(context, control_, flush_task_, notify_task_),
+      credit_(context.input_reserve),
+      sender_(context, paths_, hello_.has_checksums, control_, outbound_),
+      last_receive_time_(context.loop.get_time()) {
+  context_.request_tick();
+}
+
+PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler)
+    : PeerLink(context, create_hello(context, service),
+               create_paths(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount))) {
+  handler_ = &handler;
+  endpoint_ = endpoint;
+  hello_.path_count = paths_.size();
+  const size_t direct_count = std::max(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount));
+  opener_.emplace(paths_, direct_count, context.next_first_path++ % direct_count,
+                  context.settings.port_policy == TransportSettings::PortPolicy::kStaticHash);
+  if (endpoint.empty()) {
+    abort({.message = "the peer has no address"});
+    return;
+  }
+  peer_name_ = fmt::format("{}:{}", endpoint.front().host, endpoint.front().tcp_port);
+  open_paths();
+}
+
+PeerLink::PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer)
+    : PeerLink(context, hello, std::vector<Path>(hello.path_count)) {
+  peer_ = std::move(peer);
+  hello_.link_token = context.loop.generate_random() | 1;
+  state_ = State::kOpen;
+}
+
+PeerLink::~PeerLink() = default;
+
+std::unique_ptr<Link> PeerLink::create_handle() {
+  return std::make_unique<Handle>(*this);
+}
+
+void PeerLink::add_status(TransportStatus& status) const {
+  if (state_ < State::kClosing) {
+    ++status.link_count;
+    status.held_credit_bytes += sender_.get_credit_bytes();
+  }
+  status.connection_count += std::ranges::count_if(paths_, [](const Path& path) { return path.connection != nullptr; });
+}
+
+// Receiving.
+
+Slice PeerLink::on_data_header(Connection& connection, const FrameHeader& header) {
+  if (state_ != State::kOpen) {
+    return {};
+  }
+  if (receiver_.has_data_frame(header.sequence)) {
+    request_acknowledgment(connection, true);
+    return {};
+  }
+  if (header.get_charge() > credit_.get_promised_bytes()) {
+    throw FormatError(fmt::format("a frame with a charge of {} bytes exceeds the link credit of {} bytes",
+                                  header.get_charge(), credit_.get_promised_bytes()));
+  }
+  // A resent frame can be partly on two connections. Beyond that, the others are closed to bound the memory.
+  size_t partial_bytes = header.body_bytes;
+  for (Path& path : paths_) {
+    const FrameHeader* partial = path.connection ? path.connection->get_partial_data_frame() : nullptr;
+    if (partial != nullptr && (partial_bytes += partial->body_bytes) > 2 * credit_.get_promised_bytes()) {
+      close_path(path);
+    }
+  }
+  return context_.pool.allocate(Reserve::kInput, header.body_bytes);
+}
+
+void PeerLink::on_frame(Connection& connection, const FrameHeader& header, const Slice& data, ByteView control) {
+  sender_.apply_status(header);
+  receive_ping_flags(paths_[connection.get_path_index()], header.flags);
+  if (state_ != State::kOpen) {
+    return;
+  }
+  credit_.set_request(header.credit_request);
+  outbound_.set_stream_window(header.stream_window_bytes);
+  if (header.kind == FrameKind::kStatus) {
+    return;
+  }
+  request_acknowledgment(connection, (header.flags & kAcknowledgeNow) != 0);
+  if (header.kind == FrameKind::kData) {
+    receive_data_frame(header, data);
+  } else if (receiver_.accept_control_frame(header.sequence, control)) {
+    deliver_control_frame(control);
+  }
+  deliver_kept_frames();
+}
+
+void PeerLink::request_acknowledgment(const Connection& connection, bool is_urgent) {
+  status_path_index_ = connection.get_path_index();
+  is_status_due_ = true;
+  is_status_urgent_ = is_status_urgent_ || is_urgent;
+  context_.request_tick();
+}
+
+void PeerLink::receive_data_frame(const FrameHeader& header, const Slice& body) {
+  credit_.charge(header.get_charge());
+  last_data_time_ = context_.loop.get_time();
+  record_data_bytes(header.body_bytes);
+  for (Path& path : paths_) {
+    const FrameHeader* partial = path.connection ? path.connection->get_partial_data_frame() : nullptr;
+    if (partial != nullptr && partial->sequence == header.sequence) {
+      path.connection->skip_partial_data_frame();
+    }
+  }
+  if (receiver_.accept_data_frame(header.sequence, {body, header.control_dependency, header.record_count})) {
+    inbound_.deliver_frame(body, header.record_count);
+  }
+}
+
+void PeerLink::deliver_kept_frames() {
+  while (const std::optional<Bytes> body = receiver_.take_control_frame()) {
+    deliver_control_frame(*body);
+  }
+  while (const std::optional<FrameReceiver::DataFrame> frame = receiver_.take_data_frame()) {
+    inbound_.deliver_frame(frame->body, frame->record_count);
+  }
+}
+
+void PeerLink::deliver_control_frame(ByteView body) {
+  while (!body.empty() && state_ == State::kOpen) {
+    deliver_control_record(take_record(body));
+  }
+}
+
+void PeerLink::deliver_control_record(const Record& record) {
+  const auto& [header, body] = record;
+  switch (header.kind) {
+    case RecordKind::kMessage:
+      return handler_->on_message(header.type, body);
+    case RecordKind::kOpenChannel:
+      credit_.open();
+      return handler_->on_channel(inbound_.open(header.channel_id));
+    case RecordKind::kCloseSender:
+      return inbound_.close(header.channel_id, false);
+    case RecordKind::kReply:
+      return outbound_.deliver_reply(header.channel_id, header.type, body);
+    case RecordKind::kCloseReceiver:
+      return outbound_.close(header.channel_id, false);
+    case RecordKind::kStreamCredit:
+      return outbound_.apply_stream_credit(header.channel_id, read_object<StreamCredit>(body));
+    case RecordKind::kReclaimCredit:
+      return control_.append(RecordKind::kReturnCredit, 0, 0,
+                             view_object(sender_.return_credit(read_object<uint64_t>(body))));
+    case RecordKind::kReturnCredit:
+      context_.serve_task.schedule();
+      return credit_.accept_return(read_object<uint64_t>(body));
+    case RecordKind::kCloseLink:
+      return abort({.is_refused = header.type != 0,
+                    .message = fmt::format("{} closed the link: {}", peer_name_, to_text(body))});
+    case RecordKind::kItem:
+      break;
+  }
+  throw FormatError(fmt::format("a control frame has a record of kind {}", static_cast<int>(header.kind)));
+}
+
+void PeerLink::on_read_end(Connection& /*connection*/) {
+  has_heard_peer_ = true;
+  last_receive_time_ = context_.loop.get_time();
+  if (state_ == State::kOpen) {
+    inbound_.notify_handlers();
+  }
+  if (is_status_urgent_ || credit_.is_low() || sender_.has_backlog()) {
+    flush_task_.schedule();
+  }
+}
+
+void PeerLink::on_protocol_error(Connection& /*connection*/, const std::string& reason) {
+  close({.message = reason});
+}
+
+void PeerLink::notify_handlers() {
+  if (std::exchange(is_close_notification_due_, false)) {
+    if (LinkHandler* handler = std::exchange(handler_, nullptr)) {
+      handler->on_link_closed(error_);
+    }
+    outbound_.close_all();
+    inbound_.close_all();
+    context_.garbage_task.schedule();
+  } else if (state_ < State::kClosing) {
+    try {
+      inbound_.notify_handlers();
+      outbound_.notify_handlers();
+    } catch (const FormatError& error) {
+      close({.message = error.what()});
+    }
+  }
+}
+
+// Sending.
+
+void PeerLink::on_unblocked() {
+  flush_task_.schedule();
+}
+
+void PeerLink::grant_credit(bool has_priority) {
+  const bool was_low = credit_.is_low();
+  if (credit_.grant(inbound_.get_queued_bytes(), has_priority)) {
+    is_status_due_ = true;
+    is_status_urgent_ = is_status_urgent_ || was_low;
+  }
+  if (credit_.is_waiting()) {
+    context_.wait_for_release(Reserve::kInput);
+    if (!has_priority) {
+      context_.serve_task.schedule();
+    }
+  }
+}
+
+void PeerLink::serve_waiting() {
+  outbound_.review_waiting_channels();
+  if (credit_.is_waiting()) {
+    grant_credit(true);
+    if (is_status_urgent_) {
+      flush_task_.schedule();
+    }
+  }
+}
+
+FrameHeader PeerLink::create_status() {
+  const auto delay = std::min<Duration>(context_.loop.get_time() - last_data_time_, 1h);
+  FrameHeader status{.flags = static_cast<uint8_t>(unbalanced_period_count_ > 1 ? kRequestCrossPaths : 0),
+                     .acknowledgment_delay_us = static_cast<uint32_t>(delay / 1us),
+                     .credit_limit = credit_.get_limit(),
+                     .stream_window_bytes = context_.input_reserve.get_stream_window_bytes(),
+                     .port_loads = context_.receive_loads.get_loads()};
+  receiver_.write_acknowledgments(status);
+  return status;
+}
+
+void PeerLink::flush() {
+  if (state_ == State::kClosed) {
+    return control_.clear();
+  }
+  if (control_.get_frame_count() > kMaxQueuedControlFrames) {
+    return abort({.message = fmt::format("{} does not read its control messages", peer_name_)});
+  }
+  if (state_ == State::kConnecting) {
+    return;
+  }
+  context_.loop.refresh_time();
+  if (credit_.is_low() || is_status_urgent_ || sender_.has_backlog()) {
+    grant_credit(false);
+  }
+  if (inbound_.has_urgent_reports() || !control_.empty()) {
+    inbound_.write_reports();
+  }
+  FrameHeader status = create_status();
+  if (sender_.send_frames(status)) {
+    is_status_due_ = is_status_urgent_ = false;
+    announced_credit_request_ = status.credit_request;
+    record_data_bytes(sender_.take_sent_bytes());
+  }
+  send_status_frames(status);
+  for (Path& path : paths_) {
+    if (path.connection) {
+      path.connection->flush();
+    }
+  }
+  if (is_status_due_ || is_awaiting_answer() || sender_.has_backlog()) {
+    context_.request_tick();
+  }
+}
+
+void PeerLink::send_status_frames(FrameHeader& status) {
+  status.credit_request = sender_.get_credit_request();
+  const bool is_request_due = sender_.is_out_of_credit() && announced_credit_request_ <= sender_.get_credit_limit();
+  if (!paths_[status_path_index_].is_established()) {
+    status_path_index_ = std::ranges::find_if(paths_, &Path::is_established) - paths_.begin();
+  }
+  const uint8_t link_flags = status.flags;
+  for (size_t i = 0; i < paths_.size(); ++i) {
+    Path& path = paths_[i];
+    const bool is_needed = path.due_flags != 0 || (i == status_path_index_ && (is_status_urgent_ || is_request_due));
+    if (!is_needed || !path.is_established() || path.connection->get_copied_bytes() > kControlWindowBytes) {
+      continue;
+    }
+    if ((path.due_flags & kPing) != 0) {
+      path.ping_time = context_.loop.get_time();
+    }
+    status.flags = link_flags | std::exchange(path.due_flags, 0);
+    path.connection->queue_header(status, 0);
+    if (i == status_path_index_) {
+      is_status_due_ = is_status_urgent_ = false;
+      announced_credit_request_ = status.credit_request;
+    }
+  }
+}
+
+// Timers and closing.
+
+void PeerLink::tick_credit(Duration elapsed) {
+  if (const std::optional<uint64_t> keep_bytes = credit_.tick(elapsed)) {
+    control_.append(RecordKind::kReclaimCredit, 0, 0, view_object(*keep_bytes));
+  }
+  if (credit_.get_reclaim_age() > 4 * context_.settings.link_timeout) {
+    return close({.message = "a request to return link credit was not answered"});
+  }
+  const uint64_t window_bytes = context_.input_reserve.get_stream_window_bytes();
+  if (credit_.get_limit() > 0 && std::exchange(announced_stream_window_bytes_, window_bytes) != window_bytes) {
+    inbound_.review_reports();
+    is_status_due_ = true;
+  }
+  inbound_.write_reports();
+  inbound_.evict_blocked(context_.loop.get_time() - 2 * context_.settings.link_timeout);
+  grant_credit(credit_.is_waiting());
+}
+
+bool PeerLink::tick(Duration elapsed) {
+  if (state_ == State::kOpen) {
+    tick_credit(elapsed);
+  }
+  if (state_ != State::kClosed) {
+    tick_paths(elapsed);
+    check_liveness(elapsed);
+  }
+  if (state_ == State::kClosed) {
+    return false;
+  }
+  sender_.tick(elapsed);
+  is_status_urgent_ = is_status_due_;
+  if (is_status_due_ || sender_.has_backlog()) {
+    flush_task_.schedule();
+  }
+  return state_ != State::kOpen || is_awaiting_answer() || credit_.is_waiting() || sender_.has_backlog();
+}
+
+void PeerLink::close(LinkError error) {
+  if (state_ == State::kConnecting) {
+    abort(std::move(error));
+  } else if (state_ == State::kOpen) {
+    control_.append(RecordKind::kCloseLink, 0, error.is_refused ? 1 : 0,
+                    to_bytes(std::string_view(error.message).substr(0, kMaxCloseReasonBytes)));
+    begin_close(std::move(error), State::kClosing);
+  }
+}
+
+void PeerLink::abort(LinkError error) {
+  begin_close(std::move(error), State::kClosed);
+  for (Path& path : paths_) {
+    close_path(path);
+  }
+  sender_.clear();
+  control_.clear();
+  context_.garbage_task.schedule();
+}
+
+void PeerLink::begin_close(LinkError error, State state) {
+  if (std::exchange(state_, state) >= State::kClosing) {
+    return;
+  }
+  error_ = {error.is_refused, replace_control_characters(std::move(error.message))};
+  is_close_notification_due_ = true;
+  notify_task_.schedule();
+  silence_duration_ = {};
+  for (Path& path : paths_) {
+    if (path.connection && path.connection->get_partial_data_frame() != nullptr) {
+      path.connection->skip_partial_data_frame();
+    }
+  }
+  receiver_.drop_data_frames();
+  credit_.close();
+  context_.serve_task.schedule();
+}
+
+}  // namespace eagerpipe::transport

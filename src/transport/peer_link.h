@@ -1,0 +1,130 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "transport/frame_receiver.h"
+#include "transport/frame_sender.h"
+#include "transport/inbound_channels.h"
+#include "transport/outbound_channels.h"
+#include "transport/path_opener.h"
+
+namespace eagerpipe::transport {
+
+/// The state of one link. The Transport owns it and destroys it outside of any callback, so handlers may destroy the
+/// Link that refers to it. peer_link_paths.cpp has the methods that open, monitor and close its connections.
+class PeerLink final : private ConnectionHandler {
+ public:
+  /// The connecting side.
+  PeerLink(ShardContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler);
+  /// The accepting side.
+  PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer);
+  ~PeerLink() override;
+
+  /// Returns the user's reference, whose destruction closes the link. It is called once.
+  std::unique_ptr<Link> create_handle();
+  /// Whether the connection that sent `hello` belongs to this accepted link.
+  bool accepts(const Hello& hello) const;
+  void add_connection(std::unique_ptr<Connection> connection, size_t local_port, const Hello& hello);
+  /// Closes the link, and tells the peer why.
+  void close(LinkError error);
+
+  /// Sends what is delayed and checks timeouts. Returns whether it needs the next tick soon.
+  bool tick(Duration elapsed);
+  /// Continues what waited for the pool.
+  void serve_waiting();
+  void flush();
+
+  bool is_accepted() const { return !opener_.has_value(); }
+  bool is_destroyable() const { return state_ == State::kClosed && !has_handle_ && !is_close_notification_due_; }
+  /// The first Hello of an accepted link.
+  const Hello& get_hello() const { return hello_; }
+  void add_status(TransportStatus& status) const;
+
+ private:
+  class Handle;
+
+  /// In kClosing only control frames are sent, until the peer has read the reason and closed the connections.
+  enum class State : uint8_t { kConnecting, kOpen, kClosing, kClosed };
+
+  PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths);
+
+  void on_handshake(Connection& connection, uint16_t version, ByteView body) override;
+  void on_protocol_error(Connection& connection, const std::string& reason) override;
+  void on_connection_closed(Connection& connection, const std::string& reason) override;
+  Slice on_data_header(Connection& connection, const FrameHeader& header) override;
+  void on_frame(Connection& connection, const FrameHeader& header, const Slice& data, ByteView control) override;
+  void on_read_end(Connection& connection) override;
+  void on_unblocked() override;
+
+  void receive_data_frame(const FrameHeader& header, const Slice& body);
+  void deliver_kept_frames();
+  void deliver_control_frame(ByteView body);
+  void deliver_control_record(const Record& record);
+  void request_acknowledgment(const Connection& connection, bool is_urgent);
+  void notify_handlers();
+  void grant_credit(bool has_priority);
+  FrameHeader create_status();
+  void send_status_frames(FrameHeader& status);
+  void tick_credit(Duration elapsed);
+  void begin_close(LinkError error, State state);
+  /// Closes the link without telling the peer.
+  void abort(LinkError error);
+
+  void open_paths();
+  void establish_path(Path& path);
+  void close_path(Path& path);
+  void ping(Path& path);
+  void receive_ping_flags(Path& path, uint8_t flags);
+  void tick_paths(Duration elapsed);
+  void tick_path(Path& path, Duration elapsed);
+  void withdraw_stalled_frames();
+  void review_path_balance();
+  void check_liveness(Duration elapsed);
+  void record_data_bytes(size_t bytes);
+  bool has_healthy_path() const;
+  bool is_awaiting_answer() const;
+
+  ShardContext& context_;
+  /// On the connecting side, the template of each connection's Hello.
+  Hello hello_;
+  PeerIdentity peer_;
+  std::string peer_name_;
+  Endpoint endpoint_;
+  State state_ = State::kConnecting;
+  LinkHandler* handler_ = nullptr;
+  bool has_handle_ = false;
+  bool is_close_notification_due_ = false;
+  LinkError error_;
+
+  Task flush_task_;
+  Task notify_task_;
+  std::vector<Path> paths_;
+  std::optional<PathOpener> opener_;
+  ControlQueue control_;
+  OutboundChannels outbound_;
+  InboundChannels inbound_;
+  InputCredit credit_;
+  FrameSender sender_;
+  FrameReceiver receiver_;
+
+  /// The peer lacks an acknowledgment, a grant or the stream window. If that is urgent, it gets a frame at the next
+  /// flush, and otherwise with other traffic or at the next tick.
+  bool is_status_due_ = false;
+  bool is_status_urgent_ = false;
+  /// Where the latest frame arrived. Its reverse direction is the most likely to work.
+  size_t status_path_index_ = 0;
+  uint64_t announced_credit_request_ = 0;
+  uint64_t announced_stream_window_bytes_ = 0;
+  TimePoint last_data_time_;
+  TimePoint last_receive_time_;
+  /// Since the last tick, bytes arrived or nothing was awaited.
+  bool has_heard_peer_ = true;
+  Duration silence_duration_{};
+  TimePoint balance_review_time_;
+  size_t unbalanced_period_count_ = 0;
+};
+
+}  // namespace eagerpipe::transport

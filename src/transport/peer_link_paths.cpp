@@ -1,0 +1,250 @@
+// The methods of PeerLink that open, monitor and close its connections.
+
+#include <fmt/format.h>
+
+#include "transport/peer_link.h"
+
+namespace eagerpipe::transport {
+namespace {
+
+/// A path is stalled when an answer is this much later than its round trip. It includes the acknowledgment delay.
+constexpr Duration kStallTimeout = 120ms;
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kBalancePeriod = 500ms;
+
+}  // namespace
+
+bool PeerLink::has_healthy_path() const {
+  return std::ranges::any_of(paths_, &Path::is_healthy);
+}
+
+bool PeerLink::is_awaiting_answer() const {
+  return std::ranges::any_of(paths_, &Path::is_awaiting_answer);
+}
+
+void PeerLink::open_paths() {
+  while (Path* path = opener_->find_path_to_open(context_.loop.get_time(), state_ == State::kOpen)) {
+    ConnectionHandler& handler = *this;
+    path->connection =
+        std::make_unique<Connection>(context_.network.connect(path->local_port, endpoint_[path->remote_port]), false,
+                                     context_.port_statuses[path->local_port], handler);
+    path->connection->attach(handler, path - paths_.data(), hello_.has_checksums);
+    path->state = Path::State::kConnecting;
+    path->has_progress = true;
+    ++hello_.connection_number;
+    hello_.path_index = path - paths_.data();
+    hello_.port_index = path->local_port;
+    path->connection->queue_handshake(encode(hello_));
+  }
+}
+
+void PeerLink::record_data_bytes(size_t bytes) {
+  if (opener_ && bytes > 0 && opener_->record_bytes(bytes) && state_ == State::kOpen) {
+    open_paths();
+  }
+}
+
+void PeerLink::on_handshake(Connection& connection, uint16_t version, ByteView body) {
+  if (version != kProtocolVersion) {
+    return abort(
+        {.is_refused = true,
+         .message = fmt::format("{} uses protocol version {}, not {}", peer_name_, version, kProtocolVersion)});
+  }
+  const auto welcome = decode<Welcome>(body);
+  if (welcome.status == Welcome::Status::kRefused) {
+    return abort({.is_refused = true, .message = fmt::format("{} refused the link: {}", peer_name_, welcome.message)});
+  }
+  Path& path = paths_[connection.get_path_index()];
+  const bool is_accepted = welcome.status == Welcome::Status::kAccepted;
+  if (!is_accepted || (hello_.link_token != 0 && hello_.link_token != welcome.link_token)) {
+    close_path(path);
+    if (!has_healthy_path()) {
+      abort({.message = fmt::format("{}: {}", peer_name_, is_accepted ? "the link was lost" : welcome.message)});
+    }
+    return;
+  }
+  hello_.link_token = welcome.link_token;
+  establish_path(path);
+  if (state_ == State::kConnecting) {
+    state_ = State::kOpen;
+    handler_->on_connected();
+  }
+}
+
+bool PeerLink::accepts(const Hello& hello) const {
+  return state_ == State::kOpen && (hello.link_token == 0 || hello.link_token == hello_.link_token) &&
+         hello.service == hello_.service && hello.credential == hello_.credential &&
+         hello.has_checksums == hello_.has_checksums && hello.path_count == hello_.path_count &&
+         hello.connection_number > paths_[hello.path_index].connection_number;
+}
+
+void PeerLink::add_connection(std::unique_ptr<Connection> connection, size_t local_port, const Hello& hello) {
+  Path& path = paths_[hello.path_index];
+  close_path(path);
+  if (peer_name_.empty()) {
+    peer_name_ = connection->get_peer_name();
+  }
+  connection->attach(*this, hello.path_index, hello.has_checksums);
+  connection->queue_handshake(encode(Welcome{.link_token = hello_.link_token}));
+  path.connection = std::move(connection);
+  path.connection_number = hello.connection_number;
+  path.local_port = local_port;
+  path.remote_port = hello.port_index;
+  establish_path(path);
+}
+
+void PeerLink::establish_path(Path& path) {
+  path.state = Path::State::kHealthy;
+  path.wait_duration = {};
+  ping(path);  // Measures the base round trip.
+  withdraw_stalled_frames();
+}
+
+void PeerLink::close_path(Path& path) {
+  if (path.connection == nullptr) {
+    return;
+  }
+  sender_.withdraw_frames(path);
+  context_.discard(std::move(path.connection));
+  path = {.local_port = path.local_port,
+          .remote_port = path.remote_port,
+          .connection_number = path.connection_number,
+          .retry_time = context_.loop.get_time() + kRetryDelay};
+  is_status_due_ = true;  // The latest status may have been lost with the connection.
+  flush_task_.schedule();
+}
+
+void PeerLink::on_connection_closed(Connection& connection, const std::string& reason) {
+  close_path(paths_[connection.get_path_index()]);
+  if (state_ == State::kConnecting) {
+    open_paths();
+    if (!is_awaiting_answer()) {
+      abort({.message = fmt::format("cannot connect to {}: {}", peer_name_, reason)});
+    }
+  } else if (std::ranges::none_of(paths_, &Path::is_established)) {
+    abort({.message = fmt::format("the connection to {} ended: {}", peer_name_, reason)});
+  }
+}
+
+void PeerLink::ping(Path& path) {
+  if (path.is_established() && !path.ping_time) {
+    path.has_progress = path.has_progress || !path.is_awaiting_answer();
+    path.was_empty_at_ping = path.estimator.get_flight_bytes() == 0;
+    path.ping_time = context_.loop.get_time();
+    path.due_flags |= kPing;
+    flush_task_.schedule();
+  }
+}
+
+void PeerLink::receive_ping_flags(Path& path, uint8_t flags) {
+  if ((flags & kPing) != 0) {
+    path.due_flags |= kPong;
+    flush_task_.schedule();
+  }
+  if ((flags & kPong) != 0 && path.ping_time) {
+    path.estimator.record_ping(context_.loop.get_time() - *path.ping_time, path.was_empty_at_ping);
+    path.ping_time.reset();
+    path.has_progress = true;
+    if (std::exchange(path.state, Path::State::kHealthy) == Path::State::kStalled) {
+      status_path_index_ = &path - paths_.data();
+      withdraw_stalled_frames();
+    }
+  }
+  if ((flags & kRequestCrossPaths) != 0 && opener_) {
+    opener_->request_cross_paths(context_.loop.get_time());
+  }
+}
+
+/// Frames move only when another path answers, so nothing is resent to a peer that is merely paused.
+void PeerLink::withdraw_stalled_frames() {
+  const auto is_answering = [](const Path& path) { return path.is_healthy() && path.wait_duration == 0s; };
+  if (std::ranges::none_of(paths_, is_answering)) {
+    return;
+  }
+  for (Path& path : paths_) {
+    if (path.state == Path::State::kStalled && path.estimator.get_flight_bytes() > 0) {
+      path.estimator.record_delivery(context_.loop.get_time(), path.estimator.get_flight_bytes(), path.wait_duration);
+      sender_.withdraw_frames(path);
+      flush_task_.schedule();
+    }
+  }
+}
+
+void PeerLink::tick_path(Path& path, Duration elapsed) {
+  path.estimator.tick(context_.loop.get_time());
+  const bool has_progress = std::exchange(path.has_progress, false);
+  path.wait_duration = has_progress || !path.is_awaiting_answer() ? Duration::zero() : path.wait_duration + elapsed;
+  if (!path.is_healthy()) {
+    if (path.wait_duration > 2 * context_.settings.link_timeout && has_healthy_path()) {
+      close_path(path);
+    }
+  } else if (path.wait_duration >= kStallTimeout + 2 * path.estimator.get_base_round_trip()) {
+    path.state = Path::State::kStalled;
+    // The others may have failed too, or have the acknowledgments that this one has lost.
+    for (Path& other : paths_) {
+      ping(other);
+    }
+  }
+}
+
+void PeerLink::tick_paths(Duration elapsed) {
+  withdraw_stalled_frames();
+  for (Path& path : paths_) {
+    if (path.connection) {
+      tick_path(path, elapsed);
+    }
+  }
+  review_path_balance();
+  if (opener_ && state_ < State::kClosing) {
+    opener_->tick(context_.loop.get_time());
+    open_paths();
+    if (Path* path = opener_->find_path_to_close(context_.loop.get_time())) {
+      close_path(*path);
+    }
+  }
+}
+
+/// Cross pairs help only if the paths limit the link and one of them carries far less than another.
+void PeerLink::review_path_balance() {
+  const TimePoint now = context_.loop.get_time();
+  if (now < balance_review_time_) {
+    return;
+  }
+  balance_review_time_ = now + kBalancePeriod;
+  size_t min_bytes = std::numeric_limits<size_t>::max();
+  size_t max_bytes = 0;
+  for (Path& path : paths_) {
+    if (path.connection) {
+      min_bytes = std::min(min_bytes, path.period_bytes);
+      max_bytes = std::max(max_bytes, std::exchange(path.period_bytes, 0));
+    }
+  }
+  const bool is_unbalanced = sender_.take_path_limited_duration() > kBalancePeriod / 2 && min_bytes < max_bytes / 3 &&
+                             context_.settings.port_policy != TransportSettings::PortPolicy::kStaticHash;
+  unbalanced_period_count_ = is_unbalanced ? unbalanced_period_count_ + 1 : 0;
+  if (unbalanced_period_count_ > 1 && opener_) {
+    opener_->request_cross_paths(now);
+  }
+}
+
+void PeerLink::check_liveness(Duration elapsed) {
+  const Duration timeout = context_.settings.link_timeout;
+  const bool has_heard_peer = std::exchange(has_heard_peer_, !is_awaiting_answer()) && state_ != State::kClosing;
+  silence_duration_ = has_heard_peer ? Duration::zero() : silence_duration_ + elapsed;
+  // A peer that talks but never answers must not hold frames for ever.
+  const bool is_unanswered = std::ranges::none_of(
+      paths_, [&](const Path& path) { return path.connection && path.wait_duration <= 4 * timeout; });
+  if (silence_duration_ + kTickInterval > timeout || is_unanswered) {
+    return abort({.message = fmt::format("{} did not answer for {} ms", peer_name_, timeout / 1ms)});
+  }
+  // Only the connecting side can open another path, so it must notice a dead one before the other side gives up.
+  // A grant can be lost with its path, so a link without credit asks sooner.
+  const Duration idle_limit = sender_.is_out_of_credit() ? kStallTimeout : (opener_ ? timeout * 2 / 5 : timeout);
+  if (context_.loop.get_time() - last_receive_time_ >= idle_limit) {
+    if (Path* path = sender_.select_control_path()) {
+      ping(*path);
+    }
+  }
+}
+
+}  // namespace eagerpipe::transport

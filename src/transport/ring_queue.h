@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+namespace eagerpipe {
+
+/// A FIFO queue that, unlike std::deque, allocates nothing until it is used and stays small while it is empty.
+template <class T>
+class RingQueue {
+ public:
+  bool empty() const { return size_ == 0; }
+  size_t size() const { return size_; }
+  T& operator[](size_t index) { return items_[(head_ + index) & (capacity_ - 1)]; }
+  const T& operator[](size_t index) const { return items_[(head_ + index) & (capacity_ - 1)]; }
+  T& front() { return items_[head_]; }
+  const T& front() const { return items_[head_]; }
+  T& back() { return (*this)[size_ - 1]; }
+
+  void push_back(T item) {
+    if (size_ == capacity_) {
+      grow();
+    }
+    (*this)[size_++] = std::move(item);
+  }
+
+  T pop_front() {
+    T item = std::exchange(items_[head_], T{});
+    head_ = (head_ + 1) & (capacity_ - 1);
+    if (--size_ == 0 && capacity_ > kMaxIdleCapacity) {
+      clear();
+    }
+    return item;
+  }
+
+  void clear() { *this = {}; }
+
+ private:
+  static constexpr uint32_t kMinCapacity = 4;
+  static constexpr uint32_t kMaxIdleCapacity = 32;
+
+  void grow() {
+    const uint32_t capacity = capacity_ == 0 ? kMinCapacity : capacity_ * 2;
+    auto items = std::make_unique<T[]>(capacity);
+    for (uint32_t i = 0; i < size_; ++i) {
+      items[i] = std::move((*this)[i]);
+    }
+    items_ = std::move(items);
+    capacity_ = capacity;
+    head_ = 0;
+  }
+
+  std::unique_ptr<T[]> items_;
+  uint32_t capacity_ = 0;
+  uint32_t head_ = 0;
+  uint32_t size_ = 0;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "transport/connection.h"
+#include "transport/input_credit.h"
+#include "transport/transport.h"
+
+namespace eagerpipe::transport {
+
+/// The period of delayed acknowledgments and failure checks while any link has unfinished work. All links share one
+/// timer, so they share its wake-up.
+inline constexpr Duration kTickInterval = 40ms;
+
+/// Compares the recent bytes of a shard's ports in one direction.
+class PortLoadMeter {
+ public:
+  PortLoadMeter() { loads_.fill(kMeanPortLoad); }
+
+  void update(const std::vector<PortStatus>& ports, uint64_t PortStatus::*total_bytes);
+  const PortLoads& get_loads() const { return loads_; }
+
+ private:
+  std::array<uint64_t, kMaxPortCount> previous_bytes_{};
+  std::array<double, kMaxPortCount> recent_bytes_{};
+  PortLoads loads_;
+};
+
+/// Limits the recovery traffic of all links to a maximum share, but only while live traffic is delayed.
+class RecoveryPacer {
+ public:
+  explicit RecoveryPacer(const TransportSettings& settings) : settings_(settings) {}
+
+  bool can_send() const { return limited_tick_count_ == 0 || allowance_bytes_ > 0; }
+  void record_sent(TrafficClass traffic_class, size_t bytes);
+  void record_live_delay(Duration delay);
+  void tick();
+
+ private:
+  const TransportSettings& settings_;
+  int limited_tick_count_ = 0;
+  int64_t allowance_bytes_ = 0;
+};
+
+/// What the links of one Transport share.
+struct ShardContext {
+  struct Callbacks {
+    std::function<void()> tick;
+    std::function<void()> serve_waiting_links;
+    std::function<void()> collect_garbage;
+  };
+
+  ShardContext(EventLoop& loop, Network& network, BufferPool& pool, TransportSettings settings, std::string credential,
+               Callbacks callbacks);
+  ~ShardContext();
+
+  /// Makes the next tick come within `interval`. Ticks fall on multiples of their interval.
+  void request_tick(Duration interval = kTickInterval);
+  /// Makes `serve_task` run when `reserve` next shrinks.
+  void wait_for_release(Reserve reserve);
+  /// Closes `connection` now, and destroys it once its callbacks have returned.
+  void discard(std::unique_ptr<Connection> connection);
+
+  EventLoop& loop;
+  Network& network;
+  BufferPool& pool;
+  const TransportSettings settings;
+  const std::string credential;
+  std::vector<PortStatus> port_statuses;
+  PortLoadMeter send_loads;
+  PortLoadMeter receive_loads;
+  InputReserve input_reserve;
+  RecoveryPacer recovery_pacer;
+  /// Consecutive links start on consecutive ports.
+  uint64_t next_first_path;
+  uint64_t resent_frame_count = 0;
+  uint64_t evicted_channel_count = 0;
+  /// Where a data frame's record headers and small items are collected.
+  Bytes frame_scratch;
+
+  TimePoint next_tick_time = TimePoint::max();
+  Timer tick_timer;
+  Task serve_task;
+  Task garbage_task;
+  std::vector<std::unique_ptr<Connection>> discarded_connections;
+};
+
+}  // namespace eagerpipe::transport

@@ -1,0 +1,197 @@
+#include "transport/transport.h"
+
+#include <map>
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "transport/handshake_acceptor.h"
+#include "transport/peer_link.h"
+
+namespace eagerpipe {
+
+using transport::Connection;
+using transport::Hello;
+using transport::kTickInterval;
+using transport::PeerLink;
+using transport::Welcome;
+
+namespace {
+
+constexpr Duration kIdleTickInterval = 6 * kTickInterval;
+
+}  // namespace
+
+void TransportSettings::visit_settings(SettingVisitor& visitor) {
+  visitor.visit_enum("transport.transfer_mode", transfer_mode, {"eager", "store_and_forward"});
+  visitor.visit("transport.link_timeout_ms", link_timeout);
+  visitor.visit_enum("transport.port_policy", port_policy,
+                     {"load_adjusted_hash", "static_hash", "frame_hash", "least_queue"});
+  visitor.visit("transport.credits", has_credits);
+  visitor.visit_enum("transport.credit_sizing", credit_sizing, {"demand_driven", "fixed"});
+  visitor.visit("transport.recovery_min_percent", recovery_min_percent, 1, 90);
+  visitor.visit("transport.recovery_max_percent", recovery_max_percent, 1, 90);
+  visitor.visit("transport.max_channels_per_link", max_channels_per_link, 1, 10'000'000);
+}
+
+class Transport::Implementation {
+ public:
+  Implementation(EventLoop& loop, Network& network, BufferPool& pool, TransportSettings settings,
+                 std::string credential)
+      : context(loop, network, pool, settings, std::move(credential),
+                {.tick = [this] { tick(); },
+                 .serve_waiting_links = [this] { serve_waiting_links(); },
+                 .collect_garbage = [this] { collect_garbage(); }}),
+        handshakes(context, [this](std::unique_ptr<Connection>& connection, size_t port_index, const Hello& hello) {
+          return accept_hello(connection, port_index, hello);
+        }) {}
+
+  /// Writes what the links still have for their peers, such as their last control messages.
+  ~Implementation() {
+    for (const auto& link : links) {
+      link->flush();
+    }
+  }
+
+  transport::ShardContext context;
+  transport::HandshakeAcceptor handshakes;
+  std::vector<std::unique_ptr<PeerLink>> links;
+  std::vector<std::unique_ptr<Listener>> listeners;
+  Authenticator authenticator;
+  std::map<Service, LinkAcceptor> acceptors;
+
+ private:
+  std::optional<Welcome> accept_hello(std::unique_ptr<Connection>& connection, size_t port_index, const Hello& hello) {
+    PeerIdentity peer;
+    try {
+      peer = authenticator(hello.service, hello.credential);
+    } catch (const Error& error) {
+      const bool is_denied = error.get_exit_code() == ExitCode::kAccessDenied;
+      return Welcome{.status = is_denied ? Welcome::Status::kRefused : Welcome::Status::kUnavailable,
+                     .message = error.what()};
+    }
+    const auto existing = accepted_links_.find(hello.link_id);
+    if (existing != accepted_links_.end() && existing->second->accepts(hello)) {
+      existing->second->add_connection(std::move(connection), port_index, hello);
+      return std::nullopt;
+    }
+    if (existing != accepted_links_.end() || hello.link_token != 0) {
+      return Welcome{.status = Welcome::Status::kUnavailable, .message = "the link was lost"};
+    }
+    const auto acceptor = acceptors.find(hello.service);
+    if (acceptor == acceptors.end()) {
+      return Welcome{.status = Welcome::Status::kUnavailable,
+                     .message = fmt::format("this node does not offer service {}", static_cast<int>(hello.service))};
+    }
+    PeerLink& link = *links.emplace_back(std::make_unique<PeerLink>(context, hello, std::move(peer)));
+    accepted_links_.emplace(hello.link_id, &link);
+    link.add_connection(std::move(connection), port_index, hello);
+    acceptor->second(link.create_handle());
+    return std::nullopt;
+  }
+
+  void tick() {
+    // Timeouts count only the time in which this process ran, so after a pause it reads before it blames its peers.
+    const TimePoint now = context.loop.get_time();
+    const Duration elapsed = std::min<Duration>(now - std::exchange(last_tick_time_, now), 2 * kTickInterval);
+    context.next_tick_time = TimePoint::max();
+    context.send_loads.update(context.port_statuses, &PortStatus::sent_bytes);
+    context.receive_loads.update(context.port_statuses, &PortStatus::received_bytes);
+    context.input_reserve.update_stream_window();
+    context.recovery_pacer.tick();
+    handshakes.tick(elapsed);
+    bool is_busy = handshakes.get_connection_count() > 0;
+    for (const auto& link : links) {
+      is_busy = link->tick(elapsed) || is_busy;
+    }
+    if (is_busy || !links.empty()) {
+      context.request_tick(is_busy ? kTickInterval : kIdleTickInterval);
+    }
+  }
+
+  /// Starts at a random link, so that none is always last when memory is scarce.
+  void serve_waiting_links() {
+    const size_t offset = links.empty() ? 0 : context.loop.generate_random() % links.size();
+    for (size_t i = 0; i < links.size(); ++i) {
+      links[(offset + i) % links.size()]->serve_waiting();
+    }
+  }
+
+  void collect_garbage() {
+    context.discarded_connections.clear();
+    handshakes.collect_garbage();
+    for (auto& link : links) {
+      if (link->is_destroyable()) {
+        if (link->is_accepted()) {
+          accepted_links_.erase(link->get_hello().link_id);
+        }
+        link.reset();
+      }
+    }
+    std::erase(links, nullptr);
+  }
+
+  absl::flat_hash_map<uint64_t, PeerLink*> accepted_links_;
+  TimePoint last_tick_time_;
+};
+
+Transport::Transport(EventLoop& loop, Network& network, BufferPool& pool, TransportSettings settings,
+                     std::string credential)
+    : implementation_(std::make_unique<Implementation>(loop, network, pool, settings, std::move(credential))) {}
+
+Transport::~Transport() = default;
+
+void Transport::listen(const Endpoint& bind_addresses, Authenticator authenticator) {
+  Implementation& self = *implementation_;
+  EAGERPIPE_CHECK(bind_addresses.size() <= self.context.port_statuses.size());
+  self.authenticator = std::move(authenticator);
+  for (size_t i = 0; i < bind_addresses.size(); ++i) {
+    self.listeners.push_back(self.context.network.listen(
+        i, bind_addresses[i],
+        [&self, i](std::unique_ptr<Socket> socket) { self.handshakes.add_socket(std::move(socket), i); }));
+  }
+}
+
+void Transport::register_service(Service service, LinkAcceptor acceptor) {
+  implementation_->acceptors[service] = std::move(acceptor);
+}
+
+std::unique_ptr<Link> Transport::connect(const Endpoint& endpoint, Service service, LinkHandler& handler) {
+  Implementation& self = *implementation_;
+  return self.links.emplace_back(std::make_unique<PeerLink>(self.context, endpoint, service, handler))->create_handle();
+}
+
+void Transport::revalidate_credentials() {
+  for (const auto& link : implementation_->links) {
+    try {
+      if (link->is_accepted()) {
+        implementation_->authenticator(link->get_hello().service, link->get_hello().credential);
+      }
+    } catch (const Error& error) {
+      link->close({.is_refused = error.get_exit_code() == ExitCode::kAccessDenied, .message = error.what()});
+    }
+  }
+}
+
+const TransportSettings& Transport::get_settings() const {
+  return implementation_->context.settings;
+}
+
+std::vector<PortStatus> Transport::get_port_statuses() const {
+  return implementation_->context.port_statuses;
+}
+
+TransportStatus Transport::get_status() const {
+  const transport::ShardContext& context = implementation_->context;
+  TransportStatus status{.connection_count = implementation_->handshakes.get_connection_count(),
+                         .granted_credit_bytes = context.input_reserve.get_promised_bytes(),
+                         .resent_frame_count = context.resent_frame_count,
+                         .evicted_channel_count = context.evicted_channel_count};
+  for (const auto& link : implementation_->links) {
+    link->add_status(status);
+  }
+  return status;
+}
+
+}  // namespace eagerpipe
