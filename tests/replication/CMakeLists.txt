@@ -1,0 +1,1 @@
+eagerpipe_add_test(replication eagerpipe_replication eagerpipe_sim)

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "replication/log_shard.h"
+#include "sim/runtime/simulated_disk.h"
+#include "sim/runtime/simulation.h"
+#include "tests/replication/log_client.h"
+
+namespace eagerpipe {
+
+/// One run of a node with one shard.
+struct LogProcess {
+  LogProcess(SimulatedProcess& process, DiskImage& image, uint64_t limit_bytes);
+
+  SimulatedProcess& process;
+  BufferPool pool{BufferPool::kMinLimitBytes, true};
+  SimulatedDisk disk;
+  Transport transport;
+  MapView map;
+  std::unique_ptr<LogShard> log;
+  std::optional<LogClient> client;
+};
+
+/// Simulated nodes with the production log and transport. The test, or run_controller, edits the map.
+class LogCluster {
+ public:
+  /// Partition p starts on nodes p and p + 1, modulo `node_count`.
+  LogCluster(uint64_t seed, size_t node_count, size_t partition_count,
+             uint64_t limit_bytes = LogSettings::kMinShardLimitBytes);
+
+  Simulation& get_simulation() { return simulation_; }
+  LogModel& get_model() { return model_; }
+  size_t get_node_count() const { return nodes_.size(); }
+  static std::string get_host_name(NodeId node) { return "node" + std::to_string(node); }
+  DiskImage& get_image(NodeId node) { return nodes_[node].image; }
+  bool is_running(NodeId node) const { return nodes_[node].process != nullptr; }
+  LogProcess& get_process(NodeId node) { return *nodes_[node].process; }
+  LogClient& get_client(NodeId node) { return *get_process(node).client; }
+  LogReport get_report(NodeId node) { return get_process(node).log->get_report(); }
+
+  void start_node(NodeId node);
+  void stop_node(NodeId node, bool is_power_lost);
+
+  const PartitionInfo& get_assignment(PartitionId partition) const { return map_.ingress_partitions[partition]; }
+  Holder make_holder(NodeId node, HolderState state = HolderState::kComplete) const;
+  /// Starts a new epoch, which the nodes learn of with publish_map.
+  void assign(PartitionId partition, std::vector<Holder> holders, PartitionState state = PartitionState::kActive);
+  /// Each running node gets the map after its own random delay.
+  void publish_map(Duration max_delay = 1ms);
+  void deliver_map(NodeId node);
+
+  /// Replaces failed holders, compares the disks of restarted ones, and completes synchronized followers.
+  void run_controller();
+  /// Every partition is acquired, and has two complete holders that run.
+  bool is_fully_replicated();
+  /// Runs the controller every 20 ms until that holds.
+  bool wait_until_fully_replicated();
+  /// Waits until the clients are idle and all their finished entries are committed.
+  bool wait_until_committed(Duration timeout = 30s);
+
+ private:
+  struct Node {
+    DiskImage image;
+    std::unique_ptr<LogProcess> process;
+  };
+
+  bool is_acting(const Holder& holder) const;
+  void repair_active_partition(PartitionId partition, const std::vector<LogReport>& reports);
+  void elect_primary(PartitionId partition, const std::vector<LogReport>& reports);
+  void add_backup(std::vector<Holder>& holders);
+
+  Simulation simulation_;
+  const uint64_t limit_bytes_;
+  LogModel model_;
+  ClusterMap map_;
+  std::deque<Node> nodes_;
+};
+
+}  // namespace eagerpipe

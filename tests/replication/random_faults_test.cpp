@@ -1,0 +1,192 @@
+// Random load and faults, checked against LogModel: nothing committed is lost or changed (I5 to I7), and all partitions
+// recover. EAGERPIPE_SEED_COUNT runs more schedules.
+#include <cstdlib>
+
+#include <gtest/gtest.h>
+
+#include "tests/replication/log_cluster.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kPartitionCount = 6;
+
+class FaultSchedule {
+ public:
+  explicit FaultSchedule(uint64_t seed) : cluster_(seed, 3 + seed % 2, kPartitionCount), release_percent_(1 + seed % 3 * 8) {}
+
+  /// Returns the committed bytes.
+  uint64_t run() {
+    for (int step = 0; step < 1500 && !testing::Test::HasFailure(); ++step) {
+      write_entry();
+      if (draw(30) == 0) {
+        inject_fault(draw(cluster_.get_node_count()));
+      }
+      if (step % 10 == 0) {
+        cluster_.run_controller();
+        restart_nodes(30);
+      }
+      simulation_.run_for(Duration(draw(4'000'000)));
+    }
+    check_recovery();
+    return cluster_.get_model().committed_bytes;
+  }
+
+ private:
+  uint64_t draw(uint64_t limit) { return simulation_.generate_random(limit); }
+
+  void write_entry() {
+    const NodeId node = draw(cluster_.get_node_count());
+    if (!cluster_.is_running(node) || cluster_.get_client(node).get_partitions().empty()) {
+      return;
+    }
+    LogClient& client = cluster_.get_client(node);
+    if (client.get_writer_count() > 10) {
+      client.resume_writers();
+      client.abandon_oldest_writer();
+    }
+    const auto& partitions = client.get_partitions();
+    const PartitionId partition = *std::next(partitions.begin(), static_cast<ptrdiff_t>(draw(partitions.size())));
+    constexpr size_t kMaxSizes[] = {2, 3000, 60'000, 60'000, 400'000};
+    EntryPlan plan{.key = draw(3), .payload_bytes = draw(kMaxSizes[draw(std::size(kMaxSizes))])};
+    plan.pause_offset = draw(10) == 0 ? plan.payload_bytes / 2 : SIZE_MAX;
+    if (draw(100) < release_percent_ || !client.write_entry(partition, plan)) {
+      using enum EntryPlan::Releases;
+      client.write_entry(partition, {plan.key, draw(5000), draw(3) == 0 ? kEarlierEntriesAndItself : kEarlierEntries});
+    }
+  }
+
+  void inject_fault(NodeId node) {
+    if (!cluster_.is_running(node)) {
+      return;
+    }
+    switch (draw(10)) {
+      case 0:
+        cluster_.stop_node(node, draw(2) == 0);
+        break;
+      case 1:
+        cut_power();
+        break;
+      case 2:
+      case 3:
+        damage_disk(node);
+        break;
+      case 4:
+        old_images_[node] = cluster_.get_image(node);
+        break;
+      case 5:
+        simulation_.get_fabric().reset_connections(LogCluster::get_host_name(node));
+        break;
+      case 6:
+        cluster_.get_process(node).disk.set_faults({Duration(draw(2) * draw(50'000'000)), draw(8) == 0});
+        break;
+      default:
+        change_holders(draw(kPartitionCount), node);
+    }
+  }
+
+  void cut_power() {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (cluster_.is_running(node)) {
+        cluster_.stop_node(node, true);
+      }
+    }
+  }
+
+  /// One disk may fail per period of full replication, also together with all power.
+  void damage_disk(NodeId node) {
+    if (!cluster_.is_fully_replicated()) {
+      return;
+    }
+    cluster_.stop_node(node, true);
+    if (draw(2) == 0) {
+      cut_power();
+    }
+    DiskImage& image = cluster_.get_image(node);
+    if (draw(2) == 0) {
+      image.corrupt(simulation_.generate_random(), 1 + draw(2) * draw(3000));
+    } else {
+      image = draw(4) == 0 ? DiskImage{} : old_images_[node];
+    }
+  }
+
+  /// Starts a move to `node`, or swaps the primary and the backup.
+  void change_holders(PartitionId partition, NodeId node) {
+    auto [epoch, state, holders] = cluster_.get_assignment(partition);
+    if (state != PartitionState::kActive || holders.size() != 2 || holders[1].state != HolderState::kComplete) {
+      return;
+    }
+    if (holders[0].shard.node == node || holders[1].shard.node == node) {
+      std::swap(holders[0], holders[1]);
+    } else {
+      holders.push_back(cluster_.make_holder(node, HolderState::kBackfilling));
+    }
+    cluster_.assign(partition, holders);
+    cluster_.publish_map(50ms);
+  }
+
+  void restart_nodes(uint64_t percent) {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      if (!cluster_.is_running(node) && draw(100) < percent) {
+        cluster_.start_node(node);
+      } else if (cluster_.is_running(node) && draw(400) < percent) {
+        cluster_.get_process(node).disk.set_faults({});
+      }
+    }
+  }
+
+  /// Requires that every partition takes a release, and then that each holder alone has every live entry.
+  void check_recovery() {
+    restart_nodes(400);
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      cluster_.get_client(node).resume_writers();
+    }
+    // Backfill waits while the follower is too full, so the live data must shrink first.
+    for (int round = 0; round < 50; ++round) {
+      cluster_.run_controller();
+      simulation_.run_for(40ms);
+      for (size_t node = 0; node < cluster_.get_node_count() && round > 5 && !cluster_.is_fully_replicated(); ++node) {
+        for (const PartitionId partition : cluster_.get_client(node).get_partitions()) {
+          cluster_.get_client(node).write_entry(partition, {draw(3), 0, EntryPlan::Releases::kEarlierEntries});
+        }
+      }
+    }
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+      ASSERT_TRUE(cluster_.wait_until_committed());
+      for (size_t partition = 0; partition < kPartitionCount; ++partition) {
+        change_holders(partition, cluster_.get_assignment(partition).holders[0].shard.node);
+      }
+    }
+    EXPECT_EQ(cluster_.get_model().failed_read_count, 0U);
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      EXPECT_LE(cluster_.get_image(node).get_total_bytes(), LogSettings::kMinShardLimitBytes);
+    }
+    cut_power();
+  }
+
+  LogCluster cluster_;
+  Simulation& simulation_ = cluster_.get_simulation();
+  const uint64_t release_percent_;
+  std::map<NodeId, DiskImage> old_images_;
+};
+
+uint64_t get_seed_count() {
+  const char* text = std::getenv("EAGERPIPE_SEED_COUNT");
+  return text != nullptr ? std::stoull(text) : 12;
+}
+
+class RandomFaultsTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(RandomFaultsTest, KeepsEveryCommittedEntry) {
+  EXPECT_GT(FaultSchedule(GetParam()).run(), 1U << 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultsTest, testing::Range<uint64_t>(0, get_seed_count()));
+
+TEST(RandomFaultsTest, SeedReproducesTheRun) {
+  EXPECT_EQ(FaultSchedule(1).run(), FaultSchedule(1).run());
+}
+
+}  // namespace
+}  // namespace eagerpipe

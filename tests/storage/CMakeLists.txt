@@ -1,0 +1,1 @@
+eagerpipe_add_test(storage eagerpipe_sim eagerpipe_storage)

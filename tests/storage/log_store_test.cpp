@@ -1,0 +1,331 @@
+#include "storage/log_store.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "sim/runtime/simulated_disk.h"
+#include "sim/runtime/simulation.h"
+#include "tests/storage/test_payload.h"
+
+namespace eagerpipe {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr uint64_t kLimitBytes = 8U << 20;
+
+/// Uses partition 0 unless told otherwise. An entry's payload seed is its index.
+class LogStoreTest : public testing::Test {
+ protected:
+  LogStoreTest() {
+    restart();
+    store_->set_header(0, {.epoch = 1});
+    store_->set_header(1, {.epoch = 1});
+  }
+
+  void stop() {
+    store_.reset();
+    disk_.reset();
+  }
+
+  void restart(uint64_t limit_bytes = kLimitBytes, bool is_preallocated = false) {
+    stop();
+    disk_.emplace(loop_, image_);
+    store_.emplace(loop_, pool_, *disk_, limit_bytes, is_preallocated);
+    store_->ensure_partition_count(2);
+  }
+
+  const CopyHeader& get_header(PartitionId partition = 0) { return store_->get_partition(partition).header; }
+
+  std::vector<EntryIndex> get_indexes() {
+    std::vector<EntryIndex> indexes;
+    for (const auto& [index, entry] : store_->get_partition(0).get_entries()) {
+      indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  bool wait_until_durable(Duration timeout = 60s) {
+    const SegmentLog& segments = store_->get_segments();
+    return simulation_.run_until([&] { return segments.get_durable_position() == segments.get_end_position(); }, timeout);
+  }
+
+  void append_payload(PayloadWriter& writer, uint64_t seed, size_t size, size_t fragment_bytes = 100'000) {
+    writer.reserve_space(size);
+    for (size_t offset = 0; offset < size; offset += fragment_bytes) {
+      ASSERT_TRUE(store_->is_writable() || simulation_.run_until([&] { return store_->is_writable(); }));
+      writer.append(pool_.copy(Reserve::kInput, generate_payload(seed, offset, std::min(fragment_bytes, size - offset))));
+    }
+  }
+
+  EntryPointer finish(PayloadWriter& writer, const EntryHeader& header, PartitionId partition = 0) {
+    writer.close_payload().set_header(partition, get_header(partition).last_index + 1, 1, header);
+    return writer.finish();
+  }
+
+  EntryPointer write_entry(size_t size, const EntryHeader& header = {}, PartitionId partition = 0) {
+    PayloadWriter writer(*store_);
+    append_payload(writer, get_header(partition).last_index + 1, size);
+    return finish(writer, header, partition);
+  }
+
+  void commit_all(PartitionId partition = 0) {
+    store_->commit(partition, get_header(partition).last_index, [](const Entry&) {});
+  }
+
+  /// Writes entries to partition 1, each of which releases the one before.
+  void write_garbage(uint64_t total_bytes) {
+    for (uint64_t bytes = 0; bytes < total_bytes; bytes += 200'000) {
+      write_entry(200'000, {.releases = {{0, get_header(1).last_index + 1}}}, 1);
+      commit_all(1);
+    }
+    ASSERT_TRUE(wait_until_durable());
+  }
+
+  bool has_payload(EntryIndex index, uint64_t seed, size_t size) {
+    for (size_t offset = 0; offset < size;) {
+      std::optional<Slice> data;
+      const PayloadRead read(store_->get_reader(), store_->get_partition(0).find_entry(index), offset, 50'000,
+                             [&](Slice result) { data = std::move(result); });
+      if (!simulation_.run_until([&] { return data.has_value(); }) || data->empty() || !is_payload(*data, seed, offset)) {
+        return false;
+      }
+      offset += data->size();
+    }
+    return store_->get_partition(0).find_entry(index)->fields.payload_bytes == size;
+  }
+
+  Bytes& get_file(LogPosition position) {
+    for (auto& [file, bytes] : image_.files) {
+      if (const auto header = parse_segment_header(bytes); header && header->sequence == get_sequence(position)) {
+        return bytes;
+      }
+    }
+    throw std::out_of_range("no file has that segment");
+  }
+
+  void flip_byte(LogPosition position) { get_file(position)[get_offset(position)] ^= 1; }
+
+  Simulation simulation_{1};
+  EventLoop& loop_ = simulation_.add_process("node").get_loop();
+  BufferPool pool_{16U << 20, true};
+  DiskImage image_;
+  std::optional<SimulatedDisk> disk_;
+  std::optional<LogStore> store_;
+};
+
+TEST_F(LogStoreTest, RecoversEntriesOfAnySize) {
+  const std::vector<size_t> sizes = {0, 1, 1023, 1024, 1025, 70'000, 1'000'000};
+  for (const size_t size : sizes) {
+    write_entry(size, {.key = 7, .metadata = to_bytes("metadata")});
+  }
+  ASSERT_TRUE(wait_until_durable());
+  const uint64_t used_bytes = store_->get_used_bytes();
+  restart();
+  EXPECT_EQ(get_header(), (CopyHeader{.epoch = 1, .last_index = sizes.size()}));
+  EXPECT_EQ(store_->get_used_bytes(), used_bytes);
+  for (size_t i = 0; i < sizes.size(); ++i) {
+    EXPECT_TRUE(has_payload(i + 1, i + 1, sizes[i])) << sizes[i];
+    EXPECT_EQ(to_text(store_->get_partition(0).find_entry(i + 1)->get_view().metadata), "metadata");
+  }
+}
+
+TEST_F(LogStoreTest, GathersTinyFragments) {
+  PayloadWriter writer(*store_);
+  append_payload(writer, 1, 10'000, 1);
+  EXPECT_EQ(finish(writer, {})->extents.size(), 10U);
+  EXPECT_TRUE(has_payload(1, 1, 10'000));
+}
+
+TEST_F(LogStoreTest, StoresAnEntryOfFourTimesThePool) {
+  restart(128U << 20);
+  write_entry(64U << 20);
+  EXPECT_TRUE(has_payload(1, 1, 64U << 20));
+  EXPECT_LE(pool_.get_peak_bytes(), pool_.get_limit_bytes());
+}
+
+TEST_F(LogStoreTest, ReleasesOnlyOnCommit) {
+  write_entry(10, {.key = 1});
+  write_entry(10, {.key = 2});
+  write_entry(10, {.key = 1, .releases = {{1, 3}}});
+  ASSERT_TRUE(wait_until_durable());
+  restart();
+  EXPECT_THAT(get_indexes(), ElementsAre(1, 2, 3));
+  commit_all();
+  EXPECT_THAT(get_indexes(), ElementsAre(2, 3));
+  write_entry(0, {.key = 2, .releases = {{1, 5}, {2, 5}}});
+  commit_all();
+  EXPECT_THAT(get_indexes(), ElementsAre());
+  EXPECT_EQ(store_->get_used_bytes(), 0U);
+}
+
+TEST_F(LogStoreTest, DroppedEntriesStayDropped) {
+  write_entry(10);
+  write_entry(10);
+  store_->drop_entries(0, 2, UINT64_MAX);
+  store_->set_header(0, {.epoch = 2, .last_index = 1});
+  ASSERT_TRUE(wait_until_durable());
+  restart();
+  EXPECT_THAT(get_indexes(), ElementsAre(1));
+  EXPECT_EQ(get_header().last_index, 1U);
+}
+
+TEST_F(LogStoreTest, StuckEntryAndOpenWriterPinNoSegment) {
+  write_entry(3'000'000);
+  {
+    PayloadWriter writer(*store_);
+    append_payload(writer, 2, 500'000);
+    write_garbage(5 * kLimitBytes);
+    finish(writer, {});
+  }
+  write_garbage(kLimitBytes);
+  EXPECT_LE(image_.get_total_bytes(), kLimitBytes);
+  EXPECT_GT(store_->get_copied_bytes(), 0U);
+  restart();
+  EXPECT_EQ(get_header(), (CopyHeader{.epoch = 1, .last_index = 2}));
+  EXPECT_TRUE(has_payload(1, 1, 3'000'000));
+  EXPECT_TRUE(has_payload(2, 2, 500'000));
+}
+
+TEST_F(LogStoreTest, KeepsWritingAtThePhysicalLimit) {
+  while (store_->has_space(400'000 + 50'000, SpaceLimit::kPhysical)) {
+    write_entry(20'000);
+  }
+  write_garbage(kLimitBytes);
+  EXPECT_LE(image_.get_total_bytes(), kLimitBytes);
+  EXPECT_TRUE(has_payload(1, 1, 20'000));
+}
+
+TEST_F(LogStoreTest, LightlyUsedLogKeepsToFewFiles) {
+  restart(64U << 20);
+  write_entry(100);
+  write_garbage(100U << 20);
+  EXPECT_LE(image_.get_total_bytes(), 16U << 20);
+}
+
+TEST_F(LogStoreTest, KeepsThePositionOfAPartitionWithoutEntries) {
+  write_entry(10, {.releases = {{0, 2}}});
+  commit_all();
+  write_garbage(2 * kLimitBytes);
+  restart();
+  EXPECT_EQ(get_header(), (CopyHeader{.epoch = 1, .last_index = 1, .committed_index = 1}));
+}
+
+TEST_F(LogStoreTest, TornWriteIsNotCorruption) {
+  write_garbage(2 * kLimitBytes);
+  size_t torn_count = 0;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    const EntryIndex durable_index = write_entry(3000)->fields.index;
+    ASSERT_TRUE(wait_until_durable());
+    write_entry(3000);
+    write_entry(30'000);
+    simulation_.run_for(100us);
+    stop();
+    image_.lose_power(seed);
+    restart();
+    ASSERT_FALSE(get_header().has_holes);
+    ASSERT_GE(get_header().last_index, durable_index);
+    ASSERT_TRUE(has_payload(durable_index, durable_index, 3000));
+    torn_count += get_header().last_index < durable_index + 2 ? 1 : 0;
+  }
+  EXPECT_GT(torn_count, 10U);
+}
+
+TEST_F(LogStoreTest, DamagedPayloadAffectsOnlyItsPartition) {
+  const LogPosition position = write_entry(5000)->extents[0].position;
+  ASSERT_TRUE(wait_until_durable());
+  write_entry(5000, {}, 1);
+  ASSERT_TRUE(wait_until_durable());
+  flip_byte(position + 100);
+  restart();
+  EXPECT_TRUE(get_header(0).has_holes);
+  EXPECT_TRUE(store_->get_partition(0).has_corrupt_entry());
+  EXPECT_FALSE(get_header(1).has_holes);
+}
+
+TEST_F(LogStoreTest, DamagedRecordGivesAllPartitionsHolesUntilTheyAreRestored) {
+  const LogPosition position = write_entry(5000)->record_position;
+  ASSERT_TRUE(wait_until_durable());
+  write_entry(5000);
+  ASSERT_TRUE(wait_until_durable());
+  flip_byte(position + 10);
+  restart();
+  EXPECT_THAT(get_indexes(), ElementsAre(2));
+  simulation_.run_for(1s);
+  restart();
+  EXPECT_TRUE(get_header(0).has_holes && get_header(1).has_holes);
+  store_->set_header(1, {.epoch = 2});
+  ASSERT_TRUE(wait_until_durable());
+  restart();
+  EXPECT_FALSE(get_header(1).has_holes);
+  EXPECT_TRUE(has_payload(2, 2, 5000));
+}
+
+TEST_F(LogStoreTest, MissingSegmentIsCorruption) {
+  const EntryPointer entry = write_entry(500'000);
+  ASSERT_TRUE(wait_until_durable());
+  get_file(entry->extents[entry->extents.size() / 2].position).clear();
+  restart();
+  EXPECT_TRUE(get_header().has_holes);
+}
+
+TEST_F(LogStoreTest, ReadFindsCorruption) {
+  const LogPosition position = write_entry(5000)->extents[0].position;
+  ASSERT_TRUE(wait_until_durable());
+  flip_byte(position);
+  EXPECT_FALSE(has_payload(1, 1, 5000));
+  EXPECT_TRUE(get_header().has_holes);
+}
+
+TEST_F(LogStoreTest, FullDiskIsReportedAndLosesNothing) {
+  disk_->set_faults({.is_full = true});
+  write_entry(5000);
+  EXPECT_FALSE(wait_until_durable(1s));
+  EXPECT_THAT(store_->get_segments().describe_disk_error(), HasSubstr("No space left"));
+  EXPECT_FALSE(store_->has_space(1, SpaceLimit::kData));
+  disk_->set_faults({});
+  ASSERT_TRUE(wait_until_durable());
+  EXPECT_EQ(store_->get_segments().describe_disk_error(), "");
+  restart();
+  EXPECT_TRUE(has_payload(1, 1, 5000));
+}
+
+TEST_F(LogStoreTest, ReportsAPersistentlySlowDisk) {
+  disk_->set_faults({.write_delay = 300ms});
+  for (int write_count = 1; write_count <= 7; ++write_count) {
+    EXPECT_EQ(store_->get_segments().describe_disk_error(), "");
+    write_entry(10);
+    ASSERT_TRUE(wait_until_durable());
+  }
+  EXPECT_THAT(store_->get_segments().describe_disk_error(), HasSubstr("200 ms"));
+}
+
+TEST_F(LogStoreTest, FollowsAChangedLimit) {
+  restart(4 * kLimitBytes, true);
+  EXPECT_EQ(image_.get_total_bytes(), 4 * kLimitBytes);
+  write_entry(kLimitBytes);
+  ASSERT_TRUE(wait_until_durable());
+  restart(kLimitBytes);
+  write_garbage(4 * kLimitBytes);
+  EXPECT_TRUE(has_payload(1, 1, kLimitBytes));
+  store_->drop_entries(0, 0, UINT64_MAX);
+  write_garbage(2 * kLimitBytes);
+  restart(kLimitBytes);
+  write_garbage(kLimitBytes);
+  restart(kLimitBytes);
+  EXPECT_LE(image_.get_total_bytes(), kLimitBytes);
+}
+
+TEST_F(LogStoreTest, RefusesAnotherFormatVersion) {
+  ASSERT_TRUE(wait_until_durable());
+  Bytes& file = image_.files.begin()->second;
+  const uint64_t salt = parse_segment_header(file)->salt;
+  ++file[sizeof(RecordPrefix) + offsetof(BatchRecord, version)];
+  const uint32_t crc = compute_record_crc(ByteView(file).first(sizeof(RecordPrefix) + sizeof(BatchRecord)), salt, 0);
+  std::memcpy(file.data(), &crc, sizeof crc);
+  EXPECT_THAT([&] { restart(); }, testing::ThrowsMessage<Error>(HasSubstr("format version 2")));
+}
+
+}  // namespace
+}  // namespace eagerpipe
