@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/error.h"
 #include "base/hash.h"
 
 namespace eagerpipe {
@@ -228,7 +229,11 @@ class LogScanner {
 }  // namespace
 
 RecoveredLog recover_log(Disk& disk) {
-  return LogScanner(disk).scan();
+  try {
+    return LogScanner(disk).scan();
+  } catch (const FormatError& error) {
+    throw Error(ExitCode::kFailure, std::string("the log has valid checksums but was not written by this program: ") + error.what());
+  }
 }
 
 }  // namespace eagerpipe

@@ -51,7 +51,7 @@ std::optional<BatchRecord> parse_segment_header(ByteView segment) {
     return std::nullopt;
   }
   const auto header = load_struct<BatchRecord>(segment.subspan(sizeof(RecordPrefix)));
-  if (header.magic != kSegmentMagic || !parse_batch(segment, header.salt, 0)) {
+  if (header.magic != kSegmentMagic || header.sequence == 0 || header.sequence > get_sequence(INT64_MAX) || !parse_batch(segment, header.salt, 0)) {
     return std::nullopt;
   }
   if (header.version != kSegmentFormatVersion) {

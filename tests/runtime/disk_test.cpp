@@ -1,0 +1,98 @@
+#include "runtime/disk.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+
+#include <gmock/gmock.h>
+
+#include "tests/runtime/real_loop.h"
+
+namespace eagerpipe {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// The parameter is a parent directory: tmpfs is used inline, and a device through worker threads.
+class FileDiskTest : public testing::TestWithParam<std::string> {
+ protected:
+  FileDiskTest() {
+    std::string pattern = GetParam() + "/eagerpipe-disk-XXXXXX";
+    EAGERPIPE_CHECK(mkdtemp(pattern.data()) != nullptr);
+    root_ = pattern;
+    disk_ = open_file_disk(loop_, root_ / "log" / "0");
+  }
+
+  ~FileDiskTest() override { std::filesystem::remove_all(root_); }
+
+  std::error_code write(FileId file, uint64_t offset, const std::vector<ByteView>& buffers) {
+    std::optional<std::error_code> result;
+    disk_->write(file, offset, buffers, [&](std::error_code error) { result = error; });
+    EXPECT_FALSE(result);
+    EXPECT_TRUE(run_until(loop_, [&] { return result.has_value(); }));
+    return result.value();
+  }
+
+  std::string read(FileId file, uint64_t offset, size_t size) {
+    Bytes bytes(size, '?');
+    const DiskRead request{file, offset, bytes};
+    bool is_done = false;
+    disk_->read({&request, 1}, [&] { is_done = true; });
+    EXPECT_TRUE(run_until(loop_, [&] { return is_done; }));
+    return std::string(to_text(bytes));
+  }
+
+  EpollLoop loop_;
+  std::filesystem::path root_;
+  std::unique_ptr<Disk> disk_;
+};
+
+TEST_P(FileDiskTest, WritesMoreBuffersThanOneSystemCallTakes) {
+  ASSERT_FALSE(write(3, 1, std::vector<ByteView>(5000, to_bytes("ab"))));
+  EXPECT_EQ(read(3, 9998, 3), "bab");
+  const FileDescriptor file(open((root_ / "log/0/segment-000003").c_str(), O_RDONLY));
+  ASSERT_EQ(posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
+  EXPECT_EQ(read(3, 1, 3), "aba");
+  EXPECT_EQ(read(3, 10'000, 2), std::string(2, '\0'));
+}
+
+TEST_P(FileDiskTest, FindsOnlyItsFilesAgain) {
+  disk_->create_file(7, 100'000);
+  disk_->create_file(2, 1);
+  disk_->remove_file(2);
+  ASSERT_FALSE(write(1, 0, {to_bytes("text")}));
+  std::ofstream(root_ / "log/0/5") << "another program's file";
+  disk_ = open_file_disk(loop_, root_ / "log" / "0");
+  EXPECT_THAT(disk_->list_files(), ElementsAre(1, 7));
+  EXPECT_EQ(disk_->load_file(7, SIZE_MAX), Bytes(100'000));
+  EXPECT_EQ(to_text(disk_->load_file(1, 3)), "tex");
+}
+
+TEST_P(FileDiskTest, ReportsAFailedWriteAndRecovers) {
+  std::filesystem::create_directory(root_ / "log/0/segment-000000");
+  EXPECT_EQ(write(0, 0, {to_bytes("text")}), std::errc::is_a_directory);
+  disk_->set_faults({.write_delay = 1ms, .is_full = true});
+  EXPECT_EQ(write(1, 0, {to_bytes("text")}), std::errc::no_space_on_device);
+  disk_->set_faults({});
+  EXPECT_FALSE(write(1, 0, {to_bytes("text")}));
+}
+
+TEST_P(FileDiskTest, CancelDropsTheHandler) {
+  const std::vector<ByteView> buffers = {to_bytes("text")};
+  disk_->write(0, 0, buffers, [](std::error_code) { FAIL(); });
+  disk_->cancel_operations();
+  EXPECT_FALSE(write(0, 0, buffers));
+}
+
+TEST_P(FileDiskTest, NamesADirectoryThatCannotBeCreated) {
+  std::ofstream(root_ / "file") << "text";
+  EXPECT_THAT([&] { open_file_disk(loop_, root_ / "file" / "0"); },
+              testing::ThrowsMessage<Error>(HasSubstr("cannot create " + (root_ / "file").string())));
+}
+
+INSTANTIATE_TEST_SUITE_P(FileSystems, FileDiskTest,
+                         testing::Values("/dev/shm", std::filesystem::temp_directory_path().string()));
+
+}  // namespace
+}  // namespace eagerpipe
