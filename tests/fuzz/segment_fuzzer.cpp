@@ -1,6 +1,5 @@
 // Builds segment files from arbitrary records with valid checksums, damages them, and recovers them. The store must
 // then read each entry, free each old segment, and recover its committed state again.
-#include <fuzzer/FuzzedDataProvider.h>
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
@@ -17,18 +16,24 @@ constexpr uint64_t kLimitBytes = 1U << 20;
 
 class ImageBuilder {
  public:
-  explicit ImageBuilder(FuzzedDataProvider& input) : input_(input) {}
+  explicit ImageBuilder(ByteView input) : input_(input) {}
 
   DiskImage build() && {
     start_segment();
-    while (input_.remaining_bytes() > 0) {
+    while (!input_.empty()) {
       add_item();
     }
     return std::move(image_);
   }
 
  private:
-  uint8_t draw(uint8_t max) { return input_.ConsumeIntegralInRange<uint8_t>(0, max); }
+  ByteView take_bytes(size_t max_size) {
+    const ByteView bytes = input_.first(std::min(max_size, input_.size()));
+    input_ = input_.subspan(bytes.size());
+    return bytes;
+  }
+
+  uint8_t draw(uint8_t max) { return input_.empty() ? 0 : take_bytes(1)[0] % (max + 1); }
 
   void add_record(LogRecordType type, std::initializer_list<ByteView> parts) {
     Bytes record(sizeof(RecordPrefix));
@@ -87,17 +92,19 @@ class ImageBuilder {
         add_record(LogRecordType::kDrop, {view_struct(DropRecord{draw(10), draw(10), draw(kPartitionCount - 1)})});
         break;
       case 6:
-        add_record(static_cast<LogRecordType>(draw(6)), {input_.ConsumeBytes<uint8_t>(draw(100))});
+        add_record(static_cast<LogRecordType>(draw(6)), {take_bytes(draw(100))});
         break;
       case 7:
-        append_bytes(*file_, input_.ConsumeBytes<uint8_t>(draw(100)));
+        append_bytes(*file_, take_bytes(draw(100)));
         break;
-      default:
-        (*file_)[input_.ConsumeIntegralInRange<size_t>(0, file_->size() - 1)] ^= draw(255);
+      default: {
+        const size_t distance = draw(255) % file_->size();
+        (*file_)[file_->size() - 1 - distance] ^= draw(255);
+      }
     }
   }
 
-  FuzzedDataProvider& input_;
+  ByteView input_;
   DiskImage image_;
   Bytes* file_ = nullptr;
   BatchRecord header_;
@@ -146,6 +153,7 @@ void recover_twice(DiskImage image) {
   write_garbage(simulation, pool, *store);
 
   store.emplace(loop, pool, disk, kLimitBytes, false);
+  store->ensure_partition_count(kPartitionCount);
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
     read_entries(simulation, *store, partition);
     const CopyHeader& header = store->get_partition(partition).header;
@@ -159,7 +167,6 @@ void recover_twice(DiskImage image) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   spdlog::set_level(spdlog::level::off);
-  FuzzedDataProvider input(data, size);
-  eagerpipe::recover_twice(eagerpipe::ImageBuilder(input).build());
+  eagerpipe::recover_twice(eagerpipe::ImageBuilder({data, size}).build());
   return 0;
 }

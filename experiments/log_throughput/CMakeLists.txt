@@ -1,0 +1,2 @@
+add_executable(log_throughput EXCLUDE_FROM_ALL log_throughput.cpp)
+target_link_libraries(log_throughput PRIVATE CLI11::CLI11 eagerpipe_replication)
