@@ -98,17 +98,17 @@ void Flow::count_payload(Direction direction, ByteView bytes, StreamContext& con
 
 FlowIdentity Flow::get_identity(uint64_t first_flow_id) const {
   constexpr uint64_t kFlowIdMask = (uint64_t{1} << 51) - 1;
-  const bool is_icmp = key.protocol == kIcmp || key.protocol == kIcmpv6;
+  const bool is_icmp = key.get_protocol() == kIcmp || key.get_protocol() == kIcmpv6;
   return {.flow_id = (first_flow_id + serial_number) & kFlowIdMask,
-          .client_address = key.addresses[client_index],
-          .server_address = key.addresses[client_index ^ 1],
-          .client_port = key.ports[client_index],
-          .server_port = is_icmp ? uint16_t{icmp_code} : key.ports[client_index ^ 1],
-          .vlan_ids = key.vlan_ids,
+          .client_address = std::bit_cast<IpAddress>(key.addresses[client_index]),
+          .server_address = std::bit_cast<IpAddress>(key.addresses[client_index ^ 1]),
+          .client_port = key.get_port(client_index),
+          .server_port = is_icmp ? uint16_t{icmp_code} : key.get_port(client_index ^ 1),
+          .vlan_ids = {key.get_vlan_id(0), key.get_vlan_id(1)},
           .tunnel_id = tunnel_id,
           .tunnel_type = tunnel_type,
-          .ip_version = static_cast<uint8_t>(key.ip_version),
-          .protocol = static_cast<uint8_t>(key.protocol),
+          .ip_version = key.get_ip_version(),
+          .protocol = key.get_protocol(),
           .is_midstream = is_midstream};
 }
 

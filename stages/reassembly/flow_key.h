@@ -1,39 +1,50 @@
 #pragma once
 
-#include <algorithm>
-#include <cstring>
+#include <bit>
 
+#include "stages/reassembly/byte_order.h"
 #include "stages/reassembly/packet_decoder.h"
 
 namespace eagerpipe {
 
-/// Has no implicit padding, so it is hashed and compared as bytes.
+/// Whole words, which are built in registers: reading back narrower stores would stall every packet.
 struct FlowKey {
-  std::array<IpAddress, 2> addresses{};
-  std::array<uint16_t, 2> ports{};
-  std::array<uint16_t, 2> vlan_ids{};
-  uint32_t tunnel_id = 0;
-  uint16_t ip_version = 0;
-  uint16_t protocol = 0;
+  using Address = std::array<uint64_t, 2>;
 
-  bool operator==(const FlowKey& other) const { return std::memcmp(this, &other, sizeof other) == 0; }
+  /// The bytes of each endpoint's IpAddress.
+  std::array<Address, 2> addresses{};
+  /// From the low bits: each endpoint's port, the protocol and the IP version, 16 bits each.
+  uint64_t transport = 0;
+  /// From the low bits: two VLAN identifiers of 16 bits, and the tunnel identifier.
+  uint64_t network = 0;
+
+  uint16_t get_port(size_t index) const { return transport >> (16 * index); }
+  uint8_t get_protocol() const { return transport >> 32; }
+  uint8_t get_ip_version() const { return transport >> 48; }
+  uint16_t get_vlan_id(size_t index) const { return network >> (16 * index); }
+
+  bool operator==(const FlowKey& other) const {
+    return ((addresses[0][0] ^ other.addresses[0][0]) | (addresses[0][1] ^ other.addresses[0][1]) |
+            (addresses[1][0] ^ other.addresses[1][0]) | (addresses[1][1] ^ other.addresses[1][1]) |
+            (transport ^ other.transport) | (network ^ other.network)) == 0;
+  }
 };
 
-/// Returns a key without ports, whose element `source_index` is the packet's source.
-inline FlowKey make_address_key(const DecodedPacket& packet, size_t source_index) {
+/// Endpoint `source_index` of the key is the packet's source. `ports` are the source's and the destination's.
+[[gnu::always_inline]] inline FlowKey make_flow_key(const DecodedPacket& packet, std::array<uint16_t, 2> ports, size_t source_index) {
+  const auto load_address = [&](size_t index) {
+    if (packet.ip_version == 4) {
+      return FlowKey::Address{load_native<uint32_t>(packet.addresses + 4 * index), 0};
+    }
+    const uint8_t* const address = packet.addresses + 16 * index;
+    return FlowKey::Address{load_native<uint64_t>(address), load_native<uint64_t>(address + 8)};
+  };
   // The two directions of a GTP-U tunnel have different TEIDs.
-  FlowKey key{.vlan_ids = packet.vlan_ids,
-              .tunnel_id = packet.tunnel_type == TunnelType::kGtpu ? 0 : packet.tunnel_id,
-              .ip_version = packet.ip_version,
-              .protocol = packet.protocol};
-  if (packet.ip_version == 4) {
-    std::memcpy(key.addresses[source_index].data(), packet.addresses, 4);
-    std::memcpy(key.addresses[source_index ^ 1].data(), packet.addresses + 4, 4);
-  } else {
-    std::memcpy(key.addresses[source_index].data(), packet.addresses, 16);
-    std::memcpy(key.addresses[source_index ^ 1].data(), packet.addresses + 16, 16);
-  }
-  return key;
+  const uint64_t tunnel_id = packet.tunnel_type == TunnelType::kGtpu ? 0 : packet.tunnel_id;
+  const uint32_t port_pair = std::rotl(ports[0] | uint32_t{ports[1]} << 16, static_cast<int>(16 * source_index));
+  return {{load_address(source_index), load_address(source_index ^ 1)},
+          port_pair | uint64_t{packet.protocol} << 32 | uint64_t{packet.ip_version} << 48,
+          std::bit_cast<uint32_t>(packet.vlan_ids) | tunnel_id << 32};
 }
 
 /// The capture records that one decoded packet came from: several if it was fragmented.

@@ -57,8 +57,7 @@ FlowTracker::FlowTracker(const StreamInfo& stream, StreamContext& context)
 void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
   const auto ports = get_key_ports(packet);
   const uint8_t source_index = get_source_index(packet, ports);
-  FlowKey key = make_address_key(packet, source_index);
-  key.ports = {ports[source_index], ports[source_index ^ 1]};
+  const FlowKey key = make_flow_key(packet, ports, source_index);
 
   const auto position = flows_.find(key);
   const bool is_new = position == flows_.end();
@@ -121,14 +120,14 @@ void FlowTracker::start_flow(Flow& flow, uint8_t source_index, const DecodedPack
 
 void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payload) {
   DirectionCounters& sent = flow.counters.directions[direction];
-  sent.gap_bytes += payload.missing_bytes;
-  if (payload.captured.empty()) {
+  sent.gap_bytes += payload.get_missing_bytes();
+  if (payload.get_captured().empty()) {
     return;
   }
-  if (context_.get_settings().forwards_all_payload || is_datagram_decodable(payload.captured, sent.packet_count)) {
-    emit_payload(flow, direction, payload.captured, context_);
+  if (context_.get_settings().forwards_all_payload || is_datagram_decodable(payload.get_captured(), sent.packet_count)) {
+    emit_payload(flow, direction, payload.get_captured(), context_);
   }
-  flow.count_payload(direction, payload.captured, context_);
+  flow.count_payload(direction, payload.get_captured(), context_);
 }
 
 FlowSummary FlowTracker::summarize(const Flow& flow, FlowEndReason reason) const {
@@ -179,7 +178,7 @@ bool FlowTracker::shut_down_flow() {
 
 uint64_t FlowTracker::get_deadline_ns(const Flow& flow) const {
   const ReassemblySettings& settings = context_.get_settings();
-  if (flow.key.protocol != kTcp) {
+  if (flow.key.get_protocol() != kTcp) {
     return flow.last_packet_clock_ns + settings.other_timeout_ns;
   }
   return flow.last_packet_clock_ns +

@@ -53,11 +53,11 @@ class FlowTracker {
     }
   };
 
-  /// The standard hash is seeded per process, so traffic cannot be built to collide.
+  /// Abseil's hash has a seed that differs between processes.
   struct KeyHash {
     using is_transparent = void;
     size_t operator()(const FlowKey& key) const {
-      return absl::Hash<std::string_view>()({reinterpret_cast<const char*>(&key), sizeof key});
+      return absl::HashOf(key.addresses[0][0], key.addresses[0][1], key.addresses[1][0], key.addresses[1][1], key.transport, key.network);
     }
     size_t operator()(const Flow* flow) const { return (*this)(flow->key); }
   };

@@ -13,25 +13,24 @@ bool FragmentTable::Entry::is_complete() const {
     return false;
   }
   const auto& [offset, last] = *fragments.get_segments().rbegin();
-  return offset + last.get_bytes().get_size() == total_bytes;
+  return offset + last.size == total_bytes;
 }
 
 FragmentTable::Datagram FragmentTable::Entry::concatenate() const {
-  Datagram datagram{.origin = origin};
+  Datagram datagram{.size = total_bytes, .origin = origin};
   for (const auto& [offset, fragment] : fragments.get_segments()) {
     if (offset != datagram.captured.size()) {  // The previous fragment was truncated.
       break;
     }
     append_bytes(datagram.captured, fragment.captured);
   }
-  datagram.missing_bytes = total_bytes - datagram.captured.size();
+  
   return datagram;
 }
 
 std::optional<FragmentTable::Datagram> FragmentTable::add(const DecodedPacket& fragment, const PacketOrigin& origin,
                                                           StreamContext& context) {
-  FlowKey key = make_address_key(fragment, 0);
-  std::memcpy(key.ports.data(), &fragment.fragment_id, sizeof fragment.fragment_id);
+  const FlowKey key = make_flow_key(fragment, std::bit_cast<std::array<uint16_t, 2>>(fragment.fragment_id), 0);
   const auto [position, is_new] = entries_by_key_.try_emplace(key);
   if (is_new) {
     position->second = entries_.insert(entries_.end(), {.key = key,

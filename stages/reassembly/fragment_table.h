@@ -15,7 +15,8 @@ class FragmentTable {
  public:
   struct Datagram {
     Bytes captured;
-    uint32_t missing_bytes = 0;
+    /// Before truncation.
+uint32_t size = 0;
     PacketOrigin origin;
   };
 
@@ -40,7 +41,7 @@ class FragmentTable {
     FlowKey key;
     uint64_t deadline_ns = 0;
     /// 0 until the last fragment arrives.
-    uint64_t total_bytes = 0;
+    uint32_t total_bytes = 0;
     PacketOrigin origin;
     SegmentBuffer fragments;
 

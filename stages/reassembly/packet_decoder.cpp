@@ -62,14 +62,14 @@ enum UdpPort : uint16_t {
   kLinuxVxlanPort = 8472
 };
 
-bool has_bytes(const PacketBytes& bytes, size_t size) {
-  return bytes.captured.size() >= size;
+bool has_bytes(PacketBytes bytes, size_t size) {
+  return bytes.get_captured().size() >= size;
 }
-uint16_t load16(const PacketBytes& bytes, size_t index) {
-  return load_big_endian<uint16_t>(&bytes.captured[index]);
+uint16_t load16(PacketBytes bytes, size_t index) {
+  return load_big_endian<uint16_t>(&bytes.get_captured()[index]);
 }
-uint32_t load32(const PacketBytes& bytes, size_t index) {
-  return load_big_endian<uint32_t>(&bytes.captured[index]);
+uint32_t load32(PacketBytes bytes, size_t index) {
+  return load_big_endian<uint32_t>(&bytes.get_captured()[index]);
 }
 
 DecodeStatus decode_ether_type(uint16_t type, PacketBytes bytes, DecodedPacket& packet);
@@ -104,8 +104,8 @@ DecodeStatus decode_erspan(uint16_t type, bool has_sequence, PacketBytes bytes, 
   if (type == kEtherErspan) {
     return enter_tunnel(TunnelType::kErspan, session_id, kEtherBridged, bytes.skip(8), packet);
   }
-  const bool has_subheader = (bytes.captured[11] & 1) != 0;
-  const bool is_ip_frame = (bytes.captured[10] >> 2 & 0x1f) == 2;
+  const bool has_subheader = (bytes[11] & 1) != 0;
+  const bool is_ip_frame = (bytes[10] >> 2 & 0x1f) == 2;
   return enter_tunnel(TunnelType::kErspan, session_id, is_ip_frame ? kEtherIpv4 : kEtherBridged,
                       bytes.skip(has_subheader ? 20 : 12), packet);
 }
@@ -133,17 +133,17 @@ DecodeStatus decode_gre(PacketBytes bytes, DecodedPacket& packet) {
 }
 
 DecodeStatus decode_gtpu(PacketBytes bytes, DecodedPacket& packet) {
-  const uint8_t flags = bytes.captured[0];
-  if ((flags & 0xf0) != 0x30 || bytes.captured[1] != 0xff) {  // Only version 1 G-PDUs carry packets.
+  const uint8_t flags = bytes[0];
+  if ((flags & 0xf0) != 0x30 || bytes[1] != 0xff) {  // Only version 1 G-PDUs carry packets.
     return kDecoded;
   }
   size_t header_bytes = (flags & 7) != 0 ? 12 : 8;
   // The last byte of each header is the next extension's type; the first of an extension is its length.
-  while ((flags & 4) != 0 && has_bytes(bytes, header_bytes + 1) && bytes.captured[header_bytes - 1] != 0) {
-    if (bytes.captured[header_bytes] == 0) {
+  while ((flags & 4) != 0 && has_bytes(bytes, header_bytes + 1) && bytes[header_bytes - 1] != 0) {
+    if (bytes[header_bytes] == 0) {
       return kDecoded;
     }
-    header_bytes += 4 * size_t{bytes.captured[header_bytes]};
+    header_bytes += 4 * size_t{bytes[header_bytes]};
   }
   if (!has_bytes(bytes, header_bytes)) {
     return kDecoded;
@@ -164,9 +164,9 @@ DecodeStatus decode_udp(PacketBytes bytes, DecodedPacket& packet) {
   if (!has_bytes(payload, 8)) {
     return kDecoded;
   }
-  const uint8_t first_byte = payload.captured[0];
+  const uint8_t first_byte = payload[0];
   if ((port == kVxlanPort || port == kVxlanGpePort || port == kLinuxVxlanPort) && (first_byte & 0x08) != 0) {
-    const bool is_ip = port == kVxlanGpePort && (payload.captured[3] == 1 || payload.captured[3] == 2);
+    const bool is_ip = port == kVxlanGpePort && (payload[3] == 1 || payload[3] == 2);
     return enter_tunnel(TunnelType::kVxlan, load32(payload, 4) >> 8, is_ip ? kEtherIpv4 : kEtherBridged,
                         payload.skip(8), packet);
   }
@@ -182,7 +182,7 @@ DecodeStatus decode_tcp(PacketBytes bytes, DecodedPacket& packet) {
   if (!has_bytes(bytes, 14)) {  // The fields after the flags are not used.
     return kTruncatedHeader;
   }
-  const size_t header_bytes = 4 * (bytes.captured[12] >> 4);
+  const size_t header_bytes = 4 * (bytes[12] >> 4);
   if (header_bytes < 20 || header_bytes > bytes.get_size()) {
     return kInvalidHeader;
   }
@@ -190,7 +190,7 @@ DecodeStatus decode_tcp(PacketBytes bytes, DecodedPacket& packet) {
   packet.destination_port = load16(bytes, 2);
   packet.sequence_number = load32(bytes, 4);
   packet.acknowledgment_number = load32(bytes, 8);
-  packet.tcp_flags = bytes.captured[13];
+  packet.tcp_flags = bytes[13];
   packet.payload = bytes.skip(header_bytes);
   return kDecoded;
 }
@@ -205,8 +205,8 @@ DecodeStatus decode_other_transport(PacketBytes bytes, DecodedPacket& packet) {
         return kTruncatedHeader;
       }
       const bool has_ports = packet.protocol == kSctp;
-      packet.source_port = has_ports ? load16(bytes, 0) : bytes.captured[0];
-      packet.destination_port = has_ports ? load16(bytes, 2) : bytes.captured[1];
+      packet.source_port = has_ports ? load16(bytes, 0) : bytes[0];
+      packet.destination_port = has_ports ? load16(bytes, 2) : bytes[1];
       return kDecoded;
     }
     case kGre:
@@ -240,16 +240,16 @@ DecodeStatus decode_ip_payload(PacketBytes bytes, DecodedPacket& packet) {
       return kTruncatedHeader;
     }
     const uint8_t type = packet.protocol;
-    packet.protocol = bytes.captured[0];
+    packet.protocol = bytes[0];
     if (type == kIpv6Fragment && (load16(bytes, 2) & 0xfff9) != 0) {
       packet.fragment_offset = load16(bytes, 2) & 0xfff8;
-      packet.has_more_fragments = (bytes.captured[3] & 1) != 0;
+      packet.has_more_fragments = (bytes[3] & 1) != 0;
       packet.fragment_id = load32(bytes, 4);
       packet.payload = bytes.skip(8);
       return kFragment;
     }
     const size_t length_unit = type == kIpv6Fragment ? 0 : type == kAuthentication ? 4 : 8;
-    const size_t header_bytes = 8 + length_unit * bytes.captured[1];
+    const size_t header_bytes = 8 + length_unit * bytes[1];
     if (!has_bytes(bytes, header_bytes)) {
       return kTruncatedHeader;
     }
@@ -258,15 +258,15 @@ DecodeStatus decode_ip_payload(PacketBytes bytes, DecodedPacket& packet) {
 }
 
 DecodeStatus decode_ipv4(PacketBytes bytes, size_t max_bytes, DecodedPacket& packet) {
-  const size_t header_bytes = 4 * (bytes.captured[0] & 0x0f);
+  const size_t header_bytes = 4 * (bytes[0] & 0x0f);
   // Segmentation offload leaves the length 0.
   const size_t total_bytes = std::min<size_t>(load16(bytes, 2) == 0 ? bytes.get_size() : load16(bytes, 2), max_bytes);
   if (header_bytes < 20 || header_bytes > total_bytes) {
     return kInvalidHeader;
   }
   packet.ip_version = 4;
-  packet.protocol = bytes.captured[9];
-  packet.addresses = &bytes.captured[12];
+  packet.protocol = bytes[9];
+  packet.addresses = &bytes.get_captured()[12];
   const PacketBytes payload = bytes.resize(total_bytes).skip(header_bytes);
   if (const uint16_t fragment_field = load16(bytes, 6); (fragment_field & 0x3fff) != 0) [[unlikely]] {
     packet.fragment_offset = (fragment_field & 0x1fff) * 8;
@@ -284,7 +284,7 @@ DecodeStatus decode_ip(PacketBytes bytes, DecodedPacket& packet, size_t max_byte
   if (!has_bytes(bytes, 20)) {
     return kTruncatedHeader;
   }
-  const int version = bytes.captured[0] >> 4;
+  const int version = bytes[0] >> 4;
   if (version == 4) {
     return decode_ipv4(bytes, max_bytes, packet);
   }
@@ -295,8 +295,8 @@ DecodeStatus decode_ip(PacketBytes bytes, DecodedPacket& packet, size_t max_byte
     return kTruncatedHeader;
   }
   packet.ip_version = 6;
-  packet.protocol = bytes.captured[6];
-  packet.addresses = &bytes.captured[8];
+  packet.protocol = bytes[6];
+  packet.addresses = &bytes.get_captured()[8];
   // Segmentation offload and jumbograms leave the length 0.
   const size_t payload_bytes = load16(bytes, 4);
   return decode_ip_payload(payload_bytes == 0 ? bytes.skip(40) : bytes.skip(40).resize(payload_bytes), packet);
@@ -308,10 +308,10 @@ struct NextLayer {
   size_t header_bytes = 0;
 };
 
-NextLayer parse_ppp(const PacketBytes& bytes) {
+NextLayer parse_ppp(PacketBytes bytes) {
   const size_t protocol_index = load16(bytes, 0) == 0xff03 ? 2 : 0;
-  const bool is_compressed = (bytes.captured[protocol_index] & 1) != 0;
-  const uint16_t protocol = is_compressed ? bytes.captured[protocol_index] : load16(bytes, protocol_index);
+  const bool is_compressed = (bytes[protocol_index] & 1) != 0;
+  const uint16_t protocol = is_compressed ? bytes[protocol_index] : load16(bytes, protocol_index);
   const size_t header_bytes = protocol_index + (is_compressed ? 1 : 2);
   if (protocol == 0x21 || protocol == 0x57) {
     return {kEtherIpv4, header_bytes};
@@ -320,18 +320,18 @@ NextLayer parse_ppp(const PacketBytes& bytes) {
 }
 
 /// MPLS does not name its payload, so the first nibble decides (RFC 4928). A pseudowire's control word starts with 0.
-NextLayer parse_mpls(const PacketBytes& bytes) {
-  if ((bytes.captured[2] & 1) == 0) {
+NextLayer parse_mpls(PacketBytes bytes) {
+  if ((bytes[2] & 1) == 0) {
     return {kEtherMpls, 4};
   }
-  const int nibble = bytes.captured[4] >> 4;
+  const int nibble = bytes[4] >> 4;
   if (nibble == 4 || nibble == 6) {
     return {kEtherIpv4, 4};
   }
   return {kEtherBridged, load16(bytes, 4) == 0 ? 8U : 4U};
 }
 
-NextLayer parse_llc(const PacketBytes& bytes) {
+NextLayer parse_llc(PacketBytes bytes) {
   const bool is_snap = load32(bytes, 0) == 0xaaaa0300 && (load16(bytes, 4) == 0 || load16(bytes, 4) == 0xf8);
   return is_snap ? NextLayer{load16(bytes, 6), 8} : NextLayer{};
 }
@@ -342,7 +342,7 @@ DecodeStatus decode_ether_type(uint16_t type, PacketBytes bytes, DecodedPacket& 
   while (type != kEtherIpv4 && type != kEtherIpv6) {
     // No header below is longer, and each has at least an IP header after it.
     if (!has_bytes(bytes, 14)) {
-      return bytes.missing_bytes > 0 || type == kEtherBridged ? kTruncatedHeader : kNotIp;
+      return bytes.get_missing_bytes() > 0 || type == kEtherBridged ? kTruncatedHeader : kNotIp;
     }
     NextLayer next;
     if (type == kEtherBridged) {

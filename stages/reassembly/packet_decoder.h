@@ -8,28 +8,31 @@
 
 namespace eagerpipe {
 
-/// The captured part of a header's payload, and the size of the part that the snapshot length cut off.
-struct PacketBytes {
-  ByteView captured;
-  uint32_t missing_bytes = 0;
+/// The captured part of a header's payload, and the size that it had before the snapshot length cut it.
+/// It fits two registers: passed through memory, it stalled store forwarding in every layer.
+class PacketBytes {
+ public:
+  PacketBytes() = default;
+  PacketBytes(ByteView captured, size_t size)
+      : data_(captured.data()), sizes_(captured.size() | size << 32) {}
 
-  size_t get_size() const { return captured.size() + missing_bytes; }
+  ByteView get_captured() const { return {data_, static_cast<uint32_t>(sizes_)}; }
+  size_t get_size() const { return sizes_ >> 32; }
+  size_t get_missing_bytes() const { return get_size() - get_captured().size(); }
+  uint8_t operator[](size_t index) const { return data_[index]; }
 
   /// Drops a prefix of `size` <= get_size() bytes.
   PacketBytes skip(size_t size) const {
-    if (size <= captured.size()) {
-      return {captured.subspan(size), missing_bytes};
-    }
-    return {{}, static_cast<uint32_t>(get_size() - size)};
+    return {get_captured().subspan(std::min(size, get_captured().size())), get_size() - size};
   }
 
   /// Applies a header's length field: drops padding, or notes missing bytes.
-  PacketBytes resize(size_t size) const {
-    if (size <= captured.size()) {
-      return {captured.first(size), 0};
-    }
-    return {captured, static_cast<uint32_t>(size - captured.size())};
-  }
+  PacketBytes resize(size_t size) const { return {get_captured().first(std::min(size, get_captured().size())), size}; }
+
+ private:
+  const uint8_t* data_ = nullptr;
+  /// The captured size in the low half, and the whole size in the high half.
+  uint64_t sizes_ = 0;
 };
 
 struct DecodedPacket {

@@ -172,9 +172,9 @@ class ReassemblyProcessor final : public StreamProcessor {
     ++packet_count_;
     const int64_t time_ns = captured.time_ns == CapturedPacket::kNoTime ? context_.get_time_ns() : captured.time_ns;
     advance_time(time_ns);
-    const PacketBytes frame{captured.bytes, static_cast<uint32_t>(captured.wire_bytes - captured.bytes.size())};
+    
     DecodedPacket packet;
-    const DecodeStatus status = decode_packet(captured.link_type, frame, packet);
+    const DecodeStatus status = decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet);
     handle_decoded(status, packet, {offset_, offset_, 1, captured.wire_bytes}, time_ns);
   }
 
@@ -190,7 +190,7 @@ class ReassemblyProcessor final : public StreamProcessor {
 
   void handle_fragment(DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
     if (const auto datagram = fragments_.add(packet, origin, context_)) {
-      const DecodeStatus status = decode_reassembled({datagram->captured, datagram->missing_bytes}, packet);
+      const DecodeStatus status = decode_reassembled({datagram->captured, datagram->size}, packet);
       handle_decoded(status, packet, datagram->origin, time_ns);
     }
   }

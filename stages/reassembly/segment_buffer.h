@@ -13,10 +13,11 @@ class SegmentBuffer {
  public:
   struct Segment {
     Bytes captured;
-    uint32_t missing_bytes = 0;
+    /// Before truncation.
+uint32_t size = 0;
     uint64_t arrival_ns = 0;
 
-    PacketBytes get_bytes() const { return {captured, missing_bytes}; }
+    PacketBytes get_bytes() const { return {captured, size}; }
   };
 
   /// Copies the parts of `bytes` that are new. Returns false if another part differs from the stored bytes.

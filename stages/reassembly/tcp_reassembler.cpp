@@ -148,24 +148,24 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
 }
 
 void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes) {
-  if (!bytes.captured.empty()) {
+  if (!bytes.get_captured().empty()) {
     TcpDirection& tcp = flow.tcp[direction];
     const uint64_t offset = flow.get_next_offset(direction);
     // The length prefix of a DNS message can look like a TLS record header.
     const bool is_unfiltered =
-        context_.get_settings().forwards_all_payload || flow.key.ports[0] == 53 || flow.key.ports[1] == 53;
-    const ByteView selected = is_unfiltered ? bytes.captured : tcp.filter.select(offset, bytes.captured);
+        context_.get_settings().forwards_all_payload || flow.key.get_port(0) == 53 || flow.key.get_port(1) == 53;
+    const ByteView selected = is_unfiltered ? bytes.get_captured() : tcp.filter.select(offset, bytes.get_captured());
     if (!selected.empty()) {
-      const uint64_t selected_offset = offset + (selected.data() - bytes.captured.data());
+      const uint64_t selected_offset = offset + (selected.data() - bytes.get_captured().data());
       if (selected_offset > tcp.forwarded_offset) {
         context_.emit(GapRecord{selected_offset - tcp.forwarded_offset, flow.index, direction});
       }
       emit_payload(flow, direction, selected, context_);
       tcp.forwarded_offset = selected_offset + selected.size();
     }
-    flow.count_payload(direction, bytes.captured, context_);
+    flow.count_payload(direction, bytes.get_captured(), context_);
   }
-  flow.counters.directions[direction].gap_bytes += bytes.missing_bytes;
+  flow.counters.directions[direction].gap_bytes += bytes.get_missing_bytes();
 }
 
 void TcpReassembler::finish_flow(Flow& flow) {
