@@ -196,8 +196,11 @@ std::unique_ptr<Flow> FlowTracker::pop_timer() {
   std::pop_heap(timers_.begin(), timers_.end(), std::greater());
   std::unique_ptr<Flow> flow = std::move(timers_.back().flow);
   timers_.pop_back();
-  if (!timers_.empty()) {
-    prefetch_flow(*timers_.front().flow);
+  // Timers fire in runs. The next flow was prefetched by the previous call, and one of its children follows it.
+  if (timers_.size() >= 3) {
+    prefetch_flow(*timers_[1].flow);
+    prefetch_flow(*timers_[2].flow);
+    flows_.prefetch(timers_[0].flow.get());
   }
   return flow;
 }

@@ -64,7 +64,9 @@ class FlowTracker {
 
   struct KeyEqual {
     using is_transparent = void;
-    bool operator()(const Flow* flow, const FlowKey& key) const { return flow->key == key; }
+    bool operator()(const Flow* flow, const FlowKey& key) const {
+ prefetch_flow(*flow);
+ return flow->key == key; }
     bool operator()(const Flow* left, const Flow* right) const { return left == right || left->key == right->key; }
   };
 

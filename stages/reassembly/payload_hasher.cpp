@@ -28,6 +28,10 @@ void Sha256State::load(ByteReader& reader) {
 }
 
 void PayloadHasher::add(Sha256State& state, ByteView bytes) {
+  if (bytes.size() < kSha256BlockBytes && state.queue_index == Sha256State::kNotQueued) {
+    add_short(state, bytes);
+    return;
+  }
   const auto piece_index = static_cast<uint32_t>(pieces_.size());
   pieces_.push_back({bytes.data(), static_cast<uint32_t>(bytes.size())});
   if (state.queue_index == Sha256State::kNotQueued) {
@@ -46,6 +50,18 @@ void PayloadHasher::add(Sha256State& state, ByteView bytes) {
   }
 }
 
+void PayloadHasher::add_short(Sha256State& state, ByteView bytes) const {
+  const size_t partial_bytes = state.length % kSha256BlockBytes;
+  const size_t size = std::min(bytes.size(), kSha256BlockBytes - partial_bytes);
+  std::memcpy(&state.block[partial_bytes], bytes.data(), size);
+  state.length += bytes.size();
+  if (partial_bytes + size == kSha256BlockBytes) {
+    const Sha256Lane lane{&state.words, state.block.data()};
+    kernels_.one_lane(&lane, 1);
+    std::memcpy(state.block.data(), bytes.data() + size, bytes.size() - size);
+  }
+}
+
 void PayloadHasher::add_copy(Sha256State& state, ByteView bytes) {
   if (copies_.size() + bytes.size() > kMaxCopiedBytes) {
     add(state, bytes);
@@ -57,7 +73,7 @@ void PayloadHasher::add_copy(Sha256State& state, ByteView bytes) {
   add(state, ByteView(copies_).last(bytes.size()));
 }
 
-bool PayloadHasher::take_blocks(Queue& queue) {
+[[gnu::always_inline]] inline bool PayloadHasher::take_blocks(Queue& queue) {
   Sha256State& state = *queue.state;
   while (queue.block_count == 0) {
     if (queue.piece_index == kNoPiece) {

@@ -61,6 +61,9 @@ class PayloadHasher {
     size_t block_count = 0;
   };
 
+  /// Less than a block costs more to queue than to hash.
+  void add_short(Sha256State& state, ByteView bytes) const;
+
   /// Makes queue.block_count positive, or returns false at the end of the queue.
   bool take_blocks(Queue& queue);
 

@@ -136,7 +136,9 @@ class ReassemblyProcessor final : public StreamProcessor {
     if (record.size > bytes.size()) {
       return 0;
     }
+    // The next record's headers.
     __builtin_prefetch(bytes.data() + record.size);
+    __builtin_prefetch(bytes.data() + std::min<size_t>(record.size + 64, bytes.size()));
     CapturedPacket packet;
     if (const auto outcome = parser_.parse(record, bytes.data(), packet); outcome == CaptureParser::Outcome::kPacket) {
       handle_packet(packet);
