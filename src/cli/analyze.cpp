@@ -68,7 +68,7 @@ std::unique_ptr<LocalPipeline> create_pipeline(const std::string& config_path) {
     return std::make_unique<LocalPipeline>(config_path.empty() ? make_default_pipeline()
                                                                : read_pipeline_config(config_path));
   } catch (const std::invalid_argument& error) {
-    throw Error(ExitCode::kBadConfiguration, fmt::format("{}: {}", config_path, error.what()));
+    throw Error(ExitCode::kBadConfiguration, error.what());
   }
 }
 

@@ -123,11 +123,8 @@ FlowState Flow::get_state() const {
 
 void Flow::save(ByteWriter& writer) const {
   write_packed(*this, writer);
-  for (const Direction direction : {kToServer, kToClient}) {
-    if (counters.directions[direction].payload_bytes > 0) {
-      hashes[direction].save(writer);
-    }
-  }
+  hashes[kToServer].save(writer);
+  hashes[kToClient].save(writer);
   const uint8_t buffer_mask = (out_of_order[kToServer] ? 1 : 0) | (out_of_order[kToClient] ? 2 : 0);
   writer.write(&buffer_mask, sizeof buffer_mask);
   for (const auto& buffer : out_of_order) {
@@ -144,9 +141,8 @@ void Flow::load(ByteReader& reader) {
     throw FormatError("a flow's client index, times or tunnel type are out of range");
   }
   for (const Direction direction : {kToServer, kToClient}) {
-    if (counters.directions[direction].payload_bytes > 0) {
-      hashes[direction].load(reader);
-    }
+    hashes[direction].length = counters.directions[direction].payload_bytes;
+    hashes[direction].load(reader);
   }
   uint8_t buffer_mask = 0;
   reader(buffer_mask);

@@ -31,7 +31,8 @@ struct FlowKey {
 };
 
 /// Endpoint `source_index` of the key is the packet's source. `ports` are the source's and the destination's.
-[[gnu::always_inline]] inline FlowKey make_flow_key(const DecodedPacket& packet, std::array<uint16_t, 2> ports, size_t source_index) {
+[[gnu::always_inline]] inline FlowKey make_flow_key(const DecodedPacket& packet, std::array<uint16_t, 2> ports,
+                                                    size_t source_index) {
   const auto load_address = [&](size_t index) {
     if (packet.ip_version == 4) {
       return FlowKey::Address{load_native<uint32_t>(packet.addresses + 4 * index), 0};

@@ -124,7 +124,8 @@ void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payl
   if (payload.get_captured().empty()) {
     return;
   }
-  if (context_.get_settings().forwards_all_payload || is_datagram_decodable(payload.get_captured(), sent.packet_count)) {
+  if (context_.get_settings().forwards_all_payload ||
+      is_datagram_decodable(payload.get_captured(), sent.packet_count)) {
     emit_payload(flow, direction, payload.get_captured(), context_);
   }
   flow.count_payload(direction, payload.get_captured(), context_);

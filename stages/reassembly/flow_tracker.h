@@ -57,7 +57,8 @@ class FlowTracker {
   struct KeyHash {
     using is_transparent = void;
     size_t operator()(const FlowKey& key) const {
-      return absl::HashOf(key.addresses[0][0], key.addresses[0][1], key.addresses[1][0], key.addresses[1][1], key.transport, key.network);
+      return absl::HashOf(key.addresses[0][0], key.addresses[0][1], key.addresses[1][0], key.addresses[1][1],
+                          key.transport, key.network);
     }
     size_t operator()(const Flow* flow) const { return (*this)(flow->key); }
   };
@@ -65,8 +66,9 @@ class FlowTracker {
   struct KeyEqual {
     using is_transparent = void;
     bool operator()(const Flow* flow, const FlowKey& key) const {
- prefetch_flow(*flow);
- return flow->key == key; }
+      prefetch_flow(*flow);
+      return flow->key == key;
+    }
     bool operator()(const Flow* left, const Flow* right) const { return left == right || left->key == right->key; }
   };
 

@@ -24,7 +24,7 @@ FragmentTable::Datagram FragmentTable::Entry::concatenate() const {
     }
     append_bytes(datagram.captured, fragment.captured);
   }
-  
+
   return datagram;
 }
 

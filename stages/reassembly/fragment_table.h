@@ -16,7 +16,7 @@ class FragmentTable {
   struct Datagram {
     Bytes captured;
     /// Before truncation.
-uint32_t size = 0;
+    uint32_t size = 0;
     PacketOrigin origin;
   };
 

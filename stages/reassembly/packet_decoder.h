@@ -13,8 +13,7 @@ namespace eagerpipe {
 class PacketBytes {
  public:
   PacketBytes() = default;
-  PacketBytes(ByteView captured, size_t size)
-      : data_(captured.data()), sizes_(captured.size() | size << 32) {}
+  PacketBytes(ByteView captured, size_t size) : data_(captured.data()), sizes_(captured.size() | size << 32) {}
 
   ByteView get_captured() const { return {data_, static_cast<uint32_t>(sizes_)}; }
   size_t get_size() const { return sizes_ >> 32; }

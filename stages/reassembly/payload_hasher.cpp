@@ -16,13 +16,11 @@ constexpr Sha256Digest kEmptyDigest{0xe3, 0xb0, 0xc4, 0x42, 0x98, 0xfc, 0x1c, 0x
 }  // namespace
 
 void Sha256State::save(ByteWriter& writer) const {
-  writer.write(&length, sizeof length);
   writer.write(&words, length >= kSha256BlockBytes ? sizeof words : 0);
   writer.write(&block, length % kSha256BlockBytes);
 }
 
 void Sha256State::load(ByteReader& reader) {
-  reader.read(&length, sizeof length);
   reader.read(&words, length >= kSha256BlockBytes ? sizeof words : 0);
   reader.read(&block, length % kSha256BlockBytes);
 }

@@ -20,6 +20,7 @@ struct Sha256State {
   /// The last length % kSha256BlockBytes bytes.
   std::array<uint8_t, kSha256BlockBytes> block;
 
+  /// The caller stores `length`, and sets it before load().
   void save(ByteWriter& writer) const;
   void load(ByteReader& reader);
 };

@@ -174,7 +174,7 @@ class ReassemblyProcessor final : public StreamProcessor {
     ++packet_count_;
     const int64_t time_ns = captured.time_ns == CapturedPacket::kNoTime ? context_.get_time_ns() : captured.time_ns;
     advance_time(time_ns);
-    
+
     DecodedPacket packet;
     const DecodeStatus status = decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet);
     handle_decoded(status, packet, {offset_, offset_, 1, captured.wire_bytes}, time_ns);

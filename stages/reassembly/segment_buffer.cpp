@@ -18,15 +18,16 @@ bool SegmentBuffer::insert(uint64_t offset, PacketBytes bytes, uint64_t arrival_
     if (next != segments_.end() && next->first <= offset) {
       const PacketBytes stored = next->second.get_bytes().skip(offset - next->first);
       const size_t comparable_bytes = std::min(stored.get_captured().size(), bytes.get_captured().size());
-      is_consistent &=
-          std::ranges::equal(stored.get_captured().first(comparable_bytes), bytes.get_captured().first(comparable_bytes));
+      is_consistent &= std::ranges::equal(stored.get_captured().first(comparable_bytes),
+                                          bytes.get_captured().first(comparable_bytes));
       size = std::min(size, stored.get_size());
       ++next;
     } else {
       size = next == segments_.end() ? size : std::min<uint64_t>(size, next->first - offset);
       const PacketBytes part = bytes.resize(size);
-      segments_.emplace_hint(
-          next, offset, Segment{Bytes(part.get_captured().begin(), part.get_captured().end()), static_cast<uint32_t>(size), arrival_ns});
+      segments_.emplace_hint(next, offset,
+                             Segment{Bytes(part.get_captured().begin(), part.get_captured().end()),
+                                     static_cast<uint32_t>(size), arrival_ns});
       covered_bytes_ += size;
       captured_bytes_ += part.get_captured().size();
     }

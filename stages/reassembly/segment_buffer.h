@@ -14,7 +14,7 @@ class SegmentBuffer {
   struct Segment {
     Bytes captured;
     /// Before truncation.
-uint32_t size = 0;
+    uint32_t size = 0;
     uint64_t arrival_ns = 0;
 
     PacketBytes get_bytes() const { return {captured, size}; }

@@ -2,47 +2,32 @@
 
 #include <stdexcept>
 
-#include <fmt/core.h>
-#include <nlohmann/json.hpp>
+#include "stages/events/settings_reader.h"
 
 namespace eagerpipe {
 namespace {
 
-uint64_t parse_integer(const std::string& name, const nlohmann::json& value, uint64_t min, uint64_t max) {
-  if (!value.is_number_unsigned() || value < min || value > max) {
-    throw std::invalid_argument(
-        fmt::format("reassembly setting {} must be an integer from {} to {}, not {}", name, min, max, value.dump()));
-  }
-  return value;
+void read_timeout(SettingsReader& reader, const std::string& name, uint64_t& timeout_ns) {
+  constexpr uint64_t kMaxTimeoutS = 7 * 24 * 3600;
+  uint64_t timeout_s = timeout_ns / kSecondNs;
+  reader.read_integer(name, 1, kMaxTimeoutS, timeout_s);
+  timeout_ns = timeout_s * kSecondNs;
 }
 
 }  // namespace
 
 ReassemblySettings parse_reassembly_settings(std::string_view settings_json) {
-  constexpr uint64_t kMaxTimeoutS = 7 * 24 * 3600;
-  const auto object = nlohmann::json::parse(settings_json, nullptr, /*allow_exceptions=*/false);
-  if (!object.is_object()) {
-    throw std::invalid_argument("reassembly settings must be a JSON object");
-  }
+  SettingsReader reader("reassembly", settings_json);
   ReassemblySettings settings;
-  for (const auto& [name, value] : object.items()) {
-    if (name == "forward_payload") {
-      if (value != "all" && value != "decodable") {
-        throw std::invalid_argument(R"(reassembly setting forward_payload must be "decodable" or "all", not )" +
-                                    value.dump());
-      }
-      settings.forwards_all_payload = value == "all";
-    } else if (name == "tcp_timeout_s") {
-      settings.tcp_timeout_ns = parse_integer(name, value, 1, kMaxTimeoutS) * kSecondNs;
-    } else if (name == "other_timeout_s") {
-      settings.other_timeout_ns = parse_integer(name, value, 1, kMaxTimeoutS) * kSecondNs;
-    } else if (name == "max_state_bytes") {
-      settings.max_state_bytes = parse_integer(name, value, 64U << 10, 1U << 30);
-    } else {
-      throw std::invalid_argument("unknown reassembly setting " + name +
-                                  "; expected forward_payload, tcp_timeout_s, other_timeout_s or max_state_bytes");
-    }
+  const std::string forward_payload = reader.read_text("forward_payload").value_or("decodable");
+  if (forward_payload != "decodable" && forward_payload != "all") {
+    throw std::invalid_argument(R"(setting forward_payload of stage reassembly must be "decodable" or "all")");
   }
+  settings.forwards_all_payload = forward_payload == "all";
+  read_timeout(reader, "tcp_timeout_s", settings.tcp_timeout_ns);
+  read_timeout(reader, "other_timeout_s", settings.other_timeout_ns);
+  reader.read_integer("max_state_bytes", 64U << 10, 1U << 30, settings.max_state_bytes);
+  reader.reject_unknown();
   return settings;
 }
 
