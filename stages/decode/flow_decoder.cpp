@@ -74,14 +74,10 @@ void FlowDecoder::load(ByteReader& reader) {
   }
 }
 
-PendingDetection FlowDecoder::take_pending_detection() {
-  const std::unique_ptr<Analyzer> analyzer = std::move(analyzer_);
-  PendingDetection* const pending = std::get_if<PendingDetection>(analyzer.get());
-  return pending != nullptr ? std::move(*pending) : PendingDetection();
-}
-
 void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext& context) {
-  PendingDetection pending = take_pending_detection();
+  // Most flows are detected at their first payload, and never allocate this state.
+  PendingDetection* const stored = std::get_if<PendingDetection>(analyzer_.get());
+  PendingDetection pending = stored != nullptr ? std::move(*stored) : PendingDetection();
   const FlowIdentity& identity = description_.identity;
   Bytes& prefix = pending.prefixes[direction];
   const bool has_prefix = !prefix.empty();
@@ -119,6 +115,7 @@ void FlowDecoder::start_analyzer(const Detection& detection, Direction direction
   FlowIdentity& identity = description_.identity;
   description_.app_protocol = detection.protocol;
   description_.phase = Phase::kAnalyzing;
+  analyzer_.reset();
   const bool is_reversed = detection.direction.value_or(direction) != direction;
   description_.flags = is_reversed ? FlowDescription::kIsReversed : 0;
   if (is_reversed && identity.is_midstream != 0) {

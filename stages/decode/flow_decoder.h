@@ -49,11 +49,14 @@ class FlowDecoder {
   void detect(Direction direction, ByteView payload, AnalyzerContext& context);
   void start_analyzer(const Detection& detection, Direction direction);
   void analyze(Direction direction, ByteView payload, AnalyzerContext& context);
-  PendingDetection take_pending_detection();
 
   template <class Type>
   void set_analyzer(Type analyzer = {}) {
-    analyzer_ = std::make_unique<Analyzer>(std::move(analyzer));
+    if (analyzer_) {
+      *analyzer_ = std::move(analyzer);
+    } else {
+      analyzer_ = std::make_unique<Analyzer>(std::move(analyzer));
+    }
   }
 
   Direction get_protocol_direction(Direction direction) const {

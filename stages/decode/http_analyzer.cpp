@@ -138,6 +138,7 @@ bool HttpAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContext
 }
 
 void HttpAnalyzer::finish(AnalyzerContext& context) {
+  resynchronize(kToServer, context);
   resynchronize(kToClient, context);
 }
 
@@ -285,12 +286,17 @@ void HttpAnalyzer::emit_oldest_request(AnalyzerContext& context) {
 }
 
 void HttpAnalyzer::resynchronize(Direction direction, AnalyzerContext& context) {
-  sides_[direction].lines.clear();
-  sides_[direction].phase = Phase::kStartLine;
-  // Responses may be lost, so a later status cannot be assigned to any of the waiting requests.
-  while (direction == kToClient && !requests_.empty()) {
-    emit_oldest_request(context);
+  Side& side = sides_[direction];
+  if (side.phase == Phase::kStartLine && starts_with_http_request(side.lines.get_partial_line())) {
+    context.report_anomaly("http.truncated_request_line");
+  }
+  side = {};
+  if (direction == kToClient) {
+    // Responses may be lost, so a later status cannot be assigned to any of the waiting requests.
     unmatched_response_count_ = 0;
+    while (!requests_.empty()) {
+      emit_oldest_request(context);
+    }
   }
 }
 

@@ -49,9 +49,12 @@ class ExpiringTable {
   /// of it, and returns their number.
   size_t enforce_limits(uint32_t now_s, size_t max_size) {
     const bool is_full = entries_.size() > max_size;
-    if (!is_full && Entry{last_sweep_s_, kSweepIntervalS}.is_live(now_s)) {
+    // Timestamps that jump back and forth must not cause a sweep at every call.
+    const bool is_amortized = ++call_count_ > entries_.size() / kMaxSweptEntriesPerCall;
+    if (!is_full && (!is_amortized || Entry{last_sweep_s_, kSweepIntervalS}.is_live(now_s))) {
       return 0;
     }
+    call_count_ = 0;
     last_sweep_s_ = now_s;
     absl::erase_if(entries_, [&](const auto& pair) { return !pair.second.is_live(now_s); });
     const size_t target_size = max_size / 4 * 3;
@@ -61,7 +64,7 @@ class ExpiringTable {
   size_t get_state_bytes() const { return entries_.size() * kEntryBytes * 5 / 4; }
 
   void save(ByteWriter& writer) const {
-    writer(last_sweep_s_, static_cast<uint32_t>(entries_.size()));
+    writer(last_sweep_s_, call_count_, static_cast<uint32_t>(entries_.size()));
     for (const auto& [key, entry] : entries_) {
       writer.write(&key, sizeof key);
       writer.write(&entry, sizeof entry);
@@ -70,7 +73,7 @@ class ExpiringTable {
 
   void load(ByteReader& reader) {
     uint32_t size = 0;
-    reader(last_sweep_s_, size);
+    reader(last_sweep_s_, call_count_, size);
     for (; size > 0; --size) {
       std::pair<uint64_t, Entry> pair;
       reader.read(&pair.first, sizeof pair.first);
@@ -83,6 +86,7 @@ class ExpiringTable {
   static_assert(std::has_unique_object_representations_v<Entry>);
   static constexpr size_t kEntryBytes = sizeof(uint64_t) + sizeof(Entry);
   static constexpr uint32_t kSweepIntervalS = 60;
+  static constexpr size_t kMaxSweptEntriesPerCall = 64;
 
   size_t evict_oldest(size_t count) {
     std::vector<std::pair<uint32_t, uint64_t>> ages;
@@ -98,6 +102,8 @@ class ExpiringTable {
 
   absl::btree_map<uint64_t, Entry> entries_;
   uint32_t last_sweep_s_ = 0;
+  /// Calls of enforce_limits since the last sweep.
+  uint32_t call_count_ = 0;
 };
 
 }  // namespace eagerpipe

@@ -92,6 +92,13 @@ TEST(Http, AssignsNoStatusAcrossLostResponses) {
   EXPECT_EQ(list_exchanges(events), R"([["/1",null], ["/2",null], ["/3",200]])"_json);
 }
 
+TEST(Http, ReportsARequestLineThatTheSnapshotLengthCut) {
+  const Events events =
+      decode_flow(make_identity(kTcp, 80), {{kToServer, "GET /a/long/pa"}, {kToServer, make_request("GET /2"), 200}});
+  EXPECT_EQ(list_exchanges(events), R"([["/2",null]])"_json);
+  EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/event"), R"(["http.truncated_request_line"])"_json);
+}
+
 TEST(Http, KeepsStatusesAlignedPastThePipelineLimit) {
   std::vector<Segment> segments{{kToServer}, {kToClient}};
   for (int index = 0; index < 300; ++index) {
