@@ -86,7 +86,9 @@ TEST(DecodeStage, EvictsTheLargestBuffersAndReportsIt) {
     script.end_flow(flow);
   }
   const Events events = AnalysisPipeline({.decode = {{"max_buffered_bytes", 4096}}}).run(script);
-  EXPECT_EQ(collect_values(events, "anomaly", "/anomaly"), R"([{"event":"decode.buffer_evicted", "count":1}])"_json);
+  EXPECT_EQ(
+      collect_values(events, "anomaly", "/anomaly"),
+      R"([{"event":"http.truncated_request_line", "count":1}, {"event":"decode.buffer_evicted", "count":1}])"_json);
   EXPECT_EQ(collect_values(events, "http", "/flow_id"), "[1001, 1002]"_json);
   EXPECT_EQ(collect_values(events, "flow", "/app_proto"), R"(["http", "http", "http"])"_json);
 }
