@@ -51,18 +51,17 @@ class InboundChannels::Channel final : public ChannelReceiver {
     }
   }
 
-  void push(MessageType type, const Slice& bytes) {
+  void push(const RecordHeader& header, const Slice& bytes) {
     if (is_reset_) {
       return;
     }
     if (items_.empty()) {
       progress_time_ = owner_->context_.loop.get_time();
     }
-    items_.push_back({type, owner_->context_.pool.retain(Reserve::kInput, bytes)});
+    items_.push_back({header.type, owner_->context_.pool.retain(Reserve::kInput, bytes)});
     queued_bytes_ += bytes.size();
     owner_->queued_bytes_ += bytes.size();
-    received_charge_ += bytes.size() + kRecordChargeBytes;
-    is_sender_limited_ = is_sender_limited_ || received_charge_ - reported_charge_ > get_window_bytes() / 4 * 3;
+    is_sender_limited_ = is_sender_limited_ || header.is_window_low != 0;
     mark_readable();
   }
 
@@ -77,8 +76,8 @@ class InboundChannels::Channel final : public ChannelReceiver {
 
   /// Lists the channel for a report, which is urgent if the sender is near the end of its window.
   void review_report() {
-    const uint64_t window_bytes = get_window_bytes();
-    const bool should_grow = is_sender_limited_ && items_.empty();
+    const bool should_grow = is_sender_limited_ && items_.empty() &&
+                             window_factor_ < owner_->context_.input_reserve.get_max_window_factor();
     if (!should_grow && !is_report_due()) {
       return;
     }
@@ -86,9 +85,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
       owner_->report_ids_.push_back(id_);
       owner_->context_.request_tick();
     }
-    const bool is_window_low = received_charge_ - reported_charge_ > window_bytes / 2;
-    if (should_grow || (is_window_low && consumed_charge_ - reported_charge_ >= window_bytes / 4 &&
-                        (is_sender_limited_ || window_factor_ > 1))) {
+    if (should_grow || (is_sender_limited_ && consumed_charge_ - reported_charge_ >= get_window_bytes() / 4)) {
       owner_->has_urgent_reports_ = true;
       owner_->flush_task_.schedule();
     }
@@ -144,7 +141,6 @@ class InboundChannels::Channel final : public ChannelReceiver {
   ReceiverHandler* handler_ = nullptr;
   RingQueue<ChannelItem> items_;
   size_t queued_bytes_ = 0;
-  uint64_t received_charge_ = 0;
   uint64_t consumed_charge_ = 0;
   uint64_t reported_charge_ = 0;
   uint64_t window_factor_ = 1;
@@ -190,7 +186,7 @@ void InboundChannels::deliver_frame(const Slice& body, size_t record_count) {
     }
     // An unknown channel was closed while the item was in flight.
     if (Channel* channel = channels_.find(header.channel_id)) {
-      channel->push(header.type, body.get_subslice(bytes.data() - body.data(), bytes.size()));
+      channel->push(header, body.get_subslice(bytes.data() - body.data(), bytes.size()));
     }
   }
   if (!remaining.empty()) {

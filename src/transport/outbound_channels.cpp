@@ -7,6 +7,7 @@ namespace {
 
 /// What a channel may queue. More would only wait here instead of with its producer.
 constexpr size_t kMaxChannelQueueBytes = 1U << 20;
+constexpr size_t kMinChannelQueueBytes = 64U << 10;
 /// A channel's bytes per turn while others wait.
 constexpr size_t kQuantumBytes = 128U << 10;
 /// Smaller items are copied into the frame: that is cheaper than a write segment, and frees their buffers.
@@ -35,10 +36,10 @@ class OutboundChannels::FrameBuilder {
                : std::min(max_body_bytes_ - body_bytes, max_charge_ - charge);
   }
 
-  void append(uint32_t channel_id, const ChannelItem& item, size_t size) {
+  void append(uint32_t channel_id, const ChannelItem& item, size_t size, bool is_window_low) {
     Bytes& scratch = context_.frame_scratch;
     append_bytes(scratch,
-                 view_object(RecordHeader{static_cast<uint32_t>(size), channel_id, RecordKind::kItem, item.type}));
+                 view_object(RecordHeader{static_cast<uint32_t>(size), channel_id, RecordKind::kItem, item.type, is_window_low}));
     if (size <= kMaxCopiedItemBytes) {
       append_bytes(scratch, item.bytes.get_bytes().first(size));
     } else {
@@ -91,7 +92,7 @@ class OutboundChannels::Channel final : public ChannelSender {
     if (owner_ == nullptr) {
       return 0;
     }
-    const size_t bytes = std::min(get_queue_room_bytes(), owner_->get_room_bytes());
+    const size_t bytes = std::min(get_queue_room_bytes(), owner_->get_room_bytes(traffic_class_));
     if (bytes == 0) {
       is_notification_due_ = true;
       review_notification();
@@ -152,7 +153,7 @@ class OutboundChannels::Channel final : public ChannelSender {
       if (room_bytes == 0 || size > room_bytes) {
         return false;
       }
-      builder.append(id_, item, size);
+      builder.append(id_, item, size, get_credit_bytes() < queued_charge_ + get_window_bytes() / 4);
       sent_charge_ += size + kRecordChargeBytes;
       max_bytes -= std::min(max_bytes, size);
       item.bytes.remove_prefix(size);
@@ -186,13 +187,15 @@ class OutboundChannels::Channel final : public ChannelSender {
   }
 
  private:
+  uint64_t get_window_bytes() const { return owner_->stream_window_bytes_ * window_factor_; }
+
   size_t get_credit_bytes() const {
-    const uint64_t limit = consumed_charge_ + owner_->stream_window_bytes_ * window_factor_;
+    const uint64_t limit = consumed_charge_ + get_window_bytes();
     return limit - std::min(limit, sent_charge_);
   }
 
   size_t get_queue_room_bytes() const {
-    const size_t limit = std::min(get_credit_bytes(), kMaxChannelQueueBytes);
+    const size_t limit = std::min(get_credit_bytes(), owner_->get_channel_queue_limit());
     return limit - std::min(limit, queued_charge_);
   }
 
@@ -227,7 +230,7 @@ class OutboundChannels::Channel final : public ChannelSender {
   void review_notification() {
     if (is_notification_due_ && !is_waiting_ && get_queue_room_bytes() > 0) {
       is_waiting_ = true;
-      owner_->waiting_ids_.push_back(id_);
+      owner_->waiting_ids_[static_cast<size_t>(traffic_class_)].push_back(id_);
       owner_->review_waiting_channels();
     }
   }
@@ -301,33 +304,52 @@ void OutboundChannels::set_stream_window(uint64_t window_bytes) {
   }
 }
 
-/// A link may hold half of what is free, so a dead peer's link leaves two thirds of it to the others (I3).
-size_t OutboundChannels::get_room_bytes() const {
-  const size_t limit = context_.pool.get_available_bytes(Reserve::kOutput) / 2;
-  return limit - std::min(limit, queued_charge_ + frame_bytes_);
+/// A link may hold half of what is free, so a dead peer's link leaves two thirds of it to the others (I3). Recovery
+/// stops at half of that, which leaves room for live channels.
+size_t OutboundChannels::get_room_bytes(TrafficClass traffic_class) const {
+  const size_t limit =
+      context_.pool.get_available_bytes(Reserve::kOutput) / (traffic_class == TrafficClass::kLive ? 2 : 4);
+  const size_t room_bytes = limit - std::min(limit, queued_charge_ + frame_bytes_);
+  // A live backlog must not keep recovery from its minimum share.
+  const bool is_recovery_starved = traffic_class == TrafficClass::kRecovery && recovery_deficit_bytes_ > 0 &&
+                                   turns_[static_cast<size_t>(traffic_class)].empty();
+  return is_recovery_starved ? get_room_bytes(TrafficClass::kLive) : room_bytes;
+}
+
+/// The channels with a backlog share a part of the link's room, so that a newly active channel finds some.
+size_t OutboundChannels::get_channel_queue_limit() const {
+  const size_t share_bytes = context_.pool.get_share_bytes(Reserve::kOutput) / 8;
+  return std::clamp(share_bytes / (1 + turns_[0].size() + turns_[1].size()), kMinChannelQueueBytes,
+                    kMaxChannelQueueBytes);
 }
 
 bool OutboundChannels::is_memory_low() const {
-  return get_room_bytes() < frame_bytes_ ||
+  return get_room_bytes(TrafficClass::kRecovery) < frame_bytes_ ||
          context_.pool.get_available_bytes(Reserve::kOutput) < context_.pool.get_share_bytes(Reserve::kOutput) / 3 * 2;
 }
 
 void OutboundChannels::review_waiting_channels() {
-  if (waiting_ids_.empty()) {
-    return;
-  }
-  if (get_room_bytes() > 0) {
-    notify_task_.schedule();
-  } else {
-    context_.wait_for_release(Reserve::kOutput);
+  for (const TrafficClass traffic_class : {TrafficClass::kLive, TrafficClass::kRecovery}) {
+    if (waiting_ids_[static_cast<size_t>(traffic_class)].empty()) {
+      continue;
+    }
+    if (get_room_bytes(traffic_class) > 0) {
+      notify_task_.schedule();
+    } else {
+      context_.wait_for_release(Reserve::kOutput);
+    }
   }
 }
 
 void OutboundChannels::notify_handlers() {
-  size_t count = std::min(waiting_ids_.size(), get_room_bytes() / kWakeBytes + 1);
-  for (; count > 0 && get_room_bytes() > 0; --count) {
-    if (Channel* channel = channels_.find(waiting_ids_.pop_front())) {
-      channel->notify_writable();
+  // Recovery first: it has room only while the live channels have much.
+  for (const TrafficClass traffic_class : {TrafficClass::kRecovery, TrafficClass::kLive}) {
+    auto& ids = waiting_ids_[static_cast<size_t>(traffic_class)];
+    size_t count = std::min(ids.size(), get_room_bytes(traffic_class) / kWakeBytes + 1);
+    for (; count > 0 && get_room_bytes(traffic_class) > 0; --count) {
+      if (Channel* channel = channels_.find(ids.pop_front())) {
+        channel->notify_writable();
+      }
     }
   }
   review_waiting_channels();
@@ -356,10 +378,6 @@ std::optional<uint64_t> OutboundChannels::find_next_key() {
 
 void OutboundChannels::record_turn(TrafficClass traffic_class, size_t bytes) {
   context_.recovery_pacer.record_sent(traffic_class, bytes);
-  if (get_turns(TrafficClass::kLive).empty() && get_turns(TrafficClass::kRecovery).empty()) {
-    recovery_deficit_bytes_ = 0;
-    return;
-  }
   const uint64_t percent = context_.settings.recovery_min_percent;
   const int64_t change = traffic_class == TrafficClass::kLive ? static_cast<int64_t>(bytes * percent / (100 - percent))
                                                               : -static_cast<int64_t>(bytes);

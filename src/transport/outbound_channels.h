@@ -53,7 +53,8 @@ class OutboundChannels {
   class Channel;
   class FrameBuilder;
 
-  size_t get_room_bytes() const;
+  size_t get_room_bytes(TrafficClass traffic_class) const;
+  size_t get_channel_queue_limit() const;
   RingQueue<uint32_t>& get_turns(TrafficClass traffic_class) { return turns_[static_cast<size_t>(traffic_class)]; }
   Channel* find_next_channel();
   Channel* find_front_channel(TrafficClass traffic_class);
@@ -68,8 +69,8 @@ class OutboundChannels {
   uint64_t stream_window_bytes_ = kMinStreamWindowBytes;
   /// Per traffic class, the channels that have items and stream credit.
   std::array<RingQueue<uint32_t>, 2> turns_;
-  /// Channels that have stream credit and are owed on_writable.
-  RingQueue<uint32_t> waiting_ids_;
+  /// Per traffic class, the channels that have stream credit and are owed on_writable.
+  std::array<RingQueue<uint32_t>, 2> waiting_ids_;
   /// What recovery channels may send before live ones: their minimum share.
   int64_t recovery_deficit_bytes_ = 0;
   size_t queued_charge_ = 0;

@@ -7,11 +7,12 @@ namespace {
 
 /// The queue that a path should hold beyond its round trip and its acknowledgment bursts.
 constexpr double kTargetQueueSeconds = 2e-3;
-constexpr size_t kMinWindowBytes = 64U << 10;
+/// The least window is two frames. A frame is at least kSmallFrameBytes, unless the path takes longer than
+/// kSmallFrameSeconds for that: the receiver holds back all later frames meanwhile.
+constexpr size_t kSmallFrameBytes = 32U << 10;
+constexpr double kSmallFrameSeconds = 4e-3;
 constexpr size_t kMaxWindowBytes = 64U << 20;
-constexpr size_t kMinFrameBytes = 32U << 10;
-/// With less in flight, a round trip says more about scheduling than about the rate.
-constexpr size_t kMinSampleBytes = 24U << 10;
+constexpr size_t kMinFrameBytes = 2 * kMaxChannelMessageBytes;
 constexpr Duration kMinSampleDuration = 50us;
 constexpr double kSampleRetention = 0.8;
 /// A path without samples for this long is assumed to be twice as fast, so it is soon probed with a frame.
@@ -33,7 +34,8 @@ size_t PathEstimator::record_sent(TimePoint now, size_t bytes) {
 
 void PathEstimator::record_delivery(TimePoint now, size_t flight_bytes, Duration round_trip) {
   base_round_trip_ = std::min(round_trip, base_round_trip_.value_or(round_trip));
-  if (flight_bytes >= kMinSampleBytes) {
+  // With less in flight, a round trip says more about scheduling than about the rate.
+  if (flight_bytes >= get_min_frame_bytes() / 4 * 3) {
     sampled_bytes_ = sampled_bytes_ * kSampleRetention + static_cast<double>(flight_bytes);
     sampled_seconds_ =
         sampled_seconds_ * kSampleRetention + to_seconds(std::max(round_trip - *base_round_trip_, kMinSampleDuration));
@@ -65,12 +67,16 @@ void PathEstimator::tick(TimePoint now) {
 /// A peer that is scheduled late acknowledges much at once, and a port that is the bottleneck does not. So the burst
 /// term widens the window only where that helps.
 size_t PathEstimator::get_window_bytes() const {
-  return std::clamp(static_cast<size_t>(get_rate() * kTargetQueueSeconds) + 2 * burst_bytes_, kMinWindowBytes,
+  return std::clamp(static_cast<size_t>(get_rate() * kTargetQueueSeconds) + 2 * burst_bytes_, 2 * get_min_frame_bytes(),
                     kMaxWindowBytes);
 }
 
 size_t PathEstimator::get_frame_bytes() const {
-  return std::clamp(get_window_bytes() / 4, kMinFrameBytes, kMaxDataFrameBytes);
+  return std::clamp(get_window_bytes() / 4, get_min_frame_bytes(), kMaxDataFrameBytes);
+}
+
+size_t PathEstimator::get_min_frame_bytes() const {
+  return std::clamp(static_cast<size_t>(get_rate() * kSmallFrameSeconds), kMinFrameBytes, kSmallFrameBytes);
 }
 
 double PathEstimator::predict_finish_seconds(TimePoint now, size_t bytes) const {

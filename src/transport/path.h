@@ -35,6 +35,8 @@ class PathEstimator {
   double predict_finish_seconds(TimePoint now, size_t bytes) const;
 
  private:
+  size_t get_min_frame_bytes() const;
+
   size_t flight_bytes_ = 0;
   /// Decaying sums of the samples. They start as one sample of 1 Gb/s.
   double sampled_bytes_ = 125e3;
@@ -53,6 +55,7 @@ struct Path {
 
   bool is_established() const { return state == State::kHealthy || state == State::kStalled; }
   bool is_healthy() const { return state == State::kHealthy; }
+  bool has_stalled_frames() const { return state == State::kStalled && estimator.get_flight_bytes() > 0; }
   bool can_take_data() const { return is_healthy() && !connection->is_blocked() && !estimator.is_window_full(); }
   bool is_awaiting_answer() const {
     return state == State::kConnecting || estimator.get_flight_bytes() > 0 || ping_time.has_value();

@@ -80,7 +80,7 @@ class PeerLink final : private ConnectionHandler {
   void receive_ping_flags(Path& path, uint8_t flags);
   void tick_paths(Duration elapsed);
   void tick_path(Path& path, Duration elapsed);
-  void withdraw_stalled_frames();
+  void withdraw_stalled_frames(Duration min_wait_duration);
   void review_path_balance();
   void check_liveness(Duration elapsed);
   void record_data_bytes(size_t bytes);

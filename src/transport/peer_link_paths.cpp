@@ -8,7 +8,11 @@ namespace eagerpipe::transport {
 namespace {
 
 /// A path is stalled when an answer is this much later than its round trip. It includes the acknowledgment delay.
-constexpr Duration kStallTimeout = 120ms;
+constexpr Duration kStallTimeout = 2 * kTickInterval - 5ms;
+/// A ping that is answered this soon after its round trip shows that the peer is running.
+constexpr Duration kPromptAnswerDelay = 20ms;
+/// After this long, any answering path takes the frames of a stalled one.
+constexpr Duration kMaxStallDuration = 400ms;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kBalancePeriod = 500ms;
 
@@ -97,7 +101,6 @@ void PeerLink::establish_path(Path& path) {
   path.state = Path::State::kHealthy;
   path.wait_duration = {};
   ping(path);  // Measures the base round trip.
-  withdraw_stalled_frames();
 }
 
 void PeerLink::close_path(Path& path) {
@@ -142,27 +145,24 @@ void PeerLink::receive_ping_flags(Path& path, uint8_t flags) {
     flush_task_.schedule();
   }
   if ((flags & kPong) != 0 && path.ping_time) {
-    path.estimator.record_ping(context_.loop.get_time() - *path.ping_time, path.was_empty_at_ping);
-    path.ping_time.reset();
+    const Duration round_trip = context_.loop.get_time() - *std::exchange(path.ping_time, std::nullopt);
+    path.estimator.record_ping(round_trip, path.was_empty_at_ping);
     path.has_progress = true;
     if (std::exchange(path.state, Path::State::kHealthy) == Path::State::kStalled) {
       status_path_index_ = &path - paths_.data();
-      withdraw_stalled_frames();
     }
+    // Nothing is resent to a peer that was merely paused.
+    const bool is_prompt = round_trip < 2 * path.estimator.get_base_round_trip() + kPromptAnswerDelay;
+    withdraw_stalled_frames(is_prompt ? Duration::zero() : kMaxStallDuration + round_trip);
   }
   if ((flags & kRequestCrossPaths) != 0 && opener_) {
     opener_->request_cross_paths(context_.loop.get_time());
   }
 }
 
-/// Frames move only when another path answers, so nothing is resent to a peer that is merely paused.
-void PeerLink::withdraw_stalled_frames() {
-  const auto is_answering = [](const Path& path) { return path.is_healthy() && path.wait_duration == 0s; };
-  if (std::ranges::none_of(paths_, is_answering)) {
-    return;
-  }
+void PeerLink::withdraw_stalled_frames(Duration min_wait_duration) {
   for (Path& path : paths_) {
-    if (path.state == Path::State::kStalled && path.estimator.get_flight_bytes() > 0) {
+    if (path.has_stalled_frames() && path.wait_duration >= min_wait_duration) {
       path.estimator.record_delivery(context_.loop.get_time(), path.estimator.get_flight_bytes(), path.wait_duration);
       sender_.withdraw_frames(path);
       flush_task_.schedule();
@@ -180,18 +180,20 @@ void PeerLink::tick_path(Path& path, Duration elapsed) {
     }
   } else if (path.wait_duration >= kStallTimeout + 2 * path.estimator.get_base_round_trip()) {
     path.state = Path::State::kStalled;
-    // The others may have failed too, or have the acknowledgments that this one has lost.
-    for (Path& other : paths_) {
-      ping(other);
-    }
+    ping(path);
   }
 }
 
 void PeerLink::tick_paths(Duration elapsed) {
-  withdraw_stalled_frames();
   for (Path& path : paths_) {
     if (path.connection) {
       tick_path(path, elapsed);
+    }
+  }
+  // An answer on another path brings the missing acknowledgments, or shows that this path can take the frames.
+  if (std::ranges::any_of(paths_, &Path::has_stalled_frames)) {
+    for (Path& path : paths_) {
+      ping(path);
     }
   }
   review_path_balance();
@@ -234,7 +236,7 @@ void PeerLink::check_liveness(Duration elapsed) {
   // A peer that talks but never answers must not hold frames for ever.
   const bool is_unanswered = std::ranges::none_of(
       paths_, [&](const Path& path) { return path.connection && path.wait_duration <= 4 * timeout; });
-  if (silence_duration_ + kTickInterval > timeout || is_unanswered) {
+  if (silence_duration_ + 2 * kTickInterval > timeout || is_unanswered) {
     return abort({.message = fmt::format("{} did not answer for {} ms", peer_name_, timeout / 1ms)});
   }
   // Only the connecting side can open another path, so it must notice a dead one before the other side gives up.

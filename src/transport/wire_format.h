@@ -134,7 +134,8 @@ struct RecordHeader {
   uint32_t channel_id = 0;
   RecordKind kind = RecordKind::kItem;
   MessageType type = 0;
-  uint16_t padding = 0;
+  /// On an item, 1 if its channel has less than a quarter of its window left.
+  uint16_t is_window_low = 0;
 };
 
 /// The body of kStreamCredit.
