@@ -20,6 +20,12 @@ void ChunkCutter::append(ByteView bytes) {
   commit(bytes.size());
 }
 
+void ChunkCutter::release_memory() {
+  get_space(0);
+  buffer_.resize(end_);
+  buffer_.shrink_to_fit();
+}
+
 bool ChunkCutter::scan_records() {
   while (!is_damaged_ && end_ - boundary_ >= CaptureFramer::kPrefixBytes) {
     const uint8_t* const prefix = &buffer_[boundary_];

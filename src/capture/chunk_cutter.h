@@ -44,6 +44,9 @@ class ChunkCutter {
   /// For a flush timer: returns the next full chunk or else the whole records so far, if there are any.
   std::optional<Chunk> flush();
 
+  /// Frees the memory of the chunks that were returned.
+  void release_memory();
+
   /// Bytes that were added and not yet returned in a chunk.
   size_t get_buffered_bytes() const { return end_ - start_; }
 

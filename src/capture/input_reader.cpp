@@ -100,6 +100,9 @@ InputReader::InputReader(const std::string& path)
   }
 }
 
+InputReader::InputReader(std::string name, int descriptor)
+    : path_(std::move(name)), descriptor_(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0)) {}
+
 InputReader::~InputReader() {
   ::close(descriptor_);
 }

@@ -12,6 +12,8 @@ class InputReader {
  public:
   /// `path` "-" is stdin. Throws Error (kBadInput) if it cannot be opened. Reads nothing yet.
   explicit InputReader(const std::string& path);
+  /// Reads a duplicate of `descriptor`. Messages call it `name`.
+  InputReader(std::string name, int descriptor);
   ~InputReader();
 
   /// Waits for at least one byte, and returns the number stored; 0 at the end of the input. Throws Error (kBadInput) if

@@ -5,6 +5,8 @@ target_link_libraries(eagerpipe PRIVATE
   CLI11::CLI11
   eagerpipe_base
   eagerpipe_sandbox
+  eagerpipe_export
+  eagerpipe_tap
   eagerpipe_traffic
   eagerpipe_capture
   eagerpipe_pipeline

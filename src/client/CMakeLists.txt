@@ -1,1 +1,1 @@
-eagerpipe_add_library(client eagerpipe_routing eagerpipe_transport)
+eagerpipe_add_library(client eagerpipe_access eagerpipe_routing eagerpipe_runtime eagerpipe_transport)

@@ -79,7 +79,7 @@ TapStream::TapStream(TapClient& client, std::string tenant, std::string name, Ta
     : client_(client),
       handler_(handler),
       position_(client.streams_.insert(client.streams_.end(), this)),
-      request_{.tenant = std::move(tenant), .name = std::move(name), .tap_id = client.loop_.generate_random()},
+      request_{.tenant = std::move(tenant), .name = std::move(name), .tap_id = client.loop_.generate_random() | 1},
       reconnect_delay_(client.settings_.initial_reconnect_delay),
       timer_(client.loop_, [this] { on_timer(); }),
       pacing_timer_(client.loop_, [this] { send_chunks(); }),

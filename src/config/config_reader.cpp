@@ -145,18 +145,26 @@ void ConfigReader::visit(std::string_view key, Address& address) {
   }
 }
 
-Address ConfigReader::parse_address(std::string_view key, std::string_view text) const {
+std::optional<Address> parse_host_and_port(std::string_view text) {
   const size_t colon = text.rfind(':');
   uint32_t tcp_port = 0;
   if (colon == std::string_view::npos || colon == 0 ||
       !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &tcp_port) || tcp_port == 0 || tcp_port > UINT16_MAX) {
-    reject(key, "HOST:PORT, with a port from 1 to 65535");
+    return std::nullopt;
   }
   std::string_view host = text.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) {
     host = host.substr(1, host.size() - 2);
   }
-  return {std::string(host), static_cast<uint16_t>(tcp_port)};
+  return Address{std::string(host), static_cast<uint16_t>(tcp_port)};
+}
+
+Address ConfigReader::parse_address(std::string_view key, std::string_view text) const {
+  const std::optional<Address> address = parse_host_and_port(text);
+  if (!address) {
+    reject(key, "HOST:PORT, with a port from 1 to 65535");
+  }
+  return *address;
 }
 
 const toml::node* ConfigReader::take(std::string_view key) {

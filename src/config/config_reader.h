@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -64,6 +65,8 @@ toml::table parse_toml_file(const std::filesystem::path& path);
 /// Applies "KEY=VALUE", where KEY is dotted. A VALUE that is not TOML is a string. Throws Error (kBadConfiguration).
 void apply_assignment(toml::table& document, std::string_view assignment);
 
+/// The inverse of format_address; nothing if `text` is not HOST:PORT with a port from 1 to 65535.
+std::optional<Address> parse_host_and_port(std::string_view text);
 std::string format_toml(const toml::node& node);
 toml::array to_toml_array(const std::vector<Address>& addresses);
 

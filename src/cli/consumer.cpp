@@ -1,0 +1,53 @@
+#include <fmt/core.h>
+
+#include "access/admin_client.h"
+#include "cli/commands.h"
+#include "cli/tenant_options.h"
+
+namespace eagerpipe {
+namespace {
+
+struct ConsumerCommandOptions {
+  std::string cluster;
+  std::string name;
+  TenantOptions tenant;
+};
+
+void list_consumers(const ConsumerCommandOptions& options) {
+  const std::vector<ConsumerInfo> consumers = AdminClient(load_client_config(options.cluster)).list_consumers();
+  fmt::print("{:<24} {}\n", "NAME", "TENANT");
+  for (const ConsumerInfo& consumer : consumers) {
+    fmt::print("{:<24} {}\n", consumer.name, consumer.tenant.empty() ? "(all)" : consumer.tenant);
+  }
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  const auto options = std::make_shared<ConsumerCommandOptions>();
+  CLI::App* const command = app.add_subcommand("consumer", "Manage the consumers, for which the sink keeps results");
+  command->require_subcommand(1);
+  command->footer("Example:\n  eagerpipe consumer create --cluster DIR archive");
+  const auto add_verb = [&](const char* verb, const char* description) {
+    CLI::App* const subcommand = command->add_subcommand(verb, description);
+    subcommand->add_option("--cluster", options->cluster, "A cluster directory or a client configuration file")
+        ->required();
+    return subcommand;
+  };
+
+  CLI::App* const create =
+      add_verb("create", "Keep results, from the oldest retained one on, until NAME has read them");
+  create->add_option("NAME", options->name, "Letters, digits, _ and -")->required();
+  options->tenant.add_to(*create);
+  create->callback([options] {
+    const ClientConfig config = load_client_config(options->cluster);
+    AdminClient(config).create_consumer(options->name, options->tenant.get_tenant(config));
+  });
+
+  add_verb("list", "Print the consumers")->callback([options] { list_consumers(*options); });
+
+  CLI::App* const remove = add_verb("delete", "Stop keeping results for NAME");
+  remove->add_option("NAME", options->name, "The consumer")->required();
+  remove->callback([options] { AdminClient(load_client_config(options->cluster)).delete_consumer(options->name); });
+});
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,97 @@
+#include <cerrno>
+#include <cstdio>
+#include <optional>
+#include <system_error>
+
+#include "cli/commands.h"
+#include "cli/tenant_options.h"
+#include "client/result_reader.h"
+#include "export/event_filter.h"
+#include "export/event_lines.h"
+
+namespace eagerpipe {
+namespace {
+
+struct ResultsOptions {
+  std::string cluster;
+  std::string stream_name;
+  TenantOptions tenant;
+  EventFilterOptions filter;
+  bool is_followed = false;
+  uint64_t awaited_stream_count = 0;
+  double timeout_s = 60;
+};
+
+void require_written(bool is_written) {
+  if (!is_written) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to stdout");
+  }
+}
+
+void print_text(std::string_view text) {
+  require_written(std::fwrite(text.data(), 1, text.size(), stdout) == text.size());
+}
+
+void print_lines(ByteView lines, const EventFilter& filter) {
+  if (filter.matches_all()) {
+    print_text(to_text(lines));
+    return;
+  }
+  for_each_line(lines, [&](std::string_view line) {
+    if (filter.matches(line)) {
+      print_text(line);
+      print_text("\n");
+    }
+  });
+}
+
+void run_results(const ResultsOptions& options) {
+  const EventFilter filter(options.filter);
+  const ClientConfig config = load_client_config(options.cluster);
+  const std::string tenant = options.tenant.get_tenant(config);
+  const Duration timeout = from_seconds(options.timeout_s);
+  const bool is_endless = options.is_followed && options.awaited_stream_count == 0;
+  ClusterConnection connection(config, get_reader_kind(config, tenant), timeout);
+  connection.wait_for_map();
+  uint64_t ended_stream_count = 0;
+  ResultReader reader(connection, {.subscription = {.tenant = tenant, .stream_name = options.stream_name}},
+                      is_endless ? 0s : timeout, [&](const ResultHeader& header, ByteView lines) {
+                        print_lines(lines, filter);
+                        ended_stream_count += header.is_last ? 1 : 0;
+                      });
+  reader.run_until([&] {
+    require_written(std::fflush(stdout) == 0);
+    if (is_endless || !reader.is_caught_up()) {
+      return false;
+    }
+    reader.check_no_partition_lost();
+    return ended_stream_count >= options.awaited_stream_count;
+  });
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  const auto options = std::make_shared<ResultsOptions>();
+  CLI::App* const command = app.add_subcommand("results", "Print a cluster's retained results as JSON Lines");
+  command->footer(
+      "Examples:\n"
+      "  eagerpipe results --cluster DIR --stream monday.pcap --wait-streams 1\n"
+      "  eagerpipe results --cluster DIR --follow --event-type alert --host 10.0.0.7");
+  command->add_option("--cluster", options->cluster, "A cluster directory or a client configuration file")->required();
+  command->add_option("--stream", options->stream_name, "Only the streams of this name");
+  options->tenant.add_to(*command);
+  command->add_flag("--follow", options->is_followed, "Keep printing new results");
+  command->add_option("--wait-streams", options->awaited_stream_count, "Follow until this many streams have ended")
+      ->check(CLI::NonNegativeNumber);
+  command->add_option("--event-type", options->filter.event_types, "Only events of these types")->delimiter(',');
+  command->add_option("--host", options->filter.hosts, "Only events from or to these IP addresses")->delimiter(',');
+  command->add_option("--since", options->filter.since, "Only events from this packet time on (ISO 8601, UTC)");
+  command->add_option("--until", options->filter.until, "Only events before this packet time");
+  command
+      ->add_option("--timeout-s", options->timeout_s, "Give up on unavailable partitions after this long; 0 never does")
+      ->check(CLI::Range(0.0, 1e9))
+      ->capture_default_str();
+  command->callback([options] { run_results(*options); });
+});
+
+}  // namespace
+}  // namespace eagerpipe

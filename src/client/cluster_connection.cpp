@@ -1,0 +1,66 @@
+#include "client/cluster_connection.h"
+
+#include <algorithm>
+
+#include "runtime/tls_network.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kPoolBytes = 128U << 20;
+/// A cluster that has never answered is probably not running.
+constexpr Duration kFirstContactTimeout = 10s;
+
+}  // namespace
+
+ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind kind, Duration timeout)
+    : tcp_network_(loop_),
+      tls_network_(config.ca_file.empty()
+                       ? nullptr
+                       : std::make_unique<TlsNetwork>(loop_, tcp_network_, TlsFiles{.authority = config.ca_file})),
+      pool_(kPoolBytes, false),
+      transport_(loop_, tls_network_ ? *tls_network_ : tcp_network_, pool_, {}, config.get_credential(kind)),
+      map_client_(loop_, transport_, map_, config.seeds,
+                  [this](const LinkError& error) {
+                    last_error_ = error.message;
+                    if (error.is_refused) {
+                      fail(ExitCode::kAccessDenied, error.message);
+                    }
+                  }),
+      map_timeout_(loop_, [this] {
+        if (const std::string description = describe_missing_map(); !description.empty()) {
+          fail(ExitCode::kUnreachable, description);
+        }
+      }) {
+  if (timeout > 0s) {
+    map_timeout_.start_after(std::min(timeout, kFirstContactTimeout));
+  }
+}
+
+void ClusterConnection::run() {
+  loop_.run();
+  if (failure_) {
+    std::rethrow_exception(failure_);
+  }
+}
+
+const ClusterMap& ClusterConnection::wait_for_map() {
+  const MapView::Subscription subscription(map_, [this] { stop(); });
+  while (map_.get().version == 0) {
+    run();
+  }
+  return map_.get();
+}
+
+void ClusterConnection::fail(std::exception_ptr failure) {
+  if (!failure_) {
+    failure_ = std::move(failure);
+  }
+  stop();
+}
+
+std::string ClusterConnection::describe_missing_map() const {
+  return map_.get().version == 0 ? "the cluster is unreachable: " + last_error_ : "";
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <exception>
+#include <memory>
+#include <string>
+
+#include "access/client_config.h"
+#include "base/error.h"
+#include "routing/map_client.h"
+#include "runtime/epoll_loop.h"
+#include "runtime/tcp_network.h"
+
+namespace eagerpipe {
+
+/// What a TapClient or ConsumerClient needs in a real process: an event loop, a transport and the cluster map.
+class ClusterConnection {
+ public:
+  /// The run fails with kAccessDenied if a node refuses the credential of `kind`, and with kUnreachable if no node has
+  /// sent the map after `timeout` or 10 s, whichever is less. A `timeout` of 0 waits without limit.
+  ClusterConnection(const ClientConfig& config, CredentialKind kind, Duration timeout);
+
+  /// Runs the loop until stop or fail is called, and throws the first failure.
+  void run();
+  /// Runs the loop until the map is known.
+  const ClusterMap& wait_for_map();
+  void stop() { loop_.stop(); }
+  void fail(std::exception_ptr failure);
+  void fail(ExitCode exit_code, const std::string& message) {
+    fail(std::make_exception_ptr(Error(exit_code, message)));
+  }
+
+  EpollLoop& get_loop() { return loop_; }
+  BufferPool& get_pool() { return pool_; }
+  Transport& get_transport() { return transport_; }
+  MapView& get_map() { return map_; }
+  /// Why the map is not known; empty once it is.
+  std::string describe_missing_map() const;
+
+ private:
+  EpollLoop loop_;
+  TcpNetwork tcp_network_;
+  /// Null without TLS.
+  std::unique_ptr<Network> tls_network_;
+  BufferPool pool_;
+  Transport transport_;
+  MapView map_;
+  std::string last_error_ = "no node has answered";
+  std::exception_ptr failure_;
+  MapClient map_client_;
+  Timer map_timeout_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/time/time.h>
+
+namespace eagerpipe {
+
+/// Selects result lines. An empty value selects all.
+struct EventFilterOptions {
+  std::vector<std::string> event_types;
+  /// IP addresses, of which one must be `src_ip` or `dest_ip`.
+  std::vector<std::string> hosts;
+  /// Packet time from `since` and before `until`: a date or time in ISO 8601, in UTC unless it has an offset.
+  std::string since;
+  std::string until;
+};
+
+class EventFilter {
+ public:
+  /// Throws Error (kUsage) if an address or a time is malformed.
+  explicit EventFilter(const EventFilterOptions& options);
+
+  bool matches_all() const { return event_types_.empty() && hosts_.empty() && !has_time_range(); }
+  bool matches(std::string_view line) const;
+
+ private:
+  bool has_time_range() const { return since_ != absl::InfinitePast() || until_ != absl::InfiniteFuture(); }
+  bool has_host(std::string_view line, std::string_view field_prefix) const;
+
+  std::vector<std::string> event_types_;
+  /// Addresses in binary, of 4 or 16 bytes.
+  std::vector<std::string> hosts_;
+  absl::Time since_;
+  absl::Time until_;
+};
+
+}  // namespace eagerpipe

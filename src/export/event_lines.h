@@ -1,0 +1,41 @@
+// Reads result lines without parsing their JSON, which would be ten times slower than receiving them.
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+#include <string_view>
+
+#include "eagerpipe/bytes.h"
+
+namespace eagerpipe {
+
+/// Calls `handle_line` with each line of `lines`, without its newline.
+template <class Function>
+void for_each_line(ByteView lines, const Function& handle_line) {
+  for (std::string_view rest = to_text(lines); !rest.empty();) {
+    const size_t size = std::min(rest.find('\n'), rest.size());
+    handle_line(rest.substr(0, size));
+    rest.remove_prefix(std::min(size + 1, rest.size()));
+  }
+}
+
+/// Returns the first string value that follows `prefix`, such as `"event_type":"`; empty if there is none. The value
+/// has no escapes. Text from the wire cannot match `prefix`, because its quotes are escaped.
+inline std::string_view find_string_field(std::string_view line, std::string_view prefix) {
+  const void* const match = ::memmem(line.data(), line.size(), prefix.data(), prefix.size());
+  if (match == nullptr) {
+    return {};
+  }
+  line.remove_prefix(static_cast<const char*>(match) - line.data() + prefix.size());
+  return line.substr(0, line.find('"'));
+}
+
+inline std::string_view find_event_type(std::string_view line) {
+  return find_string_field(line, R"("event_type":")");
+}
+
+inline std::string_view find_timestamp(std::string_view line) {
+  return find_string_field(line, R"("timestamp":")");
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+
+#include "stages/reassembly/capture_parser.h"
+
+namespace eagerpipe {
+
+/// Follows the chunks of one capture file, as a ChunkCutter cuts them, to learn what the tap must know about it.
+class CaptureScanner {
+ public:
+  /// Returns the length of the whole, valid records at the start of `chunk`; 0 for every chunk after damage.
+  size_t scan(ByteView chunk);
+
+  /// After the last chunk: why the input is not an intact capture; empty if it is.
+  std::string describe_damage() const;
+  /// After the last chunk: the only damage is that the input ends inside a record.
+  bool is_truncated() const;
+
+  /// The current file header or section header, and its interface descriptions.
+  const Bytes& get_preamble() const { return preamble_; }
+  /// Of the latest packet; 0 before the first.
+  int64_t get_time_ns() const { return time_ns_; }
+
+ private:
+  bool scan_record(CaptureFramer::Record record, const uint8_t* bytes);
+
+  CaptureParser parser_;
+  Bytes preamble_;
+  int64_t time_ns_ = 0;
+  uint64_t valid_bytes_ = 0;
+  /// The first bytes after the valid records, up to CaptureFramer::kPrefixBytes.
+  Bytes damaged_prefix_;
+  bool is_block_corrupt_ = false;
+};
+
+}  // namespace eagerpipe
