@@ -83,7 +83,8 @@ struct FlowStartRecord {
   int64_t time_ns = 0;
   /// Names the flow until its FlowEndRecord, and is then reused. Indexes are dense from 0, so they can index an array.
   uint32_t flow_index = 0;
-  uint32_t reserved = 0;
+  /// Of the first TCP packet; 0 for other protocols.
+  uint32_t first_sequence_number = 0;
   FlowIdentity identity;
 };
 

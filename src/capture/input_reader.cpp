@@ -85,6 +85,11 @@ class ZstdDecompressor final : public InputReader::Decompressor {
   std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
 };
 
+mode_t get_file_mode(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 ? status.st_mode : 0;
+}
+
 [[noreturn]] void throw_input_error(const std::string& path, const std::string& cause) {
   throw Error(ExitCode::kBadInput, fmt::format("cannot read {}: {}", path == "-" ? "stdin" : path, cause));
 }
@@ -97,6 +102,10 @@ InputReader::InputReader(const std::string& path)
                               : ::open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
   if (descriptor_ < 0) {
     throw_input_error(path_, std::generic_category().message(errno));
+  }
+  if (S_ISDIR(get_file_mode(descriptor_))) {
+    ::close(descriptor_);
+    throw_input_error(path_, std::generic_category().message(EISDIR));
   }
 }
 
@@ -129,8 +138,7 @@ bool InputReader::wait_until_readable(int timeout_ms) const {
 }
 
 bool InputReader::is_regular_file() const {
-  struct stat status {};
-  return ::fstat(descriptor_, &status) == 0 && S_ISREG(status.st_mode);
+  return S_ISREG(get_file_mode(descriptor_));
 }
 
 size_t InputReader::read_raw(MutableByteView destination) {

@@ -7,6 +7,7 @@
 
 #include "eagerpipe/analysis_records.h"
 #include "stages/decode/client_hello.h"
+#include "stages/decode/mirror_filter.h"
 #include "stages/decode/quic_initial.h"
 #include "stages/events/json_writer.h"
 
@@ -39,6 +40,8 @@ struct FlowDescription {
   };
 
   FlowIdentity identity;
+  uint32_t first_sequence_number = 0;
+  uint32_t reserved = 0;
   uint32_t event_count = 0;
   AppProtocol app_protocol = AppProtocol::kUnknown;
   Phase phase = Phase::kNoFlow;
@@ -52,6 +55,7 @@ struct AnalyzerContext {
   DecodeScratch& scratch;
   StageOutput& output;
   FlowDescription& flow;
+  MirrorFilter& mirror_filter;
   int64_t time_ns = 0;
 
   /// Returns the scratch field list, empty.
@@ -63,7 +67,10 @@ struct AnalyzerContext {
   void emit_event(EventType type, ByteView fields, int64_t event_time_ns) {
     const EventRecord record{
         .time_ns = event_time_ns, .event_type = type, .app_protocol = flow.app_protocol, .identity = flow.identity};
-    write_record(output, record, fields);
+    if (flow.identity.protocol != kTcp ||
+        !mirror_filter.is_copy(record, fields, flow.first_sequence_number, flow.event_count)) {
+      write_record(output, record, fields);
+    }
     ++flow.event_count;
   }
 

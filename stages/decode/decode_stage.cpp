@@ -23,7 +23,8 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
  public:
   DecodeProcessor(const DecodeSettings& settings, DecodeScratch& scratch, ByteView snapshot)
       : settings_(settings), scratch_(scratch) {
-    read_snapshot(snapshot, kSnapshotVersion, [this](ByteReader& reader) { reader(last_payload_ns_, flows_); });
+    read_snapshot(snapshot, kSnapshotVersion,
+                  [this](ByteReader& reader) { reader(last_payload_ns_, mirror_filter_, flows_); });
     for (const FlowDecoder& flow : flows_) {
       flow_count_ += flow.has_flow() ? 1 : 0;
       buffered_bytes_ += flow.get_buffered_bytes();
@@ -57,7 +58,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   }
 
   void write_snapshot(Bytes& snapshot) const override {
-    ByteWriter{snapshot}(kSnapshotVersion, last_payload_ns_, flows_);
+    ByteWriter{snapshot}(kSnapshotVersion, last_payload_ns_, mirror_filter_, flows_);
   }
 
   size_t get_state_bytes() const override {
@@ -70,7 +71,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
       throw std::runtime_error("a flow starts with the invalid flow_index " + std::to_string(start.flow_index));
     }
     flows_.resize(std::max<size_t>(flows_.size(), start.flow_index + 1));
-    flows_[start.flow_index] = FlowDecoder(start.identity);
+    flows_[start.flow_index] = FlowDecoder(start);
     ++flow_count_;
   }
 
@@ -82,7 +83,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   template <class Operation>
   void update_flow(uint32_t flow_index, int64_t time_ns, StageOutput& output, Operation&& operation) {
     if (FlowDecoder* const flow = find_flow(flow_index)) {
-      AnalyzerContext context{scratch_, output, flow->get_description(), time_ns};
+      AnalyzerContext context{scratch_, output, flow->get_description(), mirror_filter_, time_ns};
       buffered_bytes_ -= flow->get_buffered_bytes();
       operation(*flow, context);
       buffered_bytes_ += flow->get_buffered_bytes();
@@ -145,6 +146,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   DecodeScratch& scratch_;
   /// Indexed by flow_index.
   std::vector<FlowDecoder> flows_;
+  MirrorFilter mirror_filter_;
   size_t flow_count_ = 0;
   size_t buffered_bytes_ = 0;
   /// The time of events that a GapRecord causes, since it has none.

@@ -17,7 +17,10 @@ namespace eagerpipe {
 class FlowDecoder {
  public:
   FlowDecoder() = default;
-  explicit FlowDecoder(const FlowIdentity& identity) : description_{.identity = identity, .phase = Phase::kDetecting} {}
+  explicit FlowDecoder(const FlowStartRecord& start)
+      : description_{.identity = start.identity,
+                     .first_sequence_number = start.first_sequence_number,
+                     .phase = Phase::kDetecting} {}
 
   bool has_flow() const { return description_.phase != Phase::kNoFlow; }
   FlowDescription& get_description() { return description_; }

@@ -114,8 +114,7 @@ void FlowTracker::start_flow(Flow& flow, uint8_t source_index, const DecodedPack
   flow.icmp_code = static_cast<uint8_t>(packet.destination_port);
   flow.counters.start_ns = flow.counters.end_ns = time_ns;
   flow.counters.first_offset = UINT64_MAX;
-  context_.emit(
-      FlowStartRecord{.time_ns = time_ns, .flow_index = flow.index, .identity = flow.get_identity(first_flow_id_)});
+  context_.emit(FlowStartRecord{time_ns, flow.index, packet.sequence_number, flow.get_identity(first_flow_id_)});
 }
 
 void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payload) {

@@ -1,0 +1,1 @@
+eagerpipe_add_test(pipeline eagerpipe_capture eagerpipe_pipeline eagerpipe_traffic)

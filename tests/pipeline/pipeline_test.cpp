@@ -1,0 +1,151 @@
+// The four stages together.
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "capture/chunk_cutter.h"
+#include "eagerpipe/stage_testing.h"
+#include "pipeline/local_pipeline.h"
+#include "pipeline/stage_registry.h"
+#include "tests/reassembly/capture_builder.h"
+#include "traffic/traffic_generator.h"
+
+namespace eagerpipe::testing {
+namespace {
+
+using Events = std::vector<nlohmann::json>;
+
+/// About seven minutes of packet time, so that every timeout occurs.
+std::string generate_capture(uint64_t seed) {
+  constexpr uint32_t kChunkBytes = 100'000;
+  constexpr size_t kChunkCount = 20;
+  TrafficGenerator generator(seed, 4e5);
+  Bytes capture(kChunkCount * kChunkBytes);
+  for (size_t index = 0; index < kChunkCount; ++index) {
+    generator.start_chunk(kChunkBytes, 10);
+    generator.generate(MutableByteView(capture).subspan(index * kChunkBytes, kChunkBytes));
+  }
+  return std::string(to_text(capture));
+}
+
+std::vector<TestChunk> cut_capture(const std::string& capture, uint32_t chunk_bytes) {
+  ChunkCutter cutter(chunk_bytes);
+  cutter.append(to_bytes(capture));
+  cutter.finish();
+  std::vector<TestChunk> chunks;
+  while (const auto chunk = cutter.take_chunk()) {
+    chunks.push_back({{.sequence = chunks.size(),
+                       .offset = chunk->offset,
+                       .byte_count = static_cast<uint32_t>(chunk->bytes.size()),
+                       .is_last = chunk->is_last},
+                      std::string(to_text(chunk->bytes))});
+  }
+  return chunks;
+}
+
+std::vector<TestChunk> run_pipeline(std::vector<TestChunk> chunks, const PipelineSpec& spec = make_default_pipeline()) {
+  LocalPipeline pipeline(spec);
+  auto stream = pipeline.open_stream(DriverOptions().stream);
+  for (TestChunk& chunk : chunks) {
+    std::string result;
+    pipeline.process_chunk(stream, chunk.info, to_bytes(chunk.bytes), [&](ByteView part) { result += to_text(part); });
+    chunk.bytes = result;
+  }
+  return chunks;
+}
+
+/// Returns the events without what depends on chunk cuts.
+Events parse_events(const std::vector<TestChunk>& results) {
+  Events events;
+  for (const TestChunk& result : results) {
+    std::istringstream lines(result.bytes);
+    for (std::string line; std::getline(lines, line);) {
+      if (auto event = nlohmann::json::parse(line); event.at("event_type") != "chunk") {
+        event.erase("sequence");
+        event.erase("event_index");
+        events.push_back(std::move(event));
+      }
+    }
+  }
+  return events;
+}
+
+auto count_events(const Events& events, std::string_view event_type) {
+  return std::ranges::count_if(events,
+                               [&](const nlohmann::json& event) { return event.at("event_type") == event_type; });
+}
+
+class PipelineProperty : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  /// With an odd seed, many packets have a random byte among their first 200.
+  static std::string make_capture() {
+    std::string capture = generate_capture(GetParam());
+    std::mt19937_64 random(GetParam());
+    for (size_t offset = 24; GetParam() % 2 == 1 && offset < capture.size();) {
+      const auto size = load_native<uint32_t>(&to_bytes(capture)[offset + 8]);
+      if (random() % 2000 < size) {
+        capture[offset + 16 + random() % std::min(size, 200U)] = static_cast<char>(random());
+      }
+      offset += 16 + size;
+    }
+    return capture;
+  }
+};
+
+TEST_P(PipelineProperty, EveryStageIgnoresFrameBoundariesAndSurvivesSnapshotAtAnyChunk) {
+  std::vector<TestChunk> chunks = cut_capture(make_capture(), 5000);
+  const std::vector<TestChunk> expected = run_pipeline(chunks);
+  for (const StageSpec& spec : make_default_pipeline().stages) {
+    SCOPED_TRACE(spec.type);
+    ASSERT_NO_THROW(chunks = check_stage(*create_stage(spec), chunks, GetParam()));
+  }
+  EXPECT_TRUE(chunks == expected);
+  for (const char* event_type : {"flow", "dns", "http", "tls", "quic"}) {
+    EXPECT_GT(count_events(parse_events(expected), event_type), 0) << event_type;
+  }
+}
+
+TEST_P(PipelineProperty, EventsDoNotDependOnChunkCuts) {
+  const std::string capture = make_capture();
+  const Events expected = parse_events(run_pipeline(cut_capture(capture, kDefaultChunkBytes)));
+  EXPECT_TRUE(parse_events(run_pipeline(cut_capture(capture, 1))) == expected);
+  EXPECT_TRUE(parse_events(run_pipeline(make_chunks(capture, 7777))) == expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PipelineProperty, ::testing::Range<uint64_t>(0, 4));
+
+TEST(Pipeline, PayloadFilterChangesNoEvent) {
+  PipelineSpec unfiltered = make_default_pipeline();
+  unfiltered.stages[0].settings_json = R"({"forward_payload": "all"})";
+  const auto chunks = cut_capture(generate_capture(10), kDefaultChunkBytes);
+  EXPECT_TRUE(run_pipeline(chunks) == run_pipeline(chunks, unfiltered));
+}
+
+TEST(Pipeline, ReportsRequestOfMirroredConnectionOnce) {
+  struct Copy {
+    uint16_t vlan_id;
+    uint32_t sequence_number;
+    std::string path;
+    int delay_s;
+    int expected_request_count;
+  };
+  for (const Copy& copy :
+       {Copy{2, 100, "/a", 0, 1}, {2, 999, "/a", 0, 2}, {2, 100, "/b", 0, 2}, {2, 100, "/a", 2, 2}}) {
+    PcapBuilder pcap;
+    for (const Copy& connection : {Copy{1, 100, "/a", 0}, copy}) {
+      const std::string request = "GET " + connection.path + " HTTP/1.1\r\n\r\n";
+      const std::string frame = make_tcp_frame(kToServer, kAck, connection.sequence_number, request);
+      pcap.advance(connection.delay_s).add(make_ethernet(0x8100) + encode16(connection.vlan_id) + frame.substr(12));
+    }
+    const Events events = parse_events(run_pipeline(make_chunks(pcap.bytes)));
+    EXPECT_EQ(count_events(events, "flow"), 2);
+    EXPECT_EQ(count_events(events, "http"), copy.expected_request_count);
+  }
+}
+
+TEST(Pipeline, NamesUnknownStageType) {
+  EXPECT_THAT([] { create_stage({.type = "dekode"}); },
+              ::testing::ThrowsMessage<std::invalid_argument>(::testing::HasSubstr("dekode")));
+}
+
+}  // namespace
+}  // namespace eagerpipe::testing

@@ -1,0 +1,84 @@
+"""Runs `analyze` on compressed, piped and damaged input."""
+
+import gzip
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+SOURCE_DIRECTORY = Path(__file__).parents[2]
+EAGERPIPE = Path(os.environ.get("EAGERPIPE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release")) / "eagerpipe"
+BAD_INPUT_EXIT_CODE = 65
+BAD_CONFIGURATION_EXIT_CODE = 78
+
+
+@pytest.fixture(scope="module")
+def capture():
+    return subprocess.run([EAGERPIPE, "generate", "--bytes", "3MB"], check=True, stdout=subprocess.PIPE).stdout
+
+
+def run_analyze(*arguments, stdin=b""):
+    return subprocess.run([EAGERPIPE, "analyze", *arguments], input=stdin, capture_output=True)
+
+
+def select_events(result, event_type):
+    events = (json.loads(line) for line in result.stdout.splitlines())
+    return [event for event in events if event["event_type"] == event_type]
+
+
+def compress_with_zstd(data):
+    return subprocess.run(["zstd"], input=data, check=True, stdout=subprocess.PIPE).stdout
+
+
+@pytest.mark.parametrize("compress", [bytes, gzip.compress, compress_with_zstd])
+def test_piped_and_compressed_input_gives_the_lines_of_the_plain_file(tmp_path, capture, compress):
+    (tmp_path / "plain.pcap").write_bytes(capture)
+    expected = run_analyze("--chunk-bytes", "500000", tmp_path / "plain.pcap")
+    assert {event["stream_name"] for event in select_events(expected, "flow")} == {"plain.pcap"}
+    two_frames = compress(capture[:1_234_567]) + compress(capture[1_234_567:])
+    for data in (compress(capture), two_frames):
+        result = run_analyze("--chunk-bytes", "500000", "--stream", "plain.pcap", "-", stdin=data)
+        assert (result.returncode, result.stdout) == (0, expected.stdout)
+
+
+@pytest.mark.parametrize(
+    ("damage", "cause"),
+    [
+        (lambda data: data[:-5], "truncated capture"),
+        (lambda data: data + b"\xee" * 100, "corrupt pcap record"),
+        (lambda data: gzip.compress(data)[:-20], "compressed data is truncated"),
+        (lambda data: gzip.compress(data)[:-8] + bytes(8), "gzip checksum mismatch"),
+        (lambda data: compress_with_zstd(data)[:-20], "compressed data is truncated"),
+        (lambda data: compress_with_zstd(data) + b"other bytes", "invalid zstd data"),
+    ],
+)
+def test_damage_is_named_after_everything_before_it_is_reported(capture, damage, cause):
+    result = run_analyze("-", stdin=damage(capture))
+    assert result.returncode == BAD_INPUT_EXIT_CODE
+    assert cause in result.stderr.decode()
+    assert sum(event["chunk"]["bytes"] for event in select_events(result, "chunk")) > 0.9 * len(capture)
+    assert select_events(result, "flow")
+
+
+@pytest.mark.parametrize("data", [b"", b"This is a text file.\n" * 100])
+def test_input_that_is_no_capture_gives_one_error_event(data):
+    result = run_analyze("-", stdin=data)
+    assert result.returncode == BAD_INPUT_EXIT_CODE
+    [event] = select_events(result, "error")
+    assert "not a pcap or pcapng capture" in event["error"]["message"]
+
+
+def test_unreadable_path_is_named(tmp_path):
+    for path, cause in ((tmp_path / "absent", "No such file"), (tmp_path, "Is a directory")):
+        result = run_analyze(path)
+        assert (result.returncode, result.stdout) == (BAD_INPUT_EXIT_CODE, b"")
+        assert f"{path}: {cause}" in result.stderr.decode()
+
+
+def test_wrong_setting_is_named(tmp_path):
+    (tmp_path / "config.toml").write_text('[[pipeline.stages]]\ntype = "reassembly"\nsettings.tcp_timeout_s = 0\n')
+    result = run_analyze("--config", tmp_path / "config.toml", "-")
+    assert result.returncode == BAD_CONFIGURATION_EXIT_CODE
+    assert "tcp_timeout_s" in result.stderr.decode()

@@ -1,0 +1,80 @@
+"""Checks `analyze` on the public capture corpus, which is not part of the repository."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from collections import Counter
+from datetime import datetime
+from pathlib import Path
+
+import pytest
+
+SOURCE_DIRECTORY = Path(__file__).parents[2]
+EAGERPIPE = Path(os.environ.get("EAGERPIPE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release")) / "eagerpipe"
+SHARED_DIRECTORY = SOURCE_DIRECTORY.parent / "shared"
+CAPTURE_DIRECTORY = SHARED_DIRECTORY / "captures"
+CAPTURES = sorted([*CAPTURE_DIRECTORY.glob("*.pcap"), *CAPTURE_DIRECTORY.glob("*.pcapng")])
+
+pytestmark = pytest.mark.skipif(not CAPTURES, reason=f"no captures in {CAPTURE_DIRECTORY}")
+
+
+def run_command(*arguments):
+    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def analyze_capture(capture, *options):
+    return [json.loads(line) for line in run_command(EAGERPIPE, "analyze", *options, capture).splitlines()]
+
+
+def remove_chunk_positions(events):
+    return [event | {"sequence": 0, "event_index": 0} for event in events if event["event_type"] != "chunk"]
+
+
+@pytest.mark.parametrize("chunk_bytes", [1, 65_536, 4_000_000])
+def test_results_match_expected_values(chunk_bytes):
+    command = f"{EAGERPIPE} analyze --chunk-bytes {chunk_bytes} {{}}"
+    checker = SHARED_DIRECTORY / "tools/check_captures.py"
+    subprocess.run([sys.executable, checker, CAPTURE_DIRECTORY, "--command", command], check=True)
+
+
+def test_events_do_not_depend_on_chunk_size_or_payload_filter(tmp_path):
+    config = tmp_path / "unfiltered.toml"
+    stages = ['"reassembly"\nsettings.forward_payload = "all"', '"decode"', '"feature_extraction"', '"classification"']
+    config.write_text("".join(f"[[pipeline.stages]]\ntype = {stage}\n" for stage in stages))
+    for capture in CAPTURES:
+        expected = remove_chunk_positions(analyze_capture(capture))
+        assert remove_chunk_positions(analyze_capture(capture, "--chunk-bytes", "3000")) == expected, capture.name
+        assert remove_chunk_positions(analyze_capture(capture, "--config", config)) == expected, capture.name
+
+
+def parse_microseconds(timestamp):
+    time = datetime.strptime(timestamp, "%Y-%m-%dT%H:%M:%S.%f%z")
+    return int(time.replace(microsecond=0).timestamp()) * 10**6 + time.microsecond
+
+
+@pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
+@pytest.mark.parametrize("capture", CAPTURES, ids=lambda capture: capture.name)
+def test_flow_times_and_icmp_counts_match_tshark(capture):
+    fields = ["-e", "frame.time_epoch", "-e", "frame.protocols", "-e", "communityid"]
+    output = run_command("tshark", "-n", "-r", capture, "--enable-protocol", "communityid", "-T", "fields", *fields)
+    times_us, icmp_counts = {}, Counter()
+    for time, protocols, community_id in (line.split("\t") for line in output.splitlines()):
+        # Simple packet blocks have no timestamp.
+        times_us.setdefault(community_id, []).append(int(time.replace(".", "")[:-3]) if time else None)
+        if {"icmp", "icmpv6"} & set(protocols.split(":")):
+            icmp_counts[community_id] += 1
+
+    flows = [event for event in analyze_capture(capture) if event["event_type"] == "flow"]
+    reported_icmp_counts = Counter()
+    for flow in flows:
+        if "ICMP" in flow["proto"]:
+            reported_icmp_counts[flow["community_id"]] += flow["flow"]["pkts_toserver"] + flow["flow"]["pkts_toclient"]
+    assert reported_icmp_counts == icmp_counts
+
+    for community_id in {flow.get("community_id") for flow in flows} & times_us.keys():
+        if None not in (expected := times_us[community_id]):
+            parts = [flow["flow"] for flow in flows if flow.get("community_id") == community_id]
+            assert min(parse_microseconds(part["start"]) for part in parts) == min(expected)
+            assert max(parse_microseconds(part["end"]) for part in parts) == max(expected)
