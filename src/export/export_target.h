@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "eagerpipe/bytes.h"
 #include "protocol/consumer_messages.h"
 
 namespace eagerpipe {

@@ -1,1 +1,1 @@
-eagerpipe_add_library(routing eagerpipe_base nlohmann_json::nlohmann_json PkgConfig::zstd)
+eagerpipe_add_library(routing eagerpipe_base nlohmann_json::nlohmann_json ZLIB::ZLIB)

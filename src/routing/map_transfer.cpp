@@ -4,7 +4,7 @@
 
 #include <cereal/types/utility.hpp>
 #include <fmt/core.h>
-#include <zstd.h>
+#include <zlib.h>
 
 #include "base/error.h"
 
@@ -68,16 +68,18 @@ struct MapDelta {
   }
 };
 
-Bytes decompress(ByteView compressed) {
-  const auto size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
+/// `source` is the 32-bit decompressed size and a zlib stream, which clients in any language can read.
+Bytes decompress(ByteView source) {
+  uLongf size = decode<uint32_t>(source);
   if (size > kMaxUpdateBytes) {
-    throw FormatError("a cluster map update has an invalid zstd header");
+    throw FormatError(fmt::format("a cluster map update exceeds {} bytes", kMaxUpdateBytes));
   }
+  const ByteView compressed = source.subspan(sizeof(uint32_t));
   Bytes bytes(size);
-  const size_t result = ZSTD_decompress(bytes.data(), bytes.size(), compressed.data(), compressed.size());
-  if (ZSTD_isError(result) != 0) {
-    throw FormatError(fmt::format("a cluster map update is corrupt: {}", ZSTD_getErrorName(result)));
+  if (const int status = uncompress(bytes.data(), &size, compressed.data(), compressed.size()); status != Z_OK) {
+    throw FormatError(fmt::format("a cluster map update is corrupt: {}", zError(status)));
   }
+  bytes.resize(size);
   return bytes;
 }
 
@@ -93,14 +95,12 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map) {
                                       {base.pipelines, map.pipelines},
                                       {base.consumers, map.consumers},
                                       {base.revoked_credential_ids, map.revoked_credential_ids}});
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
-  Bytes update(1 + ZSTD_compressBound(delta.size()));
-  update[0] = kFormatVersion;
-  const size_t size = ZSTD_compress2(context.get(), &update[1], update.size() - 1, delta.data(), delta.size());
-  EAGERPIPE_CHECK(ZSTD_isError(size) == 0);
-  update.resize(1 + size);
+  Bytes update = encode(kFormatVersion, static_cast<uint32_t>(delta.size()));
+  const size_t header_bytes = update.size();
+  uLongf size = compressBound(delta.size());
+  update.resize(header_bytes + size);
+  EAGERPIPE_CHECK(compress2(&update[header_bytes], &size, delta.data(), delta.size(), Z_BEST_SPEED) == Z_OK);
+  update.resize(header_bytes + size);
   return update;
 }
 

@@ -1,0 +1,1 @@
+eagerpipe_add_test(client eagerpipe_client eagerpipe_sim)

@@ -1,0 +1,154 @@
+#include "client/tap_client.h"
+
+#include "tests/client/client_fixture.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr uint32_t kChunkBytes = 100'000;
+
+/// Chunk n consists of the byte n.
+class TapClientTest : public ClientFixture, public TapStreamHandler {
+ protected:
+  TapClientTest() : ClientFixture(Service::kTap) {}
+
+  void on_opened(const StreamOpened& /*opened*/) override { ++opened_count; }
+  std::optional<TapChunk> start_chunk(uint64_t sequence) override {
+    fill_value = sequence;
+    const ChunkInfo info{.sequence = sequence, .offset = sequence * kChunkBytes, .byte_count = kChunkBytes};
+    return sequence < chunk_count ? std::optional(TapChunk{{info}, max_bytes_per_s}) : std::nullopt;
+  }
+  size_t read_chunk(MutableByteView destination) override {
+    const size_t size = std::min(destination.size(), readable_bytes);
+    readable_bytes -= size;
+    std::ranges::fill(destination.first(size), fill_value);
+    return size;
+  }
+  void on_accepted(uint64_t next_sequence) override { accepted.push_back(next_sequence); }
+  void on_refused(const StreamRefused& refused) override { refusal = refused.cause; }
+
+  /// Waits for the server's next channel, and answers its OpenStream.
+  RecordingChannel& accept_stream(size_t server_index, uint64_t next_sequence) {
+    auto& channels = servers[server_index].channels;
+    const size_t count = channels.size();
+    EXPECT_TRUE(simulation.run_until([&] { return channels.size() > count; }, 10s));
+    RecordingChannel& channel = channels.at(count);
+    request = take_message<OpenStream>(channel.messages);
+    channel.receiver->reply(StreamOpened{3, {.next_sequence = next_sequence}});
+    return channel;
+  }
+
+  std::vector<uint64_t> take_sequences(RecordingChannel& channel, Duration duration = 100ms) {
+    simulation.run_for(duration);
+    std::vector<uint64_t> sequences;
+    while (!channel.messages.empty()) {
+      sequences.push_back(take_message<ChunkHeader>(channel.messages).chunk.sequence);
+    }
+    return sequences;
+  }
+
+  using Sequences = std::vector<uint64_t>;
+
+  uint64_t chunk_count = 3;
+  double max_bytes_per_s = 0;
+  size_t readable_bytes = SIZE_MAX;
+  uint8_t fill_value = 0;
+  int opened_count = 0;
+  Sequences accepted;
+  std::optional<StreamRefused::Cause> refusal;
+  OpenStream request;
+  TapClient tap{client.process, client.pool, client.transport, map, {.max_unaccepted_chunk_count = 4}};
+  TapStream stream{tap, "tenant", "name", *this};
+};
+
+TEST_F(TapClientTest, BoundsUnacceptedChunks) {
+  chunk_count = 7;
+  RecordingChannel& channel = accept_stream(0, 0);
+  EXPECT_EQ(take_sequences(channel), (Sequences{0, 1, 2, 3}));
+  channel.receiver->reply(ChunksAccepted{2});
+  EXPECT_EQ(take_sequences(channel), (Sequences{4, 5}));
+  ASSERT_EQ(channel.data.size(), 6 * kChunkBytes);
+  EXPECT_EQ(channel.data[5 * kChunkBytes - 1], 4);
+  EXPECT_EQ(channel.data[5 * kChunkBytes], 5);
+}
+
+TEST_F(TapClientTest, ResendsFromRefusedChunkAfterDelay) {
+  RecordingChannel& channel = accept_stream(0, 0);
+  take_sequences(channel);
+  channel.receiver->reply(Busy{1, 500, "full"});
+  channel.receiver->reply(ChunksAccepted{1});
+  EXPECT_EQ(take_sequences(channel, 450ms), Sequences{});
+  EXPECT_EQ(stream.get_wait_reason(), "ingress is busy: full");
+  EXPECT_EQ(take_sequences(channel), (Sequences{1, 2}));
+  EXPECT_EQ(accepted, Sequences{1});
+}
+
+TEST_F(TapClientTest, ResumesOnNewPrimary) {
+  take_sequences(accept_stream(0, 0));
+  const OpenStream first_request = request;
+  set_primary(1);
+  const TimePoint change_time = simulation.get_time();
+  RecordingChannel& channel = accept_stream(1, 2);
+  EXPECT_LT(simulation.get_time() - change_time, 100ms);
+  EXPECT_EQ(take_sequences(channel), Sequences{2});
+  EXPECT_EQ(channel.data, Bytes(kChunkBytes, 2));
+  EXPECT_TRUE(request.is_reconnect && request.generation == 3 && request.tap_id == first_request.tap_id);
+  EXPECT_GT(request.session, first_request.session);
+  EXPECT_EQ(accepted, Sequences{2});
+  EXPECT_EQ(opened_count, 1);
+}
+
+TEST_F(TapClientTest, ReopensWhenRepliesAreLost) {
+  RecordingChannel& channel = accept_stream(0, 0);
+  take_sequences(channel);
+  tap.set_replies_dropped(true);
+  channel.receiver->reply(ChunksAccepted{3});
+  simulation.run_for(1s);
+  tap.set_replies_dropped(false);
+  EXPECT_TRUE(accepted.empty());
+  EXPECT_EQ(take_sequences(accept_stream(0, 3)), Sequences{});
+  EXPECT_EQ(accepted, Sequences{3});
+}
+
+TEST_F(TapClientTest, FailsIfIngressForgetsAcceptedChunks) {
+  RecordingChannel& channel = accept_stream(0, 0);
+  take_sequences(channel);
+  channel.receiver->reply(ChunksAccepted{2});
+  simulation.run_for(10ms);
+  tap.reset_links(0s);
+  take_sequences(accept_stream(0, 1));
+  EXPECT_EQ(refusal, StreamRefused::Cause::kDataLost);
+}
+
+TEST_F(TapClientTest, WaitsForPrimaryAndFailsOnLostPartition) {
+  take_sequences(accept_stream(0, 0));
+  set_primary(0, PartitionState::kWaiting);
+  simulation.run_for(20s);
+  EXPECT_EQ(stream.get_wait_reason(), "ingress partition 0 has no primary");
+  EXPECT_FALSE(refusal);
+  set_primary(0, PartitionState::kLost);
+  simulation.run_for(100ms);
+  EXPECT_EQ(refusal, StreamRefused::Cause::kDataLost);
+}
+
+TEST_F(TapClientTest, SuspendsInsideChunkUntilWoken) {
+  chunk_count = 1;
+  readable_bytes = 1234;
+  RecordingChannel& channel = accept_stream(0, 0);
+  simulation.run_for(20s);
+  EXPECT_EQ(channel.data.size(), 1234);
+  readable_bytes = SIZE_MAX;
+  stream.wake();
+  EXPECT_EQ(take_sequences(channel), Sequences{0});
+  EXPECT_EQ(channel.data.size(), kChunkBytes);
+}
+
+TEST_F(TapClientTest, PacesAcrossChunks) {
+  max_bytes_per_s = 1e6;
+  RecordingChannel& channel = accept_stream(0, 0);
+  simulation.run_for(250ms);
+  EXPECT_NEAR(channel.data.size(), 250'000, 10'000);
+}
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,1 @@
+eagerpipe_add_test(export eagerpipe_export)

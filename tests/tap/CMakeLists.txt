@@ -1,0 +1,1 @@
+eagerpipe_add_test(tap eagerpipe_tap eagerpipe_traffic)

@@ -1,0 +1,1 @@
+eagerpipe_add_test(traffic eagerpipe_pipeline eagerpipe_traffic)
