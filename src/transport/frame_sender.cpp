@@ -120,7 +120,7 @@ void FrameSender::transmit(Window& window, size_t index, Path& path, FrameHeader
   path.has_progress = path.has_progress || !path.is_awaiting_answer();
   frame.path_index = &path - paths_.data();
   frame.send_time = context_.loop.refresh_time();
-  frame.flight_bytes = path.estimator.record_sent(frame.send_time, frame.body_bytes);
+  frame.flight_bytes = path.estimator.record_sent(frame.send_time, frame.body_bytes, get_base_round_trip());
   frame.is_urgent = frame.is_resent || needs_acknowledgment_now(window, path);
 
   status.credit_request = get_credit_request();
@@ -213,14 +213,23 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, Duration ackno
     }
     const TimePoint answer_time = delivery.is_urgent ? now : now - acknowledgment_delay;
     if (answer_time > delivery.send_time) {
-      estimator.record_delivery(now, delivery.flight_bytes, answer_time - delivery.send_time);
+      record_round_trip(answer_time - delivery.send_time, false);
+      estimator.record_delivery(now, delivery.flight_bytes, answer_time - delivery.send_time - get_base_round_trip());
       const Duration delay = answer_time - delivery.queue_time;
       queue_delay_ += (delay - queue_delay_) / 8;
       has_delay_sample_ = true;
       if (delivery.has_live_items) {
-        context_.recovery_pacer.record_live_delay(delay - estimator.get_base_round_trip());
+        context_.recovery_pacer.record_live_delay(delay - get_base_round_trip());
       }
     }
+  }
+}
+
+void FrameSender::record_round_trip(Duration round_trip, bool was_link_idle) {
+  if (!base_round_trip_ || round_trip < *base_round_trip_) {
+    base_round_trip_ = round_trip;
+  } else if (was_link_idle) {
+    *base_round_trip_ += std::min(round_trip - *base_round_trip_, *base_round_trip_) / 4;
   }
 }
 

@@ -27,6 +27,10 @@ class FrameSender {
   void tick(Duration elapsed);
   void clear();
 
+  /// Only a sample of an idle link can raise the base round trip.
+  void record_round_trip(Duration round_trip, bool was_link_idle);
+  /// The round trip without queues. It is common to the paths, because a path that opens under load never sees its own.
+  Duration get_base_round_trip() const { return base_round_trip_.value_or(Duration::zero()); }
   Path* select_control_path() { return selector_.select_for_control(); }
   uint64_t get_credit_limit() const { return credit_limit_; }
   uint64_t get_credit_bytes() const { return credit_limit_ - used_credit_; }
@@ -90,6 +94,7 @@ class FrameSender {
   Duration path_limited_duration_{};
   bool has_delay_sample_ = false;
   Duration queue_delay_{};
+  std::optional<Duration> base_round_trip_;
 };
 
 }  // namespace eagerpipe::transport

@@ -21,9 +21,9 @@ constexpr double kMaxProbeRate = 1.25e9;
 
 }  // namespace
 
-size_t PathEstimator::record_sent(TimePoint now, size_t bytes) {
+size_t PathEstimator::record_sent(TimePoint now, size_t bytes, Duration base_round_trip) {
   // Frames whose acknowledgment is delayed are no longer in the way.
-  const double undrained_bytes = to_seconds(drain_time_ + get_base_round_trip() - now) * get_rate();
+  const double undrained_bytes = to_seconds(drain_time_ + base_round_trip - now) * get_rate();
   const size_t ahead_bytes = flight_bytes_ > get_window_bytes() / 2
                                  ? flight_bytes_
                                  : std::min(flight_bytes_, static_cast<size_t>(std::max(0.0, undrained_bytes)));
@@ -32,13 +32,12 @@ size_t PathEstimator::record_sent(TimePoint now, size_t bytes) {
   return ahead_bytes + bytes;
 }
 
-void PathEstimator::record_delivery(TimePoint now, size_t flight_bytes, Duration round_trip) {
-  base_round_trip_ = std::min(round_trip, base_round_trip_.value_or(round_trip));
+void PathEstimator::record_delivery(TimePoint now, size_t flight_bytes, Duration delay) {
   // With less in flight, a round trip says more about scheduling than about the rate.
   if (flight_bytes >= get_min_frame_bytes() / 4 * 3) {
     sampled_bytes_ = sampled_bytes_ * kSampleRetention + static_cast<double>(flight_bytes);
     sampled_seconds_ =
-        sampled_seconds_ * kSampleRetention + to_seconds(std::max(round_trip - *base_round_trip_, kMinSampleDuration));
+        sampled_seconds_ * kSampleRetention + to_seconds(std::max(delay, kMinSampleDuration));
     sample_time_ = now;
   }
   drain_time_ = now + from_seconds(static_cast<double>(flight_bytes_) / get_rate());
@@ -46,14 +45,6 @@ void PathEstimator::record_delivery(TimePoint now, size_t flight_bytes, Duration
 
 void PathEstimator::record_burst(size_t bytes) {
   burst_bytes_ = std::max(burst_bytes_, bytes);
-}
-
-void PathEstimator::record_ping(Duration round_trip, bool was_path_empty) {
-  if (!base_round_trip_ || round_trip < *base_round_trip_) {
-    base_round_trip_ = round_trip;
-  } else if (was_path_empty) {
-    *base_round_trip_ += std::min(round_trip - *base_round_trip_, *base_round_trip_) / 4;
-  }
 }
 
 void PathEstimator::tick(TimePoint now) {
@@ -82,7 +73,7 @@ size_t PathEstimator::get_min_frame_bytes() const {
 double PathEstimator::predict_finish_seconds(TimePoint now, size_t bytes) const {
   const double queue_seconds =
       is_window_full() ? static_cast<double>(flight_bytes_) / get_rate() : to_seconds(std::max(drain_time_, now) - now);
-  return to_seconds(get_base_round_trip()) / 2 + queue_seconds + static_cast<double>(bytes) / get_rate();
+  return queue_seconds + static_cast<double>(bytes) / get_rate();
 }
 
 }  // namespace eagerpipe::transport

@@ -13,25 +13,22 @@ namespace eagerpipe::transport {
 class PathEstimator {
  public:
   /// Returns the bytes in flight, with these, that are not known or expected to have arrived.
-  size_t record_sent(TimePoint now, size_t bytes);
+  size_t record_sent(TimePoint now, size_t bytes, Duration base_round_trip);
   /// The bytes have left the path: they were acknowledged or moved to another path.
   void record_removed(size_t bytes) { flight_bytes_ -= bytes; }
-  /// A frame that made `flight_bytes` in flight was acknowledged after `round_trip`.
-  void record_delivery(TimePoint now, size_t flight_bytes, Duration round_trip);
+  /// A frame that made `flight_bytes` in flight was acknowledged `delay` later than the base round trip.
+  void record_delivery(TimePoint now, size_t flight_bytes, Duration delay);
   /// One acknowledgment covered `bytes` for which it was requested at once.
   void record_burst(size_t bytes);
-  /// The round trip of a ping. Only one on an empty path can raise the base round trip.
-  void record_ping(Duration round_trip, bool was_path_empty);
   void tick(TimePoint now);
 
   size_t get_flight_bytes() const { return flight_bytes_; }
   /// Bytes per second.
   double get_rate() const { return sampled_bytes_ / sampled_seconds_; }
-  Duration get_base_round_trip() const { return base_round_trip_.value_or(Duration::zero()); }
   size_t get_window_bytes() const;
   bool is_window_full() const { return flight_bytes_ >= get_window_bytes(); }
   size_t get_frame_bytes() const;
-  /// Seconds until `bytes` that are sent now would have arrived.
+  /// Seconds until `bytes` that are sent now would have drained.
   double predict_finish_seconds(TimePoint now, size_t bytes) const;
 
  private:
@@ -43,7 +40,6 @@ class PathEstimator {
   double sampled_seconds_ = 1e-3;
   /// A decaying maximum.
   size_t burst_bytes_ = 0;
-  std::optional<Duration> base_round_trip_;
   /// When the bytes in flight are expected to have drained. Their acknowledgment may be delayed far longer.
   TimePoint drain_time_;
   TimePoint sample_time_;
@@ -72,7 +68,6 @@ struct Path {
   uint8_t due_flags = 0;
   /// When the unanswered ping was sent.
   std::optional<TimePoint> ping_time;
-  bool was_empty_at_ping = false;
   /// Since the last tick, an answer arrived or the first became due.
   bool has_progress = false;
   /// How long an answer has been due without progress.

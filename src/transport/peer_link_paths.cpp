@@ -100,7 +100,7 @@ void PeerLink::add_connection(std::unique_ptr<Connection> connection, size_t loc
 void PeerLink::establish_path(Path& path) {
   path.state = Path::State::kHealthy;
   path.wait_duration = {};
-  ping(path);  // Measures the base round trip.
+  ping(path);  // Measures the base round trip, and shows whether the path can take the frames of a stalled one.
 }
 
 void PeerLink::close_path(Path& path) {
@@ -132,7 +132,6 @@ void PeerLink::on_connection_closed(Connection& connection, const std::string& r
 void PeerLink::ping(Path& path) {
   if (path.is_established() && !path.ping_time) {
     path.has_progress = path.has_progress || !path.is_awaiting_answer();
-    path.was_empty_at_ping = path.estimator.get_flight_bytes() == 0;
     path.ping_time = context_.loop.get_time();
     path.due_flags |= kPing;
     flush_task_.schedule();
@@ -146,13 +145,13 @@ void PeerLink::receive_ping_flags(Path& path, uint8_t flags) {
   }
   if ((flags & kPong) != 0 && path.ping_time) {
     const Duration round_trip = context_.loop.get_time() - *std::exchange(path.ping_time, std::nullopt);
-    path.estimator.record_ping(round_trip, path.was_empty_at_ping);
+    sender_.record_round_trip(round_trip, context_.loop.get_time() - last_receive_time_ > round_trip + kStallTimeout);
     path.has_progress = true;
     if (std::exchange(path.state, Path::State::kHealthy) == Path::State::kStalled) {
       status_path_index_ = &path - paths_.data();
     }
     // Nothing is resent to a peer that was merely paused.
-    const bool is_prompt = round_trip < 2 * path.estimator.get_base_round_trip() + kPromptAnswerDelay;
+    const bool is_prompt = round_trip < 2 * sender_.get_base_round_trip() + kPromptAnswerDelay;
     withdraw_stalled_frames(is_prompt ? Duration::zero() : kMaxStallDuration + round_trip);
   }
   if ((flags & kRequestCrossPaths) != 0 && opener_) {
@@ -178,7 +177,7 @@ void PeerLink::tick_path(Path& path, Duration elapsed) {
     if (path.wait_duration > 2 * context_.settings.link_timeout && has_healthy_path()) {
       close_path(path);
     }
-  } else if (path.wait_duration >= kStallTimeout + 2 * path.estimator.get_base_round_trip()) {
+  } else if (path.wait_duration >= kStallTimeout + 2 * sender_.get_base_round_trip()) {
     path.state = Path::State::kStalled;
     ping(path);
   }
