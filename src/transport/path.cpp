@@ -47,9 +47,14 @@ void PathEstimator::record_burst(size_t bytes) {
   burst_bytes_ = std::max(burst_bytes_, bytes);
 }
 
+void PathEstimator::limit_rate(TimePoint now, double rate) {
+  sampled_bytes_ = std::min(sampled_bytes_, rate * sampled_seconds_);
+  sample_time_ = now;
+}
+
 void PathEstimator::tick(TimePoint now) {
   burst_bytes_ -= burst_bytes_ / 4;
-  if (now - sample_time_ >= kProbeInterval && get_rate() < kMaxProbeRate && sample_time_ != TimePoint{}) {
+  if (now - sample_time_ >= kProbeInterval && get_rate() < kMaxProbeRate && sample_time_ != TimePoint{} ) {
     sampled_seconds_ /= 2;
     sample_time_ = now;
   }

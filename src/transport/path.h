@@ -20,6 +20,8 @@ class PathEstimator {
   void record_delivery(TimePoint now, size_t flight_bytes, Duration delay);
   /// One acknowledgment covered `bytes` for which it was requested at once.
   void record_burst(size_t bytes);
+  /// Lowers the estimate to `rate` bytes per second.
+  void limit_rate(TimePoint now, double rate);
   void tick(TimePoint now);
 
   size_t get_flight_bytes() const { return flight_bytes_; }

@@ -98,6 +98,12 @@ void PeerLink::add_connection(std::unique_ptr<Connection> connection, size_t loc
 }
 
 void PeerLink::establish_path(Path& path) {
+  // A full window on a slow port would hold back the frames of all other paths.
+  for (const Path& other : paths_) {
+    if (other.is_established() && (other.local_port == path.local_port || other.remote_port == path.remote_port)) {
+      path.estimator.limit_rate(context_.loop.get_time(), other.estimator.get_rate());
+    }
+  }
   path.state = Path::State::kHealthy;
   path.wait_duration = {};
   ping(path);  // Measures the base round trip, and shows whether the path can take the frames of a stalled one.

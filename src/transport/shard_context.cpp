@@ -10,7 +10,7 @@ namespace eagerpipe::transport {
 namespace {
 
 /// Live data that takes longer than this beyond the round trip counts as delayed.
-constexpr Duration kLiveDelayLimit = 20ms;
+constexpr Duration kLiveDelayLimit = 10ms;
 constexpr int kLimitedTickCount = 3;
 /// Recovery may send this much per tick even if live traffic sends nothing.
 constexpr int64_t kMinRecoveryBytesPerTick = 256U << 10;

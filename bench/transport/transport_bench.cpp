@@ -1,0 +1,317 @@
+// Sends chunks through a chain of nodes over loopback TCP, one thread per node, and prints the rate, the CPU cost and
+// the latency. The nodes between the source and the sink forward what they get.
+#include <algorithm>
+#include <ctime>
+#include <deque>
+#include <list>
+#include <thread>
+
+#include <CLI/CLI.hpp>
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "config/config_reader.h"
+#include "runtime/emulated_network.h"
+#include "runtime/tcp_network.h"
+#include "transport/transport.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kSliceBytes = 256'000;
+constexpr size_t kPortCount = 4;
+
+struct Options {
+  size_t hop_count = 1;
+  size_t stream_count = 1;
+  size_t chunk_bytes = 4'000'000;
+  double offered_mbit_s = 0;
+  std::vector<double> port_rates_mbit_s;
+  double port_delay_ms = 0;
+  double warmup_s = 1;
+  double duration_s = 2;
+  uint16_t tcp_port = 0;
+  size_t pool_bytes = 256U << 20;
+  TransportSettings settings;
+};
+
+/// Follows a chunk's data.
+struct ChunkEnd {
+  static constexpr MessageType kType = 1;
+
+  int64_t due_time_ns = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(due_time_ns);
+  }
+};
+
+/// A stream's end at any node. Nothing is replied, and nothing closes during a run.
+class Stream : public SenderHandler, public ReceiverHandler {
+ public:
+  void on_writable() override { advance(); }
+  void on_readable() override { advance(); }
+  void on_reply(MessageType /*type*/, ByteView /*body*/) override {}
+  void on_sender_closed(bool /*is_link_lost*/) override {}
+  void on_receiver_closed(bool /*is_link_lost*/) override {}
+
+  virtual void advance() = 0;
+};
+
+class SourceStream final : public Stream {
+ public:
+  SourceStream(const Options& options, EventLoop& loop, BufferPool& pool, Link& link, uint64_t key)
+      : options_(options), loop_(loop), pool_(pool), sender_(link.open_channel(key, *this)) {}
+
+  void add_chunk(TimePoint due_time) { due_times_.push_back(due_time); }
+
+  void advance() override {
+    while (!due_times_.empty()) {
+      const size_t size = std::min({sender_->get_writable_bytes(), options_.chunk_bytes - offset_, kSliceBytes});
+      if (size == 0) {
+        return;
+      }
+      sender_->send_data(pool_.allocate(Reserve::kOutput, size));
+      if ((offset_ += size) == options_.chunk_bytes) {
+        offset_ = 0;
+        sender_->send(ChunkEnd{due_times_.front().time_since_epoch().count()});
+        due_times_.pop_front();
+        if (options_.offered_mbit_s == 0) {
+          add_chunk(loop_.get_time());
+        }
+      }
+    }
+  }
+
+ private:
+  const Options& options_;
+  EventLoop& loop_;
+  BufferPool& pool_;
+  std::unique_ptr<ChannelSender> sender_;
+  std::deque<TimePoint> due_times_;
+  size_t offset_ = 0;
+};
+
+class ForwardedStream final : public Stream {
+ public:
+  ForwardedStream(std::unique_ptr<ChannelReceiver> receiver, Link& link, uint64_t key)
+      : receiver_(std::move(receiver)), sender_(link.open_channel(key, *this)) {
+    receiver_->set_handler(*this);
+  }
+
+  void advance() override {
+    while (const ChannelItem* item = receiver_->peek()) {
+      const size_t writable_bytes = sender_->get_writable_bytes();
+      if (writable_bytes == 0) {
+        return;
+      }
+      const size_t size = item->type == kDataType ? std::min(item->bytes.size(), writable_bytes) : item->bytes.size();
+      if (item->type == kDataType) {
+        sender_->send_data(item->bytes.get_subslice(0, size));
+      } else {
+        sender_->send_message(item->type, item->bytes.get_bytes());
+      }
+      receiver_->consume(size);
+    }
+  }
+
+ private:
+  std::unique_ptr<ChannelReceiver> receiver_;
+  std::unique_ptr<ChannelSender> sender_;
+};
+
+struct Totals {
+  uint64_t byte_count = 0;
+  std::vector<Duration> latencies;
+};
+
+class SinkStream final : public Stream {
+ public:
+  SinkStream(std::unique_ptr<ChannelReceiver> receiver, EventLoop& loop, Totals& totals)
+      : receiver_(std::move(receiver)), loop_(loop), totals_(totals) {
+    receiver_->set_handler(*this);
+  }
+
+  void advance() override {
+    while (const ChannelItem* item = receiver_->peek()) {
+      if (item->type == kDataType) {
+        totals_.byte_count += item->bytes.size();
+      } else {
+        const Duration due_time(read_due_time_ns(item->bytes.get_bytes()));
+        totals_.latencies.push_back(loop_.get_time().time_since_epoch() - due_time);
+      }
+      receiver_->consume(item->bytes.size());
+    }
+  }
+
+ private:
+  static int64_t read_due_time_ns(ByteView body) { return decode<ChunkEnd>(body).due_time_ns; }
+
+  std::unique_ptr<ChannelReceiver> receiver_;
+  EventLoop& loop_;
+  Totals& totals_;
+};
+
+class Node final : private LinkHandler {
+ public:
+  Node(const Options& options, size_t index)
+      : options_(options),
+        emulator_({options.port_rates_mbit_s, from_seconds(options.port_delay_ms / 1000)}),
+        emulated_(options.port_rates_mbit_s.empty() ? nullptr
+                                                    : std::make_unique<EmulatedNetwork>(loop, tcp_, emulator_)),
+        pool_(options.pool_bytes, false),
+        transport_(loop, emulated_ ? static_cast<Network&>(*emulated_) : tcp_, pool_, options.settings, "") {
+    transport_.listen(get_endpoint(index), [](Service, const std::string&) { return PeerIdentity{}; });
+    transport_.register_service(Service::kRoute, [this](std::unique_ptr<Link> link) {
+      link->set_handler(*this);
+      input_ = std::move(link);
+    });
+    if (index < options.hop_count) {
+      output_ = transport_.connect(get_endpoint(index + 1), Service::kRoute, *this);
+    }
+    if (index == 0) {
+      start_source();
+    }
+  }
+
+  EpollLoop loop;
+  Totals totals;
+
+ private:
+  Endpoint get_endpoint(size_t index) const {
+    Endpoint endpoint;
+    for (size_t port = 0; port < kPortCount; ++port) {
+      endpoint.push_back({"127.0.0.1", static_cast<uint16_t>(options_.tcp_port + index * kPortCount + port)});
+    }
+    return endpoint;
+  }
+
+  void start_source() {
+    next_due_time_ = loop.refresh_time();
+    for (uint64_t key = 0; key < options_.stream_count; ++key) {
+      SourceStream& source = sources_.emplace_back(options_, loop, pool_, *output_, key);
+      if (options_.offered_mbit_s == 0) {
+        source.add_chunk(next_due_time_);
+        source.advance();
+      }
+    }
+    if (options_.offered_mbit_s > 0) {
+      due_timer_.start_at(next_due_time_);
+    }
+  }
+
+  void add_due_chunks() {
+    const Duration interval = from_seconds(static_cast<double>(options_.chunk_bytes) * 8e-6 / options_.offered_mbit_s);
+    for (; next_due_time_ <= loop.get_time(); next_due_time_ += interval) {
+      SourceStream& source = sources_[chunk_count_++ % sources_.size()];
+      source.add_chunk(next_due_time_);
+      source.advance();
+    }
+    due_timer_.start_at(next_due_time_);
+  }
+
+  void on_channel(std::unique_ptr<ChannelReceiver> channel) override {
+    if (output_) {
+      streams_.push_back(std::make_unique<ForwardedStream>(std::move(channel), *output_, streams_.size()));
+    } else {
+      streams_.push_back(std::make_unique<SinkStream>(std::move(channel), loop, totals));
+    }
+  }
+
+  void on_link_closed(const LinkError& error) override { throw Error(ExitCode::kFailure, error.message); }
+
+  const Options& options_;
+  TcpNetwork tcp_{loop, std::vector<std::string>(kPortCount)};
+  LinkEmulator emulator_;
+  std::unique_ptr<EmulatedNetwork> emulated_;
+  BufferPool pool_;
+  Transport transport_;
+  std::unique_ptr<Link> input_;
+  std::unique_ptr<Link> output_;
+  std::deque<SourceStream> sources_;
+  std::vector<std::unique_ptr<Stream>> streams_;
+  TimePoint next_due_time_;
+  uint64_t chunk_count_ = 0;
+  Timer due_timer_{loop, [this] { add_due_chunks(); }};
+};
+
+void run_for(EpollLoop& loop, double duration_s) {
+  Timer timer(loop, [&] { loop.stop(); });
+  timer.start_at(loop.refresh_time() + from_seconds(duration_s));
+  loop.run();
+}
+
+void print_result(const Options& options, Totals& totals, double cpu_time_s) {
+  if (totals.latencies.empty()) {
+    throw Error(ExitCode::kFailure, "no chunk arrived");
+  }
+  std::ranges::sort(totals.latencies);
+  const size_t chunk_count = totals.latencies.size();
+  const auto get_ms = [&](size_t percentile) {
+    return to_seconds(totals.latencies[chunk_count * percentile / 100]) * 1e3;
+  };
+  const auto bytes = static_cast<double>(totals.byte_count);
+  const double hop_time_s = cpu_time_s / static_cast<double>(options.hop_count);
+  fmt::print("{:.0f} Mb/s, {:.0f} chunks/s; per hop {:.3f} core-s/GB, {:.2f} us/chunk; p50 {:.2f} ms, p99 {:.2f} ms\n",
+             bytes * 8e-6 / options.duration_s, static_cast<double>(chunk_count) / options.duration_s,
+             hop_time_s * 1e9 / bytes, hop_time_s * 1e6 / static_cast<double>(chunk_count), get_ms(50), get_ms(99));
+}
+
+void run_benchmark(const Options& options) {
+  // From the sink to the source, so that each node listens before its producer connects.
+  std::list<Node> nodes;
+  for (size_t index = options.hop_count + 1; index-- > 0;) {
+    nodes.emplace_back(options, index);
+  }
+  Node& sink = nodes.front();
+  std::vector<std::jthread> threads;
+  for (auto node = std::next(nodes.begin()); node != nodes.end(); ++node) {
+    threads.emplace_back([&loop = node->loop](const std::stop_token& token) {
+      const std::stop_callback callback(token, [&] { loop.stop(); });
+      loop.run();
+    });
+  }
+  run_for(sink.loop, options.warmup_s);
+  sink.totals = {};
+  const std::clock_t start_cpu_time = std::clock();
+  run_for(sink.loop, options.duration_s);
+  print_result(options, sink.totals, static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC);
+}
+
+}  // namespace
+}  // namespace eagerpipe
+
+int main(int argc, char** argv) {
+  using namespace eagerpipe;
+  Options options;
+  std::vector<std::string> assignments;
+  CLI::App app("Measures the transport on a chain of nodes with four ports each");
+  app.add_option("--tcp-port", options.tcp_port, "The first of four TCP ports per node")->required();
+  app.add_option("--hops", options.hop_count)->check(CLI::Range(1, 64));
+  app.add_option("--streams", options.stream_count)->check(CLI::Range(1, 100'000));
+  app.add_option("--chunk-bytes", options.chunk_bytes)->check(CLI::PositiveNumber);
+  app.add_option("--offered-mbit-s", options.offered_mbit_s, "Open loop; by default, as fast as credit allows");
+  app.add_option("--port-rates-mbit-s", options.port_rates_mbit_s, "Of every node's emulated ports")
+      ->delimiter(',')
+      ->expected(kPortCount);
+  app.add_option("--port-delay-ms", options.port_delay_ms, "Of the emulated ports");
+  app.add_option("--pool-bytes", options.pool_bytes)->check(CLI::Range(BufferPool::kMinLimitBytes, size_t{1} << 40));
+  app.add_option("--warmup-s", options.warmup_s);
+  app.add_option("--duration-s", options.duration_s)->check(CLI::PositiveNumber);
+  app.add_option("--set", assignments, "transport.KEY=VALUE");
+  CLI11_PARSE(app, argc, argv);
+  try {
+    toml::table document;
+    for (const std::string& assignment : assignments) {
+      apply_assignment(document, assignment);
+    }
+    ConfigReader reader(std::move(document), "--set");
+    options.settings.visit_settings(reader);
+    reader.reject_unread_keys();
+    run_benchmark(options);
+  } catch (const Error& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return static_cast<int>(error.get_exit_code());
+  }
+}

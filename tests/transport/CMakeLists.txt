@@ -1,0 +1,1 @@
+eagerpipe_add_test(transport eagerpipe_sim eagerpipe_transport)
