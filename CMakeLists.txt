@@ -17,7 +17,7 @@ include(cmake/stage_package.cmake)
 enable_testing()
 
 file(GLOB components CONFIGURE_DEPENDS
-  bench/emulator/CMakeLists.txt
+  bench/emulator/CMakeLists.txt bench/transport/CMakeLists.txt
   src/*/CMakeLists.txt stages/*/CMakeLists.txt sim/CMakeLists.txt bench/CMakeLists.txt tests/*/CMakeLists.txt
   experiments/*/CMakeLists.txt)
 foreach(component ${components})

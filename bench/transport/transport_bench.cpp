@@ -1,5 +1,6 @@
-// Sends chunks through a chain of nodes over loopback TCP, one thread per node, and prints the rate, the CPU cost and
-// the latency. The nodes between the source and the sink forward what they get.
+// Sends chunks through a chain of nodes over loopback TCP, and prints the rate, the CPU cost and the latency. Each
+// shard is a thread, linked to the same shard of the next node. The nodes between the source and the sink forward what
+// they get.
 #include <algorithm>
 #include <ctime>
 #include <deque>
@@ -23,6 +24,7 @@ constexpr size_t kPortCount = 4;
 
 struct Options {
   size_t hop_count = 1;
+  size_t shard_count = 1;
   size_t stream_count = 1;
   size_t chunk_bytes = 4'000'000;
   double offered_mbit_s = 0;
@@ -122,6 +124,8 @@ class ForwardedStream final : public Stream {
 };
 
 struct Totals {
+  TimePoint start_time;
+  TimePoint end_time;
   uint64_t byte_count = 0;
   std::vector<Duration> latencies;
 };
@@ -134,11 +138,12 @@ class SinkStream final : public Stream {
   }
 
   void advance() override {
+    const bool is_measured = loop_.get_time() >= totals_.start_time && loop_.get_time() < totals_.end_time;
     while (const ChannelItem* item = receiver_->peek()) {
-      if (item->type == kDataType) {
+      if (is_measured && item->type == kDataType) {
         totals_.byte_count += item->bytes.size();
-      } else {
-        const Duration due_time(read_due_time_ns(item->bytes.get_bytes()));
+      } else if (is_measured) {
+        const Duration due_time(decode<ChunkEnd>(item->bytes.get_bytes()).due_time_ns);
         totals_.latencies.push_back(loop_.get_time().time_since_epoch() - due_time);
       }
       receiver_->consume(item->bytes.size());
@@ -146,20 +151,18 @@ class SinkStream final : public Stream {
   }
 
  private:
-  static int64_t read_due_time_ns(ByteView body) { return decode<ChunkEnd>(body).due_time_ns; }
-
   std::unique_ptr<ChannelReceiver> receiver_;
   EventLoop& loop_;
   Totals& totals_;
 };
 
-class Node final : private LinkHandler {
+class Shard final : private LinkHandler {
  public:
-  Node(const Options& options, size_t index)
+  Shard(const Options& options, LinkEmulator& emulator, size_t index, size_t shard_index)
       : options_(options),
-        emulator_({options.port_rates_mbit_s, from_seconds(options.port_delay_ms / 1000)}),
+        shard_index_(shard_index),
         emulated_(options.port_rates_mbit_s.empty() ? nullptr
-                                                    : std::make_unique<EmulatedNetwork>(loop, tcp_, emulator_)),
+                                                    : std::make_unique<EmulatedNetwork>(loop, tcp_, emulator)),
         pool_(options.pool_bytes, false),
         transport_(loop, emulated_ ? static_cast<Network&>(*emulated_) : tcp_, pool_, options.settings, "") {
     transport_.listen(get_endpoint(index), [](Service, const std::string&) { return PeerIdentity{}; });
@@ -182,7 +185,9 @@ class Node final : private LinkHandler {
   Endpoint get_endpoint(size_t index) const {
     Endpoint endpoint;
     for (size_t port = 0; port < kPortCount; ++port) {
-      endpoint.push_back({"127.0.0.1", static_cast<uint16_t>(options_.tcp_port + index * kPortCount + port)});
+      endpoint.push_back(
+          {"127.0.0.1", static_cast<uint16_t>(options_.tcp_port +
+                                              (index * options_.shard_count + shard_index_) * kPortCount + port)});
     }
     return endpoint;
   }
@@ -219,11 +224,11 @@ class Node final : private LinkHandler {
     }
   }
 
-  void on_link_closed(const LinkError& error) override { throw Error(ExitCode::kFailure, error.message); }
+  void on_link_closed(const LinkError& error) override { fmt::print(stderr, "{}\n", error.message); }
 
   const Options& options_;
+  size_t shard_index_;
   TcpNetwork tcp_{loop, std::vector<std::string>(kPortCount)};
-  LinkEmulator emulator_;
   std::unique_ptr<EmulatedNetwork> emulated_;
   BufferPool pool_;
   Transport transport_;
@@ -235,12 +240,6 @@ class Node final : private LinkHandler {
   uint64_t chunk_count_ = 0;
   Timer due_timer_{loop, [this] { add_due_chunks(); }};
 };
-
-void run_for(EpollLoop& loop, double duration_s) {
-  Timer timer(loop, [&] { loop.stop(); });
-  timer.start_at(loop.refresh_time() + from_seconds(duration_s));
-  loop.run();
-}
 
 void print_result(const Options& options, Totals& totals, double cpu_time_s) {
   if (totals.latencies.empty()) {
@@ -258,25 +257,40 @@ void print_result(const Options& options, Totals& totals, double cpu_time_s) {
              hop_time_s * 1e9 / bytes, hop_time_s * 1e6 / static_cast<double>(chunk_count), get_ms(50), get_ms(99));
 }
 
-void run_benchmark(const Options& options) {
-  // From the sink to the source, so that each node listens before its producer connects.
-  std::list<Node> nodes;
-  for (size_t index = options.hop_count + 1; index-- > 0;) {
-    nodes.emplace_back(options, index);
-  }
-  Node& sink = nodes.front();
+/// Returns the CPU seconds between `start_time` and `end_time`.
+double run_shards(std::list<Shard>& shards, TimePoint start_time, TimePoint end_time) {
   std::vector<std::jthread> threads;
-  for (auto node = std::next(nodes.begin()); node != nodes.end(); ++node) {
-    threads.emplace_back([&loop = node->loop](const std::stop_token& token) {
+  for (Shard& shard : shards) {
+    shard.totals = {.start_time = start_time, .end_time = end_time};
+    threads.emplace_back([&loop = shard.loop](const std::stop_token& token) {
       const std::stop_callback callback(token, [&] { loop.stop(); });
       loop.run();
     });
   }
-  run_for(sink.loop, options.warmup_s);
-  sink.totals = {};
+  std::this_thread::sleep_until(start_time);
   const std::clock_t start_cpu_time = std::clock();
-  run_for(sink.loop, options.duration_s);
-  print_result(options, sink.totals, static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC);
+  std::this_thread::sleep_until(end_time);
+  return static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC;
+}
+
+void run_benchmark(const Options& options) {
+  std::list<LinkEmulator> emulators;
+  std::list<Shard> shards;
+  // From the sink to the source, so that each node listens before its producer connects.
+  for (size_t index = options.hop_count + 1; index-- > 0;) {
+    emulators.emplace_back(EmulatorSettings{options.port_rates_mbit_s, from_seconds(options.port_delay_ms / 1000)});
+    for (size_t shard_index = 0; shard_index < options.shard_count; ++shard_index) {
+      shards.emplace_back(options, emulators.back(), index, shard_index);
+    }
+  }
+  const TimePoint start_time = std::chrono::steady_clock::now() + from_seconds(options.warmup_s);
+  const double cpu_time_s = run_shards(shards, start_time, start_time + from_seconds(options.duration_s));
+  Totals totals;
+  for (const Shard& shard : shards) {
+    totals.byte_count += shard.totals.byte_count;
+    totals.latencies.insert(totals.latencies.end(), shard.totals.latencies.begin(), shard.totals.latencies.end());
+  }
+  print_result(options, totals, cpu_time_s);
 }
 
 }  // namespace
@@ -287,11 +301,13 @@ int main(int argc, char** argv) {
   Options options;
   std::vector<std::string> assignments;
   CLI::App app("Measures the transport on a chain of nodes with four ports each");
-  app.add_option("--tcp-port", options.tcp_port, "The first of four TCP ports per node")->required();
+  app.add_option("--tcp-port", options.tcp_port, "The first of four TCP ports per shard")->required();
   app.add_option("--hops", options.hop_count)->check(CLI::Range(1, 64));
-  app.add_option("--streams", options.stream_count)->check(CLI::Range(1, 100'000));
+  app.add_option("--shards", options.shard_count, "Per node")->check(CLI::Range(1, 64));
+  app.add_option("--streams", options.stream_count, "Per shard")->check(CLI::Range(1, 100'000));
   app.add_option("--chunk-bytes", options.chunk_bytes)->check(CLI::PositiveNumber);
-  app.add_option("--offered-mbit-s", options.offered_mbit_s, "Open loop; by default, as fast as credit allows");
+  app.add_option("--offered-mbit-s", options.offered_mbit_s,
+                 "Per shard, open loop; by default, as fast as credit allows");
   app.add_option("--port-rates-mbit-s", options.port_rates_mbit_s, "Of every node's emulated ports")
       ->delimiter(',')
       ->expected(kPortCount);

@@ -76,8 +76,8 @@ class InboundChannels::Channel final : public ChannelReceiver {
 
   /// Lists the channel for a report, which is urgent if the sender is near the end of its window.
   void review_report() {
-    const bool should_grow = is_sender_limited_ && items_.empty() &&
-                             window_factor_ < owner_->context_.input_reserve.get_max_window_factor();
+    const bool should_grow =
+        is_sender_limited_ && items_.empty() && window_factor_ < owner_->context_.input_reserve.get_max_window_factor();
     if (!should_grow && !is_report_due()) {
       return;
     }

@@ -38,8 +38,8 @@ class OutboundChannels::FrameBuilder {
 
   void append(uint32_t channel_id, const ChannelItem& item, size_t size, bool is_window_low) {
     Bytes& scratch = context_.frame_scratch;
-    append_bytes(scratch,
-                 view_object(RecordHeader{static_cast<uint32_t>(size), channel_id, RecordKind::kItem, item.type, is_window_low}));
+    append_bytes(scratch, view_object(RecordHeader{static_cast<uint32_t>(size), channel_id, RecordKind::kItem,
+                                                   item.type, is_window_low}));
     if (size <= kMaxCopiedItemBytes) {
       append_bytes(scratch, item.bytes.get_bytes().first(size));
     } else {

@@ -36,8 +36,7 @@ void PathEstimator::record_delivery(TimePoint now, size_t flight_bytes, Duration
   // With less in flight, a round trip says more about scheduling than about the rate.
   if (flight_bytes >= get_min_frame_bytes() / 4 * 3) {
     sampled_bytes_ = sampled_bytes_ * kSampleRetention + static_cast<double>(flight_bytes);
-    sampled_seconds_ =
-        sampled_seconds_ * kSampleRetention + to_seconds(std::max(delay, kMinSampleDuration));
+    sampled_seconds_ = sampled_seconds_ * kSampleRetention + to_seconds(std::max(delay, kMinSampleDuration));
     sample_time_ = now;
   }
   drain_time_ = now + from_seconds(static_cast<double>(flight_bytes_) / get_rate());
@@ -54,7 +53,7 @@ void PathEstimator::limit_rate(TimePoint now, double rate) {
 
 void PathEstimator::tick(TimePoint now) {
   burst_bytes_ -= burst_bytes_ / 4;
-  if (now - sample_time_ >= kProbeInterval && get_rate() < kMaxProbeRate && sample_time_ != TimePoint{} ) {
+  if (now - sample_time_ >= kProbeInterval && get_rate() < kMaxProbeRate && sample_time_ != TimePoint{}) {
     sampled_seconds_ /= 2;
     sample_time_ = now;
   }

@@ -158,7 +158,7 @@ void PeerLink::receive_ping_flags(Path& path, uint8_t flags) {
     }
     // Nothing is resent to a peer that was merely paused.
     const bool is_prompt = round_trip < 2 * sender_.get_base_round_trip() + kPromptAnswerDelay;
-    withdraw_stalled_frames(is_prompt ? Duration::zero() : kMaxStallDuration + round_trip);
+    withdraw_stalled_frames(is_prompt ? kStallTimeout : kMaxStallDuration + round_trip);
   }
   if ((flags & kRequestCrossPaths) != 0 && opener_) {
     opener_->request_cross_paths(context_.loop.get_time());
@@ -167,7 +167,7 @@ void PeerLink::receive_ping_flags(Path& path, uint8_t flags) {
 
 void PeerLink::withdraw_stalled_frames(Duration min_wait_duration) {
   for (Path& path : paths_) {
-    if (path.has_stalled_frames() && path.wait_duration >= min_wait_duration) {
+    if (path.has_stalled_frames() && !path.has_progress && path.wait_duration >= min_wait_duration) {
       path.estimator.record_delivery(context_.loop.get_time(), path.estimator.get_flight_bytes(), path.wait_duration);
       sender_.withdraw_frames(path);
       flush_task_.schedule();

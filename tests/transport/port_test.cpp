@@ -160,8 +160,9 @@ class PortDropTest : public PortTest, public testing::WithParamInterface<Drop> {
  protected:
   void drop_port(size_t port_index) {
     const auto [is_at_sender, is_transmit] = GetParam();
-    simulation.get_fabric().set_port(is_at_sender ? "sender" : "receiver", port_index,
-                                     {.rate_mbit_s = 250, .drops_transmit = is_transmit, .drops_receive = !is_transmit});
+    simulation.get_fabric().set_port(
+        is_at_sender ? "sender" : "receiver", port_index,
+        {.rate_mbit_s = 250, .drops_transmit = is_transmit, .drops_receive = !is_transmit});
   }
 };
 

@@ -145,8 +145,8 @@ class RandomSchedule {
     uint64_t held_bytes = 0;
     for (const auto& node : nodes_) {
       EXPECT_EQ(node->pool.get_used_bytes(), 0) << node->name;
-      EXPECT_LE(node->pool.get_peak_bytes(), node->pool.get_share_bytes(Reserve::kInput) +
-                                                 node->pool.get_share_bytes(Reserve::kOutput));
+      EXPECT_LE(node->pool.get_peak_bytes(),
+                node->pool.get_share_bytes(Reserve::kInput) + node->pool.get_share_bytes(Reserve::kOutput));
       granted_bytes += node->transport.get_status().granted_credit_bytes;
       held_bytes += node->transport.get_status().held_credit_bytes;
     }
