@@ -69,6 +69,11 @@ void EntryChannel::run_transfers(absl::FunctionRef<bool(uint64_t)> may_start) {
   }
 }
 
+void EntryChannel::on_writable() {
+  context_.has_follower_unblocked |= !is_backfill_;
+  context_.on_progress();
+}
+
 void EntryChannel::select_writer(const SelectWriter& message) {
   sender_->send(message);
   selected_writer_ = message.writer;

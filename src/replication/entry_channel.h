@@ -39,6 +39,8 @@ struct TransferContext {
   WriterId next_writer = 1;
   /// Read for transfers but not yet sent.
   size_t in_flight_bytes = 0;
+  /// A session or a live channel has started to take entries since the role was last woken.
+  bool has_follower_unblocked = false;
 };
 
 /// One channel to a follower. It carries payloads as they arrive, and transfers stored entries from the disk.
@@ -83,7 +85,7 @@ class EntryChannel final : private SenderHandler {
     std::optional<Slice> data;
   };
 
-  void on_writable() override { context_.on_progress(); }
+  void on_writable() override;
   void on_reply(MessageType /*type*/, ByteView /*body*/) override { throw FormatError("unexpected reply"); }
   void on_sender_closed(bool /*is_link_lost*/) override { on_closed_(); }
 

@@ -47,7 +47,7 @@ void Primary::handle_disk_progress() {
       advance_commit(synced.partition);
     }
   }
-  if (is_role_waiting_) {
+  if (is_role_awaiting_disk_) {
     resume_task_.schedule();
   }
 }
@@ -106,12 +106,13 @@ void Primary::add_to_report(LogReport& report) const {
 
 bool Primary::is_writable(PartitionId partition) {
   const auto& replicas = partitions_[partition].replicas;
-  const bool is_writable = store_.is_writable() && !replicas.empty() &&
-                           std::ranges::all_of(replicas, [](const Replica& replica) {
-                             return replica.is_streaming() && replica.link->get_live_channel().is_writable();
-                           });
-  is_role_waiting_ |= !is_writable;
-  return is_writable;
+  if (!store_.is_writable()) {
+    is_role_awaiting_disk_ = true;
+    return false;
+  }
+  return !replicas.empty() && std::ranges::all_of(replicas, [](const Replica& replica) {
+    return replica.is_streaming() && replica.link->get_live_channel().is_writable();
+  });
 }
 
 void Primary::on_update(const FollowerUpdate& update) {
@@ -224,6 +225,7 @@ void Primary::send_missing_entries(Replica& replica, const MissingEntries& missi
   }
   send_range(session->manifest_last_index + 1, UINT64_MAX);
   session->is_streaming = true;
+  transfers_.has_follower_unblocked = true;
 }
 
 void Primary::await_sync(PartitionId partition) {
@@ -241,8 +243,7 @@ void Primary::advance_commit(PartitionId partition) {
   if (!index) {
     return;
   }
-  const CopyHeader& header = store_.get_partition(partition).header;
-  if (*index > header.committed_index) {
+  if (*index > store_.get_partition(partition).header.committed_index) {
     for (const Replica& replica : state.replicas) {
       replica.link->queue_commit(replica.session);
     }
@@ -252,8 +253,8 @@ void Primary::advance_commit(PartitionId partition) {
       }
     });
   }
-  if (!state.is_acquired && header.committed_index >= header.last_index) {
-    state.is_acquired = true;
+  // A session's first acknowledgment covers the whole manifest, so the tail is now committed.
+  if (!std::exchange(state.is_acquired, true)) {
     handler_->on_partition_acquired(partition);
   }
 }
@@ -300,8 +301,10 @@ void Primary::resume_work() {
       }
     });
   }
-  if (is_role_waiting_ && store_.is_writable()) {
-    is_role_waiting_ = false;
+  // Streams that wait for a dead follower must not be polled whenever the other streams make progress.
+  is_role_awaiting_disk_ |= std::exchange(transfers_.has_follower_unblocked, false);
+  if (is_role_awaiting_disk_ && store_.is_writable()) {
+    is_role_awaiting_disk_ = false;
     handler_->on_log_writable();
   }
 }

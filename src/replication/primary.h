@@ -101,7 +101,8 @@ class Primary final : private FollowerLinkHandler {
   std::vector<Partition> partitions_;
   std::deque<UnsyncedIndex> unsynced_indexes_;
   SessionId next_session_ = 1;
-  bool is_role_waiting_ = false;
+  /// The role gets on_log_writable as soon as the store is writable.
+  bool is_role_awaiting_disk_ = false;
   std::vector<PartitionLoad> heaviest_partitions_;
   uint64_t bytes_per_s_ = 0;
 };

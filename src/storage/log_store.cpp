@@ -15,6 +15,7 @@ namespace {
 constexpr int64_t kReservedSegmentCount = 3;
 /// A fragment is never split between segments, so this bounds the unused end of a segment.
 constexpr size_t kMinFragmentsPerSegment = 16;
+constexpr size_t kMaxSpareEntryCount = 8192;
 
 uint64_t get_charge(const Entry& entry) {
   return kEntryChargeBytes + entry.fields.metadata_bytes + get_payload_charge(entry.fields.payload_bytes);
@@ -94,7 +95,7 @@ void LogStore::set_header(PartitionId partition, const CopyHeader& header) {
 
 void LogStore::drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index) {
   PartitionCopy& copy = partitions_[partition];
-  copy.remove_range(first_index, end_index, [this](Entry& entry) { discard_entry(entry); });
+  copy.remove_range(first_index, end_index, [this](EntryPointer entry) { discard_entry(std::move(entry)); });
   segments_.append_record(LogRecordType::kDrop, {view_struct(DropRecord{first_index, end_index, partition})});
   copy.end_position = segments_.get_end_position();
 }
@@ -109,7 +110,7 @@ void LogStore::commit(PartitionId partition, EntryIndex index, absl::FunctionRef
     }
     const EntryPointer entry = next->second;
     copy.header.committed_index = entry->fields.index;
-    copy.apply_releases(*entry, [this](Entry& released) { discard_entry(released); });
+    copy.apply_releases(*entry, [this](EntryPointer released) { discard_entry(std::move(released)); });
     on_committed(*entry);
   }
 }
@@ -196,11 +197,25 @@ void LogStore::discard_extents(Entry& entry) {
   entry.extents.clear();
 }
 
-void LogStore::discard_entry(Entry& entry) {
-  discard_extents(entry);
-  remove_live_bytes(entry.record_position, get_record_bytes(entry));
-  used_bytes_ -= get_charge(entry);
-  entry.is_live = false;
+void LogStore::discard_entry(EntryPointer entry) {
+  discard_extents(*entry);
+  remove_live_bytes(entry->record_position, get_record_bytes(*entry));
+  used_bytes_ -= get_charge(*entry);
+  entry->is_live = false;
+  if (entry.use_count() == 1 && spare_entries_.size() < kMaxSpareEntryCount) {
+    spare_entries_.push_back(std::move(entry));
+  }
+}
+
+EntryPointer LogStore::create_entry() {
+  if (spare_entries_.empty()) {
+    return std::make_shared<Entry>();
+  }
+  EntryPointer entry = std::move(spare_entries_.back());
+  spare_entries_.pop_back();
+  std::destroy_at(entry.get());
+  std::construct_at(entry.get());
+  return entry;
 }
 
 void LogStore::mark_corrupt(Entry& entry) {
@@ -213,7 +228,7 @@ void LogStore::mark_corrupt(Entry& entry) {
   }
 }
 
-PayloadWriter::PayloadWriter(LogStore& store) : store_(store), writer_index_(store.writers_.size()) {
+PayloadWriter::PayloadWriter(LogStore& store) : store_(store), entry_(store.create_entry()), writer_index_(store.writers_.size()) {
   store_.writers_.push_back(this);
   store_.used_bytes_ += kEntryReservationBytes;
 }

@@ -69,7 +69,8 @@ class LogStore {
   void remove_live_bytes(LogPosition position, size_t size);
   void discard_extents(Entry& entry);
   /// Returns the space of an entry that has left the index.
-  void discard_entry(Entry& entry);
+  void discard_entry(EntryPointer entry);
+  EntryPointer create_entry();
   void mark_corrupt(Entry& entry);
 
   Disk& disk_;
@@ -79,6 +80,8 @@ class LogStore {
   SegmentLog segments_;
   PayloadReader reader_;
   std::vector<PayloadWriter*> writers_;
+  /// Discarded entries, which are reused while they are still in cache.
+  std::vector<EntryPointer> spare_entries_;
   std::unique_ptr<Compactor> compactor_;
   std::function<void()> progress_handler_;
 };
@@ -113,7 +116,7 @@ class PayloadWriter {
   void write_fragment(const Slice& data);
 
   LogStore& store_;
-  EntryPointer entry_ = std::make_shared<Entry>();
+  EntryPointer entry_;
   /// Fewer than kMinFragmentBytes that are not yet written.
   absl::InlinedVector<uint8_t, 128> gathered_;
   uint64_t reserved_bytes_ = 0;

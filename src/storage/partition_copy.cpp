@@ -26,7 +26,7 @@ void PartitionCopy::remove_range(EntryIndex first_index, EntryIndex end_index, R
   auto entry = entries_.lower_bound(first_index);
   while (entry != entries_.end() && entry->first < end_index) {
     indexes_by_key_.erase({entry->second->fields.key, entry->first});
-    on_removed(*entry->second);
+    on_removed(std::move(entry->second));
     entry = entries_.erase(entry);
   }
 }
@@ -37,7 +37,7 @@ void PartitionCopy::apply_releases(const Entry& entry, RemovalHandler on_removed
     auto keyed = indexes_by_key_.lower_bound({release.key, 0});
     while (keyed != indexes_by_key_.end() && keyed->first == release.key && keyed->second < release.end_index) {
       const auto released = entries_.find(keyed->second);
-      on_removed(*released->second);
+      on_removed(std::move(released->second));
       entries_.erase(released);
       keyed = indexes_by_key_.erase(keyed);
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <utility>
 
 #include <absl/container/btree_map.h>
@@ -28,7 +27,7 @@ class PartitionCopy {
  public:
   using Entries = absl::btree_map<EntryIndex, EntryPointer>;
   /// Gets each entry that is removed.
-  using RemovalHandler = absl::FunctionRef<void(Entry&)>;
+  using RemovalHandler = absl::FunctionRef<void(EntryPointer)>;
 
   CopyHeader header;
   /// What recovery would restore once `end_position` is durable.

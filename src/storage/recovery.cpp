@@ -128,7 +128,7 @@ class LogScanner {
       }
       case LogRecordType::kDrop: {
         const auto drop = load_struct<DropRecord>(record.body);
-        get_partition(drop.partition).remove_range(drop.first_index, drop.end_index, [](Entry&) {});
+        get_partition(drop.partition).remove_range(drop.first_index, drop.end_index, [](const EntryPointer&) {});
         break;
       }
       default:
@@ -155,7 +155,7 @@ class LogScanner {
     if (index == UINT64_MAX) {
       throw FormatError("a log entry has the index " + std::to_string(index));
     }
-    partition.remove_range(index, index + 1, [](Entry&) {});
+    partition.remove_range(index, index + 1, [](const EntryPointer&) {});
     partition.insert(std::move(entry));
   }
 
@@ -168,7 +168,7 @@ class LogScanner {
       }
     }
     for (const EntryPointer& entry : releasing_entries) {
-      partition.apply_releases(*entry, [](Entry&) {});
+      partition.apply_releases(*entry, [](const EntryPointer&) {});
     }
   }
 
@@ -190,7 +190,7 @@ class LogScanner {
       }
     }
     for (const EntryIndex index : reclaimed_indexes) {
-      partition.remove_range(index, index + 1, [](Entry&) {});
+      partition.remove_range(index, index + 1, [](const EntryPointer&) {});
     }
   }
 

@@ -92,7 +92,8 @@ class ImageBuilder {
         add_record(LogRecordType::kDrop, {view_struct(DropRecord{draw(10), draw(10), draw(kPartitionCount - 1)})});
         break;
       case 6:
-        add_record(static_cast<LogRecordType>(draw(6)), {take_bytes(draw(100))});
+        // Longer bodies would name random partitions, which only makes the run slow.
+        add_record(static_cast<LogRecordType>(draw(6)), {take_bytes(draw(15)), Bytes(draw(40))});
         break;
       case 7:
         append_bytes(*file_, take_bytes(draw(100)));

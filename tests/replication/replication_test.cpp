@@ -51,7 +51,8 @@ TEST_F(ReplicationTest, CommitWaitsForBothDisks) {
   for (const NodeId slow_node : {0, 1}) {
     cluster_.get_process(slow_node).disk.set_faults({.write_delay = 100ms});
     cluster_.get_client(0).write_entry(0, {.payload_bytes = 100});
-    EXPECT_FALSE(cluster_.wait_until_committed(99ms));
+    simulation_.run_for(99ms);
+    EXPECT_EQ(model_.committed_count, slow_node);
     EXPECT_TRUE(cluster_.wait_until_committed(10ms));
     cluster_.get_process(slow_node).disk.set_faults({});
   }

@@ -212,6 +212,36 @@ TEST_F(LogStoreTest, KeepsThePositionOfAPartitionWithoutEntries) {
   EXPECT_EQ(get_header(), (CopyHeader{.epoch = 1, .last_index = 1, .committed_index = 1}));
 }
 
+TEST_F(LogStoreTest, LogsACommitBeforeItFreesTheReleasedBytes) {
+  write_entry(200'000);
+  store_->set_header(0, get_header());
+  write_entry(0, {.releases = {{0, 2}}});
+  commit_all();
+  while (store_->get_segments().get_head_sequence() == 1) {
+    write_entry(10'000, {}, 1);
+    ASSERT_TRUE(wait_until_durable());
+  }
+  restart();
+  EXPECT_FALSE(get_header().has_holes);
+  EXPECT_THAT(get_indexes(), ElementsAre(2));
+}
+
+TEST_F(LogStoreTest, IgnoresStaleRecordsOfARecycledFile) {
+  write_entry(100);
+  write_entry(100);
+  ASSERT_TRUE(wait_until_durable());
+  flip_byte(make_position(1, 0));
+  restart();
+  // The same records again, up to where the stale second entry starts.
+  store_->set_header(0, {.epoch = 1});
+  store_->set_header(1, {.epoch = 1});
+  write_entry(100);
+  ASSERT_TRUE(wait_until_durable());
+  restart();
+  ASSERT_EQ(image_.files.size(), 1U);
+  EXPECT_THAT(get_indexes(), ElementsAre(1));
+}
+
 TEST_F(LogStoreTest, TornWriteIsNotCorruption) {
   write_garbage(2 * kLimitBytes);
   size_t torn_count = 0;
