@@ -39,6 +39,11 @@ size_t get_count_parameter(const Json& parameters, const char* name) {
   return *count;
 }
 
+/// Returns an index into Node::children. Inlined, its test for NaN becomes a mispredicted branch at every split.
+[[gnu::noinline]] size_t select_category_branch(std::span<const int32_t> categories, float value) {
+  return std::isnan(value) ? 2 : std::ranges::binary_search(categories, value) ? 1 : 0;
+}
+
 }  // namespace
 
 class XgboostModel::Loader {
@@ -165,8 +170,8 @@ XgboostModel::XgboostModel(std::string_view json_text) {
 
 inline uint32_t XgboostModel::select_child(const Node& node, const FeatureVector& features) const {
   const float value = features[node.feature_index];
-  if (node.category_set != 0 && !std::isnan(value)) [[unlikely]] {
-    return node.children[std::ranges::binary_search(category_sets_[node.category_set - 1], value) ? 1 : 0];
+  if (node.category_set != 0) [[unlikely]] {
+    return node.children[select_category_branch(category_sets_[node.category_set - 1], value)];
   }
   return node.children[(value >= node.value ? 1 : 0) + (std::isnan(value) ? 2 : 0)];
 }

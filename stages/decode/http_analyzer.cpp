@@ -37,7 +37,7 @@ bool can_become_start_line(Direction direction, std::string_view partial_line) {
 struct RequestLine {
   std::string_view method;
   std::string_view url;
-  /// Empty if the line was truncated.
+  /// Everything after the URL's first space, as in EVE. Empty if the line was truncated.
   std::string_view version;
 };
 
@@ -47,10 +47,10 @@ std::optional<RequestLine> parse_request_line(std::string_view line) {
     return std::nullopt;
   }
   const std::string_view rest = trim_blanks(line.substr(method.size()));
-  const size_t space = rest.rfind(' ');
-  if (space != std::string_view::npos && rest.size() - space - 1 == kVersionBytes &&
-      rest.substr(space + 1).starts_with(kVersionPrefix)) {
-    return RequestLine{method, trim_blanks(rest.substr(0, space)), rest.substr(space + 1)};
+  const size_t space = rest.find(' ');
+  if (rest.size() > kVersionBytes && space < rest.size() - kVersionBytes &&
+      rest.substr(rest.size() - kVersionBytes).starts_with(kVersionPrefix)) {
+    return RequestLine{method, rest.substr(0, space), trim_blanks(rest.substr(space))};
   }
   if (line.size() == LineReader::kMaxLineBytes) {
     return RequestLine{method, rest};

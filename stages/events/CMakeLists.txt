@@ -1,1 +1,1 @@
-eagerpipe_add_library(events absl::btree absl::strings nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::xxhash)
+eagerpipe_add_library(events absl::flat_hash_map absl::strings nlohmann_json::nlohmann_json OpenSSL::Crypto PkgConfig::xxhash)

@@ -4,7 +4,7 @@
 #include <cstdlib>
 #include <vector>
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "eagerpipe/serialization.h"
 
@@ -15,8 +15,8 @@ inline uint32_t to_table_seconds(int64_t time_ns) {
   return static_cast<uint32_t>(time_ns / 1'000'000'000);
 }
 
-/// A bounded map from 64-bit hashes to small values, each with a lifetime in packet time. It is ordered, so that
-/// eviction and snapshots are deterministic. Value is a struct of integers without padding.
+/// A bounded map from 64-bit hashes to small values, each with a lifetime in packet time. Nothing that it
+/// returns or saves depends on the hash table's order. Value is a struct of integers without padding.
 template <class Value>
 class ExpiringTable {
  public:
@@ -58,27 +58,41 @@ class ExpiringTable {
     last_sweep_s_ = now_s;
     absl::erase_if(entries_, [&](const auto& pair) { return !pair.second.is_live(now_s); });
     const size_t target_size = max_size / 4 * 3;
-    return is_full && entries_.size() > target_size ? evict_oldest(entries_.size() - target_size) : 0;
+    const size_t evicted_count = is_full && entries_.size() > target_size ? entries_.size() - target_size : 0;
+    if (evicted_count > 0) {
+      evict_oldest(evicted_count);
+    } else if (entries_.size() < entries_.capacity() / 4 + 1) {
+      entries_.rehash(0);
+    }
+    return evicted_count;
   }
 
-  size_t get_state_bytes() const { return entries_.size() * kEntryBytes * 5 / 4; }
+  size_t get_state_bytes() const { return entries_.size() * kEntryBytes * 3 / 2; }
 
   void save(ByteWriter& writer) const {
     writer(last_sweep_s_, call_count_, static_cast<uint32_t>(entries_.size()));
+    std::vector<std::pair<uint64_t, const Entry*>> sorted;
+    sorted.reserve(entries_.size());
     for (const auto& [key, entry] : entries_) {
+      sorted.emplace_back(key, &entry);
+    }
+    std::ranges::sort(sorted, {}, [](const auto& pair) { return pair.first; });
+    for (const auto& [key, entry] : sorted) {
       writer.write(&key, sizeof key);
-      writer.write(&entry, sizeof entry);
+      writer.write(entry, sizeof *entry);
     }
   }
 
   void load(ByteReader& reader) {
     uint32_t size = 0;
     reader(last_sweep_s_, call_count_, size);
+    reader.require(size * kEntryBytes);
+    entries_.reserve(size);
     for (; size > 0; --size) {
       std::pair<uint64_t, Entry> pair;
       reader.read(&pair.first, sizeof pair.first);
       reader.read(&pair.second, sizeof pair.second);
-      entries_.insert(entries_.end(), pair);
+      entries_.insert(pair);
     }
   }
 
@@ -88,8 +102,9 @@ class ExpiringTable {
   static constexpr uint32_t kSweepIntervalS = 60;
   static constexpr size_t kMaxSweptEntriesPerCall = 64;
 
-  size_t evict_oldest(size_t count) {
+  void evict_oldest(size_t count) {
     std::vector<std::pair<uint32_t, uint64_t>> ages;
+    ages.reserve(entries_.size());
     for (const auto& [key, entry] : entries_) {
       ages.emplace_back(entry.start_s, key);
     }
@@ -97,10 +112,9 @@ class ExpiringTable {
     std::ranges::nth_element(ages, newest_evicted);
     absl::erase_if(entries_,
                    [&](const auto& pair) { return std::pair(pair.second.start_s, pair.first) <= *newest_evicted; });
-    return count;
   }
 
-  absl::btree_map<uint64_t, Entry> entries_;
+  absl::flat_hash_map<uint64_t, Entry> entries_;
   uint32_t last_sweep_s_ = 0;
   /// Calls of enforce_limits since the last sweep.
   uint32_t call_count_ = 0;

@@ -53,5 +53,7 @@ def write_fixture(name: str, parameters: dict[str, object], is_named: bool) -> N
 
 if __name__ == "__main__":
     # The exact method with gamma leaves pruned nodes in the file.
-    write_fixture("binary", {"objective": "binary:logistic", "tree_method": "exact", "gamma": 3, "base_score": 0.3}, False)
+    write_fixture(
+        "binary", {"objective": "binary:logistic", "tree_method": "exact", "gamma": 3, "base_score": 0.3}, False
+    )
     write_fixture("multiclass", {"objective": "multi:softprob", "tree_method": "hist", "num_class": 3}, True)

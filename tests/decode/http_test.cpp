@@ -42,6 +42,12 @@ TEST(Http, DecodesARequestWithoutAVersion) {
             R"([{"http_method":"GET", "url":"/a", "protocol":"HTTP/0.9"}])"_json);
 }
 
+TEST(Http, EndsTheUrlAtASpaceAndKeepsTheRest) {
+  const Events events = decode_tcp_flow(80, {{kToServer, "GET /a b HTTP/1.0\r\n\r\n"}}, "http");
+  EXPECT_EQ(collect_values(events, "http", "/http"),
+            R"([{"http_method":"GET", "url":"/a", "protocol":"b HTTP/1.0"}])"_json);
+}
+
 TEST(Http, SplitsIpv6Hosts) {
   const Events events = decode_tcp_flow(
       80, {{kToServer, "GET / HTTP/1.1\r\nHost: [::1]:81\r\n\r\nGET / HTTP/1.1\r\nHost: [::2]\r\n\r\n"}}, "http");

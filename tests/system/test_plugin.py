@@ -35,7 +35,10 @@ def test_example_plugin_builds_outside_the_tree_and_adds_its_events(tmp_path):
 
 
 def test_a_library_that_is_no_current_plugin_is_refused(tmp_path):
-    for name, source in (("old", "struct { int version; void* factory; } eagerpipe_plugin = {999};"), ("other", "int a;")):
+    for name, source in (
+        ("old", "struct { int version; void* factory; } eagerpipe_plugin = {999};"),
+        ("other", "int a;"),
+    ):
         (tmp_path / "plugin.c").write_text(source)
         run_command("cc", "-shared", "-fPIC", "-o", tmp_path / f"{name}.so", tmp_path / "plugin.c")
     config = tmp_path / "pipeline.toml"
