@@ -15,6 +15,9 @@ namespace eagerpipe {
 /// In the order of CredentialKind.
 inline constexpr std::array<std::string_view, 4> kCredentialKindNames = {"tap", "consumer", "admin", "node"};
 
+/// Nodes hold the secret, so they sign their own credential, and it cannot be revoked.
+inline constexpr std::string_view kNodeCredentialId = "node";
+
 inline std::string_view get_name(CredentialKind kind) {
   return kCredentialKindNames.at(static_cast<size_t>(kind));
 }

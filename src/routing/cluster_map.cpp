@@ -24,4 +24,14 @@ const PipelineSpec* ClusterMap::find_pipeline(uint32_t pipeline_version) const {
   return pipeline == pipelines.end() ? nullptr : &*pipeline;
 }
 
+size_t ClusterMap::count_copies(NodeId node) const {
+  size_t count = 0;
+  for (const auto* partitions : {&ingress_partitions, &sink_partitions}) {
+    for (const PartitionInfo& partition : *partitions) {
+      count += std::ranges::count(partition.holders, node, [](const Holder& holder) { return holder.shard.node; });
+    }
+  }
+  return count;
+}
+
 }  // namespace eagerpipe

@@ -122,6 +122,9 @@ struct ClusterMap {
   /// Null if the map does not have that version.
   const PipelineSpec* find_pipeline(uint32_t pipeline_version) const;
 
+  /// The number of partitions that list `node` as a holder.
+  size_t count_copies(NodeId node) const;
+
   bool operator==(const ClusterMap&) const = default;
 
   template <class Archive>

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "routing/map_transfer.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -18,7 +20,6 @@ MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, std::
       view_(view),
       seeds_(std::move(seeds)),
       handle_error_(std::move(handle_error)),
-      assembler_(view.get_shared()),
       source_index_(loop.generate_random() >> 32),
       reconnect_timer_(loop, [this] { connect(); }) {
   connect();
@@ -36,7 +37,7 @@ void MapClient::connect() {
     }
   }
   link_ = transport_.connect(*sources[++source_index_ % sources.size()], Service::kMap, *this);
-  assembler_ = MapAssembler(view_.get_shared());
+  assembler_ = {};
   link_->send(FollowMap{view_.get().version});
   reconnect_timer_.start_after(kConfirmationTimeout);
 }
@@ -45,10 +46,10 @@ void MapClient::on_message(MessageType type, ByteView body) {
   failure_count_ = 0;
   if (type == kMapIsCurrentType) {
     reconnect_timer_.start_after(kConfirmationTimeout);
-  } else if (type != MapFragment::kType) {
+  } else if (type != kMapUpdateType) {
     LinkHandler::on_message(type, body);
-  } else if (auto map = assembler_.add_fragment(decode<MapFragment>(body))) {
-    view_.update(std::move(map));
+  } else if (const auto update = assembler_.add_fragment(body)) {
+    view_.update(apply_map_update(view_.get(), *update));
   }
 }
 

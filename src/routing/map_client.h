@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
-#include "routing/map_transfer.h"
 #include "routing/map_view.h"
+#include "routing/message_fragments.h"
 #include "transport/transport.h"
 
 namespace eagerpipe {
@@ -32,7 +32,7 @@ class MapClient : private LinkHandler {
   std::vector<Endpoint> seeds_;
   ErrorHandler handle_error_;
   std::unique_ptr<Link> link_;
-  MapAssembler assembler_;
+  FragmentAssembler assembler_;
   size_t source_index_;
   size_t failure_count_ = 0;
   /// Replaces the source if it does not confirm in time that it follows a controller.

@@ -1,18 +1,16 @@
 #include "routing/map_transfer.h"
 
-#include <algorithm>
-
 #include <cereal/types/utility.hpp>
 #include <fmt/core.h>
 #include <zlib.h>
 
 #include "base/error.h"
+#include "routing/message_fragments.h"
 
 namespace eagerpipe {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
-constexpr size_t kFragmentBytes = 48U << 10;
 constexpr size_t kMaxUpdateBytes = 256U << 20;
 constexpr uint32_t kMaxElementCount = 1U << 16;
 
@@ -140,24 +138,8 @@ void MapSender::send_update(Link& link, uint64_t& peer_version) {
   if (!update) {
     update = is_delta ? encode_map_update(*previous_map_, *map_) : encode_map_update({}, *map_);
   }
-  for (ByteView rest = *update; !rest.empty();) {
-    const ByteView part = rest.first(std::min(rest.size(), kFragmentBytes));
-    rest = rest.subspan(part.size());
-    link.send(MapFragment{{part.begin(), part.end()}, rest.empty()});
-  }
+  send_fragments(link, kMapUpdateType, *update);
   peer_version = map_->version;
-}
-
-std::shared_ptr<const ClusterMap> MapAssembler::add_fragment(const MapFragment& fragment) {
-  append_bytes(update_, fragment.bytes);
-  if (update_.size() > kMaxUpdateBytes) {
-    throw FormatError(fmt::format("a cluster map update exceeds {} bytes", kMaxUpdateBytes));
-  }
-  if (!fragment.is_last) {
-    return nullptr;
-  }
-  base_ = apply_map_update(*base_, std::exchange(update_, {}));
-  return base_;
 }
 
 }  // namespace eagerpipe

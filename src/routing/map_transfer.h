@@ -26,18 +26,8 @@ struct FollowMap {
   }
 };
 
-/// Service::kMap and Service::kControl: consecutive parts of one update.
-struct MapFragment {
-  static constexpr uint8_t kType = 2;
-
-  Bytes bytes;
-  bool is_last = false;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(bytes, is_last);
-  }
-};
+/// Service::kMap and Service::kControl: an update, in fragments.
+inline constexpr MessageType kMapUpdateType = 2;
 
 /// Service::kMap, to the client, periodically while the node hears from a leading controller. It has no fields.
 inline constexpr MessageType kMapIsCurrentType = 3;
@@ -54,20 +44,6 @@ class MapSender {
   std::shared_ptr<const ClusterMap> previous_map_ = map_;
   std::optional<Bytes> delta_;
   std::optional<Bytes> snapshot_;
-};
-
-/// The receiving end of one link's updates.
-class MapAssembler {
- public:
-  /// `base` is the map whose version the sender was told.
-  explicit MapAssembler(std::shared_ptr<const ClusterMap> base) : base_(std::move(base)) {}
-
-  /// Returns the new map after an update's last fragment, otherwise null. Throws FormatError.
-  std::shared_ptr<const ClusterMap> add_fragment(const MapFragment& fragment);
-
- private:
-  std::shared_ptr<const ClusterMap> base_;
-  Bytes update_;
 };
 
 }  // namespace eagerpipe

@@ -1,0 +1,1 @@
+eagerpipe_add_library(controller eagerpipe_access eagerpipe_routing eagerpipe_transport)

@@ -1,0 +1,52 @@
+// Service::kControl. Every node keeps a link to every controller and sends all of them its heartbeats, so a new leader
+// knows at once who is alive. The leader answers with map updates (kMapUpdateType).
+#pragma once
+
+#include <vector>
+
+#include "base/time.h"
+#include "replication/log_report.h"
+#include "routing/cluster_map.h"
+#include "transport/link.h"
+
+namespace eagerpipe {
+
+inline constexpr Duration kHeartbeatInterval = 200ms;
+
+/// From the node, first.
+struct NodeHello {
+  static constexpr uint8_t kType = 1;
+
+  uint64_t cluster_id = 0;
+  uint64_t map_version = 0;
+  NodeInfo node;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(cluster_id, map_version, node);
+  }
+};
+
+/// From the node, in fragments: periodically, and after each map update if it has a log.
+struct Heartbeat {
+  static constexpr uint8_t kType = 3;
+
+  /// Every shard had this map when it made its report.
+  uint64_t map_version = 0;
+  bool is_drain_requested = false;
+  /// One per shard; none for a role without a log.
+  std::vector<LogReport> reports;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(map_version, is_drain_requested, reports);
+  }
+};
+
+/// The leader's answer to a heartbeat. It has no fields.
+inline constexpr MessageType kLeaderIsAliveType = 4;
+
+/// From a leader whose store has lost the map. It has no fields. The node answers with a snapshot (kMapUpdateType).
+inline constexpr MessageType kRequestMapType = 5;
+
+}  // namespace eagerpipe

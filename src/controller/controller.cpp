@@ -1,0 +1,242 @@
+#include "controller/controller.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "controller/map_edits.h"
+#include "controller/partition_repair.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr Duration kMoveInterval = 250ms;
+constexpr Duration kSettlingTime = 3s;
+/// Nodes save their map with a delay, so a recovered one skips the versions and epochs that may have been used since.
+constexpr uint32_t kRecoveryMargin = 1000;
+
+AdminReply make_failure(ExitCode status, std::string_view message) {
+  return {status, {{"error", message}}};
+}
+
+bool has_failed(const NodeInfo& before, const NodeInfo& after) {
+  return before.is_running() && (!after.is_running() || after.incarnation != before.incarnation);
+}
+
+}  // namespace
+
+Controller::Controller(EventLoop& loop, Transport& transport, const MapView& local_map, MapStore& store,
+                       ClusterMap initial_map, const ControllerSettings& settings, const RoutingSettings& routing)
+    : store_(store),
+      initial_map_(std::move(initial_map)),
+      settings_(settings),
+      routing_(routing),
+      membership_(loop, transport, local_map, initial_map_.cluster_id),
+      tick_timer_(loop, [this] { tick(); }) {
+  tick_timer_.start_periodic(Membership::kTickInterval);
+  store_.start(*this);
+}
+
+void Controller::on_elected(ByteView stored_map) {
+  stored_map_ = stored_map.empty() ? std::make_shared<ClusterMap>(initial_map_) : apply_map_update({}, stored_map);
+  EAGERPIPE_CHECK(stored_map_->cluster_id == initial_map_.cluster_id);
+  spdlog::info("this controller leads, from map version {}", stored_map_->version);
+  is_leader_ = true;
+  is_recovering_ = false;
+  draft_ = *stored_map_;
+  reset_roles();
+  membership_.publish(stored_map_);
+}
+
+void Controller::reset_roles() {
+  roles_ = {LogRole{.name = kIngressRole, .partitions = &ClusterMap::ingress_partitions},
+            LogRole{.name = kSinkRole, .partitions = &ClusterMap::sink_partitions}};
+  for (LogRole& role : roles_) {
+    role.failure_version = draft_.version;
+  }
+}
+
+void Controller::on_deposed() {
+  spdlog::warn("this controller does not lead any more");
+  is_leader_ = false;
+  written_map_.reset();
+  membership_.publish(nullptr);
+  for (const PendingReply& pending : std::exchange(pending_replies_, {})) {
+    pending.reply(make_failure(ExitCode::kUnavailable, "the leader changed; the request may have taken effect"));
+  }
+}
+
+void Controller::on_stored() {
+  stored_map_ = std::exchange(written_map_, nullptr);
+  membership_.publish(stored_map_);
+  while (!pending_replies_.empty() && pending_replies_.front().map_version <= stored_map_->version) {
+    pending_replies_.front().reply({.body = std::move(pending_replies_.front().body)});
+    pending_replies_.pop_front();
+  }
+}
+
+void Controller::tick() {
+  membership_.advance_time();
+  store_.set_candidacy(!membership_.is_isolated());
+  if (!is_leader_ || written_map_ != nullptr || !recover_map() || (draft_.version == 0 && !is_membership_settled())) {
+    return;
+  }
+  const bool is_move_round = membership_.get_time() >= next_move_time_;
+  if (is_move_round) {
+    next_move_time_ = membership_.get_time() + kMoveInterval;
+  }
+  bool is_changed = membership_.update_nodes(draft_);
+  for (LogRole& role : roles_) {
+    is_changed |= plan_role(role, is_move_round);
+  }
+  draft_.version += is_changed ? 1 : 0;
+  store_draft();
+}
+
+void Controller::store_draft() {
+  if (draft_.version > stored_map_->version && written_map_ == nullptr && !is_recovering_) {
+    written_map_ = std::make_shared<ClusterMap>(draft_);
+    store_.write(encode_map_update({}, draft_));
+  }
+}
+
+bool Controller::is_membership_settled() const {
+  return settings_.expected_node_count > 0 ? membership_.get_member_count() >= settings_.expected_node_count
+                                           : membership_.get_time_since_join() >= kSettlingTime;
+}
+
+bool Controller::recover_map() {
+  if (membership_.get_highest_map_version() > (is_recovering_ ? draft_.version : stored_map_->version)) {
+    // Another leader has written that map, and this one's next write fails, or the store is empty or old.
+    if (const auto map = membership_.fetch_highest_map()) {
+      spdlog::warn("a node has map version {}, but the store had version {}", map->version, stored_map_->version);
+      draft_ = *map;
+      is_recovering_ = true;
+    }
+    return false;
+  }
+  if (is_recovering_ && has_heard_enough_nodes()) {
+    end_recovery();
+    store_draft();
+    return false;
+  }
+  return !is_recovering_;
+}
+
+/// An entry commits on two nodes of one role, so one missing node per role hides no map that mattered.
+bool Controller::has_heard_enough_nodes() const {
+  const int allowed_count = membership_.get_time_since_join() >= kSettlingTime ? 1 : 0;
+  return std::ranges::all_of(roles_, [&](const LogRole& role) {
+    return std::ranges::count_if(draft_.nodes, [&](const NodeInfo& node) {
+             return node.role == role.name && node.is_running() && !membership_.has_member(node.name);
+           }) <= allowed_count;
+  });
+}
+
+void Controller::end_recovery() {
+  is_recovering_ = false;
+  draft_.version += kRecoveryMargin;
+  reset_roles();
+  for (const LogRole& role : roles_) {
+    for (PartitionInfo& partition : draft_.*role.partitions) {
+      partition.epoch += partition.epoch > 0 ? kRecoveryMargin : 0;
+    }
+  }
+}
+
+RoleView Controller::observe(LogRole& role) {
+  RoleView view{role.name, draft_.nodes, std::vector<NodeObservation>(draft_.nodes.size())};
+  for (size_t id = 0; id < stored_map_->nodes.size(); ++id) {
+    if (draft_.nodes[id].role == role.name && has_failed(stored_map_->nodes[id], draft_.nodes[id])) {
+      role.failure_version = draft_.version + 1;
+    }
+  }
+  for (size_t id = 0; id < draft_.nodes.size(); ++id) {
+    const NodeInfo& node = draft_.nodes[id];
+    const auto* member = node.role == role.name && node.is_running() ? membership_.find_member(node) : nullptr;
+    if (member != nullptr) {
+      view.observations[id] = {.reports = member->heartbeat.reports,
+                               .is_confirmed = member->heartbeat.map_version >= role.failure_version};
+    }
+  }
+  role.impairments.update(view, membership_.get_time());
+  return view;
+}
+
+bool Controller::plan_role(LogRole& role, bool is_move_round) {
+  const RoleView view = observe(role);
+  std::vector<PartitionInfo>& partitions = draft_.*role.partitions;
+  if (partitions.front().epoch == 0) {
+    return is_membership_settled() && assign_partitions(view, partitions);
+  }
+  bool is_changed = repair_partitions(view, partitions);
+  if (is_move_round) {
+    RoleLoad load = role.load.update(view, partitions, membership_.get_time());
+    if (routing_.node_policy != RoutingSettings::NodePolicy::kStaticHash) {
+      is_changed |= balance_partition_bytes(view, load, partitions);
+    }
+    is_changed |= balance_partition_counts(view, load, partitions);
+  }
+  return is_changed;
+}
+
+void Controller::handle_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
+                                ReplyHandler reply) {
+  nlohmann::json body;
+  try {
+    body = answer(name, arguments, caller);
+  } catch (const Error& error) {
+    return reply(make_failure(error.get_exit_code(), error.what()));
+  } catch (const nlohmann::json::exception& error) {
+    return reply(make_failure(ExitCode::kBadInput, error.what()));
+  }
+  if (name == "status" || draft_.version == stored_map_->version) {
+    return reply({.body = std::move(body)});
+  }
+  pending_replies_.push_back({draft_.version, std::move(body), std::move(reply)});
+  store_draft();
+}
+
+nlohmann::json Controller::answer(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller) {
+  if (!is_leader_) {
+    throw Error(ExitCode::kUnavailable, "this controller is not the leader");
+  }
+  if (name == "status") {
+    require_administrator(caller);
+    return get_status();
+  }
+  if (name == "recover") {
+    require_administrator(caller);
+    size_t forced_count = 0;
+    if (is_recovering_) {
+      end_recovery();
+    } else if (draft_.version > 0) {
+      for (LogRole& role : roles_) {
+        forced_count += force_partitions_active(observe(role), draft_.*role.partitions);
+      }
+      ++draft_.version;
+    }
+    return {{"partition_count", forced_count}};
+  }
+  if (is_recovering_ || draft_.version == 0) {
+    throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
+  }
+  return edit_map(draft_, name, arguments, caller);
+}
+
+nlohmann::json Controller::get_status() const {
+  nlohmann::json impaired_nodes = nlohmann::json::object();
+  for (const LogRole& role : roles_) {
+    for (size_t id = 0; id < draft_.nodes.size(); ++id) {
+      if (const auto* impairment = role.impairments.find_impairment(id)) {
+        impaired_nodes[draft_.nodes[id].name] = impairment->reason;
+      }
+    }
+  }
+  return {{"map_version", stored_map_->version},
+          {"connected_node_count", membership_.get_member_count()},
+          {"is_recovering_map", is_recovering_},
+          {"impaired_nodes", impaired_nodes}};
+}
+
+}  // namespace eagerpipe

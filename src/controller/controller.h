@@ -1,0 +1,101 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "base/settings.h"
+#include "controller/impairment_tracker.h"
+#include "controller/load_tracker.h"
+#include "controller/map_store.h"
+#include "controller/membership.h"
+#include "routing/routing_settings.h"
+
+namespace eagerpipe {
+
+struct ControllerSettings {
+  /// The first map is made when this many nodes, controllers included, have connected. With 0 it is made when no node
+  /// has joined for three seconds.
+  uint64_t expected_node_count = 0;
+
+  void visit_settings(SettingVisitor& visitor) {
+    visitor.visit("controller.expected_node_count", expected_node_count, 0, kNoNode);
+  }
+};
+
+/// The answer to an administrative request. A failure has the body {"error": MESSAGE}.
+struct AdminReply {
+  ExitCode status = ExitCode::kSuccess;
+  nlohmann::json body;
+};
+
+/// While it leads, it edits a draft of the map, stores it, and only then sends it to the nodes.
+class Controller : private MapStoreHandler {
+ public:
+  using ReplyHandler = std::function<void(AdminReply)>;
+
+  /// `initial_map` has version 0, no nodes and unassigned partitions. `local_map` is that of the controller's node.
+  Controller(EventLoop& loop, Transport& transport, const MapView& local_map, MapStore& store, ClusterMap initial_map,
+             const ControllerSettings& settings, const RoutingSettings& routing);
+
+  bool is_leader() const { return is_leader_; }
+  /// Calls `reply` once the map that the answer depends on is stored, possibly at once.
+  void handle_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
+                      ReplyHandler reply);
+
+ private:
+  /// What the leader remembers about ingress or sink.
+  struct LogRole {
+    std::string_view name;
+    std::vector<PartitionInfo> ClusterMap::*partitions;
+    ImpairmentTracker impairments;
+    LoadTracker load;
+    /// The first map version that showed the latest failure or restart of one of its nodes.
+    uint64_t failure_version = 0;
+  };
+
+  struct PendingReply {
+    uint64_t map_version;
+    nlohmann::json body;
+    ReplyHandler reply;
+  };
+
+  void on_elected(ByteView stored_map) override;
+  void on_deposed() override;
+  void on_stored() override;
+
+  void tick();
+  bool is_membership_settled() const;
+  /// Restores the map from the nodes if the store has lost it. Returns whether the draft can be used.
+  bool recover_map();
+  bool has_heard_enough_nodes() const;
+  void end_recovery();
+  void reset_roles();
+  bool plan_role(LogRole& role, bool is_move_round);
+  RoleView observe(LogRole& role);
+  void store_draft();
+  nlohmann::json answer(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller);
+  nlohmann::json get_status() const;
+
+  MapStore& store_;
+  ClusterMap initial_map_;
+  ControllerSettings settings_;
+  RoutingSettings routing_;
+  Membership membership_;
+  std::array<LogRole, 2> roles_;
+  bool is_leader_ = false;
+  bool is_recovering_ = false;
+  /// Its version is above that of `stored_map_` if it has changes.
+  ClusterMap draft_;
+  std::shared_ptr<const ClusterMap> stored_map_;
+  /// Null unless a write is in progress.
+  std::shared_ptr<const ClusterMap> written_map_;
+  std::deque<PendingReply> pending_replies_;
+  Duration next_move_time_{};
+  Timer tick_timer_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,40 @@
+#include "controller/etcd_client.h"
+
+#include <fmt/core.h>
+#include <httplib.h>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+
+EtcdClient::EtcdClient(EtcdConfig config) : config_(std::move(config)) {}
+
+EtcdClient::~EtcdClient() = default;
+
+nlohmann::json EtcdClient::call(const std::string& path, const nlohmann::json& request, Duration timeout) {
+  const std::string& url = config_.urls.at(member_index_);
+  if (client_ == nullptr) {
+    client_ = std::make_unique<httplib::Client>(url, config_.certificate_file, config_.key_file);
+    client_->set_ca_cert_path(config_.ca_file);
+    client_->set_keep_alive(true);
+    client_->set_tcp_nodelay(true);
+    // A member without a leader then fails at once instead of blocking.
+    client_->set_default_headers({{"Grpc-Metadata-Hasleader", "true"}});
+  }
+  client_->set_connection_timeout(timeout);
+  client_->set_read_timeout(timeout);
+  client_->set_write_timeout(timeout);
+  const httplib::Result response = client_->Post("/v3/" + path, request.dump(), "application/json");
+  if (response && response->status == 200) {
+    auto body = nlohmann::json::parse(response->body, nullptr, false);
+    if (body.is_object() && !body.contains("error")) {
+      return body;
+    }
+  }
+  client_.reset();
+  member_index_ = (member_index_ + 1) % config_.urls.size();
+  throw Error(ExitCode::kUnavailable, fmt::format("etcd request {} to {} failed: {}", path, url,
+                                                  response ? response->body : httplib::to_string(response.error())));
+}
+
+}  // namespace eagerpipe

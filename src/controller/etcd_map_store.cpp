@@ -1,0 +1,184 @@
+#include "controller/etcd_map_store.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+namespace {
+
+using nlohmann::json;
+using Clock = std::chrono::steady_clock;
+
+/// Survives one request that times out. A shorter lease would only change leaders more often: safety is in the writes.
+constexpr std::chrono::seconds kLeaseLifetime = 2s;
+constexpr Duration kRenewalInterval = 250ms;
+constexpr Duration kCampaignInterval = 100ms;
+constexpr Duration kRetryDelay = 25ms;
+constexpr Duration kWriteTimeout = 2s;
+constexpr Duration kWarningInterval = 10s;
+/// etcd keeps every old map until it is told to compact.
+constexpr size_t kCompactionWriteCount = 64;
+
+std::string encode_base64(std::string_view text) {
+  return absl::Base64Escape({text.data(), text.size()});
+}
+
+/// etcd omits an empty list.
+json get_first_entry(const json& range_response) {
+  return range_response.contains("kvs") ? range_response["kvs"].at(0) : json::object();
+}
+
+}  // namespace
+
+EtcdMapStore::EtcdMapStore(EventLoop& loop, EtcdConfig config, uint64_t cluster_id)
+    : loop_(loop),
+      client_(std::move(config)),
+      leader_key_(encode_base64(fmt::format("/eagerpipe/{:016x}/leader", cluster_id))),
+      map_key_(encode_base64(fmt::format("/eagerpipe/{:016x}/map", cluster_id))) {}
+
+EtcdMapStore::~EtcdMapStore() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  wakeup_.notify_one();
+  if (thread_.joinable()) {
+    thread_.join();
+  }
+}
+
+void EtcdMapStore::start(MapStoreHandler& handler) {
+  handler_ = &handler;
+  thread_ = std::thread([this] { run(); });
+}
+
+void EtcdMapStore::set_candidacy(bool is_candidate) {
+  const std::lock_guard lock(mutex_);
+  is_candidate_ = is_candidate;
+}
+
+void EtcdMapStore::write(Bytes map) {
+  {
+    const std::lock_guard lock(mutex_);
+    pending_map_ = std::move(map);
+    pending_term_ = announced_term_;
+  }
+  wakeup_.notify_one();
+}
+
+void EtcdMapStore::run() {
+  Duration delay{};
+  TimePoint next_warning_time = Clock::now() + kLeaseLifetime;
+  for (bool is_stopping = false; !is_stopping;) {
+    std::unique_lock lock(mutex_);
+    wakeup_.wait_for(lock, delay, [this] { return is_stopping_ || pending_map_; });
+    is_stopping = is_stopping_;
+    const bool is_candidate = is_candidate_ && !is_stopping;
+    std::optional<Bytes> map = std::exchange(pending_map_, std::nullopt);
+    if (pending_term_ != term_) {
+      map.reset();
+    }
+    lock.unlock();
+    try {
+      delay = step(is_candidate, map);
+    } catch (const std::exception& error) {
+      delay = kRetryDelay;
+      if (Clock::now() > next_warning_time) {
+        spdlog::warn("{}", error.what());
+        next_warning_time = Clock::now() + kWarningInterval;
+      }
+      // After a failed write, only a new read tells which map is stored. The lease may still be valid then.
+      if (map || Clock::now() - lease_renewal_time_ > kLeaseLifetime) {
+        end_term();
+      }
+    }
+  }
+}
+
+Duration EtcdMapStore::step(bool is_candidate, const std::optional<Bytes>& map) {
+  if (!is_candidate) {
+    end_term();
+    if (!lease_id_.empty()) {
+      client_.call("lease/revoke", {{"ID", std::exchange(lease_id_, "")}});
+    }
+    return kCampaignInterval;
+  }
+  if (!is_leader_) {
+    campaign();
+    return kCampaignInterval;
+  }
+  if (map) {
+    store_map(*map);
+  }
+  if (Clock::now() - lease_renewal_time_ >= kRenewalInterval && !renew_lease()) {
+    end_term();
+  }
+  return kRenewalInterval;
+}
+
+void EtcdMapStore::campaign() {
+  const json leader = get_first_entry(client_.call("kv/range", {{"key", leader_key_}}));
+  if (!leader.empty() && leader.value("lease", "0") != lease_id_) {
+    return;
+  }
+  if (lease_id_.empty() || !renew_lease()) {
+    lease_renewal_time_ = Clock::now();
+    lease_id_ = client_.call("lease/grant", {{"TTL", kLeaseLifetime.count()}}).at("ID");
+  }
+  const json is_unchanged = {{"key", leader_key_}, {"target", "MOD"}, {"mod_revision", leader.value("mod_revision", "0")}};
+  const json take_lead = {{"request_put", {{"key", leader_key_}, {"lease", lease_id_}}}};
+  const json read_map = {{"request_range", {{"key", map_key_}}}};
+  const json response = client_.call(
+      "kv/txn", {{"compare", json::array({is_unchanged})}, {"success", json::array({take_lead, read_map})}},
+      kWriteTimeout);
+  if (!response.value("succeeded", false)) {
+    return;
+  }
+  const json stored = get_first_entry(response.at("responses").at(1).at("response_range"));
+  std::string map;
+  EAGERPIPE_CHECK(absl::Base64Unescape(stored.value("value", ""), &map));
+  map_revision_ = stored.value("mod_revision", "0");
+  is_leader_ = true;
+  loop_.post([this, term = ++term_, map = std::move(map)] {
+    announced_term_ = term;
+    handler_->on_elected(to_bytes(map));
+  });
+}
+
+bool EtcdMapStore::renew_lease() {
+  const TimePoint start_time = Clock::now();
+  // The TTL of an expired lease is 0, which etcd omits.
+  if (!client_.call("lease/keepalive", {{"ID", lease_id_}}).at("result").contains("TTL")) {
+    lease_id_.clear();
+    return false;
+  }
+  lease_renewal_time_ = start_time;
+  return true;
+}
+
+void EtcdMapStore::store_map(ByteView map) {
+  const json is_leader = {{"key", leader_key_}, {"target", "LEASE"}, {"lease", lease_id_}};
+  const json is_unchanged = {{"key", map_key_}, {"target", "MOD"}, {"mod_revision", map_revision_}};
+  const json put_map = {{"request_put", {{"key", map_key_}, {"value", encode_base64(to_text(map))}}}};
+  const json response = client_.call(
+      "kv/txn", {{"compare", json::array({is_leader, is_unchanged})}, {"success", json::array({put_map})}},
+      kWriteTimeout);
+  if (!response.value("succeeded", false)) {
+    throw Error(ExitCode::kUnavailable, "another controller has taken the lead");
+  }
+  map_revision_ = response.at("header").at("revision");
+  loop_.post([this] { handler_->on_stored(); });
+  if (++write_count_ % kCompactionWriteCount == 0) {
+    client_.call("kv/compaction", {{"revision", map_revision_}});
+  }
+}
+
+void EtcdMapStore::end_term() {
+  if (std::exchange(is_leader_, false)) {
+    loop_.post([this] { handler_->on_deposed(); });
+  }
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "controller/etcd_client.h"
+#include "controller/map_store.h"
+#include "runtime/event_loop.h"
+
+namespace eagerpipe {
+
+/// The leader owns a key with an etcd lease, and writes the map by compare-and-swap. Requests block, so they run on a
+/// thread of this class. Destroy it after `loop` has stopped.
+class EtcdMapStore : public MapStore {
+ public:
+  EtcdMapStore(EventLoop& loop, EtcdConfig config, uint64_t cluster_id);
+  /// Resigns, so that another controller leads at once.
+  ~EtcdMapStore() override;
+
+  void start(MapStoreHandler& handler) override;
+  void set_candidacy(bool is_candidate) override;
+  void write(Bytes map) override;
+
+ private:
+  void run();
+  /// One request, or a few. Returns the time until the next step. Throws Error.
+  Duration step(bool is_candidate, const std::optional<Bytes>& map);
+  void campaign();
+  bool renew_lease();
+  void store_map(ByteView map);
+  void end_term();
+
+  EventLoop& loop_;
+  MapStoreHandler* handler_ = nullptr;
+  /// On the loop's thread: the term of the latest on_elected.
+  uint64_t announced_term_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable wakeup_;
+  bool is_stopping_ = false;
+  bool is_candidate_ = true;
+  std::optional<Bytes> pending_map_;
+  /// A write is dropped if the term in which it was made has ended.
+  uint64_t pending_term_ = 0;
+
+  // These belong to the thread.
+  EtcdClient client_;
+  std::string leader_key_;
+  std::string map_key_;
+  std::string lease_id_;
+  TimePoint lease_renewal_time_;
+  std::string map_revision_;
+  uint64_t term_ = 0;
+  bool is_leader_ = false;
+  size_t write_count_ = 0;
+  std::thread thread_;
+};
+
+}  // namespace eagerpipe

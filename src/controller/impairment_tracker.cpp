@@ -1,0 +1,101 @@
+#include "controller/impairment_tracker.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+namespace eagerpipe {
+namespace {
+
+/// Time for the other reports of the same fault to arrive.
+constexpr Duration kCollectionTime = 400ms;
+constexpr Duration kMinDuration = 10s;
+constexpr Duration kMaxDuration = 160s;
+
+std::string_view describe_cause(FollowerFault::Cause cause) {
+  switch (cause) {
+    case FollowerFault::Cause::kUnreachable:
+      return "unreachable";
+    case FollowerFault::Cause::kSlow:
+      return "slow";
+    default:
+      return "out of disk";
+  }
+}
+
+bool can_lose_node(const RoleView& view) {
+  size_t healthy_count = 0;
+  size_t impaired_count = 0;
+  for (size_t node = 0; node < view.nodes.size(); ++node) {
+    if (view.nodes[node].role == view.role && view.nodes[node].is_running()) {
+      ++(view.observations[node].is_impaired ? impaired_count : healthy_count);
+    }
+  }
+  return healthy_count - 1 > impaired_count + 1;
+}
+
+}  // namespace
+
+void ImpairmentTracker::update(RoleView& view, Duration now) {
+  now_ = now;
+  std::erase_if(impairments_, [&](const auto& entry) {
+    return view.nodes[entry.first].incarnation != entry.second.incarnation ||
+           now > entry.second.end_time + kMaxDuration;
+  });
+  for (const auto& [node, impairment] : impairments_) {
+    view.observations[node].is_impaired = now < impairment.end_time;
+  }
+  const std::map<NodeId, Accusation> accusations = collect_accusations(view);
+  if (accusations.empty()) {
+    first_accusation_time_.reset();
+    return;
+  }
+  first_accusation_time_ = first_accusation_time_.value_or(now);
+  const auto& [node, accusation] = *std::ranges::max_element(accusations, {}, [](const auto& entry) {
+    return std::pair(entry.second.is_certain, entry.second.reporter_count);
+  });
+  if ((accusation.is_certain || now - *first_accusation_time_ >= kCollectionTime) && can_lose_node(view)) {
+    impair(view, node, accusation.reason);
+    first_accusation_time_.reset();
+  }
+}
+
+std::map<NodeId, ImpairmentTracker::Accusation> ImpairmentTracker::collect_accusations(const RoleView& view) const {
+  std::map<NodeId, Accusation> accusations;
+  view.visit_reports([&](ShardId reporter, const LogReport& report) {
+    const NodeObservation& observation = view.observations[reporter.node];
+    if (observation.is_impaired || !observation.is_confirmed) {
+      return;
+    }
+    if (!report.disk_error.empty()) {
+      accusations[reporter.node] = {.reason = "its disk fails: " + report.disk_error, .is_certain = true};
+    }
+    for (const FollowerFault& fault : report.follower_faults) {
+      if (fault.shard.node >= view.nodes.size() || !view.is_healthy({fault.shard, fault.incarnation})) {
+        continue;
+      }
+      Accusation& accusation = accusations[fault.shard.node];
+      if (std::exchange(accusation.last_reporter, reporter.node) != reporter.node && !accusation.is_certain) {
+        ++accusation.reporter_count;
+        accusation.reason = fmt::format("{} finds it {}", view.nodes[reporter.node].name, describe_cause(fault.cause));
+      }
+    }
+  });
+  return accusations;
+}
+
+void ImpairmentTracker::impair(RoleView& view, NodeId node, const std::string& reason) {
+  Impairment& impairment = impairments_[node];
+  const Duration duration = std::clamp(2 * impairment.duration, kMinDuration, kMaxDuration);
+  impairment = {view.nodes[node].incarnation, reason, now_ + duration, duration};
+  view.observations[node].is_impaired = true;
+  spdlog::warn("node {} holds no partitions for {} s: {}", view.nodes[node].name, to_seconds(duration), reason);
+}
+
+const ImpairmentTracker::Impairment* ImpairmentTracker::find_impairment(NodeId node) const {
+  const auto entry = impairments_.find(node);
+  return entry != impairments_.end() && now_ < entry->second.end_time ? &entry->second : nullptr;
+}
+
+}  // namespace eagerpipe

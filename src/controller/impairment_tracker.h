@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "controller/role_view.h"
+
+namespace eagerpipe {
+
+/// Finds the nodes of one role that run but cannot replicate. A primary that is itself cut off reports all of its
+/// followers, so the node with the most reporters is blamed, one at a time, and never half of the role.
+class ImpairmentTracker {
+ public:
+  struct Impairment {
+    uint64_t incarnation = 0;
+    std::string reason;
+    /// The node gets partitions again from then on; nothing else can show that it has recovered.
+    Duration end_time{};
+    /// Doubles when the fault recurs soon.
+    Duration duration{};
+  };
+
+  /// Reads the reports in `view`, and sets `is_impaired` in it.
+  void update(RoleView& view, Duration now);
+  /// Null unless `node` was impaired at the last update.
+  const Impairment* find_impairment(NodeId node) const;
+
+ private:
+  struct Accusation {
+    size_t reporter_count = 0;
+    NodeId last_reporter = kNoNode;
+    std::string reason;
+    bool is_certain = false;
+  };
+
+  std::map<NodeId, Accusation> collect_accusations(const RoleView& view) const;
+  void impair(RoleView& view, NodeId node, const std::string& reason);
+
+  std::map<NodeId, Impairment> impairments_;
+  std::optional<Duration> first_accusation_time_;
+  Duration now_{};
+};
+
+}  // namespace eagerpipe

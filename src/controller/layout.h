@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "controller/role_view.h"
+
+namespace eagerpipe {
+
+/// During a planned move a partition has three holders: the primary, the backup that leaves, and its replacement.
+inline bool is_moving(const PartitionInfo& partition) {
+  return partition.holders.size() == 3;
+}
+
+/// Counts one role's partitions per shard, as they will be when the moves in progress have ended, and chooses shards.
+class Layout {
+ public:
+  /// A shard replicates to about this many others. More would spread a failure further, but batch its writes less.
+  static constexpr size_t kFollowerCountTarget = 16;
+
+  struct Usage {
+    int primary_count = 0;
+    int copy_count = 0;
+    /// Partitions of this primary by backup. Never iterated.
+    absl::flat_hash_map<ShardId, int> follower_counts;
+  };
+
+  Layout(const RoleView& view, const std::vector<PartitionInfo>& partitions);
+
+  void add(const PartitionInfo& partition) { count(partition, 1); }
+  void remove(const PartitionInfo& partition) { count(partition, -1); }
+
+  /// The shards that may get more partitions. Neighbors are on different nodes where possible.
+  const std::vector<ShardId>& get_eligible_shards() const { return eligible_shards_; }
+  const Usage& get_usage(ShardId shard) const { return usages_[shard.node][shard.index]; }
+  /// Differences in `copy_count` up to this are not worth a move.
+  int get_tolerance() const { return tolerance_; }
+
+  std::optional<ShardId> choose_primary() const;
+  /// Returns a lightly used shard on a node that is not among `holders`, in another zone than the first if possible.
+  std::optional<ShardId> choose_backup(std::span<const Holder> holders) const;
+
+ private:
+  void count(const PartitionInfo& partition, int step);
+  Usage& find_or_add_usage(ShardId shard);
+
+  const RoleView& view_;
+  std::vector<ShardId> eligible_shards_;
+  std::vector<std::vector<Usage>> usages_;
+  int tolerance_ = 1;
+};
+
+}  // namespace eagerpipe

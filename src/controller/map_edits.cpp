@@ -1,0 +1,183 @@
+#include "controller/map_edits.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "access/credentials.h"
+#include "base/error.h"
+#include "controller/map_store.h"
+#include "routing/map_transfer.h"
+
+namespace eagerpipe {
+namespace {
+
+using nlohmann::json;
+
+
+constexpr size_t kMaxConsumerCount = 1000;
+
+template <class... Arguments>
+[[noreturn]] void refuse(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw Error(ExitCode::kBadInput, fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+json describe_consumer(const ConsumerInfo& consumer) {
+  return {{"id", consumer.id}, {"name", consumer.name}, {"tenant", consumer.tenant}};
+}
+
+bool may_manage(const PeerIdentity& caller, const std::string& tenant) {
+  return caller.kind == CredentialKind::kAdmin || (caller.kind == CredentialKind::kConsumer && caller.tenant == tenant);
+}
+
+json create_consumer(ClusterMap& map, const json& arguments, const PeerIdentity& caller) {
+  const std::string name = arguments.at("name");
+  const std::string tenant = arguments.value("tenant", "");
+  if (!may_manage(caller, tenant)) {
+    throw Error(ExitCode::kAccessDenied, fmt::format("this credential may not read tenant {:?}", tenant));
+  }
+  if (!is_valid_name(name) || !(tenant.empty() || is_valid_name(tenant))) {
+    refuse("consumer name {:?} or tenant {:?} is invalid; expected 1 to 64 letters, digits, '_' or '-'", name, tenant);
+  }
+  if (const auto existing = std::ranges::find(map.consumers, name, &ConsumerInfo::name);
+      existing != map.consumers.end()) {
+    if (existing->tenant != tenant) {
+      refuse("consumer {} exists, but not for tenant {:?}", name, tenant);
+    }
+    return describe_consumer(*existing);
+  }
+  if (map.consumers.size() >= kMaxConsumerCount) {
+    refuse("the cluster has {} consumers, which is the limit", kMaxConsumerCount);
+  }
+  return describe_consumer(map.consumers.emplace_back(ConsumerInfo{++map.version, name, tenant}));
+}
+
+json list_consumers(const ClusterMap& map, const PeerIdentity& caller) {
+  json consumers = json::array();
+  for (const ConsumerInfo& consumer : map.consumers) {
+    if (may_manage(caller, consumer.tenant)) {
+      consumers.push_back(describe_consumer(consumer));
+    }
+  }
+  return consumers;
+}
+
+json delete_consumer(ClusterMap& map, const std::string& name, const PeerIdentity& caller) {
+  const auto consumer = std::ranges::find(map.consumers, name, &ConsumerInfo::name);
+  if (consumer == map.consumers.end() || !may_manage(caller, consumer->tenant)) {
+    refuse("there is no consumer {:?}", name);
+  }
+  map.consumers.erase(consumer);
+  return {{"map_version", ++map.version}};
+}
+
+NodeInfo& find_node(ClusterMap& map, const std::string& name) {
+  for (NodeInfo& node : map.nodes) {
+    if (node.name == name && node.state != NodeState::kRemoved) {
+      return node;
+    }
+  }
+  refuse("there is no node {:?}", name);
+}
+
+json drain_node(ClusterMap& map, const std::string& name, bool is_cancelled) {
+  NodeInfo& node = find_node(map, name);
+  if (!node.is_running()) {
+    refuse("node {} is down", name);
+  }
+  const auto is_replacement = [&](const NodeInfo& other) {
+    return &other != &node && other.role == node.role && other.state == NodeState::kUp;
+  };
+  const int needed_count = node.role == kIngressRole || node.role == kSinkRole ? 2 : 1;
+  if (!is_cancelled && std::ranges::count_if(map.nodes, is_replacement) < needed_count) {
+    refuse("draining {} needs {} other {} nodes that are up", name, needed_count, node.role);
+  }
+  node.state = is_cancelled ? NodeState::kUp : NodeState::kDraining;
+  return {{"map_version", ++map.version}, {"admin_url", node.admin_url}};
+}
+
+json remove_node(ClusterMap& map, const std::string& name) {
+  NodeInfo& node = find_node(map, name);
+  if (node.state == NodeState::kUp) {
+    refuse("node {} is up; drain or stop it first", name);
+  }
+  if (const size_t count = map.count_copies(&node - map.nodes.data()); count > 0) {
+    refuse("node {} still holds {} partitions", name, count);
+  }
+  node.state = NodeState::kRemoved;
+  return {{"map_version", ++map.version}};
+}
+
+json revoke_credential(ClusterMap& map, const std::string& id, const PeerIdentity& caller) {
+  if (!is_valid_name(id)) {
+    refuse("{:?} is not a credential identifier", id);
+  }
+  if (id == caller.credential_id || id == kNodeCredentialId) {
+    refuse("credential {} is that of the nodes or of this request, so revoking it would end access", id);
+  }
+  auto& ids = map.revoked_credential_ids;
+  if (const auto position = std::ranges::lower_bound(ids, id); position == ids.end() || *position != id) {
+    ids.insert(position, id);
+  }
+  return {{"map_version", ++map.version}};
+}
+
+json apply_pipeline(ClusterMap& map, const json& stages) {
+  const PipelineSpec& current = map.pipelines.back();
+  PipelineSpec pipeline{.version = current.version + 1};
+  for (const json& stage : stages) {
+    pipeline.stages.push_back({stage.at("role"), stage.at("type"), stage.at("settings_json")});
+  }
+  if (!std::ranges::equal(pipeline.stages, current.stages, [](const StageSpec& first, const StageSpec& second) {
+        return first.role == second.role && first.type == second.type;
+      })) {
+    refuse("the stages' roles and types differ from those of pipeline version {}; only settings can change",
+           current.version);
+  }
+  if (pipeline.stages != current.stages) {
+    map.pipelines.push_back(std::move(pipeline));
+    if (const size_t size = encode_map_update({}, map).size(); size > kMaxStoredMapBytes) {
+      map.pipelines.pop_back();
+      refuse("with this pipeline the compressed map has {} bytes; the limit is {}", size, kMaxStoredMapBytes);
+    }
+    ++map.version;
+  }
+  return {{"pipeline_version", map.pipelines.back().version}};
+}
+
+}  // namespace
+
+void require_administrator(const PeerIdentity& caller) {
+  if (caller.kind != CredentialKind::kAdmin) {
+    throw Error(ExitCode::kAccessDenied, "this request needs an admin credential");
+  }
+}
+
+json edit_map(ClusterMap& map, std::string_view name, const json& arguments, const PeerIdentity& caller) {
+  if (name == "create_consumer") {
+    return create_consumer(map, arguments, caller);
+  }
+  if (name == "list_consumers") {
+    return list_consumers(map, caller);
+  }
+  if (name == "delete_consumer") {
+    return delete_consumer(map, arguments.at("name"), caller);
+  }
+  require_administrator(caller);
+  if (name == "drain_node") {
+    return drain_node(map, arguments.at("name"), arguments.value("cancel", false));
+  }
+  if (name == "remove_node") {
+    return remove_node(map, arguments.at("name"));
+  }
+  if (name == "revoke_credential") {
+    return revoke_credential(map, arguments.at("id"), caller);
+  }
+  if (name == "apply_pipeline") {
+    return apply_pipeline(map, arguments.at("stages"));
+  }
+  refuse("the controller has no request {:?}", name);
+}
+
+}  // namespace eagerpipe

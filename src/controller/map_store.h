@@ -1,0 +1,35 @@
+#pragma once
+
+#include "eagerpipe/bytes.h"
+
+namespace eagerpipe {
+
+/// A pipeline that makes the map larger is refused. docs/deployment.md has the etcd option that this needs.
+inline constexpr size_t kMaxStoredMapBytes = 8U << 20;
+
+/// Calls come from the controller's event loop, never from inside a MapStore method.
+class MapStoreHandler {
+ public:
+  virtual ~MapStoreHandler() = default;
+  /// This controller leads. `stored_map` is empty if the store has none.
+  virtual void on_elected(ByteView stored_map) = 0;
+  /// It does not lead any more. A write in progress may or may not have taken effect.
+  virtual void on_deposed() = 0;
+  virtual void on_stored() = 0;
+};
+
+/// One controller's access to the leader election and the stored map. Two controllers may both believe that they lead,
+/// but a write succeeds only if it replaces the map that its writer last read or wrote.
+class MapStore {
+ public:
+  virtual ~MapStore() = default;
+
+  /// Starts to campaign. Call it once.
+  virtual void start(MapStoreHandler& handler) = 0;
+  /// False makes this controller resign and not campaign.
+  virtual void set_candidacy(bool is_candidate) = 0;
+  /// For the leader, one at a time. It ends in on_stored or on_deposed.
+  virtual void write(Bytes map) = 0;
+};
+
+}  // namespace eagerpipe

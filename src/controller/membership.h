@@ -1,0 +1,82 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <string>
+
+#include "controller/control_messages.h"
+#include "routing/map_transfer.h"
+#include "routing/map_view.h"
+#include "transport/transport.h"
+
+namespace eagerpipe {
+
+/// A controller's links to the nodes, and its failure detector. It runs whether or not the controller leads.
+///
+/// Silence is measured in observed time, which advances only while this controller's event loop keeps up. A controller
+/// that was paused or starved therefore blames no node for it.
+class Membership {
+ public:
+  static constexpr Duration kTickInterval = 50ms;
+  static constexpr Duration kFailureTimeout = 1500ms;
+
+  class Session;
+
+  /// The latest process that has connected under a name.
+  struct Member {
+    NodeInfo node;
+    Heartbeat heartbeat;
+    Duration last_heard_time{};
+    /// Its link closed and a new connection failed, so the process is gone.
+    bool has_exited = false;
+    /// Null without a link.
+    Session* session = nullptr;
+  };
+
+  /// `local_map` is the map of the controller's own node.
+  Membership(EventLoop& loop, Transport& transport, const MapView& local_map, uint64_t cluster_id);
+  ~Membership();
+
+  /// Call it every kTickInterval.
+  void advance_time();
+  Duration get_time() const { return observed_time_; }
+
+  /// Adds the nodes that have joined to `map`, and updates states and incarnations. Returns whether it changed any.
+  bool update_nodes(ClusterMap& map) const;
+  /// Null unless this incarnation of `node` has connected.
+  const Member* find_member(const NodeInfo& node) const;
+  /// Most nodes went silent together, so probably this controller is cut off.
+  bool is_isolated() const;
+  size_t get_member_count() const { return members_.size(); }
+  bool has_member(const std::string& name) const { return members_.contains(name); }
+  /// Time since a name was last heard of for the first time.
+  Duration get_time_since_join() const { return observed_time_ - last_join_time_; }
+
+  /// Starts to send `map` to the nodes as their leader, or stops if it is null.
+  void publish(std::shared_ptr<const ClusterMap> map);
+  /// The highest version that a connected node has.
+  uint64_t get_highest_map_version() const;
+  /// Returns a node's map of that version once it has arrived; until then asks for it and returns null.
+  std::shared_ptr<const ClusterMap> fetch_highest_map();
+
+ private:
+  Member& admit(const NodeHello& hello);
+  Duration get_silence(const NodeInfo& node) const;
+  bool update_node_state(NodeInfo& node, const ClusterMap& map) const;
+  bool is_mass_failure(const std::string& role, const ClusterMap& map) const;
+
+  EventLoop& loop_;
+  Transport& transport_;
+  const MapView& local_map_;
+  uint64_t cluster_id_;
+  TimePoint last_tick_time_;
+  Duration observed_time_{};
+  Duration last_join_time_{};
+  std::map<std::string, Member> members_;
+  std::list<Session> sessions_;
+  bool is_leader_ = false;
+  MapSender sender_;
+  std::shared_ptr<const ClusterMap> fetched_map_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "replication/log_report.h"
+#include "routing/cluster_map.h"
+
+namespace eagerpipe {
+
+/// What the leader knows about a running node beyond the map.
+struct NodeObservation {
+  /// One per shard, from the incarnation that the map lists.
+  std::span<const LogReport> reports;
+  /// It has answered since the latest failure in its role, so it did not fail together with that node.
+  bool is_confirmed = false;
+  /// It runs, but its disk fails or its peers cannot replicate to it.
+  bool is_impaired = false;
+};
+
+/// The input of placement decisions for ingress or sink.
+struct RoleView {
+  std::string_view role;
+  const std::vector<NodeInfo>& nodes;
+  /// Indexed by NodeId.
+  std::vector<NodeObservation> observations;
+
+  /// Whether `node` may get more partitions.
+  bool is_eligible(NodeId node) const {
+    return nodes[node].role == role && nodes[node].state == NodeState::kUp && !observations[node].is_impaired;
+  }
+
+  /// Whether the process that the map lists as `holder` runs.
+  bool is_live(const Holder& holder) const {
+    const NodeInfo& node = nodes[holder.shard.node];
+    return node.is_running() && node.incarnation == holder.incarnation;
+  }
+
+  bool is_healthy(const Holder& holder) const {
+    return is_live(holder) && !observations[holder.shard.node].is_impaired;
+  }
+
+  bool is_same_zone(NodeId first, NodeId second) const {
+    return !nodes[first].zone.empty() && nodes[first].zone == nodes[second].zone;
+  }
+
+  Holder make_holder(ShardId shard, HolderState state) const { return {shard, nodes[shard.node].incarnation, state}; }
+
+  /// Calls `visitor(ShardId, const LogReport&)` for each shard that has reported.
+  template <class Visitor>
+  void visit_reports(Visitor visitor) const {
+    for (size_t node = 0; node < observations.size(); ++node) {
+      for (size_t index = 0; index < observations[node].reports.size(); ++index) {
+        visitor(ShardId{static_cast<NodeId>(node), static_cast<uint16_t>(index)}, observations[node].reports[index]);
+      }
+    }
+  }
+};
+
+}  // namespace eagerpipe

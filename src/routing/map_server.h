@@ -1,0 +1,28 @@
+#pragma once
+
+#include <list>
+
+#include "routing/map_transfer.h"
+#include "routing/map_view.h"
+#include "transport/transport.h"
+
+namespace eagerpipe {
+
+/// Serves one shard's map to MapClients.
+class MapServer {
+ public:
+  MapServer(Transport& transport, MapView& view);
+  ~MapServer();
+
+  /// Tells the clients that this node follows a leading controller. Call it at least once a second while it does.
+  void confirm_map();
+
+ private:
+  class Session;
+
+  MapSender sender_;
+  std::list<Session> sessions_;
+  MapView::Subscription subscription_;
+};
+
+}  // namespace eagerpipe
