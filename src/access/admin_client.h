@@ -19,6 +19,8 @@ class AdminClient {
   /// `timeout` bounds each HTTP request.
   explicit AdminClient(ClientConfig config, Duration timeout = 3s) : config_(std::move(config)), timeout_(timeout) {}
 
+  const ClientConfig& get_config() const { return config_; }
+
   nlohmann::json get_json(const std::string& admin_url, const std::string& path) const;
   nlohmann::json post_json(const std::string& admin_url, const std::string& path,
                            const nlohmann::json& arguments = nlohmann::json::object()) const;

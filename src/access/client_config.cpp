@@ -53,6 +53,7 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
     config.seeds.push_back({seed});
   }
   reader.visit("controller_urls", config.controller_urls);
+  reader.visit("node_urls", config.node_urls);
   reader.visit("ca_file", config.ca_file);
   for (const CredentialKind kind : {CredentialKind::kTap, CredentialKind::kConsumer, CredentialKind::kAdmin}) {
     read_credential(reader, kind, config);
@@ -67,14 +68,12 @@ std::string format_client_config(const ClientConfig& config) {
   for (const Endpoint& seed : config.seeds) {
     seeds.push_back(seed.front());
   }
-  toml::array controller_urls;
-  controller_urls.insert(controller_urls.end(), config.controller_urls.begin(), config.controller_urls.end());
   toml::table credentials;
   for (const auto& [kind, credential] : config.credentials) {
     credentials.insert(get_name(kind), credential);
   }
   toml::table document{
-      {"seeds", to_toml_array(seeds)}, {"controller_urls", controller_urls}, {"credentials", credentials}};
+      {"seeds", to_toml_array(seeds)}, {"controller_urls", to_toml_array(config.controller_urls)}, {"node_urls", to_toml_array(config.node_urls)}, {"credentials", credentials}};
   if (!config.ca_file.empty()) {
     document.insert("ca_file", config.ca_file.string());
   }

@@ -15,6 +15,8 @@ struct ClientConfig {
   std::vector<Endpoint> seeds;
   /// The controllers' admin URLs. A tap or consumer needs none.
   std::vector<std::string> controller_urls;
+  /// Other nodes' admin URLs, through which `status` finds the cluster when no controller answers.
+  std::vector<std::string> node_urls;
   std::map<CredentialKind, std::string> credentials;
   /// The tenant that the tap or consumer credential names; "default" with only an admin credential.
   std::string tenant = "default";

@@ -40,6 +40,9 @@ class CredentialAuthority {
   std::string sign(const PeerIdentity& identity) const;
   /// Signs an identity with a new random identifier.
   std::string issue(CredentialKind kind, const std::string& tenant) const;
+  std::string sign_node_credential() const {
+    return sign({.kind = CredentialKind::kNode, .credential_id = std::string(kNodeCredentialId)});
+  }
   /// Throws Error (kAccessDenied) if the signature is wrong or `map` revokes the credential.
   PeerIdentity verify(std::string_view credential, const ClusterMap& map) const;
   /// Also throws if the credential's kind may not use `service`.

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,10 @@ struct LocalProcess {
   /// Deleting it is a lost disk.
   std::filesystem::path data_directory;
   std::string admin_url;
+  /// Of an etcd member.
+  std::string peer_url;
+  /// Tells the process from a later one with the same pid.
+  uint64_t start_ticks = 0;
 };
 
 /// Starts and stops the processes of a cluster whose files are all in one directory. Output goes to logs/NAME.log.
@@ -65,10 +70,24 @@ class LocalCluster {
   bool is_running(const std::string& name) const;
 
  private:
+  LocalProcess& find_process(const std::string& name);
+  void launch(LocalProcess& process, const std::string& cluster_token = "");
+  /// The members with data, less a quorum.
+  int count_spare_etcd_members() const;
+  /// Starts all members empty. The controllers then restore the map from the nodes, if those have one.
+  void create_etcd_cluster();
+  /// Throws if a process in `started_names_` has exited.
+  void start_missing_processes();
+  void wait_until_ready(Duration timeout, const std::function<bool()>& is_cancelled);
+  void stop_processes(const std::function<bool(const LocalProcess&)>& is_selected);
+
   std::filesystem::path directory_;
   Options options_;
   ClientConfig client_config_;
   std::vector<LocalProcess> processes_;
+  /// Since the latest call of start_all began.
+  std::set<std::string> started_names_;
+  bool has_reset_member_ = false;
 };
 
 }  // namespace eagerpipe

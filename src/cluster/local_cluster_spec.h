@@ -9,6 +9,9 @@
 
 namespace eagerpipe {
 
+/// Per role.
+inline constexpr size_t kMaxLocalNodeCount = 500;
+
 struct RoleSpec {
   size_t node_count = 3;
   size_t shard_count = 1;
@@ -34,6 +37,10 @@ struct LocalClusterSpec {
   std::vector<std::string> settings;
   /// Encrypts links and the admin API, although they use loopback.
   bool is_tls_enabled = false;
+
+  /// The controller, then the data path in order.
+  std::vector<std::string> list_roles() const;
+  RoleSpec get_role(const std::string& name) const;
 };
 
 /// Reads the file of `up --config`. Throws Error (kBadConfiguration).

@@ -70,4 +70,11 @@ std::optional<Address> parse_host_and_port(std::string_view text);
 std::string format_toml(const toml::node& node);
 toml::array to_toml_array(const std::vector<Address>& addresses);
 
+template <class T>
+toml::array to_toml_array(const std::vector<T>& values) {
+  toml::array array;
+  array.insert(array.end(), values.begin(), values.end());
+  return array;
+}
+
 }  // namespace eagerpipe

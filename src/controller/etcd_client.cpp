@@ -14,8 +14,8 @@ EtcdClient::~EtcdClient() = default;
 nlohmann::json EtcdClient::call(const std::string& path, const nlohmann::json& request, Duration timeout) {
   const std::string& url = config_.urls.at(member_index_);
   if (client_ == nullptr) {
-    client_ = std::make_unique<httplib::Client>(url, config_.certificate_file, config_.key_file);
-    client_->set_ca_cert_path(config_.ca_file);
+    client_ = std::make_unique<httplib::Client>(url, config_.tls.certificate, config_.tls.private_key);
+    client_->set_ca_cert_path(config_.tls.authority);
     client_->set_keep_alive(true);
     client_->set_tcp_nodelay(true);
     // A member without a leader then fails at once instead of blocking.

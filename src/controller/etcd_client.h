@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <memory>
 #include <string>
 #include <vector>
@@ -8,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
+#include "runtime/tls_network.h"
 
 namespace httplib {
 class Client;
@@ -19,9 +19,7 @@ struct EtcdConfig {
   /// The members' client URLs, the preferred one first.
   std::vector<std::string> urls;
   /// For https URLs.
-  std::filesystem::path ca_file;
-  std::filesystem::path certificate_file;
-  std::filesystem::path key_file;
+  TlsFiles tls;
 };
 
 /// A blocking client of etcd's JSON gateway. Keys and values are base64 there, and 64-bit numbers are strings.

@@ -86,12 +86,8 @@ json drain_node(ClusterMap& map, const std::string& name, bool is_cancelled) {
   if (!node.is_running()) {
     refuse("node {} is down", name);
   }
-  const auto is_replacement = [&](const NodeInfo& other) {
-    return &other != &node && other.role == node.role && other.state == NodeState::kUp;
-  };
-  const int needed_count = node.role == kIngressRole || node.role == kSinkRole ? 2 : 1;
-  if (!is_cancelled && std::ranges::count_if(map.nodes, is_replacement) < needed_count) {
-    refuse("draining {} needs {} other {} nodes that are up", name, needed_count, node.role);
+  if (!is_cancelled && !map.has_replacements(&node - map.nodes.data())) {
+    refuse("too few other {} nodes are up to take over from {}", node.role, name);
   }
   node.state = is_cancelled ? NodeState::kUp : NodeState::kDraining;
   return {{"map_version", ++map.version}, {"admin_url", node.admin_url}};

@@ -24,6 +24,19 @@ const PipelineSpec* ClusterMap::find_pipeline(uint32_t pipeline_version) const {
   return pipeline == pipelines.end() ? nullptr : &*pipeline;
 }
 
+NodeId ClusterMap::find_incarnation(uint64_t incarnation) const {
+  const auto node = std::ranges::find(nodes, incarnation, &NodeInfo::incarnation);
+  return node == nodes.end() ? kNoNode : node - nodes.begin();
+}
+
+bool ClusterMap::has_replacements(NodeId node) const {
+  const std::string& role = nodes[node].role;
+  const auto count = std::ranges::count_if(nodes, [&](const NodeInfo& other) {
+    return &other != &nodes[node] && other.role == role && other.state == NodeState::kUp;
+  });
+  return count >= (role == kIngressRole || role == kSinkRole ? 2 : 1);
+}
+
 size_t ClusterMap::count_copies(NodeId node) const {
   size_t count = 0;
   for (const auto* partitions : {&ingress_partitions, &sink_partitions}) {

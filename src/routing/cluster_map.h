@@ -122,6 +122,10 @@ struct ClusterMap {
   /// Null if the map does not have that version.
   const PipelineSpec* find_pipeline(uint32_t pipeline_version) const;
 
+  /// kNoNode if no node has that incarnation.
+  NodeId find_incarnation(uint64_t incarnation) const;
+  /// Whether enough other nodes of its role are up to take over all work of `node`.
+  bool has_replacements(NodeId node) const;
   /// The number of partitions that list `node` as a holder.
   size_t count_copies(NodeId node) const;
 

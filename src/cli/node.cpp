@@ -1,0 +1,84 @@
+#include <thread>
+
+#include <fmt/core.h>
+
+#include "cli/admin_options.h"
+#include "cli/commands.h"
+#include "cluster/cluster_status.h"
+#include "node/run_node.h"
+
+namespace eagerpipe {
+namespace {
+
+struct NodeOptions {
+  std::filesystem::path config_path;
+  std::vector<std::string> settings;
+  std::filesystem::path cluster;
+  std::string name;
+  bool is_cancelled = false;
+  double timeout_s = 300;
+};
+
+NodeConfig load_node_config(const NodeOptions& options) {
+  toml::table document = parse_toml_file(options.config_path);
+  for (const std::string& assignment : options.settings) {
+    apply_assignment(document, assignment);
+  }
+  ConfigReader reader(std::move(document), options.config_path);
+  return read_node_config(reader);
+}
+
+bool is_drained(const AdminClient& client, const std::string& admin_url) {
+  const nlohmann::json status = client.get_json(admin_url, "/status");
+  const nlohmann::json summary = client.get_json(admin_url, "/summary");
+  return !status["node_id"].is_null() && !status["is_ready"] &&
+         summary["nodes"][status["node_id"].get<size_t>()]["copy_count"] == 0 &&
+         sum_node_shards(status, "role", "stream_count") == 0;
+}
+
+void drain_node(const NodeOptions& options) {
+  const AdminClient client(load_client_config(options.cluster));
+  const std::string admin_url =
+      client.call_controller("drain_node", {{"name", options.name}, {"cancel", options.is_cancelled}})["admin_url"];
+  if (options.is_cancelled) {
+    return;
+  }
+  const auto deadline = std::chrono::steady_clock::now() + from_seconds(options.timeout_s);
+  while (!is_drained(client, admin_url)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw Error(ExitCode::kFailure,
+                  fmt::format("node {} still has work after {} s, and keeps draining", options.name, options.timeout_s));
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+  fmt::print(stderr, "node {} is drained\n", options.name);
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  const auto options = std::make_shared<NodeOptions>();
+  CLI::App* const node = app.add_subcommand("node", "Run, drain or remove one node")->require_subcommand(1);
+
+  CLI::App* const run = node->add_subcommand("run", "Run a node; SIGTERM drains it first, SIGINT stops it at once");
+  run->add_option("--config", options->config_path, "The node's TOML file")->required();
+  run->add_option("--set", options->settings, "KEY=VALUE: overrides a setting of the file");
+  run->footer("Example: eagerpipe node run --config /etc/eagerpipe/node.toml");
+  run->callback([options] { run_node(load_node_config(*options)); });
+
+  CLI::App* const drain = node->add_subcommand("drain", "Move all work off a node, and wait until that is done");
+  add_cluster_option(*drain, options->cluster);
+  drain->add_option("NAME", options->name, "The node")->required();
+  drain->add_flag("--cancel", options->is_cancelled, "Give the node work again");
+  drain->add_option("--timeout-s", options->timeout_s, "Longest wait")->check(CLI::Range(0.0, 1e6))->capture_default_str();
+  drain->footer("Example: eagerpipe node drain --cluster /tmp/demo ingress-2");
+  drain->callback([options] { drain_node(*options); });
+
+  CLI::App* const remove = node->add_subcommand("remove", "Forget a node that is drained or down");
+  add_cluster_option(*remove, options->cluster);
+  remove->add_option("NAME", options->name, "The node")->required();
+  remove->callback([options] {
+    AdminClient(load_client_config(options->cluster)).call_controller("remove_node", {{"name", options->name}});
+  });
+});
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,104 @@
+#include <cstring>
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+
+#include "base/error.h"
+#include "cli/commands.h"
+#include "cluster/local_cluster.h"
+#include "routing/cluster_map.h"
+#include "runtime/file_descriptor.h"
+#include "runtime/stop_signals.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr Duration kStartTimeout = 120s;
+
+struct UpOptions {
+  std::filesystem::path directory;
+  std::filesystem::path config_path;
+  size_t nodes_per_role = 0;
+  std::vector<std::string> settings;
+  bool is_detached = false;
+};
+
+LocalClusterSpec make_spec(const UpOptions& options) {
+  LocalClusterSpec spec = options.config_path.empty() ? LocalClusterSpec{} : read_local_cluster_spec(options.config_path);
+  spec.settings.insert(spec.settings.end(), options.settings.begin(), options.settings.end());
+  for (const std::string& name : spec.list_roles()) {
+    if (options.nodes_per_role > 0 && name != kControllerRole) {
+      RoleSpec role = spec.get_role(name);
+      role.node_count = std::max<size_t>(options.nodes_per_role, name == kIngressRole || name == kSinkRole ? 2 : 1);
+      spec.roles[name] = std::move(role);
+    }
+  }
+  return spec;
+}
+
+/// Two commands that start or stop the same cluster take turns.
+FileDescriptor lock_directory(const std::filesystem::path& directory) {
+  FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_valid() || flock(lock.get(), LOCK_EX) != 0) {
+    throw Error(ExitCode::kBadConfiguration, fmt::format("--cluster {}: {}", directory.string(), std::strerror(errno)));
+  }
+  return lock;
+}
+
+void run_up(const UpOptions& options) {
+  const LocalClusterSpec spec = make_spec(options);
+  std::filesystem::create_directories(options.directory);
+  FileDescriptor lock = lock_directory(options.directory);
+  const StopSignals signals;
+  if (!LocalCluster::exists(options.directory)) {
+    LocalCluster::create(options.directory, spec);
+  } else if (!options.config_path.empty() || !options.settings.empty() || options.nodes_per_role > 0) {
+    fmt::print(stderr, "{} exists, so it keeps its topology and settings\n", options.directory.string());
+  }
+  LocalCluster cluster(options.directory, {.is_bound_to_parent = !options.is_detached});
+  cluster.start_all(kStartTimeout, [&] { return signals.wait_for(0s) != 0; });
+  fmt::print(stderr, "the cluster in {} is ready, with {} processes\n", options.directory.string(),
+             cluster.get_processes().size());
+  if (options.is_detached) {
+    return;
+  }
+  lock = FileDescriptor();
+  fmt::print(stderr, "Ctrl-C stops it\n");
+  const auto is_running = [&](const LocalProcess& process) { return cluster.is_running(process.name); };
+  while (signals.wait_for(200ms) == 0) {
+    if (std::ranges::none_of(cluster.get_processes(), is_running)) {
+      return;
+    }
+  }
+  cluster.stop_all();
+}
+
+void add_up_command(CLI::App& app) {
+  const auto options = std::make_shared<UpOptions>();
+  CLI::App* const command = app.add_subcommand("up", "Start a cluster on this machine, or its stopped processes");
+  command->add_option("--cluster", options->directory, "Directory for all configuration and data")->required();
+  command->add_option("--config", options->config_path, "TOML file with the topology, pipeline and node settings");
+  command->add_option("--nodes-per-role", options->nodes_per_role, "Default: 3. Ingress and sink get at least 2")
+      ->check(CLI::Range(size_t{1}, kMaxLocalNodeCount));
+  command->add_option("--set", options->settings, "KEY=VALUE: a setting of every node");
+  command->add_flag("--detach", options->is_detached, "Return when the cluster is ready");
+  command->footer("Example: eagerpipe up --cluster /tmp/demo --detach");
+  command->callback([options] { run_up(*options); });
+}
+
+void add_down_command(CLI::App& app) {
+  const auto directory = std::make_shared<std::filesystem::path>();
+  CLI::App* const command = app.add_subcommand("down", "Stop a cluster that `up` started, and keep its data");
+  command->add_option("--cluster", *directory, "The cluster's directory")->required();
+  command->callback([directory] {
+    const FileDescriptor lock = lock_directory(*directory);
+    LocalCluster(*directory, {}).stop_all();
+  });
+}
+
+const CommandRegistration kUpRegistration(add_up_command);
+const CommandRegistration kDownRegistration(add_down_command);
+
+}  // namespace
+}  // namespace eagerpipe

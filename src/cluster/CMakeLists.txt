@@ -1,0 +1,1 @@
+eagerpipe_add_library(cluster eagerpipe_node)

@@ -1,0 +1,82 @@
+#include "cluster/cluster_init.h"
+
+#include <set>
+
+#include <fmt/format.h>
+
+#include "access/credentials.h"
+#include "config/files.h"
+#include "node/node_config.h"
+#include "pipeline/stage_registry.h"
+#include "routing/map_transfer.h"
+#include "runtime/certificates.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kSecretBytes = 32;
+
+}  // namespace
+
+void check_pipeline(const PipelineSpec& pipeline) {
+  std::set<std::string_view> roles = {"etcd", kControllerRole, kIngressRole, kSinkRole};
+  for (const StageSpec& stage : pipeline.stages) {
+    if (!is_valid_name(stage.role) || !roles.insert(stage.role).second) {
+      throw Error(ExitCode::kBadConfiguration,
+                  fmt::format("pipeline.stages: role {:?} is invalid; expected an unused name of 1 to 64 letters, "
+                              "digits, '_' or '-'",
+                              stage.role));
+    }
+    try {
+      create_stage(stage);
+    } catch (const std::invalid_argument& error) {
+      throw Error(ExitCode::kBadConfiguration, fmt::format("pipeline stage {}: {}", stage.role, error.what()));
+    }
+  }
+}
+
+void init_cluster(const std::filesystem::path& directory, const ClusterInitOptions& options) {
+  if (std::filesystem::exists(directory / kClusterFile)) {
+    throw Error(ExitCode::kFailure, fmt::format("{} already has a cluster", directory.string()));
+  }
+  check_pipeline(options.pipeline);
+  std::filesystem::create_directories(directory);
+  ClusterIdentity identity{.id = std::stoull(generate_random_hex(sizeof(uint64_t)), nullptr, 16),
+                           .secret = generate_random_hex(kSecretBytes)};
+  ClientConfig client = options.client;
+  for (const Address& address : options.controllers) {
+    identity.controllers.push_back({address});
+    client.seeds.push_back({address});
+  }
+  const CredentialAuthority authority(identity.secret);
+  for (const CredentialKind kind : {CredentialKind::kTap, CredentialKind::kConsumer, CredentialKind::kAdmin}) {
+    client.credentials[kind] = authority.issue(kind, kind == CredentialKind::kAdmin ? "" : client.tenant);
+  }
+  if (options.is_tls_enabled) {
+    const Certificate certificate = create_certificate_authority(fmt::format("eagerpipe {:016x}", identity.id));
+    std::filesystem::create_directories((directory / kAuthorityFile).parent_path());
+    write_private_file(directory / kAuthorityFile, certificate.certificate_pem);
+    write_private_file(directory / kAuthorityKeyFile, certificate.private_key_pem);
+    client.ca_file = kAuthorityFile;
+  }
+  ClusterMap map{.cluster_id = identity.id, .pipelines = {options.pipeline}};
+  map.ingress_partitions.resize(options.partition_count);
+  map.sink_partitions.resize(options.partition_count);
+  write_private_file(directory / kInitialMapFile, to_text(encode_map_update({}, map)));
+  write_private_file(directory / kClientFile, format_client_config(client));
+  write_private_file(directory / kClusterFile, format_cluster_identity(identity));
+}
+
+void issue_certificate(const std::filesystem::path& directory, const std::string& name,
+                       const std::vector<std::string>& hosts) {
+  if (!is_valid_name(name) || name == "ca") {
+    throw Error(ExitCode::kUsage, fmt::format("certificate name {:?} is invalid; expected a node's name", name));
+  }
+  const Certificate authority{read_file(directory / kAuthorityFile), read_file(directory / kAuthorityKeyFile)};
+  const Certificate certificate = create_certificate(authority, name, hosts);
+  const std::filesystem::path tls_directory = (directory / kAuthorityFile).parent_path();
+  write_private_file(tls_directory / (name + ".pem"), certificate.certificate_pem);
+  write_private_file(tls_directory / (name + ".key"), certificate.private_key_pem);
+}
+
+}  // namespace eagerpipe

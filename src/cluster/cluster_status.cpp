@@ -1,0 +1,231 @@
+#include "cluster/cluster_status.h"
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+#include <fmt/format.h>
+
+namespace eagerpipe {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxThreadCount = 32;
+constexpr double kLogWarningFraction = 0.7;
+
+struct Answer {
+  json body;
+  std::exception_ptr error;
+};
+
+/// In parallel, so that silent nodes cost one timeout together.
+std::vector<Answer> get_from_all(const AdminClient& client, const std::vector<std::string>& urls,
+                                 const std::string& path) {
+  std::vector<Answer> answers(urls.size());
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::jthread> threads(std::min(urls.size(), kMaxThreadCount));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (size_t index = 0; (index = next_index++) < urls.size();) {
+        try {
+          answers[index].body = client.get_json(urls[index], path);
+        } catch (const Error&) {
+          answers[index].error = std::current_exception();
+        }
+      }
+    });
+  }
+  threads.clear();
+  return answers;
+}
+
+class HealthChecker {
+ public:
+  HealthChecker(const AdminClient& client, const ClusterSnapshot& snapshot) : client_(client), snapshot_(snapshot) {}
+
+  ClusterHealth check() {
+    check_nodes();
+    check_partitions();
+    check_controllers();
+    for (const auto& [name, status] : snapshot_.statuses) {
+      check_shards(name, status);
+    }
+    return health_;
+  }
+
+ private:
+  template <class... Arguments>
+  void report(ExitCode status, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    health_.status = std::max(health_.status, status);
+    health_.problems.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  void check_nodes() {
+    for (const json& node : snapshot_.summary["nodes"]) {
+      const std::string name = node["name"];
+      const json* status = snapshot_.find_status(name);
+      if (node["state"] == "down") {
+        report(ExitCode::kDegraded, "node {} is down", name);
+      } else if (node["state"] != "removed" && (status == nullptr || (*status)["node_id"].is_null())) {
+        report(ExitCode::kDegraded, "node {} {}", name, status == nullptr ? "does not answer" : "has not joined");
+      }
+    }
+    for (const json& role : snapshot_.summary["roles"]) {
+      const auto count = std::ranges::count_if(snapshot_.statuses,
+                                               [&](const auto& entry) { return entry.second["role"] == role; });
+      if (count < (role == kIngressRole || role == kSinkRole ? 2 : 1)) {
+        report(ExitCode::kUnavailable, "role {} has too few running nodes: {}", role.get<std::string>(), count);
+      }
+    }
+  }
+
+  void check_partitions() {
+    for (const auto& [role, partitions] : snapshot_.summary["partitions"].items()) {
+      for (const auto& [reason, count] : partitions["unavailable_reasons"].items()) {
+        report(ExitCode::kUnavailable, "{} {} partitions are unavailable: {}", count.get<size_t>(), role, reason);
+      }
+      if (const size_t count = partitions["under_replicated_count"]; count > 0) {
+        report(ExitCode::kDegraded, "{} {} partitions are under-replicated", count, role);
+      }
+    }
+  }
+
+  void check_controllers() {
+    bool has_leader = false;
+    for (const json& node : snapshot_.summary["nodes"]) {
+      const json* status = snapshot_.find_status(node["name"]);
+      try {
+        if (status != nullptr && node["role"] == kControllerRole) {
+          check_controller(node["admin_url"], (*status)["is_leader"]);
+          has_leader |= (*status)["is_leader"].get<bool>();
+        }
+      } catch (const Error& error) {
+        report(ExitCode::kDegraded, "{}", error.what());
+      }
+    }
+    if (!has_leader) {
+      report(ExitCode::kDegraded, "no controller leads, so a failed ingress or sink node would not be replaced");
+    }
+  }
+
+  void check_controller(const std::string& url, bool is_leader) {
+    if (const std::string problem = client_.get_json(url, "/etcd")["problem"]; !problem.empty()) {
+      report(ExitCode::kDegraded, "{}", problem);
+    }
+    if (!is_leader) {
+      return;
+    }
+    const json leader = client_.post_json(url, "/controller/status");
+    if (leader["is_recovering_map"]) {
+      report(ExitCode::kDegraded, "etcd has lost the map, and the leader waits for more ingress and sink nodes");
+    }
+    for (const auto& [name, reason] : leader["impaired_nodes"].items()) {
+      report(ExitCode::kDegraded, "node {} gets no partitions: {}", name, reason.get<std::string>());
+    }
+  }
+
+  void check_shards(const std::string& name, const json& status) {
+    for (const json& shard : status["shards"]) {
+      const json& role = shard["role"];
+      for (const json& stream : role.contains("stalled_streams") ? role["stalled_streams"] : json()) {
+        report(ExitCode::kDegraded, "stream {:?} of tenant {} has stalled for {:.0f} s: {}",
+               stream["name"].get<std::string>(), stream["tenant"].get<std::string>(), stream["stall_s"].get<double>(),
+               stream["reason"].get<std::string>());
+      }
+      const json& log = shard["log"];
+      const double fraction = log.is_null() ? 0 : log["used_bytes"].get<double>() / log["capacity_bytes"].get<double>();
+      if (fraction > kLogWarningFraction) {
+        report(ExitCode::kDegraded, "a log of node {} is {:.0f}% full{}", name, 100 * fraction, explain_full_log(role));
+      }
+    }
+  }
+
+  static std::string explain_full_log(const json& role) {
+    if (!role.contains("consumers")) {
+      return "";
+    }
+    const json& consumers = role["consumers"];
+    if (consumers.empty()) {
+      return "; results stay until a consumer has read them, and there is no consumer";
+    }
+    const json& slowest = *std::max_element(consumers.begin(), consumers.end(), [](const json& left, const json& right) {
+      return left["unread_bytes"] < right["unread_bytes"];
+    });
+    return fmt::format("; consumer {} has not read {} bytes", slowest["name"].get<std::string>(),
+                       slowest["unread_bytes"].get<uint64_t>());
+  }
+
+  const AdminClient& client_;
+  const ClusterSnapshot& snapshot_;
+  ClusterHealth health_;
+};
+
+}  // namespace
+
+const json* ClusterSnapshot::find_status(const std::string& name) const {
+  const auto status = statuses.find(name);
+  return status == statuses.end() ? nullptr : &status->second;
+}
+
+double sum_node_shards(const json& status, const std::string& group, const std::string& field) {
+  double sum = 0;
+  for (const json& shard : status["shards"]) {
+    sum += shard[group].contains(field) ? shard[group][field].get<double>() : 0;
+  }
+  return sum;
+}
+
+double ClusterSnapshot::sum_shards(const std::string& role, const std::string& group, const std::string& field) const {
+  double sum = 0;
+  for (const auto& [name, status] : statuses) {
+    sum += status["role"] == role ? sum_node_shards(status, group, field) : 0;
+  }
+  return sum;
+}
+
+json fetch_map_summary(const AdminClient& client) {
+  // Without it the answer would be a refusal from every node.
+  client.get_config().get_credential(CredentialKind::kAdmin);
+  std::exception_ptr error;
+  for (const auto* urls : {&client.get_config().controller_urls, &client.get_config().node_urls}) {
+    json newest;
+    for (Answer& answer : get_from_all(client, *urls, "/summary")) {
+      if (answer.error) {
+        error = error ? error : answer.error;
+      } else if (newest.is_null() || answer.body["version"] > newest["version"]) {
+        newest = std::move(answer.body);
+      }
+    }
+    if (!newest.is_null()) {
+      return newest;
+    }
+  }
+  if (!error) {
+    throw Error(ExitCode::kBadConfiguration, "the client configuration has no controller_urls");
+  }
+  std::rethrow_exception(error);
+}
+
+ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client) {
+  ClusterSnapshot snapshot{.summary = fetch_map_summary(client)};
+  std::vector<std::string> urls;
+  for (const json& node : snapshot.summary["nodes"]) {
+    if (node["state"] == "up" || node["state"] == "draining") {
+      urls.push_back(node["admin_url"]);
+    }
+  }
+  for (Answer& answer : get_from_all(client, urls, "/status")) {
+    if (!answer.error) {
+      const std::string name = answer.body["name"];
+      snapshot.statuses[name] = std::move(answer.body);
+    }
+  }
+  return snapshot;
+}
+
+ClusterHealth check_health(const AdminClient& client, const ClusterSnapshot& snapshot) {
+  return HealthChecker(client, snapshot).check();
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,255 @@
+#include "cluster/local_cluster.h"
+
+#include <algorithm>
+#include <csignal>
+#include <ranges>
+#include <thread>
+
+#include <spdlog/spdlog.h>
+
+#include "access/credentials.h"
+#include "cluster/cluster_init.h"
+#include "cluster/cluster_status.h"
+#include "cluster/local_etcd.h"
+#include "cluster/local_layout.h"
+#include "cluster/process.h"
+#include "config/files.h"
+#include "node/node_config.h"
+
+namespace eagerpipe {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kPollInterval = 25ms;
+constexpr Duration kStopTimeout = 5s;
+/// A cluster that serves is ready after this time, even if it is still backfilling.
+constexpr Duration kReplicationTimeout = 5s;
+
+bool is_alive(const LocalProcess& process) {
+  return process.start_ticks != 0 && find_start_ticks(process.pid) == process.start_ticks;
+}
+
+/// Sends `signal`, and SIGKILL after a timeout, and waits for the exits.
+void end_processes(std::vector<const LocalProcess*> processes, int signal) {
+  const auto deadline = Clock::now() + kStopTimeout;
+  for (bool is_first_round = true; true; is_first_round = false) {
+    std::erase_if(processes, [](const LocalProcess* process) { return !is_alive(*process); });
+    if (processes.empty()) {
+      return;
+    }
+    for (const LocalProcess* process : processes) {
+      if (is_first_round || Clock::now() > deadline) {
+        kill(process->pid, is_first_round ? signal : SIGKILL);
+        kill(process->pid, SIGCONT);
+      }
+    }
+    std::this_thread::sleep_for(2ms);
+  }
+}
+
+std::string read_last_line(const std::filesystem::path& path) {
+  std::string text = read_file(path);
+  text.erase(text.find_last_not_of('\n') + 1);
+  return text.substr(text.rfind('\n') + 1);
+}
+
+void set_data_aside(const LocalProcess& member) {
+  const std::filesystem::path old_path = member.data_directory.string() + ".old";
+  spdlog::warn("the data of {} is not usable, and moves to {}", member.name, old_path.string());
+  std::filesystem::remove_all(old_path);
+  std::filesystem::rename(member.data_directory, old_path);
+}
+
+/// What keeps the cluster from serving; empty if nothing does. Lost partitions do not, as waiting cannot help them.
+std::string find_obstacle(const ClusterSnapshot& snapshot, const std::vector<LocalProcess>& processes) {
+  for (const LocalProcess& process : processes) {
+    const nlohmann::json* status = snapshot.find_status(process.name);
+    if (process.role != kEtcdRole && (status == nullptr || (*status)["pid"] != process.pid ||
+                                      (*status)["node_id"].is_null() || !(*status)["has_leader"])) {
+      return fmt::format("{} has not joined", process.name);
+    }
+  }
+  for (const auto& [role, partitions] : snapshot.summary["partitions"].items()) {
+    if (partitions["waiting_count"] > 0 ||
+        snapshot.sum_shards(role, "log", "primary_partition_count") < partitions["active_count"]) {
+      return fmt::format("not every {} partition is served", role);
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+void LocalCluster::create(const std::filesystem::path& directory, const LocalClusterSpec& spec) {
+  const std::filesystem::path absolute_directory = std::filesystem::absolute(directory).lexically_normal();
+  write_process_file(absolute_directory, write_local_layout(absolute_directory, spec));
+}
+
+bool LocalCluster::exists(const std::filesystem::path& directory) {
+  return std::filesystem::exists(directory / kProcessFile);
+}
+
+LocalCluster::LocalCluster(const std::filesystem::path& directory, Options options)
+    : directory_(std::filesystem::absolute(directory).lexically_normal()),
+      options_(std::move(options)),
+      client_config_(load_client_config(directory_ / kClientFile)),
+      processes_(read_process_file(directory_)) {}
+
+std::string LocalCluster::issue_credential(CredentialKind kind, const std::string& tenant) const {
+  return CredentialAuthority(read_cluster_identity(directory_ / kClusterFile).secret).issue(kind, tenant);
+}
+
+LocalProcess& LocalCluster::find_process(const std::string& name) {
+  const auto process = std::ranges::find(processes_, name, &LocalProcess::name);
+  if (process == processes_.end()) {
+    throw Error(ExitCode::kBadInput, fmt::format("the cluster has no process {}", name));
+  }
+  return *process;
+}
+
+bool LocalCluster::is_running(const std::string& name) const {
+  const auto process = std::ranges::find(processes_, name, &LocalProcess::name);
+  return process != processes_.end() && is_alive(*process);
+}
+
+void LocalCluster::launch(LocalProcess& process, const std::string& cluster_token) {
+  const std::vector<std::string> node_command = {options_.program, "node", "run", "--config",
+                                                 get_config_path(directory_, process.name)};
+  const std::filesystem::path log_path = get_log_path(directory_, process.name);
+  std::filesystem::create_directories(log_path.parent_path());
+  process.pid = spawn_process(
+      process.role == kEtcdRole ? get_etcd_command(directory_, process, processes_, cluster_token) : node_command,
+      log_path, options_.is_bound_to_parent);
+  process.start_ticks = find_start_ticks(process.pid);
+  started_names_.insert(process.name);
+  write_process_file(directory_, processes_);
+}
+
+void LocalCluster::start_process(const std::string& name) {
+  LocalProcess& process = find_process(name);
+  if (is_alive(process)) {
+    return;
+  }
+  if (process.role == kEtcdRole && !has_etcd_data(process)) {
+    if (count_spare_etcd_members() < 0) {
+      return create_etcd_cluster();
+    }
+    replace_etcd_member(directory_, process, processes_);
+  }
+  launch(process);
+}
+
+int LocalCluster::count_spare_etcd_members() const {
+  const int member_count = std::ranges::count(processes_, kEtcdRole, &LocalProcess::role);
+  return std::ranges::count_if(processes_, has_etcd_data) - (member_count / 2 + 1);
+}
+
+void LocalCluster::create_etcd_cluster() {
+  const std::string cluster_token = generate_random_hex(8);
+  auto members = processes_ | std::views::filter([](const LocalProcess& process) { return process.role == kEtcdRole; });
+  for (const LocalProcess& member : members) {
+    end_processes({&member}, SIGKILL);
+    if (has_etcd_data(member)) {
+      set_data_aside(member);
+    }
+  }
+  for (LocalProcess& member : members) {
+    launch(member, cluster_token);
+  }
+}
+
+void LocalCluster::start_missing_processes() {
+  // A member without data needs the others' quorum to join.
+  for (const LocalProcess& process : processes_) {
+    if (has_etcd_data(process) && !started_names_.contains(process.name)) {
+      start_process(process.name);
+    }
+  }
+  for (const LocalProcess& process : processes_) {
+    if (!started_names_.contains(process.name)) {
+      start_process(process.name);
+    } else if (is_alive(process)) {
+      continue;
+    } else if (has_etcd_data(process) && count_spare_etcd_members() > 0 && !std::exchange(has_reset_member_, true)) {
+      // etcd refuses an old or corrupt disk by exiting.
+      set_data_aside(process);
+      start_process(process.name);
+    } else {
+      const std::filesystem::path log_path = get_log_path(directory_, process.name);
+      throw Error(ExitCode::kFailure, fmt::format("{} has exited; {} ends with: {}", process.name, log_path.string(),
+                                                  read_last_line(log_path)));
+    }
+  }
+}
+
+void LocalCluster::wait_until_ready(Duration timeout, const std::function<bool()>& is_cancelled) {
+  const AdminClient client(client_config_, 1s);
+  const auto deadline = Clock::now() + timeout;
+  std::optional<TimePoint> serving_time;
+  while (!(is_cancelled && is_cancelled())) {
+    // A process that was killed just before may end only now.
+    start_missing_processes();
+    std::string obstacle;
+    try {
+      const ClusterSnapshot snapshot = fetch_cluster_snapshot(client);
+      obstacle = find_obstacle(snapshot, processes_);
+      if (obstacle.empty()) {
+        serving_time = serving_time.value_or(Clock::now());
+        if (Clock::now() - *serving_time > kReplicationTimeout || check_health(client, snapshot).problems.empty()) {
+          return;
+        }
+      }
+    } catch (const Error& error) {
+      obstacle = error.what();
+    }
+    if (!obstacle.empty() && Clock::now() > deadline) {
+      throw Error(ExitCode::kUnavailable, fmt::format("the cluster is not ready after {} s: {}; see {}",
+                                                      to_seconds(timeout), obstacle, (directory_ / "logs").string()));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  throw Error(ExitCode::kFailure, "the start of the cluster was interrupted");
+}
+
+void LocalCluster::start_all(Duration timeout, const std::function<bool()>& is_cancelled) {
+  started_names_.clear();
+  has_reset_member_ = false;
+  try {
+    wait_until_ready(timeout, is_cancelled);
+  } catch (...) {
+    stop_processes([this](const LocalProcess& process) { return started_names_.contains(process.name); });
+    throw;
+  }
+}
+
+void LocalCluster::stop_all() {
+  // Another `up` may have restarted some.
+  if (exists(directory_)) {
+    processes_ = read_process_file(directory_);
+  }
+  stop_processes([](const LocalProcess& /*process*/) { return true; });
+}
+
+void LocalCluster::stop_processes(const std::function<bool(const LocalProcess&)>& is_selected) {
+  const auto end_group = [&](int signal, auto is_in_group) {
+    std::vector<const LocalProcess*> group;
+    for (const LocalProcess& process : processes_) {
+      if (is_selected(process) && is_in_group(process.role)) {
+        group.push_back(&process);
+      }
+    }
+    end_processes(std::move(group), signal);
+  };
+  // A controller would take the other nodes' exits for failures. It resigns as it stops, which needs etcd.
+  end_group(SIGINT, [](const std::string& role) { return role == kControllerRole; });
+  end_group(SIGINT, [](const std::string& role) { return role != kEtcdRole; });
+  // An etcd leader spends seconds on SIGINT trying to hand over to members that are stopping too.
+  end_group(SIGKILL, [](const std::string& /*role*/) { return true; });
+}
+
+void LocalCluster::kill_process(const std::string& name) {
+  end_processes({&find_process(name)}, SIGKILL);
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,205 @@
+#include "node/node.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include "pipeline/stage_registry.h"
+#include "sandbox/isolated_stage.h"
+
+namespace eagerpipe {
+namespace {
+
+using nlohmann::json;
+
+std::filesystem::path get_log_directory(const NodeConfig& config, size_t shard_index) {
+  return config.data_directory / "log" / std::to_string(shard_index);
+}
+
+FileDescriptor lock_directory(const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);
+  FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw Error(ExitCode::kFailure, fmt::format("cannot lock node.data_directory {}: {}", directory.string(),
+                                                errno == EWOULDBLOCK ? "another node uses it" : std::strerror(errno)));
+  }
+  return lock;
+}
+
+/// Each log directory needs its shard, or its partitions would seem lost.
+NodeConfig keep_existing_shards(NodeConfig config) {
+  while (config.has_log() && std::filesystem::exists(get_log_directory(config, config.shard_count))) {
+    spdlog::warn("the disk has the log of shard {}, so that runs too", config.shard_count++);
+  }
+  if (config.transfer_buffer_limit_bytes < config.shard_count * BufferPool::kMinLimitBytes) {
+    throw Error(ExitCode::kBadConfiguration,
+                fmt::format("node.transfer_buffer_limit_bytes = {} is too small for the {} shards on the disk",
+                            config.transfer_buffer_limit_bytes, config.shard_count));
+  }
+  return config;
+}
+
+/// Adds each number of the flat object `addend` to that of the same name in `sum`.
+void add_counters(json& sum, const json& addend) {
+  for (const auto& [name, value] : addend.items()) {
+    sum[name] = (sum.contains(name) ? sum[name].get<uint64_t>() : 0) + value.get<uint64_t>();
+  }
+}
+
+}  // namespace
+
+Node::Node(NodeConfig config)
+    : config_(keep_existing_shards(std::move(config))),
+      directory_lock_(lock_directory(config_.data_directory)),
+      incarnation_(std::stoull(generate_random_hex(sizeof incarnation_), nullptr, 16)),
+      emulator_(config_.emulator.port_rates_mbit_s.empty() ? nullptr : std::make_unique<LinkEmulator>(config_.emulator)),
+      agent_thread_("agent", config_, emulator_.get()) {
+  try {
+    start_shards();
+    const auto start_agent = [this] {
+      std::vector<Shard*> shards;
+      for (ShardThread& owner : shards_) {
+        shards.push_back(&*owner.shard);
+      }
+      EventLoop& loop = agent_thread_.get_loop();
+      agent_disk_ = open_file_disk(loop, config_.data_directory / "map");
+      agent_.emplace(loop, agent_thread_.get_network(), *agent_disk_, config_, incarnation_, std::move(shards));
+    };
+    agent_thread_.submit(start_agent).get();
+  } catch (...) {
+    stop_threads();
+    throw;
+  }
+}
+
+void Node::start_shards() {
+  std::vector<std::future<void>> starts;
+  for (size_t index = 0; index < config_.shard_count; ++index) {
+    ShardThread& owner = shards_.emplace_back(index, config_, emulator_.get());
+    starts.push_back(owner.thread.submit([this, &owner, index] { start_shard(owner, index); }));
+  }
+  for (std::future<void>& start : starts) {
+    start.get();
+  }
+}
+
+void Node::start_shard(ShardThread& owner, uint16_t index) {
+  EventLoop& loop = owner.thread.get_loop();
+  if (config_.has_log()) {
+    owner.disk = open_file_disk(loop, get_log_directory(config_, index));
+  } else if (config_.role == kControllerRole) {
+    owner.store = std::make_unique<EtcdMapStore>(loop, config_.etcd, config_.cluster.id);
+  }
+  owner.shard.emplace(ShardEnvironment{loop, owner.thread.get_network(), owner.disk.get(), owner.store.get(),
+                                       create_stage, create_isolated_stage},
+                      config_, index, incarnation_);
+}
+
+void Node::stop_threads() {
+  agent_thread_.stop();
+  for (ShardThread& owner : shards_) {
+    owner.thread.stop();
+  }
+}
+
+json Node::call_shards(const std::function<json(ShardThread&)>& function) {
+  std::vector<std::future<json>> futures;
+  for (ShardThread& owner : shards_) {
+    futures.push_back(owner.thread.submit([function, &owner] { return function(owner); }));
+  }
+  json results = json::array();
+  for (std::future<json>& future : futures) {
+    results.push_back(wait_for_result(std::move(future)));
+  }
+  return results;
+}
+
+std::shared_ptr<const ClusterMap> Node::get_map() {
+  return wait_for_result(agent_thread_.submit([this] { return agent_->get_map(); }));
+}
+
+json Node::get_status() {
+  const auto [map, has_leader] =
+      wait_for_result(agent_thread_.submit([this] { return std::pair(agent_->get_map(), agent_->has_leader()); }));
+  const NodeId id = map->find_incarnation(incarnation_);
+  json status = {{"name", config_.name},
+                 {"role", config_.role},
+                 {"node_id", id == kNoNode ? json() : json(id)},
+                 {"pid", getpid()},
+                 {"map_version", map->version},
+                 {"is_ready", id != kNoNode && map->nodes[id].state == NodeState::kUp},
+                 {"has_leader", has_leader}};
+  json shards = call_shards([](ShardThread& owner) { return owner.shard->get_status(); });
+  for (const json& shard : shards) {
+    add_counters(status["buffers"], shard["buffers"]);
+    for (size_t port = 0; port < shard["ports"].size(); ++port) {
+      add_counters(status["ports"][port], shard["ports"][port]);
+    }
+  }
+  status["is_leader"] = shards[0].value("is_leader", false);
+  status["shards"] = std::move(shards);
+  return status;
+}
+
+json Node::call_roles(const std::string& name, const json& arguments) {
+  return call_shards([name, arguments](ShardThread& owner) { return owner.shard->handle_request(name, arguments); });
+}
+
+json Node::call_controller(const std::string& name, const json& arguments, const PeerIdentity& caller) {
+  if (config_.role != kControllerRole) {
+    throw Error(ExitCode::kBadInput, fmt::format("node {} is not a controller", config_.name));
+  }
+  const auto promise = std::make_shared<std::promise<AdminReply>>();
+  Shard& shard = *shards_.front().shard;
+  shard.get_loop().post([=, &shard] {
+    shard.get_controller()->handle_request(name, arguments, caller,
+                                           [promise](AdminReply reply) { promise->set_value(std::move(reply)); });
+  });
+  AdminReply reply = wait_for_result(promise->get_future());
+  if (reply.status != ExitCode::kSuccess) {
+    throw Error(reply.status, reply.body["error"]);
+  }
+  return std::move(reply.body);
+}
+
+void Node::inject_fault(const std::string& name, const json& arguments) {
+  if (name == "port") {
+    emulator_->apply_port_fault(arguments);
+  } else if (name == "peers") {
+    block_peers(arguments.at("blocked_nodes"));
+  } else if (name == "reset_connections") {
+    emulator_->reset_connections();
+  } else if (name == "disk" && config_.has_log()) {
+    const DiskFaults faults{from_seconds(arguments.value("delay_ms", 0.0) / 1e3), arguments.value("is_full", false)};
+    call_shards([faults](ShardThread& owner) {
+      owner.disk->set_faults(faults);
+      return nullptr;
+    });
+  } else if (name != "cost_factor" || call_roles("set_cost_factor", arguments).front().is_null()) {
+    throw Error(ExitCode::kBadInput, fmt::format("a node of role {} has no fault {:?}", config_.role, name));
+  }
+}
+
+void Node::block_peers(const std::vector<std::string>& names) {
+  const std::shared_ptr<const ClusterMap> map = get_map();
+  std::set<Address> addresses;
+  for (const std::string& name : names) {
+    const auto node = std::ranges::find(map->nodes.rbegin(), map->nodes.rend(), name, &NodeInfo::name);
+    if (node == map->nodes.rend()) {
+      throw Error(ExitCode::kBadInput, fmt::format("blocked_nodes names {:?}, which is not a node", name));
+    }
+    for (const Endpoint& endpoint : node->shards) {
+      addresses.insert(endpoint.begin(), endpoint.end());
+    }
+  }
+  emulator_->set_blocked_addresses(std::move(addresses));
+}
+
+void Node::request_drain() {
+  wait_for_result(agent_thread_.submit([this] { agent_->request_drain(); }));
+}
+
+}  // namespace eagerpipe

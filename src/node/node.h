@@ -1,0 +1,59 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "controller/etcd_map_store.h"
+#include "node/loop_thread.h"
+#include "node/node_agent.h"
+
+namespace eagerpipe {
+
+/// A running node: a thread per shard, and one for the agent. Its methods block, are for any other thread, and throw
+/// Error.
+class Node {
+ public:
+  /// Returns when the logs are scanned and the shards listen.
+  explicit Node(NodeConfig config);
+  ~Node() { stop_threads(); }
+
+  const NodeConfig& get_config() const { return config_; }
+  std::shared_ptr<const ClusterMap> get_map();
+  /// The body of `GET /status`.
+  nlohmann::json get_status();
+  /// One answer per shard.
+  nlohmann::json call_roles(const std::string& name, const nlohmann::json& arguments);
+  nlohmann::json call_controller(const std::string& name, const nlohmann::json& arguments, const PeerIdentity& caller);
+  /// Needs the emulator.
+  void inject_fault(const std::string& name, const nlohmann::json& arguments);
+  void request_drain();
+
+ private:
+  struct ShardThread {
+    ShardThread(size_t index, const NodeConfig& config, LinkEmulator* emulator)
+        : thread("shard-" + std::to_string(index), config, emulator) {}
+
+    LoopThread thread;
+    std::unique_ptr<Disk> disk;
+    std::unique_ptr<MapStore> store;
+    std::optional<Shard> shard;
+  };
+
+  void start_shards();
+  void start_shard(ShardThread& owner, uint16_t index);
+  void stop_threads();
+  /// Runs `function` on every shard's thread at once, and returns the list of its results.
+  nlohmann::json call_shards(const std::function<nlohmann::json(ShardThread&)>& function);
+  void block_peers(const std::vector<std::string>& names);
+
+  NodeConfig config_;
+  FileDescriptor directory_lock_;
+  uint64_t incarnation_;
+  std::unique_ptr<LinkEmulator> emulator_;
+  std::list<ShardThread> shards_;
+  LoopThread agent_thread_;
+  std::unique_ptr<Disk> agent_disk_;
+  std::optional<NodeAgent> agent_;
+};
+
+}  // namespace eagerpipe

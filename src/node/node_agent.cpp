@@ -1,0 +1,156 @@
+#include "node/node_agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include "routing/message_fragments.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr Duration kMinReconnectDelay = 20ms;
+constexpr Duration kMaxReconnectDelay = 400ms;
+/// At start the controllers may not listen yet, which is not worth a warning.
+constexpr size_t kQuietFailureCount = 8;
+constexpr Duration kConfirmationInterval = 500ms;
+
+}  // namespace
+
+class NodeAgent::ControllerLink : public LinkHandler {
+ public:
+  ControllerLink(NodeAgent& agent, const Endpoint& endpoint)
+      : agent_(agent), endpoint_(endpoint), reconnect_timer_(agent.loop_, [this] { connect(); }) {
+    connect();
+  }
+
+  void send_heartbeat(ByteView heartbeat) {
+    if (is_connected_) {
+      send_fragments(*link_, Heartbeat::kType, heartbeat);
+    }
+  }
+
+ private:
+  void connect() {
+    link_ = agent_.transport_.connect(endpoint_, Service::kControl, *this);
+    assembler_ = {};
+  }
+
+  void on_connected() override {
+    is_connected_ = true;
+    connect_time_ = agent_.loop_.get_time();
+    link_->send(NodeHello{agent_.config_.cluster.id, agent_.get_map()->version, agent_.node_});
+  }
+
+  void on_message(MessageType type, ByteView body) override {
+    if (type == kLeaderIsAliveType) {
+      agent_.last_leader_time_ = agent_.loop_.get_time();
+    } else if (type == kRequestMapType) {
+      send_fragments(*link_, kMapUpdateType, encode_map_update({}, *agent_.get_map()));
+    } else if (type != kMapUpdateType) {
+      LinkHandler::on_message(type, body);
+    } else if (const auto update = assembler_.add_fragment(body)) {
+      agent_.last_leader_time_ = agent_.loop_.get_time();
+      agent_.accept_map(apply_map_update(*agent_.get_map(), *update));
+    }
+  }
+
+  void on_link_closed(const LinkError& error) override {
+    if (std::exchange(is_connected_, false) && agent_.loop_.get_time() - connect_time_ > kMaxReconnectDelay) {
+      failure_count_ = 0;
+    }
+    if (++failure_count_ == kQuietFailureCount) {
+      spdlog::warn("no link to the controller at {}: {}", format_address(endpoint_.front()), error.message);
+    }
+    reconnect_timer_.start_after(std::min<Duration>(kMinReconnectDelay * failure_count_, kMaxReconnectDelay));
+  }
+
+  NodeAgent& agent_;
+  const Endpoint& endpoint_;
+  std::unique_ptr<Link> link_;
+  FragmentAssembler assembler_;
+  bool is_connected_ = false;
+  TimePoint connect_time_;
+  size_t failure_count_ = 0;
+  Timer reconnect_timer_;
+};
+
+NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeConfig& config, uint64_t incarnation,
+                     std::vector<Shard*> shards)
+    : loop_(loop),
+      config_(config),
+      node_(config.describe(incarnation)),
+      shards_(std::move(shards)),
+      saved_map_(loop, disk, config.cluster.id),
+      pool_(BufferPool::kMinLimitBytes, false),
+      transport_(loop, network, pool_, config.transport,
+                 CredentialAuthority(config.cluster.secret).sign_node_credential()),
+      heartbeat_timer_(loop, [this] { collect_reports(); }) {
+  heartbeat_.reports.resize(config.has_log() ? shards_.size() : 0);
+  send_map_to_shards();
+  for (const Endpoint& endpoint : config.cluster.controllers) {
+    links_.emplace_back(*this, endpoint);
+  }
+  heartbeat_timer_.start_periodic(kHeartbeatInterval);
+}
+
+NodeAgent::~NodeAgent() = default;
+
+bool NodeAgent::has_leader() const {
+  return last_leader_time_ && loop_.get_time() - *last_leader_time_ < Membership::kFailureTimeout;
+}
+
+void NodeAgent::request_drain() {
+  heartbeat_.is_drain_requested = true;
+  collect_reports();
+}
+
+void NodeAgent::accept_map(std::shared_ptr<const ClusterMap> map) {
+  if (map->cluster_id != config_.cluster.id || map->version <= get_map()->version) {
+    return;
+  }
+  saved_map_.save(std::move(map));
+  send_map_to_shards();
+  // The leader's next step after a failure waits for this heartbeat.
+  if (config_.has_log()) {
+    collect_reports();
+  }
+}
+
+void NodeAgent::send_map_to_shards() {
+  for (Shard* shard : shards_) {
+    shard->get_loop().post([shard, map = get_map()] { shard->set_map(map); });
+  }
+}
+
+void NodeAgent::collect_reports() {
+  if (missing_report_count_ > 0) {
+    return;
+  }
+  const bool needs_confirmation = has_leader() && loop_.get_time() >= next_confirmation_time_;
+  if (needs_confirmation) {
+    next_confirmation_time_ = loop_.get_time() + kConfirmationInterval;
+  }
+  heartbeat_.map_version = get_map()->version;
+  missing_report_count_ = shards_.size();
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    shards_[index]->get_loop().post([this, index, needs_confirmation] {
+      if (needs_confirmation) {
+        shards_[index]->confirm_map();
+      }
+      loop_.post([this, index, report = shards_[index]->get_report()]() mutable { add_report(index, std::move(report)); });
+    });
+  }
+}
+
+void NodeAgent::add_report(size_t shard_index, LogReport report) {
+  if (config_.has_log()) {
+    heartbeat_.reports[shard_index] = std::move(report);
+  }
+  if (--missing_report_count_ == 0) {
+    const Bytes heartbeat = encode(heartbeat_);
+    for (ControllerLink& link : links_) {
+      link.send_heartbeat(heartbeat);
+    }
+  }
+}
+
+}  // namespace eagerpipe

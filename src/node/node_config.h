@@ -1,0 +1,86 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "config/config_reader.h"
+#include "controller/controller.h"
+#include "controller/etcd_client.h"
+#include "ingress/ingress_role.h"
+#include "replication/log_shard.h"
+#include "runtime/link_emulator.h"
+#include "runtime/tls_network.h"
+#include "sink/sink_role.h"
+#include "worker/worker_role.h"
+
+namespace eagerpipe {
+
+inline constexpr size_t kMaxShardCount = 256;
+inline constexpr size_t kMaxPortCount = 8;
+
+/// These take numeric hosts.
+inline bool is_loopback_host(const std::string& host) {
+  return host.starts_with("127.") || host == "::1";
+}
+
+inline bool is_wildcard_host(const std::string& host) {
+  return host == "0.0.0.0" || host == "::";
+}
+
+inline std::string format_url(const Address& address, bool has_tls) {
+  return (has_tls ? "https://" : "http://") + format_address(address);
+}
+
+/// What every node of a cluster shares: the file cluster.toml that `cluster init` writes.
+struct ClusterIdentity {
+  uint64_t id = 0;
+  std::string secret;
+  std::vector<Endpoint> controllers;
+};
+
+ClusterIdentity read_cluster_identity(const std::filesystem::path& path);
+std::string format_cluster_identity(const ClusterIdentity& identity);
+
+/// docs/configuration.md describes each key.
+struct NodeConfig {
+  std::string name;
+  std::string role;
+  std::string zone;
+  ClusterIdentity cluster;
+  std::filesystem::path data_directory;
+  uint64_t shard_count = 1;
+  uint64_t transfer_buffer_limit_bytes = 256U << 20;
+  Duration drain_timeout = 30s;
+
+  /// Of shard 0, one per network port. Shard N adds N to the TCP ports.
+  Endpoint bind_addresses;
+  Endpoint advertised_addresses;
+  Address admin_bind_address;
+  Address admin_advertised_address;
+  TlsFiles tls;
+
+  /// For a controller. The map has version 0.
+  ClusterMap initial_map;
+  EtcdConfig etcd;
+
+  EmulatorSettings emulator;
+  TransportSettings transport;
+  RoutingSettings routing;
+  LogSettings log;
+  IngressSettings ingress;
+  WorkerSettings worker;
+  SinkSettings sink;
+  ControllerSettings controller;
+
+  bool has_log() const { return role == kIngressRole || role == kSinkRole; }
+  bool has_tls() const { return !tls.authority.empty(); }
+  Endpoint get_bind_endpoint(size_t shard_index) const;
+  /// This node's entry in the map.
+  NodeInfo describe(uint64_t incarnation) const;
+};
+
+/// Also reads the files that the configuration names. Throws Error (kBadConfiguration).
+NodeConfig read_node_config(ConfigReader& reader);
+
+}  // namespace eagerpipe

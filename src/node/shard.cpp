@@ -1,0 +1,86 @@
+#include "node/shard.h"
+
+namespace eagerpipe {
+namespace {
+
+nlohmann::json describe_transport(const TransportStatus& status) {
+  return {{"link_count", status.link_count}, {"connection_count", status.connection_count}, {"granted_credit_bytes", status.granted_credit_bytes}, {"held_credit_bytes", status.held_credit_bytes}, {"resent_frame_count", status.resent_frame_count}, {"evicted_channel_count", status.evicted_channel_count}};
+}
+
+}  // namespace
+
+Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t index, uint64_t incarnation)
+    : environment_(std::move(environment)),
+      config_(config),
+      index_(index),
+      incarnation_(incarnation),
+      authority_(config.cluster.secret),
+      pool_(config.transfer_buffer_limit_bytes / config.shard_count, config.has_log()),
+      transport_(environment_.loop, environment_.network, pool_, config.transport, authority_.sign_node_credential()),
+      map_server_(transport_, map_) {
+  if (config.has_log()) {
+    log_ = open_log_shard(get_loop(), pool_, *environment_.disk, config.log, config.shard_count);
+  }
+  transport_.listen(config.get_bind_endpoint(index), [this](Service service, const std::string& credential) {
+    return authority_.authorize(service, credential, map_.get());
+  });
+  if (config.role == kControllerRole) {
+    controller_.emplace(get_loop(), transport_, map_, *environment_.store, config.initial_map, config.controller,
+                        config.routing);
+  }
+}
+
+void Shard::set_map(std::shared_ptr<const ClusterMap> map) {
+  const bool has_revocations = map->revoked_credential_ids != map_.get().revoked_credential_ids;
+  map_.update(std::move(map));
+  if (has_revocations) {
+    transport_.revalidate_credentials();
+  }
+  if (!context_) {
+    if (const NodeId node = map_.get().find_incarnation(incarnation_); node != kNoNode) {
+      start_role(node);
+    }
+  }
+}
+
+void Shard::start_role(NodeId node) {
+  const ShardContext& context =
+      context_.emplace(ShardContext{get_loop(), pool_, transport_, map_, {node, index_}, incarnation_});
+  if (config_.role == kIngressRole) {
+    log_->start(context, &ClusterMap::ingress_partitions, config_.routing);
+    role_ = create_ingress_role(context, *log_, config_.ingress, config_.routing);
+  } else if (config_.role == kSinkRole) {
+    log_->start(context, &ClusterMap::sink_partitions, config_.routing);
+    role_ = create_sink_role(context, *log_, config_.sink);
+  } else if (config_.role != kControllerRole) {
+    role_ = create_worker_role(context, config_.worker, config_.routing, environment_.create_stage,
+                               environment_.create_isolated_stage);
+  }
+}
+
+LogReport Shard::get_report() const {
+  return log_ != nullptr && context_ ? log_->get_report() : LogReport{};
+}
+
+nlohmann::json Shard::get_status() {
+  nlohmann::json ports = nlohmann::json::array();
+  for (const PortStatus& port : transport_.get_port_statuses()) {
+    ports.push_back({{"sent_bytes", port.sent_bytes}, {"received_bytes", port.received_bytes}});
+  }
+  return {{"buffers",
+           {{"limit_bytes", pool_.get_limit_bytes()},
+            {"used_bytes", pool_.get_used_bytes()},
+            {"peak_bytes", pool_.get_peak_bytes()}}},
+          {"ports", ports},
+          {"is_leader", controller_ && controller_->is_leader()},
+          {"idle_s", to_seconds(get_loop().get_idle_time())},
+          {"transport", describe_transport(transport_.get_status())},
+          {"log", log_ != nullptr && context_ ? log_->get_status() : nullptr},
+          {"role", handle_request("status", nlohmann::json::object())}};
+}
+
+nlohmann::json Shard::handle_request(std::string_view name, const nlohmann::json& arguments) {
+  return role_ == nullptr ? nullptr : role_->handle_request(name, arguments);
+}
+
+}  // namespace eagerpipe

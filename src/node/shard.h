@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "access/credentials.h"
+#include "node/node_config.h"
+#include "routing/map_server.h"
+
+namespace eagerpipe {
+
+/// What a shard runs on, real or simulated. It all outlives the shard.
+struct ShardEnvironment {
+  EventLoop& loop;
+  Network& network;
+  /// For ingress and sink.
+  Disk* disk = nullptr;
+  /// For a controller.
+  MapStore* store = nullptr;
+  /// For a stage.
+  StageCreator create_stage;
+  StageCreator create_isolated_stage;
+};
+
+/// One shard's pool, transport, map, log and role. Use it on its loop's thread only.
+class Shard {
+ public:
+  /// Scans the log and listens. `config` outlives the shard. Throws Error.
+  Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t index, uint64_t incarnation);
+
+  EventLoop& get_loop() const { return environment_.loop; }
+  const MapView& get_map() const { return map_; }
+  /// Null unless the node is a controller.
+  Controller* get_controller() { return controller_ ? &*controller_ : nullptr; }
+
+  /// Starts the role once `map` lists this incarnation.
+  void set_map(std::shared_ptr<const ClusterMap> map);
+  void confirm_map() { map_server_.confirm_map(); }
+  /// Empty without a running log.
+  LogReport get_report() const;
+  nlohmann::json get_status();
+  /// Null if the role has not started or has no such request.
+  nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments);
+
+ private:
+  void start_role(NodeId node);
+
+  ShardEnvironment environment_;
+  const NodeConfig& config_;
+  uint16_t index_;
+  uint64_t incarnation_;
+  CredentialAuthority authority_;
+  MapView map_;
+  BufferPool pool_;
+  Transport transport_;
+  MapServer map_server_;
+  std::optional<Controller> controller_;
+  std::optional<ShardContext> context_;
+  std::unique_ptr<LogShard> log_;
+  std::unique_ptr<Role> role_;
+};
+
+}  // namespace eagerpipe
