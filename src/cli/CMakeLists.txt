@@ -4,6 +4,7 @@ target_compile_definitions(eagerpipe PRIVATE EAGERPIPE_VERSION="${PROJECT_VERSIO
 target_link_libraries(eagerpipe PRIVATE
   CLI11::CLI11
   eagerpipe_base
+  eagerpipe_cluster
   eagerpipe_sandbox
   eagerpipe_export
   eagerpipe_tap

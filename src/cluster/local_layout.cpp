@@ -95,7 +95,7 @@ class LayoutBuilder {
     std::ranges::generate(endpoint, [&] { return addresses_.allocate(role_spec.shard_count); });
     const Address admin_address = addresses_.allocate();
     const LocalProcess& process = add_process(role, index, admin_address);
-    toml::table& document = documents_[process.name] = {
+    toml::table& document = documents_[process.name] = toml::table{
         {"node", toml::table{{"name", process.name},
                              {"role", role},
                              {"cluster_file", to_relative_path(kClusterFile)},
