@@ -133,7 +133,7 @@ void MapSender::send_update(Link& link, uint64_t& peer_version) {
   if (peer_version >= map_->version) {
     return;
   }
-  const bool is_delta = peer_version == previous_map_->version;
+  const bool is_delta = peer_version > 0 && peer_version == previous_map_->version;
   std::optional<Bytes>& update = is_delta ? delta_ : snapshot_;
   if (!update) {
     update = is_delta ? encode_map_update(*previous_map_, *map_) : encode_map_update({}, *map_);

@@ -1,0 +1,172 @@
+"""Fixtures that run real clusters. The programs come from EAGERPIPE_BUILD_DIRECTORY, by default build/release."""
+
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+import tomllib
+import urllib.request
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(os.environ.get("EAGERPIPE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release"))
+PROGRAM = BUILD_DIRECTORY / "eagerpipe"
+TIMEOUT_S = 120
+
+
+def run_eagerpipe(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
+    """Runs the program to its end. With `check`, an exit status other than 0 fails the test and shows stderr."""
+    options = {"capture_output": True, "text": True, "timeout": TIMEOUT_S} | options
+    result = subprocess.run([PROGRAM, *map(str, arguments)], **options)
+    assert not check or result.returncode == 0, f"{arguments} exited with {result.returncode}: {result.stderr}"
+    return result
+
+
+def wait_until(get_value: Callable[[], Any], description: str, timeout_s: float = 60) -> Any:
+    """Returns the first true result of `get_value`."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := get_value()):
+        assert time.monotonic() < deadline, f"timeout after {timeout_s} s waiting until {description}"
+        time.sleep(0.05)
+    return value
+
+
+def parse_lines(text: str) -> list[dict[str, Any]]:
+    return [json.loads(line) for line in text.splitlines()]
+
+
+def is_process_running(pid: int) -> bool:
+    try:
+        return "\nState:\tZ" not in Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class Cluster:
+    """A directory of `eagerpipe up`. Processes are named as in cluster.json: "ingress-0", "etcd-2"."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.background_processes: list[subprocess.Popen[Any]] = []
+
+    def run(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
+        """Runs a command with --cluster."""
+        return run_eagerpipe(*arguments, "--cluster", self.directory, **options)
+
+    def start(self, *arguments: object, **options: Any) -> subprocess.Popen[Any]:
+        """Starts a command with --cluster. It is killed at the end of the test."""
+        process = subprocess.Popen([PROGRAM, *map(str, arguments), "--cluster", self.directory], **options)
+        self.background_processes.append(process)
+        return process
+
+    def up(self, *arguments: object) -> None:
+        """Starts every process that is not running."""
+        self.run("up", "--detach", *arguments)
+
+    def down(self) -> None:
+        self.run("down")
+
+    def close(self) -> None:
+        for process in self.background_processes:
+            process.kill()
+            process.wait()
+        if (self.directory / "cluster.json").exists():
+            self.down()
+            shutil.rmtree(self.directory / "data", ignore_errors=True)
+
+    def get_nodes(self, role: str | None = None) -> list[dict[str, Any]]:
+        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        return [node for node in nodes if role in (None, node["role"])]
+
+    def get_node(self, name: str) -> dict[str, Any]:
+        return next(node for node in self.get_nodes() if node["name"] == name)
+
+    def send_signal(self, name: str, signal_number: int) -> None:
+        os.kill(self.get_node(name)["pid"], signal_number)
+
+    def kill(self, *names: str, lose_disk: bool = False) -> None:
+        nodes = [self.get_node(name) for name in names]
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        wait_until(lambda: not any(is_process_running(node["pid"]) for node in nodes), f"{names} have exited")
+        for node in nodes if lose_disk else []:
+            shutil.rmtree(node["data_directory"])
+
+    def get_client_config(self) -> dict[str, Any]:
+        return tomllib.loads((self.directory / "client.toml").read_text())
+
+    def request(self, name: str, path: str, body: object = None, credential: str | None = None) -> Any:
+        """Calls a node's admin API, with POST if there is a body. Raises urllib.error.HTTPError."""
+        config = self.get_client_config()
+        request = urllib.request.Request(
+            self.get_node(name)["admin_url"] + path,
+            data=None if body is None else json.dumps(body).encode(),
+            headers={
+                "Authorization": f"Bearer {config['credentials']['admin'] if credential is None else credential}",
+                "Content-Type": "application/json",
+            },
+        )
+        handlers: list[Any] = [urllib.request.ProxyHandler({})]
+        if "ca_file" in config:
+            context = ssl.create_default_context(cafile=self.directory / config["ca_file"])
+            handlers.append(urllib.request.HTTPSHandler(context=context))
+        with urllib.request.build_opener(*handlers).open(request, timeout=30) as response:
+            return json.load(response) if response.headers.get_content_subtype() == "json" else response.read().decode()
+
+    def get_status(self) -> dict[str, Any]:
+        """The output of `status --format json`, whatever the health is."""
+        return json.loads(self.run("status", "--format", "json", check=False).stdout)
+
+    def wait_until_healthy(self) -> None:
+        wait_until(lambda: self.run("status", check=False).returncode == 0, "the cluster is healthy")
+
+    def find_leader(self) -> str | None:
+        nodes = self.get_status()["nodes"]
+        return next((node["name"] for node in nodes if node["status"] and node["status"]["is_leader"]), None)
+
+    def read_results(self, stream_count: int, *arguments: object) -> list[dict[str, Any]]:
+        """Waits until `stream_count` streams have ended."""
+        return parse_lines(self.run("results", "--wait-streams", stream_count, *arguments).stdout)
+
+
+@pytest.fixture(autouse=True)
+def isolate_state_directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Returns a function that starts a cluster from the text of an `up --config` file and further arguments of `up`."""
+    clusters: list[Cluster] = []
+
+    def start(config: str = "", *arguments: object) -> Cluster:
+        config_path = tmp_path / f"cluster-{len(clusters)}.toml"
+        config_path.write_text(config)
+        clusters.append(Cluster(config_path.with_suffix("")))
+        clusters[-1].up("--config", config_path, *arguments)
+        return clusters[-1]
+
+    yield start
+    for started_cluster in clusters:
+        started_cluster.close()
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """The default cluster: three nodes per role."""
+    return start_cluster()
+
+
+@pytest.fixture
+def capture(tmp_path: Path) -> Path:
+    """Two megabytes of generated traffic."""
+    path = tmp_path / "capture.pcap"
+    run_eagerpipe("generate", "--bytes", 2_000_000, path)
+    return path
