@@ -1,15 +1,14 @@
 // Measures the replicated log alone: shards on threads, loopback TCP and real files, under a closed-loop load. With
 // --raw, each thread instead writes and syncs 1 MiB blocks of a recycled file, which is the limit of the disk.
-#include <fcntl.h>
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <barrier>
 #include <deque>
 #include <thread>
 
 #include <CLI/CLI.hpp>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include "base/error.h"
 #include "replication/log_shard.h"

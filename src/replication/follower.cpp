@@ -174,8 +174,8 @@ void Follower::start_session(PrimaryLink& link, const Manifest& manifest) {
 }
 
 Follower::Partition* Follower::find_session(const PrimaryLink& link, PartitionId partition, SessionId session) {
-  const bool is_current =
-      partition < partitions_.size() && partitions_[partition].link == &link && partitions_[partition].session == session;
+  const bool is_current = partition < partitions_.size() && partitions_[partition].link == &link &&
+                          partitions_[partition].session == session;
   return is_current ? &partitions_[partition] : nullptr;
 }
 

@@ -18,7 +18,9 @@ class Follower final : private PrimaryLinkHandler {
  public:
   Follower(const ShardContext& context, LogStore& store, PartitionTable table);
 
-  void accept_link(std::unique_ptr<Link> link) { links_.emplace_back(context_.loop, store_, get_handler(), std::move(link)); }
+  void accept_link(std::unique_ptr<Link> link) {
+    links_.emplace_back(context_.loop, store_, get_handler(), std::move(link));
+  }
   /// Starts, continues or, with null, stops following the partition.
   void apply_assignment(PartitionId partition, const PartitionInfo* assignment);
   /// Handles the manifests that came before the map of their epoch. Call it after the assignments of a new map.

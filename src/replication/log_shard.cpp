@@ -181,7 +181,8 @@ class MappedLogShard final : public LogShard {
     if (interval >= kRateInterval) {
       rate_time_ += interval;
       primary_->measure_rates(interval);
-      backup_bytes_per_s_ = static_cast<uint64_t>(static_cast<double>(follower_->take_received_bytes()) / to_seconds(interval));
+      backup_bytes_per_s_ =
+          static_cast<uint64_t>(static_cast<double>(follower_->take_received_bytes()) / to_seconds(interval));
     }
   }
 

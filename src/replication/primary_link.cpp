@@ -172,7 +172,8 @@ void PrimaryLink::select_writer(const SelectWriter& message) {
     return;
   }
   received_charge_bytes_ += charge_bytes;
-  const auto writer = message.is_new ? writers_.try_emplace(writers_.end(), message.writer) : writers_.find(message.writer);
+  const auto writer =
+      message.is_new ? writers_.try_emplace(writers_.end(), message.writer) : writers_.find(message.writer);
   if (writer == writers_.end()) {
     return;
   }

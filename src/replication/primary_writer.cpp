@@ -29,7 +29,8 @@ class Primary::Writer final : public EntryWriter {
       return false;
     }
     payload_.reserve_space(size);
-    visit_remote_writers([&](EntryChannel& channel, WriterId id) { channel.reserve_space(id, size, may_use_reserve()); });
+    visit_remote_writers(
+        [&](EntryChannel& channel, WriterId id) { channel.reserve_space(id, size, may_use_reserve()); });
     return true;
   }
 

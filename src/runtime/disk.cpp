@@ -1,11 +1,5 @@
 #include "runtime/disk.h"
 
-#include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/statfs.h>
-#include <sys/uio.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <climits>
 #include <condition_variable>
@@ -17,7 +11,12 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
 #include "base/error.h"
 #include "runtime/event_loop.h"
@@ -208,7 +207,8 @@ class FileDisk final : public Disk {
       return;
     }
     if (!reader_) {
-      reader_.emplace(loop_, [this] { perform_reads(); }, [this] { complete_read(); });
+      reader_.emplace(
+          loop_, [this] { perform_reads(); }, [this] { complete_read(); });
     }
     reader_->start_job();
   }
@@ -280,13 +280,16 @@ class FileDisk final : public Disk {
       write_task_.schedule();
     } else {
       if (!writer_) {
-        writer_.emplace(loop_, [this] { perform_write(); }, [this] { complete_write(); });
+        writer_.emplace(
+            loop_, [this] { perform_write(); }, [this] { complete_write(); });
       }
       writer_->start_job();
     }
   }
 
-  void perform_write() { write_.error = write_and_sync(write_.file, *write_.descriptor, write_.vectors, write_.offset); }
+  void perform_write() {
+    write_.error = write_and_sync(write_.file, *write_.descriptor, write_.vectors, write_.offset);
+  }
   void complete_write() { std::exchange(write_.handler, nullptr)(write_.error); }
 
   void perform_reads() {

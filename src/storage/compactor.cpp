@@ -46,7 +46,8 @@ bool Compactor::is_oldest_segment_due() const {
   if (head_sequence <= damaged_sequence_) {
     return true;
   }
-  if (segments_.get_segment_count() <= kSmallSegmentCount || head_sequence >= get_sequence(segments_.get_durable_position())) {
+  if (segments_.get_segment_count() <= kSmallSegmentCount ||
+      head_sequence >= get_sequence(segments_.get_durable_position())) {
     return false;
   }
   return segments_.get_max_segment_count() <= segments_.get_segment_count() + kStartFreeSegmentCount ||

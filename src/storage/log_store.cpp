@@ -228,7 +228,8 @@ void LogStore::mark_corrupt(Entry& entry) {
   }
 }
 
-PayloadWriter::PayloadWriter(LogStore& store) : store_(store), entry_(store.create_entry()), writer_index_(store.writers_.size()) {
+PayloadWriter::PayloadWriter(LogStore& store)
+    : store_(store), entry_(store.create_entry()), writer_index_(store.writers_.size()) {
   store_.writers_.push_back(this);
   store_.used_bytes_ += kEntryReservationBytes;
 }

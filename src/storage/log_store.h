@@ -65,7 +65,9 @@ class LogStore {
   Extent write_fragment(const Entry& entry, const FragmentRecord& record, ByteView prefix, const Slice& data);
   void insert_entry(EntryPointer entry);
   void register_entry(const Entry& entry, LogPosition position);
-  void add_live_bytes(LogPosition position, size_t size) { segments_.get_segment(get_sequence(position)).live_bytes += size; }
+  void add_live_bytes(LogPosition position, size_t size) {
+    segments_.get_segment(get_sequence(position)).live_bytes += size;
+  }
   void remove_live_bytes(LogPosition position, size_t size);
   void discard_extents(Entry& entry);
   /// Returns the space of an entry that has left the index.

@@ -33,11 +33,9 @@ const Extent* PayloadRead::find_extent() const {
 
 PayloadReader::PayloadReader(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLog& segments,
                              std::function<void(Entry&)> on_corrupt)
-    : pool_(pool),
-      disk_(disk),
-      segments_(segments),
-      on_corrupt_(std::move(on_corrupt)),
-      submit_task_(loop, [this] { submit_batch(); }) {}
+    : pool_(pool), disk_(disk), segments_(segments), on_corrupt_(std::move(on_corrupt)), submit_task_(loop, [this] {
+        submit_batch();
+      }) {}
 
 PayloadReader::~PayloadReader() {
   pool_.notify_on_release(Reserve::kLogRead, nullptr);

@@ -15,7 +15,8 @@ namespace eagerpipe {
 class PayloadReader;
 
 /// Reads an entry's payload from `offset` to the end of that extent, or `max_size` bytes if that is less. The handler
-/// gets an empty slice if the entry is null, not live or corrupt. Destroying the read cancels it, also from the handler.
+/// gets an empty slice if the entry is null, not live or corrupt. Destroying the read cancels it, also from the
+/// handler.
 class PayloadRead {
  public:
   using Handler = std::function<void(Slice)>;

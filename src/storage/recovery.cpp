@@ -53,10 +53,12 @@ class LogScanner {
     const auto& [last_sequence, last] = *segments_.rbegin();
     const Bytes last_bytes = disk_.load_file(last.file, kMaxFileBytes);
     size_t last_batch_offset = 0;
-    for (size_t offset = 0; offset < last_bytes.size(); offset = find_next_batch(last_bytes, last.header.salt, offset)) {
+    for (size_t offset = 0; offset < last_bytes.size();
+         offset = find_next_batch(last_bytes, last.header.salt, offset)) {
       last_batch_offset = offset;
     }
-    const auto last_batch = load_struct<BatchRecord>(ByteView(last_bytes).subspan(last_batch_offset + sizeof(RecordPrefix)));
+    const auto last_batch =
+        load_struct<BatchRecord>(ByteView(last_bytes).subspan(last_batch_offset + sizeof(RecordPrefix)));
     auto segment = segments_.begin();
     for (; segment->first < std::min(last_batch.head_sequence, last_sequence); ++segment) {
       log_.layout.free_files.push_back(segment->second.file);
@@ -232,7 +234,8 @@ RecoveredLog recover_log(Disk& disk) {
   try {
     return LogScanner(disk).scan();
   } catch (const FormatError& error) {
-    throw Error(ExitCode::kFailure, std::string("the log has valid checksums but was not written by this program: ") + error.what());
+    throw Error(ExitCode::kFailure,
+                std::string("the log has valid checksums but was not written by this program: ") + error.what());
   }
 }
 

@@ -31,7 +31,8 @@ std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt, size_t
   const ByteView rest = segment.subspan(offset);
   const auto prefix = load_struct<RecordPrefix>(rest);
   const size_t size = sizeof prefix + prefix.body_bytes;
-  if (prefix.body_bytes == 0 || size > rest.size() || compute_record_crc(rest.first(size), salt, offset) != prefix.crc) {
+  if (prefix.body_bytes == 0 || size > rest.size() ||
+      compute_record_crc(rest.first(size), salt, offset) != prefix.crc) {
     return std::nullopt;
   }
   ParsedRecord record{.type = prefix.type, .body = rest.subspan(sizeof prefix, prefix.body_bytes)};
@@ -51,12 +52,14 @@ std::optional<BatchRecord> parse_segment_header(ByteView segment) {
     return std::nullopt;
   }
   const auto header = load_struct<BatchRecord>(segment.subspan(sizeof(RecordPrefix)));
-  if (header.magic != kSegmentMagic || header.sequence == 0 || header.sequence > get_sequence(INT64_MAX) || !parse_batch(segment, header.salt, 0)) {
+  if (header.magic != kSegmentMagic || header.sequence == 0 || header.sequence > get_sequence(INT64_MAX) ||
+      !parse_batch(segment, header.salt, 0)) {
     return std::nullopt;
   }
   if (header.version != kSegmentFormatVersion) {
-    throw Error(ExitCode::kFailure, fmt::format("a log segment has format version {}, but this program reads version {}",
-                                                header.version, kSegmentFormatVersion));
+    throw Error(ExitCode::kFailure,
+                fmt::format("a log segment has format version {}, but this program reads version {}", header.version,
+                            kSegmentFormatVersion));
   }
   return header;
 }

@@ -39,7 +39,8 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
       free_files_(std::move(layout.free_files)),
       end_position_(make_position(head_sequence_ + layout.files.size() - 1, layout.last_segment_bytes)),
       durable_position_(end_position_),
-      submit_task_(loop, [this] { submit_batch(); }, Task::Phase::kFlush),
+      submit_task_(
+          loop, [this] { submit_batch(); }, Task::Phase::kFlush),
       retry_timer_(loop, [this] { submit_batch(); }) {
   for (const std::optional<FileId> file : layout.files) {
     segments_.push_back({.file = file});
@@ -185,7 +186,8 @@ void SegmentLog::submit_batch() {
     write_buffers_.push_back(buffer.get_bytes());
   }
   write_start_time_ = loop_.get_time();
-  disk_.write(*file, get_offset(batch.position), write_buffers_, [this](std::error_code error) { complete_batch(error); });
+  disk_.write(*file, get_offset(batch.position), write_buffers_,
+              [this](std::error_code error) { complete_batch(error); });
 }
 
 void SegmentLog::complete_batch(std::error_code error) {

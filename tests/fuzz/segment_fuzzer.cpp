@@ -58,7 +58,8 @@ class ImageBuilder {
   void add_fragment() {
     const Bytes payload(draw(4), 1);
     const auto size = static_cast<uint32_t>(payload.size());
-    add_record(LogRecordType::kFragment, {view_struct(FragmentRecord{draw(3), draw(8), size, compute_crc32c(payload)})});
+    add_record(LogRecordType::kFragment,
+               {view_struct(FragmentRecord{draw(3), draw(8), size, compute_crc32c(payload)})});
     append_bytes(*file_, payload);
   }
 

@@ -13,7 +13,8 @@ constexpr size_t kPartitionCount = 6;
 
 class FaultSchedule {
  public:
-  explicit FaultSchedule(uint64_t seed) : cluster_(seed, 3 + seed % 2, kPartitionCount), release_percent_(1 + seed % 3 * 8) {}
+  explicit FaultSchedule(uint64_t seed)
+      : cluster_(seed, 3 + seed % 2, kPartitionCount), release_percent_(1 + seed % 3 * 8) {}
 
   /// Returns the committed bytes.
   uint64_t run() {

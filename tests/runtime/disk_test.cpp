@@ -1,9 +1,8 @@
 #include "runtime/disk.h"
 
-#include <fcntl.h>
-
 #include <fstream>
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include "tests/runtime/real_loop.h"

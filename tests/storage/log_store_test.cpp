@@ -48,14 +48,16 @@ class LogStoreTest : public testing::Test {
 
   bool wait_until_durable(Duration timeout = 60s) {
     const SegmentLog& segments = store_->get_segments();
-    return simulation_.run_until([&] { return segments.get_durable_position() == segments.get_end_position(); }, timeout);
+    return simulation_.run_until([&] { return segments.get_durable_position() == segments.get_end_position(); },
+                                 timeout);
   }
 
   void append_payload(PayloadWriter& writer, uint64_t seed, size_t size, size_t fragment_bytes = 100'000) {
     writer.reserve_space(size);
     for (size_t offset = 0; offset < size; offset += fragment_bytes) {
       ASSERT_TRUE(store_->is_writable() || simulation_.run_until([&] { return store_->is_writable(); }));
-      writer.append(pool_.copy(Reserve::kInput, generate_payload(seed, offset, std::min(fragment_bytes, size - offset))));
+      writer.append(
+          pool_.copy(Reserve::kInput, generate_payload(seed, offset, std::min(fragment_bytes, size - offset))));
     }
   }
 
@@ -88,7 +90,8 @@ class LogStoreTest : public testing::Test {
       std::optional<Slice> data;
       const PayloadRead read(store_->get_reader(), store_->get_partition(0).find_entry(index), offset, 50'000,
                              [&](Slice result) { data = std::move(result); });
-      if (!simulation_.run_until([&] { return data.has_value(); }) || data->empty() || !is_payload(*data, seed, offset)) {
+      if (!simulation_.run_until([&] { return data.has_value(); }) || data->empty() ||
+          !is_payload(*data, seed, offset)) {
         return false;
       }
       offset += data->size();
