@@ -8,6 +8,7 @@ bool FrameReceiver::accept_data_frame(uint64_t sequence, const DataFrame& frame)
     return true;
   }
   early_data_.emplace(sequence, frame);
+  early_data_bytes_ += frame.body.size();
   return false;
 }
 
@@ -31,6 +32,7 @@ std::optional<FrameReceiver::DataFrame> FrameReceiver::take_data_frame() {
     return std::nullopt;
   }
   ++data_count_;
+  early_data_bytes_ -= first->second.body.size();
   return std::move(early_data_.extract(first).mapped());
 }
 
@@ -42,6 +44,16 @@ std::optional<Bytes> FrameReceiver::take_control_frame() {
   ++control_count_;
   early_control_charge_ -= first->second.size() + kFrameChargeBytes;
   return std::move(early_control_.extract(first).mapped());
+}
+
+void FrameReceiver::drop_data_frames() {
+  early_data_.clear();
+  early_data_bytes_ = 0;
+}
+
+Duration FrameReceiver::tick(Duration elapsed) {
+  const bool has_progress = std::exchange(data_count_at_tick_, data_count_) != data_count_;
+  return gap_duration_ = has_progress || early_data_.empty() ? Duration::zero() : gap_duration_ + elapsed;
 }
 
 void FrameReceiver::write_acknowledgments(FrameHeader& header) const {

@@ -27,14 +27,20 @@ class FrameReceiver {
   std::optional<Bytes> take_control_frame();
 
   void write_acknowledgments(FrameHeader& header) const;
-  void drop_data_frames() { early_data_.clear(); }
+  void drop_data_frames();
+  size_t get_kept_data_bytes() const { return early_data_bytes_; }
+  /// Returns for how long data frames have been kept without one being delivered.
+  Duration tick(Duration elapsed);
 
  private:
   uint64_t data_count_ = 0;
   uint64_t control_count_ = 0;
   absl::btree_map<uint64_t, DataFrame> early_data_;
   absl::btree_map<uint64_t, Bytes> early_control_;
+  size_t early_data_bytes_ = 0;
   size_t early_control_charge_ = 0;
+  uint64_t data_count_at_tick_ = 0;
+  Duration gap_duration_{};
 };
 
 }  // namespace eagerpipe::transport

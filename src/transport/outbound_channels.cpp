@@ -14,7 +14,13 @@ constexpr size_t kQuantumBytes = 128U << 10;
 constexpr size_t kMaxCopiedItemBytes = kMaxChannelMessageBytes;
 /// The room that each woken channel is expected to use.
 constexpr size_t kWakeBytes = 16U << 10;
+/// Less room than this counts as none, so that a producer does not send its data in tiny pieces.
+constexpr size_t kMinRoomBytes = 4U << 10;
 constexpr size_t kItemChargeBytes = sizeof(RecordHeader) + kRecordChargeBytes;
+
+size_t compute_room(size_t limit_bytes, size_t used_bytes) {
+  return limit_bytes >= used_bytes + kMinRoomBytes ? limit_bytes - used_bytes : 0;
+}
 
 }  // namespace
 
@@ -195,8 +201,7 @@ class OutboundChannels::Channel final : public ChannelSender {
   }
 
   size_t get_queue_room_bytes() const {
-    const size_t limit = std::min(get_credit_bytes(), owner_->get_channel_queue_limit());
-    return limit - std::min(limit, queued_charge_);
+    return compute_room(std::min(get_credit_bytes(), owner_->get_channel_queue_limit()), queued_charge_);
   }
 
   void push(ChannelItem item) {
@@ -309,7 +314,7 @@ void OutboundChannels::set_stream_window(uint64_t window_bytes) {
 size_t OutboundChannels::get_room_bytes(TrafficClass traffic_class) const {
   const size_t limit =
       context_.pool.get_available_bytes(Reserve::kOutput) / (traffic_class == TrafficClass::kLive ? 2 : 4);
-  const size_t room_bytes = limit - std::min(limit, queued_charge_ + frame_bytes_);
+  const size_t room_bytes = compute_room(limit, queued_charge_ + frame_bytes_);
   // A live backlog must not keep recovery from its minimum share.
   const bool is_recovery_starved = traffic_class == TrafficClass::kRecovery && recovery_deficit_bytes_ > 0 &&
                                    turns_[static_cast<size_t>(traffic_class)].empty();

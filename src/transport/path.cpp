@@ -14,6 +14,8 @@ constexpr double kSmallFrameSeconds = 4e-3;
 constexpr size_t kMaxWindowBytes = 64U << 20;
 constexpr size_t kMinFrameBytes = 2 * kMaxChannelMessageBytes;
 constexpr Duration kMinSampleDuration = 50us;
+/// One pause of either process must not outweigh many samples.
+constexpr Duration kMaxSampleDuration = 50ms;
 constexpr double kSampleRetention = 0.8;
 /// A path without samples for this long is assumed to be twice as fast, so it is soon probed with a frame.
 constexpr Duration kProbeInterval = 400ms;
@@ -36,7 +38,8 @@ void PathEstimator::record_delivery(TimePoint now, size_t flight_bytes, Duration
   // With less in flight, a round trip says more about scheduling than about the rate.
   if (flight_bytes >= get_min_frame_bytes() / 4 * 3) {
     sampled_bytes_ = sampled_bytes_ * kSampleRetention + static_cast<double>(flight_bytes);
-    sampled_seconds_ = sampled_seconds_ * kSampleRetention + to_seconds(std::max(delay, kMinSampleDuration));
+    sampled_seconds_ =
+        sampled_seconds_ * kSampleRetention + to_seconds(std::clamp(delay, kMinSampleDuration, kMaxSampleDuration));
     sample_time_ = now;
   }
   drain_time_ = now + from_seconds(static_cast<double>(flight_bytes_) / get_rate());

@@ -194,6 +194,9 @@ void PeerLink::deliver_control_frame(ByteView body) {
 
 void PeerLink::deliver_control_record(const Record& record) {
   const auto& [header, body] = record;
+  if (body.size() > kMaxControlMessageBytes) {
+    throw FormatError(fmt::format("a control record of {} bytes exceeds {}", body.size(), kMaxControlMessageBytes));
+  }
   switch (header.kind) {
     case RecordKind::kMessage:
       return handler_->on_message(header.type, body);
@@ -264,7 +267,7 @@ void PeerLink::on_unblocked() {
 
 void PeerLink::grant_credit(bool has_priority) {
   const bool was_low = credit_.is_low();
-  if (credit_.grant(inbound_.get_queued_bytes(), has_priority)) {
+  if (credit_.grant(inbound_.get_queued_bytes() + receiver_.get_kept_data_bytes(), has_priority)) {
     is_status_due_ = true;
     is_status_urgent_ = is_status_urgent_ || was_low;
   }
@@ -365,6 +368,9 @@ void PeerLink::tick_credit(Duration elapsed) {
   if (credit_.get_reclaim_age() > 4 * context_.settings.link_timeout) {
     return close({.message = "a request to return link credit was not answered"});
   }
+  if (receiver_.tick(elapsed) > 4 * context_.settings.link_timeout) {
+    return close({.message = "a missing frame did not arrive"});
+  }
   const uint64_t window_bytes = context_.input_reserve.get_stream_window_bytes();
   if (credit_.get_limit() > 0 && std::exchange(announced_stream_window_bytes_, window_bytes) != window_bytes) {
     inbound_.review_reports();
@@ -391,7 +397,8 @@ bool PeerLink::tick(Duration elapsed) {
   if (is_status_due_ || sender_.has_backlog()) {
     flush_task_.schedule();
   }
-  return state_ != State::kOpen || is_awaiting_answer() || credit_.is_waiting() || sender_.has_backlog();
+  return state_ != State::kOpen || is_awaiting_answer() || credit_.is_waiting() || sender_.has_backlog() ||
+         receiver_.get_kept_data_bytes() > 0;
 }
 
 void PeerLink::close(LinkError error) {

@@ -9,6 +9,7 @@
 namespace eagerpipe::transport {
 namespace {
 
+constexpr Duration kMinLinkTimeout = 5 * kTickInterval;
 /// Live data that takes longer than this beyond the round trip counts as delayed.
 constexpr Duration kLiveDelayLimit = 10ms;
 constexpr int kLimitedTickCount = 3;
@@ -72,6 +73,10 @@ ShardContext::ShardContext(EventLoop& loop, Network& network, BufferPool& pool, 
       tick_timer(loop, std::move(callbacks.tick)),
       serve_task(loop, std::move(callbacks.serve_waiting_links)),
       garbage_task(loop, std::move(callbacks.collect_garbage), Task::Phase::kFlush) {
+  if (settings.link_timeout < kMinLinkTimeout) {
+    throw Error(ExitCode::kBadConfiguration, fmt::format("transport.link_timeout_ms is {}; the minimum is {}",
+                                                         settings.link_timeout / 1ms, kMinLinkTimeout / 1ms));
+  }
   if (port_statuses.size() > kMaxPortCount) {
     throw Error(ExitCode::kBadConfiguration,
                 fmt::format("a node has {} ports; the limit is {}", port_statuses.size(), kMaxPortCount));
