@@ -1,1 +1,5 @@
 add_subdirectory(runtime)
+add_subdirectory(cluster)
+
+add_executable(eagerpipe-sim main.cpp)
+target_link_libraries(eagerpipe-sim PRIVATE CLI11::CLI11 eagerpipe_cluster_sim)

@@ -33,7 +33,7 @@ class DiskImage {
 };
 
 /// One process's access to a DiskImage, which outlives it. An operation takes between half and twice its latency.
-class SimulatedDisk final : public Disk {
+class SimulatedDisk : public Disk {
  public:
   SimulatedDisk(EventLoop& loop, DiskImage& image, Duration write_latency = 500us, Duration read_latency = 50us);
 

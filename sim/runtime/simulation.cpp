@@ -138,7 +138,9 @@ bool Simulation::run_step(TimePoint deadline) {
   }
   time_ = std::max(time_, next_time);
   if (next_process != nullptr) {
+    running_host_name_ = next_process->get_host().name;
     next_process->run_once();
+    running_host_name_ = {};
   } else {
     std::pop_heap(events_.begin(), events_.end());
     const std::function<void()> function = std::move(events_.back().function);

@@ -76,6 +76,8 @@ class Simulation {
   SimulatedFabric& get_fabric() { return fabric_; }
 
   TimePoint get_time() const { return time_; }
+  /// Empty outside any process.
+  std::string_view get_running_host_name() const { return running_host_name_; }
   uint64_t generate_random() { return random_(); }
   /// Uniform in [0, limit).
   uint64_t generate_random(uint64_t limit) { return random_() % limit; }
@@ -99,6 +101,7 @@ class Simulation {
   bool run_step(TimePoint deadline);
 
   TimePoint time_{1h};
+  std::string_view running_host_name_;
   std::mt19937_64 random_;
   SimulatedFabric fabric_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;

@@ -254,7 +254,8 @@ class EmulatedNetwork::Connection final : private SocketHandler {
            arrivals_.front().time <= ready_time + get_serialization_time(port_, size)) {
       const size_t part_size = std::min(arrivals_.front().size, quantum_bytes - size);
       size += part_size;
-      if ((arrivals_.front().size -= part_size) == 0) {
+      arrivals_.front().size -= part_size;
+      if (arrivals_.front().size == 0) {
         arrivals_.pop_front();
       }
     }

@@ -1,6 +1,7 @@
 #include "runtime/event_loop.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 
@@ -84,7 +85,7 @@ void EventLoop::run_timers() {
 
 void EventLoop::call_function(std::function<void()>& function) {
   // The closure lives on the stack during the call, so that it survives the destruction of its owner.
-  std::function<void()> closure = std::move(function);
+  std::function<void()> closure = std::exchange(function, nullptr);
   running_function_ = &function;
   closure();
   if (running_function_ != nullptr) {

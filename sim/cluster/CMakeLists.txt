@@ -1,0 +1,1 @@
+eagerpipe_add_library(cluster_sim eagerpipe_client eagerpipe_node eagerpipe_sim)

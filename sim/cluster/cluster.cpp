@@ -1,0 +1,118 @@
+#include "sim/cluster/cluster.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+namespace eagerpipe::sim {
+namespace {
+
+std::string describe_partition(const ClusterMap& map, const PartitionInfo& partition) {
+  constexpr std::array kPartitionStates{"active", "waiting", "lost"};
+  constexpr std::array kHolderStates{"complete", "unverified", "backfilling"};
+  std::string text =
+      fmt::format("epoch {} {}", partition.epoch, kPartitionStates.at(static_cast<size_t>(partition.state)));
+  for (const Holder& holder : partition.holders) {
+    text += fmt::format(", {}/{} {}", map.nodes[holder.shard.node].name, holder.shard.index,
+                        kHolderStates.at(static_cast<size_t>(holder.state)));
+  }
+  return text;
+}
+
+}  // namespace
+
+Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& history)
+    : taps(schedule.tap_count),
+      simulation_(simulation),
+      schedule_(schedule),
+      history_(history),
+      store_(simulation, history) {
+  for (const RolePlan& role : schedule.roles) {
+    for (size_t index = 0; index < role.node_count; ++index) {
+      nodes_.emplace_back(simulation, schedule, history, store_, role, index).start();
+    }
+  }
+}
+
+bool Cluster::start_load() {
+  if (!simulation_.run_until([&] { return store_.get_map().version > 0; }, 5s)) {
+    return false;
+  }
+  send_request("create_consumer", {{"name", "reader"}});
+  if (!simulation_.run_until([&] { return !store_.get_map().consumers.empty(); }, 5s)) {
+    return false;
+  }
+  history_.start_load();
+  for (size_t index = 0; index < taps.size(); ++index) {
+    start_tap(index);
+  }
+  start_consumer();
+  if (schedule_.has_paused_reader) {
+    paused_reader_ = std::make_unique<SimulatedConsumer>(create_client("reader"), history_, 0, paused_reader_cursors_);
+    paused_reader_->get_client().set_paused(true);
+  }
+  return true;
+}
+
+void Cluster::start_tap(size_t tap_index) {
+  taps[tap_index] =
+      std::make_unique<SimulatedTap>(create_client(fmt::format("tap{}", tap_index)), schedule_, history_, tap_index);
+}
+
+void Cluster::start_consumer() {
+  consumer = std::make_unique<SimulatedConsumer>(create_client("consumer"), history_,
+                                                 store_.get_map().consumers.front().id, consumer_cursors_);
+}
+
+std::unique_ptr<ClientProcess> Cluster::create_client(const std::string& host_name) {
+  std::vector<Endpoint> seeds;
+  for (const SimulatedNode& node : nodes_) {
+    if (node.get_role() == kIngressRole) {
+      seeds.push_back(node.get_endpoint());
+    }
+  }
+  return std::make_unique<ClientProcess>(simulation_.add_process(host_name, 1, schedule_.port), get_admin_credential(),
+                                         seeds);
+}
+
+void Cluster::send_request(std::string_view name, const nlohmann::json& arguments) {
+  for (SimulatedNode& node : nodes_) {
+    node.send_controller_request(name, arguments);
+  }
+}
+
+bool Cluster::is_fully_replicated(std::string_view role) const {
+  const ClusterMap& map = store_.get_map();
+  for (const SimulatedNode& node : nodes_) {
+    const NodeInfo& listed = *std::ranges::find(map.nodes, node.get_name(), &NodeInfo::name);
+    if (node.get_role() == role &&
+        (!node.is_running() || !listed.is_running() || listed.incarnation != node.get_incarnation())) {
+      return false;
+    }
+  }
+  const auto is_sound = [&](const Holder& holder) {
+    return holder.state == HolderState::kComplete && holder.incarnation == map.nodes[holder.shard.node].incarnation;
+  };
+  return std::ranges::all_of(role == kIngressRole ? map.ingress_partitions : map.sink_partitions,
+                             [&](const PartitionInfo& partition) {
+                               return partition.state == PartitionState::kActive &&
+                                      std::ranges::all_of(std::span(partition.holders).first(2), is_sound);
+                             });
+}
+
+std::string Cluster::describe_state() {
+  const ClusterMap& map = store_.get_map();
+  std::string text = fmt::format("map version {}\n", map.version);
+  for (size_t id = 0; id < map.ingress_partitions.size(); ++id) {
+    text += fmt::format("partition {}: {}; {}\n", id, describe_partition(map, map.ingress_partitions[id]),
+                        describe_partition(map, map.sink_partitions[id]));
+  }
+  for (const StreamPlan& stream : schedule_.streams) {
+    text += fmt::format("{} is in partition {}\n", stream.name, map.get_partition("default", stream.name));
+  }
+  for (SimulatedNode& node : nodes_) {
+    text += fmt::format("{}: {}\n", node.get_name(), node.describe_state());
+  }
+  return text;
+}
+
+}  // namespace eagerpipe::sim

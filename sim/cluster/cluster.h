@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/cluster/simulated_clients.h"
+#include "sim/cluster/simulated_node.h"
+
+namespace eagerpipe::sim {
+
+/// The nodes and clients of one schedule.
+class Cluster {
+ public:
+  /// Starts the nodes.
+  Cluster(Simulation& simulation, const Schedule& schedule, History& history);
+
+  /// Runs until the cluster is ready, creates the consumer, and starts the clients. Returns false after a timeout.
+  bool start_load();
+  /// These replace a process that has ended.
+  void start_tap(size_t tap_index);
+  void start_consumer();
+
+  /// Sends an operator's request to the controller that leads, if one does.
+  void send_request(std::string_view name, const nlohmann::json& arguments);
+  /// Whether all nodes of a role run, and the stored map has two complete copies of each of its partitions on them.
+  bool is_fully_replicated(std::string_view role) const;
+  /// The stored map, and the status of each node and stream.
+  std::string describe_state();
+
+  SimulatedStore& get_store() { return store_; }
+  std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+
+  /// Null while stopped.
+  std::vector<std::unique_ptr<SimulatedTap>> taps;
+  std::unique_ptr<SimulatedConsumer> consumer;
+
+ private:
+  std::unique_ptr<ClientProcess> create_client(const std::string& host_name);
+
+  Simulation& simulation_;
+  const Schedule& schedule_;
+  History& history_;
+  SimulatedStore store_;
+  std::deque<SimulatedNode> nodes_;
+  std::vector<PartitionCursor> consumer_cursors_;
+  std::vector<PartitionCursor> paused_reader_cursors_;
+  std::unique_ptr<SimulatedConsumer> paused_reader_;
+};
+
+}  // namespace eagerpipe::sim

@@ -1,0 +1,250 @@
+#include "sim/cluster/fault_injector.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+#include <spdlog/spdlog.h>
+
+namespace eagerpipe::sim {
+namespace {
+
+/// Longer than the controller takes to act on a fault that has ended.
+constexpr Duration kSettlingTime = 3s;
+
+}  // namespace
+
+FaultInjector::FaultInjector(Simulation& simulation, const Schedule& schedule, Cluster& cluster)
+    : simulation_(simulation), schedule_(schedule), cluster_(cluster) {
+  const TimePoint start_time = simulation.get_time();
+  for (const Fault& fault : schedule.faults) {
+    simulation.schedule_at(start_time + fault.time, [this, &fault] { start_fault(fault); });
+    end_time_ =
+        std::max(end_time_, start_time + fault.time + (schedule.mode == FaultMode::kLasting ? 0s : fault.duration));
+  }
+  simulation.schedule_at(start_time + Duration(draw(schedule.faults[draw(schedule.faults.size())].time.count())),
+                         [this] {
+                           for (SimulatedNode& node : cluster_.get_nodes()) {
+                             old_disks_[node.get_name()] = node.get_disk();
+                           }
+                         });
+}
+
+void FaultInjector::end_lasting_fault() {
+  for (const Action& undo : std::exchange(lasting_undos_, {})) {
+    undo();
+  }
+}
+
+void FaultInjector::start_fault(const Fault& fault) {
+  spdlog::info("fault {} for {:.3f} s", get_fault_name(fault.kind), to_seconds(fault.duration));
+  current_end_time_ = simulation_.get_time() + fault.duration;
+  switch (fault.kind) {
+    case FaultKind::kKill:
+    case FaultKind::kCrash:
+    case FaultKind::kPause:
+      return start_node_fault(fault.kind, choose_node());
+    case FaultKind::kStorm:
+      for (const RolePlan& role : schedule_.roles) {
+        if (draw(4) > 0) {
+          start_node_fault(std::array{FaultKind::kKill, FaultKind::kCrash, FaultKind::kPause}.at(draw(3)),
+                           choose_node(role.name));
+        }
+      }
+      return;
+    case FaultKind::kPowerLoss:
+      for (SimulatedNode& node : cluster_.get_nodes()) {
+        current_end_time_ = simulation_.get_time() + Duration(draw(fault.duration.count() + 1));
+        stop_node(node, true, schedule_.mode == FaultMode::kBeyondBudget);
+      }
+      return;
+    case FaultKind::kIsolateNode:
+    case FaultKind::kPartitionPair:
+    case FaultKind::kDropPort:
+    case FaultKind::kSlowPort:
+    case FaultKind::kResetConnections:
+      return start_network_fault(fault.kind, choose_node());
+    case FaultKind::kSlowDisk:
+    case FaultKind::kFullDisk:
+      return start_disk_fault(fault.kind);
+    case FaultKind::kStoreOutage:
+    case FaultKind::kStoreLoss:
+    case FaultKind::kControlOutage:
+    case FaultKind::kDrainNode:
+    case FaultKind::kChangePipeline:
+      return start_control_fault(fault.kind);
+    default:
+      return start_client_fault(fault.kind);
+  }
+}
+
+void FaultInjector::start_node_fault(FaultKind kind, SimulatedNode& node) {
+  if (kind != FaultKind::kPause) {
+    return stop_node(node, kind == FaultKind::kCrash, true);
+  }
+  spdlog::info("{} pauses", node.get_name());
+  mark_disturbed(node);
+  node.set_paused(true);
+  undo_later([&node] { node.set_paused(false); });
+}
+
+void FaultInjector::stop_node(SimulatedNode& node, bool is_silent, bool may_lose_disk) {
+  if (!node.is_running()) {
+    return;
+  }
+  const bool is_within_budget =
+      simulation_.get_time() >= quiet_times_[node.get_role()] && cluster_.is_fully_replicated(node.get_role());
+  spdlog::info("{} {}", node.get_name(), is_silent ? "crashes" : "is killed");
+  node.stop(is_silent);
+  if (may_lose_disk && (!node.has_log() || is_within_budget || schedule_.mode == FaultMode::kBeyondBudget)) {
+    replace_disk(node);
+  }
+  undo_later([&node] {
+    spdlog::info("{} restarts", node.get_name());
+    node.start();
+  });
+}
+
+void FaultInjector::replace_disk(SimulatedNode& node) {
+  // Without a second copy nothing can tell that a disk is old, or that its last write is damaged rather than torn.
+  const uint64_t choice = draw(schedule_.mode == FaultMode::kBeyondBudget ? 2 : 4);
+  if (choice == 1) {
+    spdlog::info("{} loses its disk", node.get_name());
+    node.get_disk() = {};
+  } else if (choice == 2) {
+    spdlog::info("{} gets an old disk", node.get_name());
+    node.get_disk() = old_disks_[node.get_name()];
+  } else if (choice == 3) {
+    spdlog::info("{} gets a corrupt disk", node.get_name());
+    for (auto& [shard_index, image] : node.get_disk().logs) {
+      image.corrupt(simulation_.generate_random(), 1 + draw(8));
+    }
+  }
+}
+
+void FaultInjector::start_network_fault(FaultKind kind, SimulatedNode& node) {
+  SimulatedFabric& fabric = simulation_.get_fabric();
+  const std::string& name = node.get_name();
+  const size_t port_index = draw(schedule_.port_count);
+  mark_disturbed(node);
+  if (kind == FaultKind::kResetConnections) {
+    spdlog::info("the connections of {} are reset", name);
+    return fabric.reset_connections(name, draw(2) == 0 ? port_index : SIZE_MAX);
+  }
+  if (kind == FaultKind::kPartitionPair) {
+    const SimulatedNode& other = choose_node(draw(2) == 0 ? std::string_view(node.get_role()) : "");
+    spdlog::info("{} and {} are partitioned", name, other.get_name());
+    mark_disturbed(other);
+    fabric.set_partitioned(name, other.get_name(), true);
+    return undo_later([&] { fabric.set_partitioned(name, other.get_name(), false); });
+  }
+  SimulatedPort port = schedule_.port;
+  if (kind == FaultKind::kSlowPort) {
+    port.rate_mbit_s /= 20;
+  } else {
+    const uint64_t directions = 1 + draw(3);
+    port.drops_transmit = (directions & 1) != 0;
+    port.drops_receive = (directions & 2) != 0;
+  }
+  for (size_t index = 0; index < schedule_.port_count; ++index) {
+    if (index == port_index || kind == FaultKind::kIsolateNode) {
+      spdlog::info("port {} of {}: {} Mb/s, drops transmit {}, drops receive {}", index, name, port.rate_mbit_s,
+                   port.drops_transmit, port.drops_receive);
+      fabric.set_port(name, index, port);
+      undo_later([&, index] { fabric.set_port(name, index, schedule_.port); });
+    }
+  }
+}
+
+void FaultInjector::start_disk_fault(FaultKind kind) {
+  SimulatedNode& node = choose_node(draw(2) == 0 ? kIngressRole : kSinkRole);
+  const DiskFaults faults =
+      kind == FaultKind::kFullDisk ? DiskFaults{.is_full = true} : DiskFaults{.write_delay = 20ms * (1 + draw(50))};
+  spdlog::info("the disk of {} is {}", node.get_name(),
+               faults.is_full ? "full" : fmt::format("{} ms late", faults.write_delay / 1ms));
+  mark_disturbed(node);
+  node.set_disk_faults(faults);
+  undo_later([&node] { node.set_disk_faults({}); });
+}
+
+void FaultInjector::start_control_fault(FaultKind kind) {
+  SimulatedStore& store = cluster_.get_store();
+  if (kind == FaultKind::kDrainNode) {
+    const std::string& name = choose_node().get_name();
+    spdlog::info("{} drains", name);
+    cluster_.send_request("drain_node", {{"name", name}});
+    undo_later([&] { cluster_.send_request("drain_node", {{"name", name}, {"cancel", true}}); });
+  } else if (kind == FaultKind::kChangePipeline) {
+    nlohmann::json stages;
+    const std::string settings = nlohmann::json{{"change", ++pipeline_change_count_}}.dump();
+    for (const StageSpec& stage : store.get_map().pipelines.back().stages) {
+      stages.push_back({{"role", stage.role}, {"type", stage.type}, {"settings_json", settings}});
+    }
+    cluster_.send_request("apply_pipeline", {{"stages", stages}});
+  } else if (kind == FaultKind::kStoreLoss) {
+    store.lose_data();
+  } else {
+    if (kind == FaultKind::kStoreOutage) {
+      store.set_available(false);
+      undo_later([&store] { store.set_available(true); });
+    }
+    for (SimulatedNode& node : cluster_.get_nodes()) {
+      if (kind == FaultKind::kControlOutage && node.get_role() == kControllerRole) {
+        stop_node(node, true, true);
+      }
+    }
+    stop_node(choose_node(fmt::format("stage{}", draw(schedule_.stages.size()))), draw(2) == 0, true);
+  }
+}
+
+void FaultInjector::start_client_fault(FaultKind kind) {
+  const size_t tap_index = draw(schedule_.tap_count);
+  std::unique_ptr<SimulatedTap>& tap = cluster_.taps[tap_index];
+  std::unique_ptr<SimulatedConsumer>& consumer = cluster_.consumer;
+  const auto stop_client = [&](auto& client) {
+    draw(2) == 0 ? client->get_process().kill() : client->get_process().crash();
+    client.reset();
+  };
+  if (kind == FaultKind::kRestartTap && tap != nullptr) {
+    stop_client(tap);
+    undo_later([this, tap_index] { cluster_.start_tap(tap_index); });
+  } else if (kind == FaultKind::kReconnectTap && tap != nullptr) {
+    tap->get_process().refresh_time();
+    tap->get_client().reset_links(20ms);
+  } else if (kind == FaultKind::kDropTapReplies && tap != nullptr) {
+    tap->get_client().set_replies_dropped(true);
+    undo_later([&tap] { tap != nullptr ? tap->get_client().set_replies_dropped(false) : void(); });
+  } else if (kind == FaultKind::kRestartConsumer && consumer != nullptr) {
+    stop_client(consumer);
+    undo_later([this] { cluster_.start_consumer(); });
+  } else if (kind == FaultKind::kPauseConsumer && consumer != nullptr) {
+    consumer->get_client().set_paused(true);
+    undo_later([&consumer] { consumer != nullptr ? consumer->get_client().set_paused(false) : void(); });
+  }
+}
+
+void FaultInjector::undo_later(Action action) {
+  if (schedule_.mode == FaultMode::kLasting) {
+    lasting_undos_.push_back(std::move(action));
+  } else {
+    simulation_.schedule_at(current_end_time_, std::move(action));
+  }
+}
+
+void FaultInjector::mark_disturbed(const SimulatedNode& node) {
+  for (const RolePlan& role : schedule_.roles) {
+    if (role.name == node.get_role() || node.get_role() == kControllerRole) {
+      quiet_times_[role.name] = std::max(quiet_times_[role.name], current_end_time_ + kSettlingTime);
+    }
+  }
+}
+
+SimulatedNode& FaultInjector::choose_node(std::string_view role) {
+  std::vector<SimulatedNode*> nodes;
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (role.empty() || node.get_role() == role) {
+      nodes.push_back(&node);
+    }
+  }
+  return *nodes[draw(nodes.size())];
+}
+
+}  // namespace eagerpipe::sim

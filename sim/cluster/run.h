@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+
+namespace eagerpipe::sim {
+
+struct RunResult {
+  /// The first promise or invariant that was broken, and how; empty if the run passed.
+  std::string violation;
+  /// Equal for equal seeds.
+  uint64_t fingerprint = 0;
+  uint64_t result_count = 0;
+  Duration virtual_time{};
+  /// Only for a lasting failure.
+  Duration max_stall{};
+};
+
+/// Runs the schedule of `seed`. With `is_verbose`, prints the events and the final state to stderr. A failed check of
+/// the production code aborts the process. Not thread-safe, because it sets the default logger.
+RunResult run_schedule(uint64_t seed, bool is_verbose = false);
+
+}  // namespace eagerpipe::sim

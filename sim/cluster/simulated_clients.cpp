@@ -1,0 +1,124 @@
+#include "sim/cluster/simulated_clients.h"
+
+#include <spdlog/spdlog.h>
+
+namespace eagerpipe::sim {
+namespace {
+
+constexpr Duration kCommitInterval = 150ms;
+
+}  // namespace
+
+class SimulatedTap::Stream final : private TapStreamHandler {
+ public:
+  Stream(EventLoop& loop, TapClient& client, History& history, const StreamPlan& plan, size_t index)
+      : loop_(loop),
+        client_(client),
+        history_(history),
+        plan_(plan),
+        index_(index),
+        is_suspended_(plan.is_suspended),
+        timer_(loop, [this] { wake(); }) {
+    timer_.start_at(history.get_due_time(index, 0));
+  }
+
+  void resume() {
+    is_suspended_ = false;
+    timer_.start_at(history_.get_due_time(index_, 0));
+  }
+
+ private:
+  void wake() {
+    if (!stream_.has_value()) {
+      stream_.emplace(client_, "default", plan_.name, static_cast<TapStreamHandler&>(*this));
+    }
+    stream_->wake();
+  }
+
+  void on_opening() override { has_attempt_ = false; }
+  void on_opened(const StreamOpened& opened) override { history_.record_opened(index_, opened.position); }
+
+  std::optional<TapChunk> start_chunk(uint64_t sequence) override {
+    if (const TimePoint due_time = history_.get_due_time(index_, sequence); loop_.get_time() < due_time) {
+      timer_.start_at(due_time);
+      return std::nullopt;
+    }
+    history_.record_attempt(index_, sequence);
+    has_attempt_ = true;
+    sequence_ = sequence;
+    offset_ = 0;
+    return TapChunk{history_.get_chunk_header(index_, sequence)};
+  }
+
+  size_t read_chunk(MutableByteView destination) override {
+    const size_t end_offset = plan_.chunks[sequence_].byte_count / (is_suspended_ ? 2 : 1);
+    const size_t size = std::min(destination.size(), end_offset - offset_);
+    history_.fill_chunk(index_, sequence_, offset_, destination.first(size));
+    offset_ += size;
+    return size;
+  }
+
+  void on_accepted(uint64_t next_sequence) override { history_.record_accepted(index_, next_sequence); }
+
+  void on_busy(const Busy& busy) override {
+    spdlog::debug("{} is busy: {}", plan_.name, busy.reason);
+    if (has_attempt_) {
+      history_.record_busy(index_, busy.sequence);
+    }
+  }
+
+  void on_refused(const StreamRefused& refusal) override { history_.record_refusal(index_, refusal); }
+
+  EventLoop& loop_;
+  TapClient& client_;
+  History& history_;
+  const StreamPlan& plan_;
+  size_t index_;
+  bool is_suspended_;
+  /// False while a busy reply refers to the opening.
+  bool has_attempt_ = false;
+  uint64_t sequence_ = 0;
+  size_t offset_ = 0;
+  std::optional<TapStream> stream_;
+  Timer timer_;
+};
+
+SimulatedTap::SimulatedTap(std::unique_ptr<ClientProcess> client, const Schedule& schedule, History& history,
+                           size_t tap_index)
+    : client_(std::move(client)), tap_client_(client_->process, client_->pool, client_->transport, client_->map) {
+  for (size_t index = 0; index < schedule.streams.size(); ++index) {
+    if (schedule.streams[index].tap_index == tap_index) {
+      streams_.emplace_back(client_->process, tap_client_, history, schedule.streams[index], index);
+    }
+  }
+}
+
+SimulatedTap::~SimulatedTap() = default;
+
+void SimulatedTap::resume_suspended_streams() {
+  std::ranges::for_each(streams_, &Stream::resume);
+}
+
+SimulatedConsumer::SimulatedConsumer(std::unique_ptr<ClientProcess> client, History& history, uint64_t consumer_id,
+                                     std::vector<PartitionCursor>& cursors)
+    : client_(std::move(client)),
+      history_(history),
+      cursors_(cursors),
+      consumer_client_(client_->process, client_->transport, client_->map,
+                       {.subscription = {.consumer_id = consumer_id}, .start_cursors = cursors}, *this),
+      commit_timer_(client_->process,
+                    [this] { consumer_client_.commit_cursors(consumer_client_.take_advanced_cursors()); }) {
+  commit_timer_.start_periodic(kCommitInterval);
+}
+
+void SimulatedConsumer::on_result(const ResultHeader& header, ByteView lines) {
+  std::erase_if(cursors_, [&](const PartitionCursor& cursor) { return cursor.partition == header.cursor.partition; });
+  cursors_.push_back(header.cursor);
+  history_.record_result(header, lines);
+}
+
+void SimulatedConsumer::on_refused(const std::string& message) {
+  history_.report_violation("P2", "the consumer is refused: " + message);
+}
+
+}  // namespace eagerpipe::sim

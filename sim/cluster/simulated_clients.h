@@ -1,0 +1,65 @@
+#pragma once
+
+#include <list>
+
+#include "client/consumer_client.h"
+#include "client/tap_client.h"
+#include "routing/map_client.h"
+#include "sim/cluster/history.h"
+
+namespace eagerpipe::sim {
+
+/// What every client process has. Destroying it closes its connections, unless the process has crashed.
+struct ClientProcess {
+  ClientProcess(SimulatedProcess& process, std::string credential, std::vector<Endpoint> seeds)
+      : process(process),
+        transport(process, process, pool, {}, std::move(credential)),
+        map_client(process, transport, map, std::move(seeds)) {}
+
+  SimulatedProcess& process;
+  BufferPool pool{BufferPool::kMinLimitBytes, false};
+  Transport transport;
+  MapView map;
+  MapClient map_client;
+};
+
+/// Sends its streams of the schedule, each from the time of its first chunk.
+class SimulatedTap {
+ public:
+  SimulatedTap(std::unique_ptr<ClientProcess> client, const Schedule& schedule, History& history, size_t tap_index);
+  ~SimulatedTap();
+
+  SimulatedProcess& get_process() const { return client_->process; }
+  TapClient& get_client() { return tap_client_; }
+  void resume_suspended_streams();
+
+ private:
+  class Stream;
+
+  std::unique_ptr<ClientProcess> client_;
+  TapClient tap_client_;
+  std::list<Stream> streams_;
+};
+
+/// Records each result, and commits its cursors periodically.
+class SimulatedConsumer final : private ConsumerHandler {
+ public:
+  /// `cursors` outlives the process, and changes atomically with each result, as an exporter's does.
+  SimulatedConsumer(std::unique_ptr<ClientProcess> client, History& history, uint64_t consumer_id,
+                    std::vector<PartitionCursor>& cursors);
+
+  SimulatedProcess& get_process() const { return client_->process; }
+  ConsumerClient& get_client() { return consumer_client_; }
+
+ private:
+  void on_result(const ResultHeader& header, ByteView lines) override;
+  void on_refused(const std::string& message) override;
+
+  std::unique_ptr<ClientProcess> client_;
+  History& history_;
+  std::vector<PartitionCursor>& cursors_;
+  ConsumerClient consumer_client_;
+  Timer commit_timer_;
+};
+
+}  // namespace eagerpipe::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "controller/map_store.h"
+#include "sim/cluster/history.h"
+
+namespace eagerpipe::sim {
+
+/// What etcd provides: a lease for the leader, and one value with compare-and-swap.
+class SimulatedStore {
+ public:
+  SimulatedStore(Simulation& simulation, History& history) : simulation_(simulation), history_(history) {}
+
+  /// One controller's client, which runs on that controller's loop.
+  std::unique_ptr<MapStore> connect(EventLoop& loop);
+  void set_available(bool is_available) { is_available_ = is_available; }
+  void lose_data();
+  /// The last map that was written, also after lose_data.
+  const ClusterMap& get_map() const { return *map_; }
+
+ private:
+  class Client;
+
+  Simulation& simulation_;
+  History& history_;
+  bool is_available_ = true;
+  uint64_t next_client_id_ = 1;
+  uint64_t leader_id_ = 0;
+  TimePoint lease_end_time_;
+  uint64_t revision_ = 0;
+  Bytes value_;
+  std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
+};
+
+}  // namespace eagerpipe::sim

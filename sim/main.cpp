@@ -1,0 +1,127 @@
+// Runs a range of seeds of the cluster simulator in child processes, so that a failed check ends only its own seed.
+#include <atomic>
+#include <cstring>
+#include <map>
+
+#include <CLI/CLI.hpp>
+#include <fmt/format.h>
+#include <malloc.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "sim/cluster/run.h"
+#include "sim/cluster/schedule.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+constexpr size_t kMaxJobCount = 256;
+constexpr unsigned kRunTimeoutSeconds = 300;
+
+struct Options {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  size_t job_count = 1;
+  uint64_t max_failure_count = 100;
+  bool is_verbose = false;
+  bool prints_runs = false;
+};
+
+/// In memory that all processes share.
+struct Progress {
+  std::atomic<uint64_t> started_count;
+  std::atomic<uint64_t> run_count;
+  std::atomic<uint64_t> failure_count;
+  std::atomic<uint64_t> result_count;
+  std::atomic<uint64_t> virtual_time_ms;
+  std::array<uint64_t, kMaxJobCount> current_seeds;
+};
+
+void report_failure(Progress& progress, uint64_t seed, const std::string& violation) {
+  ++progress.failure_count;
+  fmt::print("seed {} fails: {} [{}]\n", seed, violation, describe_schedule(generate_schedule(seed)));
+  std::fflush(stdout);
+}
+
+void run_job(const Options& options, Progress& progress, size_t job_index) {
+  for (uint64_t index = 0;
+       progress.failure_count < options.max_failure_count && (index = progress.started_count++) < options.seed_count;) {
+    const uint64_t seed = progress.current_seeds[job_index] = options.first_seed + index;
+    ++progress.run_count;
+    alarm(kRunTimeoutSeconds);
+    const RunResult result = run_schedule(seed, options.is_verbose);
+    progress.result_count += result.result_count;
+    progress.virtual_time_ms += result.virtual_time / 1ms;
+    if (!result.violation.empty()) {
+      report_failure(progress, seed, result.violation);
+    } else if (options.prints_runs) {
+      fmt::print("seed {} passes: fingerprint {:016x}, stall {:.2f} s [{}]\n", seed, result.fingerprint,
+                 to_seconds(result.max_stall), describe_schedule(generate_schedule(seed)));
+      std::fflush(stdout);
+    }
+  }
+}
+
+void run_jobs(const Options& options, Progress& progress) {
+  std::map<pid_t, size_t> job_indexes;
+  const auto start_job = [&](size_t job_index) {
+    const pid_t pid = fork();
+    EAGERPIPE_CHECK(pid >= 0);
+    if (pid == 0) {
+      run_job(options, progress, job_index);
+      std::exit(0);
+    }
+    job_indexes[pid] = job_index;
+  };
+  for (size_t job_index = 0; job_index < options.job_count; ++job_index) {
+    start_job(job_index);
+  }
+  int status = 0;
+  for (pid_t pid = 0; (pid = wait(&status)) > 0;) {
+    if (status != 0) {
+      const size_t job_index = job_indexes.at(pid);
+      report_failure(progress, progress.current_seeds[job_index],
+                     WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "the process exited");
+      start_job(job_index);
+    }
+  }
+}
+
+int run_seeds(const Options& options) {
+  // Each run frees all its memory. Keeping it saves the next run its page faults.
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
+  mallopt(M_MMAP_THRESHOLD, 1 << 25);
+  void* memory = mmap(nullptr, sizeof(Progress), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  EAGERPIPE_CHECK(memory != MAP_FAILED);
+  Progress& progress = *new (memory) Progress{};
+  if (options.seed_count == 1) {
+    // In this process, for a debugger.
+    run_job(options, progress, 0);
+  } else {
+    run_jobs(options, progress);
+  }
+  fmt::print("{} of {} schedules failed; {} results checked in {} s of virtual time\n", progress.failure_count.load(),
+             progress.run_count.load(), progress.result_count.load(), progress.virtual_time_ms / 1000);
+  return progress.failure_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim
+
+int main(int argc, char** argv) {
+  eagerpipe::sim::Options options;
+  CLI::App app("Runs a whole cluster in virtual time under random faults, and checks its promises and invariants");
+  app.add_option("--seed", options.first_seed, "The first seed")->capture_default_str();
+  app.add_option("--count", options.seed_count, "The number of consecutive seeds")->capture_default_str();
+  app.add_option("--jobs", options.job_count, "Parallel processes")
+      ->check(CLI::Range(size_t{1}, eagerpipe::sim::kMaxJobCount));
+  app.add_option("--max-failures", options.max_failure_count, "Starts no further seed after this many failures")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--print-runs", options.prints_runs, "Prints a line for each seed that passes, too");
+  app.add_flag("--verbose", options.is_verbose, "Prints each event and the final state to stderr");
+  CLI11_PARSE(app, argc, argv);
+  return eagerpipe::sim::run_seeds(options);
+}
