@@ -122,9 +122,10 @@ std::vector<Sha256Words> measure_kernel(const char* name, Sha256Kernel kernel, s
 int main() {
   using namespace eagerpipe;
   for (const size_t block_count : {1, 22}) {
-    const auto expected = measure_kernel("OpenSSL", get_portable_sha256_kernels().one_lane, 1, block_count);
-    EAGERPIPE_CHECK(measure_kernel("SHA-NI, 1 lane", select_sha256_kernels().one_lane, 1, block_count) == expected);
-    EAGERPIPE_CHECK(measure_kernel("SHA-NI, 2 lanes", select_sha256_kernels().two_lanes, 2, block_count) == expected);
+    const auto expected = measure_kernel("OpenSSL", get_portable_sha256_kernels()[0], 1, block_count);
+    EAGERPIPE_CHECK(measure_kernel("SHA-NI, 1 lane", select_sha256_kernels()[0], 1, block_count) == expected);
+    EAGERPIPE_CHECK(measure_kernel("SHA-NI, 2 lanes", select_sha256_kernels()[1], 2, block_count) == expected);
+    EAGERPIPE_CHECK(measure_kernel("SHA-NI, 4 lanes", select_sha256_kernels()[3], 4, block_count) == expected);
     EAGERPIPE_CHECK(measure_kernel("AVX-512, 16 lanes", compress_with_avx512, 16, block_count) == expected);
   }
 }

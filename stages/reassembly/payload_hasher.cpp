@@ -55,7 +55,7 @@ void PayloadHasher::add_short(Sha256State& state, ByteView bytes) const {
   state.length += bytes.size();
   if (partial_bytes + size == kSha256BlockBytes) {
     const Sha256Lane lane{&state.words, state.block.data()};
-    kernels_.one_lane(&lane, 1);
+    kernels_[0](&lane, 1);
     std::memcpy(state.block.data(), bytes.data() + size, bytes.size() - size);
   }
 }
@@ -100,36 +100,44 @@ void PayloadHasher::add_copy(Sha256State& state, ByteView bytes) {
   return true;
 }
 
-template <size_t kLaneCount>
-void PayloadHasher::run_lanes(Sha256Kernel kernel, size_t min_lane_count) {
+void PayloadHasher::run_lanes(size_t lane_count) {
   // The lanes are the last elements of queues_.
-  while (queues_.size() >= min_lane_count) {
-    const std::span<Queue> active = std::span(queues_).last(std::min(kLaneCount, queues_.size()));
+  while (queues_.size() >= lane_count) {
+    const std::span<Queue> active = std::span(queues_).last(lane_count);
     const auto finished = std::ranges::find_if(active, [&](Queue& queue) { return !take_blocks(queue); });
     if (finished != active.end()) {
       *finished = queues_.back();
       queues_.pop_back();
       continue;
     }
-    const size_t block_count = std::ranges::min(active, {}, &Queue::block_count).block_count;
-    std::array<Sha256Lane, kLaneCount> lanes;
-    for (size_t index = 0; index < active.size(); ++index) {
+    const size_t block_count = std::ranges::min_element(active, {}, &Queue::block_count)->block_count;
+    std::array<Sha256Lane, kMaxSha256LaneCount> lanes;
+    for (size_t index = 0; index < lane_count; ++index) {
       Queue& queue = active[index];
       lanes[index] = {&queue.state->words, queue.blocks};
       queue.blocks += block_count * kSha256BlockBytes;
       queue.block_count -= block_count;
     }
-    kernel(lanes.data(), block_count);
+    kernels_[lane_count - 1](lanes.data(), block_count);
   }
 }
 
 void PayloadHasher::flush() {
-  if (kernels_.two_lanes != nullptr) {
-    // Longest first, so that the lanes end together.
-    std::ranges::sort(queues_, {}, &Queue::byte_count);
-    run_lanes<2>(kernels_.two_lanes, 2);
+  if (queues_.empty()) {
+    return;
   }
-  run_lanes<1>(kernels_.one_lane, 1);
+  // The longest queue starts first, and gets no more lanes beside it than the others can keep busy until it ends.
+  std::ranges::sort(queues_, {}, &Queue::byte_count);
+  const size_t balanced_lane_count =
+      std::max<size_t>(queued_bytes_ / std::max<size_t>(queues_.back().byte_count, 1), 2);
+  for (size_t lane_count = std::min(balanced_lane_count, kernels_.size()); lane_count > 0; --lane_count) {
+    run_lanes(lane_count);
+  }
+  clear();
+}
+
+void PayloadHasher::clear() {
+  queues_.clear();
   pieces_.clear();
   copies_.clear();
   queued_bytes_ = 0;
@@ -150,7 +158,7 @@ Sha256Digest PayloadHasher::finish(Sha256State& state) {
   const uint64_t bit_count = __builtin_bswap64(state.length * 8);
   std::memcpy(&padded[block_count * kSha256BlockBytes - sizeof bit_count], &bit_count, sizeof bit_count);
   const Sha256Lane lane{&state.words, padded.data()};
-  kernels_.one_lane(&lane, block_count);
+  kernels_[0](&lane, block_count);
   for (uint32_t& word : state.words) {
     word = __builtin_bswap32(word);
   }

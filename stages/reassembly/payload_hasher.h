@@ -39,6 +39,9 @@ class PayloadHasher {
   /// Hashes everything that is queued.
   void flush();
 
+  /// Forgets what is queued, without touching it.
+  void clear();
+
   /// `state` cannot be used afterwards.
   Sha256Digest finish(Sha256State& state);
 
@@ -68,9 +71,8 @@ class PayloadHasher {
   /// Makes queue.block_count positive, or returns false at the end of the queue.
   bool take_blocks(Queue& queue);
 
-  /// Runs `kernel` while at least `min_lane_count` queues have blocks, and removes the queues that it finishes.
-  template <size_t kLaneCount>
-  void run_lanes(Sha256Kernel kernel, size_t min_lane_count);
+  /// Compresses `lane_count` queues at once while there are that many, and removes those that it finishes.
+  void run_lanes(size_t lane_count);
 
   Sha256Kernels kernels_;
   std::vector<Piece> pieces_;

@@ -64,7 +64,7 @@ struct ShaNiLane {
   }
 };
 
-/// One message's rounds form a dependency chain that leaves the SHA unit idle half of the time; a second fills it.
+/// One message's rounds form a dependency chain that leaves the SHA unit idle half of the time; others fill it.
 template <size_t kLaneCount>
 [[gnu::target("sha,sse4.1")]] void compress_with_sha_ni(const Sha256Lane* lanes, size_t block_count) {
   std::array<ShaNiLane, kLaneCount> registers;
@@ -106,13 +106,16 @@ bool has_sha_extensions() {
 }  // namespace
 
 Sha256Kernels get_portable_sha256_kernels() {
-  return {.one_lane = compress_with_openssl};
+  static constexpr std::array kKernels{compress_with_openssl};
+  return kKernels;
 }
 
 Sha256Kernels select_sha256_kernels() {
 #ifdef __x86_64__
   if (has_sha_extensions()) {
-    return {.one_lane = compress_with_sha_ni<1>, .two_lanes = compress_with_sha_ni<2>};
+    static constexpr std::array<Sha256Kernel, kMaxSha256LaneCount> kKernels{
+        compress_with_sha_ni<1>, compress_with_sha_ni<2>, compress_with_sha_ni<3>, compress_with_sha_ni<4>};
+    return kKernels;
   }
 #endif
   return get_portable_sha256_kernels();

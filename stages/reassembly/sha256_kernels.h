@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace eagerpipe {
 
@@ -29,11 +30,10 @@ struct Sha256Lane {
 /// Compresses `block_count` blocks of each lane. Every kernel gives the same result.
 using Sha256Kernel = void (*)(const Sha256Lane* lanes, size_t block_count);
 
-struct Sha256Kernels {
-  Sha256Kernel one_lane = nullptr;
-  /// Null if the processor gains nothing from it.
-  Sha256Kernel two_lanes = nullptr;
-};
+inline constexpr size_t kMaxSha256LaneCount = 4;
+
+/// Element n has n + 1 lanes. More lanes cost less per byte.
+using Sha256Kernels = std::span<const Sha256Kernel>;
 
 Sha256Kernels get_portable_sha256_kernels();
 

@@ -23,6 +23,8 @@ class StreamContext {
   void begin_call(ByteView input, StageOutput& output) {
     input_ = input;
     output_ = &output;
+    // If another stream's call threw, the queue points into its flows, which may be gone.
+    hasher_.clear();
   }
 
   /// Whether `bytes` stay valid until the end of the current call.

@@ -71,6 +71,25 @@ TEST(State, SuspendsWhileOnePacketReleasesMuchOutput) {
   EXPECT_LT(driver.max_call_output_bytes, 32U << 10);
 }
 
+TEST(State, ExceptionInOneStreamLeavesNoQueuedHashForAnother) {
+  class FailingOutput final : public StageOutput {
+   public:
+    FailingOutput() { space_ = buffer_; }
+
+   private:
+    void replace_space(size_t /*min_size*/) override { throw std::runtime_error("the output failed"); }
+
+    Bytes buffer_ = Bytes(1000);
+  };
+  const std::string frame = make_udp_frame(std::string(600, 'x'));
+  const std::string capture = PcapBuilder().add(frame).add(frame).bytes;
+  const auto stage = create_reassembly_stage("{}");
+  const auto expected = StageDriver(*stage).run_chunks(make_chunks(capture));
+  FailingOutput output;
+  EXPECT_THROW(stage->create_processor({}, 1, {})->process(to_bytes(capture), output), std::runtime_error);
+  EXPECT_TRUE(StageDriver(*stage).run_chunks(make_chunks(capture)) == expected);
+}
+
 TEST(State, IdleStreamIsSmall) {
   const auto stage = create_reassembly_stage("{}");
   StageDriver driver(*stage);

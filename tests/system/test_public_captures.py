@@ -17,6 +17,9 @@ SHARED_DIRECTORY = SOURCE_DIRECTORY.parent / "shared"
 CAPTURE_DIRECTORY = SHARED_DIRECTORY / "captures"
 CAPTURES = sorted([*CAPTURE_DIRECTORY.glob("*.pcap"), *CAPTURE_DIRECTORY.glob("*.pcapng")])
 
+# The stage clamps timestamps to the year 2116. One capture has packets of the year 586524.
+MAX_TIME_US = 2**62 // 1000
+
 pytestmark = pytest.mark.skipif(not CAPTURES, reason=f"no captures in {CAPTURE_DIRECTORY}")
 
 
@@ -62,7 +65,8 @@ def test_flow_times_and_icmp_counts_match_tshark(capture):
     times_us, icmp_counts = {}, Counter()
     for time, protocols, community_id in (line.split("\t") for line in output.splitlines()):
         # Simple packet blocks have no timestamp.
-        times_us.setdefault(community_id, []).append(int(time.replace(".", "")[:-3]) if time else None)
+        time_us = min(int(time.replace(".", "")[:-3]), MAX_TIME_US) if time else None
+        times_us.setdefault(community_id, []).append(time_us)
         if {"icmp", "icmpv6"} & set(protocols.split(":")):
             icmp_counts[community_id] += 1
 
