@@ -1,0 +1,213 @@
+#include "bench/check/progress_metrics.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "bench/check/intervals.h"
+#include "bench/check/run_analysis.h"
+
+namespace eagerpipe::bench {
+namespace {
+
+/// A window's bytes count as delivered if their results arrive this long after its end.
+constexpr double kGracePeriodS = 0.5;
+constexpr double kDegradedWindowS = 5;
+
+/// When the tap stops waiting for the acceptance of `chunk`.
+double get_backlog_end_s(const RunAnalysis& run, const StreamRecord& stream, const ChunkRecord& chunk) {
+  if (chunk.accepted_s != kInfinity) {
+    return chunk.accepted_s;
+  }
+  const auto& active_interval_s = run.scenario.classes[stream.class_index].active_interval_s;
+  return active_interval_s ? std::min(active_interval_s->end, run.history.end_s) : run.history.end_s;
+}
+
+/// The times in which `stream` is under a tap or reader fault.
+std::vector<Range> list_client_faults(const Scenario& scenario, const StreamRecord& stream) {
+  std::vector<Range> intervals;
+  for (const Fault& fault : scenario.faults) {
+    const bool hits_site =
+        fault.is_tap_action() && fault.action != FaultAction::kSuspendTapTransfers && fault.sites[stream.site];
+    if (hits_site || fault.action == FaultAction::kPauseSinkReader) {
+      intervals.push_back(fault.interval_s);
+    }
+  }
+  for (const Suspension& suspension : stream.suspensions) {
+    if (suspension.sequence < stream.chunks.size()) {
+      intervals.push_back(
+          {stream.chunks[suspension.sequence].due_s, scenario.faults[suspension.fault_index].interval_s.end});
+    }
+  }
+  return merge_intervals(std::move(intervals));
+}
+
+/// The times in which `stream` has a due, undelivered chunk. Within `surges` only accepted chunks count.
+std::vector<Range> list_waits(const Selection& selection, const StreamRecord& stream,
+                              const std::vector<Range>& surges) {
+  const RunAnalysis& run = selection.get_run();
+  std::vector<Range> waits;
+  selection.visit_chunks(stream, [&](const ChunkRecord& chunk, double delivered_s) {
+    Range unaccepted{chunk.due_s, std::min(delivered_s, get_backlog_end_s(run, stream, chunk))};
+    for (const Range& surge : surges) {
+      if (surge.begin < unaccepted.end && unaccepted.begin < surge.end) {
+        waits.push_back({unaccepted.begin, surge.begin});
+        unaccepted.begin = surge.end;
+      }
+    }
+    waits.push_back(unaccepted);
+    waits.push_back({chunk.accepted_s, std::min(delivered_s, run.history.end_s)});
+  });
+  return waits;
+}
+
+struct WindowTotals {
+  size_t chunk_count = 0;
+  uint64_t due_bytes = 0;
+  uint64_t delivered_bytes = 0;
+};
+
+/// Adds the selected chunks of `stream` to `totals`, which is indexed like `windows`.
+void add_to_windows(const Selection& selection, const StreamRecord& stream, const std::vector<Range>& windows,
+                    std::vector<WindowTotals>& totals) {
+  size_t first_index = 0;
+  selection.visit_chunks(stream, [&](const ChunkRecord& chunk, double delivered_s) {
+    while (first_index < windows.size() && windows[first_index].end <= chunk.due_s) {
+      ++first_index;
+    }
+    for (size_t index = first_index; index < windows.size() && windows[index].begin <= chunk.due_s; ++index) {
+      ++totals[index].chunk_count;
+      totals[index].due_bytes += chunk.byte_count;
+      totals[index].delivered_bytes += delivered_s <= windows[index].end + kGracePeriodS ? chunk.byte_count : 0;
+    }
+  });
+}
+
+void raise_to_degraded_fraction(MetricValue& maximum, const Selection& selection,
+                                const std::vector<uint32_t>& stream_indexes, const std::vector<Range>& windows) {
+  std::vector<size_t> stream_counts(windows.size());
+  std::vector<size_t> degraded_counts(windows.size());
+  std::vector<WindowTotals> totals;
+  for (const uint32_t stream_index : stream_indexes) {
+    totals.assign(windows.size(), {});
+    add_to_windows(selection, selection.get_run().history.streams[stream_index], windows, totals);
+    for (size_t index = 0; index < windows.size(); ++index) {
+      if (totals[index].chunk_count >= 2) {
+        ++stream_counts[index];
+        degraded_counts[index] += totals[index].delivered_bytes * 5 < totals[index].due_bytes * 4 ? 1 : 0;
+      }
+    }
+  }
+  for (size_t index = 0; index < windows.size(); ++index) {
+    if (stream_counts[index] > 0) {
+      raise_to(maximum, static_cast<double>(degraded_counts[index]) / stream_counts[index]);
+    }
+  }
+}
+
+/// The time from one fault to the next. Faults that start together count as one.
+struct FaultPeriod {
+  Range interval_s;
+  std::vector<uint32_t> unaffected_streams;
+
+  std::vector<Range> list_selected_windows(const Selection& selection, double length_s) const {
+    return list_windows(interval_s.begin, length_s, intersect(interval_s, selection.get_load_interval_s()));
+  }
+};
+
+std::vector<FaultPeriod> list_fault_periods(const RunAnalysis& run) {
+  std::vector<FaultPeriod> periods;
+  for (size_t index = 0; index < run.history.faults.size(); ++index) {
+    const double begin_s = run.scenario.faults[index].interval_s.begin;
+    const std::vector<uint32_t>& streams = run.history.faults[index].unaffected_streams;
+    if (!periods.empty() && periods.back().interval_s.begin == begin_s) {
+      std::erase_if(periods.back().unaffected_streams,
+                    [&](uint32_t stream) { return !std::ranges::binary_search(streams, stream); });
+      continue;
+    }
+    if (!periods.empty()) {
+      periods.back().interval_s.end = begin_s;
+    }
+    periods.push_back({{begin_s, kInfinity}, streams});
+  }
+  return periods;
+}
+
+}  // namespace
+
+MetricValue compute_max_stall_s(const Selection& selection) {
+  const RunAnalysis& run = selection.get_run();
+  std::vector<Range> surges;
+  for (const StreamClass& stream_class : run.scenario.classes) {
+    surges.push_back(stream_class.active_interval_s.value_or(Range{}));
+  }
+  surges = merge_intervals(std::move(surges));
+
+  MetricValue maximum;
+  for (const StreamRecord& stream : run.history.streams) {
+    std::vector<Range> waits = list_waits(selection, stream, surges);
+    if (waits.empty()) {
+      continue;
+    }
+    raise_to(maximum, 0);
+    const std::vector<Range> faults = list_client_faults(run.scenario, stream);
+    std::vector<double> results_s = run.delivered_s[stream.index];
+    std::ranges::sort(results_s);
+    for (Range wait : merge_intervals(std::move(waits))) {
+      for (auto result = std::ranges::upper_bound(results_s, wait.begin); wait.begin < wait.end;) {
+        const double end_s = result == results_s.end() ? wait.end : std::min(wait.end, *result++);
+        raise_to(maximum, measure_outside({wait.begin, end_s}, faults));
+        wait.begin = end_s;
+      }
+    }
+  }
+  return maximum;
+}
+
+MetricValue compute_max_tap_backlog_s(const Selection& selection) {
+  const RunAnalysis& run = selection.get_run();
+  MetricValue maximum;
+  for (const StreamRecord& stream : run.history.streams) {
+    selection.visit_chunks(stream, [&](const ChunkRecord& chunk, double /*delivered_s*/) {
+      raise_to(maximum, get_backlog_end_s(run, stream, chunk) - chunk.due_s);
+    });
+  }
+  return maximum;
+}
+
+MetricValue compute_degraded_stream_fraction(const Selection& selection) {
+  std::vector<uint32_t> stream_indexes(selection.get_run().history.streams.size());
+  std::iota(stream_indexes.begin(), stream_indexes.end(), 0);
+  const Range interval_s = selection.get_load_interval_s();
+  MetricValue maximum;
+  raise_to_degraded_fraction(maximum, selection, stream_indexes,
+                             list_windows(interval_s.begin, kDegradedWindowS, interval_s));
+  return maximum;
+}
+
+MetricValue compute_degraded_unaffected_fraction(const Selection& selection) {
+  MetricValue maximum;
+  for (const FaultPeriod& period : list_fault_periods(selection.get_run())) {
+    raise_to_degraded_fraction(maximum, selection, period.unaffected_streams,
+                               period.list_selected_windows(selection, kDegradedWindowS));
+  }
+  return maximum;
+}
+
+MetricValue compute_min_unaffected_throughput_ratio(const Selection& selection) {
+  MetricValue minimum;
+  for (const FaultPeriod& period : list_fault_periods(selection.get_run())) {
+    const std::vector<Range> windows = period.list_selected_windows(selection, 1);
+    std::vector<WindowTotals> totals(windows.size());
+    for (const uint32_t stream_index : period.unaffected_streams) {
+      add_to_windows(selection, selection.get_run().history.streams[stream_index], windows, totals);
+    }
+    for (const WindowTotals& window : totals) {
+      if (window.due_bytes > 0) {
+        minimum = std::min(minimum.value_or(1), static_cast<double>(window.delivered_bytes) / window.due_bytes);
+      }
+    }
+  }
+  return minimum;
+}
+
+}  // namespace eagerpipe::bench

@@ -1,0 +1,123 @@
+// What the runner asks of the processes that run a scenario's nodes and taps. A host has its own copy of the scenario,
+// so a request names a step of it and never carries a command, a path or a setting.
+#pragma once
+
+#include <variant>
+
+#include <cereal/types/variant.hpp>
+
+#include "bench/check/history.h"
+#include "bench/load/client_thread.h"
+#include "bench/load/load_progress.h"
+
+namespace eagerpipe::bench {
+
+/// Starts this host's share of the nodes, and waits until the cluster is ready.
+struct PrepareNodes {
+  using Reply = ClusterAccess;
+
+  double load_scale = 1;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(load_scale);
+  }
+};
+
+struct PrepareTaps {
+  using Reply = std::monostate;
+
+  double load_scale = 1;
+  uint32_t host_index = 0;
+  uint32_t host_count = 1;
+  ClusterAccess access;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(load_scale, host_index, host_count, access);
+  }
+};
+
+struct StartLoad {
+  using Reply = std::monostate;
+
+  /// Time 0 on the host's monotonic clock.
+  int64_t origin_ns = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(origin_ns);
+  }
+};
+
+template <class Answer>
+struct Query {
+  using Reply = Answer;
+
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
+struct StreamRoute {
+  uint32_t stream_index = 0;
+  /// The stages and the sink.
+  std::vector<NodeId> nodes;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(stream_index, nodes);
+  }
+};
+
+/// The state of a host's nodes just before a fault.
+struct NodeSurvey {
+  /// With the samples of the last seconds.
+  std::vector<NodeRecord> nodes;
+  std::vector<StreamRoute> routes;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(nodes, routes);
+  }
+};
+
+/// The reply is the host's monotonic clock in nanoseconds.
+struct ReadClock : Query<int64_t> {};
+struct ReadProgress : Query<LoadProgress> {};
+struct SurveyNodes : Query<NodeSurvey> {};
+/// Stops the taps, or samples the nodes once more and stops them.
+struct StopLoad : Query<std::monostate> {};
+
+struct ApplyFault {
+  using Reply = std::monostate;
+
+  enum class Step : uint8_t { kSaveDisk, kBegin, kEnd };
+
+  /// Into Scenario::faults.
+  uint32_t fault_index = 0;
+  Step step = Step::kBegin;
+  /// Those of other hosts too.
+  std::vector<std::string> target_nodes;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(fault_index, step, target_nodes);
+  }
+};
+
+/// Ends the run on this host. The reply has only what the host recorded.
+struct TakeHistory {
+  using Reply = History;
+
+  bool needs_expected_results = true;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(needs_expected_results);
+  }
+};
+
+using HostRequest = std::variant<PrepareNodes, PrepareTaps, ReadClock, StartLoad, ReadProgress, SurveyNodes, ApplyFault,
+                                 StopLoad, TakeHistory>;
+
+}  // namespace eagerpipe::bench

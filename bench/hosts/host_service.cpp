@@ -1,0 +1,94 @@
+#include "bench/hosts/host_service.h"
+
+#include "base/error.h"
+#include "bench/load/expected_results.h"
+#include "bench/load/tap_host.h"
+
+namespace eagerpipe::bench {
+namespace {
+
+constexpr uint64_t kMaxRequestBytes = 16U << 20;
+
+/// Runs either nodes or taps. A request that comes out of order throws.
+class HostService {
+ public:
+  HostService(const HostOptions& options, const DeliveryCounters& deliveries)
+      : options_(options), deliveries_(deliveries) {}
+
+  ClusterAccess handle(const PrepareNodes& request) {
+    return nodes_.emplace(create_workload(request.load_scale), options_).create_access();
+  }
+
+  std::monostate handle(const PrepareTaps& request) {
+    if (request.host_index >= request.host_count) {
+      throw Error(ExitCode::kBadInput, "host_index is not below host_count");
+    }
+    taps_.emplace(create_workload(request.load_scale), deliveries_, request.access, request.host_index,
+                  request.host_count);
+    return {};
+  }
+
+  int64_t handle(const ReadClock& /*request*/) { return std::chrono::steady_clock::now().time_since_epoch().count(); }
+
+  std::monostate handle(const StartLoad& request) {
+    const RunClock clock{TimePoint(Duration(request.origin_ns))};
+    nodes_ ? nodes_->start(clock) : taps_.value().start(clock);
+    return {};
+  }
+
+  LoadProgress handle(const ReadProgress& /*request*/) { return taps_.value().get_progress(); }
+
+  NodeSurvey handle(const SurveyNodes& /*request*/) { return nodes_.value().survey_nodes(); }
+
+  std::monostate handle(const ApplyFault& request) {
+    nodes_.value().apply_fault(request);
+    return {};
+  }
+
+  std::monostate handle(const StopLoad& /*request*/) {
+    nodes_ ? nodes_->stop(history_) : taps_.value().stop(history_);
+    return {};
+  }
+
+  History handle(const TakeHistory& request) {
+    taps_.reset();
+    nodes_.reset();
+    if (request.needs_expected_results) {
+      compute_expected_results(workload_.value(), history_);
+    }
+    return std::move(history_);
+  }
+
+ private:
+  const Workload& create_workload(double load_scale) {
+    if (workload_) {
+      throw Error(ExitCode::kBadInput, "the host is already prepared");
+    }
+    return workload_.emplace(parse_scenario(options_.scenario_text, load_scale));
+  }
+
+  const HostOptions& options_;
+  const DeliveryCounters& deliveries_;
+  std::optional<Workload> workload_;
+  std::optional<NodeHost> nodes_;
+  std::optional<TapHost> taps_;
+  History history_;
+};
+
+}  // namespace
+
+void serve_run(MessageSocket& socket, const HostOptions& options, const DeliveryCounters& deliveries) {
+  HostService service(options, deliveries);
+  while (const std::optional<Bytes> message = socket.receive_message(kMaxRequestBytes)) {
+    Bytes reply;
+    try {
+      reply = std::visit([&](const auto& request) { return encode(std::string(), service.handle(request)); },
+                         decode<HostRequest>(*message));
+    } catch (const std::exception& error) {
+      reply = encode(std::string(error.what()));
+    }
+    socket.send_message(reply);
+  }
+}
+
+}  // namespace eagerpipe::bench

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "bench/hosts/message_socket.h"
+#include "bench/hosts/node_host.h"
+
+namespace eagerpipe::bench {
+
+/// Answers the HostRequests of one run until the runner closes `socket`. A reply is an error message, which is empty on
+/// success, and then the request's Reply.
+void serve_run(MessageSocket& socket, const HostOptions& options, const DeliveryCounters& deliveries);
+
+}  // namespace eagerpipe::bench

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "access/admin_client.h"
+#include "bench/hosts/host_messages.h"
+#include "bench/hosts/process_statistics.h"
+#include "bench/load/run_clock.h"
+#include "cluster/local_cluster.h"
+
+namespace eagerpipe::bench {
+
+/// Samples one machine's processes each second, and notices exits that no fault caused. Thread-safe.
+class NodeMonitor {
+ public:
+  /// `is_tracing` also collects the stages' compute intervals. `workload` outlives the monitor.
+  NodeMonitor(const Workload& workload, const std::vector<LocalProcess>& processes, ClientConfig config, RunClock clock,
+              bool is_tracing);
+
+  /// Call it with 0 before a planned exit. Both return the pid until now, which is 0 if the process has exited.
+  pid_t exchange_pid(const std::string& name, pid_t pid);
+  pid_t set_paused(const std::string& name, bool is_paused);
+  /// The process runs and is not paused.
+  bool is_responsive(const std::string& name) const;
+
+  NodeSurvey survey_nodes();
+  /// Takes a last sample, and adds the nodes and any errors to `history`.
+  void stop(History& history);
+
+ private:
+  struct Node {
+    NodeRecord record;
+    std::string admin_url;
+    pid_t pid = 0;
+    bool is_paused = false;
+    double earlier_cpu_s = 0;
+  };
+
+  size_t find_index(const std::string& name) const;
+  void sample_periodically(const std::stop_token& stop_token);
+  void sample_nodes();
+  void sample_node(Node& node, const absl::flat_hash_map<pid_t, uint64_t>& socket_queue_bytes);
+  void read_status(const Node& node, NodeSample& sample) const;
+  void read_trace(Node& node) const;
+  std::vector<StreamRoute> read_routes(const Node& node) const;
+
+  const Workload& workload_;
+  AdminClient admin_;
+  RunClock clock_;
+  bool is_tracing_;
+  /// Serializes rounds of sampling, and guards the records, socket_meter_ and errors_.
+  std::mutex sampling_mutex_;
+  /// Guards pid and is_paused.
+  mutable std::mutex state_mutex_;
+  std::vector<Node> nodes_;
+  SocketQueueMeter socket_meter_;
+  std::vector<std::string> errors_;
+  std::jthread thread_;
+};
+
+}  // namespace eagerpipe::bench

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <string>
+#include <thread>
+
+#include "bench/load/run_clock.h"
+#include "bench/scenario/scenario.h"
+#include "routing/map_client.h"
+#include "runtime/tcp_network.h"
+
+namespace eagerpipe::bench {
+
+/// What the load generator needs to reach the cluster.
+struct ClusterAccess {
+  std::vector<Endpoint> seeds;
+  std::vector<std::string> controller_urls;
+  std::string admin_credential;
+  /// Indexed like Scenario::classes.
+  std::vector<std::string> tap_credentials;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(seeds, controller_urls, admin_credential, tap_credentials);
+  }
+};
+
+/// An event loop that follows the cluster map, on a thread of its own. Its owner uses the loop directly before start
+/// and after stop, and through `call` in between. An exception in the loop ends the process with the status of an
+/// invalid run.
+class ClientThread {
+ public:
+  ClientThread(const std::vector<Endpoint>& seeds, const std::string& credential);
+  ~ClientThread() { stop(); }
+
+  /// Starts the thread and waits for the first map. Throws Error if none arrives.
+  void start();
+  void stop();
+  /// Runs `function` on the thread and waits for it.
+  void call(const std::function<void()>& function);
+
+  /// On the thread: runs `function` at `time`.
+  void schedule(TimePoint time, std::function<void()> function);
+  /// On the thread: makes get_cpu_s cover the scenario's load after its warm-up.
+  void measure_cpu(const RunClock& clock, const Scenario& scenario);
+  double get_cpu_s() const { return cpu_s_; }
+
+  EpollLoop& get_loop() { return loop_; }
+  Network& get_network() { return network_; }
+  BufferPool& get_pool() { return pool_; }
+  Transport& get_transport() { return transport_; }
+  MapView& get_map() { return map_; }
+
+ private:
+  EpollLoop loop_;
+  TcpNetwork network_{loop_};
+  BufferPool pool_;
+  Transport transport_;
+  MapView map_;
+  std::string map_error_ = "no answer";
+  MapClient map_client_;
+  std::list<Timer> timers_;
+  double cpu_s_ = 0;
+  std::thread thread_;
+};
+
+}  // namespace eagerpipe::bench

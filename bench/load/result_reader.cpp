@@ -1,0 +1,151 @@
+#include "bench/load/result_reader.h"
+
+#include <cmath>
+#include <deque>
+
+#include <fmt/core.h>
+
+#include "access/admin_client.h"
+#include "base/error.h"
+#include "client/consumer_client.h"
+
+namespace eagerpipe::bench {
+namespace {
+
+constexpr Duration kCommitInterval = 250ms;
+constexpr double kChunksPerSecondPerThread = 150'000;
+/// The real stages turn about a fiftieth of their input into results.
+constexpr double kRealMbitPerSecondPerThread = 20'000;
+
+size_t choose_thread_count(const Workload& workload) {
+  const Scenario& scenario = workload.get_scenario();
+  double load =
+      scenario.stage_mode == StageMode::kReal ? workload.get_offered_mbit_s() / kRealMbitPerSecondPerThread : 0;
+  for (const StreamClass& stream_class : scenario.classes) {
+    load += std::max(stream_class.total_mbit_s * 1e6 / 8 / stream_class.max_chunk_bytes,
+                     stream_class.count / stream_class.flush_interval_s) /
+            kChunksPerSecondPerThread;
+  }
+  return std::clamp<double>(std::ceil(load), 1, std::max(1U, std::thread::hardware_concurrency()));
+}
+
+}  // namespace
+
+class ResultReader::ReaderThread : private ConsumerHandler {
+ public:
+  ReaderThread(ResultReader& reader, const ClusterAccess& access, ConsumerOptions options)
+      : reader_(reader),
+        thread_(access.seeds, access.admin_credential),
+        client_(thread_.get_loop(), thread_.get_transport(), thread_.get_map(), std::move(options), *this),
+        commit_timer_(thread_.get_loop(), [this] { client_.commit_cursors(client_.take_advanced_cursors()); }),
+        delivered_counts_(reader.workload_.get_scenario().classes.size()) {
+    thread_.start();
+  }
+
+  ~ReaderThread() override { thread_.stop(); }
+
+  void start(const RunClock& clock) {
+    thread_.call([&] {
+      const Scenario& scenario = reader_.workload_.get_scenario();
+      clock_ = clock;
+      thread_.measure_cpu(clock, scenario);
+      commit_timer_.start_periodic(kCommitInterval);
+      for (const Fault& fault : scenario.faults) {
+        if (fault.action == FaultAction::kPauseSinkReader) {
+          thread_.schedule(clock.to_time_point(fault.interval_s.begin),
+                           [this] { client_.set_paused(++pause_count_ > 0); });
+          thread_.schedule(clock.to_time_point(fault.interval_s.end),
+                           [this] { client_.set_paused(--pause_count_ > 0); });
+        }
+      }
+    });
+  }
+
+  void add_progress(LoadProgress& progress) const {
+    for (size_t index = 0; index < delivered_counts_.size(); ++index) {
+      progress.classes[index].delivered_count += delivered_counts_[index];
+    }
+  }
+
+  void stop(History& history) {
+    thread_.stop();
+    history.generator_cpu_s += thread_.get_cpu_s();
+    history.results.insert(history.results.end(), results_.begin(), results_.end());
+    results_.clear();
+  }
+
+ private:
+  void on_result(const ResultHeader& header, ByteView lines) override {
+    const double now_s = clock_.read_time_s();
+    const auto index = reader_.workload_.find_stream(header.stream.tenant, header.stream.name);
+    const bool is_known = index && header.stream.generation == 0 && header.sequence < UINT32_MAX;
+    results_.push_back({is_known ? *index : kUnknownStream, static_cast<uint32_t>(header.sequence), now_s,
+                        hash_result(lines, header.is_last)});
+    if (is_known && reader_.deliveries_[*index] == header.sequence) {
+      reader_.deliveries_[*index].store(header.sequence + 1, std::memory_order_relaxed);
+      ++delivered_counts_[reader_.workload_.get_streams()[*index].class_index];
+    }
+    if (!reader_.results_path_.empty()) {
+      const std::lock_guard lock(reader_.results_mutex_);
+      reader_.results_file_ << to_text(lines);
+    }
+  }
+
+  void on_refused(const std::string& message) override {
+    throw Error(ExitCode::kAccessDenied, "the consumer was refused: " + message);
+  }
+
+  ResultReader& reader_;
+  ClientThread thread_;
+  ConsumerClient client_;
+  Timer commit_timer_;
+  RunClock clock_;
+  size_t pause_count_ = 0;
+  std::deque<ResultRecord> results_;
+  /// Indexed like Scenario::classes.
+  std::vector<std::atomic<uint64_t>> delivered_counts_;
+};
+
+ResultReader::ResultReader(const Workload& workload, const DeliveryCounters& deliveries, const ClusterAccess& access,
+                           const std::filesystem::path& results_path)
+    : workload_(workload), deliveries_(deliveries), results_path_(results_path) {
+  if (!results_path.empty()) {
+    results_file_.open(results_path);
+  }
+  const AdminClient admin(
+      {.controller_urls = access.controller_urls, .credentials = {{CredentialKind::kAdmin, access.admin_credential}}});
+  const Subscribe subscription{.consumer_id = admin.create_consumer("bench", "").id};
+  const size_t thread_count = choose_thread_count(workload);
+  for (size_t index = 0; index < thread_count; ++index) {
+    threads_.push_back(
+        std::make_unique<ReaderThread>(*this, access, ConsumerOptions{subscription, index, thread_count}));
+  }
+}
+
+ResultReader::~ResultReader() = default;
+
+void ResultReader::start(const RunClock& clock) {
+  for (const auto& thread : threads_) {
+    thread->start(clock);
+  }
+}
+
+LoadProgress ResultReader::get_progress() const {
+  LoadProgress progress;
+  progress.classes.resize(workload_.get_scenario().classes.size());
+  for (const auto& thread : threads_) {
+    thread->add_progress(progress);
+  }
+  return progress;
+}
+
+void ResultReader::stop(History& history) {
+  for (const auto& thread : threads_) {
+    thread->stop(history);
+  }
+  if (!results_file_.flush() && !results_path_.empty()) {
+    history.errors.push_back(fmt::format("cannot write {}", results_path_.string()));
+  }
+}
+
+}  // namespace eagerpipe::bench

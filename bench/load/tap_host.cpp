@@ -1,0 +1,187 @@
+#include "bench/load/tap_host.h"
+
+#include <cmath>
+#include <deque>
+#include <mutex>
+#include <queue>
+
+#include "bench/load/stream_sender.h"
+#include "bench/load/tap_site.h"
+#include "bench/scenario/random.h"
+
+namespace eagerpipe::bench {
+namespace {
+
+/// Chunks that are due within this time share one wake-up. The wait counts toward their latency.
+constexpr Duration kMinWakeInterval = 500us;
+constexpr Duration kProgressInterval = 20ms;
+/// Each keeps a thread about a quarter busy, which leaves room for bursts.
+constexpr double kBytesPerSecondPerThread = 5e8;
+constexpr double kChunksPerSecondPerThread = 50'000;
+
+/// In threads.
+double estimate_load(const StreamClass& stream_class, const StreamPlan& stream, double duration_s) {
+  double bytes_per_s = stream.bytes_per_s;
+  for (const PromotionPeriod& promotion : stream.promotions) {
+    bytes_per_s += promotion.bytes_per_s * std::min(1.0, promotion.interval_s.get_length() / duration_s);
+  }
+  const double chunks_per_s = std::max(bytes_per_s / stream_class.max_chunk_bytes, 1 / stream_class.flush_interval_s);
+  const double load = bytes_per_s / kBytesPerSecondPerThread + chunks_per_s / kChunksPerSecondPerThread;
+  return stream_class.mean_lifetime_s ? load * stream.interval_s.get_length() / duration_s : load;
+}
+
+}  // namespace
+
+class TapHost::TapThread {
+ public:
+  TapThread(const Workload& workload, const DeliveryCounters& deliveries, const ClusterAccess& access)
+      : thread_(access.seeds, access.tap_credentials[0]),
+        context_{thread_.get_loop(), workload, deliveries},
+        event_timer_(thread_.get_loop(), [this] { handle_events(); }),
+        progress_timer_(thread_.get_loop(), [this] { publish_progress(); }) {
+    context_.progress.classes.resize(workload.get_scenario().classes.size());
+  }
+
+  ~TapThread() { thread_.stop(); }
+
+  void add_stream(uint32_t stream_index, const ClusterAccess& access) {
+    const Scenario& scenario = context_.workload.get_scenario();
+    const StreamPlan& stream = context_.workload.get_streams()[stream_index];
+    const StreamClass& stream_class = scenario.classes[stream.class_index];
+    const double delay_ms = Random(scenario.seed, "tap delay", stream.site).draw_uniform(stream_class.tap_delay_ms);
+    TapSite& site = sites_
+                        .try_emplace({stream.site, stream_class.tenant, delay_ms}, thread_, scenario, stream.site,
+                                     access.tap_credentials.at(stream.class_index), delay_ms)
+                        .first->second;
+    StreamSender& sender = senders_.emplace_back(context_, site.get_client(), stream_index);
+    events_.push({sender.get_event_time_s(), &sender});
+  }
+
+  void connect() {
+    publish_progress();
+    thread_.start();
+  }
+
+  void start(const RunClock& clock) {
+    thread_.call([&] {
+      context_.clock = clock;
+      thread_.measure_cpu(clock, context_.workload.get_scenario());
+      for (auto& [key, site] : sites_) {
+        site.schedule_faults(clock);
+      }
+      event_timer_.start_at(clock.origin);
+      progress_timer_.start_periodic(kProgressInterval);
+    });
+  }
+
+  LoadProgress get_progress() const {
+    const std::lock_guard lock(progress_mutex_);
+    return published_progress_;
+  }
+
+  void stop(History& history) {
+    thread_.stop();
+    history.generator_cpu_s += thread_.get_cpu_s();
+    // A chunk that was due but never noticed must not vanish from the history.
+    handle_events();
+    for (StreamSender& sender : senders_) {
+      history.streams.push_back(sender.take_record());
+    }
+  }
+
+ private:
+  struct Event {
+    double time_s;
+    StreamSender* sender;
+
+    bool operator<(const Event& other) const { return time_s > other.time_s; }
+  };
+
+  void handle_events() {
+    const TimePoint now = thread_.get_loop().refresh_time();
+    const double now_s = context_.clock.to_time_s(now);
+    while (!events_.empty() && events_.top().time_s <= now_s) {
+      StreamSender* sender = events_.top().sender;
+      events_.pop();
+      sender->handle_event(now_s);
+      if (const double time_s = sender->get_event_time_s(); time_s != kInfinity) {
+        events_.push({time_s, sender});
+      }
+    }
+    if (!events_.empty()) {
+      event_timer_.start_at(std::max(now + kMinWakeInterval, context_.clock.to_time_point(events_.top().time_s)));
+    }
+  }
+
+  void publish_progress() {
+    const std::lock_guard lock(progress_mutex_);
+    published_progress_ = context_.progress;
+  }
+
+  ClientThread thread_;
+  SenderContext context_;
+  /// By site, tenant and delay.
+  std::map<std::tuple<uint32_t, std::string_view, double>, TapSite> sites_;
+  std::deque<StreamSender> senders_;
+  std::priority_queue<Event> events_;
+  Timer event_timer_;
+  Timer progress_timer_;
+  mutable std::mutex progress_mutex_;
+  LoadProgress published_progress_;
+};
+
+TapHost::TapHost(const Workload& workload, const DeliveryCounters& deliveries, const ClusterAccess& access,
+                 size_t host_index, size_t host_count) {
+  const std::vector<StreamPlan>& streams = workload.get_streams();
+  const auto get_load = [&](uint32_t index) {
+    return estimate_load(workload.get_class(streams[index]), streams[index], workload.get_scenario().duration_s);
+  };
+  std::vector<uint32_t> indexes;
+  double total_load = 1e-9;
+  for (uint32_t index = 0; index < streams.size(); ++index) {
+    if (streams[index].site % host_count == host_index) {
+      indexes.push_back(index);
+      total_load += get_load(index);
+    }
+  }
+  const size_t thread_count =
+      std::min<double>(std::ceil(total_load), std::max(1U, std::thread::hardware_concurrency()));
+  for (size_t index = 0; index < thread_count; ++index) {
+    threads_.push_back(std::make_unique<TapThread>(workload, deliveries, access));
+  }
+  // Equal shares of the load in order of site, so that few sites have connections on two threads.
+  std::ranges::stable_sort(indexes, {}, [&](uint32_t index) { return streams[index].site; });
+  double assigned_load = 0;
+  for (const uint32_t index : indexes) {
+    const auto thread_index = static_cast<size_t>((assigned_load + get_load(index) / 2) / total_load * thread_count);
+    threads_[std::min(thread_index, thread_count - 1)]->add_stream(index, access);
+    assigned_load += get_load(index);
+  }
+  for (const auto& thread : threads_) {
+    thread->connect();
+  }
+}
+
+TapHost::~TapHost() = default;
+
+void TapHost::start(const RunClock& clock) {
+  for (const auto& thread : threads_) {
+    thread->start(clock);
+  }
+}
+
+LoadProgress TapHost::get_progress() const {
+  LoadProgress progress;
+  for (const auto& thread : threads_) {
+    progress.merge(thread->get_progress());
+  }
+  return progress;
+}
+
+void TapHost::stop(History& history) {
+  for (const auto& thread : threads_) {
+    thread->stop(history);
+  }
+}
+
+}  // namespace eagerpipe::bench

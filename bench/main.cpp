@@ -1,0 +1,114 @@
+#include <csignal>
+
+#include <CLI/CLI.hpp>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "bench/check/plots.h"
+#include "bench/hosts/interruption.h"
+#include "bench/run/run_command.h"
+#include "config/files.h"
+
+namespace eagerpipe::bench {
+namespace {
+
+constexpr int kInvalidStatus = 2;
+
+struct Arguments {
+  std::filesystem::path input_path;
+  std::filesystem::path topology_path;
+  std::filesystem::path plot_directory;
+  RunOptions run;
+  OutputPaths outputs;
+  bool finds_capacity = false;
+  int exit_status = 0;
+};
+
+void add_scenario_options(CLI::App& command, Arguments& arguments) {
+  HostOptions& host = arguments.run.host;
+  command.add_option("SCENARIO", arguments.input_path, "A scenario file; see docs/benchmarks.md")->required();
+  command.add_option("--set", host.settings, "Override a setting of every node")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  command.add_option("--topology", arguments.topology_path, "Replace node and shard counts")->type_name("FILE");
+  command.add_option("--logs", host.log_directory, "Keep the nodes' logs here")->type_name("DIR");
+  command.add_flag("--trace", host.is_tracing, "Record when stages compute on each chunk");
+}
+
+void add_run_command(CLI::App& app, Arguments& arguments) {
+  CLI::App& command = *app.add_subcommand("run", "Run a scenario: exits 0 if it passes, 1 if not, 2 if invalid");
+  add_scenario_options(command, arguments);
+  command.add_option("--report", arguments.outputs.report, "Write the JSON report")->type_name("FILE");
+  command.add_option("--results", arguments.run.results_path, "Write the consumer's JSON Lines")->type_name("FILE");
+  command.add_option("--history", arguments.outputs.history, "Write the history, for `check`")->type_name("FILE");
+  CLI::Option* scale = command.add_option("--load-scale", arguments.run.load_scale, "Multiply every class's rate");
+  scale->check(CLI::Range(1e-3, 1024.0));
+  command.add_flag("--find-capacity", arguments.finds_capacity, "Search for the highest load that passes")
+      ->excludes(scale);
+  command.callback([&] {
+    arguments.run.host.scenario_text = read_scenario_text(arguments.input_path, arguments.topology_path);
+    install_interruption_handlers();
+    arguments.exit_status = arguments.finds_capacity ? find_capacity(arguments.run, arguments.outputs)
+                                                     : run_once(arguments.run, arguments.outputs);
+  });
+}
+
+void add_check_command(CLI::App& app, Arguments& arguments) {
+  CLI::App& command = *app.add_subcommand("check", "Evaluate a recorded history again; exits like `run`");
+  command.add_option("HISTORY", arguments.input_path, "A file from `run --history`")->required();
+  command.add_option("--report", arguments.outputs.report, "Write the JSON report")->type_name("FILE");
+  command.callback(
+      [&] { arguments.exit_status = check_history(read_history(arguments.input_path), arguments.outputs); });
+}
+
+void add_plot_command(CLI::App& app, Arguments& arguments) {
+  CLI::App& command = *app.add_subcommand("plot", "Render a report as SVG files");
+  command.add_option("REPORT", arguments.input_path, "A file from `run --report`")->required();
+  command.add_option("DIR", arguments.plot_directory, "The output directory")->required();
+  command.callback([&] { write_plots(Report::parse(read_file(arguments.input_path)), arguments.plot_directory); });
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int run_program(int argument_count, char** argument_values) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("eagerpipe-bench"));
+  spdlog::set_pattern(isatty(STDERR_FILENO) != 0 ? "\x1b[K%^%v%$" : "%v");
+  spdlog::cfg::load_env_levels();
+  std::signal(SIGPIPE, SIG_IGN);
+  raise_descriptor_limit();
+
+  Arguments arguments;
+  CLI::App app{"Runs load and fault scenarios against an eagerpipe cluster, and checks every result.",
+               "eagerpipe-bench"};
+  app.set_version_flag("--version", "eagerpipe-bench " EAGERPIPE_VERSION);
+  app.require_subcommand(1);
+  add_run_command(app, arguments);
+  add_check_command(app, arguments);
+  add_plot_command(app, arguments);
+  try {
+    app.parse(argument_count, argument_values);
+    return arguments.exit_status;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kInvalidStatus;
+  } catch (const Interruption& interruption) {
+    spdlog::error("eagerpipe-bench: interrupted");
+    return 128 + interruption.signal_number;
+  } catch (const std::exception& error) {
+    spdlog::error("eagerpipe-bench: {}", error.what());
+    return kInvalidStatus;
+  }
+}
+
+}  // namespace
+}  // namespace eagerpipe::bench
+
+int main(int argc, char** argv) {
+  return eagerpipe::bench::run_program(argc, argv);
+}

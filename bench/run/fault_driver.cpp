@@ -1,0 +1,186 @@
+#include "bench/run/fault_driver.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "bench/scenario/random.h"
+
+namespace eagerpipe::bench {
+namespace {
+
+using Step = ApplyFault::Step;
+
+/// Routes are read this long before a fault, which leaves the time to read them.
+constexpr double kSurveyLeadS = 0.3;
+/// The age of an `old` disk when its node is killed.
+constexpr double kOldDiskAgeS = 3;
+constexpr double kBusiestWindowS = 2;
+
+/// For a controller, whether it leads.
+double measure_busyness(const NodeRecord& node) {
+  if (node.samples.empty() || !node.samples.back().has_status) {
+    return -1;
+  }
+  const NodeSample& last = node.samples.back();
+  if (node.role == kControllerRole) {
+    return last.is_leader ? 1 : 0;
+  }
+  const NodeSample* first = node.find_status(last.time_s - kBusiestWindowS);
+  double received_bytes = 0;
+  for (size_t index = 1; index < last.port_bytes.size(); index += 2) {
+    received_bytes +=
+        last.port_bytes[index] - (first != nullptr && first->pid == last.pid ? first->port_bytes[index] : 0);
+  }
+  return received_bytes;
+}
+
+}  // namespace
+
+FaultDriver::FaultDriver(const Workload& workload, HostGroup& node_hosts, MapObserver& map, RunClock clock)
+    : workload_(workload),
+      scenario_(workload.get_scenario()),
+      node_hosts_(node_hosts),
+      map_(map),
+      clock_(clock),
+      records_(scenario_.faults.size()) {
+  for (uint32_t index = 0; index < scenario_.faults.size(); ++index) {
+    schedule_fault(index);
+  }
+}
+
+void FaultDriver::schedule_fault(uint32_t fault_index) {
+  const Fault& fault = scenario_.faults[fault_index];
+  const Range interval_s = fault.interval_s;
+  const auto schedule_step = [&](double time_s, Step step) {
+    steps_.emplace(time_s, [this, fault_index, step] { apply_step(fault_index, step); });
+  };
+  const bool needs_old_disk = fault.disk == DiskOutcome::kOld;
+  const double selection_s = interval_s.begin - (needs_old_disk ? std::min(kOldDiskAgeS, interval_s.begin / 2) : 0);
+  steps_.emplace(selection_s - kSurveyLeadS, [this, fault_index] { select_targets(fault_index); });
+  if (needs_old_disk) {
+    schedule_step(selection_s - kSurveyLeadS, Step::kSaveDisk);
+  }
+  steps_.emplace(interval_s.begin - kSurveyLeadS, [this, fault_index] { find_unaffected_streams(fault_index); });
+
+  if (fault.action == FaultAction::kFlapPort) {
+    const double end_s = std::min(interval_s.end, scenario_.duration_s + scenario_.drain_timeout_s);
+    for (double down_s = interval_s.begin; down_s < end_s;) {
+      schedule_step(down_s, Step::kBegin);
+      schedule_step(std::min(down_s + fault.down_s, end_s), Step::kEnd);
+      down_s += fault.down_s + fault.up_s;
+    }
+    return;
+  }
+  schedule_step(interval_s.begin, Step::kBegin);
+  if (fault.action != FaultAction::kResetSinkConnections) {
+    schedule_step(interval_s.end, Step::kEnd);
+  }
+}
+
+void FaultDriver::run_due_steps() {
+  while (get_next_step_s() <= clock_.read_time_s()) {
+    steps_.extract(steps_.begin()).mapped()();
+  }
+}
+
+void FaultDriver::refresh_survey() {
+  if (clock_.read_time_s() < survey_s_ + kSurveyLeadS) {
+    return;
+  }
+  survey_ = {};
+  for (NodeSurvey& part : node_hosts_.call_all(SurveyNodes{})) {
+    std::ranges::move(part.nodes, std::back_inserter(survey_.nodes));
+    std::ranges::move(part.routes, std::back_inserter(survey_.routes));
+  }
+  std::ranges::sort(survey_.nodes, {}, &NodeRecord::name);
+  survey_s_ = clock_.read_time_s();
+}
+
+/// Whether another fault has targeted the node or, if `counts_only_outages`, has it stopped when this one starts.
+bool FaultDriver::has_failed(const std::string& node_name, uint32_t fault_index, bool counts_only_outages) const {
+  for (uint32_t index = 0; index < records_.size(); ++index) {
+    const Fault& other = scenario_.faults[index];
+    const bool is_relevant =
+        counts_only_outages
+            ? other.stops_process() && other.interval_s.contains(scenario_.faults[fault_index].interval_s.begin)
+            : other.action != FaultAction::kResetSinkConnections;
+    if (index != fault_index && is_relevant && std::ranges::count(records_[index].target_nodes, node_name) > 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void FaultDriver::select_targets(uint32_t fault_index) {
+  const Fault& fault = scenario_.faults[fault_index];
+  refresh_survey();
+  // Nodes that do not qualify are taken only if too few do.
+  std::multimap<std::tuple<bool, bool, double>, const NodeRecord*> ranking;
+  for (const size_t index : Random(scenario_.seed, "targets", fault_index).draw_permutation(survey_.nodes.size())) {
+    const NodeRecord& node = survey_.nodes[index];
+    ranking.insert(
+        {{has_failed(node.name, fault_index, true),
+          fault.selection == TargetSelection::kBusiestNeverFailed && has_failed(node.name, fault_index, false),
+          fault.selection == TargetSelection::kRandom ? 0 : -measure_busyness(node)},
+         &node});
+  }
+  std::map<std::string, size_t> missing_counts;
+  for (const std::string& role : fault.roles) {
+    missing_counts[role] += fault.nodes_per_role;
+  }
+  for (const auto& [rank, node] : ranking) {
+    if (size_t& missing_count = missing_counts[node->role]; missing_count > 0) {
+      --missing_count;
+      records_[fault_index].target_nodes.push_back(node->name);
+    }
+  }
+  std::ranges::sort(records_[fault_index].target_nodes);
+}
+
+void FaultDriver::find_unaffected_streams(uint32_t fault_index) {
+  const Fault& fault = scenario_.faults[fault_index];
+  if (fault.action == FaultAction::kPauseSinkReader) {
+    return;
+  }
+  refresh_survey();
+  FaultRecord& record = records_[fault_index];
+  const std::shared_ptr<const ClusterMap> map = map_.get_map();
+  const auto is_target = [&](NodeId node) {
+    return node < map->nodes.size() && std::ranges::binary_search(record.target_nodes, map->nodes[node].name);
+  };
+  const auto is_held_by_target = [&](const PartitionInfo& partition) {
+    return std::ranges::any_of(partition.holders, is_target, [](const Holder& holder) { return holder.shard.node; });
+  };
+  std::map<uint32_t, bool> is_affected;
+  for (const StreamRoute& route : survey_.routes) {
+    const StreamPlan& stream = workload_.get_streams().at(route.stream_index);
+    const PartitionId partition = map->get_partition(workload_.get_class(stream).tenant, stream.name);
+    const bool is_tap_target = fault.action == FaultAction::kSuspendTapTransfers
+                                   ? std::ranges::count(stream.suspensions, fault_index, &Suspension::fault_index) > 0
+                                   : fault.is_tap_action() && fault.sites[stream.site];
+    is_affected[route.stream_index] |= is_tap_target || std::ranges::any_of(route.nodes, is_target) ||
+                                       is_held_by_target(map->ingress_partitions[partition]) ||
+                                       is_held_by_target(map->sink_partitions[partition]);
+  }
+  for (const auto& [stream_index, is_stream_affected] : is_affected) {
+    if (!is_stream_affected) {
+      record.unaffected_streams.push_back(stream_index);
+    }
+  }
+}
+
+void FaultDriver::apply_step(uint32_t fault_index, Step step) {
+  const Fault& fault = scenario_.faults[fault_index];
+  FaultRecord& record = records_[fault_index];
+  if (fault.is_node_action()) {
+    node_hosts_.call_all(ApplyFault{fault_index, step, record.target_nodes});
+  }
+  if (step == Step::kBegin && record.applied_s == kInfinity) {
+    record.applied_s = fault.is_node_action() ? clock_.read_time_s() : fault.interval_s.begin;
+    spdlog::info("{:.2f} s: {} {}", record.applied_s, get_action_name(fault.action),
+                 fmt::join(record.target_nodes, " "));
+  }
+}
+
+}  // namespace eagerpipe::bench

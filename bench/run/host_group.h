@@ -1,0 +1,58 @@
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "bench/hosts/host_service.h"
+
+namespace eagerpipe::bench {
+
+/// The runner's connections to the hosts of the nodes, or to those of the taps. Requests go to all hosts before any
+/// reply is read, so they work in parallel. Methods throw Error if a host fails, and Interruption.
+class HostGroup {
+ public:
+  HostGroup() = default;
+  HostGroup(const HostGroup&) = delete;
+  HostGroup& operator=(const HostGroup&) = delete;
+  /// Kills the local hosts.
+  ~HostGroup();
+
+  /// Forks, so the process must have one thread.
+  void add_local_host(const std::string& name, const HostOptions& options, const DeliveryCounters& deliveries);
+
+  size_t get_host_count() const { return hosts_.size(); }
+
+  /// Sends `create_request(host_index)` to each host, and returns the replies.
+  template <class Factory, class Reply = typename std::invoke_result_t<Factory, uint32_t>::Reply>
+  std::vector<Reply> call_each(Factory create_request) {
+    for (uint32_t index = 0; index < hosts_.size(); ++index) {
+      hosts_[index].socket.send_message(encode(HostRequest(create_request(index))));
+    }
+    std::vector<Reply> replies;
+    for (Host& host : hosts_) {
+      replies.push_back(decode<Reply>(receive_reply(host)));
+    }
+    return replies;
+  }
+
+  template <class Request>
+  auto call_all(const Request& request) {
+    return call_each([&](uint32_t /*host_index*/) { return request; });
+  }
+
+  void start_load(const RunClock& clock);
+  /// Adds what the hosts have recorded to `history`.
+  void merge_histories(const TakeHistory& request, History& history);
+
+ private:
+  struct Host {
+    MessageSocket socket;
+    pid_t pid = 0;
+  };
+
+  static Bytes receive_reply(Host& host);
+
+  std::vector<Host> hosts_;
+};
+
+}  // namespace eagerpipe::bench

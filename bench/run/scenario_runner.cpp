@@ -1,0 +1,148 @@
+#include "bench/run/scenario_runner.h"
+
+#include <cmath>
+
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include "bench/hosts/interruption.h"
+#include "bench/load/result_reader.h"
+#include "bench/run/failure_predictor.h"
+#include "bench/run/fault_driver.h"
+
+namespace eagerpipe::bench {
+namespace {
+
+/// For the start request to reach every host, and for their first sample.
+constexpr Duration kStartDelay = 500ms;
+constexpr double kPollIntervalS = 0.1;
+/// The run continues for this long after the last result, in case a duplicate follows.
+constexpr double kLingerS = 0.5;
+
+/// Waits in its destructor for every descendant of this process, orphans included.
+struct DescendantReaper {
+  DescendantReaper() { prctl(PR_SET_CHILD_SUBREAPER, 1); }
+  DescendantReaper(const DescendantReaper&) = delete;
+  DescendantReaper& operator=(const DescendantReaper&) = delete;
+  ~DescendantReaper() {
+    while (wait(nullptr) > 0) {
+    }
+  }
+};
+
+class ScenarioRun {
+ public:
+  explicit ScenarioRun(const RunOptions& options)
+      : options_(options),
+        workload_(parse_scenario(options.host.scenario_text, options.load_scale)),
+        scenario_(workload_.get_scenario()),
+        deliveries_(workload_.get_streams().size()),
+        history_{scenario_.text, options.load_scale, options.host.settings, workload_.get_offered_mbit_s()} {}
+
+  History execute() {
+    const ClusterAccess access = prepare_hosts();
+    bool is_complete = false;
+    {
+      ResultReader reader(workload_, deliveries_, access, options_.results_path);
+      MapObserver map(access);
+      const RunClock clock{std::chrono::steady_clock::now() + kStartDelay};
+      reader.start(clock);
+      map.start(clock);
+      node_hosts_.start_load(clock);
+      tap_hosts_.start_load(clock);
+      FaultDriver faults(workload_, node_hosts_, map, clock);
+      is_complete = wait_until_drained(clock, reader, faults);
+
+      history_.end_s = clock.read_time_s();
+      history_.faults = faults.get_records();
+      reader.stop(history_);
+      map.stop(history_);
+      tap_hosts_.call_all(StopLoad{});
+      node_hosts_.call_all(StopLoad{});
+    }
+    node_hosts_.merge_histories({.needs_expected_results = false}, history_);
+    if (is_complete) {
+      spdlog::info("checking {} results against a sequential run", history_.results.size());
+    }
+    tap_hosts_.merge_histories({.needs_expected_results = is_complete}, history_);
+    return std::move(history_);
+  }
+
+ private:
+  ClusterAccess prepare_hosts() {
+    spdlog::info("{}: starting the cluster for {} streams and {:.0f} Mb/s", scenario_.name,
+                 workload_.get_streams().size(), workload_.get_offered_mbit_s());
+    node_hosts_.add_local_host("the node host", options_.host, deliveries_);
+    for (size_t index = 0; index < scenario_.taps.host_count; ++index) {
+      tap_hosts_.add_local_host(fmt::format("tap host {}", index), options_.host, deliveries_);
+    }
+    ClusterAccess access = node_hosts_.call_all(PrepareNodes{options_.load_scale}).front();
+    tap_hosts_.call_each([&](uint32_t index) {
+      return PrepareTaps{options_.load_scale, index, static_cast<uint32_t>(tap_hosts_.get_host_count()), access};
+    });
+    return access;
+  }
+
+  /// Returns false if the run was ended early.
+  bool wait_until_drained(const RunClock& clock, const ResultReader& reader, FaultDriver& faults) {
+    FailurePredictor predictor(scenario_);
+    const double min_end_s =
+        std::max(scenario_.duration_s, scenario_.faults.empty() ? 0 : scenario_.faults.back().interval_s.begin);
+    for (double end_s = kInfinity;;) {
+      throw_if_interrupted();
+      faults.run_due_steps();
+      const double now_s = clock.read_time_s();
+      if (now_s >= end_s) {
+        return true;
+      }
+      LoadProgress progress;
+      for (const LoadProgress& part : tap_hosts_.call_all(ReadProgress{})) {
+        progress.merge(part);
+      }
+      progress.merge(reader.get_progress());
+      print_progress(now_s, progress.compute_total());
+      if (const auto metric = options_.ends_early ? predictor.find_missed_metric(now_s, progress) : std::nullopt) {
+        history_.errors.push_back(fmt::format("ended at {:.1f} s, when {} was already missed", now_s, *metric));
+        return false;
+      }
+      if (now_s >= scenario_.duration_s) {
+        const LoadProgress::Class total = progress.compute_total();
+        const bool is_drained = progress.unsettled_stream_count == 0 && total.delivered_count >= total.accepted_count;
+        const double deadline_s = std::max(min_end_s, progress.last_due_s + scenario_.drain_timeout_s);
+        end_s = std::min(deadline_s, is_drained ? std::min(end_s, std::max(min_end_s, now_s) + kLingerS) : kInfinity);
+      }
+      std::this_thread::sleep_until(
+          clock.to_time_point(std::min({now_s + kPollIntervalS, faults.get_next_step_s(), end_s})));
+    }
+  }
+
+  /// Each second on a terminal, and otherwise every five.
+  void print_progress(double now_s, const LoadProgress::Class& total) {
+    if (now_s >= next_print_s_) {
+      const bool is_terminal = isatty(STDERR_FILENO) != 0;
+      next_print_s_ = std::floor(now_s) + (is_terminal ? 1 : 5);
+      fmt::print(stderr, "{:4.0f}/{:.0f} s: {} chunks due, {} accepted, {} delivered, {} refused{}", now_s,
+                 scenario_.duration_s, total.due_count, total.accepted_count, total.delivered_count,
+                 total.refused_count, is_terminal ? "\x1b[K\r" : "\n");
+    }
+  }
+
+  const RunOptions& options_;
+  Workload workload_;
+  const Scenario& scenario_;
+  DeliveryCounters deliveries_;
+  History history_;
+  DescendantReaper reaper_;
+  HostGroup node_hosts_;
+  HostGroup tap_hosts_;
+  double next_print_s_ = 0;
+};
+
+}  // namespace
+
+History run_scenario(const RunOptions& options) {
+  return ScenarioRun(options).execute();
+}
+
+}  // namespace eagerpipe::bench

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "bench/check/history.h"
+#include "bench/hosts/node_host.h"
+
+namespace eagerpipe::bench {
+
+struct RunOptions {
+  HostOptions host;
+  double load_scale = 1;
+  /// Receives the consumer's JSON Lines, unless it is empty.
+  std::filesystem::path results_path;
+  /// Ends the run, as invalid, as soon as it has clearly missed a criterion.
+  bool ends_early = false;
+};
+
+/// Starts a cluster, offers the load, injects the faults, and removes the cluster again. Forks, so the process must
+/// have one thread. Throws Error if that is not possible, and Interruption.
+History run_scenario(const RunOptions& options);
+
+}  // namespace eagerpipe::bench

@@ -1,0 +1,1 @@
+eagerpipe_add_test(bench eagerpipe_bench)
