@@ -80,7 +80,8 @@ class ScheduleGenerator {
       schedule_.roles.push_back(
           {std::string(name), node_count, name == kControllerRole ? 1U : choose({1U, 1U, 1U, 2U})});
     };
-    const bool has_poison = schedule_.mode != FaultMode::kLasting && draw(0, 9) == 0;
+    // Quarantined chunks stay in the log, so those of a heavy load would exceed its capacity.
+    const bool has_poison = schedule_.mode != FaultMode::kLasting && !is_heavy_ && draw(0, 9) == 0;
     add_role(kControllerRole, 2);
     add_role(kIngressRole, choose({3, 3, 4}));
     for (size_t index = 0, count = choose({1, 1, 2, 3}); index < count; ++index) {
@@ -112,16 +113,15 @@ class ScheduleGenerator {
   void generate_streams() {
     schedule_.tap_count = draw(1, 2);
     schedule_.has_paused_reader = draw(0, 4) == 0;
-    // A heavy load wraps the smallest log, so that segments are recycled and live entries copied forward.
-    const bool is_heavy = draw(0, 24) == 0;
+
     const size_t stream_count = draw(1, 6);
     const Duration load_time = schedule_.faults.back().time + 500ms;
     for (size_t index = 0; index < stream_count; ++index) {
       StreamPlan& stream = schedule_.streams.emplace_back(StreamPlan{
           fmt::format("stream{}", index), {}, draw(0, schedule_.tap_count - 1), index > 0 && draw(0, 9) == 0});
       const Duration start_time = draw(0, 3) == 0 ? draw_duration(load_time) : 0s;
-      const uint32_t max_bytes = is_heavy ? 1'000'000 : choose({300U, 10'000U, 150'000U});
-      for (size_t count = is_heavy ? 60 / stream_count : draw(1, 20); count > 0; --count) {
+      const uint32_t max_bytes = is_heavy_ ? 1'000'000 : choose({300U, 10'000U, 150'000U});
+      for (size_t count = is_heavy_ ? 60 / stream_count : draw(1, 20); count > 0; --count) {
         // Half of the chunks are due just before a fault, so that it meets them in flight.
         const Duration fault_time = schedule_.faults[draw(0, schedule_.faults.size() - 1)].time;
         const Duration time =
@@ -134,6 +134,8 @@ class ScheduleGenerator {
   }
 
   std::mt19937_64 random_;
+  /// A heavy load wraps the smallest log, so that segments are recycled and live entries copied forward.
+  bool is_heavy_ = draw(0, 24) == 0;
   Schedule schedule_;
 };
 

@@ -57,6 +57,7 @@ bool IngressRoute::begin_section() {
   if (has_barrier) {
     barrier_ = Barrier{{log.find_chunk(next_sequence_ - 1)->get_end_position(), log.get_checkpoint().pipeline_version}};
     barrier_time_ = stream_.get_context().loop.get_time();
+    barrier_sequence_ = next_sequence_;
     // A new pipeline version starts at a checkpoint beyond which the sink has no result (I9).
     is_moving_ |= stream_.has_old_pipeline() && next_sequence_ >= stream_.get_result_count();
     output_->send(BarrierBegin{});
@@ -132,7 +133,9 @@ bool IngressRoute::is_checkpoint_due() const {
   const ReplicatedLog& log = stream_.get_ingress().get_log();
   const uint64_t input_bytes = position.byte_count - checkpoint.position.byte_count;
   const Duration age = stream_.get_context().loop.get_time() - barrier_time_;
-  if (input_bytes >= log.get_capacity_bytes() / 8 || age >= 30s) {
+  // If the log had no space for the previous checkpoint, the next one waits like any other.
+  const bool was_refused = barrier_sequence_ > checkpoint.position.next_sequence;
+  if ((input_bytes >= log.get_capacity_bytes() / 8 && !was_refused) || age >= 30s) {
     return true;
   }
   if (age >= 1s && (input_bytes >= 10 * checkpoint.byte_count || stream_.has_old_pipeline())) {

@@ -74,6 +74,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   uint64_t marked_count_ = 0;
 
   std::optional<Barrier> barrier_;
+  /// Of the latest barrier.
+  uint64_t barrier_sequence_ = 0;
   TimePoint barrier_time_;
   TimePoint progress_time_;
   bool is_moving_ = false;

@@ -356,8 +356,10 @@ TrafficClass IngressStream::get_traffic_class() const {
 }
 
 bool IngressStream::is_held(uint64_t sequence) const {
-  return failed_sequence_ == sequence &&
-         (result_count_ < sequence || log_.get_accepted_position().next_sequence <= sequence);
+  if (!failed_sequence_ || sequence != *failed_sequence_) {
+    return failed_sequence_ && sequence > *failed_sequence_;
+  }
+  return result_count_ < sequence || log_.get_accepted_position().next_sequence <= sequence;
 }
 
 bool IngressStream::has_old_pipeline() const {

@@ -67,7 +67,8 @@ class IngressStream {
   void finish_if_complete();
   ChunkBegin make_chunk_begin(const StoredChunk& chunk);
   TrafficClass get_traffic_class() const;
-  /// A chunk that made a stage fail waits until it is accepted and next at the sink.
+  /// A chunk that made a stage fail waits until it is accepted and next at the sink. Later chunks wait for its
+  /// result, because one of them could end the route first, in an earlier stage, every time.
   bool is_held(uint64_t sequence) const;
   bool has_old_pipeline() const;
 
