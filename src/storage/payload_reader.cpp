@@ -9,6 +9,13 @@ namespace {
 
 /// A batch of this size is still in cache when it is verified and sent.
 constexpr size_t kMaxBatchBytes = 512U << 10;
+constexpr size_t kMaxReadBytes = 256U << 10;
+
+bool has_valid_checksums(std::span<const Extent> extents, ByteView bytes) {
+  return std::ranges::all_of(extents, [&](const Extent& extent) {
+    return compute_crc32c(bytes.subspan(extent.payload_offset - extents[0].payload_offset, extent.size)) == extent.crc;
+  });
+}
 
 }  // namespace
 
@@ -59,14 +66,14 @@ void PayloadReader::submit_batch() {
     return;
   }
   disk_reads_.clear();
-  const uint64_t end_bytes = read_bytes_ + kMaxBatchBytes;
-  for (; !queue_.empty() && read_bytes_ < end_bytes; queue_.pop_front()) {
+  head_sequence_ = segments_.get_head_sequence();
+  for (size_t size = 0; !queue_.empty() && size < kMaxBatchBytes; queue_.pop_front()) {
     if (pool_.get_available_bytes(Reserve::kLogRead) == 0) {
       pool_.notify_on_release(Reserve::kLogRead, [this] { submit_task_.schedule(); });
       break;
     }
     if (PayloadRead* request = queue_.front()) {
-      start_read(*request);
+      size += start_read(*request);
     }
   }
   if (!batch_.empty()) {
@@ -74,21 +81,34 @@ void PayloadReader::submit_batch() {
   }
 }
 
-void PayloadReader::start_read(PayloadRead& request) {
-  const Extent* extent = request.find_extent();
-  if (extent != nullptr && extent->position >= segments_.get_durable_position()) {
+size_t PayloadReader::start_read(PayloadRead& request) {
+  const LogPosition durable_position = segments_.get_durable_position();
+  const Extent* first = request.find_extent();
+  if (first != nullptr && first->position >= durable_position) {
     enqueue(awaiting_sync_, request);
-    return;
+    return 0;
   }
   ActiveRead& read = batch_.emplace_back(ActiveRead{.request = &request});
   request.slot_ = &read.request;
-  if (extent != nullptr) {
-    read.extent = *extent;
-    read.buffer = pool_.allocate(Reserve::kLogRead, extent->size);
-    disk_reads_.push_back({*segments_.get_segment(get_sequence(extent->position)).file, get_offset(extent->position),
-                           read.buffer.get_mutable_bytes()});
-    read_bytes_ += extent->size;
+  if (first == nullptr) {
+    return 0;
   }
+  const size_t max_size =
+      std::min(kMaxReadBytes, request.offset_ - first->payload_offset + std::min(request.max_size_, kMaxReadBytes));
+  size_t size = first->size;
+  const Extent* end = first + 1;
+  for (; end != request.entry_->extents.end() && end->position < durable_position && size + end->size <= max_size;
+       ++end) {
+    size += end->size;
+  }
+  read.extent_count = end - first;
+  read.buffer = pool_.allocate(Reserve::kLogRead, size);
+  for (const Extent& extent : std::span(first, end)) {
+    disk_reads_.push_back(
+        {*segments_.get_segment(get_sequence(extent.position)).file, get_offset(extent.position),
+         read.buffer.get_mutable_bytes().subspan(extent.payload_offset - first->payload_offset, extent.size)});
+  }
+  return size;
 }
 
 void PayloadReader::complete_batch() {
@@ -103,17 +123,17 @@ void PayloadReader::complete_batch() {
 }
 
 void PayloadReader::complete_read(PayloadRead& request, ActiveRead& read) {
-  const Extent* extent = request.find_extent();
+  const Extent* first = request.find_extent();
   Slice result;
-  if (extent != nullptr && compute_crc32c(read.buffer.get_bytes()) == read.extent.crc && !read.buffer.empty()) {
+  if (first != nullptr && has_valid_checksums({first, read.extent_count}, read.buffer.get_bytes())) {
     result = std::move(read.buffer);
-    result.remove_prefix(request.offset_ - extent->payload_offset);
+    result.remove_prefix(request.offset_ - first->payload_offset);
     result.truncate(std::min(result.size(), request.max_size_));
-  } else if (extent != nullptr && extent->position != read.extent.position) {
-    // The extent was copied forward, and its file was reused during the read.
+  } else if (first != nullptr && segments_.get_head_sequence() != head_sequence_) {
+    // An extent may have been copied forward, and its file reused, during the read.
     enqueue(queue_, request);
     return;
-  } else if (extent != nullptr) {
+  } else if (first != nullptr) {
     on_corrupt_(*request.entry_);
   }
   request.slot_ = nullptr;

@@ -14,9 +14,9 @@ namespace eagerpipe {
 
 class PayloadReader;
 
-/// Reads an entry's payload from `offset` to the end of that extent, or `max_size` bytes if that is less. The handler
-/// gets an empty slice if the entry is null, not live or corrupt. Destroying the read cancels it, also from the
-/// handler.
+/// Reads up to `max_size` bytes of an entry's payload from `offset` on: the rest of that extent, and the whole extents
+/// after it that fit. The handler gets an empty slice if the entry is null, not live or corrupt. Destroying the read
+/// cancels it, also from the handler.
 class PayloadRead {
  public:
   using Handler = std::function<void(Slice)>;
@@ -49,20 +49,20 @@ class PayloadReader {
 
   /// Retries the reads of extents that were not yet durable.
   void handle_progress();
-  uint64_t get_read_bytes() const { return read_bytes_; }
 
  private:
   friend class PayloadRead;
 
   struct ActiveRead {
     PayloadRead* request = nullptr;
-    Extent extent;
+    size_t extent_count = 0;
     Slice buffer;
   };
 
   static void enqueue(std::deque<PayloadRead*>& queue, PayloadRead& request);
   void submit_batch();
-  void start_read(PayloadRead& request);
+  /// Returns the bytes that it has added to the batch.
+  size_t start_read(PayloadRead& request);
   void complete_batch();
   void complete_read(PayloadRead& request, ActiveRead& read);
 
@@ -75,7 +75,8 @@ class PayloadReader {
   std::deque<PayloadRead*> awaiting_sync_;
   std::deque<ActiveRead> batch_;
   std::vector<DiskRead> disk_reads_;
-  uint64_t read_bytes_ = 0;
+  /// The log's head when the batch was submitted.
+  uint64_t head_sequence_ = 0;
   Task submit_task_;
 };
 

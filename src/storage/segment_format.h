@@ -18,7 +18,8 @@ namespace eagerpipe {
 inline constexpr uint32_t kSegmentMagic = 0x474c5045;  // "EPLG"
 inline constexpr uint32_t kSegmentFormatVersion = 1;
 inline constexpr size_t kMaxSegmentBytes = 64U << 20;
-inline constexpr size_t kMaxFragmentBytes = 256U << 10;
+/// A fragment is verified as a whole, so this bounds what a small read costs.
+inline constexpr size_t kMaxFragmentBytes = 64U << 10;
 
 /// A segment's sequence number and an offset in it. Positions increase and never repeat.
 using LogPosition = uint64_t;

@@ -117,7 +117,7 @@ void read_entries(Simulation& simulation, LogStore& store, PartitionId partition
     EAGERPIPE_CHECK(!entry->is_corrupt || store.get_partition(partition).header.has_holes);
     for (const Extent& extent : entry->extents) {
       size_t size = 0;
-      const PayloadRead read(store.get_reader(), entry, extent.payload_offset, SIZE_MAX,
+      const PayloadRead read(store.get_reader(), entry, extent.payload_offset, extent.size,
                              [&](const Slice& data) { size = data.size(); });
       EAGERPIPE_CHECK(simulation.run_until([&] { return size == extent.size; }));
     }

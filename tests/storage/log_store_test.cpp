@@ -141,6 +141,18 @@ TEST_F(LogStoreTest, GathersTinyFragments) {
   EXPECT_TRUE(has_payload(1, 1, 10'000));
 }
 
+TEST_F(LogStoreTest, ReadEndsAtTheLastWholeFragmentThatFits) {
+  PayloadWriter writer(*store_);
+  append_payload(writer, 1, 20'000, 2000);
+  const EntryPointer entry = finish(writer, {});
+  ASSERT_TRUE(wait_until_durable());
+  Slice data;
+  const PayloadRead read(store_->get_reader(), entry, 2500, 9000, [&](Slice result) { data = std::move(result); });
+  simulation_.run_for(1ms);
+  EXPECT_EQ(data.size(), 7500U);
+  EXPECT_TRUE(is_payload(data, 1, 2500));
+}
+
 TEST_F(LogStoreTest, StoresAnEntryOfFourTimesThePool) {
   restart(128U << 20);
   write_entry(64U << 20);
