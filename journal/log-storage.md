@@ -1,0 +1,75 @@
+# How the log uses the disk
+
+Ingress writes every byte twice, so at 60 Gb/s the logs take 15 GB/s, and at 2 KB per chunk up to a million entries per
+second. All figures are from `experiments/log_throughput` on a 32-vCPU EPYC VM with ext4 on a virtual disk, while builds
+and tests of others kept 10 to 20 cores busy. Variants ran alternately. "Written" counts both copies; CPU time includes
+the transport and the load generator.
+
+## Where the write runs
+
+A worker thread costs two wake-ups per batch and reads the bytes from another core's cache. Writing on the shard's
+thread avoids both, but must never wait for a device. Three shards, 64 KiB entries:
+
+| Storage, variant | Saturated: GB/s | Core-s/GB | One entry in flight: p50 ms | Core-s/GB |
+| --- | --- | --- | --- | --- |
+| tmpfs, write and sync inline | 4.7, 5.4, 3.8 | 0.60, 0.53, 0.69 | 0.19, 0.22, 0.19 | 0.95, 0.99, 0.93 |
+| tmpfs, both on the worker | 6.9, 6.1, 5.8 | 0.61, 0.71, 0.76 | 0.25, 0.26, 0.27 | 1.67, 1.70, 1.77 |
+| ext4, both on the worker | 2.04, 2.50, 2.27 | 0.93, 0.80, 0.89 | | |
+| ext4, write inline, sync on the worker | 2.50, 2.33, 2.47 | 0.84, 0.78, 0.71 | | |
+| ext4, raw 1 MiB write and `fdatasync` | 2.68, 3.16, 2.70 | 0.26, 0.21, 0.26 | | |
+
+On tmpfs the worker gives more throughput per shard only because it adds a core; per byte it costs more, and under light
+load almost twice as much. So tmpfs, where `fdatasync` returns at once, is used inline. The same system calls are made.
+
+On ext4 the inline write saved about 10% of CPU, with no clear gain in throughput. It was not kept: a buffered write can
+wait for the journal or for dirty-page throttling, and a shard that waits stalls streams that do not use its disk, and
+cannot even report that the disk is slow. Reads try the page cache inline with `RWF_NOWAIT`, and go to a second worker
+if they miss.
+
+## Early writeback: failed
+
+The guess was that the device idles while a batch of up to 4 MiB is copied, and that `sync_file_range` after each part
+would overlap the two. It was slower in all six comparisons. GB/s on ext4:
+
+| Raw | One write, one sync (kept) | Writeback per 1 MiB | Writeback per 256 KiB |
+| --- | --- | --- | --- |
+| 2.59, 2.35, 2.32 | 2.60, 2.14, 1.77 | 2.17, 1.93, 1.64 | 2.22, 2.00, 1.43 |
+
+Over these and the earlier pairs, the log reached 76 to 100% of raw synced writes.
+
+## One batch at a time
+
+Several outstanding batches would let the next copy overlap the sync, but any of them could then be torn, and a valid
+record would say nothing about the records before it. With one batch, each batch record proves that all earlier bytes
+were synced. That is what tells a torn tail from corruption, and what makes it safe to reuse a file as soon as the batch
+record with the new head is durable. The shards of a node overlap each other instead.
+
+## Fragments
+
+An entry record that lists its fragments would have to be rewritten whenever one of them is copied forward, and could be
+as large as a segment. Fragments therefore name their payload and offset, and move alone.
+
+The first version had fragments of up to 256 KiB and read one per call. A replay with 16 KiB of credit then read and
+verified sixteen times what it sent, and a payload that arrived in small frames was replayed one frame per loop
+iteration. Fragments are now at most 64 KiB, and one read takes several. Writing 4 MB entries cost 0.55, 0.50 and 0.53
+core-s/GB afterwards, against 0.47, 0.49 and 0.52 before.
+
+## Small entries
+
+With 2 KB entries on four shards, the profile was flat: 32% kernel, 7% CRC, 12% `malloc` and `free`, and cache misses on
+index entries that the payloads had evicted between write, commit and release. Thousands of entries per second:
+
+| Change, alone | Before | After |
+| --- | --- | --- |
+| Preload mimalloc (not kept) | 436, 469, 378 | 516, 471, 388 |
+| Reuse released index entries, last in, first out (kept) | 405, 422, 371 | 493, 441, 455 |
+
+Twelve shards then wrote 15.1 and 15.5 GB/s of 64 KiB entries with a commit p99 of 25 ms, and 1.11 and 1.17 million 2 KB
+entries per second with a p99 of 14 ms, on 12 cores. A third pair of runs got under half of those cores from the busy
+machine, and reached 5.4 GB/s and 0.41 million.
+
+## Preallocation
+
+Overwriting is two to four times as fast as appending, on tmpfs and on ext4. Files are reused last in, first out, and a
+nearly empty segment is freed early, so a log reaches its working set quickly. `log.preallocate` removes the slow first
+pass too, at the price of the whole limit on disk and a slower start.
