@@ -10,8 +10,7 @@
 #include <CLI/CLI.hpp>
 #include <fmt/format.h>
 
-#include "base/error.h"
-#include "config/config_reader.h"
+#include "bench/transport/chunk_streams.h"
 #include "runtime/emulated_network.h"
 #include "runtime/tcp_network.h"
 #include "transport/transport.h"
@@ -19,7 +18,6 @@
 namespace eagerpipe {
 namespace {
 
-constexpr size_t kSliceBytes = 256'000;
 constexpr size_t kPortCount = 4;
 
 struct Options {
@@ -35,125 +33,6 @@ struct Options {
   uint16_t tcp_port = 0;
   size_t pool_bytes = 256U << 20;
   TransportSettings settings;
-};
-
-/// Follows a chunk's data.
-struct ChunkEnd {
-  static constexpr MessageType kType = 1;
-
-  int64_t due_time_ns = 0;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(due_time_ns);
-  }
-};
-
-/// A stream's end at any node. Nothing is replied, and nothing closes during a run.
-class Stream : public SenderHandler, public ReceiverHandler {
- public:
-  void on_writable() override { advance(); }
-  void on_readable() override { advance(); }
-  void on_reply(MessageType /*type*/, ByteView /*body*/) override {}
-  void on_sender_closed(bool /*is_link_lost*/) override {}
-  void on_receiver_closed(bool /*is_link_lost*/) override {}
-
-  virtual void advance() = 0;
-};
-
-class SourceStream final : public Stream {
- public:
-  SourceStream(const Options& options, EventLoop& loop, BufferPool& pool, Link& link, uint64_t key)
-      : options_(options), loop_(loop), pool_(pool), sender_(link.open_channel(key, *this)) {}
-
-  void add_chunk(TimePoint due_time) { due_times_.push_back(due_time); }
-
-  void advance() override {
-    while (!due_times_.empty()) {
-      const size_t size = std::min({sender_->get_writable_bytes(), options_.chunk_bytes - offset_, kSliceBytes});
-      if (size == 0) {
-        return;
-      }
-      sender_->send_data(pool_.allocate(Reserve::kOutput, size));
-      if ((offset_ += size) == options_.chunk_bytes) {
-        offset_ = 0;
-        sender_->send(ChunkEnd{due_times_.front().time_since_epoch().count()});
-        due_times_.pop_front();
-        if (options_.offered_mbit_s == 0) {
-          add_chunk(loop_.get_time());
-        }
-      }
-    }
-  }
-
- private:
-  const Options& options_;
-  EventLoop& loop_;
-  BufferPool& pool_;
-  std::unique_ptr<ChannelSender> sender_;
-  std::deque<TimePoint> due_times_;
-  size_t offset_ = 0;
-};
-
-class ForwardedStream final : public Stream {
- public:
-  ForwardedStream(std::unique_ptr<ChannelReceiver> receiver, Link& link, uint64_t key)
-      : receiver_(std::move(receiver)), sender_(link.open_channel(key, *this)) {
-    receiver_->set_handler(*this);
-  }
-
-  void advance() override {
-    while (const ChannelItem* item = receiver_->peek()) {
-      const size_t writable_bytes = sender_->get_writable_bytes();
-      if (writable_bytes == 0) {
-        return;
-      }
-      const size_t size = item->type == kDataType ? std::min(item->bytes.size(), writable_bytes) : item->bytes.size();
-      if (item->type == kDataType) {
-        sender_->send_data(item->bytes.get_subslice(0, size));
-      } else {
-        sender_->send_message(item->type, item->bytes.get_bytes());
-      }
-      receiver_->consume(size);
-    }
-  }
-
- private:
-  std::unique_ptr<ChannelReceiver> receiver_;
-  std::unique_ptr<ChannelSender> sender_;
-};
-
-struct Totals {
-  TimePoint start_time;
-  TimePoint end_time;
-  uint64_t byte_count = 0;
-  std::vector<Duration> latencies;
-};
-
-class SinkStream final : public Stream {
- public:
-  SinkStream(std::unique_ptr<ChannelReceiver> receiver, EventLoop& loop, Totals& totals)
-      : receiver_(std::move(receiver)), loop_(loop), totals_(totals) {
-    receiver_->set_handler(*this);
-  }
-
-  void advance() override {
-    const bool is_measured = loop_.get_time() >= totals_.start_time && loop_.get_time() < totals_.end_time;
-    while (const ChannelItem* item = receiver_->peek()) {
-      if (is_measured && item->type == kDataType) {
-        totals_.byte_count += item->bytes.size();
-      } else if (is_measured) {
-        const Duration due_time(decode<ChunkEnd>(item->bytes.get_bytes()).due_time_ns);
-        totals_.latencies.push_back(loop_.get_time().time_since_epoch() - due_time);
-      }
-      receiver_->consume(item->bytes.size());
-    }
-  }
-
- private:
-  std::unique_ptr<ChannelReceiver> receiver_;
-  EventLoop& loop_;
-  Totals& totals_;
 };
 
 class Shard final : private LinkHandler {
@@ -195,10 +74,9 @@ class Shard final : private LinkHandler {
   void start_source() {
     next_due_time_ = loop.refresh_time();
     for (uint64_t key = 0; key < options_.stream_count; ++key) {
-      SourceStream& source = sources_.emplace_back(options_, loop, pool_, *output_, key);
+      SourceStream& source = sources_.emplace_back(loop, pool_, *output_, key);
       if (options_.offered_mbit_s == 0) {
-        source.add_chunk(next_due_time_);
-        source.advance();
+        source.add_chunk(next_due_time_, options_.chunk_bytes, true);
       }
     }
     if (options_.offered_mbit_s > 0) {
@@ -209,9 +87,7 @@ class Shard final : private LinkHandler {
   void add_due_chunks() {
     const Duration interval = from_seconds(static_cast<double>(options_.chunk_bytes) * 8e-6 / options_.offered_mbit_s);
     for (; next_due_time_ <= loop.get_time(); next_due_time_ += interval) {
-      SourceStream& source = sources_[chunk_count_++ % sources_.size()];
-      source.add_chunk(next_due_time_);
-      source.advance();
+      sources_[chunk_count_++ % sources_.size()].add_chunk(next_due_time_, options_.chunk_bytes);
     }
     due_timer_.start_at(next_due_time_);
   }
@@ -241,20 +117,14 @@ class Shard final : private LinkHandler {
   Timer due_timer_{loop, [this] { add_due_chunks(); }};
 };
 
-void print_result(const Options& options, Totals& totals, double cpu_time_s) {
-  if (totals.latencies.empty()) {
-    throw Error(ExitCode::kFailure, "no chunk arrived");
-  }
-  std::ranges::sort(totals.latencies);
-  const size_t chunk_count = totals.latencies.size();
-  const auto get_ms = [&](size_t percentile) {
-    return to_seconds(totals.latencies[chunk_count * percentile / 100]) * 1e3;
-  };
+void print_result(const Options& options, const Totals& totals, double cpu_time_s) {
+  const size_t chunk_count = totals.chunks.size();
   const auto bytes = static_cast<double>(totals.byte_count);
   const double hop_time_s = cpu_time_s / static_cast<double>(options.hop_count);
   fmt::print("{:.0f} Mb/s, {:.0f} chunks/s; per hop {:.3f} core-s/GB, {:.2f} us/chunk; p50 {:.2f} ms, p99 {:.2f} ms\n",
              bytes * 8e-6 / options.duration_s, static_cast<double>(chunk_count) / options.duration_s,
-             hop_time_s * 1e9 / bytes, hop_time_s * 1e6 / static_cast<double>(chunk_count), get_ms(50), get_ms(99));
+             hop_time_s * 1e9 / bytes, hop_time_s * 1e6 / static_cast<double>(chunk_count), totals.get_latency_ms(50),
+             totals.get_latency_ms(99));
 }
 
 /// Returns the CPU seconds between `start_time` and `end_time`.
@@ -288,7 +158,7 @@ void run_benchmark(const Options& options) {
   Totals totals;
   for (const Shard& shard : shards) {
     totals.byte_count += shard.totals.byte_count;
-    totals.latencies.insert(totals.latencies.end(), shard.totals.latencies.begin(), shard.totals.latencies.end());
+    totals.chunks.insert(totals.chunks.end(), shard.totals.chunks.begin(), shard.totals.chunks.end());
   }
   print_result(options, totals, cpu_time_s);
 }
@@ -318,13 +188,7 @@ int main(int argc, char** argv) {
   app.add_option("--set", assignments, "transport.KEY=VALUE");
   CLI11_PARSE(app, argc, argv);
   try {
-    toml::table document;
-    for (const std::string& assignment : assignments) {
-      apply_assignment(document, assignment);
-    }
-    ConfigReader reader(std::move(document), "--set");
-    options.settings.visit_settings(reader);
-    reader.reject_unread_keys();
+    options.settings = parse_transport_settings(assignments);
     run_benchmark(options);
   } catch (const Error& error) {
     fmt::print(stderr, "{}\n", error.what());
