@@ -1,0 +1,104 @@
+#include <cstdio>
+#include <memory>
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "access/admin_client.h"
+#include "base/error.h"
+#include "cli/admin_options.h"
+#include "cli/commands.h"
+#include "cluster/cluster_status.h"
+
+namespace eagerpipe {
+namespace {
+
+struct QuarantineOptions {
+  std::filesystem::path cluster;
+  std::string tenant = "default";
+  std::string stream;
+  uint32_t generation = 0;
+  uint64_t sequence = 0;
+};
+
+struct QuarantinedChunk {
+  std::string admin_url;
+  nlohmann::json description;
+};
+
+std::vector<QuarantinedChunk> find_quarantined_chunks(const AdminClient& client) {
+  std::vector<QuarantinedChunk> chunks;
+  const nlohmann::json summary = fetch_map_summary(client);
+  for (const nlohmann::json& node : summary.at("nodes")) {
+    if (node.at("role") == kIngressRole && (node.at("state") == "up" || node.at("state") == "draining")) {
+      for (const nlohmann::json& shard : client.post_json(node.at("admin_url"), "/shards/quarantines")) {
+        for (const nlohmann::json& description : shard) {
+          chunks.push_back({node.at("admin_url"), description});
+        }
+      }
+    }
+  }
+  return chunks;
+}
+
+/// Returns some bytes from `request`'s offset on, or none if they are still being read.
+std::string read_part(const AdminClient& client, const std::string& admin_url, const nlohmann::json& request) {
+  for (const nlohmann::json& answer : client.post_json(admin_url, "/shards/read_quarantine", request)) {
+    if (answer.is_null()) {
+      continue;
+    }
+    std::string bytes;
+    if (!answer.at("is_ready") ||
+        (absl::Base64Unescape(answer.at("base64").get<std::string>(), &bytes) && !bytes.empty())) {
+      return bytes;
+    }
+  }
+  throw Error(ExitCode::kUnavailable, "the chunk's partition has moved or cannot be read; run the command again");
+}
+
+void export_chunk(const QuarantineOptions& options) {
+  const AdminClient client(load_client_config(options.cluster));
+  for (auto [admin_url, request] : find_quarantined_chunks(client)) {
+    if (request.at("tenant") == options.tenant && request.at("name") == options.stream &&
+        request.at("generation") == options.generation && request.at("sequence") == options.sequence) {
+      for (uint64_t offset = 0; offset < request.at("byte_count");) {
+        request["offset"] = offset;
+        const std::string bytes = read_part(client, admin_url, request);
+        fmt::print("{}", bytes);
+        offset += bytes.size();
+      }
+      return;
+    }
+  }
+  throw Error(ExitCode::kBadInput,
+              fmt::format("chunk {} of stream {:?} is not quarantined", options.sequence, options.stream));
+}
+
+void add_quarantine_command(CLI::App& app) {
+  const auto options = std::make_shared<QuarantineOptions>();
+  CLI::App* command = app.add_subcommand("quarantine", "Inspect chunks that made a stage fail")->require_subcommand(1);
+
+  CLI::App* list = command->add_subcommand("list", "Print the quarantined chunks as JSON Lines");
+  list->callback([options] {
+    for (const QuarantinedChunk& chunk : find_quarantined_chunks(AdminClient(load_client_config(options->cluster)))) {
+      fmt::print("{}\n", chunk.description.dump(-1, ' ', true));
+    }
+  });
+
+  CLI::App* export_command = command->add_subcommand("export", "Write a quarantined chunk's raw bytes to stdout");
+  export_command->add_option("--tenant", options->tenant)->capture_default_str();
+  export_command->add_option("--stream", options->stream)->required();
+  export_command->add_option("--generation", options->generation)->capture_default_str();
+  export_command->add_option("--sequence", options->sequence)->required();
+  export_command->footer(
+      "Example:\n  eagerpipe quarantine export --cluster demo --stream site.pcap --sequence 7 >chunk.bin");
+  export_command->callback([options] { export_chunk(*options); });
+
+  add_cluster_option(*list, options->cluster);
+  add_cluster_option(*export_command, options->cluster);
+}
+
+const CommandRegistration kRegistration(add_quarantine_command);
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,45 @@
+"""A chunk that makes a stage fail costs its own result and at most one node."""
+
+import pytest
+from conftest import BUILD_DIRECTORY, is_process_running, parse_lines
+from stream_results import analyze, get_chunks, group_by_stream
+
+PLUGIN = BUILD_DIRECTORY / "tests/libpoison_plugin.so"
+STAGES = [
+    ("reassembly",) * 2,
+    ("poison", PLUGIN),
+    ("decode",) * 2,
+    ("feature_extraction",) * 2,
+    ("classification",) * 2,
+]
+CONFIG = "[cluster]\npartition_count = 64\n" + "".join(
+    f'[[pipeline.stages]]\nrole = "{role}"\ntype = "{stage_type}"\n' for role, stage_type in STAGES
+)
+
+
+@pytest.mark.parametrize(
+    ("failure", "reason", "exit_count"),
+    [("throw", "poison", 0), ("crash", "SIGSEGV", 1), ("hang", "did not return", 0)],
+)
+def test_poison_chunk_is_quarantined_and_its_stream_continues(start_cluster, capture, failure, reason, exit_count):
+    cluster = start_cluster(CONFIG)
+    poison = capture.with_name(failure)
+    poison.write_bytes(capture.read_bytes())
+
+    cluster.run("send", "--chunk-bytes", 200_000, "--rate-mbit-s", 20, capture, poison)
+    streams = group_by_stream(cluster.read_results(2))
+
+    expected = analyze(capture, "--chunk-bytes", 200_000)
+    assert streams[capture.name, 0] == expected
+    events = streams[failure, 0]
+    assert [event["sequence"] for event in events if event["event_type"] == "error"] == [3]
+    packet_counts = [chunk["packet_count"] for chunk in get_chunks(expected)]
+    assert [chunk["packet_count"] for chunk in get_chunks(events)] == [*packet_counts[:3], 0, *packet_counts[4:]]
+    assert sum(not is_process_running(node["pid"]) for node in cluster.get_nodes()) == exit_count
+
+    [quarantine] = parse_lines(cluster.run("quarantine", "list").stdout)
+    assert (quarantine["name"], quarantine["sequence"]) == (failure, 3)
+    assert reason in quarantine["reason"]
+    chunk = get_chunks(expected)[3]
+    exported = cluster.run("quarantine", "export", "--stream", failure, "--sequence", 3, text=False).stdout
+    assert exported == capture.read_bytes()[chunk["offset"] :][: chunk["bytes"]]
