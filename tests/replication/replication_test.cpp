@@ -50,9 +50,15 @@ class ReplicationTest : public testing::Test {
 TEST_F(ReplicationTest, CommitWaitsForBothDisks) {
   for (const NodeId slow_node : {0, 1}) {
     cluster_.get_process(slow_node).disk.set_faults({.write_delay = 100ms});
-    cluster_.get_client(0).write_entry(0, {.payload_bytes = 100});
-    simulation_.run_for(99ms);
-    EXPECT_EQ(model_.committed_count, slow_node);
+    const uint64_t committed_count = model_.committed_count;
+    for (int i = 0; i < 2; ++i) {
+      cluster_.get_client(0).write_entry(0, {.payload_bytes = 100});
+      simulation_.run_for(49ms);
+    }
+    EXPECT_EQ(model_.committed_count, committed_count);
+    // The second entry is in the next batch.
+    simulation_.run_for(100ms);
+    EXPECT_EQ(model_.committed_count, committed_count + 1);
     EXPECT_TRUE(cluster_.wait_until_committed(10ms));
     cluster_.get_process(slow_node).disk.set_faults({});
   }
