@@ -55,7 +55,8 @@ class SourceStream final : public Stream {
         return;
       }
       sender_->send_data(pool_.allocate(Reserve::kOutput, size));
-      if ((offset_ += size) == chunk.byte_count) {
+      offset_ += size;
+      if (offset_ == chunk.byte_count) {
         offset_ = 0;
         sender_->send(chunk);
         if (is_repeated_) {

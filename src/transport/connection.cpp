@@ -116,8 +116,10 @@ void Connection::parse_lookahead(ByteView bytes) {
     if (stage_ != Stage::kSkip) {
       std::memcpy(target_.data(), bytes.data(), size);
       advance_input(size);
-    } else if ((skip_bytes_ -= size) == 0) {
+    } else if (size == skip_bytes_) {
       expect_header();
+    } else {
+      skip_bytes_ -= size;
     }
     bytes = bytes.subspan(size);
   }

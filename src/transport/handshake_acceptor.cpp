@@ -23,7 +23,8 @@ class HandshakeAcceptor::Entry final : public ConnectionHandler {
   bool is_finished() const { return connection_ == nullptr; }
 
   void tick(Duration elapsed) {
-    if ((age_ += elapsed) > kHandshakeTimeout) {
+    age_ += elapsed;
+    if (age_ > kHandshakeTimeout) {
       close();
     }
   }

@@ -128,7 +128,8 @@ Slice PeerLink::on_data_header(Connection& connection, const FrameHeader& header
   size_t partial_bytes = header.body_bytes;
   for (Path& path : paths_) {
     const FrameHeader* partial = path.connection ? path.connection->get_partial_data_frame() : nullptr;
-    if (partial != nullptr && (partial_bytes += partial->body_bytes) > 2 * credit_.get_promised_bytes()) {
+    partial_bytes += partial == nullptr ? 0 : partial->body_bytes;
+    if (partial != nullptr && partial_bytes > 2 * credit_.get_promised_bytes()) {
       close_path(path);
     }
   }
