@@ -70,6 +70,8 @@ std::map<NodeId, ImpairmentTracker::Accusation> ImpairmentTracker::collect_accus
     }
     if (!report.disk_error.empty()) {
       accusations[reporter.node] = {.reason = "its disk fails: " + report.disk_error, .is_certain = true};
+    } else if (!report.role_error.empty()) {
+      accusations[reporter.node] = {.reason = report.role_error, .is_certain = true};
     }
     for (const FollowerFault& fault : report.follower_faults) {
       if (fault.shard.node >= view.nodes.size() || !view.is_healthy({fault.shard, fault.incarnation})) {

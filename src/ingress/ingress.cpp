@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 10ms;
 constexpr uint64_t kMaintenanceGroupCount = 10;
 constexpr uint64_t kTombstoneIntervalCount = 100;
+/// Several heartbeats.
+constexpr Duration kImpairmentReportTime = 1s;
 
 }  // namespace
 
@@ -76,6 +78,14 @@ Ingress::~Ingress() {
   while (!sessions_.empty()) {
     sessions_.begin()->second->close();
   }
+}
+
+void Ingress::report_unreachable_from_sink() {
+  impairment_end_time_ = context_.loop.get_time() + kImpairmentReportTime;
+}
+
+std::string Ingress::describe_impairment() const {
+  return context_.loop.get_time() < impairment_end_time_ ? "a sink node cannot reach it" : "";
 }
 
 IngressStream* Ingress::find_latest_stream(const std::string& tenant, const std::string& name) {

@@ -34,6 +34,7 @@ class Ingress final : public Role, LogHandler {
   ~Ingress() override;
 
   nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) override;
+  std::string describe_impairment() const override;
 
   const ShardContext& get_context() const { return context_; }
   ReplicatedLog& get_log() { return log_; }
@@ -42,6 +43,8 @@ class Ingress final : public Role, LogHandler {
   NodeSelector& get_selector() { return selector_; }
   Admission& get_admission() { return admission_; }
   IngressCounters& get_counters() { return counters_; }
+  /// No reroute avoids the path from a sink primary to this shard, so the partitions have to move.
+  void report_unreachable_from_sink();
 
   bool is_primary(PartitionId partition) const { return is_primary_[partition]; }
   StreamEpoch create_stream_epoch(PartitionId partition) { return {log_.get_epoch(partition), ++epoch_counter_}; }
@@ -86,6 +89,7 @@ class Ingress final : public Role, LogHandler {
   IngressSettings settings_;
   RoutingSettings routing_;
   IngressCounters counters_;
+  TimePoint impairment_end_time_;
   uint64_t epoch_counter_ = 0;
   uint64_t next_id_ = 0;
   uint64_t maintenance_count_ = 0;

@@ -182,13 +182,22 @@ bool IngressRoute::handle_feedback(const ChannelItem& item) {
     barrier_->writer = log.begin_entry(partition, 0, SpaceClass::kRelease);
   } else if (item.type == SectionEnd::kType) {
     barrier_->is_complete = true;
-  } else if (barrier_->writer != nullptr && barrier_->writer->reserve_space(item.bytes.size())) {
+  } else if (barrier_->writer != nullptr && may_grow_checkpoint(item.bytes.size()) &&
+             barrier_->writer->reserve_space(item.bytes.size())) {
     barrier_->writer->append(item.bytes);
     barrier_->checkpoint.byte_count += item.bytes.size();
   } else {
     barrier_->writer.reset();
   }
   return true;
+}
+
+bool IngressRoute::may_grow_checkpoint(size_t size) const {
+  const ReplicatedLog& log = stream_.get_ingress().get_log();
+  const Checkpoint& previous = stream_.get_log().get_checkpoint();
+  const Checkpoint& next = barrier_->checkpoint;
+  const uint64_t released_bytes = previous.byte_count + next.position.byte_count - previous.position.byte_count;
+  return next.byte_count + size <= released_bytes || log.get_used_bytes() + size <= log.get_capacity_bytes();
 }
 
 void IngressRoute::log_checkpoint() {

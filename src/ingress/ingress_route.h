@@ -55,6 +55,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
 
   void send_data(const Slice& bytes);
   bool is_checkpoint_due() const;
+  /// The log's reserve is only for a checkpoint that releases at least its own size.
+  bool may_grow_checkpoint(size_t size) const;
   void log_checkpoint();
   void record_progress();
 

@@ -256,6 +256,9 @@ void IngressStream::handle_progress(const RouteProgress& progress) {
 }
 
 void IngressStream::handle_reset(const RouteReset& reset) {
+  if (reset.cause == RouteReset::Cause::kIngressUnreachable) {
+    ingress_.report_unreachable_from_sink();
+  }
   const bool is_poison = isolate_suspect_chunks(reset);
   route_.reset();
   problem_ = reset.message;

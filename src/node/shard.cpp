@@ -4,7 +4,12 @@ namespace eagerpipe {
 namespace {
 
 nlohmann::json describe_transport(const TransportStatus& status) {
-  return {{"link_count", status.link_count}, {"connection_count", status.connection_count}, {"granted_credit_bytes", status.granted_credit_bytes}, {"held_credit_bytes", status.held_credit_bytes}, {"resent_frame_count", status.resent_frame_count}, {"evicted_channel_count", status.evicted_channel_count}};
+  return {{"link_count", status.link_count},
+          {"connection_count", status.connection_count},
+          {"granted_credit_bytes", status.granted_credit_bytes},
+          {"held_credit_bytes", status.held_credit_bytes},
+          {"resent_frame_count", status.resent_frame_count},
+          {"evicted_channel_count", status.evicted_channel_count}};
 }
 
 }  // namespace
@@ -59,7 +64,12 @@ void Shard::start_role(NodeId node) {
 }
 
 LogReport Shard::get_report() const {
-  return log_ != nullptr && context_ ? log_->get_report() : LogReport{};
+  if (log_ == nullptr || !context_) {
+    return {};
+  }
+  LogReport report = log_->get_report();
+  report.role_error = role_->describe_impairment();
+  return report;
 }
 
 nlohmann::json Shard::get_status() {

@@ -112,6 +112,8 @@ struct RouteReset {
     kUnavailable,
     /// Chunk `sequence` made the stage on `suspect` fail.
     kStageFailed,
+    /// The route has reached the sink, which cannot open the feedback channel.
+    kIngressUnreachable,
   };
 
   Cause cause = Cause::kUnavailable;

@@ -100,6 +100,8 @@ struct LogReport {
   std::vector<CorruptCopy> corrupt_copies;
   /// Why this shard's writes fail or have stalled for two seconds; empty if they work.
   std::string disk_error;
+  /// Why the role cannot serve its partitions on this node, apart from the disk; usually empty.
+  std::string role_error;
   /// Payload rates over the last second. The partitions are the 16 heaviest of which this shard is the primary.
   std::vector<PartitionLoad> heaviest_partitions;
   uint64_t primary_bytes_per_s = 0;
@@ -107,8 +109,8 @@ struct LogReport {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(positions, synchronized_followers, follower_faults, corrupt_copies, disk_error, heaviest_partitions,
-            primary_bytes_per_s, backup_bytes_per_s);
+    archive(positions, synchronized_followers, follower_faults, corrupt_copies, disk_error, role_error,
+            heaviest_partitions, primary_bytes_per_s, backup_bytes_per_s);
   }
 };
 

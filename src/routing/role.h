@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include <nlohmann/json_fwd.hpp>
@@ -27,6 +28,8 @@ class Role {
 
   /// Answers an administrative request, such as "status". Returns null if the role has no such request.
   virtual nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) = 0;
+  /// Why the controller should move this node's partitions to other nodes; usually empty.
+  virtual std::string describe_impairment() const { return {}; }
 };
 
 }  // namespace eagerpipe

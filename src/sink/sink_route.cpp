@@ -42,7 +42,7 @@ bool SinkRoute::attach() {
   }
   Link* link = sink_.request_ingress_link(open_->ingress);
   if (link == nullptr) {
-    return retry_attach("the sink cannot reach ingress");
+    return retry_attach("the sink cannot reach ingress", RouteReset::Cause::kIngressUnreachable);
   }
   if (partition_->get_committed_index() < fence_index_) {
     return false;
@@ -92,17 +92,17 @@ bool SinkRoute::claim_stream() {
   return true;
 }
 
-bool SinkRoute::retry_attach(const std::string& reason) {
+bool SinkRoute::retry_attach(const std::string& reason, RouteReset::Cause cause) {
   if (sink_.get_context().loop.get_time() - open_time_ < kAttachTimeout) {
     sink_.retry_later(*this);
   } else {
-    reset_route(reason);
+    reset_route(reason, cause);
   }
   return false;
 }
 
-void SinkRoute::reset_route(const std::string& message) {
-  input_->reply(RouteReset{.message = message});
+void SinkRoute::reset_route(const std::string& message, RouteReset::Cause cause) {
+  input_->reply(RouteReset{.cause = cause, .message = message});
   sink_.remove(*this);
 }
 

@@ -40,8 +40,8 @@ class SinkRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
   bool attach();
   bool claim_stream();
   /// Returns false, after destroying this route if the attempt has lasted too long.
-  bool retry_attach(const std::string& reason);
-  void reset_route(const std::string& message);
+  bool retry_attach(const std::string& reason, RouteReset::Cause cause = RouteReset::Cause::kUnavailable);
+  void reset_route(const std::string& message, RouteReset::Cause cause = RouteReset::Cause::kUnavailable);
 
   // These return false if the item must wait.
   bool handle_item(const ChannelItem& item);

@@ -13,9 +13,10 @@ enum class SpaceLimit : uint8_t {
   /// A primary checks these three against its own log and what its followers last reported.
   kData = 60,
   kBackfill = 68,
-  kRelease = 72,
-  /// A follower checks these two, because its primaries may all have counted on the same free space.
-  kFollowerData = 76,
+  kRelease = 77,
+  /// A follower checks these two, because its primaries may all have counted on the same free space. Data
+  /// must stay well below kRelease, or it could fill the log so far that nothing can release it.
+  kFollowerData = 71,
   kPhysical = 80,
 };
 
