@@ -10,8 +10,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     return 0;
   }
   DecodedPacket packet;
-  DecodeStatus status =
-      decode_packet(load_native<uint16_t>(data), {{data + 4, size - 4}, size - 4 + load_native<uint16_t>(data + 2)}, packet);
+  DecodeStatus status = decode_packet(load_native<uint16_t>(data),
+                                      {{data + 4, size - 4}, size - 4 + load_native<uint16_t>(data + 2)}, packet);
   while (status == DecodeStatus::kFragment) {
     status = decode_reassembled(packet.payload, packet);
   }
