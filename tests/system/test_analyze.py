@@ -1,31 +1,26 @@
 """Runs `analyze` on compressed, piped and damaged input."""
 
 import gzip
-import json
-import os
 import subprocess
-from pathlib import Path
 
 import pytest
+from conftest import parse_lines, run_eagerpipe
 
-SOURCE_DIRECTORY = Path(__file__).parents[2]
-EAGERPIPE = Path(os.environ.get("EAGERPIPE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release")) / "eagerpipe"
 BAD_INPUT_EXIT_CODE = 65
 BAD_CONFIGURATION_EXIT_CODE = 78
 
 
 @pytest.fixture(scope="module")
-def capture():
-    return subprocess.run([EAGERPIPE, "generate", "--bytes", "3MB"], check=True, stdout=subprocess.PIPE).stdout
+def capture_bytes():
+    return run_eagerpipe("generate", "--bytes", "3MB", text=False).stdout
 
 
 def run_analyze(*arguments, stdin=b""):
-    return subprocess.run([EAGERPIPE, "analyze", *arguments], input=stdin, capture_output=True)
+    return run_eagerpipe("analyze", *arguments, check=False, input=stdin, text=False)
 
 
 def select_events(result, event_type):
-    events = (json.loads(line) for line in result.stdout.splitlines())
-    return [event for event in events if event["event_type"] == event_type]
+    return [event for event in parse_lines(result.stdout.decode()) if event["event_type"] == event_type]
 
 
 def compress_with_zstd(data):
@@ -33,12 +28,12 @@ def compress_with_zstd(data):
 
 
 @pytest.mark.parametrize("compress", [bytes, gzip.compress, compress_with_zstd])
-def test_piped_and_compressed_input_gives_the_lines_of_the_plain_file(tmp_path, capture, compress):
-    (tmp_path / "plain.pcap").write_bytes(capture)
+def test_piped_and_compressed_input_gives_the_lines_of_the_plain_file(tmp_path, capture_bytes, compress):
+    (tmp_path / "plain.pcap").write_bytes(capture_bytes)
     expected = run_analyze("--chunk-bytes", "500000", tmp_path / "plain.pcap")
     assert {event["stream_name"] for event in select_events(expected, "flow")} == {"plain.pcap"}
-    two_frames = compress(capture[:1_234_567]) + compress(capture[1_234_567:])
-    for data in (compress(capture), two_frames):
+    two_frames = compress(capture_bytes[:1_234_567]) + compress(capture_bytes[1_234_567:])
+    for data in (compress(capture_bytes), two_frames):
         result = run_analyze("--chunk-bytes", "500000", "--stream", "plain.pcap", "-", stdin=data)
         assert (result.returncode, result.stdout) == (0, expected.stdout)
 
@@ -54,11 +49,11 @@ def test_piped_and_compressed_input_gives_the_lines_of_the_plain_file(tmp_path, 
         (lambda data: compress_with_zstd(data) + b"other bytes", "invalid zstd data"),
     ],
 )
-def test_damage_is_named_after_everything_before_it_is_reported(capture, damage, cause):
-    result = run_analyze("-", stdin=damage(capture))
+def test_damage_is_named_after_everything_before_it_is_reported(capture_bytes, damage, cause):
+    result = run_analyze("-", stdin=damage(capture_bytes))
     assert result.returncode == BAD_INPUT_EXIT_CODE
     assert cause in result.stderr.decode()
-    assert sum(event["chunk"]["bytes"] for event in select_events(result, "chunk")) > 0.9 * len(capture)
+    assert sum(event["chunk"]["bytes"] for event in select_events(result, "chunk")) > 0.9 * len(capture_bytes)
     assert select_events(result, "flow")
 
 

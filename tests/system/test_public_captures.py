@@ -1,34 +1,25 @@
 """Checks `analyze` on the public capture corpus, which is not part of the repository."""
 
-import json
-import os
 import shutil
 import subprocess
 import sys
 from collections import Counter
 from datetime import datetime
-from pathlib import Path
 
 import pytest
+from conftest import PROGRAM, SOURCE_DIRECTORY, parse_lines, run_eagerpipe
 
-SOURCE_DIRECTORY = Path(__file__).parents[2]
-EAGERPIPE = Path(os.environ.get("EAGERPIPE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release")) / "eagerpipe"
 SHARED_DIRECTORY = SOURCE_DIRECTORY.parent / "shared"
 CAPTURE_DIRECTORY = SHARED_DIRECTORY / "captures"
 CAPTURES = sorted([*CAPTURE_DIRECTORY.glob("*.pcap"), *CAPTURE_DIRECTORY.glob("*.pcapng")])
-
 # The stage clamps timestamps to the year 2116. One capture has packets of the year 586524.
 MAX_TIME_US = 2**62 // 1000
 
 pytestmark = pytest.mark.skipif(not CAPTURES, reason=f"no captures in {CAPTURE_DIRECTORY}")
 
 
-def run_command(*arguments):
-    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
-
-
 def analyze_capture(capture, *options):
-    return [json.loads(line) for line in run_command(EAGERPIPE, "analyze", *options, capture).splitlines()]
+    return parse_lines(run_eagerpipe("analyze", *options, capture).stdout)
 
 
 def remove_chunk_positions(events):
@@ -37,7 +28,7 @@ def remove_chunk_positions(events):
 
 @pytest.mark.parametrize("chunk_bytes", [1, 65_536, 4_000_000])
 def test_results_match_expected_values(chunk_bytes):
-    command = f"{EAGERPIPE} analyze --chunk-bytes {chunk_bytes} {{}}"
+    command = f"{PROGRAM} analyze --chunk-bytes {chunk_bytes} {{}}"
     checker = SHARED_DIRECTORY / "tools/check_captures.py"
     subprocess.run([sys.executable, checker, CAPTURE_DIRECTORY, "--command", command], check=True)
 
@@ -61,7 +52,8 @@ def parse_microseconds(timestamp):
 @pytest.mark.parametrize("capture", CAPTURES, ids=lambda capture: capture.name)
 def test_flow_times_and_icmp_counts_match_tshark(capture):
     fields = ["-e", "frame.time_epoch", "-e", "frame.protocols", "-e", "communityid"]
-    output = run_command("tshark", "-n", "-r", capture, "--enable-protocol", "communityid", "-T", "fields", *fields)
+    command = ["tshark", "-n", "-r", capture, "--enable-protocol", "communityid", "-T", "fields", *fields]
+    output = subprocess.check_output(command, text=True)
     times_us, icmp_counts = {}, Counter()
     for time, protocols, community_id in (line.split("\t") for line in output.splitlines()):
         # Simple packet blocks have no timestamp.
