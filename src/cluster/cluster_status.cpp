@@ -40,6 +40,10 @@ std::vector<Answer> get_from_all(const AdminClient& client, const std::vector<st
   return answers;
 }
 
+bool is_running(const json& node) {
+  return node["state"] == "up" || node["state"] == "draining";
+}
+
 class HealthChecker {
  public:
   HealthChecker(const AdminClient& client, const ClusterSnapshot& snapshot) : client_(client), snapshot_(snapshot) {}
@@ -211,7 +215,7 @@ ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client) {
   ClusterSnapshot snapshot{.summary = fetch_map_summary(client)};
   std::vector<std::string> urls;
   for (const json& node : snapshot.summary["nodes"]) {
-    if (node["state"] == "up" || node["state"] == "draining") {
+    if (is_running(node)) {
       urls.push_back(node["admin_url"]);
     }
   }
@@ -222,6 +226,18 @@ ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client) {
     }
   }
   return snapshot;
+}
+
+std::vector<json> call_role(const AdminClient& client, const json& summary, std::string_view role,
+                            const std::string& request, const json& arguments) {
+  std::vector<json> answers;
+  for (const json& node : summary["nodes"]) {
+    if (node["role"] == role && is_running(node)) {
+      const json shard_answers = client.post_json(node["admin_url"], "/shards/" + request, arguments);
+      std::ranges::copy_if(shard_answers, std::back_inserter(answers), std::not_fn(&json::is_null));
+    }
+  }
+  return answers;
 }
 
 ClusterHealth check_health(const AdminClient& client, const ClusterSnapshot& snapshot) {

@@ -28,6 +28,12 @@ double sum_node_shards(const nlohmann::json& status, const std::string& group, c
 nlohmann::json fetch_map_summary(const AdminClient& client);
 ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client);
 
+/// Posts /shards/`request` to each running node of `role` in `summary`, and returns all shards' answers that are not
+/// null. Throws Error if a node does not answer.
+std::vector<nlohmann::json> call_role(const AdminClient& client, const nlohmann::json& summary, std::string_view role,
+                                      const std::string& request,
+                                      const nlohmann::json& arguments = nlohmann::json::object());
+
 struct ClusterHealth {
   /// kSuccess, kDegraded or kUnavailable.
   ExitCode status = ExitCode::kSuccess;

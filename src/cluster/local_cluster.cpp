@@ -156,6 +156,10 @@ void LocalCluster::create_etcd_cluster() {
   }
   for (LocalProcess& member : members) {
     launch(member, cluster_token);
+    // A new member first queries the others, and waits a second for each that listens but does not serve yet.
+    for (const auto deadline = Clock::now() + 1s; !has_etcd_data(member) && Clock::now() < deadline;) {
+      std::this_thread::sleep_for(2ms);
+    }
   }
 }
 

@@ -201,13 +201,19 @@ nlohmann::json Controller::answer(std::string_view name, const nlohmann::json& a
   if (!is_leader_) {
     throw Error(ExitCode::kUnavailable, "this controller is not the leader");
   }
-  if (name == "status") {
+  if (name == "status" || name == "recover") {
     require_administrator(caller);
-    return get_status();
+    return name == "status" ? get_status() : force_recovery();
   }
-  if (name == "recover") {
-    require_administrator(caller);
+  if (is_recovering_ || draft_.version == 0) {
+    throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
+  }
+  return edit_map(draft_, name, arguments, caller);
+}
+
+nlohmann::json Controller::force_recovery() {
     size_t forced_count = 0;
+    const bool was_recovering = is_recovering_;
     if (is_recovering_) {
       end_recovery();
     } else if (draft_.version > 0) {
@@ -216,13 +222,8 @@ nlohmann::json Controller::answer(std::string_view name, const nlohmann::json& a
       }
       ++draft_.version;
     }
-    return {{"partition_count", forced_count}};
+    return {{"is_map_restored", was_recovering}, {"partition_count", forced_count}};
   }
-  if (is_recovering_ || draft_.version == 0) {
-    throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
-  }
-  return edit_map(draft_, name, arguments, caller);
-}
 
 nlohmann::json Controller::get_status() const {
   nlohmann::json impaired_nodes = nlohmann::json::object();

@@ -78,6 +78,8 @@ class Controller : private MapStoreHandler {
   RoleView observe(LogRole& role);
   void store_draft();
   nlohmann::json answer(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller);
+  /// Ends the wait for nodes: that of recover_map, or else that of every partition.
+  nlohmann::json force_recovery();
   nlohmann::json get_status() const;
 
   MapStore& store_;

@@ -153,6 +153,21 @@ std::string format_cluster_identity(const ClusterIdentity& identity) {
          "\n";
 }
 
+void NodeConfig::visit_settings(SettingVisitor& visitor) {
+  visitor.visit("node.shard_count", shard_count, 1, kMaxShardCount);
+  const uint64_t min_limit_bytes = shard_count * BufferPool::kMinLimitBytes;
+  transfer_buffer_limit_bytes = std::max(transfer_buffer_limit_bytes, min_limit_bytes);
+  visitor.visit("node.transfer_buffer_limit_bytes", transfer_buffer_limit_bytes, min_limit_bytes, UINT64_MAX);
+  visitor.visit("node.drain_timeout_s", drain_timeout);
+  transport.visit_settings(visitor);
+  routing.visit_settings(visitor);
+  log.visit_settings(visitor);
+  ingress.visit_settings(visitor);
+  worker.visit_settings(visitor);
+  sink.visit_settings(visitor);
+  controller.visit_settings(visitor);
+}
+
 Endpoint NodeConfig::get_bind_endpoint(size_t shard_index) const {
   return offset_tcp_ports(bind_addresses, shard_index);
 }
@@ -173,22 +188,11 @@ NodeConfig read_node_config(ConfigReader& reader) {
   reader.visit("node.zone", config.zone);
   config.cluster = read_cluster_identity(read_required_path(reader, "node.cluster_file"));
   config.data_directory = read_required_path(reader, "node.data_directory");
-  reader.visit("node.shard_count", config.shard_count, 1, kMaxShardCount);
-  const uint64_t min_limit_bytes = config.shard_count * BufferPool::kMinLimitBytes;
-  config.transfer_buffer_limit_bytes = std::max(config.transfer_buffer_limit_bytes, min_limit_bytes);
-  reader.visit("node.transfer_buffer_limit_bytes", config.transfer_buffer_limit_bytes, min_limit_bytes, UINT64_MAX);
-  reader.visit("node.drain_timeout_s", config.drain_timeout);
+  config.visit_settings(reader);
   read_listeners(reader, config);
   if (config.role == kControllerRole) {
     read_controller(reader, config);
   }
-  config.transport.visit_settings(reader);
-  config.routing.visit_settings(reader);
-  config.log.visit_settings(reader);
-  config.ingress.visit_settings(reader);
-  config.worker.visit_settings(reader);
-  config.sink.visit_settings(reader);
-  config.controller.visit_settings(reader);
   reader.reject_unread_keys();
   return config;
 }

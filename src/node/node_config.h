@@ -73,6 +73,8 @@ struct NodeConfig {
   SinkSettings sink;
   ControllerSettings controller;
 
+  /// The settings that have defaults.
+  void visit_settings(SettingVisitor& visitor);
   bool has_log() const { return role == kIngressRole || role == kSinkRole; }
   bool has_tls() const { return !tls.authority.empty(); }
   Endpoint get_bind_endpoint(size_t shard_index) const;

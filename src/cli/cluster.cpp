@@ -1,0 +1,84 @@
+#include <fmt/core.h>
+
+#include "access/admin_client.h"
+#include "cli/admin_options.h"
+#include "cli/commands.h"
+#include "cluster/cluster_init.h"
+#include "node/node_config.h"
+#include "pipeline/pipeline_config.h"
+
+namespace eagerpipe {
+namespace {
+
+struct ClusterOptions {
+  std::filesystem::path cluster;
+  std::filesystem::path config_path;
+  std::string name;
+  std::vector<std::string> hosts;
+};
+
+ClusterInitOptions read_init_options(const std::filesystem::path& path) {
+  ConfigReader reader(path);
+  ClusterInitOptions options{.pipeline = parse_pipeline_config(reader.get_document(), path.parent_path())};
+  reader.take("pipeline");
+  reader.visit("cluster.partition_count", options.partition_count, 1, kMaxPartitionCount);
+  reader.visit("cluster.tls", options.is_tls_enabled);
+  reader.visit("cluster.controllers", options.controllers);
+  if (options.controllers.empty()) {
+    reader.reject("cluster.controllers", "the first address in network.advertise of each controller");
+  }
+  std::vector<Address> admin_addresses;
+  reader.visit("cluster.controller_admin_addresses", admin_addresses);
+  if (admin_addresses.size() != options.controllers.size()) {
+    reader.reject("cluster.controller_admin_addresses", "admin.advertise of each controller");
+  }
+  for (const Address& address : admin_addresses) {
+    options.client.controller_urls.push_back(format_url(address, options.is_tls_enabled));
+  }
+  std::vector<Address> seeds;
+  reader.visit("cluster.seeds", seeds);
+  for (const Address& seed : seeds) {
+    options.client.seeds.push_back({seed});
+  }
+  reader.reject_unread_keys();
+  return options;
+}
+
+void recover_cluster(const ClusterOptions& options) {
+  const nlohmann::json answer = AdminClient(load_client_config(options.cluster)).call_controller("recover");
+  if (answer["is_map_restored"]) {
+    fmt::print(stderr, "the map is restored from the nodes that have connected\n");
+  } else {
+    fmt::print(stderr, "{} partitions continue with the data that is left\n", answer["partition_count"].get<size_t>());
+  }
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  const auto options = std::make_shared<ClusterOptions>();
+  CLI::App* const cluster = app.add_subcommand("cluster", "Create or recover a cluster")->require_subcommand(1);
+
+  CLI::App* const init = cluster->add_subcommand("init", "Create the map, secret, credentials and TLS authority");
+  init->add_option("--cluster", options->cluster, "Directory for the new files")->required();
+  init->add_option("--config", options->config_path, "TOML file with the controllers and the pipeline")->required();
+  init->footer(R"(Example of the TOML file:
+  [cluster]
+  controllers = ["10.0.0.1:7400", "10.0.0.2:7400", "10.0.0.3:7400"]
+  controller_admin_addresses = ["10.0.0.1:7300", "10.0.0.2:7300", "10.0.0.3:7300"])");
+  init->callback([options] { init_cluster(options->cluster, read_init_options(options->config_path)); });
+
+  CLI::App* const certify = cluster->add_subcommand("certify", "Write tls/NAME.pem and tls/NAME.key for a node or etcd");
+  certify->add_option("--cluster", options->cluster, "The directory of `cluster init`")->required();
+  certify->add_option("NAME", options->name, "Name of the certificate")->required();
+  certify->add_option("HOST", options->hosts, "IP addresses or DNS names of its admin API or etcd URLs")->required();
+  certify->footer("Example: eagerpipe cluster certify --cluster production ingress-0 10.0.0.10");
+  certify->callback([options] { issue_certificate(options->cluster, options->name, options->hosts); });
+
+  CLI::App* const recover =
+      cluster->add_subcommand("recover", "Stop waiting for nodes that will not return, and continue without their data");
+  add_cluster_option(*recover, options->cluster);
+  recover->add_flag("--accept-data-loss", "Confirms that accepted chunks and results may be lost")->required();
+  recover->callback([options] { recover_cluster(*options); });
+});
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,68 @@
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "access/admin_client.h"
+#include "access/credentials.h"
+#include "cli/admin_options.h"
+#include "cli/commands.h"
+#include "cluster/cluster_init.h"
+#include "node/node_config.h"
+
+namespace eagerpipe {
+namespace {
+
+struct CredentialOptions {
+  std::filesystem::path cluster;
+  std::string kind;
+  std::string tenant;
+  std::string id;
+};
+
+void issue_credential(const CredentialOptions& options) {
+  const auto kind =
+      static_cast<CredentialKind>(std::ranges::find(kCredentialKindNames, options.kind) - kCredentialKindNames.begin());
+  const CredentialAuthority authority(read_cluster_identity(options.cluster / kClusterFile).secret);
+  const std::string credential = authority.issue(kind, options.tenant);
+  ClientConfig config = load_client_config(options.cluster);
+  config.credentials = {{kind, credential}};
+  if (kind != CredentialKind::kAdmin) {
+    config.node_urls.clear();
+  }
+  if (kind == CredentialKind::kTap) {
+    config.controller_urls.clear();
+  }
+  const std::string id = parse_credential(credential)->credential_id;
+  fmt::print("# Credential {}\n{}", id, format_client_config(config));
+  fmt::print(stderr, "issued credential {}\n", id);
+}
+
+void revoke_credential(const CredentialOptions& options) {
+  const std::optional<PeerIdentity> identity = parse_credential(options.id);
+  AdminClient(load_client_config(options.cluster))
+      .call_controller("revoke_credential", {{"id", identity ? identity->credential_id : options.id}});
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  const auto options = std::make_shared<CredentialOptions>();
+  CLI::App* const credential = app.add_subcommand("credential", "Issue or revoke a credential")->require_subcommand(1);
+
+  CLI::App* const issue = credential->add_subcommand("issue", "Print a client configuration with a new credential");
+  issue->add_option("--cluster", options->cluster, "The directory of `up` or `cluster init`")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  issue->add_option("--kind", options->kind, "What it may do")
+      ->required()
+      ->check(CLI::IsMember({"tap", "consumer", "admin"}));
+  issue->add_option("--tenant", options->tenant, "Required for a tap or a consumer");
+  issue->footer("Example: eagerpipe credential issue --cluster /tmp/demo --kind tap --tenant acme > acme.toml");
+  issue->callback([options] { issue_credential(*options); });
+
+  CLI::App* const revoke = credential->add_subcommand("revoke", "Refuse a credential, and close its connections");
+  add_cluster_option(*revoke, options->cluster);
+  revoke->add_option("ID", options->id, "The identifier that `issue` printed, or the credential")->required();
+  revoke->callback([options] { revoke_credential(*options); });
+});
+
+}  // namespace
+}  // namespace eagerpipe

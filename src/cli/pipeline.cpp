@@ -1,0 +1,42 @@
+#include <fmt/core.h>
+
+#include "access/admin_client.h"
+#include "cli/admin_options.h"
+#include "cli/commands.h"
+#include "cluster/cluster_init.h"
+#include "pipeline/pipeline_config.h"
+
+namespace eagerpipe {
+namespace {
+
+struct PipelineOptions {
+  std::filesystem::path cluster;
+  std::filesystem::path path;
+};
+
+void apply_pipeline(const PipelineOptions& options) {
+  const PipelineSpec pipeline = read_pipeline_config(options.path);
+  check_pipeline(pipeline);
+  nlohmann::json stages;
+  for (const StageSpec& stage : pipeline.stages) {
+    stages.push_back({{"role", stage.role}, {"type", stage.type}, {"settings_json", stage.settings_json}});
+  }
+  const nlohmann::json answer =
+      AdminClient(load_client_config(options.cluster)).call_controller("apply_pipeline", {{"stages", stages}});
+  fmt::print(stderr, "pipeline version {} is current; each stream changes to it at its next checkpoint\n",
+             answer["pipeline_version"].get<uint32_t>());
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  const auto options = std::make_shared<PipelineOptions>();
+  CLI::App* const apply = app.add_subcommand("pipeline", "Change the pipeline")
+                              ->require_subcommand(1)
+                              ->add_subcommand("apply", "Change the stages' settings, rules or model under load");
+  add_cluster_option(*apply, options->cluster);
+  apply->add_option("FILE", options->path, "TOML file with [[pipeline.stages]] tables")->required();
+  apply->footer("Example: eagerpipe pipeline apply --cluster /tmp/demo pipeline.toml");
+  apply->callback([options] { apply_pipeline(*options); });
+});
+
+}  // namespace
+}  // namespace eagerpipe

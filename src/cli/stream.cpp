@@ -1,0 +1,105 @@
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "cli/admin_options.h"
+#include "cli/commands.h"
+#include "cli/table.h"
+#include "cluster/cluster_status.h"
+
+namespace eagerpipe {
+namespace {
+
+using nlohmann::json;
+
+struct StreamOptions {
+  std::filesystem::path cluster;
+  std::string format;
+  std::string tenant;
+  std::string name;
+};
+
+/// In order of tenant, name and generation, with the nodes of each route by name. Empty filters match all.
+std::vector<json> fetch_streams(const AdminClient& client, const std::string& tenant, const std::string& name) {
+  const json summary = fetch_map_summary(client);
+  std::vector<json> streams;
+  for (json& shard_streams : call_role(client, summary, kIngressRole, "streams")) {
+    for (json& stream : shard_streams) {
+      if ((tenant.empty() || stream["tenant"] == tenant) && (name.empty() || stream["name"] == name)) {
+        for (json& hop : stream["route"]) {
+          hop = hop < summary["nodes"].size() ? summary["nodes"][hop.get<size_t>()]["name"] : "?";
+        }
+        streams.push_back(std::move(stream));
+      }
+    }
+  }
+  std::ranges::sort(streams, {},
+                    [](const json& stream) { return std::tie(stream["tenant"], stream["name"], stream["generation"]); });
+  return streams;
+}
+
+[[noreturn]] void report_unknown_stream(const std::string& tenant, const std::string& name) {
+  throw Error(ExitCode::kBadInput, fmt::format("tenant {:?} has no stream {:?}", tenant, name));
+}
+
+std::string get_tenant(const StreamOptions& options, const AdminClient& client) {
+  return options.tenant.empty() ? client.get_config().tenant : options.tenant;
+}
+
+void list_streams(const StreamOptions& options) {
+  const std::vector<json> streams = fetch_streams(AdminClient(load_client_config(options.cluster)), options.tenant, "");
+  if (options.format == "json") {
+    return fmt::print("{}\n", json(streams).dump(2));
+  }
+  std::vector<TableRow> rows = {{"TENANT", "NAME", "GENERATION", "STATE", "CHUNKS", "RESULTS", "BYTES", "RATE", "PROBLEM"}};
+  for (const json& stream : streams) {
+    rows.push_back({stream["tenant"], stream["name"], stream["generation"].dump(), stream["state"],
+                    stream["accepted_count"].dump(), stream["result_count"].dump(),
+                    format_bytes(stream["accepted_bytes"]), format_bytes(stream["bytes_per_s"]) + "/s",
+                    stream["problem"]});
+  }
+  fmt::print("{}", format_table(std::move(rows)));
+}
+
+void describe_stream(const StreamOptions& options) {
+  const AdminClient client(load_client_config(options.cluster));
+  const std::vector<json> generations = fetch_streams(client, get_tenant(options, client), options.name);
+  if (generations.empty()) {
+    report_unknown_stream(get_tenant(options, client), options.name);
+  }
+  fmt::print("{}\n", generations.back().dump(2, ' ', true));
+}
+
+void close_stream(const StreamOptions& options) {
+  const AdminClient client(load_client_config(options.cluster));
+  const json arguments = {{"tenant", get_tenant(options, client)}, {"name", options.name}};
+  const std::vector<json> answers = call_role(client, fetch_map_summary(client), kIngressRole, "close_stream", arguments);
+  if (std::ranges::none_of(answers, [](const json& answer) { return answer["is_found"].get<bool>(); })) {
+    report_unknown_stream(arguments["tenant"], options.name);
+  }
+}
+
+const CommandRegistration kRegistration([](CLI::App& app) {
+  const auto options = std::make_shared<StreamOptions>();
+  CLI::App* const stream = app.add_subcommand("stream", "List, describe or close streams")->require_subcommand(1);
+
+  CLI::App* const list = stream->add_subcommand("list", "List the streams that ingress knows");
+  add_cluster_option(*list, options->cluster);
+  add_format_option(*list, options->format);
+  list->add_option("--tenant", options->tenant, "Default: all tenants");
+  list->callback([options] { list_streams(*options); });
+
+  const auto add_command = [&](const char* name, const char* description, void (*run)(const StreamOptions&)) {
+    CLI::App* const command = stream->add_subcommand(name, description);
+    add_cluster_option(*command, options->cluster);
+    command->add_option("NAME", options->name, "The stream")->required();
+    command->add_option("--tenant", options->tenant, "Default: the credential's tenant");
+    command->footer(fmt::format("Example: eagerpipe stream {} --cluster /tmp/demo capture.pcap", name));
+    command->callback([options, run] { run(*options); });
+  };
+  add_command("describe", "Print the positions and route of a stream's latest generation as JSON", describe_stream);
+  add_command("close", "End a stream whose tap is gone, so that its open flows are reported", close_stream);
+});
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,1 @@
+eagerpipe_add_test(controller eagerpipe_controller eagerpipe_sim)

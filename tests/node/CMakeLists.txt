@@ -1,0 +1,1 @@
+eagerpipe_add_test(node eagerpipe_cluster eagerpipe_sim)
