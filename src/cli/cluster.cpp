@@ -76,7 +76,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   CLI::App* const recover =
       cluster->add_subcommand("recover", "Stop waiting for nodes that will not return, and continue without their data");
   add_cluster_option(*recover, options->cluster);
-  recover->add_flag("--accept-data-loss", "Confirms that accepted chunks and results may be lost")->required();
+  recover->add_flag("--accept-data-loss")->description("Confirms that accepted chunks and results may be lost")->required();
   recover->callback([options] { recover_cluster(*options); });
 });
 

@@ -1,0 +1,1 @@
+eagerpipe_add_test(access eagerpipe_access)

@@ -1,0 +1,56 @@
+#include "access/credentials.h"
+
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+namespace {
+
+const CredentialAuthority kAuthority("secret");
+
+TEST(CredentialsTest, EachKindUsesOnlyItsServices) {
+  using enum Service;
+  const std::vector<std::pair<std::string, std::set<Service>>> cases = {
+      {kAuthority.issue(CredentialKind::kTap, "acme"), {kMap, kTap}},
+      {kAuthority.issue(CredentialKind::kConsumer, "acme"), {kMap, kConsumer}},
+      {kAuthority.issue(CredentialKind::kAdmin, ""), {kMap, kTap, kConsumer}},
+      {kAuthority.sign_node_credential(), {kMap, kRoute, kFeedback, kReplication, kControl}}};
+  for (const auto& [credential, services] : cases) {
+    for (const Service service : {kMap, kTap, kConsumer, kRoute, kFeedback, kReplication, kControl}) {
+      if (services.contains(service)) {
+        EXPECT_NO_THROW(kAuthority.authorize(service, credential, {}));
+      } else {
+        EXPECT_THROW(kAuthority.authorize(service, credential, {}), Error);
+      }
+    }
+  }
+}
+
+TEST(CredentialsTest, AnyChangeInvalidatesACredential) {
+  const std::string credential = kAuthority.issue(CredentialKind::kTap, "acme");
+  EXPECT_EQ(kAuthority.verify(credential, {}).tenant, "acme");
+  EXPECT_THROW(CredentialAuthority("other").verify(credential, {}), Error);
+  for (size_t index = 0; index < credential.size(); ++index) {
+    std::string changed = credential;
+    changed[index] ^= 1;
+    EXPECT_THROW(kAuthority.verify(changed, {}), Error);
+    EXPECT_THROW(kAuthority.verify(credential.substr(0, index), {}), Error);
+  }
+}
+
+TEST(CredentialsTest, RevokedCredentialIsRefused) {
+  const std::string credential = kAuthority.issue(CredentialKind::kAdmin, "");
+  EXPECT_THROW(kAuthority.verify(credential, {.revoked_credential_ids = {parse_credential(credential)->credential_id}}),
+               Error);
+}
+
+TEST(CredentialsTest, TapNeedsAValidTenant) {
+  EXPECT_THROW(kAuthority.issue(CredentialKind::kTap, ""), Error);
+  EXPECT_THROW(kAuthority.issue(CredentialKind::kTap, "a.b"), Error);
+}
+
+}  // namespace
+}  // namespace eagerpipe

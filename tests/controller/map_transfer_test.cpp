@@ -1,0 +1,45 @@
+#include "routing/map_transfer.h"
+
+#include <gtest/gtest.h>
+
+namespace eagerpipe {
+namespace {
+
+ClusterMap make_map() {
+  ClusterMap map{.cluster_id = 9, .version = 4, .pipelines = {make_default_pipeline()}};
+  map.nodes = {{.name = "first", .shards = {{{"host", 1}}}}, {.name = "second", .shards = {{{"host", 2}}}}};
+  for (uint32_t id = 0; id < 4096; ++id) {
+    map.ingress_partitions.push_back({id + 1, PartitionState::kActive, {{{0, 0}, 5}, {{1, 0}, 6}}});
+  }
+  map.sink_partitions = map.ingress_partitions;
+  map.consumers = {{1, "reader", "tenant"}};
+  return map;
+}
+
+TEST(MapTransferTest, DeltaIsSmallAndAppliesOnlyToItsBase) {
+  const ClusterMap base = make_map();
+  ClusterMap map = base;
+  ++map.version;
+  ++map.sink_partitions[7].epoch;
+  map.consumers.clear();
+  map.revoked_credential_ids = {"a"};
+  const Bytes delta = encode_map_update(base, map);
+  EXPECT_LT(delta.size(), 200);
+  EXPECT_EQ(*apply_map_update(base, delta), map);
+  EXPECT_THROW(apply_map_update(map, delta), FormatError);
+  EXPECT_EQ(*apply_map_update(map, encode_map_update({}, base)), base);
+}
+
+TEST(MapTransferTest, DamageIsDetected) {
+  const ClusterMap map = make_map();
+  const Bytes snapshot = encode_map_update({}, map);
+  for (size_t index = 0; index < snapshot.size(); index += 97) {
+    Bytes damaged = snapshot;
+    damaged[index] ^= 0x55;
+    EXPECT_THROW(apply_map_update({}, damaged), FormatError) << index;
+    EXPECT_THROW(apply_map_update({}, ByteView(snapshot).first(index)), FormatError) << index;
+  }
+}
+
+}  // namespace
+}  // namespace eagerpipe

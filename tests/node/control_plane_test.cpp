@@ -1,0 +1,181 @@
+// A controller, three ingress nodes and a map client in virtual time.
+#include <gtest/gtest.h>
+
+#include "node/node_agent.h"
+#include "routing/map_client.h"
+#include "sim/runtime/simulated_disk.h"
+#include "sim/runtime/simulation.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr uint16_t kTcpPort = 7400;
+constexpr uint64_t kClusterId = 77;
+const std::string kSecret = "secret";
+
+/// The store of a cluster with one controller.
+class SoleStore : public MapStore {
+ public:
+  SoleStore(EventLoop& loop, Bytes& value) : loop_(loop), value_(value) {}
+
+  void start(MapStoreHandler& handler) override {
+    handler_ = &handler;
+    loop_.post([this] { handler_->on_elected(value_); });
+  }
+  void set_candidacy(bool is_enabled) override { is_candidate = is_enabled; }
+  void write(Bytes map) override {
+    value_ = std::move(map);
+    loop_.post([this] { handler_->on_stored(); });
+  }
+
+  bool is_candidate = true;
+
+ private:
+  EventLoop& loop_;
+  Bytes& value_;
+  MapStoreHandler* handler_ = nullptr;
+};
+
+struct NodeDisks {
+  DiskImage log;
+  DiskImage map;
+};
+
+struct TestNode {
+  TestNode(Simulation& simulation, const std::string& name, NodeDisks& disks, Bytes& stored_map)
+      : process(simulation.add_process(name)),
+        config(make_config(name, process.get_endpoint(kTcpPort))),
+        incarnation(simulation.generate_random()),
+        log_disk(process, disks.log),
+        map_disk(process, disks.map),
+        store(process, stored_map),
+        shard({process, process, &log_disk, &store}, config, 0, incarnation),
+        agent(process, process, map_disk, config, incarnation, {&shard}) {}
+
+  static NodeConfig make_config(const std::string& name, const Endpoint& endpoint) {
+    NodeConfig config{.name = name,
+                      .role = name.substr(0, name.find('-')),
+                      .cluster = {kClusterId, kSecret, {{{"controller.0", kTcpPort}}}},
+                      .bind_addresses = endpoint,
+                      .advertised_addresses = endpoint,
+                      .initial_map = {.cluster_id = kClusterId, .pipelines = {make_default_pipeline()}},
+                      .log = {.limit_bytes = LogSettings::kMinShardLimitBytes},
+                      .controller = {.expected_node_count = 4}};
+    config.initial_map.ingress_partitions.resize(12);
+    config.initial_map.sink_partitions.resize(12);
+    return config;
+  }
+
+  SimulatedProcess& process;
+  NodeConfig config;
+  uint64_t incarnation;
+  SimulatedDisk log_disk;
+  SimulatedDisk map_disk;
+  SoleStore store;
+  Shard shard;
+  NodeAgent agent;
+};
+
+class ControlPlaneTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const char* name : {"controller", "ingress-0", "ingress-1", "ingress-2"}) {
+      start(name);
+    }
+    simulation.run_for(3s);
+    ASSERT_EQ(count_running_nodes(), 4);
+  }
+
+  void start(const std::string& name) {
+    nodes.erase(name);
+    nodes.try_emplace(name, simulation, name, disks[name], stored_map);
+  }
+
+  SimulatedProcess& get_process(const std::string& name) { return nodes.at(name).process; }
+  const ClusterMap& get_map() { return *nodes.at("ingress-2").agent.get_map(); }
+  int count_running_nodes() { return std::ranges::count_if(get_map().nodes, &NodeInfo::is_running); }
+  /// Nodes get their identifiers in the order of their names.
+  bool is_first_ingress_replaced() { return get_map().count_copies(1) == 0; }
+
+  Simulation simulation{1};
+  Bytes stored_map;
+  std::map<std::string, NodeDisks> disks;
+  std::map<std::string, TestNode> nodes;
+};
+
+TEST_F(ControlPlaneTest, ReplacesAKilledNodeWithoutWaitingForTheTimeout) {
+  get_process("ingress-0").kill();
+  EXPECT_TRUE(simulation.run_until([this] { return is_first_ingress_replaced(); }, 200ms));
+}
+
+TEST_F(ControlPlaneTest, ReplacesASilentNodeAfterTheTimeout) {
+  get_process("ingress-0").crash();
+  simulation.run_for(1200ms);
+  EXPECT_EQ(count_running_nodes(), 4);
+  EXPECT_TRUE(simulation.run_until([this] { return is_first_ingress_replaced(); }, 600ms));
+}
+
+TEST_F(ControlPlaneTest, ChangesNothingAfterAConnectionResetOrItsOwnPause) {
+  const uint64_t version = get_map().version;
+  simulation.get_fabric().reset_connections("controller");
+  simulation.run_for(3s);
+  get_process("controller").pause();
+  simulation.run_for(10s);
+  get_process("controller").resume();
+  simulation.run_for(3s);
+  EXPECT_EQ(get_map().version, version);
+}
+
+TEST_F(ControlPlaneTest, ResignsInsteadOfEvictingWhenItIsCutOff) {
+  const Bytes map_before = stored_map;
+  for (const char* name : {"ingress-0", "ingress-1", "ingress-2"}) {
+    simulation.get_fabric().set_partitioned("controller", name, true);
+  }
+  simulation.run_for(10s);
+  EXPECT_FALSE(nodes.at("controller").store.is_candidate);
+  simulation.get_fabric().heal();
+  simulation.run_for(3s);
+  EXPECT_TRUE(nodes.at("controller").store.is_candidate);
+  EXPECT_EQ(stored_map, map_before);
+}
+
+TEST_F(ControlPlaneTest, RestoresAnEmptyStoreFromTheNodes) {
+  const ClusterMap before = get_map();
+  get_process("controller").kill();
+  stored_map.clear();
+  disks["controller"].map.files.clear();
+  start("controller");
+  simulation.run_for(3s);
+  ASSERT_GT(get_map().version, before.version);
+  for (size_t id = 0; id < before.ingress_partitions.size(); ++id) {
+    EXPECT_EQ(get_map().ingress_partitions[id].holders, before.ingress_partitions[id].holders);
+    EXPECT_GT(get_map().ingress_partitions[id].epoch, before.ingress_partitions[id].epoch);
+  }
+}
+
+TEST_F(ControlPlaneTest, KeepsItsMapThroughARestartAndRefusesAnotherClustersDisk) {
+  const ClusterMap before = get_map();
+  get_process("controller").kill();
+  get_process("ingress-2").kill();
+  start("ingress-2");
+  EXPECT_EQ(get_map(), before);
+  SimulatedProcess& process = simulation.add_process("other");
+  SimulatedDisk disk(process, disks["ingress-2"].map);
+  EXPECT_THROW(SavedMap(process, disk, kClusterId + 1), Error);
+}
+
+TEST_F(ControlPlaneTest, ClientFollowsTheMapAfterItsOnlySeedHasFailed) {
+  SimulatedProcess& process = simulation.add_process("client");
+  BufferPool pool(BufferPool::kMinLimitBytes, false);
+  Transport transport(process, process, pool, {}, CredentialAuthority(kSecret).issue(CredentialKind::kTap, "tenant"));
+  MapView view;
+  const MapClient client(process, transport, view, {nodes.at("ingress-0").config.bind_addresses});
+  ASSERT_TRUE(simulation.run_until([&] { return view.get() == get_map(); }, 1s));
+  get_process("ingress-0").crash();
+  simulation.run_for(5s);
+  EXPECT_TRUE(is_first_ingress_replaced());
+  EXPECT_EQ(view.get(), get_map());
+}
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,131 @@
+"""Failover of nodes, controllers and etcd members, with real processes."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+from conftest import Cluster, is_process_running, parse_lines, run_eagerpipe, wait_until
+
+DEGRADED, UNAVAILABLE, UNREACHABLE = 10, 11, 12
+
+
+def send_and_compare(cluster: Cluster, capture: Path, name: str) -> None:
+    cluster.run("send", "--stream", name, "--chunk-bytes", 100_000, capture)
+    compare_results(cluster, capture, name)
+
+
+def compare_results(cluster: Cluster, capture: Path, name: str) -> None:
+    expected = run_eagerpipe("analyze", "--stream", name, "--chunk-bytes", 100_000, capture).stdout
+    assert cluster.read_results(1, "--stream", name) == parse_lines(expected)
+
+
+def get_node_state(cluster: Cluster, name: str) -> dict:
+    return [node for node in cluster.get_status()["nodes"] if node["name"] == name][-1]
+
+
+def test_down_and_up_keep_results(cluster, capture):
+    send_and_compare(cluster, capture, "first")
+    cluster.run("status")
+    cluster.down()
+    assert not any(is_process_running(node["pid"]) for node in cluster.get_nodes())
+    assert cluster.run("status", check=False).returncode == UNREACHABLE
+    cluster.up()
+    cluster.wait_until_healthy()
+    compare_results(cluster, capture, "first")
+
+
+def test_one_node_per_role_and_the_leader_fail_with_their_disks(cluster, capture):
+    send_and_compare(cluster, capture, "before")
+    leader = wait_until(cluster.find_leader, "a controller leads")
+    survivor_pid = cluster.get_node("ingress-1")["pid"]
+    cluster.kill("ingress-0", "decode-0", "sink-0", leader, leader.replace("controller", "etcd"), lose_disk=True)
+    send_and_compare(cluster, capture, "during")
+    assert cluster.run("status", check=False).returncode == DEGRADED
+    cluster.up()
+    cluster.wait_until_healthy()
+    assert cluster.get_node("ingress-1")["pid"] == survivor_pid
+    wait_until(lambda: get_node_state(cluster, "sink-0")["primary_count"] > 1200, "sink-0 has its share again")
+    # Only the members that were replaced and one other remain.
+    cluster.kill("sink-1", next(f"etcd-{index}" for index in range(3) if not leader.endswith(str(index))))
+    compare_results(cluster, capture, "before")
+
+
+def test_paused_node_is_replaced_and_rejoins(cluster, capture):
+    cluster.send_signal("sink-1", signal.SIGSTOP)
+    send_and_compare(cluster, capture, "during")
+    wait_until(lambda: get_node_state(cluster, "sink-1")["state"] == "down", "sink-1 is down")
+    cluster.send_signal("sink-1", signal.SIGCONT)
+    cluster.wait_until_healthy()
+    compare_results(cluster, capture, "during")
+
+
+def test_new_streams_open_without_controllers_and_etcd(cluster, capture):
+    cluster.kill(*(node["name"] for role in ("controller", "etcd") for node in cluster.get_nodes(role)), "decode-1")
+    send_and_compare(cluster, capture, "alone")
+    status = cluster.run("status", check=False)
+    assert status.returncode == DEGRADED
+    assert "no controller leads" in status.stdout
+
+
+@pytest.mark.parametrize("lost_member_count", [2, 3])
+def test_map_is_restored_from_the_nodes_when_etcd_has_lost_it(cluster, capture, lost_member_count):
+    cluster.run("consumer", "create", "reader")
+    send_and_compare(cluster, capture, "first")
+    cluster.down()
+    for node in cluster.get_nodes("etcd")[:lost_member_count] + cluster.get_nodes("controller"):
+        shutil.rmtree(node["data_directory"])
+    cluster.up()
+    assert "reader" in cluster.run("consumer", "list").stdout
+    compare_results(cluster, capture, "first")
+
+
+def test_loss_of_both_holders_is_reported_and_needs_an_override(cluster, capture):
+    cluster.down()
+    for name in ("ingress-0", "ingress-1"):
+        shutil.rmtree(cluster.get_node(name)["data_directory"])
+    cluster.up()
+    status = cluster.run("status", check=False)
+    assert status.returncode == UNAVAILABLE
+    assert "the copies on ingress-0 and ingress-1 are empty, corrupt or old" in status.stdout
+    cluster.run("cluster", "recover", "--accept-data-loss")
+    cluster.wait_until_healthy()
+    send_and_compare(cluster, capture, "after")
+
+
+def test_node_with_a_full_disk_loses_its_partitions(start_cluster, capture):
+    cluster = start_cluster("nodes.port_rates_mbit_s = [0, 0]")
+    cluster.request("ingress-0", "/faults/disk", {"is_full": True})
+    for index in range(6):
+        send_and_compare(cluster, capture, f"stream-{index}")
+    assert any("ingress-0 gets no partitions" in problem for problem in cluster.get_status()["problems"])
+
+
+def test_drained_node_can_be_removed(cluster, capture):
+    send_and_compare(cluster, capture, "first")
+    assert "is up" in cluster.run("node", "remove", "sink-2", check=False).stderr
+    cluster.run("node", "drain", "sink-2")
+    assert "too few other sink nodes" in cluster.run("node", "drain", "sink-1", check=False).stderr
+    cluster.run("node", "remove", "sink-2")
+    cluster.kill("sink-2", lose_disk=True)
+    cluster.run("status")
+    compare_results(cluster, capture, "first")
+
+
+def test_sigterm_drains_before_the_exit(cluster):
+    pid = cluster.get_node("ingress-1")["pid"]
+    cluster.send_signal("ingress-1", signal.SIGTERM)
+    wait_until(lambda: not is_process_running(pid), "ingress-1 has exited")
+    assert cluster.get_status()["partitions"]["ingress"]["under_replicated_count"] == 0
+    assert get_node_state(cluster, "ingress-1")["copy_count"] == 0
+
+
+def test_node_keeps_the_shards_on_its_disk(start_cluster, capture):
+    cluster = start_cluster("nodes.shard_count = 2", "--nodes-per-role", 2)
+    send_and_compare(cluster, capture, "first")
+    cluster.down()
+    for path in (cluster.directory / "config").glob("sink-*.toml"):
+        path.write_text(path.read_text().replace("shard_count = 2", "shard_count = 1"))
+    cluster.up()
+    assert len(cluster.request("sink-0", "/status")["shards"]) == 2
+    compare_results(cluster, capture, "first")

@@ -1,0 +1,167 @@
+"""Configuration, credentials, TLS and the operator's commands."""
+
+import json
+import re
+import signal
+import subprocess
+import urllib.error
+
+import pytest
+from conftest import PROGRAM, SOURCE_DIRECTORY, Cluster, is_process_running, run_eagerpipe, wait_until
+
+BAD_INPUT, ACCESS_DENIED, BAD_CONFIGURATION = 65, 77, 78
+SMALL = ("--nodes-per-role", 1)
+
+
+@pytest.mark.parametrize(
+    ("config", "expected"),
+    [
+        ("nodes.count = 0", "nodes.count = 0 is invalid"),
+        ("nodes.sink.count = 1", "nodes.sink.count = 1 is invalid"),
+        ("nodes.decoder.count = 2", "nodes.decoder.count=2"),
+        ("nodes.port_rates_mbit_s = [10, -1]", "nodes.port_rates_mbit_s = [ 10, -1 ]"),
+        ('transport.transfer_mode = "lazy"', 'transport.transfer_mode = "lazy" is invalid; expected one of eager'),
+        ("admission.enabled = 1", "admission.enabled = 1 is invalid; expected true or false"),
+        ("nodes.sink.sink.retention = 5", "unknown key in sink.retention=5"),
+        ("\n[nodes", "up.toml:2"),
+    ],
+)
+def test_wrong_configuration_names_key_and_value(tmp_path, config, expected):
+    (tmp_path / "up.toml").write_text(config)
+    result = Cluster(tmp_path / "cluster").run("up", "--config", tmp_path / "up.toml", "--detach", check=False)
+    assert result.returncode == BAD_CONFIGURATION
+    assert expected in result.stderr
+    assert not (tmp_path / "cluster/cluster.json").exists()
+
+
+def test_listening_beyond_loopback_needs_tls_or_the_waiver(tmp_path):
+    (tmp_path / "init.toml").write_text(
+        '[cluster]\ncontrollers = ["192.0.2.1:7400"]\ncontroller_admin_addresses = ["192.0.2.1:7300"]'
+    )
+    run_eagerpipe("cluster", "init", "--cluster", tmp_path, "--config", tmp_path / "init.toml")
+    run_eagerpipe("cluster", "certify", "--cluster", tmp_path, "sink-0", "192.0.2.2")
+    node = """
+        node = { name = "sink-0", role = "sink", cluster_file = "cluster.toml", data_directory = "data" }
+        admin.bind = "127.0.0.1:7300"
+        network.bind = ["192.0.2.2:7400"]
+    """
+    tls = 'tls = { ca_file = "tls/ca.pem", certificate_file = "tls/sink-0.pem", key_file = "tls/sink-0.key" }'
+
+    def check(addition):
+        (tmp_path / "node.toml").write_text(node + addition)
+        return run_eagerpipe("config", "check", tmp_path / "node.toml", check=False)
+
+    assert "network.allow_plaintext = true" in check("").stderr
+    assert check("admin.allow_plaintext = true").returncode == BAD_CONFIGURATION
+    assert check("network.allow_plaintext = true").returncode == 0
+    assert "log.limit_bytes = 1073741824" in check(tls).stdout
+
+
+def test_failed_start_leaves_nothing_running(start_cluster):
+    cluster = start_cluster("", *SMALL)
+    cluster.down()
+    (cluster.directory / "config/decode-0.toml").write_text("node.name = 5")
+    result = cluster.run("up", "--detach", check=False)
+    assert "decode-0 has exited" in result.stderr and "node.name = 5" in result.stderr
+    assert not any(is_process_running(node["pid"]) for node in cluster.get_nodes())
+
+
+def test_foreground_cluster_stops_on_sigint(tmp_path):
+    cluster = Cluster(tmp_path / "cluster")
+    try:
+        process = cluster.start("up", *SMALL, stderr=subprocess.PIPE, text=True)
+        assert "is ready" in process.stderr.readline()
+        process.send_signal(signal.SIGINT)
+        assert process.wait(timeout=60) == 0
+        assert not any(is_process_running(node["pid"]) for node in cluster.get_nodes())
+    finally:
+        cluster.close()
+
+
+def test_credentials_over_tls(start_cluster, capture, tmp_path):
+    cluster = start_cluster("cluster.tls = true", *SMALL)
+    cluster.run("status")
+
+    def issue(kind, tenant):
+        path = tmp_path / f"{kind}-{tenant}.toml"
+        path.write_text(cluster.run("credential", "issue", "--kind", kind, "--tenant", tenant).stdout)
+        return path
+
+    def run_as(path, *arguments):
+        return run_eagerpipe(*arguments, "--cluster", path, check=False)
+
+    tap, reader, stranger = issue("tap", "acme"), issue("consumer", "acme"), issue("consumer", "other")
+    assert run_as(tap, "send", capture).returncode == 0
+    assert '"tenant":"acme"' in run_as(reader, "results", "--wait-streams", 1).stdout
+    assert run_as(stranger, "results").stdout == ""
+    assert run_as(stranger, "results", "--tenant", "acme").stdout == ""
+    assert run_as(stranger, "consumer", "create", "spy", "--tenant", "acme").returncode == ACCESS_DENIED
+    assert run_as(stranger, "node", "drain", "sink-0").returncode == ACCESS_DENIED
+    assert run_as(tap, "results").returncode == ACCESS_DENIED
+    assert run_as(reader, "status").returncode == ACCESS_DENIED
+
+    forged = tmp_path / "forged.toml"
+    forged.write_text(tap.read_text().replace(".acme.", ".other."))
+    assert run_as(forged, "send", capture).returncode == ACCESS_DENIED
+
+    follower = subprocess.Popen([PROGRAM, "results", "--follow", "--cluster", reader], stdout=subprocess.PIPE)
+    cluster.background_processes.append(follower)
+    assert follower.stdout.readline()
+    cluster.run("credential", "revoke", reader.read_text().split()[2])
+    follower.communicate(timeout=60)
+    assert follower.returncode == ACCESS_DENIED
+
+
+def test_admin_api_guards_and_metrics(start_cluster):
+    cluster = start_cluster("", *SMALL)
+    for path, body, credential, status in [
+        ("/status", None, "", 403),
+        ("/map", None, cluster.get_client_config()["credentials"]["tap"], 403),
+        ("/faults/reset_connections", {}, None, 404),
+        ("/shards/close_stream", {"tenant": 5}, None, 400),
+    ]:
+        with pytest.raises(urllib.error.HTTPError) as error:
+            cluster.request("ingress-0", path, body, credential)
+        assert error.value.code == status
+    assert cluster.request("ingress-0", "/healthz", credential="") == {"is_alive": True}
+    assert cluster.request("ingress-0", "/readyz", credential="") == {"is_ready": True}
+
+    cluster.run("consumer", "create", "reader")
+    alert_rules = (SOURCE_DIRECTORY / "examples/prometheus_alerts.yml").read_text()
+
+    def has_all_metrics():
+        nodes = [node["name"] for node in cluster.get_nodes() if node["role"] != "etcd"]
+        metrics = "".join(cluster.request(name, "/metrics", credential="") for name in nodes)
+        return set(re.findall(r"eagerpipe_\w+", alert_rules)) <= set(re.findall(r"eagerpipe_\w+", metrics))
+
+    wait_until(has_all_metrics, "every metric of the alert rules is served")
+
+
+def test_stream_commands_and_pipeline_apply(start_cluster, capture, tmp_path):
+    cluster = start_cluster("", *SMALL)
+    name = "red\x1b[31m"
+    tap = cluster.start("send", "--stream", name, "--chunk-bytes", 100_000, "-", stdin=subprocess.PIPE)
+    tap.stdin.write(capture.read_bytes())
+    tap.stdin.flush()
+
+    def count_results():
+        return sum(stream["result_count"] for stream in json.loads(cluster.run("stream", "list", "--format=json").stdout))
+
+    wait_until(count_results, "the stream has results")
+    assert json.loads(cluster.run("stream", "describe", name).stdout)["route"][0] == "reassembly-0"
+    for output in (cluster.run("stream", "list").stdout, cluster.run("top", "--count", 1).stdout):
+        assert "red\\x1b[31m" in output
+    tap.kill()
+    cluster.run("stream", "close", name)
+    assert cluster.read_results(1)[-1]["chunk"]["is_last"]
+    assert cluster.run("stream", "close", "missing", check=False).returncode == BAD_INPUT
+
+    pipeline = tmp_path / "pipeline.toml"
+    stages = [f'[[pipeline.stages]]\ntype = "{stage}"\n' for stage in cluster.get_status()["roles"][1:-1]]
+    pipeline.write_text("".join(stages[1:]))
+    assert "only settings can change" in cluster.run("pipeline", "apply", pipeline, check=False).stderr
+    pipeline.write_text("".join([stages[0], "settings.@@ = 100\n", *stages[1:]]))
+    cluster.run("pipeline", "apply", pipeline)
+    wait_until(lambda: all(cluster.request(f"ingress-{i}", "/summary")["pipeline_version"] == 2 for i in (0, 1)), "applied")
+    cluster.run("send", capture)
+    assert cluster.read_results(1, "--stream", capture.name)[-1]["chunk"]["pipeline_version"] == 2
