@@ -72,8 +72,10 @@ std::string format_client_config(const ClientConfig& config) {
   for (const auto& [kind, credential] : config.credentials) {
     credentials.insert(get_name(kind), credential);
   }
-  toml::table document{
-      {"seeds", to_toml_array(seeds)}, {"controller_urls", to_toml_array(config.controller_urls)}, {"node_urls", to_toml_array(config.node_urls)}, {"credentials", credentials}};
+  toml::table document{{"seeds", to_toml_array(seeds)},
+                       {"controller_urls", to_toml_array(config.controller_urls)},
+                       {"node_urls", to_toml_array(config.node_urls)},
+                       {"credentials", credentials}};
   if (!config.ca_file.empty()) {
     document.insert("ca_file", config.ca_file.string());
   }

@@ -66,17 +66,20 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   controller_admin_addresses = ["10.0.0.1:7300", "10.0.0.2:7300", "10.0.0.3:7300"])");
   init->callback([options] { init_cluster(options->cluster, read_init_options(options->config_path)); });
 
-  CLI::App* const certify = cluster->add_subcommand("certify", "Write tls/NAME.pem and tls/NAME.key for a node or etcd");
+  CLI::App* const certify =
+      cluster->add_subcommand("certify", "Write tls/NAME.pem and tls/NAME.key for a node or etcd");
   certify->add_option("--cluster", options->cluster, "The directory of `cluster init`")->required();
   certify->add_option("NAME", options->name, "Name of the certificate")->required();
   certify->add_option("HOST", options->hosts, "IP addresses or DNS names of its admin API or etcd URLs")->required();
   certify->footer("Example: eagerpipe cluster certify --cluster production ingress-0 10.0.0.10");
   certify->callback([options] { issue_certificate(options->cluster, options->name, options->hosts); });
 
-  CLI::App* const recover =
-      cluster->add_subcommand("recover", "Stop waiting for nodes that will not return, and continue without their data");
+  CLI::App* const recover = cluster->add_subcommand(
+      "recover", "Stop waiting for nodes that will not return, and continue without their data");
   add_cluster_option(*recover, options->cluster);
-  recover->add_flag("--accept-data-loss")->description("Confirms that accepted chunks and results may be lost")->required();
+  recover->add_flag("--accept-data-loss")
+      ->description("Confirms that accepted chunks and results may be lost")
+      ->required();
   recover->callback([options] { recover_cluster(*options); });
 });
 

@@ -46,8 +46,8 @@ void drain_node(const NodeOptions& options) {
   const auto deadline = std::chrono::steady_clock::now() + from_seconds(options.timeout_s);
   while (!is_drained(client, admin_url)) {
     if (std::chrono::steady_clock::now() > deadline) {
-      throw Error(ExitCode::kFailure,
-                  fmt::format("node {} still has work after {} s, and keeps draining", options.name, options.timeout_s));
+      throw Error(ExitCode::kFailure, fmt::format("node {} still has work after {} s, and keeps draining", options.name,
+                                                  options.timeout_s));
     }
     std::this_thread::sleep_for(100ms);
   }
@@ -68,7 +68,9 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   add_cluster_option(*drain, options->cluster);
   drain->add_option("NAME", options->name, "The node")->required();
   drain->add_flag("--cancel", options->is_cancelled, "Give the node work again");
-  drain->add_option("--timeout-s", options->timeout_s, "Longest wait")->check(CLI::Range(0.0, 1e6))->capture_default_str();
+  drain->add_option("--timeout-s", options->timeout_s, "Longest wait")
+      ->check(CLI::Range(0.0, 1e6))
+      ->capture_default_str();
   drain->footer("Example: eagerpipe node drain --cluster /tmp/demo ingress-2");
   drain->callback([options] { drain_node(*options); });
 

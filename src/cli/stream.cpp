@@ -33,8 +33,8 @@ std::vector<json> fetch_streams(const AdminClient& client, const std::string& te
       }
     }
   }
-  std::ranges::sort(streams, {},
-                    [](const json& stream) { return std::tie(stream["tenant"], stream["name"], stream["generation"]); });
+  std::ranges::sort(
+      streams, {}, [](const json& stream) { return std::tie(stream["tenant"], stream["name"], stream["generation"]); });
   return streams;
 }
 
@@ -51,7 +51,8 @@ void list_streams(const StreamOptions& options) {
   if (options.format == "json") {
     return fmt::print("{}\n", json(streams).dump(2));
   }
-  std::vector<TableRow> rows = {{"TENANT", "NAME", "GENERATION", "STATE", "CHUNKS", "RESULTS", "BYTES", "RATE", "PROBLEM"}};
+  std::vector<TableRow> rows = {
+      {"TENANT", "NAME", "GENERATION", "STATE", "CHUNKS", "RESULTS", "BYTES", "RATE", "PROBLEM"}};
   for (const json& stream : streams) {
     rows.push_back({stream["tenant"], stream["name"], stream["generation"].dump(), stream["state"],
                     stream["accepted_count"].dump(), stream["result_count"].dump(),
@@ -73,7 +74,8 @@ void describe_stream(const StreamOptions& options) {
 void close_stream(const StreamOptions& options) {
   const AdminClient client(load_client_config(options.cluster));
   const json arguments = {{"tenant", get_tenant(options, client)}, {"name", options.name}};
-  const std::vector<json> answers = call_role(client, fetch_map_summary(client), kIngressRole, "close_stream", arguments);
+  const std::vector<json> answers =
+      call_role(client, fetch_map_summary(client), kIngressRole, "close_stream", arguments);
   if (std::ranges::none_of(answers, [](const json& answer) { return answer["is_found"].get<bool>(); })) {
     report_unknown_stream(arguments["tenant"], options.name);
   }

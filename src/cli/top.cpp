@@ -112,7 +112,8 @@ std::string format_heaviest_streams(const ClusterSnapshot& snapshot) {
   streams.resize(std::min(streams.size(), kListedStreamCount));
   std::vector<TableRow> rows = {{"TENANT", "STREAM", "Mb/s"}};
   for (const json& stream : streams) {
-    rows.push_back({stream["tenant"], stream["name"], fmt::format("{:.1f}", stream["bytes_per_s"].get<double>() * 8e-6)});
+    rows.push_back(
+        {stream["tenant"], stream["name"], fmt::format("{:.1f}", stream["bytes_per_s"].get<double>() * 8e-6)});
   }
   return format_table(std::move(rows));
 }

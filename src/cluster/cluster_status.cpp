@@ -76,8 +76,8 @@ class HealthChecker {
       }
     }
     for (const json& role : snapshot_.summary["roles"]) {
-      const auto count = std::ranges::count_if(snapshot_.statuses,
-                                               [&](const auto& entry) { return entry.second["role"] == role; });
+      const auto count =
+          std::ranges::count_if(snapshot_.statuses, [&](const auto& entry) { return entry.second["role"] == role; });
       if (count < (role == kIngressRole || role == kSinkRole ? 2 : 1)) {
         report(ExitCode::kUnavailable, "role {} has too few running nodes: {}", role.get<std::string>(), count);
       }
@@ -153,9 +153,9 @@ class HealthChecker {
     if (consumers.empty()) {
       return "; results stay until a consumer has read them, and there is no consumer";
     }
-    const json& slowest = *std::max_element(consumers.begin(), consumers.end(), [](const json& left, const json& right) {
-      return left["unread_bytes"] < right["unread_bytes"];
-    });
+    const json& slowest = *std::max_element(
+        consumers.begin(), consumers.end(),
+        [](const json& left, const json& right) { return left["unread_bytes"] < right["unread_bytes"]; });
     return fmt::format("; consumer {} has not read {} bytes", slowest["name"].get<std::string>(),
                        slowest["unread_bytes"].get<uint64_t>());
   }

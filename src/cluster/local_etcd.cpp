@@ -49,24 +49,15 @@ std::vector<std::string> get_etcd_command(const std::filesystem::path& directory
     }
   }
   std::vector<std::string> command = {
-      "etcd",
-      "--name=" + member.name,
-      "--data-dir=" + member.data_directory.string(),
-      "--listen-client-urls=" + member.admin_url,
-      "--advertise-client-urls=" + member.admin_url,
-      "--listen-peer-urls=" + member.peer_url,
-      "--initial-advertise-peer-urls=" + member.peer_url,
+      "etcd", "--name=" + member.name, "--data-dir=" + member.data_directory.string(),
+      "--listen-client-urls=" + member.admin_url, "--advertise-client-urls=" + member.admin_url,
+      "--listen-peer-urls=" + member.peer_url, "--initial-advertise-peer-urls=" + member.peer_url,
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
       cluster_token.empty() ? "--initial-cluster-state=existing" : "--initial-cluster-token=" + cluster_token,
-      "--heartbeat-interval=50",
-      "--election-timeout=500",
-      "--pre-vote",
+      "--heartbeat-interval=50", "--election-timeout=500", "--pre-vote",
       // The check refuses a new member for five seconds after any member has connected.
-      "--strict-reconfig-check=false",
-      "--snapshot-count=500",
-      fmt::format("--max-request-bytes={}", kMaxStoredMapBytes + (2U << 20)),
-      "--logger=zap",
-      "--log-level=error"};
+      "--strict-reconfig-check=false", "--snapshot-count=500",
+      fmt::format("--max-request-bytes={}", kMaxStoredMapBytes + (2U << 20)), "--logger=zap", "--log-level=error"};
   if (const TlsFiles tls = get_tls_files(directory, member); !tls.authority.empty()) {
     for (const char* prefix : {"--", "--peer-"}) {
       command.push_back(fmt::format("{}trusted-ca-file={}", prefix, tls.authority.string()));

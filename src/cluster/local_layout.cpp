@@ -60,7 +60,8 @@ class LayoutBuilder {
       : directory_(directory), spec_(spec) {}
 
   std::vector<LocalProcess> build() {
-    init_ = {.pipeline = spec_.pipeline, .partition_count = spec_.partition_count, .is_tls_enabled = spec_.is_tls_enabled};
+    init_ = {
+        .pipeline = spec_.pipeline, .partition_count = spec_.partition_count, .is_tls_enabled = spec_.is_tls_enabled};
     for (size_t index = 0; index < spec_.get_role(std::string(kControllerRole)).node_count; ++index) {
       LocalProcess& member = add_process(std::string(kEtcdRole), index, addresses_.allocate());
       member.peer_url = format_url(addresses_.allocate(), spec_.is_tls_enabled);

@@ -212,18 +212,18 @@ nlohmann::json Controller::answer(std::string_view name, const nlohmann::json& a
 }
 
 nlohmann::json Controller::force_recovery() {
-    size_t forced_count = 0;
-    const bool was_recovering = is_recovering_;
-    if (is_recovering_) {
-      end_recovery();
-    } else if (draft_.version > 0) {
-      for (LogRole& role : roles_) {
-        forced_count += force_partitions_active(observe(role), draft_.*role.partitions);
-      }
-      ++draft_.version;
+  size_t forced_count = 0;
+  const bool was_recovering = is_recovering_;
+  if (is_recovering_) {
+    end_recovery();
+  } else if (draft_.version > 0) {
+    for (LogRole& role : roles_) {
+      forced_count += force_partitions_active(observe(role), draft_.*role.partitions);
     }
-    return {{"is_map_restored", was_recovering}, {"partition_count", forced_count}};
+    ++draft_.version;
   }
+  return {{"is_map_restored", was_recovering}, {"partition_count", forced_count}};
+}
 
 nlohmann::json Controller::get_status() const {
   nlohmann::json impaired_nodes = nlohmann::json::object();

@@ -127,7 +127,8 @@ void EtcdMapStore::campaign() {
     lease_renewal_time_ = Clock::now();
     lease_id_ = client_.call("lease/grant", {{"TTL", kLeaseLifetime.count()}}).at("ID");
   }
-  const json is_unchanged = {{"key", leader_key_}, {"target", "MOD"}, {"mod_revision", leader.value("mod_revision", "0")}};
+  const json is_unchanged = {
+      {"key", leader_key_}, {"target", "MOD"}, {"mod_revision", leader.value("mod_revision", "0")}};
   const json take_lead = {{"request_put", {{"key", leader_key_}, {"lease", lease_id_}}}};
   const json read_map = {{"request_range", {{"key", map_key_}}}};
   const json response = client_.call(
@@ -162,9 +163,9 @@ void EtcdMapStore::store_map(ByteView map) {
   const json is_leader = {{"key", leader_key_}, {"target", "LEASE"}, {"lease", lease_id_}};
   const json is_unchanged = {{"key", map_key_}, {"target", "MOD"}, {"mod_revision", map_revision_}};
   const json put_map = {{"request_put", {{"key", map_key_}, {"value", encode_base64(to_text(map))}}}};
-  const json response = client_.call(
-      "kv/txn", {{"compare", json::array({is_leader, is_unchanged})}, {"success", json::array({put_map})}},
-      kWriteTimeout);
+  const json response =
+      client_.call("kv/txn", {{"compare", json::array({is_leader, is_unchanged})}, {"success", json::array({put_map})}},
+                   kWriteTimeout);
   if (!response.value("succeeded", false)) {
     throw Error(ExitCode::kUnavailable, "another controller has taken the lead");
   }

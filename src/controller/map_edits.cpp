@@ -15,7 +15,6 @@ namespace {
 
 using nlohmann::json;
 
-
 constexpr size_t kMaxConsumerCount = 1000;
 
 template <class... Arguments>

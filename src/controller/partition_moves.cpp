@@ -42,8 +42,8 @@ class CountBalancer {
   CountBalancer(const RoleView& view, const std::vector<PartitionInfo>& partitions)
       : view_(view), layout_(view, partitions) {
     const auto& shards = layout_.get_eligible_shards();
-    move_limit_ = std::max<int>(kMinMovesPerRound,
-                                2 * partitions.size() / std::max<size_t>(shards.size(), 1) / kRoundsPerShare);
+    move_limit_ =
+        std::max<int>(kMinMovesPerRound, 2 * partitions.size() / std::max<size_t>(shards.size(), 1) / kRoundsPerShare);
     for (const ShardId shard : shards) {
       min_copy_count_ = std::min(min_copy_count_, layout_.get_usage(shard).copy_count);
     }

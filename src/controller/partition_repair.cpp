@@ -205,8 +205,8 @@ class Repair {
     }
     for (Holder& holder : partition.holders) {
       const CopyPosition* position = find_position(id, holder);
-      const bool may_be_complete = was_complete(holder) && position->state == CopyState::kUsable &&
-                                   position->last_index >= committed_index;
+      const bool may_be_complete =
+          was_complete(holder) && position->state == CopyState::kUsable && position->last_index >= committed_index;
       holder.state = may_be_complete ? HolderState::kUnverified : HolderState::kBackfilling;
     }
     partition.holders[*winner].state = HolderState::kComplete;

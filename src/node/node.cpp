@@ -55,7 +55,8 @@ Node::Node(NodeConfig config)
     : config_(keep_existing_shards(std::move(config))),
       directory_lock_(lock_directory(config_.data_directory)),
       incarnation_(std::stoull(generate_random_hex(sizeof incarnation_), nullptr, 16)),
-      emulator_(config_.emulator.port_rates_mbit_s.empty() ? nullptr : std::make_unique<LinkEmulator>(config_.emulator)),
+      emulator_(config_.emulator.port_rates_mbit_s.empty() ? nullptr
+                                                           : std::make_unique<LinkEmulator>(config_.emulator)),
       agent_thread_("agent", config_, emulator_.get()) {
   try {
     start_shards();

@@ -136,7 +136,8 @@ void NodeAgent::collect_reports() {
       if (needs_confirmation) {
         shards_[index]->confirm_map();
       }
-      loop_.post([this, index, report = shards_[index]->get_report()]() mutable { add_report(index, std::move(report)); });
+      loop_.post(
+          [this, index, report = shards_[index]->get_report()]() mutable { add_report(index, std::move(report)); });
     });
   }
 }

@@ -58,8 +58,9 @@ void check_listener(ConfigReader& reader, const std::string& table, const Endpoi
     reader.reject(table + ".advertise", fmt::format("as many addresses as {}.bind has", table));
   }
   if (std::ranges::any_of(advertised, is_wildcard_host, &Address::host)) {
-    throw Error(ExitCode::kBadConfiguration,
-                fmt::format("{0}.bind is a wildcard address, so {0}.advertise must give one that peers can use", table));
+    throw Error(
+        ExitCode::kBadConfiguration,
+        fmt::format("{0}.bind is a wildcard address, so {0}.advertise must give one that peers can use", table));
   }
 }
 

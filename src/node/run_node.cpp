@@ -5,8 +5,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include "runtime/stop_signals.h"
 #include "node/admin_server.h"
+#include "runtime/stop_signals.h"
 
 namespace eagerpipe {
 namespace {

@@ -133,7 +133,8 @@ struct ClusterMap {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(cluster_id, version, nodes, ingress_partitions, sink_partitions, pipelines, consumers, revoked_credential_ids);
+    archive(cluster_id, version, nodes, ingress_partitions, sink_partitions, pipelines, consumers,
+            revoked_credential_ids);
   }
 };
 

@@ -160,7 +160,7 @@ def test_stream_commands_and_pipeline_apply(start_cluster, capture, tmp_path):
     stages = [f'[[pipeline.stages]]\ntype = "{stage}"\n' for stage in cluster.get_status()["roles"][1:-1]]
     pipeline.write_text("".join(stages[1:]))
     assert "only settings can change" in cluster.run("pipeline", "apply", pipeline, check=False).stderr
-    pipeline.write_text("".join([stages[0], "settings.@@ = 100\n", *stages[1:]]))
+    pipeline.write_text("".join([stages[0], "settings.tcp_timeout_s = 100\n", *stages[1:]]))
     cluster.run("pipeline", "apply", pipeline)
     wait_until(lambda: all(cluster.request(f"ingress-{i}", "/summary")["pipeline_version"] == 2 for i in (0, 1)), "applied")
     cluster.run("send", capture)
