@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kMoveInterval = 250ms;
 constexpr Duration kSettlingTime = 3s;
-/// Nodes save their map with a delay, so a recovered one skips the versions and epochs that may have been used since.
+/// Nodes use a map while they save it, so a recovered one skips the versions and epochs that may have been used since.
 constexpr uint32_t kRecoveryMargin = 1000;
 
 AdminReply make_failure(ExitCode status, std::string_view message) {

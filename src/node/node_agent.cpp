@@ -79,7 +79,7 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
       config_(config),
       node_(config.describe(incarnation)),
       shards_(std::move(shards)),
-      saved_map_(loop, disk, config.cluster.id),
+      saved_map_(disk, config.cluster.id),
       pool_(BufferPool::kMinLimitBytes, false),
       transport_(loop, network, pool_, config.transport,
                  CredentialAuthority(config.cluster.secret).sign_node_credential()),

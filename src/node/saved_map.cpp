@@ -8,55 +8,67 @@
 namespace eagerpipe {
 namespace {
 
-/// Encoding a large map takes milliseconds, and a rebalancing cluster has several versions per second.
-constexpr Duration kWriteInterval = 1s;
+/// Bounds the time to load a file. A snapshot takes milliseconds to encode, so most maps are written as deltas.
+constexpr uint64_t kMaxDeltaCount = 256;
 
 }  // namespace
 
-SavedMap::SavedMap(EventLoop& loop, Disk& disk, uint64_t cluster_id)
-    : disk_(disk), write_timer_(loop, [this] { write(); }) {
+SavedMap::SavedMap(Disk& disk, uint64_t cluster_id) : disk_(disk) {
   for (const FileId file : disk.list_files()) {
-    try {
-      auto map = apply_map_update({}, decode<Bytes>(disk.load_file(file, disk.get_file_size(file))));
-      if (map->version > map_->version) {
-        map_ = std::move(map);
-        next_file_ = file == 0 ? 1 : 0;
-      }
-    } catch (const FormatError& error) {
-      spdlog::warn("saved map {} is ignored: {}", file, error.what());
-    }
+    load(file);
   }
   if (map_->version > 0 && map_->cluster_id != cluster_id) {
     throw Error(ExitCode::kBadConfiguration,
                 fmt::format("node.data_directory has data of cluster {:016x}, but node.cluster_file has id {:016x}",
                             map_->cluster_id, cluster_id));
   }
-  written_version_ = map_->version;
+}
+
+void SavedMap::load(FileId file) {
+  const Bytes content = disk_.load_file(file, disk_.get_file_size(file));
+  ByteReader reader(content);
+  std::shared_ptr<const ClusterMap> map = std::make_shared<ClusterMap>();
+  try {
+    for (Bytes update; !reader.get_remaining().empty(); map = apply_map_update(*map, update)) {
+      reader(update);
+    }
+  } catch (const FormatError& error) {
+    // The rest is a torn write, or remains from the file's previous use.
+    spdlog::debug("saved map {} ends at version {}: {}", file, map->version, error.what());
+  }
+  if (map->version > map_->version) {
+    map_ = std::move(map);
+    file_ = file;
+  }
 }
 
 void SavedMap::save(std::shared_ptr<const ClusterMap> map) {
   map_ = std::move(map);
-  if (!is_writing_ && !write_timer_.is_active()) {
+  if (!is_writing_) {
     write();
   }
 }
 
 void SavedMap::write() {
-  if (map_->version == written_version_) {
-    return;
-  }
+  const bool is_snapshot = written_map_ == nullptr;
+  const FileId file = is_snapshot ? file_ ^ 1 : file_;
+  const uint64_t offset = is_snapshot ? 0 : file_size_;
+  record_ = encode(is_snapshot ? encode_map_update({}, *map_) : encode_map_update(*written_map_, *map_));
+  record_view_ = record_;
   is_writing_ = true;
-  content_ = encode(encode_map_update({}, *map_));
-  content_view_ = content_;
-  disk_.write(next_file_, 0, {&content_view_, 1}, [this, version = map_->version](std::error_code error) {
-    if (error) {
-      spdlog::warn("cannot save the cluster map: {}", error.message());
-    } else {
-      written_version_ = version;
-      next_file_ ^= 1;
-    }
+  disk_.write(file, offset, {&record_view_, 1}, [this, file, offset, map = map_](std::error_code error) {
     is_writing_ = false;
-    write_timer_.start_after(kWriteInterval);
+    if (error) {
+      spdlog::warn("cannot save cluster map {}: {}", map->version, error.message());
+    } else {
+      file_ = file;
+      file_size_ = offset + record_.size();
+      delta_count_ = offset == 0 ? 0 : delta_count_ + 1;
+      written_map_ = delta_count_ < kMaxDeltaCount ? map : nullptr;
+    }
+    if (map_ != map) {
+      write();
+    }
   });
 }
 

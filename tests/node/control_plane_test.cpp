@@ -161,7 +161,7 @@ TEST_F(ControlPlaneTest, KeepsItsMapThroughARestartAndRefusesAnotherClustersDisk
   EXPECT_EQ(get_map(), before);
   SimulatedProcess& process = simulation.add_process("other");
   SimulatedDisk disk(process, disks["ingress-2"].map);
-  EXPECT_THROW(SavedMap(process, disk, kClusterId + 1), Error);
+  EXPECT_THROW(SavedMap(disk, kClusterId + 1), Error);
 }
 
 TEST_F(ControlPlaneTest, ClientFollowsTheMapAfterItsOnlySeedHasFailed) {
