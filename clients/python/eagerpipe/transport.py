@@ -1,0 +1,218 @@
+"""A link of one connection, without frame checksums, as in docs/transport.md."""
+
+import secrets
+import socket
+import ssl
+import struct
+import time
+from collections import deque
+from enum import IntEnum
+from typing import NamedTuple
+
+from .encoding import Error, Reader, pack, pack_string
+
+Address = tuple[str, int]
+
+PROTOCOL_VERSION = 1
+DATA_TYPE = 0
+SILENCE_TIMEOUT_S = 3.0
+PING_INTERVAL_S = 1.0
+
+_FRAME_HEADER = struct.Struct("<IIBBHIQQQQ16xQQQ8x")
+_RECORD_HEADER = "IIBBH"
+_RECORD_HEADER_BYTES = 12
+_RECORD_CHARGE = 128
+_FRAME_CHARGE = 256
+_MAX_ITEM_BYTES = 128 << 10
+_MIN_ITEM_BYTES = 4 << 10
+_MIN_STREAM_WINDOW = 16 << 10
+_RECEIVE_WINDOW = 4 << 20
+_PING, _PONG = 2, 4
+_CHANNEL_ID = 1
+
+
+class Service(IntEnum):
+    MAP = 1
+    TAP = 2
+    CONSUMER = 3
+
+
+class FrameKind(IntEnum):
+    STATUS = 0
+    CONTROL = 1
+    DATA = 2
+
+
+class RecordKind(IntEnum):
+    ITEM = 0
+    MESSAGE = 1
+    OPEN_CHANNEL = 2
+    CLOSE_SENDER = 3
+    REPLY = 4
+    CLOSE_RECEIVER = 5
+    STREAM_CREDIT = 6
+    RECLAIM_CREDIT = 7
+    RETURN_CREDIT = 8
+    CLOSE_LINK = 9
+
+
+class Message(NamedTuple):
+    """A control message, a reply or a channel item. A service's types tell them apart."""
+
+    type: int
+    body: bytes
+
+
+class Link:
+    """Has at most one channel in each direction. A failure that a retry may fix raises OSError."""
+
+    def __init__(self, address: Address, service: Service, credential: str, tls: ssl.SSLContext | None) -> None:
+        self.inbox: deque[Message] = deque()
+        self._end: Exception | None = None
+        self._received_counts = {FrameKind.CONTROL: 0, FrameKind.DATA: 0}
+        self._sent_counts = {FrameKind.STATUS: 0, FrameKind.CONTROL: 0, FrameKind.DATA: 0}
+        self._received_link_charge = self._received_channel_charge = 0
+        self._credit_limit = self._used_credit = self._credit_request = 0
+        self._sent_channel_charge = self._consumed_channel_charge = 0
+        self._stream_window, self._window_factor = _MIN_STREAM_WINDOW, 1
+        self._socket = socket.create_connection(address, SILENCE_TIMEOUT_S)
+        try:
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._socket = tls.wrap_socket(self._socket) if tls else self._socket
+            self._shake_hands(service, credential)
+        except BaseException:
+            self.close()
+            raise
+        self._receive_time = time.monotonic()
+        self._send_frame(FrameKind.STATUS)
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def fileno(self) -> int:
+        return self._socket.fileno()
+
+    def has_buffered_input(self) -> bool:
+        """Whether receive_frame has input that select does not see."""
+        return self._end is not None or isinstance(self._socket, ssl.SSLSocket) and self._socket.pending() > 0
+
+    def send_message(self, message_type: int, body: bytes) -> None:
+        self._send_record(RecordKind.MESSAGE, 0, message_type, body)
+
+    def open_channel(self) -> None:
+        self._send_record(RecordKind.OPEN_CHANNEL, _CHANNEL_ID, 0, b"")
+
+    def send_item(self, message_type: int, body: bytes) -> None:
+        """Sends a channel message, or data of any size. Waits for credit."""
+        offset = 0
+        while offset < len(body):
+            size = min(len(body) - offset, _MAX_ITEM_BYTES)
+            size = self._wait_for_credit(size, min(size, _MIN_ITEM_BYTES) if message_type == DATA_TYPE else size)
+            self._used_credit += _FRAME_CHARGE + _RECORD_HEADER_BYTES + _RECORD_CHARGE + size
+            self._sent_channel_charge += _RECORD_CHARGE + size
+            header = pack(_RECORD_HEADER, size, _CHANNEL_ID, RecordKind.ITEM, message_type, 0)
+            self._send_frame(FrameKind.DATA, header + body[offset : offset + size])
+            offset += size
+
+    def wait_for_message(self, timeout_s: float) -> Message:
+        deadline = time.monotonic() + timeout_s
+        while not self.inbox:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"no reply within {timeout_s} s")
+            self.receive_frame()
+        return self.inbox.popleft()
+
+    def check_liveness(self) -> None:
+        """For a caller that calls receive_frame only when there is input."""
+        silence_s = time.monotonic() - self._receive_time
+        if silence_s > SILENCE_TIMEOUT_S:
+            raise TimeoutError("the node is silent")
+        if silence_s > PING_INTERVAL_S:
+            self._send_frame(FrameKind.STATUS, flags=_PING)
+
+    def receive_frame(self) -> None:
+        """Adds the next frame's messages to the inbox. A closing is raised by the next call, so that they are seen."""
+        if self._end:
+            raise self._end
+        fields = _FRAME_HEADER.unpack(self._receive_exactly(_FRAME_HEADER.size))
+        _, body_bytes, kind, flags, record_count, _, sequence, _, _, _, credit_limit, _, stream_window = fields
+        body = Reader(self._receive_exactly(body_bytes))
+        self._receive_time = time.monotonic()
+        self._credit_limit = max(self._credit_limit, credit_limit)
+        self._stream_window = max(stream_window, _MIN_STREAM_WINDOW)
+        if kind != FrameKind.STATUS and sequence == self._received_counts[kind]:
+            self._received_counts[kind] += 1
+            if kind == FrameKind.DATA:
+                self._received_link_charge += _FRAME_CHARGE + body_bytes + record_count * _RECORD_CHARGE
+            self._handle_records(body)
+        if not self._end and (kind != FrameKind.STATUS or flags & _PING):
+            self._send_frame(FrameKind.STATUS, flags=_PONG if flags & _PING else 0)
+
+    def _shake_hands(self, service: Service, credential: str) -> None:
+        hello = pack("QQIB?BBB", secrets.randbits(64), 0, 1, service, False, 0, 1, 0) + pack_string(credential)
+        self._socket.sendall(b"EGPP" + pack("HH", PROTOCOL_VERSION, len(hello)) + hello)
+        magic, _, body_bytes = Reader(self._receive_exactly(8)).read_numbers("4sHH")
+        if magic != b"EGPP":
+            raise Error("the peer is not an eagerpipe node")
+        welcome = Reader(self._receive_exactly(body_bytes))
+        status, _ = welcome.read_numbers("BQ")
+        if status != 0:
+            raise (Error if status == 1 else ConnectionError)(welcome.read_string())
+
+    def _receive_exactly(self, size: int) -> bytes:
+        data = bytearray()
+        while len(data) < size:
+            if not (part := self._socket.recv(size - len(data))):
+                raise ConnectionError("the node closed the connection")
+            data += part
+        return bytes(data)
+
+    def _handle_records(self, records: Reader) -> None:
+        item_channel_id = None
+        while not records.is_at_end():
+            size, channel_id, kind, message_type, _ = records.read_numbers(_RECORD_HEADER)
+            body = records.read_raw(size)
+            if kind in (RecordKind.ITEM, RecordKind.MESSAGE, RecordKind.REPLY):
+                self.inbox.append(Message(message_type, body))
+            if kind == RecordKind.ITEM:
+                item_channel_id = channel_id
+                self._received_channel_charge += _RECORD_CHARGE + size
+            elif kind == RecordKind.STREAM_CREDIT:
+                self._consumed_channel_charge, self._window_factor = Reader(body).read_numbers("QQ")
+            elif kind == RecordKind.RECLAIM_CREDIT:
+                returned_bytes = self._credit_limit - self._used_credit
+                self._used_credit += returned_bytes
+                self._send_record(RecordKind.RETURN_CREDIT, 0, 0, pack("Q", returned_bytes))
+            elif kind in (RecordKind.CLOSE_SENDER, RecordKind.CLOSE_RECEIVER):
+                self._end = ConnectionError("the node closed the channel")
+            elif kind == RecordKind.CLOSE_LINK:
+                self._end = (Error if message_type else ConnectionError)(body.decode(errors="replace"))
+        if item_channel_id is not None:
+            credit = pack("QQ", self._received_channel_charge, 1)
+            self._send_record(RecordKind.STREAM_CREDIT, item_channel_id, 0, credit)
+
+    def _wait_for_credit(self, max_bytes: int, min_bytes: int) -> int:
+        """Returns the size of the item that may be sent."""
+        overhead = _FRAME_CHARGE + _RECORD_HEADER_BYTES + _RECORD_CHARGE
+        while True:
+            window = self._consumed_channel_charge + self._stream_window * self._window_factor
+            size = min(max_bytes, self._credit_limit - self._used_credit - overhead, window - self._sent_channel_charge)
+            if size >= min_bytes:
+                return size
+            if (request := self._used_credit + overhead + max_bytes) > self._credit_request:
+                self._credit_request = request
+                self._send_frame(FrameKind.STATUS)
+            self.receive_frame()
+
+    def _send_record(self, kind: RecordKind, channel_id: int, message_type: int, body: bytes) -> None:
+        self._send_frame(FrameKind.CONTROL, pack(_RECORD_HEADER, len(body), channel_id, kind, message_type, 0) + body)
+
+    def _send_frame(self, kind: FrameKind, body: bytes = b"", flags: int = 0) -> None:
+        """`body` is empty or one record."""
+        sequence = self._sent_counts[kind]
+        self._sent_counts[kind] += kind != FrameKind.STATUS
+        control_dependency = self._sent_counts[FrameKind.CONTROL] if kind == FrameKind.DATA else 0
+        frame = (0, len(body), kind, flags, kind == FrameKind.DATA, 0, sequence, control_dependency)
+        acknowledgments = (self._received_counts[FrameKind.CONTROL], self._received_counts[FrameKind.DATA])
+        credit = (self._received_link_charge + _RECEIVE_WINDOW, self._credit_request, _RECEIVE_WINDOW)
+        self._socket.sendall(_FRAME_HEADER.pack(*frame, *acknowledgments, *credit) + body)
