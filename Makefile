@@ -3,7 +3,7 @@ BUILD_DIRECTORY := build/$(PRESET)
 # A system test starts a cluster of about 25 processes.
 SYSTEM_TEST_JOBS := $(shell echo $$(( ($$(nproc) + 5) / 6 )))
 
-.PHONY: build configure test lint format
+.PHONY: build configure demo test lint format
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target eagerpipe eagerpipe-bench
@@ -11,6 +11,11 @@ build: configure
 configure:
 	@scripts/install-packages build
 	cmake --preset $(PRESET) --log-level=WARNING
+
+# CAPTURE=FILE sends that file instead of generated traffic.
+demo: configure
+	cmake --build $(BUILD_DIRECTORY) --target eagerpipe
+	scripts/demo $(BUILD_DIRECTORY)/eagerpipe $(if $(CAPTURE),"$$CAPTURE")
 
 test: configure
 	@scripts/install-packages test

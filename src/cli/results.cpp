@@ -3,6 +3,8 @@
 #include <optional>
 #include <system_error>
 
+#include <fmt/core.h>
+
 #include "cli/commands.h"
 #include "cli/tenant_options.h"
 #include "client/result_reader.h"
@@ -49,6 +51,9 @@ void run_results(const ResultsOptions& options) {
   const EventFilter filter(options.filter);
   const ClientConfig config = load_client_config(options.cluster);
   const std::string tenant = options.tenant.get_tenant(config);
+  if (std::max(tenant.size(), options.stream_name.size()) > kMaxNameBytes) {
+    throw Error(ExitCode::kUsage, fmt::format("--tenant and --stream have at most {} bytes", kMaxNameBytes));
+  }
   const Duration timeout = from_seconds(options.timeout_s);
   const bool is_endless = options.is_followed && options.awaited_stream_count == 0;
   ClusterConnection connection(config, get_reader_kind(config, tenant), timeout);

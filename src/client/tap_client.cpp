@@ -143,6 +143,11 @@ void TapStream::follow_map() {
 
 void TapStream::connect() {
   const ClusterMap& map = client_.map_.get();
+  if (std::max(request_.tenant.size(), request_.name.size()) > kMaxNameBytes) {
+    refuse({StreamRefused::Cause::kInvalidRequest,
+            fmt::format("tenant and stream name must be 1 to {} bytes", kMaxNameBytes)});
+    return;
+  }
   if (map.ingress_partitions.empty()) {
     wait_reason_ = "the cluster map is not known";
     return;

@@ -10,6 +10,7 @@
 #include <libpq-fe.h>
 
 #include "base/error.h"
+#include "export/copy_format.h"
 #include "export/event_lines.h"
 #include "export/export_target.h"
 
@@ -87,33 +88,6 @@ class Database {
 
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
 };
-
-/// Appends `text` as a column of COPY's text format, where an empty one is NULL.
-void append_column(std::string& row, std::string_view text) {
-  row += text.empty() ? "\\N" : "";
-  for (const char character : text) {
-    if (character == '\\' || character == '\t' || character == '\n' || character == '\r') {
-      row += '\\';
-    }
-    row += character;
-  }
-  row += '\t';
-}
-
-/// Appends the last column. JSON has no control characters to escape. jsonb cannot hold U+0000, which therefore
-/// becomes the four characters \x00.
-void append_json_column(std::string& row, std::string_view json) {
-  for (size_t position = 0; (position = json.find('\\')) != std::string_view::npos;) {
-    row += json.substr(0, position);
-    json.remove_prefix(position);
-    const bool is_nul = json.starts_with("\\u0000");
-    const bool is_backslash = json.starts_with("\\\\");
-    row += is_nul ? R"(\\\\x00)" : is_backslash ? R"(\\\\)" : R"(\\)";
-    json.remove_prefix(is_nul ? 6 : is_backslash ? 2 : 1);
-  }
-  row += json;
-  row += '\n';
-}
 
 class PostgresqlTarget final : public ExportTarget {
  public:

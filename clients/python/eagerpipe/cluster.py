@@ -68,9 +68,8 @@ class Cluster:
             while True:
                 message = link.wait_for_message(SILENCE_TIMEOUT_S)
                 if message.type == _MAP_FRAGMENT:
-                    fragment = Reader(message.body)
-                    update += fragment.read_bytes()
-                    if fragment.read_number("?"):
+                    is_last, update = message.body[0], update + message.body[1:]
+                    if is_last:
                         return _decode_snapshot(update)
 
     def run_with_retries(self, attempt: Callable[[], T]) -> T:

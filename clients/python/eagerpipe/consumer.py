@@ -124,7 +124,7 @@ class _Subscription:
 def read_results(
     cluster: Cluster, stream_name: str = "", follow: bool = False, cursors: dict[int, int] | None = None
 ) -> Iterator[Result]:
-    """Yields the tenant's results after `cursors`, which maps partitions to indexes and is updated before each yield."""
+    """Yields the tenant's results after `cursors`, a partition's last index each, which it updates as it goes."""
     subscription = _Subscription(cluster, stream_name, {} if cursors is None else cursors)
     try:
         while follow or not subscription.is_caught_up():

@@ -26,7 +26,8 @@ _FRAME_CHARGE = 256
 _MAX_ITEM_BYTES = 128 << 10
 _MIN_ITEM_BYTES = 4 << 10
 _MIN_STREAM_WINDOW = 16 << 10
-_RECEIVE_WINDOW = 4 << 20
+# Late acknowledgments limit the peer instead.
+_GRANTED_CREDIT, _GRANTED_WINDOW = 1 << 62, 1 << 40
 _PING, _PONG = 2, 4
 _CHANNEL_ID = 1
 
@@ -71,7 +72,6 @@ class Link:
         self._end: Exception | None = None
         self._received_counts = {FrameKind.CONTROL: 0, FrameKind.DATA: 0}
         self._sent_counts = {FrameKind.STATUS: 0, FrameKind.CONTROL: 0, FrameKind.DATA: 0}
-        self._received_link_charge = self._received_channel_charge = 0
         self._credit_limit = self._used_credit = self._credit_request = 0
         self._sent_channel_charge = self._consumed_channel_charge = 0
         self._stream_window, self._window_factor = _MIN_STREAM_WINDOW, 1
@@ -110,7 +110,8 @@ class Link:
             size = self._wait_for_credit(size, min(size, _MIN_ITEM_BYTES) if message_type == DATA_TYPE else size)
             self._used_credit += _FRAME_CHARGE + _RECORD_HEADER_BYTES + _RECORD_CHARGE + size
             self._sent_channel_charge += _RECORD_CHARGE + size
-            header = pack(_RECORD_HEADER, size, _CHANNEL_ID, RecordKind.ITEM, message_type, 0)
+            is_window_low = self._get_channel_credit() - (len(body) - offset - size) < self._get_window() // 4
+            header = pack(_RECORD_HEADER, size, _CHANNEL_ID, RecordKind.ITEM, message_type, is_window_low)
             self._send_frame(FrameKind.DATA, header + body[offset : offset + size])
             offset += size
 
@@ -135,15 +136,13 @@ class Link:
         if self._end:
             raise self._end
         fields = _FRAME_HEADER.unpack(self._receive_exactly(_FRAME_HEADER.size))
-        _, body_bytes, kind, flags, record_count, _, sequence, _, _, _, credit_limit, _, stream_window = fields
+        _, body_bytes, kind, flags, _, _, sequence, _, _, _, credit_limit, _, stream_window = fields
         body = Reader(self._receive_exactly(body_bytes))
         self._receive_time = time.monotonic()
         self._credit_limit = max(self._credit_limit, credit_limit)
         self._stream_window = max(stream_window, _MIN_STREAM_WINDOW)
         if kind != FrameKind.STATUS and sequence == self._received_counts[kind]:
             self._received_counts[kind] += 1
-            if kind == FrameKind.DATA:
-                self._received_link_charge += _FRAME_CHARGE + body_bytes + record_count * _RECORD_CHARGE
             self._handle_records(body)
         if not self._end and (kind != FrameKind.STATUS or flags & _PING):
             self._send_frame(FrameKind.STATUS, flags=_PONG if flags & _PING else 0)
@@ -168,15 +167,11 @@ class Link:
         return bytes(data)
 
     def _handle_records(self, records: Reader) -> None:
-        item_channel_id = None
         while not records.is_at_end():
-            size, channel_id, kind, message_type, _ = records.read_numbers(_RECORD_HEADER)
+            size, _, kind, message_type, _ = records.read_numbers(_RECORD_HEADER)
             body = records.read_raw(size)
             if kind in (RecordKind.ITEM, RecordKind.MESSAGE, RecordKind.REPLY):
                 self.inbox.append(Message(message_type, body))
-            if kind == RecordKind.ITEM:
-                item_channel_id = channel_id
-                self._received_channel_charge += _RECORD_CHARGE + size
             elif kind == RecordKind.STREAM_CREDIT:
                 self._consumed_channel_charge, self._window_factor = Reader(body).read_numbers("QQ")
             elif kind == RecordKind.RECLAIM_CREDIT:
@@ -187,16 +182,18 @@ class Link:
                 self._end = ConnectionError("the node closed the channel")
             elif kind == RecordKind.CLOSE_LINK:
                 self._end = (Error if message_type else ConnectionError)(body.decode(errors="replace"))
-        if item_channel_id is not None:
-            credit = pack("QQ", self._received_channel_charge, 1)
-            self._send_record(RecordKind.STREAM_CREDIT, item_channel_id, 0, credit)
+
+    def _get_window(self) -> int:
+        return self._stream_window * self._window_factor
+
+    def _get_channel_credit(self) -> int:
+        return self._consumed_channel_charge + self._get_window() - self._sent_channel_charge
 
     def _wait_for_credit(self, max_bytes: int, min_bytes: int) -> int:
         """Returns the size of the item that may be sent."""
         overhead = _FRAME_CHARGE + _RECORD_HEADER_BYTES + _RECORD_CHARGE
         while True:
-            window = self._consumed_channel_charge + self._stream_window * self._window_factor
-            size = min(max_bytes, self._credit_limit - self._used_credit - overhead, window - self._sent_channel_charge)
+            size = min(max_bytes, self._credit_limit - self._used_credit - overhead, self._get_channel_credit())
             if size >= min_bytes:
                 return size
             if (request := self._used_credit + overhead + max_bytes) > self._credit_request:
@@ -214,5 +211,5 @@ class Link:
         control_dependency = self._sent_counts[FrameKind.CONTROL] if kind == FrameKind.DATA else 0
         frame = (0, len(body), kind, flags, kind == FrameKind.DATA, 0, sequence, control_dependency)
         acknowledgments = (self._received_counts[FrameKind.CONTROL], self._received_counts[FrameKind.DATA])
-        credit = (self._received_link_charge + _RECEIVE_WINDOW, self._credit_request, _RECEIVE_WINDOW)
+        credit = (_GRANTED_CREDIT, self._credit_request, _GRANTED_WINDOW)
         self._socket.sendall(_FRAME_HEADER.pack(*frame, *acknowledgments, *credit) + body)

@@ -1,0 +1,36 @@
+// The text format of PostgreSQL's COPY.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace eagerpipe {
+
+/// Appends `text` as a column; an empty one is NULL.
+inline void append_column(std::string& row, std::string_view text) {
+  row += text.empty() ? "\\N" : "";
+  for (const char character : text) {
+    if (character == '\\' || character == '\t' || character == '\n' || character == '\r') {
+      row += '\\';
+    }
+    row += character;
+  }
+  row += '\t';
+}
+
+/// Appends the last column. JSON has no control characters to escape. jsonb cannot hold U+0000, so if a
+/// plugin stage writes one, it becomes the four characters \x00, as in the built-in stages.
+inline void append_json_column(std::string& row, std::string_view json) {
+  for (size_t position = 0; (position = json.find('\\')) != std::string_view::npos;) {
+    row += json.substr(0, position);
+    json.remove_prefix(position);
+    const bool is_nul = json.starts_with("\\u0000");
+    const bool is_backslash = json.starts_with("\\\\");
+    row += is_nul ? R"(\\\\x00)" : is_backslash ? R"(\\\\)" : R"(\\)";
+    json.remove_prefix(is_nul ? 6 : is_backslash ? 2 : 1);
+  }
+  row += json;
+  row += '\n';
+}
+
+}  // namespace eagerpipe
