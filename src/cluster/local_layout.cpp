@@ -75,7 +75,8 @@ class LayoutBuilder {
     }
     init_cluster(directory_, init_);
     if (spec_.is_tls_enabled) {
-      issue_certificate(directory_, "node", {addresses_.get_host()});
+      // etcd also checks a peer's source address.
+      issue_certificate(directory_, "node", {addresses_.get_host(), "127.0.0.1"});
     }
     write_node_configs();
     return processes_;
