@@ -32,10 +32,14 @@ Details that the first design got wrong, all found by reasoning about crashes be
 
 Credits per primary would never overcommit, but a 64 MiB entry would need a round trip before its first byte, or a false
 busy reply. Stopping the channel of a full follower deadlocks, because the releases are behind the data. So primaries
-decide on the follower's last report, 16% of the log absorbs their races, and beyond that the follower rejects one
+decide on the follower's last report, 11% of the log absorbs their races, and beyond that the follower rejects one
 partition's session while the others continue.
 
 The price is that chunks may fill only 60% of the limit.
+
+The first limits were in the wrong order: a follower took data up to 76%, while primaries stopped checkpoints at 72%. A
+follower between the two could never be released. The cluster simulator found this; the log's own random tests had not.
+Data now stops at 71% and checkpoints at 77%.
 
 ## Do the tests find bugs?
 

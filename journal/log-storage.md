@@ -37,6 +37,16 @@ would overlap the two. It was slower in all six comparisons. GB/s on ext4:
 
 Over these and the earlier pairs, the log reached 76 to 100% of raw synced writes.
 
+A whole cluster with four ingress shards on that disk and 1 MiB chunks, each run right after a raw run with four
+writers. The machine's load average was 50 to 60, and other programs used the disk too:
+
+| Offered Gb/s | Delivered Gb/s | Written GB/s | Raw GB/s | Ratio |
+| --- | --- | --- | --- | --- |
+| 10 | 3.5 (invalid: the load generator was late) | 0.88 | 1.73 | 51% |
+| 13 | 9.5 | 2.38 | 2.12 | 112% |
+| 10 | 10.1, p99 169 ms | 2.53 | 2.34 | 108% |
+| 13 | 7.9 (invalid) | 1.98 | 2.91 | 68% |
+
 ## One batch at a time
 
 Several outstanding batches would let the next copy overlap the sync, but any of them could then be torn, and a valid
