@@ -55,5 +55,7 @@ times its size.
 - A sweep of the host tables ran whenever packet time had moved by 60 s. Timestamps that alternate would have made every
   flow scan every table, so a sweep now also needs a number of calls in proportion to the table.
 - toml++'s `value_or(NAN)` converts to `float` and refused 100,000,000. The default rules' own test found it.
+- The settings fuzzer's second ten minutes found undefined behavior: a float in a model where an index belongs was cast
+  to an integer. Indexes are now checked.
 - With models of 200 rounds trained on 8,583 exported flows (14% missing values), scores differed from those of XGBoost
   1.7.6, 2.1.4 and 3.4.2 by at most 9e-8, binary and five-class, and no label differed.

@@ -32,6 +32,12 @@ Json parse_json(std::string_view text) {
                      });
 }
 
+uint32_t to_index(const Json& json) {
+  require(json.is_number_unsigned() && json.get<uint64_t>() <= INT32_MAX,
+          "a tree has an index that is not an integer from 0 to {}", INT32_MAX);
+  return json.get<uint32_t>();
+}
+
 /// XGBoost writes its parameters as strings.
 size_t get_count_parameter(const Json& parameters, const char* name) {
   const auto count = parse_integer<size_t>(parameters.value(name, "1"));
@@ -64,7 +70,7 @@ class XgboostModel::Loader {
             "it re-encodes the categories of a data frame; train on the numeric values with feature_types");
     const Json& trees = ensemble.at("trees");
     for (size_t index = 0; index < trees.size(); ++index) {
-      load_tree(trees.at(index), ensemble.at("tree_info").at(index).get<uint32_t>());
+      load_tree(trees.at(index), to_index(ensemble.at("tree_info").at(index)));
     }
   }
 
@@ -126,12 +132,12 @@ class XgboostModel::Loader {
         const Json& default_left = json.at("default_left").at(index);
         const auto left = static_cast<uint32_t>(tree.root + queue.size());
         node.children = {left, left + 1, default_left == 1 || default_left == true ? left : left + 1};
-        const auto column = json.at("split_indices").at(index).get<size_t>();
+        const auto column = to_index(json.at("split_indices").at(index));
         require(column < feature_indexes_.size(), "a tree splits on feature {}, which does not exist", column);
         node.feature_index = feature_indexes_[column];
         node.category_set = category_sets.contains(index) ? category_sets.at(index) : 0;
-        queue.emplace_back(left_children.at(index).get<size_t>(), depth + 1);
-        queue.emplace_back(json.at("right_children").at(index).get<size_t>(), depth + 1);
+        queue.emplace_back(to_index(left_children.at(index)), depth + 1);
+        queue.emplace_back(to_index(json.at("right_children").at(index)), depth + 1);
       }
       model_.nodes_.push_back(node);
     }
@@ -141,16 +147,16 @@ class XgboostModel::Loader {
   /// Returns Node::category_set for the index of each categorical node.
   std::map<size_t, uint32_t> load_category_sets(const Json& tree) {
     std::map<size_t, uint32_t> sets;
-    const auto nodes = tree.value("categories_nodes", std::vector<size_t>());
+    const Json nodes = tree.value("categories_nodes", Json::array());
     for (size_t index = 0; index < nodes.size(); ++index) {
-      const auto start = tree.at("categories_segments").at(index).get<size_t>();
-      const auto size = tree.at("categories_sizes").at(index).get<size_t>();
+      const size_t start = to_index(tree.at("categories_segments").at(index));
+      const auto size = to_index(tree.at("categories_sizes").at(index));
       std::vector<int32_t>& categories = model_.category_sets_.emplace_back();
       for (size_t offset = 0; offset < size; ++offset) {
-        categories.push_back(tree.at("categories").at(start + offset).get<int32_t>());
+        categories.push_back(to_index(tree.at("categories").at(start + offset)));
       }
       std::ranges::sort(categories);
-      sets[nodes[index]] = model_.category_sets_.size();
+      sets[to_index(nodes.at(index))] = model_.category_sets_.size();
     }
     return sets;
   }

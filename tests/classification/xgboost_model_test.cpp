@@ -74,6 +74,7 @@ TEST(XgboostModel, NamesWhatItDoesNotSupport) {
            {"/feature_names", nlohmann::json::array({"color"}), "no feature \"color\""},
            {"/gradient_booster/model/trees/0/left_children/0", 0, "do not form a tree"},
            {"/gradient_booster/model/trees/0/split_indices/0", 500, "feature 500"},
+           {"/gradient_booster/model/trees/0/right_children/0", 1e38, "not an integer"},
            {"", nullptr, "not a model that XGBoost's save_model wrote"}}) {
     nlohmann::json model = valid;
     model[nlohmann::json::json_pointer("/learner" + path)] = value;
