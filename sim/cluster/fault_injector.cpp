@@ -136,22 +136,30 @@ void FaultInjector::start_network_fault(FaultKind kind, SimulatedNode& node) {
     fabric.set_partitioned(name, other.get_name(), true);
     return undo_later([&] { fabric.set_partitioned(name, other.get_name(), false); });
   }
-  SimulatedPort port = schedule_.port;
   if (kind == FaultKind::kSlowPort) {
-    port.rate_mbit_s /= 20;
+    change_port(name, port_index, {schedule_.port.rate_mbit_s / 20, schedule_.port.delay});
+  } else if (kind == FaultKind::kDropPort) {
+    drop_traffic(name, port_index, 1);
   } else {
-    const uint64_t directions = 1 + draw(3);
-    port.drops_transmit = (directions & 1) != 0;
-    port.drops_receive = (directions & 2) != 0;
+    drop_traffic(name, 0, schedule_.port_count);
   }
-  for (size_t index = 0; index < schedule_.port_count; ++index) {
-    if (index == port_index || kind == FaultKind::kIsolateNode) {
-      spdlog::info("port {} of {}: {} Mb/s, drops transmit {}, drops receive {}", index, name, port.rate_mbit_s,
-                   port.drops_transmit, port.drops_receive);
-      fabric.set_port(name, index, port);
-      undo_later([&, index] { fabric.set_port(name, index, schedule_.port); });
-    }
+}
+
+void FaultInjector::drop_traffic(const std::string& host_name, size_t first_port_index, size_t port_count) {
+  const uint64_t directions = 1 + draw(3);
+  SimulatedPort port = schedule_.port;
+  port.drops_transmit = (directions & 1) != 0;
+  port.drops_receive = (directions & 2) != 0;
+  for (size_t offset = 0; offset < port_count; ++offset) {
+    change_port(host_name, first_port_index + offset, port);
   }
+}
+
+void FaultInjector::change_port(const std::string& host_name, size_t port_index, const SimulatedPort& port) {
+  spdlog::info("port {} of {}: {} Mb/s, drops transmit {}, drops receive {}", port_index, host_name, port.rate_mbit_s,
+               port.drops_transmit, port.drops_receive);
+  simulation_.get_fabric().set_port(host_name, port_index, port);
+  undo_later([=, this] { simulation_.get_fabric().set_port(host_name, port_index, schedule_.port); });
 }
 
 void FaultInjector::start_disk_fault(FaultKind kind) {
@@ -203,7 +211,9 @@ void FaultInjector::start_client_fault(FaultKind kind) {
     draw(2) == 0 ? client->get_process().kill() : client->get_process().crash();
     client.reset();
   };
-  if (kind == FaultKind::kRestartTap && tap != nullptr) {
+  if (kind == FaultKind::kIsolateClient) {
+    drop_traffic(draw(3) == 0 ? "consumer" : fmt::format("tap{}", tap_index), 0, 1);
+  } else if (kind == FaultKind::kRestartTap && tap != nullptr) {
     stop_client(tap);
     undo_later([this, tap_index] { cluster_.start_tap(tap_index); });
   } else if (kind == FaultKind::kReconnectTap && tap != nullptr) {

@@ -25,6 +25,8 @@ class FaultInjector {
   void start_control_fault(FaultKind kind);
   void start_client_fault(FaultKind kind);
   void start_disk_fault(FaultKind kind);
+  void drop_traffic(const std::string& host_name, size_t first_port_index, size_t port_count);
+  void change_port(const std::string& host_name, size_t port_index, const SimulatedPort& port);
   void stop_node(SimulatedNode& node, bool is_silent, bool may_lose_disk);
   void replace_disk(SimulatedNode& node);
   /// Runs `action` when the current fault ends.

@@ -37,6 +37,7 @@ constexpr auto kFaultTypes = std::to_array<FaultType>({
     {"control_outage", 2, 1},
     {"drain_node", 1, 3},
     {"change_pipeline", 0, 2},
+    {"isolate_client", 0, 3},
     {"restart_tap", 0, 5},
     {"reconnect_tap", 0, 2},
     {"drop_tap_replies", 0, 1},
@@ -71,7 +72,7 @@ class ScheduleGenerator {
     schedule_.port_count = choose({1, 2, 2, 3});
     schedule_.port = {choose({200.0, 1000.0, 10'000.0}), choose<Duration>({20us, 200us, 1ms})};
     schedule_.network = {choose({32U << 10, 256U << 10, 1U << 20}), choose({0U, 2U, 20U}),
-                         choose<Duration>({10us, 500us})};
+                         choose<Duration>({10us, 500us}), choose<Duration>({0s, 2ms, 60ms})};
     schedule_.disk_latency = choose<Duration>({200us, 2ms, 10ms});
   }
 
@@ -114,13 +115,14 @@ class ScheduleGenerator {
     schedule_.tap_count = draw(1, 2);
     schedule_.has_paused_reader = draw(0, 4) == 0;
 
-    const size_t stream_count = draw(1, 6);
+    const bool has_many_streams = !is_heavy_ && draw(0, 49) == 0;
+    const size_t stream_count = has_many_streams ? 12 * draw(1, 6) : draw(1, 6);
     const Duration load_time = schedule_.faults.back().time + 500ms;
     for (size_t index = 0; index < stream_count; ++index) {
       StreamPlan& stream = schedule_.streams.emplace_back(StreamPlan{
           fmt::format("stream{}", index), {}, draw(0, schedule_.tap_count - 1), index > 0 && draw(0, 9) == 0});
       const Duration start_time = draw(0, 3) == 0 ? draw_duration(load_time) : 0s;
-      const uint32_t max_bytes = is_heavy_ ? 1'000'000 : choose({300U, 10'000U, 150'000U});
+      const uint32_t max_bytes = is_heavy_ ? 1'000'000 : choose({300U, 10'000U, has_many_streams ? 2000U : 150'000U});
       for (size_t count = is_heavy_ ? 60 / stream_count : draw(1, 20); count > 0; --count) {
         // Half of the chunks are due just before a fault, so that it meets them in flight.
         const Duration fault_time = schedule_.faults[draw(0, schedule_.faults.size() - 1)].time;

@@ -39,6 +39,7 @@ enum class FaultKind : uint8_t {
   kControlOutage,
   kDrainNode,
   kChangePipeline,
+  kIsolateClient,
   kRestartTap,
   kReconnectTap,
   kDropTapReplies,

@@ -21,6 +21,8 @@ struct SimulatedNetworkOptions {
   uint32_t short_transfer_percent = 5;
   /// A random addition of up to this much to each delay.
   Duration jitter = 10us;
+  /// After one iteration in 200, a process is not scheduled for up to this long.
+  Duration max_preemption{};
 };
 
 struct SimulatedPort {
@@ -65,6 +67,7 @@ class SimulatedFabric {
   SimulatedFabric(Simulation& simulation, const SimulatedNetworkOptions& options)
       : simulation_(simulation), options_(options) {}
 
+  const SimulatedNetworkOptions& get_options() const { return options_; }
   const SimulatedHost& get_host(const std::string& name) const { return hosts_.at(name); }
   void set_port(const std::string& host_name, size_t port_index, const SimulatedPort& settings);
   /// Drops what one host sends to another, or stops dropping it.

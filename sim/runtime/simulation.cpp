@@ -8,6 +8,7 @@ namespace {
 
 /// The time that an iteration takes, so that a loop that never waits cannot stop the clock.
 constexpr Duration kIterationTime = 1us;
+constexpr uint64_t kIterationsPerPreemption = 200;
 constexpr int64_t kWallTimeOffsetSeconds = 1'800'000'000;
 
 }  // namespace
@@ -75,6 +76,10 @@ void SimulatedProcess::run_once() {
   refresh_time();
   run_iteration();
   spin_for(kIterationTime);
+  const Duration max_preemption = simulation_.get_fabric().get_options().max_preemption;
+  if (max_preemption > 0s && simulation_.generate_random(kIterationsPerPreemption) == 0) {
+    spin_for(Duration(simulation_.generate_random(max_preemption.count())));
+  }
 }
 
 Simulation::Simulation(uint64_t seed, const SimulatedNetworkOptions& options)

@@ -159,7 +159,13 @@ RoleView Controller::observe(LogRole& role) {
                                .is_confirmed = member->heartbeat.map_version >= role.failure_version};
     }
   }
-  role.impairments.update(view, membership_.get_time());
+  if (role.impairments.update(view, membership_.get_time())) {
+    // Its copies may be the only ones, if a failure of their other holder is not yet detected.
+    role.failure_version = draft_.version + 1;
+    for (NodeObservation& observation : view.observations) {
+      observation.is_confirmed = false;
+    }
+  }
   return view;
 }
 
@@ -169,7 +175,8 @@ bool Controller::plan_role(LogRole& role, bool is_move_round) {
   if (partitions.front().epoch == 0) {
     return is_membership_settled() && assign_partitions(view, partitions);
   }
-  bool is_changed = repair_partitions(view, partitions);
+  // The nodes confirm that they are alive by reporting `failure_version`, so that version must be published.
+  bool is_changed = repair_partitions(view, partitions) || role.failure_version > draft_.version;
   if (is_move_round) {
     RoleLoad load = role.load.update(view, partitions, membership_.get_time());
     if (routing_.node_policy != RoutingSettings::NodePolicy::kStaticHash) {

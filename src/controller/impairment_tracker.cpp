@@ -37,7 +37,7 @@ bool can_lose_node(const RoleView& view) {
 
 }  // namespace
 
-void ImpairmentTracker::update(RoleView& view, Duration now) {
+bool ImpairmentTracker::update(RoleView& view, Duration now) {
   now_ = now;
   std::erase_if(impairments_, [&](const auto& entry) {
     return view.nodes[entry.first].incarnation != entry.second.incarnation ||
@@ -49,7 +49,7 @@ void ImpairmentTracker::update(RoleView& view, Duration now) {
   const std::map<NodeId, Accusation> accusations = collect_accusations(view);
   if (accusations.empty()) {
     first_accusation_time_.reset();
-    return;
+    return false;
   }
   first_accusation_time_ = first_accusation_time_.value_or(now);
   const auto& [node, accusation] = *std::ranges::max_element(accusations, {}, [](const auto& entry) {
@@ -58,7 +58,9 @@ void ImpairmentTracker::update(RoleView& view, Duration now) {
   if ((accusation.is_certain || now - *first_accusation_time_ >= kCollectionTime) && can_lose_node(view)) {
     impair(view, node, accusation.reason);
     first_accusation_time_.reset();
+    return true;
   }
+  return false;
 }
 
 std::map<NodeId, ImpairmentTracker::Accusation> ImpairmentTracker::collect_accusations(const RoleView& view) const {

@@ -22,8 +22,8 @@ class ImpairmentTracker {
     Duration duration{};
   };
 
-  /// Reads the reports in `view`, and sets `is_impaired` in it.
-  void update(RoleView& view, Duration now);
+  /// Reads the reports in `view`, and sets `is_impaired` in it. Returns true if a node has just become impaired.
+  bool update(RoleView& view, Duration now);
   /// Null unless `node` was impaired at the last update.
   const Impairment* find_impairment(NodeId node) const;
 

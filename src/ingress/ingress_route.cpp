@@ -197,7 +197,7 @@ bool IngressRoute::may_grow_checkpoint(size_t size) const {
   const Checkpoint& previous = stream_.get_log().get_checkpoint();
   const Checkpoint& next = barrier_->checkpoint;
   const uint64_t released_bytes = previous.byte_count + next.position.byte_count - previous.position.byte_count;
-  return next.byte_count + size <= released_bytes || log.get_used_bytes() + size <= log.get_capacity_bytes();
+  return next.byte_count + size <= released_bytes || log.get_used_bytes() + size <= log.get_capacity_bytes() / 2;
 }
 
 void IngressRoute::log_checkpoint() {

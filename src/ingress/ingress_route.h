@@ -55,7 +55,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
 
   void send_data(const Slice& bytes);
   bool is_checkpoint_due() const;
-  /// The log's reserve is only for a checkpoint that releases at least its own size.
+  /// A checkpoint that is larger than what it releases may fill half of the log. More would leave no space for chunks,
+  /// and nothing but the end of its stream would free it.
   bool may_grow_checkpoint(size_t size) const;
   void log_checkpoint();
   void record_progress();
