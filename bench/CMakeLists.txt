@@ -4,7 +4,7 @@ target_link_libraries(eagerpipe_bench PUBLIC
   eagerpipe_access eagerpipe_client eagerpipe_cluster eagerpipe_pipeline eagerpipe_runtime eagerpipe_traffic)
 
 add_executable(eagerpipe-bench main.cpp)
-target_compile_definitions(eagerpipe-bench PRIVATE EAGERPIPE_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(eagerpipe_bench PUBLIC EAGERPIPE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(eagerpipe-bench PRIVATE CLI11::CLI11 eagerpipe_bench)
 # The runner starts the program that is next to it.
 add_dependencies(eagerpipe-bench eagerpipe)

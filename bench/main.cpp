@@ -1,30 +1,76 @@
 #include <csignal>
 
 #include <CLI/CLI.hpp>
+#include <absl/strings/ascii.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include "bench/check/plots.h"
+#include "bench/hosts/host_service.h"
 #include "bench/hosts/interruption.h"
 #include "bench/run/run_command.h"
+#include "config/config_reader.h"
 #include "config/files.h"
+#include "node/node_config.h"
+#include "runtime/socket_address.h"
 
 namespace eagerpipe::bench {
 namespace {
 
 constexpr int kInvalidStatus = 2;
+constexpr size_t kMinSecretBytes = 32;
 
 struct Arguments {
   std::filesystem::path input_path;
   std::filesystem::path topology_path;
   std::filesystem::path plot_directory;
+  std::filesystem::path secret_path;
+  std::vector<std::string> node_hosts;
+  std::vector<std::string> tap_hosts;
+  std::string listen_address;
   RunOptions run;
   OutputPaths outputs;
   bool finds_capacity = false;
   int exit_status = 0;
 };
+
+Address resolve_host(const std::string& text) {
+  const std::optional<Address> address = parse_host_and_port(text);
+  const SocketAddress resolved = address ? resolve_address(*address) : SocketAddress{.error = "expected HOST:PORT"};
+  if (resolved.error != nullptr) {
+    throw Error(ExitCode::kUsage, fmt::format("host {}: {}", text, resolved.error));
+  }
+  return resolved.to_address();
+}
+
+/// A node host needs an IP address of its own, and a host serves one connection at a time.
+std::vector<Address> resolve_hosts(const std::vector<std::string>& texts, bool needs_distinct_hosts,
+                                   std::set<Address>& used_addresses) {
+  std::vector<Address> addresses;
+  for (const std::string& text : texts) {
+    const Address address = resolve_host(text);
+    if (!used_addresses.insert(address).second ||
+        (needs_distinct_hosts && std::ranges::count(addresses, address.host, &Address::host) > 0)) {
+      throw Error(ExitCode::kUsage, fmt::format("host {} is named twice", text));
+    }
+    addresses.push_back(address);
+  }
+  return addresses;
+}
+
+void read_host_files(Arguments& arguments) {
+  HostOptions& host = arguments.run.host;
+  host.scenario_text = read_scenario_text(arguments.input_path, arguments.topology_path);
+  if (!arguments.secret_path.empty()) {
+    host.secret = std::string(absl::StripAsciiWhitespace(read_file(arguments.secret_path)));
+    if (host.secret.size() < kMinSecretBytes || !std::ranges::all_of(host.secret, absl::ascii_isxdigit)) {
+      throw Error(ExitCode::kUsage, fmt::format("{} must hold at least {} hexadecimal digits",
+                                                arguments.secret_path.string(), kMinSecretBytes));
+    }
+  }
+}
 
 void add_scenario_options(CLI::App& command, Arguments& arguments) {
   HostOptions& host = arguments.run.host;
@@ -35,6 +81,8 @@ void add_scenario_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--topology", arguments.topology_path, "Replace node and shard counts")->type_name("FILE");
   command.add_option("--logs", host.log_directory, "Keep the nodes' logs here")->type_name("DIR");
   command.add_flag("--trace", host.is_tracing, "Record when stages compute on each chunk");
+  command.add_option("--secret-file", arguments.secret_path, "The secret of the runner and its hosts")
+      ->type_name("FILE");
 }
 
 void add_run_command(CLI::App& app, Arguments& arguments) {
@@ -47,11 +95,43 @@ void add_run_command(CLI::App& app, Arguments& arguments) {
   scale->check(CLI::Range(1e-3, 1024.0));
   command.add_flag("--find-capacity", arguments.finds_capacity, "Search for the highest load that passes")
       ->excludes(scale);
+  for (const auto& [name, hosts] :
+       {std::pair("--node-host", &arguments.node_hosts), std::pair("--tap-host", &arguments.tap_hosts)}) {
+    command.add_option(name, *hosts, "Use the `host` commands at these addresses")
+        ->type_name("HOST:PORT,...")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->needs("--secret-file");
+  }
   command.callback([&] {
-    arguments.run.host.scenario_text = read_scenario_text(arguments.input_path, arguments.topology_path);
+    read_host_files(arguments);
+    std::set<Address> used_addresses;
+    arguments.run.node_hosts = resolve_hosts(arguments.node_hosts, true, used_addresses);
+    arguments.run.tap_hosts = resolve_hosts(arguments.tap_hosts, false, used_addresses);
     install_interruption_handlers();
     arguments.exit_status = arguments.finds_capacity ? find_capacity(arguments.run, arguments.outputs)
                                                      : run_once(arguments.run, arguments.outputs);
+  });
+}
+
+void add_host_command(CLI::App& app, Arguments& arguments) {
+  CLI::App& command = *app.add_subcommand("host", "Run a share of one scenario's nodes or taps for a remote runner");
+  add_scenario_options(command, arguments);
+  command.get_option("--secret-file")->required();
+  command.add_option("--listen", arguments.listen_address, "Where the runner connects")
+      ->type_name("HOST:PORT")
+      ->required();
+  command.add_flag("--allow-plaintext", arguments.run.host.is_plaintext_allowed,
+                   "Listen beyond loopback, on a private network");
+  command.callback([&] {
+    read_host_files(arguments);
+    const Address address = resolve_host(arguments.listen_address);
+    if (!is_loopback_host(address.host) && !arguments.run.host.is_plaintext_allowed) {
+      throw Error(ExitCode::kUsage,
+                  "a benchmark does not use TLS, so --listen beyond loopback needs --allow-plaintext");
+    }
+    install_interruption_handlers();
+    serve_runners(address, arguments.run.host);
   });
 }
 
@@ -90,6 +170,7 @@ int run_program(int argument_count, char** argument_values) {
   app.set_version_flag("--version", "eagerpipe-bench " EAGERPIPE_VERSION);
   app.require_subcommand(1);
   add_run_command(app, arguments);
+  add_host_command(app, arguments);
   add_check_command(app, arguments);
   add_plot_command(app, arguments);
   try {

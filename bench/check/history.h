@@ -177,6 +177,9 @@ struct History {
   /// The --set assignments.
   std::vector<std::string> settings;
   double offered_mbit_s = 0;
+  uint32_t remote_host_count = 0;
+  /// The largest uncertainty in the offset of a remote host's clock.
+  double clock_error_s = 0;
   /// The end of the drain.
   double end_s = 0;
   std::vector<StreamRecord> streams;
@@ -196,8 +199,8 @@ struct History {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(scenario_text, load_scale, settings, offered_mbit_s, end_s, streams, results, nodes, faults,
-            replication_changes, generator_cpu_s, traffic, warmup_traffic, errors);
+    archive(scenario_text, load_scale, settings, offered_mbit_s, remote_host_count, clock_error_s, end_s, streams,
+            results, nodes, faults, replication_changes, generator_cpu_s, traffic, warmup_traffic, errors);
   }
 };
 

@@ -150,6 +150,8 @@ Report create_report(const History& history) {
           {"invalid_reasons", invalid_reasons},
           {"storage", run.scenario.uses_tmpfs ? "tmpfs" : "disk"},
           {"settings", history.settings},
+          {"remote_host_count", history.remote_host_count},
+          {"clock_error_ms", to_json(history.clock_error_s * 1e3)},
           {"offered_mbit_s", to_json(history.offered_mbit_s)},
           {"criteria", criteria},
           {"metrics", metrics},

@@ -12,15 +12,31 @@
 
 namespace eagerpipe::bench {
 
-/// Starts this host's share of the nodes, and waits until the cluster is ready.
+/// The first message to a remote host. Its reply is empty.
+struct Greeting {
+  /// An admin credential that is signed with the shared secret.
+  std::string credential;
+  /// HostOptions::compute_fingerprint.
+  uint64_t fingerprint = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(credential, fingerprint);
+  }
+};
+
+/// Starts this host's share of the nodes. The first host waits until the cluster is ready.
 struct PrepareNodes {
   using Reply = ClusterAccess;
 
   double load_scale = 1;
+  uint32_t host_index = 0;
+  /// The IPv4 address of each node host; none if the only one is local.
+  std::vector<std::string> hosts;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(load_scale);
+    archive(load_scale, host_index, hosts);
   }
 };
 

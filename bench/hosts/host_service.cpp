@@ -1,5 +1,8 @@
 #include "bench/hosts/host_service.h"
 
+#include <spdlog/spdlog.h>
+
+#include "access/credentials.h"
 #include "base/error.h"
 #include "bench/load/expected_results.h"
 #include "bench/load/tap_host.h"
@@ -8,6 +11,8 @@ namespace eagerpipe::bench {
 namespace {
 
 constexpr uint64_t kMaxRequestBytes = 16U << 20;
+constexpr uint64_t kMaxGreetingBytes = 4096;
+constexpr Duration kGreetingTimeout = 5s;
 
 /// Runs either nodes or taps. A request that comes out of order throws.
 class HostService {
@@ -16,7 +21,7 @@ class HostService {
       : options_(options), deliveries_(deliveries) {}
 
   ClusterAccess handle(const PrepareNodes& request) {
-    return nodes_.emplace(create_workload(request.load_scale), options_).create_access();
+    return nodes_.emplace(create_workload(request.load_scale), options_, request).create_access();
   }
 
   std::monostate handle(const PrepareTaps& request) {
@@ -75,6 +80,24 @@ class HostService {
   History history_;
 };
 
+/// Tells the peer the outcome. Throws Error unless it knows the secret and runs the same scenario.
+void check_greeting(MessageSocket& socket, const HostOptions& options) {
+  try {
+    const auto greeting =
+        decode<Greeting>(socket.receive_message(kMaxGreetingBytes, kGreetingTimeout).value_or(Bytes()));
+    if (CredentialAuthority(options.secret).verify(greeting.credential, {}).kind != CredentialKind::kAdmin) {
+      throw Error(ExitCode::kAccessDenied, "the credential is not an administrator's");
+    }
+    if (greeting.fingerprint != options.compute_fingerprint()) {
+      throw Error(ExitCode::kUsage, "the host has another version, scenario, --topology or --set than the runner");
+    }
+  } catch (const std::exception& error) {
+    socket.send_message(encode(std::string(error.what())));
+    throw;
+  }
+  socket.send_message(encode(std::string()));
+}
+
 }  // namespace
 
 void serve_run(MessageSocket& socket, const HostOptions& options, const DeliveryCounters& deliveries) {
@@ -88,6 +111,21 @@ void serve_run(MessageSocket& socket, const HostOptions& options, const Delivery
       reply = encode(std::string(error.what()));
     }
     socket.send_message(reply);
+  }
+}
+
+void serve_runners(const Address& address, const HostOptions& options) {
+  const MessageListener listener(address);
+  const DeliveryCounters deliveries(Workload(parse_scenario(options.scenario_text)).get_streams().size());
+  spdlog::info("waiting for the runner at {}", format_address(address));
+  while (true) {
+    MessageSocket socket = listener.accept_connection();
+    try {
+      check_greeting(socket, options);
+      serve_run(socket, options, deliveries);
+    } catch (const std::exception& error) {
+      spdlog::warn("{}", error.what());
+    }
   }
 }
 

@@ -9,4 +9,7 @@ namespace eagerpipe::bench {
 /// success, and then the request's Reply.
 void serve_run(MessageSocket& socket, const HostOptions& options, const DeliveryCounters& deliveries);
 
+/// Serves the runs of a remote runner, one after another. Ends with Interruption, or Error if it cannot listen.
+[[noreturn]] void serve_runners(const Address& address, const HostOptions& options);
+
 }  // namespace eagerpipe::bench

@@ -5,9 +5,13 @@
 #include <fstream>
 
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
+#include "base/error.h"
 #include "bench/hosts/disk_damage.h"
+#include "bench/hosts/interruption.h"
 #include "bench/load/run_in_parallel.h"
+#include "runtime/socket_address.h"
 
 namespace eagerpipe::bench {
 namespace {
@@ -25,9 +29,19 @@ bool needs_emulator(const Scenario& scenario, const std::string& role_name, cons
          });
 }
 
-LocalCluster create_cluster(const fs::path& directory, const Scenario& scenario, const HostOptions& options) {
+LocalCluster create_cluster(const fs::path& directory, const Scenario& scenario, const HostOptions& options,
+                            const PrepareNodes& request) {
+  if (std::ranges::any_of(request.hosts,
+                          [](const std::string& host) { return parse_address({host}).get_family() != AF_INET; })) {
+    throw Error(ExitCode::kBadInput, "a node host has no IPv4 address");
+  }
   LocalClusterSpec spec = scenario.cluster;
+  spec.hosts = request.hosts;
+  spec.secret = options.secret;
   spec.settings = {"sink.retention_s=0"};
+  if (options.is_plaintext_allowed) {
+    spec.settings.insert(spec.settings.end(), {"network.allow_plaintext=true", "admin.allow_plaintext=true"});
+  }
   spec.settings.insert(spec.settings.end(), options.settings.begin(), options.settings.end());
   for (auto& [name, role] : spec.roles) {
     if (!needs_emulator(scenario, name, role)) {
@@ -41,7 +55,9 @@ LocalCluster create_cluster(const fs::path& directory, const Scenario& scenario,
     fs::create_directory_symlink(fs::absolute(options.log_directory), directory / "logs");
   }
   return {directory,
-          {.program = fs::read_symlink("/proc/self/exe").replace_filename("eagerpipe"), .is_bound_to_parent = true}};
+          {.program = fs::read_symlink("/proc/self/exe").replace_filename("eagerpipe"),
+           .is_bound_to_parent = true,
+           .host = request.hosts.empty() ? "" : request.hosts.at(request.host_index)}};
 }
 
 void print_log_tail(const fs::path& path) {
@@ -56,16 +72,26 @@ void print_log_tail(const fs::path& path) {
 
 }  // namespace
 
-NodeHost::NodeHost(const Workload& workload, const HostOptions& options)
+uint64_t HostOptions::compute_fingerprint() const {
+  const Bytes bytes = encode(std::string(EAGERPIPE_VERSION), scenario_text, settings);
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+NodeHost::NodeHost(const Workload& workload, const HostOptions& options, const PrepareNodes& request)
     : workload_(workload),
       scenario_(workload.get_scenario()),
       is_tracing_(options.is_tracing),
       directory_(scenario_.uses_tmpfs ? "/dev/shm" : fs::temp_directory_path()),
-      cluster_(create_cluster(directory_.get_path() / "cluster", scenario_, options)),
+      cluster_(create_cluster(directory_.get_path() / "cluster", scenario_, options, request)),
       admin_(cluster_.get_client_config()) {
-  cluster_.start_all(kStartTimeout);
+  if (request.host_index == 0) {
+    cluster_.start_all(kStartTimeout, [] { return throw_if_interrupted(), false; });
+  }
   for (const LocalProcess& process : cluster_.get_processes()) {
-    nodes_[process.name].process = process;
+    if (cluster_.is_on_this_host(process)) {
+      cluster_.start_process(process.name);
+      nodes_[process.name].process = process;
+    }
   }
 }
 

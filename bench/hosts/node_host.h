@@ -18,14 +18,21 @@ struct HostOptions {
   /// Receives the nodes' logs, unless it is empty.
   std::filesystem::path log_directory;
   bool is_tracing = false;
+  /// Shared by the runner and its remote hosts, and the secret of their cluster; empty if all hosts are local.
+  std::string secret;
+  /// The operator waives TLS for nodes that listen beyond loopback.
+  bool is_plaintext_allowed = false;
+
+  /// Equal on hosts that run the same scenario with the same version and settings.
+  uint64_t compute_fingerprint() const;
 };
 
 /// Runs a scenario's nodes on this machine, and applies its faults to them. The nodes die with the thread that creates
 /// the host, which also calls every method.
 class NodeHost {
  public:
-  /// Returns when the cluster is ready. The process has one thread. `workload` outlives the host. Throws Error.
-  NodeHost(const Workload& workload, const HostOptions& options);
+  /// The process has one thread. `workload` outlives the host. Throws Error.
+  NodeHost(const Workload& workload, const HostOptions& options, const PrepareNodes& request);
   ~NodeHost();
 
   ClusterAccess create_access() const;

@@ -6,10 +6,14 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
+#include "access/credentials.h"
 #include "base/error.h"
+#include "bench/load/run_in_parallel.h"
 
 namespace eagerpipe::bench {
 namespace {
+
+constexpr size_t kClockThreadCount = 4;
 
 [[noreturn]] void run_local_host(int descriptor, pid_t runner_pid, const HostOptions& options,
                                  const DeliveryCounters& deliveries) {
@@ -32,6 +36,22 @@ namespace {
 template <class T>
 void append_all(std::vector<T>& destination, std::vector<T>& source) {
   std::ranges::move(source, std::back_inserter(destination));
+}
+
+/// Corrects for a host's clock that ran faster or slower than the runner's.
+void scale_times(History& part, double factor) {
+  for (StreamRecord& stream : part.streams) {
+    for (ChunkRecord& chunk : stream.chunks) {
+      chunk.due_s *= factor;
+      chunk.accepted_s *= factor;
+    }
+  }
+  for (NodeRecord& node : part.nodes) {
+    for (ComputeInterval& interval : node.compute_intervals) {
+      interval.begin_s *= factor;
+      interval.end_s *= factor;
+    }
+  }
 }
 
 }  // namespace
@@ -69,12 +89,54 @@ Bytes HostGroup::receive_reply(Host& host) {
   return *std::move(message);
 }
 
+void HostGroup::add_remote_host(const Address& address, const HostOptions& options) {
+  Host& host = hosts_.emplace_back(Host{MessageSocket::connect_to(address)});
+  host.socket.send_message(encode(
+      Greeting{CredentialAuthority(options.secret).issue(CredentialKind::kAdmin, ""), options.compute_fingerprint()}));
+  receive_reply(host);
+}
+
+/// Cristian's algorithm: the host read its clock within the shortest of several round trips.
+HostGroup::ClockReading HostGroup::read_clocks(Host& host) {
+  constexpr int kRoundTripCount = 10;
+  ClockReading best{.error = Duration::max()};
+  for (int index = 0; index < kRoundTripCount; ++index) {
+    const TimePoint send_time = std::chrono::steady_clock::now();
+    host.socket.send_message(encode(HostRequest(ReadClock{})));
+    const TimePoint host_time{Duration(decode<int64_t>(receive_reply(host)))};
+    if (const Duration error = (std::chrono::steady_clock::now() - send_time) / 2; error < best.error) {
+      best = {send_time + error, host_time, error};
+    }
+  }
+  return best;
+}
+
+void HostGroup::synchronize_clocks() {
+  run_in_parallel(hosts_.size(), kClockThreadCount, [&](size_t index, size_t) {
+    if (hosts_[index].pid == 0) {
+      hosts_[index].start_reading = read_clocks(hosts_[index]);
+    }
+  });
+}
+
 void HostGroup::start_load(const RunClock& clock) {
-  call_all(StartLoad{clock.origin.time_since_epoch().count()});
+  call_each([&](uint32_t index) {
+    const ClockReading& reading = hosts_[index].start_reading;
+    return StartLoad{(reading.host_time + (clock.origin - reading.runner_time)).time_since_epoch().count()};
+  });
 }
 
 void HostGroup::merge_histories(const TakeHistory& request, History& history) {
-  for (History& part : call_all(request)) {
+  std::vector<History> parts = call_all(request);
+  for (size_t index = 0; index < parts.size(); ++index) {
+    History& part = parts[index];
+    if (hosts_[index].pid == 0) {
+      const ClockReading& start = hosts_[index].start_reading;
+      const ClockReading end = read_clocks(hosts_[index]);
+      scale_times(part, to_seconds(end.runner_time - start.runner_time) / to_seconds(end.host_time - start.host_time));
+      history.clock_error_s = std::max(history.clock_error_s, to_seconds(std::max(start.error, end.error)));
+      ++history.remote_host_count;
+    }
     append_all(history.streams, part.streams);
     append_all(history.nodes, part.nodes);
     append_all(history.errors, part.errors);

@@ -20,6 +20,9 @@ class HostGroup {
   /// Forks, so the process must have one thread.
   void add_local_host(const std::string& name, const HostOptions& options, const DeliveryCounters& deliveries);
 
+  /// Connects to an `eagerpipe-bench host` command. `address` is numeric.
+  void add_remote_host(const Address& address, const HostOptions& options);
+
   size_t get_host_count() const { return hosts_.size(); }
 
   /// Sends `create_request(host_index)` to each host, and returns the replies.
@@ -40,17 +43,29 @@ class HostGroup {
     return call_each([&](uint32_t /*host_index*/) { return request; });
   }
 
+  /// Call it shortly before start_load.
+  void synchronize_clocks();
   void start_load(const RunClock& clock);
-  /// Adds what the hosts have recorded to `history`.
+  /// Adds what the hosts have recorded to `history`, with times on the runner's clock.
   void merge_histories(const TakeHistory& request, History& history);
 
  private:
+  /// Both clocks at one moment, to within `error`.
+  struct ClockReading {
+    TimePoint runner_time;
+    TimePoint host_time;
+    Duration error{};
+  };
+
   struct Host {
     MessageSocket socket;
+    /// 0 for a remote host. A local one has the runner's clock.
     pid_t pid = 0;
+    ClockReading start_reading;
   };
 
   static Bytes receive_reply(Host& host);
+  static ClockReading read_clocks(Host& host);
 
   std::vector<Host> hosts_;
 };

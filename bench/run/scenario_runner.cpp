@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include "base/error.h"
 #include "bench/hosts/interruption.h"
 #include "bench/load/result_reader.h"
 #include "bench/run/failure_predictor.h"
@@ -46,6 +47,8 @@ class ScenarioRun {
     {
       ResultReader reader(workload_, deliveries_, access, options_.results_path);
       MapObserver map(access);
+      node_hosts_.synchronize_clocks();
+      tap_hosts_.synchronize_clocks();
       const RunClock clock{std::chrono::steady_clock::now() + kStartDelay};
       reader.start(clock);
       map.start(clock);
@@ -70,14 +73,33 @@ class ScenarioRun {
   }
 
  private:
+  void add_hosts(HostGroup& group, std::string_view kind, const std::vector<Address>& addresses, size_t local_count) {
+    for (const Address& address : addresses) {
+      group.add_remote_host(address, options_.host);
+    }
+    for (size_t index = 0; addresses.empty() && index < local_count; ++index) {
+      group.add_local_host(fmt::format("{} host {}", kind, index), options_.host, deliveries_);
+    }
+  }
+
   ClusterAccess prepare_hosts() {
     spdlog::info("{}: starting the cluster for {} streams and {:.0f} Mb/s", scenario_.name,
                  workload_.get_streams().size(), workload_.get_offered_mbit_s());
-    node_hosts_.add_local_host("the node host", options_.host, deliveries_);
-    for (size_t index = 0; index < scenario_.taps.host_count; ++index) {
-      tap_hosts_.add_local_host(fmt::format("tap host {}", index), options_.host, deliveries_);
+    if (scenario_.uses_virtual_machines && options_.node_hosts.empty()) {
+      throw Error(ExitCode::kUsage, "environment virtual_machines needs --node-host");
     }
-    ClusterAccess access = node_hosts_.call_all(PrepareNodes{options_.load_scale}).front();
+    if (scenario_.taps.max_undelivered_chunks && !options_.tap_hosts.empty()) {
+      throw Error(ExitCode::kUsage, "taps.max_undelivered_chunks needs the taps on this machine, without --tap-host");
+    }
+    add_hosts(node_hosts_, "node", options_.node_hosts, 1);
+    add_hosts(tap_hosts_, "tap", options_.tap_hosts, scenario_.taps.host_count);
+    std::vector<std::string> hosts;
+    std::ranges::transform(options_.node_hosts, std::back_inserter(hosts), &Address::host);
+    ClusterAccess access =
+        node_hosts_.call_each([&](uint32_t index) {
+                     return PrepareNodes{options_.load_scale, index, hosts};
+                   })
+            .front();
     tap_hosts_.call_each([&](uint32_t index) {
       return PrepareTaps{options_.load_scale, index, static_cast<uint32_t>(tap_hosts_.get_host_count()), access};
     });

@@ -7,6 +7,9 @@ namespace eagerpipe::bench {
 
 struct RunOptions {
   HostOptions host;
+  /// Numeric addresses of `eagerpipe-bench host` commands. Without any, the nodes or taps run on this machine.
+  std::vector<Address> node_hosts;
+  std::vector<Address> tap_hosts;
   double load_scale = 1;
   /// Receives the consumer's JSON Lines, unless it is empty.
   std::filesystem::path results_path;

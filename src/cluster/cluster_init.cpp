@@ -3,6 +3,7 @@
 #include <set>
 
 #include <fmt/format.h>
+#include <openssl/sha.h>
 
 #include "access/credentials.h"
 #include "config/files.h"
@@ -41,8 +42,10 @@ void init_cluster(const std::filesystem::path& directory, const ClusterInitOptio
   }
   check_pipeline(options.pipeline);
   std::filesystem::create_directories(directory);
-  ClusterIdentity identity{.id = std::stoull(generate_random_hex(sizeof(uint64_t)), nullptr, 16),
-                           .secret = generate_random_hex(kSecretBytes)};
+  ClusterIdentity identity{.secret = options.secret.empty() ? generate_random_hex(kSecretBytes) : options.secret};
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(to_bytes(identity.secret).data(), identity.secret.size(), digest.data());
+  identity.id = decode<uint64_t>(digest);
   ClientConfig client = options.client;
   for (const Address& address : options.controllers) {
     identity.controllers.push_back({address});

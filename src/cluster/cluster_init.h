@@ -25,6 +25,8 @@ struct ClusterInitOptions {
   bool is_tls_enabled = true;
   /// Its addresses go to the client file. The controllers are added to the seeds.
   ClientConfig client;
+  /// Random if empty. It also determines the cluster's identifier.
+  std::string secret;
 };
 
 /// Creates a cluster's identifier, secret, first map, credentials and certificate authority in `directory`. Throws

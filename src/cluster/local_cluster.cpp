@@ -65,7 +65,7 @@ void set_data_aside(const LocalProcess& member) {
 std::string find_obstacle(const ClusterSnapshot& snapshot, const std::vector<LocalProcess>& processes) {
   for (const LocalProcess& process : processes) {
     const nlohmann::json* status = snapshot.find_status(process.name);
-    if (process.role != kEtcdRole && (status == nullptr || (*status)["pid"] != process.pid ||
+    if (process.role != kEtcdRole && (status == nullptr || (process.pid != 0 && (*status)["pid"] != process.pid) ||
                                       (*status)["node_id"].is_null() || !(*status)["has_leader"])) {
       return fmt::format("{} has not joined", process.name);
     }
@@ -113,6 +113,10 @@ bool LocalCluster::is_running(const std::string& name) const {
   return process != processes_.end() && is_alive(*process);
 }
 
+bool LocalCluster::is_on_this_host(const LocalProcess& process) const {
+  return options_.host.empty() || process.admin_url.starts_with(fmt::format("http://{}:", options_.host));
+}
+
 void LocalCluster::launch(LocalProcess& process, const std::string& cluster_token) {
   const std::vector<std::string> node_command = {options_.program, "node", "run", "--config",
                                                  get_config_path(directory_, process.name)};
@@ -132,7 +136,10 @@ void LocalCluster::start_process(const std::string& name) {
     return;
   }
   if (process.role == kEtcdRole && !has_etcd_data(process)) {
-    if (count_spare_etcd_members() < 0) {
+    if (!options_.host.empty() && process.pid == 0) {
+      return launch(process, "hosts");
+    }
+    if (options_.host.empty() && count_spare_etcd_members() < 0) {
       return create_etcd_cluster();
     }
     replace_etcd_member(directory_, process, processes_);
@@ -171,6 +178,9 @@ void LocalCluster::start_missing_processes() {
     }
   }
   for (const LocalProcess& process : processes_) {
+    if (!is_on_this_host(process)) {
+      continue;
+    }
     if (!started_names_.contains(process.name)) {
       start_process(process.name);
     } else if (is_alive(process)) {

@@ -41,6 +41,8 @@ class LocalCluster {
     std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
     /// The kernel kills the processes when the thread that started them ends. Otherwise they outlive this process.
     bool is_bound_to_parent = false;
+    /// One of LocalClusterSpec::hosts, if there are any. start_all starts only its processes, and waits for all.
+    std::string host;
   };
 
   /// Writes credentials and configuration to `directory`, which holds no cluster yet. Starts nothing.
@@ -68,6 +70,8 @@ class LocalCluster {
   void kill_process(const std::string& name);
   /// True for a process that is stopped by SIGSTOP.
   bool is_running(const std::string& name) const;
+  /// Whether `process` belongs to Options::host.
+  bool is_on_this_host(const LocalProcess& process) const;
 
  private:
   LocalProcess& find_process(const std::string& name);

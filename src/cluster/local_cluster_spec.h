@@ -37,6 +37,11 @@ struct LocalClusterSpec {
   std::vector<std::string> settings;
   /// Encrypts links and the admin API, although they use loopback.
   bool is_tls_enabled = false;
+  /// For a benchmark on several machines, without TLS: their IP addresses, over which the nodes are dealt in turn. With
+  /// equal specs and the same `secret`, each machine creates the files of the same cluster.
+  std::vector<std::string> hosts;
+  /// Random if empty.
+  std::string secret;
 
   /// The controller, then the data path in order.
   std::vector<std::string> list_roles() const;

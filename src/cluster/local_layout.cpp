@@ -26,6 +26,9 @@ class AddressAllocator {
     host_ = fmt::format("127.{}.{}.{}", 1 + random() % 254, random() % 256, 1 + random() % 254);
   }
 
+  /// For an address that may be another machine's, so every machine must choose the same ports without probing them.
+  explicit AddressAllocator(std::string host) : host_(std::move(host)), is_probing_(false) {}
+
   const std::string& get_host() const { return host_; }
 
   /// Returns the first of `count` consecutive ports.
@@ -34,7 +37,7 @@ class AddressAllocator {
       if (next_port_ == kEndPort) {
         throw Error(ExitCode::kFailure, fmt::format("{} has too few free TCP ports for this cluster", host_));
       }
-      free_count = is_free(next_port_) ? free_count + 1 : 0;
+      free_count = !is_probing_ || is_free(next_port_) ? free_count + 1 : 0;
     }
     return {host_, static_cast<uint16_t>(next_port_ - count)};
   }
@@ -51,20 +54,26 @@ class AddressAllocator {
   }
 
   std::string host_;
+  bool is_probing_ = true;
   uint16_t next_port_ = 12000;
 };
 
 class LayoutBuilder {
  public:
   LayoutBuilder(const std::filesystem::path& directory, const LocalClusterSpec& spec)
-      : directory_(directory), spec_(spec) {}
+      : directory_(directory), spec_(spec), allocators_(spec.hosts.begin(), spec.hosts.end()) {
+    allocators_.resize(std::max<size_t>(allocators_.size(), 1));
+  }
 
   std::vector<LocalProcess> build() {
-    init_ = {
-        .pipeline = spec_.pipeline, .partition_count = spec_.partition_count, .is_tls_enabled = spec_.is_tls_enabled};
+    init_ = {.pipeline = spec_.pipeline,
+             .partition_count = spec_.partition_count,
+             .is_tls_enabled = spec_.is_tls_enabled,
+             .secret = spec_.secret};
     for (size_t index = 0; index < spec_.get_role(std::string(kControllerRole)).node_count; ++index) {
-      LocalProcess& member = add_process(std::string(kEtcdRole), index, addresses_.allocate());
-      member.peer_url = format_url(addresses_.allocate(), spec_.is_tls_enabled);
+      AddressAllocator& addresses = allocators_[index % allocators_.size()];
+      LocalProcess& member = add_process(std::string(kEtcdRole), index, addresses.allocate());
+      member.peer_url = format_url(addresses.allocate(), spec_.is_tls_enabled);
       etcd_urls_.push_back(member.admin_url);
     }
     for (const std::string& role : spec_.list_roles()) {
@@ -76,7 +85,7 @@ class LayoutBuilder {
     init_cluster(directory_, init_);
     if (spec_.is_tls_enabled) {
       // etcd also checks a peer's source address.
-      issue_certificate(directory_, "node", {addresses_.get_host(), "127.0.0.1"});
+      issue_certificate(directory_, "node", {allocators_.front().get_host(), "127.0.0.1"});
     }
     write_node_configs();
     return processes_;
@@ -94,8 +103,10 @@ class LayoutBuilder {
   void add_node(const std::string& role, const RoleSpec& role_spec, size_t index) {
     std::vector<double> rates = role_spec.port_rates_mbit_s;
     Endpoint endpoint(rates.empty() ? (role == kControllerRole ? 1 : kDefaultPortCount) : rates.size());
-    std::ranges::generate(endpoint, [&] { return addresses_.allocate(role_spec.shard_count); });
-    const Address admin_address = addresses_.allocate();
+    // The controllers come first, so each is beside its etcd member.
+    AddressAllocator& addresses = allocators_[documents_.size() % allocators_.size()];
+    std::ranges::generate(endpoint, [&] { return addresses.allocate(role_spec.shard_count); });
+    const Address admin_address = addresses.allocate();
     const LocalProcess& process = add_process(role, index, admin_address);
     toml::table& document = documents_[process.name] = toml::table{
         {"node", toml::table{{"name", process.name},
@@ -160,7 +171,7 @@ class LayoutBuilder {
 
   const std::filesystem::path& directory_;
   const LocalClusterSpec& spec_;
-  AddressAllocator addresses_;
+  std::vector<AddressAllocator> allocators_;
   ClusterInitOptions init_;
   std::vector<std::string> etcd_urls_;
   std::vector<LocalProcess> processes_;
