@@ -3,7 +3,7 @@ BUILD_DIRECTORY := build/$(PRESET)
 # A system test starts a cluster of about 25 processes.
 SYSTEM_TEST_JOBS := $(shell echo $$(( ($$(nproc) + 5) / 6 )))
 
-.PHONY: build configure demo test lint format
+.PHONY: build configure demo test lint format package
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --target eagerpipe eagerpipe-bench
@@ -26,6 +26,12 @@ test: configure
 lint: configure
 	@scripts/install-packages lint
 	scripts/lint
+
+package: build
+	@scripts/install-packages package
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake
+	mkdir -p build/packages
+	mv $(BUILD_DIRECTORY)/cpack/*.deb $(BUILD_DIRECTORY)/cpack/*.tar.gz build/packages
 
 format:
 	git ls-files '*.cpp' '*.h' | xargs clang-format-16 -i

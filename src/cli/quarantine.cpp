@@ -74,6 +74,16 @@ void export_chunk(const QuarantineOptions& options) {
               fmt::format("chunk {} of stream {:?} is not quarantined", options.sequence, options.stream));
 }
 
+void delete_chunks(const QuarantineOptions& options) {
+  const AdminClient client(load_client_config(options.cluster));
+  size_t deleted_count = 0;
+  for (const nlohmann::json& answer : call_role(client, fetch_map_summary(client), kIngressRole, "delete_quarantines",
+                                                {{"tenant", options.tenant}, {"name", options.stream}})) {
+    deleted_count += answer.at("deleted_count").get<size_t>();
+  }
+  fmt::print(stderr, "deleted {} chunks\n", deleted_count);
+}
+
 void add_quarantine_command(CLI::App& app) {
   const auto options = std::make_shared<QuarantineOptions>();
   CLI::App* command = app.add_subcommand("quarantine", "Inspect chunks that made a stage fail")->require_subcommand(1);
@@ -86,16 +96,22 @@ void add_quarantine_command(CLI::App& app) {
   });
 
   CLI::App* export_command = command->add_subcommand("export", "Write a quarantined chunk's raw bytes to stdout");
-  export_command->add_option("--tenant", options->tenant)->capture_default_str();
-  export_command->add_option("--stream", options->stream)->required();
   export_command->add_option("--generation", options->generation)->capture_default_str();
   export_command->add_option("--sequence", options->sequence)->required();
   export_command->footer(
       "Example:\n  eagerpipe quarantine export --cluster demo --stream site.pcap --sequence 7 >chunk.bin");
   export_command->callback([options] { export_chunk(*options); });
 
+  CLI::App* delete_command =
+      command->add_subcommand("delete", "Delete a stream's quarantined chunks that precede its checkpoint");
+  delete_command->callback([options] { delete_chunks(*options); });
+
   add_cluster_option(*list, options->cluster);
-  add_cluster_option(*export_command, options->cluster);
+  for (CLI::App* subcommand : {export_command, delete_command}) {
+    add_cluster_option(*subcommand, options->cluster);
+    subcommand->add_option("--tenant", options->tenant)->capture_default_str();
+    subcommand->add_option("--stream", options->stream)->required();
+  }
 }
 
 const CommandRegistration kRegistration(add_quarantine_command);

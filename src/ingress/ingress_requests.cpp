@@ -30,6 +30,18 @@ nlohmann::json Ingress::handle_request(std::string_view name, const nlohmann::js
   if (name == "read_quarantine") {
     return read_quarantine(arguments);
   }
+  if (name == "delete_quarantines") {
+    size_t deleted_count = 0;
+    for (const auto& [key, stream] : streams_) {
+      StreamLog& log = stream->get_log();
+      const size_t count = log.get_quarantines().size();
+      if (count > 0 && arguments.at("tenant") == std::get<0>(key) && arguments.at("name") == std::get<1>(key) &&
+          log.release_quarantines()) {
+        deleted_count += count - log.get_quarantines().size();
+      }
+    }
+    return {{"deleted_count", deleted_count}};
+  }
   if (name == "close_stream") {
     IngressStream* stream = find_latest_stream(arguments.at("tenant"), arguments.at("name"));
     if (stream != nullptr) {

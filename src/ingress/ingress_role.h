@@ -30,6 +30,7 @@ struct IngressSettings {
 ///   stages and sink.
 /// - "close_stream" with `tenant` and `name`.
 /// - "quarantines": each quarantined chunk's `tenant`, `name`, `generation`, `sequence`, `byte_count` and `reason`.
+/// - "delete_quarantines" with `tenant` and `name`.
 /// - "read_quarantine" with `tenant`, `name`, `generation`, `sequence` and `offset`: repeated until `is_ready`;
 /// `base64`
 ///   then has some bytes from `offset` on.

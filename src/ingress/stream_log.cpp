@@ -72,8 +72,12 @@ const StoredChunk* StreamLog::find_chunk(uint64_t sequence) const {
   return index < chunks_.size() ? &chunks_[index] : nullptr;
 }
 
+std::unique_ptr<EntryWriter> StreamLog::begin_small_entry() {
+  return log_.is_writable(partition_) ? log_.begin_entry(partition_, 0, SpaceClass::kRelease) : nullptr;
+}
+
 bool StreamLog::append_record_entry(ByteView metadata, std::initializer_list<Kind> kinds) {
-  const auto writer = log_.is_writable(partition_) ? log_.begin_entry(partition_, 0, SpaceClass::kRelease) : nullptr;
+  const auto writer = begin_small_entry();
   if (writer == nullptr) {
     return false;
   }
@@ -113,6 +117,18 @@ bool StreamLog::append_tombstone() {
 
 bool StreamLog::release_all() {
   return append_record_entry({}, {Kind::kRecord, Kind::kChunk, Kind::kCheckpoint, Kind::kQuarantine});
+}
+
+bool StreamLog::release_quarantines() {
+  const auto writer = begin_small_entry();
+  if (writer == nullptr) {
+    return false;
+  }
+  const auto kept = quarantines_.lower_bound(checkpoint_.position.next_sequence);
+  const EntryIndex end_index = kept == quarantines_.end() ? log_.get_next_index(partition_) : kept->second.index;
+  writer->finish({.key = get_key(Kind::kQuarantine), .releases = {{get_key(Kind::kQuarantine), end_index}}});
+  quarantines_.erase(quarantines_.begin(), kept);
+  return true;
 }
 
 bool StreamLog::begin_chunk(const ChunkHeader& header) {

@@ -109,6 +109,8 @@ class StreamLog {
   /// Releases all but the record and the quarantined chunks.
   bool append_tombstone();
   bool release_all();
+  /// Releases the quarantined chunks before the checkpoint; a replay still needs the decisions on later ones.
+  bool release_quarantines();
 
   /// Needs a writable log. Returns false if it has no space.
   bool begin_chunk(const ChunkHeader& header);
@@ -124,6 +126,7 @@ class StreamLog {
 
  private:
   uint64_t get_key(IngressEntryKind kind) const { return id_ | static_cast<uint64_t>(kind); }
+  std::unique_ptr<EntryWriter> begin_small_entry();
   /// Appends a record entry that releases all earlier entries of `kinds`. Without metadata it releases itself too.
   bool append_record_entry(ByteView metadata, std::initializer_list<IngressEntryKind> kinds);
   void finish_chunk();

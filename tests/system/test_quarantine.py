@@ -43,3 +43,6 @@ def test_poison_chunk_is_quarantined_and_its_stream_continues(start_cluster, cap
     chunk = get_chunks(expected)[3]
     exported = cluster.run("quarantine", "export", "--stream", failure, "--sequence", 3, text=False).stdout
     assert exported == capture.read_bytes()[chunk["offset"] :][: chunk["bytes"]]
+
+    cluster.run("quarantine", "delete", "--stream", failure)
+    assert cluster.run("quarantine", "list").stdout == ""

@@ -1,0 +1,32 @@
+# The default component is the Debian package. The tarball adds the component `bundled`: etcd, and every shared library
+# except the C and C++ runtimes.
+set_target_properties(eagerpipe eagerpipe-bench PROPERTIES INSTALL_RPATH "$ORIGIN/../lib/eagerpipe")
+foreach(program eagerpipe eagerpipe-bench)
+  # Unlike RUNPATH, RPATH also applies to the libraries' own dependencies.
+  target_link_options(${program} PRIVATE LINKER:--disable-new-dtags)
+endforeach()
+
+install(TARGETS eagerpipe eagerpipe-bench RUNTIME_DEPENDENCY_SET libraries)
+install(FILES eagerpipe.service DESTINATION lib/systemd/system)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION share/doc/eagerpipe)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/eagerpipe)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/scenarios DESTINATION share/eagerpipe)
+
+find_program(etcd_program etcd REQUIRED)
+install(PROGRAMS ${etcd_program} TYPE BIN COMPONENT bundled EXCLUDE_FROM_ALL)
+install(RUNTIME_DEPENDENCY_SET libraries
+  PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|gcc_s|stdc\\+\\+)\\.so"
+  DESTINATION lib/eagerpipe COMPONENT bundled EXCLUDE_FROM_ALL)
+
+set(CPACK_PACKAGE_CONTACT "eagerpipe maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Distributed exactly-once pipeline for packet-capture streams")
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/cpack)
+set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_SOURCE_DIR}/cpack_config.cmake)
+set(CPACK_GENERATOR DEB TGZ)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+include(CPack)
