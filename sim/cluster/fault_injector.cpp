@@ -51,11 +51,9 @@ void FaultInjector::start_fault(const Fault& fault) {
       }
       return;
     case FaultKind::kPowerLoss:
-      for (SimulatedNode& node : cluster_.get_nodes()) {
-        current_end_time_ = simulation_.get_time() + Duration(draw(fault.duration.count() + 1));
-        stop_node(node, true, schedule_.mode == FaultMode::kBeyondBudget);
-      }
-      return;
+      return cut_power(fault.duration);
+    case FaultKind::kLoseTail:
+      return lose_tail(fault.duration);
     case FaultKind::kIsolateNode:
     case FaultKind::kPartitionPair:
     case FaultKind::kDropPort:
@@ -84,6 +82,33 @@ void FaultInjector::start_node_fault(FaultKind kind, SimulatedNode& node) {
   mark_disturbed(node);
   node.set_paused(true);
   undo_later([&node] { node.set_paused(false); });
+}
+
+void FaultInjector::cut_power(Duration max_duration) {
+  const std::string role = draw(2) == 0 ? choose_log_node().get_role() : "";
+  for (SimulatedNode& node : cluster_.get_nodes()) {
+    if (role.empty() || node.get_role() == role) {
+      current_end_time_ = simulation_.get_time() + Duration(draw(max_duration.count() + 1));
+      stop_node(node, true, schedule_.mode == FaultMode::kBeyondBudget);
+    }
+  }
+  if (draw(2) == 0) {
+    start_client_fault(FaultKind::kRestartTap);
+  }
+}
+
+void FaultInjector::lose_tail(Duration duration) {
+  SimulatedNode& node = choose_log_node();
+  for (const SimulatedNode& other : cluster_.get_nodes()) {
+    if (other.get_role() == node.get_role()) {
+      partition_pair(node, other);
+    }
+  }
+  simulation_.schedule_at(simulation_.get_time() + duration / 2, [this, &node, end_time = current_end_time_] {
+    current_end_time_ = end_time;
+    stop_node(node, draw(2) == 0, true);
+    start_client_fault(FaultKind::kRestartTap);
+  });
 }
 
 void FaultInjector::stop_node(SimulatedNode& node, bool is_silent, bool may_lose_disk) {
@@ -121,20 +146,15 @@ void FaultInjector::replace_disk(SimulatedNode& node) {
 }
 
 void FaultInjector::start_network_fault(FaultKind kind, SimulatedNode& node) {
-  SimulatedFabric& fabric = simulation_.get_fabric();
   const std::string& name = node.get_name();
   const size_t port_index = draw(schedule_.port_count);
   mark_disturbed(node);
   if (kind == FaultKind::kResetConnections) {
     spdlog::info("the connections of {} are reset", name);
-    return fabric.reset_connections(name, draw(2) == 0 ? port_index : SIZE_MAX);
+    return simulation_.get_fabric().reset_connections(name, draw(2) == 0 ? port_index : SIZE_MAX);
   }
   if (kind == FaultKind::kPartitionPair) {
-    const SimulatedNode& other = choose_node(draw(2) == 0 ? std::string_view(node.get_role()) : "");
-    spdlog::info("{} and {} are partitioned", name, other.get_name());
-    mark_disturbed(other);
-    fabric.set_partitioned(name, other.get_name(), true);
-    return undo_later([&] { fabric.set_partitioned(name, other.get_name(), false); });
+    return partition_pair(node, choose_node(draw(2) == 0 ? std::string_view(node.get_role()) : ""));
   }
   if (kind == FaultKind::kSlowPort) {
     change_port(name, port_index, {schedule_.port.rate_mbit_s / 20, schedule_.port.delay});
@@ -143,6 +163,14 @@ void FaultInjector::start_network_fault(FaultKind kind, SimulatedNode& node) {
   } else {
     drop_traffic(name, 0, schedule_.port_count);
   }
+}
+
+void FaultInjector::partition_pair(const SimulatedNode& first, const SimulatedNode& second) {
+  spdlog::info("{} and {} are partitioned", first.get_name(), second.get_name());
+  mark_disturbed(first);
+  mark_disturbed(second);
+  simulation_.get_fabric().set_partitioned(first.get_name(), second.get_name(), true);
+  undo_later([&] { simulation_.get_fabric().set_partitioned(first.get_name(), second.get_name(), false); });
 }
 
 void FaultInjector::drop_traffic(const std::string& host_name, size_t first_port_index, size_t port_count) {
@@ -163,7 +191,7 @@ void FaultInjector::change_port(const std::string& host_name, size_t port_index,
 }
 
 void FaultInjector::start_disk_fault(FaultKind kind) {
-  SimulatedNode& node = choose_node(draw(2) == 0 ? kIngressRole : kSinkRole);
+  SimulatedNode& node = choose_log_node();
   const DiskFaults faults =
       kind == FaultKind::kFullDisk ? DiskFaults{.is_full = true} : DiskFaults{.write_delay = 20ms * (1 + draw(50))};
   spdlog::info("the disk of {} is {}", node.get_name(),

@@ -25,6 +25,9 @@ class FaultInjector {
   void start_control_fault(FaultKind kind);
   void start_client_fault(FaultKind kind);
   void start_disk_fault(FaultKind kind);
+  void cut_power(Duration max_duration);
+  void lose_tail(Duration duration);
+  void partition_pair(const SimulatedNode& first, const SimulatedNode& second);
   void drop_traffic(const std::string& host_name, size_t first_port_index, size_t port_count);
   void change_port(const std::string& host_name, size_t port_index, const SimulatedPort& port);
   void stop_node(SimulatedNode& node, bool is_silent, bool may_lose_disk);
@@ -35,6 +38,7 @@ class FaultInjector {
   void mark_disturbed(const SimulatedNode& node);
   /// Any node if `role` is empty.
   SimulatedNode& choose_node(std::string_view role = {});
+  SimulatedNode& choose_log_node() { return choose_node(draw(2) == 0 ? kIngressRole : kSinkRole); }
   uint64_t draw(uint64_t limit) { return simulation_.generate_random(limit); }
 
   Simulation& simulation_;

@@ -25,7 +25,10 @@ enum class FaultKind : uint8_t {
   kPause,
   /// One of the three above for one node of each of several roles.
   kStorm,
+  /// Of all nodes or of one role, and sometimes of a tap too.
   kPowerLoss,
+  /// An ingress or sink node cannot reach its role, and then stops with its uncommitted entries; so does a tap.
+  kLoseTail,
   kIsolateNode,
   kPartitionPair,
   kDropPort,
