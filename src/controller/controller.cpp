@@ -78,6 +78,7 @@ void Controller::on_stored() {
 void Controller::tick() {
   membership_.advance_time();
   store_.set_candidacy(!membership_.is_isolated());
+  store_.set_failed_controllers(membership_.list_failed_controllers());
   if (!is_leader_ || written_map_ != nullptr || !recover_map() || (draft_.version == 0 && !is_membership_settled())) {
     return;
   }

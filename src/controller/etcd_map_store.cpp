@@ -1,5 +1,7 @@
 #include "controller/etcd_map_store.h"
 
+#include <algorithm>
+
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
@@ -16,13 +18,20 @@ constexpr std::chrono::seconds kLeaseLifetime = 2s;
 constexpr Duration kRenewalInterval = 250ms;
 constexpr Duration kCampaignInterval = 100ms;
 constexpr Duration kRetryDelay = 25ms;
-constexpr Duration kWriteTimeout = 2s;
+constexpr Duration kCampaignTimeout = 2s;
+/// etcd drops a write whose leader fails, without an answer. One that only is slow takes effect all the same.
+constexpr Duration kWriteTimeout = 700ms;
+constexpr Duration kWriteTimePerByte = 1us;
 constexpr Duration kWarningInterval = 10s;
 /// etcd keeps every old map until it is told to compact.
 constexpr size_t kCompactionWriteCount = 64;
 
 std::string encode_base64(std::string_view text) {
   return absl::Base64Escape({text.data(), text.size()});
+}
+
+std::string encode_incarnation(uint64_t incarnation) {
+  return encode_base64(std::to_string(incarnation));
 }
 
 /// etcd omits an empty list.
@@ -32,10 +41,11 @@ json get_first_entry(const json& range_response) {
 
 }  // namespace
 
-EtcdMapStore::EtcdMapStore(EventLoop& loop, EtcdConfig config, uint64_t cluster_id)
+EtcdMapStore::EtcdMapStore(EventLoop& loop, EtcdConfig config, uint64_t cluster_id, uint64_t incarnation)
     : loop_(loop),
       client_(std::move(config)),
       leader_key_(encode_base64(fmt::format("/eagerpipe/{:016x}/leader", cluster_id))),
+      leader_value_(encode_incarnation(incarnation)),
       map_key_(encode_base64(fmt::format("/eagerpipe/{:016x}/map", cluster_id))) {}
 
 EtcdMapStore::~EtcdMapStore() {
@@ -57,6 +67,11 @@ void EtcdMapStore::start(MapStoreHandler& handler) {
 void EtcdMapStore::set_candidacy(bool is_candidate) {
   const std::lock_guard lock(mutex_);
   is_candidate_ = is_candidate;
+}
+
+void EtcdMapStore::set_failed_controllers(std::vector<uint64_t> incarnations) {
+  const std::lock_guard lock(mutex_);
+  failed_incarnations_ = std::move(incarnations);
 }
 
 void EtcdMapStore::write(Bytes map) {
@@ -120,7 +135,7 @@ Duration EtcdMapStore::step(bool is_candidate, const std::optional<Bytes>& map) 
 
 void EtcdMapStore::campaign() {
   const json leader = get_first_entry(client_.call("kv/range", {{"key", leader_key_}}));
-  if (!leader.empty() && leader.value("lease", "0") != lease_id_) {
+  if (!leader.empty() && leader.value("lease", "0") != lease_id_ && !may_preempt(leader.value("value", ""))) {
     return;
   }
   if (lease_id_.empty() || !renew_lease()) {
@@ -129,11 +144,11 @@ void EtcdMapStore::campaign() {
   }
   const json is_unchanged = {
       {"key", leader_key_}, {"target", "MOD"}, {"mod_revision", leader.value("mod_revision", "0")}};
-  const json take_lead = {{"request_put", {{"key", leader_key_}, {"lease", lease_id_}}}};
+  const json take_lead = {{"request_put", {{"key", leader_key_}, {"value", leader_value_}, {"lease", lease_id_}}}};
   const json read_map = {{"request_range", {{"key", map_key_}}}};
   const json response = client_.call(
       "kv/txn", {{"compare", json::array({is_unchanged})}, {"success", json::array({take_lead, read_map})}},
-      kWriteTimeout);
+      kCampaignTimeout);
   if (!response.value("succeeded", false)) {
     return;
   }
@@ -141,11 +156,21 @@ void EtcdMapStore::campaign() {
   std::string map;
   EAGERPIPE_CHECK(absl::Base64Unescape(stored.value("value", ""), &map));
   map_revision_ = stored.value("mod_revision", "0");
+  preempted_value_ = leader.value("value", "");
   is_leader_ = true;
   loop_.post([this, term = ++term_, map = std::move(map)] {
     announced_term_ = term;
     handler_->on_elected(to_bytes(map));
   });
+}
+
+bool EtcdMapStore::may_preempt(const std::string& leader_value) {
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::count(failed_incarnations_, leader_value, encode_incarnation) == 0) {
+    preempted_value_.clear();
+    return false;
+  }
+  return leader_value != preempted_value_;
 }
 
 bool EtcdMapStore::renew_lease() {
@@ -165,7 +190,7 @@ void EtcdMapStore::store_map(ByteView map) {
   const json put_map = {{"request_put", {{"key", map_key_}, {"value", encode_base64(to_text(map))}}}};
   const json response =
       client_.call("kv/txn", {{"compare", json::array({is_leader, is_unchanged})}, {"success", json::array({put_map})}},
-                   kWriteTimeout);
+                   kWriteTimeout + kWriteTimePerByte * map.size());
   if (!response.value("succeeded", false)) {
     throw Error(ExitCode::kUnavailable, "another controller has taken the lead");
   }

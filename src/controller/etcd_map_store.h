@@ -15,12 +15,13 @@ namespace eagerpipe {
 /// thread of this class. Destroy it after `loop` has stopped.
 class EtcdMapStore : public MapStore {
  public:
-  EtcdMapStore(EventLoop& loop, EtcdConfig config, uint64_t cluster_id);
+  EtcdMapStore(EventLoop& loop, EtcdConfig config, uint64_t cluster_id, uint64_t incarnation);
   /// Resigns, so that another controller leads at once.
   ~EtcdMapStore() override;
 
   void start(MapStoreHandler& handler) override;
   void set_candidacy(bool is_candidate) override;
+  void set_failed_controllers(std::vector<uint64_t> incarnations) override;
   void write(Bytes map) override;
 
  private:
@@ -28,6 +29,8 @@ class EtcdMapStore : public MapStore {
   /// One request, or a few. Returns the time until the next step. Throws Error.
   Duration step(bool is_candidate, const std::optional<Bytes>& map);
   void campaign();
+  /// Once per failure, so that two controllers that have lost only each other do not alternate.
+  bool may_preempt(const std::string& leader_value);
   bool renew_lease();
   void store_map(ByteView map);
   void end_term();
@@ -41,6 +44,7 @@ class EtcdMapStore : public MapStore {
   std::condition_variable wakeup_;
   bool is_stopping_ = false;
   bool is_candidate_ = true;
+  std::vector<uint64_t> failed_incarnations_;
   std::optional<Bytes> pending_map_;
   /// A write is dropped if the term in which it was made has ended.
   uint64_t pending_term_ = 0;
@@ -48,6 +52,8 @@ class EtcdMapStore : public MapStore {
   // These belong to the thread.
   EtcdClient client_;
   std::string leader_key_;
+  std::string leader_value_;
+  std::string preempted_value_;
   std::string map_key_;
   std::string lease_id_;
   TimePoint lease_renewal_time_;

@@ -193,6 +193,16 @@ bool Membership::is_isolated() const {
   return 2 * silent_count > members_.size();
 }
 
+std::vector<uint64_t> Membership::list_failed_controllers() const {
+  std::vector<uint64_t> incarnations;
+  for (const auto& [name, member] : members_) {
+    if (member.node.role == kControllerRole && (member.has_exited || get_silence(member.node) > kFailureTimeout)) {
+      incarnations.push_back(member.node.incarnation);
+    }
+  }
+  return incarnations;
+}
+
 bool Membership::update_node_state(NodeInfo& node, const ClusterMap& map) const {
   const auto entry = members_.find(node.name);
   const Member* member = entry == members_.end() ? nullptr : &entry->second;

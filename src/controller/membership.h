@@ -47,6 +47,8 @@ class Membership {
   const Member* find_member(const NodeInfo& node) const;
   /// Most nodes went silent together, so probably this controller is cut off.
   bool is_isolated() const;
+  /// Their incarnations.
+  std::vector<uint64_t> list_failed_controllers() const;
   size_t get_member_count() const { return members_.size(); }
   bool has_member(const std::string& name) const { return members_.contains(name); }
   /// Time since a name was last heard of for the first time.

@@ -92,7 +92,7 @@ void Node::start_shard(ShardThread& owner, uint16_t index) {
   if (config_.has_log()) {
     owner.disk = open_file_disk(loop, get_log_directory(config_, index));
   } else if (config_.role == kControllerRole) {
-    owner.store = std::make_unique<EtcdMapStore>(loop, config_.etcd, config_.cluster.id);
+    owner.store = std::make_unique<EtcdMapStore>(loop, config_.etcd, config_.cluster.id, incarnation_);
   }
   owner.shard.emplace(ShardEnvironment{loop, owner.thread.get_network(), owner.disk.get(), owner.store.get(),
                                        create_stage, create_isolated_stage},
