@@ -91,12 +91,11 @@ class Membership::Session : public LinkHandler {
   void on_link_closed(const LinkError& /*error*/) override {
     if (is_connected()) {
       is_probing_ = true;
-      probe_time_ = owner_.loop_.get_time();
       link_ = owner_.transport_.connect(member_->node.shards.front(), Service::kMap, *this);
       return;
     }
-    // A probe that times out proves nothing: this controller may be the one that is cut off.
-    if (is_probing_ && owner_.loop_.get_time() - probe_time_ < kSuspicionTimeout) {
+    // After silence a failed probe proves nothing: this controller may be the one that is cut off.
+    if (is_probing_ && owner_.get_silence(member_->node) < kSuspicionTimeout) {
       member_->has_exited = true;
     }
     destroy();
@@ -109,7 +108,6 @@ class Membership::Session : public LinkHandler {
   uint64_t map_version_ = 0;
   bool is_map_requested_ = false;
   bool is_probing_ = false;
-  TimePoint probe_time_;
 };
 
 Membership::Membership(EventLoop& loop, Transport& transport, const MapView& local_map, uint64_t cluster_id)

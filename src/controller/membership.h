@@ -77,7 +77,7 @@ class Membership {
   std::map<std::string, Member> members_;
   std::list<Session> sessions_;
   bool is_leader_ = false;
-  MapSender sender_;
+  MapSender sender_{MapAudience::kNodes};
   std::shared_ptr<const ClusterMap> fetched_map_;
 };
 

@@ -109,8 +109,11 @@ void NodeAgent::accept_map(std::shared_ptr<const ClusterMap> map) {
   }
   saved_map_.save(std::move(map));
   send_map_to_shards();
-  // The leader's next step after a failure waits for this heartbeat.
-  if (config_.has_log()) {
+  report_on_new_map();
+}
+
+void NodeAgent::report_on_new_map() {
+  if (config_.has_log() && heartbeat_.map_version < get_map()->version) {
     collect_reports();
   }
 }
@@ -151,6 +154,7 @@ void NodeAgent::add_report(size_t shard_index, LogReport report) {
     for (ControllerLink& link : links_) {
       link.send_heartbeat(heartbeat);
     }
+    report_on_new_map();
   }
 }
 

@@ -29,6 +29,8 @@ class NodeAgent {
 
   void accept_map(std::shared_ptr<const ClusterMap> map);
   void send_map_to_shards();
+  /// The leader's next step after a failure waits for this heartbeat.
+  void report_on_new_map();
   /// A heartbeat needs an answer from every shard, so a node with a hung shard is declared down.
   void collect_reports();
   void add_report(size_t shard_index, LogReport report);

@@ -44,12 +44,13 @@ void MapClient::connect() {
 
 void MapClient::on_message(MessageType type, ByteView body) {
   failure_count_ = 0;
-  if (type == kMapIsCurrentType) {
-    reconnect_timer_.start_after(kConfirmationTimeout);
-  } else if (type != kMapUpdateType) {
+  reconnect_timer_.start_after(kConfirmationTimeout);
+  if (type == kMapUpdateType) {
+    if (const auto update = assembler_.add_fragment(body)) {
+      view_.update(apply_map_update(view_.get(), *update));
+    }
+  } else if (type != kMapIsCurrentType) {
     LinkHandler::on_message(type, body);
-  } else if (const auto update = assembler_.add_fragment(body)) {
-    view_.update(apply_map_update(view_.get(), *update));
   }
 }
 

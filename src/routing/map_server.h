@@ -20,7 +20,7 @@ class MapServer {
  private:
   class Session;
 
-  MapSender sender_;
+  MapSender sender_{MapAudience::kClients};
   std::list<Session> sessions_;
   MapView::Subscription subscription_;
 };

@@ -83,16 +83,19 @@ Bytes decompress(ByteView source) {
 
 }  // namespace
 
-Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map) {
-  const Bytes delta = encode(MapDelta{map.cluster_id,
-                                      base.version,
-                                      map.version,
-                                      {base.nodes, map.nodes},
-                                      {base.ingress_partitions, map.ingress_partitions},
-                                      {base.sink_partitions, map.sink_partitions},
-                                      {base.pipelines, map.pipelines},
-                                      {base.consumers, map.consumers},
-                                      {base.revoked_credential_ids, map.revoked_credential_ids}});
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience) {
+  MapDelta fields{.cluster_id = map.cluster_id,
+                  .base_version = base.version,
+                  .version = map.version,
+                  .nodes = {base.nodes, map.nodes},
+                  .ingress_partitions = {base.ingress_partitions, map.ingress_partitions},
+                  .sink_partitions = {base.sink_partitions, map.sink_partitions},
+                  .consumers = {base.consumers, map.consumers}};
+  if (audience == MapAudience::kNodes) {
+    fields.pipelines = {base.pipelines, map.pipelines};
+    fields.revoked_credential_ids = {base.revoked_credential_ids, map.revoked_credential_ids};
+  }
+  const Bytes delta = encode(fields);
   Bytes update = encode(kFormatVersion, static_cast<uint32_t>(delta.size()));
   const size_t header_bytes = update.size();
   uLongf size = compressBound(delta.size());
@@ -136,7 +139,7 @@ void MapSender::send_update(Link& link, uint64_t& peer_version) {
   const bool is_delta = peer_version > 0 && peer_version == previous_map_->version;
   std::optional<Bytes>& update = is_delta ? delta_ : snapshot_;
   if (!update) {
-    update = is_delta ? encode_map_update(*previous_map_, *map_) : encode_map_update({}, *map_);
+    update = is_delta ? encode_map_update(*previous_map_, *map_, audience_) : encode_map_update({}, *map_, audience_);
   }
   send_fragments(link, kMapUpdateType, *update);
   peer_version = map_->version;

@@ -9,8 +9,11 @@
 
 namespace eagerpipe {
 
+/// A client gets no pipelines, whose rules and models are the operator's, and no revocations.
+enum class MapAudience : uint8_t { kNodes, kClients };
+
 /// Returns the versioned, compressed difference from `base` to `map`. With an empty `base` it is a snapshot.
-Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map);
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience = MapAudience::kNodes);
 /// Throws FormatError if `update` is damaged, or is a delta from another version than that of `base`.
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update);
 
@@ -35,11 +38,14 @@ inline constexpr MessageType kMapIsCurrentType = 3;
 /// Encodes each map at most twice, as a delta and as a snapshot, however many links follow it.
 class MapSender {
  public:
+  explicit MapSender(MapAudience audience) : audience_(audience) {}
+
   void set_map(std::shared_ptr<const ClusterMap> map);
   /// Sends the map if it is newer than `peer_version`, and then advances that.
   void send_update(Link& link, uint64_t& peer_version);
 
  private:
+  MapAudience audience_;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
   std::shared_ptr<const ClusterMap> previous_map_ = map_;
   std::optional<Bytes> delta_;

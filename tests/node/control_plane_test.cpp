@@ -170,11 +170,12 @@ TEST_F(ControlPlaneTest, ClientFollowsTheMapAfterItsOnlySeedHasFailed) {
   Transport transport(process, process, pool, {}, CredentialAuthority(kSecret).issue(CredentialKind::kTap, "tenant"));
   MapView view;
   const MapClient client(process, transport, view, {nodes.at("ingress-0").config.bind_addresses});
-  ASSERT_TRUE(simulation.run_until([&] { return view.get() == get_map(); }, 1s));
+  ASSERT_TRUE(simulation.run_until([&] { return view.get().version == get_map().version; }, 1s));
   get_process("ingress-0").crash();
   simulation.run_for(5s);
   EXPECT_TRUE(is_first_ingress_replaced());
-  EXPECT_EQ(view.get(), get_map());
+  EXPECT_EQ(view.get().ingress_partitions, get_map().ingress_partitions);
+  EXPECT_TRUE(view.get().pipelines.empty());
 }
 
 }  // namespace
