@@ -3,6 +3,12 @@
 #include <fmt/format.h>
 
 namespace eagerpipe::transport {
+namespace {
+
+/// A window shrinks while its queue takes longer than this to consume.
+constexpr Duration kMaxQueueDuration = 20ms;
+
+}  // namespace
 
 class InboundChannels::Channel final : public ChannelReceiver {
  public:
@@ -56,7 +62,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
       return;
     }
     if (items_.empty()) {
-      progress_time_ = owner_->context_.loop.get_time();
+      progress_time_ = period_start_time_ = owner_->context_.loop.get_time();
     }
     items_.push_back({header.type, owner_->context_.pool.retain(Reserve::kInput, bytes)});
     queued_bytes_ += bytes.size();
@@ -94,10 +100,13 @@ class InboundChannels::Channel final : public ChannelReceiver {
   /// The window grows if it made the consumer wait, and shrinks if it only holds a queue.
   void write_report() {
     is_report_listed_ = false;
+    const TimePoint now = owner_->context_.loop.get_time();
+    const double period_seconds = to_seconds(now - std::exchange(period_start_time_, now));
+    const double consumed_bytes = static_cast<double>(consumed_charge_ - reported_charge_);
     if (is_sender_limited_ && items_.empty()) {
       window_factor_ = std::min(window_factor_ * 4, owner_->context_.input_reserve.get_max_window_factor());
       is_sender_limited_ = false;
-    } else if (queued_bytes_ > get_window_bytes() / 2) {
+    } else if (static_cast<double>(queued_bytes_) * period_seconds > consumed_bytes * to_seconds(kMaxQueueDuration)) {
       window_factor_ = std::max<uint64_t>(window_factor_ / 2, 1);
     }
     reported_charge_ = consumed_charge_;
@@ -145,6 +154,8 @@ class InboundChannels::Channel final : public ChannelReceiver {
   uint64_t reported_charge_ = 0;
   uint64_t window_factor_ = 1;
   TimePoint progress_time_;
+  /// The last report, or the later time at which the queue became non-empty.
+  TimePoint period_start_time_;
   uint32_t id_;
   bool is_readable_listed_ = false;
   bool is_report_listed_ = false;
