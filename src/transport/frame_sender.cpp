@@ -7,12 +7,6 @@
 #include "base/hash.h"
 
 namespace eagerpipe::transport {
-namespace {
-
-/// Unacknowledged data beyond this is acknowledged at once, so that its buffers are reused while they are in cache.
-constexpr size_t kMaxLazyFlightBytes = 1U << 20;
-
-}  // namespace
 
 FrameSender::FrameSender(ShardContext& context, std::span<Path> paths, bool has_checksums, ControlQueue& control,
                          OutboundChannels& channels)
@@ -107,26 +101,20 @@ void FrameSender::send_data_frames(FrameHeader& status) {
   }
 }
 
-bool FrameSender::needs_acknowledgment_now(const Window& window, const Path& path) const {
-  if (window.kind == FrameKind::kControl) {
-    return control_charge_ > kControlWindowBytes / 4;
-  }
-  const size_t lazy_bytes = std::min(path.estimator.get_window_bytes() / 2, kMaxLazyFlightBytes);
-  return path.estimator.get_flight_bytes() > lazy_bytes || channels_.is_memory_low();
-}
-
 void FrameSender::transmit(Window& window, size_t index, Path& path, FrameHeader& status) {
   OutgoingFrame& frame = window.frames[index];
   path.has_progress = path.has_progress || !path.is_awaiting_answer();
   frame.path_index = &path - paths_.data();
   frame.send_time = context_.loop.refresh_time();
-  frame.flight_bytes = path.estimator.record_sent(frame.send_time, frame.body_bytes, get_base_round_trip());
-  frame.is_urgent = frame.is_resent || needs_acknowledgment_now(window, path);
+  const bool is_short_of_space =
+      window.kind == FrameKind::kControl ? control_charge_ > kControlWindowBytes / 4 : channels_.is_memory_low();
+  frame.transmission = path.estimator.record_sent(frame.send_time, frame.body_bytes, get_base_round_trip(),
+                                                  frame.is_resent || is_short_of_space);
 
   status.credit_request = get_credit_request();
   FrameHeader header = status;
   header.kind = window.kind;
-  header.flags |= frame.is_urgent ? kAcknowledgeNow : 0;
+  header.flags |= frame.is_urgent() ? kAcknowledgeNow : 0;
   header.body_bytes = frame.body_bytes;
   header.record_count = frame.record_count;
   header.sequence = window.first_sequence + index;
@@ -190,13 +178,16 @@ void FrameSender::acknowledge(Window& window, uint64_t sequence, Deliveries& del
   paths_[path_index].has_progress = true;
   if (window.kind == FrameKind::kData && !frame.is_resent) {
     Delivery& delivery = deliveries[path_index];
-    delivery = {.urgent_bytes = delivery.urgent_bytes + (frame.is_urgent ? frame.body_bytes : 0),
-                .flight_bytes = frame.flight_bytes,
-                .sequence = sequence,
-                .send_time = frame.send_time,
-                .queue_time = frame.queue_time,
-                .is_urgent = frame.is_urgent,
-                .has_live_items = frame.has_live_items};
+    // A request was answered at once, which makes it the better sample.
+    if (frame.is_urgent() || !delivery.is_urgent) {
+      delivery = {.burst_bytes = delivery.is_urgent ? delivery.burst_bytes + frame.transmission.requested_bytes : 0,
+                  .queued_bytes = frame.transmission.queued_bytes,
+                  .sequence = sequence,
+                  .send_time = frame.send_time,
+                  .queue_time = frame.queue_time,
+                  .is_urgent = frame.is_urgent(),
+                  .has_live_items = frame.has_live_items};
+    }
   }
 }
 
@@ -206,15 +197,15 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, Duration ackno
   for (size_t i = 0; i < paths_.size(); ++i) {
     const Delivery& delivery = deliveries[i];
     PathEstimator& estimator = paths_[i].estimator;
-    estimator.record_burst(delivery.urgent_bytes);
+    estimator.record_burst(delivery.burst_bytes);
     // The reported delay applies only to the last frame.
-    if (delivery.flight_bytes == 0 || (!delivery.is_urgent && delivery.sequence != last_sequence)) {
+    if (delivery.queued_bytes == 0 || (!delivery.is_urgent && delivery.sequence != last_sequence)) {
       continue;
     }
     const TimePoint answer_time = delivery.is_urgent ? now : now - acknowledgment_delay;
     if (answer_time > delivery.send_time) {
       record_round_trip(answer_time - delivery.send_time, false);
-      estimator.record_delivery(now, delivery.flight_bytes, answer_time - delivery.send_time - get_base_round_trip());
+      estimator.record_delivery(now, delivery.queued_bytes, answer_time - delivery.send_time - get_base_round_trip());
       const Duration delay = answer_time - delivery.queue_time;
       queue_delay_ += (delay - queue_delay_) / 8;
       has_delay_sample_ = true;
@@ -278,7 +269,7 @@ Duration FrameSender::get_queue_delay() const {
   Duration delay = std::max(queue_delay_, now - channels_.get_oldest_queue_time());
   if (!data_window_.frames.empty()) {
     const OutgoingFrame& oldest = data_window_.frames.front();
-    delay = std::max(delay, now - oldest.queue_time - (oldest.is_urgent ? Duration::zero() : kTickInterval));
+    delay = std::max(delay, now - oldest.queue_time - (oldest.is_urgent() ? Duration::zero() : kTickInterval));
   }
   return delay;
 }

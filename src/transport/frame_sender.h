@@ -49,16 +49,16 @@ class FrameSender {
   struct Window {
     FrameKind kind;
     uint64_t first_sequence = 0;
-    RingQueue<OutgoingFrame> frames;
+    RingQueue<OutgoingFrame, 64> frames;
 
     uint64_t get_next_sequence() const { return first_sequence + frames.size(); }
   };
 
   /// What one header acknowledged on one path.
   struct Delivery {
-    size_t urgent_bytes = 0;
-    /// Of the latest frame; `flight_bytes` is 0 if there is none.
-    size_t flight_bytes = 0;
+    size_t burst_bytes = 0;
+    /// Of the sampled frame; `queued_bytes` is 0 if there is none.
+    size_t queued_bytes = 0;
     uint64_t sequence = 0;
     TimePoint send_time;
     TimePoint queue_time;
@@ -71,7 +71,6 @@ class FrameSender {
   void send_control_frames(FrameHeader& status);
   void send_data_frames(FrameHeader& status);
   void transmit(Window& window, size_t index, Path& path, FrameHeader& status);
-  bool needs_acknowledgment_now(const Window& window, const Path& path) const;
   void acknowledge(Window& window, uint64_t sequence, Deliveries& deliveries);
   void acknowledge_prefix(Window& window, uint64_t count, Deliveries& deliveries);
   void record_deliveries(const Deliveries& deliveries, Duration acknowledgment_delay);

@@ -148,7 +148,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
 
   InboundChannels* owner_;
   ReceiverHandler* handler_ = nullptr;
-  RingQueue<ChannelItem> items_;
+  RingQueue<ChannelItem, 8> items_;
   size_t queued_bytes_ = 0;
   uint64_t consumed_charge_ = 0;
   uint64_t reported_charge_ = 0;

@@ -242,7 +242,7 @@ class OutboundChannels::Channel final : public ChannelSender {
 
   OutboundChannels* owner_;
   SenderHandler& handler_;
-  RingQueue<ChannelItem> items_;
+  RingQueue<ChannelItem, 8> items_;
   uint64_t key_;
   size_t queued_charge_ = 0;
   uint64_t sent_charge_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/buffer_pool.h"
 #include "base/time.h"
+#include "transport/path.h"
 #include "transport/wire_format.h"
 
 namespace eagerpipe::transport {
@@ -12,6 +13,7 @@ namespace eagerpipe::transport {
 struct OutgoingFrame {
   static constexpr uint8_t kNoPath = 0xff;
 
+  bool is_urgent() const { return transmission.requested_bytes > 0; }
   size_t get_charge() const { return kFrameChargeBytes + body_bytes + record_count * kRecordChargeBytes; }
 
   /// The body is in one of these.
@@ -28,11 +30,9 @@ struct OutgoingFrame {
   /// Of the latest transmission. A frame without a path is acknowledged or must be sent again.
   uint8_t path_index = kNoPath;
   bool is_acknowledged = false;
-  bool is_urgent = false;
   bool is_resent = false;
   TimePoint send_time;
-  /// The path's bytes in flight, with this frame.
-  size_t flight_bytes = 0;
+  PathEstimator::Transmission transmission;
 };
 
 }  // namespace eagerpipe::transport

@@ -5,12 +5,10 @@
 namespace eagerpipe::transport {
 namespace {
 
-/// The queue that a path should hold beyond its round trip and its acknowledgment bursts.
-constexpr double kTargetQueueSeconds = 2e-3;
-/// The least window is two frames. A frame is at least kSmallFrameBytes, unless the path takes longer than
-/// kSmallFrameSeconds for that: the receiver holds back all later frames meanwhile.
-constexpr size_t kSmallFrameBytes = 32U << 10;
-constexpr double kSmallFrameSeconds = 4e-3;
+/// The queue that a path should hold beyond its round trip.
+constexpr double kTargetQueueSeconds = 4e-3;
+/// Bounds the bytes that wait for a delayed acknowledgment, so that their buffers are soon reused.
+constexpr size_t kMaxUnrequestedBytes = 1U << 20;
 constexpr size_t kMaxWindowBytes = 64U << 20;
 constexpr size_t kMinFrameBytes = 2 * kMaxChannelMessageBytes;
 constexpr Duration kMinSampleDuration = 50us;
@@ -23,38 +21,56 @@ constexpr double kMaxProbeRate = 1.25e9;
 
 }  // namespace
 
-size_t PathEstimator::record_sent(TimePoint now, size_t bytes, Duration base_round_trip) {
-  // Frames whose acknowledgment is delayed are no longer in the way.
-  const double undrained_bytes = to_seconds(drain_time_ + base_round_trip - now) * get_rate();
-  const size_t ahead_bytes = flight_bytes_ > get_window_bytes() / 2
-                                 ? flight_bytes_
-                                 : std::min(flight_bytes_, static_cast<size_t>(std::max(0.0, undrained_bytes)));
+PathEstimator::Transmission PathEstimator::record_sent(TimePoint now, size_t bytes, Duration base_round_trip,
+                                                       bool is_urgent) {
+  const size_t window_bytes = get_window_bytes();
+  if (unrequested_bytes_ == flight_bytes_ && now >= drain_time_ + base_round_trip &&
+      flight_bytes_ < std::min(4 * window_bytes, kMaxUnrequestedBytes)) {
+    drained_bytes_ = flight_bytes_;
+  }
   flight_bytes_ += bytes;
+  unrequested_bytes_ += bytes;
   drain_time_ = std::max(drain_time_, now) + from_seconds(static_cast<double>(bytes) / get_rate());
-  return ahead_bytes + bytes;
+  const size_t uncovered_bytes = std::min(unrequested_bytes_, get_queued_bytes());
+  const double queue_fraction = kTargetQueueSeconds / (kTargetQueueSeconds + to_seconds(base_round_trip));
+  const auto interval_bytes = static_cast<size_t>(static_cast<double>(window_bytes) * queue_fraction / 2);
+  if (!is_urgent && uncovered_bytes < std::min(interval_bytes, kMaxUnrequestedBytes)) {
+    return {.queued_bytes = get_queued_bytes()};
+  }
+  unrequested_bytes_ = 0;
+  return {.queued_bytes = get_queued_bytes(), .requested_bytes = uncovered_bytes};
 }
 
-void PathEstimator::record_delivery(TimePoint now, size_t flight_bytes, Duration delay) {
+void PathEstimator::record_removed(size_t bytes) {
+  flight_bytes_ -= bytes;
+  drained_bytes_ -= std::min(drained_bytes_, bytes);
+  unrequested_bytes_ = std::min(unrequested_bytes_, flight_bytes_);
+}
+
+void PathEstimator::record_delivery(TimePoint now, size_t queued_bytes, Duration delay) {
   // With less in flight, a round trip says more about scheduling than about the rate.
-  if (flight_bytes >= get_min_frame_bytes() / 4 * 3) {
-    sampled_bytes_ = sampled_bytes_ * kSampleRetention + static_cast<double>(flight_bytes);
+  if (queued_bytes >= min_frame_bytes_ / 4 * 3) {
+    sampled_bytes_ = sampled_bytes_ * kSampleRetention + static_cast<double>(queued_bytes);
     sampled_seconds_ =
         sampled_seconds_ * kSampleRetention + to_seconds(std::clamp(delay, kMinSampleDuration, kMaxSampleDuration));
     sample_time_ = now;
   }
-  drain_time_ = now + from_seconds(static_cast<double>(flight_bytes_) / get_rate());
+  drain_time_ = now + from_seconds(static_cast<double>(get_queued_bytes()) / get_rate());
 }
 
 void PathEstimator::record_burst(size_t bytes) {
   burst_bytes_ = std::max(burst_bytes_, bytes);
 }
 
-void PathEstimator::limit_rate(TimePoint now, double rate) {
-  sampled_bytes_ = std::min(sampled_bytes_, rate * sampled_seconds_);
+void PathEstimator::limit_rate(TimePoint now, const PathEstimator& other) {
+  sampled_bytes_ = std::min(sampled_bytes_, other.get_rate() * sampled_seconds_);
+  min_frame_bytes_ = std::min(min_frame_bytes_, other.min_frame_bytes_);
   sample_time_ = now;
 }
 
-void PathEstimator::tick(TimePoint now) {
+void PathEstimator::tick(TimePoint now, double best_rate) {
+  min_frame_bytes_ =
+      std::clamp(static_cast<size_t>(4 * kSmallFrameBytes * get_rate() / best_rate), kMinFrameBytes, kSmallFrameBytes);
   burst_bytes_ -= burst_bytes_ / 4;
   if (now - sample_time_ >= kProbeInterval && get_rate() < kMaxProbeRate && sample_time_ != TimePoint{}) {
     sampled_seconds_ /= 2;
@@ -62,24 +78,20 @@ void PathEstimator::tick(TimePoint now) {
   }
 }
 
-/// A peer that is scheduled late acknowledges much at once, and a port that is the bottleneck does not. So the burst
-/// term widens the window only where that helps.
+/// A peer that is scheduled late answers several requests at once, and a port that is the bottleneck does not. So the
+/// burst term widens the window only where that helps.
 size_t PathEstimator::get_window_bytes() const {
-  return std::clamp(static_cast<size_t>(get_rate() * kTargetQueueSeconds) + 2 * burst_bytes_, 2 * get_min_frame_bytes(),
+  return std::clamp(static_cast<size_t>(get_rate() * kTargetQueueSeconds) + 2 * burst_bytes_, 3 * min_frame_bytes_,
                     kMaxWindowBytes);
 }
 
 size_t PathEstimator::get_frame_bytes() const {
-  return std::clamp(get_window_bytes() / 4, get_min_frame_bytes(), kMaxDataFrameBytes);
-}
-
-size_t PathEstimator::get_min_frame_bytes() const {
-  return std::clamp(static_cast<size_t>(get_rate() * kSmallFrameSeconds), kMinFrameBytes, kSmallFrameBytes);
+  return std::clamp(get_window_bytes() / 4, min_frame_bytes_, kMaxDataFrameBytes);
 }
 
 double PathEstimator::predict_finish_seconds(TimePoint now, size_t bytes) const {
-  const double queue_seconds =
-      is_window_full() ? static_cast<double>(flight_bytes_) / get_rate() : to_seconds(std::max(drain_time_, now) - now);
+  const double queue_seconds = is_window_full() ? static_cast<double>(get_queued_bytes()) / get_rate()
+                                                : to_seconds(std::max(drain_time_, now) - now);
   return queue_seconds + static_cast<double>(bytes) / get_rate();
 }
 

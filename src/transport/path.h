@@ -12,37 +12,55 @@ namespace eagerpipe::transport {
 /// See journal/multi-port-hashing.md.
 class PathEstimator {
  public:
-  /// Returns the bytes in flight, with these, that are not known or expected to have arrived.
-  size_t record_sent(TimePoint now, size_t bytes, Duration base_round_trip);
-  /// The bytes have left the path: they were acknowledged or moved to another path.
-  void record_removed(size_t bytes) { flight_bytes_ -= bytes; }
-  /// A frame that made `flight_bytes` in flight was acknowledged `delay` later than the base round trip.
-  void record_delivery(TimePoint now, size_t flight_bytes, Duration delay);
-  /// One acknowledgment covered `bytes` for which it was requested at once.
-  void record_burst(size_t bytes);
-  /// Lowers the estimate to `rate` bytes per second.
-  void limit_rate(TimePoint now, double rate);
-  void tick(TimePoint now);
+  struct Transmission {
+    /// With this frame.
+    size_t queued_bytes = 0;
+    /// If the frame should request an acknowledgment at once, the bytes since the previous such request; otherwise 0.
+    size_t requested_bytes = 0;
+  };
 
+  /// An acknowledgment is requested twice per target queue, or if `is_urgent`.
+  Transmission record_sent(TimePoint now, size_t bytes, Duration base_round_trip, bool is_urgent);
+  /// The bytes have left the path: they were acknowledged or moved to another path.
+  void record_removed(size_t bytes);
+  /// A frame that made `queued_bytes` was acknowledged `delay` later than the base round trip.
+  void record_delivery(TimePoint now, size_t queued_bytes, Duration delay);
+  /// One acknowledgment answered a request, and further requests for `bytes`.
+  void record_burst(size_t bytes);
+  /// Lowers the estimate to that of `other`.
+  void limit_rate(TimePoint now, const PathEstimator& other);
+  /// `best_rate` is that of the link's fastest path.
+  void tick(TimePoint now, double best_rate);
+
+  /// The unacknowledged bytes.
   size_t get_flight_bytes() const { return flight_bytes_; }
+  /// Those of them that are not expected to have drained.
+  size_t get_queued_bytes() const { return flight_bytes_ - drained_bytes_; }
   /// Bytes per second.
   double get_rate() const { return sampled_bytes_ / sampled_seconds_; }
-  size_t get_window_bytes() const;
-  bool is_window_full() const { return flight_bytes_ >= get_window_bytes(); }
+  bool is_window_full() const { return get_queued_bytes() >= get_window_bytes(); }
   size_t get_frame_bytes() const;
   /// Seconds until `bytes` that are sent now would have drained.
   double predict_finish_seconds(TimePoint now, size_t bytes) const;
 
  private:
-  size_t get_min_frame_bytes() const;
+  static constexpr size_t kSmallFrameBytes = 32U << 10;
+
+  size_t get_window_bytes() const;
 
   size_t flight_bytes_ = 0;
+  /// The oldest bytes in flight, which only wait for a delayed acknowledgment.
+  size_t drained_bytes_ = 0;
+  /// The newest bytes in flight, for which no acknowledgment was requested.
+  size_t unrequested_bytes_ = 0;
+  /// It is smaller on a path that is far slower than another, because the receiver holds later frames back for it.
+  size_t min_frame_bytes_ = kSmallFrameBytes;
   /// Decaying sums of the samples. They start as one sample of 1 Gb/s.
   double sampled_bytes_ = 125e3;
   double sampled_seconds_ = 1e-3;
   /// A decaying maximum.
   size_t burst_bytes_ = 0;
-  /// When the bytes in flight are expected to have drained. Their acknowledgment may be delayed far longer.
+  /// When the bytes in flight are expected to have drained.
   TimePoint drain_time_;
   TimePoint sample_time_;
 };

@@ -110,7 +110,7 @@ Path* PathSelector::select_for_data(uint64_t key, size_t backlog_bytes) {
     case PortPolicy::kLeastQueue:
       for (Path& candidate : paths_) {
         if (candidate.can_take_data() &&
-            (path == nullptr || candidate.estimator.get_flight_bytes() < path->estimator.get_flight_bytes())) {
+            (path == nullptr || candidate.estimator.get_queued_bytes() < path->estimator.get_queued_bytes())) {
           path = &candidate;
         }
       }

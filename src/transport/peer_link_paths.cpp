@@ -101,7 +101,7 @@ void PeerLink::establish_path(Path& path) {
   // A full window on a slow port would hold back the frames of all other paths.
   for (const Path& other : paths_) {
     if (other.is_established() && (other.local_port == path.local_port || other.remote_port == path.remote_port)) {
-      path.estimator.limit_rate(context_.loop.get_time(), other.estimator.get_rate());
+      path.estimator.limit_rate(context_.loop.get_time(), other.estimator);
     }
   }
   path.state = Path::State::kHealthy;
@@ -176,7 +176,6 @@ void PeerLink::withdraw_stalled_frames(Duration min_wait_duration) {
 }
 
 void PeerLink::tick_path(Path& path, Duration elapsed) {
-  path.estimator.tick(context_.loop.get_time());
   const bool has_progress = std::exchange(path.has_progress, false);
   path.wait_duration = has_progress || !path.is_awaiting_answer() ? Duration::zero() : path.wait_duration + elapsed;
   if (!path.is_healthy()) {
@@ -190,8 +189,13 @@ void PeerLink::tick_path(Path& path, Duration elapsed) {
 }
 
 void PeerLink::tick_paths(Duration elapsed) {
+  double best_rate = 1;
+  for (const Path& path : paths_) {
+    best_rate = std::max(best_rate, path.is_healthy() ? path.estimator.get_rate() : 0);
+  }
   for (Path& path : paths_) {
     if (path.connection) {
+      path.estimator.tick(context_.loop.get_time(), best_rate);
       tick_path(path, elapsed);
     }
   }

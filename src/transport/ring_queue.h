@@ -7,7 +7,8 @@
 namespace eagerpipe {
 
 /// A FIFO queue that, unlike std::deque, allocates nothing until it is used and stays small while it is empty.
-template <class T>
+/// It frees its storage when it becomes empty with more than `kMaxIdleCapacity` slots.
+template <class T, uint32_t kMaxIdleCapacity = 256>
 class RingQueue {
  public:
   bool empty() const { return size_ == 0; }
@@ -38,7 +39,6 @@ class RingQueue {
 
  private:
   static constexpr uint32_t kMinCapacity = 4;
-  static constexpr uint32_t kMaxIdleCapacity = 32;
 
   void grow() {
     const uint32_t capacity = capacity_ == 0 ? kMinCapacity : capacity_ * 2;
