@@ -1,4 +1,4 @@
-// What the runner asks of the processes that run a scenario's nodes and taps. A host has its own copy of the scenario,
+// What the runner asks of the processes that run a scenario's nodes, taps and consumer. A host has its own copy of the scenario,
 // so a request names a step of it and never carries a command, a path or a setting.
 #pragma once
 
@@ -54,6 +54,18 @@ struct PrepareTaps {
   }
 };
 
+struct PrepareConsumer {
+  using Reply = std::monostate;
+
+  double load_scale = 1;
+  ClusterAccess access;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(load_scale, access);
+  }
+};
+
 struct StartLoad {
   using Reply = std::monostate;
 
@@ -101,7 +113,7 @@ struct NodeSurvey {
 struct ReadClock : Query<int64_t> {};
 struct ReadProgress : Query<LoadProgress> {};
 struct SurveyNodes : Query<NodeSurvey> {};
-/// Stops the taps, or samples the nodes once more and stops them.
+/// Ends the recording.
 struct StopLoad : Query<std::monostate> {};
 
 struct ApplyFault {
@@ -133,7 +145,7 @@ struct TakeHistory {
   }
 };
 
-using HostRequest = std::variant<PrepareNodes, PrepareTaps, ReadClock, StartLoad, ReadProgress, SurveyNodes, ApplyFault,
+using HostRequest = std::variant<PrepareNodes, PrepareTaps, PrepareConsumer, ReadClock, StartLoad, ReadProgress, SurveyNodes, ApplyFault,
                                  StopLoad, TakeHistory>;
 
 }  // namespace eagerpipe::bench

@@ -5,6 +5,7 @@
 #include "access/credentials.h"
 #include "base/error.h"
 #include "bench/load/expected_results.h"
+#include "bench/load/result_reader.h"
 #include "bench/load/tap_host.h"
 
 namespace eagerpipe::bench {
@@ -14,7 +15,7 @@ constexpr uint64_t kMaxRequestBytes = 16U << 20;
 constexpr uint64_t kMaxGreetingBytes = 4096;
 constexpr Duration kGreetingTimeout = 5s;
 
-/// Runs either nodes or taps. A request that comes out of order throws.
+/// Runs nodes, taps or the consumer. A request that comes out of order throws.
 class HostService {
  public:
   HostService(const HostOptions& options, const DeliveryCounters& deliveries)
@@ -28,8 +29,13 @@ class HostService {
     if (request.host_index >= request.host_count) {
       throw Error(ExitCode::kBadInput, "host_index is not below host_count");
     }
-    taps_.emplace(create_workload(request.load_scale), deliveries_, request.access, request.host_index,
+    client_ = std::make_unique<TapHost>(create_workload(request.load_scale), deliveries_, request.access, request.host_index,
                   request.host_count);
+    return {};
+  }
+
+  std::monostate handle(const PrepareConsumer& request) {
+    client_ = std::make_unique<ResultReader>(create_workload(request.load_scale), deliveries_, request.access, options_.results_path);
     return {};
   }
 
@@ -37,11 +43,11 @@ class HostService {
 
   std::monostate handle(const StartLoad& request) {
     const RunClock clock{TimePoint(Duration(request.origin_ns))};
-    nodes_ ? nodes_->start(clock) : taps_.value().start(clock);
+    nodes_ ? nodes_->start(clock) : get_client().start(clock);
     return {};
   }
 
-  LoadProgress handle(const ReadProgress& /*request*/) { return taps_.value().get_progress(); }
+  LoadProgress handle(const ReadProgress& /*request*/) { return get_client().get_progress(); }
 
   NodeSurvey handle(const SurveyNodes& /*request*/) { return nodes_.value().survey_nodes(); }
 
@@ -51,12 +57,12 @@ class HostService {
   }
 
   std::monostate handle(const StopLoad& /*request*/) {
-    nodes_ ? nodes_->stop(history_) : taps_.value().stop(history_);
+    nodes_ ? nodes_->stop(history_) : get_client().stop(history_);
     return {};
   }
 
   History handle(const TakeHistory& request) {
-    taps_.reset();
+    client_.reset();
     nodes_.reset();
     if (request.needs_expected_results) {
       compute_expected_results(workload_.value(), history_);
@@ -65,6 +71,13 @@ class HostService {
   }
 
  private:
+  LoadClient& get_client() {
+    if (client_ == nullptr) {
+      throw Error(ExitCode::kBadInput, "the host runs no taps and no consumer");
+    }
+    return *client_;
+  }
+
   const Workload& create_workload(double load_scale) {
     if (workload_) {
       throw Error(ExitCode::kBadInput, "the host is already prepared");
@@ -76,7 +89,7 @@ class HostService {
   const DeliveryCounters& deliveries_;
   std::optional<Workload> workload_;
   std::optional<NodeHost> nodes_;
-  std::optional<TapHost> taps_;
+  std::unique_ptr<LoadClient> client_;
   History history_;
 };
 

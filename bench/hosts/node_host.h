@@ -17,6 +17,8 @@ struct HostOptions {
   std::vector<std::string> settings;
   /// Receives the nodes' logs, unless it is empty.
   std::filesystem::path log_directory;
+  /// Receives the consumer's JSON Lines, unless it is empty.
+  std::filesystem::path results_path;
   bool is_tracing = false;
   /// Shared by the runner and its remote hosts, and the secret of their cluster; empty if all hosts are local.
   std::string secret;

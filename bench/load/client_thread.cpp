@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kPoolBytes = 256U << 20;
 constexpr Duration kMapTimeout = 30s;
-constexpr int kNiceValue = -10;
+
 
 double read_thread_cpu_s() {
   timespec time{};
@@ -30,7 +30,6 @@ ClientThread::ClientThread(const std::vector<Endpoint>& seeds, const std::string
 
 void ClientThread::start() {
   thread_ = std::thread([this] {
-    // Real taps have machines of their own. Without the privilege this fails, and the thread competes with the nodes.
     setpriority(PRIO_PROCESS, gettid(), std::min(kNiceValue, getpriority(PRIO_PROCESS, 0)));
     try {
       loop_.run();

@@ -32,6 +32,9 @@ struct ClusterAccess {
 /// invalid run.
 class ClientThread {
  public:
+  /// Real clients have machines of their own, so these get priority over the nodes if the user may grant it.
+  static constexpr int kNiceValue = -10;
+
   ClientThread(const std::vector<Endpoint>& seeds, const std::string& credential);
   ~ClientThread() { stop(); }
 

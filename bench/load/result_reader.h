@@ -6,25 +6,23 @@
 #include <mutex>
 #include <vector>
 
-#include "bench/check/history.h"
 #include "bench/load/client_thread.h"
-#include "bench/load/load_progress.h"
+#include "bench/load/load_client.h"
 
 namespace eagerpipe::bench {
 
 /// The consumer. It records each result as it arrives, and commits its cursor. Its threads divide the partitions.
-class ResultReader {
+class ResultReader : public LoadClient {
  public:
   /// Creates the consumer in the cluster. Writes the results to `results_path` unless that is empty. The references
   /// outlive the reader. Throws Error.
   ResultReader(const Workload& workload, const DeliveryCounters& deliveries, const ClusterAccess& access,
                const std::filesystem::path& results_path);
-  ~ResultReader();
+  ~ResultReader() override;
 
-  void start(const RunClock& clock);
-  LoadProgress get_progress() const;
-  /// Stops reading, and adds the results and the CPU time to `history`.
-  void stop(History& history);
+  void start(const RunClock& clock) override;
+  LoadProgress get_progress() const override;
+  void stop(History& history) override;
 
  private:
   class ReaderThread;

@@ -1,6 +1,7 @@
 #include "bench/run/host_group.h"
 
 #include <csignal>
+#include <fstream>
 
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
@@ -18,8 +19,9 @@ constexpr size_t kClockThreadCount = 4;
 [[noreturn]] void run_local_host(int descriptor, pid_t runner_pid, const HostOptions& options,
                                  const DeliveryCounters& deliveries) {
   // The runner alone reacts to the terminal's signals, and this process never outlives it.
-  setpgid(0, 0);
-  std::signal(SIGTTOU, SIG_IGN);
+  setsid();
+  // Linux shares the CPUs between sessions first, and each node has one, so a thread's priority alone has no effect.
+  std::ofstream("/proc/self/autogroup") << ClientThread::kNiceValue;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   try {
     if (getppid() == runner_pid) {
@@ -138,7 +140,8 @@ void HostGroup::merge_histories(const TakeHistory& request, History& history) {
       ++history.remote_host_count;
     }
     append_all(history.streams, part.streams);
-    append_all(history.nodes, part.nodes);
+    append_all(history.results, part.results);
+ append_all(history.nodes, part.nodes);
     append_all(history.errors, part.errors);
     history.generator_cpu_s += part.generator_cpu_s;
     history.traffic += part.traffic;

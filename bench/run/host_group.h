@@ -7,7 +7,7 @@
 
 namespace eagerpipe::bench {
 
-/// The runner's connections to the hosts of the nodes, or to those of the taps. Requests go to all hosts before any
+/// The runner's connections to the hosts of the nodes, the taps or the consumer. Requests go to all hosts before any
 /// reply is read, so they work in parallel. Methods throw Error if a host fails, and Interruption.
 class HostGroup {
  public:

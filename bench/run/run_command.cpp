@@ -20,7 +20,7 @@ void write_text(const std::filesystem::path& path, const std::string& text) {
 
 /// Fails before the run rather than after it, and leaves no output of an earlier run.
 void truncate_outputs(const RunOptions& options, const OutputPaths& paths) {
-  for (const std::filesystem::path& path : {options.results_path, paths.report, paths.history}) {
+  for (const std::filesystem::path& path : {options.host.results_path, paths.report, paths.history}) {
     write_text(path, "");
   }
 }
@@ -72,9 +72,9 @@ int run_once(const RunOptions& options, const OutputPaths& paths) {
 
 int find_capacity(RunOptions options, const OutputPaths& paths) {
   truncate_outputs(options, paths);
-  const std::filesystem::path results_path = options.results_path;
+  const std::filesystem::path results_path = options.host.results_path;
   if (!results_path.empty()) {
-    options.results_path += ".probe";
+    options.host.results_path += ".probe";
   }
   options.ends_early = true;
   Report best_report = {{"passed", false}};
@@ -91,8 +91,8 @@ int find_capacity(RunOptions options, const OutputPaths& paths) {
       write_history_if_requested(history, paths);
     }
     if (!results_path.empty()) {
-      is_best ? std::filesystem::rename(options.results_path, results_path)
-              : void(std::filesystem::remove(options.results_path));
+      is_best ? std::filesystem::rename(options.host.results_path, results_path)
+              : void(std::filesystem::remove(options.host.results_path));
     }
     return outcome;
   });

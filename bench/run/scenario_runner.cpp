@@ -8,7 +8,6 @@
 
 #include "base/error.h"
 #include "bench/hosts/interruption.h"
-#include "bench/load/result_reader.h"
 #include "bench/run/failure_predictor.h"
 #include "bench/run/fault_driver.h"
 
@@ -42,28 +41,25 @@ class ScenarioRun {
         history_{scenario_.text, options.load_scale, options.host.settings, workload_.get_offered_mbit_s()} {}
 
   History execute() {
-    const ClusterAccess access = prepare_hosts();
-    bool is_complete = false;
-    {
-      ResultReader reader(workload_, deliveries_, access, options_.results_path);
-      MapObserver map(access);
-      node_hosts_.synchronize_clocks();
-      tap_hosts_.synchronize_clocks();
-      const RunClock clock{std::chrono::steady_clock::now() + kStartDelay};
-      reader.start(clock);
-      map.start(clock);
-      node_hosts_.start_load(clock);
-      tap_hosts_.start_load(clock);
-      FaultDriver faults(workload_, node_hosts_, map, clock);
-      is_complete = wait_until_drained(clock, reader, faults);
-
-      history_.end_s = clock.read_time_s();
-      history_.faults = faults.get_records();
-      reader.stop(history_);
-      map.stop(history_);
-      tap_hosts_.call_all(StopLoad{});
-      node_hosts_.call_all(StopLoad{});
+    MapObserver map(prepare_hosts());
+    node_hosts_.synchronize_clocks();
+    tap_hosts_.synchronize_clocks();
+    const RunClock clock{std::chrono::steady_clock::now() + kStartDelay};
+    map.start(clock);
+    const std::array groups = {&consumer_host_, &tap_hosts_, &node_hosts_};
+    for (HostGroup* group : groups) {
+      group->start_load(clock);
     }
+    FaultDriver faults(workload_, node_hosts_, map, clock);
+    const bool is_complete = wait_until_drained(clock, faults);
+
+    history_.end_s = clock.read_time_s();
+    history_.faults = faults.get_records();
+    map.stop(history_);
+    for (HostGroup* group : groups) {
+      group->call_all(StopLoad{});
+    }
+    consumer_host_.merge_histories({.needs_expected_results = false}, history_);
     node_hosts_.merge_histories({.needs_expected_results = false}, history_);
     if (is_complete) {
       spdlog::info("checking {} results against a sequential run", history_.results.size());
@@ -93,7 +89,8 @@ class ScenarioRun {
     }
     add_hosts(node_hosts_, "node", options_.node_hosts, 1);
     add_hosts(tap_hosts_, "tap", options_.tap_hosts, scenario_.taps.host_count);
-    std::vector<std::string> hosts;
+    consumer_host_.add_local_host("the consumer", options_.host, deliveries_);
+ std::vector<std::string> hosts;
     std::ranges::transform(options_.node_hosts, std::back_inserter(hosts), &Address::host);
     ClusterAccess access =
         node_hosts_.call_each([&](uint32_t index) {
@@ -103,11 +100,12 @@ class ScenarioRun {
     tap_hosts_.call_each([&](uint32_t index) {
       return PrepareTaps{options_.load_scale, index, static_cast<uint32_t>(tap_hosts_.get_host_count()), access};
     });
-    return access;
+    consumer_host_.call_all(PrepareConsumer{options_.load_scale, access});
+ return access;
   }
 
   /// Returns false if the run was ended early.
-  bool wait_until_drained(const RunClock& clock, const ResultReader& reader, FaultDriver& faults) {
+  bool wait_until_drained(const RunClock& clock, FaultDriver& faults) {
     FailurePredictor predictor(scenario_);
     const double min_end_s =
         std::max(scenario_.duration_s, scenario_.faults.empty() ? 0 : scenario_.faults.back().interval_s.begin);
@@ -122,7 +120,7 @@ class ScenarioRun {
       for (const LoadProgress& part : tap_hosts_.call_all(ReadProgress{})) {
         progress.merge(part);
       }
-      progress.merge(reader.get_progress());
+      progress.merge(consumer_host_.call_all(ReadProgress{}).front());
       print_progress(now_s, progress.compute_total());
       if (const auto metric = options_.ends_early ? predictor.find_missed_metric(now_s, progress) : std::nullopt) {
         history_.errors.push_back(fmt::format("ended at {:.1f} s, when {} was already missed", now_s, *metric));
@@ -158,6 +156,7 @@ class ScenarioRun {
   DescendantReaper reaper_;
   HostGroup node_hosts_;
   HostGroup tap_hosts_;
+ HostGroup consumer_host_;
   double next_print_s_ = 0;
 };
 

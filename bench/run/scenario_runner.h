@@ -11,8 +11,6 @@ struct RunOptions {
   std::vector<Address> node_hosts;
   std::vector<Address> tap_hosts;
   double load_scale = 1;
-  /// Receives the consumer's JSON Lines, unless it is empty.
-  std::filesystem::path results_path;
   /// Ends the run, as invalid, as soon as it has clearly missed a criterion.
   bool ends_early = false;
 };

@@ -52,7 +52,9 @@ def write_scenario(directory: Path, **changes: Any) -> Path:
 
 
 def list_descendants(pid: int) -> list[int]:
-    children = [int(child) for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()]
+    children = [
+        int(child) for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()
+    ]
     return children + [descendant for child in children for descendant in list_descendants(child)]
 
 
