@@ -89,7 +89,8 @@ void add_run_command(CLI::App& app, Arguments& arguments) {
   CLI::App& command = *app.add_subcommand("run", "Run a scenario: exits 0 if it passes, 1 if not, 2 if invalid");
   add_scenario_options(command, arguments);
   command.add_option("--report", arguments.outputs.report, "Write the JSON report")->type_name("FILE");
-  command.add_option("--results", arguments.run.host.results_path, "Write the consumer's JSON Lines")->type_name("FILE");
+  command.add_option("--results", arguments.run.host.results_path, "Write the consumer's JSON Lines")
+      ->type_name("FILE");
   command.add_option("--history", arguments.outputs.history, "Write the history, for `check`")->type_name("FILE");
   CLI::Option* scale = command.add_option("--load-scale", arguments.run.load_scale, "Multiply every class's rate");
   scale->check(CLI::Range(1e-3, 1024.0));

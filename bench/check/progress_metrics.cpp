@@ -137,6 +137,7 @@ std::vector<FaultPeriod> list_fault_periods(const RunAnalysis& run) {
 MetricValue compute_max_stall_s(const Selection& selection) {
   const RunAnalysis& run = selection.get_run();
   std::vector<Range> surges;
+  surges.reserve(run.scenario.classes.size());
   for (const StreamClass& stream_class : run.scenario.classes) {
     surges.push_back(stream_class.active_interval_s.value_or(Range{}));
   }

@@ -1,5 +1,5 @@
-// What the runner asks of the processes that run a scenario's nodes, taps and consumer. A host has its own copy of the scenario,
-// so a request names a step of it and never carries a command, a path or a setting.
+// What the runner asks of the processes that run a scenario's nodes, taps and consumer. A host has its own copy of the
+// scenario, so a request names a step of it and never carries a command, a path or a setting.
 #pragma once
 
 #include <variant>
@@ -145,7 +145,7 @@ struct TakeHistory {
   }
 };
 
-using HostRequest = std::variant<PrepareNodes, PrepareTaps, PrepareConsumer, ReadClock, StartLoad, ReadProgress, SurveyNodes, ApplyFault,
-                                 StopLoad, TakeHistory>;
+using HostRequest = std::variant<PrepareNodes, PrepareTaps, PrepareConsumer, ReadClock, StartLoad, ReadProgress,
+                                 SurveyNodes, ApplyFault, StopLoad, TakeHistory>;
 
 }  // namespace eagerpipe::bench

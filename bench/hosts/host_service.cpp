@@ -29,13 +29,14 @@ class HostService {
     if (request.host_index >= request.host_count) {
       throw Error(ExitCode::kBadInput, "host_index is not below host_count");
     }
-    client_ = std::make_unique<TapHost>(create_workload(request.load_scale), deliveries_, request.access, request.host_index,
-                  request.host_count);
+    client_ = std::make_unique<TapHost>(create_workload(request.load_scale), deliveries_, request.access,
+                                        request.host_index, request.host_count);
     return {};
   }
 
   std::monostate handle(const PrepareConsumer& request) {
-    client_ = std::make_unique<ResultReader>(create_workload(request.load_scale), deliveries_, request.access, options_.results_path);
+    client_ = std::make_unique<ResultReader>(create_workload(request.load_scale), deliveries_, request.access,
+                                             options_.results_path);
     return {};
   }
 

@@ -119,6 +119,7 @@ ClusterAccess NodeHost::create_access() const {
 
 void NodeHost::start(const RunClock& clock) {
   std::vector<LocalProcess> processes;
+  processes.reserve(nodes_.size());
   for (const auto& [name, node] : nodes_) {
     processes.push_back(node.process);
   }

@@ -36,7 +36,8 @@ namespace {
 ScratchDirectory::ScratchDirectory(const std::filesystem::path& parent) {
   std::string name = parent / "eagerpipe-bench-XXXXXX";
   int descriptors[2];
-  if (pipe2(descriptors, O_CLOEXEC) != 0 || mkdtemp(name.data()) == nullptr || (remover_pid_ = fork()) < 0) {
+  remover_pid_ = pipe2(descriptors, O_CLOEXEC) == 0 && mkdtemp(name.data()) != nullptr ? fork() : -1;
+  if (remover_pid_ < 0) {
     throw std::system_error(errno, std::generic_category(), "cannot create a directory in " + parent.string());
   }
   path_ = std::filesystem::absolute(name);

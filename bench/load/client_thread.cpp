@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kPoolBytes = 256U << 20;
 constexpr Duration kMapTimeout = 30s;
 
-
 double read_thread_cpu_s() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);

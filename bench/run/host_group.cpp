@@ -141,7 +141,7 @@ void HostGroup::merge_histories(const TakeHistory& request, History& history) {
     }
     append_all(history.streams, part.streams);
     append_all(history.results, part.results);
- append_all(history.nodes, part.nodes);
+    append_all(history.nodes, part.nodes);
     append_all(history.errors, part.errors);
     history.generator_cpu_s += part.generator_cpu_s;
     history.traffic += part.traffic;

@@ -32,6 +32,7 @@ class HostGroup {
       hosts_[index].socket.send_message(encode(HostRequest(create_request(index))));
     }
     std::vector<Reply> replies;
+    replies.reserve(hosts_.size());
     for (Host& host : hosts_) {
       replies.push_back(decode<Reply>(receive_reply(host)));
     }

@@ -90,7 +90,7 @@ class ScenarioRun {
     add_hosts(node_hosts_, "node", options_.node_hosts, 1);
     add_hosts(tap_hosts_, "tap", options_.tap_hosts, scenario_.taps.host_count);
     consumer_host_.add_local_host("the consumer", options_.host, deliveries_);
- std::vector<std::string> hosts;
+    std::vector<std::string> hosts;
     std::ranges::transform(options_.node_hosts, std::back_inserter(hosts), &Address::host);
     ClusterAccess access =
         node_hosts_.call_each([&](uint32_t index) {
@@ -101,7 +101,7 @@ class ScenarioRun {
       return PrepareTaps{options_.load_scale, index, static_cast<uint32_t>(tap_hosts_.get_host_count()), access};
     });
     consumer_host_.call_all(PrepareConsumer{options_.load_scale, access});
- return access;
+    return access;
   }
 
   /// Returns false if the run was ended early.
@@ -156,7 +156,7 @@ class ScenarioRun {
   DescendantReaper reaper_;
   HostGroup node_hosts_;
   HostGroup tap_hosts_;
- HostGroup consumer_host_;
+  HostGroup consumer_host_;
   double next_print_s_ = 0;
 };
 

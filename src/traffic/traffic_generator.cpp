@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/error.h"
 #include "traffic/frame_writer.h"
@@ -97,7 +98,11 @@ TrafficGenerator::TrafficGenerator(uint64_t seed, double bits_per_s, TrafficShap
 void TrafficGenerator::start_chunk(uint32_t byte_count, double time_factor) {
   EAGERPIPE_CHECK(remaining_bytes_ == 0 && byte_count >= kMinChunkBytes);
   remaining_bytes_ = byte_count;
-  us_per_byte_ = 8e-3 / gbit_s_ * time_factor;
+  const double us_per_byte = 8e-3 / gbit_s_ * time_factor;
+  if (us_per_byte < std::exchange(us_per_byte_, us_per_byte)) {
+    // A slow stream would need minutes to send the short flows that its warm-up had no room for.
+    next_short_step_us_ = std::max(next_short_step_us_, elapsed_us_);
+  }
 }
 
 void TrafficGenerator::generate(MutableByteView destination) {

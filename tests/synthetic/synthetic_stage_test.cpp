@@ -118,7 +118,7 @@ TEST(SyntheticStage, CostHasTheConfiguredMean) {
   for (int sequence = 0; sequence < kChunkCount; ++sequence) {
     runner.process_chunk(sequence, input, 300);
   }
-  EXPECT_NEAR(runner.output.total_cost.count() / kChunkCount, 20'000, 400);
+  EXPECT_NEAR(static_cast<double>(runner.output.total_cost.count()) / kChunkCount, 20'000, 400);
 }
 
 TEST(SyntheticStage, NamesAWrongSetting) {
