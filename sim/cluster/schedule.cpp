@@ -84,12 +84,14 @@ class ScheduleGenerator {
     };
     // Quarantined chunks stay in the log, so those of a heavy load would exceed its capacity.
     const bool has_poison = schedule_.mode != FaultMode::kLasting && !is_heavy_ && draw(0, 9) == 0;
+    // A log must have room for each stream's checkpoint, unless the stream is smaller.
+    const uint32_t max_snapshot_bytes = is_heavy_ && has_many_streams_ ? 5000 : 150'000;
     add_role(kControllerRole, 2);
     add_role(kIngressRole, choose({3, 3, 4}));
     for (size_t index = 0, count = choose({1, 1, 2, 3}); index < count; ++index) {
       add_role(fmt::format("stage{}", index), choose({2, 2, 3}));
-      schedule_.stages.push_back(
-          {draw(0, 2) > 0, choose({0U, 100U, 5000U, 150'000U}), choose({0U, 0U, 10U}), has_poison ? 40U : 0U});
+      schedule_.stages.push_back({draw(0, 2) > 0, choose({0U, 100U, 5000U, max_snapshot_bytes}), choose({0U, 0U, 10U}),
+                                  has_poison ? 40U : 0U});
     }
     add_role(kSinkRole, choose({3, 3, 4}));
     schedule_.partition_count = choose({1, 3, 8});
@@ -106,25 +108,31 @@ class ScheduleGenerator {
     }
     Duration time = 50ms + draw_duration(1200ms);
     for (size_t count = is_lasting ? 1 : draw(2, 7); count > 0; --count) {
-      const Duration duration = draw_duration(choose<Duration>({20ms, 500ms, 3s}));
+      const Duration duration = draw_duration(choose<Duration>({20ms, 500ms, 3s, 5s}));
       schedule_.faults.push_back({kinds[draw(0, kinds.size() - 1)], time, duration});
       time += draw_duration(choose<Duration>({10ms, 200ms, 1s, 2500ms}));
     }
+  }
+
+  uint32_t draw_max_chunk_bytes() {
+    if (is_heavy_) {
+      return has_many_streams_ ? 200'000 : 1'000'000;
+    }
+    return choose({300U, 10'000U, has_many_streams_ ? 2000U : 150'000U});
   }
 
   void generate_streams() {
     schedule_.tap_count = draw(1, 2);
     schedule_.has_paused_reader = draw(0, 4) == 0;
 
-    const bool has_many_streams = !is_heavy_ && draw(0, 49) == 0;
-    const size_t stream_count = has_many_streams ? 12 * draw(1, 6) : draw(1, 6);
+    const size_t stream_count = draw(1, 6) * (has_many_streams_ ? 12 : 1);
     const Duration load_time = schedule_.faults.back().time + 500ms;
     for (size_t index = 0; index < stream_count; ++index) {
       StreamPlan& stream = schedule_.streams.emplace_back(StreamPlan{
           fmt::format("stream{}", index), {}, draw(0, schedule_.tap_count - 1), index > 0 && draw(0, 9) == 0});
       const Duration start_time = draw(0, 3) == 0 ? draw_duration(load_time) : 0s;
-      const uint32_t max_bytes = is_heavy_ ? 1'000'000 : choose({300U, 10'000U, has_many_streams ? 2000U : 150'000U});
-      for (size_t count = is_heavy_ ? 60 / stream_count : draw(1, 20); count > 0; --count) {
+      const uint32_t max_bytes = draw_max_chunk_bytes();
+      for (size_t count = is_heavy_ ? (has_many_streams_ ? 300 : 60) / stream_count : draw(1, 20); count > 0; --count) {
         // Half of the chunks are due just before a fault, so that it meets them in flight.
         const Duration fault_time = schedule_.faults[draw(0, schedule_.faults.size() - 1)].time;
         const Duration time =
@@ -139,6 +147,7 @@ class ScheduleGenerator {
   std::mt19937_64 random_;
   /// A heavy load wraps the smallest log, so that segments are recycled and live entries copied forward.
   bool is_heavy_ = draw(0, 24) == 0;
+  bool has_many_streams_ = draw(0, is_heavy_ ? 2 : 49) == 0;
   Schedule schedule_;
 };
 
