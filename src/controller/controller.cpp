@@ -174,6 +174,7 @@ bool Controller::plan_role(LogRole& role, bool is_move_round) {
   const RoleView view = observe(role);
   std::vector<PartitionInfo>& partitions = draft_.*role.partitions;
   if (partitions.front().epoch == 0) {
+    role.failure_version = draft_.version + 1;
     return is_membership_settled() && assign_partitions(view, partitions);
   }
   // The nodes confirm that they are alive by reporting `failure_version`, so that version must be published.

@@ -69,9 +69,9 @@ void EtcdMapStore::set_candidacy(bool is_candidate) {
   is_candidate_ = is_candidate;
 }
 
-void EtcdMapStore::set_failed_controllers(std::vector<uint64_t> incarnations) {
+void EtcdMapStore::set_failed_controllers(const std::vector<uint64_t>& incarnations) {
   const std::lock_guard lock(mutex_);
-  failed_incarnations_ = std::move(incarnations);
+  failed_incarnations_ = incarnations;
 }
 
 void EtcdMapStore::write(Bytes map) {

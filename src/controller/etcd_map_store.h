@@ -21,7 +21,7 @@ class EtcdMapStore : public MapStore {
 
   void start(MapStoreHandler& handler) override;
   void set_candidacy(bool is_candidate) override;
-  void set_failed_controllers(std::vector<uint64_t> incarnations) override;
+  void set_failed_controllers(const std::vector<uint64_t>& incarnations) override;
   void write(Bytes map) override;
 
  private:

@@ -76,7 +76,9 @@ std::map<NodeId, ImpairmentTracker::Accusation> ImpairmentTracker::collect_accus
       accusations[reporter.node] = {.reason = report.role_error, .is_certain = true};
     }
     for (const FollowerFault& fault : report.follower_faults) {
-      if (fault.shard.node >= view.nodes.size() || !view.is_healthy({fault.shard, fault.incarnation})) {
+      // A follower that lacks the map refuses links, which is no fault.
+      if (fault.shard.node >= view.nodes.size() || !view.is_healthy({fault.shard, fault.incarnation}) ||
+          !view.observations[fault.shard.node].is_confirmed) {
         continue;
       }
       Accusation& accusation = accusations[fault.shard.node];

@@ -40,7 +40,8 @@ void Layout::count(const PartitionInfo& partition, int step) {
   primary.primary_count += step;
   primary.copy_count += step;
   if (partition.holders.size() > 1) {
-    if ((primary.follower_counts[backup] += step) == 0) {
+    primary.follower_counts[backup] += step;
+    if (primary.follower_counts[backup] == 0) {
       primary.follower_counts.erase(backup);
     }
     find_or_add_usage(backup).copy_count += step;

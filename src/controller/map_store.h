@@ -30,7 +30,7 @@ class MapStore {
   virtual void set_candidacy(bool is_candidate) = 0;
   /// The incarnations of the controllers that seem to have failed. A store may take the lead from one of them before
   /// its lease ends.
-  virtual void set_failed_controllers(std::vector<uint64_t> /*incarnations*/) {}
+  virtual void set_failed_controllers(const std::vector<uint64_t>& /*incarnations*/) {}
   /// For the leader, one at a time. It ends in on_stored or on_deposed.
   virtual void write(Bytes map) = 0;
 };

@@ -27,6 +27,7 @@ MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, std::
 
 void MapClient::connect() {
   std::vector<const Endpoint*> sources;
+  sources.reserve(seeds_.size() + view_.get().nodes.size());
   for (const Endpoint& seed : seeds_) {
     sources.push_back(&seed);
   }

@@ -2,10 +2,11 @@
 
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import Cluster, is_process_running, parse_lines, run_eagerpipe, wait_until
+from conftest import PROGRAM, Cluster, is_process_running, parse_lines, run_eagerpipe, wait_until
 
 DEGRADED, UNAVAILABLE, UNREACHABLE = 10, 11, 12
 
@@ -129,3 +130,39 @@ def test_node_keeps_the_shards_on_its_disk(start_cluster, capture):
     cluster.up()
     assert len(cluster.request("sink-0", "/status")["shards"]) == 2
     compare_results(cluster, capture, "first")
+
+
+def test_etcd_member_with_a_corrupt_disk_is_replaced(start_cluster):
+    cluster = start_cluster("", "--nodes-per-role", 1)
+    cluster.kill("etcd-1")
+    for path in Path(cluster.get_node("etcd-1")["data_directory"]).glob("member/wal/*.wal"):
+        path.write_bytes(b"\x10" * 4096)
+    cluster.up()
+    cluster.wait_until_healthy()
+
+
+def test_node_run_joins_and_a_duplicate_name_does_not(start_cluster, tmp_path):
+    cluster = start_cluster("", "--nodes-per-role", 1)
+    host = cluster.get_client_config()["seeds"][0].split(":")[0]
+
+    def start_node(name, tcp_port):
+        path = tmp_path / f"{tcp_port}.toml"
+        path.write_text(f"""
+            node.name = "{name}"
+            node.role = "sink"
+            node.cluster_file = "{cluster.directory}/cluster.toml"
+            node.data_directory = "data-{tcp_port}"
+            network.bind = ["{host}:{tcp_port}"]
+            admin.bind = "{host}:{tcp_port + 1}"
+        """)
+        process = subprocess.Popen([PROGRAM, "node", "run", "--config", path], stderr=subprocess.PIPE, text=True)
+        cluster.background_processes.append(process)
+        return process
+
+    start_node("new", 31000)
+    wait_until(
+        lambda: any(node["name"] == "new" and node["primary_count"] > 1200 for node in cluster.get_status()["nodes"]),
+        "the new node has its share",
+    )
+    duplicate = start_node("sink-0", 31002)
+    assert any("another running process has the node name sink-0" in line for line in duplicate.stderr)

@@ -145,7 +145,9 @@ def test_stream_commands_and_pipeline_apply(start_cluster, capture, tmp_path):
     tap.stdin.flush()
 
     def count_results():
-        return sum(stream["result_count"] for stream in json.loads(cluster.run("stream", "list", "--format=json").stdout))
+        return sum(
+            stream["result_count"] for stream in json.loads(cluster.run("stream", "list", "--format=json").stdout)
+        )
 
     wait_until(count_results, "the stream has results")
     assert json.loads(cluster.run("stream", "describe", name).stdout)["route"][0] == "reassembly-0"
@@ -162,6 +164,8 @@ def test_stream_commands_and_pipeline_apply(start_cluster, capture, tmp_path):
     assert "only settings can change" in cluster.run("pipeline", "apply", pipeline, check=False).stderr
     pipeline.write_text("".join([stages[0], "settings.tcp_timeout_s = 100\n", *stages[1:]]))
     cluster.run("pipeline", "apply", pipeline)
-    wait_until(lambda: all(cluster.request(f"ingress-{i}", "/summary")["pipeline_version"] == 2 for i in (0, 1)), "applied")
+    wait_until(
+        lambda: all(cluster.request(f"ingress-{i}", "/summary")["pipeline_version"] == 2 for i in (0, 1)), "applied"
+    )
     cluster.run("send", capture)
     assert cluster.read_results(1, "--stream", capture.name)[-1]["chunk"]["pipeline_version"] == 2
