@@ -53,7 +53,7 @@ class Controller : private MapStoreHandler {
     std::vector<PartitionInfo> ClusterMap::*partitions;
     ImpairmentTracker impairments;
     LoadTracker load;
-    /// The first map version that showed the latest failure, restart or impairment of one of its nodes.
+    /// The first map version that showed its assignment, or the latest failure, restart or impairment of a node.
     uint64_t failure_version = 0;
   };
 
