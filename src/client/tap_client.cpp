@@ -312,14 +312,16 @@ void TapStream::send_chunks() {
     if (*unsent_bytes_ > 0 && !send_bytes()) {
       return;
     }
-    if (*unsent_bytes_ == 0) {
-      unsent_bytes_.reset();
-      ++send_sequence_;
-      if (!timer_.is_active()) {
-        restart_reply_timeout();
-      }
-      handler_.on_chunk_sent(send_sequence_ - 1);
+    if (*unsent_bytes_ > 0) {
+      // Lets this piece leave, while it is in cache, before the next one is produced.
+      return wake();
     }
+    unsent_bytes_.reset();
+    ++send_sequence_;
+    if (!timer_.is_active()) {
+      restart_reply_timeout();
+    }
+    handler_.on_chunk_sent(send_sequence_ - 1);
   }
 }
 
