@@ -11,7 +11,7 @@
 namespace eagerpipe::bench {
 namespace {
 
-constexpr size_t kRequestThreadCount = 16;
+constexpr size_t kRequestThreadCount = 64;
 constexpr Duration kRequestTimeout = 2s;
 /// Per shard and second; a stage's turn takes longer than the inverse.
 constexpr size_t kMaxTraceIntervalCount = 1'000'000;
@@ -51,35 +51,46 @@ bool NodeMonitor::is_responsive(const std::string& name) const {
   return node.pid != 0 && !node.is_paused && read_process_statistics(node.pid);
 }
 
-void NodeMonitor::sample_periodically(const std::stop_token& stop_token) {
-  std::condition_variable_any condition;
-  std::unique_lock lock(sampling_mutex_);
+void NodeMonitor::sample_periodically(const std::stop_token& stop_token) try {
   // Shortly before each whole second, at which faults tend to start.
   constexpr double kLeadS = 0.05;
-  while (!stop_token.stop_requested()) {
+  SocketQueueMeter socket_meter;
+  std::condition_variable_any condition;
+  std::unique_lock lock(sampling_mutex_);
+  while (true) {
     const TimePoint time = clock_.to_time_point(std::floor(clock_.read_time_s() + kLeadS) + 1 - kLeadS);
     condition.wait_until(lock, stop_token, time, [] { return false; });
-    try {
-      sample_nodes();
-    } catch (const std::exception& error) {
-      errors_.push_back(fmt::format("cannot sample the nodes: {}", error.what()));
+    sample_nodes();
+    if (stop_token.stop_requested()) {
       return;
     }
+    // With many sockets this takes long, and must not delay a survey.
+    lock.unlock();
+    const auto queued_bytes = socket_meter.measure_queued_bytes(list_pids());
+    lock.lock();
+    for (Node& node : nodes_) {
+      if (std::vector<NodeSample>& samples = node.record.samples;
+          !samples.empty() && queued_bytes.contains(samples.back().pid)) {
+        samples.back().socket_queue_bytes = queued_bytes.at(samples.back().pid);
+      }
+    }
   }
+} catch (const std::exception& error) {
+  errors_.push_back(fmt::format("cannot sample the nodes: {}", error.what()));
+}
+
+std::vector<pid_t> NodeMonitor::list_pids() const {
+  const std::lock_guard lock(state_mutex_);
+  std::vector<pid_t> pids;
+  std::ranges::transform(nodes_, std::back_inserter(pids), &Node::pid);
+  return pids;
 }
 
 void NodeMonitor::sample_nodes() {
-  std::vector<pid_t> pids;
-  {
-    const std::lock_guard lock(state_mutex_);
-    std::ranges::transform(nodes_, std::back_inserter(pids), &Node::pid);
-  }
-  const auto socket_queue_bytes = socket_meter_.measure_queued_bytes(pids);
-  run_in_parallel(nodes_.size(), kRequestThreadCount,
-                  [&](size_t index, size_t) { sample_node(nodes_[index], socket_queue_bytes); });
+  run_in_parallel(nodes_.size(), kRequestThreadCount, [&](size_t index, size_t) { sample_node(nodes_[index]); });
 }
 
-void NodeMonitor::sample_node(Node& node, const absl::flat_hash_map<pid_t, uint64_t>& socket_queue_bytes) {
+void NodeMonitor::sample_node(Node& node) {
   std::unique_lock lock(state_mutex_);
   if (node.pid == 0) {
     return;
@@ -101,7 +112,6 @@ void NodeMonitor::sample_node(Node& node, const absl::flat_hash_map<pid_t, uint6
   }
   sample.cpu_s = node.earlier_cpu_s + statistics->cpu_s;
   sample.peak_resident_bytes = statistics->peak_resident_bytes;
-  sample.socket_queue_bytes = socket_queue_bytes.contains(sample.pid) ? socket_queue_bytes.at(sample.pid) : 0;
   try {
     if (has_api) {
       read_status(node, sample);
@@ -172,14 +182,14 @@ std::vector<StreamRoute> NodeMonitor::read_routes(const Node& node) const {
 }
 
 NodeSurvey NodeMonitor::survey_nodes() {
-  const std::lock_guard lock(sampling_mutex_);
-  sample_nodes();
   std::vector<std::vector<StreamRoute>> routes(nodes_.size());
   run_in_parallel(nodes_.size(), kRequestThreadCount, [&](size_t index, size_t) {
     if (nodes_[index].record.role == kIngressRole && is_responsive(nodes_[index].record.name)) {
       routes[index] = read_routes(nodes_[index]);
     }
   });
+  const std::lock_guard lock(sampling_mutex_);
+  sample_nodes();
   NodeSurvey survey;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     const NodeRecord& record = nodes_[index].record;

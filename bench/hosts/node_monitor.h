@@ -41,7 +41,8 @@ class NodeMonitor {
   size_t find_index(const std::string& name) const;
   void sample_periodically(const std::stop_token& stop_token);
   void sample_nodes();
-  void sample_node(Node& node, const absl::flat_hash_map<pid_t, uint64_t>& socket_queue_bytes);
+  void sample_node(Node& node);
+  std::vector<pid_t> list_pids() const;
   void read_status(const Node& node, NodeSample& sample) const;
   void read_trace(Node& node) const;
   std::vector<StreamRoute> read_routes(const Node& node) const;
@@ -50,12 +51,12 @@ class NodeMonitor {
   AdminClient admin_;
   RunClock clock_;
   bool is_tracing_;
-  /// Serializes rounds of sampling, and guards the records, socket_meter_ and errors_.
+  /// Serializes rounds of sampling, and guards the nodes' samples, exits and intervals.
   std::mutex sampling_mutex_;
   /// Guards pid and is_paused.
   mutable std::mutex state_mutex_;
   std::vector<Node> nodes_;
-  SocketQueueMeter socket_meter_;
+  /// Written by thread_.
   std::vector<std::string> errors_;
   std::jthread thread_;
 };

@@ -11,11 +11,18 @@ namespace {
 
 using Step = ApplyFault::Step;
 
-/// Routes are read this long before a fault, which leaves the time to read them.
-constexpr double kSurveyLeadS = 0.3;
 /// The age of an `old` disk when its node is killed.
 constexpr double kOldDiskAgeS = 3;
 constexpr double kBusiestWindowS = 2;
+
+/// How long before a fault the routes are read, so that reading them does not delay it.
+double compute_survey_lead_s(const Scenario& scenario) {
+  double node_count = 0;
+  for (const auto& [name, role] : scenario.cluster.roles) {
+    node_count += role.node_count;
+  }
+  return std::clamp(node_count / 200, 0.3, 1.0);
+}
 
 /// For a controller, whether it leads.
 double measure_busyness(const NodeRecord& node) {
@@ -43,6 +50,7 @@ FaultDriver::FaultDriver(const Workload& workload, HostGroup& node_hosts, MapObs
       node_hosts_(node_hosts),
       map_(map),
       clock_(clock),
+      survey_lead_s_(compute_survey_lead_s(scenario_)),
       records_(scenario_.faults.size()) {
   for (uint32_t index = 0; index < scenario_.faults.size(); ++index) {
     schedule_fault(index);
@@ -57,11 +65,11 @@ void FaultDriver::schedule_fault(uint32_t fault_index) {
   };
   const bool needs_old_disk = fault.disk == DiskOutcome::kOld;
   const double selection_s = interval_s.begin - (needs_old_disk ? std::min(kOldDiskAgeS, interval_s.begin / 2) : 0);
-  steps_.emplace(selection_s - kSurveyLeadS, [this, fault_index] { select_targets(fault_index); });
+  steps_.emplace(selection_s - survey_lead_s_, [this, fault_index] { select_targets(fault_index); });
   if (needs_old_disk) {
-    schedule_step(selection_s - kSurveyLeadS, Step::kSaveDisk);
+    schedule_step(selection_s - survey_lead_s_, Step::kSaveDisk);
   }
-  steps_.emplace(interval_s.begin - kSurveyLeadS, [this, fault_index] { find_unaffected_streams(fault_index); });
+  steps_.emplace(interval_s.begin - survey_lead_s_, [this, fault_index] { find_unaffected_streams(fault_index); });
 
   if (fault.action == FaultAction::kFlapPort) {
     const double end_s = std::min(interval_s.end, scenario_.duration_s + scenario_.drain_timeout_s);
@@ -85,7 +93,7 @@ void FaultDriver::run_due_steps() {
 }
 
 void FaultDriver::refresh_survey() {
-  if (clock_.read_time_s() < survey_s_ + kSurveyLeadS) {
+  if (clock_.read_time_s() < survey_s_ + survey_lead_s_) {
     return;
   }
   survey_ = {};

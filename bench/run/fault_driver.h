@@ -33,6 +33,7 @@ class FaultDriver {
   HostGroup& node_hosts_;
   MapObserver& map_;
   RunClock clock_;
+  double survey_lead_s_;
   std::multimap<double, std::function<void()>> steps_;
   std::vector<FaultRecord> records_;
   NodeSurvey survey_;
