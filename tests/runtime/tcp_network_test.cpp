@@ -61,6 +61,9 @@ TEST_F(TcpNetworkTest, RefusesAnAddressThatIsInUse) {
 }
 
 TEST_F(TcpNetworkTest, AcceptsOnceFileDescriptorsAreAvailableAgain) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer needs file descriptors for its own checks";
+#endif
   client.attach(network.connect(0, reserved.address));
   rlimit original{};
   getrlimit(RLIMIT_NOFILE, &original);
