@@ -81,7 +81,7 @@ void SimulatedNode::start_shard(size_t shard_index) {
         &owner.disk.emplace(owner.process, disk_.logs[shard_index], schedule_.disk_latency,
                             [this](const Entry& entry) { history_.record_durable_entry(get_role(), index_, entry); });
   } else if (get_role() == kControllerRole) {
-    owner.store = store_.connect(owner.process);
+    owner.store = store_.connect(owner.process, incarnation_);
     environment.store = owner.store.get();
   } else {
     const std::vector<StageSpec>& stages = config_.initial_map.pipelines.back().stages;

@@ -1,5 +1,6 @@
 #include "sim/cluster/simulated_store.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "routing/map_transfer.h"
@@ -15,12 +16,10 @@ constexpr Duration kMaxLatency = 10ms;
 
 class SimulatedStore::Client final : public MapStore {
  public:
-  Client(SimulatedStore& store, EventLoop& loop)
-      : store_(store),
-        loop_(loop),
-        id_(store.next_client_id_++),
-        poll_timer_(loop, [this] { poll(); }),
-        reply_timer_(loop, [this] { *write_result_ ? handler_->on_stored() : depose(); }) {}
+  Client(SimulatedStore& store, EventLoop& loop, uint64_t incarnation)
+      : store_(store), loop_(loop), id_(incarnation), poll_timer_(loop, [this] { poll(); }), reply_timer_(loop, [this] {
+          *write_result_ ? handler_->on_stored() : depose();
+        }) {}
 
   void start(MapStoreHandler& handler) override {
     handler_ = &handler;
@@ -28,6 +27,7 @@ class SimulatedStore::Client final : public MapStore {
   }
 
   void set_candidacy(bool is_candidate) override { is_candidate_ = is_candidate; }
+  void set_failed_controllers(const std::vector<uint64_t>& incarnations) override { failed_ids_ = incarnations; }
 
   /// The request takes effect also if this controller has stopped, or has lost its lease, by then.
   void write(Bytes map) override {
@@ -52,7 +52,7 @@ class SimulatedStore::Client final : public MapStore {
   void poll() {
     poll_timer_.start_after(kPollInterval);
     const TimePoint now = loop_.get_time();
-    const bool is_lease_valid = now < store_.lease_end_time_;
+    const bool is_lease_valid = now < store_.lease_end_time_ && std::ranges::count(failed_ids_, store_.leader_id_) == 0;
     if (is_leader_ && (!is_candidate_ || !is_lease_valid || store_.leader_id_ != id_)) {
       depose();
     } else if (store_.is_available_ && is_candidate_ && (is_leader_ || !is_lease_valid)) {
@@ -80,6 +80,7 @@ class SimulatedStore::Client final : public MapStore {
   MapStoreHandler* handler_ = nullptr;
   bool is_candidate_ = true;
   bool is_leader_ = false;
+  std::vector<uint64_t> failed_ids_;
   /// The revision that the next write replaces.
   uint64_t revision_ = 0;
   std::shared_ptr<bool> write_result_;
@@ -87,8 +88,8 @@ class SimulatedStore::Client final : public MapStore {
   Timer reply_timer_;
 };
 
-std::unique_ptr<MapStore> SimulatedStore::connect(EventLoop& loop) {
-  return std::make_unique<Client>(*this, loop);
+std::unique_ptr<MapStore> SimulatedStore::connect(EventLoop& loop, uint64_t incarnation) {
+  return std::make_unique<Client>(*this, loop, incarnation);
 }
 
 void SimulatedStore::lose_data() {

@@ -13,7 +13,7 @@ class SimulatedStore {
   SimulatedStore(Simulation& simulation, History& history) : simulation_(simulation), history_(history) {}
 
   /// One controller's client, which runs on that controller's loop.
-  std::unique_ptr<MapStore> connect(EventLoop& loop);
+  std::unique_ptr<MapStore> connect(EventLoop& loop, uint64_t incarnation);
   void set_available(bool is_available) { is_available_ = is_available; }
   void lose_data();
   /// The last map that was written, also after lose_data.
@@ -25,7 +25,7 @@ class SimulatedStore {
   Simulation& simulation_;
   History& history_;
   bool is_available_ = true;
-  uint64_t next_client_id_ = 1;
+  /// The incarnation that has the lease.
   uint64_t leader_id_ = 0;
   TimePoint lease_end_time_;
   uint64_t revision_ = 0;

@@ -37,7 +37,8 @@ bool SinkRoute::attach() {
   if (stream_ == nullptr && !claim_stream()) {
     return false;
   }
-  if (fence_index_ == 0 && (fence_index_ = partition_->append_stream_entry(*stream_)) == 0) {
+  fence_index_ = fence_index_ == 0 ? partition_->append_stream_entry(*stream_) : fence_index_;
+  if (fence_index_ == 0) {
     return retry_attach("the sink's log is not writable");
   }
   Link* link = sink_.request_ingress_link(open_->ingress);

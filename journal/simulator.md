@@ -1,0 +1,66 @@
+# Cluster simulator
+
+## Problem
+
+A scenario on real processes takes 10 s or more and meets one interleaving, which cannot be repeated. The failures that
+matter need a fault within the few milliseconds between forwarding, syncing and acknowledging a chunk.
+
+## Choices
+
+- **Production code at node level.** The simulator builds `Shard` and `NodeAgent`, the same objects as a real node.
+- **Small clusters, timed load.** Half of the chunks are due up to 40 ms before a fault, and a schedule omits about
+  half of the fault kinds, so that the others meet more often. A schedule costs 31 ms of CPU for 4 s of virtual time.
+- **Durability is read from the disks.** The simulated disk parses each completed write, so I5, I10 and I11 are checked
+  at every event, with no hook in the log, and without waiting for a fault to expose them.
+- **A lasting fault does not end** until every result has arrived. A fault that heals hides a stall: the partition
+  between ingress and sink, below, failed in this mode only.
+- **A restarted tap sends new bytes** for the chunks that were not accepted, as a live capture does. With equal bytes a
+  stale result would be correct by accident.
+
+## What it found
+
+No run delivered a wrong, duplicate or reordered result. Six defects, all fixed:
+
+| Symptom | Frequency | Cause | Fix |
+| --- | --- | --- | --- |
+| A stream never ends | 17 of 2,000 | Two poison chunks in different stages ended each other's routes, so neither failed twice in a row | Later chunks wait for a failed chunk's result |
+| 3 GB of barriers in 60 s | 1 of 2,000 | A checkpoint that the log refused was due again at once | It waits 100 ms |
+| Stall for as long as the fault | 3 of 12,000 | An ingress and a sink primary could not reach each other; no reroute avoids that pair | Ingress reports itself as impaired; the stall is about 5 s |
+| Busy for ever | 1 of 12,000 | A follower took data up to 76% of its log, but checkpoints stopped at 72% | 71% and 77% |
+| Partition lost | 1 of 20,000 | A backup with a full disk was dropped while its primary's loss was not yet detected | An impairment, like a failure, waits until the survivors confirm a new map |
+| Busy for ever | 6 of 15,000 | 300 KB checkpoints of streams with a few KB of input filled the log | A checkpoint that grows the log may fill only half of it |
+
+The generator was changed for two of those first 2,000 seeds. Quarantined 1 MB chunks filled the 8 MiB log, and the
+busy replies that followed were correct, so poison chunks are no longer combined with the heavy load. An operator
+removes them with `quarantine delete`.
+
+Then seeds 1 to 100,000 passed at commit 63315f2: 4.75 million results in 113 hours of virtual time, in 372 s on 10 cores.
+600 other seeds passed under AddressSanitizer and UBSan. 1,500 seeds gave the same fingerprints with 7 and 10 processes.
+
+Longest stall of a stream during a lasting fault, in those runs, in seconds. Many faults hit a node that no stream uses,
+and the figures include waiting after busy replies when a heavy load fills the log.
+
+| Fault | Schedules | p50 | p99 | Maximum |
+| --- | --- | --- | --- | --- |
+| Kill | 2,529 | 0.11 | 1.39 | 6.00 |
+| Silent crash | 2,557 | 1.48 | 2.85 | 6.78 |
+| Pause | 1,714 | 1.48 | 2.44 | 7.19 |
+| One node per role | 4,942 | 1.62 | 3.30 | 6.63 |
+| Partitioned pair | 2,453 | 0.09 | 4.71 | 5.06 |
+| Slow disk | 840 | 0.86 | 3.10 | 7.40 |
+
+## Planted bugs
+
+`sim/planted_bugs/run`:
+
+| Bug | First failing seed | Reported as |
+| --- | --- | --- |
+| Acknowledging one copy | 1; every seed fails | I5 |
+| Ignoring the accept mark's epoch | 42 | P2: a result differs |
+| Truncating before the checkpoint commits | 25 | No progress; other seeds fail a check when the log is loaded |
+| Trusting an old disk | 57 | P1: a stream reopens at chunk 0 |
+
+The second was missed in 3,000 seeds at first. It needs a result at the sink whose chunk both ingress holders lose, and a
+tap that does not send the same chunk again; independent faults almost never coincide like that. The `lose_tail` fault,
+and power loss of one role together with a tap, were added for it. Other bugs that need three coinciding faults may
+be as hard to find.
