@@ -15,6 +15,10 @@ constexpr size_t kMaxPieceBytes = 128U << 10;
 /// A paced stream sends this much time's worth of bytes at once, and at least kMinPacedPieceBytes.
 constexpr Duration kPacingInterval = 2ms;
 constexpr size_t kMinPacedPieceBytes = 4U << 10;
+/// After a busy reply, the bytes of a retried chunk wait for this time after its header, so that another refusal wastes
+/// no bandwidth. It doubles with each refusal until a chunk is accepted.
+constexpr Duration kMinRetryHoldTime = 4ms;
+constexpr Duration kMaxRetryHoldTime = 100ms;
 
 }  // namespace
 
@@ -112,6 +116,7 @@ void TapStream::on_timer() {
       break;
     case State::kBusy:
       state_ = State::kSending;
+      next_send_time_ = std::max(next_send_time_, client_.loop_.get_time() + retry_hold_time_);
       restart_reply_timeout();
       send_chunks();
       break;
@@ -264,6 +269,7 @@ void TapStream::handle_busy(const Busy& busy) {
     state_ = State::kOpenRefused;
   } else if (state_ == State::kSending && busy.sequence >= accepted_sequence_ && busy.sequence <= send_sequence_) {
     state_ = State::kBusy;
+    retry_hold_time_ = std::clamp(2 * retry_hold_time_, kMinRetryHoldTime, kMaxRetryHoldTime);
     send_sequence_ = busy.sequence;
     unsent_bytes_.reset();
   } else {
@@ -288,6 +294,7 @@ void TapStream::accept_chunks(uint64_t next_sequence) {
   accepted_sequence_ = next_sequence;
   if (state_ == State::kSending) {
     wait_reason_.clear();
+    retry_hold_time_ = 0s;
     restart_reply_timeout();
     if (is_window_full_) {
       wake();
@@ -348,11 +355,11 @@ bool TapStream::send_header() {
 bool TapStream::send_bytes() {
   size_t size = std::min<size_t>(*unsent_bytes_, kMaxPieceBytes);
   const TimePoint now = client_.loop_.get_time();
+  if (now < next_send_time_ && (max_bytes_per_s_ > 0 || retry_hold_time_ > 0s)) {
+    pacing_timer_.start_at(next_send_time_);
+    return false;
+  }
   if (max_bytes_per_s_ > 0) {
-    if (now < next_send_time_) {
-      pacing_timer_.start_at(next_send_time_);
-      return false;
-    }
     size = std::min(size,
                     std::max(kMinPacedPieceBytes, static_cast<size_t>(max_bytes_per_s_ * to_seconds(kPacingInterval))));
   }

@@ -162,6 +162,7 @@ class TapStream final : private SenderHandler {
   uint64_t last_checksum_ = 0;
   bool is_window_full_ = false;
   double max_bytes_per_s_ = 0;
+  Duration retry_hold_time_{};
   TimePoint next_send_time_;
 
   std::unique_ptr<ChannelSender> channel_;

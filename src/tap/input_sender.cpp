@@ -195,7 +195,7 @@ std::optional<TapChunk> InputSender::start_chunk(uint64_t sequence) {
 }
 
 size_t InputSender::read_chunk(MutableByteView destination) {
-  std::ranges::copy(unread_.first(destination.size()), destination.begin());
+  std::copy_n(unread_.data(), destination.size(), destination.data());
   unread_ = unread_.subspan(destination.size());
   // Only a paced chunk can take long; otherwise resends would hide a stall.
   scheduler_.counters.activity_count += max_bytes_per_s_ > 0 && stream_->get_wait_reason().empty() ? 1 : 0;

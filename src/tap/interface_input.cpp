@@ -25,7 +25,7 @@ template <size_t WordCount>
 void write_record(SpoolWriter& writer, const std::array<uint32_t, WordCount>& header, ByteView body) {
   const MutableByteView space = writer.get_space(sizeof header + body.size());
   std::memcpy(space.data(), header.data(), sizeof header);
-  std::ranges::copy(body, space.begin() + sizeof header);
+  std::copy_n(body.data(), body.size(), space.data() + sizeof header);
   writer.commit(space.size());
 }
 

@@ -83,6 +83,19 @@ TEST_F(TapClientTest, ResendsFromRefusedChunkAfterDelay) {
   EXPECT_EQ(accepted, Sequences{1});
 }
 
+TEST_F(TapClientTest, RefusedRetriesSendNoData) {
+  RecordingChannel& channel = accept_stream(0, 0);
+  take_sequences(channel);
+  channel.data.clear();
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    channel.receiver->reply(Busy{0, 50, "full"});
+    EXPECT_EQ(take_message<ChunkHeader>(channel.messages).chunk.sequence, 0);
+  }
+  EXPECT_TRUE(channel.data.empty());
+  EXPECT_EQ(take_sequences(channel, 200ms), (Sequences{1, 2}));
+  EXPECT_EQ(channel.data.size(), 3 * kChunkBytes);
+}
+
 TEST_F(TapClientTest, ResumesOnNewPrimary) {
   take_sequences(accept_stream(0, 0));
   const OpenStream first_request = request;
