@@ -35,7 +35,7 @@ busy replies that followed were correct, so poison chunks are no longer combined
 removes them with `quarantine delete`.
 
 Then seeds 1 to 100,000 passed at commit 63315f2: 4.75 million results in 113 hours of virtual time, in 372 s on 10 cores.
-600 other seeds passed under AddressSanitizer and UBSan. 1,500 seeds gave the same fingerprints with 7 and 10 processes.
+25,000 more passed at e292fa7. 600 other seeds passed under AddressSanitizer and UBSan. 1,500 seeds gave the same fingerprints with 7 and 10 processes.
 
 Longest stall of a stream during a lasting fault, in those runs, in seconds. Many faults hit a node that no stream uses,
 and the figures include waiting after busy replies when a heavy load fills the log.
@@ -53,12 +53,12 @@ and the figures include waiting after busy replies when a heavy load fills the l
 
 `sim/planted_bugs/run`:
 
-| Bug | First failing seed | Reported as |
+| Bug | Lowest failing seed seen | Reported as |
 | --- | --- | --- |
 | Acknowledging one copy | 1; every seed fails | I5 |
-| Ignoring the accept mark's epoch | 42 | P2: a result differs |
-| Truncating before the checkpoint commits | 25 | No progress; other seeds fail a check when the log is loaded |
-| Trusting an old disk | 57 | P1: a stream reopens at chunk 0 |
+| Ignoring the accept mark's epoch | 2 | P2: a result differs |
+| Truncating before the checkpoint commits | 3 | No progress; other seeds fail a check when the log is loaded |
+| Trusting an old disk | 120 | P1: a stream reopens at chunk 0 |
 
 The second was missed in 3,000 seeds at first. It needs a result at the sink whose chunk both ingress holders lose, and a
 tap that does not send the same chunk again; independent faults almost never coincide like that. The `lose_tail` fault,

@@ -1,12 +1,11 @@
 #include "runtime/epoll_loop.h"
 
-#include <sys/epoll.h>
-#include <sys/eventfd.h>
-#include <sys/prctl.h>
-
 #include <cstring>
 
 #include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
 
 #include "base/error.h"
 
@@ -89,8 +88,8 @@ void EpollLoop::wait_for_events() {
   const Duration delay = std::max(deadline, start) - start;
   const timespec timeout{.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
   std::array<epoll_event, 256> events;
-  const int event_count =
-      epoll_pwait2(epoll_.get(), events.data(), events.size(), deadline == TimePoint::max() ? nullptr : &timeout, nullptr);
+  const int event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(),
+                                       deadline == TimePoint::max() ? nullptr : &timeout, nullptr);
   check_result(event_count < 0 && errno == EINTR ? 0 : event_count, "epoll_pwait2");
   refresh_time();
   if (deadline > start) {
