@@ -168,9 +168,8 @@ LiveInput open_directory_input(const fs::path& directory, bool is_followed) {
         cursor = files[index];
         cursor.offset = FileCursor::kWholeFile;
       }
-      if (is_followed) {
-        wait_for_poll_interval(context);
-      }
+      // Packet time must not advance meanwhile: the newest file has packets that are not sent yet.
+      std::this_thread::sleep_for(is_followed ? kPollInterval : 0s);
     } while (is_followed && !context.is_stopping);
   };
 }

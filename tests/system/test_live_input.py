@@ -163,17 +163,14 @@ def test_followed_directory_continues_after_kill(cluster, capture, tmp_path):
     tap = cluster.start("send", "--follow", directory)
     (directory / "part6").touch()
     wait_until(lambda: count_delivered_bytes(cluster) >= len(content), "every closed file is delivered")
+    time.sleep(1.7)  # Longer than the quiet interval of other inputs.
     tap.terminate()
     assert tap.wait(60) == 0
     capture.write_bytes(content)
     events = cluster.read_results(1)
     assert {event["generation"] for event in events} == {0}
-    assert get_payloads(events) == get_payloads(analyze(capture))
-
-
-def get_payloads(events):
-    """Unlike times, these are not affected by the quiet time between files."""
-    return sorted((event["community_id"], str(event["flow_payload"])) for event in events if "flow_payload" in event)
+    assert remove_positions(events) == remove_positions(analyze(capture, "--stream", directory.name))
+    assert all(chunk["bytes"] > 0 for chunk in get_chunks(events)[:-1])
 
 
 def test_pcap_over_ip_in_both_directions(cluster, capture):
