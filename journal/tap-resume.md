@@ -41,3 +41,9 @@ Figures are from a machine at two times its core count in load, so only CPU time
 its samples in one `std::ranges::copy`, which GCC 12 compiles to a byte loop for a const source. With `std::copy_n`, user
 time for a 3 GB file fell from 2.2 and 2.3 s to 1.4 and 1.1 s. System time is about 1.8 s. 20,000 files of 20 kB take 1.3 s
 of CPU, and one tiny file 31 ms of wall time.
+
+## The reply timeout
+
+A lost acknowledgment or busy reply is repaired by opening the stream again after 4 s. A fixed timeout has a hazard, found
+by reading and not reproduced: opening again discards the chunk's queued bytes, so a link that needs more than 4 s for them
+would never complete it. The timeout now doubles, up to 64 s, until a reply comes.

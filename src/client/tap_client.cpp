@@ -19,6 +19,7 @@ constexpr size_t kMinPacedPieceBytes = 4U << 10;
 /// no bandwidth. It doubles with each refusal until a chunk is accepted.
 constexpr Duration kMinRetryHoldTime = 4ms;
 constexpr Duration kMaxRetryHoldTime = 100ms;
+constexpr int kMaxChunkTimeoutFactor = 16;
 
 }  // namespace
 
@@ -85,6 +86,7 @@ TapStream::TapStream(TapClient& client, std::string tenant, std::string name, Ta
       position_(client.streams_.insert(client.streams_.end(), this)),
       request_{.tenant = std::move(tenant), .name = std::move(name), .tap_id = client.loop_.generate_random() | 1},
       reconnect_delay_(client.settings_.initial_reconnect_delay),
+      chunk_timeout_(client.settings_.reply_timeout),
       timer_(client.loop_, [this] { on_timer(); }),
       pacing_timer_(client.loop_, [this] { send_chunks(); }),
       send_task_(client.loop_, [this] { send_chunks(); }) {
@@ -120,6 +122,9 @@ void TapStream::on_timer() {
       restart_reply_timeout();
       send_chunks();
       break;
+    case State::kSending:
+      chunk_timeout_ = std::min(2 * chunk_timeout_, kMaxChunkTimeoutFactor * client_.settings_.reply_timeout);
+      [[fallthrough]];
     default:
       retry_connection("ingress does not reply");
   }
@@ -279,6 +284,7 @@ void TapStream::handle_busy(const Busy& busy) {
   timer_.start_after(busy.retry_delay_ms > 0
                          ? std::chrono::milliseconds(busy.retry_delay_ms)
                          : draw_delay(client_.loop_, settings.min_busy_retry_delay, settings.max_busy_retry_delay));
+  chunk_timeout_ = settings.reply_timeout;
   wait_reason_ = "ingress is busy: " + busy.reason;
   handler_.on_busy(busy);
 }
@@ -292,6 +298,7 @@ void TapStream::accept_chunks(uint64_t next_sequence) {
     return;
   }
   accepted_sequence_ = next_sequence;
+  chunk_timeout_ = client_.settings_.reply_timeout;
   if (state_ == State::kSending) {
     wait_reason_.clear();
     retry_hold_time_ = 0s;
@@ -308,7 +315,7 @@ void TapStream::accept_chunks(uint64_t next_sequence) {
 
 void TapStream::restart_reply_timeout() {
   if (send_sequence_ > accepted_sequence_) {
-    timer_.start_after(client_.settings_.reply_timeout);
+    timer_.start_after(chunk_timeout_);
   } else {
     timer_.cancel();
   }

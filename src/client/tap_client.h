@@ -148,6 +148,9 @@ class TapStream final : private SenderHandler {
   uint32_t partition_epoch_ = 0;
   ShardId primary_;
   Duration reconnect_delay_;
+  /// The reply timeout of a sent chunk. It doubles until a reply comes, because opening again discards the chunk's
+  /// queued bytes, and a congested link might otherwise never complete it.
+  Duration chunk_timeout_;
   std::string wait_reason_;
 
   /// Chunks below accepted_sequence_ are accepted; send_sequence_ is being sent or is next; no chunk from

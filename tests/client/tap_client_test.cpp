@@ -123,6 +123,14 @@ TEST_F(TapClientTest, ReopensWhenRepliesAreLost) {
   EXPECT_EQ(accepted, Sequences{3});
 }
 
+TEST_F(TapClientTest, WaitsLongerAfterEachUnansweredAttempt) {
+  accept_stream(0, 0);
+  accept_stream(0, 0);
+  const TimePoint start_time = simulation.get_time();
+  accept_stream(0, 0);
+  EXPECT_NEAR(to_seconds(simulation.get_time() - start_time), 8, 0.2);
+}
+
 TEST_F(TapClientTest, FailsIfIngressForgetsAcceptedChunks) {
   RecordingChannel& channel = accept_stream(0, 0);
   take_sequences(channel);
