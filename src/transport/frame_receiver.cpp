@@ -18,7 +18,7 @@ bool FrameReceiver::accept_control_frame(uint64_t sequence, ByteView body) {
     return true;
   }
   if (sequence > control_count_ && early_control_.try_emplace(sequence, body.begin(), body.end()).second) {
-    early_control_charge_ += body.size() + kFrameChargeBytes;
+    early_control_charge_ += compute_frame_charge(body.size());
     if (early_control_charge_ > kControlWindowBytes) {
       throw FormatError("the peer exceeded the control window");
     }
@@ -42,7 +42,7 @@ std::optional<Bytes> FrameReceiver::take_control_frame() {
     return std::nullopt;
   }
   ++control_count_;
-  early_control_charge_ -= first->second.size() + kFrameChargeBytes;
+  early_control_charge_ -= compute_frame_charge(first->second.size());
   return std::move(early_control_.extract(first).mapped());
 }
 

@@ -49,7 +49,7 @@ bool FrameSender::resend_frames(Window& window, FrameHeader& status) {
 }
 
 void FrameSender::send_control_frames(FrameHeader& status) {
-  while (!control_.empty() && control_charge_ + kMaxControlFrameBytes + kFrameChargeBytes <= kControlWindowBytes) {
+  while (!control_.empty() && control_charge_ + compute_frame_charge(kMaxControlFrameBytes) <= kControlWindowBytes) {
     Path* path = selector_.select_for_control();
     if (path == nullptr) {
       return;

@@ -14,7 +14,7 @@ struct OutgoingFrame {
   static constexpr uint8_t kNoPath = 0xff;
 
   bool is_urgent() const { return transmission.requested_bytes > 0; }
-  size_t get_charge() const { return kFrameChargeBytes + body_bytes + record_count * kRecordChargeBytes; }
+  size_t get_charge() const { return compute_frame_charge(body_bytes, record_count); }
 
   /// The body is in one of these.
   Bytes control_body;

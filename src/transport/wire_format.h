@@ -83,6 +83,10 @@ enum FrameFlag : uint8_t {
   kRequestCrossPaths = 8,
 };
 
+constexpr size_t compute_frame_charge(size_t body_bytes, size_t record_count = 0) {
+  return kFrameChargeBytes + body_bytes + record_count * kRecordChargeBytes;
+}
+
 using PortLoads = std::array<uint8_t, kMaxPortCount>;
 
 struct FrameHeader {
@@ -111,7 +115,7 @@ struct FrameHeader {
   /// The bytes that each of the sender's ports has recently received.
   PortLoads port_loads{};
 
-  size_t get_charge() const { return kFrameChargeBytes + body_bytes + record_count * kRecordChargeBytes; }
+  size_t get_charge() const { return compute_frame_charge(body_bytes, record_count); }
 };
 static_assert(sizeof(FrameHeader) == 96);
 
