@@ -195,13 +195,14 @@ class OutboundChannels::Channel final : public ChannelSender {
  private:
   uint64_t get_window_bytes() const { return owner_->stream_window_bytes_ * window_factor_; }
 
-  size_t get_credit_bytes() const {
-    const uint64_t limit = consumed_charge_ + get_window_bytes();
-    return limit - std::min(limit, sent_charge_);
-  }
+  uint64_t get_window_end() const { return consumed_charge_ + get_window_bytes(); }
+
+  /// Queued items keep the window that admitted them. Otherwise a blocked stream would hold the link's room.
+  size_t get_credit_bytes() const { return std::max({get_window_end(), admitted_end_, sent_charge_}) - sent_charge_; }
 
   size_t get_queue_room_bytes() const {
-    return compute_room(std::min(get_credit_bytes(), owner_->get_channel_queue_limit()), queued_charge_);
+    const uint64_t end = std::min(get_window_end(), sent_charge_ + owner_->get_channel_queue_limit());
+    return compute_room(end, sent_charge_ + queued_charge_);
   }
 
   void push(ChannelItem item) {
@@ -211,6 +212,7 @@ class OutboundChannels::Channel final : public ChannelSender {
   }
 
   void add_queued_charge(size_t charge) {
+    admitted_end_ = std::max(queued_charge_ > 0 ? admitted_end_ : 0, get_window_end());
     queued_charge_ += charge;
     owner_->queued_charge_ += charge;
   }
@@ -247,6 +249,7 @@ class OutboundChannels::Channel final : public ChannelSender {
   size_t queued_charge_ = 0;
   uint64_t sent_charge_ = 0;
   uint64_t consumed_charge_ = 0;
+  uint64_t admitted_end_ = 0;
   uint64_t window_factor_ = 1;
   TimePoint queue_time_;
   uint32_t id_;

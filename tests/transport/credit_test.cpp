@@ -63,6 +63,20 @@ TEST_F(CreditTest, BlockedStreamStopsAtASmallWindowAndOthersContinue) {
   EXPECT_GT(receiver.get_received_bytes(0), 3'000'000);
 }
 
+TEST_F(CreditTest, ShrinkingWindowStrandsNoDataAtTheSender) {
+  TestNode& receiver = add_node({.port = {.rate_mbit_s = 250}});
+  receiver.is_blocked = [](uint64_t key) { return key > 0; };
+  TestNode& sender = add_node();
+  TestLink& link = sender.connect(receiver);
+  for (uint64_t key = 1; key <= 80; ++key) {
+    link.open(key, kEndless);
+  }
+  simulation.run_for(1s);
+  EXPECT_LT(sender.pool.get_used_bytes(), 500'000);
+  link.open(0, 10'000'000);
+  EXPECT_TRUE(simulation.run_until([&] { return receiver.received_bytes == 10'000'000; }, 1s));
+}
+
 TEST_F(CreditTest, StreamsShareALinkEqually) {
   TestNode& receiver = add_node();
   TestLink& link = add_node(kSmallPool).connect(receiver);

@@ -1,0 +1,75 @@
+# Multi-port hashing
+
+## Problem
+
+Forty elephant streams carry 30% of the bytes. A hash per stream puts several on one port while its neighbors idle, and no
+stream can exceed one port. Ports may be unequal or fail, and the transport may learn that only by measuring (I4).
+
+## Prior art
+
+From the project's survey of these systems; none was run here.
+
+| System | Mechanism | Lesson |
+| --- | --- | --- |
+| ECMP, Presto | Hash per flow; uniform cells | Stripe frames, but uniform striping ignores load |
+| CONGA, DRILL | Remote congestion feedback; shortest local queue | Local queues miss the receiver's port, so report its load |
+| Linux MPTCP | Least queued bytes / rate | A slow path blocks the shared window; resend elsewhere |
+| Mooncake TENT | Least (in flight + slice) / bandwidth, with probes | The closest; estimates of unused ports go stale |
+
+## Design
+
+Each path estimates its rate as bytes queued / delay beyond the link's base round trip, and keeps 4 ms of that in flight.
+A frame is a quarter of the window. It goes to the weighted rendezvous winner among the paths that would finish within
+1.25 x the earliest + 0.25 ms. The weight is the rate times (mean / port load)^4 at both ends.
+
+A window sized by delay alone would collapse when the peer is merely scheduled late. Such a peer answers several
+acknowledgment requests at once, and a slow port never does, so twice that burst is added to the window. A simulated
+receiver that runs for 1 ms in 10 gets over 85% of its ports.
+
+## Policies
+
+`eagerpipe-mesh-simulation`, seed 1: one hop of the skew scenario, 12 x 12 nodes, 4 x 250 Mb/s, virtual time. Cells are
+p99 of small chunks / p99 of elephant chunks in ms / busiest port over the mean.
+
+| Policy | Load 50% | 75% | 90% |
+| --- | --- | --- | --- |
+| `load_adjusted_hash` | 10.4 / 17.3 / 1.04 | 18.1 / 27.7 / 1.02 | 32.6 / 51.2 / 1.02 |
+| `least_queue` | 9.9 / 17.0 / 1.14 | 17.7 / 26.6 / 1.09 | 32.3 / 52.1 / 1.04 |
+| `frame_hash` | 13.6 / 27.7 / 1.03 | 30.7 / 59.8 / 1.03 | 83.4 / 478 / 1.05 |
+| `static_hash` | 24.9 / 78.4 / 1.87 | 60.7 / 2,385 / 1.36 | 96.9 / 3,809 / 1.19 |
+
+One stream over real TCP and emulated ports, Mb/s, median (range) of three alternating runs of 1 s. Other jobs shared the
+32 cores; the load average is given because it decides the result.
+
+| Policy | 4 x 1,000, load 30 | 1,000 + 500 + 250 + 100, load 30 | 4 x 1,000, load 108 | Unequal, load 108 |
+| --- | --- | --- | --- | --- |
+| `load_adjusted_hash` | 3,866 (3,810-3,879) | 1,801 (1,778-1,806) | 3,429 (3,374-3,837) | 1,611 (1,510-1,820) |
+| `least_queue` | 3,905 (3,813-3,927) | 1,779 (1,761-1,788) | 3,626 (3,221-3,941) | 1,753 (1,727-1,755) |
+| `frame_hash` | 2,358 (2,321-2,371) | 619 (610-651) | 2,286 (2,116-2,340) | 928 (690-988) |
+| `static_hash` | 988 (975-994) | 100 (99-100) | 919 (758-958) | 94 (92-97) |
+
+The runs at load 30 precede the change to acknowledgments below. `least_queue` is as fast as the default: most of the gain
+comes from the late choice and the per-path windows, which both have. The default balances ports better (1.04 against 1.14
+at half load), which leaves headroom for a surge, so it stays. The baselines share the link's frame order, so a slow port
+also delays `static_hash` streams on other ports; separate connections would do somewhat better.
+
+## What failed
+
+- **A base round trip per path.** A path that opens under load measures its ping behind a queue (6.9 ms against 0.22), then
+  overestimates its rate 2.5 times and keeps a 12 ms queue. The base is now common to the link.
+- **New cross pairs started at 1 Gb/s.** Each sent 244 KiB into a 12.5 Mb/s port and held back all other frames: 670 of
+  762 Mb/s. They now start at the rate of the slowest path that shares a port.
+- **Resending on any answer** sent duplicates to a peer that had only been paused. A prompt pong is now required.
+- **Unbounded delay samples.** After a 10 s pause the link ran at a quarter of its rate for 300 ms. Samples stop at 50 ms.
+- **An acknowledgment for every frame beyond half the window.** In the mesh at 50% load, 81,000 of 220,000 data frames asked
+  for one. Two requests per window, and not counting frames that have probably drained, gave 24,000, and 231,000 writes
+  instead of 292,000. The same change raised the target queue from 2 to 4 ms; small-chunk p99 went from 9.3 to 10.4 ms.
+  Spacing the requests by half the window then cost a 10 ms round trip 22% of its rate; they are spaced by half the queue.
+- **Cross pairs for equally slow direct pairs** are not detected. Opening them on any backlog would quadruple the sockets
+  of an overloaded cluster.
+
+## Cost
+
+Two five-hop chains, three alternating runs at load 54 to 68: 0.59 (0.56-0.63) core-s/GB per hop and 21.5 Gb/s, against
+0.49 (0.48-0.49) and 22.7 Gb/s for bare TCP with CRC-32C. CRC-32C is 15% of our profile: a hop checks on receipt and
+computes again on sending, where the bare chain computes once. The rest is nearly all kernel.
