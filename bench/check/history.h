@@ -105,13 +105,14 @@ struct NodeSample {
   uint64_t buffer_used_bytes = 0;
   uint64_t buffer_peak_bytes = 0;
   uint64_t stream_move_count = 0;
+  uint64_t connection_count = 0;
   /// Sent, then received bytes of port 0, then those of port 1, and so on.
   std::vector<uint64_t> port_bytes;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(time_s, pid, cpu_s, peak_resident_bytes, socket_queue_bytes, has_status, is_leader, buffer_used_bytes,
-            buffer_peak_bytes, stream_move_count, port_bytes);
+            buffer_peak_bytes, stream_move_count, connection_count, port_bytes);
   }
 };
 
@@ -180,6 +181,8 @@ struct History {
   uint32_t remote_host_count = 0;
   /// The largest uncertainty in the offset of a remote host's clock.
   double clock_error_s = 0;
+  /// From the request to start the nodes until the cluster was ready.
+  double startup_s = 0;
   /// The end of the drain.
   double end_s = 0;
   std::vector<StreamRecord> streams;
@@ -199,8 +202,8 @@ struct History {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(scenario_text, load_scale, settings, offered_mbit_s, remote_host_count, clock_error_s, end_s, streams,
-            results, nodes, faults, replication_changes, generator_cpu_s, traffic, warmup_traffic, errors);
+    archive(scenario_text, load_scale, settings, offered_mbit_s, remote_host_count, clock_error_s, startup_s, end_s,
+            streams, results, nodes, faults, replication_changes, generator_cpu_s, traffic, warmup_traffic, errors);
   }
 };
 

@@ -72,6 +72,46 @@ Report compute_cores_by_role(const RunAnalysis& run) {
   return cores;
 }
 
+/// What one node of each role uses between the warm-up and the end of the load.
+Report describe_roles(const RunAnalysis& run) {
+  struct Usage {
+    double node_count = 0;
+    double max_cores = 0;
+    uint64_t max_resident_bytes = 0;
+    uint64_t max_connection_count = 0;
+    /// Sent and received, summed over the nodes.
+    std::array<double, 2> mbit_s{};
+  };
+  const Range interval_s{run.scenario.warmup_s, std::min(run.scenario.duration_s, run.history.end_s)};
+  std::map<std::string, Usage> usages;
+  for (const NodeRecord& node : run.history.nodes) {
+    Usage& usage = usages[node.role];
+    ++usage.node_count;
+    usage.max_cores = std::max(usage.max_cores, compute_cpu_s(node, interval_s) / interval_s.get_length());
+    for (const NodeSample& sample : node.samples) {
+      usage.max_resident_bytes = std::max(usage.max_resident_bytes, sample.peak_resident_bytes);
+      usage.max_connection_count = std::max(usage.max_connection_count, sample.connection_count);
+    }
+    const NodeSample* first = node.find_status(interval_s.begin);
+    const NodeSample* last = node.find_status(interval_s.end);
+    if (first != nullptr && last != nullptr && first->pid == last->pid) {
+      for (size_t index = 0; index < last->port_bytes.size(); ++index) {
+        usage.mbit_s[index % 2] +=
+            (last->port_bytes[index] - first->port_bytes[index]) * 8e-6 / interval_s.get_length();
+      }
+    }
+  }
+  Report roles = Report::object();
+  for (const auto& [role, usage] : usages) {
+    roles[role] = {{"max_cores", to_json(usage.max_cores)},
+                   {"max_resident_bytes", usage.max_resident_bytes},
+                   {"max_connection_count", usage.max_connection_count},
+                   {"mean_sent_mbit_s", to_json(usage.mbit_s[0] / usage.node_count)},
+                   {"mean_received_mbit_s", to_json(usage.mbit_s[1] / usage.node_count)}};
+  }
+  return roles;
+}
+
 Report describe_traffic(const History& history) {
   const auto divide = [&](uint64_t TrafficCounters::*counter, uint64_t TrafficCounters::*base, double unit = 1) {
     return to_json(unit * (history.traffic.*counter - history.warmup_traffic.*counter) /
@@ -152,12 +192,14 @@ Report create_report(const History& history) {
           {"settings", history.settings},
           {"remote_host_count", history.remote_host_count},
           {"clock_error_ms", to_json(history.clock_error_s * 1e3)},
+          {"startup_s", to_json(history.startup_s)},
           {"offered_mbit_s", to_json(history.offered_mbit_s)},
           {"criteria", criteria},
           {"metrics", metrics},
           {"faults", describe_faults(run)},
           {"stream_errors", list_stream_errors(run)},
           {"cores", compute_cores_by_role(run)},
+          {"roles", describe_roles(run)},
           {"generator", generator},
           {"traffic", describe_traffic(history)},
           {"chunk_timeline", create_chunk_timeline(run)},

@@ -92,11 +92,13 @@ class ScenarioRun {
     consumer_host_.add_local_host("the consumer", options_.host, deliveries_);
     std::vector<std::string> hosts;
     std::ranges::transform(options_.node_hosts, std::back_inserter(hosts), &Address::host);
+    const TimePoint start_time = std::chrono::steady_clock::now();
     ClusterAccess access =
         node_hosts_.call_each([&](uint32_t index) {
                      return PrepareNodes{options_.load_scale, index, hosts};
                    })
             .front();
+    history_.startup_s = to_seconds(std::chrono::steady_clock::now() - start_time);
     tap_hosts_.call_each([&](uint32_t index) {
       return PrepareTaps{options_.load_scale, index, static_cast<uint32_t>(tap_hosts_.get_host_count()), access};
     });
