@@ -103,7 +103,9 @@ Report create_chunk_timeline(const RunAnalysis& run) {
   }
   for (const NodeRecord& node : run.history.nodes) {
     for (const ComputeInterval& interval : node.compute_intervals) {
-      if (interval.stream_index == stream_index && interval.sequence == sequence) {
+      // Later intervals with this sequence follow its result, as those of a checkpoint or a replay do.
+      if (interval.stream_index == stream_index && interval.sequence == sequence &&
+          interval.begin_s < chunk.due_s + latency_s) {
         timeline["compute_ms"][node.role].push_back(
             {(interval.begin_s - chunk.due_s) * 1e3, (interval.end_s - chunk.due_s) * 1e3});
       }
