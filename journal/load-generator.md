@@ -22,8 +22,19 @@ machine that also runs the cluster, check every result, and not hide a failure.
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | A p99 scheduling delay of 320 ms and more, with the generator at 2 cores, even at nice -10 | Linux's autogroup shares the CPUs between sessions first. Each node had a session, and all generator threads shared one. A thread ran for 0.56 s and waited for 2.5 s. The first guess, long loop iterations, was wrong: the profile was flat. | Each tap process and the consumer have their own session, with priority if that is permitted. |
-| 1,752 flows per Gb after the warm-up instead of about 1,000 | Fast packet time leaves a backlog of up to 64 short flows per stream, which a slow stream needs minutes to send. | The backlog ends with the warm-up. |
+| 1,752 flows per Gb after the warm-up instead of about 1,000 | Fast packet time leaves a backlog of up to 64 short flows per stream, which a slow stream needs minutes to send. | The backlog ends with the warm-up. That leaves 1,377, with 30% DNS instead of 40%; the rest is probably the first long flows of 30,000 slow streams. |
 | On 200 nodes a fault came 1.5 s late | The survey before it, on a saturated machine, also listed every socket. | Sockets are listed apart from the survey, and the survey starts earlier on a large cluster. |
+
+## Cost
+
+One run each, on a shared 32-vCPU machine, taps and consumer together:
+
+| Load | Cores | p99 scheduling delay | Cluster's cores |
+| --- | --- | --- | --- |
+| `kinsale.json` for 14 s at 5 Gb/s | 2.2 | 1.8 ms | 17 |
+| 300,000 chunks/s of 2 KB, more than the cluster took, so with resends | 3.8 | 1.3 ms | 18 |
+
+60 Gb/s and 1,000,000 chunks/s are not measured.
 
 ## Choices where the format is silent
 
