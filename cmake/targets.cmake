@@ -19,14 +19,14 @@ function(eagerpipe_add_test name)
   add_test(NAME ${name} COMMAND ${name}_test)
 endfunction()
 
-# Defines the libFuzzer program NAME_fuzzer from NAME_fuzzer.cpp. Other presets only compile the source, so that it
-# stays valid and is linted.
+# Defines the libFuzzer program NAME_fuzzer from NAME_fuzzer.cpp. It needs Clang, so other presets do not build
+# it, but list it in compile_commands.json for clang-tidy.
 function(eagerpipe_add_fuzzer name)
   if(EAGERPIPE_FUZZ)
     add_executable(${name}_fuzzer ${name}_fuzzer.cpp)
     target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
   else()
-    add_library(${name}_fuzzer OBJECT ${name}_fuzzer.cpp)
+    add_library(${name}_fuzzer OBJECT EXCLUDE_FROM_ALL ${name}_fuzzer.cpp)
   endif()
   target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
 endfunction()
