@@ -262,6 +262,25 @@ class Repair {
   bool is_changed_ = false;
 };
 
+/// Returns every partition once, in the order in which they are dealt over `shard_count` shards. Neighboring shards get
+/// neighboring partitions, in ingress and in the sink alike. Routes also stay among neighbors (NodeSelector), so the
+/// number of a shard's links does not grow with the cluster.
+std::vector<PartitionId> list_in_dealing_order(size_t partition_count, size_t shard_count) {
+  // A shard's partitions come from this many ranges, so several ingress shards replay a failed sink shard's streams.
+  constexpr size_t kRangeCount = 4;
+  const size_t share = partition_count / shard_count;
+  // Both are multiples of kRangeCount, so the rotation below is a permutation.
+  const size_t stride = (share / kRangeCount + 1) * kRangeCount;
+  const size_t rotated_count = partition_count / kRangeCount * kRangeCount;
+  std::vector<PartitionId> ids;
+  for (size_t turn = 0; turn < partition_count; ++turn) {
+    const size_t shard = turn % shard_count;
+    const size_t id = shard * share + std::min(shard, partition_count % shard_count) + turn / shard_count;
+    ids.push_back(id < rotated_count ? (id + id % kRangeCount * stride) % rotated_count : id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partitions) {
@@ -273,13 +292,15 @@ bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
   if (shards.size() < 2 || shards[0].node == shards[1].node) {
     return false;
   }
-  for (size_t id = 0; id < partitions.size(); ++id) {
-    partitions[id] = {.epoch = 1,
-                      .state = PartitionState::kActive,
-                      .holders = {view.make_holder(shards[id % shards.size()], HolderState::kComplete)}};
-    layout.add(partitions[id]);
+  const std::vector<PartitionId> ids = list_in_dealing_order(partitions.size(), shards.size());
+  for (size_t turn = 0; turn < ids.size(); ++turn) {
+    partitions[ids[turn]] = {.epoch = 1,
+                             .state = PartitionState::kActive,
+                             .holders = {view.make_holder(shards[turn % shards.size()], HolderState::kComplete)}};
+    layout.add(partitions[ids[turn]]);
   }
-  for (PartitionInfo& partition : partitions) {
+  for (const PartitionId id : ids) {
+    PartitionInfo& partition = partitions[id];
     const ShardId backup = layout.choose_backup(partition.holders).value();
     layout.remove(partition);
     partition.holders.push_back(view.make_holder(backup, HolderState::kComplete));

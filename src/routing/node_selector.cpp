@@ -7,7 +7,8 @@
 namespace eagerpipe {
 namespace {
 
-constexpr size_t kMaxCandidateCount = 32;
+/// Each link costs load reports, acknowledgments and keepalives, and fewer links share more writes (journal/scale.md).
+constexpr size_t kMaxCandidateCount = 8;
 constexpr Duration kUpdateInterval = 100ms;
 /// Matches the time constant of the load that a stage reports.
 constexpr double kAssignedLoadDecay = 0.85;

@@ -48,6 +48,20 @@ INSTANTIATE_TEST_SUITE_P(Sizes, PlacementSizeTest,
                          testing::Values(std::pair(2, 1), std::pair(3, 1), std::pair(3, 4), std::pair(5, 2),
                                          std::pair(24, 1), std::pair(60, 1), std::pair(60, 8), std::pair(300, 8)));
 
+TEST_F(PlacementTest, GivesEachShardAFewRangesOfPartitions) {
+  constexpr size_t kShardCount = 61;
+  start(kShardCount, kPartitionCount);
+  // Counts the peers that a shard would have in another role of 13 shards with one range each.
+  std::map<ShardId, std::set<size_t>> peers;
+  for (size_t id = 0; id < kPartitionCount; ++id) {
+    peers[partitions[id].get_primary()].insert(id * 13 / kPartitionCount);
+  }
+  ASSERT_EQ(peers.size(), kShardCount);
+  for (const auto& [shard, indexes] : peers) {
+    EXPECT_LE(indexes.size(), 2U);
+  }
+}
+
 TEST_F(PlacementTest, SpreadsAFailedNodeOverAllSurvivors) {
   start(12, kPartitionCount);
   stop_node(11);
