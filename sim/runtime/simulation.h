@@ -40,6 +40,7 @@ class SimulatedProcess final : public EventLoop, public Network {
   uint64_t generate_random() override;
   void post(std::function<void()> function) override;
   Duration get_idle_time() const override { return time_ - start_time_ - busy_time_; }
+  Duration get_cpu_time() const override { return busy_time_; }
   void spin_for(Duration duration) override;
 
   size_t get_port_count() const override { return host_.ports.size(); }

@@ -1,6 +1,7 @@
 #include "runtime/epoll_loop.h"
 
 #include <cstring>
+#include <thread>
 
 #include <fmt/format.h>
 #include <sys/epoll.h>
@@ -11,6 +12,12 @@
 
 namespace eagerpipe {
 namespace {
+
+constexpr Duration kSampleTime = 250ms;
+constexpr Duration kMaxEventGap = 500us;
+constexpr Duration kMaxEventWork = 300us;
+/// Twice this must stay within the queue that the transport keeps on a path.
+constexpr Duration kMaxBatchInterval = 1500us;
 
 int check_result(int result, const char* call_name) {
   if (result < 0) {
@@ -67,6 +74,12 @@ int64_t EpollLoop::get_wall_time_s() const {
   return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
 }
 
+Duration EpollLoop::get_cpu_time() const {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
 void EpollLoop::post(std::function<void()> function) {
   // The write is under the lock, so that the loop may be destroyed as soon as `function` has run.
   const std::lock_guard lock(posted_mutex_);
@@ -85,7 +98,12 @@ void EpollLoop::spin_for(Duration duration) {
 void EpollLoop::wait_for_events() {
   const TimePoint start = refresh_time();
   const TimePoint deadline = get_next_deadline();
-  const Duration delay = std::max(deadline, start) - start;
+  if (deadline > start && start < wake_time_ + batch_interval_) {
+    // Unlike epoll, this sleep is not ended by each packet.
+    std::this_thread::sleep_for(wake_time_ + batch_interval_ - start);
+    refresh_time();
+  }
+  const Duration delay = std::max(deadline, time_) - time_;
   const timespec timeout{.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
   std::array<epoll_event, 256> events;
   const int event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(),
@@ -94,13 +112,32 @@ void EpollLoop::wait_for_events() {
   refresh_time();
   if (deadline > start) {
     idle_time_ += time_ - start;
+    wake_time_ = time_;
   }
+  update_batching(std::max(event_count, 0));
   // No handler runs here, so no watch in `events` can have been destroyed.
   for (int index = 0; index < event_count; ++index) {
     auto& watch = *static_cast<Watch*>(events[index].data.ptr);
     watch.ready_events_ = events[index].events;
     watch.task_.schedule();
   }
+}
+
+void EpollLoop::update_batching(size_t event_count) {
+  sample_event_count_ += event_count;
+  const Duration elapsed = time_ - sample_start_time_;
+  if (elapsed < kSampleTime) {
+    return;
+  }
+  const Duration work_time = elapsed - (idle_time_ - sample_start_idle_time_);
+  const bool has_many_small_events =
+      elapsed < sample_event_count_ * kMaxEventGap && work_time < sample_event_count_ * kMaxEventWork;
+  // The busier the loop, the more its CPU time is worth, and the less a delay adds to its queueing.
+  const double weight = std::min(2 * to_seconds(work_time) / to_seconds(elapsed), 1.0);
+  batch_interval_ = has_many_small_events ? from_seconds(to_seconds(kMaxBatchInterval) * weight) : 0s;
+  sample_start_time_ = time_;
+  sample_start_idle_time_ = idle_time_;
+  sample_event_count_ = 0;
 }
 
 void EpollLoop::run_posted_functions() {

@@ -40,10 +40,12 @@ class EpollLoop final : public EventLoop {
   uint64_t generate_random() override { return random_(); }
   void post(std::function<void()> function) override;
   Duration get_idle_time() const override { return idle_time_; }
+  Duration get_cpu_time() const override;
   void spin_for(Duration duration) override;
 
  private:
   void wait_for_events();
+  void update_batching(size_t event_count);
   void run_posted_functions();
 
   FileDescriptor epoll_;
@@ -54,6 +56,13 @@ class EpollLoop final : public EventLoop {
   std::mt19937_64 random_;
   Duration idle_time_{};
   bool is_stopping_ = false;
+
+  /// While it is set, the loop wakes at most once per this interval; see journal/event-batching.md.
+  Duration batch_interval_{};
+  TimePoint wake_time_;
+  TimePoint sample_start_time_;
+  Duration sample_start_idle_time_{};
+  size_t sample_event_count_ = 0;
 };
 
 }  // namespace eagerpipe

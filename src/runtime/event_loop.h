@@ -108,6 +108,8 @@ class EventLoop {
   virtual void post(std::function<void()> function) = 0;
   /// Total time spent waiting for events.
   virtual Duration get_idle_time() const = 0;
+  /// Total time on a CPU. It is less than the time that is not idle if the thread is preempted.
+  virtual Duration get_cpu_time() const = 0;
   /// Burns CPU for `duration`. The simulator advances this loop's clock instead.
   virtual void spin_for(Duration duration) = 0;
 
