@@ -92,6 +92,7 @@ void InputCredit::spend(uint64_t bytes) {
   }
   used_ += bytes;
   reserve_.promised_bytes_ -= bytes;
+  reserve_.tap_promised_bytes_ -= is_tap_ ? bytes : 0;
 }
 
 void InputCredit::charge(uint64_t bytes) {
@@ -122,7 +123,20 @@ uint64_t InputCredit::compute_scarce_grant(size_t queued_bytes) const {
   return std::min(target_bytes - std::min(target_bytes, get_promised_bytes()), request_ - limit_);
 }
 
-bool InputCredit::grant(size_t queued_bytes, bool has_priority) {
+/// New chunks must not take the memory that replication needs to drain them; see journal/overload.md.
+uint64_t InputCredit::compute_max_tap_grant(size_t queued_bytes) const {
+  const uint64_t limit_bytes = reserve_.get_share_bytes() / 4;
+  const uint64_t committed_bytes = reserve_.pool_.get_used_bytes(Reserve::kInput) + reserve_.tap_promised_bytes_;
+  const uint64_t room_bytes = (limit_bytes - std::min(limit_bytes, committed_bytes)) / 2;
+  // Each link keeps a part, and a grant is large enough for whole frames.
+  const uint64_t own_bytes = std::min<uint64_t>(reserve_.get_standing_bytes(), kMaxDataFrameBytes);
+  if (room_bytes >= own_bytes) {
+    return room_bytes;
+  }
+  return get_promised_bytes() + queued_bytes < own_bytes / 2 ? own_bytes : 0;
+}
+
+bool InputCredit::grant(size_t queued_bytes, bool has_priority, bool may_defer) {
   if (!is_open_) {
     return false;
   }
@@ -136,9 +150,16 @@ bool InputCredit::grant(size_t queued_bytes, bool has_priority) {
       bytes = std::max(bytes, compute_scarce_grant(queued_bytes));
     }
   }
+  is_deferred_ = false;
+  if (is_tap_ && may_defer && reserve_.settings_.has_credits) {
+    const uint64_t max_bytes = compute_max_tap_grant(queued_bytes);
+    bytes = std::min(bytes, max_bytes);
+    is_deferred_ = max_bytes == 0 && request_ > limit_;
+  }
   limit_ += bytes;
   reserve_.promised_bytes_ += bytes;
-  set_waiting(request_ > limit_ && get_promised_bytes() < kMinGrantBytes);
+  reserve_.tap_promised_bytes_ += is_tap_ ? bytes : 0;
+  set_waiting(!is_deferred_ && request_ > limit_ && get_promised_bytes() < kMinGrantBytes);
   is_idle_ = is_idle_ && bytes == 0;
   return bytes > 0;
 }

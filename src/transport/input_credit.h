@@ -37,6 +37,7 @@ class InputReserve {
   const TransportSettings& settings_;
   uint64_t stream_window_bytes_ = 0;
   uint64_t promised_bytes_ = 0;
+  uint64_t tap_promised_bytes_ = 0;
   size_t link_count_ = 0;
   size_t waiting_link_count_ = 0;
 };
@@ -44,7 +45,7 @@ class InputReserve {
 /// The credit that one link grants to its peer. All counts are cumulative charges.
 class InputCredit {
  public:
-  explicit InputCredit(InputReserve& reserve) : reserve_(reserve) {}
+  InputCredit(InputReserve& reserve, bool is_tap) : reserve_(reserve), is_tap_(is_tap) {}
   InputCredit(const InputCredit&) = delete;
   InputCredit& operator=(const InputCredit&) = delete;
   ~InputCredit() { close(); }
@@ -66,9 +67,12 @@ class InputCredit {
   bool is_low() const { return request_ > limit_ || get_promised_bytes() < window_bytes_ / 2; }
   /// The peer needs credit, and the reserve has none for it.
   bool is_waiting() const { return is_waiting_; }
+  /// The link gets no credit until its queue or the reserve shrinks.
+  bool is_deferred() const { return is_deferred_; }
   /// Raises the limit as far as the window and the reserve allow; returns whether it changed. `queued_bytes` are the
   /// link's unconsumed items. Unless `has_priority`, it leaves scarce memory to the links that already wait.
-  bool grant(size_t queued_bytes, bool has_priority);
+  /// If `may_defer`, tap links together get only a quarter of the reserve.
+  bool grant(size_t queued_bytes, bool has_priority, bool may_defer);
   /// Shrinks the window of a slow link. Returns how much the peer may keep, if it should return the rest.
   std::optional<uint64_t> tick(Duration elapsed);
   /// How long a reclaim has been unanswered.
@@ -77,9 +81,12 @@ class InputCredit {
  private:
   void spend(uint64_t bytes);
   void set_waiting(bool is_waiting);
+  uint64_t compute_max_tap_grant(size_t queued_bytes) const;
   uint64_t compute_scarce_grant(size_t queued_bytes) const;
 
   InputReserve& reserve_;
+  bool is_tap_;
+  bool is_deferred_ = false;
   bool is_open_ = false;
   bool is_waiting_ = false;
   bool is_idle_ = true;

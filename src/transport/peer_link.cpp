@@ -66,7 +66,7 @@ PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths)
       control_(flush_task_),
       outbound_(context, control_, flush_task_, notify_task_),
       inbound_(context, control_, flush_task_, notify_task_),
-      credit_(context.input_reserve),
+      credit_(context.input_reserve, hello_.service == Service::kTap),
       sender_(context, paths_, hello_.has_checksums, control_, outbound_),
       last_receive_time_(context.loop.get_time()) {
   context_.request_tick();
@@ -268,21 +268,22 @@ void PeerLink::on_unblocked() {
 
 void PeerLink::grant_credit(bool has_priority) {
   const bool was_low = credit_.is_low();
-  if (credit_.grant(inbound_.get_queued_bytes() + receiver_.get_kept_data_bytes(), has_priority)) {
+  const bool may_defer = context_.loop.get_time() >= context_.tap_deferral_time;
+  if (credit_.grant(inbound_.get_queued_bytes() + receiver_.get_kept_data_bytes(), has_priority, may_defer)) {
     is_status_due_ = true;
     is_status_urgent_ = is_status_urgent_ || was_low;
   }
-  if (credit_.is_waiting()) {
+  if (credit_.is_waiting() || credit_.is_deferred()) {
     context_.wait_for_release(Reserve::kInput);
-    if (!has_priority) {
-      context_.serve_task.schedule();
-    }
+  }
+  if (credit_.is_waiting() && !has_priority) {
+    context_.serve_task.schedule();
   }
 }
 
 void PeerLink::serve_waiting() {
   outbound_.review_waiting_channels();
-  if (credit_.is_waiting()) {
+  if (credit_.is_waiting() || credit_.is_deferred()) {
     grant_credit(true);
     if (is_status_urgent_) {
       flush_task_.schedule();

@@ -82,6 +82,8 @@ struct ShardContext {
   Bytes frame_scratch;
 
   TimePoint next_tick_time = TimePoint::max();
+  /// Tap links are not deferred before this time.
+  TimePoint tap_deferral_time;
   Timer tick_timer;
   Task serve_task;
   Task garbage_task;

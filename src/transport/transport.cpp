@@ -174,6 +174,10 @@ void Transport::revalidate_credentials() {
   }
 }
 
+void Transport::suspend_tap_deferral(Duration duration) {
+  implementation_->context.tap_deferral_time = implementation_->context.loop.get_time() + duration;
+}
+
 const TransportSettings& Transport::get_settings() const {
   return implementation_->context.settings;
 }

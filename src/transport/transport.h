@@ -74,6 +74,10 @@ class Transport {
   /// Closes the accepted links whose credential the authenticator now refuses.
   void revalidate_credentials();
 
+  /// A tap link with a long queue normally gets no more credit. Ingress suspends that while some streams are blocked,
+  /// because the link also carries others (I3).
+  void suspend_tap_deferral(Duration duration);
+
   const TransportSettings& get_settings() const;
   std::vector<PortStatus> get_port_statuses() const;
   TransportStatus get_status() const;
