@@ -15,13 +15,20 @@ constexpr Duration kEstablishedAge = 5s;
 /// The share of the delivered rate that is admitted in an overload; the rest drains the backlog.
 constexpr double kDrainFactor = 0.85;
 constexpr double kRecoveryFactor = 1.02;
+/// The load limit of a stage with two nodes.
+constexpr double kMinLoadLimit = 0.5;
 constexpr double kMaxQuarantinesPerSecond = 1;
+constexpr Duration kMaxLogWaitTime = 150ms;
 
 double get_demand(const IngressStream& stream, TimePoint now) {
   return stream.admission.refused_byte_rate.value_or(stream.admission.byte_rate.get_rate(now));
 }
 
 }  // namespace
+
+bool Admission::is_established(const IngressStream& stream) const {
+  return stream.admission.priority_time < overload_time_ - kEstablishedAge;
+}
 
 double Admission::get_load_limit() const {
   const ClusterMap& map = context_.map.get();
@@ -39,7 +46,7 @@ std::string_view Admission::check_new_stream(const std::string& tenant) const {
   if (log_.get_used_bytes() > log_.get_capacity_bytes() / 10 * 9) {
     return kLogFullReason;
   }
-  if (!is_enabled_ || (!byte_rate_limit_ && (pipeline_load_ < 0.5 || pipeline_load_ < get_load_limit()))) {
+  if (!is_enabled_ || (!byte_rate_limit_ && (pipeline_load_ < kMinLoadLimit || pipeline_load_ < get_load_limit()))) {
     return {};
   }
   double total_demand = 0;
@@ -54,11 +61,11 @@ std::string_view Admission::check_new_stream(const std::string& tenant) const {
   return is_below_share ? "" : "the pipeline has no headroom for a new stream";
 }
 
-std::string_view Admission::check_chunk(const IngressStream& stream, bool is_log_writable) const {
-  if (!is_log_writable &&
-      context_.pool.get_used_bytes(Reserve::kInput) > context_.pool.get_share_bytes(Reserve::kInput) / 4 * 3) {
+std::string_view Admission::check_chunk(const IngressStream& stream, bool is_backup_stalled) const {
+  if (is_backup_stalled &&
+      context_.pool.get_used_bytes(Reserve::kInput) > context_.pool.get_share_bytes(Reserve::kInput) / 8 * 3) {
     // Waiting chunks would take the memory that the streams of healthy partitions need (I3).
-    return "the ingress log is too slow";
+    return "the ingress partition's backup does not answer";
   }
   if (!is_enabled_) {
     return {};
@@ -80,25 +87,47 @@ bool Admission::admit_quarantine() {
   return true;
 }
 
+ShardId Admission::get_backup(PartitionId partition) const {
+  const std::vector<Holder>& holders = context_.map.get().ingress_partitions[partition].holders;
+  return holders.size() < 2 ? ShardId{} : holders[1].shard;
+}
+
+bool Admission::is_backup_stalled(PartitionId partition, Duration wait_time) const {
+  if (wait_time < kMaxLogWaitTime) {
+    return false;
+  }
+  const auto commit = commit_times_.find(get_backup(partition));
+  return commit == commit_times_.end() || context_.loop.get_time() - commit->second > kMaxLogWaitTime;
+}
+
+void Admission::record_commit(PartitionId partition) {
+  commit_times_[get_backup(partition)] = context_.loop.get_time();
+}
+
 void Admission::count_delivered_bytes(uint64_t byte_count) {
   delivered_byte_rate_.add(static_cast<double>(byte_count), context_.loop.get_time());
 }
 
-void Admission::update(std::span<IngressStream* const> streams, double pipeline_load) {
+void Admission::update(double pipeline_load, const std::function<std::vector<IngressStream*>()>& list_streams) {
   pipeline_load_ = pipeline_load;
   tenant_demands_.clear();
-  if (!is_enabled_ || (pipeline_load < 0.4 && !byte_rate_limit_)) {
+  if (!is_enabled_ || (pipeline_load < kMinLoadLimit && !byte_rate_limit_)) {
     return;
   }
+  const std::vector<IngressStream*> streams = list_streams();
   const TimePoint now = context_.loop.get_time();
+  overload_time_ = byte_rate_limit_ ? overload_time_ : now;
   const double delivered_byte_rate = std::max(delivered_byte_rate_.get_rate(now), 1.0);
   const double heavy_byte_rate = 4 * delivered_byte_rate / static_cast<double>(streams.size() + 1);
   double live_backlog_bytes = 0;
+  double established_backlog_bytes = 0;
   for (IngressStream* stream : streams) {
     StreamAdmission& state = stream->admission;
     const double demand = get_demand(*stream, now);
     tenant_demands_[stream->get_log().get_record().info.tenant] += demand;
-    live_backlog_bytes += stream->is_recovering() ? 0 : static_cast<double>(stream->get_backlog_bytes());
+    const double backlog_bytes = stream->is_recovering() ? 0 : static_cast<double>(stream->get_backlog_bytes());
+    live_backlog_bytes += backlog_bytes;
+    established_backlog_bytes += is_established(*stream) ? backlog_bytes : 0;
     // The slow meter reaches only this share of a steady rate.
     const double warm_up_factor = 1 - std::exp(-to_seconds(now - state.priority_time) / 30);
     if (!state.refused_byte_rate && demand > heavy_byte_rate && !stream->is_recovering() &&
@@ -108,8 +137,8 @@ void Admission::update(std::span<IngressStream* const> streams, double pipeline_
   }
   update_byte_rate_limit(live_backlog_bytes);
   if (byte_rate_limit_) {
-    const bool is_severe = live_backlog_bytes > kSevereBacklogS * delivered_byte_rate ||
-                           log_.get_used_bytes() > log_.get_capacity_bytes() / 4 * 3;
+    const bool is_severe = established_backlog_bytes > std::min(kSevereBacklogS * delivered_byte_rate,
+                                                                static_cast<double>(log_.get_capacity_bytes()) / 3);
     if (select_refused_streams(streams, !is_severe) == 0 && pipeline_load < 1) {
       byte_rate_limit_.reset();
     }
@@ -120,7 +149,6 @@ void Admission::update_byte_rate_limit(double live_backlog_bytes) {
   const TimePoint now = context_.loop.get_time();
   const double delivered_byte_rate = delivered_byte_rate_.get_rate(now);
   if (pipeline_load_ > 1 && live_backlog_bytes > kOverloadBacklogS * delivered_byte_rate) {
-    overload_time_ = byte_rate_limit_ ? overload_time_ : now;
     byte_rate_limit_ = delivered_byte_rate * kDrainFactor;
   } else if (byte_rate_limit_ && pipeline_load_ < 0.8) {
     // With the pipeline half idle, nothing is gained by a slow start.
@@ -154,7 +182,7 @@ size_t Admission::select_refused_streams(std::span<IngressStream* const> streams
   for (IngressStream* stream : ordered) {
     double& admitted_rate = admitted_rates[stream->get_log().get_record().info.tenant];
     const double demand = get_demand(*stream, now);
-    const bool is_spared = spares_established && stream->admission.priority_time < overload_time_ - kEstablishedAge;
+    const bool is_spared = spares_established && is_established(*stream);
     const bool is_refused = !is_spared && admitted_rate > tenant_limit;
     admitted_rate += demand;
     if (stream->admission.refused_byte_rate && !is_refused) {

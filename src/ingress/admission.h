@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/rate_meter.h"
 #include "ingress/ingress_stream.h"
 
@@ -22,14 +24,18 @@ class Admission {
 
   // These return the reason for a busy reply, or nothing.
   std::string_view check_new_stream(const std::string& tenant) const;
-  std::string_view check_chunk(const IngressStream& stream, bool is_log_writable) const;
+  std::string_view check_chunk(const IngressStream& stream, bool is_backup_stalled) const;
+
+  /// Whether a writer that has waited for `wait_time` waits for its partition's backup, not for this whole shard.
+  bool is_backup_stalled(PartitionId partition, Duration wait_time) const;
 
   /// Limits the rate of quarantines, so that a broken stage does not discard whole streams at once.
   bool admit_quarantine();
+  void record_commit(PartitionId partition);
   void count_delivered_bytes(uint64_t byte_count);
 
-  /// `pipeline_load` is the highest mean load of a stage.
-  void update(std::span<IngressStream* const> streams, double pipeline_load);
+  /// `pipeline_load` is the highest mean load of a stage. `list_streams` is called only if that is high.
+  void update(double pipeline_load, const std::function<std::vector<IngressStream*>()>& list_streams);
 
  private:
   void update_byte_rate_limit(double live_backlog_bytes);
@@ -38,6 +44,8 @@ class Admission {
   /// The largest rate per tenant at which all tenants together stay within `total_byte_rate`.
   double get_tenant_limit(double total_byte_rate) const;
   double get_load_limit() const;
+  ShardId get_backup(PartitionId partition) const;
+  bool is_established(const IngressStream& stream) const;
 
   const ShardContext& context_;
   const ReplicatedLog& log_;
@@ -50,6 +58,8 @@ class Admission {
   std::optional<double> byte_rate_limit_;
   TimePoint overload_time_;
   RateMeter<10000> quarantine_rate_;
+  /// By backup.
+  absl::flat_hash_map<ShardId, TimePoint> commit_times_;
 };
 
 }  // namespace eagerpipe

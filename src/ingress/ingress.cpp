@@ -5,10 +5,13 @@
 namespace eagerpipe {
 namespace {
 
-/// Each stream is maintained every 100 ms, a tenth of them at a time, so that their barriers are spread.
+/// Streams are maintained group by group, so that their barriers are spread. A visit costs several cache misses.
 constexpr Duration kMaintenanceInterval = 10ms;
-constexpr uint64_t kMaintenanceGroupCount = 10;
-constexpr uint64_t kTombstoneIntervalCount = 100;
+constexpr uint64_t kMaintenanceGroupCount = 40;
+constexpr uint64_t kAdmissionIntervalCount = 10;
+constexpr uint64_t kTombstoneIntervalCount = 500;
+/// The log becomes writable thousands of times per second, and in an overload thousands of writers wait.
+constexpr size_t kMaxFutileRetryCount = 16;
 /// Several heartbeats.
 constexpr Duration kImpairmentReportTime = 1s;
 
@@ -165,47 +168,58 @@ void Ingress::on_partition_lost(PartitionId partition) {
   retry_task_.schedule();
 }
 
-void Ingress::on_committed(PartitionId /*partition*/, const EntryView& entry) {
+void Ingress::on_committed(PartitionId partition, const EntryView& entry) {
+  admission_.record_commit(partition);
   if (const auto stream = streams_by_id_.find(entry.key & ~kEntryKindMask); stream != streams_by_id_.end()) {
     stream->second->handle_commit(entry);
   }
 }
 
 void Ingress::on_log_writable() {
+  resume_writers(kMaxFutileRetryCount);
+}
+
+void Ingress::resume_writers(size_t max_retry_count) {
   // Checkpoints go first, because they free space.
-  unwritable_routes_.drain([](IngressRoute& route) { route.read_feedback(); });
-  unwritable_sessions_.drain([](TapSession& session) { session.read_items(); });
+  unwritable_routes_.drain_while_ready(max_retry_count, [this](IngressRoute& route) {
+    const bool is_writable = log_.is_writable(route.get_partition());
+    route.read_feedback();
+    return is_writable;
+  });
+  unwritable_sessions_.drain_while_ready(max_retry_count, [](TapSession& session) { return session.read_items(); });
 }
 
 void Ingress::retry_opening_sessions() {
   opening_sessions_.drain([](TapSession& session) { session.read_items(); });
-  // These may wait for a partition that is lost.
-  on_log_writable();
 }
 
 void Ingress::run_maintenance() {
   // An idle shard wakes less often.
-  maintenance_timer_.start_after(kMaintenanceInterval * (unfinished_streams_.empty() ? 4 : 1));
-  const uint64_t group = ++maintenance_count_ % kMaintenanceGroupCount;
-  for (size_t partition = group; partition < streams_by_partition_.size(); partition += kMaintenanceGroupCount) {
-    for (IngressStream* stream : streams_by_partition_[partition]) {
-      if (!stream->get_log().is_finished()) {
-        stream->run_maintenance();
-      }
+  maintenance_timer_.start_after(kMaintenanceInterval * (streams_.empty() ? 10 : 1));
+  // This reaches the writers behind those that wait for a slow holder, and those whose partition is lost.
+  resume_writers(SIZE_MAX);
+  ++maintenance_count_;
+  const uint64_t group_count = kMaintenanceGroupCount / (log_.get_used_bytes() > log_.get_capacity_bytes() / 2 ? 4 : 1);
+  for (size_t id = maintenance_count_ % group_count; id < streams_by_partition_.size(); id += group_count) {
+    for (IngressStream* stream : streams_by_partition_[id]) {
+      stream->run_maintenance();
     }
   }
-  if (group != 0) {
-    return;
+  if (maintenance_count_ % kAdmissionIntervalCount == 0) {
+    admission_.update(selector_.get_pipeline_load(), [this] { return list_unfinished_streams(); });
   }
-  unfinished_streams_.clear();
-  for (const std::vector<IngressStream*>& streams : streams_by_partition_) {
-    std::ranges::copy_if(streams, std::back_inserter(unfinished_streams_),
-                         [](const IngressStream* stream) { return !stream->get_log().is_finished(); });
-  }
-  admission_.update(unfinished_streams_, selector_.get_pipeline_load());
   if (maintenance_count_ % kTombstoneIntervalCount == 0) {
     expire_tombstones();
   }
+}
+
+std::vector<IngressStream*> Ingress::list_unfinished_streams() const {
+  std::vector<IngressStream*> unfinished;
+  for (const std::vector<IngressStream*>& streams : streams_by_partition_) {
+    std::ranges::copy_if(streams, std::back_inserter(unfinished),
+                         [](const IngressStream* stream) { return !stream->get_log().is_finished(); });
+  }
+  return unfinished;
 }
 
 void Ingress::expire_tombstones() {

@@ -76,8 +76,10 @@ class Ingress final : public Role, LogHandler {
   void add_stream(std::unique_ptr<IngressStream> stream);
   void remove_stream(IngressStream& stream);
   void retry_opening_sessions();
+  void resume_writers(size_t max_retry_count);
   void run_maintenance();
   void expire_tombstones();
+  std::vector<IngressStream*> list_unfinished_streams() const;
 
   nlohmann::json get_status() const;
   nlohmann::json list_streams() const;
@@ -108,8 +110,6 @@ class Ingress final : public Role, LogHandler {
   std::map<StreamName, std::unique_ptr<IngressStream>> streams_;
   absl::flat_hash_map<uint64_t, IngressStream*> streams_by_id_;
   std::vector<std::vector<IngressStream*>> streams_by_partition_;
-  /// Rebuilt for each use of Admission::update.
-  std::vector<IngressStream*> unfinished_streams_;
   QuarantineRead quarantine_read_;
 
   Task retry_task_;

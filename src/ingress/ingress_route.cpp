@@ -6,6 +6,12 @@
 #include "routing/store_and_forward.h"
 
 namespace eagerpipe {
+namespace {
+
+/// Less input is quick to replay.
+constexpr uint64_t kLargeInputBytes = 1U << 20;
+
+}  // namespace
 
 IngressRoute::IngressRoute(IngressStream& stream, Link& link, const RouteOpen& open)
     : stream_(stream),
@@ -17,6 +23,10 @@ IngressRoute::IngressRoute(IngressStream& stream, Link& link, const RouteOpen& o
       barrier_time_(stream.get_context().loop.get_time()),
       progress_time_(barrier_time_) {
   output_->send(open);
+}
+
+PartitionId IngressRoute::get_partition() const {
+  return stream_.get_log().get_partition();
 }
 
 void IngressRoute::attach(std::unique_ptr<ChannelReceiver> feedback) {
@@ -46,6 +56,7 @@ void IngressRoute::send_sections() {
 bool IngressRoute::begin_section() {
   const StreamLog& log = stream_.get_log();
   const bool has_barrier = is_checkpoint_due();
+  is_after_chunk_ = false;
   const StoredChunk* chunk = is_moving_ || stream_.is_held(next_sequence_) ? nullptr : log.find_chunk(next_sequence_);
   if (!has_barrier && chunk == nullptr) {
     return false;
@@ -77,6 +88,7 @@ bool IngressRoute::send_section_data() {
   if (sent_bytes_ == section_bytes_) {
     output_->send(SectionEnd{});
     next_sequence_ = get_begun_count();
+    is_after_chunk_ = true;
     section_ = kDataType;
     return true;
   }
@@ -138,13 +150,16 @@ bool IngressRoute::is_checkpoint_due() const {
   if ((input_bytes >= log.get_capacity_bytes() / 8 && !was_refused) || age >= 30s) {
     return true;
   }
-  if (age >= 1s && (input_bytes >= 10 * checkpoint.byte_count || stream_.has_old_pipeline())) {
+  // A checkpoint costs about as much as a small chunk, and less if it shares that chunk's frames.
+  const Duration interval = input_bytes >= kLargeInputBytes ? 1s : (is_after_chunk_ ? 2500ms : 5s);
+  if ((age >= interval && input_bytes >= 10 * checkpoint.byte_count) || (age >= 1s && stream_.has_old_pipeline())) {
     return true;
   }
   const uint64_t log_age_bytes =
       log.get_written_bytes() - stream_log.find_chunk(checkpoint.position.next_sequence)->log_position;
   const bool is_log_filling = log.get_used_bytes() > log.get_capacity_bytes() / 3 * 2;
-  return age >= 100ms && (log_age_bytes > log.get_wrap_bytes() / 5 * 3 || is_log_filling);
+  const uint64_t max_log_age_bytes = log.get_wrap_bytes() / 10 * (is_after_chunk_ ? 4 : 7);
+  return age >= 100ms && (log_age_bytes > max_log_age_bytes || is_log_filling);
 }
 
 void IngressRoute::read_feedback() {
@@ -173,7 +188,7 @@ bool IngressRoute::handle_feedback(const ChannelItem& item) {
     throw FormatError("feedback item of type " + std::to_string(item.type) + " is out of order");
   }
   ReplicatedLog& log = stream_.get_ingress().get_log();
-  const PartitionId partition = stream_.get_log().get_partition();
+  const PartitionId partition = get_partition();
   if (!log.is_writable(partition)) {
     stream_.get_ingress().retry_when_writable(*this);
     return false;

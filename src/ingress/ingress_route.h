@@ -16,6 +16,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   IngressRoute(IngressStream& stream, Link& link, const RouteOpen& open);
 
   const StreamEpoch& get_epoch() const { return epoch_; }
+  PartitionId get_partition() const;
   bool is_attached() const { return feedback_ != nullptr; }
   /// The number of the stream's chunks of which this route has sent any part, or that precede its checkpoint.
   uint64_t get_begun_count() const { return next_sequence_ + (section_ == ChunkBegin::kType ? 1 : 0); }
@@ -81,6 +82,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   uint64_t barrier_sequence_ = 0;
   TimePoint barrier_time_;
   TimePoint progress_time_;
+  bool is_after_chunk_ = false;
   bool is_moving_ = false;
   bool is_out_of_credit_ = false;
 };

@@ -49,7 +49,10 @@ void IngressStream::recover() {
   admission.priority_time -=
       std::max<int64_t>(get_context().loop.get_wall_time_s() - log_.get_record().creation_time_s, 0) * 1s;
   is_closing_ = log_.get_record().tap_id == 0;
-  is_recovering_ = true;
+  // After a planned swap the former primary is the backup, and the few moved streams need not yield.
+  const std::vector<Holder>& holders = get_context().map.get().ingress_partitions[log_.get_partition()].holders;
+  is_recovering_ = holders.size() < 2 || holders[1].state != HolderState::kComplete;
+  is_route_lazy_ = true;
   request_route();
 }
 
@@ -69,6 +72,9 @@ void IngressStream::handle_commit(const EntryView& entry) {
 }
 
 void IngressStream::run_maintenance() {
+  if (log_.is_finished()) {
+    return;
+  }
   const TimePoint now = get_context().loop.get_time();
   if (tap_ == nullptr && now - tap_change_time_ > ingress_.get_settings().abandon_timeout) {
     is_closing_ = true;
@@ -181,7 +187,7 @@ void IngressStream::open_route() {
   const ClusterMap& map = context.map.get();
   const Checkpoint& checkpoint = log_.get_checkpoint();
   // After a failure, an idle stream waits for its next chunk, which spreads the reroutes.
-  const bool is_idle = is_recovering_ && log_.find_chunk(checkpoint.position.next_sequence) == nullptr;
+  const bool is_idle = is_route_lazy_ && log_.find_chunk(checkpoint.position.next_sequence) == nullptr;
   if (is_idle || log_.is_finished() || !log_.is_committed() || quarantine_writer_ != nullptr) {
     return;
   }
@@ -264,6 +270,7 @@ void IngressStream::handle_reset(const RouteReset& reset) {
   problem_ = reset.message;
   add_suspect(reset.suspect);
   is_recovering_ = true;
+  is_route_lazy_ = true;
   ++ingress_.get_counters().reroute_count;
   spdlog::debug("stream {:x} is rerouted: {}", log_.get_id(), reset.message);
   if (is_poison && ingress_.get_admission().admit_quarantine()) {
@@ -326,6 +333,7 @@ void IngressStream::move_route() {
   route_.reset();
   route_timer_.cancel();
   is_recovering_ = false;
+  is_route_lazy_ = false;
   add_suspect(std::exchange(overloaded_hop_, {}));
   ++ingress_.get_counters().move_count;
   open_route();
@@ -354,8 +362,10 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
 }
 
 TrafficClass IngressStream::get_traffic_class() const {
-  return is_recovering_ && ingress_.get_routing_settings().is_recovery_paced ? TrafficClass::kRecovery
-                                                                             : TrafficClass::kLive;
+  // The backlog of a refused stream must not delay the admitted ones.
+  const bool is_yielding =
+      admission.refused_byte_rate || (is_recovering_ && ingress_.get_routing_settings().is_recovery_paced);
+  return is_yielding ? TrafficClass::kRecovery : TrafficClass::kLive;
 }
 
 bool IngressStream::is_held(uint64_t sequence) const {

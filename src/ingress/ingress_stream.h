@@ -113,6 +113,7 @@ class IngressStream {
   std::string problem_;
   uint32_t failure_count_ = 0;
   bool is_recovering_ = false;
+  bool is_route_lazy_ = false;
 
   /// The chunks from result_count_ up to isolation_end_ run in a child process at isolated_stage_.
   uint8_t isolated_stage_ = ChunkBegin::kNoStage;

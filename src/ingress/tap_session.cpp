@@ -38,7 +38,8 @@ void TapSession::on_readable() {
   }
 }
 
-void TapSession::read_items() {
+bool TapSession::read_items() {
+  bool has_progress = false;
   while (const ChannelItem* item = channel_->peek()) {
     Outcome outcome = Outcome::kHandled;
     try {
@@ -47,10 +48,13 @@ void TapSession::read_items() {
       outcome = reject_invalid(fmt::format("tap message of type {} is malformed: {}", item->type, error.what()));
     }
     if (outcome != Outcome::kHandled) {
-      return;
+      return has_progress;
     }
     channel_->consume(item->bytes.size());
+    has_progress = true;
+    wait_start_time_.reset();
   }
+  return true;
 }
 
 TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
@@ -186,13 +190,15 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header) {
                                       chunk.sequence, chunk.offset, position.next_sequence, position.byte_count));
   }
   ReplicatedLog& log = ingress_.get_log();
-  if (const uint64_t max_bytes = std::min<uint64_t>(kMaxChunkBytes, log.get_capacity_bytes());
+  if (const uint64_t max_bytes = std::min<uint64_t>(kMaxChunkBytes, log.get_capacity_bytes() / 10 * 9);
       chunk.byte_count > max_bytes) {
     return reject_invalid(fmt::format("a chunk of {} bytes exceeds the limit of {} bytes{}", chunk.byte_count,
                                       max_bytes, max_bytes < kMaxChunkBytes ? " that log.limit_bytes sets" : ""));
   }
   const bool is_writable = log.is_writable(stream_->get_log().get_partition());
-  if (const std::string_view reason = ingress_.get_admission().check_chunk(*stream_, is_writable); !reason.empty()) {
+  if (const std::string_view reason =
+          ingress_.get_admission().check_chunk(*stream_, !is_writable && is_backup_stalled());
+      !reason.empty()) {
     return reply_busy(chunk.sequence, reason);
   }
   if (!is_writable) {
@@ -229,7 +235,17 @@ TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view r
   return Outcome::kHandled;
 }
 
+bool TapSession::is_backup_stalled() const {
+  return stream_ != nullptr && wait_start_time_ &&
+         ingress_.get_admission().is_backup_stalled(stream_->get_log().get_partition(),
+                                                    ingress_.get_context().loop.get_time() - *wait_start_time_);
+}
+
 TapSession::Outcome TapSession::wait_until_writable() {
+  wait_start_time_ = wait_start_time_.value_or(ingress_.get_context().loop.get_time());
+  if (is_backup_stalled()) {
+    ingress_.get_context().transport.suspend_tap_deferral(100ms);
+  }
   ingress_.retry_when_writable(*this);
   return Outcome::kWaiting;
 }

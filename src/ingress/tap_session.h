@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/containers.h"
@@ -17,8 +18,8 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
  public:
   TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel, std::string permitted_tenant);
 
-  /// Handles the queued items. May destroy this session.
-  void read_items();
+  /// Handles the queued items, and returns false if the first must wait. May destroy this session.
+  bool read_items();
   /// Called when an entry of the stream has committed.
   void handle_commit();
 
@@ -43,6 +44,7 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   Outcome append_data(const Slice& data);
   Outcome reply_busy(uint64_t sequence, std::string_view reason);
   Outcome wait_until_writable();
+  bool is_backup_stalled() const;
   Outcome reject(StreamRefused::Cause cause, const std::string& message);
   Outcome reject_invalid(const std::string& message) { return reject(StreamRefused::Cause::kInvalidRequest, message); }
 
@@ -56,6 +58,8 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   /// From a busy reply until the refused chunk is sent again.
   bool is_discarding_ = false;
   uint64_t acknowledged_count_ = 0;
+  /// Since when the oldest item has waited for the log.
+  std::optional<TimePoint> wait_start_time_;
 };
 
 }  // namespace eagerpipe

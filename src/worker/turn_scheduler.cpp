@@ -62,10 +62,12 @@ void TurnScheduler::run_turns() {
     return;
   }
   const TimePoint start = context_.loop.refresh_time();
+  saturation_start_ = saturation_start_.value_or(start);
   for (int i = 0; i < kMaxTurnsPerIteration && context_.loop.get_time() - start < kTurnTime; ++i) {
     WorkerRoute* route = pop_route();
     if (route == nullptr) {
       has_idled_ = true;
+      saturation_start_.reset();
       return;
     }
     run_turn(*route);
@@ -95,7 +97,8 @@ void TurnScheduler::run_turn(WorkerRoute& route) {
   const Duration cost = end - start + idle_cost;
   busy_time_ += cost;
   input_bytes_ += *input_bytes;
-  compute_time_.add(to_seconds(cost), end);
+  new_turn_time_ += end - start;
+  new_idle_cost_ += idle_cost;
   recent_seconds_ = recent_seconds_ * 0.99 + to_seconds(cost);
   recent_bytes_ = recent_bytes_ * 0.99 + static_cast<double>(*input_bytes);
   if (trace_.size() < max_trace_size_ && *input_bytes > 0) {
@@ -117,6 +120,19 @@ void TurnScheduler::finish_turn() {
   if (WorkerRoute* route = std::exchange(current_route_, nullptr)) {
     route->finish_turn(output_);
   }
+}
+
+double TurnScheduler::measure_utilization() {
+  const TimePoint now = context_.loop.get_time();
+  const TimePoint work_time = now - context_.loop.get_idle_time();
+  const Duration cpu_time = context_.loop.get_cpu_time();
+  // Preemption lengthens turns at random, and moving streams would not cure it.
+  const double cpu_share = to_seconds(cpu_time - std::exchange(measured_cpu_time_, cpu_time) + 1ns) /
+                           to_seconds(work_time - std::exchange(measured_work_time_, work_time) + 1ns);
+  const double turn_seconds = to_seconds(std::exchange(new_turn_time_, {})) * std::clamp(cpu_share, 0.0, 1.0);
+  compute_time_.add(turn_seconds + to_seconds(std::exchange(new_idle_cost_, {})), now);
+  // The meter is read just after its step, which is half of an interval's decay too high.
+  return compute_time_.get_rate(now + 50ms);
 }
 
 Duration TurnScheduler::take_queue_delay() {

@@ -30,12 +30,16 @@ class TurnScheduler {
   /// Returns the recorded turns, and records the next `max_interval_count`.
   std::vector<TraceInterval> restart_trace(size_t max_interval_count);
 
-  /// The recent share of time in which the stage computed.
-  double get_utilization() const { return compute_time_.get_rate(context_.loop.get_time()); }
+  /// The recent share of time in which the stage computed. Called at regular intervals.
+  double measure_utilization();
   Duration get_busy_time() const { return busy_time_; }
   uint64_t get_input_bytes() const { return input_bytes_; }
   /// The mean time for which routes waited for a turn since the last call.
   Duration take_queue_delay();
+  /// For how long some route has been ready without interruption.
+  Duration get_saturation_time() const {
+    return saturation_start_ ? context_.loop.get_time() - *saturation_start_ : 0s;
+  }
 
  private:
   void run_turns();
@@ -57,8 +61,15 @@ class TurnScheduler {
   /// The loop's working time when occupied_until_ was last extended.
   TimePoint accounted_work_time_;
   bool has_idled_ = true;
+  std::optional<TimePoint> saturation_start_;
 
   RateMeter<600> compute_time_;
+  /// Since the last measure_utilization.
+  Duration new_turn_time_{};
+  Duration new_idle_cost_{};
+  /// The loop's times at the last measure_utilization.
+  TimePoint measured_work_time_;
+  Duration measured_cpu_time_{};
   /// Recent sums, whose ratio sizes a turn.
   double recent_seconds_ = 0;
   double recent_bytes_ = 0;

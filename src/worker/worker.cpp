@@ -16,7 +16,11 @@ constexpr Duration kMaintenanceInterval = 100ms;
 constexpr uint32_t kOverloadedIntervalCount = 5;
 /// Below this load, balance gains nothing.
 constexpr double kMinShedLoad = 0.08;
-constexpr size_t kMaxMoveCount = 250;
+/// Per decision. A move costs a checkpoint and a restore at every stage.
+constexpr size_t kMaxMoveCount = 40;
+constexpr size_t kMaxDrainMoveCount = 250;
+/// With less input waiting, the shard does not count as backpressured.
+constexpr size_t kMinBlockedBytes = 1U << 20;
 
 size_t find_stage_index(const ShardContext& context) {
   const ClusterMap& map = context.map.get();
@@ -100,8 +104,11 @@ void Worker::run_maintenance() {
 }
 
 void Worker::inspect_routes() {
-  // Reading every processor's size is too slow for each interval.
+  // Visiting every route is too slow for each interval.
   const bool measures_state = interval_count_ % 10 == 0;
+  if (!measures_state && context_.pool.get_used_bytes(Reserve::kInput) < kMinBlockedBytes) {
+    return;
+  }
   state_bytes_ = measures_state ? 0 : state_bytes_;
   std::map<ShardId, size_t> blocked_bytes;
   for (const auto& [id, route] : routes_) {
@@ -139,15 +146,18 @@ void Worker::reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes
 }
 
 void Worker::report_load() {
-  const double utilization = scheduler_.get_utilization();
+  const double utilization = scheduler_.measure_utilization();
   const double byte_rate = chunk_byte_rate_.get_rate(context_.loop.get_time());
-  const LoadReport report{.load = static_cast<float>(utilization + get_queueing_penalty(scheduler_.take_queue_delay())),
-                          .load_per_byte_rate = utilization > 0.002 && byte_rate > 1
-                                                    ? static_cast<float>(utilization / byte_rate)
-                                                    : report_.load_per_byte_rate,
-                          .stream_count = static_cast<uint32_t>(routes_.size()),
-                          .downstream_load = selector_ ? static_cast<float>(selector_->get_pipeline_load()) : 0,
-                          .is_full = state_bytes_ > settings_.state_limit_bytes};
+  // Turns are fair, so a backlog of a few heavy streams causes no long wait for a turn.
+  const double saturation_penalty = std::min(get_queueing_penalty(scheduler_.get_saturation_time() / 2), 0.3);
+  const LoadReport report{
+      .load = static_cast<float>(utilization +
+                                 std::max(get_queueing_penalty(scheduler_.take_queue_delay()), saturation_penalty)),
+      .load_per_byte_rate = utilization > 0.002 && byte_rate > 1 ? static_cast<float>(utilization / byte_rate)
+                                                                 : report_.load_per_byte_rate,
+      .stream_count = static_cast<uint32_t>(routes_.size()),
+      .downstream_load = selector_ ? static_cast<float>(selector_->get_pipeline_load()) : 0,
+      .is_full = state_bytes_ > settings_.state_limit_bytes};
   constexpr double kMinChange = 0.002;
   if (std::abs(report.load - report_.load) > kMinChange ||
       std::abs(report.downstream_load - report_.downstream_load) > 5 * kMinChange ||
@@ -174,8 +184,8 @@ void Worker::shed_load() {
   size_t move_count = 0;
   for (WorkerRoute* route : sort_routes_by_rate()) {
     const double byte_rate = route->get_byte_rate(now);
-    const bool is_worth_moving = is_draining || (byte_rate <= excess_byte_rate && byte_rate > excess_byte_rate / 1000);
-    if (move_count < kMaxMoveCount && is_worth_moving && route->request_move()) {
+    const bool is_worth_moving = is_draining || (byte_rate <= excess_byte_rate && byte_rate > excess_byte_rate / 200);
+    if (move_count < (is_draining ? kMaxDrainMoveCount : kMaxMoveCount) && is_worth_moving && route->request_move()) {
       excess_byte_rate -= byte_rate;
       ++move_count;
       // The rest is within the measurement's error.
