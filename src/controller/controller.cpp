@@ -149,6 +149,8 @@ RoleView Controller::observe(LogRole& role) {
   RoleView view{role.name, draft_.nodes, std::vector<NodeObservation>(draft_.nodes.size())};
   for (size_t id = 0; id < stored_map_->nodes.size(); ++id) {
     if (draft_.nodes[id].role == role.name && has_failed(stored_map_->nodes[id], draft_.nodes[id])) {
+      // Catching up distorts the rates, and a move would delay streams that the failure has spared.
+      role.balance_time = membership_.get_time() + 6s;
       role.failure_version = draft_.version + 1;
     }
   }
@@ -181,7 +183,8 @@ bool Controller::plan_role(LogRole& role, bool is_move_round) {
   bool is_changed = repair_partitions(view, partitions) || role.failure_version > draft_.version;
   if (is_move_round) {
     RoleLoad load = role.load.update(view, partitions, membership_.get_time());
-    if (routing_.node_policy != RoutingSettings::NodePolicy::kStaticHash) {
+    if (routing_.node_policy != RoutingSettings::NodePolicy::kStaticHash &&
+        membership_.get_time() >= role.balance_time) {
       is_changed |= balance_partition_bytes(view, load, partitions);
     }
     is_changed |= balance_partition_counts(view, load, partitions);

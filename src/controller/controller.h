@@ -55,6 +55,8 @@ class Controller : private MapStoreHandler {
     LoadTracker load;
     /// The first map version that showed its assignment, or the latest failure, restart or impairment of a node.
     uint64_t failure_version = 0;
+    /// Bytes are not balanced before this time.
+    Duration balance_time{};
   };
 
   struct PendingReply {
