@@ -5,14 +5,13 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
+#include "base/files.h"
 #include "bench/check/plots.h"
 #include "bench/hosts/host_service.h"
 #include "bench/hosts/interruption.h"
 #include "bench/run/run_command.h"
 #include "config/config_reader.h"
-#include "config/files.h"
 #include "node/node_config.h"
 #include "runtime/socket_address.h"
 
@@ -149,13 +148,6 @@ void add_plot_command(CLI::App& app, Arguments& arguments) {
   command.add_option("REPORT", arguments.input_path, "A file from `run --report`")->required();
   command.add_option("DIR", arguments.plot_directory, "The output directory")->required();
   command.callback([&] { write_plots(Report::parse(read_file(arguments.input_path)), arguments.plot_directory); });
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 int run_program(int argument_count, char** argument_values) {

@@ -7,7 +7,7 @@
 #include <xxhash.h>
 
 #include "base/error.h"
-#include "config/files.h"
+#include "base/files.h"
 
 namespace eagerpipe::bench {
 namespace {

@@ -2,18 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "base/table.h"
 #include "bench/check/report.h"
 
 namespace eagerpipe::bench {
 namespace {
-
-using Row = std::vector<std::string>;
-
-/// A string is quoted and escaped if it could control the terminal.
-std::string format_text(const std::string& text) {
-  const bool is_plain = std::ranges::all_of(text, [](unsigned char byte) { return byte >= ' ' && byte < 0x7f; });
-  return is_plain ? text : Report(text).dump(-1, ' ', true, Report::error_handler_t::replace);
-}
 
 std::string format_number(const Report& value) {
   if (!value.is_number_float()) {
@@ -22,21 +15,9 @@ std::string format_number(const Report& value) {
   return fmt::format(fmt::runtime(std::abs(value.get<double>()) < 1000 ? "{:.4g}" : "{:.0f}"), value.get<double>());
 }
 
-std::string format_table(const std::vector<Row>& rows) {
-  std::vector<size_t> widths(rows[0].size());
-  for (const Row& row : rows) {
-    for (size_t column = 0; column + 1 < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size() + 2);
-    }
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      text += fmt::format("{:{}}", row[column], std::max<size_t>(widths[column], 1));
-    }
-    text += '\n';
-  }
-  return rows.size() > 1 ? text + '\n' : "";
+/// Empty if `rows` has only its header.
+std::string format_section(std::vector<TableRow> rows) {
+  return rows.size() > 1 ? format_table(std::move(rows)) + '\n' : "";
 }
 
 std::string format_members(std::string_view title, const Report& object) {
@@ -48,16 +29,16 @@ std::string format_members(std::string_view title, const Report& object) {
 }
 
 std::string format_metrics(const Report& metrics) {
-  std::vector<Row> rows = {{"metric", "all"}};
+  std::vector<TableRow> rows = {{"metric", "all"}};
   std::vector<const Report*> columns = {&metrics};
   for (const auto& group : metrics["groups"].items()) {
     if (!group.value()["lost_chunk_count"].is_null() && group.key() != "not_promoted") {
-      rows[0].push_back(format_text(group.key()));
+      rows[0].push_back(group.key());
       columns.push_back(&group.value());
     }
   }
   for (const auto& metric : metrics["groups"].front().items()) {
-    Row row = {metric.key()};
+    TableRow row = {metric.key()};
     for (const Report* column : columns) {
       row.push_back(format_number((*column)[metric.key()]));
     }
@@ -65,30 +46,30 @@ std::string format_metrics(const Report& metrics) {
       rows.push_back(std::move(row));
     }
   }
-  return format_table(rows);
+  return format_section(std::move(rows));
 }
 
 std::string format_faults(const Report& faults) {
-  std::vector<Row> rows = {{"fault", "at_s", "unaffected streams", "full replication after s", "targets"}};
+  std::vector<TableRow> rows = {{"fault", "at_s", "unaffected streams", "full replication after s", "targets"}};
   for (const Report& fault : faults) {
     rows.push_back({fault["action"], format_number(fault["applied_s"]), format_number(fault["unaffected_stream_count"]),
                     format_number(fault["time_to_full_replication_s"]),
-                    fmt::format("{}", fmt::join(fault["target_nodes"].get<Row>(), " "))});
+                    fmt::format("{}", fmt::join(fault["target_nodes"].get<TableRow>(), " "))});
   }
-  return format_table(rows);
+  return format_section(std::move(rows));
 }
 
 std::string format_criteria(const Report& criteria) {
-  std::vector<Row> rows = {{"criterion", "group", "interval_s", "min", "max", "value", "result"}};
+  std::vector<TableRow> rows = {{"criterion", "group", "interval_s", "min", "max", "value", "result"}};
   for (const Report& criterion : criteria) {
     const char* missing_value = criterion["has_samples"].get<bool>() ? "infinite" : "no samples";
-    rows.push_back({criterion["metric"], format_text(criterion.value("group", "-")),
+    rows.push_back({criterion["metric"], criterion.value("group", "-"),
                     format_number(criterion.value("interval_s", Report())),
                     format_number(criterion.value("min", Report())), format_number(criterion.value("max", Report())),
                     criterion["value"].is_null() ? missing_value : format_number(criterion["value"]),
                     criterion["passed"].get<bool>() ? "ok" : "FAILED"});
   }
-  return format_table(rows);
+  return format_section(std::move(rows));
 }
 
 }  // namespace
@@ -98,13 +79,14 @@ std::string format_report(const Report& report) {
                      format_members("cores", report["cores"]) + format_members("generator", report["generator"]) +
                      format_members("traffic", report["traffic"]);
   for (const auto& error : report["stream_errors"].items()) {
-    text += fmt::format("stream {}: {}\n", format_text(error.key()), format_text(error.value()));
+    text += fmt::format("stream {}: {}\n", escape_for_terminal(error.key()),
+                        escape_for_terminal(error.value().get<std::string>()));
   }
   text += '\n' + format_criteria(report["criteria"]);
   for (const Report& reason : report["invalid_reasons"]) {
-    text += fmt::format("invalid: {}\n", format_text(reason));
+    text += fmt::format("invalid: {}\n", escape_for_terminal(reason.get<std::string>()));
   }
-  return text + fmt::format("{}: {} at {} Mb/s on {}\n", format_text(report["name"]),
+  return text + fmt::format("{}: {} at {} Mb/s on {}\n", escape_for_terminal(report["name"].get<std::string>()),
                             std::array{"PASSED", "FAILED", "INVALID"}[get_exit_status(report)],
                             format_number(report["offered_mbit_s"]), report["storage"].get<std::string>());
 }

@@ -12,6 +12,7 @@
 #include "bench/hosts/interruption.h"
 #include "eagerpipe/serialization.h"
 #include "runtime/socket_address.h"
+#include "runtime/socket_options.h"
 
 namespace eagerpipe::bench {
 namespace {
@@ -27,7 +28,7 @@ FileDescriptor create_socket(const SocketAddress& address) {
                                              {IPPROTO_TCP, TCP_NODELAY, 1},   {IPPROTO_TCP, TCP_KEEPIDLE, 10},
                                              {IPPROTO_TCP, TCP_KEEPINTVL, 5}, {IPPROTO_TCP, TCP_SYNCNT, 3}};
   for (const auto& [level, name, value] : kOptions) {
-    setsockopt(descriptor.get(), level, name, &value, sizeof value);
+    set_socket_option(descriptor, level, name, value);
   }
   return descriptor;
 }

@@ -3,10 +3,10 @@
 #include <optional>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "base/identifiers.h"
 #include "base/time.h"
 #include "eagerpipe/bytes.h"
-#include "runtime/file_descriptor.h"
 
 namespace eagerpipe::bench {
 

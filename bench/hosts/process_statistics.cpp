@@ -11,7 +11,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace eagerpipe::bench {
 namespace {

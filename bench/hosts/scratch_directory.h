@@ -4,7 +4,7 @@
 
 #include <sys/types.h>
 
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace eagerpipe::bench {
 

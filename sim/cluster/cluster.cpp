@@ -33,14 +33,15 @@ Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& hist
   }
 }
 
-bool Cluster::start_load() {
+bool Cluster::create_consumer() {
   if (!simulation_.run_until([&] { return store_.get_map().version > 0; }, 5s)) {
     return false;
   }
   send_request("create_consumer", {{"name", "reader"}});
-  if (!simulation_.run_until([&] { return !store_.get_map().consumers.empty(); }, 5s)) {
-    return false;
-  }
+  return simulation_.run_until([&] { return !store_.get_map().consumers.empty(); }, 5s);
+}
+
+void Cluster::start_load() {
   history_.start_load();
   for (size_t index = 0; index < taps.size(); ++index) {
     start_tap(index);
@@ -50,7 +51,6 @@ bool Cluster::start_load() {
     paused_reader_ = std::make_unique<SimulatedConsumer>(create_client("reader"), history_, 0, paused_reader_cursors_);
     paused_reader_->get_client().set_paused(true);
   }
-  return true;
 }
 
 void Cluster::start_tap(size_t tap_index) {
@@ -89,13 +89,13 @@ bool Cluster::is_fully_replicated(std::string_view role) const {
       return false;
     }
   }
-  const auto is_sound = [&](const Holder& holder) {
+  const auto is_complete = [&](const Holder& holder) {
     return holder.state == HolderState::kComplete && holder.incarnation == map.nodes[holder.shard.node].incarnation;
   };
   return std::ranges::all_of(role == kIngressRole ? map.ingress_partitions : map.sink_partitions,
                              [&](const PartitionInfo& partition) {
                                return partition.state == PartitionState::kActive &&
-                                      std::ranges::all_of(std::span(partition.holders).first(2), is_sound);
+                                      std::ranges::all_of(std::span(partition.holders).first(2), is_complete);
                              });
 }
 

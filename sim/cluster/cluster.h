@@ -13,8 +13,11 @@ class Cluster {
   /// Starts the nodes.
   Cluster(Simulation& simulation, const Schedule& schedule, History& history);
 
-  /// Runs until the cluster is ready, creates the consumer, and starts the clients. Returns false after a timeout.
-  bool start_load();
+  /// Runs until the cluster is ready, and creates the consumer. Returns false after a timeout.
+  bool create_consumer();
+  std::unique_ptr<ClientProcess> create_client(const std::string& host_name);
+  /// Starts the schedule's clients, after create_consumer.
+  void start_load();
   /// These replace a process that has ended.
   void start_tap(size_t tap_index);
   void start_consumer();
@@ -34,8 +37,6 @@ class Cluster {
   std::unique_ptr<SimulatedConsumer> consumer;
 
  private:
-  std::unique_ptr<ClientProcess> create_client(const std::string& host_name);
-
   Simulation& simulation_;
   const Schedule& schedule_;
   History& history_;

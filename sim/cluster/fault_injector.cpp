@@ -81,7 +81,7 @@ void FaultInjector::start_node_fault(FaultKind kind, SimulatedNode& node) {
   spdlog::info("{} pauses", node.get_name());
   mark_disturbed(node);
   node.set_paused(true);
-  undo_later([&node] { node.set_paused(false); });
+  schedule_undo([&node] { node.set_paused(false); });
 }
 
 void FaultInjector::cut_power(Duration max_duration) {
@@ -122,7 +122,7 @@ void FaultInjector::stop_node(SimulatedNode& node, bool is_silent, bool may_lose
   if (may_lose_disk && (!node.has_log() || is_within_budget || schedule_.mode == FaultMode::kBeyondBudget)) {
     replace_disk(node);
   }
-  undo_later([&node] {
+  schedule_undo([&node] {
     spdlog::info("{} restarts", node.get_name());
     node.start();
   });
@@ -170,7 +170,7 @@ void FaultInjector::partition_pair(const SimulatedNode& first, const SimulatedNo
   mark_disturbed(first);
   mark_disturbed(second);
   simulation_.get_fabric().set_partitioned(first.get_name(), second.get_name(), true);
-  undo_later([&] { simulation_.get_fabric().set_partitioned(first.get_name(), second.get_name(), false); });
+  schedule_undo([&] { simulation_.get_fabric().set_partitioned(first.get_name(), second.get_name(), false); });
 }
 
 void FaultInjector::drop_traffic(const std::string& host_name, size_t first_port_index, size_t port_count) {
@@ -187,7 +187,7 @@ void FaultInjector::change_port(const std::string& host_name, size_t port_index,
   spdlog::info("port {} of {}: {} Mb/s, drops transmit {}, drops receive {}", port_index, host_name, port.rate_mbit_s,
                port.drops_transmit, port.drops_receive);
   simulation_.get_fabric().set_port(host_name, port_index, port);
-  undo_later([=, this] { simulation_.get_fabric().set_port(host_name, port_index, schedule_.port); });
+  schedule_undo([=, this] { simulation_.get_fabric().set_port(host_name, port_index, schedule_.port); });
 }
 
 void FaultInjector::start_disk_fault(FaultKind kind) {
@@ -198,7 +198,7 @@ void FaultInjector::start_disk_fault(FaultKind kind) {
                faults.is_full ? "full" : fmt::format("{} ms late", faults.write_delay / 1ms));
   mark_disturbed(node);
   node.set_disk_faults(faults);
-  undo_later([&node] { node.set_disk_faults({}); });
+  schedule_undo([&node] { node.set_disk_faults({}); });
 }
 
 void FaultInjector::start_control_fault(FaultKind kind) {
@@ -207,7 +207,7 @@ void FaultInjector::start_control_fault(FaultKind kind) {
     const std::string& name = choose_node().get_name();
     spdlog::info("{} drains", name);
     cluster_.send_request("drain_node", {{"name", name}});
-    undo_later([&] { cluster_.send_request("drain_node", {{"name", name}, {"cancel", true}}); });
+    schedule_undo([&] { cluster_.send_request("drain_node", {{"name", name}, {"cancel", true}}); });
   } else if (kind == FaultKind::kChangePipeline) {
     nlohmann::json stages;
     const std::string settings = nlohmann::json{{"change", ++pipeline_change_count_}}.dump();
@@ -220,7 +220,7 @@ void FaultInjector::start_control_fault(FaultKind kind) {
   } else {
     if (kind == FaultKind::kStoreOutage) {
       store.set_available(false);
-      undo_later([&store] { store.set_available(true); });
+      schedule_undo([&store] { store.set_available(true); });
     }
     for (SimulatedNode& node : cluster_.get_nodes()) {
       if (kind == FaultKind::kControlOutage && node.get_role() == kControllerRole) {
@@ -243,23 +243,23 @@ void FaultInjector::start_client_fault(FaultKind kind) {
     drop_traffic(draw(3) == 0 ? "consumer" : fmt::format("tap{}", tap_index), 0, 1);
   } else if (kind == FaultKind::kRestartTap && tap != nullptr) {
     stop_client(tap);
-    undo_later([this, tap_index] { cluster_.start_tap(tap_index); });
+    schedule_undo([this, tap_index] { cluster_.start_tap(tap_index); });
   } else if (kind == FaultKind::kReconnectTap && tap != nullptr) {
     tap->get_process().refresh_time();
     tap->get_client().reset_links(20ms);
   } else if (kind == FaultKind::kDropTapReplies && tap != nullptr) {
     tap->get_client().set_replies_dropped(true);
-    undo_later([&tap] { tap != nullptr ? tap->get_client().set_replies_dropped(false) : void(); });
+    schedule_undo([&tap] { tap != nullptr ? tap->get_client().set_replies_dropped(false) : void(); });
   } else if (kind == FaultKind::kRestartConsumer && consumer != nullptr) {
     stop_client(consumer);
-    undo_later([this] { cluster_.start_consumer(); });
+    schedule_undo([this] { cluster_.start_consumer(); });
   } else if (kind == FaultKind::kPauseConsumer && consumer != nullptr) {
     consumer->get_client().set_paused(true);
-    undo_later([&consumer] { consumer != nullptr ? consumer->get_client().set_paused(false) : void(); });
+    schedule_undo([&consumer] { consumer != nullptr ? consumer->get_client().set_paused(false) : void(); });
   }
 }
 
-void FaultInjector::undo_later(Action action) {
+void FaultInjector::schedule_undo(Action action) {
   if (schedule_.mode == FaultMode::kLasting) {
     lasting_undos_.push_back(std::move(action));
   } else {

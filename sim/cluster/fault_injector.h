@@ -33,7 +33,7 @@ class FaultInjector {
   void stop_node(SimulatedNode& node, bool is_silent, bool may_lose_disk);
   void replace_disk(SimulatedNode& node);
   /// Runs `action` when the current fault ends.
-  void undo_later(Action action);
+  void schedule_undo(Action action);
   /// Until shortly after the current fault, the controller may drop a copy that the role of `node` has.
   void mark_disturbed(const SimulatedNode& node);
   /// Any node if `role` is empty.

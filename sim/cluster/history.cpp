@@ -83,13 +83,13 @@ void History::record_attempt(size_t stream, uint64_t sequence) {
 
 void History::record_busy(size_t stream, uint64_t sequence) {
   spdlog::debug("stream{}: chunk {} is refused", stream, sequence);
-  note_event(stream, sequence);
+  update_fingerprint(stream, sequence);
   streams_[stream].refused_sequence = std::min(streams_[stream].refused_sequence, sequence);
 }
 
 void History::record_accepted(size_t stream, uint64_t next_sequence) {
   spdlog::debug("stream{}: {} chunks are accepted", stream, next_sequence);
-  note_event(stream, next_sequence);
+  update_fingerprint(stream, next_sequence);
   Stream& state = streams_[stream];
   if (next_sequence > state.attempted_count) {
     return report_violation(
@@ -137,7 +137,7 @@ void History::record_result(const ResultHeader& header, ByteView lines) {
       header.is_last != (sequence + 1 == state.content_ids.size())) {
     return report("P2", "differs from the sequential computation");
   }
-  note_event(stream, state.stage_crcs.back());
+  update_fingerprint(stream, state.stage_crcs.back());
   max_stall_ = std::max(max_stall_, get_stall(stream));
   state.result_time = simulation_.get_time();
   ++state.delivered_count;
@@ -281,7 +281,7 @@ Duration History::get_max_stall() const {
   return stall;
 }
 
-void History::note_event(size_t stream, uint64_t value) {
+void History::update_fingerprint(size_t stream, uint64_t value) {
   fingerprint_ = mix_bits(mix_bits(fingerprint_ + stream) ^ value) + simulation_.get_time().time_since_epoch().count();
 }
 

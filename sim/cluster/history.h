@@ -63,7 +63,7 @@ class History {
     TimePoint result_time;
   };
 
-  void note_event(size_t stream, uint64_t value);
+  void update_fingerprint(size_t stream, uint64_t value);
   void check_chunk_copies(std::string_view property, size_t stream, uint64_t sequence);
   void check_ingress_entry(size_t node_index, const Entry& entry);
   void check_partition(const ClusterMap& map, std::string_view role, const PartitionInfo& before,

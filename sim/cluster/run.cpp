@@ -37,7 +37,8 @@ class Run {
 
   RunResult execute() {
     const TimePoint start_time = simulation_.get_time();
-    if (cluster_.start_load()) {
+    if (cluster_.create_consumer()) {
+      cluster_.start_load();
       run_faults();
     } else {
       history_.report_violation("progress", "the cluster does not start");

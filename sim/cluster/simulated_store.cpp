@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "routing/map_transfer.h"
+#include "runtime/random_delay.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -18,7 +19,7 @@ class SimulatedStore::Client final : public MapStore {
  public:
   Client(SimulatedStore& store, EventLoop& loop, uint64_t incarnation)
       : store_(store), loop_(loop), id_(incarnation), poll_timer_(loop, [this] { poll(); }), reply_timer_(loop, [this] {
-          *write_result_ ? handler_->on_stored() : depose();
+          *write_result_ ? handler_->on_stored() : lose_leadership();
         }) {}
 
   void start(MapStoreHandler& handler) override {
@@ -47,14 +48,14 @@ class SimulatedStore::Client final : public MapStore {
   }
 
  private:
-  Duration draw_latency() { return 1us + Duration(loop_.generate_random() % kMaxLatency.count()); }
+  Duration draw_latency() { return draw_delay(loop_, 1us, kMaxLatency); }
 
   void poll() {
     poll_timer_.start_after(kPollInterval);
     const TimePoint now = loop_.get_time();
     const bool is_lease_valid = now < store_.lease_end_time_ && std::ranges::count(failed_ids_, store_.leader_id_) == 0;
     if (is_leader_ && (!is_candidate_ || !is_lease_valid || store_.leader_id_ != id_)) {
-      depose();
+      lose_leadership();
     } else if (store_.is_available_ && is_candidate_ && (is_leader_ || !is_lease_valid)) {
       store_.leader_id_ = id_;
       store_.lease_end_time_ = now + kLeaseTime;
@@ -65,7 +66,7 @@ class SimulatedStore::Client final : public MapStore {
     }
   }
 
-  void depose() {
+  void lose_leadership() {
     if (store_.is_available_ && store_.leader_id_ == id_) {
       store_.lease_end_time_ = {};
     }

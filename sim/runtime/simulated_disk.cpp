@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "runtime/random_delay.h"
 
 namespace eagerpipe {
 namespace {
@@ -108,7 +109,7 @@ void SimulatedDisk::cancel_operations() {
 }
 
 Duration SimulatedDisk::draw_duration(Duration latency) {
-  return latency / 2 + Duration(loop_.generate_random() % (latency.count() * 3 / 2 + 1));
+  return draw_delay(loop_, latency / 2, latency * 2);
 }
 
 void SimulatedDisk::complete_write() {

@@ -1,9 +1,6 @@
-#include <cerrno>
-#include <cstdio>
 #include <cstring>
 #include <filesystem>
 #include <optional>
-#include <system_error>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -12,6 +9,7 @@
 #include "capture/chunk_cutter.h"
 #include "capture/input_reader.h"
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 #include "pipeline/local_pipeline.h"
 #include "pipeline/pipeline_config.h"
 
@@ -31,9 +29,7 @@ struct AnalyzeOptions {
 class ResultPrinter {
  public:
   void print(ByteView part) {
-    if (std::fwrite(part.data(), 1, part.size(), stdout) != part.size()) {
-      throw std::system_error(errno, std::generic_category(), "cannot write to stdout");
-    }
+    write_to_stdout(to_text(part));
     if (!error_message_) {
       const std::string_view text = to_text(part);
       const size_t line_end = text.rfind('\n') + 1;
@@ -101,9 +97,7 @@ void run_analyze(const AnalyzeOptions& options) {
     }
     size > 0 ? cutter.commit(size) : cutter.finish();
   }
-  if (std::fflush(stdout) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot write to stdout");
-  }
+  flush_stdout();
   if (read_error) {
     std::rethrow_exception(read_error);
   }

@@ -1,24 +1,27 @@
 #include <fmt/core.h>
 
 #include "access/admin_client.h"
+#include "base/table.h"
 #include "cli/commands.h"
+#include "cli/common_options.h"
 #include "cli/tenant_options.h"
 
 namespace eagerpipe {
 namespace {
 
 struct ConsumerCommandOptions {
-  std::string cluster;
+  std::filesystem::path cluster;
   std::string name;
   TenantOptions tenant;
 };
 
 void list_consumers(const ConsumerCommandOptions& options) {
   const std::vector<ConsumerInfo> consumers = AdminClient(load_client_config(options.cluster)).list_consumers();
-  fmt::print("{:<24} {}\n", "NAME", "TENANT");
+  std::vector<TableRow> rows{{"NAME", "TENANT"}};
   for (const ConsumerInfo& consumer : consumers) {
-    fmt::print("{:<24} {}\n", consumer.name, consumer.tenant.empty() ? "(all)" : consumer.tenant);
+    rows.push_back({consumer.name, consumer.tenant.empty() ? "(all)" : consumer.tenant});
   }
+  fmt::print("{}", format_table(std::move(rows)));
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
@@ -28,8 +31,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->footer("Example:\n  eagerpipe consumer create --cluster DIR archive");
   const auto add_verb = [&](const char* verb, const char* description) {
     CLI::App* const subcommand = command->add_subcommand(verb, description);
-    subcommand->add_option("--cluster", options->cluster, "A cluster directory or a client configuration file")
-        ->required();
+    add_cluster_option(*subcommand, options->cluster);
     return subcommand;
   };
 

@@ -4,8 +4,8 @@
 
 #include "access/admin_client.h"
 #include "access/credentials.h"
-#include "cli/admin_options.h"
 #include "cli/commands.h"
+#include "cli/common_options.h"
 #include "cluster/cluster_init.h"
 #include "node/node_config.h"
 

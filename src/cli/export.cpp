@@ -5,7 +5,8 @@
 #include "access/admin_client.h"
 #include "access/credentials.h"
 #include "cli/commands.h"
-#include "cli/stop_signal.h"
+#include "cli/common_options.h"
+#include "cli/stop_flag.h"
 #include "cli/tenant_options.h"
 #include "client/cluster_connection.h"
 #include "export/exporter.h"
@@ -14,7 +15,7 @@ namespace eagerpipe {
 namespace {
 
 struct ExportCommandOptions {
-  std::string cluster;
+  std::filesystem::path cluster;
   std::string consumer_name;
   std::string destination;
   uint64_t rotate_bytes = 256'000'000;
@@ -63,7 +64,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       "Examples:\n"
       "  eagerpipe export --cluster DIR --consumer archive --to /var/results\n"
       "  eagerpipe export --cluster DIR --consumer database --to postgresql://analyst@db.example/forensics");
-  command->add_option("--cluster", options->cluster, "A cluster directory or a client configuration file")->required();
+  add_cluster_option(*command, options->cluster);
   command->add_option("--consumer", options->consumer_name, "The consumer; it is created if it does not exist")
       ->required()
       ->check(

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/standard_output.h"
 
 int main(int argc, char** argv) {
   using eagerpipe::ExitCode;
@@ -23,6 +24,7 @@ int main(int argc, char** argv) {
   ExitCode exit_code = ExitCode::kSuccess;
   try {
     app.parse(argc, argv);
+    eagerpipe::flush_stdout();
   } catch (const CLI::ParseError& error) {
     exit_code = app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kUsage;
   } catch (const eagerpipe::Error& error) {

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "cli/admin_options.h"
 #include "cli/commands.h"
+#include "cli/common_options.h"
 #include "cluster/cluster_status.h"
 #include "node/run_node.h"
 

@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 
 #include "access/admin_client.h"
-#include "cli/admin_options.h"
 #include "cli/commands.h"
+#include "cli/common_options.h"
 #include "cluster/cluster_init.h"
 #include "pipeline/pipeline_config.h"
 

@@ -6,8 +6,8 @@
 
 #include "access/admin_client.h"
 #include "base/error.h"
-#include "cli/admin_options.h"
 #include "cli/commands.h"
+#include "cli/common_options.h"
 #include "cluster/cluster_status.h"
 
 namespace eagerpipe {

@@ -1,11 +1,10 @@
-#include <cerrno>
-#include <cstdio>
 #include <optional>
-#include <system_error>
 
 #include <fmt/core.h>
 
 #include "cli/commands.h"
+#include "cli/common_options.h"
+#include "cli/standard_output.h"
 #include "cli/tenant_options.h"
 #include "client/result_reader.h"
 #include "export/event_filter.h"
@@ -15,7 +14,7 @@ namespace eagerpipe {
 namespace {
 
 struct ResultsOptions {
-  std::string cluster;
+  std::filesystem::path cluster;
   std::string stream_name;
   TenantOptions tenant;
   EventFilterOptions filter;
@@ -24,25 +23,15 @@ struct ResultsOptions {
   double timeout_s = 60;
 };
 
-void require_written(bool is_written) {
-  if (!is_written) {
-    throw std::system_error(errno, std::generic_category(), "cannot write to stdout");
-  }
-}
-
-void print_text(std::string_view text) {
-  require_written(std::fwrite(text.data(), 1, text.size(), stdout) == text.size());
-}
-
 void print_lines(ByteView lines, const EventFilter& filter) {
   if (filter.matches_all()) {
-    print_text(to_text(lines));
+    write_to_stdout(to_text(lines));
     return;
   }
   for_each_line(lines, [&](std::string_view line) {
     if (filter.matches(line)) {
-      print_text(line);
-      print_text("\n");
+      write_to_stdout(line);
+      write_to_stdout("\n");
     }
   });
 }
@@ -65,7 +54,7 @@ void run_results(const ResultsOptions& options) {
                         ended_stream_count += header.is_last ? 1 : 0;
                       });
   reader.run_until([&] {
-    require_written(std::fflush(stdout) == 0);
+    flush_stdout();
     if (is_endless || !reader.is_caught_up()) {
       return false;
     }
@@ -81,7 +70,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       "Examples:\n"
       "  eagerpipe results --cluster DIR --stream monday.pcap --wait-streams 1\n"
       "  eagerpipe results --cluster DIR --follow --event-type alert --host 10.0.0.7");
-  command->add_option("--cluster", options->cluster, "A cluster directory or a client configuration file")->required();
+  add_cluster_option(*command, options->cluster);
   command->add_option("--stream", options->stream_name, "Only the streams of this name");
   options->tenant.add_to(*command);
   command->add_flag("--follow", options->is_followed, "Keep printing new results");

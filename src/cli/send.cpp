@@ -4,12 +4,13 @@
 #include <set>
 
 #include <fmt/core.h>
-#include <sys/resource.h>
 #include <xxhash.h>
 
+#include "base/files.h"
 #include "capture/input_reader.h"
 #include "cli/commands.h"
-#include "cli/stop_signal.h"
+#include "cli/common_options.h"
+#include "cli/stop_flag.h"
 #include "config/config_reader.h"
 #include "tap/send_job.h"
 
@@ -19,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct SendOptions {
-  std::string cluster;
+  std::filesystem::path cluster;
   std::string stream_name;
   std::vector<std::string> paths;
   std::vector<std::string> interfaces;
@@ -35,12 +36,13 @@ struct SendOptions {
 };
 
 /// A spool belongs to one cluster, which its path identifies even while it is unreachable.
-fs::path get_default_spool_directory(const std::string& cluster) {
+fs::path get_default_spool_directory(const fs::path& cluster) {
   const char* const state_home = std::getenv("XDG_STATE_HOME");
   const char* const home = std::getenv("HOME");
-  const fs::path root = state_home != nullptr ? fs::path(state_home)
-                        : home != nullptr     ? fs::path(home) / ".local/state"
-                                              : fs::path(".");
+  // The XDG specification says to ignore an empty or relative value.
+  const fs::path root = state_home != nullptr && state_home[0] == '/' ? fs::path(state_home)
+                        : home != nullptr                             ? fs::path(home) / ".local/state"
+                                                                      : fs::path(".");
   const std::string key = fs::canonical(cluster);
   return root / "eagerpipe/spool" / fmt::format("{:016x}", XXH64(key.data(), key.size(), 0));
 }
@@ -128,10 +130,7 @@ void run_send(const SendOptions& options) {
   if (settings.spool_directory.empty()) {
     settings.spool_directory = get_default_spool_directory(options.cluster);
   }
-  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    ::setrlimit(RLIMIT_NOFILE, &limit);
-  }
+  raise_descriptor_limit();
   // A tap of files only can simply be killed, because a rerun resumes.
   if (std::ranges::any_of(inputs, [](const SendInput& input) { return input.live_input != nullptr; })) {
     catch_stop_signals();
@@ -172,7 +171,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       "  eagerpipe send --cluster DIR monday.pcap tuesday.pcapng.gz\n"
       "  tcpdump -U -w - | eagerpipe send --cluster DIR --stream office -\n"
       "  eagerpipe send --cluster DIR --follow /var/captures");
-  command->add_option("--cluster", options->cluster, "A cluster directory or a client configuration file")->required();
+  add_cluster_option(*command, options->cluster);
   command->add_option("INPUT", options->paths, "pcap or pcapng files (plain, gzip, zstd) or directories; - is stdin");
   command->add_option("--stream", options->stream_name, "The name of the only input; default: its base name");
   command->add_option("--chunk-bytes", options->settings.chunk_bytes, "Maximum chunk size")

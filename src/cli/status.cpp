@@ -1,8 +1,9 @@
 #include <fmt/format.h>
 
-#include "cli/admin_options.h"
+#include "base/table.h"
 #include "cli/commands.h"
-#include "cli/table.h"
+#include "cli/common_options.h"
+#include "cli/standard_output.h"
 #include "cluster/cluster_status.h"
 
 namespace eagerpipe {
@@ -82,7 +83,7 @@ void run_status(const StatusOptions& options) {
   const ClusterHealth health = check_health(client, snapshot);
   options.format == "json" ? print_json(snapshot, health) : print_table(snapshot, health);
   if (health.status != ExitCode::kSuccess) {
-    std::fflush(stdout);
+    flush_stdout();
     throw Error(health.status, "the cluster is " + get_health_name(health.status));
   }
 }

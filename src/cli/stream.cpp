@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "cli/admin_options.h"
+#include "base/table.h"
 #include "cli/commands.h"
-#include "cli/table.h"
+#include "cli/common_options.h"
 #include "cluster/cluster_status.h"
 
 namespace eagerpipe {

@@ -4,9 +4,10 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "cli/admin_options.h"
+#include "base/table.h"
 #include "cli/commands.h"
-#include "cli/table.h"
+#include "cli/common_options.h"
+#include "cli/standard_output.h"
 #include "cluster/cluster_status.h"
 
 namespace eagerpipe {
@@ -129,7 +130,7 @@ void run_top(const TopOptions& options) {
     const char* const clear_screen = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "";
     fmt::print("{}{}\n{}\n", clear_screen, format_roles(before, after, to_seconds(after_time - before_time)),
                format_heaviest_streams(after));
-    std::fflush(stdout);
+    flush_stdout();
     before = std::move(after);
     before_time = after_time;
   }

@@ -1,14 +1,12 @@
 #include <cstring>
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/file.h>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "cli/commands.h"
 #include "cluster/local_cluster.h"
 #include "routing/cluster_map.h"
-#include "runtime/file_descriptor.h"
 #include "runtime/stop_signals.h"
 
 namespace eagerpipe {
@@ -39,9 +37,9 @@ LocalClusterSpec make_spec(const UpOptions& options) {
 }
 
 /// Two commands that start or stop the same cluster take turns.
-FileDescriptor lock_directory(const std::filesystem::path& directory) {
-  FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock.is_valid() || flock(lock.get(), LOCK_EX) != 0) {
+FileDescriptor lock_cluster_directory(const std::filesystem::path& directory) {
+  FileDescriptor lock = lock_directory(directory, LockMode::kWait);
+  if (!lock.is_valid()) {
     throw Error(ExitCode::kBadConfiguration, fmt::format("--cluster {}: {}", directory.string(), std::strerror(errno)));
   }
   return lock;
@@ -50,7 +48,7 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) {
 void run_up(const UpOptions& options) {
   const LocalClusterSpec spec = make_spec(options);
   std::filesystem::create_directories(options.directory);
-  FileDescriptor lock = lock_directory(options.directory);
+  FileDescriptor lock = lock_cluster_directory(options.directory);
   const StopSignals signals;
   if (!LocalCluster::exists(options.directory)) {
     LocalCluster::create(options.directory, spec);
@@ -93,7 +91,7 @@ void add_down_command(CLI::App& app) {
   CLI::App* const command = app.add_subcommand("down", "Stop a cluster that `up` started, and keep its data");
   command->add_option("--cluster", *directory, "The cluster's directory")->required();
   command->callback([directory] {
-    const FileDescriptor lock = lock_directory(*directory);
+    const FileDescriptor lock = lock_cluster_directory(*directory);
     LocalCluster(*directory, {}).stop_all();
   });
 }

@@ -9,7 +9,7 @@
 
 #include <fmt/core.h>
 
-#include "client/random_delay.h"
+#include "runtime/random_delay.h"
 
 namespace eagerpipe {
 namespace {

@@ -6,7 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/hash.h"
-#include "client/random_delay.h"
+#include "runtime/random_delay.h"
 
 namespace eagerpipe {
 namespace {

@@ -6,7 +6,7 @@
 #include <openssl/sha.h>
 
 #include "access/credentials.h"
-#include "config/files.h"
+#include "base/files.h"
 #include "node/node_config.h"
 #include "pipeline/stage_registry.h"
 #include "routing/map_transfer.h"

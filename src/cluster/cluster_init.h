@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "access/client_config.h"
-#include "pipeline/pipeline_spec.h"
+#include "protocol/pipeline_spec.h"
 
 namespace eagerpipe {
 

@@ -8,12 +8,12 @@
 #include <spdlog/spdlog.h>
 
 #include "access/credentials.h"
+#include "base/files.h"
 #include "cluster/cluster_init.h"
 #include "cluster/cluster_status.h"
 #include "cluster/local_etcd.h"
 #include "cluster/local_layout.h"
 #include "cluster/process.h"
-#include "config/files.h"
 #include "node/node_config.h"
 
 namespace eagerpipe {
@@ -54,7 +54,7 @@ std::string read_last_line(const std::filesystem::path& path) {
   return text.substr(text.rfind('\n') + 1);
 }
 
-void set_data_aside(const LocalProcess& member) {
+void rename_data_directory(const LocalProcess& member) {
   const std::filesystem::path old_path = member.data_directory.string() + ".old";
   spdlog::warn("the data of {} is not usable, and moves to {}", member.name, old_path.string());
   std::filesystem::remove_all(old_path);
@@ -62,7 +62,7 @@ void set_data_aside(const LocalProcess& member) {
 }
 
 /// What keeps the cluster from serving; empty if nothing does. Lost partitions do not, as waiting cannot help them.
-std::string find_obstacle(const ClusterSnapshot& snapshot, const std::vector<LocalProcess>& processes) {
+std::string find_unmet_condition(const ClusterSnapshot& snapshot, const std::vector<LocalProcess>& processes) {
   for (const LocalProcess& process : processes) {
     const nlohmann::json* status = snapshot.find_status(process.name);
     if (process.role != kEtcdRole && (status == nullptr || (process.pid != 0 && (*status)["pid"] != process.pid) ||
@@ -158,7 +158,7 @@ void LocalCluster::create_etcd_cluster() {
   for (const LocalProcess& member : members) {
     end_processes({&member}, SIGKILL);
     if (has_etcd_data(member)) {
-      set_data_aside(member);
+      rename_data_directory(member);
     }
   }
   for (LocalProcess& member : members) {
@@ -187,7 +187,7 @@ void LocalCluster::start_missing_processes() {
       continue;
     } else if (has_etcd_data(process) && count_spare_etcd_members() > 0 && !std::exchange(has_reset_member_, true)) {
       // etcd refuses an old or corrupt disk by exiting.
-      set_data_aside(process);
+      rename_data_directory(process);
       start_process(process.name);
     } else {
       const std::filesystem::path log_path = get_log_path(directory_, process.name);
@@ -204,22 +204,23 @@ void LocalCluster::wait_until_ready(Duration timeout, const std::function<bool()
   while (!(is_cancelled && is_cancelled())) {
     // A process that was killed just before may end only now.
     start_missing_processes();
-    std::string obstacle;
+    std::string unmet_condition;
     try {
       const ClusterSnapshot snapshot = fetch_cluster_snapshot(client);
-      obstacle = find_obstacle(snapshot, processes_);
-      if (obstacle.empty()) {
+      unmet_condition = find_unmet_condition(snapshot, processes_);
+      if (unmet_condition.empty()) {
         serving_time = serving_time.value_or(Clock::now());
         if (Clock::now() - *serving_time > kReplicationTimeout || check_health(client, snapshot).problems.empty()) {
           return;
         }
       }
     } catch (const Error& error) {
-      obstacle = error.what();
+      unmet_condition = error.what();
     }
-    if (!obstacle.empty() && Clock::now() > deadline) {
-      throw Error(ExitCode::kUnavailable, fmt::format("the cluster is not ready after {} s: {}; see {}",
-                                                      to_seconds(timeout), obstacle, (directory_ / "logs").string()));
+    if (!unmet_condition.empty() && Clock::now() > deadline) {
+      throw Error(ExitCode::kUnavailable,
+                  fmt::format("the cluster is not ready after {} s: {}; see {}", to_seconds(timeout), unmet_condition,
+                              (directory_ / "logs").string()));
     }
     std::this_thread::sleep_for(kPollInterval);
   }

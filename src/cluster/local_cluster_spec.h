@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "pipeline/pipeline_spec.h"
+#include "protocol/pipeline_spec.h"
 
 namespace eagerpipe {
 

@@ -5,10 +5,10 @@
 
 #include <fmt/format.h>
 
+#include "base/file_descriptor.h"
+#include "base/files.h"
 #include "cluster/cluster_init.h"
-#include "config/files.h"
 #include "node/node_config.h"
-#include "runtime/file_descriptor.h"
 #include "runtime/socket_address.h"
 
 namespace eagerpipe {

@@ -11,7 +11,7 @@
 #include <sys/wait.h>
 
 #include "base/error.h"
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace eagerpipe {
 namespace {

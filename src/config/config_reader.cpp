@@ -9,7 +9,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
-#include "config/files.h"
+#include "base/files.h"
 
 namespace eagerpipe {
 namespace {
@@ -214,7 +214,7 @@ void ConfigReader::reject_unread_keys() const {
 
 toml::table parse_toml_file(const std::filesystem::path& path) {
   try {
-    return toml::parse(read_file(path));
+    return toml::parse(read_file(path), path.string());
   } catch (const toml::parse_error& error) {
     throw Error(ExitCode::kBadConfiguration,
                 fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));

@@ -98,9 +98,9 @@ class Repair {
 
   bool needs_repair(PartitionId id) const {
     const PartitionInfo& partition = partitions_[id];
-    const auto is_sound = [&](const Holder& holder) { return view_.is_healthy(holder) && !is_corrupt(id, holder); };
+    const auto is_intact = [&](const Holder& holder) { return view_.is_healthy(holder) && !is_corrupt(id, holder); };
     return partition.epoch > 0 &&
-           (partition.state != PartitionState::kActive || !std::ranges::all_of(partition.holders, is_sound) ||
+           (partition.state != PartitionState::kActive || !std::ranges::all_of(partition.holders, is_intact) ||
             (is_moving(partition) && is_complete(partition.holders.back())));
   }
 

@@ -2,7 +2,6 @@
 // The file is then renamed into view, by this process or after a crash by the next.
 #include <cerrno>
 #include <cstdio>
-#include <cstring>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -14,11 +13,10 @@
 
 #include "access/credentials.h"
 #include "base/error.h"
+#include "base/files.h"
 #include "base/hash.h"
-#include "config/files.h"
 #include "eagerpipe/serialization.h"
 #include "export/export_target.h"
-#include "runtime/file_descriptor.h"
 
 namespace eagerpipe {
 namespace {
@@ -42,25 +40,19 @@ struct State {
   }
 };
 
-void require_success(bool is_successful, std::string_view action, const fs::path& path) {
-  if (!is_successful) {
-    throw Error(ExitCode::kFailure, fmt::format("cannot {} {}: {}", action, path.string(), std::strerror(errno)));
-  }
-}
-
 /// A new file that is written and then synchronized.
 class OutputFile {
  public:
   explicit OutputFile(fs::path path) : path_(std::move(path)), file_(std::fopen(path_.c_str(), "wbe"), std::fclose) {
-    require_success(file_ != nullptr, "create", path_);
+    check_file_operation(file_ != nullptr, "create", path_);
   }
 
   const fs::path& get_path() const { return path_; }
   void write(ByteView bytes) {
-    require_success(std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) == bytes.size(), "write", path_);
+    check_file_operation(std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) == bytes.size(), "write", path_);
   }
   void synchronize() {
-    require_success(std::fflush(file_.get()) == 0 && ::fsync(::fileno(file_.get())) == 0, "write", path_);
+    check_file_operation(std::fflush(file_.get()) == 0 && ::fsync(::fileno(file_.get())) == 0, "write", path_);
   }
 
  private:
@@ -73,7 +65,7 @@ FileDescriptor open_directory(const fs::path& path) {
   fs::create_directories(path, error);
   FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   errno = error ? error.value() : errno;
-  require_success(directory.is_valid(), "use the directory", path);
+  check_file_operation(directory.is_valid(), "use the directory", path);
   return directory;
 }
 
@@ -171,9 +163,9 @@ class DirectoryTarget final : public ExportTarget {
     file.write(encode(compute_crc32c(body)));
     file.synchronize();
     // The batch's directory entry must be durable before a state that names it.
-    require_success(::fsync(state_directory_.get()) == 0, "synchronize", state_path_);
+    check_file_operation(::fsync(state_directory_.get()) == 0, "synchronize", state_path_);
     fs::rename(file.get_path(), state_path_ / "state");
-    require_success(::fsync(state_directory_.get()) == 0, "synchronize", state_path_);
+    check_file_operation(::fsync(state_directory_.get()) == 0, "synchronize", state_path_);
     publish_batch();
     has_failed_ = false;
   }
@@ -185,7 +177,7 @@ class DirectoryTarget final : public ExportTarget {
                   fmt::format("{} exists and is not from this export; move it away", path.string()));
     }
     fs::rename(state_path_ / state_.batch_name, path);
-    require_success(::fsync(output_directory_.get()) == 0, "synchronize", output_path_);
+    check_file_operation(::fsync(output_directory_.get()) == 0, "synchronize", output_path_);
   }
 
   fs::path output_path_;

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ingress/ingress.h"
+#include "runtime/random_delay.h"
 
 namespace eagerpipe {
 namespace {
@@ -219,8 +220,7 @@ void IngressStream::open_route() {
 
 void IngressStream::wait_for_route(std::string problem) {
   problem_ = std::move(problem);
-  route_timer_.start_after(kRouteRetryInterval / 2 +
-                           Duration(get_context().loop.generate_random() % kRouteRetryInterval.count()));
+  route_timer_.start_after(draw_delay(get_context().loop, kRouteRetryInterval / 2, kRouteRetryInterval * 3 / 2));
 }
 
 void IngressStream::attach_route(const RouteAttached& attached, std::unique_ptr<ChannelReceiver> feedback) {
@@ -280,7 +280,7 @@ void IngressStream::handle_reset(const RouteReset& reset) {
   }
   const Duration backoff = failure_count_ > 20 ? 2s : 20ms * (1 << std::min(failure_count_, 4U));
   ++failure_count_;
-  route_timer_.start_after(Duration(get_context().loop.generate_random() % backoff.count()));
+  route_timer_.start_after(draw_delay(get_context().loop, 0s, backoff));
 }
 
 bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {

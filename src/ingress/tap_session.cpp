@@ -13,7 +13,7 @@ using Cause = StreamRefused::Cause;
 constexpr uint32_t kMinRetryDelayMs = 50;
 constexpr uint32_t kRetryJitterMs = 200;
 
-bool is_valid_name(const std::string& name) {
+bool is_valid_utf8_name(const std::string& name) {
   try {
     // Serializing validates UTF-8.
     return !name.empty() && name.size() <= kMaxNameBytes && name.find('\0') == std::string::npos &&
@@ -71,7 +71,7 @@ TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
 }
 
 TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
-  if (!is_valid_name(request.tenant) || !is_valid_name(request.name)) {
+  if (!is_valid_utf8_name(request.tenant) || !is_valid_utf8_name(request.name)) {
     return reject_invalid(
         fmt::format("tenant and stream name must be 1 to {} bytes of UTF-8 without NUL", kMaxNameBytes));
   }

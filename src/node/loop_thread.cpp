@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/socket_address.h"
+
 namespace eagerpipe {
 namespace {
 

@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
+#include "base/files.h"
 #include "pipeline/stage_registry.h"
 #include "sandbox/isolated_stage.h"
 
@@ -19,10 +18,10 @@ std::filesystem::path get_log_directory(const NodeConfig& config, size_t shard_i
   return config.data_directory / "log" / std::to_string(shard_index);
 }
 
-FileDescriptor lock_directory(const std::filesystem::path& directory) {
+FileDescriptor lock_data_directory(const std::filesystem::path& directory) {
   std::filesystem::create_directories(directory);
-  FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+  FileDescriptor lock = lock_directory(directory, LockMode::kFailIfLocked);
+  if (!lock.is_valid()) {
     throw Error(ExitCode::kFailure, fmt::format("cannot lock node.data_directory {}: {}", directory.string(),
                                                 errno == EWOULDBLOCK ? "another node uses it" : std::strerror(errno)));
   }
@@ -53,7 +52,7 @@ void add_counters(json& sum, const json& addend) {
 
 Node::Node(NodeConfig config)
     : config_(keep_existing_shards(std::move(config))),
-      directory_lock_(lock_directory(config_.data_directory)),
+      directory_lock_(lock_data_directory(config_.data_directory)),
       incarnation_(std::stoull(generate_random_hex(sizeof incarnation_), nullptr, 16)),
       emulator_(config_.emulator.port_rates_mbit_s.empty() ? nullptr
                                                            : std::make_unique<LinkEmulator>(config_.emulator)),

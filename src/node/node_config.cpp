@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 
 #include "access/credentials.h"
-#include "config/files.h"
+#include "base/files.h"
 #include "routing/map_transfer.h"
 #include "runtime/socket_address.h"
 

@@ -19,15 +19,6 @@ namespace eagerpipe {
 inline constexpr size_t kMaxShardCount = 256;
 inline constexpr size_t kMaxPortCount = 8;
 
-/// These take numeric hosts.
-inline bool is_loopback_host(const std::string& host) {
-  return host.starts_with("127.") || host == "::1";
-}
-
-inline bool is_wildcard_host(const std::string& host) {
-  return host == "0.0.0.0" || host == "::";
-}
-
 inline std::string format_url(const Address& address, bool has_tls) {
   return (has_tls ? "https://" : "http://") + format_address(address);
 }

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
+#include "base/files.h"
 #include "node/admin_server.h"
 #include "runtime/stop_signals.h"
 
@@ -12,13 +12,6 @@ namespace eagerpipe {
 namespace {
 
 constexpr Duration kDrainPollInterval = 50ms;
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 /// Also true if waiting is futile, as when the whole cluster is being stopped.
 bool is_drain_over(Node& node) {

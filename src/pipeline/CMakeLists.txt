@@ -1,6 +1,7 @@
 eagerpipe_add_library(pipeline
   eagerpipe_base
   eagerpipe_classification
+  eagerpipe_config
   eagerpipe_decode
   eagerpipe_feature_extraction
   eagerpipe_reassembly

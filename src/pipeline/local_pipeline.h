@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "eagerpipe/stage.h"
-#include "pipeline/pipeline_spec.h"
+#include "protocol/pipeline_spec.h"
 
 namespace eagerpipe {
 

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "config/config_reader.h"
 
 namespace eagerpipe {
 namespace {
@@ -113,11 +114,12 @@ PipelineSpec parse_pipeline_config(const toml::table& document, const std::files
 }
 
 PipelineSpec read_pipeline_config(const std::filesystem::path& path) {
-  try {
-    return parse_pipeline_config(toml::parse_file(path.string()), path.parent_path());
-  } catch (const toml::parse_error& error) {
-    throw_config_error(error.source(), std::string(error.description()));
+  const toml::table document = parse_toml_file(path);
+  // Otherwise a misspelled table, or a rules file given by mistake, would select the default settings.
+  if (!document.contains("pipeline")) {
+    throw Error(ExitCode::kBadConfiguration, fmt::format("{} has no [[pipeline.stages]] table", path.string()));
   }
+  return parse_pipeline_config(document, path.parent_path());
 }
 
 }  // namespace eagerpipe

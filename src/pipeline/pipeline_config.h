@@ -12,7 +12,7 @@
 
 #include <toml++/toml.h>
 
-#include "pipeline/pipeline_spec.h"
+#include "protocol/pipeline_spec.h"
 
 namespace eagerpipe {
 
@@ -21,7 +21,7 @@ namespace eagerpipe {
 /// Does not check the stages' settings: create_stage does.
 PipelineSpec parse_pipeline_config(const toml::table& document, const std::filesystem::path& base_directory);
 
-/// The same, from the file at `path`.
+/// The same, from the file at `path`, which must have that table.
 PipelineSpec read_pipeline_config(const std::filesystem::path& path);
 
 }  // namespace eagerpipe

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "eagerpipe/stage.h"
-#include "pipeline/pipeline_spec.h"
+#include "protocol/pipeline_spec.h"
 
 namespace eagerpipe {
 

@@ -82,8 +82,8 @@ void EntryChannel::select_writer(const SelectWriter& message) {
 
 void EntryChannel::send_finish(const Session& session, const Entry& entry, WriterId writer) {
   message_.clear();
-  append_bytes(message_, view_struct(FinishEntry{writer, session.id}));
-  append_bytes(message_, view_struct(entry.fields));
+  append_bytes(message_, view_object(FinishEntry{writer, session.id}));
+  append_bytes(message_, view_object(entry.fields));
   append_bytes(message_, entry.tail);
   sender_->send_message(FinishEntry::kType, message_);
 }

@@ -87,7 +87,7 @@ void Follower::on_commit(PrimaryLink& link, const SessionIndex& position) {
 }
 
 void Follower::on_entry(PrimaryLink& link, SessionId session, ByteView descriptor, PayloadWriter* writer) {
-  const auto fields = load_struct<EntryFields>(descriptor);
+  const auto fields = read_object<EntryFields>(descriptor);
   Partition* state = find_session(link, fields.partition, session);
   if (state == nullptr) {
     return;

@@ -191,7 +191,7 @@ void PrimaryLink::select_writer(const SelectWriter& message) {
 }
 
 void PrimaryLink::finish_entry(ByteView message) {
-  const auto [writer_id, session] = load_struct<FinishEntry>(message);
+  const auto [writer_id, session] = read_object<FinishEntry>(message);
   const auto writer = writers_.extract(writer_id);
   handler_.on_entry(*this, session, message.subspan(sizeof(FinishEntry)), writer ? writer.mapped().get() : nullptr);
 }

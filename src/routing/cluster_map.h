@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
-#include "pipeline/pipeline_spec.h"
+#include "protocol/pipeline_spec.h"
 
 namespace eagerpipe {
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/object_bytes.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 
@@ -55,14 +56,5 @@ class BufferedSocket : public BasicSocket {
  protected:
   using BasicSocket::BasicSocket;
 };
-
-template <class View>
-size_t get_total_size(std::span<const View> buffers) {
-  size_t total_size = 0;
-  for (const View& buffer : buffers) {
-    total_size += buffer.size();
-  }
-  return total_size;
-}
 
 }  // namespace eagerpipe

@@ -19,8 +19,8 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "base/file_descriptor.h"
 #include "runtime/event_loop.h"
-#include "runtime/file_descriptor.h"
 
 namespace eagerpipe {
 namespace {

@@ -3,8 +3,8 @@
 #include <mutex>
 #include <random>
 
+#include "base/file_descriptor.h"
 #include "runtime/event_loop.h"
-#include "runtime/file_descriptor.h"
 
 namespace eagerpipe {
 

@@ -24,4 +24,13 @@ SocketAddress parse_address(const Address& address);
 /// May block. Prefers IPv4, so that both ends choose the same address of a name.
 SocketAddress resolve_address(const Address& address);
 
+/// These take numeric hosts.
+inline bool is_loopback_host(const std::string& host) {
+  return host.starts_with("127.") || host == "::1";
+}
+
+inline bool is_wildcard_host(const std::string& host) {
+  return host == "0.0.0.0" || host == "::";
+}
+
 }  // namespace eagerpipe

@@ -14,6 +14,7 @@
 
 #include "base/error.h"
 #include "runtime/basic_socket.h"
+#include "runtime/socket_options.h"
 
 namespace eagerpipe {
 namespace {
@@ -24,16 +25,12 @@ constexpr const char* kEndOfStreamReason = "the peer closed the connection";
 
 using IoVectors = absl::InlinedVector<iovec, 64>;
 
-void set_option(const FileDescriptor& socket, int level, int name, int value = 1) {
-  setsockopt(socket.get(), level, name, &value, sizeof(value));
-}
-
 /// Accepted sockets inherit these options from their listener.
 FileDescriptor create_socket(int family) {
   FileDescriptor socket(::socket(family, SOCK_STREAM | kSocketFlags, 0));
   if (socket.is_valid()) {
-    set_option(socket, SOL_SOCKET, SO_REUSEADDR);
-    set_option(socket, IPPROTO_TCP, TCP_NODELAY);
+    set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR);
+    set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY);
     // Refused without privileges unless net.ipv4.tcp_allowed_congestion_control lists it; the default then applies.
     constexpr std::string_view kAlgorithm = "cubic";
     setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
@@ -142,7 +139,7 @@ class TcpSocket final : public BufferedSocket {
 
   Arrival peek_arrival(size_t max_size) override {
     if (!std::exchange(is_polled_, true)) {
-      set_option(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS);
+      set_socket_option(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS);
     }
     iovec vector{nullptr, std::min<size_t>(max_size, INT_MAX)};
     ReceiveMessage message({&vector, 1});
@@ -162,8 +159,8 @@ class TcpSocket final : public BufferedSocket {
 
   void grow_receive_buffer(size_t size) override {
     // Unlike SO_RCVBUF, a low-water mark keeps automatic tuning and is not limited by net.core.rmem_max.
-    set_option(descriptor_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(size));
-    set_option(descriptor_, SOL_SOCKET, SO_RCVLOWAT, 1);
+    set_socket_option(descriptor_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(size));
+    set_socket_option(descriptor_, SOL_SOCKET, SO_RCVLOWAT, 1);
   }
 
  private:
@@ -210,7 +207,7 @@ class TcpSocket final : public BufferedSocket {
     bool is_started = descriptor.is_valid();
     if (is_started && source.get_family() == destination.get_family()) {
       // Otherwise each connection would take a TCP port for itself, whatever its destination.
-      set_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
+      set_socket_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
       is_started = bind(descriptor.get(), source.get(), source.size) == 0;
     }
     if (is_started && (::connect(descriptor.get(), destination.get(), destination.size) == 0 || errno == EINPROGRESS)) {
@@ -222,7 +219,7 @@ class TcpSocket final : public BufferedSocket {
 
   void start_watching(FileDescriptor descriptor) {
     descriptor_ = std::move(descriptor);
-    set_option(descriptor_, IPPROTO_TCP, TCP_INQ);
+    set_socket_option(descriptor_, IPPROTO_TCP, TCP_INQ);
     watch_.emplace(loop_, descriptor_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                    [this](uint32_t events) { handle_events(events); });
   }

@@ -15,7 +15,6 @@
 
 #include "base/time.h"
 #include "sandbox/sandbox_protocol.h"
-#include "worker/worker_role.h"
 
 namespace eagerpipe {
 namespace {

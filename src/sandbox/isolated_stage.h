@@ -3,11 +3,18 @@
 
 #include <functional>
 #include <memory>
+#include <stdexcept>
 
 #include "eagerpipe/stage.h"
-#include "pipeline/pipeline_spec.h"
+#include "protocol/pipeline_spec.h"
 
 namespace eagerpipe {
+
+/// An isolated processor lost its state because another stream's chunk ended the child process.
+class StateLostError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 /// The subcommand of this executable that calls serve_isolated_stage.
 inline constexpr const char* kSandboxCommand = "stage-sandbox";

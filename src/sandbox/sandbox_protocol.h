@@ -6,7 +6,7 @@
 
 #include "eagerpipe/serialization.h"
 #include "eagerpipe/stream.h"
-#include "pipeline/pipeline_spec.h"
+#include "protocol/pipeline_spec.h"
 
 namespace eagerpipe {
 

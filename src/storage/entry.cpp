@@ -24,7 +24,7 @@ void Entry::set_header(PartitionId partition, EntryIndex index, uint32_t epoch, 
 }
 
 void Entry::parse_descriptor(ByteView descriptor) {
-  const auto parsed = load_struct<EntryFields>(descriptor);
+  const auto parsed = read_object<EntryFields>(descriptor);
   const ByteView rest = descriptor.subspan(sizeof parsed);
   if (parsed.index == 0 || parsed.release_count > kMaxReleaseCount || parsed.metadata_bytes > kMaxEntryMetadataBytes ||
       rest.size() != parsed.release_count * sizeof(Release) + parsed.metadata_bytes) {

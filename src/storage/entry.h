@@ -39,7 +39,7 @@ struct Entry {
   void parse_descriptor(ByteView descriptor);
 
   Release get_release(size_t release_index) const {
-    return load_struct<Release>(ByteView(tail).subspan(release_index * sizeof(Release)));
+    return read_object<Release>(ByteView(tail).subspan(release_index * sizeof(Release)));
   }
   EntryView get_view() const {
     return {fields.index, fields.key, fields.payload_bytes, ByteView(tail).last(fields.metadata_bytes)};

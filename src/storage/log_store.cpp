@@ -96,7 +96,7 @@ void LogStore::set_header(PartitionId partition, const CopyHeader& header) {
 void LogStore::drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index) {
   PartitionCopy& copy = partitions_[partition];
   copy.remove_range(first_index, end_index, [this](EntryPointer entry) { discard_entry(std::move(entry)); });
-  segments_.append_record(LogRecordType::kDrop, {view_struct(DropRecord{first_index, end_index, partition})});
+  segments_.append_record(LogRecordType::kDrop, {view_object(DropRecord{first_index, end_index, partition})});
   copy.end_position = segments_.get_end_position();
 }
 
@@ -131,7 +131,7 @@ void LogStore::write_partition_record(PartitionId partition) {
   PartitionCopy& copy = partitions_[partition];
   const CopyHeader& header = copy.header;
   const PartitionRecord record{header.last_index, header.committed_index, header.epoch, partition, header.has_holes};
-  copy.record_position = segments_.append_record(LogRecordType::kPartition, {view_struct(record)});
+  copy.record_position = segments_.append_record(LogRecordType::kPartition, {view_object(record)});
   copy.end_position = segments_.get_end_position();
   copy.logged_header = header;
 }
@@ -143,7 +143,7 @@ void LogStore::write_entry_record(Entry& entry) {
   }
   const EntryRecord record{entry.payload_id, copy.header.committed_index};
   entry.record_position =
-      segments_.append_record(LogRecordType::kEntry, {view_struct(record), view_struct(entry.fields), entry.tail});
+      segments_.append_record(LogRecordType::kEntry, {view_object(record), view_object(entry.fields), entry.tail});
   add_live_bytes(entry.record_position, get_record_bytes(entry));
   register_entry(entry, entry.record_position);
   copy.logged_header.committed_index = record.committed_index;

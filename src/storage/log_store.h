@@ -33,7 +33,7 @@ class LogStore {
 
   /// Replaces the partition's header and logs it.
   void set_header(PartitionId partition, const CopyHeader& header);
-  /// Deletes the entries in [first_index, end_index) for good.
+  /// Deletes the entries in [first_index, end_index) permanently.
   void drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index);
   /// Raises the committed index to `index`, applying each entry's releases and then passing it to `on_committed`.
   void commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed);

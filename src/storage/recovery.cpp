@@ -58,14 +58,14 @@ class LogScanner {
       last_batch_offset = offset;
     }
     const auto last_batch =
-        load_struct<BatchRecord>(ByteView(last_bytes).subspan(last_batch_offset + sizeof(RecordPrefix)));
+        read_object<BatchRecord>(ByteView(last_bytes).subspan(last_batch_offset + sizeof(RecordPrefix)));
     auto segment = segments_.begin();
     for (; segment->first < std::min(last_batch.head_sequence, last_sequence); ++segment) {
       log_.layout.free_files.push_back(segment->second.file);
     }
     log_.layout.head_sequence = segment->first;
     if (segment->first != last_batch.head_sequence) {
-      note_lost_records(segment->first);
+      record_damaged_segment(segment->first);
     }
     for (; segment->first != last_sequence; ++segment) {
       scan_sealed_segment(segment->second, std::next(segment)->second.header);
@@ -86,7 +86,7 @@ class LogScanner {
     log_.layout.files.resize(log_.layout.files.size() + gap);
     const size_t size = gap > 0 ? kMaxFileBytes : std::min<uint64_t>(next.previous_segment_bytes, kMaxFileBytes);
     if (scan_segment(segment.header, disk_.load_file(segment.file, size), size) != size) {
-      note_lost_records(next.sequence - 1);
+      record_damaged_segment(next.sequence - 1);
     }
   }
 
@@ -96,7 +96,7 @@ class LogScanner {
     while (offset < bytes.size()) {
       const auto record = parse_record(bytes, header.salt, offset);
       const bool is_intact = record && (record->payload.empty() || compute_crc32c(record->payload) ==
-                                                                       load_struct<FragmentRecord>(record->body).crc);
+                                                                       read_object<FragmentRecord>(record->body).crc);
       if (!is_intact && offset >= synced_bytes) {
         break;
       }
@@ -104,7 +104,7 @@ class LogScanner {
         apply_record(*record, make_position(header.sequence, offset), !is_intact);
         offset += record->get_size();
       } else {
-        note_lost_records(header.sequence);
+        record_damaged_segment(header.sequence);
         offset = find_next_batch(bytes, header.salt, offset);
       }
     }
@@ -116,20 +116,20 @@ class LogScanner {
       case LogRecordType::kBatch:
         break;
       case LogRecordType::kFragment:
-        add_fragment(load_struct<FragmentRecord>(record.body), position, is_payload_damaged);
+        add_fragment(read_object<FragmentRecord>(record.body), position, is_payload_damaged);
         break;
       case LogRecordType::kEntry:
         add_entry(record.body, position);
         break;
       case LogRecordType::kPartition: {
-        const auto state = load_struct<PartitionRecord>(record.body);
+        const auto state = read_object<PartitionRecord>(record.body);
         PartitionCopy& partition = get_partition(state.partition);
         partition.header = {state.epoch, state.has_holes != 0, state.last_index, state.committed_index};
         partition.record_position = position;
         break;
       }
       case LogRecordType::kDrop: {
-        const auto drop = load_struct<DropRecord>(record.body);
+        const auto drop = read_object<DropRecord>(record.body);
         get_partition(drop.partition).remove_range(drop.first_index, drop.end_index, [](const EntryPointer&) {});
         break;
       }
@@ -145,7 +145,7 @@ class LogScanner {
   }
 
   void add_entry(ByteView body, LogPosition position) {
-    const auto record = load_struct<EntryRecord>(body);
+    const auto record = read_object<EntryRecord>(body);
     auto entry = std::make_shared<Entry>();
     entry->parse_descriptor(body.subspan(sizeof record));
     entry->payload_id = record.payload_id;
@@ -215,7 +215,7 @@ class LogScanner {
     return log_.partitions[partition];
   }
 
-  void note_lost_records(uint64_t sequence) {
+  void record_damaged_segment(uint64_t sequence) {
     has_lost_records_ = true;
     log_.damaged_sequence = std::max(log_.damaged_sequence, sequence);
   }

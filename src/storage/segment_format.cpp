@@ -29,7 +29,7 @@ std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt, size_t
     return std::nullopt;
   }
   const ByteView rest = segment.subspan(offset);
-  const auto prefix = load_struct<RecordPrefix>(rest);
+  const auto prefix = read_object<RecordPrefix>(rest);
   const size_t size = sizeof prefix + prefix.body_bytes;
   if (prefix.body_bytes == 0 || size > rest.size() ||
       compute_record_crc(rest.first(size), salt, offset) != prefix.crc) {
@@ -38,7 +38,7 @@ std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt, size_t
   ParsedRecord record{.type = prefix.type, .body = rest.subspan(sizeof prefix, prefix.body_bytes)};
   if (prefix.type == LogRecordType::kFragment) {
     const size_t payload_bytes =
-        record.body.size() == sizeof(FragmentRecord) ? load_struct<FragmentRecord>(record.body).size : 0;
+        record.body.size() == sizeof(FragmentRecord) ? read_object<FragmentRecord>(record.body).size : 0;
     if (payload_bytes == 0 || payload_bytes > std::min(kMaxFragmentBytes, rest.size() - size)) {
       return std::nullopt;
     }
@@ -51,7 +51,7 @@ std::optional<BatchRecord> parse_segment_header(ByteView segment) {
   if (segment.size() < sizeof(RecordPrefix) + sizeof(BatchRecord)) {
     return std::nullopt;
   }
-  const auto header = load_struct<BatchRecord>(segment.subspan(sizeof(RecordPrefix)));
+  const auto header = read_object<BatchRecord>(segment.subspan(sizeof(RecordPrefix)));
   if (header.magic != kSegmentMagic || header.sequence == 0 || header.sequence > get_sequence(INT64_MAX) ||
       !parse_batch(segment, header.salt, 0)) {
     return std::nullopt;

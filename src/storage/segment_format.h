@@ -5,11 +5,10 @@
 #pragma once
 
 #include <cstdint>
-#include <cstring>
 #include <optional>
-#include <type_traits>
 
 #include "base/identifiers.h"
+#include "base/object_bytes.h"
 #include "eagerpipe/serialization.h"
 #include "storage/entry_header.h"
 
@@ -99,23 +98,6 @@ struct DropRecord {
   EntryIndex end_index = 0;
   uint64_t partition = 0;
 };
-
-template <class T>
-ByteView view_struct(const T& value) {
-  static_assert(std::has_unique_object_representations_v<T>);
-  return {reinterpret_cast<const uint8_t*>(&value), sizeof value};
-}
-
-/// Reads the start of `bytes`, or throws FormatError.
-template <class T>
-T load_struct(ByteView bytes) {
-  if (bytes.size() < sizeof(T)) {
-    throw FormatError("a log record of " + std::to_string(bytes.size()) + " bytes is too short for its type");
-  }
-  T value;
-  std::memcpy(&value, bytes.data(), sizeof value);
-  return value;
-}
 
 /// `record` is a prefix and a body.
 uint32_t compute_record_crc(ByteView record, uint64_t salt, size_t offset);

@@ -17,14 +17,6 @@ constexpr Duration kSlowWriteDuration = 200ms;
 /// Writes that are slow for this long are reported, until none has been for as long.
 constexpr Duration kSlowDiskDuration = 2s;
 
-size_t get_total_size(std::initializer_list<ByteView> parts) {
-  size_t size = 0;
-  for (const ByteView part : parts) {
-    size += part.size();
-  }
-  return size;
-}
-
 }  // namespace
 
 SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLayout layout, uint64_t limit_bytes,
@@ -77,7 +69,7 @@ LogPosition SegmentLog::append_record(LogRecordType type, std::initializer_list<
 LogPosition SegmentLog::append_fragment(const FragmentRecord& record, ByteView prefix, const Slice& data) {
   constexpr size_t kHeadBytes = sizeof(RecordPrefix) + sizeof record;
   prepare_batch(kHeadBytes + record.size);
-  const LogPosition position = write_record(LogRecordType::kFragment, {view_struct(record)}, prefix);
+  const LogPosition position = write_record(LogRecordType::kFragment, {view_object(record)}, prefix);
   if (!data.empty()) {
     add_buffer(pool_.retain(Reserve::kLogWrite, data));
   }
@@ -126,7 +118,7 @@ void SegmentLog::start_batch() {
   header_.head_sequence = head_sequence_;
   batches_.push_back({.position = end_position_, .head_sequence = head_sequence_});
   is_last_batch_open_ = true;
-  write_record(LogRecordType::kBatch, {view_struct(header_)});
+  write_record(LogRecordType::kBatch, {view_object(header_)});
   submit_task_.schedule();
 }
 
@@ -138,7 +130,7 @@ LogPosition SegmentLog::write_record(LogRecordType type, std::initializer_list<B
     record_space_ = pool_.allocate(Reserve::kLogWrite, kRecordBufferBytes);
   }
   uint8_t* const record = record_space_.get_mutable_bytes().data();
-  uint8_t* end = std::ranges::copy(view_struct(prefix), record).out;
+  uint8_t* end = std::ranges::copy(view_object(prefix), record).out;
   for (const ByteView part : parts) {
     end = std::copy_n(part.data(), part.size(), end);
   }

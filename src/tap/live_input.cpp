@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "capture/input_reader.h"
 #include "runtime/socket_address.h"
+#include "runtime/socket_options.h"
 
 namespace eagerpipe {
 namespace {
@@ -110,17 +111,6 @@ SocketAddress require_address(const Address& address) {
   return resolved;
 }
 
-bool is_loopback(const SocketAddress& address) {
-  if (address.get_family() == AF_INET6) {
-    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(address.get())->sin6_addr);
-  }
-  return ntohl(reinterpret_cast<const sockaddr_in*>(address.get())->sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
-}
-
-void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
-  ::setsockopt(socket.get(), level, name, &value, sizeof value);
-}
-
 void read_connection(const LiveContext& context, FileDescriptor socket, const Address& address, bool is_followed) {
   // Detects a peer that has vanished within about a minute.
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -199,7 +189,7 @@ LiveInput open_connecting_input(const Address& address, bool is_followed) {
 
 LiveInput open_listening_input(const Address& address, bool is_followed, bool is_remote_allowed) {
   const SocketAddress local = require_address(address);
-  if (!is_loopback(local) && !is_remote_allowed) {
+  if (!is_loopback_host(local.to_address().host) && !is_remote_allowed) {
     throw Error(ExitCode::kUsage, fmt::format("PCAP-over-IP has no encryption or authentication, so listening on {}, "
                                               "beyond loopback, needs --allow-plaintext",
                                               format_address(address)));

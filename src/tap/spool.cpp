@@ -5,17 +5,15 @@
 #include <cerrno>
 #include <cinttypes>
 #include <cstdio>
-#include <cstring>
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/file.h>
 #include <sys/uio.h>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "base/hash.h"
 #include "client/stream_checksum.h"
-#include "config/files.h"
 #include "eagerpipe/serialization.h"
 
 namespace eagerpipe {
@@ -47,15 +45,9 @@ void serialize_metadata(Archive&& archive, Chunk& chunk, Cursor& cursor) {
           cursor);
 }
 
-[[noreturn]] void throw_file_error(std::string_view action, const fs::path& path) {
-  throw Error(ExitCode::kFailure, fmt::format("cannot {} {}: {}", action, path.string(), std::strerror(errno)));
-}
-
 FileDescriptor open_file(const fs::path& path, int flags) {
   FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC, 0600));
-  if (!file.is_valid()) {
-    throw_file_error("open", path);
-  }
+  check_file_operation(file.is_valid(), "open", path);
   return file;
 }
 
@@ -77,9 +69,7 @@ std::optional<Record> read_record(const fs::path& path, uint64_t offset, uint64_
   record.chunk.bytes.resize(prefix.chunk_bytes);
   const std::array<iovec, 2> parts{
       {{metadata.data(), metadata.size()}, {record.chunk.bytes.data(), prefix.chunk_bytes}}};
-  if (::preadv(file.get(), parts.data(), parts.size(), offset + sizeof prefix) < 0) {
-    throw_file_error("read", path);
-  }
+  check_file_operation(::preadv(file.get(), parts.data(), parts.size(), offset + sizeof prefix) >= 0, "read", path);
   if (metadata.empty() || compute_crc32c(record.chunk.bytes, compute_crc32c(metadata)) != prefix.crc) {
     return std::nullopt;
   }
@@ -92,8 +82,9 @@ std::optional<Record> read_record(const fs::path& path, uint64_t offset, uint64_
 Spool::Spool(fs::path directory, uint64_t limit_bytes, bool is_resumable, std::function<void()> notify)
     : directory_(std::move(directory)), limit_bytes_(limit_bytes), notify_(std::move(notify)) {
   fs::create_directories(directory_);
-  lock_ = open_file(directory_, O_RDONLY | O_DIRECTORY);
-  if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+  lock_ = lock_directory(directory_, LockMode::kFailIfLocked);
+  if (!lock_.is_valid()) {
+    check_file_operation(errno == EWOULDBLOCK, "lock", directory_);
     throw Error(ExitCode::kFailure,
                 fmt::format("another process is sending this stream: the spool {} is locked", directory_.string()));
   }
@@ -187,9 +178,8 @@ void Spool::append(const InputChunk& chunk, const FileCursor& cursor) {
                                     {metadata.data(), metadata.size()},
                                     {const_cast<uint8_t*>(chunk.bytes.data()), chunk.bytes.size()}}};
   errno = ENOSPC;  // A short write sets none.
-  if (::writev(write_file_.get(), parts.data(), parts.size()) != static_cast<ssize_t>(size)) {
-    throw_file_error("write", path);
-  }
+  const ssize_t written_bytes = ::writev(write_file_.get(), parts.data(), parts.size());
+  check_file_operation(written_bytes == static_cast<ssize_t>(size), "write", path);
 
   lock.lock();
   segments_.back().end = write_position_ += size;

@@ -6,7 +6,7 @@
 #include <functional>
 #include <mutex>
 
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "tap/chunk_source.h"
 
 namespace eagerpipe {

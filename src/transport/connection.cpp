@@ -17,11 +17,6 @@ constexpr size_t kMaxReadBytes = 512U << 10;
 constexpr size_t kMaxWriteSegments = 128;
 constexpr size_t kMaxIdleBufferBytes = 8U << 10;
 
-template <class T>
-MutableByteView view_mutable_object(T& object) {
-  return {reinterpret_cast<uint8_t*>(&object), sizeof object};
-}
-
 uint32_t compute_frame_checksum(const FrameHeader& header, uint32_t body_checksum) {
   return compute_crc32c(view_object(header).subspan(sizeof header.checksum), body_checksum);
 }

@@ -28,7 +28,6 @@ class InboundChannels {
   void notify_handlers();
 
   bool has_urgent_reports() const { return has_urgent_reports_; }
-  bool has_reports() const { return !report_ids_.empty(); }
   /// Appends the pending stream credit to the control queue.
   void write_reports();
   /// Reports what the senders need after the shard's stream window has shrunk.

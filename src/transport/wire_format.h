@@ -4,8 +4,8 @@
 #include <array>
 #include <cstdint>
 #include <string>
-#include <type_traits>
 
+#include "base/object_bytes.h"
 #include "transport/link.h"
 
 namespace eagerpipe::transport {
@@ -148,24 +148,6 @@ struct StreamCredit {
   uint64_t window_factor = 1;
 };
 inline constexpr uint64_t kMaxWindowFactor = 32;
-
-template <class T>
-  requires std::has_unique_object_representations_v<T>
-ByteView view_object(const T& object) {
-  return {reinterpret_cast<const uint8_t*>(&object), sizeof object};
-}
-
-/// Throws FormatError if `bytes` is too short.
-template <class T>
-  requires std::has_unique_object_representations_v<T>
-T read_object(ByteView bytes) {
-  if (bytes.size() < sizeof(T)) {
-    throw FormatError("a field of " + std::to_string(sizeof(T)) + " bytes has only " + std::to_string(bytes.size()));
-  }
-  T object;
-  std::memcpy(&object, bytes.data(), sizeof object);
-  return object;
-}
 
 struct Record {
   RecordHeader header;

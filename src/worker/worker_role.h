@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <stdexcept>
 
 #include "base/settings.h"
 #include "eagerpipe/stage.h"
@@ -21,12 +20,6 @@ struct WorkerSettings {
 };
 
 using StageCreator = std::function<std::unique_ptr<Stage>(const StageSpec&)>;
-
-/// An isolated processor lost its state because another stream's chunk ended the child process.
-class StateLostError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
 
 /// Runs the pipeline's stage whose role is this node's. Suspect chunks run on a stage from `create_isolated_stage`, if
 /// that is set. Requests:

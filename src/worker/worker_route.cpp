@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "routing/store_and_forward.h"
+#include "sandbox/isolated_stage.h"
 #include "worker/worker.h"
 
 namespace eagerpipe {

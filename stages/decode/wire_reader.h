@@ -4,7 +4,7 @@
 
 namespace eagerpipe {
 
-/// Reads big-endian values. A read past the end fails the reader for good and returns zero or no bytes, so a parser
+/// Reads big-endian values. A read past the end fails the reader permanently and returns zero or no bytes, so a parser
 /// checks once, after a group of reads.
 class WireReader {
  public:

@@ -22,7 +22,14 @@ class SettingsReader {
   template <class Integer>
   void read_integer(const std::string& name, uint64_t min, uint64_t max, Integer& value) {
     read(name, "an integer from " + std::to_string(min) + " to " + std::to_string(max), value,
-         [&](const nlohmann::json& json) { return json.is_number_unsigned() && json >= min && json <= max; });
+         [&](const nlohmann::json& json) {
+           return json.is_number_unsigned() && json.get<uint64_t>() >= min && json.get<uint64_t>() <= max;
+         });
+  }
+
+  void read_number(const std::string& name, uint64_t max, double& value) {
+    read(name, "a number from 0 to " + std::to_string(max), value,
+         [&](const nlohmann::json& json) { return json.is_number() && json >= 0 && json <= max; });
   }
 
   void read_boolean(const std::string& name, bool& value) {
@@ -30,7 +37,7 @@ class SettingsReader {
   }
 
   std::optional<std::string> read_text(const std::string& name) {
-    const bool is_present = unread_.contains(name);
+    const bool is_present = contains(name);
     std::string value;
     read(name, "a string", value, is_text);
     return is_present ? std::optional(std::move(value)) : std::nullopt;
@@ -40,6 +47,8 @@ class SettingsReader {
     read(name, "an array of strings", value,
          [](const nlohmann::json& json) { return json.is_array() && std::all_of(json.begin(), json.end(), is_text); });
   }
+
+  bool contains(const std::string& name) const { return unread_.contains(name); }
 
   /// Throws if a setting was not read.
   void reject_unknown() const {

@@ -46,7 +46,7 @@ void choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) 
   }
 }
 
-void note_acknowledgment(Flow& flow, Direction direction, uint32_t acknowledgment_number) {
+void record_acknowledgment(Flow& flow, Direction direction, uint32_t acknowledgment_number) {
   TcpDirection& tcp = flow.tcp[direction];
   const int64_t distance = get_distance(flow, direction, acknowledgment_number);
   if (distance > 0 && distance < kMaxWindowBytes && tcp.is_started != 0) {
@@ -82,7 +82,7 @@ void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedP
     choose_start(flow, direction, packet);
   }
   if ((packet.tcp_flags & kAck) != 0) {
-    note_acknowledgment(flow, get_opposite(direction), packet.acknowledgment_number);
+    record_acknowledgment(flow, get_opposite(direction), packet.acknowledgment_number);
   }
   const auto size = static_cast<int64_t>(packet.payload.get_size());
   if (size == 0) {

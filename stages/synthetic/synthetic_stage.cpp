@@ -14,6 +14,7 @@
 #include <xxhash.h>
 
 #include "eagerpipe/serialization.h"
+#include "stages/events/settings_reader.h"
 
 namespace eagerpipe {
 namespace {
@@ -34,35 +35,21 @@ struct Settings {
   std::optional<size_t> result_bytes;
 };
 
-void parse_setting(const std::string& key, const nlohmann::json& value, Settings& settings) {
-  const auto require = [&](bool is_valid, std::string_view expected) -> const nlohmann::json& {
-    if (!is_valid) {
-      throw std::invalid_argument(fmt::format("synthetic stage: {} is {}; expected {}", key, value.dump(), expected));
-    }
-    return value;
-  };
-  const auto get_number = [&](double max) -> double {
-    return require(value.is_number() && value >= 0 && value <= max, fmt::format("a number from 0 to {}", max));
-  };
-  if (key == "fixed_us") {
-    settings.fixed_us = get_number(1e9);
-  } else if (key == "ns_per_byte") {
-    settings.ns_per_byte = get_number(1e6);
-  } else if (key == "cost_sigma") {
-    settings.cost_sigma = get_number(10);
-  } else if (key == "output_ratio") {
-    settings.output_ratio = get_number(1024);
-  } else if (key == "result_bytes") {
-    settings.result_bytes = static_cast<size_t>(get_number(1 << 30));
-  } else if (key == "seed") {
-    settings.seed = require(value.is_number_unsigned(), "a non-negative integer");
-  } else if (key == "uses_cpu") {
-    settings.uses_cpu = require(value.is_boolean(), "true or false");
-  } else if (key == "is_stateful") {
-    settings.is_stateful = require(value.is_boolean(), "true or false");
-  } else {
-    throw std::invalid_argument(fmt::format("synthetic stage: unknown setting {}", key));
+Settings parse_settings(std::string_view settings_json) {
+  SettingsReader reader("synthetic", settings_json);
+  Settings settings;
+  reader.read_number("fixed_us", 1'000'000'000, settings.fixed_us);
+  reader.read_number("ns_per_byte", 1'000'000, settings.ns_per_byte);
+  reader.read_number("cost_sigma", 10, settings.cost_sigma);
+  reader.read_number("output_ratio", 1024, settings.output_ratio);
+  reader.read_integer("seed", 0, UINT64_MAX, settings.seed);
+  reader.read_boolean("uses_cpu", settings.uses_cpu);
+  reader.read_boolean("is_stateful", settings.is_stateful);
+  if (reader.contains("result_bytes")) {
+    reader.read_integer("result_bytes", 0, 1U << 30, settings.result_bytes.emplace());
   }
+  reader.reject_unknown();
+  return settings;
 }
 
 uint64_t combine_hash(uint64_t hash, uint64_t value) {
@@ -250,15 +237,7 @@ class SyntheticStage : public Stage {
 }  // namespace
 
 std::unique_ptr<Stage> create_synthetic_stage(std::string_view settings_json) {
-  const auto document = nlohmann::json::parse(settings_json, nullptr, false);
-  if (!document.is_object()) {
-    throw std::invalid_argument("synthetic stage: the settings are not a JSON object");
-  }
-  Settings settings;
-  for (const auto& [key, value] : document.items()) {
-    parse_setting(key, value, settings);
-  }
-  return std::make_unique<SyntheticStage>(settings);
+  return std::make_unique<SyntheticStage>(parse_settings(settings_json));
 }
 
 }  // namespace eagerpipe

@@ -4,11 +4,12 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "bench/check/metrics.h"
 #include "bench/check/plots.h"
 #include "bench/check/report.h"
 #include "bench/check/run_analysis.h"
-#include "config/files.h"
+#include "tests/base/temporary_directory.h"
 #include "tests/bench/test_scenario.h"
 
 namespace eagerpipe::bench {
@@ -284,7 +285,8 @@ TEST_F(CheckerTest, ALateLoadGeneratorMakesTheRunInvalid) {
 }
 
 TEST_F(CheckerTest, AHistoryFileGivesTheSameReportAndDamageIsRefused) {
-  const std::filesystem::path path = testing::TempDir() + "history-" + std::to_string(getpid());
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "history";
   history.results.pop_back();
   add_node("decode", 1000);
   const Report expected = check();
@@ -292,17 +294,16 @@ TEST_F(CheckerTest, AHistoryFileGivesTheSameReportAndDamageIsRefused) {
   EXPECT_EQ(create_report(read_history(path)).dump(), expected.dump());
   std::filesystem::resize_file(path, 5000);
   EXPECT_THROW(read_history(path), Error);
-  std::filesystem::remove(path);
 }
 
 TEST_F(CheckerTest, PlotsEscapeNames) {
-  const std::filesystem::path directory = testing::TempDir() + "plots-" + std::to_string(getpid());
+  const TemporaryDirectory parent;
+  const std::filesystem::path directory = parent.get_path() / "plots";
   document["stream_classes"][0]["name"] = "a<b";
   add_node("decode", 1000).compute_intervals = {{0, 100, 10.053, 10.059}};
   write_plots(check(), directory);
   EXPECT_THAT(read_file(directory / "latency.svg"), testing::HasSubstr(">a&lt;b p99<"));
   EXPECT_THAT(read_file(directory / "timeline.svg"), testing::HasSubstr("chunk 100 of 0"));
-  std::filesystem::remove_all(directory);
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "bench/load/payload_source.h"
 #include "bench/scenario/chunk_schedule.h"
+#include "tests/base/temporary_directory.h"
 #include "tests/bench/test_scenario.h"
 
 namespace eagerpipe::bench {
@@ -115,8 +116,8 @@ TEST(Workload, SuspendsTheStreamsWhoseChunksAreDueNext) {
 }
 
 TEST(Workload, ACaptureFollowsItsTimestampsAndIsSentToItsEnd) {
-  const std::filesystem::path directory = testing::TempDir() + "captures-" + std::to_string(getpid());
-  std::filesystem::create_directory(directory);
+  const TemporaryDirectory temporary_directory;
+  const std::filesystem::path& directory = temporary_directory.get_path();
   std::vector<uint32_t> words = {0xa1b2c3d4, 0x00040002, 0, 0, 65535, 1};
   for (const uint32_t second : {1000, 1000, 1007, 1002, 999'999}) {
     words.insert(words.end(), {second, 0, 4, 4, 0});
@@ -124,7 +125,6 @@ TEST(Workload, ACaptureFollowsItsTimestampsAndIsSentToItsEnd) {
   std::ofstream(directory / "a.pcap").write(reinterpret_cast<const char*>(words.data()), 4 * words.size());
   const Workload workload(make_scenario(
       {{"rate_distribution", {{"type", "captures"}, {"directory", directory}, {"streams_per_file", 2}}}}));
-  std::filesystem::remove_all(directory);
 
   ASSERT_EQ(workload.find_stream("default", "a.pcap#1"), 1U);
   const std::vector<ScheduledChunk> chunks = list_chunks(workload, workload.get_streams()[1]);

@@ -1,1 +1,1 @@
-eagerpipe_add_test(classification eagerpipe_analysis_support)
+eagerpipe_add_test(classification eagerpipe_analysis_support eagerpipe_base)

@@ -5,17 +5,13 @@
 
 #include <gmock/gmock.h>
 
+#include "base/files.h"
 #include "tests/analysis_support/record_script.h"
 
 namespace eagerpipe {
 namespace {
 
 const std::filesystem::path kModelDirectory = EAGERPIPE_SOURCE_DIRECTORY "/tests/classification/models";
-
-std::string read_text(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  return {std::istreambuf_iterator<char>(file), {}};
-}
 
 FeatureVector make_features(const nlohmann::json& columns, const nlohmann::json& row) {
   FeatureVector features;
@@ -33,8 +29,8 @@ TEST(XgboostModel, PredictsWhatXgboostPredicts) {
     if (path.extension() != ".json") {
       continue;
     }
-    XgboostModel model(read_text(path));
-    const auto fixture = nlohmann::json::parse(read_text(path.replace_extension(".predictions")));
+    XgboostModel model(read_file(path));
+    const auto fixture = nlohmann::json::parse(read_file(path.replace_extension(".predictions")));
     for (size_t index = 0; index < fixture.at("rows").size(); ++index, ++row_count) {
       const Prediction actual = model.predict(make_features(fixture.at("columns"), fixture.at("rows")[index]));
       const nlohmann::json& expected = fixture.at("predictions")[index];
@@ -52,7 +48,7 @@ TEST(XgboostModel, LabelsFlowsAndFeedsAlertRules) {
   script.end_flow(script.start_flow(make_identity(kTcp, 80)));
   AnalysisSettings settings{
       .classification = {
-          {"model", read_text(kModelDirectory / "multiclass_xgboost2.json")},
+          {"model", read_file(kModelDirectory / "multiclass_xgboost2.json")},
           {"model_labels", {"class_a", "class_b", "class_c"}},
           {"rules",
            "[[alert]]\nsignature_id = 1\nsignature = 'a'\nwhen = { label.prefix = 'class_', score.min = 0.33 }"}}};
@@ -66,7 +62,7 @@ TEST(XgboostModel, LabelsFlowsAndFeedsAlertRules) {
 }
 
 TEST(XgboostModel, NamesWhatItDoesNotSupport) {
-  const auto valid = nlohmann::json::parse(read_text(kModelDirectory / "binary_xgboost2.json"));
+  const auto valid = nlohmann::json::parse(read_file(kModelDirectory / "binary_xgboost2.json"));
   for (const auto& [path, value, message] : std::vector<std::tuple<std::string, nlohmann::json, std::string>>{
            {"/objective/name", "rank:ndcg", "the objective is rank:ndcg"},
            {"/gradient_booster/name", "gblinear", "the booster is gblinear"},

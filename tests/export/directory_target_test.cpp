@@ -2,8 +2,9 @@
 #include <unistd.h>
 
 #include "base/error.h"
-#include "config/files.h"
+#include "base/files.h"
 #include "export/export_target.h"
+#include "tests/base/temporary_directory.h"
 
 namespace eagerpipe {
 namespace {
@@ -12,13 +13,12 @@ namespace fs = std::filesystem;
 
 class DirectoryTargetTest : public testing::Test {
  protected:
-  ~DirectoryTargetTest() override { fs::remove_all(directory); }
-
   std::unique_ptr<ExportTarget> open_target(uint64_t cluster_id = 1) const {
     return open_directory_target(directory, {cluster_id, "archive"}, {});
   }
 
-  fs::path directory = fs::temp_directory_path() / ("eagerpipe-export-test-" + std::to_string(::getpid()));
+  TemporaryDirectory temporary_directory;
+  fs::path directory = temporary_directory.get_path();
   fs::path first_file = directory / "archive-000000000001.jsonl";
 };
 

@@ -41,9 +41,9 @@ class ImageBuilder {
       append_bytes(record, part);
     }
     RecordPrefix prefix{.type = type, .body_bytes = static_cast<uint16_t>(record.size() - sizeof(RecordPrefix))};
-    std::ranges::copy(view_struct(prefix), record.begin());
+    std::ranges::copy(view_object(prefix), record.begin());
     prefix.crc = compute_record_crc(record, header_.salt, file_->size());
-    std::ranges::copy(view_struct(prefix), record.begin());
+    std::ranges::copy(view_object(prefix), record.begin());
     append_bytes(*file_, record);
   }
 
@@ -52,14 +52,14 @@ class ImageBuilder {
     header_.salt = mix_bits(header_.salt + 1);
     header_.sequence += 1 + draw(1) - draw(1);
     file_ = &image_.files[image_.files.size()];
-    add_record(LogRecordType::kBatch, {view_struct(header_)});
+    add_record(LogRecordType::kBatch, {view_object(header_)});
   }
 
   void add_fragment() {
     const Bytes payload(draw(4), 1);
     const auto size = static_cast<uint32_t>(payload.size());
     add_record(LogRecordType::kFragment,
-               {view_struct(FragmentRecord{draw(3), draw(8), size, compute_crc32c(payload)})});
+               {view_object(FragmentRecord{draw(3), draw(8), size, compute_crc32c(payload)})});
     append_bytes(*file_, payload);
   }
 
@@ -67,7 +67,7 @@ class ImageBuilder {
     const Release release{draw(2), draw(10)};
     const EntryFields fields{draw(10), draw(2), draw(2), draw(8), draw(kPartitionCount - 1), 1};
     add_record(LogRecordType::kEntry,
-               {view_struct(EntryRecord{draw(3), draw(10)}), view_struct(fields), view_struct(release)});
+               {view_object(EntryRecord{draw(3), draw(10)}), view_object(fields), view_object(release)});
   }
 
   void add_item() {
@@ -77,7 +77,7 @@ class ImageBuilder {
         break;
       case 1:
         header_.head_sequence = draw(8);
-        add_record(LogRecordType::kBatch, {view_struct(header_)});
+        add_record(LogRecordType::kBatch, {view_object(header_)});
         break;
       case 2:
         add_fragment();
@@ -87,10 +87,10 @@ class ImageBuilder {
         break;
       case 4:
         add_record(LogRecordType::kPartition,
-                   {view_struct(PartitionRecord{draw(10), draw(10), draw(2), draw(kPartitionCount - 1), draw(1)})});
+                   {view_object(PartitionRecord{draw(10), draw(10), draw(2), draw(kPartitionCount - 1), draw(1)})});
         break;
       case 5:
-        add_record(LogRecordType::kDrop, {view_struct(DropRecord{draw(10), draw(10), draw(kPartitionCount - 1)})});
+        add_record(LogRecordType::kDrop, {view_object(DropRecord{draw(10), draw(10), draw(kPartitionCount - 1)})});
         break;
       case 6:
         // Longer bodies would name random partitions, which only makes the run slow.

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include "tests/base/temporary_directory.h"
 #include "tests/runtime/real_loop.h"
 
 namespace eagerpipe {
@@ -16,15 +17,6 @@ using testing::HasSubstr;
 /// The parameter is a parent directory: tmpfs is used inline, and a device through worker threads.
 class FileDiskTest : public testing::TestWithParam<std::string> {
  protected:
-  FileDiskTest() {
-    std::string pattern = GetParam() + "/eagerpipe-disk-XXXXXX";
-    EAGERPIPE_CHECK(mkdtemp(pattern.data()) != nullptr);
-    root_ = pattern;
-    disk_ = open_file_disk(loop_, root_ / "log" / "0");
-  }
-
-  ~FileDiskTest() override { std::filesystem::remove_all(root_); }
-
   std::error_code write(FileId file, uint64_t offset, const std::vector<ByteView>& buffers) {
     std::optional<std::error_code> result;
     disk_->write(file, offset, buffers, [&](std::error_code error) { result = error; });
@@ -43,8 +35,9 @@ class FileDiskTest : public testing::TestWithParam<std::string> {
   }
 
   EpollLoop loop_;
-  std::filesystem::path root_;
-  std::unique_ptr<Disk> disk_;
+  TemporaryDirectory directory_{GetParam()};
+  std::filesystem::path root_ = directory_.get_path();
+  std::unique_ptr<Disk> disk_ = open_file_disk(loop_, root_ / "log" / "0");
 };
 
 TEST_P(FileDiskTest, WritesMoreBuffersThanOneSystemCallTakes) {

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "runtime/certificates.h"
 #include "sim/runtime/simulation.h"
+#include "tests/base/temporary_directory.h"
 #include "tests/runtime/test_peer.h"
 
 namespace eagerpipe {
@@ -17,8 +18,6 @@ using testing::HasSubstr;
 
 class TlsNetworkTest : public testing::Test {
  protected:
-  ~TlsNetworkTest() override { std::filesystem::remove_all(directory); }
-
   TlsFiles create_files(const std::string& name) const {
     const Certificate authority = create_certificate_authority("authority");
     const Certificate node = create_certificate(authority, "node", {"127.0.0.1", "::1", "node.example"});
@@ -30,7 +29,8 @@ class TlsNetworkTest : public testing::Test {
     return files;
   }
 
-  std::filesystem::path directory = testing::TempDir() + "tls-" + std::to_string(getpid());
+  TemporaryDirectory temporary_directory;
+  std::filesystem::path directory = temporary_directory.get_path();
   TlsFiles files = create_files("cluster");
   Simulation simulation{1, {.socket_buffer_bytes = 30'000, .short_transfer_percent = 50}};
   SimulatedProcess& client_process = simulation.add_process("client");

@@ -10,6 +10,7 @@ import time
 import tomllib
 import urllib.request
 from collections.abc import Callable, Iterator
+from enum import IntEnum
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,17 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("EAGERPIPE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release"))
 PROGRAM = BUILD_DIRECTORY / "eagerpipe"
 TIMEOUT_S = 120
+
+
+class ExitCode(IntEnum):
+    """As in docs/commands.md."""
+
+    DEGRADED = 10
+    UNAVAILABLE = 11
+    UNREACHABLE = 12
+    BAD_INPUT = 65
+    ACCESS_DENIED = 77
+    BAD_CONFIGURATION = 78
 
 
 def run_eagerpipe(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:

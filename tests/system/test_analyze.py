@@ -4,10 +4,7 @@ import gzip
 import subprocess
 
 import pytest
-from conftest import parse_lines, run_eagerpipe
-
-BAD_INPUT_EXIT_CODE = 65
-BAD_CONFIGURATION_EXIT_CODE = 78
+from conftest import ExitCode, parse_lines, run_eagerpipe
 
 
 @pytest.fixture(scope="module")
@@ -51,7 +48,7 @@ def test_piped_and_compressed_input_gives_the_lines_of_the_plain_file(tmp_path, 
 )
 def test_damage_is_named_after_everything_before_it_is_reported(capture_bytes, damage, cause):
     result = run_analyze("-", stdin=damage(capture_bytes))
-    assert result.returncode == BAD_INPUT_EXIT_CODE
+    assert result.returncode == ExitCode.BAD_INPUT
     assert cause in result.stderr.decode()
     assert sum(event["chunk"]["bytes"] for event in select_events(result, "chunk")) > 0.9 * len(capture_bytes)
     assert select_events(result, "flow")
@@ -60,7 +57,7 @@ def test_damage_is_named_after_everything_before_it_is_reported(capture_bytes, d
 @pytest.mark.parametrize("data", [b"", b"This is a text file.\n" * 100])
 def test_input_that_is_no_capture_gives_one_error_event(data):
     result = run_analyze("-", stdin=data)
-    assert result.returncode == BAD_INPUT_EXIT_CODE
+    assert result.returncode == ExitCode.BAD_INPUT
     [event] = select_events(result, "error")
     assert "not a pcap or pcapng capture" in event["error"]["message"]
 
@@ -68,12 +65,20 @@ def test_input_that_is_no_capture_gives_one_error_event(data):
 def test_unreadable_path_is_named(tmp_path):
     for path, cause in ((tmp_path / "absent", "No such file"), (tmp_path, "Is a directory")):
         result = run_analyze(path)
-        assert (result.returncode, result.stdout) == (BAD_INPUT_EXIT_CODE, b"")
+        assert (result.returncode, result.stdout) == (ExitCode.BAD_INPUT, b"")
         assert f"{path}: {cause}" in result.stderr.decode()
 
 
 def test_wrong_setting_is_named(tmp_path):
     (tmp_path / "config.toml").write_text('[[pipeline.stages]]\ntype = "reassembly"\nsettings.tcp_timeout_s = 0\n')
     result = run_analyze("--config", tmp_path / "config.toml", "-")
-    assert result.returncode == BAD_CONFIGURATION_EXIT_CODE
+    assert result.returncode == ExitCode.BAD_CONFIGURATION
     assert "tcp_timeout_s" in result.stderr.decode()
+
+
+def test_config_without_pipeline_is_refused(tmp_path):
+    (tmp_path / "config.toml").write_text('[[pipline.stages]]\ntype = "reassembly"\n')
+    for path, cause in ((tmp_path / "config.toml", "has no [[pipeline.stages]]"), (tmp_path, "Is a directory")):
+        result = run_analyze("--config", path, "-")
+        assert result.returncode == ExitCode.BAD_CONFIGURATION
+        assert cause in result.stderr.decode()

@@ -6,9 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import PROGRAM, Cluster, is_process_running, parse_lines, run_eagerpipe, wait_until
-
-DEGRADED, UNAVAILABLE, UNREACHABLE = 10, 11, 12
+from conftest import PROGRAM, Cluster, ExitCode, is_process_running, parse_lines, run_eagerpipe, wait_until
 
 
 def send_and_compare(cluster: Cluster, capture: Path, name: str) -> None:
@@ -30,7 +28,7 @@ def test_down_and_up_keep_results(cluster, capture):
     cluster.run("status")
     cluster.down()
     assert not any(is_process_running(node["pid"]) for node in cluster.get_nodes())
-    assert cluster.run("status", check=False).returncode == UNREACHABLE
+    assert cluster.run("status", check=False).returncode == ExitCode.UNREACHABLE
     cluster.up()
     cluster.wait_until_healthy()
     compare_results(cluster, capture, "first")
@@ -42,7 +40,7 @@ def test_one_node_per_role_and_the_leader_fail_with_their_disks(cluster, capture
     survivor_pid = cluster.get_node("ingress-1")["pid"]
     cluster.kill("ingress-0", "decode-0", "sink-0", leader, leader.replace("controller", "etcd"), lose_disk=True)
     send_and_compare(cluster, capture, "during")
-    assert cluster.run("status", check=False).returncode == DEGRADED
+    assert cluster.run("status", check=False).returncode == ExitCode.DEGRADED
     cluster.up()
     cluster.wait_until_healthy()
     assert cluster.get_node("ingress-1")["pid"] == survivor_pid
@@ -65,7 +63,7 @@ def test_new_streams_open_without_controllers_and_etcd(cluster, capture):
     cluster.kill(*(node["name"] for role in ("controller", "etcd") for node in cluster.get_nodes(role)), "decode-1")
     send_and_compare(cluster, capture, "alone")
     status = cluster.run("status", check=False)
-    assert status.returncode == DEGRADED
+    assert status.returncode == ExitCode.DEGRADED
     assert "no controller leads" in status.stdout
 
 
@@ -87,7 +85,7 @@ def test_loss_of_both_holders_is_reported_and_needs_an_override(cluster, capture
         shutil.rmtree(cluster.get_node(name)["data_directory"])
     cluster.up()
     status = cluster.run("status", check=False)
-    assert status.returncode == UNAVAILABLE
+    assert status.returncode == ExitCode.UNAVAILABLE
     assert "the copies on ingress-0 and ingress-1 are empty, corrupt or old" in status.stdout
     cluster.run("cluster", "recover", "--accept-data-loss")
     cluster.wait_until_healthy()

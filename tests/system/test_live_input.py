@@ -9,7 +9,7 @@ import subprocess
 import time
 
 import pytest
-from conftest import parse_lines, wait_until
+from conftest import ExitCode, parse_lines, wait_until
 from stream_results import (
     SMALL_CLUSTER,
     analyze,
@@ -53,6 +53,12 @@ def test_pipe_larger_than_spool_equals_analyze_and_is_not_repeated(cluster, capt
     capture.write_bytes(other[:-3])
     streams = group_by_stream(cluster.read_results(2))
     assert remove_positions(streams["capture.pcap", 1]) == remove_positions(analyze(capture))
+
+
+def test_empty_xdg_state_home_selects_home_directory(cluster, capture, tmp_path):
+    environment = os.environ | {"XDG_STATE_HOME": "", "HOME": str(tmp_path / "home")}
+    send_pipe(cluster, capture.read_bytes(), env=environment, cwd=tmp_path)
+    assert (tmp_path / "home/.local/state/eagerpipe/spool").is_dir()
 
 
 def test_open_pipe_flushes_on_timer_and_quiet_time_ends_flows(start_cluster, capture):
@@ -141,7 +147,7 @@ def test_directory_is_one_stream_and_damaged_files_are_left_out(cluster, capture
         os.utime(path, (1e9, 1e9))
     for _ in range(2):
         result = cluster.run("send", f"{directory}/", check=False)
-        assert result.returncode == 65 and "notes.txt" in result.stderr and "part3" in result.stderr
+        assert result.returncode == ExitCode.BAD_INPUT and "notes.txt" in result.stderr and "part3" in result.stderr
     events = cluster.read_results(1)
     assert remove_positions(events) == remove_positions(analyze(capture, "--stream", "rotation"))
     assert sum(chunk["dropped_packet_count"] for chunk in get_chunks(events)) == 1

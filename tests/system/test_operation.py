@@ -7,9 +7,8 @@ import subprocess
 import urllib.error
 
 import pytest
-from conftest import PROGRAM, SOURCE_DIRECTORY, Cluster, is_process_running, run_eagerpipe, wait_until
+from conftest import PROGRAM, SOURCE_DIRECTORY, Cluster, ExitCode, is_process_running, run_eagerpipe, wait_until
 
-BAD_INPUT, ACCESS_DENIED, BAD_CONFIGURATION = 65, 77, 78
 SMALL = ("--nodes-per-role", 1)
 
 
@@ -29,7 +28,7 @@ SMALL = ("--nodes-per-role", 1)
 def test_wrong_configuration_names_key_and_value(tmp_path, config, expected):
     (tmp_path / "up.toml").write_text(config)
     result = Cluster(tmp_path / "cluster").run("up", "--config", tmp_path / "up.toml", "--detach", check=False)
-    assert result.returncode == BAD_CONFIGURATION
+    assert result.returncode == ExitCode.BAD_CONFIGURATION
     assert expected in result.stderr
     assert not (tmp_path / "cluster/cluster.json").exists()
 
@@ -52,7 +51,7 @@ def test_listening_beyond_loopback_needs_tls_or_the_waiver(tmp_path):
         return run_eagerpipe("config", "check", tmp_path / "node.toml", check=False)
 
     assert "network.allow_plaintext = true" in check("").stderr
-    assert check("admin.allow_plaintext = true").returncode == BAD_CONFIGURATION
+    assert check("admin.allow_plaintext = true").returncode == ExitCode.BAD_CONFIGURATION
     assert check("network.allow_plaintext = true").returncode == 0
     assert "log.limit_bytes = 1073741824" in check(tls).stdout
 
@@ -95,21 +94,21 @@ def test_credentials_over_tls(start_cluster, capture, tmp_path):
     assert '"tenant":"acme"' in run_as(reader, "results", "--wait-streams", 1).stdout
     assert run_as(stranger, "results").stdout == ""
     assert run_as(stranger, "results", "--tenant", "acme").stdout == ""
-    assert run_as(stranger, "consumer", "create", "spy", "--tenant", "acme").returncode == ACCESS_DENIED
-    assert run_as(stranger, "node", "drain", "sink-0").returncode == ACCESS_DENIED
-    assert run_as(tap, "results").returncode == ACCESS_DENIED
-    assert run_as(reader, "status").returncode == ACCESS_DENIED
+    assert run_as(stranger, "consumer", "create", "spy", "--tenant", "acme").returncode == ExitCode.ACCESS_DENIED
+    assert run_as(stranger, "node", "drain", "sink-0").returncode == ExitCode.ACCESS_DENIED
+    assert run_as(tap, "results").returncode == ExitCode.ACCESS_DENIED
+    assert run_as(reader, "status").returncode == ExitCode.ACCESS_DENIED
 
     forged = tmp_path / "forged.toml"
     forged.write_text(tap.read_text().replace(".acme.", ".other."))
-    assert run_as(forged, "send", capture).returncode == ACCESS_DENIED
+    assert run_as(forged, "send", capture).returncode == ExitCode.ACCESS_DENIED
 
     follower = subprocess.Popen([PROGRAM, "results", "--follow", "--cluster", reader], stdout=subprocess.PIPE)
     cluster.background_processes.append(follower)
     assert follower.stdout.readline()
     cluster.run("credential", "revoke", reader.read_text().split()[2])
     follower.communicate(timeout=60)
-    assert follower.returncode == ACCESS_DENIED
+    assert follower.returncode == ExitCode.ACCESS_DENIED
 
 
 def test_admin_api_guards_and_metrics(start_cluster):
@@ -156,7 +155,7 @@ def test_stream_commands_and_pipeline_apply(start_cluster, capture, tmp_path):
     tap.kill()
     cluster.run("stream", "close", name)
     assert cluster.read_results(1)[-1]["chunk"]["is_last"]
-    assert cluster.run("stream", "close", "missing", check=False).returncode == BAD_INPUT
+    assert cluster.run("stream", "close", "missing", check=False).returncode == ExitCode.BAD_INPUT
 
     pipeline = tmp_path / "pipeline.toml"
     stages = [f'[[pipeline.stages]]\ntype = "{stage}"\n' for stage in cluster.get_status()["roles"][1:-1]]
@@ -169,3 +168,13 @@ def test_stream_commands_and_pipeline_apply(start_cluster, capture, tmp_path):
     )
     cluster.run("send", capture)
     assert cluster.read_results(1, "--stream", capture.name)[-1]["chunk"]["pipeline_version"] == 2
+
+
+def test_output_to_full_disk_fails_the_command(tmp_path):
+    config = '[cluster]\ncontrollers = ["127.0.0.1:7400"]\ncontroller_admin_addresses = ["127.0.0.1:7300"]\n'
+    (tmp_path / "init.toml").write_text(config)
+    run_eagerpipe("cluster", "init", "--cluster", tmp_path, "--config", tmp_path / "init.toml")
+    arguments = ("credential", "issue", "--cluster", tmp_path, "--kind", "admin")
+    with open("/dev/full", "w") as full_disk:
+        result = run_eagerpipe(*arguments, check=False, capture_output=False, stdout=full_disk, stderr=subprocess.PIPE)
+    assert (result.returncode, "No space left on device" in result.stderr) == (1, True)

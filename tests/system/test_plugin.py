@@ -4,10 +4,8 @@ import os
 import shutil
 import subprocess
 
-from conftest import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_eagerpipe
+from conftest import BUILD_DIRECTORY, SOURCE_DIRECTORY, ExitCode, run_eagerpipe
 from stream_results import SMALL_CLUSTER, analyze, generate_capture
-
-BAD_CONFIGURATION_EXIT_CODE = 78
 
 
 def run_command(*arguments):
@@ -46,5 +44,5 @@ def test_a_library_that_is_no_current_plugin_is_refused(tmp_path):
     for name, message in (("old", "built for API version 999"), ("other", "is not a plugin"), ("none", "cannot load")):
         config.write_text(f'[[pipeline.stages]]\nrole = "plugin"\ntype = "{name}.so"\n')
         result = run_eagerpipe("analyze", "--config", config, os.devnull, check=False)
-        assert result.returncode == BAD_CONFIGURATION_EXIT_CODE
+        assert result.returncode == ExitCode.BAD_CONFIGURATION
         assert message in result.stderr

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import SOURCE_DIRECTORY, parse_lines, wait_until
+from conftest import SOURCE_DIRECTORY, ExitCode, parse_lines, wait_until
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, get_chunks, group_by_stream, remove_positions
 
 SHARED_DIRECTORY = SOURCE_DIRECTORY.parent / "shared"
@@ -103,7 +103,7 @@ def test_damaged_inputs_are_reported_and_affect_no_other_stream(cluster, capture
         paths[-1].write_bytes(data)
     for _ in range(2):
         result = cluster.run("send", "--chunk-bytes", 100_000, *paths, check=False)
-        assert result.returncode == 65
+        assert result.returncode == ExitCode.BAD_INPUT
         for name, (_, cause) in damaged_inputs.items():
             assert any(f"/{name}: " in line and cause in line for line in result.stderr.splitlines()), result.stderr
         assert capture.name not in result.stderr

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "client/stream_checksum.h"
 #include "tap/spool_writer.h"
+#include "tests/base/temporary_directory.h"
 #include "traffic/traffic_generator.h"
 
 namespace eagerpipe {
@@ -18,8 +19,6 @@ constexpr uint64_t kLimitBytes = 100'000;
 
 class SpoolTest : public testing::Test {
  protected:
-  ~SpoolTest() override { fs::remove_all(directory); }
-
   std::unique_ptr<Spool> open_spool(bool is_resumable = false, uint64_t limit_bytes = kLimitBytes) const {
     return std::make_unique<Spool>(directory, limit_bytes, is_resumable, [] {});
   }
@@ -43,7 +42,8 @@ class SpoolTest : public testing::Test {
     return total;
   }
 
-  fs::path directory = fs::temp_directory_path() / ("eagerpipe-spool-test-" + std::to_string(::getpid()));
+  TemporaryDirectory temporary_directory;
+  fs::path directory = temporary_directory.get_path();
 };
 
 TEST_F(SpoolTest, BlocksWriterAtLimitAndKeepsOrder) {

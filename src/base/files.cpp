@@ -1,4 +1,4 @@
-#include "config/files.h"
+#include "base/files.h"
 
 #include <cstdio>
 #include <cstring>
@@ -7,6 +7,8 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/resource.h>
 
 #include "base/error.h"
 
@@ -35,6 +37,27 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
     throw fmt::system_error(errno, "cannot write {}", temporary_path);
   }
   std::filesystem::rename(temporary_path, path);
+}
+
+void check_file_operation(bool is_successful, std::string_view action, const std::filesystem::path& path) {
+  if (!is_successful) {
+    throw Error(ExitCode::kFailure, fmt::format("cannot {} {}: {}", action, path.string(), std::strerror(errno)));
+  }
+}
+
+FileDescriptor lock_directory(const std::filesystem::path& directory, LockMode mode) {
+  FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (lock.is_valid() && flock(lock.get(), mode == LockMode::kWait ? LOCK_EX : LOCK_EX | LOCK_NB) != 0) {
+    return FileDescriptor();
+  }
+  return lock;
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace eagerpipe

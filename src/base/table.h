@@ -7,7 +7,7 @@ namespace eagerpipe {
 
 using TableRow = std::vector<std::string>;
 
-/// Aligns the columns. Control characters in cells are escaped, so that names cannot steer the terminal.
+/// Aligns the columns. Control characters in cells are escaped, so that names cannot send commands to the terminal.
 std::string format_table(std::vector<TableRow> rows);
 /// Leaves printable UTF-8 as it is.
 std::string escape_for_terminal(std::string_view text);
