@@ -1,6 +1,7 @@
 #include "controller/partition_moves.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/hash.h"
 #include "controller/layout.h"
@@ -132,6 +133,9 @@ class ByteBalancer {
       : view_(view), shards_(Layout(view, partitions).get_eligible_shards()) {
     for (size_t id = 0; id < partitions.size(); ++id) {
       const double rate = load.heavy_bytes_per_s[id] > 0 ? load.heavy_bytes_per_s[id] : load.light_bytes_per_s;
+      if (load.heavy_bytes_per_s[id] > 0 && is_moving(partitions[id])) {
+        mark_changing(partitions[id]);
+      }
       if (partitions[id].state == PartitionState::kActive) {
         primary_rates_[partitions[id].holders.front().shard] += rate;
         copy_rates_[partitions[id].holders.front().shard] += rate;
@@ -148,12 +152,16 @@ class ByteBalancer {
       return false;
     }
     swap_holders(partition);
+    mark_changing(partition);
     return true;
   }
 
   /// Moves the backup to a shard with which a later round swaps, or off a shard that receives too much.
   bool try_move(PartitionInfo& partition, double rate) {
     const ShardId backup = partition.holders[1].shard;
+    if (changing_shards_.contains(partition.holders[0].shard) || changing_shards_.contains(backup)) {
+      return false;
+    }
     std::optional<ShardId> target = find_lightest(primary_rates_, partition);
     if (target && try_shift(primary_rates_, primary_limit_, partition.holders[0].shard, *target, rate)) {
       copy_rates_[backup] -= rate;
@@ -168,6 +176,12 @@ class ByteBalancer {
 
  private:
   using Rates = absl::flat_hash_map<ShardId, double>;
+
+  void mark_changing(const PartitionInfo& partition) {
+    for (const Holder& holder : partition.holders) {
+      changing_shards_.insert(holder.shard);
+    }
+  }
 
   static bool try_shift(Rates& rates, double limit, ShardId source, ShardId target, double rate) {
     const double source_rate = rates[source];
@@ -185,7 +199,7 @@ class ByteBalancer {
     std::optional<ShardId> lightest;
     double lightest_rate = 0;
     for (const ShardId shard : shards_) {
-      const bool is_allowed = shard.node != primary && shard.node != backup &&
+      const bool is_allowed = shard.node != primary && shard.node != backup && !changing_shards_.contains(shard) &&
                               (!view_.is_same_zone(primary, shard.node) || view_.is_same_zone(primary, backup));
       if (is_allowed && (!lightest || rates[shard] < lightest_rate)) {
         lightest = shard;
@@ -199,6 +213,9 @@ class ByteBalancer {
   std::vector<ShardId> shards_;
   Rates primary_rates_;
   Rates copy_rates_;
+  /// The map does not show the swap that is to follow a move, so a shard starts moves in batches, when it has no swap
+  /// left. Other shards do not wait for it: in a large cluster some shard is always changing.
+  std::set<ShardId> changing_shards_;
   double primary_limit_ = 0;
 };
 
@@ -224,12 +241,10 @@ bool balance_partition_counts(const RoleView& view, const RoleLoad& load, std::v
 
 bool balance_partition_bytes(const RoleView& view, const RoleLoad& load, std::vector<PartitionInfo>& partitions) {
   std::vector<PartitionId> heavy_ids;
-  bool is_any_moving = false;
   for (size_t id = 0; id < partitions.size(); ++id) {
     if (load.heavy_bytes_per_s[id] > 0 && is_stable(view, partitions[id])) {
       heavy_ids.push_back(id);
     }
-    is_any_moving |= load.heavy_bytes_per_s[id] > 0 && is_moving(partitions[id]);
   }
   if (heavy_ids.empty()) {
     return false;
@@ -239,10 +254,6 @@ bool balance_partition_bytes(const RoleView& view, const RoleLoad& load, std::ve
   bool is_changed = false;
   for (const PartitionId id : heavy_ids) {
     is_changed |= balancer.try_swap(partitions[id], load.heavy_bytes_per_s[id]);
-  }
-  // The map does not show the swap that is to follow a move, so moves run in batches, when no swap is left.
-  if (is_changed || is_any_moving) {
-    return is_changed;
   }
   for (const PartitionId id : heavy_ids) {
     is_changed |= balancer.try_move(partitions[id], load.heavy_bytes_per_s[id]);
