@@ -129,7 +129,7 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
     live_backlog_bytes += backlog_bytes;
     established_backlog_bytes += is_established(*stream) ? backlog_bytes : 0;
     // The slow meter reaches only this share of a steady rate.
-    const double warm_up_factor = 1 - std::exp(-to_seconds(now - state.priority_time) / 30);
+    const double warm_up_factor = 1 - std::exp(-to_seconds(now - state.start_time) / 30);
     if (!state.refused_byte_rate && demand > heavy_byte_rate && !stream->is_recovering() &&
         demand * warm_up_factor > 3 * state.established_byte_rate.get_rate(now)) {
       state.priority_time = now;

@@ -151,7 +151,7 @@ bool IngressRoute::is_checkpoint_due() const {
     return true;
   }
   // A checkpoint costs about as much as a small chunk, and less if it shares that chunk's frames.
-  const Duration interval = input_bytes >= kLargeInputBytes ? 1s : (is_after_chunk_ ? 2500ms : 5s);
+  const Duration interval = input_bytes >= kLargeInputBytes ? 1s : (is_after_chunk_ ? 1500ms : 3s);
   if ((age >= interval && input_bytes >= 10 * checkpoint.byte_count) || (age >= 1s && stream_.has_old_pipeline())) {
     return true;
   }

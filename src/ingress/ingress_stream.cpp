@@ -22,7 +22,7 @@ constexpr size_t kMaxSuspectCount = 6;
 }  // namespace
 
 IngressStream::IngressStream(Ingress& ingress, PartitionId partition, uint64_t id)
-    : admission{.priority_time = ingress.get_context().loop.get_time()},
+    : admission{.start_time = ingress.get_context().loop.get_time(), .priority_time = ingress.get_context().loop.get_time()},
       ingress_(ingress),
       log_(ingress.get_context(), ingress.get_log(), partition, id),
       tap_change_time_(admission.priority_time),

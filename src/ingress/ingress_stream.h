@@ -19,6 +19,8 @@ class TapSession;
 struct StreamAdmission {
   RateMeter<2000> byte_rate;
   RateMeter<30000> established_byte_rate;
+  /// When the meters started.
+  TimePoint start_time;
   /// When the stream opened, or last exceeded its established rate by far. The latest are refused first.
   TimePoint priority_time;
   /// While chunks are refused: the rate before that.

@@ -49,6 +49,7 @@ class AcceptedLinks {
   AcceptedLinks(Transport& transport, Service service, Handlers handlers);
   ~AcceptedLinks();
 
+  size_t get_link_count() const { return entries_.size(); }
   void visit_links(const std::function<void(Link&)>& visitor);
 
  private:

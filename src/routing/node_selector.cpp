@@ -68,7 +68,8 @@ NodeSelector::NodeSelector(const ShardContext& context, const RoutingSettings& s
 void NodeSelector::update_candidates() {
   const ClusterMap& map = context_.map.get();
   std::vector<ShardId> shards = list_shards(map, map.pipelines.back().stages[stage_index_].role);
-  if (shards.size() > kMaxCandidateCount) {
+  // A subset balances less well, so it must save many links.
+  if (shards.size() > 2 * kMaxCandidateCount) {
     // The producers' windows start at even distances, so each shard has about as many producers as any other.
     const std::vector<ShardId> producers = list_shards(map, map.nodes[context_.id.node].role);
     const auto rank = static_cast<size_t>(std::ranges::find(producers, context_.id) - producers.begin());

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kPeriod = 1s;
 /// A link is heavy from this many bytes in a period.
 constexpr size_t kHeavyBytes = 512U << 10;
+constexpr Duration kSlowQueueDelay = 100ms;
 /// How long extra paths stay open after they were last needed.
 constexpr Duration kHoldDuration = 30s;
 /// While no path is healthy, another is opened at this interval.
@@ -33,6 +34,12 @@ PathOpener::PathOpener(std::span<Path> paths, size_t direct_count, size_t first_
 bool PathOpener::record_bytes(size_t bytes) {
   period_bytes_ += bytes;
   return (period_bytes_ >= kHeavyBytes || is_always_heavy_) && !std::exchange(is_heavy_, true);
+}
+
+void PathOpener::record_queue_delay(Duration delay) {
+  if (delay > kSlowQueueDelay) {
+    record_bytes(kHeavyBytes);
+  }
 }
 
 void PathOpener::request_cross_paths(TimePoint now) {

@@ -19,6 +19,8 @@ class PathOpener {
 
   /// Accounts for data in either direction. Returns true if the link has just become heavy.
   bool record_bytes(size_t bytes);
+  /// A light link whose data waits may be on a slow port.
+  void record_queue_delay(Duration delay);
   void request_cross_paths(TimePoint now);
   /// A closed path that should be opened now, or null.
   Path* find_path_to_open(TimePoint now, bool is_link_established);

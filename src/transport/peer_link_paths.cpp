@@ -207,6 +207,7 @@ void PeerLink::tick_paths(Duration elapsed) {
   }
   review_path_balance();
   if (opener_ && state_ < State::kClosing) {
+    opener_->record_queue_delay(sender_.get_queue_delay());
     opener_->tick(context_.loop.get_time());
     open_paths();
     if (Path* path = opener_->find_path_to_close(context_.loop.get_time())) {

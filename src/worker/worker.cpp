@@ -48,7 +48,6 @@ Worker::Worker(const ShardContext& context, const WorkerSettings& settings, cons
                              const auto notice = decode<OverloadNotice>(body);
                              notice_sum_ = {notice_sum_.load + notice.load, notice_sum_.mean_load + notice.mean_load};
                              ++notice_count_;
-                             has_new_notice_ = true;
                            }}),
       scheduler_(context_),
       map_subscription_(context.map, [this] { connect_task_.schedule(); }),
@@ -169,7 +168,9 @@ void Worker::report_load() {
 
 void Worker::shed_load() {
   const bool is_draining = context_.map.get().nodes[context_.id.node].state == NodeState::kDraining;
-  overloaded_interval_count_ = std::exchange(has_new_notice_, false) ? overloaded_interval_count_ + 1 : 0;
+  // A notice from few producers is about their own links, and moving the others' streams would not help.
+  const bool is_overloaded = notice_count_ > 0 && 5 * notice_count_ >= 2 * producer_links_.get_link_count();
+  overloaded_interval_count_ = is_overloaded ? overloaded_interval_count_ + 1 : 0;
   const auto notice_count = static_cast<float>(std::exchange(notice_count_, 0));
   const OverloadNotice sum = std::exchange(notice_sum_, {});
   if (!is_draining &&

@@ -64,10 +64,9 @@ class Worker final : public Role {
 
   LoadReport report_;
   RateMeter<600> chunk_byte_rate_;
-  /// Sums of the notices since the last decision to shed, and the number of intervals in a row that had any.
+  /// The sum of this interval's notices, and the number of intervals in a row with many.
   OverloadNotice notice_sum_;
   uint32_t notice_count_ = 0;
-  bool has_new_notice_ = false;
   uint32_t overloaded_interval_count_ = 0;
   uint64_t interval_count_ = 0;
   uint64_t state_bytes_ = 0;
