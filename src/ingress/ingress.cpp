@@ -199,6 +199,7 @@ void Ingress::run_maintenance() {
   // This reaches the writers behind those that wait for a slow holder, and those whose partition is lost.
   resume_writers(SIZE_MAX);
   ++maintenance_count_;
+  recovery_slots_.set_stream_count(streams_.size());
   const uint64_t group_count = kMaintenanceGroupCount / (log_.get_used_bytes() > log_.get_capacity_bytes() / 2 ? 4 : 1);
   for (size_t id = maintenance_count_ % group_count; id < streams_by_partition_.size(); id += group_count) {
     for (IngressStream* stream : streams_by_partition_[id]) {

@@ -42,6 +42,7 @@ class Ingress final : public Role, LogHandler {
   const RoutingSettings& get_routing_settings() const { return routing_; }
   NodeSelector& get_selector() { return selector_; }
   Admission& get_admission() { return admission_; }
+  RecoverySlots& get_recovery_slots() { return recovery_slots_; }
   IngressCounters& get_counters() { return counters_; }
   /// No reroute avoids the path from a sink primary to this shard, so the partitions have to move.
   void report_unreachable_from_sink();
@@ -97,6 +98,7 @@ class Ingress final : public Role, LogHandler {
   uint64_t maintenance_count_ = 0;
   std::vector<bool> is_primary_;
   Admission admission_;
+  RecoverySlots recovery_slots_;
   NodeSelector selector_;
   AcceptedLinks tap_links_;
   AcceptedLinks feedback_links_;

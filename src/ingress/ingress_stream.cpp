@@ -22,18 +22,21 @@ constexpr size_t kMaxSuspectCount = 6;
 }  // namespace
 
 IngressStream::IngressStream(Ingress& ingress, PartitionId partition, uint64_t id)
-    : admission{.start_time = ingress.get_context().loop.get_time(), .priority_time = ingress.get_context().loop.get_time()},
+    : admission{.start_time = ingress.get_context().loop.get_time(),
+                .priority_time = ingress.get_context().loop.get_time()},
       ingress_(ingress),
       log_(ingress.get_context(), ingress.get_log(), partition, id),
       tap_change_time_(admission.priority_time),
       result_time_(admission.priority_time),
-      route_timer_(ingress.get_context().loop, [this] {
-        if (route_ == nullptr) {
-          open_route();
-        } else {
-          handle_reset({.message = "the sink closed the route"});
-        }
-      }) {}
+      route_timer_(ingress.get_context().loop,
+                   [this] {
+                     if (route_ == nullptr) {
+                       open_route();
+                     } else {
+                       handle_reset({.message = "the sink closed the route"});
+                     }
+                   }),
+      recovery_slot_(ingress.get_recovery_slots(), [this] { route_timer_.start_after({}); }) {}
 
 IngressStream::~IngressStream() {
   if (tap_ != nullptr) {
@@ -88,6 +91,10 @@ void IngressStream::run_maintenance() {
     return;
   }
   const Duration stall_time = route_->get_stall_time();
+  if (stall_time > 200ms || (route_->is_attached() && result_count_ == log_.get_accepted_position().next_sequence)) {
+    // A slow route or tap must not keep other streams from recovering.
+    recovery_slot_.release();
+  }
   if (stall_time > 200ms) {
     cache_.clear();
   }
@@ -190,12 +197,16 @@ void IngressStream::open_route() {
   // After a failure, an idle stream waits for its next chunk, which spreads the reroutes.
   const bool is_idle = is_route_lazy_ && log_.find_chunk(checkpoint.position.next_sequence) == nullptr;
   if (is_idle || log_.is_finished() || !log_.is_committed() || quarantine_writer_ != nullptr) {
+    recovery_slot_.release();
     return;
   }
   const PartitionId partition = log_.get_partition();
   if (const PartitionState state = map.sink_partitions[partition].state; state != PartitionState::kActive) {
     wait_for_route(fmt::format("sink partition {} {}", partition,
                                state == PartitionState::kLost ? "has lost both copies" : "has no primary"));
+    return;
+  }
+  if (is_recovering_ && ingress_.get_routing_settings().is_recovery_paced && !recovery_slot_.acquire()) {
     return;
   }
   RouteOpen open{.partition = partition,
@@ -219,6 +230,7 @@ void IngressStream::open_route() {
 }
 
 void IngressStream::wait_for_route(std::string problem) {
+  recovery_slot_.release();
   problem_ = std::move(problem);
   route_timer_.start_after(draw_delay(get_context().loop, kRouteRetryInterval / 2, kRouteRetryInterval * 3 / 2));
 }
@@ -246,6 +258,8 @@ void IngressStream::handle_progress(const RouteProgress& progress) {
   if (progress.committed_count > log_.get_accepted_position().next_sequence) {
     throw FormatError("the sink reports a result of a chunk that is not accepted");
   }
+  // The count at which a route attaches is not a new result.
+  const uint64_t previous_count = route_->is_attached() ? result_count_ : UINT64_MAX;
   if (progress.committed_count > result_count_) {
     const uint64_t backlog_bytes = get_backlog_bytes();
     result_count_ = progress.committed_count;
@@ -255,6 +269,9 @@ void IngressStream::handle_progress(const RouteProgress& progress) {
     suspects_.clear();
     problem_.clear();
     failed_sequence_ = failed_sequence_ < result_count_ ? std::nullopt : failed_sequence_;
+  }
+  if (result_count_ > previous_count || get_backlog_bytes() == 0 || progress.is_sink_full) {
+    recovery_slot_.release();
   }
   if (progress.is_sink_full) {
     problem_ = "the sink's log is full";
@@ -267,6 +284,7 @@ void IngressStream::handle_reset(const RouteReset& reset) {
   }
   const bool is_poison = isolate_suspect_chunks(reset);
   route_.reset();
+  recovery_slot_.release();
   problem_ = reset.message;
   add_suspect(reset.suspect);
   is_recovering_ = true;
@@ -343,6 +361,7 @@ void IngressStream::finish_if_complete() {
   const StreamPosition& position = log_.get_accepted_position();
   if (position.is_closed && result_count_ == position.next_sequence && log_.append_tombstone()) {
     route_timer_.cancel();
+    recovery_slot_.release();
     cache_.clear();
     hops_ = {};
     problem_.clear();

@@ -8,6 +8,7 @@
 #include "ingress/forward_cache.h"
 #include "ingress/ingress_route.h"
 #include "ingress/quarantine_writer.h"
+#include "ingress/recovery_slots.h"
 #include "ingress/stream_log.h"
 
 namespace eagerpipe {
@@ -125,6 +126,7 @@ class IngressStream {
 
   /// Opens a route; if there is one, resets it.
   Timer route_timer_;
+  RecoverySlots::Claim recovery_slot_;
 };
 
 }  // namespace eagerpipe

@@ -107,7 +107,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
       window_factor_ = std::min(window_factor_ * 4, owner_->context_.input_reserve.get_max_window_factor());
       is_sender_limited_ = false;
     } else if (static_cast<double>(queued_bytes_) * period_seconds > consumed_bytes * to_seconds(kMaxQueueDuration)) {
-      window_factor_ = std::max<uint64_t>(window_factor_ / 2, 1);
+      window_factor_ = std::max<uint64_t>(window_factor_ / 4, 1);
     }
     reported_charge_ = consumed_charge_;
     owner_->control_.append(RecordKind::kStreamCredit, id_, 0,

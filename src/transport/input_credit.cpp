@@ -133,7 +133,9 @@ uint64_t InputCredit::compute_max_tap_grant(size_t queued_bytes) const {
   if (room_bytes >= own_bytes) {
     return room_bytes;
   }
-  return get_promised_bytes() + queued_bytes < own_bytes / 2 ? own_bytes : 0;
+  // While a few streams have the queue, their own windows stop them, and the link's other streams must not wait (I3).
+  const bool is_scarce = reserve_.pool_.get_used_bytes(Reserve::kInput) > reserve_.get_share_bytes() / 8 * 3;
+  return get_promised_bytes() + (is_scarce ? queued_bytes : 0) < own_bytes / 2 ? own_bytes : 0;
 }
 
 bool InputCredit::grant(size_t queued_bytes, bool has_priority, bool may_defer) {

@@ -13,8 +13,9 @@ constexpr size_t kMaxTurnBytes = 256U << 10;
 constexpr int kMaxTurnsPerIteration = 256;
 /// A shorter idle cost is carried over to later turns, because a timer would take longer.
 constexpr Duration kMinOccupation = 50us;
-/// Recovering routes get one turn in this many while live routes are ready.
-constexpr uint64_t kRecoveryTurnInterval = 5;
+/// While live routes are ready, they get this many times the recovering routes' time.
+constexpr int kLiveWeight = 4;
+constexpr Duration kMaxRecoveryDebt = 50ms;
 
 }  // namespace
 
@@ -44,8 +45,8 @@ void TurnScheduler::cancel(const WorkerRoute& route) {
 }
 
 WorkerRoute* TurnScheduler::pop_route() {
-  const bool prefers_recovery = ++turn_count_ % kRecoveryTurnInterval == 0;
-  if (!recovering_routes_.empty() && (prefers_recovery || live_routes_.empty())) {
+  is_recovery_turn_ = !recovering_routes_.empty() && (recovery_debt_ == 0s || live_routes_.empty());
+  if (is_recovery_turn_) {
     return &recovering_routes_.pop();
   }
   if (live_routes_.empty()) {
@@ -96,6 +97,9 @@ void TurnScheduler::run_turn(WorkerRoute& route) {
   }
   const Duration cost = end - start + idle_cost;
   busy_time_ += cost;
+  // The minimum makes the shares hold when the clock is too coarse to measure a turn.
+  const Duration charge = std::max<Duration>(cost, 1us) * (is_recovery_turn_ ? kLiveWeight : -1);
+  recovery_debt_ = std::clamp<Duration>(recovery_debt_ + charge, 0s, kMaxRecoveryDebt);
   input_bytes_ += *input_bytes;
   new_turn_time_ += end - start;
   new_idle_cost_ += idle_cost;

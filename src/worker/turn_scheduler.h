@@ -52,7 +52,9 @@ class TurnScheduler {
   TurnOutput output_;
   WaitList<WorkerRoute> live_routes_;
   WaitList<WorkerRoute> recovering_routes_;
-  uint64_t turn_count_ = 0;
+  bool is_recovery_turn_ = false;
+  /// The time that live routes may use before a recovering route's next turn.
+  Duration recovery_debt_{};
   /// The route whose output waits for the end of its turn.
   WorkerRoute* current_route_ = nullptr;
 
