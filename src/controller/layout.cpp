@@ -58,6 +58,10 @@ std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders) co
   const ShardId primary = holders.front().shard;
   const auto& follower_counts = get_usage(primary).follower_counts;
   const bool has_enough_followers = follower_counts.size() >= kFollowerCountTarget;
+  int new_follower_cost = 0;
+  for (const auto& [follower, count] : follower_counts) {
+    new_follower_cost = std::max(new_follower_cost, 2 * count + tolerance_ + 1);
+  }
   std::optional<ShardId> best;
   std::pair<bool, int> best_cost;
   for (const ShardId shard : eligible_shards_) {
@@ -66,10 +70,9 @@ std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders) co
     }
     const auto follower = follower_counts.find(shard);
     const int shared_count = follower == follower_counts.end() ? 0 : follower->second;
-    const int penalty = has_enough_followers && shared_count == 0 ? tolerance_ + 1 : 0;
-    const int spread_cost = has_enough_followers ? 0 : 2 * shared_count;
-    const std::pair cost(view_.is_same_zone(primary.node, shard.node),
-                         get_usage(shard).copy_count + penalty + spread_cost);
+    // Followers take equal parts, because each inherits its part when the primary fails.
+    const int spread_cost = has_enough_followers && shared_count == 0 ? new_follower_cost : 2 * shared_count;
+    const std::pair cost(view_.is_same_zone(primary.node, shard.node), get_usage(shard).copy_count + spread_cost);
     if (!best || cost < best_cost) {
       best = shard;
       best_cost = cost;

@@ -75,6 +75,18 @@ TEST_F(PlacementTest, SpreadsAFailedNodeOverAllSurvivors) {
   EXPECT_LT(compute_imbalance(copies), 1.03);
 }
 
+TEST_F(PlacementTest, NoSurvivorInheritsMuchOfAnyNodeWithMoreSurvivorsThanFollowers) {
+  constexpr size_t kNodeCount = 20;
+  start(kNodeCount, kPartitionCount);
+  std::map<std::pair<ShardId, ShardId>, size_t> pair_counts;
+  for (const PartitionInfo& partition : partitions) {
+    ++pair_counts[{partition.holders[0].shard, partition.holders[1].shard}];
+  }
+  for (const auto& [pair, count] : pair_counts) {
+    EXPECT_LT(count, kPartitionCount / kNodeCount / 8);
+  }
+}
+
 TEST_F(PlacementTest, SeparatesHoldersByZoneAlsoWhenAZoneAppearsLater) {
   for (int index = 0; index < 3; ++index) {
     add_node(1, "a");
