@@ -51,6 +51,16 @@ FileDescriptor open_file(const fs::path& path, int flags) {
   return file;
 }
 
+FileCursor read_cursor(const fs::path& path) {
+  try {
+    return decode<FileCursor>(to_bytes(read_file(path)));
+  } catch (const FormatError& error) {
+    throw Error(ExitCode::kFailure,
+                fmt::format("{} is corrupt: {}; delete it to send the directory from its first file", path.string(),
+                            error.what()));
+  }
+}
+
 /// Returns nothing if the record at `offset` is incomplete or corrupt. The file has `file_bytes`.
 std::optional<Record> read_record(const fs::path& path, uint64_t offset, uint64_t file_bytes) {
   const FileDescriptor file = open_file(path, O_RDONLY);
@@ -89,7 +99,7 @@ Spool::Spool(fs::path directory, uint64_t limit_bytes, bool is_resumable, std::f
                 fmt::format("another process is sending this stream: the spool {} is locked", directory_.string()));
   }
   if (fs::exists(directory_ / kCursorFileName)) {
-    last_cursor_ = decode<FileCursor>(to_bytes(read_file(directory_ / kCursorFileName)));
+    last_cursor_ = read_cursor(directory_ / kCursorFileName);
   }
   recover_segments();
   recover_tail(is_resumable);

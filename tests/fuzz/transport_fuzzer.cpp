@@ -5,6 +5,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/error.h"
+#include "tests/fuzz/draw_number.h"
 #include "tests/transport/raw_client.h"
 #include "transport/transport.h"
 
@@ -49,12 +50,6 @@ class EchoLink final : private LinkHandler {
   std::unique_ptr<Link> link_;
   std::list<EchoChannel> channels_;
 };
-
-/// Mostly small numbers, so that sequences and identifiers match.
-uint64_t draw_number(FuzzedDataProvider& input) {
-  const auto number = input.ConsumeIntegral<uint8_t>();
-  return number < 240 ? number % 6 : input.ConsumeIntegral<uint64_t>();
-}
 
 void send_frame(FuzzedDataProvider& input, RawClient& client) {
   FrameHeader header{.kind = static_cast<FrameKind>(input.ConsumeIntegralInRange(0, 3)),

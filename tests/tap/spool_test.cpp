@@ -2,9 +2,10 @@
 
 #include <thread>
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "client/stream_checksum.h"
 #include "tap/spool_writer.h"
 #include "tests/base/temporary_directory.h"
@@ -45,6 +46,11 @@ class SpoolTest : public testing::Test {
   TemporaryDirectory temporary_directory;
   fs::path directory = temporary_directory.get_path();
 };
+
+TEST_F(SpoolTest, NamesATruncatedCursorFile) {
+  write_private_file(directory / "cursor-v1", "");
+  EXPECT_THAT([&] { open_spool(true); }, testing::ThrowsMessage<Error>(testing::HasSubstr("cursor-v1 is corrupt")));
+}
 
 TEST_F(SpoolTest, BlocksWriterAtLimitAndKeepsOrder) {
   const auto spool = open_spool();
