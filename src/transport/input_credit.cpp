@@ -123,7 +123,7 @@ uint64_t InputCredit::compute_scarce_grant(size_t queued_bytes) const {
   return std::min(target_bytes - std::min(target_bytes, get_promised_bytes()), request_ - limit_);
 }
 
-/// New chunks must not take the memory that replication needs to drain them; see journal/overload.md.
+/// New chunks must not take the memory that replication needs to drain them; see journal/admission.md.
 uint64_t InputCredit::compute_max_tap_grant(size_t queued_bytes) const {
   const uint64_t limit_bytes = reserve_.get_share_bytes() / 4;
   const uint64_t committed_bytes = reserve_.pool_.get_used_bytes(Reserve::kInput) + reserve_.tap_promised_bytes_;

@@ -1,0 +1,37 @@
+# Admission and overload
+
+## Problem
+
+When capacity is short, new streams must get busy replies and established ones must not, while failures and bursts must
+be absorbed by the log. Ingress shards decide alone, from the load that the stages report hop by hop.
+
+## Attempts on `overload.json`
+
+| Version | Established small chunks refused | Elephant chunks refused | Elephant p99 after the surge |
+| --- | --- | --- | --- |
+| Load = compute share + a penalty for the wait for a turn; established streams refused when the log is 75% full | 4.4% | 17% | 2,730 ms |
+| A penalty for a run queue that never empties; refused streams' backlog in the recovery class | 0 | 0.5% | under 100 ms |
+
+The first signal never passed 0.9. Turns are fair, so when a few heavy streams hold the backlog, each waits only briefly for
+its turn. The overload went unnoticed until the log was full, and then everyone was refused.
+
+The last 0.5% was attributed to a partition move: it restarted a stream's rate meters but not its age, so an old elephant
+looked like one far above its established rate.
+
+## Collapse at ingress
+
+With ingress itself saturated, throughput fell to a third of its peak and stayed there. Waiting chunks filled the input
+reserve, so the replication links, which drain them, got only small grants and small stream windows.
+
+| Attempt | Result |
+| --- | --- |
+| Busy when the log is not writable and the reserve is full | Worse: each refused chunk was sent again, 1.2 GB received for 174 MB accepted. Now only if that partition's backup has stalled. |
+| No credit for a tap link with a queue once an eighth of the reserve is used | Windows that were already granted still filled 46 of 72 MB. It also blocked a link's healthy streams behind one stalled stream. |
+| Tap links together get a quarter of the reserve, and each keeps a floor | Buffers stayed at 23 MB. Kept. |
+| Retrying every waiting session whenever the log became writable | A fifth of ingress time in the profile. A retry now stops after 16 futile sessions. |
+
+## Still open
+
+Admission reacts to the stages' load, not to that of ingress or the sink. When ingress CPU is the bottleneck, taps are
+slowed by credit instead of getting busy replies, heavy streams starve first because service is fair per stream, and
+throughput is about half of its peak until the load falls.

@@ -1,0 +1,46 @@
+# The cost of a small chunk
+
+## Problem
+
+`kinsale.json` has 30,000 chunks per second at any rate. At 5 Gb/s the cluster already used 13 cores, about 430 µs per
+chunk, and eight ingress shards were saturated at 10 Gb/s.
+
+## Roofline
+
+On this 32-vCPU machine, `tcp_chain` costs 0.6 core-seconds per GB and hop when every vCPU is busy. A byte crosses three
+full hops (tap, backup, reassembly), is written twice to tmpfs (0.2 to 0.45 each), is checksummed six times on ingress
+(0.25 to 0.5 together), and is hashed with SHA-256 (0.55 to 1.0). That is 3 to 4 core-seconds per GB, or 22 to 30 cores at
+60 Gb/s before any cost per chunk. A chunk causes about 15 sends and as many receives; 20 TCP segments were counted. At 10
+to 15 µs per call on cold sockets, 30,000 chunks per second need 9 to 13 cores. So 60 Gb/s does not fit on one such machine
+while each chunk is a message of its own on each link.
+
+The profile is flat. Its top entries are wake-ups (`try_to_wake_up` in `sendmsg`) and first touches of cold state.
+
+## Tried
+
+Single runs of a 10 s `kinsale.json`, on a machine that other jobs shared. Unchanged code varied by about 10%.
+
+| Change | Measure | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| A busy loop sleeps instead of waking for each packet, 0.5 ms | Cores of the three light stages, 20 Gb/s offered | 5.2 | 3.9 | Yes |
+| The same, 1 ms against 3 ms | Cores of all nodes at 16 Gb/s | 16.6 | 14.3 | No: at most 1.5 ms, see below |
+| The same, 1 ms | `passthrough_64k` at 5 Gb/s: cores; p50 | 11.7; 4.2 ms | 10.1; 7.6 ms | The interval follows the loop's load |
+| Huge pages for the heap (`glibc.malloc.hugetlb=1`) | p50 of an overloaded run | 1,648 ms | 1,020 ms | Yes |
+| mimalloc with huge pages instead | The same; memory above the buffer limit | 1,020 ms; none | 903 ms; 233 MB | No |
+| Frames of at least 192 KiB, and longer runs on one port | Cores at 16 Gb/s | 13.5 | 13.7 | No |
+| Three followers per shard instead of 16 | Ingress cores at 16 Gb/s | 6.4 | 5.3 | No: a failure would raise three survivors' load by a third |
+| Visiting each stream every 400 ms instead of 100 ms | Profile share | 0.35 cores | not measured alone | Yes |
+| Checkpoints of small streams every 2.5 to 5 s instead of 1 s | Longest stall in `failover_storm` | 5.1 s | 7.6 s, with other changes | No: 1.5 to 3 s |
+
+The interval is at most 1.5 ms because a path keeps only 4 ms of queue, and both ends sleep.
+
+## Wrong guesses
+
+- Small frames looked like the cause, since rate estimates include scheduling delay. Larger ones gained nothing.
+- For half an hour the runner did not preallocate the logs. Page allocation was a third of the ingress time under load, and
+  looked like a collapse of the transport.
+
+## Not tried
+
+Fewer checksum passes, `sendfile` for the backup, `io_uring`, ingress and reassembly on one node, and acknowledging several
+sites' chunks in one wake-up. The largest remaining item is the number of sends per chunk.
