@@ -108,9 +108,16 @@ void raise_to_degraded_fraction(MetricValue& maximum, const Selection& selection
 struct FaultPeriod {
   Range interval_s;
   std::vector<uint32_t> unaffected_streams;
+  /// Only the windows whose grace period ends in (begin, end] belong to this period.
+  Range deadlines_s{0, kInfinity};
 
   std::vector<Range> list_selected_windows(const Selection& selection, double length_s) const {
-    return list_windows(interval_s.begin, length_s, intersect(interval_s, selection.get_load_interval_s()));
+    std::vector<Range> windows =
+        list_windows(interval_s.begin, length_s, intersect(interval_s, selection.get_load_interval_s()));
+    std::erase_if(windows, [this](const Range& window) {
+      return window.end + kGracePeriodS <= deadlines_s.begin || window.end + kGracePeriodS > deadlines_s.end;
+    });
+    return windows;
   }
 };
 
@@ -128,6 +135,15 @@ std::vector<FaultPeriod> list_fault_periods(const RunAnalysis& run) {
       periods.back().interval_s.end = begin_s;
     }
     periods.push_back({{begin_s, kInfinity}, streams});
+  }
+  // The next fault hits chunks of the last window in flight, so that window judges the streams that both faults spare.
+  for (size_t index = 1, count = periods.size(); index < count; ++index) {
+    FaultPeriod& period = periods[index - 1];
+    FaultPeriod overlap{period.interval_s, {}, {period.interval_s.end, kInfinity}};
+    std::ranges::set_intersection(period.unaffected_streams, periods[index].unaffected_streams,
+                                  std::back_inserter(overlap.unaffected_streams));
+    period.deadlines_s.end = period.interval_s.end;
+    periods.push_back(std::move(overlap));
   }
   return periods;
 }

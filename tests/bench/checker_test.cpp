@@ -243,6 +243,17 @@ TEST_F(CheckerTest, UnaffectedStreamsAreJudgedFromEachFaultToTheNext) {
   EXPECT_THAT(measure("degraded_unaffected_fraction"), is_near(0.5));
 }
 
+TEST_F(CheckerTest, TheWindowBeforeTheNextFaultJudgesTheStreamsThatBothFaultsSpare) {
+  add_fault(R"({"at_s": 10, "action": "crash_node", "target": {"roles": ["decode"]}})", {10, {}, {1, 2, 3}});
+  add_fault(R"({"at_s": 20, "action": "crash_node", "target": {"roles": ["sink"]}})", {20, {}, {0, 1}});
+  stall_stream(2, {19, 28});
+  EXPECT_THAT(measure("min_unaffected_throughput_ratio"), is_near(1));
+  stall_stream(3, {18, 28});
+  EXPECT_THAT(measure("min_unaffected_throughput_ratio"), is_near(2.0 / 3));
+  stall_stream(1, {19, 21});
+  EXPECT_THAT(measure("min_unaffected_throughput_ratio", "", Range{19, 20}), is_near(0));
+}
+
 TEST_F(CheckerTest, MeasuresNodes) {
   add_node("decode", 400'000);
   add_node("sink", 800'000);
