@@ -9,7 +9,8 @@ endforeach()
 install(TARGETS eagerpipe eagerpipe-bench RUNTIME_DEPENDENCY_SET libraries)
 install(FILES eagerpipe.service DESTINATION lib/systemd/system)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION share/doc/eagerpipe)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/eagerpipe)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples ${PROJECT_SOURCE_DIR}/clients
+  DESTINATION share/doc/eagerpipe PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/scenarios DESTINATION share/eagerpipe)
 
 find_program(etcd_program etcd REQUIRED)

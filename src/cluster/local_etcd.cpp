@@ -22,6 +22,12 @@ TlsFiles get_tls_files(const std::filesystem::path& directory, const LocalProces
   return {directory / kAuthorityFile, directory / kLocalCertificateFile, directory / kLocalKeyFile};
 }
 
+/// The tarball has etcd beside this program, in a directory that need not be in PATH.
+std::string find_etcd_program() {
+  const auto bundled_path = std::filesystem::read_symlink("/proc/self/exe").replace_filename("etcd");
+  return std::filesystem::exists(bundled_path) ? bundled_path : "etcd";
+}
+
 void try_replace_member(EtcdClient& client, const LocalProcess& member) {
   const nlohmann::json peer_urls = nlohmann::json::array({member.peer_url});
   const nlohmann::json list = client.call("cluster/member/list", nlohmann::json::object());
@@ -49,7 +55,7 @@ std::vector<std::string> get_etcd_command(const std::filesystem::path& directory
     }
   }
   std::vector<std::string> command = {
-      "etcd", "--name=" + member.name, "--data-dir=" + member.data_directory.string(),
+      find_etcd_program(), "--name=" + member.name, "--data-dir=" + member.data_directory.string(),
       "--listen-client-urls=" + member.admin_url, "--advertise-client-urls=" + member.admin_url,
       "--listen-peer-urls=" + member.peer_url, "--initial-advertise-peer-urls=" + member.peer_url,
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),

@@ -56,8 +56,10 @@ pid_t spawn_process(const std::vector<std::string>& command, const std::filesyst
   const FileDescriptor error_reader(error_pipe[0]);
   close(error_pipe[1]);
   if (pid < 0 || read(error_reader.get(), &error, sizeof error) > 0) {
-    throw Error(ExitCode::kFailure, fmt::format("cannot run {} with output to {}: {}", command.front(),
-                                                log_path.string(), std::strerror(error)));
+    throw Error(ExitCode::kFailure, pid > 0 && error == ENOENT
+                                        ? fmt::format("{} is not installed, or not in PATH", command.front())
+                                        : fmt::format("cannot run {} with output to {}: {}", command.front(),
+                                                      log_path.string(), std::strerror(error)));
   }
   return pid;
 }
