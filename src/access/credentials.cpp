@@ -48,6 +48,10 @@ bool is_valid_name(std::string_view name) {
   return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, is_valid);
 }
 
+bool is_issued_credential_id(std::string_view id) {
+  return id.size() == 2 * kIdentifierBytes && id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
 std::optional<PeerIdentity> parse_credential(std::string_view credential) {
   const std::vector<std::string> fields = absl::StrSplit(std::string(credential), '.');
   if (fields.size() != 5 || fields[0] != kFormatPrefix) {

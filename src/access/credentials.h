@@ -28,6 +28,9 @@ std::string generate_random_hex(size_t byte_count);
 /// Whether `name` has 1 to 64 ASCII letters, digits, '_' or '-'. Tenants, roles and consumers have such names.
 bool is_valid_name(std::string_view name);
 
+/// Whether `id` has the format of the identifiers that CredentialAuthority::issue creates.
+bool is_issued_credential_id(std::string_view id);
+
 /// Returns what a credential claims, without verifying it; nothing if it is malformed.
 std::optional<PeerIdentity> parse_credential(std::string_view credential);
 

@@ -105,11 +105,11 @@ json remove_node(ClusterMap& map, const std::string& name) {
 }
 
 json revoke_credential(ClusterMap& map, const std::string& id, const PeerIdentity& caller) {
-  if (!is_valid_name(id)) {
-    refuse("{:?} is not a credential identifier", id);
+  if (!is_issued_credential_id(id)) {
+    refuse("{:?} is not a credential identifier; expected the 16 hexadecimal digits that `issue` printed", id);
   }
-  if (id == caller.credential_id || id == kNodeCredentialId) {
-    refuse("credential {} is that of the nodes or of this request, so revoking it would end access", id);
+  if (id == caller.credential_id) {
+    refuse("credential {} is that of this request, so revoking it would end access", id);
   }
   auto& ids = map.revoked_credential_ids;
   if (const auto position = std::ranges::lower_bound(ids, id); position == ids.end() || *position != id) {

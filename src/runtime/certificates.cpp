@@ -61,6 +61,10 @@ class CertificateBuilder {
     const OpenSslPointer<GENERAL_NAMES, GENERAL_NAMES_free> names(GENERAL_NAMES_new());
     for (const std::string& host : hosts) {
       const OpenSslPointer<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(a2i_IPADDRESS(host.c_str()));
+      if (!address && host.find_first_of(":/, ") != std::string::npos) {
+        throw Error(ExitCode::kUsage,
+                    "host \"" + host + "\" is invalid; expected an IP address or a DNS name, without a port");
+      }
       GENERAL_NAME* name = a2i_GENERAL_NAME(nullptr, nullptr, nullptr, address ? GEN_IPADD : GEN_DNS, host.c_str(), 0);
       require_success(name != nullptr && sk_GENERAL_NAME_push(names.get(), name) > 0);
     }
