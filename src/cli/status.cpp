@@ -74,7 +74,7 @@ void print_json(const ClusterSnapshot& snapshot, const ClusterHealth& health) {
     const json* status = node["state"] == "removed" ? nullptr : snapshot.find_status(node["name"]);
     node["status"] = status == nullptr ? json() : *status;
   }
-  fmt::print("{}\n", report.dump(2));
+  fmt::print("{}\n", report.dump(2, ' ', true));
 }
 
 void run_status(const StatusOptions& options) {

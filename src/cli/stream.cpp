@@ -49,7 +49,7 @@ std::string get_tenant(const StreamOptions& options, const AdminClient& client) 
 void list_streams(const StreamOptions& options) {
   const std::vector<json> streams = fetch_streams(AdminClient(load_client_config(options.cluster)), options.tenant, "");
   if (options.format == "json") {
-    return fmt::print("{}\n", json(streams).dump(2));
+    return fmt::print("{}\n", json(streams).dump(2, ' ', true));
   }
   std::vector<TableRow> rows = {
       {"TENANT", "NAME", "GENERATION", "STATE", "CHUNKS", "RESULTS", "BYTES", "RATE", "PROBLEM"}};
