@@ -111,6 +111,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   CLI::App* const command = app.add_subcommand("analyze", "Run the pipeline on a capture in one process");
   command->add_option("FILE", options->path, "A pcap or pcapng file, plain, gzip or zstd; - is stdin")->required();
   command->add_option("--chunk-bytes", options->chunk_bytes, "Maximum chunk size")
+      ->transform(CLI::AsSizeValue(true))
       ->check(CLI::Range(1U, kMaxChunkBytes))
       ->capture_default_str();
   command->add_option("--stream", options->stream_name, "Stream name in the results; default: the file's base name");

@@ -1,6 +1,6 @@
 #include <exception>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
@@ -8,6 +8,23 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/standard_output.h"
+
+namespace {
+
+/// For a missing or misspelled command, CLI11 says only that one is required.
+std::string describe_usage_error(const CLI::App* app, const CLI::Error& error) {
+  const CLI::App* command = app;
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+  }
+  if (command->get_require_subcommand_min() == 0) {
+    return CLI::FailureMessage::simple(app, error);
+  }
+  const std::vector<std::string> arguments = command->remaining();
+  return (arguments.empty() ? "" : fmt::format("{:?} is not a command\n", arguments.front())) + command->help();
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   using eagerpipe::ExitCode;
@@ -17,6 +34,7 @@ int main(int argc, char** argv) {
   CLI::App app{"A distributed pipeline for packet-capture streams.", "eagerpipe"};
   app.set_version_flag("--version", "eagerpipe " EAGERPIPE_VERSION);
   app.require_subcommand(1);
+  app.failure_message(describe_usage_error);
   for (const auto add_command : eagerpipe::CommandRegistration::get_all()) {
     add_command(app);
   }

@@ -75,7 +75,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   options->tenant.add_to(*command);
   command->add_flag("--follow", options->is_followed, "Keep printing new results");
   command->add_option("--wait-streams", options->awaited_stream_count, "Follow until this many streams have ended")
-      ->check(CLI::NonNegativeNumber);
+      ->check(CLI::Range(0U, UINT32_MAX));
   command->add_option("--event-type", options->filter.event_types, "Only events of these types")->delimiter(',');
   command->add_option("--host", options->filter.hosts, "Only events from or to these IP addresses")->delimiter(',');
   command->add_option("--since", options->filter.since, "Only events from this packet time on (ISO 8601, UTC)");

@@ -175,6 +175,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   command->add_option("INPUT", options->paths, "pcap or pcapng files (plain, gzip, zstd) or directories; - is stdin");
   command->add_option("--stream", options->stream_name, "The name of the only input; default: its base name");
   command->add_option("--chunk-bytes", options->settings.chunk_bytes, "Maximum chunk size")
+      ->transform(CLI::AsSizeValue(true))
       ->check(CLI::Range(1U, kMaxChunkBytes))
       ->capture_default_str();
   command->add_option("--rate-mbit-s", options->rate_mbit_s, "Maximum rate of each stream; 0 is unlimited")

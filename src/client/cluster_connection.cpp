@@ -29,7 +29,8 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind 
                   }),
       map_timeout_(loop_, [this] {
         if (const std::string description = describe_missing_map(); !description.empty()) {
-          fail(ExitCode::kUnreachable, description);
+          fail(ExitCode::kUnreachable,
+               description + (tls_network_ ? "" : "; if it uses TLS, the client configuration needs ca_file"));
         }
       }) {
   if (timeout > 0s) {

@@ -49,6 +49,10 @@ class HealthChecker {
   HealthChecker(const AdminClient& client, const ClusterSnapshot& snapshot) : client_(client), snapshot_(snapshot) {}
 
   ClusterHealth check() {
+    if (snapshot_.summary["nodes"].empty()) {
+      check_first_map();
+      return health_;
+    }
     check_nodes();
     check_partitions();
     check_controllers();
@@ -63,6 +67,15 @@ class HealthChecker {
   void report(ExitCode status, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     health_.status = std::max(health_.status, status);
     health_.problems.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  void check_first_map() {
+    report(ExitCode::kUnavailable, "no node has joined yet: the first map needs a leader and running nodes");
+    for (const Answer& answer : get_from_all(client_, client_.get_config().controller_urls, "/etcd")) {
+      if (const std::string problem = answer.error ? "" : answer.body["problem"]; !problem.empty()) {
+        report(ExitCode::kUnavailable, "{}", problem);
+      }
+    }
   }
 
   void check_nodes() {

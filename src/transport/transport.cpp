@@ -82,7 +82,8 @@ class Transport::Implementation {
     const auto acceptor = acceptors.find(hello.service);
     if (acceptor == acceptors.end()) {
       return Welcome{.status = Welcome::Status::kUnavailable,
-                     .message = fmt::format("this node does not offer service {}", static_cast<int>(hello.service))};
+                     .message = fmt::format("this node is still starting, or its role has no service {}",
+                                            static_cast<int>(hello.service))};
     }
     PeerLink& link = *links.emplace_back(std::make_unique<PeerLink>(context, hello, std::move(peer)));
     accepted_links_.emplace(hello.link_id, &link);

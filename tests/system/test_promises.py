@@ -1,7 +1,7 @@
 """Checks the promises of docs/guarantees.md against what clients record while real processes fail under load.
 
-EAGERPIPE_FAULT_SEED and EAGERPIPE_FAULT_DURATION_S set the random faults. Stalls are always printed (pytest -s), and are
-compared with their limits only if EAGERPIPE_CHECK_STALLS is set, because a loaded machine also causes them.
+EAGERPIPE_FAULT_SEED and EAGERPIPE_FAULT_DURATION_S set the random faults. Stalls are always printed (pytest -s), and
+are compared with their limits only if EAGERPIPE_CHECK_STALLS is set, because a loaded machine also causes them.
 """
 
 import os

@@ -137,7 +137,7 @@ TEST_F(LinkTest, MissingServiceMayBeRetried) {
   TestLink& tap_link = client.connect(server, Service::kTap);
   ASSERT_TRUE(simulation.run_until([&] { return tap_link.error.has_value(); }));
   EXPECT_FALSE(tap_link.error->is_refused);
-  EXPECT_THAT(tap_link.error->message, HasSubstr("does not offer service 2"));
+  EXPECT_THAT(tap_link.error->message, HasSubstr("has no service 2"));
 }
 
 TEST_F(LinkTest, KilledPeerIsNoticedAtOnce) {
