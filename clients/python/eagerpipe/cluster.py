@@ -42,7 +42,7 @@ class Cluster:
 
     def __init__(self, path: str | Path, timeout_s: float = 60) -> None:
         path = Path(path, "client.toml") if Path(path).is_dir() else Path(path)
-        config = tomllib.loads(path.read_text())
+        config = tomllib.loads(path.read_text("utf-8-sig"))
         self.timeout_s = timeout_s
         self._credentials: dict[str, str] = config["credentials"]
         self._seeds = [(host.strip("[]"), int(port)) for host, port in (s.rsplit(":", 1) for s in config["seeds"])]

@@ -43,9 +43,9 @@ class Tap:
         self._name = name
         self._tap_id = secrets.randbits(64) | 1
         self._session = 0
-        self._is_opened = False
+        self._is_opened = self._is_open_on_link = False
         self._link: Link | None = None
-        self._run(lambda link: None)
+        self._run(lambda link: True)
 
     def __enter__(self) -> Self:
         return self
@@ -58,32 +58,37 @@ class Tap:
         if self._link:
             self._link.close()
         self._link = None
+        self._is_open_on_link = False
 
     def open_next_generation(self) -> None:
         self.disconnect()
         self.generation += 1
         self._is_opened = False
-        self._run(lambda link: None)
+        self._run(lambda link: True)
 
     def send_chunk(self, data: bytes, is_last: bool = False) -> None:
         """Returns once the chunk is accepted."""
         start, end = self.position, self.position.advance(data, is_last)
         header = pack("QQIIq??Q", start.next_sequence, start.byte_count, len(data), 0, 0, is_last, False, end.checksum)
 
-        def attempt(link: Link) -> None:
+        def attempt(link: Link) -> bool:
             if self.position not in (start, end):
                 raise Error(f"stream {self._name!r} was changed while the tap was disconnected")
-            while self.position == start:
+            if self.position == start:
                 link.send_item(_CHUNK_HEADER, header)
                 link.send_item(DATA_TYPE, data)
                 self.position = end if _wait_for_reply(link) else start
+            return self.position == end
 
         self._run(attempt)
 
-    def _run(self, action: Callable[[Link], None]) -> None:
-        def attempt() -> None:
+    def _run(self, action: Callable[[Link], bool]) -> None:
+        """Repeats `action` on an open stream until it returns True. Each busy reply restarts the cluster's timeout."""
+
+        def attempt() -> bool:
             try:
-                action(self._link or self._open())
+                link = self._link or self._connect()
+                return (self._is_open_on_link or self._open(link)) and action(link)
             except OSError:
                 # A refusal closes the channel, which can interrupt a chunk.
                 replies = list(self._link.inbox) if self._link else []
@@ -92,24 +97,26 @@ class Tap:
                     _check_refusal(reply.type, Reader(reply.body))
                 raise
 
-        self._cluster.run_with_retries(attempt)
+        while not self._cluster.run_with_retries(attempt):
+            pass
 
-    def _open(self) -> Link:
-        tenant = self._cluster.tenant
+    def _connect(self) -> Link:
         cluster_map = self._cluster.fetch_map("tap")
-        primary = get_primary(cluster_map.ingress_partitions, cluster_map.get_partition(tenant, self._name))
-        self._link = link = self._cluster.connect(primary, Service.TAP, "tap")
-        link.open_channel()
-        opened = None
-        while not opened:
-            self._session += 1
-            numbers = pack("IQI?", self.generation, self._tap_id, self._session, self._is_opened)
-            link.send_item(_OPEN_STREAM, pack_string(tenant) + pack_string(self._name) + numbers)
-            opened = _wait_for_reply(link)
-        self.generation = opened.read_number("I")
-        self.position = Position(*opened.read_numbers("QQQ?"))
-        self._is_opened = True
-        return link
+        partition = cluster_map.get_partition(self._cluster.tenant, self._name)
+        self._link = self._cluster.connect(get_primary(cluster_map.ingress_partitions, partition), Service.TAP, "tap")
+        self._link.open_channel()
+        return self._link
+
+    def _open(self, link: Link) -> bool:
+        """Returns False after a busy reply."""
+        self._session += 1
+        numbers = pack("IQI?", self.generation, self._tap_id, self._session, self._is_opened)
+        link.send_item(_OPEN_STREAM, pack_string(self._cluster.tenant) + pack_string(self._name) + numbers)
+        if opened := _wait_for_reply(link):
+            self.generation = opened.read_number("I")
+            self.position = Position(*opened.read_numbers("QQQ?"))
+            self._is_opened = self._is_open_on_link = True
+        return self._is_open_on_link
 
 
 def send_file(cluster: Cluster, name: str, file: BinaryIO, chunk_bytes: int = 1_000_000) -> int:
