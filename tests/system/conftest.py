@@ -25,6 +25,7 @@ TIMEOUT_S = 120
 class ExitCode(IntEnum):
     """As in docs/commands.md."""
 
+    USAGE = 2
     DEGRADED = 10
     UNAVAILABLE = 11
     UNREACHABLE = 12

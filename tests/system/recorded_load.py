@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import eagerpipe
-from conftest import TIMEOUT_S, Cluster, run_eagerpipe, wait_until
+from conftest import TIMEOUT_S, Cluster, ExitCode, run_eagerpipe, wait_until
 from eagerpipe.encoding import Reader
 from eagerpipe.transport import Link, Service
 from stream_results import generate_capture
@@ -206,10 +206,10 @@ class RecordedLoad:
             path.unlink()
 
     def _send_with_command(self, path: Path, options: tuple) -> None:
-        # Exit status 12 is the documented answer to a start while the whole cluster is down; a rerun resumes.
+        # `send` gives up if the whole cluster is down for its first 10 s.
         deadline = time.monotonic() + TIMEOUT_S
         while (result := self._cluster.run("send", path, *options, check=False, timeout=None)).returncode != 0:
-            assert result.returncode == 12 and time.monotonic() < deadline, result.stderr
+            assert result.returncode == ExitCode.UNREACHABLE and time.monotonic() < deadline, result.stderr
 
     def _send_with_python_client(self, path: Path, chunks: list[dict], stream: StreamRecord) -> None:
         client = RecordingClient(self._cluster.directory, stream.messages)

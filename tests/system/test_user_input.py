@@ -6,18 +6,17 @@ import subprocess
 
 import eagerpipe
 import pytest
-from conftest import PROGRAM, Cluster, parse_lines, run_eagerpipe
+from conftest import PROGRAM, Cluster, ExitCode, parse_lines, run_eagerpipe
 from eagerpipe.transport import Link, Service
 from stream_results import SMALL_CLUSTER
 
-USAGE, BAD_INPUT, ACCESS_DENIED, BAD_CONFIGURATION = 2, 65, 77, 78
 CONTROL_CHARACTER = re.compile("[\x00-\x09\x0b-\x1f\x7f-\x9f]")
 
 
 @pytest.mark.parametrize("arguments", [("sned",), ("node", "sned")])
 def test_misspelled_command_is_named_beside_the_commands(arguments):
     result = run_eagerpipe(*arguments, check=False)
-    assert result.returncode == USAGE
+    assert result.returncode == ExitCode.USAGE
     assert '"sned" is not a command' in result.stderr and "Subcommands:" in result.stderr
 
 
@@ -48,9 +47,9 @@ def test_mistyped_changes_are_refused(start_cluster, tmp_path):
     new_cluster = Cluster(tmp_path / "new")
     new_cluster.run("cluster", "init", "--config", tmp_path / "init.toml")
     for target, arguments, exit_status, cause in [
-        (cluster, ("pipeline", "apply", tmp_path / "typo.toml"), BAD_CONFIGURATION, "no [[pipeline.stages]]"),
-        (cluster, ("credential", "revoke", "acme"), BAD_INPUT, "16 hexadecimal digits"),
-        (new_cluster, ("cluster", "certify", "sink-0", "127.0.0.1:7400"), USAGE, "without a port"),
+        (cluster, ("pipeline", "apply", tmp_path / "typo.toml"), ExitCode.BAD_CONFIGURATION, "no [[pipeline.stages]]"),
+        (cluster, ("credential", "revoke", "acme"), ExitCode.BAD_INPUT, "16 hexadecimal digits"),
+        (new_cluster, ("cluster", "certify", "sink-0", "127.0.0.1:7400"), ExitCode.USAGE, "without a port"),
     ]:
         result = target.run(*arguments, check=False)
         assert result.returncode == exit_status and cause in result.stderr
@@ -67,7 +66,7 @@ def test_missing_credential_is_refused_by_every_service(start_cluster, capture, 
     path = tmp_path / "client.toml"
     path.write_text(f"seeds = {cluster.get_client_config()['seeds']}")
     for arguments in (("send", capture), ("results",), ("status",)):
-        assert run_eagerpipe(*arguments, "--cluster", path, check=False).returncode == ACCESS_DENIED
+        assert run_eagerpipe(*arguments, "--cluster", path, check=False).returncode == ExitCode.ACCESS_DENIED
 
 
 def test_hostile_names_and_wire_text_stay_out_of_paths_and_the_terminal(start_cluster, capture, tmp_path):
