@@ -46,34 +46,33 @@ bool ImpairmentTracker::update(RoleView& view, Duration now) {
   for (const auto& [node, impairment] : impairments_) {
     view.observations[node].is_impaired = now < impairment.end_time;
   }
-  const std::map<NodeId, Accusation> accusations = collect_accusations(view);
-  if (accusations.empty()) {
-    first_accusation_time_.reset();
+  const std::map<NodeId, FaultSummary> summaries = summarize_faults(view);
+  if (summaries.empty()) {
+    first_report_time_.reset();
     return false;
   }
-  first_accusation_time_ = first_accusation_time_.value_or(now);
-  const auto& [node, accusation] = *std::ranges::max_element(accusations, {}, [](const auto& entry) {
-    return std::pair(entry.second.is_certain, entry.second.reporter_count);
-  });
-  if ((accusation.is_certain || now - *first_accusation_time_ >= kCollectionTime) && can_lose_node(view)) {
-    impair(view, node, accusation.reason);
-    first_accusation_time_.reset();
+  first_report_time_ = first_report_time_.value_or(now);
+  const auto& [node, summary] = *std::ranges::max_element(
+      summaries, {}, [](const auto& entry) { return std::pair(entry.second.is_certain, entry.second.reporter_count); });
+  if ((summary.is_certain || now - *first_report_time_ >= kCollectionTime) && can_lose_node(view)) {
+    impair(view, node, summary.reason);
+    first_report_time_.reset();
     return true;
   }
   return false;
 }
 
-std::map<NodeId, ImpairmentTracker::Accusation> ImpairmentTracker::collect_accusations(const RoleView& view) const {
-  std::map<NodeId, Accusation> accusations;
+std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_faults(const RoleView& view) const {
+  std::map<NodeId, FaultSummary> summaries;
   view.visit_reports([&](ShardId reporter, const LogReport& report) {
     const NodeObservation& observation = view.observations[reporter.node];
     if (observation.is_impaired || !observation.is_confirmed) {
       return;
     }
     if (!report.disk_error.empty()) {
-      accusations[reporter.node] = {.reason = "its disk fails: " + report.disk_error, .is_certain = true};
+      summaries[reporter.node] = {.reason = "its disk fails: " + report.disk_error, .is_certain = true};
     } else if (!report.role_error.empty()) {
-      accusations[reporter.node] = {.reason = report.role_error, .is_certain = true};
+      summaries[reporter.node] = {.reason = report.role_error, .is_certain = true};
     }
     for (const FollowerFault& fault : report.follower_faults) {
       // A follower that lacks the map refuses links, which is no fault.
@@ -81,14 +80,14 @@ std::map<NodeId, ImpairmentTracker::Accusation> ImpairmentTracker::collect_accus
           !view.observations[fault.shard.node].is_confirmed) {
         continue;
       }
-      Accusation& accusation = accusations[fault.shard.node];
-      if (std::exchange(accusation.last_reporter, reporter.node) != reporter.node && !accusation.is_certain) {
-        ++accusation.reporter_count;
-        accusation.reason = fmt::format("{} finds it {}", view.nodes[reporter.node].name, describe_cause(fault.cause));
+      FaultSummary& summary = summaries[fault.shard.node];
+      if (std::exchange(summary.last_reporter, reporter.node) != reporter.node && !summary.is_certain) {
+        ++summary.reporter_count;
+        summary.reason = fmt::format("{} finds it {}", view.nodes[reporter.node].name, describe_cause(fault.cause));
       }
     }
   });
-  return accusations;
+  return summaries;
 }
 
 void ImpairmentTracker::impair(RoleView& view, NodeId node, const std::string& reason) {

@@ -28,18 +28,18 @@ class ImpairmentTracker {
   const Impairment* find_impairment(NodeId node) const;
 
  private:
-  struct Accusation {
+  struct FaultSummary {
     size_t reporter_count = 0;
     NodeId last_reporter = kNoNode;
     std::string reason;
     bool is_certain = false;
   };
 
-  std::map<NodeId, Accusation> collect_accusations(const RoleView& view) const;
+  std::map<NodeId, FaultSummary> summarize_faults(const RoleView& view) const;
   void impair(RoleView& view, NodeId node, const std::string& reason);
 
   std::map<NodeId, Impairment> impairments_;
-  std::optional<Duration> first_accusation_time_;
+  std::optional<Duration> first_report_time_;
   Duration now_{};
 };
 

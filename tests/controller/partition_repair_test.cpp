@@ -155,7 +155,7 @@ class ImpairmentTest : public RoleFixture {
  protected:
   void SetUp() override { start(3, 1); }
 
-  void accuse(NodeId reporter, NodeId node) {
+  void report_follower_fault(NodeId reporter, NodeId node) {
     reports[reporter][0].follower_faults.push_back({{node, 0}, nodes[node].incarnation});
   }
 
@@ -175,11 +175,11 @@ class ImpairmentTest : public RoleFixture {
 };
 
 TEST_F(ImpairmentTest, BlamesTheCutOffNodeAndNotThoseItReports) {
-  accuse(1, 0);
-  accuse(1, 2);
+  report_follower_fault(1, 0);
+  report_follower_fault(1, 2);
   EXPECT_THAT(list_impaired_nodes(0s), ElementsAre());
-  accuse(0, 1);
-  accuse(2, 1);
+  report_follower_fault(0, 1);
+  report_follower_fault(2, 1);
   EXPECT_THAT(list_impaired_nodes(1s), ElementsAre(1));
   EXPECT_THAT(list_impaired_nodes(5s), ElementsAre(1));
 }

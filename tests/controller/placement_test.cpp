@@ -41,7 +41,7 @@ TEST_P(PlacementSizeTest, StartsBalancedAndAtRestWithFewFollowersPerShard) {
   for (const auto& [primary, shards] : followers) {
     EXPECT_LE(shards.size(), Layout::kFollowerCountTarget + 4);
   }
-  EXPECT_EQ(settle(), 0);
+  EXPECT_EQ(run_until_stable(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, PlacementSizeTest,
@@ -94,7 +94,7 @@ TEST_F(PlacementTest, SeparatesHoldersByZoneAlsoWhenAZoneAppearsLater) {
   start(3, 256);
   add_node(1, "b");
   add_node(1, "b");
-  settle();
+  run_until_stable();
   for (const PartitionInfo& partition : partitions) {
     ASSERT_NE(nodes[partition.holders[0].shard.node].zone, nodes[partition.holders[1].shard.node].zone);
   }
@@ -110,7 +110,7 @@ TEST_F(PlacementTest, GivesAJoinedNodeItsShareGradually) {
     const double share = 2.0 * kPartitionCount / nodes.size();
     balance_partition_counts(make_view(), load, partitions);
     EXPECT_LE(count_copies().back(), share / 20);
-    EXPECT_LT(settle(), 80);
+    EXPECT_LT(run_until_stable(), 80);
     EXPECT_THAT(count_copies(), Each(DoubleNear(share, 0.1 * share)));
     EXPECT_THAT(count_primaries(), Each(DoubleNear(share / 2, 0.1 * share)));
   }
@@ -140,7 +140,7 @@ TEST_F(PlacementTest, BalancesBothDirectionsWithFortyElephantsOnTwentyFourNodes)
     for (int elephant = 0; elephant < 40; ++elephant) {
       load.heavy_bytes_per_s[random() % kPartitionCount] += 43 + random() % 5;
     }
-    EXPECT_LE(settle(), 10);
+    EXPECT_LE(run_until_stable(), 10);
     const auto get_rate = [this](size_t id) { return load.heavy_bytes_per_s[id] + load.light_bytes_per_s; };
     EXPECT_LT(compute_imbalance(sum_by_node(1, get_rate)), 1.15) << seed;
     EXPECT_LT(compute_imbalance(sum_by_node(2, get_rate)), 1.15) << seed;
@@ -150,7 +150,7 @@ TEST_F(PlacementTest, BalancesBothDirectionsWithFortyElephantsOnTwentyFourNodes)
 TEST_F(PlacementTest, DoesNotMoveAStreamThatOverloadsAnyNode) {
   start(3, kPartitionCount);
   load.heavy_bytes_per_s[5] = 1e9;
-  EXPECT_EQ(settle(), 0);
+  EXPECT_EQ(run_until_stable(), 0);
 }
 
 TEST_F(PlacementTest, CallsAPartitionHeavyOnlyUnderSustainedLoad) {

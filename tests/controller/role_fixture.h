@@ -87,7 +87,7 @@ class RoleFixture : public testing::Test {
   }
 
   /// Runs the leader's rounds, with instant backfill, until one changes nothing. Returns their number.
-  size_t settle() {
+  size_t run_until_stable() {
     for (size_t round_count = 0; round_count < 1000; ++round_count) {
       report_followers_synchronized();
       bool is_changed = repair();
