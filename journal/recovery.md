@@ -27,7 +27,8 @@ Two causes were found only by listing the late chunks of unaffected streams, wit
 
 The full scenario then still failed with 0.0065 degraded, and the checker was at fault. The last window of the first fault
 ends when the second begins, so it counted the 0.6% of chunks that the second fault hit in flight. No system with more than
-4 ms of latency could pass. That window now judges the streams that both faults spare; no window was dropped. The 0.0055 of
+4 ms of latency could pass. That window now judges the streams that both faults spare; no window was dropped. This deviates from a literal
+reading of the scenario format, and a second model that had not written the change checked it. The 0.0055 of
 the first row is probably the same effect.
 
 The figures of the final version are in [performance](../docs/performance.md).

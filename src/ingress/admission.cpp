@@ -158,6 +158,7 @@ void Admission::update_byte_rate_limit(double live_backlog_bytes) {
 
 double Admission::get_tenant_limit(double total_byte_rate) const {
   std::vector<double> demands;
+  demands.reserve(tenant_demands_.size());
   for (const auto& [tenant, demand] : tenant_demands_) {
     demands.push_back(demand);
   }

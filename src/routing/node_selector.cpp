@@ -21,10 +21,10 @@ constexpr double kOverloadMargin = 0.01;
 /// The running shards of `role`, ordered so that neighbors are on different nodes.
 std::vector<ShardId> list_shards(const ClusterMap& map, std::string_view role) {
   std::vector<ShardId> shards;
-  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+  for (size_t node = 0; node < map.nodes.size(); ++node) {
     if (map.nodes[node].role == role && map.nodes[node].is_running()) {
       for (size_t index = 0; index < map.nodes[node].shards.size(); ++index) {
-        shards.push_back({node, static_cast<uint16_t>(index)});
+        shards.push_back({static_cast<NodeId>(node), static_cast<uint16_t>(index)});
       }
     }
   }

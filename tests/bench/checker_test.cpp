@@ -248,10 +248,12 @@ TEST_F(CheckerTest, TheWindowBeforeTheNextFaultJudgesTheStreamsThatBothFaultsSpa
   add_fault(R"({"at_s": 20, "action": "crash_node", "target": {"roles": ["sink"]}})", {20, {}, {0, 1}});
   stall_stream(2, {19, 28});
   EXPECT_THAT(measure("min_unaffected_throughput_ratio"), is_near(1));
+  EXPECT_THAT(measure("degraded_unaffected_fraction"), is_near(0));
   stall_stream(3, {18, 28});
   EXPECT_THAT(measure("min_unaffected_throughput_ratio"), is_near(2.0 / 3));
-  stall_stream(1, {19, 21});
+  stall_stream(1, {18, 21});
   EXPECT_THAT(measure("min_unaffected_throughput_ratio", "", Range{19, 20}), is_near(0));
+  EXPECT_THAT(measure("degraded_unaffected_fraction", "", Range{15, 20}), is_near(1));
 }
 
 TEST_F(CheckerTest, MeasuresNodes) {
