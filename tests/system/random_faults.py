@@ -31,8 +31,9 @@ class RandomFaults:
         paused_names = [name for name, fault in faults.items() if fault == "paused"]
         disk_states = {name: fault for name, fault in faults.items() if fault != "paused"}
         self._copy_disks(disk_states)
-        # Shorter and longer than the 1.5 s after which a silent node is replaced.
-        duration_s = self._generator.uniform(0, 5)
+        # Around the 1.5 s after which a silent node is replaced, or beyond P3's limit, so that a stream that only
+        # waits for the fault's end is noticed.
+        duration_s = self._generator.uniform(0, 5) if self._generator.random() < 0.7 else 12
         print(f"{time.strftime('%T')} for {duration_s:.1f} s, with leader {leader}: {faults}", flush=True)
         for name in paused_names:
             self._cluster.send_signal(name, signal.SIGSTOP)
