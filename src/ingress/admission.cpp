@@ -24,6 +24,24 @@ double get_demand(const IngressStream& stream, TimePoint now) {
   return stream.admission.refused_byte_rate.value_or(stream.admission.byte_rate.get_rate(now));
 }
 
+/// The largest rate per tenant at which all tenants together stay within `total_byte_rate`.
+double compute_tenant_limit(const std::map<std::string_view, double>& tenant_demands, double total_byte_rate) {
+  std::vector<double> demands;
+  demands.reserve(tenant_demands.size());
+  for (const auto& [tenant, demand] : tenant_demands) {
+    demands.push_back(demand);
+  }
+  std::ranges::sort(demands);
+  for (size_t i = 0; i < demands.size(); ++i) {
+    const double share = total_byte_rate / static_cast<double>(demands.size() - i);
+    if (demands[i] > share) {
+      return share;
+    }
+    total_byte_rate -= demands[i];
+  }
+  return INFINITY;
+}
+
 }  // namespace
 
 bool Admission::is_established(const IngressStream& stream) const {
@@ -156,26 +174,20 @@ void Admission::update_byte_rate_limit(double live_backlog_bytes) {
   }
 }
 
-double Admission::get_tenant_limit(double total_byte_rate) const {
-  std::vector<double> demands;
-  demands.reserve(tenant_demands_.size());
-  for (const auto& [tenant, demand] : tenant_demands_) {
-    demands.push_back(demand);
-  }
-  std::ranges::sort(demands);
-  for (size_t i = 0; i < demands.size(); ++i) {
-    const double share = total_byte_rate / static_cast<double>(demands.size() - i);
-    if (demands[i] > share) {
-      return share;
-    }
-    total_byte_rate -= demands[i];
-  }
-  return INFINITY;
-}
-
 size_t Admission::select_refused_streams(std::span<IngressStream* const> streams, bool spares_established) {
   const TimePoint now = context_.loop.get_time();
-  const double tenant_limit = get_tenant_limit(*byte_rate_limit_);
+  const auto is_spared = [&](const IngressStream& stream) { return spares_established && is_established(stream); };
+  // The tenants share what the spared streams leave.
+  double shared_byte_rate = *byte_rate_limit_;
+  std::map<std::string_view, double> demands;
+  for (const IngressStream* stream : streams) {
+    if (is_spared(*stream)) {
+      shared_byte_rate -= get_demand(*stream, now);
+    } else {
+      demands[stream->get_log().get_record().info.tenant] += get_demand(*stream, now);
+    }
+  }
+  const double tenant_limit = compute_tenant_limit(demands, std::max(shared_byte_rate, 0.0));
   std::vector<IngressStream*> ordered(streams.begin(), streams.end());
   std::ranges::stable_sort(ordered, {}, [](const IngressStream* stream) { return stream->admission.priority_time; });
   std::map<std::string_view, double> admitted_rates;
@@ -183,9 +195,8 @@ size_t Admission::select_refused_streams(std::span<IngressStream* const> streams
   for (IngressStream* stream : ordered) {
     double& admitted_rate = admitted_rates[stream->get_log().get_record().info.tenant];
     const double demand = get_demand(*stream, now);
-    const bool is_spared = spares_established && is_established(*stream);
-    const bool is_refused = !is_spared && admitted_rate > tenant_limit;
-    admitted_rate += demand;
+    const bool is_refused = !is_spared(*stream) && admitted_rate > tenant_limit;
+    admitted_rate += is_spared(*stream) ? 0 : demand;
     if (stream->admission.refused_byte_rate && !is_refused) {
       // The meter has decayed, but the tap's demand has not.
       stream->admission.byte_rate.add(2 * std::max(demand - stream->admission.byte_rate.get_rate(now), 0.0), now);

@@ -41,8 +41,6 @@ class Admission {
   void update_byte_rate_limit(double live_backlog_bytes);
   /// Refuses the streams that do not fit byte_rate_limit_, and returns their number.
   size_t select_refused_streams(std::span<IngressStream* const> streams, bool spares_established);
-  /// The largest rate per tenant at which all tenants together stay within `total_byte_rate`.
-  double get_tenant_limit(double total_byte_rate) const;
   double get_load_limit() const;
   ShardId get_backup(PartitionId partition) const;
   bool is_established(const IngressStream& stream) const;

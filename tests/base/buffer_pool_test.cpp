@@ -26,6 +26,7 @@ TEST(BufferPool, ChargesASharedBufferOncePerReserve) {
 TEST(BufferPool, CopiesSmallSlicesIntoAHalfFullReserve) {
   BufferPool pool(BufferPool::kMinLimitBytes, true);
   std::vector<Slice> retained;
+  retained.reserve(1000);
   for (int i = 0; i < 1000; ++i) {
     retained.push_back(pool.retain(Reserve::kOutput, pool.allocate(Reserve::kInput, 200'000).get_subslice(0, 10)));
   }
