@@ -25,7 +25,7 @@ Single runs of a 10 s `kinsale.json`, on a machine that other jobs shared. Uncha
 | A busy loop sleeps instead of waking for each packet, 0.5 ms | Cores of the three light stages, 20 Gb/s offered | 5.2 | 3.9 | Yes |
 | The same, 1 ms against 3 ms | Cores of all nodes at 16 Gb/s | 16.6 | 14.3 | No: at most 1.5 ms, see below |
 | The same, 1 ms | `passthrough_64k` at 5 Gb/s: cores; p50 | 11.7; 4.2 ms | 10.1; 7.6 ms | The interval follows the loop's load |
-| Huge pages for the heap (`glibc.malloc.hugetlb=1`) | p50 of an overloaded run | 1,648 ms | 1,020 ms | Yes |
+| Huge pages for the heap (`glibc.malloc.hugetlb=1`) | p50 of an overloaded run | 1,648 ms | 1,020 ms | No: it was noise, see below |
 | mimalloc with huge pages instead | The same; memory above the buffer limit | 1,020 ms; none | 903 ms; 233 MB | No |
 | Frames of at least 192 KiB, and longer runs on one port | Cores at 16 Gb/s | 13.5 | 13.7 | No |
 | Three followers per shard instead of 16 | Ingress cores at 16 Gb/s | 6.4 | 5.3 | No: a failure would raise three survivors' load by a third |
@@ -37,6 +37,10 @@ The interval is at most 1.5 ms because a path keeps only 4 ms of queue, and both
 ## Wrong guesses
 
 - Small frames looked like the cause, since rate estimates include scheduling delay. Larger ones gained nothing.
+- The glibc setting for huge pages was in use for an hour before I looked at `AnonHugePages`: it was 0, because shard threads
+  use other arenas. An allocator that really provides huge pages, within the memory limit, is still to be tried.
+- A run that passed at 16 Gb/s with 13.5 cores later failed with 23 cores, also on older code. The machine had become slower:
+  `tcp_chain` fell from 63 to 40 Gb/s. Run it beside every measurement.
 - For half an hour the runner did not preallocate the logs. Page allocation was a third of the ingress time under load, and
   looked like a collapse of the transport.
 

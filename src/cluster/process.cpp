@@ -43,8 +43,6 @@ pid_t spawn_process(const std::vector<std::string>& command, const std::filesyst
   for (size_t index = 0; index < command.size(); ++index) {
     arguments[index] = const_cast<char*>(command[index].c_str());
   }
-  // Huge pages for the heap; see journal/event-batching.md. A user's own value stays.
-  setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1", 0);
   const FileDescriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
   const FileDescriptor output(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   std::array<int, 2> error_pipe{-1, -1};
