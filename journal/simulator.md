@@ -64,3 +64,12 @@ The second was missed in 3,000 seeds at first. It needs a result at the sink who
 tap that does not send the same chunk again; independent faults almost never coincide like that. The `lose_tail` fault,
 and power loss of one role together with a tap, were added for it. Other bugs that need three coinciding faults may
 be as hard to find.
+
+## 100,000 schedules after the recovery and admission changes
+
+Two of seeds 1 to 100,000 failed; neither lost a chunk or delivered a wrong result.
+
+| Seed | Cause | State |
+| --- | --- | --- |
+| 76077 | A dead tap's open request had waited, and then displaced the restarted tap, which was refused. | Fixed: an earlier request never displaces a later one. |
+| 71335 | The controllers stopped for good while a new map had reached only some nodes. The ingress nodes stayed on versions 3 and 4, and the streams of one of them stalled. | **Open.** It breaks I12. A node without a leader should fetch the map from its peers. |

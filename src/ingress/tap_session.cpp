@@ -142,6 +142,11 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
 }
 
 TapSession::Outcome TapSession::resume_stream(const OpenStream& request, IngressStream& stream) {
+  // A request that has waited, perhaps from a tap that is gone, must not displace one that arrived after it.
+  if (stream.get_tap() != nullptr && stream.get_tap()->id_ > id_) {
+    close();
+    return Outcome::kDestroyed;
+  }
   StreamRecord record = stream.get_log().get_record();
   if (record.tap_id != request.tap_id && request.is_reconnect) {
     return reject(Cause::kSuperseded,
