@@ -35,8 +35,9 @@ def test_receiver_computes_on_a_chunk_before_its_producer_finishes(start_cluster
 
 
 def test_one_stream_uses_all_four_ports(start_cluster, tmp_path):
-    cluster = start_cluster(SMALL_CLUSTER)
-    capture = generate_capture(tmp_path / "large.pcap", 100_000_000, rate_mbit_s=500)
+    # On unlimited loopback the ports' measured rates, and so their shares, depend on scheduling.
+    cluster = start_cluster(SMALL_CLUSTER + "[nodes.reassembly]\nport_rates_mbit_s = [50, 50, 50, 50]\n")
+    capture = generate_capture(tmp_path / "large.pcap", 40_000_000, rate_mbit_s=500)
 
     cluster.run("send", capture)
     cluster.read_results(1)
