@@ -72,4 +72,9 @@ Two of seeds 1 to 100,000 failed; neither lost a chunk or delivered a wrong resu
 | Seed | Cause | State |
 | --- | --- | --- |
 | 76077 | A dead tap's open request had waited, and then displaced the restarted tap, which was refused. | Fixed: an earlier request never displaces a later one. |
-| 71335 | The controllers stopped for good while a new map had reached only some nodes. The ingress nodes stayed on versions 3 and 4, and the streams of one of them stalled. | **Open.** It breaks I12. A node without a leader should fetch the map from its peers. |
+| 71335 | The controllers stopped for good while a new map had reached only some nodes. The ingress nodes stayed on versions 3 and 4, and the streams of one of them stalled. | Fixed: a node without a leader follows the maps of three peers. |
+
+For 71335 I considered polling one random peer per round, which needs about 13 rounds and as many connections per node at
+1,000 nodes, and following only the holders that share a partition, which misses a map that only a stage node has. Three
+standing subscriptions cost nothing at rest and forward a map at once. The map service had to learn to tell nodes from
+clients, because a client's map has no pipelines and no revocations.

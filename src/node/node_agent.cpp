@@ -12,6 +12,8 @@ constexpr Duration kMaxReconnectDelay = 400ms;
 /// At start the controllers may not listen yet, which is not worth a warning.
 constexpr size_t kQuietFailureCount = 8;
 constexpr Duration kConfirmationInterval = 500ms;
+/// The leader answers every heartbeat.
+constexpr Duration kPeerFollowingDelay = 3 * kHeartbeatInterval;
 
 }  // namespace
 
@@ -83,7 +85,11 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
       pool_(BufferPool::kMinLimitBytes, false),
       transport_(loop, network, pool_, config.transport,
                  CredentialAuthority(config.cluster.secret).sign_node_credential()),
-      heartbeat_timer_(loop, [this] { collect_reports(); }) {
+      start_time_(loop.get_time()),
+      heartbeat_timer_(loop, [this] {
+        collect_reports();
+        follow_peers_without_leader();
+      }) {
   heartbeat_.reports.resize(config.has_log() ? shards_.size() : 0);
   send_map_to_shards();
   for (const Endpoint& endpoint : config.cluster.controllers) {
@@ -110,6 +116,15 @@ void NodeAgent::accept_map(std::shared_ptr<const ClusterMap> map) {
   saved_map_.save(std::move(map));
   send_map_to_shards();
   report_on_new_map();
+}
+
+void NodeAgent::follow_peers_without_leader() {
+  if (loop_.get_time() - last_leader_time_.value_or(start_time_) < kPeerFollowingDelay) {
+    peer_follower_.reset();
+  } else if (!peer_follower_ && !get_map()->nodes.empty()) {
+    peer_follower_.emplace(loop_, transport_, saved_map_, node_.name,
+                           [this](std::shared_ptr<const ClusterMap> map) { accept_map(std::move(map)); });
+  }
 }
 
 void NodeAgent::report_on_new_map() {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "node/peer_map_follower.h"
 #include "node/saved_map.h"
 #include "node/shard.h"
 
@@ -28,6 +29,7 @@ class NodeAgent {
   class ControllerLink;
 
   void accept_map(std::shared_ptr<const ClusterMap> map);
+  void follow_peers_without_leader();
   void send_map_to_shards();
   /// The leader's next step after a failure waits for this heartbeat.
   void report_on_new_map();
@@ -44,6 +46,8 @@ class NodeAgent {
   BufferPool pool_;
   Transport transport_;
   std::list<ControllerLink> links_;
+  std::optional<PeerMapFollower> peer_follower_;
+  TimePoint start_time_;
   std::optional<TimePoint> last_leader_time_;
   TimePoint next_confirmation_time_;
   Heartbeat heartbeat_;

@@ -12,32 +12,44 @@ constexpr Duration kConfirmationTimeout = 2s;
 constexpr Duration kRetryDelayStep = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
+Endpoint select_client_source(const std::vector<Endpoint>& seeds, const ClusterMap& map, size_t attempt_index) {
+  std::vector<const Endpoint*> sources;
+  sources.reserve(seeds.size() + map.nodes.size());
+  for (const Endpoint& seed : seeds) {
+    sources.push_back(&seed);
+  }
+  // A tap outside the cluster's network can reach only these roles.
+  for (const NodeInfo& node : map.nodes) {
+    if (node.is_running() && (node.role == kIngressRole || node.role == kSinkRole)) {
+      sources.push_back(&node.shards.at(attempt_index % node.shards.size()));
+    }
+  }
+  return *sources[attempt_index % sources.size()];
+}
+
 }  // namespace
 
-MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, std::vector<Endpoint> seeds,
+MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, SourceSelector select_source,
                      ErrorHandler handle_error)
     : transport_(transport),
       view_(view),
-      seeds_(std::move(seeds)),
+      select_source_(std::move(select_source)),
       handle_error_(std::move(handle_error)),
-      source_index_(loop.generate_random() >> 32),
       reconnect_timer_(loop, [this] { connect(); }) {
   connect();
 }
 
+MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, std::vector<Endpoint> seeds,
+                     ErrorHandler handle_error)
+    : MapClient(
+          loop, transport, view,
+          [seeds = std::move(seeds), &view, attempt_index = loop.generate_random() >> 32]() mutable {
+            return select_client_source(seeds, view.get(), ++attempt_index);
+          },
+          std::move(handle_error)) {}
+
 void MapClient::connect() {
-  std::vector<const Endpoint*> sources;
-  sources.reserve(seeds_.size() + view_.get().nodes.size());
-  for (const Endpoint& seed : seeds_) {
-    sources.push_back(&seed);
-  }
-  // A tap outside the cluster's network can reach only these roles.
-  for (const NodeInfo& node : view_.get().nodes) {
-    if (node.is_running() && (node.role == kIngressRole || node.role == kSinkRole)) {
-      sources.push_back(&node.shards.at(source_index_ % node.shards.size()));
-    }
-  }
-  link_ = transport_.connect(*sources[++source_index_ % sources.size()], Service::kMap, *this);
+  link_ = transport_.connect(select_source_(), Service::kMap, *this);
   assembler_ = {};
   link_->send(FollowMap{view_.get().version});
   reconnect_timer_.start_after(kConfirmationTimeout);

@@ -11,14 +11,19 @@
 namespace eagerpipe {
 
 /// Keeps a client's MapView current through Service::kMap. Any shard of any node serves it, so no controller is needed
-/// (I12). When its source fails, it tries the seeds and the nodes of the newest map, without end.
+/// (I12). When its source fails, it tries another, without end.
 class MapClient : private LinkHandler {
  public:
   /// Called after each failed attempt or lost link, while the client continues. It must not destroy the client.
   /// `error.is_refused` means that the credential or protocol version was refused.
   using ErrorHandler = std::function<void(const LinkError& error)>;
 
-  /// `seeds` is not empty.
+  /// Returns the shard for the next attempt.
+  using SourceSelector = std::function<Endpoint()>;
+
+  MapClient(EventLoop& loop, Transport& transport, MapView& view, SourceSelector select_source,
+            ErrorHandler handle_error = {});
+  /// Tries `seeds`, which is not empty, and the ingress and sink nodes of the newest map in turn.
   MapClient(EventLoop& loop, Transport& transport, MapView& view, std::vector<Endpoint> seeds,
             ErrorHandler handle_error = {});
 
@@ -29,11 +34,10 @@ class MapClient : private LinkHandler {
 
   Transport& transport_;
   MapView& view_;
-  std::vector<Endpoint> seeds_;
+  SourceSelector select_source_;
   ErrorHandler handle_error_;
   std::unique_ptr<Link> link_;
   FragmentAssembler assembler_;
-  size_t source_index_;
   size_t failure_count_ = 0;
   /// Replaces the source if it does not confirm in time that it follows a controller.
   Timer reconnect_timer_;

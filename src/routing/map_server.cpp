@@ -8,7 +8,11 @@ class MapServer::Session : public LinkHandler {
     link_->set_handler(*this);
   }
 
-  void send_update() { server_.sender_.send_update(*link_, client_version_); }
+  void send_update() {
+    MapSender& sender = link_->get_peer().kind == CredentialKind::kNode ? server_.node_sender_ : server_.client_sender_;
+    sender.send_update(*link_, client_version_);
+  }
+
   void confirm_map() { link_->send_message(kMapIsCurrentType, {}); }
 
  private:
@@ -32,18 +36,21 @@ class MapServer::Session : public LinkHandler {
 };
 
 MapServer::MapServer(Transport& transport, MapView& view)
-    : subscription_(view, [this, &view] {
-        sender_.set_map(view.get_shared());
-        for (Session& session : sessions_) {
-          session.send_update();
-        }
-      }) {
-  sender_.set_map(view.get_shared());
+    : subscription_(view, [this, &view] { publish_map(view.get_shared()); }) {
+  publish_map(view.get_shared());
   transport.register_service(Service::kMap,
                              [this](std::unique_ptr<Link> link) { sessions_.emplace_back(*this, std::move(link)); });
 }
 
 MapServer::~MapServer() = default;
+
+void MapServer::publish_map(const std::shared_ptr<const ClusterMap>& map) {
+  client_sender_.set_map(map);
+  node_sender_.set_map(map);
+  for (Session& session : sessions_) {
+    session.send_update();
+  }
+}
 
 void MapServer::confirm_map() {
   for (Session& session : sessions_) {

@@ -8,7 +8,7 @@
 
 namespace eagerpipe {
 
-/// Serves one shard's map to MapClients.
+/// Serves one shard's map to MapClients: those of taps and consumers, and those of nodes without a leader.
 class MapServer {
  public:
   MapServer(Transport& transport, MapView& view);
@@ -20,7 +20,10 @@ class MapServer {
  private:
   class Session;
 
-  MapSender sender_{MapAudience::kClients};
+  void publish_map(const std::shared_ptr<const ClusterMap>& map);
+
+  MapSender client_sender_{MapAudience::kClients};
+  MapSender node_sender_{MapAudience::kNodes};
   std::list<Session> sessions_;
   MapView::Subscription subscription_;
 };

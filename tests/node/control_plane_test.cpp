@@ -164,6 +164,25 @@ TEST_F(ControlPlaneTest, KeepsItsMapThroughARestartAndRefusesAnotherClustersDisk
   EXPECT_THROW(SavedMap(disk, kClusterId + 1), Error);
 }
 
+TEST_F(ControlPlaneTest, NodesPassOnAMapThatOnlyOneOfThemGotFromTheLastController) {
+  const uint64_t old_version = get_map().version;
+  for (const char* name : {"ingress-0", "ingress-1"}) {
+    simulation.get_fabric().set_partitioned("controller", name, true);
+  }
+  nodes.at("controller")
+      .shard.get_controller()
+      ->handle_request("create_consumer", {{"name", "reader"}}, {.kind = CredentialKind::kAdmin},
+                       [](const AdminReply& /*reply*/) {});
+  ASSERT_TRUE(simulation.run_until([&] { return get_map().version > old_version; }, 100ms));
+  get_process("controller").crash();
+  ASSERT_EQ(nodes.at("ingress-0").agent.get_map()->version, old_version);
+  simulation.run_for(1s);
+  for (const char* name : {"ingress-0", "ingress-1"}) {
+    // Equality includes the pipelines, which a client's map lacks.
+    EXPECT_EQ(nodes.at(name).shard.get_map().get(), get_map()) << name;
+  }
+}
+
 TEST_F(ControlPlaneTest, ClientFollowsTheMapAfterItsOnlySeedHasFailed) {
   SimulatedProcess& process = simulation.add_process("client");
   BufferPool pool(BufferPool::kMinLimitBytes, false);
