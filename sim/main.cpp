@@ -1,4 +1,5 @@
-// Runs a range of seeds of the cluster simulator in child processes, so that a failed check ends only its own seed.
+// Runs a range of seeds of the cluster simulator in child processes, so that a failed check ends only its own seed, or
+// one scenario file of eagerpipe-bench.
 #include <atomic>
 #include <cstring>
 #include <map>
@@ -11,8 +12,10 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "bench/run/run_command.h"
 #include "sim/cluster/run.h"
 #include "sim/cluster/schedule.h"
+#include "sim/scenario/simulated_scenario.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -27,6 +30,8 @@ struct Options {
   uint64_t max_failure_count = 100;
   bool is_verbose = false;
   bool prints_runs = false;
+  std::filesystem::path scenario_path;
+  bench::OutputPaths output_paths;
 };
 
 /// In memory that all processes share.
@@ -90,9 +95,6 @@ void run_jobs(const Options& options, Progress& progress) {
 }
 
 int run_seeds(const Options& options) {
-  // Each run frees all its memory. Keeping it saves the next run its page faults.
-  mallopt(M_TRIM_THRESHOLD, 1 << 30);
-  mallopt(M_MMAP_THRESHOLD, 1 << 25);
   void* memory = mmap(nullptr, sizeof(Progress), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   EAGERPIPE_CHECK(memory != MAP_FAILED);
   Progress& progress = *new (memory) Progress{};
@@ -105,6 +107,17 @@ int run_seeds(const Options& options) {
   fmt::print("{} of {} schedules failed; {} results checked in {} s of virtual time\n", progress.failure_count.load(),
              progress.run_count.load(), progress.result_count.load(), progress.virtual_time_ms / 1000);
   return progress.failure_count == 0 ? 0 : 1;
+}
+
+int run_scenario_file(const Options& options) try {
+  const bench::History history = simulate_scenario(bench::read_scenario_text(options.scenario_path, {}));
+  if (!options.output_paths.history.empty()) {
+    bench::write_history(history, options.output_paths.history);
+  }
+  return bench::check_history(history, options.output_paths);
+} catch (const Error& error) {
+  fmt::print(stderr, "eagerpipe-sim: {}\n", error.what());
+  return static_cast<int>(ExitCode::kUsage);
 }
 
 }  // namespace
@@ -122,6 +135,13 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--print-runs", options.prints_runs, "Prints a line for each seed that passes, too");
   app.add_flag("--verbose", options.is_verbose, "Prints each event and the final state to stderr");
+  CLI::Option* scenario =
+      app.add_option("--scenario", options.scenario_path, "Simulates a scenario file of eagerpipe-bench instead");
+  app.add_option("--report", options.output_paths.report, "Writes the scenario's JSON report")->needs(scenario);
+  app.add_option("--history", options.output_paths.history, "Writes the scenario's history")->needs(scenario);
   CLI11_PARSE(app, argc, argv);
-  return eagerpipe::sim::run_seeds(options);
+  // Keeping freed memory saves page faults.
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
+  mallopt(M_MMAP_THRESHOLD, 1 << 25);
+  return *scenario ? eagerpipe::sim::run_scenario_file(options) : eagerpipe::sim::run_seeds(options);
 }

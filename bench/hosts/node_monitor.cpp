@@ -20,6 +20,15 @@ constexpr size_t kSurveySampleCount = 8;
 
 }  // namespace
 
+void append_routes(const Workload& workload, const nlohmann::json& streams, std::vector<StreamRoute>& routes) {
+  for (const nlohmann::json& stream : streams) {
+    if (const auto index =
+            workload.find_stream(stream.at("tenant").get<std::string>(), stream.at("name").get<std::string>())) {
+      routes.push_back({*index, stream.at("route")});
+    }
+  }
+}
+
 NodeMonitor::NodeMonitor(const Workload& workload, const std::vector<LocalProcess>& processes, ClientConfig config,
                          RunClock clock, bool is_tracing)
     : workload_(workload), admin_(std::move(config), kRequestTimeout), clock_(clock), is_tracing_(is_tracing) {
@@ -168,12 +177,7 @@ std::vector<StreamRoute> NodeMonitor::read_routes(const Node& node) const {
   std::vector<StreamRoute> routes;
   try {
     for (const nlohmann::json& shard : admin_.post_json(node.admin_url, "/shards/streams")) {
-      for (const nlohmann::json& stream : shard) {
-        if (const auto index =
-                workload_.find_stream(stream.at("tenant").get<std::string>(), stream.at("name").get<std::string>())) {
-          routes.push_back({*index, stream.at("route")});
-        }
-      }
+      append_routes(workload_, shard, routes);
     }
   } catch (const Error& error) {
     spdlog::warn("{} did not list its streams, so none of them counts as unaffected: {}", node.record.name,

@@ -12,6 +12,9 @@
 
 namespace eagerpipe::bench {
 
+/// `streams` is an ingress shard's answer to the request "streams".
+void append_routes(const Workload& workload, const nlohmann::json& streams, std::vector<StreamRoute>& routes);
+
 /// Samples one machine's processes each second, and notices exits that no fault caused. Thread-safe.
 class NodeMonitor {
  public:

@@ -57,6 +57,30 @@ class SyntheticPayload : public PayloadSource {
   size_t offset_ = 0;
 };
 
+/// Zeros, except for one byte in every kStepBytes, which is a hash of the stream, the sequence and the offset.
+class SparsePayload : public PayloadSource {
+ public:
+  explicit SparsePayload(uint64_t seed) : seed_(seed) {}
+
+  void start_chunk(const ChunkInfo& chunk, double /*due_s*/) override { offset_ = chunk.offset; }
+
+  void read(MutableByteView destination) override {
+    std::ranges::fill(destination, 0);
+    for (size_t index = (kStepBytes - offset_ % kStepBytes) % kStepBytes; index < destination.size();
+         index += kStepBytes) {
+      destination[index] = static_cast<uint8_t>(mix_bits(seed_ + offset_ + index) | 1);
+    }
+    offset_ += destination.size();
+  }
+
+ private:
+  /// A prime, so that a misplaced frame shows.
+  static constexpr size_t kStepBytes = 8191;
+
+  uint64_t seed_;
+  uint64_t offset_ = 0;
+};
+
 class CapturePayload : public PayloadSource {
  public:
   explicit CapturePayload(const CaptureFile& file) : file_(file) {}
@@ -127,6 +151,9 @@ std::unique_ptr<PayloadSource> create_payload_source(const Scenario& scenario, c
   }
   if (scenario.stage_mode == StageMode::kReal) {
     return std::make_unique<TrafficPayload>(scenario, stream);
+  }
+  if (scenario.has_sparse_payloads) {
+    return std::make_unique<SparsePayload>(stream.seed);
   }
   return std::make_unique<SyntheticPayload>(stream.seed);
 }

@@ -31,6 +31,13 @@ size_t choose_thread_count(const Workload& workload) {
 
 }  // namespace
 
+ResultRecord create_result_record(const Workload& workload, const ResultHeader& header, ByteView lines, double time_s) {
+  const auto index = workload.find_stream(header.stream.tenant, header.stream.name);
+  const bool is_known = index && header.stream.generation == 0 && header.sequence < UINT32_MAX;
+  return {is_known ? *index : kUnknownStream, static_cast<uint32_t>(header.sequence), time_s,
+          hash_result(lines, header.is_last)};
+}
+
 class ResultReader::ReaderThread : private ConsumerHandler {
  public:
   ReaderThread(ResultReader& reader, const ClusterAccess& access, ConsumerOptions options)
@@ -76,14 +83,12 @@ class ResultReader::ReaderThread : private ConsumerHandler {
 
  private:
   void on_result(const ResultHeader& header, ByteView lines) override {
-    const double now_s = clock_.read_time_s();
-    const auto index = reader_.workload_.find_stream(header.stream.tenant, header.stream.name);
-    const bool is_known = index && header.stream.generation == 0 && header.sequence < UINT32_MAX;
-    results_.push_back({is_known ? *index : kUnknownStream, static_cast<uint32_t>(header.sequence), now_s,
-                        hash_result(lines, header.is_last)});
-    if (is_known && reader_.deliveries_[*index] == header.sequence) {
-      reader_.deliveries_[*index].store(header.sequence + 1, std::memory_order_relaxed);
-      ++delivered_counts_[reader_.workload_.get_streams()[*index].class_index];
+    const uint32_t index =
+        results_.emplace_back(create_result_record(reader_.workload_, header, lines, clock_.read_time_s()))
+            .stream_index;
+    if (index != kUnknownStream && reader_.deliveries_[index] == header.sequence) {
+      reader_.deliveries_[index].store(header.sequence + 1, std::memory_order_relaxed);
+      ++delivered_counts_[reader_.workload_.get_streams()[index].class_index];
     }
     if (!reader_.results_path_.empty()) {
       const std::lock_guard lock(reader_.results_mutex_);

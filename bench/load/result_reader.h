@@ -8,8 +8,11 @@
 
 #include "bench/load/client_thread.h"
 #include "bench/load/load_client.h"
+#include "protocol/consumer_messages.h"
 
 namespace eagerpipe::bench {
+
+ResultRecord create_result_record(const Workload& workload, const ResultHeader& header, ByteView lines, double time_s);
 
 /// The consumer. It records each result as it arrives, and commits its cursor. Its threads divide the partitions.
 class ResultReader : public LoadClient {

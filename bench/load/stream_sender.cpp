@@ -61,7 +61,7 @@ void StreamSender::add_due_chunk(double now_s) {
 }
 
 void StreamSender::on_opening() {
-  opening_s_ = context_.clock.read_time_s();
+  opening_s_ = context_.read_time_s();
   unread_bytes_ = 0;
 }
 
@@ -98,7 +98,7 @@ std::optional<TapChunk> StreamSender::start_chunk(uint64_t sequence) {
     attempts_.push_back({std::exchange(started_bytes_, started_bytes_ + chunk.byte_count)});
   }
   Attempt& attempt = attempts_.at(sequence - accepted_count_);
-  attempt.start_s = context_.clock.read_time_s();
+  attempt.start_s = context_.read_time_s();
   unread_bytes_ = chunk.byte_count;
   held_bytes_ = 0;
   for (const Suspension& suspension : plan_.suspensions) {
@@ -132,7 +132,7 @@ double StreamSender::get_pacing_bytes_per_s(uint64_t sequence, double now_s) con
 }
 
 size_t StreamSender::read_chunk(MutableByteView destination) {
-  if (held_bytes_ > 0 && context_.clock.read_time_s() < hold_end_s_) {
+  if (held_bytes_ > 0 && context_.read_time_s() < hold_end_s_) {
     destination = destination.first(std::min<size_t>(destination.size(), unread_bytes_ - held_bytes_));
     timer_.start_at(context_.clock.to_time_point(hold_end_s_));
   }
@@ -144,11 +144,11 @@ size_t StreamSender::read_chunk(MutableByteView destination) {
 void StreamSender::on_chunk_sent(uint64_t sequence) {
   record_.chunks[sequence].is_awaiting_reply = sequence >= accepted_count_;
   following_sequence_ = sequence + 1;
-  last_sent_s_ = context_.clock.read_time_s();
+  last_sent_s_ = context_.read_time_s();
 }
 
 void StreamSender::on_accepted(uint64_t next_sequence) {
-  const double now_s = context_.clock.read_time_s();
+  const double now_s = context_.read_time_s();
   attempts_.erase(attempts_.begin(), attempts_.begin() + (next_sequence - accepted_count_));
   payload_->release_chunks(next_sequence);
   get_counts().accepted_count += next_sequence - accepted_count_;
@@ -160,7 +160,7 @@ void StreamSender::on_accepted(uint64_t next_sequence) {
 }
 
 void StreamSender::on_busy(const Busy& busy) {
-  const double now_s = context_.clock.read_time_s();
+  const double now_s = context_.read_time_s();
   const uint64_t first_sequence = opening_s_ ? accepted_count_ : busy.sequence;
   if (opening_s_) {
     record_.busy_replies.push_back({static_cast<uint32_t>(first_sequence), *opening_s_, now_s - *opening_s_});

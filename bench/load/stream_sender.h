@@ -19,6 +19,8 @@ struct SenderContext {
   const DeliveryCounters& deliveries;
   RunClock clock;
   LoadProgress progress;
+
+  double read_time_s() const { return clock.to_time_s(loop.refresh_time()); }
 };
 
 /// Offers one stream's chunks to the tap client as they become due, and records what happens to them.

@@ -7,7 +7,6 @@
 
 #include "bench/load/stream_sender.h"
 #include "bench/load/tap_site.h"
-#include "bench/scenario/random.h"
 
 namespace eagerpipe::bench {
 namespace {
@@ -48,7 +47,7 @@ class TapHost::TapThread {
     const Scenario& scenario = context_.workload.get_scenario();
     const StreamPlan& stream = context_.workload.get_streams()[stream_index];
     const StreamClass& stream_class = scenario.classes[stream.class_index];
-    const double delay_ms = Random(scenario.seed, "tap delay", stream.site).draw_uniform(stream_class.tap_delay_ms);
+    const double delay_ms = draw_tap_delay_ms(context_.workload, stream);
     TapSite& site = sites_
                         .try_emplace({stream.site, stream_class.tenant, delay_ms}, thread_, scenario, stream.site,
                                      access.tap_credentials.at(stream.class_index), delay_ms)

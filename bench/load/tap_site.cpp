@@ -1,16 +1,23 @@
 #include "bench/load/tap_site.h"
 
+#include "bench/scenario/random.h"
+
 namespace eagerpipe::bench {
 namespace {
 
 constexpr size_t kPoolBytes = 128U << 20;
+
+}  // namespace
 
 TapSettings make_tap_settings(const TapOptions& options) {
   return {.min_busy_retry_delay = from_seconds(options.busy_retry_ms.begin / 1e3),
           .max_busy_retry_delay = from_seconds(options.busy_retry_ms.end / 1e3)};
 }
 
-}  // namespace
+double draw_tap_delay_ms(const Workload& workload, const StreamPlan& stream) {
+  return Random(workload.get_scenario().seed, "tap delay", stream.site)
+      .draw_uniform(workload.get_class(stream).tap_delay_ms);
+}
 
 TapSite::Path::Path(ClientThread& thread, Duration delay)
     : emulator({.port_rates_mbit_s = {0}, .port_delay = delay}),

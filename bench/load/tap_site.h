@@ -3,10 +3,15 @@
 #include <list>
 
 #include "bench/load/client_thread.h"
+#include "bench/scenario/workload.h"
 #include "client/tap_client.h"
 #include "runtime/emulated_network.h"
 
 namespace eagerpipe::bench {
+
+TapSettings make_tap_settings(const TapOptions& options);
+/// Equal for the streams of one site and class.
+double draw_tap_delay_ms(const Workload& workload, const StreamPlan& stream);
 
 /// The connections that streams of one site, tenant and delay share on one thread, and the faults that hit them.
 class TapSite : private Network {

@@ -44,12 +44,10 @@ double measure_busyness(const NodeRecord& node) {
 
 }  // namespace
 
-FaultDriver::FaultDriver(const Workload& workload, HostGroup& node_hosts, MapObserver& map, RunClock clock)
+FaultDriver::FaultDriver(const Workload& workload, FaultTarget& target)
     : workload_(workload),
       scenario_(workload.get_scenario()),
-      node_hosts_(node_hosts),
-      map_(map),
-      clock_(clock),
+      target_(target),
       survey_lead_s_(compute_survey_lead_s(scenario_)),
       records_(scenario_.faults.size()) {
   for (uint32_t index = 0; index < scenario_.faults.size(); ++index) {
@@ -87,22 +85,22 @@ void FaultDriver::schedule_fault(uint32_t fault_index) {
 }
 
 void FaultDriver::run_due_steps() {
-  while (get_next_step_s() <= clock_.read_time_s()) {
+  while (get_next_step_s() <= target_.read_time_s()) {
     steps_.extract(steps_.begin()).mapped()();
   }
 }
 
 void FaultDriver::refresh_survey() {
-  if (clock_.read_time_s() < survey_s_ + survey_lead_s_) {
+  if (target_.read_time_s() < survey_s_ + survey_lead_s_) {
     return;
   }
   survey_ = {};
-  for (NodeSurvey& part : node_hosts_.call_all(SurveyNodes{})) {
+  for (NodeSurvey& part : target_.survey_nodes()) {
     std::ranges::move(part.nodes, std::back_inserter(survey_.nodes));
     std::ranges::move(part.routes, std::back_inserter(survey_.routes));
   }
   std::ranges::sort(survey_.nodes, {}, &NodeRecord::name);
-  survey_s_ = clock_.read_time_s();
+  survey_s_ = target_.read_time_s();
 }
 
 /// Whether another fault has targeted the node or, if `counts_only_outages`, has it stopped when this one starts.
@@ -153,7 +151,7 @@ void FaultDriver::find_unaffected_streams(uint32_t fault_index) {
   }
   refresh_survey();
   FaultRecord& record = records_[fault_index];
-  const std::shared_ptr<const ClusterMap> map = map_.get_map();
+  const std::shared_ptr<const ClusterMap> map = target_.get_map();
   const auto is_target = [&](NodeId node) {
     return node < map->nodes.size() && std::ranges::binary_search(record.target_nodes, map->nodes[node].name);
   };
@@ -182,10 +180,10 @@ void FaultDriver::apply_step(uint32_t fault_index, Step step) {
   const Fault& fault = scenario_.faults[fault_index];
   FaultRecord& record = records_[fault_index];
   if (fault.is_node_action()) {
-    node_hosts_.call_all(ApplyFault{fault_index, step, record.target_nodes});
+    target_.apply_fault({fault_index, step, record.target_nodes});
   }
   if (step == Step::kBegin && record.applied_s == kInfinity) {
-    record.applied_s = fault.is_node_action() ? clock_.read_time_s() : fault.interval_s.begin;
+    record.applied_s = fault.is_node_action() ? target_.read_time_s() : fault.interval_s.begin;
     spdlog::info("{:.2f} s: {} {}", record.applied_s, get_action_name(fault.action),
                  fmt::join(record.target_nodes, " "));
   }

@@ -3,17 +3,28 @@
 #include <functional>
 #include <map>
 
-#include "bench/run/host_group.h"
-#include "bench/run/map_observer.h"
+#include "bench/hosts/host_messages.h"
 
 namespace eagerpipe::bench {
+
+/// The nodes of a run, real or simulated.
+class FaultTarget {
+ public:
+  virtual ~FaultTarget() = default;
+
+  virtual double read_time_s() const = 0;
+  virtual std::shared_ptr<const ClusterMap> get_map() = 0;
+  /// One part per host.
+  virtual std::vector<NodeSurvey> survey_nodes() = 0;
+  virtual void apply_fault(const ApplyFault& request) = 0;
+};
 
 /// Picks each fault's targets, records the streams that avoid them, and has the hosts apply node actions on time. Taps
 /// and the consumer apply their own actions.
 class FaultDriver {
  public:
   /// The references outlive the driver.
-  FaultDriver(const Workload& workload, HostGroup& node_hosts, MapObserver& map, RunClock clock);
+  FaultDriver(const Workload& workload, FaultTarget& target);
 
   /// kInfinity if no step remains.
   double get_next_step_s() const { return steps_.empty() ? kInfinity : steps_.begin()->first; }
@@ -30,9 +41,7 @@ class FaultDriver {
 
   const Workload& workload_;
   const Scenario& scenario_;
-  HostGroup& node_hosts_;
-  MapObserver& map_;
-  RunClock clock_;
+  FaultTarget& target_;
   double survey_lead_s_;
   std::multimap<double, std::function<void()>> steps_;
   std::vector<FaultRecord> records_;

@@ -19,16 +19,22 @@ bool is_fully_replicated(const ClusterMap& map) {
 
 }  // namespace
 
+void record_replication(const ClusterMap& map, double time_s, std::vector<ReplicationChange>& changes) {
+  const bool is_full = is_fully_replicated(map);
+  if (changes.empty() || changes.back().is_fully_replicated != is_full) {
+    changes.push_back({time_s, is_full});
+  }
+}
+
 MapObserver::MapObserver(const ClusterAccess& access)
-    : thread_(access.seeds, access.admin_credential),
-      subscription_(thread_.get_map(), [this] { record_replication(); }) {
+    : thread_(access.seeds, access.admin_credential), subscription_(thread_.get_map(), [this] { record_map(); }) {
   thread_.start();
 }
 
 void MapObserver::start(const RunClock& clock) {
   thread_.call([&] {
     clock_ = clock;
-    record_replication();
+    record_map();
   });
 }
 
@@ -43,10 +49,9 @@ void MapObserver::stop(History& history) {
   history.replication_changes = changes_;
 }
 
-void MapObserver::record_replication() {
-  const bool is_full = is_fully_replicated(thread_.get_map().get());
-  if (clock_ && (changes_.empty() || changes_.back().is_fully_replicated != is_full)) {
-    changes_.push_back({clock_->read_time_s(), is_full});
+void MapObserver::record_map() {
+  if (clock_) {
+    record_replication(thread_.get_map().get(), clock_->read_time_s(), changes_);
   }
 }
 

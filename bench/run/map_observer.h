@@ -5,6 +5,9 @@
 
 namespace eagerpipe::bench {
 
+/// Appends to `changes` if `map` differs from their last in whether every partition has two complete copies.
+void record_replication(const ClusterMap& map, double time_s, std::vector<ReplicationChange>& changes);
+
 /// Follows the cluster map, and records when every partition has two complete copies.
 class MapObserver {
  public:
@@ -16,7 +19,7 @@ class MapObserver {
   void stop(History& history);
 
  private:
-  void record_replication();
+  void record_map();
 
   ClientThread thread_;
   std::optional<RunClock> clock_;

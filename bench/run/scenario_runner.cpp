@@ -10,6 +10,8 @@
 #include "bench/hosts/interruption.h"
 #include "bench/run/failure_predictor.h"
 #include "bench/run/fault_driver.h"
+#include "bench/run/host_group.h"
+#include "bench/run/map_observer.h"
 
 namespace eagerpipe::bench {
 namespace {
@@ -31,6 +33,21 @@ struct DescendantReaper {
   }
 };
 
+class HostedNodes final : public FaultTarget {
+ public:
+  HostedNodes(HostGroup& hosts, MapObserver& map, RunClock clock) : hosts_(hosts), map_(map), clock_(clock) {}
+
+  double read_time_s() const override { return clock_.read_time_s(); }
+  std::shared_ptr<const ClusterMap> get_map() override { return map_.get_map(); }
+  std::vector<NodeSurvey> survey_nodes() override { return hosts_.call_all(SurveyNodes{}); }
+  void apply_fault(const ApplyFault& request) override { hosts_.call_all(request); }
+
+ private:
+  HostGroup& hosts_;
+  MapObserver& map_;
+  RunClock clock_;
+};
+
 class ScenarioRun {
  public:
   explicit ScenarioRun(const RunOptions& options)
@@ -50,7 +67,8 @@ class ScenarioRun {
     for (HostGroup* group : groups) {
       group->start_load(clock);
     }
-    FaultDriver faults(workload_, node_hosts_, map, clock);
+    HostedNodes nodes(node_hosts_, map, clock);
+    FaultDriver faults(workload_, nodes);
     const bool is_complete = wait_until_drained(clock, faults);
 
     history_.end_s = clock.read_time_s();

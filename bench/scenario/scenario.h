@@ -141,6 +141,8 @@ struct Scenario {
   std::string text;
   /// The factor by which --find-capacity has multiplied the rates below.
   double load_scale = 1;
+  /// Set by the simulator: synthetic payloads are mostly zeros, which its disks do not store.
+  bool has_sparse_payloads = false;
 
   std::string name;
   bool uses_virtual_machines = false;

@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "sim/cluster/audited_disk.h"
+#include "sim/cluster/checksum_stage.h"
+
 namespace eagerpipe::sim {
 namespace {
 
@@ -18,6 +21,38 @@ std::string describe_partition(const ClusterMap& map, const PartitionInfo& parti
   return text;
 }
 
+NodeConfig create_config(const Schedule& schedule, const RolePlan& role, size_t index) {
+  NodeConfig config =
+      create_node_config(role.name, index, schedule.port_count, schedule.roles.front().node_count, schedule.port_count);
+  config.shard_count = role.shard_count;
+  config.transfer_buffer_limit_bytes = role.shard_count * BufferPool::kMinLimitBytes;
+  config.log.limit_bytes = role.shard_count * LogSettings::kMinShardLimitBytes;
+  PipelineSpec pipeline;
+  for (const RolePlan& stage : std::span(schedule.roles).subspan(2, schedule.stages.size())) {
+    pipeline.stages.push_back({.role = stage.name, .type = "checksum"});
+  }
+  config.initial_map = create_initial_map(schedule.partition_count, std::move(pipeline));
+  for (const RolePlan& other : schedule.roles) {
+    config.controller.expected_node_count += other.node_count;
+  }
+  return config;
+}
+
+NodeEnvironment create_environment(const Schedule& schedule, History& history, const RolePlan& role, size_t index) {
+  return {.port = schedule.port,
+          .open_disk =
+              [&, index](EventLoop& loop, DiskImage& image) {
+                return std::make_unique<AuditedDisk>(
+                    loop, image, schedule.disk_latency,
+                    [&, index](const Entry& entry) { history.record_durable_entry(role.name, index, entry); });
+              },
+          .create_stage =
+              [&](const StageSpec& /*spec*/) {
+                const size_t stage_index = &role - &schedule.roles[2];
+                return create_checksum_stage(schedule.stages[stage_index], stage_index);
+              }};
+}
+
 }  // namespace
 
 Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& history)
@@ -25,10 +60,13 @@ Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& hist
       simulation_(simulation),
       schedule_(schedule),
       history_(history),
-      store_(simulation, history) {
+      store_(simulation, [&history](const ClusterMap& map) { history.record_stored_map(map); }) {
   for (const RolePlan& role : schedule.roles) {
     for (size_t index = 0; index < role.node_count; ++index) {
-      nodes_.emplace_back(simulation, schedule, history, store_, role, index).start();
+      nodes_
+          .emplace_back(simulation, store_, create_config(schedule, role, index),
+                        create_environment(schedule, history, role, index))
+          .start();
     }
   }
 }

@@ -1,10 +1,10 @@
 #include "sim/cluster/run.h"
 
 #include <fmt/format.h>
-#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
 #include "sim/cluster/fault_injector.h"
+#include "sim/cluster/virtual_time_logger.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -13,23 +13,6 @@ constexpr Duration kCheckInterval = 20ms;
 constexpr Duration kMaxStall = 10s;
 constexpr Duration kRecoveryTimeout = 60s;
 constexpr Duration kBeyondBudgetTime = 4s;
-
-/// Prefixes each message with the virtual time and the host.
-class VirtualTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
- public:
-  explicit VirtualTimeSink(const Simulation& simulation)
-      : simulation_(simulation), start_time_(simulation.get_time()) {}
-
- private:
-  void sink_it_(const spdlog::details::log_msg& message) override {  // NOLINT(readability-identifier-naming)
-    fmt::print(stderr, "{:10.6f} {:12} {}\n", to_seconds(simulation_.get_time() - start_time_),
-               simulation_.get_running_host_name(), message.payload);
-  }
-  void flush_() override {}  // NOLINT(readability-identifier-naming)
-
-  const Simulation& simulation_;
-  TimePoint start_time_;
-};
 
 class Run {
  public:
@@ -43,8 +26,10 @@ class Run {
     } else {
       history_.report_violation("progress", "the cluster does not start");
     }
-    for (SimulatedNode& node : cluster_.get_nodes()) {
-      node.check_buffer_limit();
+    for (const SimulatedNode& node : cluster_.get_nodes()) {
+      if (node.has_exceeded_buffer_limit()) {
+        history_.report_violation("P5", fmt::format("the buffers of {} exceeded their limit", node.get_name()));
+      }
     }
     if (spdlog::should_log(spdlog::level::info)) {
       spdlog::info("{}", cluster_.describe_state());
@@ -112,14 +97,9 @@ class Run {
 RunResult run_schedule(uint64_t seed, bool is_verbose) {
   const Schedule schedule = generate_schedule(seed);
   Simulation simulation(seed, schedule.network);
-  const auto previous_logger = spdlog::default_logger();
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>("simulation", std::make_shared<VirtualTimeSink>(simulation)));
-  spdlog::default_logger()->set_level(is_verbose ? spdlog::level::debug : spdlog::level::off);
+  const VirtualTimeLogger logger(simulation, is_verbose ? spdlog::level::debug : spdlog::level::off);
   spdlog::info("seed {}: {}", seed, describe_schedule(schedule));
-  RunResult result = Run(simulation, schedule).execute();
-  spdlog::set_default_logger(previous_logger);
-  return result;
+  return Run(simulation, schedule).execute();
 }
 
 }  // namespace eagerpipe::sim

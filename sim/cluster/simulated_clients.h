@@ -11,13 +11,15 @@ namespace eagerpipe::sim {
 
 /// What every client process has. Destroying it closes its connections, unless the process has crashed.
 struct ClientProcess {
-  ClientProcess(SimulatedProcess& process, std::string credential, std::vector<Endpoint> seeds)
+  ClientProcess(SimulatedProcess& process, std::string credential, std::vector<Endpoint> seeds,
+                size_t pool_bytes = BufferPool::kMinLimitBytes)
       : process(process),
+        pool(pool_bytes, false),
         transport(process, process, pool, {}, std::move(credential)),
         map_client(process, transport, map, std::move(seeds)) {}
 
   SimulatedProcess& process;
-  BufferPool pool{BufferPool::kMinLimitBytes, false};
+  BufferPool pool;
   Transport transport;
   MapView map;
   MapClient map_client;

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "sim/cluster/checksum_stage.h"
-
 namespace eagerpipe::sim {
 namespace {
 
@@ -17,33 +15,8 @@ std::string format_node_name(std::string_view role, size_t index) {
   return fmt::format("{}-{}", role, index);
 }
 
-Endpoint create_endpoint(const Schedule& schedule, const std::string& name) {
-  return SimulatedHost{name, std::vector<SimulatedHost::Port>(schedule.port_count)}.get_endpoint(kFirstTcpPort);
-}
-
-NodeConfig create_config(const Schedule& schedule, const RolePlan& role, size_t index) {
-  NodeConfig config{.name = format_node_name(role.name, index),
-                    .role = role.name,
-                    .cluster = {kClusterId, kSecret},
-                    .shard_count = role.shard_count,
-                    .transfer_buffer_limit_bytes = role.shard_count * BufferPool::kMinLimitBytes};
-  config.bind_addresses = config.advertised_addresses = create_endpoint(schedule, config.name);
-  config.log.limit_bytes = role.shard_count * LogSettings::kMinShardLimitBytes;
-  config.sink.retention = {};
-  config.initial_map = {.cluster_id = kClusterId,
-                        .ingress_partitions = std::vector<PartitionInfo>(schedule.partition_count),
-                        .sink_partitions = std::vector<PartitionInfo>(schedule.partition_count),
-                        .pipelines = {PipelineSpec{}}};
-  for (const RolePlan& stage : std::span(schedule.roles).subspan(2, schedule.stages.size())) {
-    config.initial_map.pipelines.back().stages.push_back({.role = stage.name, .type = "checksum"});
-  }
-  for (const RolePlan& other : schedule.roles) {
-    config.controller.expected_node_count += other.node_count;
-  }
-  for (size_t controller = 0; controller < schedule.roles.front().node_count; ++controller) {
-    config.cluster.controllers.push_back(create_endpoint(schedule, format_node_name(kControllerRole, controller)));
-  }
-  return config;
+Endpoint create_endpoint(const std::string& name, size_t port_count) {
+  return SimulatedHost{name, std::vector<SimulatedHost::Port>(port_count)}.get_endpoint(kFirstTcpPort);
 }
 
 }  // namespace
@@ -52,14 +25,28 @@ std::string get_admin_credential() {
   return CredentialAuthority(kSecret).sign(kAdministrator);
 }
 
-SimulatedNode::SimulatedNode(Simulation& simulation, const Schedule& schedule, History& history, SimulatedStore& store,
-                             const RolePlan& role, size_t index)
-    : simulation_(simulation),
-      schedule_(schedule),
-      history_(history),
-      store_(store),
-      index_(index),
-      config_(create_config(schedule, role, index)) {}
+NodeConfig create_node_config(const std::string& role, size_t index, size_t port_count, size_t controller_count,
+                              size_t controller_port_count) {
+  NodeConfig config{.name = format_node_name(role, index), .role = role, .cluster = {kClusterId, kSecret}};
+  config.bind_addresses = config.advertised_addresses = create_endpoint(config.name, port_count);
+  config.sink.retention = {};
+  for (size_t controller = 0; controller < controller_count; ++controller) {
+    config.cluster.controllers.push_back(
+        create_endpoint(format_node_name(kControllerRole, controller), controller_port_count));
+  }
+  return config;
+}
+
+ClusterMap create_initial_map(size_t partition_count, PipelineSpec pipeline) {
+  return {.cluster_id = kClusterId,
+          .ingress_partitions = std::vector<PartitionInfo>(partition_count),
+          .sink_partitions = std::vector<PartitionInfo>(partition_count),
+          .pipelines = {std::move(pipeline)}};
+}
+
+SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedStore& store, NodeConfig config,
+                             NodeEnvironment environment)
+    : simulation_(simulation), store_(store), config_(std::move(config)), environment_(std::move(environment)) {}
 
 void SimulatedNode::start() {
   incarnation_ = simulation_.generate_random();
@@ -74,27 +61,20 @@ void SimulatedNode::start() {
 }
 
 void SimulatedNode::start_shard(size_t shard_index) {
-  ShardProcess& owner = shards_.emplace_back(simulation_.add_process(get_name(), schedule_.port_count, schedule_.port));
-  ShardEnvironment environment{.loop = owner.process, .network = owner.process};
+  ShardProcess& owner =
+      shards_.emplace_back(simulation_.add_process(get_name(), get_endpoint().size(), environment_.port));
   if (has_log()) {
-    environment.disk =
-        &owner.disk.emplace(owner.process, disk_.logs[shard_index], schedule_.disk_latency,
-                            [this](const Entry& entry) { history_.record_durable_entry(get_role(), index_, entry); });
+    owner.disk = environment_.open_disk(owner.process, disk_.logs[shard_index]);
   } else if (get_role() == kControllerRole) {
     owner.store = store_.connect(owner.process, incarnation_);
-    environment.store = owner.store.get();
-  } else {
-    const std::vector<StageSpec>& stages = config_.initial_map.pipelines.back().stages;
-    const size_t stage_index = std::ranges::find(stages, get_role(), &StageSpec::role) - stages.begin();
-    environment.create_stage = [this, stage_index](const StageSpec& /*spec*/) {
-      return create_checksum_stage(schedule_.stages[stage_index], stage_index);
-    };
   }
+  ShardEnvironment environment{owner.process, owner.process, owner.disk.get(), owner.store.get(),
+                               environment_.create_stage};
   owner.shard.emplace(std::move(environment), config_, shard_index, incarnation_);
 }
 
 void SimulatedNode::stop(bool is_silent) {
-  check_buffer_limit();
+  had_exceeded_buffer_limit_ = has_exceeded_buffer_limit();
   for (ShardProcess& owner : shards_) {
     is_silent ? owner.process.crash() : owner.process.kill();
   }
@@ -130,19 +110,31 @@ void SimulatedNode::send_controller_request(std::string_view name, const nlohman
   }
 }
 
-void SimulatedNode::check_buffer_limit() {
+std::vector<nlohmann::json> SimulatedNode::send_role_request(std::string_view name, const nlohmann::json& arguments) {
+  std::vector<nlohmann::json> replies;
   for (ShardProcess& owner : shards_) {
-    const BufferPool& pool = owner.shard->get_pool();
-    if (pool.get_peak_bytes() > pool.get_limit_bytes()) {
-      history_.report_violation("P5", fmt::format("{} had {} bytes of buffers", get_name(), pool.get_peak_bytes()));
-    }
+    replies.push_back(owner.shard->handle_request(name, arguments));
   }
+  return replies;
+}
+
+std::vector<nlohmann::json> SimulatedNode::get_shard_statuses() {
+  std::vector<nlohmann::json> statuses;
+  for (ShardProcess& owner : shards_) {
+    statuses.push_back(owner.shard->get_status());
+  }
+  return statuses;
+}
+
+bool SimulatedNode::has_exceeded_buffer_limit() const {
+  return had_exceeded_buffer_limit_ || std::ranges::any_of(shards_, [](const ShardProcess& owner) {
+           return owner.shard->get_pool().get_peak_bytes() > owner.shard->get_pool().get_limit_bytes();
+         });
 }
 
 std::string SimulatedNode::describe_state() {
   std::string text = is_running() ? fmt::format("map version {}", agent_->get_map()->version) : "stopped";
-  for (ShardProcess& owner : shards_) {
-    const nlohmann::json status = owner.shard->get_status();
+  for (const nlohmann::json& status : get_shard_statuses()) {
     text += fmt::format("\n  {} {} {}", status["role"].dump(), status["log"].dump(), status["buffers"].dump());
   }
   return text;

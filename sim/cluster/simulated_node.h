@@ -5,8 +5,8 @@
 
 #include "node/node_agent.h"
 #include "node/shard.h"
-#include "sim/cluster/audited_disk.h"
 #include "sim/cluster/simulated_store.h"
+#include "sim/runtime/simulated_disk.h"
 
 namespace eagerpipe::sim {
 
@@ -17,13 +17,27 @@ struct NodeDisk {
   std::map<size_t, DiskImage> logs;
 };
 
+/// What a node runs on.
+struct NodeEnvironment {
+  SimulatedPort port;
+  /// Opens one shard's log disk.
+  std::function<std::unique_ptr<Disk>(EventLoop&, DiskImage&)> open_disk;
+  StageCreator create_stage;
+};
+
 std::string get_admin_credential();
+
+/// The configuration of node `index` of `role`, apart from its settings. Controllers have `controller_port_count`
+/// ports.
+NodeConfig create_node_config(const std::string& role, size_t index, size_t port_count, size_t controller_count,
+                              size_t controller_port_count);
+/// The map of version 0.
+ClusterMap create_initial_map(size_t partition_count, PipelineSpec pipeline);
 
 /// The production shards and agent of one node, through any number of restarts.
 class SimulatedNode {
  public:
-  SimulatedNode(Simulation& simulation, const Schedule& schedule, History& history, SimulatedStore& store,
-                const RolePlan& role, size_t index);
+  SimulatedNode(Simulation& simulation, SimulatedStore& store, NodeConfig config, NodeEnvironment environment);
 
   const std::string& get_name() const { return config_.name; }
   const std::string& get_role() const { return config_.role; }
@@ -41,13 +55,17 @@ class SimulatedNode {
   void set_paused(bool is_paused);
   void set_disk_faults(const DiskFaults& faults);
   void send_controller_request(std::string_view name, const nlohmann::json& arguments);
-  void check_buffer_limit();
+  /// One element per shard.
+  std::vector<nlohmann::json> send_role_request(std::string_view name, const nlohmann::json& arguments);
+  std::vector<nlohmann::json> get_shard_statuses();
+  /// Whether a shard's buffers have exceeded their limit, also before a restart.
+  bool has_exceeded_buffer_limit() const;
   std::string describe_state();
 
  private:
   struct ShardProcess {
     SimulatedProcess& process;
-    std::optional<AuditedDisk> disk;
+    std::unique_ptr<Disk> disk;
     std::unique_ptr<MapStore> store;
     std::optional<Shard> shard;
   };
@@ -55,13 +73,12 @@ class SimulatedNode {
   void start_shard(size_t shard_index);
 
   Simulation& simulation_;
-  const Schedule& schedule_;
-  History& history_;
   SimulatedStore& store_;
-  size_t index_;
   NodeConfig config_;
+  NodeEnvironment environment_;
   NodeDisk disk_;
   uint64_t incarnation_ = 0;
+  bool had_exceeded_buffer_limit_ = false;
   std::deque<ShardProcess> shards_;
   /// These run on the loop of shard 0.
   std::optional<SimulatedDisk> agent_disk_;

@@ -41,7 +41,7 @@ class SimulatedStore::Client final : public MapStore {
         ++store.revision_;
         store.value_ = map;
         store.map_ = apply_map_update({}, map);
-        store.history_.record_stored_map(*store.map_);
+        store.handle_map_(*store.map_);
       }
     });
     reply_timer_.start_after(latency + draw_latency());

@@ -1,16 +1,21 @@
 #pragma once
 
-#include <optional>
+#include <functional>
 
 #include "controller/map_store.h"
-#include "sim/cluster/history.h"
+#include "routing/cluster_map.h"
+#include "sim/runtime/simulation.h"
 
 namespace eagerpipe::sim {
 
 /// What etcd provides: a lease for the leader, and one value with compare-and-swap.
 class SimulatedStore {
  public:
-  SimulatedStore(Simulation& simulation, History& history) : simulation_(simulation), history_(history) {}
+  using MapHandler = std::function<void(const ClusterMap&)>;
+
+  /// `handle_map` gets each map that is stored.
+  SimulatedStore(Simulation& simulation, MapHandler handle_map)
+      : simulation_(simulation), handle_map_(std::move(handle_map)) {}
 
   /// One controller's client, which runs on that controller's loop.
   std::unique_ptr<MapStore> connect(EventLoop& loop, uint64_t incarnation);
@@ -23,7 +28,7 @@ class SimulatedStore {
   class Client;
 
   Simulation& simulation_;
-  History& history_;
+  MapHandler handle_map_;
   bool is_available_ = true;
   /// The incarnation that has the lease.
   uint64_t leader_id_ = 0;

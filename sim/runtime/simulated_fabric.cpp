@@ -14,8 +14,6 @@
 namespace eagerpipe {
 namespace {
 
-/// Connections that share a port take turns after each segment.
-constexpr size_t kMaxSegmentBytes = 16U << 10;
 constexpr const char* kResetReason = "Connection reset by peer";
 
 Duration get_serialization_time(const SimulatedHost::Port& port, size_t size) {
@@ -31,9 +29,9 @@ class SimulatedFabric::Connection : public std::enable_shared_from_this<Connecti
   struct End {
     Attachment attachment;
     SimulatedSocket* socket = nullptr;
-    /// What this end has written, from `buffer_position` on.
-    Bytes buffer;
-    uint64_t buffer_position = 1;
+    /// Each of this end's writes that the peer has not read in full. The first starts at `block_position`.
+    std::deque<Bytes> blocks;
+    uint64_t block_position = 1;
     /// In increasing order: read by the peer, delivered, arrived but perhaps dropped, transmitted, written.
     uint64_t read_position = 1;
     uint64_t delivered_position = 0;
@@ -52,6 +50,20 @@ class SimulatedFabric::Connection : public std::enable_shared_from_this<Connecti
     bool is_close_delivered() const { return delivered_position > written_position; }
     size_t get_unread_bytes() const {
       return std::max(std::min(delivered_position, written_position), read_position) - read_position;
+    }
+
+    void take_bytes(MutableByteView destination) {
+      while (!destination.empty()) {
+        const ByteView rest = ByteView(blocks.front()).subspan(read_position - block_position);
+        const size_t size = std::min(rest.size(), destination.size());
+        std::copy_n(rest.data(), size, destination.data());
+        destination = destination.subspan(size);
+        read_position += size;
+        if (size == rest.size()) {
+          block_position = read_position;
+          blocks.pop_front();
+        }
+      }
     }
   };
 
@@ -94,14 +106,8 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
     size_t remaining_size = size;
     for (size_t index = 0; remaining_size > 0; ++index) {
       const size_t part_size = std::min(buffers[index].size(), remaining_size);
-      std::copy_n(&remote_.buffer[remote_.read_position - remote_.buffer_position], part_size, buffers[index].data());
-      remote_.read_position += part_size;
+      remote_.take_bytes(buffers[index].first(part_size));
       remaining_size -= part_size;
-    }
-    if (const size_t dead_size = remote_.read_position - remote_.buffer_position;
-        dead_size > remote_.buffer.size() / 2) {
-      remote_.buffer.erase(remote_.buffer.begin(), remote_.buffer.begin() + dead_size);
-      remote_.buffer_position = remote_.read_position;
     }
     while (!remote_.deliveries.empty() && remote_.deliveries.front().first <= remote_.read_position) {
       remote_.deliveries.pop_front();
@@ -116,11 +122,13 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
   size_t write(std::span<const ByteView> buffers) override {
     const size_t total_size = get_total_size(buffers);
     const size_t size = fabric_.shorten_transfer(std::min(total_size, get_free_bytes()));
-    size_t remaining_size = size;
-    for (size_t index = 0; remaining_size > 0; ++index) {
-      const ByteView part = buffers[index].first(std::min(buffers[index].size(), remaining_size));
-      local_.buffer.insert(local_.buffer.end(), part.begin(), part.end());
-      remaining_size -= part.size();
+    if (size > 0) {
+      Bytes& block = local_.blocks.emplace_back();
+      block.reserve(size);
+      for (size_t index = 0; block.size() < size; ++index) {
+        const ByteView part = buffers[index].first(std::min(buffers[index].size(), size - block.size()));
+        block.insert(block.end(), part.begin(), part.end());
+      }
     }
     local_.written_position += size;
     local_.is_write_blocked |= size < total_size;
@@ -147,6 +155,7 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
     if (local_.is_write_blocked && get_free_bytes() > fabric_.options_.socket_buffer_bytes / 3) {
       local_.is_write_blocked = false;
       report_writable();
+      local_.attachment.loop->invalidate_wake_time();
     }
   }
 
@@ -157,6 +166,7 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
     if (remote_.is_close_delivered() && get_unread_bytes() == 0) {
       report_closed(remote_.close_reason);
     }
+    local_.attachment.loop->invalidate_wake_time();
   }
 
   void abort(const char* reason) {
@@ -181,7 +191,7 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
 
 class SimulatedFabric::SimulatedListener final : public Listener {
  public:
-  SimulatedListener(SimulatedFabric& fabric, EventLoop& loop, Network::AcceptHandler handler)
+  SimulatedListener(SimulatedFabric& fabric, SimulatedProcess& loop, Network::AcceptHandler handler)
       : fabric_(fabric),
         loop_(loop),
         handler_(std::move(handler)),
@@ -191,10 +201,11 @@ class SimulatedFabric::SimulatedListener final : public Listener {
     std::erase_if(fabric_.listeners_, [this](const auto& entry) { return entry.second == this; });
   }
 
-  EventLoop& get_loop() const { return loop_; }
+  SimulatedProcess& get_loop() const { return loop_; }
   void add_to_backlog(std::unique_ptr<Socket> socket) {
     backlog_.push_back(std::move(socket));
     task_.schedule();
+    loop_.invalidate_wake_time();
   }
 
  private:
@@ -208,7 +219,7 @@ class SimulatedFabric::SimulatedListener final : public Listener {
   }
 
   SimulatedFabric& fabric_;
-  EventLoop& loop_;
+  SimulatedProcess& loop_;
   Network::AcceptHandler handler_;
   std::deque<std::unique_ptr<Socket>> backlog_;
   Task task_;
@@ -237,7 +248,7 @@ void SimulatedFabric::Connection::transmit(size_t side) {
   Simulation& simulation = fabric_.simulation_;
   SimulatedHost::Port& source = end.attachment.get_port();
   SimulatedHost::Port& destination = ends[1 - side].attachment.get_port();
-  const size_t size = std::min(end.get_end_position() - end.transmitted_position, kMaxSegmentBytes);
+  const size_t size = std::min(end.get_end_position() - end.transmitted_position, fabric_.options_.max_segment_bytes);
   const TimePoint now = end.attachment.loop == nullptr
                             ? simulation.get_time()
                             : std::max(simulation.get_time(), end.attachment.loop->get_time());
@@ -253,15 +264,16 @@ void SimulatedFabric::Connection::transmit(size_t side) {
   const Duration jitter(simulation.generate_random(fabric_.options_.jitter.count() + 1));
   end.last_arrival_time =
       std::max(end.last_arrival_time, end_time + source.settings.delay + destination.settings.delay + jitter);
-  simulation.schedule_at(end_time, [self = shared_from_this(), side] {
+  simulation.schedule_event(end_time, [self = shared_from_this(), side] {
     self->ends[side].is_transmitting = false;
     self->transmit(side);
   });
-  simulation.schedule_at(end.last_arrival_time, [self = shared_from_this(), side, position = end.transmitted_position] {
-    End& sender = self->ends[side];
-    sender.arrived_position = std::min(position, sender.transmitted_position);
-    self->deliver(side);
-  });
+  simulation.schedule_event(end.last_arrival_time,
+                            [self = shared_from_this(), side, position = end.transmitted_position] {
+                              End& sender = self->ends[side];
+                              sender.arrived_position = std::min(position, sender.transmitted_position);
+                              self->deliver(side);
+                            });
 }
 
 void SimulatedFabric::Connection::deliver(size_t side) {

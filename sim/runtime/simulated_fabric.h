@@ -12,6 +12,7 @@
 
 namespace eagerpipe {
 
+class SimulatedProcess;
 class Simulation;
 
 struct SimulatedNetworkOptions {
@@ -23,6 +24,10 @@ struct SimulatedNetworkOptions {
   Duration jitter = 10us;
   /// After one iteration in 200, a process is not scheduled for up to this long.
   Duration max_preemption{};
+  /// What an iteration of a loop takes. It is positive, so that a loop that never waits cannot stop the clock.
+  Duration iteration_time = 1us;
+  /// Connections that share a port take turns after each segment.
+  size_t max_segment_bytes = 16U << 10;
 };
 
 struct SimulatedPort {
@@ -57,7 +62,7 @@ class SimulatedFabric {
  public:
   /// Where a socket or listener is.
   struct Attachment {
-    EventLoop* loop = nullptr;
+    SimulatedProcess* loop = nullptr;
     SimulatedHost* host = nullptr;
     size_t port_index = 0;
 

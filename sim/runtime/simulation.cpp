@@ -6,16 +6,15 @@
 namespace eagerpipe {
 namespace {
 
-/// The time that an iteration takes, so that a loop that never waits cannot stop the clock.
-constexpr Duration kIterationTime = 1us;
 constexpr uint64_t kIterationsPerPreemption = 200;
 constexpr int64_t kWallTimeOffsetSeconds = 1'800'000'000;
 
 }  // namespace
 
-SimulatedProcess::SimulatedProcess(Simulation& simulation, SimulatedHost& host)
+SimulatedProcess::SimulatedProcess(Simulation& simulation, SimulatedHost& host, size_t index)
     : simulation_(simulation),
       host_(host),
+      index_(index),
       start_time_(simulation.get_time()),
       posted_task_(
           *this,
@@ -38,6 +37,12 @@ void SimulatedProcess::crash() {
   kill();
 }
 
+void SimulatedProcess::invalidate_wake_time() {
+  if (!std::exchange(is_wake_time_stale_, true)) {
+    simulation_.stale_processes_.push_back(this);
+  }
+}
+
 TimePoint SimulatedProcess::refresh_time() {
   return time_ = std::max(time_, simulation_.get_time());
 }
@@ -53,6 +58,7 @@ uint64_t SimulatedProcess::generate_random() {
 void SimulatedProcess::post(std::function<void()> function) {
   posted_functions_.push_back(std::move(function));
   posted_task_.schedule();
+  invalidate_wake_time();
 }
 
 void SimulatedProcess::spin_for(Duration duration) {
@@ -75,10 +81,11 @@ TimePoint SimulatedProcess::get_wake_time() const {
 void SimulatedProcess::run_once() {
   refresh_time();
   run_iteration();
-  spin_for(kIterationTime);
-  const Duration max_preemption = simulation_.get_fabric().get_options().max_preemption;
-  if (max_preemption > 0s && simulation_.generate_random(kIterationsPerPreemption) == 0) {
-    spin_for(Duration(simulation_.generate_random(max_preemption.count())));
+  invalidate_wake_time();
+  const SimulatedNetworkOptions& options = simulation_.get_fabric().get_options();
+  spin_for(options.iteration_time);
+  if (options.max_preemption > 0s && simulation_.generate_random(kIterationsPerPreemption) == 0) {
+    spin_for(Duration(simulation_.generate_random(options.max_preemption.count())));
   }
 }
 
@@ -98,13 +105,19 @@ Simulation::~Simulation() {
 SimulatedProcess& Simulation::add_process(const std::string& host_name, size_t port_count, const SimulatedPort& port) {
   SimulatedHost& host = fabric_.add_host(host_name, port_count, port);
   fabric_.set_powered(host, true);
-  std::erase_if(living_processes_, [](const SimulatedProcess* process) { return !process->is_alive(); });
-  processes_.push_back(std::make_unique<SimulatedProcess>(*this, host));
-  living_processes_.push_back(processes_.back().get());
+  wake_queue_.emplace(TimePoint::max(), processes_.size());
+  processes_.push_back(std::make_unique<SimulatedProcess>(*this, host, processes_.size()));
   return *processes_.back();
 }
 
 void Simulation::schedule_at(TimePoint time, std::function<void()> function) {
+  schedule_event(time, [this, function = std::move(function)] {
+    function();
+    invalidate_wake_times();
+  });
+}
+
+void Simulation::schedule_event(TimePoint time, std::function<void()> function) {
   events_.push_back({time, next_event_sequence_++, std::move(function)});
   std::push_heap(events_.begin(), events_.end());
 }
@@ -116,6 +129,7 @@ void Simulation::run_for(Duration duration) {
 bool Simulation::run_until(const std::function<bool()>& condition, Duration timeout) {
   const TimePoint deadline = time_ + timeout;
   bool is_satisfied = condition();
+  invalidate_wake_times();
   while (!is_satisfied && run_step(deadline)) {
     is_satisfied = condition();
   }
@@ -123,20 +137,37 @@ bool Simulation::run_until(const std::function<bool()>& condition, Duration time
     time_ = deadline;
   }
   // The caller may now use the processes' objects, which read their loop's time.
-  for (SimulatedProcess* process : living_processes_) {
+  for (const auto& process : processes_) {
     process->refresh_time();
   }
   return is_satisfied;
 }
 
+void Simulation::invalidate_wake_times() {
+  for (const auto& process : processes_) {
+    process->invalidate_wake_time();
+  }
+}
+
+void Simulation::update_wake_queue() {
+  for (SimulatedProcess* process : stale_processes_) {
+    process->is_wake_time_stale_ = false;
+    if (const TimePoint wake_time = process->get_wake_time(); wake_time != process->queued_wake_time_) {
+      auto node = wake_queue_.extract({process->queued_wake_time_, process->index_});
+      node.value().first = process->queued_wake_time_ = wake_time;
+      wake_queue_.insert(std::move(node));
+    }
+  }
+  stale_processes_.clear();
+}
+
 bool Simulation::run_step(TimePoint deadline) {
+  update_wake_queue();
   TimePoint next_time = events_.empty() ? TimePoint::max() : events_.front().time;
   SimulatedProcess* next_process = nullptr;
-  for (SimulatedProcess* process : living_processes_) {
-    if (const TimePoint wake_time = process->get_wake_time(); wake_time < next_time) {
-      next_time = wake_time;
-      next_process = process;
-    }
+  if (!wake_queue_.empty() && wake_queue_.begin()->first < next_time) {
+    next_time = wake_queue_.begin()->first;
+    next_process = processes_[wake_queue_.begin()->second].get();
   }
   if (next_time > deadline) {
     return false;

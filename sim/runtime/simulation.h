@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <random>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,7 @@ class Simulation;
 /// end, so the objects that use it can be destroyed at any later time.
 class SimulatedProcess final : public EventLoop, public Network {
  public:
-  SimulatedProcess(Simulation& simulation, SimulatedHost& host);
+  SimulatedProcess(Simulation& simulation, SimulatedHost& host, size_t index);
 
   EventLoop& get_loop() { return *this; }
   Network& get_network() { return *this; }
@@ -33,7 +34,8 @@ class SimulatedProcess final : public EventLoop, public Network {
   void kill();
   /// The loop never runs again, and the host is silent until it gets a new process. Call it on each of its processes.
   void crash();
-  bool is_alive() const { return is_alive_; }
+  /// Whoever schedules work on this loop from another process calls this, so that the Simulation need not poll it.
+  void invalidate_wake_time();
 
   TimePoint refresh_time() override;
   int64_t get_wall_time_s() const override;
@@ -55,6 +57,10 @@ class SimulatedProcess final : public EventLoop, public Network {
 
   Simulation& simulation_;
   SimulatedHost& host_;
+  size_t index_;
+  /// Its key in Simulation::wake_queue_.
+  TimePoint queued_wake_time_ = TimePoint::max();
+  bool is_wake_time_stale_ = false;
   TimePoint start_time_;
   Duration busy_time_{};
   std::vector<std::function<void()>> posted_functions_;
@@ -82,7 +88,7 @@ class Simulation {
   uint64_t generate_random() { return random_(); }
   /// Uniform in [0, limit).
   uint64_t generate_random(uint64_t limit) { return random_() % limit; }
-  /// Calls `function` at `time`, outside any process.
+  /// Calls `function` at `time`, outside any process. It may use the objects of any process.
   void schedule_at(TimePoint time, std::function<void()> function);
 
   void run_for(Duration duration);
@@ -90,6 +96,9 @@ class Simulation {
   bool run_until(const std::function<bool()>& condition, Duration timeout = 60s);
 
  private:
+  friend class SimulatedFabric;
+  friend class SimulatedProcess;
+
   struct Event {
     TimePoint time;
     uint64_t sequence;
@@ -98,6 +107,10 @@ class Simulation {
     bool operator<(const Event& other) const { return std::tie(time, sequence) > std::tie(other.time, other.sequence); }
   };
 
+  /// `function` invalidates the wake time of each process that it affects.
+  void schedule_event(TimePoint time, std::function<void()> function);
+  void invalidate_wake_times();
+  void update_wake_queue();
   /// Returns false if nothing is due by `deadline`.
   bool run_step(TimePoint deadline);
 
@@ -106,7 +119,9 @@ class Simulation {
   std::mt19937_64 random_;
   SimulatedFabric fabric_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
-  std::vector<SimulatedProcess*> living_processes_;
+  /// The wake time and index of every process.
+  std::set<std::pair<TimePoint, size_t>> wake_queue_;
+  std::vector<SimulatedProcess*> stale_processes_;
   /// A heap with the earliest event first.
   std::vector<Event> events_;
   uint64_t next_event_sequence_ = 0;

@@ -1,1 +1,1 @@
-eagerpipe_add_test(sim eagerpipe_cluster_sim)
+eagerpipe_add_test(sim eagerpipe_scenario_sim)

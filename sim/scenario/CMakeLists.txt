@@ -1,0 +1,1 @@
+eagerpipe_add_library(scenario_sim eagerpipe_bench eagerpipe_cluster_sim)

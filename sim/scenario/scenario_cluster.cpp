@@ -1,0 +1,179 @@
+#include "sim/scenario/scenario_cluster.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "bench/hosts/node_monitor.h"
+#include "bench/run/map_observer.h"
+#include "pipeline/stage_registry.h"
+#include "sim/scenario/sparse_disk.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+using bench::FaultAction;
+
+/// A synced write takes between half and twice this, whatever its size.
+constexpr Duration kDiskLatency = 1ms;
+constexpr size_t kClientPoolBytes = 128U << 20;
+constexpr Duration kStartTimeout = 60s;
+/// For the first map to reach every node, and for the links between them to connect.
+constexpr Duration kConnectionTime = 1s;
+
+SimulatedPort create_port(const RoleSpec& role) {
+  return {role.port_rates_mbit_s.front(), from_seconds(role.port_delay_ms / 1e3)};
+}
+
+bench::NodeSample take_sample(SimulatedNode& node, double time_s) {
+  bench::NodeSample sample{.time_s = time_s,
+                           .pid = static_cast<int32_t>(node.get_incarnation() | 1),
+                           .has_status = true,
+                           .port_bytes = std::vector<uint64_t>(2 * node.get_endpoint().size())};
+  for (const nlohmann::json& shard : node.get_shard_statuses()) {
+    sample.is_leader |= shard["is_leader"].get<bool>();
+    sample.buffer_used_bytes += shard["buffers"]["used_bytes"].get<uint64_t>();
+    sample.buffer_peak_bytes += shard["buffers"]["peak_bytes"].get<uint64_t>();
+    sample.connection_count += shard["transport"]["connection_count"].get<uint64_t>();
+    if (node.get_role() == kIngressRole && shard["role"].is_object()) {
+      sample.stream_move_count += shard["role"]["move_count"].get<uint64_t>();
+    }
+    for (size_t index = 0; const nlohmann::json& port : shard["ports"]) {
+      sample.port_bytes.at(index++) += port["sent_bytes"].get<uint64_t>();
+      sample.port_bytes.at(index++) += port["received_bytes"].get<uint64_t>();
+    }
+  }
+  return sample;
+}
+
+}  // namespace
+
+void check_simulated_scenario(const bench::Scenario& scenario) {
+  const auto require = [](bool condition, std::string_view requirement) {
+    if (!condition) {
+      throw Error(ExitCode::kUsage, fmt::format("a simulated scenario needs {}", requirement));
+    }
+  };
+  require(scenario.stage_mode != bench::StageMode::kReal,
+          "a synthetic stages.mode, because it does not measure CPU time");
+  for (const auto& [name, role] : scenario.cluster.roles) {
+    require(std::ranges::min(role.port_rates_mbit_s) == std::ranges::max(role.port_rates_mbit_s),
+            fmt::format("equal elements in nodes.{}.port_rates_mbit_s", name));
+  }
+  for (const bench::Fault& fault : scenario.faults) {
+    const bool is_disk_empty = fault.disk == bench::DiskOutcome::kEmpty || fault.interval_s.end == bench::kInfinity;
+    require(fault.action == FaultAction::kCrashNode || fault.action == FaultAction::kSlowStage ||
+                fault.action == FaultAction::kSetPortRate || (fault.action == FaultAction::kKillNode && is_disk_empty),
+            fmt::format("crash_node, slow_stage, set_port_rate, or kill_node with an empty disk, instead of this {}",
+                        get_action_name(fault.action)));
+  }
+}
+
+ScenarioCluster::ScenarioCluster(Simulation& simulation, const bench::Workload& workload)
+    : simulation_(simulation),
+      workload_(workload),
+      scenario_(workload.get_scenario()),
+      clock_{simulation.get_time()},
+      store_(simulation,
+             [this](const ClusterMap& map) { bench::record_replication(map, read_time_s(), replication_changes_); }) {
+  for (const auto& [name, role] : scenario_.cluster.roles) {
+    for (size_t index = 0; index < role.node_count; ++index) {
+      start_node(name, index);
+    }
+  }
+  wait_until_ready();
+  clock_.origin = simulation.get_time();
+  replication_changes_.clear();
+  bench::record_replication(store_.get_map(), 0, replication_changes_);
+}
+
+void ScenarioCluster::start_node(const std::string& role_name, size_t index) {
+  const RoleSpec& role = scenario_.cluster.roles.at(role_name);
+  const RoleSpec& controllers = scenario_.cluster.roles.at(std::string(kControllerRole));
+  NodeConfig config = create_node_config(role_name, index, role.port_rates_mbit_s.size(), controllers.node_count,
+                                         controllers.port_rates_mbit_s.size());
+  config.shard_count = role.shard_count;
+  config.transfer_buffer_limit_bytes = role.transfer_buffer_limit_bytes;
+  config.log.limit_bytes = role.log_limit_bytes;
+  if (role_name == kControllerRole) {
+    config.initial_map = create_initial_map(scenario_.cluster.partition_count, scenario_.cluster.pipeline);
+    for (const auto& [name, other] : scenario_.cluster.roles) {
+      config.controller.expected_node_count += other.node_count;
+    }
+  }
+  records_.push_back({config.name, role_name});
+  const auto open_disk = [](EventLoop& loop, DiskImage& image) {
+    return std::make_unique<SparseDisk>(loop, image, kDiskLatency);
+  };
+  nodes_
+      .emplace_back(simulation_, store_, std::move(config), NodeEnvironment{create_port(role), open_disk, create_stage})
+      .start();
+}
+
+void ScenarioCluster::wait_until_ready() {
+  if (!simulation_.run_until([this] { return store_.get_map().version > 0; }, kStartTimeout)) {
+    throw Error(ExitCode::kUnavailable, fmt::format("no cluster map was stored in {} s", to_seconds(kStartTimeout)));
+  }
+  for (SimulatedNode& node : nodes_) {
+    node.send_controller_request("create_consumer", {{"name", "reader"}});
+  }
+  simulation_.run_for(kConnectionTime);
+  EAGERPIPE_CHECK(!store_.get_map().consumers.empty());
+}
+
+std::unique_ptr<ClientProcess> ScenarioCluster::create_client(const std::string& host_name, Duration delay) {
+  return std::make_unique<ClientProcess>(simulation_.add_process(host_name, 1, {0, delay}), get_admin_credential(),
+                                         std::vector<Endpoint>{nodes_.front().get_endpoint()}, kClientPoolBytes);
+}
+
+void ScenarioCluster::sample_nodes() {
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (nodes_[index].is_running()) {
+      records_[index].samples.push_back(take_sample(nodes_[index], read_time_s()));
+    }
+  }
+}
+
+void ScenarioCluster::add_records(bench::History& history) const {
+  history.nodes = records_;
+  history.replication_changes = replication_changes_;
+}
+
+std::vector<bench::NodeSurvey> ScenarioCluster::survey_nodes() {
+  sample_nodes();
+  bench::NodeSurvey survey{records_};
+  for (SimulatedNode& node : nodes_) {
+    if (node.get_role() == kIngressRole) {
+      for (const nlohmann::json& streams : node.send_role_request("streams", nlohmann::json::object())) {
+        bench::append_routes(workload_, streams, survey.routes);
+      }
+    }
+  }
+  return {survey};
+}
+
+void ScenarioCluster::apply_fault(const bench::ApplyFault& request) {
+  const bench::Fault& fault = scenario_.faults[request.fault_index];
+  const bool is_beginning = request.step == bench::ApplyFault::Step::kBegin;
+  const double factor = is_beginning ? fault.factor : 1;
+  for (const std::string& name : request.target_nodes) {
+    SimulatedNode& node = *std::ranges::find(nodes_, name, &SimulatedNode::get_name);
+    if (fault.action == FaultAction::kSlowStage) {
+      node.send_role_request("set_cost_factor", {{"factor", factor}});
+    } else if (fault.action == FaultAction::kSetPortRate) {
+      SimulatedPort port = create_port(scenario_.cluster.roles.at(node.get_role()));
+      port.rate_mbit_s *= factor;
+      for (size_t index = 0; index < node.get_endpoint().size(); ++index) {
+        if (fault.port_index.value_or(index) == index) {
+          simulation_.get_fabric().set_port(name, index, port);
+        }
+      }
+    } else if (is_beginning) {
+      node.stop(fault.action == FaultAction::kCrashNode);
+      node.get_disk() = {};
+    } else if (!node.is_running()) {
+      node.start();
+    }
+  }
+}
+
+}  // namespace eagerpipe::sim

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "bench/check/history.h"
+
+namespace eagerpipe::sim {
+
+/// Runs a scenario of eagerpipe-bench in virtual time, and prints its progress to stderr. The scenario's seed
+/// determines the run. Throws Error. Not thread-safe, because it sets the default logger.
+bench::History simulate_scenario(const std::string& scenario_text);
+
+}  // namespace eagerpipe::sim

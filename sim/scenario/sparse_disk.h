@@ -1,0 +1,34 @@
+#pragma once
+
+#include <array>
+
+#include <absl/container/btree_map.h>
+
+#include "sim/runtime/simulated_disk.h"
+
+namespace eagerpipe::sim {
+
+/// A simulated disk that stores only the 64-byte lines that are not zero, so that logs of sparse payloads take about a
+/// fiftieth of their size. Its contents end with the process: `image` stays empty.
+class SparseDisk final : public SimulatedDisk {
+ public:
+  using SimulatedDisk::SimulatedDisk;
+
+  std::vector<FileId> list_files() override { return {}; }
+  void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
+             std::function<void(std::error_code)> handler) override;
+  void read(std::span<const DiskRead> reads, std::function<void()> handler) override;
+
+ private:
+  static constexpr size_t kLineBytes = 64;
+  using Line = std::array<uint8_t, kLineBytes>;
+  /// By the line's offset.
+  using File = absl::btree_map<uint64_t, Line>;
+
+  static void store_bytes(File& file, uint64_t offset, ByteView bytes);
+  static void load_bytes(const File& file, uint64_t offset, MutableByteView destination);
+
+  std::map<FileId, File> files_;
+};
+
+}  // namespace eagerpipe::sim
