@@ -1,2 +1,2 @@
 add_executable(sha256_lanes EXCLUDE_FROM_ALL sha256_lanes.cpp)
-target_link_libraries(sha256_lanes PRIVATE eagerpipe_base eagerpipe_reassembly)
+target_link_libraries(sha256_lanes PRIVATE eagerpipe_reassembly)

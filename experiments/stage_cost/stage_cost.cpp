@@ -1,5 +1,5 @@
 // Measures each stage's CPU time as a shard sees it: many interleaved streams, so flow state is cold while the frame
-// is in cache. The stream mix is that of bench/scenarios/kinsale.json.
+// is in cache. The default is an eighth of the streams, at 30 Gb/s in all, of bench/scenarios/kinsale.json.
 #include <chrono>
 #include <cmath>
 #include <random>
@@ -16,12 +16,13 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 struct Options {
-  size_t stream_count = 1500;
-  double total_mbit_s = 3000;
+  size_t stream_count = 3750;
+  double total_mbit_s = 3750;
   size_t frame_bytes = 256U << 10;
   int warmup_s = 20;
   int duration_s = 10;
   size_t stage_count = 4;
+  size_t chunks_per_snapshot = 3;
   std::string reassembly_settings = "{}";
 };
 
@@ -42,6 +43,7 @@ struct MeasuredStage {
   std::unique_ptr<Stage> stage;
   std::unique_ptr<BufferOutput> output = std::make_unique<BufferOutput>();
   Clock::duration time{};
+  Clock::duration snapshot_time{};
   uint64_t output_bytes = 0;
 };
 
@@ -66,6 +68,16 @@ std::vector<Stream> create_streams(const Options& options, std::vector<MeasuredS
     }
   }
   return streams;
+}
+
+/// As in a cluster, the barrier directly follows a chunk.
+void take_snapshots(const Stream& stream, std::vector<MeasuredStage>& stages) {
+  for (size_t index = 0; index < stages.size(); ++index) {
+    const auto start = Clock::now();
+    Bytes snapshot;
+    stream.processors[index]->write_snapshot(snapshot);
+    stages[index].snapshot_time += Clock::now() - start;
+  }
 }
 
 /// Sends one second of the stream, or `time_factor` seconds during the warm-up, and returns the byte count.
@@ -101,7 +113,6 @@ void print_stage(const MeasuredStage& stage, size_t index, const std::vector<Str
   size_t state_bytes = 0;
   size_t snapshot_bytes = 0;
   Bytes snapshot;
-  const auto start = Clock::now();
   for (const Stream& stream : streams) {
     snapshot.clear();
     stream.processors[index]->write_snapshot(snapshot);
@@ -109,9 +120,9 @@ void print_stage(const MeasuredStage& stage, size_t index, const std::vector<Str
     state_bytes += stream.processors[index]->get_state_bytes();
   }
   fmt::print(
-      "{:19} {:.3f} ns/byte, output {:5.2f}% of the capture; state {:5.1f} MB, snapshots {:5.1f} MB in {:.1f} ms\n",
-      stage.type, stage.time.count() / input_bytes, 100 * stage.output_bytes / input_bytes, state_bytes / 1e6,
-      snapshot_bytes / 1e6, (Clock::now() - start).count() / 1e6);
+      "{:19} {:.3f} ns/byte, of which snapshots {:.3f}; output {:5.2f}%; state {:5.1f} MB, snapshots {:5.1f} MB\n",
+      stage.type, (stage.time + stage.snapshot_time).count() / input_bytes, stage.snapshot_time.count() / input_bytes,
+      100 * stage.output_bytes / input_bytes, state_bytes / 1e6, snapshot_bytes / 1e6);
 }
 
 void measure_stages(const Options& options) {
@@ -126,17 +137,21 @@ void measure_stages(const Options& options) {
   }
   std::vector<Stream> streams = create_streams(options, stages);
   Bytes frame(options.frame_bytes);
+  std::mt19937_64 random(2);
   size_t input_bytes = 0;
   for (int second = -options.warmup_s; second < options.duration_s; ++second) {
     if (second == 0) {
       input_bytes = 0;
       for (MeasuredStage& stage : stages) {
-        stage.time = {};
+        stage.time = stage.snapshot_time = {};
         stage.output_bytes = 0;
       }
     }
     for (Stream& stream : streams) {
       input_bytes += run_chunk(stream, second < -options.warmup_s / 2 ? kWarmupTimeFactor : 1, frame, stages);
+      if (random() % options.chunks_per_snapshot == 0) {
+        take_snapshots(stream, stages);
+      }
     }
   }
   for (size_t index = 0; index < stages.size(); ++index) {
@@ -157,6 +172,7 @@ int main(int argc, char** argv) {
   app.add_option("--warmup-s", options.warmup_s);
   app.add_option("--duration-s", options.duration_s);
   app.add_option("--stages", options.stage_count)->check(CLI::Range(1, 4));
+  app.add_option("--chunks-per-snapshot", options.chunks_per_snapshot)->check(CLI::PositiveNumber);
   app.add_option("--reassembly-settings", options.reassembly_settings);
   CLI11_PARSE(app, argc, argv);
   eagerpipe::measure_stages(options);

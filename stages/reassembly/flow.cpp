@@ -89,11 +89,7 @@ void Flow::count_payload(Direction direction, ByteView bytes, StreamContext& con
     sent.entropy_millibits = compute_entropy_millibits(bytes);
   }
   sent.payload_bytes += bytes.size();
-  if (context.is_in_input(bytes)) [[likely]] {
-    context.get_hasher().add(hashes[direction], bytes);
-  } else {
-    context.get_hasher().add_copy(hashes[direction], bytes);
-  }
+  context.get_hasher().add(hashes[direction], bytes, &context);
 }
 
 FlowIdentity Flow::get_identity(uint64_t first_flow_id) const {

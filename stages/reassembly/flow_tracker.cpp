@@ -217,6 +217,7 @@ void FlowTracker::fire_timer() {
 
 void FlowTracker::save(ByteWriter& writer) const {
   constexpr size_t kPrefetchDistance = 4;
+  context_.get_hasher().flush(&context_);
   writer(started_flow_count_, timer_count_, free_indexes_, static_cast<uint32_t>(timers_.size()));
   for (size_t index = 0; index < timers_.size(); ++index) {
     prefetch_flow(*timers_[std::min(index + kPrefetchDistance, timers_.size() - 1)].flow);

@@ -5,15 +5,59 @@
 namespace eagerpipe {
 namespace {
 
-/// Queued bytes must still be in the L2 cache when they are hashed.
-constexpr size_t kMaxQueuedBytes = 384U << 10;
-constexpr size_t kMaxCopiedBytes = 64U << 10;
+// journal/payload-hashing.md has the measurements for these sizes.
+constexpr size_t kPageBytes = 2048;
+constexpr size_t kPageCount = 256;
+constexpr size_t kJobCount = 32;
 
 constexpr Sha256Digest kEmptyDigest{0xe3, 0xb0, 0xc4, 0x42, 0x98, 0xfc, 0x1c, 0x14, 0x9a, 0xfb, 0xf4,
                                     0xc8, 0x99, 0x6f, 0xb9, 0x24, 0x27, 0xae, 0x41, 0xe4, 0x64, 0x9b,
                                     0x93, 0x4c, 0xa4, 0x95, 0x99, 0x1b, 0x78, 0x52, 0xb8, 0x55};
 
+/// A fixed number of objects. The most recently released one, which is the most likely to be in cache, is reused first.
+template <class Object, size_t kCount>
+class FreeList {
+ public:
+  FreeList() {
+    std::ranges::transform(objects_, free_objects_.begin(), [](Object& object) { return &object; });
+  }
+
+  bool is_empty() const { return free_count_ == 0; }
+  Object* acquire() { return free_objects_[--free_count_]; }
+  void release(Object* object) { free_objects_[free_count_++] = object; }
+
+ private:
+  std::array<Object, kCount> objects_;
+  std::array<Object*, kCount> free_objects_;
+  size_t free_count_ = kCount;
+};
+
 }  // namespace
+
+/// The unhashed end of one message, from a block boundary, as a list of pages.
+struct Sha256Job {
+  struct Page {
+    alignas(kSha256BlockBytes) std::array<uint8_t, kPageBytes> bytes;
+    Page* next;
+  };
+
+  Sha256Words words;
+  /// Null if the state was destroyed.
+  Sha256State* state;
+  const void* owner;
+  Page* first_page;
+  Page* last_page;
+  size_t last_page_bytes;
+};
+
+struct PayloadHasher::Pool {
+  FreeList<Sha256Job::Page, kPageCount> pages;
+  FreeList<Sha256Job, kJobCount> jobs;
+};
+
+void Sha256State::DetachJob::operator()(Sha256Job* job) const {
+  job->state = nullptr;
+}
 
 void Sha256State::save(ByteWriter& writer) const {
   writer.write(&words, length >= kSha256BlockBytes ? sizeof words : 0);
@@ -25,26 +69,35 @@ void Sha256State::load(ByteReader& reader) {
   reader.read(&block, length % kSha256BlockBytes);
 }
 
-void PayloadHasher::add(Sha256State& state, ByteView bytes) {
-  if (bytes.size() < kSha256BlockBytes && state.queue_index == Sha256State::kNotQueued) {
+PayloadHasher::PayloadHasher(std::vector<Sha256Kernel> kernels)
+    : kernels_(std::move(kernels)), pool_(std::make_unique_for_overwrite<Pool>()) {
+  jobs_.reserve(kJobCount);
+}
+
+PayloadHasher::~PayloadHasher() = default;
+
+void PayloadHasher::add(Sha256State& state, ByteView bytes, const void* owner) {
+  if (bytes.size() < kSha256BlockBytes && !state.job) {
     add_short(state, bytes);
     return;
   }
-  const auto piece_index = static_cast<uint32_t>(pieces_.size());
-  pieces_.push_back({bytes.data(), static_cast<uint32_t>(bytes.size())});
-  if (state.queue_index == Sha256State::kNotQueued) {
-    state.queue_index = queues_.size();
-    queues_.push_back({&state, piece_index, piece_index, bytes.size()});
-    __builtin_prefetch(&state.block.back());
-  } else {
-    Queue& queue = queues_[state.queue_index];
-    pieces_[queue.last_piece_index].next_index = piece_index;
-    queue.last_piece_index = piece_index;
-    queue.byte_count += bytes.size();
-  }
-  queued_bytes_ += bytes.size();
-  if (queued_bytes_ >= kMaxQueuedBytes) {
-    flush();
+  while (!bytes.empty()) {
+    while (pool_->pages.is_empty() || (!state.job && pool_->jobs.is_empty())) {
+      compress_pages(jobs_.size());
+    }
+    if (!state.job) {
+      start_job(state, owner);
+    }
+    Sha256Job& job = *state.job;
+    if (job.last_page_bytes == kPageBytes) {
+      job.last_page = job.last_page->next = pool_->pages.acquire();
+      job.last_page_bytes = 0;
+    }
+    const size_t size = std::min(bytes.size(), kPageBytes - job.last_page_bytes);
+    std::memcpy(&job.last_page->bytes[job.last_page_bytes], bytes.data(), size);
+    job.last_page_bytes += size;
+    state.length += size;
+    bytes = bytes.subspan(size);
   }
 }
 
@@ -54,98 +107,77 @@ void PayloadHasher::add_short(Sha256State& state, ByteView bytes) const {
   std::memcpy(&state.block[partial_bytes], bytes.data(), size);
   state.length += bytes.size();
   if (partial_bytes + size == kSha256BlockBytes) {
-    const Sha256Lane lane{&state.words, state.block.data()};
-    kernels_[0](&lane, 1);
+    compress_message(state.words, state.block.data(), 1);
     std::memcpy(state.block.data(), bytes.data() + size, bytes.size() - size);
   }
 }
 
-void PayloadHasher::add_copy(Sha256State& state, ByteView bytes) {
-  if (copies_.size() + bytes.size() > kMaxCopiedBytes) {
-    add(state, bytes);
-    flush();
-    return;
-  }
-  copies_.reserve(kMaxCopiedBytes);
-  append_bytes(copies_, bytes);
-  add(state, ByteView(copies_).last(bytes.size()));
+void PayloadHasher::start_job(Sha256State& state, const void* owner) {
+  Sha256Job::Page* const page = pool_->pages.acquire();
+  std::memcpy(page->bytes.data(), state.block.data(), kSha256BlockBytes);
+  state.job.reset(pool_->jobs.acquire());
+  *state.job = {state.words, &state, owner, page, page, state.length % kSha256BlockBytes};
+  jobs_.push_back(state.job.get());
 }
 
-[[gnu::always_inline]] inline bool PayloadHasher::take_blocks(Queue& queue) {
-  Sha256State& state = *queue.state;
-  while (queue.block_count == 0) {
-    if (queue.piece_index == kNoPiece) {
-      state.queue_index = Sha256State::kNotQueued;
-      return false;
-    }
-    Piece& piece = pieces_[queue.piece_index];
-    const size_t partial_bytes = state.length % kSha256BlockBytes;
-    size_t size = 0;
-    if (partial_bytes == 0 && piece.size >= kSha256BlockBytes) {
-      queue.blocks = piece.data;
-      size = piece.size - piece.size % kSha256BlockBytes;
-    } else {
-      queue.blocks = state.block.data();
-      size = std::min<size_t>(piece.size, kSha256BlockBytes - partial_bytes);
-      std::memcpy(&state.block[partial_bytes], piece.data, size);
-    }
-    queue.block_count = (partial_bytes + size) / kSha256BlockBytes;
-    state.length += size;
-    piece.data += size;
-    piece.size -= size;
-    if (piece.size == 0) {
-      queue.piece_index = piece.next_index;
-    }
-  }
-  return true;
+const Sha256Kernel& PayloadHasher::select_kernel(size_t message_count) const {
+  return *std::ranges::find_if(kernels_,
+                               [&](const Sha256Kernel& kernel) { return kernel.min_lane_count <= message_count; });
 }
 
-void PayloadHasher::run_lanes(size_t lane_count) {
-  // The lanes are the last elements of queues_.
-  while (queues_.size() >= lane_count) {
-    const std::span<Queue> active = std::span(queues_).last(lane_count);
-    const auto finished = std::ranges::find_if(active, [&](Queue& queue) { return !take_blocks(queue); });
-    if (finished != active.end()) {
-      *finished = queues_.back();
-      queues_.pop_back();
+void PayloadHasher::compress_message(Sha256Words& words, const uint8_t* blocks, size_t block_count) const {
+  Sha256Lane lane{&words, blocks, block_count};
+  select_kernel(1).compress({&lane, 1});
+}
+
+void PayloadHasher::compress_pages(size_t job_count) {
+  const Sha256Kernel& kernel = select_kernel(job_count);
+  const size_t lane_count = std::min(job_count, kernel.max_lane_count);
+  std::array<Sha256Lane, kMaxSha256LaneCount> lanes;
+  for (size_t index = 0; index < lane_count; ++index) {
+    Sha256Job& job = *jobs_[index];
+    const size_t size = job.first_page == job.last_page ? job.last_page_bytes : kPageBytes;
+    lanes[index] = {&job.words, job.first_page->bytes.data(), size / kSha256BlockBytes};
+  }
+  kernel.compress({lanes.data(), lane_count});
+
+  auto kept_end = jobs_.begin();
+  for (Sha256Job* const job : std::span(jobs_).first(lane_count)) {
+    Sha256Job::Page* const page = job->first_page;
+    pool_->pages.release(page);
+    if (page != job->last_page) {
+      job->first_page = page->next;
+      __builtin_prefetch(job->first_page);
+      *kept_end++ = job;
       continue;
     }
-    const size_t block_count = std::ranges::min_element(active, {}, &Queue::block_count)->block_count;
-    std::array<Sha256Lane, kMaxSha256LaneCount> lanes;
-    for (size_t index = 0; index < lane_count; ++index) {
-      Queue& queue = active[index];
-      lanes[index] = {&queue.state->words, queue.blocks};
-      queue.blocks += block_count * kSha256BlockBytes;
-      queue.block_count -= block_count;
+    if (Sha256State* const state = job->state) {
+      state->words = job->words;
+      // Copies a whole block, which is faster. After a full page, none of it is used.
+      std::memcpy(state->block.data(), &page->bytes[job->last_page_bytes % kPageBytes & ~(kSha256BlockBytes - 1)],
+                  kSha256BlockBytes);
+      state->job.reset();
     }
-    kernels_[lane_count - 1](lanes.data(), block_count);
+    pool_->jobs.release(job);
+  }
+  jobs_.erase(kept_end, jobs_.begin() + static_cast<ptrdiff_t>(lane_count));
+}
+
+template <class Predicate>
+void PayloadHasher::complete_jobs(Predicate predicate) {
+  while (const size_t job_count = jobs_.size() - std::ranges::partition(jobs_, predicate).size()) {
+    // A second lane is almost free. More of the other jobs would be missing from the widest kernel later.
+    compress_pages(std::clamp<size_t>(2, job_count, jobs_.size()));
   }
 }
 
-void PayloadHasher::flush() {
-  if (queues_.empty()) {
-    return;
-  }
-  // The longest queue starts first, and gets no more lanes beside it than the others can keep busy until it ends.
-  std::ranges::sort(queues_, {}, &Queue::byte_count);
-  const size_t balanced_lane_count =
-      std::max<size_t>(queued_bytes_ / std::max<size_t>(queues_.back().byte_count, 1), 2);
-  for (size_t lane_count = std::min(balanced_lane_count, kernels_.size()); lane_count > 0; --lane_count) {
-    run_lanes(lane_count);
-  }
-  clear();
-}
-
-void PayloadHasher::clear() {
-  queues_.clear();
-  pieces_.clear();
-  copies_.clear();
-  queued_bytes_ = 0;
+void PayloadHasher::flush(const void* owner) {
+  complete_jobs([&](const Sha256Job* job) { return job->owner == owner; });
 }
 
 Sha256Digest PayloadHasher::finish(Sha256State& state) {
-  if (state.queue_index != Sha256State::kNotQueued) {
-    flush();
+  if (state.job) {
+    complete_jobs([&](const Sha256Job* job) { return job->state == &state; });
   }
   if (state.length == 0) {
     return kEmptyDigest;
@@ -157,8 +189,7 @@ Sha256Digest PayloadHasher::finish(Sha256State& state) {
   padded[partial_bytes] = 0x80;
   const uint64_t bit_count = __builtin_bswap64(state.length * 8);
   std::memcpy(&padded[block_count * kSha256BlockBytes - sizeof bit_count], &bit_count, sizeof bit_count);
-  const Sha256Lane lane{&state.words, padded.data()};
-  kernels_[0](&lane, block_count);
+  compress_message(state.words, padded.data(), block_count);
   for (uint32_t& word : state.words) {
     word = __builtin_bswap32(word);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "eagerpipe/records.h"
@@ -8,78 +9,65 @@
 
 namespace eagerpipe {
 
-/// An unfinished SHA-256 computation.
-struct Sha256State {
-  static constexpr uint32_t kNotQueued = UINT32_MAX;
+struct Sha256Job;
 
-  /// The PayloadHasher's queue that holds more of this message. Never part of a snapshot.
-  uint32_t queue_index = kNotQueued;
-  /// Of the bytes in `words` and `block`.
+/// An unfinished SHA-256 computation. It does not move while it has a job.
+struct Sha256State {
+  struct DetachJob {
+    void operator()(Sha256Job* job) const;
+  };
+
+  /// The bytes that wait in the PayloadHasher. `words` and `block` are valid only while this is null.
+  std::unique_ptr<Sha256Job, DetachJob> job;
   uint64_t length = 0;
   Sha256Words words{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19};
   /// The last length % kSha256BlockBytes bytes.
   std::array<uint8_t, kSha256BlockBytes> block;
 
-  /// The caller stores `length`, and sets it before load().
+  /// The caller stores `length`, and sets it before load(). Call PayloadHasher::flush before save().
   void save(ByteWriter& writer) const;
   void load(ByteReader& reader);
 };
 
-/// Hashes the payloads of many flows. It queues them so that it can compress several flows' blocks at once.
+/// Hashes the payloads of all flows of a shard. One message is a dependency chain and one chunk has few large flows, so
+/// the hasher copies payload into a pool that fits the L2 cache, and compresses up to 16 messages of any streams at
+/// once when the pool is full. Only the time of the work depends on other streams. It outlives the states.
 class PayloadHasher {
  public:
-  explicit PayloadHasher(Sha256Kernels kernels = select_sha256_kernels()) : kernels_(kernels) {}
+  /// `kernels` is a suffix of select_sha256_kernels().
+  explicit PayloadHasher(std::vector<Sha256Kernel> kernels = select_sha256_kernels());
+  ~PayloadHasher();
 
-  /// Appends `bytes` to a message. Both arguments stay valid until flush().
-  void add(Sha256State& state, ByteView bytes);
+  /// Appends `bytes` to a message. `owner` identifies its stream for flush().
+  void add(Sha256State& state, ByteView bytes, const void* owner);
 
-  /// The same for `bytes` that are valid only during the call.
-  void add_copy(Sha256State& state, ByteView bytes);
-
-  /// Hashes everything that is queued.
-  void flush();
-
-  /// Forgets what is queued, without touching it.
-  void clear();
+  /// Completes the jobs of `owner`.
+  void flush(const void* owner);
 
   /// `state` cannot be used afterwards.
   Sha256Digest finish(Sha256State& state);
 
  private:
-  static constexpr uint32_t kNoPiece = UINT32_MAX;
-
-  struct Piece {
-    const uint8_t* data = nullptr;
-    uint32_t size = 0;
-    uint32_t next_index = kNoPiece;
-  };
-
-  /// One message's pieces, and the position in them.
-  struct Queue {
-    Sha256State* state = nullptr;
-    uint32_t piece_index = 0;
-    uint32_t last_piece_index = 0;
-    size_t byte_count = 0;
-    /// Contiguous blocks that are taken from the pieces and not yet compressed.
-    const uint8_t* blocks = nullptr;
-    size_t block_count = 0;
-  };
+  struct Pool;
 
   /// Less than a block costs more to queue than to hash.
   void add_short(Sha256State& state, ByteView bytes) const;
+  void start_job(Sha256State& state, const void* owner);
 
-  /// Makes queue.block_count positive, or returns false at the end of the queue.
-  bool take_blocks(Queue& queue);
+  /// Compresses the first page of each of the first jobs, at most `job_count`, and removes those that end.
+  void compress_pages(size_t job_count);
 
-  /// Compresses `lane_count` queues at once while there are that many, and removes those that it finishes.
-  void run_lanes(size_t lane_count);
+  /// Completes the jobs that satisfy `predicate`.
+  template <class Predicate>
+  void complete_jobs(Predicate predicate);
 
-  Sha256Kernels kernels_;
-  std::vector<Piece> pieces_;
-  std::vector<Queue> queues_;
-  size_t queued_bytes_ = 0;
-  /// Never reallocated while pieces point into it.
-  Bytes copies_;
+  const Sha256Kernel& select_kernel(size_t message_count) const;
+  void compress_message(Sha256Words& words, const uint8_t* blocks, size_t block_count) const;
+
+  std::vector<Sha256Kernel> kernels_;
+  std::unique_ptr<Pool> pool_;
+  /// In the order in which they get lanes.
+  std::vector<Sha256Job*> jobs_;
 };
 
 }  // namespace eagerpipe

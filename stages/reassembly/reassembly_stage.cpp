@@ -58,7 +58,6 @@ class ReassemblyProcessor final : public StreamProcessor {
       const size_t size = partial_.empty() ? consume_record(rest) : 0;
       rest = rest.subspan(size > 0 ? size : extend_partial(rest));
     }
-    context_.get_hasher().flush();
     return input.size() - rest.size();
   }
 
@@ -73,7 +72,6 @@ class ReassemblyProcessor final : public StreamProcessor {
         context_.emit(ChunkSummaryRecord{context_.get_time_ns(), std::exchange(packet_count_, 0),
                                          context_.take_undecoded_packet_count()});
       }
-      context_.get_hasher().flush();
     }
     return has_finished_chunk_ && context_.drain_backlog();
   }
@@ -254,7 +252,6 @@ class ReassemblyStage final : public Stage {
 
  private:
   ReassemblySettings settings_;
-  /// Empty between calls.
   PayloadHasher hasher_;
 };
 

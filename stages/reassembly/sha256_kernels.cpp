@@ -1,5 +1,6 @@
 #include "stages/reassembly/sha256_kernels.h"
 
+#include <algorithm>
 #include <cstring>
 
 // Only the deprecated interface exposes the chaining state, which snapshots need.
@@ -14,11 +15,12 @@
 namespace eagerpipe {
 namespace {
 
-void compress_with_openssl(const Sha256Lane* lane, size_t block_count) {
+void compress_with_openssl(std::span<Sha256Lane> lanes) {
+  const Sha256Lane& lane = lanes.front();
   SHA256_CTX context{};
-  std::memcpy(context.h, lane->words, sizeof context.h);
-  SHA256_Update(&context, lane->blocks, block_count * kSha256BlockBytes);
-  std::memcpy(lane->words, context.h, sizeof context.h);
+  std::memcpy(context.h, lane.words, sizeof context.h);
+  SHA256_Update(&context, lane.blocks, lane.block_count * kSha256BlockBytes);
+  std::memcpy(lane.words, context.h, sizeof context.h);
 }
 
 #ifdef __x86_64__
@@ -66,7 +68,7 @@ struct ShaNiLane {
 
 /// One message's rounds form a dependency chain that leaves the SHA unit idle half of the time; others fill it.
 template <size_t kLaneCount>
-[[gnu::target("sha,sse4.1")]] void compress_with_sha_ni(const Sha256Lane* lanes, size_t block_count) {
+[[gnu::target("sha,sse4.1")]] void compress_interleaved(const Sha256Lane* lanes, size_t block_count) {
   std::array<ShaNiLane, kLaneCount> registers;
 #pragma GCC unroll 4
   for (size_t lane = 0; lane < kLaneCount; ++lane) {
@@ -93,6 +95,25 @@ template <size_t kLaneCount>
   }
 }
 
+constexpr std::array kInterleavedKernels{compress_interleaved<1>, compress_interleaved<2>, compress_interleaved<3>,
+                                         compress_interleaved<4>};
+
+/// Runs all lanes until the shortest ends, then the others.
+void compress_with_sha_ni(std::span<Sha256Lane> lanes) {
+  while (!lanes.empty()) {
+    Sha256Lane& shortest = *std::ranges::min_element(lanes, {}, &Sha256Lane::block_count);
+    if (const size_t block_count = shortest.block_count; block_count > 0) {
+      kInterleavedKernels[lanes.size() - 1](lanes.data(), block_count);
+      for (Sha256Lane& lane : lanes) {
+        lane.blocks += block_count * kSha256BlockBytes;
+        lane.block_count -= block_count;
+      }
+    }
+    shortest = lanes.back();
+    lanes = lanes.first(lanes.size() - 1);
+  }
+}
+
 bool has_sha_extensions() {
   unsigned eax = 0;
   unsigned ebx = 0;
@@ -105,20 +126,19 @@ bool has_sha_extensions() {
 
 }  // namespace
 
-Sha256Kernels get_portable_sha256_kernels() {
-  static constexpr std::array kKernels{compress_with_openssl};
-  return kKernels;
-}
-
-Sha256Kernels select_sha256_kernels() {
+std::vector<Sha256Kernel> select_sha256_kernels() {
+  std::vector<Sha256Kernel> kernels;
 #ifdef __x86_64__
-  if (has_sha_extensions()) {
-    static constexpr std::array<Sha256Kernel, kMaxSha256LaneCount> kKernels{
-        compress_with_sha_ni<1>, compress_with_sha_ni<2>, compress_with_sha_ni<3>, compress_with_sha_ni<4>};
-    return kKernels;
+  const bool has_sha_ni = has_sha_extensions();
+  if (__builtin_cpu_supports("avx512bw")) {
+    kernels.push_back({"AVX-512", has_sha_ni ? 10U : 3U, kMaxSha256LaneCount, compress_with_avx512});
+  }
+  if (has_sha_ni) {
+    kernels.push_back({"SHA-NI", 1, kInterleavedKernels.size(), compress_with_sha_ni});
   }
 #endif
-  return get_portable_sha256_kernels();
+  kernels.push_back({"OpenSSL", 1, 1, compress_with_openssl});
+  return kernels;
 }
 
 }  // namespace eagerpipe

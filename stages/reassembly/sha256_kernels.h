@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace eagerpipe {
 
@@ -22,22 +23,31 @@ alignas(64) inline constexpr std::array<uint32_t, 64> kSha256RoundConstants{
 
 using Sha256Words = std::array<uint32_t, 8>;
 
+/// Consecutive blocks of one message, and its chaining value.
 struct Sha256Lane {
   Sha256Words* words = nullptr;
   const uint8_t* blocks = nullptr;
+  size_t block_count = 0;
 };
 
-/// Compresses `block_count` blocks of each lane. Every kernel gives the same result.
-using Sha256Kernel = void (*)(const Sha256Lane* lanes, size_t block_count);
+inline constexpr size_t kMaxSha256LaneCount = 16;
 
-inline constexpr size_t kMaxSha256LaneCount = 4;
+/// Every kernel gives the same result.
+struct Sha256Kernel {
+  const char* name = nullptr;
+  /// With fewer messages than this, a narrower kernel is faster.
+  size_t min_lane_count = 1;
+  size_t max_lane_count = 1;
+  /// Compresses the blocks of 1 to max_lane_count lanes, and may overwrite `lanes`.
+  void (*compress)(std::span<Sha256Lane> lanes) = nullptr;
+};
 
-/// Element n has n + 1 lanes. More lanes cost less per byte.
-using Sha256Kernels = std::span<const Sha256Kernel>;
+/// The kernels that this processor can run, in order of preference. The last one is portable.
+std::vector<Sha256Kernel> select_sha256_kernels();
 
-Sha256Kernels get_portable_sha256_kernels();
-
-/// The fastest kernels that this processor can run.
-Sha256Kernels select_sha256_kernels();
+#ifdef __x86_64__
+/// Needs AVX-512F and AVX-512BW.
+void compress_with_avx512(std::span<Sha256Lane> lanes);
+#endif
 
 }  // namespace eagerpipe

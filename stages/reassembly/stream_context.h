@@ -17,14 +17,12 @@ class StreamContext {
   StreamContext(const ReassemblySettings& settings, PayloadHasher& hasher) : settings_(settings), hasher_(hasher) {}
 
   const ReassemblySettings& get_settings() const { return settings_; }
-  PayloadHasher& get_hasher() { return hasher_; }
+  PayloadHasher& get_hasher() const { return hasher_; }
 
   /// Sets the input and output of the current StreamProcessor call.
   void begin_call(ByteView input, StageOutput& output) {
     input_ = input;
     output_ = &output;
-    // If another stream's call threw, the queue points into its flows, which may be gone.
-    hasher_.clear();
   }
 
   /// Whether `bytes` stay valid until the end of the current call.
