@@ -22,7 +22,7 @@ void measure_kernel(const Sha256Kernel& kernel, size_t lane_count) {
     for (size_t lane = 0; lane < lane_count; ++lane) {
       lanes[lane] = {&words[lane], &messages[lane * kMessageBytes], kBlockCount};
     }
-    kernel.compress(lanes);
+    kernel.compress(lanes, {});
     ns_per_byte = 1.0 * (std::chrono::steady_clock::now() - start).count() / messages.size();
   }
   std::ranges::sort(costs);

@@ -89,7 +89,7 @@ void Flow::count_payload(Direction direction, ByteView bytes, StreamContext& con
     sent.entropy_millibits = compute_entropy_millibits(bytes);
   }
   sent.payload_bytes += bytes.size();
-  context.get_hasher().add(hashes[direction], bytes, &context);
+  context.get_hasher().add(hashes[direction], bytes, &context, context.get_input_after(bytes));
 }
 
 FlowIdentity Flow::get_identity(uint64_t first_flow_id) const {

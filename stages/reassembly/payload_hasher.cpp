@@ -8,7 +8,6 @@ namespace {
 // journal/payload-hashing.md has the measurements for these sizes.
 constexpr size_t kPageBytes = 2048;
 constexpr size_t kPageCount = 256;
-constexpr size_t kJobCount = 32;
 
 constexpr Sha256Digest kEmptyDigest{0xe3, 0xb0, 0xc4, 0x42, 0x98, 0xfc, 0x1c, 0x14, 0x9a, 0xfb, 0xf4,
                                     0xc8, 0x99, 0x6f, 0xb9, 0x24, 0x27, 0xae, 0x41, 0xe4, 0x64, 0x9b,
@@ -52,7 +51,8 @@ struct Sha256Job {
 
 struct PayloadHasher::Pool {
   FreeList<Sha256Job::Page, kPageCount> pages;
-  FreeList<Sha256Job, kJobCount> jobs;
+  /// Each job has a page, so pages run out first.
+  FreeList<Sha256Job, kPageCount> jobs;
 };
 
 void Sha256State::DetachJob::operator()(Sha256Job* job) const {
@@ -71,19 +71,19 @@ void Sha256State::load(ByteReader& reader) {
 
 PayloadHasher::PayloadHasher(std::vector<Sha256Kernel> kernels)
     : kernels_(std::move(kernels)), pool_(std::make_unique_for_overwrite<Pool>()) {
-  jobs_.reserve(kJobCount);
+  jobs_.reserve(kPageCount);
 }
 
 PayloadHasher::~PayloadHasher() = default;
 
-void PayloadHasher::add(Sha256State& state, ByteView bytes, const void* owner) {
+void PayloadHasher::add(Sha256State& state, ByteView bytes, const void* owner, ByteView upcoming) {
   if (bytes.size() < kSha256BlockBytes && !state.job) {
     add_short(state, bytes);
     return;
   }
   while (!bytes.empty()) {
-    while (pool_->pages.is_empty() || (!state.job && pool_->jobs.is_empty())) {
-      compress_pages(jobs_.size());
+    while (pool_->pages.is_empty()) {
+      upcoming = compress_pages(jobs_.size(), upcoming);
     }
     if (!state.job) {
       start_job(state, owner);
@@ -127,10 +127,10 @@ const Sha256Kernel& PayloadHasher::select_kernel(size_t message_count) const {
 
 void PayloadHasher::compress_message(Sha256Words& words, const uint8_t* blocks, size_t block_count) const {
   Sha256Lane lane{&words, blocks, block_count};
-  select_kernel(1).compress({&lane, 1});
+  select_kernel(1).compress({&lane, 1}, {});
 }
 
-void PayloadHasher::compress_pages(size_t job_count) {
+ByteView PayloadHasher::compress_pages(size_t job_count, ByteView upcoming) {
   const Sha256Kernel& kernel = select_kernel(job_count);
   const size_t lane_count = std::min(job_count, kernel.max_lane_count);
   std::array<Sha256Lane, kMaxSha256LaneCount> lanes;
@@ -139,7 +139,7 @@ void PayloadHasher::compress_pages(size_t job_count) {
     const size_t size = job.first_page == job.last_page ? job.last_page_bytes : kPageBytes;
     lanes[index] = {&job.words, job.first_page->bytes.data(), size / kSha256BlockBytes};
   }
-  kernel.compress({lanes.data(), lane_count});
+  const size_t prefetched_bytes = kernel.compress({lanes.data(), lane_count}, upcoming);
 
   auto kept_end = jobs_.begin();
   for (Sha256Job* const job : std::span(jobs_).first(lane_count)) {
@@ -161,11 +161,13 @@ void PayloadHasher::compress_pages(size_t job_count) {
     pool_->jobs.release(job);
   }
   jobs_.erase(kept_end, jobs_.begin() + static_cast<ptrdiff_t>(lane_count));
+  return upcoming.subspan(prefetched_bytes);
 }
 
 template <class Predicate>
 void PayloadHasher::complete_jobs(Predicate predicate) {
-  while (const size_t job_count = jobs_.size() - std::ranges::partition(jobs_, predicate).size()) {
+  std::ranges::partition(jobs_, predicate);
+  while (const size_t job_count = std::ranges::find_if_not(jobs_, predicate) - jobs_.begin()) {
     // A second lane is almost free. More of the other jobs would be missing from the widest kernel later.
     compress_pages(std::clamp<size_t>(2, job_count, jobs_.size()));
   }

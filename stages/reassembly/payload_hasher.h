@@ -38,8 +38,9 @@ class PayloadHasher {
   explicit PayloadHasher(std::vector<Sha256Kernel> kernels = select_sha256_kernels());
   ~PayloadHasher();
 
-  /// Appends `bytes` to a message. `owner` identifies its stream for flush().
-  void add(Sha256State& state, ByteView bytes, const void* owner);
+  /// Appends `bytes` to a message. `owner` identifies its stream for flush(). `upcoming` is what the caller reads next:
+  /// hashing leaves the memory bus idle, so it is prefetched meanwhile.
+  void add(Sha256State& state, ByteView bytes, const void* owner, ByteView upcoming = {});
 
   /// Completes the jobs of `owner`.
   void flush(const void* owner);
@@ -55,7 +56,8 @@ class PayloadHasher {
   void start_job(Sha256State& state, const void* owner);
 
   /// Compresses the first page of each of the first jobs, at most `job_count`, and removes those that end.
-  void compress_pages(size_t job_count);
+  /// Returns the part of `upcoming` that it did not prefetch.
+  ByteView compress_pages(size_t job_count, ByteView upcoming = {});
 
   /// Completes the jobs that satisfy `predicate`.
   template <class Predicate>

@@ -14,6 +14,8 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kLaneCount = kMaxSha256LaneCount;
+/// A capture is somewhat larger than its payload.
+constexpr size_t kPrefetchBytesPerBlock = (kLaneCount + 2) * kSha256BlockBytes;
 using Vector [[gnu::vector_size(64)]] = uint32_t;
 
 // Truth tables of three inputs.
@@ -90,7 +92,9 @@ EAGERPIPE_AVX512_INLINE void compress_block(Vector (&state)[8], Vector (&words)[
   }
 }
 
-[[gnu::target("avx512f,avx512bw")]] void compress_lanes(std::span<const Sha256Lane> lanes) {
+}  // namespace
+
+[[gnu::target("avx512f,avx512bw")]] size_t compress_with_avx512(std::span<Sha256Lane> lanes, ByteView upcoming) {
   // A lane that has no block left hashes this one, and its result is masked.
   alignas(64) static constexpr std::array<uint8_t, kSha256BlockBytes> kUnusedBlock{};
   const __m512i byte_swap = _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203);
@@ -104,6 +108,7 @@ EAGERPIPE_AVX512_INLINE void compress_block(Vector (&state)[8], Vector (&words)[
     std::memcpy(chaining_values + lane * sizeof(Sha256Words), lanes[lane].words, sizeof(Sha256Words));
   }
   interleave_rows<4>(state);
+  size_t prefetched_bytes = 0;
   for (uint32_t block = 0, end = std::ranges::max(block_counts); block < end; ++block) {
     Vector words[16];
 #pragma GCC unroll 16
@@ -112,6 +117,13 @@ EAGERPIPE_AVX512_INLINE void compress_block(Vector (&state)[8], Vector (&words)[
           block < block_counts[lane] ? blocks[lane] + block * kSha256BlockBytes : kUnusedBlock.data();
       __builtin_prefetch(source + kSha256BlockBytes);
       words[lane] = reinterpret_cast<Vector>(_mm512_shuffle_epi8(_mm512_loadu_si512(source), byte_swap));
+    }
+    if (prefetched_bytes + kPrefetchBytesPerBlock <= upcoming.size()) {
+#pragma GCC unroll 32
+      for (size_t offset = 0; offset < kPrefetchBytesPerBlock; offset += 64) {
+        __builtin_prefetch(&upcoming[prefetched_bytes + offset], 0, 2);
+      }
+      prefetched_bytes += kPrefetchBytesPerBlock;
     }
     interleave_rows<4>(words);
     compress_block(
@@ -122,12 +134,7 @@ EAGERPIPE_AVX512_INLINE void compress_block(Vector (&state)[8], Vector (&words)[
   for (size_t lane = 0; lane < lanes.size(); ++lane) {
     std::memcpy(lanes[lane].words, chaining_values + lane * sizeof(Sha256Words), sizeof(Sha256Words));
   }
-}
-
-}  // namespace
-
-void compress_with_avx512(std::span<Sha256Lane> lanes) {
-  compress_lanes(lanes);
+  return prefetched_bytes;
 }
 
 }  // namespace eagerpipe

@@ -15,12 +15,13 @@
 namespace eagerpipe {
 namespace {
 
-void compress_with_openssl(std::span<Sha256Lane> lanes) {
+size_t compress_with_openssl(std::span<Sha256Lane> lanes, ByteView /*upcoming*/) {
   const Sha256Lane& lane = lanes.front();
   SHA256_CTX context{};
   std::memcpy(context.h, lane.words, sizeof context.h);
   SHA256_Update(&context, lane.blocks, lane.block_count * kSha256BlockBytes);
   std::memcpy(lane.words, context.h, sizeof context.h);
+  return 0;
 }
 
 #ifdef __x86_64__
@@ -99,7 +100,7 @@ constexpr std::array kInterleavedKernels{compress_interleaved<1>, compress_inter
                                          compress_interleaved<4>};
 
 /// Runs all lanes until the shortest ends, then the others.
-void compress_with_sha_ni(std::span<Sha256Lane> lanes) {
+size_t compress_with_sha_ni(std::span<Sha256Lane> lanes, ByteView /*upcoming*/) {
   while (!lanes.empty()) {
     Sha256Lane& shortest = *std::ranges::min_element(lanes, {}, &Sha256Lane::block_count);
     if (const size_t block_count = shortest.block_count; block_count > 0) {
@@ -112,6 +113,7 @@ void compress_with_sha_ni(std::span<Sha256Lane> lanes) {
     shortest = lanes.back();
     lanes = lanes.first(lanes.size() - 1);
   }
+  return 0;
 }
 
 bool has_sha_extensions() {

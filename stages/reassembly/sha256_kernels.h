@@ -7,6 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "eagerpipe/bytes.h"
+
 namespace eagerpipe {
 
 inline constexpr size_t kSha256BlockBytes = 64;
@@ -38,8 +40,9 @@ struct Sha256Kernel {
   /// With fewer messages than this, a narrower kernel is faster.
   size_t min_lane_count = 1;
   size_t max_lane_count = 1;
-  /// Compresses the blocks of 1 to max_lane_count lanes, and may overwrite `lanes`.
-  void (*compress)(std::span<Sha256Lane> lanes) = nullptr;
+  /// Compresses the blocks of 1 to max_lane_count lanes, and may overwrite `lanes`. Meanwhile it may prefetch a
+  /// prefix of `upcoming`, whose size it returns.
+  size_t (*compress)(std::span<Sha256Lane> lanes, ByteView upcoming) = nullptr;
 };
 
 /// The kernels that this processor can run, in order of preference. The last one is portable.
@@ -47,7 +50,7 @@ std::vector<Sha256Kernel> select_sha256_kernels();
 
 #ifdef __x86_64__
 /// Needs AVX-512F and AVX-512BW.
-void compress_with_avx512(std::span<Sha256Lane> lanes);
+[[gnu::target("avx512f,avx512bw")]] size_t compress_with_avx512(std::span<Sha256Lane> lanes, ByteView upcoming);
 #endif
 
 }  // namespace eagerpipe

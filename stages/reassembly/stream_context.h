@@ -30,6 +30,11 @@ class StreamContext {
     return reinterpret_cast<uintptr_t>(bytes.data()) - reinterpret_cast<uintptr_t>(input_.data()) < input_.size();
   }
 
+  /// Empty if `bytes` are not in the input.
+  ByteView get_input_after(ByteView bytes) const {
+    return is_in_input(bytes) ? input_.subspan(bytes.data() + bytes.size() - input_.data()) : ByteView();
+  }
+
   /// One packet can release a whole reordering buffer or end every flow. Records that find the output full wait in a
   /// backlog, which is bounded by the state that they came from.
   template <class Body>

@@ -1,7 +1,6 @@
 %YAML 1.1
 ---
-# Suricata 7 with the events of `eagerpipe analyze`, for the comparison in journal/reassembly-cost.md:
-#   suricata -c suricata.yaml --disable-detection --runmode single -k none -l DIRECTORY -r CAPTURE
+# Suricata 7 with the events of `eagerpipe analyze`, for compare-with-suricata.
 unix-command: {enabled: no}
 stats: {enabled: no}
 detect: {profile: low}
