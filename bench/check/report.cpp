@@ -92,13 +92,18 @@ Report describe_roles(const RunAnalysis& run) {
       usage.max_resident_bytes = std::max(usage.max_resident_bytes, sample.peak_resident_bytes);
       usage.max_connection_count = std::max(usage.max_connection_count, sample.connection_count);
     }
-    const NodeSample* first = node.find_status(interval_s.begin);
-    const NodeSample* last = node.find_status(interval_s.end);
-    if (first != nullptr && last != nullptr && first->pid == last->pid) {
-      for (size_t index = 0; index < last->port_bytes.size(); ++index) {
-        usage.mbit_s[index % 2] +=
-            (last->port_bytes[index] - first->port_bytes[index]) * 8e-6 / interval_s.get_length();
+    const NodeSample* previous = nullptr;
+    for (const NodeSample& sample : node.samples) {
+      if (!sample.has_status) {
+        continue;
       }
+      if (previous != nullptr && previous->pid == sample.pid && interval_s.contains(sample.time_s)) {
+        for (size_t index = 0; index < sample.port_bytes.size(); ++index) {
+          usage.mbit_s[index % 2] +=
+              (sample.port_bytes[index] - previous->port_bytes[index]) * 8e-6 / interval_s.get_length();
+        }
+      }
+      previous = &sample;
     }
   }
   Report roles = Report::object();

@@ -2,8 +2,10 @@
 // scenario, so a request names a step of it and never carries a command, a path or a setting.
 #pragma once
 
+#include <optional>
 #include <variant>
 
+#include <cereal/types/optional.hpp>
 #include <cereal/types/variant.hpp>
 
 #include "bench/check/history.h"
@@ -133,6 +135,19 @@ struct ApplyFault {
   }
 };
 
+/// Makes a host that runs one of `target_nodes` end its recording and reply with it, before its machine is lost. Its
+/// nodes keep running. Other hosts reply with nothing.
+struct ReleaseHost {
+  using Reply = std::optional<History>;
+
+  std::vector<std::string> target_nodes;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(target_nodes);
+  }
+};
+
 /// Ends the run on this host. The reply has only what the host recorded.
 struct TakeHistory {
   using Reply = History;
@@ -146,6 +161,6 @@ struct TakeHistory {
 };
 
 using HostRequest = std::variant<PrepareNodes, PrepareTaps, PrepareConsumer, ReadClock, StartLoad, ReadProgress,
-                                 SurveyNodes, ApplyFault, StopLoad, TakeHistory>;
+                                 SurveyNodes, ApplyFault, ReleaseHost, StopLoad, TakeHistory>;
 
 }  // namespace eagerpipe::bench

@@ -57,6 +57,15 @@ class HostService {
     return {};
   }
 
+  std::optional<History> handle(const ReleaseHost& request) {
+    if (std::ranges::none_of(request.target_nodes,
+                             [this](const auto& name) { return nodes_.value().has_node(name); })) {
+      return std::nullopt;
+    }
+    nodes_->stop(history_);
+    return std::move(history_);
+  }
+
   std::monostate handle(const StopLoad& /*request*/) {
     nodes_ ? nodes_->stop(history_) : get_client().stop(history_);
     return {};

@@ -40,6 +40,7 @@ class NodeHost {
   ClusterAccess create_access() const;
   void start(const RunClock& clock);
   NodeSurvey survey_nodes() { return monitor_.value().survey_nodes(); }
+  bool has_node(const std::string& name) const { return nodes_.contains(name); }
   void apply_fault(const ApplyFault& request);
   /// Adds the nodes' records and any errors to `history`.
   void stop(History& history);

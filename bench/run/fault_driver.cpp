@@ -123,12 +123,18 @@ void FaultDriver::select_targets(uint32_t fault_index) {
   refresh_survey();
   // Nodes that do not qualify are taken only if too few do.
   std::multimap<std::tuple<bool, bool, double>, const NodeRecord*> ranking;
-  for (const size_t index : Random(scenario_.seed, "targets", fault_index).draw_permutation(survey_.nodes.size())) {
+  std::vector<size_t> order = Random(scenario_.seed, "targets", fault_index).draw_permutation(survey_.nodes.size());
+  if (fault.selection == TargetSelection::kFirst) {
+    std::ranges::sort(order);
+  }
+  const bool prefers_busiest =
+      fault.selection == TargetSelection::kBusiest || fault.selection == TargetSelection::kBusiestNeverFailed;
+  for (const size_t index : order) {
     const NodeRecord& node = survey_.nodes[index];
     ranking.insert(
         {{has_failed(node.name, fault_index, true),
           fault.selection == TargetSelection::kBusiestNeverFailed && has_failed(node.name, fault_index, false),
-          fault.selection == TargetSelection::kRandom ? 0 : -measure_busyness(node)},
+          prefers_busiest ? -measure_busyness(node) : 0},
          &node});
   }
   std::map<std::string, size_t> missing_counts;

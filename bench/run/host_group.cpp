@@ -15,6 +15,7 @@ namespace eagerpipe::bench {
 namespace {
 
 constexpr size_t kClockThreadCount = 4;
+constexpr Duration kLostHostTimeout = 500ms;
 
 [[noreturn]] void run_local_host(int descriptor, pid_t runner_pid, const HostOptions& options,
                                  const DeliveryCounters& deliveries) {
@@ -54,6 +55,23 @@ void scale_times(History& part, double factor) {
       interval.end_s *= factor;
     }
   }
+}
+
+bool is_answering(MessageSocket& socket) try {
+  socket.send_message(encode(HostRequest(ReadClock{})));
+  return socket.receive_message(UINT64_MAX, kLostHostTimeout).has_value();
+} catch (const Error&) {
+  return false;
+}
+
+void merge_history(History& history, History& part) {
+  append_all(history.streams, part.streams);
+  append_all(history.results, part.results);
+  append_all(history.nodes, part.nodes);
+  append_all(history.errors, part.errors);
+  history.generator_cpu_s += part.generator_cpu_s;
+  history.traffic += part.traffic;
+  history.warmup_traffic += part.warmup_traffic;
 }
 
 }  // namespace
@@ -128,6 +146,16 @@ void HostGroup::start_load(const RunClock& clock) {
   });
 }
 
+void HostGroup::release_hosts(const std::vector<std::string>& target_nodes) {
+  std::vector<std::optional<History>> parts = call_all(ReleaseHost{target_nodes});
+  for (size_t index = parts.size(); index-- > 0;) {
+    if (parts[index]) {
+      released_hosts_.push_back({std::move(hosts_[index].socket), *std::move(parts[index])});
+      hosts_.erase(hosts_.begin() + index);
+    }
+  }
+}
+
 void HostGroup::merge_histories(const TakeHistory& request, History& history) {
   std::vector<History> parts = call_all(request);
   for (size_t index = 0; index < parts.size(); ++index) {
@@ -139,13 +167,13 @@ void HostGroup::merge_histories(const TakeHistory& request, History& history) {
       history.clock_error_s = std::max(history.clock_error_s, to_seconds(std::max(start.error, end.error)));
       ++history.remote_host_count;
     }
-    append_all(history.streams, part.streams);
-    append_all(history.results, part.results);
-    append_all(history.nodes, part.nodes);
-    append_all(history.errors, part.errors);
-    history.generator_cpu_s += part.generator_cpu_s;
-    history.traffic += part.traffic;
-    history.warmup_traffic += part.warmup_traffic;
+    merge_history(history, part);
+  }
+  for (ReleasedHost& host : released_hosts_) {
+    if (is_answering(host.socket)) {
+      history.errors.push_back(fmt::format("{} still answers after lose_machine", host.socket.get_peer_name()));
+    }
+    merge_history(history, host.history);
   }
   std::ranges::sort(history.streams, {}, &StreamRecord::index);
 }

@@ -47,7 +47,10 @@ class HostGroup {
   /// Call it shortly before start_load.
   void synchronize_clocks();
   void start_load(const RunClock& clock);
-  /// Adds what the hosts have recorded to `history`, with times on the runner's clock.
+  /// Takes the records of the hosts of `target_nodes`, and sends them no more requests.
+  void release_hosts(const std::vector<std::string>& target_nodes);
+  /// Adds what the hosts have recorded to `history`, with times on the runner's clock, and an error for each released
+  /// host that still answers.
   void merge_histories(const TakeHistory& request, History& history);
 
  private:
@@ -65,10 +68,16 @@ class HostGroup {
     ClockReading start_reading;
   };
 
+  struct ReleasedHost {
+    MessageSocket socket;
+    History history;
+  };
+
   static Bytes receive_reply(Host& host);
   static ClockReading read_clocks(Host& host);
 
   std::vector<Host> hosts_;
+  std::vector<ReleasedHost> released_hosts_;
 };
 
 }  // namespace eagerpipe::bench

@@ -35,14 +35,22 @@ struct DescendantReaper {
 
 class HostedNodes final : public FaultTarget {
  public:
-  HostedNodes(HostGroup& hosts, MapObserver& map, RunClock clock) : hosts_(hosts), map_(map), clock_(clock) {}
+  HostedNodes(const Scenario& scenario, HostGroup& hosts, MapObserver& map, RunClock clock)
+      : scenario_(scenario), hosts_(hosts), map_(map), clock_(clock) {}
 
   double read_time_s() const override { return clock_.read_time_s(); }
   std::shared_ptr<const ClusterMap> get_map() override { return map_.get_map(); }
   std::vector<NodeSurvey> survey_nodes() override { return hosts_.call_all(SurveyNodes{}); }
-  void apply_fault(const ApplyFault& request) override { hosts_.call_all(request); }
+  void apply_fault(const ApplyFault& request) override {
+    if (scenario_.faults[request.fault_index].action == FaultAction::kLoseMachine) {
+      hosts_.release_hosts(request.target_nodes);
+    } else {
+      hosts_.call_all(request);
+    }
+  }
 
  private:
+  const Scenario& scenario_;
   HostGroup& hosts_;
   MapObserver& map_;
   RunClock clock_;
@@ -67,7 +75,7 @@ class ScenarioRun {
     for (HostGroup* group : groups) {
       group->start_load(clock);
     }
-    HostedNodes nodes(node_hosts_, map, clock);
+    HostedNodes nodes(scenario_, node_hosts_, map, clock);
     FaultDriver faults(workload_, nodes);
     const bool is_complete = wait_until_drained(clock, faults);
 

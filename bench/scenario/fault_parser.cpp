@@ -13,6 +13,7 @@ namespace {
 
 const std::vector<std::string_view> kActionNames = {"crash_node",
                                                     "kill_node",
+                                                    "lose_machine",
                                                     "pause_node",
                                                     "slow_stage",
                                                     "set_port_rate",
@@ -32,7 +33,7 @@ void parse_node_target(ObjectReader& target, const Scenario& scenario, Fault& fa
   fault.roles = target.find_strings("roles");
   fault.nodes_per_role = target.find_integer("nodes_per_role", 1).value_or(1);
   fault.selection = static_cast<TargetSelection>(
-      target.find_choice("select", {"random", "busiest", "busiest_never_failed"}).value_or(0));
+      target.find_choice("select", {"random", "busiest", "busiest_never_failed", "first"}).value_or(0));
   if (fault.roles.empty()) {
     target.fail("roles", "is missing or empty");
   }
@@ -79,6 +80,11 @@ void parse_node_action(ObjectReader& reader, const Scenario& scenario, Fault& fa
     case FaultAction::kKillNode:
       fault.disk =
           static_cast<DiskOutcome>(reader.find_choice("disk", {"kept", "old", "corrupt", "empty"}).value_or(0));
+      break;
+    case FaultAction::kLoseMachine:
+      if (!scenario.uses_virtual_machines || fault.interval_s.end != kInfinity) {
+        reader.fail("action", "is lose_machine, which needs the environment virtual_machines and no duration_s");
+      }
       break;
     case FaultAction::kSlowStage:
       fault.factor = reader.get_number("cost_factor", 1e-3, 1e6);

@@ -65,6 +65,7 @@ struct StreamClass {
 enum class FaultAction : uint8_t {
   kCrashNode,
   kKillNode,
+  kLoseMachine,
   kPauseNode,
   kSlowStage,
   kSetPortRate,
@@ -81,7 +82,7 @@ enum class FaultAction : uint8_t {
   kPauseSinkReader,
 };
 
-enum class TargetSelection : uint8_t { kRandom, kBusiest, kBusiestNeverFailed };
+enum class TargetSelection : uint8_t { kRandom, kBusiest, kBusiestNeverFailed, kFirst };
 enum class DiskOutcome : uint8_t { kKept, kOld, kCorrupt, kEmpty };
 enum class PortDirection : uint8_t { kBoth, kTransmit, kReceive };
 

@@ -6,7 +6,7 @@ import secrets
 import signal
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -111,14 +111,42 @@ def test_replayed_capture_gives_the_flows_of_analyze(tmp_path: Path) -> None:
     assert list_flows((tmp_path / "results").read_text(), "a.pcap#1") == expected
 
 
+def choose_host_addresses(count: int) -> list[str]:
+    network = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(0, 255)}"
+    return [f"{network}.{index + 1}:11000" for index in range(count)]
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_lose_machine_is_valid_only_if_the_host_stops_answering(is_lost: bool, tmp_path: Path) -> None:
+    fault = {"at_s": 1, "action": "lose_machine", "target": {"roles": ["ingress"], "select": "first"}}
+    scenario = write_scenario(tmp_path, environment="virtual_machines", duration_s=4, faults=[fault])
+    nodes = json.loads(scenario.read_text())["nodes"]
+    coordinator_count = nodes.pop("coordinator", {"count": 3})["count"]
+    addresses = choose_host_addresses(coordinator_count + sum(role["count"] for role in nodes.values()))
+    (tmp_path / "secret").write_text(secrets.token_hex(32))
+    arguments = [scenario, "--secret-file", tmp_path / "secret"]
+    report_path = tmp_path / "report.json"
+    with ExitStack() as stack:
+        hosts = [stack.enter_context(start_bench("host", *arguments, "--listen", address)) for address in addresses]
+        arguments += ["--node-host", ",".join(addresses), "--report", report_path]
+        runner = stack.enter_context(start_bench("run", *arguments, stderr=subprocess.PIPE))
+        assert runner.stderr is not None
+        assert any("lose_machine ingress-0" in line for line in runner.stderr)
+        if is_lost:
+            hosts[coordinator_count].terminate()
+        runner.communicate()
+    report = json.loads(report_path.read_text())
+    assert all(criterion["passed"] for criterion in report["criteria"])
+    assert any("still answers" in reason for reason in report["invalid_reasons"]) != is_lost
+
+
 def test_nodes_and_taps_on_remote_hosts(tmp_path: Path) -> None:
     fault = json.loads((FAULT_DIRECTORY / "kill_node_empty.json").read_text())["faults"]
     scenario = write_scenario(tmp_path, environment="virtual_machines", duration_s=4, faults=fault)
     secret, wrong_secret = tmp_path / "secret", tmp_path / "wrong"
     for path in (secret, wrong_secret):
         path.write_text(secrets.token_hex(32) + "\n")
-    network = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(0, 255)}"
-    addresses = [f"{network}.{index}:11000" for index in (1, 2, 3)]
+    addresses = choose_host_addresses(3)
     hosts = [start_bench("host", scenario, "--secret-file", secret, "--listen", address) for address in addresses]
     arguments = ["--node-host", ",".join(addresses[:2]), "--tap-host", addresses[2], "--secret-file"]
     with hosts[0], hosts[1], hosts[2]:
