@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kMaintenanceInterval = 100ms;
 /// Progress is not on a result's path to the consumer, so many reports share a write.
 constexpr Duration kReportDelay = 10ms;
+/// A consumer reads from every sink shard, so together they send it about one write in this time (journal/scale.md).
+constexpr Duration kResultIntervalPerShard = 200us;
+constexpr Duration kMaxResultInterval = 20ms;
 
 void advance_routes(WaitList<SinkRoute>& routes) {
   routes.drain([](SinkRoute& route) { route.advance(); });
@@ -31,7 +34,7 @@ Sink::Sink(const ShardContext& context, ReplicatedLog& log, const SinkSettings& 
                           routes_[id] = std::make_unique<SinkRoute>(*this, id,
                                                                     accept_route_channel(context_, std::move(channel)));
                         }}),
-      map_subscription_(context.map, [this] { retry_task_.schedule(); }),
+      map_subscription_(context.map, [this] { apply_map(); }),
       report_timer_(context.loop, [this] { advance_routes(reporting_routes_); }),
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
   log.set_handler(*this);
@@ -40,6 +43,16 @@ Sink::Sink(const ShardContext& context, ReplicatedLog& log, const SinkSettings& 
     subscriptions_[id] = std::make_unique<Subscription>(*this, id, std::move(link));
   });
   maintenance_timer_.start_periodic(kMaintenanceInterval);
+  apply_map();
+}
+
+void Sink::apply_map() {
+  size_t shard_count = 0;
+  for (const NodeInfo& node : context_.map.get().nodes) {
+    shard_count += node.role == kSinkRole && node.is_running() ? node.shards.size() : 0;
+  }
+  result_interval_ = std::min<Duration>(kResultIntervalPerShard * shard_count, kMaxResultInterval);
+  retry_task_.schedule();
 }
 
 void Sink::report_later(SinkRoute& route) {

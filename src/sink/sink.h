@@ -27,6 +27,8 @@ class Sink final : public Role, LogHandler {
   void retry_when_writable(SinkRoute& route) { unwritable_routes_.push(route); }
   void retry_later(SinkRoute& route) { waiting_routes_.push(route); }
   void report_later(SinkRoute& route);
+  /// How long a subscription collects new results after it has sent some.
+  Duration get_result_interval() const { return result_interval_; }
 
   void remove(SinkRoute& route) { routes_.erase(route.get_id()); }
   void remove_subscription(uint64_t id) { subscriptions_.erase(id); }
@@ -37,6 +39,7 @@ class Sink final : public Role, LogHandler {
   void on_committed(PartitionId id, const EntryView& entry) override;
   void on_log_writable() override;
 
+  void apply_map();
   void run_maintenance();
 
   ShardContext context_;
@@ -47,6 +50,7 @@ class Sink final : public Role, LogHandler {
   uint64_t result_count_ = 0;
   uint64_t result_bytes_ = 0;
 
+  Duration result_interval_{};
   Task retry_task_;
   LinkCache ingress_links_;
   AcceptedLinks route_links_;

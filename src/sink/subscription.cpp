@@ -17,7 +17,11 @@ constexpr size_t kMaxListSize = 1024;
 }  // namespace
 
 Subscription::Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link)
-    : sink_(sink), id_(id), link_(std::move(link)), task_(sink.get_context().loop, [this] { send_output(); }) {
+    : sink_(sink),
+      id_(id),
+      link_(std::move(link)),
+      task_(sink.get_context().loop, [this] { send_output(); }),
+      result_timer_(sink.get_context().loop, [this] { task_.schedule(); }) {
   link_->set_handler(*this);
 }
 
@@ -129,7 +133,11 @@ void Subscription::handle_new_result(PartitionId partition) {
   if (const auto reader = readers_.find(partition); reader != readers_.end() && !reader->second.is_queued) {
     reader->second.is_queued = true;
     ready_partitions_.push_back(partition);
-    task_.schedule();
+    if (sink_.get_context().loop.get_time() >= next_result_time_) {
+      task_.schedule();
+    } else if (!result_timer_.is_active()) {
+      result_timer_.start_at(next_result_time_);
+    }
   }
 }
 
@@ -201,6 +209,7 @@ void Subscription::start_transfers() {
   if (ready_partitions_.empty()) {
     return;
   }
+  next_result_time_ = sink_.get_context().loop.get_time() + sink_.get_result_interval();
   const size_t budget_bytes = std::min(channel_->get_writable_bytes(), kMaxReadAheadBytes);
   for (size_t step = 0; !ready_partitions_.empty(); ++step) {
     const size_t used_bytes = transfer_bytes_ + transfers_.size() * kHeaderBytes;

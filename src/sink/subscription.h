@@ -89,6 +89,9 @@ class Subscription final : LinkHandler, SenderHandler {
   std::map<PartitionId, PendingCursor> pending_cursors_;
   CursorsCommitted committed_cursors_;
   Task task_;
+  /// New results wait until this time. A backlog does not.
+  TimePoint next_result_time_;
+  Timer result_timer_;
 };
 
 }  // namespace eagerpipe
