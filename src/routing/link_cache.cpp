@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace eagerpipe {
+namespace {
+
+/// Partitions and streams move, so without an expiry a shard would collect links to a whole role.
+constexpr Duration kExpiryInterval = 10s;
+
+}  // namespace
 
 class LinkCache::Peer final : public LinkHandler {
  public:
@@ -11,7 +17,14 @@ class LinkCache::Peer final : public LinkHandler {
 
   uint64_t get_incarnation() const { return incarnation_; }
 
+  /// Whether the link was requested or had a channel since the previous call.
+  bool take_usage() {
+    const bool has_channels = link_ != nullptr && link_->get_sender_count() > 0;
+    return std::exchange(is_used_, has_channels) || has_channels;
+  }
+
   Link* request_link(const Endpoint& endpoint) {
+    is_used_ = true;
     if (link_ == nullptr && cache_.context_.loop.get_time() >= retry_time_) {
       link_ = cache_.context_.transport.connect(endpoint, cache_.service_, *this);
     }
@@ -47,6 +60,7 @@ class LinkCache::Peer final : public LinkHandler {
   uint64_t incarnation_;
   std::unique_ptr<Link> link_;
   bool is_connected_ = false;
+  bool is_used_ = false;
   TimePoint retry_time_;
   Duration backoff_ = kMinBackoff;
 };
@@ -57,7 +71,10 @@ LinkCache::LinkCache(const ShardContext& context, Service service, std::function
       service_(service),
       on_connected_(std::move(on_connected)),
       on_message_(std::move(on_message)),
-      map_subscription_(context.map, [this] { drop_stopped_peers(); }) {}
+      map_subscription_(context.map, [this] { drop_stopped_peers(); }),
+      expiry_timer_(context.loop, [this] { drop_unused_peers(); }) {
+  expiry_timer_.start_periodic(kExpiryInterval);
+}
 
 LinkCache::~LinkCache() = default;
 
@@ -79,6 +96,10 @@ void LinkCache::drop_stopped_peers() {
     const NodeInfo& node = context_.map.get().nodes[entry.first.node];
     return !node.is_running() || node.incarnation != entry.second->get_incarnation();
   });
+}
+
+void LinkCache::drop_unused_peers() {
+  std::erase_if(peers_, [](const auto& entry) { return !entry.second->take_usage(); });
 }
 
 class AcceptedLinks::Entry final : public LinkHandler {

@@ -9,7 +9,7 @@
 namespace eagerpipe {
 
 /// One service's outgoing links to other shards. A link opens on demand, reopens with a backoff, and is dropped when
-/// the map says that its peer has stopped.
+/// the map says that its peer has stopped, or when it has had no channel and no request for 10 to 20 s.
 class LinkCache {
  public:
   using MessageHandler = std::function<void(ShardId, MessageType, ByteView)>;
@@ -26,6 +26,7 @@ class LinkCache {
   class Peer;
 
   void drop_stopped_peers();
+  void drop_unused_peers();
 
   const ShardContext& context_;
   Service service_;
@@ -33,6 +34,7 @@ class LinkCache {
   MessageHandler on_message_;
   std::map<ShardId, std::unique_ptr<Peer>> peers_;
   MapView::Subscription map_subscription_;
+  Timer expiry_timer_;
 };
 
 /// One service's accepted links.

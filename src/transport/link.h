@@ -161,6 +161,8 @@ class Link {
   /// How long data has recently waited in this link, from being queued until acknowledged; at least the age of the
   /// oldest unacknowledged frame, less the time for which the peer may delay its acknowledgment.
   virtual Duration get_queue_delay() const = 0;
+  /// The channels that this side has opened and not closed.
+  virtual size_t get_sender_count() const = 0;
 
   template <class Message>
   void send(const Message& message) {

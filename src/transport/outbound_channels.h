@@ -22,6 +22,7 @@ class OutboundChannels {
   ~OutboundChannels();
 
   std::unique_ptr<ChannelSender> open(uint64_t key, SenderHandler& handler);
+  size_t get_channel_count() const { return channels_.size(); }
   /// These call the channel's handler.
   void deliver_reply(uint32_t id, MessageType type, ByteView body);
   void close(uint32_t id, bool is_link_lost);
