@@ -6,6 +6,8 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kToleranceDivisor = 25;
+/// In copies. It keeps backups among neighbors also where a shard has few partitions.
+constexpr int kMinDistantCost = 3;
 
 }  // namespace
 
@@ -18,6 +20,9 @@ Layout::Layout(const RoleView& view, const std::vector<PartitionInfo>& partition
     }
   }
   std::ranges::stable_sort(eligible_shards_, {}, &ShardId::index);
+  for (size_t index = 0; index < eligible_shards_.size(); ++index) {
+    find_or_add_usage(eligible_shards_[index]).ring_index = index;
+  }
   const size_t mean_copy_count = 2 * partitions.size() / std::max<size_t>(eligible_shards_.size(), 1);
   tolerance_ = std::max<int>(1, mean_copy_count / kToleranceDivisor);
   for (const PartitionInfo& partition : partitions) {
@@ -48,6 +53,11 @@ void Layout::count(const PartitionInfo& partition, int step) {
   }
 }
 
+size_t Layout::get_distance(ShardId first, ShardId second) const {
+  const auto [low, high] = std::minmax(get_usage(first).ring_index, get_usage(second).ring_index);
+  return std::min(high - low, low + eligible_shards_.size() - high);
+}
+
 std::optional<ShardId> Layout::choose_primary() const {
   const auto shard =
       std::ranges::min_element(eligible_shards_, {}, [this](ShardId id) { return get_usage(id).primary_count; });
@@ -57,13 +67,13 @@ std::optional<ShardId> Layout::choose_primary() const {
 std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders) const {
   const ShardId primary = holders.front().shard;
   const auto& follower_counts = get_usage(primary).follower_counts;
-  const bool has_enough_followers = follower_counts.size() >= kFollowerCountTarget;
-  int new_follower_cost = 0;
+  int max_shared_count = 0;
   for (const auto& [follower, count] : follower_counts) {
-    new_follower_cost = std::max(new_follower_cost, 2 * count + tolerance_ + 1);
+    max_shared_count = std::max(max_shared_count, count);
   }
+  const int distant_cost = 2 * max_shared_count + tolerance_ + kMinDistantCost;
   std::optional<ShardId> best;
-  std::pair<bool, int> best_cost;
+  std::tuple<bool, int, size_t> best_cost;
   for (const ShardId shard : eligible_shards_) {
     if (std::ranges::any_of(holders, [shard](const Holder& holder) { return holder.shard.node == shard.node; })) {
       continue;
@@ -71,8 +81,10 @@ std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders) co
     const auto follower = follower_counts.find(shard);
     const int shared_count = follower == follower_counts.end() ? 0 : follower->second;
     // Followers take equal parts, because each inherits its part when the primary fails.
-    const int spread_cost = has_enough_followers && shared_count == 0 ? new_follower_cost : 2 * shared_count;
-    const std::pair cost(view_.is_same_zone(primary.node, shard.node), get_usage(shard).copy_count + spread_cost);
+    const size_t distance = get_distance(primary, shard);
+    const int spread_cost = distance <= kFollowerDistance ? 2 * shared_count : distant_cost - (shared_count > 0);
+    const std::tuple cost(view_.is_same_zone(primary.node, shard.node), get_usage(shard).copy_count + spread_cost,
+                          distance);
     if (!best || cost < best_cost) {
       best = shard;
       best_cost = cost;

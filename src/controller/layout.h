@@ -17,12 +17,15 @@ inline bool is_moving(const PartitionInfo& partition) {
 /// Counts one role's partitions per shard, as they will be when the moves in progress have ended, and chooses shards.
 class Layout {
  public:
-  /// A shard replicates to about this many others. More would spread a failure further, but batch its writes less.
-  static constexpr size_t kFollowerCountTarget = 16;
+  /// A shard replicates to this many neighbors on each side. More would spread a failure further, but each link costs
+  /// acknowledgments, and batches fewer writes (journal/scale.md).
+  static constexpr size_t kFollowerDistance = 4;
 
   struct Usage {
     int primary_count = 0;
     int copy_count = 0;
+    /// Into get_eligible_shards(), if the shard is eligible.
+    size_t ring_index = 0;
     /// Partitions of this primary by backup. Never iterated.
     absl::flat_hash_map<ShardId, int> follower_counts;
   };
@@ -32,14 +35,18 @@ class Layout {
   void add(const PartitionInfo& partition) { count(partition, 1); }
   void remove(const PartitionInfo& partition) { count(partition, -1); }
 
-  /// The shards that may get more partitions. Neighbors are on different nodes where possible.
+  /// The shards that may get more partitions. They form a ring, in which neighbors are on different nodes where
+  /// possible. A partition that stays among neighbors keeps its peers in the other roles, so it needs no new links.
   const std::vector<ShardId>& get_eligible_shards() const { return eligible_shards_; }
   const Usage& get_usage(ShardId shard) const { return usages_[shard.node][shard.index]; }
   /// Differences in `copy_count` up to this are not worth a move.
   int get_tolerance() const { return tolerance_; }
+  /// The number of steps between two shards along the ring.
+  size_t get_distance(ShardId first, ShardId second) const;
 
   std::optional<ShardId> choose_primary() const;
-  /// Returns a lightly used shard on a node that is not among `holders`, in another zone than the first if possible.
+  /// Returns a lightly used shard on a node that is not among `holders`: in another zone than the first holder if
+  /// possible, and its neighbor or follower unless another shard has far fewer copies.
   std::optional<ShardId> choose_backup(std::span<const Holder> holders) const;
 
  private:

@@ -43,10 +43,13 @@ class CountBalancer {
   CountBalancer(const RoleView& view, const std::vector<PartitionInfo>& partitions)
       : view_(view), layout_(view, partitions) {
     const auto& shards = layout_.get_eligible_shards();
-    move_limit_ =
-        std::max<int>(kMinMovesPerRound, 2 * partitions.size() / std::max<size_t>(shards.size(), 1) / kRoundsPerShare);
+    mean_copy_count_ = 2 * partitions.size() / std::max<size_t>(shards.size(), 1);
+    move_limit_ = std::max(kMinMovesPerRound, mean_copy_count_ / kRoundsPerShare);
     for (const ShardId shard : shards) {
-      min_copy_count_ = std::min(min_copy_count_, layout_.get_usage(shard).copy_count);
+      if (layout_.get_usage(shard).copy_count < min_copy_count_) {
+        min_copy_count_ = layout_.get_usage(shard).copy_count;
+        emptiest_shard_ = shard;
+      }
     }
     for (const PartitionInfo& partition : partitions) {
       for (size_t index = 1; index < partition.holders.size(); ++index) {
@@ -55,6 +58,20 @@ class CountBalancer {
         }
       }
     }
+  }
+
+  /// Lower goes first. A shard that lacks copies takes them from its neighbors, so that they need few new links.
+  size_t get_rank(const PartitionInfo& partition) const {
+    const ShardId primary = partition.holders[0].shard;
+    const ShardId backup = partition.holders[1].shard;
+    const bool must_move = !view_.is_eligible(primary.node) || !view_.is_eligible(backup.node) ||
+                           view_.is_same_zone(primary.node, backup.node);
+    const bool has_deficit = min_copy_count_ < mean_copy_count_ - layout_.get_tolerance();
+    if (!has_deficit || must_move) {
+      return 0;
+    }
+    // A search for a partition that the emptiest node already holds would fail.
+    return primary.node == emptiest_shard_.node ? SIZE_MAX : layout_.get_distance(primary, emptiest_shard_);
   }
 
   bool balance(PartitionInfo& partition, bool is_heavy) {
@@ -73,8 +90,9 @@ class CountBalancer {
       return true;
     }
     const bool shares_zone = view_.is_same_zone(primary.node, backup.node);
-    const int max_target_count = layout_.get_usage(backup).copy_count - layout_.get_tolerance() - 1;
-    if (!shares_zone && (is_heavy || min_copy_count_ > max_target_count)) {
+    const int backup_count = layout_.get_usage(backup).copy_count;
+    const int max_target_count = backup_count - layout_.get_tolerance() - 1;
+    if (!shares_zone && (is_heavy || min_copy_count_ > max_target_count || backup_count < mean_copy_count_)) {
       return false;
     }
     return try_move(partition, move_limit_, [&](ShardId target) {
@@ -119,7 +137,9 @@ class CountBalancer {
   const RoleView& view_;
   Layout layout_;
   int move_limit_ = 0;
+  int mean_copy_count_ = 0;
   int min_copy_count_ = INT32_MAX;
+  ShardId emptiest_shard_;
   int failed_search_count_ = 0;
   absl::flat_hash_map<ShardId, int> move_counts_;
   absl::flat_hash_map<ShardId, int> swap_counts_;
@@ -229,12 +249,16 @@ bool balance_partition_counts(const RoleView& view, const RoleLoad& load, std::v
     epoch_sum += partition.epoch;
   }
   const size_t first_id = mix_bits(epoch_sum) % partitions.size();
-  bool is_changed = false;
+  std::vector<std::pair<size_t, PartitionId>> ranked_ids;
   for (size_t offset = 0; offset < partitions.size(); ++offset) {
-    const size_t id = (first_id + offset) % partitions.size();
-    if (is_stable(view, partitions[id])) {
-      is_changed |= balancer.balance(partitions[id], load.heavy_bytes_per_s[id] > 0);
+    if (const size_t id = (first_id + offset) % partitions.size(); is_stable(view, partitions[id])) {
+      ranked_ids.emplace_back(balancer.get_rank(partitions[id]), id);
     }
+  }
+  std::ranges::stable_sort(ranked_ids, {}, [](const auto& entry) { return entry.first; });
+  bool is_changed = false;
+  for (const auto& [rank, id] : ranked_ids) {
+    is_changed |= balancer.balance(partitions[id], load.heavy_bytes_per_s[id] > 0);
   }
   return is_changed;
 }

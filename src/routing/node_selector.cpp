@@ -8,7 +8,9 @@ namespace eagerpipe {
 namespace {
 
 /// Each link costs load reports, acknowledgments and keepalives, and fewer links share more writes (journal/scale.md).
-constexpr size_t kMaxCandidateCount = 8;
+constexpr size_t kMaxCandidateCount = 5;
+/// A subset balances less well, so it must save many links.
+constexpr size_t kMaxFullMeshCount = 16;
 constexpr Duration kUpdateInterval = 100ms;
 /// Matches the time constant of the load that a stage reports.
 constexpr double kAssignedLoadDecay = 0.85;
@@ -68,14 +70,14 @@ NodeSelector::NodeSelector(const ShardContext& context, const RoutingSettings& s
 void NodeSelector::update_candidates() {
   const ClusterMap& map = context_.map.get();
   std::vector<ShardId> shards = list_shards(map, map.pipelines.back().stages[stage_index_].role);
-  // A subset balances less well, so it must save many links.
-  if (shards.size() > 2 * kMaxCandidateCount) {
+  if (shards.size() > kMaxFullMeshCount) {
     // The producers' windows start at even distances, so each shard has about as many producers as any other.
     const std::vector<ShardId> producers = list_shards(map, map.nodes[context_.id.node].role);
     const auto rank = static_cast<size_t>(std::ranges::find(producers, context_.id) - producers.begin());
-    std::ranges::rotate(shards, shards.begin() + rank * shards.size() / (producers.size() + 1));
-    const size_t min_cover_count = 4 * shards.size() / (producers.size() + 1);
-    shards.resize(std::clamp(min_cover_count, kMaxCandidateCount, shards.size()));
+    const size_t producer_count = std::max(producers.size(), rank + 1);
+    const size_t window_count = std::clamp(4 * shards.size() / producer_count, kMaxCandidateCount, shards.size());
+    std::ranges::rotate(shards, shards.begin() + rank * shards.size() / producer_count);
+    shards.resize(window_count);
   }
   std::vector<Candidate> candidates;
   for (const ShardId shard : shards) {

@@ -39,14 +39,15 @@ TEST_P(PlacementSizeTest, StartsBalancedAndAtRestWithFewFollowersPerShard) {
     followers[partition.holders[0].shard].insert(partition.holders[1].shard);
   }
   for (const auto& [primary, shards] : followers) {
-    EXPECT_LE(shards.size(), Layout::kFollowerCountTarget + 4);
+    EXPECT_LE(shards.size(), 2 * Layout::kFollowerDistance);
   }
   EXPECT_EQ(run_until_stable(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, PlacementSizeTest,
                          testing::Values(std::pair(2, 1), std::pair(3, 1), std::pair(3, 4), std::pair(5, 2),
-                                         std::pair(24, 1), std::pair(60, 1), std::pair(60, 8), std::pair(300, 8)));
+                                         std::pair(24, 1), std::pair(60, 1), std::pair(60, 8), std::pair(300, 1),
+                                         std::pair(300, 8)));
 
 TEST_F(PlacementTest, GivesEachShardAFewRangesOfPartitions) {
   constexpr size_t kShardCount = 61;
@@ -63,8 +64,8 @@ TEST_F(PlacementTest, GivesEachShardAFewRangesOfPartitions) {
 }
 
 TEST_F(PlacementTest, SpreadsAFailedNodeOverAllSurvivors) {
-  start(12, kPartitionCount);
-  stop_node(11);
+  start(2 * Layout::kFollowerDistance + 1, kPartitionCount);
+  stop_node(nodes.size() - 1);
   repair();
   std::vector<double> primaries = count_primaries();
   std::vector<double> copies = count_copies();
@@ -83,7 +84,35 @@ TEST_F(PlacementTest, NoSurvivorInheritsMuchOfAnyNodeWithMoreSurvivorsThanFollow
     ++pair_counts[{partition.holders[0].shard, partition.holders[1].shard}];
   }
   for (const auto& [pair, count] : pair_counts) {
-    EXPECT_LT(count, kPartitionCount / kNodeCount / 8);
+    EXPECT_LT(count, 1.2 * kPartitionCount / kNodeCount / (2 * Layout::kFollowerDistance));
+  }
+}
+
+TEST_F(PlacementTest, KeepsMostHoldersNearTheirFirstPrimaryThroughFailuresAndRestarts) {
+  for (const size_t node_count : {60, 300}) {
+    nodes.clear();
+    reports.clear();
+    partitions.clear();
+    start(node_count, kPartitionCount);
+    const std::vector<PartitionInfo> initial_partitions = partitions;
+    for (const NodeId node : {7, 31, 44}) {
+      stop_node(node);
+      repair();
+      run_until_stable();
+      restart_node(node);
+      run_until_stable();
+    }
+    const RoleView view = make_view();
+    const Layout layout(view, partitions);
+    size_t distant_count = 0;
+    for (size_t id = 0; id < kPartitionCount; ++id) {
+      distant_count += layout.get_distance(initial_partitions[id].get_primary(), partitions[id].get_primary()) >
+                       4 * Layout::kFollowerDistance;
+    }
+    for (const ShardId shard : layout.get_eligible_shards()) {
+      EXPECT_LE(layout.get_usage(shard).follower_counts.size(), 3 * Layout::kFollowerDistance);
+    }
+    EXPECT_LT(distant_count, kPartitionCount / 100);
   }
 }
 
