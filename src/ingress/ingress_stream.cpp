@@ -57,6 +57,7 @@ void IngressStream::recover() {
   const std::vector<Holder>& holders = get_context().map.get().ingress_partitions[log_.get_partition()].holders;
   is_recovering_ = holders.size() < 2 || holders[1].state != HolderState::kComplete;
   is_route_lazy_ = true;
+  result_time_ = {};
   request_route();
 }
 
@@ -206,7 +207,8 @@ void IngressStream::open_route() {
                                state == PartitionState::kLost ? "has lost both copies" : "has no primary"));
     return;
   }
-  if (is_recovering_ && ingress_.get_routing_settings().is_recovery_paced && !recovery_slot_.acquire()) {
+  if (is_recovering_ && ingress_.get_routing_settings().is_recovery_paced &&
+      !recovery_slot_.acquire(get_stall_start_time())) {
     return;
   }
   RouteOpen open{.partition = partition,
@@ -401,6 +403,11 @@ bool IngressStream::has_old_pipeline() const {
 uint64_t IngressStream::get_backlog_bytes() const {
   const StoredChunk* oldest = log_.find_chunk(result_count_);
   return oldest == nullptr ? 0 : log_.get_appended_position().byte_count - oldest->header.chunk.offset;
+}
+
+TimePoint IngressStream::get_stall_start_time() const {
+  const StoredChunk* oldest = log_.find_chunk(result_count_);
+  return oldest == nullptr || result_time_ == TimePoint{} ? result_time_ : std::max(result_time_, oldest->arrival_time);
 }
 
 Duration IngressStream::get_stall_time() const {

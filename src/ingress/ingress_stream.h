@@ -94,6 +94,8 @@ class IngressStream {
   void request_route();
   void open_route();
   void wait_for_route(std::string problem);
+  /// Orders the recovery. A stream from another primary comes first, because its tap has waited for an unknown time.
+  TimePoint get_stall_start_time() const;
   void add_suspect(ShardId shard);
   /// Marks the chunks that may have made a stage fail. Returns true if `reset` proves that one did.
   bool isolate_suspect_chunks(const RouteReset& reset);
@@ -108,6 +110,7 @@ class IngressStream {
   bool is_closing_ = false;
 
   uint64_t result_count_ = 0;
+  /// Zero until the first result of a stream that was loaded from the log.
   TimePoint result_time_;
   std::unique_ptr<IngressRoute> route_;
   std::vector<ShardId> hops_;

@@ -178,7 +178,7 @@ TEST_F(CreditTest, RecoveryYieldsToLiveTrafficButKeepsAShare) {
 }
 
 TEST_F(CreditTest, RecoveryOnOneLinkYieldsToLiveTrafficOnAnother) {
-  TestNode& sender = add_node({.port = {.rate_mbit_s = 250}});
+  TestNode& sender = add_node({.port = {.rate_mbit_s = 250}, .settings = {.recovery_max_percent = 30}});
   TestNode& live_receiver = add_node();
   TestNode& recovery_receiver = add_node();
   for (uint64_t key = 0; key < 4; ++key) {

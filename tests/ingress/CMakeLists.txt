@@ -1,0 +1,1 @@
+eagerpipe_add_test(ingress eagerpipe_node)
