@@ -55,7 +55,9 @@ void PathEstimator::record_delivery(TimePoint now, size_t queued_bytes, Duration
         sampled_seconds_ * kSampleRetention + to_seconds(std::clamp(delay, kMinSampleDuration, kMaxSampleDuration));
     sample_time_ = now;
   }
-  drain_time_ = now + from_seconds(static_cast<double>(get_queued_bytes()) / get_rate());
+  // A longer delay than a sample may have is a queue at a port that other links share. It outlasts this path's bytes.
+  const Duration shared_queue_delay = std::max<Duration>(delay - kMaxSampleDuration, 0s);
+  drain_time_ = now + shared_queue_delay + from_seconds(static_cast<double>(get_queued_bytes()) / get_rate());
 }
 
 void PathEstimator::record_burst(size_t bytes) {
