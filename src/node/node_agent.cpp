@@ -11,7 +11,6 @@ constexpr Duration kMinReconnectDelay = 20ms;
 constexpr Duration kMaxReconnectDelay = 400ms;
 /// At start the controllers may not listen yet, which is not worth a warning.
 constexpr size_t kQuietFailureCount = 8;
-constexpr Duration kConfirmationInterval = 500ms;
 /// The leader answers every heartbeat.
 constexpr Duration kPeerFollowingDelay = 3 * kHeartbeatInterval;
 
@@ -143,10 +142,7 @@ void NodeAgent::collect_reports() {
   if (missing_report_count_ > 0) {
     return;
   }
-  const bool needs_confirmation = has_leader() && loop_.get_time() >= next_confirmation_time_;
-  if (needs_confirmation) {
-    next_confirmation_time_ = loop_.get_time() + kConfirmationInterval;
-  }
+  const bool needs_confirmation = has_leader();
   heartbeat_.map_version = get_map()->version;
   missing_report_count_ = shards_.size();
   for (size_t index = 0; index < shards_.size(); ++index) {

@@ -7,8 +7,10 @@
 namespace eagerpipe {
 namespace {
 
-/// A node that is cut off from the controllers keeps its links, but its map is old.
-constexpr Duration kConfirmationTimeout = 2s;
+/// A node that is cut off from the controllers keeps its links, but its map is old. The timeout is half of the time in
+/// which the controllers detect a silent failure, so the client has a working source when the resulting map appears.
+constexpr Duration kConfirmationTimeout = 700ms;
+constexpr Duration kFirstMessageTimeout = 2s;
 constexpr Duration kRetryDelayStep = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
@@ -52,7 +54,7 @@ void MapClient::connect() {
   link_ = transport_.connect(select_source_(), Service::kMap, *this);
   assembler_ = {};
   link_->send(FollowMap{view_.get().version});
-  reconnect_timer_.start_after(kConfirmationTimeout);
+  reconnect_timer_.start_after(kFirstMessageTimeout);
 }
 
 void MapClient::on_message(MessageType type, ByteView body) {

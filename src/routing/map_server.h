@@ -14,7 +14,7 @@ class MapServer {
   MapServer(Transport& transport, MapView& view);
   ~MapServer();
 
-  /// Tells the clients that this node follows a leading controller. Call it at least once a second while it does.
+  /// Tells the clients that this node follows a leading controller. Call it at each heartbeat while it does.
   void confirm_map();
 
  private:

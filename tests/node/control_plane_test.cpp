@@ -191,8 +191,8 @@ TEST_F(ControlPlaneTest, ClientFollowsTheMapAfterItsOnlySeedHasFailed) {
   const MapClient client(process, transport, view, {nodes.at("ingress-0").config.bind_addresses});
   ASSERT_TRUE(simulation.run_until([&] { return view.get().version == get_map().version; }, 1s));
   get_process("ingress-0").crash();
-  simulation.run_for(5s);
-  EXPECT_TRUE(is_first_ingress_replaced());
+  ASSERT_TRUE(simulation.run_until([this] { return is_first_ingress_replaced(); }, 5s));
+  simulation.run_for(10ms);
   EXPECT_EQ(view.get().ingress_partitions, get_map().ingress_partitions);
   EXPECT_TRUE(view.get().pipelines.empty());
 }
