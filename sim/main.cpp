@@ -6,7 +6,6 @@
 
 #include <CLI/CLI.hpp>
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -31,6 +30,7 @@ struct Options {
   bool is_verbose = false;
   bool prints_runs = false;
   std::filesystem::path scenario_path;
+  std::vector<std::string> settings;
   bench::OutputPaths output_paths;
 };
 
@@ -110,7 +110,8 @@ int run_seeds(const Options& options) {
 }
 
 int run_scenario_file(const Options& options) try {
-  const bench::History history = simulate_scenario(bench::read_scenario_text(options.scenario_path, {}));
+  const bench::History history =
+      simulate_scenario(bench::read_scenario_text(options.scenario_path, {}), options.settings);
   if (!options.output_paths.history.empty()) {
     bench::write_history(history, options.output_paths.history);
   }
@@ -137,11 +138,9 @@ int main(int argc, char** argv) {
   app.add_flag("--verbose", options.is_verbose, "Prints each event and the final state to stderr");
   CLI::Option* scenario =
       app.add_option("--scenario", options.scenario_path, "Simulates a scenario file of eagerpipe-bench instead");
+  app.add_option("--set", options.settings, "Overrides a setting of every node, as KEY=VALUE")->needs(scenario);
   app.add_option("--report", options.output_paths.report, "Writes the scenario's JSON report")->needs(scenario);
   app.add_option("--history", options.output_paths.history, "Writes the scenario's history")->needs(scenario);
   CLI11_PARSE(app, argc, argv);
-  // Keeping freed memory saves page faults.
-  mallopt(M_TRIM_THRESHOLD, 1 << 30);
-  mallopt(M_MMAP_THRESHOLD, 1 << 25);
   return *scenario ? eagerpipe::sim::run_scenario_file(options) : eagerpipe::sim::run_seeds(options);
 }

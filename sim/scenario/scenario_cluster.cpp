@@ -24,6 +24,16 @@ SimulatedPort create_port(const RoleSpec& role) {
   return {role.port_rates_mbit_s.front(), from_seconds(role.port_delay_ms / 1e3)};
 }
 
+void apply_settings(const std::vector<std::string>& assignments, NodeConfig& config) {
+  toml::table document;
+  for (const std::string& assignment : assignments) {
+    apply_assignment(document, assignment);
+  }
+  ConfigReader reader(std::move(document), "--set");
+  config.visit_settings(reader);
+  reader.reject_unread_keys();
+}
+
 bench::NodeSample take_sample(SimulatedNode& node, double time_s) {
   bench::NodeSample sample{.time_s = time_s,
                            .pid = static_cast<int32_t>(node.get_incarnation() | 1),
@@ -94,6 +104,7 @@ void ScenarioCluster::start_node(const std::string& role_name, size_t index) {
   config.shard_count = role.shard_count;
   config.transfer_buffer_limit_bytes = role.transfer_buffer_limit_bytes;
   config.log.limit_bytes = role.log_limit_bytes;
+  apply_settings(scenario_.cluster.settings, config);
   if (role_name == kControllerRole) {
     config.initial_map = create_initial_map(scenario_.cluster.partition_count, scenario_.cluster.pipeline);
     for (const auto& [name, other] : scenario_.cluster.roles) {

@@ -159,12 +159,14 @@ class ScenarioRun final : private ConsumerHandler {
 
 }  // namespace
 
-bench::History simulate_scenario(const std::string& scenario_text) {
+bench::History simulate_scenario(const std::string& scenario_text, const std::vector<std::string>& settings) {
   bench::Scenario scenario = bench::parse_scenario(scenario_text);
   check_simulated_scenario(scenario);
+  scenario.cluster.settings = settings;
   scenario.has_sparse_payloads = true;
   const bench::Workload workload(std::move(scenario));
-  bench::History history{.scenario_text = scenario_text, .offered_mbit_s = workload.get_offered_mbit_s()};
+  bench::History history{
+      .scenario_text = scenario_text, .settings = settings, .offered_mbit_s = workload.get_offered_mbit_s()};
   {
     Simulation simulation(workload.get_scenario().seed, kNetworkOptions);
     const VirtualTimeLogger logger(simulation, spdlog::level::info);

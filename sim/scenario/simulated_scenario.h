@@ -5,7 +5,8 @@
 namespace eagerpipe::sim {
 
 /// Runs a scenario of eagerpipe-bench in virtual time, and prints its progress to stderr. The scenario's seed
-/// determines the run. Throws Error. Not thread-safe, because it sets the default logger.
-bench::History simulate_scenario(const std::string& scenario_text);
+/// determines the run. `settings` are KEY=VALUE assignments for every node. Throws Error. Not thread-safe, because it
+/// sets the default logger.
+bench::History simulate_scenario(const std::string& scenario_text, const std::vector<std::string>& settings = {});
 
 }  // namespace eagerpipe::sim

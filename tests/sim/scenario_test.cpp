@@ -1,0 +1,60 @@
+#include <random>
+
+#include <gmock/gmock.h>
+
+#include "bench/check/report.h"
+#include "sim/scenario/scenario_cluster.h"
+#include "sim/scenario/simulated_scenario.h"
+#include "sim/scenario/sparse_disk.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+const std::filesystem::path kScenarioDirectory = EAGERPIPE_SOURCE_DIRECTORY "/bench/scenarios";
+
+std::string read_scenario(const std::filesystem::path& path) {
+  return bench::read_scenario_text(kScenarioDirectory / path, {});
+}
+
+TEST(SimulatedScenarioTest, StormStallsStreamsForLongerThanTheFailureTimeoutAndPasses) {
+  const bench::Report report = bench::create_report(simulate_scenario(read_scenario("faults/crash_node.json")));
+  EXPECT_TRUE(report["passed"]) << bench::format_report(report);
+  EXPECT_THAT(report["metrics"]["max_stall_s"].get<double>(), testing::DoubleNear(2.2, 0.8));
+}
+
+TEST(SimulatedScenarioTest, RefusesAnUnknownSettingAndAFaultThatItCannotApply) {
+  EXPECT_THROW(simulate_scenario(read_scenario("faults/crash_node.json"), {"transport.credit=false"}), Error);
+  EXPECT_THAT([] { simulate_scenario(read_scenario("faults/fill_disk.json")); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("fill_disk")));
+}
+
+TEST(SimulatedScenarioTest, AcceptsItsScenarioFiles) {
+  for (const auto& entry : std::filesystem::directory_iterator(kScenarioDirectory / "simulated")) {
+    EXPECT_NO_THROW(check_simulated_scenario(bench::parse_scenario(read_scenario(entry)))) << entry;
+  }
+}
+
+TEST(SparseDiskTest, ReadsWhatOverlappingWritesLeft) {
+  Simulation simulation(1);
+  DiskImage image;
+  SparseDisk disk(simulation.add_process("node"), image);
+  std::mt19937 random(1);
+  Bytes expected(2000);
+  for (int count = 0; count < 500; ++count) {
+    Bytes data(random() % 400);
+    std::ranges::generate(data, [&] { return random() % 100 == 0 ? random() : 0; });
+    const ByteView view = data;
+    const size_t write_offset = random() % 1600;
+    std::ranges::copy(data, expected.begin() + write_offset);
+    disk.write(1, write_offset, {&view, 1}, [](std::error_code /*error*/) {});
+
+    Bytes actual(random() % 400, 0xff);
+    const DiskRead read{1, random() % 1600, actual};
+    disk.read({&read, 1}, [] {});
+    simulation.run_for(10ms);
+    ASSERT_THAT(actual, testing::ElementsAreArray(&expected[read.offset], actual.size()));
+  }
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim
