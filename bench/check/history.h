@@ -171,6 +171,17 @@ struct ReplicationChange {
   }
 };
 
+/// A version of the cluster map that changed the holders of partitions, or their order.
+struct PartitionChange {
+  double time_s = 0;
+  uint64_t partition_count = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(time_s, partition_count);
+  }
+};
+
 struct History {
   /// The arguments of parse_scenario.
   std::string scenario_text;
@@ -192,6 +203,7 @@ struct History {
   /// Indexed like Scenario::faults.
   std::vector<FaultRecord> faults;
   std::vector<ReplicationChange> replication_changes;
+  std::vector<PartitionChange> partition_changes;
   /// Of the taps and the consumer, between the warm-up and the end of the load.
   double generator_cpu_s = 0;
   /// Of the accepted chunks of generated capture traffic: all, and those that were due in the warm-up.
@@ -203,7 +215,8 @@ struct History {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(scenario_text, load_scale, settings, offered_mbit_s, remote_host_count, clock_error_s, startup_s, end_s,
-            streams, results, nodes, faults, replication_changes, generator_cpu_s, traffic, warmup_traffic, errors);
+            streams, results, nodes, faults, replication_changes, partition_changes, generator_cpu_s, traffic,
+            warmup_traffic, errors);
   }
 };
 

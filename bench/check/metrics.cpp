@@ -142,6 +142,7 @@ constexpr Metric kMetrics[] = {
     {"p90_latency_ms", false, compute_latency_ms<900>},
     {"p99_latency_ms", false, compute_latency_ms<990>},
     {"p999_latency_ms", false, compute_latency_ms<999>},
+    {"max_latency_ms", false, compute_latency_ms<1000>},
     {"busy_fraction", false, compute_busy_fraction},
     {"busy_reply_count", false, count_busy_replies},
     {"p99_busy_reply_ms", false, compute_busy_reply_ms},
@@ -149,8 +150,10 @@ constexpr Metric kMetrics[] = {
     {"max_tap_backlog_s", true, compute_max_tap_backlog_s},
     {"max_port_utilization", false, compute_max_port_utilization},
     {"max_port_imbalance", false, compute_max_port_imbalance},
+    {"min_port_share", false, compute_min_port_share},
     {"core_seconds_per_gb", false, compute_core_seconds_per_gb},
     {"stream_move_count", false, count_stream_moves},
+    {"partition_move_count", false, count_partition_moves},
     {"max_time_to_full_replication_s", true, compute_max_time_to_full_replication_s},
     {"no_compute_fraction", false, compute_no_compute_fraction},
 };

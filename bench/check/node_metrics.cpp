@@ -68,7 +68,8 @@ double compute_mean_rate_factor(const RunAnalysis& run, const NodeRecord& node, 
 template <class Visitor>
 void visit_port_groups(const Selection& selection, Visitor visit) {
   const Range interval_s = selection.get_load_interval_s();
-  for (const Range& window_s : list_windows(std::ceil(interval_s.begin), kPortWindowS, interval_s)) {
+  const double length_s = std::clamp(std::floor(interval_s.end) - std::ceil(interval_s.begin), 1.0, kPortWindowS);
+  for (const Range& window_s : list_windows(std::ceil(interval_s.begin), length_s, interval_s)) {
     std::map<std::pair<std::string_view, size_t>, std::vector<double>> groups;
     for (const NodeRecord& node : selection.get_run().history.nodes) {
       const std::vector<MetricValue> utilizations = compute_port_utilizations(selection.get_run(), node, window_s);
@@ -82,6 +83,18 @@ void visit_port_groups(const Selection& selection, Visitor visit) {
       visit(key.first, utilizations);
     }
   }
+}
+
+/// The ratio of each port's utilization to the mean of its role and direction, for ingress and the stages.
+std::vector<double> list_port_shares(const Selection& selection) {
+  std::vector<double> shares;
+  visit_port_groups(selection, [&](std::string_view role, const std::vector<double>& utilizations) {
+    const double mean = std::reduce(utilizations.begin(), utilizations.end()) / utilizations.size();
+    if (role != kSinkRole && role != kControllerRole && mean >= kMinBalancedUtilization) {
+      std::ranges::transform(utilizations, std::back_inserter(shares), [&](double value) { return value / mean; });
+    }
+  });
+  return shares;
 }
 
 }  // namespace
@@ -144,14 +157,21 @@ MetricValue compute_max_port_utilization(const Selection& selection) {
 }
 
 MetricValue compute_max_port_imbalance(const Selection& selection) {
-  MetricValue maximum;
-  visit_port_groups(selection, [&](std::string_view role, const std::vector<double>& utilizations) {
-    const double mean = std::reduce(utilizations.begin(), utilizations.end()) / utilizations.size();
-    if (role != kSinkRole && role != kControllerRole && mean >= kMinBalancedUtilization) {
-      raise_to(maximum, std::ranges::max(utilizations) / mean);
-    }
-  });
-  return maximum;
+  const std::vector<double> shares = list_port_shares(selection);
+  return shares.empty() ? MetricValue() : std::ranges::max(shares);
+}
+
+MetricValue compute_min_port_share(const Selection& selection) {
+  const std::vector<double> shares = list_port_shares(selection);
+  return shares.empty() ? MetricValue() : std::ranges::min(shares);
+}
+
+MetricValue count_partition_moves(const Selection& selection) {
+  double count = 0;
+  for (const PartitionChange& change : selection.get_run().history.partition_changes) {
+    count += selection.get_interval_s().contains(change.time_s) ? change.partition_count : 0;
+  }
+  return count;
 }
 
 MetricValue count_stream_moves(const Selection& selection) {

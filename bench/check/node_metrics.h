@@ -13,6 +13,8 @@ MetricValue compute_max_memory_excess_bytes(const Selection& selection);
 MetricValue count_unplanned_exits(const Selection& selection);
 MetricValue compute_max_port_utilization(const Selection& selection);
 MetricValue compute_max_port_imbalance(const Selection& selection);
+MetricValue compute_min_port_share(const Selection& selection);
+MetricValue count_partition_moves(const Selection& selection);
 MetricValue count_stream_moves(const Selection& selection);
 MetricValue compute_max_time_to_full_replication_s(const Selection& selection);
 MetricValue compute_no_compute_fraction(const Selection& selection);

@@ -27,6 +27,7 @@ Report create_chunk_series(const Selection& selection, size_t second_count) {
   for (std::vector<double>& values : latencies_ms) {
     series["p50_latency_ms"].push_back(to_json(compute_percentile(values, 0.5)));
     series["p99_latency_ms"].push_back(to_json(compute_percentile(values, 0.99)));
+    series["max_latency_ms"].push_back(to_json(compute_percentile(values, 1)));
   }
   return series;
 }
@@ -67,6 +68,11 @@ Report create_series(const RunAnalysis& run) {
   Report series = create_chunk_series({run, "", std::nullopt}, second_count);
   for (const StreamClass& stream_class : run.scenario.classes) {
     series["groups"][stream_class.name] = create_chunk_series({run, stream_class.name, std::nullopt}, second_count);
+  }
+  for (size_t second = 0; second < second_count; ++second) {
+    const Selection selection(run, "", Range{static_cast<double>(second), second + 1.0});
+    series["stream_move_count"].push_back(to_json(count_stream_moves(selection)));
+    series["partition_move_count"].push_back(to_json(count_partition_moves(selection)));
   }
   series["nodes"] = Report::object();
   for (const NodeRecord& node : run.history.nodes) {

@@ -19,11 +19,30 @@ bool is_fully_replicated(const ClusterMap& map) {
 
 }  // namespace
 
-void record_replication(const ClusterMap& map, double time_s, std::vector<ReplicationChange>& changes) {
+void MapRecorder::record_map(const ClusterMap& map, double time_s) {
   const bool is_full = is_fully_replicated(map);
-  if (changes.empty() || changes.back().is_fully_replicated != is_full) {
-    changes.push_back({time_s, is_full});
+  if (replication_changes_.empty() || replication_changes_.back().is_fully_replicated != is_full) {
+    replication_changes_.push_back({time_s, is_full});
   }
+  std::vector<std::pair<ShardId, ShardId>> holders;
+  for (const std::vector<PartitionInfo>* partitions : {&map.ingress_partitions, &map.sink_partitions}) {
+    for (const PartitionInfo& partition : *partitions) {
+      holders.push_back(partition.holders.empty()
+                            ? std::pair<ShardId, ShardId>()
+                            : std::pair(partition.holders.front().shard, partition.holders.back().shard));
+    }
+  }
+  uint64_t move_count = 0;
+  for (size_t index = 0; index < std::min(holders.size(), holders_.size()); ++index) {
+    move_count += holders[index] == holders_[index] ? 0 : 1;
+  }
+  partition_changes_.push_back({time_s, move_count});
+  holders_ = std::move(holders);
+}
+
+void MapRecorder::add_records(History& history) const {
+  history.replication_changes = replication_changes_;
+  history.partition_changes = partition_changes_;
 }
 
 MapObserver::MapObserver(const ClusterAccess& access)
@@ -46,12 +65,12 @@ std::shared_ptr<const ClusterMap> MapObserver::get_map() {
 
 void MapObserver::stop(History& history) {
   thread_.stop();
-  history.replication_changes = changes_;
+  recorder_.add_records(history);
 }
 
 void MapObserver::record_map() {
   if (clock_) {
-    record_replication(thread_.get_map().get(), clock_->read_time_s(), changes_);
+    recorder_.record_map(thread_.get_map().get(), clock_->read_time_s());
   }
 }
 

@@ -5,10 +5,20 @@
 
 namespace eagerpipe::bench {
 
-/// Appends to `changes` if `map` differs from their last in whether every partition has two complete copies.
-void record_replication(const ClusterMap& map, double time_s, std::vector<ReplicationChange>& changes);
+/// Records when every partition has two complete copies, and when partitions move.
+class MapRecorder {
+ public:
+  void record_map(const ClusterMap& map, double time_s);
+  void add_records(History& history) const;
 
-/// Follows the cluster map, and records when every partition has two complete copies.
+ private:
+  std::vector<ReplicationChange> replication_changes_;
+  std::vector<PartitionChange> partition_changes_;
+  /// The first and the last holder of each ingress and sink partition in the previous map.
+  std::vector<std::pair<ShardId, ShardId>> holders_;
+};
+
+/// Follows and records the cluster map.
 class MapObserver {
  public:
   explicit MapObserver(const ClusterAccess& access);
@@ -23,7 +33,7 @@ class MapObserver {
 
   ClientThread thread_;
   std::optional<RunClock> clock_;
-  std::vector<ReplicationChange> changes_;
+  MapRecorder recorder_;
   MapView::Subscription subscription_;
 };
 

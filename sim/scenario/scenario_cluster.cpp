@@ -4,7 +4,6 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/hosts/node_monitor.h"
-#include "bench/run/map_observer.h"
 #include "pipeline/stage_registry.h"
 #include "sim/scenario/sparse_disk.h"
 
@@ -84,7 +83,7 @@ ScenarioCluster::ScenarioCluster(Simulation& simulation, const bench::Workload& 
       scenario_(workload.get_scenario()),
       clock_{simulation.get_time()},
       store_(simulation,
-             [this](const ClusterMap& map) { bench::record_replication(map, read_time_s(), replication_changes_); }) {
+             [this](const ClusterMap& map) { map_recorder_.record_map(map, read_time_s()); }) {
   for (const auto& [name, role] : scenario_.cluster.roles) {
     for (size_t index = 0; index < role.node_count; ++index) {
       start_node(name, index);
@@ -92,8 +91,8 @@ ScenarioCluster::ScenarioCluster(Simulation& simulation, const bench::Workload& 
   }
   wait_until_ready();
   clock_.origin = simulation.get_time();
-  replication_changes_.clear();
-  bench::record_replication(store_.get_map(), 0, replication_changes_);
+  map_recorder_ = {};
+  map_recorder_.record_map(store_.get_map(), 0);
 }
 
 void ScenarioCluster::start_node(const std::string& role_name, size_t index) {
@@ -146,7 +145,7 @@ void ScenarioCluster::sample_nodes() {
 
 void ScenarioCluster::add_records(bench::History& history) const {
   history.nodes = records_;
-  history.replication_changes = replication_changes_;
+  map_recorder_.add_records(history);
 }
 
 std::vector<bench::NodeSurvey> ScenarioCluster::survey_nodes() {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "bench/run/fault_driver.h"
+#include "bench/run/map_observer.h"
 #include "sim/cluster/simulated_clients.h"
 #include "sim/cluster/simulated_node.h"
 
@@ -35,7 +36,7 @@ class ScenarioCluster final : public bench::FaultTarget {
   const bench::Workload& workload_;
   const bench::Scenario& scenario_;
   bench::RunClock clock_;
-  std::vector<bench::ReplicationChange> replication_changes_;
+  bench::MapRecorder map_recorder_;
   SimulatedStore store_;
   std::deque<SimulatedNode> nodes_;
   /// Indexed like `nodes_`.

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/map_edits.h"
+#include "controller/partition_moves.h"
 #include "controller/partition_repair.h"
 
 namespace eagerpipe {

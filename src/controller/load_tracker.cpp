@@ -1,59 +1,130 @@
 #include "controller/load_tracker.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace eagerpipe {
 namespace {
 
-constexpr Duration kSmoothingTime = 1s;
-constexpr Duration kSettlingTime = 2s;
-/// A shorter burst ends before a move could help.
-constexpr Duration kMinHeavyTime = 2s;
-/// A heavy partition has at least this share of a mean shard's bytes.
-constexpr double kHeavyShare = 0.03;
+constexpr Duration kSmoothingTime = 2s;
+/// Bounds the weight of the first sample, and of one after a pause.
+constexpr Duration kMaxSampleInterval = 500ms;
+/// One large chunk does not make a partition heavy.
+constexpr Duration kMinHeavyTime = 750ms;
+/// A heavy partition has at least this share of a mean shard's bytes, and this multiple of a mean partition's.
+constexpr double kHeavyShardShare = 0.03;
+constexpr double kHeavyPartitionFactor = 3;
 constexpr double kNegligibleShardBytesPerS = 1e6;
+/// The light partitions' recent total is within this fraction of their smoothed total while the load is steady.
+constexpr double kMaxSteadyChange = 0.25;
+/// Moving a sink partition reroutes its streams, whose input may be far larger than their results.
+constexpr double kSinkTolerance = 0.2;
+
+double compute_decay(Duration interval, Duration time_constant) {
+  return std::exp(-to_seconds(interval) / to_seconds(time_constant));
+}
+
+std::set<ShardId> detect_overloads(const RoleView& view, ShardRates::Direction& direction, Duration interval,
+                                   std::map<ShardId, ImbalanceDetector>& detectors) {
+  std::vector<std::pair<ShardId, double>> ratios;
+  double tolerance = ImbalanceDetector::kTolerance;
+  view.visit_reports([&](ShardId shard, const LogReport& /*report*/) {
+    if (view.is_eligible(shard.node)) {
+      ratios.emplace_back(shard, direction.bytes_per_s[shard] / std::max(direction.mean_bytes_per_s, 1.0));
+      tolerance = ratios.back().second < ImbalanceDetector::kUnderloadFactor ? 0 : tolerance;
+    }
+  });
+  std::set<ShardId> shards;
+  for (const auto& [shard, ratio] : ratios) {
+    ImbalanceDetector& detector = detectors[shard];
+    detector.update(ratio - 1, view.role == kIngressRole ? tolerance : kSinkTolerance, interval);
+    if (detector.is_overloaded()) {
+      shards.insert(shard);
+    }
+  }
+  return shards;
+}
 
 }  // namespace
 
+ShardRates::ShardRates(const RoleView& view, const RoleLoad& load, const std::vector<PartitionInfo>& partitions) {
+  const auto shard_count = static_cast<double>(std::max<size_t>(view.count_eligible_shards(), 1));
+  for (size_t id = 0; id < partitions.size(); ++id) {
+    if (const double rate = load.bytes_per_s[id]; rate > 0 && partitions[id].state == PartitionState::kActive) {
+      transmit.bytes_per_s[partitions[id].holders.front().shard] += rate;
+      receive.bytes_per_s[partitions[id].holders.front().shard] += rate;
+      receive.bytes_per_s[partitions[id].holders.back().shard] += rate;
+      transmit.mean_bytes_per_s += rate / shard_count;
+    }
+  }
+  receive.mean_bytes_per_s = 2 * transmit.mean_bytes_per_s;
+}
+
 RoleLoad LoadTracker::update(const RoleView& view, const std::vector<PartitionInfo>& partitions, Duration now) {
+  const Duration interval = std::min(now - std::exchange(last_update_time_, now), kMaxSampleInterval);
+  const double total_bytes_per_s = update_estimates(view, partitions, interval);
+  RoleLoad load = estimate_load(total_bytes_per_s, std::max<size_t>(view.count_eligible_shards(), 1), interval);
+  load.may_trim &= view.role == kIngressRole;
+  ShardRates rates(view, load, partitions);
+  load.transmit_overloaded_shards = detect_overloads(view, rates.transmit, interval, transmit_detectors_);
+  load.receive_overloaded_shards = detect_overloads(view, rates.receive, interval, receive_detectors_);
+  return load;
+}
+
+double LoadTracker::update_estimates(const RoleView& view, const std::vector<PartitionInfo>& partitions,
+                                     Duration interval) {
   std::vector<double> samples(partitions.size());
-  double total_sample = 0;
-  size_t shard_count = 0;
   view.visit_reports([&](ShardId shard, const LogReport& report) {
-    ++shard_count;
-    total_sample += report.primary_bytes_per_s;
-    for (const PartitionLoad& load : report.heaviest_partitions) {
+    for (const PartitionLoad& load : report.partition_loads) {
       if (load.partition < partitions.size() && partitions[load.partition].get_primary() == shard) {
         samples[load.partition] = load.bytes_per_s;
       }
     }
   });
-  const double weight = 1 - std::exp(-to_seconds(now - last_update_time_) / to_seconds(kSmoothingTime));
-  last_update_time_ = now;
-  total_bytes_per_s_ += weight * (total_sample - total_bytes_per_s_);
-  const double shard_bytes_per_s = total_bytes_per_s_ / std::max<size_t>(shard_count, 1);
-
-  estimates_.resize(partitions.size(), {.last_light_time = now});
-  RoleLoad load{.heavy_bytes_per_s = std::vector<double>(partitions.size())};
-  double light_bytes_per_s = total_bytes_per_s_;
+  const double inherited_decay = compute_decay(interval, PartitionLoad::kTimeConstant);
+  const double smoothing_weight = 1 - compute_decay(interval, kSmoothingTime);
+  estimates_.resize(partitions.size());
+  double total_bytes_per_s = 0;
   for (size_t id = 0; id < partitions.size(); ++id) {
     Estimate& estimate = estimates_[id];
     const ShardId primary = partitions[id].get_primary();
-    if (const ShardId previous = std::exchange(estimate.primary, primary); previous.is_valid() && previous != primary) {
-      estimate.frozen_until = now + kSettlingTime;
-    }
-    if (now >= estimate.frozen_until) {
-      estimate.bytes_per_s += weight * (samples[id] - estimate.bytes_per_s);
-    }
-    if (shard_bytes_per_s < kNegligibleShardBytesPerS || estimate.bytes_per_s < kHeavyShare * shard_bytes_per_s) {
-      estimate.last_light_time = now;
-    } else if (now - estimate.last_light_time >= kMinHeavyTime) {
-      load.heavy_bytes_per_s[id] = estimate.bytes_per_s;
-      light_bytes_per_s -= estimate.bytes_per_s;
+    const bool has_new_primary = std::exchange(estimate.primary, primary) != primary;
+    estimate.inherited_bytes_per_s =
+        has_new_primary ? estimate.recent_bytes_per_s : estimate.inherited_bytes_per_s * inherited_decay;
+    estimate.recent_bytes_per_s = samples[id] + estimate.inherited_bytes_per_s;
+    estimate.smoothed_bytes_per_s += smoothing_weight * (estimate.recent_bytes_per_s - estimate.smoothed_bytes_per_s);
+    total_bytes_per_s += estimate.recent_bytes_per_s;
+  }
+  return total_bytes_per_s;
+}
+
+/// A heavy partition counts with its recent rate, so that a new one is seen soon. The others count with their smoothed
+/// rates, scaled to their recent total.
+RoleLoad LoadTracker::estimate_load(double total_bytes_per_s, size_t shard_count, Duration interval) {
+  RoleLoad load{.bytes_per_s = std::vector<double>(estimates_.size())};
+  const double shard_bytes_per_s = total_bytes_per_s / static_cast<double>(shard_count);
+  if (shard_bytes_per_s < kNegligibleShardBytesPerS) {
+    return load;
+  }
+  load.heavy_bytes_per_s = std::max(kHeavyShardShare * shard_bytes_per_s,
+                                    kHeavyPartitionFactor * total_bytes_per_s / static_cast<double>(estimates_.size()));
+  double recent_light_bytes_per_s = 0;
+  double smoothed_light_bytes_per_s = 0;
+  for (Estimate& estimate : estimates_) {
+    const bool is_above = estimate.recent_bytes_per_s >= load.heavy_bytes_per_s;
+    estimate.heavy_duration = is_above ? estimate.heavy_duration + interval : Duration::zero();
+    if (!is_above && estimate.smoothed_bytes_per_s < load.heavy_bytes_per_s) {
+      recent_light_bytes_per_s += estimate.recent_bytes_per_s;
+      smoothed_light_bytes_per_s += estimate.smoothed_bytes_per_s;
     }
   }
-  load.light_bytes_per_s = std::max(light_bytes_per_s, 0.0) / partitions.size();
+  const double scale = (recent_light_bytes_per_s + 1) / (smoothed_light_bytes_per_s + 1);
+  load.may_trim = std::abs(scale - 1) <= kMaxSteadyChange;
+  for (size_t id = 0; id < estimates_.size(); ++id) {
+    const Estimate& estimate = estimates_[id];
+    const bool uses_recent = estimate.heavy_duration >= kMinHeavyTime ||
+                             (estimate.smoothed_bytes_per_s >= load.heavy_bytes_per_s && estimate.heavy_duration == 0s);
+    load.bytes_per_s[id] = uses_recent ? estimate.recent_bytes_per_s : estimate.smoothed_bytes_per_s * scale;
+  }
   return load;
 }
 

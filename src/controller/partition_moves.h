@@ -2,23 +2,20 @@
 // repair_partitions drops the second once the third is complete. A primary moves by swapping with its backup.
 #pragma once
 
-#include "controller/role_view.h"
+#include "controller/load_tracker.h"
 
 namespace eagerpipe {
 
-/// A role's measured payload rates.
-struct RoleLoad {
-  /// Indexed by PartitionId; 0 for a partition that is too light to matter alone.
-  std::vector<double> heavy_bytes_per_s;
-  /// The mean of the other partitions.
-  double light_bytes_per_s = 0;
-};
+/// Whether the partition is at rest with two healthy, complete copies, and so may move.
+bool is_stable(const RoleView& view, const PartitionInfo& partition);
+void swap_holders(PartitionInfo& partition);
+void start_backup_move(const RoleView& view, PartitionInfo& partition, ShardId target);
 
 /// Starts a bounded number of moves: off draining nodes, into separate zones, and towards equal partition counts. It
 /// moves no heavy partition for the sake of counts. Returns whether it changed `partitions`.
 bool balance_partition_counts(const RoleView& view, const RoleLoad& load, std::vector<PartitionInfo>& partitions);
 
-/// Moves heavy partitions off shards whose bytes are well above the mean, if that lowers the maximum by a margin.
+/// Moves partitions off the overloaded shards: heavy ones if that lowers the maximum by a margin, and then light ones.
 bool balance_partition_bytes(const RoleView& view, const RoleLoad& load, std::vector<PartitionInfo>& partitions);
 
 }  // namespace eagerpipe

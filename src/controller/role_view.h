@@ -30,6 +30,14 @@ struct RoleView {
     return nodes[node].role == role && nodes[node].state == NodeState::kUp && !observations[node].is_impaired;
   }
 
+  size_t count_eligible_shards() const {
+    size_t count = 0;
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      count += is_eligible(node) ? nodes[node].shards.size() : 0;
+    }
+    return count;
+  }
+
   /// Whether the process that the map lists as `holder` runs.
   bool is_live(const Holder& holder) const {
     const NodeInfo& node = nodes[holder.shard.node];

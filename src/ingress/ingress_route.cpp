@@ -10,6 +10,9 @@ namespace {
 
 /// Less input is quick to replay.
 constexpr uint64_t kLargeInputBytes = 1U << 20;
+/// A checkpoint that is this many times smaller than its input costs little, and shortens the replay and the backfill
+/// of a partition move.
+constexpr uint64_t kNegligibleStateRatio = 200;
 
 }  // namespace
 
@@ -151,7 +154,8 @@ bool IngressRoute::is_checkpoint_due() const {
     return true;
   }
   // A checkpoint costs about as much as a small chunk, and less if it shares that chunk's frames.
-  const Duration interval = input_bytes >= kLargeInputBytes ? 1s : (is_after_chunk_ ? 1500ms : 3s);
+  const Duration large_input_interval = input_bytes >= kNegligibleStateRatio * checkpoint.byte_count ? 100ms : 1s;
+  const Duration interval = input_bytes >= kLargeInputBytes ? large_input_interval : (is_after_chunk_ ? 1500ms : 3s);
   if ((age >= interval && input_bytes >= 10 * checkpoint.byte_count) || (age >= 1s && stream_.has_old_pipeline())) {
     return true;
   }

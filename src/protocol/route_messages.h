@@ -189,6 +189,8 @@ struct AcceptMark {
 /// From a stage shard to its producers.
 struct LoadReport {
   static constexpr uint8_t kType = 11;
+  /// The share of a change that `load` does not show yet shrinks by this factor every 100 ms.
+  static constexpr double kDecayPerInterval = 0.85;
 
   /// The share of time that the stage computes, plus a penalty for queueing. Above 1, the shard is overloaded.
   float load = 0;
@@ -212,10 +214,12 @@ struct OverloadNotice {
 
   float load = 0;
   float mean_load = 0;
+  /// The fraction of `mean_load` by which `load` may exceed it.
+  float tolerance = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(load, mean_load);
+    archive(load, mean_load, tolerance);
   }
 };
 

@@ -47,14 +47,6 @@ void Follower::report_space() {
   std::ranges::for_each(links_, &PrimaryLink::send_update);
 }
 
-uint64_t Follower::take_received_bytes() {
-  uint64_t bytes = 0;
-  for (PrimaryLink& link : links_) {
-    bytes += link.take_received_bytes();
-  }
-  return bytes;
-}
-
 void Follower::on_manifest(PrimaryLink& link, Manifest manifest) {
   check_manifest(manifest);
   const PartitionInfo& assignment = get_assignment(manifest.partition);

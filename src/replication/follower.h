@@ -28,8 +28,6 @@ class Follower final : private PrimaryLinkHandler {
   void handle_disk_progress();
   /// Tells each primary the space, if that has changed.
   void report_space();
-  /// Returns the payload bytes received since the last call.
-  uint64_t take_received_bytes();
 
  private:
   struct Partition {

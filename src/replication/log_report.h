@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/time.h"
 #include "eagerpipe/serialization.h"
 
 namespace eagerpipe {
@@ -83,6 +84,9 @@ struct CorruptCopy {
 };
 
 struct PartitionLoad {
+  /// Of the exponential average `bytes_per_s`, which starts at zero when a shard becomes the primary.
+  static constexpr Duration kTimeConstant = 1s;
+
   PartitionId partition = 0;
   uint64_t bytes_per_s = 0;
 
@@ -102,15 +106,13 @@ struct LogReport {
   std::string disk_error;
   /// Why the role cannot serve its partitions on this node, apart from the disk; usually empty.
   std::string role_error;
-  /// Payload rates over the last second. The partitions are the 16 heaviest of which this shard is the primary.
-  std::vector<PartitionLoad> heaviest_partitions;
-  uint64_t primary_bytes_per_s = 0;
-  uint64_t backup_bytes_per_s = 0;
+  /// The payload rates that are not zero, of the partitions of which this shard is the primary.
+  std::vector<PartitionLoad> partition_loads;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(positions, synchronized_followers, follower_faults, corrupt_copies, disk_error, role_error,
-            heaviest_partitions, primary_bytes_per_s, backup_bytes_per_s);
+            partition_loads);
   }
 };
 

@@ -10,8 +10,6 @@
 namespace eagerpipe {
 namespace {
 
-constexpr Duration kRateInterval = 1s;
-
 class EntryRead final : public PendingRead {
  public:
   EntryRead(PayloadReader& reader, EntryPointer entry, uint64_t offset, size_t max_size, PayloadRead::Handler handler)
@@ -57,7 +55,6 @@ class MappedLogShard final : public LogShard {
     context.transport.register_service(Service::kReplication,
                                        [this](std::unique_ptr<Link> link) { follower_->accept_link(std::move(link)); });
     subscription_.emplace(context.map, [this] { apply_map(); });
-    rate_time_ = context.loop.get_time();
     tick_timer_.start_periodic(replication::Primary::kTickInterval);
     apply_map();
   }
@@ -69,7 +66,6 @@ class MappedLogShard final : public LogShard {
     }
     primary_->add_to_report(report);
     report.disk_error = store_.get_segments().describe_disk_error();
-    report.backup_bytes_per_s = backup_bytes_per_s_;
     return report;
   }
 
@@ -177,13 +173,6 @@ class MappedLogShard final : public LogShard {
   void run_tick() {
     primary_->run_tick();
     follower_->report_space();
-    const Duration interval = context_->loop.get_time() - rate_time_;
-    if (interval >= kRateInterval) {
-      rate_time_ += interval;
-      primary_->measure_rates(interval);
-      backup_bytes_per_s_ =
-          static_cast<uint64_t>(static_cast<double>(follower_->take_received_bytes()) / to_seconds(interval));
-    }
   }
 
   void add_copy_to_report(PartitionId partition, LogReport& report) const {
@@ -214,8 +203,6 @@ class MappedLogShard final : public LogShard {
   std::optional<MapView::Subscription> subscription_;
 
   Timer tick_timer_;
-  TimePoint rate_time_;
-  uint64_t backup_bytes_per_s_ = 0;
 };
 
 }  // namespace

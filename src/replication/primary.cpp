@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration kUnreachableTimeout = 1s;
 constexpr uint32_t kSlowTickCount = 2s / Primary::kTickInterval;
-constexpr size_t kHeaviestPartitionCount = 16;
 
 }  // namespace
 
@@ -69,24 +68,14 @@ void Primary::run_tick() {
   resume_task_.schedule();
 }
 
-void Primary::measure_rates(Duration interval) {
-  heaviest_partitions_.clear();
-  bytes_per_s_ = 0;
-  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
-    if (const uint64_t bytes = std::exchange(partitions_[partition].appended_bytes, 0)) {
-      const auto bytes_per_s = static_cast<uint64_t>(static_cast<double>(bytes) / to_seconds(interval));
-      heaviest_partitions_.push_back({static_cast<PartitionId>(partition), bytes_per_s});
-      bytes_per_s_ += bytes_per_s;
-    }
-  }
-  std::ranges::stable_sort(heaviest_partitions_, std::greater{}, &PartitionLoad::bytes_per_s);
-  heaviest_partitions_.resize(std::min(heaviest_partitions_.size(), kHeaviestPartitionCount));
-}
-
 void Primary::add_to_report(LogReport& report) const {
   std::map<std::pair<ShardId, uint64_t>, FollowerFault::Cause> faults;
+  const TimePoint now = context_.loop.get_time();
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
     const Partition& state = partitions_[partition];
+    if (const auto bytes_per_s = state.epoch == 0 ? 0 : static_cast<uint64_t>(state.byte_rate.get_rate(now))) {
+      report.partition_loads.push_back({static_cast<PartitionId>(partition), bytes_per_s});
+    }
     for (const Replica& replica : state.replicas) {
       const ShardId shard = replica.link->get_shard();
       if (!replica.is_listed_complete && replica.session && replica.session->is_complete) {
@@ -100,8 +89,6 @@ void Primary::add_to_report(LogReport& report) const {
   for (const auto& [follower, cause] : faults) {
     report.follower_faults.push_back({follower.first, follower.second, cause});
   }
-  report.heaviest_partitions = heaviest_partitions_;
-  report.primary_bytes_per_s = bytes_per_s_;
 }
 
 bool Primary::is_writable(PartitionId partition) {

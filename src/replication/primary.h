@@ -7,6 +7,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/rate_meter.h"
 #include "replication/follower_link.h"
 #include "replication/log_report.h"
 #include "replication/replicated_log.h"
@@ -28,8 +29,6 @@ class Primary final : private FollowerLinkHandler {
   void handle_disk_progress();
   /// Reconnects, repeats rejected sessions, sends waiting commits and measures delays.
   void run_tick();
-  /// Ends the second over which rates are measured.
-  void measure_rates(Duration interval);
   void add_to_report(LogReport& report) const;
 
   bool is_acquired(PartitionId partition) const { return partitions_[partition].is_acquired; }
@@ -61,7 +60,7 @@ class Primary final : private FollowerLinkHandler {
     /// Null until this epoch's partition record is durable.
     std::optional<EntryIndex> durable_index;
     absl::InlinedVector<Replica, 1> replicas;
-    uint64_t appended_bytes = 0;
+    RateMeter<PartitionLoad::kTimeConstant / 1ms> byte_rate;
   };
 
   /// `index` is durable once `position` is.
@@ -103,8 +102,6 @@ class Primary final : private FollowerLinkHandler {
   SessionId next_session_ = 1;
   /// The role gets on_log_writable as soon as the store is writable.
   bool is_role_awaiting_disk_ = false;
-  std::vector<PartitionLoad> heaviest_partitions_;
-  uint64_t bytes_per_s_ = 0;
 };
 
 }  // namespace eagerpipe::replication

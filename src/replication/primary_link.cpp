@@ -63,7 +63,6 @@ class PrimaryLink::Channel final : private ReceiverHandler {
       throw FormatError("a replicated payload exceeds its reservation");
     }
     writer->second->append(data);
-    link_.received_bytes_ += data.size();
   }
 
   PrimaryLink& link_;

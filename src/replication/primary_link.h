@@ -31,7 +31,6 @@ class PrimaryLink final : private LinkHandler {
   ~PrimaryLink() override;
 
   const Hello& get_primary() const { return hello_; }
-  uint64_t take_received_bytes() { return std::exchange(received_bytes_, 0); }
 
   void send_missing_entries(MissingEntries missing);
   void send_rejection(const SessionIndex& position);
@@ -64,7 +63,6 @@ class PrimaryLink final : private LinkHandler {
   std::deque<std::pair<LogPosition, Acknowledgment>> unsynced_acknowledgments_;
   FollowerUpdate update_;
   uint64_t received_charge_bytes_ = 0;
-  uint64_t received_bytes_ = 0;
   Task update_task_;
   Task resume_task_;
 };

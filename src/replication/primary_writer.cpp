@@ -38,7 +38,7 @@ class Primary::Writer final : public EntryWriter {
     if (!fragment.empty()) {
       visit_remote_writers([&](EntryChannel& channel, WriterId id) { channel.send_data(id, fragment); });
       payload_.append(fragment);
-      get_state().appended_bytes += fragment.size();
+      get_state().byte_rate.add(static_cast<double>(fragment.size()), primary_.context_.loop.get_time());
     }
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "routing/imbalance_detector.h"
 
 namespace eagerpipe {
 namespace {
@@ -12,13 +13,11 @@ constexpr size_t kMaxCandidateCount = 5;
 /// A subset balances less well, so it must save many links.
 constexpr size_t kMaxFullMeshCount = 16;
 constexpr Duration kUpdateInterval = 100ms;
-/// Matches the time constant of the load that a stage reports.
-constexpr double kAssignedLoadDecay = 0.85;
-/// A shard may take a stream while it stays within this factor of the mean.
-constexpr double kLoadBound = 1.05;
-/// A shard above this factor of the mean, plus the margin, is asked to shed streams.
-constexpr double kOverloadFactor = 1.1;
-constexpr double kOverloadMargin = 0.01;
+/// A shard may take a stream while its load, or for a new stream its count, stays within this factor of the mean.
+constexpr double kLoadBound = 1.02;
+constexpr double kCountBound = 1.05;
+/// Below this load, balance gains nothing.
+constexpr double kMinShedLoad = 0.08;
 
 /// The running shards of `role`, ordered so that neighbors are on different nodes.
 std::vector<ShardId> list_shards(const ClusterMap& map, std::string_view role) {
@@ -111,7 +110,7 @@ std::vector<NodeSelector::Option> NodeSelector::get_options() {
 
 void NodeSelector::update_loads() {
   for (Candidate& candidate : candidates_) {
-    candidate.assigned_load *= kAssignedLoadDecay;
+    candidate.assigned_load *= LoadReport::kDecayPerInterval;
   }
   const std::vector<Option> options = get_options();
   double mean_load = 0;
@@ -124,9 +123,13 @@ void NodeSelector::update_loads() {
   if (settings_.node_policy == RoutingSettings::NodePolicy::kStaticHash) {
     return;
   }
+  const bool has_underloaded_shard = std::ranges::any_of(options, [&](const Option& option) {
+    return option.load < mean_load * ImbalanceDetector::kUnderloadFactor && !option.candidate->report.is_full;
+  });
+  const float tolerance = has_underloaded_shard ? 0 : ImbalanceDetector::kTolerance;
   for (const Option& option : options) {
-    if (option.load > mean_load * kOverloadFactor + kOverloadMargin) {
-      option.link->send(OverloadNotice{static_cast<float>(option.load), static_cast<float>(mean_load)});
+    if (option.load > mean_load * (1 + tolerance) && option.load >= kMinShedLoad) {
+      option.link->send(OverloadNotice{static_cast<float>(option.load), static_cast<float>(mean_load), tolerance});
     }
   }
 }
@@ -181,7 +184,7 @@ const NodeSelector::Option& NodeSelector::choose_option(std::vector<Option>& opt
     // The load of a new stream is unknown, and the reported loads lag, so new streams are spread by count.
     const auto within_bound = std::ranges::find_if(options, [&](const Option& option) {
       return route.byte_rate == 0
-                 ? get_count(option) <= mean_count * kLoadBound && option.load <= mean_load * 1.25 + 0.05
+                 ? get_count(option) <= mean_count * kCountBound && option.load <= mean_load * 1.25 + 0.05
                  : option.load + route.byte_rate * option.candidate->report.load_per_byte_rate <=
                        mean_load * kLoadBound;
     });

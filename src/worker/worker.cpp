@@ -12,10 +12,6 @@ namespace eagerpipe {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
-/// Streams move after this many overloaded intervals in a row, so a burst moves nothing and a move takes effect first.
-constexpr uint32_t kOverloadedIntervalCount = 5;
-/// Below this load, balance gains nothing.
-constexpr double kMinShedLoad = 0.08;
 /// Per decision. A move costs a checkpoint and a restore at every stage.
 constexpr size_t kMaxMoveCount = 40;
 constexpr size_t kMaxDrainMoveCount = 250;
@@ -43,12 +39,8 @@ Worker::Worker(const ShardContext& context, const WorkerSettings& settings, cons
       producer_links_(context.transport, Service::kRoute,
                       {.on_channel = [this](auto channel, const auto& /*peer*/) { accept_route(std::move(channel)); },
                        .on_accepted = [this](Link& link) { link.send(report_); },
-                       .on_message =
-                           [this](MessageType /*type*/, ByteView body) {
-                             const auto notice = decode<OverloadNotice>(body);
-                             notice_sum_ = {notice_sum_.load + notice.load, notice_sum_.mean_load + notice.mean_load};
-                             ++notice_count_;
-                           }}),
+                       .on_message = [this](MessageType /*type*/,
+                                            ByteView body) { shedder_.add_notice(decode<OverloadNotice>(body)); }}),
       scheduler_(context_),
       map_subscription_(context.map, [this] { connect_task_.schedule(); }),
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
@@ -168,29 +160,23 @@ void Worker::report_load() {
 
 void Worker::shed_load() {
   const bool is_draining = context_.map.get().nodes[context_.id.node].state == NodeState::kDraining;
-  // A notice from few producers is about their own links, and moving the others' streams would not help.
-  const bool is_overloaded = notice_count_ > 0 && 5 * notice_count_ >= 2 * producer_links_.get_link_count();
-  overloaded_interval_count_ = is_overloaded ? overloaded_interval_count_ + 1 : 0;
-  const auto notice_count = static_cast<float>(std::exchange(notice_count_, 0));
-  const OverloadNotice sum = std::exchange(notice_sum_, {});
-  if (!is_draining &&
-      (overloaded_interval_count_ < kOverloadedIntervalCount || sum.load / notice_count < kMinShedLoad)) {
+  const double shed_fraction = shedder_.end_interval(producer_links_.get_link_count(), kMaintenanceInterval);
+  if (!is_draining && shed_fraction == 0) {
     return;
   }
-  overloaded_interval_count_ = 0;
-  // Queueing overstates the excess, so at most a third of the bytes move at once.
   const TimePoint now = context_.loop.get_time();
-  double excess_byte_rate =
-      is_draining ? INFINITY : chunk_byte_rate_.get_rate(now) * std::min(0.8 * (1 - sum.mean_load / sum.load), 0.33);
+  const double total_byte_rate = std::max(chunk_byte_rate_.get_rate(now), 1.0);
+  double excess_byte_rate = is_draining ? INFINITY : total_byte_rate * shed_fraction;
   size_t move_count = 0;
   for (WorkerRoute* route : sort_routes_by_rate()) {
     const double byte_rate = route->get_byte_rate(now);
     const bool is_worth_moving = is_draining || (byte_rate <= excess_byte_rate && byte_rate > excess_byte_rate / 200);
     if (move_count < (is_draining ? kMaxDrainMoveCount : kMaxMoveCount) && is_worth_moving && route->request_move()) {
       excess_byte_rate -= byte_rate;
+      shedder_.record_move(byte_rate / total_byte_rate);
       ++move_count;
       // The rest is within the measurement's error.
-      if (excess_byte_rate < chunk_byte_rate_.get_rate(now) * 0.02) {
+      if (excess_byte_rate < total_byte_rate * 0.005) {
         break;
       }
     }

@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 
 #include "routing/node_selector.h"
+#include "worker/load_shedder.h"
 #include "worker/turn_scheduler.h"
 #include "worker/worker_role.h"
 
@@ -64,10 +65,7 @@ class Worker final : public Role {
 
   LoadReport report_;
   RateMeter<600> chunk_byte_rate_;
-  /// The sum of this interval's notices, and the number of intervals in a row with many.
-  OverloadNotice notice_sum_;
-  uint32_t notice_count_ = 0;
-  uint32_t overloaded_interval_count_ = 0;
+  LoadShedder shedder_;
   uint64_t interval_count_ = 0;
   uint64_t state_bytes_ = 0;
   uint64_t move_request_count_ = 0;

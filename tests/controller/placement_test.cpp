@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/rate_meter.h"
 #include "controller/layout.h"
 #include "controller/load_tracker.h"
 #include "tests/controller/role_fixture.h"
@@ -159,43 +160,136 @@ TEST_F(PlacementTest, DrainsANodeWithoutEverHavingFewerThanTwoCompleteCopies) {
   EXPECT_EQ(count_copies()[1], 0);
 }
 
-TEST_F(PlacementTest, BalancesBothDirectionsWithFortyElephantsOnTwentyFourNodes) {
-  start(24, kPartitionCount);
-  const std::vector<PartitionInfo> initial_partitions = partitions;
-  for (uint64_t seed = 0; seed < 20; ++seed) {
-    std::mt19937_64 random(seed);
-    partitions = initial_partitions;
-    load = {std::vector<double>(kPartitionCount), 4200.0 / kPartitionCount};
-    for (int elephant = 0; elephant < 40; ++elephant) {
-      load.heavy_bytes_per_s[random() % kPartitionCount] += 43 + random() % 5;
-    }
-    EXPECT_LE(run_until_stable(), 10);
-    const auto get_rate = [this](size_t id) { return load.heavy_bytes_per_s[id] + load.light_bytes_per_s; };
-    EXPECT_LT(compute_imbalance(sum_by_node(1, get_rate)), 1.15) << seed;
-    EXPECT_LT(compute_imbalance(sum_by_node(2, get_rate)), 1.15) << seed;
-  }
-}
+/// Runs the leader's rounds on the reports of streams that flush a chunk at fixed intervals.
+class ByteBalanceTest : public RoleFixture {
+ protected:
+  static constexpr Duration kRoundTime = 250ms;
 
-TEST_F(PlacementTest, DoesNotMoveAStreamThatOverloadsAnyNode) {
-  start(3, kPartitionCount);
-  load.heavy_bytes_per_s[5] = 1e9;
-  EXPECT_EQ(run_until_stable(), 0);
-}
-
-TEST_F(PlacementTest, CallsAPartitionHeavyOnlyUnderSustainedLoad) {
-  start(3, 64);
-  LoadTracker tracker;
-  Duration now{};
-  const auto sample = [&](uint64_t bytes_per_s, Duration duration) {
-    reports[0][0] = {.heaviest_partitions = {{0, bytes_per_s}}, .primary_bytes_per_s = bytes_per_s};
-    for (const Duration end = now + duration; now < end; now += 250ms) {
-      load = tracker.update(make_view(), partitions, now);
-    }
-    return load.heavy_bytes_per_s[0];
+  struct Stream {
+    size_t partition;
+    double bytes_per_s;
+    size_t flush_round_count;
   };
-  EXPECT_EQ(sample(100'000, 10s), 0);
-  EXPECT_EQ(sample(50'000'000, 1s), 0);
-  EXPECT_NEAR(sample(50'000'000, 4s), 50e6, 1e6);
+
+  void add_streams(size_t count, double total_mbit_s, double sigma, size_t flush_round_count) {
+    std::lognormal_distribution<double> factor(-sigma * sigma / 2, sigma);
+    for (size_t index = 0; index < count; ++index) {
+      streams_.push_back(
+          {random_() % kPartitionCount, total_mbit_s * 125e3 / count * factor(random_), flush_round_count});
+    }
+  }
+
+  /// The streams of skew.json.
+  void start_skew(uint64_t seed) {
+    random_.seed(seed);
+    start(24, kPartitionCount);
+    add_streams(29960, 4200, 1, 8);
+    add_streams(40, 1800, 1e-3, 1);
+  }
+
+  /// Returns the number of partition changes.
+  size_t run_for(Duration duration) {
+    size_t change_count = 0;
+    for (const Duration end = now_ + duration; now_ < end; now_ += kRoundTime) {
+      report_rates();
+      report_followers_synchronized();
+      const std::vector<PartitionInfo> before = partitions;
+      repair();
+      load = tracker_.update(make_view(), partitions, now_);
+      run_step([this] { return balance_partition_bytes(make_view(), load, partitions); });
+      run_step([this] { return balance_partition_counts(make_view(), load, partitions); });
+      for (size_t id = 0; id < kPartitionCount; ++id) {
+        change_count += before[id] == partitions[id] ? 0 : 1;
+        meters_[id] = before[id].get_primary() == partitions[id].get_primary() ? meters_[id] : Meter();
+      }
+    }
+    return change_count;
+  }
+
+  /// The true rates per node of the first `holder_count` holders.
+  std::vector<double> sum_rates(size_t holder_count) const {
+    std::vector<double> rates(kPartitionCount);
+    for (const Stream& stream : streams_) {
+      rates[stream.partition] += stream.bytes_per_s;
+    }
+    return sum_by_node(holder_count, [&](size_t id) { return rates[id]; });
+  }
+
+  std::vector<Stream> streams_;
+
+ private:
+  using Meter = RateMeter<PartitionLoad::kTimeConstant / 1ms>;
+
+  void report_rates() {
+    const TimePoint time(now_);
+    for (size_t index = 0; index < streams_.size(); ++index) {
+      if (const Stream& stream = streams_[index]; (now_ / kRoundTime + index) % stream.flush_round_count == 0) {
+        meters_[stream.partition].add(stream.bytes_per_s * to_seconds(kRoundTime) * stream.flush_round_count, time);
+      }
+    }
+    for (auto& node_reports : reports) {
+      node_reports.assign(node_reports.size(), {});
+    }
+    for (size_t id = 0; id < kPartitionCount; ++id) {
+      reports[partitions[id].get_primary().node][0].partition_loads.push_back(
+          {static_cast<PartitionId>(id), static_cast<uint64_t>(meters_[id].get_rate(time + kRoundTime / 2))});
+    }
+  }
+
+  std::mt19937_64 random_{1};
+  std::vector<Meter> meters_{kPartitionCount};
+  LoadTracker tracker_;
+  Duration now_{};
+};
+
+class SkewBalanceTest : public ByteBalanceTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(SkewBalanceTest, BalancesBothDirectionsAndThenStops) {
+  start_skew(GetParam());
+  run_for(10s);
+  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.06);
+  EXPECT_LT(compute_imbalance(sum_rates(2)), 1.06);
+  run_for(30s);
+  EXPECT_EQ(run_for(20s), 0U);
+}
+
+TEST_P(SkewBalanceTest, BalancesANewElephantWithinTwoSeconds) {
+  start_skew(GetParam());
+  run_for(15s);
+  add_streams(1, 75, 1e-3, 1);
+  ASSERT_GT(compute_imbalance(sum_rates(1)), 1.15);
+  run_for(2s);
+  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.1);
+}
+
+TEST_P(SkewBalanceTest, GivesAJoinedNodeItsShareOfBytes) {
+  start_skew(GetParam());
+  run_for(15s);
+  add_node();
+  run_for(15s);
+  EXPECT_GT(sum_rates(1).back(), 0.8 * 6000 * 125e3 / 25);
+  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.06);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SkewBalanceTest, testing::Range<uint64_t>(0, 8));
+
+TEST_F(ByteBalanceTest, DoesNotMoveAStreamThatOverloadsAnyNode) {
+  start(3, kPartitionCount);
+  add_streams(1, 8000, 1e-3, 1);
+  EXPECT_EQ(run_for(10s), 0U);
+}
+
+TEST_F(ByteBalanceTest, MovesNothingForAShortBurstOrANegligibleLoad) {
+  start(6, kPartitionCount);
+  add_streams(60, 6, 1, 1);
+  EXPECT_EQ(run_for(10s), 0U);
+  add_streams(6000, 1200, 1, 1);
+  run_for(30s);
+  add_streams(1, 60, 1e-3, 1);
+  size_t change_count = run_for(250ms);
+  streams_.pop_back();
+  change_count += run_for(5s);
+  EXPECT_EQ(change_count, 0U);
 }
 
 }  // namespace

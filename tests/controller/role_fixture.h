@@ -30,7 +30,7 @@ class RoleFixture : public testing::Test {
       add_node(shard_count);
     }
     partitions.resize(partition_count);
-    load.heavy_bytes_per_s.resize(partition_count);
+    load.bytes_per_s.resize(partition_count);
     ASSERT_TRUE(assign_partitions(make_view(), partitions));
   }
 

@@ -1,3 +1,5 @@
+#include <numbers>
+
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
@@ -231,12 +233,11 @@ TEST_F(ReplicationTest, PrimariesThatCountOnTheSameSpaceDoNotDeadlock) {
 
 TEST_F(ReplicationTest, ReportsRates) {
   write_and_commit(0, 0, {.payload_bytes = 1'000'000});
-  ASSERT_TRUE(simulation_.run_until([&] { return cluster_.get_report(1).backup_bytes_per_s > 0; }));
-  simulation_.run_for(10ms);
-  const LogReport report = cluster_.get_report(0);
-  EXPECT_EQ(report.primary_bytes_per_s, 1'000'000U);
-  EXPECT_THAT(report.heaviest_partitions, ElementsAre(Field(&PartitionLoad::bytes_per_s, 1'000'000U)));
-  EXPECT_EQ(cluster_.get_report(1).backup_bytes_per_s, 1'000'000U);
+  simulation_.run_for(PartitionLoad::kTimeConstant);
+  const std::vector<PartitionLoad> loads = cluster_.get_report(0).partition_loads;
+  ASSERT_EQ(loads.size(), 1U);
+  EXPECT_NEAR(loads[0].bytes_per_s, 1e6 / std::numbers::e, 2e4);
+  EXPECT_TRUE(cluster_.get_report(1).partition_loads.empty());
 }
 
 TEST(LargeReplicationTest, ChangesTheEpochOfAllPartitionsWithAFewWrites) {
