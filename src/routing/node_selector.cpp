@@ -18,6 +18,13 @@ constexpr double kLoadBound = 1.02;
 constexpr double kCountBound = 1.05;
 /// Below this load, balance gains nothing.
 constexpr double kMinShedLoad = 0.08;
+/// A link is congested while its delay exceeds both this and a multiple of the median link's.
+constexpr Duration kMinCongestedDelay = 20ms;
+constexpr int kCongestedDelayRatio = 3;
+/// Per update, a congestion factor doubles in 1.5 s and halves in a minute.
+constexpr double kCongestionGrowth = 1.05;
+constexpr double kCongestionDecay = 0.9988;
+constexpr double kMaxCongestionFactor = 16;
 
 /// The running shards of `role`, ordered so that neighbors are on different nodes.
 std::vector<ShardId> list_shards(const ClusterMap& map, std::string_view role) {
@@ -99,9 +106,9 @@ std::vector<NodeSelector::Option> NodeSelector::get_options() {
   std::vector<Option> options;
   for (Candidate& candidate : candidates_) {
     if (Link* link = links_.request_link(candidate.shard)) {
-      const double load =
-          candidate.report.load + candidate.assigned_load + get_queueing_penalty(link->get_queue_delay());
-      options.push_back({&candidate, link, load});
+      const Duration queue_delay = link->get_queue_delay();
+      const double load = (candidate.report.load + candidate.assigned_load) * candidate.congestion_factor;
+      options.push_back({&candidate, link, queue_delay, load + get_queueing_penalty(queue_delay)});
     }
   }
   avoid_if(options, [](const Option& option) { return option.candidate->is_draining; });
@@ -116,12 +123,40 @@ void NodeSelector::update_loads() {
   double mean_load = 0;
   double downstream_load = 0;
   for (const Option& option : options) {
-    mean_load += option.load / static_cast<double>(options.size());
+    const double load =
+        option.candidate->report.load + option.candidate->assigned_load + get_queueing_penalty(option.queue_delay);
+    mean_load += load / static_cast<double>(options.size());
     downstream_load += option.candidate->report.downstream_load / static_cast<double>(options.size());
   }
   pipeline_load_ = std::max(mean_load, downstream_load);
-  if (settings_.node_policy == RoutingSettings::NodePolicy::kStaticHash) {
+  if (settings_.node_policy != RoutingSettings::NodePolicy::kStaticHash) {
+    update_congestion_factors(options);
+    notify_overloaded_shards(options);
+  }
+}
+
+void NodeSelector::update_congestion_factors(const std::vector<Option>& options) {
+  if (options.empty()) {
     return;
+  }
+  std::vector<Duration> delays(options.size());
+  std::ranges::transform(options, delays.begin(), &Option::queue_delay);
+  const auto median = delays.begin() + static_cast<ptrdiff_t>(delays.size() - 1) / 2;
+  std::ranges::nth_element(delays, median);
+  const Duration max_delay = std::max(kMinCongestedDelay, *median * kCongestedDelayRatio);
+  for (const Option& option : options) {
+    Candidate& candidate = *option.candidate;
+    candidate.congested_share += ((option.queue_delay > max_delay ? 1 : 0) - candidate.congested_share) / 4;
+    candidate.congestion_factor = candidate.congested_share > 0.5
+                                      ? std::min(candidate.congestion_factor * kCongestionGrowth, kMaxCongestionFactor)
+                                      : std::max(candidate.congestion_factor * kCongestionDecay, 1.0);
+  }
+}
+
+void NodeSelector::notify_overloaded_shards(const std::vector<Option>& options) {
+  double mean_load = 0;
+  for (const Option& option : options) {
+    mean_load += option.load / static_cast<double>(options.size());
   }
   const bool has_underloaded_shard = std::ranges::any_of(options, [&](const Option& option) {
     return option.load < mean_load * ImbalanceDetector::kUnderloadFactor && !option.candidate->report.is_full;
@@ -185,7 +220,7 @@ const NodeSelector::Option& NodeSelector::choose_option(std::vector<Option>& opt
     const auto within_bound = std::ranges::find_if(options, [&](const Option& option) {
       return route.byte_rate == 0
                  ? get_count(option) <= mean_count * kCountBound && option.load <= mean_load * 1.25 + 0.05
-                 : option.load + route.byte_rate * option.candidate->report.load_per_byte_rate <=
+                 : option.load + route.byte_rate * option.get_load_per_byte_rate() <=
                        mean_load * kLoadBound;
     });
     if (within_bound != options.end()) {

@@ -43,17 +43,27 @@ class NodeSelector {
     /// What this producer has added, and the report does not show yet.
     double assigned_load = 0;
     uint32_t assigned_count = 0;
+    /// How much more its load counts. The report covers only compute time, so this learns that the ports are slower.
+    double congestion_factor = 1;
+    /// The share of recent updates in which its link was congested.
+    double congested_share = 0;
   };
 
   struct Option {
     Candidate* candidate;
     Link* link;
+    Duration queue_delay;
+    /// For comparing shards.
     double load;
+
+    double get_load_per_byte_rate() const { return candidate->report.load_per_byte_rate * candidate->congestion_factor; }
   };
 
   void update_candidates();
   void handle_report(ShardId shard, ByteView body);
   void update_loads();
+  static void update_congestion_factors(const std::vector<Option>& options);
+  static void notify_overloaded_shards(const std::vector<Option>& options);
   std::vector<Option> get_options();
   const Option& choose_option(std::vector<Option>& options, const RouteOpen& route) const;
 
