@@ -64,18 +64,34 @@ double compute_mean_rate_factor(const RunAnalysis& run, const NodeRecord& node, 
   return sum / window_s.get_length();
 }
 
+double compute_mean(const std::vector<double>& values) {
+  return std::reduce(values.begin(), values.end()) / values.size();
+}
+
+/// Whether a utilization is that of one port, or the mean of a node's ports.
+enum class Unit : uint8_t { kPort, kNode };
+
 /// Calls `visit(role, utilizations)` for each window, role and direction that has ports with a rate.
 template <class Visitor>
-void visit_port_groups(const Selection& selection, Visitor visit) {
+void visit_port_groups(const Selection& selection, Unit unit, Visitor visit) {
   const Range interval_s = selection.get_load_interval_s();
   const double length_s = std::clamp(std::floor(interval_s.end) - std::ceil(interval_s.begin), 1.0, kPortWindowS);
   for (const Range& window_s : list_windows(std::ceil(interval_s.begin), length_s, interval_s)) {
     std::map<std::pair<std::string_view, size_t>, std::vector<double>> groups;
     for (const NodeRecord& node : selection.get_run().history.nodes) {
       const std::vector<MetricValue> utilizations = compute_port_utilizations(selection.get_run(), node, window_s);
-      for (size_t index = 0; index < utilizations.size(); ++index) {
-        if (utilizations[index]) {
-          groups[{node.role, index % 2}].push_back(*utilizations[index]);
+      for (size_t direction = 0; direction < 2; ++direction) {
+        std::vector<double> values;
+        for (size_t index = direction; index < utilizations.size(); index += 2) {
+          if (utilizations[index]) {
+            values.push_back(*utilizations[index]);
+          }
+        }
+        if (unit == Unit::kNode && !values.empty()) {
+          values = {compute_mean(values)};
+        }
+        for (const double value : values) {
+          groups[{node.role, direction}].push_back(value);
         }
       }
     }
@@ -85,11 +101,11 @@ void visit_port_groups(const Selection& selection, Visitor visit) {
   }
 }
 
-/// The ratio of each port's utilization to the mean of its role and direction, for ingress and the stages.
-std::vector<double> list_port_shares(const Selection& selection) {
+/// The ratio of each utilization to the mean of its role and direction, for ingress and the stages.
+std::vector<double> list_shares(const Selection& selection, Unit unit) {
   std::vector<double> shares;
-  visit_port_groups(selection, [&](std::string_view role, const std::vector<double>& utilizations) {
-    const double mean = std::reduce(utilizations.begin(), utilizations.end()) / utilizations.size();
+  visit_port_groups(selection, unit, [&](std::string_view role, const std::vector<double>& utilizations) {
+    const double mean = compute_mean(utilizations);
     if (role != kSinkRole && role != kControllerRole && mean >= kMinBalancedUtilization) {
       std::ranges::transform(utilizations, std::back_inserter(shares), [&](double value) { return value / mean; });
     }
@@ -150,19 +166,24 @@ std::vector<MetricValue> compute_port_utilizations(const RunAnalysis& run, const
 
 MetricValue compute_max_port_utilization(const Selection& selection) {
   MetricValue maximum;
-  visit_port_groups(selection, [&](std::string_view /*role*/, const std::vector<double>& utilizations) {
+  visit_port_groups(selection, Unit::kPort, [&](std::string_view /*role*/, const std::vector<double>& utilizations) {
     raise_to(maximum, std::ranges::max(utilizations));
   });
   return maximum;
 }
 
 MetricValue compute_max_port_imbalance(const Selection& selection) {
-  const std::vector<double> shares = list_port_shares(selection);
+  const std::vector<double> shares = list_shares(selection, Unit::kPort);
   return shares.empty() ? MetricValue() : std::ranges::max(shares);
 }
 
-MetricValue compute_min_port_share(const Selection& selection) {
-  const std::vector<double> shares = list_port_shares(selection);
+MetricValue compute_max_node_imbalance(const Selection& selection) {
+  const std::vector<double> shares = list_shares(selection, Unit::kNode);
+  return shares.empty() ? MetricValue() : std::ranges::max(shares);
+}
+
+MetricValue compute_min_node_share(const Selection& selection) {
+  const std::vector<double> shares = list_shares(selection, Unit::kNode);
   return shares.empty() ? MetricValue() : std::ranges::min(shares);
 }
 

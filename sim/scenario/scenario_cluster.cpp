@@ -82,8 +82,7 @@ ScenarioCluster::ScenarioCluster(Simulation& simulation, const bench::Workload& 
       workload_(workload),
       scenario_(workload.get_scenario()),
       clock_{simulation.get_time()},
-      store_(simulation,
-             [this](const ClusterMap& map) { map_recorder_.record_map(map, read_time_s()); }) {
+      store_(simulation, [this](const ClusterMap& map) { map_recorder_.record_map(map, read_time_s()); }) {
   for (const auto& [name, role] : scenario_.cluster.roles) {
     for (size_t index = 0; index < role.node_count; ++index) {
       start_node(name, index);

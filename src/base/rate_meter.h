@@ -15,6 +15,11 @@ class RateMeter {
     time_ = time;
   }
 
+  void set_rate(double rate, TimePoint time) {
+    rate_ = rate;
+    time_ = time;
+  }
+
   double get_rate(TimePoint time) const {
     return time == time_ ? rate_ : rate_ * std::exp(to_seconds(time_ - time) / kTimeConstantS);
   }

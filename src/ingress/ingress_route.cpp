@@ -228,7 +228,8 @@ void IngressRoute::log_checkpoint() {
     if (is_moving_ && sequence == get_begun_count() && sequence == stream_.get_result_count()) {
       checkpoint.pipeline_version = stream_.get_context().map.get().pipelines.back().version;
     }
-    stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint);
+    const double byte_rate = stream_.admission.byte_rate.get_rate(stream_.get_context().loop.get_time());
+    stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint, {stream_.get_hops(), byte_rate});
     ++stream_.get_ingress().get_counters().checkpoint_count;
     stream_.get_ingress().get_counters().checkpoint_bytes += checkpoint.byte_count;
   }

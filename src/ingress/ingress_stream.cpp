@@ -53,6 +53,9 @@ void IngressStream::recover() {
   admission.priority_time -=
       std::max<int64_t>(get_context().loop.get_wall_time_s() - log_.get_record().creation_time_s, 0) * 1s;
   is_closing_ = log_.get_record().tap_id == 0;
+  RouteHint hint = log_.take_route_hint();
+  hops_ = std::move(hint.hops);
+  admission.byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
   // After a planned swap the former primary is the backup, and the few moved streams need not yield.
   const std::vector<Holder>& holders = get_context().map.get().ingress_partitions[log_.get_partition()].holders;
   is_recovering_ = holders.size() < 2 || holders[1].state != HolderState::kComplete;

@@ -28,6 +28,9 @@ void StreamLog::load_entry(const EntryView& entry) {
       break;
     case Kind::kCheckpoint:
       checkpoint_ = decode<Checkpoint>(entry.metadata);
+      if (const ByteView rest = entry.metadata.subspan(encode_temporary(checkpoint_).size()); !rest.empty()) {
+        route_hint_ = decode<RouteHint>(rest);
+      }
       checkpoint_.index = entry.index;
       checkpoint_.byte_count = entry.payload_bytes;
       break;
@@ -165,11 +168,11 @@ void StreamLog::abandon_chunk() {
   missing_bytes_ = 0;
 }
 
-void StreamLog::append_checkpoint(EntryWriter& writer, Checkpoint checkpoint) {
+void StreamLog::append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, const RouteHint& hint) {
   const uint64_t covered_count = checkpoint.position.next_sequence - checkpoint_.position.next_sequence;
   EAGERPIPE_CHECK(covered_count > 0 && checkpoint.position.next_sequence <= accepted_.next_sequence);
   checkpoint.index = writer.finish({.key = get_key(Kind::kCheckpoint),
-                                    .metadata = encode_temporary(checkpoint),
+                                    .metadata = encode(checkpoint, hint),
                                     .releases = {{get_key(Kind::kChunk), chunks_[covered_count - 1].index + 1},
                                                  {get_key(Kind::kCheckpoint), log_.get_next_index(partition_)}}});
   if (checkpoint.pipeline_version != checkpoint_.pipeline_version) {

@@ -49,6 +49,18 @@ struct Checkpoint {
   }
 };
 
+/// Follows a Checkpoint in its metadata, and may be absent. With it, a partition that moves does not redistribute its
+/// streams over the stages.
+struct RouteHint {
+  std::vector<ShardId> hops;
+  double byte_rate = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(hops, byte_rate);
+  }
+};
+
 /// The entry's payload is the raw chunk.
 struct Quarantine {
   ChunkInfo chunk;
@@ -121,7 +133,9 @@ class StreamLog {
   void abandon_chunk();
 
   /// `writer` has the payload.
-  void append_checkpoint(EntryWriter& writer, Checkpoint checkpoint);
+  void append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, const RouteHint& hint);
+  /// That of the checkpoint which was loaded.
+  RouteHint take_route_hint() { return std::move(route_hint_); }
   void append_quarantine(EntryWriter& writer, Quarantine quarantine);
 
  private:
@@ -137,6 +151,7 @@ class StreamLog {
   uint64_t id_;
   StreamRecord record_;
   Checkpoint checkpoint_;
+  RouteHint route_hint_;
   Fifo<StoredChunk> chunks_;
   std::map<uint64_t, Quarantine> quarantines_;
   StreamPosition appended_;

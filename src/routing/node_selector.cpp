@@ -220,8 +220,7 @@ const NodeSelector::Option& NodeSelector::choose_option(std::vector<Option>& opt
     const auto within_bound = std::ranges::find_if(options, [&](const Option& option) {
       return route.byte_rate == 0
                  ? get_count(option) <= mean_count * kCountBound && option.load <= mean_load * 1.25 + 0.05
-                 : option.load + route.byte_rate * option.get_load_per_byte_rate() <=
-                       mean_load * kLoadBound;
+                 : option.load + route.byte_rate * option.get_load_per_byte_rate() <= mean_load * kLoadBound;
     });
     if (within_bound != options.end()) {
       return *within_bound;

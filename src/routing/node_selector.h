@@ -56,7 +56,9 @@ class NodeSelector {
     /// For comparing shards.
     double load;
 
-    double get_load_per_byte_rate() const { return candidate->report.load_per_byte_rate * candidate->congestion_factor; }
+    double get_load_per_byte_rate() const {
+      return candidate->report.load_per_byte_rate * candidate->congestion_factor;
+    }
   };
 
   void update_candidates();

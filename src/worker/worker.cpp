@@ -15,6 +15,8 @@ constexpr Duration kMaintenanceInterval = 100ms;
 /// Per decision. A move costs a checkpoint and a restore at every stage.
 constexpr size_t kMaxMoveCount = 40;
 constexpr size_t kMaxDrainMoveCount = 250;
+/// A stream with this share of the shard's bytes is an elephant.
+constexpr double kHeavyShare = 0.05;
 /// With less input waiting, the shard does not count as backpressured.
 constexpr size_t kMinBlockedBytes = 1U << 20;
 
@@ -169,7 +171,10 @@ void Worker::shed_load() {
   double excess_byte_rate = is_draining ? INFINITY : total_byte_rate * shed_fraction;
   size_t move_count = 0;
   for (WorkerRoute* route : sort_routes_by_rate()) {
-    const double byte_rate = route->get_byte_rate(now);
+    // The average understates a new elephant, which would then overload the next shard instead of this one.
+    const double recent_byte_rate = route->get_recent_byte_rate(now);
+    const double byte_rate =
+        recent_byte_rate > kHeavyShare * total_byte_rate ? recent_byte_rate : route->get_byte_rate(now);
     const bool is_worth_moving = is_draining || (byte_rate <= excess_byte_rate && byte_rate > excess_byte_rate / 200);
     if (move_count < (is_draining ? kMaxDrainMoveCount : kMaxMoveCount) && is_worth_moving && route->request_move()) {
       excess_byte_rate -= byte_rate;

@@ -51,7 +51,7 @@ void WorkerRoute::read_route_open() {
   input_->consume(item->bytes.size());
   open_ = std::move(open);
   open_.hops[worker_.get_stage_index()] = worker_.get_context().id;
-  byte_rate_.add(open_.byte_rate * 2, open_time_);
+  byte_rate_.set_rate(open_.byte_rate, open_time_);
   connect_next_hop();
 }
 
@@ -85,6 +85,7 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
     const size_t input_bytes = runner_.run(*input_, output, max_input_bytes);
     if (const auto chunk_bytes = static_cast<double>(runner_.get_chunk_byte_count() - previous_byte_count)) {
       byte_rate_.add(chunk_bytes, worker_.get_context().loop.get_time());
+      recent_byte_rate_.add(chunk_bytes, worker_.get_context().loop.get_time());
       worker_.count_chunk_bytes(chunk_bytes);
     }
     return input_bytes;

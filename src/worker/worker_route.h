@@ -35,6 +35,8 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   const SectionRunner& get_runner() const { return runner_; }
   ShardId get_next_hop() const { return next_hop_; }
   /// Bytes per second, in the size that the chunks had at ingress.
+  /// Follows a change sooner, but is only meaningful for a stream with many chunks per second.
+  double get_recent_byte_rate(TimePoint now) const { return recent_byte_rate_.get_rate(now); }
   double get_byte_rate(TimePoint time) const { return byte_rate_.get_rate(time); }
   /// The input that waits for the next hop's credit.
   size_t get_blocked_bytes() const { return is_blocked_ ? input_->get_queued_bytes() : 0; }
@@ -59,6 +61,7 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   ShardId next_hop_;
   SectionRunner runner_;
   RateMeter<2000> byte_rate_;
+  RateMeter<600> recent_byte_rate_;
   TimePoint open_time_;
   TimePoint next_move_time_;
   bool is_blocked_ = false;

@@ -269,6 +269,10 @@ TEST_F(CheckerTest, MeasuresNodes) {
   EXPECT_EQ(measure("unplanned_exit_count"), 1);
   EXPECT_THAT(measure("max_port_utilization"), is_near(0.8));
   EXPECT_THAT(measure("max_port_imbalance"), is_near(0.4 / 0.225));
+  EXPECT_THAT(measure("max_node_imbalance"), is_near(4.0 / 3));
+  EXPECT_THAT(measure("min_node_share", "", Range{10, 12}), is_near(2.0 / 3));
+  history.partition_changes = {{9, 1}, {10.5, 2}, {11, 4}};
+  EXPECT_EQ(measure("partition_move_count", "", Range{10, 12}), 6);
   EXPECT_THAT(measure("core_seconds_per_gb"), Optional(DoubleNear(1.5 / 4e-5, 1)));
   add_fault(R"({"at_s": 10, "duration_s": 6, "action": "set_port_rate", "port_index": 0, "rate_factor": 0.4,
                 "target": {"roles": ["decode"]}})",
