@@ -9,6 +9,8 @@ namespace {
 
 /// An overloaded shard sheds down to this multiple of the mean, and light partitions fill another up to it.
 constexpr double kTargetRatio = 1.01;
+/// All neighbors may be above the mean, so they may also fill one that stays this share of the mean below the source.
+constexpr double kMinTrimGap = 0.01;
 /// Moving a rate between two shards lowers their maximum only if they differ by more than that rate. The rest of this
 /// factor keeps measurement noise from moving it back.
 constexpr double kMoveMargin = 1.5;
@@ -71,7 +73,7 @@ class ByteBalancer {
   bool trim(PartitionInfo& partition, double rate) {
     const ShardId primary = partition.holders[0].shard;
     const ShardId backup = partition.holders[1].shard;
-    if (is_swap_useful(partition, rate) && may_trim(primary) && can_take(rates_.transmit, backup, rate)) {
+    if (is_swap_useful(partition, rate) && may_trim(primary) && can_take(rates_.transmit, primary, backup, rate)) {
       swap(partition, rate);
       ++trim_counts_[primary];
       return true;
@@ -80,7 +82,7 @@ class ByteBalancer {
       return false;
     }
     const auto target = find_target(rates_.receive, partition, backup, rate, [&](ShardId shard) {
-      return layout_.get_usage(primary).follower_counts.contains(shard) && can_take(rates_.receive, shard, rate);
+      return layout_.get_usage(primary).follower_counts.contains(shard) && can_take(rates_.receive, backup, shard, rate);
     });
     if (target) {
       move_backup(partition, *target, rate);
@@ -107,9 +109,10 @@ class ByteBalancer {
 
   bool may_trim(ShardId shard) { return !untrimmed_shards_.contains(shard) && trim_counts_[shard] < kMaxTrimCount; }
 
-  bool can_take(Direction& direction, ShardId shard, double rate) const {
-    return !untrimmed_shards_.contains(shard) &&
-           direction.bytes_per_s[shard] + rate <= kTargetRatio * direction.mean_bytes_per_s;
+  bool can_take(Direction& direction, ShardId source, ShardId target, double rate) const {
+    const double limit = std::max(kTargetRatio * direction.mean_bytes_per_s,
+                                  direction.bytes_per_s[source] - rate - kMinTrimGap * direction.mean_bytes_per_s);
+    return !untrimmed_shards_.contains(target) && direction.bytes_per_s[target] + rate <= limit;
   }
 
   /// The lightest shard that satisfies `is_candidate` and may be the backup, if `rate` should shift there from

@@ -17,7 +17,8 @@ class ImbalanceDetector {
 
   /// `excess` and `tolerance` are fractions of the mean load.
   void update(double excess, double tolerance, Duration interval) {
-    const double slope = excess - tolerance - sum_ / kLeakTimeSeconds;
+    const double hysteresis = std::min(kHysteresisPerSecond * to_seconds(duration_), kMaxHysteresis);
+    const double slope = excess - tolerance - hysteresis - sum_ / kLeakTimeSeconds;
     sum_ = std::clamp(sum_ + slope * to_seconds(interval), 0.0, kThresholdSeconds);
     duration_ = excess > tolerance ? duration_ + interval : Duration::zero();
   }
@@ -27,12 +28,15 @@ class ImbalanceDetector {
  private:
   /// 3% beyond the tolerance take 2.5 s, and 13% take kMinDuration.
   static constexpr double kThresholdSeconds = 0.06;
-  /// An excess that would take far longer than this is never detected, so moves end.
-  static constexpr double kLeakTimeSeconds = 5;
+  /// With these, a marginal excess is detected within several seconds or never, so moves end at a steady load.
+  static constexpr double kLeakTimeSeconds = 8;
+  static constexpr double kHysteresisPerSecond = 0.001;
+  static constexpr double kMaxHysteresis = 0.015;
   /// A shorter burst ends before a move could help.
   static constexpr Duration kMinDuration = 500ms;
 
   double sum_ = 0;
+  /// For how long the excess has been above the tolerance.
   Duration duration_{};
 };
 
