@@ -8,6 +8,7 @@ namespace eagerpipe {
 namespace {
 
 constexpr Duration kAttachTimeout = 3s;
+constexpr Duration kPartialProgressInterval = 1s;
 
 }  // namespace
 
@@ -129,9 +130,18 @@ bool SinkRoute::handle_item(const ChannelItem& item) {
       unmarked_results_.push_back(std::move(current_));
     }
     input_->consume(item.bytes.size());
+    record_arrival(is_begin);
   }
   section_ = type == SectionEnd::kType ? kDataType : section;
   return true;
+}
+
+void SinkRoute::record_arrival(bool is_section_begin) {
+  const TimePoint now = sink_.get_context().loop.get_time();
+  if (is_section_begin || now - partial_progress_time_ >= kPartialProgressInterval) {
+    has_new_progress_ |= !is_section_begin;
+    partial_progress_time_ = now;
+  }
 }
 
 bool SinkRoute::begin_result(const ChunkInfo& chunk) {

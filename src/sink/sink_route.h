@@ -50,6 +50,8 @@ class SinkRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
   bool pass_checkpoint_item(const ChannelItem& item);
   bool wait_for_space();
 
+  /// A result that takes seconds to arrive counts as progress. Otherwise ingress would reroute it and start again.
+  void record_arrival(bool is_section_begin);
   void append_accepted_results();
   void send_progress();
 
@@ -72,6 +74,8 @@ class SinkRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
   /// Complete results that wait for their accept mark, from sequence SinkStream::appended_count on.
   Fifo<FinishedResult> unmarked_results_;
   uint64_t accepted_count_ = 0;
+  /// When the open section began, or last counted as progress.
+  TimePoint partial_progress_time_;
   bool has_new_progress_ = false;
   bool is_waiting_for_space_ = false;
 };
