@@ -7,6 +7,11 @@ groups:
         for: 1m
         annotations:
           summary: "{{ $value }} {{ $labels.role }} nodes are down"
+      - alert: EagerpipeScrapeFailing
+        expr: up{job="eagerpipe"} == 0
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, so other alerts may be missing"
       - alert: EagerpipeNoLeader
         expr: max(eagerpipe_node_is_leader) == 0
         for: 30s

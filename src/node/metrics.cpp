@@ -28,16 +28,19 @@ class MetricSet {
   void add_fields(std::string_view group, const json& fields, const std::string& labels = "") {
     for (const auto& [field, value] : fields.items()) {
       if (value.is_number() || value.is_boolean()) {
-        series_[to_metric_name(group, field)][labels] += value.is_boolean() ? value.get<bool>() : value.get<double>();
+        Metric& metric = metrics_[to_metric_name(group, field)];
+        metric.help = fmt::format("The {} field {} of the admin API.", group, field);
+        metric.values[labels] += value.is_boolean() ? value.get<bool>() : value.get<double>();
       }
     }
   }
 
   std::string format() const {
     std::string text;
-    for (const auto& [name, values] : series_) {
+    for (const auto& [name, metric] : metrics_) {
+      text += fmt::format("# HELP {} {}\n", name, metric.help);
       text += fmt::format("# TYPE {} {}\n", name, name.ends_with("_total") ? "counter" : "gauge");
-      for (const auto& [labels, value] : values) {
+      for (const auto& [labels, value] : metric.values) {
         text += fmt::format("{}{} {}\n", name, labels, value);
       }
     }
@@ -45,6 +48,12 @@ class MetricSet {
   }
 
  private:
+  struct Metric {
+    std::string help;
+    /// By labels.
+    std::map<std::string, double> values;
+  };
+
   /// Prometheus reserves the suffix "_count" for histograms.
   static std::string to_metric_name(std::string_view group, std::string field) {
     const bool is_time = field.ends_with("_s") && !field.ends_with("_per_s");
@@ -57,7 +66,7 @@ class MetricSet {
     return fmt::format("eagerpipe_{}_{}{}", group, field, is_counter ? "_total" : "");
   }
 
-  std::map<std::string, std::map<std::string, double>> series_;
+  std::map<std::string, Metric> metrics_;
 };
 
 /// Names of roles and consumers need no escapes.
