@@ -6,7 +6,7 @@ SYSTEM_TEST_JOBS := $(shell echo $$(( ($$(nproc) + 5) / 6 )))
 .PHONY: build configure demo test lint format package
 
 build: configure
-	cmake --build $(BUILD_DIRECTORY) --target eagerpipe eagerpipe-bench
+	cmake --build $(BUILD_DIRECTORY) --target eagerpipe eagerpipe-bench eagerpipe_client_api
 
 configure:
 	@scripts/install-packages build

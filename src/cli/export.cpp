@@ -7,8 +7,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/stop_flag.h"
-#include "cli/tenant_options.h"
-#include "client/cluster_connection.h"
+#include "client/result_reader.h"
 #include "export/exporter.h"
 
 namespace eagerpipe {

@@ -24,11 +24,4 @@ struct TenantOptions {
   }
 };
 
-/// The kind of credential that reads `tenant`, which is empty for all.
-inline CredentialKind get_reader_kind(const ClientConfig& config, const std::string& tenant) {
-  const bool needs_admin =
-      tenant.empty() || (tenant != config.tenant && config.credentials.contains(CredentialKind::kAdmin));
-  return needs_admin ? CredentialKind::kAdmin : CredentialKind::kConsumer;
-}
-
 }  // namespace eagerpipe

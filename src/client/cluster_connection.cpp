@@ -40,6 +40,10 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind 
 
 void ClusterConnection::run() {
   loop_.run();
+  check_no_failure();
+}
+
+void ClusterConnection::check_no_failure() const {
   if (failure_) {
     std::rethrow_exception(failure_);
   }

@@ -21,6 +21,8 @@ class ClusterConnection {
 
   /// Runs the loop until stop or fail is called, and throws the first failure.
   void run();
+  /// Throws the first failure.
+  void check_no_failure() const;
   /// Runs the loop until the map is known.
   const ClusterMap& wait_for_map();
   void stop() { loop_.stop(); }

@@ -6,6 +6,12 @@
 
 namespace eagerpipe {
 
+CredentialKind get_reader_kind(const ClientConfig& config, const std::string& tenant) {
+  const bool needs_admin =
+      tenant.empty() || (tenant != config.tenant && config.credentials.contains(CredentialKind::kAdmin));
+  return needs_admin ? CredentialKind::kAdmin : CredentialKind::kConsumer;
+}
+
 ResultReader::ResultReader(ClusterConnection& connection, ConsumerOptions options, Duration timeout,
                            ResultHandler handle_result)
     : connection_(connection),

@@ -7,6 +7,9 @@
 
 namespace eagerpipe {
 
+/// The kind of credential that reads `tenant`, which is empty for all.
+CredentialKind get_reader_kind(const ClientConfig& config, const std::string& tenant);
+
 /// Runs a ConsumerClient for a command: it reports what it waits for, and turns failures into errors.
 class ResultReader final : private ConsumerHandler {
  public:

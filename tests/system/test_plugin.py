@@ -1,22 +1,14 @@
 """Builds the example plugin outside the source tree, against the installed CMake package, and runs it."""
 
 import os
-import shutil
-import subprocess
 
-from conftest import BUILD_DIRECTORY, SOURCE_DIRECTORY, ExitCode, run_eagerpipe
+from conftest import ExitCode, run_eagerpipe
+from installed_package import build_example, run_command
 from stream_results import SMALL_CLUSTER, analyze, generate_capture
 
 
-def run_command(*arguments):
-    subprocess.run(arguments, check=True)
-
-
 def test_example_plugin_builds_outside_the_tree_and_adds_its_events(tmp_path, start_cluster):
-    plugin = shutil.copytree(SOURCE_DIRECTORY / "examples/stage_plugin", tmp_path / "plugin")
-    run_command("cmake", "--install", BUILD_DIRECTORY, "--component", "development", "--prefix", tmp_path / "prefix")
-    run_command("cmake", "-S", plugin, "-B", plugin / "build", "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={tmp_path}/prefix")
-    run_command("cmake", "--build", plugin / "build")
+    plugin = build_example("stage_plugin", tmp_path)
     run_command(plugin / "build/first_contact_test")
 
     config = plugin / "pipeline.toml"

@@ -1,0 +1,87 @@
+// A blocking client that sends streams to a cluster and reads their results. Link with eagerpipe::client.
+//
+// One thread uses an object at a time. Calls retry through failovers, and say on stderr what they wait for after 3 s.
+// A call that fails throws std::runtime_error with the cause, and so does every later call on that object.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "eagerpipe/bytes.h"
+#include "eagerpipe/stream.h"
+
+namespace eagerpipe {
+
+struct ClientOptions {
+  /// The argument of `--cluster`: a cluster's directory or a client configuration file.
+  std::filesystem::path cluster;
+  /// A call fails after this time without progress; 0 is no limit. A busy reply counts as progress.
+  std::chrono::seconds timeout{60};
+};
+
+/// Sends one stream of the credential's tenant.
+class Tap {
+ public:
+  /// Opens the latest generation of `stream_name`, or creates generation 0. To resume it, continue the input at
+  /// get_accepted_bytes().
+  Tap(const ClientOptions& options, std::string stream_name);
+  ~Tap();
+
+  /// Returns when two nodes hold the chunk. It has at most kMaxChunkBytes, and may end anywhere in a capture record.
+  /// Throws std::invalid_argument, which leaves the tap usable, if it is larger or the generation is closed.
+  void send_chunk(ByteView bytes, bool is_last = false);
+
+  /// Closes the generation if it is open, and creates the next.
+  void start_next_generation();
+
+  uint32_t get_generation() const;
+  uint64_t get_accepted_bytes() const;
+  /// The generation's last chunk is accepted.
+  bool is_closed() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+/// The events of one chunk.
+struct ChunkResult {
+  StreamInfo stream;
+  uint64_t sequence = 0;
+  bool is_last = false;
+  /// JSON Lines.
+  std::string lines;
+};
+
+/// Reads each result once, and each stream's results in order.
+class Consumer {
+ public:
+  /// By partition, the index of the last result that was read.
+  using Cursors = std::map<uint32_t, uint64_t>;
+
+  /// `name` is from `eagerpipe consumer create`. If it is empty, this reads the retained results of the credential's
+  /// tenant and holds none back from deletion. Reading starts after `cursors`, or after the committed ones if later.
+  Consumer(const ClientOptions& options, const std::string& name, const Cursors& cursors = {});
+  ~Consumer();
+
+  /// Returns nothing if every result that existed at the start is read, and no new one arrives within `max_wait`.
+  /// It may wait 100 ms longer.
+  std::optional<ChunkResult> read_result(std::chrono::milliseconds max_wait = {});
+
+  /// Covers every result that read_result has returned. For exactly-once output, store it atomically with them.
+  const Cursors& get_cursors() const;
+
+  /// Returns when two nodes hold get_cursors(); the sink may then delete those results. Throws std::invalid_argument,
+  /// which leaves the consumer usable, if it has no name.
+  void commit();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,152 @@
+#include <algorithm>
+#include <utility>
+
+#include <fmt/format.h>
+
+#include "client/stall_monitor.h"
+#include "client/stream_checksum.h"
+#include "client/tap_client.h"
+#include "eagerpipe/client.h"
+
+namespace eagerpipe {
+
+class Tap::Implementation final : private TapStreamHandler {
+ public:
+  Implementation(const ClientConfig& config, Duration timeout, std::string name)
+      : name_(std::move(name)),
+        connection_(config, CredentialKind::kTap, timeout),
+        client_(connection_.get_loop(), connection_.get_pool(), connection_.get_transport(), connection_.get_map()),
+        stream_(client_, config.tenant, name_, *this),
+        stall_monitor_(connection_, timeout),
+        progress_timer_(connection_.get_loop(), [this] { check_progress(); }) {
+    progress_timer_.start_periodic(250ms);
+    wait_for_reply();
+  }
+
+  void send_chunk(ByteView bytes, bool is_last) {
+    connection_.check_no_failure();
+    const StreamPosition& position = opened_.position;
+    if (position.is_closed) {
+      throw std::invalid_argument(fmt::format("generation {} of stream {:?} is closed", opened_.generation, name_));
+    }
+    if (bytes.size() > kMaxChunkBytes) {
+      throw std::invalid_argument(fmt::format("a chunk has {} bytes; the limit is {}", bytes.size(), kMaxChunkBytes));
+    }
+    const ChunkInfo info{.sequence = position.next_sequence,
+                         .offset = position.byte_count,
+                         .byte_count = static_cast<uint32_t>(bytes.size()),
+                         .is_last = is_last};
+    header_ = {info, extend_stream_checksum(position.stream_checksum, info.offset, bytes)};
+    bytes_ = bytes;
+    stream_.wake();
+    wait_for_reply();
+  }
+
+  void start_next_generation() {
+    connection_.check_no_failure();
+    stream_.open_next_generation();
+    wait_for_reply();
+  }
+
+  const StreamOpened& get_opened() const { return opened_; }
+
+ private:
+  /// The loop runs only here, and never after a failure, so the caller's bytes are valid whenever they are read.
+  void wait_for_reply() {
+    connection_.get_loop().refresh_time();
+    stall_monitor_.update("", true);
+    for (has_reply_ = false; !has_reply_;) {
+      connection_.run();
+    }
+  }
+
+  void end_wait() {
+    has_reply_ = true;
+    connection_.stop();
+  }
+
+  void check_progress() {
+    const std::string& reason = stream_.get_wait_reason();
+    stall_monitor_.update(
+        fmt::format("stream {:?}: {}", name_, reason.empty() ? "ingress has not replied yet" : reason),
+        !std::exchange(has_busy_reply_, false));
+  }
+
+  void on_opened(const StreamOpened& opened) override {
+    opened_ = opened;
+    end_wait();
+  }
+
+  std::optional<TapChunk> start_chunk(uint64_t sequence) override {
+    if (!header_ || header_->chunk.sequence != sequence) {
+      return std::nullopt;
+    }
+    unread_ = bytes_;
+    return TapChunk{*header_};
+  }
+
+  size_t read_chunk(MutableByteView destination) override {
+    std::ranges::copy(unread_.first(destination.size()), destination.begin());
+    unread_ = unread_.subspan(destination.size());
+    return destination.size();
+  }
+
+  void on_accepted(uint64_t next_sequence) override {
+    const ChunkHeader header = std::exchange(header_, std::nullopt).value();
+    opened_.position = {.next_sequence = next_sequence,
+                        .byte_count = header.chunk.offset + header.chunk.byte_count,
+                        .stream_checksum = header.stream_checksum,
+                        .is_closed = header.chunk.is_last};
+    end_wait();
+  }
+
+  void on_busy(const Busy& /*busy*/) override { has_busy_reply_ = true; }
+
+  void on_refused(const StreamRefused& refusal) override {
+    connection_.fail(ExitCode::kFailure, fmt::format("stream {:?}: {}", name_, refusal.message));
+  }
+
+  std::string name_;
+  /// Its position follows the accepted chunks.
+  StreamOpened opened_;
+  /// The chunk in flight.
+  std::optional<ChunkHeader> header_;
+  ByteView bytes_;
+  ByteView unread_;
+  bool has_reply_ = false;
+  bool has_busy_reply_ = false;
+
+  ClusterConnection connection_;
+  TapClient client_;
+  TapStream stream_;
+  StallMonitor stall_monitor_;
+  Timer progress_timer_;
+};
+
+Tap::Tap(const ClientOptions& options, std::string stream_name)
+    : implementation_(std::make_unique<Implementation>(load_client_config(options.cluster), options.timeout,
+                                                       std::move(stream_name))) {}
+
+Tap::~Tap() = default;
+
+void Tap::send_chunk(ByteView bytes, bool is_last) {
+  implementation_->send_chunk(bytes, is_last);
+}
+
+void Tap::start_next_generation() {
+  implementation_->start_next_generation();
+}
+
+uint32_t Tap::get_generation() const {
+  return implementation_->get_opened().generation;
+}
+
+uint64_t Tap::get_accepted_bytes() const {
+  return implementation_->get_opened().position.byte_count;
+}
+
+bool Tap::is_closed() const {
+  return implementation_->get_opened().position.is_closed;
+}
+
+}  // namespace eagerpipe
