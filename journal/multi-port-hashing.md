@@ -26,6 +26,21 @@ A window sized by delay alone would collapse when the peer is merely scheduled l
 acknowledgment requests at once, and a slow port never does, so twice that burst is added to the window. A simulated
 receiver that runs for 1 ms in 10 gets over 85% of its ports.
 
+## A slow port that many light links share
+
+`faults/set_port_rate.json` failed once in 11 runs: an unaffected elephant got nothing for a second. Twenty more runs
+passed, but most had the failed run's other symptom: the slow port's receive side stayed at 100% while the other port was
+at 22%, and p99 was above 1 s. Each link saw its own path as empty, its 6 kB frames gave no rate sample, and a sample is
+capped at 50 ms anyway. Now a delay beyond that cap postpones the path's predicted finish by as much.
+
+| Ten runs each, at once, on real processes | p99 latency, median (range) | Longest stall | Runs in which streams moved |
+| --- | --- | --- | --- |
+| Before | 976 ms (414 to 1,173) | 0.66 to 1.08 s | 3 |
+| After | 408 ms (247 to 584) | 0.55 to 0.83 s | 0 |
+
+The original failure did not recur in either version, so that this was its cause is an inference: the queue made stages
+move streams, 55 in the failed run. Forty seeds in the simulator did not show the standing queue.
+
 ## Policies
 
 `eagerpipe-mesh-simulation`, seed 1: one hop of the skew scenario, 12 x 12 nodes, 4 x 250 Mb/s, virtual time. Cells are

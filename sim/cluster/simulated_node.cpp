@@ -112,6 +112,7 @@ void SimulatedNode::send_controller_request(std::string_view name, const nlohman
 
 std::vector<nlohmann::json> SimulatedNode::send_role_request(std::string_view name, const nlohmann::json& arguments) {
   std::vector<nlohmann::json> replies;
+  replies.reserve(shards_.size());
   for (ShardProcess& owner : shards_) {
     replies.push_back(owner.shard->handle_request(name, arguments));
   }
@@ -120,6 +121,7 @@ std::vector<nlohmann::json> SimulatedNode::send_role_request(std::string_view na
 
 std::vector<nlohmann::json> SimulatedNode::get_shard_statuses() {
   std::vector<nlohmann::json> statuses;
+  statuses.reserve(shards_.size());
   for (ShardProcess& owner : shards_) {
     statuses.push_back(owner.shard->get_status());
   }

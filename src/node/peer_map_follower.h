@@ -10,8 +10,8 @@ namespace eagerpipe {
 /// Follows the maps of three other nodes while this node has no leader. A map that reached only some nodes before the
 /// controllers stopped therefore reaches all of them (I12).
 ///
-/// Node i of n first follows nodes i + 1, i + n^(1/3) and i + n^(2/3), so a map passes at most 3 n^(1/3) links. A source
-/// that fails, or that has no leader either for 2 s, is replaced by a random node.
+/// Node i of n first follows nodes i + 1, i + n^(1/3) and i + n^(2/3), so a map passes at most 3 n^(1/3) links.
+/// A source that fails, or that has no leader either, is replaced by a random node.
 class PeerMapFollower {
  public:
   using MapHandler = std::function<void(std::shared_ptr<const ClusterMap>)>;
