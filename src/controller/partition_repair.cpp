@@ -129,7 +129,7 @@ class Repair {
 
   /// The first live holder that has every committed entry, healthy if possible.
   std::optional<size_t> find_survivor(PartitionId id) const {
-    const std::vector<Holder>& holders = partitions_[id].holders;
+    const Holders& holders = partitions_[id].holders;
     std::optional<size_t> survivor;
     for (size_t index = 0; index < holders.size(); ++index) {
       const Holder& holder = holders[index];
@@ -153,7 +153,7 @@ class Repair {
 
   /// A failed follower stays if nothing can replace it; no entry commits without it then.
   void replace_followers(PartitionInfo& partition) {
-    std::vector<Holder> holders = {partition.holders.front()};
+    Holders holders = {partition.holders.front()};
     std::copy_if(partition.holders.begin() + 1, partition.holders.end(), std::back_inserter(holders),
                  [this](const Holder& holder) { return view_.is_healthy(holder); });
     if (holders.size() == 3 && is_complete(holders.back())) {
@@ -164,7 +164,7 @@ class Repair {
     }
   }
 
-  bool add_backup(std::vector<Holder>& holders, HolderState state) {
+  bool add_backup(Holders& holders, HolderState state) {
     const PartitionInfo without_backup{.holders = holders};
     get_layout().add(without_backup);
     const std::optional<ShardId> shard = get_layout().choose_backup(holders);

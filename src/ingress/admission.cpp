@@ -106,7 +106,7 @@ bool Admission::admit_quarantine() {
 }
 
 ShardId Admission::get_backup(PartitionId partition) const {
-  const std::vector<Holder>& holders = context_.map.get().ingress_partitions[partition].holders;
+  const Holders& holders = context_.map.get().ingress_partitions[partition].holders;
   return holders.size() < 2 ? ShardId{} : holders[1].shard;
 }
 

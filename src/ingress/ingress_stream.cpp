@@ -57,7 +57,7 @@ void IngressStream::recover() {
   hops_ = std::move(hint.hops);
   admission.byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
   // After a planned swap the former primary is the backup, and the few moved streams need not yield.
-  const std::vector<Holder>& holders = get_context().map.get().ingress_partitions[log_.get_partition()].holders;
+  const Holders& holders = get_context().map.get().ingress_partitions[log_.get_partition()].holders;
   is_recovering_ = holders.size() < 2 || holders[1].state != HolderState::kComplete;
   is_route_lazy_ = true;
   result_time_ = {};

@@ -5,7 +5,10 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/identifiers.h"
+#include "eagerpipe/serialization.h"
 #include "protocol/pipeline_spec.h"
 
 namespace eagerpipe {
@@ -58,6 +61,20 @@ struct Holder {
   }
 };
 
+/// Inline, because every process copies all partitions for each map version.
+using Holders = absl::InlinedVector<Holder, 2>;
+
+/// Encoded like a vector.
+template <class Archive>
+void serialize(Archive& archive, Holders& holders) {
+  cereal::size_type size = holders.size();
+  archive(cereal::make_size_tag(size));
+  holders.resize(size);
+  for (Holder& holder : holders) {
+    archive(holder);
+  }
+}
+
 enum class PartitionState : uint8_t {
   /// holders[0] is the primary. An entry commits when all holders, and at least two, have it.
   kActive,
@@ -72,7 +89,7 @@ struct PartitionInfo {
   uint32_t epoch = 0;
   PartitionState state = PartitionState::kWaiting;
   /// On different nodes: two, or three during a planned move.
-  std::vector<Holder> holders;
+  Holders holders;
 
   /// Invalid unless the partition is active.
   ShardId get_primary() const { return state == PartitionState::kActive ? holders[0].shard : ShardId{}; }

@@ -71,7 +71,7 @@ Holder LogCluster::make_holder(NodeId node, HolderState state) const {
   return {{node, 0}, map_.nodes[node].incarnation, state};
 }
 
-void LogCluster::assign(PartitionId partition, std::vector<Holder> holders, PartitionState state) {
+void LogCluster::assign(PartitionId partition, Holders holders, PartitionState state) {
   map_.ingress_partitions[partition] = {get_assignment(partition).epoch + 1, state, std::move(holders)};
 }
 
@@ -158,11 +158,12 @@ void LogCluster::repair_active_partition(PartitionId partition, const std::vecto
       std::ranges::find(assignment.holders, follower.shard, &Holder::shard)->state = HolderState::kComplete;
     }
   }
-  std::vector<Holder> holders = assignment.holders;
-  std::erase_if(holders, [&](const Holder& holder) {
+  Holders holders = assignment.holders;
+  const auto removed = std::ranges::remove_if(holders, [&](const Holder& holder) {
     const CorruptCopy* corrupt = find_item(reports[holder.shard.node].corrupt_copies, partition);
     return !is_acting(holder) || (corrupt != nullptr && corrupt->epoch == assignment.epoch);
   });
+  holders.erase(removed.begin(), removed.end());
   std::ranges::stable_partition(holders, is_complete);
   if (holders.empty() || !is_complete(holders[0])) {
     assign(partition, assignment.holders, PartitionState::kWaiting);
@@ -189,12 +190,12 @@ void LogCluster::elect_primary(PartitionId partition, const std::vector<LogRepor
     }
   }
   ASSERT_TRUE(best) << "partition " << partition << " has no usable copy";
-  std::vector<Holder> holders = {make_holder(std::get<NodeId>(*best))};
+  Holders holders = {make_holder(std::get<NodeId>(*best))};
   add_backup(holders);
   assign(partition, holders);
 }
 
-void LogCluster::add_backup(std::vector<Holder>& holders) {
+void LogCluster::add_backup(Holders& holders) {
   const size_t first_node = simulation_.generate_random(nodes_.size());
   for (size_t i = 0; i < nodes_.size() && holders.size() == 1; ++i) {
     const NodeId node = (first_node + i) % nodes_.size();

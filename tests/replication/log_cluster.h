@@ -47,7 +47,7 @@ class LogCluster {
   const PartitionInfo& get_assignment(PartitionId partition) const { return map_.ingress_partitions[partition]; }
   Holder make_holder(NodeId node, HolderState state = HolderState::kComplete) const;
   /// Starts a new epoch, which the nodes learn of with publish_map.
-  void assign(PartitionId partition, std::vector<Holder> holders, PartitionState state = PartitionState::kActive);
+  void assign(PartitionId partition, Holders holders, PartitionState state = PartitionState::kActive);
   /// Each running node gets the map after its own random delay.
   void publish_map(Duration max_delay = 1ms);
   void deliver_map(NodeId node);
@@ -70,7 +70,7 @@ class LogCluster {
   bool is_acting(const Holder& holder) const;
   void repair_active_partition(PartitionId partition, const std::vector<LogReport>& reports);
   void elect_primary(PartitionId partition, const std::vector<LogReport>& reports);
-  void add_backup(std::vector<Holder>& holders);
+  void add_backup(Holders& holders);
 
   Simulation simulation_;
   const uint64_t limit_bytes_;
