@@ -13,6 +13,8 @@ constexpr uint64_t kLargeInputBytes = 1U << 20;
 /// A checkpoint that is this many times smaller than its input costs little, and shortens the replay and the backfill
 /// of a partition move.
 constexpr uint64_t kNegligibleStateRatio = 200;
+/// A byte of checkpoint is serialized and crosses every hop, so it costs about three times as much as one of input.
+constexpr uint64_t kInputPerCheckpointByte = 30;
 
 }  // namespace
 
@@ -156,7 +158,8 @@ bool IngressRoute::is_checkpoint_due() const {
   // A checkpoint costs about as much as a small chunk, and less if it shares that chunk's frames.
   const Duration large_input_interval = input_bytes >= kNegligibleStateRatio * checkpoint.byte_count ? 100ms : 1s;
   const Duration interval = input_bytes >= kLargeInputBytes ? large_input_interval : (is_after_chunk_ ? 1500ms : 3s);
-  if ((age >= interval && input_bytes >= 10 * checkpoint.byte_count) || (age >= 1s && stream_.has_old_pipeline())) {
+  if ((age >= interval && input_bytes >= kInputPerCheckpointByte * checkpoint.byte_count) ||
+      (age >= 1s && stream_.has_old_pipeline())) {
     return true;
   }
   const uint64_t log_age_bytes =
