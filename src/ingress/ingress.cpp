@@ -10,8 +10,6 @@ constexpr Duration kMaintenanceInterval = 10ms;
 constexpr uint64_t kMaintenanceGroupCount = 40;
 constexpr uint64_t kAdmissionIntervalCount = 10;
 constexpr uint64_t kTombstoneIntervalCount = 500;
-/// The log becomes writable thousands of times per second, and in an overload thousands of writers wait.
-constexpr size_t kMaxFutileRetryCount = 16;
 /// Several heartbeats.
 constexpr Duration kImpairmentReportTime = 1s;
 
@@ -176,7 +174,7 @@ void Ingress::on_committed(PartitionId partition, const EntryView& entry) {
 }
 
 void Ingress::on_log_writable() {
-  resume_writers(kMaxFutileRetryCount);
+  resume_writers(kMaxFutileWriteCount);
 }
 
 void Ingress::resume_writers(size_t max_retry_count) {

@@ -45,6 +45,10 @@ class PendingRead {
   virtual ~PendingRead() = default;
 };
 
+/// The log becomes writable thousands of times per second, and in an overload thousands of writers wait. So
+/// on_log_writable stops retrying them after this many in a row still had to wait.
+inline constexpr size_t kMaxFutileWriteCount = 16;
+
 class LogHandler {
  public:
   virtual ~LogHandler() = default;

@@ -98,10 +98,16 @@ void Sink::on_committed(PartitionId id, const EntryView& entry) {
 }
 
 void Sink::on_log_writable() {
-  advance_routes(unwritable_routes_);
+  unwritable_routes_.drain_while_ready(kMaxFutileWriteCount, [this](SinkRoute& route) {
+    const bool is_writable = log_.is_writable(route.get_partition());
+    route.advance();
+    return is_writable;
+  });
 }
 
 void Sink::run_maintenance() {
+  // This reaches the routes behind those that wait for a slow holder.
+  advance_routes(unwritable_routes_);
   advance_routes(waiting_routes_);
   for (auto subscription = subscriptions_.begin(); subscription != subscriptions_.end();) {
     (subscription++)->second->run_maintenance();

@@ -17,6 +17,7 @@ class SinkRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
   ~SinkRoute() override;
 
   uint64_t get_id() const { return id_; }
+  PartitionId get_partition() const { return partition_id_; }
 
   /// Does all that is possible now. May destroy this route.
   void advance();
