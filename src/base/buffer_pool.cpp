@@ -32,8 +32,9 @@ BufferPool::BufferPool(size_t limit_bytes, bool has_log)
     : limit_bytes_(limit_bytes), free_lists_(get_size_class(kMaxBufferBytes + sizeof(Slice::Buffer)).index + 1) {
   EAGERPIPE_CHECK(limit_bytes >= kMinLimitBytes);
   using Percentages = std::array<size_t, kReserveCount>;
-  const Percentages percentages = has_log ? Percentages{30, 25, 20, 10, 15} : Percentages{65, 35, 0, 0, 0};
-  const size_t slack_bytes = limit_bytes / 16 + kReserveCount * (kMaxBufferBytes + kMaxBufferBytes / 4);
+  const Percentages percentages = has_log ? Percentages{26, 25, 13, 8, 12, 16} : Percentages{65, 35, 0, 0, 0, 0};
+  const size_t reserve_count = kReserveCount - std::ranges::count(percentages, 0);
+  const size_t slack_bytes = limit_bytes / 16 + reserve_count * (kMaxBufferBytes + kMaxBufferBytes / 4);
   for (size_t i = 0; i < kReserveCount; ++i) {
     accounts_[i].share_bytes = (limit_bytes - slack_bytes) / 100 * percentages[i];
   }
@@ -55,6 +56,9 @@ Slice BufferPool::allocate(Reserve reserve, size_t size) {
     memory = free_list.back();
     free_list.pop_back();
     cached_bytes_ -= size_class.capacity;
+    if (!free_list.empty()) {
+      __builtin_prefetch(free_list.back(), 1);
+    }
   } else {
     shrink_cache(limit_bytes_ - std::min(limit_bytes_, used_bytes_));
     memory = ::operator new(size_class.capacity, kAlignment);

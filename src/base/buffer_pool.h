@@ -22,8 +22,10 @@ enum class Reserve : uint8_t {
   kLogRead,
   /// Ingress: received bytes that await their route's credit. They are also in the log, so they may be dropped.
   kForward,
+  /// Transport: like kInput, for replication links. Items in kInput wait for replication, so it must not wait for them.
+  kReplicationInput,
 };
-inline constexpr size_t kReserveCount = 5;
+inline constexpr size_t kReserveCount = 6;
 
 class BufferPool;
 

@@ -248,9 +248,6 @@ bool TapSession::is_backup_stalled() const {
 
 TapSession::Outcome TapSession::wait_until_writable() {
   wait_start_time_ = wait_start_time_.value_or(ingress_.get_context().loop.get_time());
-  if (is_backup_stalled()) {
-    ingress_.get_context().transport.suspend_tap_deferral(100ms);
-  }
   ingress_.retry_when_writable(*this);
   return Outcome::kWaiting;
 }

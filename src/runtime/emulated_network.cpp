@@ -7,6 +7,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/error.h"
+#include "base/ring_queue.h"
 #include "runtime/basic_socket.h"
 
 namespace eagerpipe {
@@ -81,6 +82,7 @@ class EmulatedNetwork::EmulatedSocket final : public BasicSocket {
 
   size_t read(std::span<const MutableByteView> buffers) override;
   size_t write(std::span<const ByteView> buffers) override;
+  TimePoint get_arrival_time() const override;
   std::string describe_peer() const override { return peer_description_; }
 
  private:
@@ -112,6 +114,15 @@ class EmulatedNetwork::Connection final : private SocketHandler {
     const size_t size = readable_bytes_ == 0 ? 0 : inner_->read(take_prefix(buffers, readable_bytes_));
     readable_bytes_ -= size;
     known_bytes_ -= size;
+    for (size_t remaining = size; remaining > 0;) {
+      BufferedSocket::Arrival& quantum = readable_quanta_.front();
+      const size_t part_size = std::min(remaining, quantum.size);
+      read_arrival_time = quantum.time;
+      remaining -= part_size;
+      if ((quantum.size -= part_size) == 0) {
+        readable_quanta_.pop_front();
+      }
+    }
     socket_->set_readable(readable_bytes_ > 0);
     return size;
   }
@@ -156,6 +167,7 @@ class EmulatedNetwork::Connection final : private SocketHandler {
     inner_.reset();
     delay_line_.clear();
     arrivals_.clear();
+    readable_quanta_.clear();
     readable_bytes_ = reserved_bytes_ = 0;
     if (socket_ != nullptr) {
       socket_->set_readable(false);
@@ -164,6 +176,8 @@ class EmulatedNetwork::Connection final : private SocketHandler {
   }
 
   std::list<Connection>::iterator position;
+  /// When the emulated port finished receiving the last byte that was read.
+  TimePoint read_arrival_time;
 
  private:
   struct DelayedBytes {
@@ -228,6 +242,9 @@ class EmulatedNetwork::Connection final : private SocketHandler {
     LinkEmulator::Wire& wire = network_.emulator_.receive_wires_[port_index_];
     while (receive_end_time_ <= now) {
       wire.byte_count.fetch_add(reserved_bytes_, std::memory_order_relaxed);
+      if (reserved_bytes_ > 0) {
+        readable_quanta_.push_back({reserved_bytes_, receive_end_time_});
+      }
       readable_bytes_ += std::exchange(reserved_bytes_, 0);
       if (arrivals_.empty() || arrivals_.front().time > now + kReservationSlack) {
         break;
@@ -366,7 +383,8 @@ class EmulatedNetwork::Connection final : private SocketHandler {
   size_t readable_bytes_ = 0;
   size_t reserved_bytes_ = 0;
   /// Their times include the delay.
-  std::deque<BufferedSocket::Arrival> arrivals_;
+  RingQueue<BufferedSocket::Arrival> arrivals_;
+  RingQueue<BufferedSocket::Arrival> readable_quanta_;
   TimePoint receive_end_time_;
   bool is_buffer_grown_ = false;
   std::optional<std::string> inner_close_reason_;
@@ -407,6 +425,10 @@ size_t EmulatedNetwork::EmulatedSocket::read(std::span<const MutableByteView> bu
 
 size_t EmulatedNetwork::EmulatedSocket::write(std::span<const ByteView> buffers) {
   return connection_.write(buffers);
+}
+
+TimePoint EmulatedNetwork::EmulatedSocket::get_arrival_time() const {
+  return connection_.read_arrival_time;
 }
 
 EmulatedNetwork::EmulatedNetwork(EventLoop& loop, Network& inner, LinkEmulator& emulator)

@@ -14,9 +14,9 @@ namespace eagerpipe {
 namespace {
 
 constexpr Duration kSampleTime = 250ms;
-constexpr Duration kMaxEventGap = 500us;
-constexpr Duration kMaxEventWork = 300us;
-/// Twice this must stay within the queue that the transport keeps on a path.
+constexpr Duration kMaxEventGap = 1ms;
+constexpr Duration kMaxEventWork = 400us;
+/// Each credit round trip of a large chunk takes up to twice this.
 constexpr Duration kMaxBatchInterval = 1500us;
 
 int check_result(int result, const char* call_name) {
@@ -97,24 +97,32 @@ void EpollLoop::spin_for(Duration duration) {
 
 void EpollLoop::wait_for_events() {
   const TimePoint start = refresh_time();
+  update_batching();
   const TimePoint deadline = get_next_deadline();
-  if (deadline > start && start < wake_time_ + batch_interval_) {
+  const TimePoint next_poll_time = poll_time_ + batch_interval_;
+  if (const TimePoint wake_time = std::min(deadline, next_poll_time); wake_time > start) {
     // Unlike epoll, this sleep is not ended by each packet.
-    std::this_thread::sleep_for(wake_time_ + batch_interval_ - start);
+    std::this_thread::sleep_until(wake_time);
     refresh_time();
   }
+  // Polling in every iteration of a busy loop would split the next batch into many small ones.
+  if (time_ >= next_poll_time) {
+    poll_events(deadline);
+  }
+  if (deadline > start) {
+    idle_time_ += time_ - start;
+  }
+}
+
+void EpollLoop::poll_events(TimePoint deadline) {
   const Duration delay = std::max(deadline, time_) - time_;
   const timespec timeout{.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
   std::array<epoll_event, 256> events;
   const int event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(),
                                        deadline == TimePoint::max() ? nullptr : &timeout, nullptr);
   check_result(event_count < 0 && errno == EINTR ? 0 : event_count, "epoll_pwait2");
-  refresh_time();
-  if (deadline > start) {
-    idle_time_ += time_ - start;
-    wake_time_ = time_;
-  }
-  update_batching(std::max(event_count, 0));
+  poll_time_ = refresh_time();
+  sample_event_count_ += std::max(event_count, 0);
   // No handler runs here, so no watch in `events` can have been destroyed.
   for (int index = 0; index < event_count; ++index) {
     auto& watch = *static_cast<Watch*>(events[index].data.ptr);
@@ -123,8 +131,7 @@ void EpollLoop::wait_for_events() {
   }
 }
 
-void EpollLoop::update_batching(size_t event_count) {
-  sample_event_count_ += event_count;
+void EpollLoop::update_batching() {
   const Duration elapsed = time_ - sample_start_time_;
   if (elapsed < kSampleTime) {
     return;
@@ -135,9 +142,9 @@ void EpollLoop::update_batching(size_t event_count) {
   // The busier the loop, the more its CPU time is worth, and the less a delay adds to its queueing.
   const double weight = std::min(2 * to_seconds(work_time) / to_seconds(elapsed), 1.0);
   batch_interval_ = has_many_small_events ? from_seconds(to_seconds(kMaxBatchInterval) * weight) : 0s;
+  sample_event_count_ = 0;
   sample_start_time_ = time_;
   sample_start_idle_time_ = idle_time_;
-  sample_event_count_ = 0;
 }
 
 void EpollLoop::run_posted_functions() {

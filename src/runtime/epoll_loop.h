@@ -45,7 +45,8 @@ class EpollLoop final : public EventLoop {
 
  private:
   void wait_for_events();
-  void update_batching(size_t event_count);
+  void poll_events(TimePoint deadline);
+  void update_batching();
   void run_posted_functions();
 
   FileDescriptor epoll_;
@@ -57,9 +58,9 @@ class EpollLoop final : public EventLoop {
   Duration idle_time_{};
   bool is_stopping_ = false;
 
-  /// While it is set, the loop wakes at most once per this interval; see journal/event-batching.md.
+  /// While it is set, the loop polls at most once per this interval; see journal/event-batching.md.
   Duration batch_interval_{};
-  TimePoint wake_time_;
+  TimePoint poll_time_;
   TimePoint sample_start_time_;
   Duration sample_start_idle_time_{};
   size_t sample_event_count_ = 0;

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/identifiers.h"
+#include "base/time.h"
 #include "eagerpipe/bytes.h"
 
 namespace eagerpipe {
@@ -30,6 +31,8 @@ class Socket {
   /// Return the number of bytes transferred. Errors return 0 and are reported by on_closed.
   virtual size_t read(std::span<const MutableByteView> buffers) = 0;
   virtual size_t write(std::span<const ByteView> buffers) = 0;
+  /// When the last byte that `read` returned had arrived at the port, or later. The maximum if that is unknown.
+  virtual TimePoint get_arrival_time() const { return TimePoint::max(); }
   virtual std::string describe_peer() const = 0;
 };
 

@@ -107,6 +107,7 @@ class TcpSocket final : public BufferedSocket {
       return 0;
     }
     may_have_input_ = message.find<int>(IPPROTO_TCP, TCP_CM_INQ) != 0 || has_ended_;
+    arrival_timestamp_ = message.find<timespec>(SOL_SOCKET, SO_TIMESTAMPNS);
     if (!is_polled_ || has_ended_) {
       set_readable(may_have_input_);
     }
@@ -135,12 +136,11 @@ class TcpSocket final : public BufferedSocket {
     return size;
   }
 
+  TimePoint get_arrival_time() const override { return convert_timestamp(arrival_timestamp_); }
   std::string describe_peer() const override { return format_address(peer_); }
 
   Arrival peek_arrival(size_t max_size) override {
-    if (!std::exchange(is_polled_, true)) {
-      set_socket_option(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS);
-    }
+    is_polled_ = true;
     iovec vector{nullptr, std::min<size_t>(max_size, INT_MAX)};
     ReceiveMessage message({&vector, 1});
     // MSG_TRUNC copies nothing. The sanitizers' recvmsg does not know that, hence the direct system call.
@@ -150,11 +150,7 @@ class TcpSocket final : public BufferedSocket {
       return {};
     }
     may_have_input_ = true;
-    Duration age{};
-    if (const auto time = message.find<timespec>(SOL_SOCKET, SO_TIMESTAMPNS)) {
-      age = std::chrono::system_clock::now().time_since_epoch() - (time->tv_sec * 1s + time->tv_nsec * 1ns);
-    }
-    return {static_cast<size_t>(size), loop_.refresh_time() - std::max(age, Duration::zero())};
+    return {static_cast<size_t>(size), convert_timestamp(message.find<timespec>(SOL_SOCKET, SO_TIMESTAMPNS))};
   }
 
   void grow_receive_buffer(size_t size) override {
@@ -169,6 +165,15 @@ class TcpSocket final : public BufferedSocket {
     std::mutex mutex;
     TcpSocket* socket = nullptr;
   };
+
+  /// The kernel's timestamps use the wall clock, so one that lies in the future, or is absent, counts as now.
+  TimePoint convert_timestamp(const std::optional<timespec>& timestamp) const {
+    Duration age{};
+    if (timestamp) {
+      age = std::chrono::system_clock::now().time_since_epoch() - (timestamp->tv_sec * 1s + timestamp->tv_nsec * 1ns);
+    }
+    return loop_.refresh_time() - std::max(age, Duration::zero());
+  }
 
   /// Returns true if `size`, the result of recvmsg, is positive.
   bool check_received_size(ssize_t size) {
@@ -220,6 +225,7 @@ class TcpSocket final : public BufferedSocket {
   void start_watching(FileDescriptor descriptor) {
     descriptor_ = std::move(descriptor);
     set_socket_option(descriptor_, IPPROTO_TCP, TCP_INQ);
+    set_socket_option(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS);
     watch_.emplace(loop_, descriptor_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
                    [this](uint32_t events) { handle_events(events); });
   }
@@ -255,6 +261,7 @@ class TcpSocket final : public BufferedSocket {
   FileDescriptor descriptor_;
   std::optional<EpollLoop::Watch> watch_;
   std::string end_reason_ = kEndOfStreamReason;
+  std::optional<timespec> arrival_timestamp_;
   bool is_connected_ = false;
   bool is_write_blocked_ = false;
   bool has_write_failed_ = false;

@@ -65,6 +65,7 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
     return size;
   }
 
+  TimePoint get_arrival_time() const override { return inner_->get_arrival_time(); }
   std::string describe_peer() const override { return inner_->describe_peer(); }
 
  private:

@@ -4,8 +4,8 @@
 #include <string>
 
 #include "base/buffer_pool.h"
+#include "base/ring_queue.h"
 #include "runtime/network.h"
-#include "transport/ring_queue.h"
 #include "transport/transport.h"
 #include "transport/wire_format.h"
 
@@ -41,6 +41,8 @@ class Connection final : private SocketHandler {
   void attach(ConnectionHandler& handler, size_t path_index, bool has_checksums);
   size_t get_path_index() const { return path_index_; }
   const std::string& get_peer_name() const { return peer_name_; }
+  /// Of the frame that is being reported.
+  TimePoint get_arrival_time() const { return socket_->get_arrival_time(); }
   void close();
   /// Discards all further input.
   void ignore_input();

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/error.h"
+#include "base/ring_queue.h"
 #include "runtime/event_loop.h"
-#include "transport/ring_queue.h"
 #include "transport/wire_format.h"
 
 namespace eagerpipe::transport {

@@ -50,7 +50,11 @@ bool FrameSender::resend_frames(Window& window, FrameHeader& status) {
 
 void FrameSender::send_control_frames(FrameHeader& status) {
   while (!control_.empty() && control_charge_ + compute_frame_charge(kMaxControlFrameBytes) <= kControlWindowBytes) {
-    Path* path = selector_.select_for_control();
+    // The path of the next data frame, so that both share a write.
+    const std::optional<uint64_t> key = channels_.find_next_key();
+    const bool is_adaptive = context_.settings.port_policy == TransportSettings::PortPolicy::kLoadAdjustedHash;
+    Path* path = key && is_adaptive ? selector_.select_for_data(*key, channels_.get_backlog_charge()) : nullptr;
+    path = path != nullptr ? path : selector_.select_for_control();
     if (path == nullptr) {
       return;
     }
@@ -127,7 +131,7 @@ void FrameSender::transmit(Window& window, size_t index, Path& path, FrameHeader
   ++transmission_count_;
 }
 
-void FrameSender::apply_status(const FrameHeader& header) {
+void FrameSender::apply_status(const FrameHeader& header, TimePoint arrival_time) {
   credit_limit_ = std::max(credit_limit_, header.credit_limit);
   selector_.set_remote_loads(header.port_loads);
   const auto& bits = header.selective_acknowledgments;
@@ -143,7 +147,7 @@ void FrameSender::apply_status(const FrameHeader& header) {
       acknowledge(data_window_, header.acknowledged_data_count + word * 64 + std::countr_zero(remaining), deliveries);
     }
   }
-  record_deliveries(deliveries, std::chrono::microseconds(header.acknowledgment_delay_us));
+  record_deliveries(deliveries, arrival_time - std::chrono::microseconds(header.acknowledgment_delay_us));
   channels_.review_waiting_channels();
 }
 
@@ -178,10 +182,11 @@ void FrameSender::acknowledge(Window& window, uint64_t sequence, Deliveries& del
   paths_[path_index].has_progress = true;
   if (window.kind == FrameKind::kData && !frame.is_resent) {
     Delivery& delivery = deliveries[path_index];
-    // A request was answered at once, which makes it the better sample.
-    if (frame.is_urgent() || !delivery.is_urgent) {
-      delivery = {.burst_bytes = delivery.is_urgent ? delivery.burst_bytes + frame.transmission.requested_bytes : 0,
-                  .queued_bytes = frame.transmission.queued_bytes,
+    // The peer reports the arrival of the first request.
+    if (delivery.is_urgent) {
+      delivery.burst_bytes += frame.transmission.requested_bytes;
+    } else {
+      delivery = {.queued_bytes = frame.transmission.queued_bytes,
                   .sequence = sequence,
                   .send_time = frame.send_time,
                   .queue_time = frame.queue_time,
@@ -191,27 +196,32 @@ void FrameSender::acknowledge(Window& window, uint64_t sequence, Deliveries& del
   }
 }
 
-void FrameSender::record_deliveries(const Deliveries& deliveries, Duration acknowledgment_delay) {
+/// `answer_time` is when the acknowledgment would have arrived if neither thread had made it wait. It is exact for the
+/// frame that the peer has reported, and too early for requests that arrived after that one on other paths. So a peer
+/// that is scheduled late never makes a path look slow.
+void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answer_time) {
   const TimePoint now = context_.loop.get_time();
-  const uint64_t last_sequence = std::ranges::max(deliveries, {}, &Delivery::sequence).sequence;
+  const auto used_deliveries = std::span(deliveries).first(paths_.size());
+  const uint64_t last_sequence = std::ranges::max(used_deliveries, {}, &Delivery::sequence).sequence;
+  const auto request_count = std::ranges::count_if(used_deliveries, &Delivery::is_urgent);
   for (size_t i = 0; i < paths_.size(); ++i) {
     const Delivery& delivery = deliveries[i];
     PathEstimator& estimator = paths_[i].estimator;
     estimator.record_burst(delivery.burst_bytes);
-    // The reported delay applies only to the last frame.
-    if (delivery.queued_bytes == 0 || (!delivery.is_urgent && delivery.sequence != last_sequence)) {
+    const bool is_reported = request_count > 0 ? delivery.is_urgent : delivery.sequence == last_sequence;
+    if (delivery.queued_bytes == 0 || !is_reported || answer_time <= delivery.send_time) {
       continue;
     }
-    const TimePoint answer_time = delivery.is_urgent ? now : now - acknowledgment_delay;
-    if (answer_time > delivery.send_time) {
+    if (request_count <= 1) {
       record_round_trip(answer_time - delivery.send_time, false);
-      estimator.record_delivery(now, delivery.queued_bytes, answer_time - delivery.send_time - get_base_round_trip());
-      const Duration delay = answer_time - delivery.queue_time;
-      queue_delay_ += (delay - queue_delay_) / 8;
-      has_delay_sample_ = true;
-      if (delivery.has_live_items) {
-        context_.recovery_pacer.record_live_delay(delay - get_base_round_trip());
-      }
+    }
+    estimator.record_delivery(now, delivery.queued_bytes, answer_time - delivery.send_time - get_base_round_trip());
+    const Duration delay = std::max<Duration>(
+        (delivery.is_urgent ? now : answer_time - context_.batch_interval) - delivery.queue_time, 0s);
+    queue_delay_ += (delay - queue_delay_) / 8;
+    has_delay_sample_ = true;
+    if (delivery.has_live_items) {
+      context_.recovery_pacer.record_live_delay(delay - get_base_round_trip());
     }
   }
 }
@@ -266,7 +276,7 @@ void FrameSender::clear() {
 
 Duration FrameSender::get_queue_delay() const {
   const TimePoint now = context_.loop.get_time();
-  Duration delay = std::max(queue_delay_, now - channels_.get_oldest_queue_time());
+  Duration delay = std::max(queue_delay_, now - channels_.get_oldest_queue_time() - context_.batch_interval);
   if (!data_window_.frames.empty()) {
     const OutgoingFrame& oldest = data_window_.frames.front();
     delay = std::max(delay, now - oldest.queue_time - (oldest.is_urgent() ? Duration::zero() : kTickInterval));

@@ -19,7 +19,7 @@ class FrameSender {
   /// Returns whether it queued a frame.
   bool send_frames(FrameHeader& status);
   /// Applies the acknowledgments, credit and port loads of a received header. Throws FormatError.
-  void apply_status(const FrameHeader& header);
+  void apply_status(const FrameHeader& header, TimePoint arrival_time);
   /// Makes the unacknowledged frames of `path` wait for another path.
   void withdraw_frames(Path& path);
   /// Gives up the link credit beyond `keep_bytes` that the backlog does not need. Returns the amount.
@@ -38,6 +38,10 @@ class FrameSender {
   bool is_out_of_credit() const;
   /// An acknowledgment, a grant or a new path may let it send more.
   bool has_backlog() const { return resend_count_ > 0 || !control_.empty() || channels_.get_backlog_charge() > 0; }
+  /// A delay would not make its writes cheaper, or would stop a producer.
+  bool has_urgent_output() const {
+    return resend_count_ > 0 || control_.get_frame_count() > 1 || channels_.has_full_batch() || is_out_of_credit();
+  }
   /// Returns and clears for about how long data has waited for a path.
   Duration take_path_limited_duration() { return std::exchange(path_limited_duration_, {}); }
   /// Returns and clears the count of data bytes sent.
@@ -73,7 +77,7 @@ class FrameSender {
   void transmit(Window& window, size_t index, Path& path, FrameHeader& status);
   void acknowledge(Window& window, uint64_t sequence, Deliveries& deliveries);
   void acknowledge_prefix(Window& window, uint64_t count, Deliveries& deliveries);
-  void record_deliveries(const Deliveries& deliveries, Duration acknowledgment_delay);
+  void record_deliveries(const Deliveries& deliveries, TimePoint answer_time);
 
   ShardContext& context_;
   std::span<Path> paths_;

@@ -1,12 +1,30 @@
 #include "transport/inbound_channels.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
+
+#include "base/prefetch.h"
 
 namespace eagerpipe::transport {
 namespace {
 
 /// A window shrinks while its queue takes longer than this to consume.
 constexpr Duration kMaxQueueDuration = 20ms;
+
+/// Covers a route of a stage or of the sink.
+constexpr size_t kHandlerPrefetchBytes = 448;
+
+Record take_item(ByteView& bytes) {
+  const Record record = take_record(bytes);
+  const RecordHeader& header = record.header;
+  if (header.kind != RecordKind::kItem) {
+    throw FormatError(fmt::format("a data frame has a record of kind {}", static_cast<int>(header.kind)));
+  }
+  if (header.type == kDataType ? record.body.empty() : record.body.size() > kMaxChannelMessageBytes) {
+    throw FormatError(fmt::format("a channel item of type {} has {} bytes", header.type, record.body.size()));
+  }
+  return record;
+}
 
 }  // namespace
 
@@ -64,7 +82,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
     if (items_.empty()) {
       progress_time_ = period_start_time_ = owner_->context_.loop.get_time();
     }
-    items_.push_back({header.type, owner_->context_.pool.retain(Reserve::kInput, bytes)});
+    items_.push_back({header.type, owner_->context_.pool.retain(owner_->reserve_.get_reserve(), bytes)});
     queued_bytes_ += bytes.size();
     owner_->queued_bytes_ += bytes.size();
     is_sender_limited_ = is_sender_limited_ || header.is_window_low != 0;
@@ -83,7 +101,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
   /// Lists the channel for a report, which is urgent if the sender is near the end of its window.
   void review_report() {
     const bool should_grow =
-        is_sender_limited_ && items_.empty() && window_factor_ < owner_->context_.input_reserve.get_max_window_factor();
+        is_sender_limited_ && items_.empty() && window_factor_ < owner_->reserve_.get_max_window_factor();
     if (!should_grow && !is_report_due()) {
       return;
     }
@@ -104,7 +122,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
     const double period_seconds = to_seconds(now - std::exchange(period_start_time_, now));
     const double consumed_bytes = static_cast<double>(consumed_charge_ - reported_charge_);
     if (is_sender_limited_ && items_.empty()) {
-      window_factor_ = std::min(window_factor_ * 4, owner_->context_.input_reserve.get_max_window_factor());
+      window_factor_ = std::min(window_factor_ * 4, owner_->reserve_.get_max_window_factor());
       is_sender_limited_ = false;
     } else if (static_cast<double>(queued_bytes_) * period_seconds > consumed_bytes * to_seconds(kMaxQueueDuration)) {
       window_factor_ = std::max<uint64_t>(window_factor_ / 4, 1);
@@ -131,13 +149,12 @@ class InboundChannels::Channel final : public ChannelReceiver {
   }
 
  private:
-  uint64_t get_window_bytes() const {
-    return owner_->context_.input_reserve.get_stream_window_bytes() * window_factor_;
-  }
+  uint64_t get_window_bytes() const { return owner_->reserve_.get_stream_window_bytes() * window_factor_; }
 
   void mark_readable() {
     if (!std::exchange(is_readable_listed_, true)) {
       owner_->readable_ids_.push_back(id_);
+      prefetch_bytes(handler_, kHandlerPrefetchBytes);
     }
   }
 
@@ -148,7 +165,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
 
   InboundChannels* owner_;
   ReceiverHandler* handler_ = nullptr;
-  RingQueue<ChannelItem, 8> items_;
+  RingQueue<ChannelItem, 0> items_;
   size_t queued_bytes_ = 0;
   uint64_t consumed_charge_ = 0;
   uint64_t reported_charge_ = 0;
@@ -164,8 +181,9 @@ class InboundChannels::Channel final : public ChannelReceiver {
   bool is_reset_ = false;
 };
 
-InboundChannels::InboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task, Task& notify_task)
-    : context_(context), control_(control), flush_task_(flush_task), notify_task_(notify_task) {}
+InboundChannels::InboundChannels(ShardContext& context, InputReserve& reserve, ControlQueue& control, Task& flush_task,
+                                 Task& notify_task)
+    : context_(context), reserve_(reserve), control_(control), flush_task_(flush_task), notify_task_(notify_task) {}
 
 InboundChannels::~InboundChannels() {
   for (const uint32_t id : channels_.get_ids()) {
@@ -186,22 +204,23 @@ std::unique_ptr<ChannelReceiver> InboundChannels::open(uint32_t id) {
 }
 
 void InboundChannels::deliver_frame(const Slice& body, size_t record_count) {
+  // A separate pass finds the channels, so that their cache misses overlap.
+  absl::InlinedVector<std::pair<Record, Channel*>, 64> items;
   ByteView remaining = body.get_bytes();
   for (size_t i = 0; i < record_count; ++i) {
-    const auto [header, bytes] = take_record(remaining);
-    if (header.kind != RecordKind::kItem) {
-      throw FormatError(fmt::format("a data frame has a record of kind {}", static_cast<int>(header.kind)));
-    }
-    if (header.type == kDataType ? bytes.empty() : bytes.size() > kMaxChannelMessageBytes) {
-      throw FormatError(fmt::format("a channel item of type {} has {} bytes", header.type, bytes.size()));
-    }
-    // An unknown channel was closed while the item was in flight.
-    if (Channel* channel = channels_.find(header.channel_id)) {
-      channel->push(header, body.get_subslice(bytes.data() - body.data(), bytes.size()));
-    }
+    const Record record = take_item(remaining);
+    const bool is_same_channel = i > 0 && items.back().first.header.channel_id == record.header.channel_id;
+    items.emplace_back(record, is_same_channel ? items.back().second : channels_.find(record.header.channel_id));
+    prefetch_bytes(items.back().second, sizeof(Channel));
   }
   if (!remaining.empty()) {
     throw FormatError(fmt::format("a data frame has {} bytes after its {} records", remaining.size(), record_count));
+  }
+  for (const auto& [record, channel] : items) {
+    // An unknown channel was closed while the item was in flight.
+    if (channel != nullptr) {
+      channel->push(record.header, body.get_subslice(record.body.data() - body.data(), record.body.size()));
+    }
   }
 }
 
@@ -247,12 +266,12 @@ void InboundChannels::review_reports() {
 }
 
 void InboundChannels::evict_blocked(TimePoint threshold) {
-  if (queued_bytes_ == 0 || !context_.input_reserve.is_exhausted()) {
+  if (queued_bytes_ == 0 || !reserve_.is_exhausted()) {
     return;
   }
   for (const uint32_t id :
        channels_.select_ids([&](const Channel& channel) { return channel.is_blocked_since(threshold); })) {
-    if (context_.input_reserve.is_exhausted()) {
+    if (reserve_.is_exhausted()) {
       channels_.find(id)->reset();
       evicted_ids_.push_back(id);
       ++context_.evicted_channel_count;

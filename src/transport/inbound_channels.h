@@ -15,7 +15,8 @@ namespace eagerpipe::transport {
 /// memory, so they can shrink and are not enforced. Link credit bounds the memory.
 class InboundChannels {
  public:
-  InboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task, Task& notify_task);
+  InboundChannels(ShardContext& context, InputReserve& reserve, ControlQueue& control, Task& flush_task,
+                  Task& notify_task);
   ~InboundChannels();
 
   /// These throw FormatError.
@@ -40,6 +41,7 @@ class InboundChannels {
   class Channel;
 
   ShardContext& context_;
+  InputReserve& reserve_;
   ControlQueue& control_;
   Task& flush_task_;
   Task& notify_task_;

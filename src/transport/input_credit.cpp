@@ -23,7 +23,8 @@ constexpr size_t kEmptyQueueEighths = 8;
 
 }  // namespace
 
-InputReserve::InputReserve(BufferPool& pool, const TransportSettings& settings) : pool_(pool), settings_(settings) {
+InputReserve::InputReserve(BufferPool& pool, Reserve reserve, const TransportSettings& settings)
+    : pool_(pool), reserve_(reserve), settings_(settings) {
   update_stream_window();
 }
 
@@ -32,7 +33,7 @@ uint64_t InputReserve::get_max_stream_window_bytes() const {
 }
 
 void InputReserve::update_stream_window() {
-  const size_t used_eighths = std::min<size_t>(8, pool_.get_used_bytes(Reserve::kInput) * 8 / get_share_bytes());
+  const size_t used_eighths = std::min<size_t>(8, get_used_bytes() * 8 / get_share_bytes());
   const uint64_t window_bytes = get_max_stream_window_bytes() >> (std::max<size_t>(used_eighths, 1) - 1);
   stream_window_bytes_ = settings_.has_credits ? std::max(window_bytes, kMinStreamWindowBytes) : kUnlimitedBytes;
 }
@@ -42,13 +43,13 @@ uint64_t InputReserve::get_max_window_factor() const {
 }
 
 bool InputReserve::is_exhausted() const {
-  return has_waiting_links() && pool_.get_used_bytes(Reserve::kInput) * 8 > get_share_bytes() * (kLongQueueEighths - 1);
+  return has_waiting_links() && get_used_bytes() * 8 > get_share_bytes() * (kLongQueueEighths - 1);
 }
 
 uint64_t InputReserve::get_room_bytes(size_t eighths) const {
   // A buffer is up to a quarter larger than its frame.
   const uint64_t ceiling_bytes = get_share_bytes() / 8 * eighths;
-  const uint64_t committed_bytes = pool_.get_used_bytes(Reserve::kInput) + promised_bytes_ + promised_bytes_ / 4;
+  const uint64_t committed_bytes = get_used_bytes() + promised_bytes_ + promised_bytes_ / 4;
   return committed_bytes < ceiling_bytes ? (ceiling_bytes - committed_bytes) / 5 * 4 : 0;
 }
 
@@ -92,7 +93,6 @@ void InputCredit::spend(uint64_t bytes) {
   }
   used_ += bytes;
   reserve_.promised_bytes_ -= bytes;
-  reserve_.tap_promised_bytes_ -= is_tap_ ? bytes : 0;
 }
 
 void InputCredit::charge(uint64_t bytes) {
@@ -123,22 +123,7 @@ uint64_t InputCredit::compute_scarce_grant(size_t queued_bytes) const {
   return std::min(target_bytes - std::min(target_bytes, get_promised_bytes()), request_ - limit_);
 }
 
-/// New chunks must not take the memory that replication needs to drain them; see journal/admission.md.
-uint64_t InputCredit::compute_max_tap_grant(size_t queued_bytes) const {
-  const uint64_t limit_bytes = reserve_.get_share_bytes() / 4;
-  const uint64_t committed_bytes = reserve_.pool_.get_used_bytes(Reserve::kInput) + reserve_.tap_promised_bytes_;
-  const uint64_t room_bytes = (limit_bytes - std::min(limit_bytes, committed_bytes)) / 2;
-  // Each link keeps a part, and a grant is large enough for whole frames.
-  const uint64_t own_bytes = std::min<uint64_t>(reserve_.get_standing_bytes(), kMaxDataFrameBytes);
-  if (room_bytes >= own_bytes) {
-    return room_bytes;
-  }
-  // While a few streams have the queue, their own windows stop them, and the link's other streams must not wait (I3).
-  const bool is_scarce = reserve_.pool_.get_used_bytes(Reserve::kInput) > reserve_.get_share_bytes() / 8 * 3;
-  return get_promised_bytes() + (is_scarce ? queued_bytes : 0) < own_bytes / 2 ? own_bytes : 0;
-}
-
-bool InputCredit::grant(size_t queued_bytes, bool has_priority, bool may_defer) {
+bool InputCredit::grant(size_t queued_bytes, bool has_priority) {
   if (!is_open_) {
     return false;
   }
@@ -152,16 +137,9 @@ bool InputCredit::grant(size_t queued_bytes, bool has_priority, bool may_defer) 
       bytes = std::max(bytes, compute_scarce_grant(queued_bytes));
     }
   }
-  is_deferred_ = false;
-  if (is_tap_ && may_defer && reserve_.settings_.has_credits) {
-    const uint64_t max_bytes = compute_max_tap_grant(queued_bytes);
-    bytes = std::min(bytes, max_bytes);
-    is_deferred_ = max_bytes == 0 && request_ > limit_;
-  }
   limit_ += bytes;
   reserve_.promised_bytes_ += bytes;
-  reserve_.tap_promised_bytes_ += is_tap_ ? bytes : 0;
-  set_waiting(!is_deferred_ && request_ > limit_ && get_promised_bytes() < kMinGrantBytes);
+  set_waiting(request_ > limit_ && get_promised_bytes() < kMinGrantBytes);
   is_idle_ = is_idle_ && bytes == 0;
   return bytes > 0;
 }

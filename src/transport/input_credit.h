@@ -9,10 +9,12 @@
 
 namespace eagerpipe::transport {
 
-/// A shard's input reserve. Its memory is in use, promised by credit, or free (I1).
+/// One of a shard's input reserves. Its memory is in use, promised by credit, or free (I1).
 class InputReserve {
  public:
-  InputReserve(BufferPool& pool, const TransportSettings& settings);
+  InputReserve(BufferPool& pool, Reserve reserve, const TransportSettings& settings);
+
+  Reserve get_reserve() const { return reserve_; }
 
   /// Adapts the stream window to the memory in use.
   void update_stream_window();
@@ -27,17 +29,18 @@ class InputReserve {
  private:
   friend class InputCredit;
 
-  size_t get_share_bytes() const { return pool_.get_share_bytes(Reserve::kInput); }
+  size_t get_share_bytes() const { return pool_.get_share_bytes(reserve_); }
+  size_t get_used_bytes() const { return pool_.get_used_bytes(reserve_); }
   /// The credit that can be granted before `eighths` / 8 of the reserve are in use or promised.
   uint64_t get_room_bytes(size_t eighths) const;
   uint64_t get_standing_bytes() const;
   uint64_t get_max_stream_window_bytes() const;
 
   BufferPool& pool_;
+  Reserve reserve_;
   const TransportSettings& settings_;
   uint64_t stream_window_bytes_ = 0;
   uint64_t promised_bytes_ = 0;
-  uint64_t tap_promised_bytes_ = 0;
   size_t link_count_ = 0;
   size_t waiting_link_count_ = 0;
 };
@@ -45,7 +48,7 @@ class InputReserve {
 /// The credit that one link grants to its peer. All counts are cumulative charges.
 class InputCredit {
  public:
-  InputCredit(InputReserve& reserve, bool is_tap) : reserve_(reserve), is_tap_(is_tap) {}
+  explicit InputCredit(InputReserve& reserve) : reserve_(reserve) {}
   InputCredit(const InputCredit&) = delete;
   InputCredit& operator=(const InputCredit&) = delete;
   ~InputCredit() { close(); }
@@ -67,12 +70,9 @@ class InputCredit {
   bool is_low() const { return request_ > limit_ || get_promised_bytes() < window_bytes_ / 2; }
   /// The peer needs credit, and the reserve has none for it.
   bool is_waiting() const { return is_waiting_; }
-  /// The link gets no credit until its queue or the reserve shrinks.
-  bool is_deferred() const { return is_deferred_; }
   /// Raises the limit as far as the window and the reserve allow; returns whether it changed. `queued_bytes` are the
   /// link's unconsumed items. Unless `has_priority`, it leaves scarce memory to the links that already wait.
-  /// If `may_defer`, tap links together get only a quarter of the reserve.
-  bool grant(size_t queued_bytes, bool has_priority, bool may_defer);
+  bool grant(size_t queued_bytes, bool has_priority);
   /// Shrinks the window of a slow link. Returns how much the peer may keep, if it should return the rest.
   std::optional<uint64_t> tick(Duration elapsed);
   /// How long a reclaim has been unanswered.
@@ -81,12 +81,9 @@ class InputCredit {
  private:
   void spend(uint64_t bytes);
   void set_waiting(bool is_waiting);
-  uint64_t compute_max_tap_grant(size_t queued_bytes) const;
   uint64_t compute_scarce_grant(size_t queued_bytes) const;
 
   InputReserve& reserve_;
-  bool is_tap_;
-  bool is_deferred_ = false;
   bool is_open_ = false;
   bool is_waiting_ = false;
   bool is_idle_ = true;

@@ -10,6 +10,8 @@ constexpr size_t kMaxChannelQueueBytes = 1U << 20;
 constexpr size_t kMinChannelQueueBytes = 64U << 10;
 /// A channel's bytes per turn while others wait.
 constexpr size_t kQuantumBytes = 128U << 10;
+/// From this size, the cost of a write is mostly that of its bytes.
+constexpr size_t kBatchBytes = 192U << 10;
 /// Smaller items are copied into the frame: that is cheaper than a write segment, and frees their buffers.
 constexpr size_t kMaxCopiedItemBytes = kMaxChannelMessageBytes;
 /// The room that each woken channel is expected to use.
@@ -102,6 +104,9 @@ class OutboundChannels::Channel final : public ChannelSender {
     if (bytes == 0) {
       is_notification_due_ = true;
       review_notification();
+      if (has_turn_ && !std::exchange(owner_->has_waiting_producer_, true)) {
+        owner_->flush_task_.schedule();
+      }
     }
     return bytes;
   }
@@ -167,6 +172,9 @@ class OutboundChannels::Channel final : public ChannelSender {
       if (item.bytes.empty()) {
         items_.pop_front();
         remove_queued_charge(kItemChargeBytes);
+      } else {
+        // The rest costs another record, which must not strand the last admitted bytes.
+        admitted_end_ += kRecordChargeBytes;
       }
     }
     return true;
@@ -215,6 +223,9 @@ class OutboundChannels::Channel final : public ChannelSender {
     admitted_end_ = std::max(queued_charge_ > 0 ? admitted_end_ : 0, get_window_end());
     queued_charge_ += charge;
     owner_->queued_charge_ += charge;
+    if (has_turn_) {
+      owner_->flush_task_.schedule();
+    }
   }
 
   void remove_queued_charge(size_t charge) {
@@ -244,7 +255,7 @@ class OutboundChannels::Channel final : public ChannelSender {
 
   OutboundChannels* owner_;
   SenderHandler& handler_;
-  RingQueue<ChannelItem, 8> items_;
+  RingQueue<ChannelItem, 0> items_;
   uint64_t key_;
   size_t queued_charge_ = 0;
   uint64_t sent_charge_ = 0;
@@ -397,6 +408,7 @@ OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_ch
   FrameBuilder builder(context_, max_body_bytes, max_charge);
   OutgoingFrame& frame = builder.frame;
   is_building_frame_ = true;
+  has_waiting_producer_ = false;
   size_t skipped_count = 0;
   for (bool has_room = true; has_room && builder.get_room_bytes() > 0;) {
     Channel* channel = find_next_channel();
@@ -431,6 +443,10 @@ OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_ch
 
 size_t OutboundChannels::get_backlog_charge() const {
   return turns_[0].empty() && turns_[1].empty() ? 0 : queued_charge_ + kFrameChargeBytes + 1;
+}
+
+bool OutboundChannels::has_full_batch() const {
+  return has_waiting_producer_ || get_backlog_charge() >= kBatchBytes;
 }
 
 TimePoint OutboundChannels::get_oldest_queue_time() const {

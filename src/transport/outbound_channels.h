@@ -43,6 +43,8 @@ class OutboundChannels {
 
   /// The link credit that the queued items need, or 0 if none of them has stream credit.
   size_t get_backlog_charge() const;
+  /// The backlog is large enough for a write of its own, or a producer waits until it is sent.
+  bool has_full_batch() const;
   /// When the channel whose turn it is started to wait, or now.
   TimePoint get_oldest_queue_time() const;
   /// Unacknowledged frames will soon keep the channels from writing.
@@ -77,6 +79,8 @@ class OutboundChannels {
   size_t queued_charge_ = 0;
   size_t frame_bytes_ = 0;
   bool is_building_frame_ = false;
+  /// A channel was not writable since the last frame.
+  bool has_waiting_producer_ = false;
 };
 
 }  // namespace eagerpipe::transport

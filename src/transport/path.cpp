@@ -83,7 +83,10 @@ void PathEstimator::tick(TimePoint now, double best_rate) {
 /// A peer that is scheduled late answers several requests at once, and a port that is the bottleneck does not. So the
 /// burst term widens the window only where that helps.
 size_t PathEstimator::get_window_bytes() const {
-  return std::clamp(static_cast<size_t>(get_rate() * kTargetQueueSeconds) + 2 * burst_bytes_, 3 * min_frame_bytes_,
+  // The paths to a very slow port share it, and the receiver holds the other paths' frames back for all of their
+  // queues.
+  const size_t min_bytes = min_frame_bytes_ * (min_frame_bytes_ == kMinFrameBytes ? 1 : 3);
+  return std::clamp(static_cast<size_t>(get_rate() * kTargetQueueSeconds) + 2 * burst_bytes_, min_bytes,
                     kMaxWindowBytes);
 }
 

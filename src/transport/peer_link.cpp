@@ -8,6 +8,7 @@ namespace {
 /// About 16 MiB. A peer that lets more control messages queue up loses its link.
 constexpr size_t kMaxQueuedControlFrames = 256;
 constexpr size_t kMaxCloseReasonBytes = 1024;
+constexpr int kTapReplyIntervalFactor = 5;
 
 Hello create_hello(ShardContext& context, Service service) {
   return {.link_id = context.loop.generate_random(), .service = service, .credential = context.credential};
@@ -60,14 +61,16 @@ class PeerLink::Handle final : public Link {
 PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths)
     : context_(context),
       hello_(std::move(hello)),
+      input_reserve_(context.get_input_reserve(hello_.service)),
       flush_task_(
-          context.loop, [this] { flush(); }, Task::Phase::kFlush),
+          context.loop, [this] { flush_or_delay(); }, Task::Phase::kFlush),
+      batch_timer_(context.loop, [this] { flush_task_.schedule(); }),
       notify_task_(context.loop, [this] { notify_handlers(); }),
       paths_(std::move(paths)),
       control_(flush_task_),
       outbound_(context, control_, flush_task_, notify_task_),
-      inbound_(context, control_, flush_task_, notify_task_),
-      credit_(context.input_reserve, hello_.service == Service::kTap),
+      inbound_(context, input_reserve_, control_, flush_task_, notify_task_),
+      credit_(input_reserve_),
       sender_(context, paths_, hello_.has_checksums, control_, outbound_),
       last_receive_time_(context.loop.get_time()) {
   context_.request_tick();
@@ -134,11 +137,13 @@ Slice PeerLink::on_data_header(Connection& connection, const FrameHeader& header
       close_path(path);
     }
   }
-  return context_.pool.allocate(Reserve::kInput, header.body_bytes);
+  return context_.pool.allocate(input_reserve_.get_reserve(), header.body_bytes);
 }
 
 void PeerLink::on_frame(Connection& connection, const FrameHeader& header, const Slice& data, ByteView control) {
-  sender_.apply_status(header);
+  // The time that a frame waits for this thread says nothing about its path.
+  const TimePoint arrival_time = std::min(connection.get_arrival_time(), context_.loop.get_time());
+  sender_.apply_status(header, arrival_time);
   receive_ping_flags(paths_[connection.get_path_index()], header.flags);
   if (state_ != State::kOpen) {
     return;
@@ -150,7 +155,7 @@ void PeerLink::on_frame(Connection& connection, const FrameHeader& header, const
   }
   request_acknowledgment(connection, (header.flags & kAcknowledgeNow) != 0);
   if (header.kind == FrameKind::kData) {
-    receive_data_frame(header, data);
+    receive_data_frame(header, data, arrival_time);
   } else if (receiver_.accept_control_frame(header.sequence, control)) {
     deliver_control_frame(control);
   }
@@ -164,9 +169,12 @@ void PeerLink::request_acknowledgment(const Connection& connection, bool is_urge
   context_.request_tick();
 }
 
-void PeerLink::receive_data_frame(const FrameHeader& header, const Slice& body) {
+void PeerLink::receive_data_frame(const FrameHeader& header, const Slice& body, TimePoint arrival_time) {
   credit_.charge(header.get_charge());
-  last_data_time_ = context_.loop.get_time();
+  last_data_time_ = std::max(last_data_time_, arrival_time);
+  if ((header.flags & kAcknowledgeNow) != 0) {
+    first_request_time_ = std::min(first_request_time_, arrival_time);
+  }
   record_data_bytes(header.body_bytes);
   for (Path& path : paths_) {
     const FrameHeader* partial = path.connection ? path.connection->get_partial_data_frame() : nullptr;
@@ -269,13 +277,12 @@ void PeerLink::on_unblocked() {
 
 void PeerLink::grant_credit(bool has_priority) {
   const bool was_low = credit_.is_low();
-  const bool may_defer = context_.loop.get_time() >= context_.tap_deferral_time;
-  if (credit_.grant(inbound_.get_queued_bytes() + receiver_.get_kept_data_bytes(), has_priority, may_defer)) {
+  if (credit_.grant(inbound_.get_queued_bytes() + receiver_.get_kept_data_bytes(), has_priority)) {
     is_status_due_ = true;
     is_status_urgent_ = is_status_urgent_ || was_low;
   }
-  if (credit_.is_waiting() || credit_.is_deferred()) {
-    context_.wait_for_release(Reserve::kInput);
+  if (credit_.is_waiting()) {
+    context_.wait_for_release(input_reserve_.get_reserve());
   }
   if (credit_.is_waiting() && !has_priority) {
     context_.serve_task.schedule();
@@ -284,7 +291,7 @@ void PeerLink::grant_credit(bool has_priority) {
 
 void PeerLink::serve_waiting() {
   outbound_.review_waiting_channels();
-  if (credit_.is_waiting() || credit_.is_deferred()) {
+  if (credit_.is_waiting()) {
     grant_credit(true);
     if (is_status_urgent_) {
       flush_task_.schedule();
@@ -293,14 +300,36 @@ void PeerLink::serve_waiting() {
 }
 
 FrameHeader PeerLink::create_status() {
-  const auto delay = std::min<Duration>(context_.loop.get_time() - last_data_time_, 1h);
+  const auto delay = std::min<Duration>(context_.loop.get_time() - std::min(first_request_time_, last_data_time_), 1h);
   FrameHeader status{.flags = static_cast<uint8_t>(unbalanced_period_count_ > 1 ? kRequestCrossPaths : 0),
                      .acknowledgment_delay_us = static_cast<uint32_t>(delay / 1us),
                      .credit_limit = credit_.get_limit(),
-                     .stream_window_bytes = context_.input_reserve.get_stream_window_bytes(),
+                     .stream_window_bytes = input_reserve_.get_stream_window_bytes(),
                      .port_loads = context_.receive_loads.get_loads()};
   receiver_.write_acknowledgments(status);
   return status;
+}
+
+bool PeerLink::has_urgent_output() const {
+  return state_ != State::kOpen || is_status_urgent_ || credit_.is_low() || inbound_.has_urgent_reports() ||
+         sender_.has_urgent_output() ||
+         std::ranges::any_of(paths_, [](const Path& path) { return path.due_flags != 0; });
+}
+
+void PeerLink::flush_or_delay() {
+  if (context_.batch_interval > 0s && !has_urgent_output()) {
+    if (context_.loop.get_time() < batch_time_) {
+      if (!batch_timer_.is_active()) {
+        batch_timer_.start_at(batch_time_);
+      }
+      return;
+    }
+    // A tap's replies delay no result, and each of its many links has few.
+    const bool is_reply = is_accepted() && hello_.service == Service::kTap;
+    batch_time_ = context_.compute_batch_time(is_reply ? kTapReplyIntervalFactor : 1);
+  }
+  batch_timer_.cancel();
+  flush();
 }
 
 void PeerLink::flush() {
@@ -322,8 +351,7 @@ void PeerLink::flush() {
   }
   FrameHeader status = create_status();
   if (sender_.send_frames(status)) {
-    is_status_due_ = is_status_urgent_ = false;
-    announced_credit_request_ = status.credit_request;
+    record_status_sent(status);
     record_data_bytes(sender_.take_sent_bytes());
   }
   send_status_frames(status);
@@ -356,10 +384,15 @@ void PeerLink::send_status_frames(FrameHeader& status) {
     status.flags = link_flags | std::exchange(path.due_flags, 0);
     path.connection->queue_header(status, 0);
     if (i == status_path_index_) {
-      is_status_due_ = is_status_urgent_ = false;
-      announced_credit_request_ = status.credit_request;
+      record_status_sent(status);
     }
   }
+}
+
+void PeerLink::record_status_sent(const FrameHeader& status) {
+  is_status_due_ = is_status_urgent_ = false;
+  announced_credit_request_ = status.credit_request;
+  first_request_time_ = TimePoint::max();
 }
 
 // Timers and closing.
@@ -374,7 +407,7 @@ void PeerLink::tick_credit(Duration elapsed) {
   if (receiver_.tick(elapsed) > 4 * context_.settings.link_timeout) {
     return close({.message = "a missing frame did not arrive"});
   }
-  const uint64_t window_bytes = context_.input_reserve.get_stream_window_bytes();
+  const uint64_t window_bytes = input_reserve_.get_stream_window_bytes();
   if (credit_.get_limit() > 0 && std::exchange(announced_stream_window_bytes_, window_bytes) != window_bytes) {
     inbound_.review_reports();
     is_status_due_ = true;

@@ -59,7 +59,7 @@ class PeerLink final : private ConnectionHandler {
   void on_read_end(Connection& connection) override;
   void on_unblocked() override;
 
-  void receive_data_frame(const FrameHeader& header, const Slice& body);
+  void receive_data_frame(const FrameHeader& header, const Slice& body, TimePoint arrival_time);
   void deliver_kept_frames();
   void deliver_control_frame(ByteView body);
   void deliver_control_record(const Record& record);
@@ -67,7 +67,11 @@ class PeerLink final : private ConnectionHandler {
   void notify_handlers();
   void grant_credit(bool has_priority);
   FrameHeader create_status();
+  bool has_urgent_output() const;
+  /// Sends small output at most once per batch interval.
+  void flush_or_delay();
   void send_status_frames(FrameHeader& status);
+  void record_status_sent(const FrameHeader& status);
   void tick_credit(Duration elapsed);
   void begin_close(LinkError error, State state);
   /// Closes the link without telling the peer.
@@ -90,6 +94,7 @@ class PeerLink final : private ConnectionHandler {
   ShardContext& context_;
   /// On the connecting side, the template of each connection's Hello.
   Hello hello_;
+  InputReserve& input_reserve_;
   PeerIdentity peer_;
   std::string peer_name_;
   Endpoint endpoint_;
@@ -100,6 +105,8 @@ class PeerLink final : private ConnectionHandler {
   LinkError error_;
 
   Task flush_task_;
+  Timer batch_timer_;
+  TimePoint batch_time_;
   Task notify_task_;
   std::vector<Path> paths_;
   std::optional<PathOpener> opener_;
@@ -118,7 +125,9 @@ class PeerLink final : private ConnectionHandler {
   size_t status_path_index_ = 0;
   uint64_t announced_credit_request_ = 0;
   uint64_t announced_stream_window_bytes_ = 0;
+  /// The arrival of the latest data frame, and of the first unanswered one that has kAcknowledgeNow.
   TimePoint last_data_time_;
+  TimePoint first_request_time_ = TimePoint::max();
   TimePoint last_receive_time_;
   /// Since the last tick, bytes arrived or nothing was awaited.
   bool has_heard_peer_ = true;

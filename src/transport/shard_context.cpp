@@ -13,6 +13,11 @@ constexpr Duration kMinLinkTimeout = 5 * kTickInterval;
 /// Live data that takes longer than this beyond the round trip counts as delayed.
 constexpr Duration kLiveDelayLimit = 10ms;
 constexpr int kLimitedTickCount = 3;
+constexpr Duration kUtilizationPeriod = 400ms;
+/// The batch interval grows from 0 to its maximum between these. Below, CPU time is worth less than latency.
+constexpr double kMinBatchUtilization = 0.3;
+constexpr double kFullBatchUtilization = 0.6;
+constexpr Duration kBatchGranularity = 1ms;
 /// Recovery may send this much per tick even if live traffic sends nothing.
 constexpr int64_t kMinRecoveryBytesPerTick = 256U << 10;
 constexpr int64_t kMaxAllowanceBytes = 4U << 20;
@@ -67,12 +72,15 @@ ShardContext::ShardContext(EventLoop& loop, Network& network, BufferPool& pool, 
       settings(settings),
       credential(std::move(credential)),
       port_statuses(network.get_port_count()),
-      input_reserve(pool, this->settings),
+      input_reserve(pool, Reserve::kInput, this->settings),
       recovery_pacer(this->settings),
       next_first_path(loop.generate_random()),
       tick_timer(loop, std::move(callbacks.tick)),
       serve_task(loop, std::move(callbacks.serve_waiting_links)),
       garbage_task(loop, std::move(callbacks.collect_garbage), Task::Phase::kFlush) {
+  if (pool.get_share_bytes(Reserve::kReplicationInput) > 0) {
+    replication_reserve.emplace(pool, Reserve::kReplicationInput, this->settings);
+  }
   if (settings.link_timeout < kMinLinkTimeout) {
     throw Error(ExitCode::kBadConfiguration, fmt::format("transport.link_timeout_ms is {}; the minimum is {}",
                                                          settings.link_timeout / 1ms, kMinLinkTimeout / 1ms));
@@ -85,6 +93,7 @@ ShardContext::ShardContext(EventLoop& loop, Network& network, BufferPool& pool, 
 
 ShardContext::~ShardContext() {
   pool.notify_on_release(Reserve::kInput, nullptr);
+  pool.notify_on_release(Reserve::kReplicationInput, nullptr);
   pool.notify_on_release(Reserve::kOutput, nullptr);
 }
 
@@ -94,6 +103,22 @@ void ShardContext::request_tick(Duration interval) {
     next_tick_time = now + interval - now.time_since_epoch() % interval;
     tick_timer.start_at(next_tick_time);
   }
+}
+
+void ShardContext::update_batch_interval() {
+  const Duration elapsed = loop.get_time() - std::exchange(utilization_time, loop.get_time());
+  const Duration idle_time = loop.get_idle_time() - std::exchange(utilization_idle_time, loop.get_idle_time());
+  if (elapsed > 0s) {
+    const double weight = std::min(1.0, to_seconds(elapsed) / to_seconds(kUtilizationPeriod));
+    utilization += weight * (1 - to_seconds(idle_time) / to_seconds(elapsed) - utilization);
+  }
+  const double pressure = (utilization - kMinBatchUtilization) / (kFullBatchUtilization - kMinBatchUtilization);
+  batch_interval = from_seconds(to_seconds(settings.max_batch_interval) * std::clamp(pressure, 0.0, 1.0));
+}
+
+TimePoint ShardContext::compute_batch_time(int interval_count) const {
+  const TimePoint time = loop.get_time() + batch_interval * interval_count + kBatchGranularity / 2;
+  return time - time.time_since_epoch() % kBatchGranularity;
 }
 
 void ShardContext::wait_for_release(Reserve reserve) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -57,8 +58,15 @@ struct ShardContext {
                Callbacks callbacks);
   ~ShardContext();
 
+  InputReserve& get_input_reserve(Service service) {
+    return service == Service::kReplication && replication_reserve ? *replication_reserve : input_reserve;
+  }
   /// Makes the next tick come within `interval`. Ticks fall on multiples of their interval.
   void request_tick(Duration interval = kTickInterval);
+  /// Adapts `batch_interval` to the loop's utilization.
+  void update_batch_interval();
+  /// About `interval_count` batch intervals from now, rounded so that links share wake-ups.
+  TimePoint compute_batch_time(int interval_count) const;
   /// Makes `serve_task` run when `reserve` next shrinks.
   void wait_for_release(Reserve reserve);
   /// Closes `connection` now, and destroys it once its callbacks have returned.
@@ -73,6 +81,8 @@ struct ShardContext {
   PortLoadMeter send_loads;
   PortLoadMeter receive_loads;
   InputReserve input_reserve;
+  /// Null without a log.
+  std::optional<InputReserve> replication_reserve;
   RecoveryPacer recovery_pacer;
   /// Consecutive links start on consecutive ports.
   uint64_t next_first_path;
@@ -81,9 +91,13 @@ struct ShardContext {
   /// Where a data frame's record headers and small items are collected.
   Bytes frame_scratch;
 
+  /// A link sends small output at most once per this interval; see journal/event-batching.md.
+  Duration batch_interval{};
+  double utilization = 0;
+  TimePoint utilization_time = loop.get_time();
+  Duration utilization_idle_time = loop.get_idle_time();
+
   TimePoint next_tick_time = TimePoint::max();
-  /// Tap links are not deferred before this time.
-  TimePoint tap_deferral_time;
   Timer tick_timer;
   Task serve_task;
   Task garbage_task;

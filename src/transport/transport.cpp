@@ -26,6 +26,7 @@ constexpr Duration kIdleTickInterval = 6 * kTickInterval;
 void TransportSettings::visit_settings(SettingVisitor& visitor) {
   visitor.visit_enum("transport.transfer_mode", transfer_mode, {"eager", "store_and_forward"});
   visitor.visit("transport.link_timeout_ms", link_timeout);
+  visitor.visit("transport.max_batch_interval_ms", max_batch_interval);
   visitor.visit_enum("transport.port_policy", port_policy,
                      {"load_adjusted_hash", "static_hash", "frame_hash", "least_queue"});
   visitor.visit("transport.credits", has_credits);
@@ -100,7 +101,11 @@ class Transport::Implementation {
     context.send_loads.update(context.port_statuses, &PortStatus::sent_bytes);
     context.receive_loads.update(context.port_statuses, &PortStatus::received_bytes);
     context.input_reserve.update_stream_window();
+    if (context.replication_reserve) {
+      context.replication_reserve->update_stream_window();
+    }
     context.recovery_pacer.tick();
+    context.update_batch_interval();
     handshakes.tick(elapsed);
     bool is_busy = handshakes.get_connection_count() > 0;
     for (const auto& link : links) {
@@ -175,10 +180,6 @@ void Transport::revalidate_credentials() {
   }
 }
 
-void Transport::suspend_tap_deferral(Duration duration) {
-  implementation_->context.tap_deferral_time = implementation_->context.loop.get_time() + duration;
-}
-
 const TransportSettings& Transport::get_settings() const {
   return implementation_->context.settings;
 }
@@ -189,10 +190,12 @@ std::vector<PortStatus> Transport::get_port_statuses() const {
 
 TransportStatus Transport::get_status() const {
   const transport::ShardContext& context = implementation_->context;
-  TransportStatus status{.connection_count = implementation_->handshakes.get_connection_count(),
-                         .granted_credit_bytes = context.input_reserve.get_promised_bytes(),
-                         .resent_frame_count = context.resent_frame_count,
-                         .evicted_channel_count = context.evicted_channel_count};
+  TransportStatus status{
+      .connection_count = implementation_->handshakes.get_connection_count(),
+      .granted_credit_bytes = context.input_reserve.get_promised_bytes() +
+                              (context.replication_reserve ? context.replication_reserve->get_promised_bytes() : 0),
+      .resent_frame_count = context.resent_frame_count,
+      .evicted_channel_count = context.evicted_channel_count};
   for (const auto& link : implementation_->links) {
     link->add_status(status);
   }

@@ -22,6 +22,8 @@ struct TransportSettings {
   TransferMode transfer_mode = TransferMode::kEager;
   /// A link closes when its peer is silent for this long while an answer is due.
   Duration link_timeout = 1500ms;
+  /// While a shard is busy, each link sends small output at most once per this interval; see journal/event-batching.md.
+  Duration max_batch_interval = 6ms;
   /// The other policies are baselines that gain nothing: select one only to compare. See journal/multi-port-hashing.md.
   PortPolicy port_policy = PortPolicy::kLoadAdjustedHash;
   /// False is a baseline in which a slow receiver's memory is unbounded. See journal/credit-flow-control.md.
@@ -73,10 +75,6 @@ class Transport {
   std::unique_ptr<Link> connect(const Endpoint& endpoint, Service service, LinkHandler& handler);
   /// Closes the accepted links whose credential the authenticator now refuses.
   void revalidate_credentials();
-
-  /// A tap link with a long queue normally gets no more credit. Ingress suspends that while some streams are blocked,
-  /// because the link also carries others (I3).
-  void suspend_tap_deferral(Duration duration);
 
   const TransportSettings& get_settings() const;
   std::vector<PortStatus> get_port_statuses() const;

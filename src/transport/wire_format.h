@@ -96,7 +96,7 @@ struct FrameHeader {
   FrameKind kind = FrameKind::kStatus;
   uint8_t flags = 0;
   uint16_t record_count = 0;
-  /// Time since the latest data frame arrived.
+  /// Time since the arrival of the first unanswered data frame with kAcknowledgeNow, or else of the latest data frame.
   uint32_t acknowledgment_delay_us = 0;
   /// Control frames and data frames are numbered separately, from 0.
   uint64_t sequence = 0;

@@ -25,6 +25,7 @@ class SectionRunner {
   /// The current or last chunk.
   const ChunkBegin& get_chunk() const { return chunk_; }
   uint64_t get_chunk_byte_count() const { return chunk_byte_count_; }
+  const StreamProcessor* get_processor() const { return processor_.get(); }
   size_t get_state_bytes() const { return processor_ == nullptr ? 0 : processor_->get_state_bytes(); }
 
  private:

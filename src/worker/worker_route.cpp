@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/prefetch.h"
 #include "routing/store_and_forward.h"
 #include "sandbox/isolated_stage.h"
 #include "worker/worker.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kNextHopTimeout = 1s;
 constexpr Duration kMoveInterval = 2s;
 constexpr size_t kMaxTurnOutputBytes = 256U << 10;
+constexpr size_t kPrefetchBytes = 192;
 
 }  // namespace
 
@@ -33,6 +35,8 @@ void WorkerRoute::on_readable() {
   if (open_.hops.empty()) {
     read_route_open();
   } else if (output_ != nullptr && !is_blocked_) {
+    prefetch_bytes(output_.get(), kPrefetchBytes);
+    prefetch_bytes(runner_.get_processor(), kPrefetchBytes);
     worker_.schedule(*this);
   }
 }
