@@ -1,6 +1,7 @@
 #include "capture/chunk_cutter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace eagerpipe {
 
@@ -18,6 +19,19 @@ MutableByteView ChunkCutter::get_space(size_t size) {
 void ChunkCutter::append(ByteView bytes) {
   std::ranges::copy(bytes, get_space(bytes.size()).begin());
   commit(bytes.size());
+}
+
+Bytes ChunkCutter::extract_bytes(const Chunk& chunk) {
+  if (chunk.bytes.data() != buffer_.data() || chunk.bytes.size() <= buffer_.capacity() / 4 * 3) {
+    return {chunk.bytes.begin(), chunk.bytes.end()};
+  }
+  Bytes bytes = std::exchange(buffer_, {});
+  buffer_.reserve(bytes.capacity());
+  buffer_.assign(bytes.data() + start_, bytes.data() + end_);
+  bytes.resize(start_);
+  boundary_ -= start_;
+  end_ -= std::exchange(start_, 0);
+  return bytes;
 }
 
 void ChunkCutter::release_memory() {

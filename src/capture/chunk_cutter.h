@@ -44,6 +44,9 @@ class ChunkCutter {
   /// For a flush timer: returns the next full chunk or else the whole records so far, if there are any.
   std::optional<Chunk> flush();
 
+  /// Returns the bytes of the chunk that was returned last, without a copy if they fill most of the buffer.
+  Bytes extract_bytes(const Chunk& chunk);
+
   /// Frees the memory of the chunks that were returned.
   void release_memory();
 

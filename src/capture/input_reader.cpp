@@ -30,6 +30,7 @@ class InputReader::Decompressor {
 namespace {
 
 constexpr size_t kBufferBytes = 128U << 10;
+constexpr int kPipeBytes = 512 << 10;
 constexpr size_t kMagicBytes = 4;
 
 class GzipDecompressor final : public InputReader::Decompressor {
@@ -107,6 +108,8 @@ InputReader::InputReader(const std::string& path)
     ::close(descriptor_);
     throw_input_error(path_, std::generic_category().message(EISDIR));
   }
+  // A larger pipe needs fewer context switches. The call fails, harmlessly, for any other file.
+  ::fcntl(descriptor_, F_SETPIPE_SZ, kPipeBytes);
 }
 
 InputReader::InputReader(std::string name, int descriptor)

@@ -4,6 +4,7 @@
 #include <set>
 
 #include <fmt/core.h>
+#include <malloc.h>
 #include <xxhash.h>
 
 #include "base/files.h"
@@ -119,7 +120,14 @@ void assign_stream_names(std::vector<SendInput>& inputs, const std::string& stre
   }
 }
 
+/// By default, malloc returns each accepted chunk's memory to the kernel, and the next chunk faults it in again.
+void reuse_chunk_memory() {
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 128 << 20);
+}
+
 void run_send(const SendOptions& options) {
+  reuse_chunk_memory();
   const ClientConfig config = load_client_config(options.cluster);
   std::vector<SendInput> inputs = open_inputs(options);
   assign_stream_names(inputs, options.stream_name);

@@ -19,6 +19,8 @@ constexpr Duration kMaxRetryDelay = 80ms;
 constexpr size_t kMaxCursorsPerMessage = 4096;
 /// A result buffer that has grown beyond this is freed after use.
 constexpr size_t kMaxKeptBufferBytes = 4U << 20;
+/// Limits what a result header alone can allocate.
+constexpr uint64_t kMaxReservedBytes = 256U << 20;
 
 template <class Message>
 void send_cursors(Link& link, const std::vector<PartitionCursor>& cursors) {
@@ -116,6 +118,7 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
       throw FormatError("the sink sent bytes that belong to no result");
     }
     if (bytes.size() < header_->byte_count) {
+      lines_.reserve(std::min(header_->byte_count, kMaxReservedBytes));
       append_bytes(lines_, bytes);
       bytes = lines_;
     }

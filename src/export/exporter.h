@@ -11,7 +11,7 @@ struct ExportOptions {
   CredentialKind credential_kind = CredentialKind::kConsumer;
   Subscribe subscription;
   /// Threads, each with its own share of the partitions.
-  size_t job_count = 4;
+  size_t job_count = 8;
   /// Ends after the results that exist at the start, and gives up on a cluster that is unavailable for `timeout`.
   bool is_once = false;
   Duration timeout = 60s;

@@ -40,7 +40,7 @@ std::optional<InputChunk> FileSource::read_chunk() {
     size > 0 ? file_->cutter.commit(size) : file_->cutter.finish();
   }
   file_->scanner.scan(cut->bytes);
-  InputChunk chunk{.bytes = {cut->bytes.begin(), cut->bytes.end()}, .offset = cut->offset, .is_last = cut->is_last};
+  InputChunk chunk{.bytes = file_->cutter.extract_bytes(*cut), .offset = cut->offset, .is_last = cut->is_last};
   if (chunk.is_last) {
     if (const std::string damage = file_->scanner.describe_damage(); damage_.empty() && !damage.empty()) {
       damage_ = path_ + ": " + damage;

@@ -20,7 +20,7 @@ std::vector<size_t> cut_capture(std::string_view capture, uint32_t chunk_bytes) 
       offset < capture.size() ? cutter.append(to_bytes(capture.substr(offset, read_bytes))) : cutter.finish();
       while (const auto chunk = cutter.take_chunk()) {
         EXPECT_EQ(chunk->offset, joined.size());
-        joined += to_text(chunk->bytes);
+        joined += to_text(cutter.extract_bytes(*chunk));
         EXPECT_EQ(chunk->is_last, joined.size() == capture.size());
         sizes.push_back(chunk->bytes.size());
       }
