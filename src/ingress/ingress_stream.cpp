@@ -60,7 +60,7 @@ void IngressStream::recover() {
   const Holders& holders = get_context().map.get().ingress_partitions[log_.get_partition()].holders;
   is_recovering_ = holders.size() < 2 || holders[1].state != HolderState::kComplete;
   is_route_lazy_ = true;
-  result_time_ = {};
+  tap_wait_time_ = {};
   request_route();
 }
 
@@ -269,6 +269,7 @@ void IngressStream::handle_progress(const RouteProgress& progress) {
     const uint64_t backlog_bytes = get_backlog_bytes();
     result_count_ = progress.committed_count;
     result_time_ = get_context().loop.get_time();
+    tap_wait_time_ = TimePoint::max();
     ingress_.get_admission().count_delivered_bytes(backlog_bytes - get_backlog_bytes());
     failure_count_ = 0;
     suspects_.clear();
@@ -410,7 +411,7 @@ uint64_t IngressStream::get_backlog_bytes() const {
 
 TimePoint IngressStream::get_stall_start_time() const {
   const StoredChunk* oldest = log_.find_chunk(result_count_);
-  return oldest == nullptr || result_time_ == TimePoint{} ? result_time_ : std::max(result_time_, oldest->arrival_time);
+  return std::min(tap_wait_time_, oldest == nullptr ? result_time_ : std::max(result_time_, oldest->arrival_time));
 }
 
 Duration IngressStream::get_stall_time() const {

@@ -57,6 +57,7 @@ class IngressStream {
   bool begin_chunk(const ChunkHeader& header);
   void append_fragment(const Slice& fragment);
   void abandon_chunk();
+  void record_tap_wait(TimePoint start_time) { tap_wait_time_ = std::min(tap_wait_time_, start_time); }
 
   // For the route. handle_reset, handle_move_request, move_route and finish_if_complete may destroy it.
 
@@ -94,7 +95,7 @@ class IngressStream {
   void request_route();
   void open_route();
   void wait_for_route(std::string problem);
-  /// Orders the recovery. A stream from another primary comes first, because its tap has waited for an unknown time.
+  /// Orders the recovery.
   TimePoint get_stall_start_time() const;
   void add_suspect(ShardId shard);
   /// Marks the chunks that may have made a stage fail. Returns true if `reset` proves that one did.
@@ -110,8 +111,10 @@ class IngressStream {
   bool is_closing_ = false;
 
   uint64_t result_count_ = 0;
-  /// Zero until the first result of a stream that was loaded from the log.
   TimePoint result_time_;
+  /// When a chunk first waited outside the log since the last result. It is zero for a stream from another primary,
+  /// whose tap has waited for an unknown time.
+  TimePoint tap_wait_time_ = TimePoint::max();
   std::unique_ptr<IngressRoute> route_;
   std::vector<ShardId> hops_;
   std::vector<ShardId> suspects_;

@@ -248,6 +248,9 @@ bool TapSession::is_backup_stalled() const {
 
 TapSession::Outcome TapSession::wait_until_writable() {
   wait_start_time_ = wait_start_time_.value_or(ingress_.get_context().loop.get_time());
+  if (stream_ != nullptr) {
+    stream_->record_tap_wait(*wait_start_time_);
+  }
   ingress_.retry_when_writable(*this);
   return Outcome::kWaiting;
 }
