@@ -31,4 +31,40 @@ ends when the second begins, so it counted the 0.6% of chunks that the second fa
 reading of the scenario format, and a second model that had not written the change checked it. The 0.0055 of
 the first row is probably the same effect.
 
+## Shortening the stall
+
+The stall was 5.3 to 6.0 s against a goal of 3 s. A histogram of each stream's first result after the fault showed where it
+went: 1.5 s of detection, about 0.1 s for the new leader and its maps, and 4 s in which the backlog drained at a constant
+rate, with the stages' ports at 36% to 51% at first. Live traffic was 36%, and 36% / 0.7 is 51%: recovery was held at its
+limit of 30% of the bytes. With half of the streams rerouted, that is less than their own rate.
+
+One run each of a short copy with only the second fault. Real runs shared the machine with single-threaded jobs.
+
+| Change | Simulated | Real | Unaffected throughput, real |
+| --- | --- | --- | --- |
+| None | 5.3 s | 6.3 s | 0.99 |
+| The longest stalled stream gets the next slot | 5.4 s | 6.4 s | 0.97 |
+| And a checkpoint each MiB if the state is small | 5.1 s | 5.6 s | 1.00 |
+| And recovery gets up to 45% (**chosen**) | 3.3 s | 3.9 s | 1.00 |
+| Instead 60% | 3.4 s | 7.0 s, without the checkpoints | 0.77 |
+| Instead a stream's first chunk is live traffic | 3.3 s | 8.4 s, with stalls before the fault too | 0.65 |
+| 45%, after a primary's followers went from 16 to 8 and balancing changed | 3.8 s | 4.5 s | 1.00 |
+| And a chunk's wait for its failed backup counts in the order | 3.3 s | 3.7 s, the whole scenario | 0.98 |
+
+I expected the order alone to halve the stall. It gained nothing, because the longest stalls were elephants that replayed a
+second of input, and streams whose chunk had waited outside the log and so looked new. The two bad real runs were probably
+short of CPU; the simulator, which never is, saw no gain over 45% from either, so I did not repeat them.
+
+A tap whose map source had failed switched 1.5 to 2 s after the fault, and took 1.5 s more if the next source was dead too.
+In a simulated `faults/crash_node.json` that made the stall 3.0 s. With a confirmation at each heartbeat and a timeout of
+700 ms it is 1.9 s.
+
+What remains is bandwidth: the failed ingress node's neighbors send at 99% while they drain 1.6 s of backlog and backfill.
+Only a shorter failure timeout would shrink that backlog. It stays at 1.5 s, because a loaded two-core machine must evict
+nobody; I did not measure a shorter one.
+
+After SIGKILL the storm's stall is 0.8 s simulated, and was 0.66 s in one real run. In two short real runs it was 2.9 and
+3.1 s. In both, no partition moved for about 0.75 s, and in one the controllers logged etcd timeouts, so the killed etcd
+member probably led etcd, whose election takes 0.5 to 1 s.
+
 The figures of the final version are in [performance](../docs/performance.md).

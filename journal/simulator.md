@@ -74,7 +74,34 @@ Two of seeds 1 to 100,000 failed; neither lost a chunk or delivered a wrong resu
 | 76077 | A dead tap's open request had waited, and then displaced the restarted tap, which was refused. | Fixed: an earlier request never displaces a later one. |
 | 71335 | The controllers stopped for good while a new map had reached only some nodes. The ingress nodes stayed on versions 3 and 4, and the streams of one of them stalled. | Fixed: a node without a leader follows the maps of three peers. |
 
+After that fix, and the changes to balancing, placement, recovery and the transport that followed, seeds 1 to 100,000
+passed at commit 1ba9734: 4.75 million results in 113 hours of virtual time. The four planted bugs were found at 329f480.
+
 For 71335 I considered polling one random peer per round, which needs about 13 rounds and as many connections per node at
 1,000 nodes, and following only the holders that share a partition, which misses a map that only a stage node has. Three
 standing subscriptions cost nothing at rest and forward a map at once. The map service had to learn to tell nodes from
 clients, because a client's map has no pipelines and no revocations.
+
+## Scenario files
+
+The rated load needs machines that we do not have. Extending the random schedules to it would have meant a second load
+model and checker, so `--scenario` reuses the senders, fault driver and checker of `eagerpipe-bench` instead.
+
+| Obstacle | Change |
+| --- | --- |
+| Each step polled every process | A queue of wake times; 200 seeds kept their fingerprints |
+| The logs would hold about 40 GB | Payloads are zeros but for one byte in 8,191, and the disk stores only lines that are not zero |
+| glibc's `malloc` took 25% to 90% of the profile | mimalloc: `faults/crash_node.json` in 1.5 s instead of 4.1 s, one run each. Large runs also use huge pages |
+
+The rest of the profile is flat: copies, CRCs and cache misses. A virtual second of 60 Gb/s takes about 40 s.
+
+As a check of the model, a short copy of `failover_storm` had a longest stall of 5.3 s simulated and 6.3 s on real
+processes, at the same commit; after the recovery changes, 3.3 s against 3.7 s for the whole scenario.
+
+| Scenario | Build | Result |
+| --- | --- | --- |
+| `rated_storm` | 3835d44 | Passed; longest stall 4.4 s, of an elephant |
+| `rated_skew` | 329f480 | **Failed**: elephant p99 231 ms. It passed after the new balancing, which keeps a route when its partition moves |
+| `storm_1000` | 329f480 | Passed. Its first version, with 30 Gb/s for 19 s, was stopped: it would have taken 40 minutes |
+| `rated_storm`, `rated_slow_classifier` | a4d34d2 | Passed |
+| `rated_skew` | 6095880, with the recovery order's last change | Passed |
