@@ -18,6 +18,8 @@ constexpr double kLoadBound = 1.02;
 constexpr double kCountBound = 1.05;
 /// Below this load, balance gains nothing.
 constexpr double kMinShedLoad = 0.08;
+/// A delay up to this multiple of the median link's is due to the producer or the whole stage, not to one shard.
+constexpr int kTypicalDelayRatio = 2;
 /// A link is congested while its delay exceeds both this and a multiple of the median link's.
 constexpr Duration kMinCongestedDelay = 20ms;
 constexpr int kCongestedDelayRatio = 3;
@@ -108,7 +110,8 @@ std::vector<NodeSelector::Option> NodeSelector::get_options() {
     if (Link* link = links_.request_link(candidate.shard)) {
       const Duration queue_delay = link->get_queue_delay();
       const double load = (candidate.report.load + candidate.assigned_load) * candidate.congestion_factor;
-      options.push_back({&candidate, link, queue_delay, load + get_queueing_penalty(queue_delay)});
+      options.push_back({&candidate, link, queue_delay,
+                         load + get_queueing_penalty(queue_delay - kTypicalDelayRatio * median_delay_)});
     }
   }
   avoid_if(options, [](const Option& option) { return option.candidate->is_draining; });
@@ -143,10 +146,17 @@ void NodeSelector::update_congestion_factors(const std::vector<Option>& options)
   std::ranges::transform(options, delays.begin(), &Option::queue_delay);
   const auto median = delays.begin() + static_cast<ptrdiff_t>(delays.size() - 1) / 2;
   std::ranges::nth_element(delays, median);
-  const Duration max_delay = std::max(kMinCongestedDelay, *median * kCongestedDelayRatio);
+  median_delay_ = *median;
+  const Duration max_delay = std::max(kMinCongestedDelay, median_delay_ * kCongestedDelayRatio);
+  double mean_load = 0;
+  for (const Option& option : options) {
+    mean_load += option.candidate->report.load / static_cast<double>(options.size());
+  }
   for (const Option& option : options) {
     Candidate& candidate = *option.candidate;
-    candidate.congested_share += ((option.queue_delay > max_delay ? 1 : 0) - candidate.congested_share) / 4;
+    // A queue at a shard that has more than its share, as while a stream catches up, says nothing about its ports.
+    const bool is_congested = option.queue_delay > max_delay && candidate.report.load <= mean_load * kLoadBound;
+    candidate.congested_share += ((is_congested ? 1 : 0) - candidate.congested_share) / 4;
     candidate.congestion_factor = candidate.congested_share > 0.5
                                       ? std::min(candidate.congestion_factor * kCongestionGrowth, kMaxCongestionFactor)
                                       : std::max(candidate.congestion_factor * kCongestionDecay, 1.0);

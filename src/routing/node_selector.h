@@ -64,7 +64,7 @@ class NodeSelector {
   void update_candidates();
   void handle_report(ShardId shard, ByteView body);
   void update_loads();
-  static void update_congestion_factors(const std::vector<Option>& options);
+  void update_congestion_factors(const std::vector<Option>& options);
   static void notify_overloaded_shards(const std::vector<Option>& options);
   std::vector<Option> get_options();
   const Option& choose_option(std::vector<Option>& options, const RouteOpen& route) const;
@@ -74,6 +74,7 @@ class NodeSelector {
   size_t stage_index_;
   std::vector<Candidate> candidates_;
   double pipeline_load_ = 0;
+  Duration median_delay_{};
   LinkCache links_;
   MapView::Subscription map_subscription_;
   Timer timer_;

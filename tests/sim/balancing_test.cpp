@@ -1,0 +1,79 @@
+#include <gtest/gtest.h>
+
+#include "bench/check/report.h"
+#include "sim/scenario/simulated_scenario.h"
+#include "worker/load_shedder.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+/// Divides a scenario's rates and stream counts by 4, which keeps its utilizations and makes it quick to simulate. Its
+/// latencies grow, so their criteria are removed.
+std::string read_reduced_scenario(const std::string& name) {
+  constexpr int kDivisor = 4;
+  nlohmann::json scenario = nlohmann::json::parse(
+      bench::read_scenario_text(EAGERPIPE_SOURCE_DIRECTORY "/bench/scenarios/balancing/" + name + ".json", {}));
+  for (nlohmann::json& role : scenario["nodes"]) {
+    for (nlohmann::json& rate : role["port_rates_mbit_s"]) {
+      rate = rate.get<double>() / kDivisor;
+    }
+  }
+  for (nlohmann::json& cost : scenario["stages"]["costs"]) {
+    cost["ns_per_byte"] = cost["ns_per_byte"].get<double>() * kDivisor;
+  }
+  for (nlohmann::json& stream_class : scenario["stream_classes"]) {
+    stream_class["total_mbit_s"] = stream_class["total_mbit_s"].get<double>() / kDivisor;
+    stream_class["count"] = stream_class["count"].get<int>() / (stream_class["name"] == "small" ? kDivisor : 1);
+  }
+  scenario["duration_s"] = 13;
+  scenario["warmup_s"] = 8;
+  scenario["taps"]["site_count"] = 2;
+  std::erase_if(scenario["pass_criteria"].get_ref<nlohmann::json::array_t&>(), [](const nlohmann::json& criterion) {
+    return criterion["metric"].get<std::string>().ends_with("latency_ms");
+  });
+  return scenario.dump();
+}
+
+TEST(BalancingTest, StageNodesWithSlowPortsAreNotSaturated) {
+  const bench::Report report = bench::create_report(simulate_scenario(read_reduced_scenario("unequal_nodes")));
+  EXPECT_TRUE(report["passed"]) << bench::format_report(report);
+  EXPECT_LT(report["metrics"]["max_port_utilization"], 0.9);
+}
+
+/// Sends a notice from `notice_count` of 5 producers per interval. Returns the first decision to shed, and its time.
+std::pair<double, Duration> run_shedder(LoadShedder& shedder, float load, size_t notice_count = 5) {
+  for (Duration time = 100ms; time < 60s; time += 100ms) {
+    for (size_t index = 0; index < notice_count; ++index) {
+      shedder.add_notice({.load = load, .mean_load = 0.5, .tolerance = ImbalanceDetector::kTolerance});
+    }
+    if (const double fraction = shedder.end_interval(5, 100ms); fraction > 0) {
+      return {fraction, time};
+    }
+  }
+  return {0, 60s};
+}
+
+TEST(LoadShedderTest, ShedsALargeExcessSoonerThanASmallOneAndAMarginalOneNever) {
+  LoadShedder shedder;
+  EXPECT_EQ(run_shedder(shedder, 1), std::pair(0.33, Duration(500ms)));
+  const auto [fraction, time] = run_shedder(shedder, 0.53);
+  EXPECT_NEAR(fraction, 0.045, 0.005);
+  EXPECT_GT(time, 2s);
+  EXPECT_LT(time, 3s);
+  EXPECT_EQ(run_shedder(shedder, 0.52).first, 0);
+}
+
+TEST(LoadShedderTest, IgnoresAMinorityOfProducers) {
+  LoadShedder shedder;
+  EXPECT_EQ(run_shedder(shedder, 1, 1).first, 0);
+}
+
+TEST(LoadShedderTest, WaitsForTheLoadToShowItsMoves) {
+  LoadShedder shedder;
+  const auto [fraction, time] = run_shedder(shedder, 0.6);
+  shedder.record_move(fraction);
+  EXPECT_GE(run_shedder(shedder, 0.6).second, time + 300ms);
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim
