@@ -1,0 +1,61 @@
+"""The transfer buffer limit and the credit that enforces it, observed on real processes."""
+
+import subprocess
+from pathlib import Path
+
+from conftest import TIMEOUT_S, Cluster, parse_lines, wait_until
+from stream_results import generate_capture
+
+LIMIT_BYTES = 16 << 20
+CHUNK_BYTES = 64 << 20
+IDLE_BYTES = 256 << 10
+"""An idle node keeps the buffer into which it last wrote."""
+CONFIG = f"""
+[cluster]
+partition_count = 64
+[nodes]
+count = 1
+transfer_buffer_limit_bytes = {LIMIT_BYTES}
+[nodes.ingress]
+count = 2
+[nodes.sink]
+count = 2
+[pipeline]
+stages = [
+  {{ role = "expander", type = "synthetic", settings = {{ output_ratio = 4 }} }},
+  {{ role = "slow", type = "synthetic", settings = {{ ns_per_byte = 4, uses_cpu = false, result_bytes = 20000000 }} }},
+]
+"""
+
+
+def read_peak_resident_bytes(pid: int) -> int:
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
+
+
+def is_at_rest(cluster: Cluster, names: list[str]) -> bool:
+    """Whether the buffers are free, and the nodes hold exactly the credit that they have granted each other."""
+    statuses = [cluster.request(name, "/status") for name in names]
+    transports = [shard["transport"] for status in statuses for shard in status["shards"]]
+    granted_bytes = sum(transport["granted_credit_bytes"] for transport in transports)
+    held_bytes = sum(transport["held_credit_bytes"] for transport in transports)
+    return granted_bytes == held_bytes > 0 and all(status["buffers"]["used_bytes"] <= IDLE_BYTES for status in statuses)
+
+
+def test_chunk_of_four_times_the_limit_expands_fourfold_while_the_consumer_is_paused(start_cluster, tmp_path):
+    cluster = start_cluster(CONFIG)
+    nodes = [node for node in cluster.get_nodes() if node["role"] not in ("controller", "etcd")]
+    names = [node["name"] for node in nodes]
+    capture = generate_capture(tmp_path / "large.pcap", CHUNK_BYTES + 1_000_000, rate_mbit_s=4000)
+    # It stops reading results when its pipe is full.
+    consumer = cluster.start("results", "--wait-streams", 1, stdout=subprocess.PIPE, text=True)
+
+    cluster.run("send", "--chunk-bytes", CHUNK_BYTES, capture)
+    results = cluster.read_results(1)
+    assert len(results) == 2
+    assert consumer.poll() is None
+    assert parse_lines(consumer.communicate(timeout=TIMEOUT_S)[0]) == results
+
+    for node in nodes:
+        assert cluster.request(node["name"], "/status")["buffers"]["peak_bytes"] <= LIMIT_BYTES, node["name"]
+        assert read_peak_resident_bytes(node["pid"]) < CHUNK_BYTES, node["name"]
+    wait_until(lambda: is_at_rest(cluster, names), "all buffers are free and all credit is accounted for")
