@@ -51,7 +51,7 @@ With the default limit, CPU time and peak memory of `analyze` with this stage al
 ## Against Suricata 7.0.10
 
 One pinned core, no rules, JSON written to a file, alternating runs, median (range) of user plus system time. Suricata
-uses `experiments/suricata/suricata.yaml`. It hashes no payload, bypasses encrypted flows and computes no features.
+uses `bench/suricata.yaml`. It hashes no payload, bypasses encrypted flows and computes no features.
 
 | `eagerpipe generate` | Runs | Suricata | `analyze` | Ratio |
 | --- | --- | --- | --- | --- |
@@ -62,3 +62,24 @@ uses `experiments/suricata/suricata.yaml`. It hashes no payload, bypasses encryp
 
 The aim of twice Suricata's speed is missed on mixed traffic. There SHA-256 is 57% of `analyze` and reading the file 11%,
 so removing all other work would give about 2.5. Chunks of 300 KB, which stay in the L2 cache, save 7 to 13%.
+
+## After hashing in 16 lanes
+
+[Hashing across streams](payload-hashing.md) was the only change that remained. On an idle machine, alternating:
+
+| Measure | Before | After |
+| --- | --- | --- |
+| `analyze`, 2 GB, five runs | 1.74 s (1.43 to 2.45) | 1.25 s (1.13 to 1.37) |
+| `stage_cost`, four stages with snapshots, ns/byte, four runs | 0.71 (0.63 to 0.78) | 0.53 (0.51 to 0.66) |
+
+**The ratio to Suricata is still below 2, and the 1.7 above was flattered by load.** Suricata takes 2.0 s on an idle
+machine and 3.2 s on a busy one, where the ratios are now 1.5 and 1.9. Hashing is a third of `analyze`, and the kernel's
+part of reading a quarter to a third. Five times Suricata would be 0.4 s, less than those two alone.
+
+| Tried | Result |
+| --- | --- |
+| Prefetching the three host tables before a flow's lookups | One-packet flows: 3.07 s (2.87 to 3.52) before, 3.19 s (2.85 to 3.34) after. Dropped. |
+| Hashing full pages and last pages in separate kernel calls | Busy lanes went from 86.8% to 86.4% in `analyze`, and from 84% to 87% in `stage_cost`. Dropped. |
+
+Mapping the file instead of reading it was not tried. The chunk cutter would then take a cache miss per packet, and a file
+that shrinks would kill the process.

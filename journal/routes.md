@@ -36,3 +36,13 @@ The simulator found these in the first version; none delivered a wrong result.
   partition. See [scale](scale.md).
 - A tombstone in the sink expires after a day of running time. An ingress primary that was paused for longer than that,
   with a route open, could repeat the stream's results.
+
+## Large results and the progress timeout
+
+32 streams of SYN flood, each one 3 MB chunk with a 35 MB result, stalled a local cluster on two cores. Only a committed
+result counted as progress, so every route was rerouted after 4 s and then 8 s, and the stages started again. After 20 s,
+half of the results had arrived. The sink now also reports progress once a second while a result arrives, and all had
+arrived after 16 s (one run each). Results that arrive within a second cause no further message.
+
+Unfinished results also hold log space. With 300 MB sink logs and a consumer, the same load stood still for 8 s at "the
+sink's log is full" and was 87% done after 40 s. Nothing releases that space on purpose, so a longer stall is possible.

@@ -42,6 +42,21 @@ its samples in one `std::ranges::copy`, which GCC 12 compiles to a byte loop for
 time for a 3 GB file fell from 2.2 and 2.3 s to 1.4 and 1.1 s. System time is about 1.8 s. 20,000 files of 20 kB take 1.3 s
 of CPU, and one tiny file 31 ms of wall time.
 
+A later profile of `send` had the copy of each chunk out of the cutter, and page faults on the memory that malloc had
+just returned. These were changed together; three alternating runs with 2 GB on a loaded machine:
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| A chunk takes the cutter's buffer; `mallopt` keeps freed chunks | CPU for a file | 2.1, 2.0, 1.7 s | 1.3, 1.5, 1.6 s |
+| A 512 KiB pipe, and `mallopt` | Wall time for stdin | 5.3, 5.9, 6.4 s | 3.6, 3.4, 3.9 s |
+| A result's buffer is allocated once | `results` of 35 MB | 0.22, 0.15, 0.14 s | 0.09, 0.09, 0.07 s |
+
+## Synchronizing the spool
+
+Not built. The spool passes 450 MB/s on tmpfs, and this machine's disk took 200 MB/s of synchronized writes under load.
+Most segments are deleted before the kernel writes them. A sync per chunk would put every byte on the disk, and block the
+thread that reads the interface meanwhile, which drops packets. The power-loss limit stays in the manual.
+
 ## The reply timeout
 
 A lost acknowledgment or busy reply is repaired by opening the stream again after 4 s. A fixed timeout has a hazard, found
