@@ -39,7 +39,8 @@ capped at 50 ms anyway. Now a delay beyond that cap postpones the path's predict
 | After | 408 ms (247 to 584) | 0.55 to 0.83 s | 0 |
 
 The original failure did not recur in either version, so that this was its cause is an inference: the queue made stages
-move streams, 55 in the failed run. Forty seeds in the simulator did not show the standing queue.
+move streams, 55 in the failed run. Forty seeds in the simulator did not show the standing queue. At f1f9cd2, 20 of 20 runs
+passed without a move, with p99 from 238 to 959 ms.
 
 ## Policies
 

@@ -63,6 +63,9 @@ What remains is bandwidth: the failed ingress node's neighbors send at 99% while
 Only a shorter failure timeout would shrink that backlog. It stays at 1.5 s, because a loaded two-core machine must evict
 nobody; I did not measure a shorter one.
 
+With the real stages the stall did not improve: 6.4 s in one run, against 5.1 s in one earlier run. The last streams were
+elephants, whose large state rules out frequent checkpoints. `failover_storm_4m` was not run again.
+
 After SIGKILL the storm's stall is 0.8 s simulated, and was 0.66 s in one real run. In two short real runs it was 2.9 and
 3.1 s. In both, no partition moved for about 0.75 s, and in one the controllers logged etcd timeouts, so the killed etcd
 member probably led etcd, whose election takes 0.5 to 1 s.

@@ -91,7 +91,7 @@ model and checker, so `--scenario` reuses the senders, fault driver and checker 
 | --- | --- |
 | Each step polled every process | A queue of wake times; 200 seeds kept their fingerprints |
 | The logs would hold about 40 GB | Payloads are zeros but for one byte in 8,191, and the disk stores only lines that are not zero |
-| glibc's `malloc` took 25% to 90% of the profile | mimalloc: `faults/crash_node.json` in 1.5 s instead of 4.1 s, one run each. Large runs also use huge pages |
+| glibc's `malloc` took a quarter of a large run's profile, and 90% of its teardown | mimalloc: `faults/crash_node.json` in 1.5 s instead of 4.1 s, one run each. Large runs also use huge pages |
 
 The rest of the profile is flat: copies, CRCs and cache misses. A virtual second of 60 Gb/s takes about 40 s.
 
@@ -103,5 +103,5 @@ processes, at the same commit; after the recovery changes, 3.3 s against 3.7 s f
 | `rated_storm` | 3835d44 | Passed; longest stall 4.4 s, of an elephant |
 | `rated_skew` | 329f480 | **Failed**: elephant p99 231 ms. It passed after the new balancing, which keeps a route when its partition moves |
 | `storm_1000` | 329f480 | Passed. Its first version, with 30 Gb/s for 19 s, was stopped: it would have taken 40 minutes |
-| `rated_storm`, `rated_slow_classifier` | a4d34d2 | Passed |
+| `rated_storm`, `rated_slow_classifier` | a4d34d2 | Passed; longest stall 3.0 s. `rated_storm` again at 1ba9734: 2.7 s |
 | `rated_skew` | 6095880, with the recovery order's last change | Passed |
