@@ -63,6 +63,9 @@ bool ImpairmentTracker::update(RoleView& view, Duration now) {
 }
 
 std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_faults(const RoleView& view) const {
+  // A second slow node indicates an overload, which would grow with each node that is removed.
+  const bool ignores_slow_nodes =
+      std::ranges::any_of(impairments_, [&](const auto& entry) { return now_ < entry.second.end_time; });
   std::map<NodeId, FaultSummary> summaries;
   view.visit_reports([&](ShardId reporter, const LogReport& report) {
     const NodeObservation& observation = view.observations[reporter.node];
@@ -77,7 +80,7 @@ std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_f
     for (const FollowerFault& fault : report.follower_faults) {
       // A follower that lacks the map refuses links, which is no fault.
       if (fault.shard.node >= view.nodes.size() || !view.is_healthy({fault.shard, fault.incarnation}) ||
-          !view.observations[fault.shard.node].is_confirmed) {
+          !view.observations[fault.shard.node].is_confirmed || (ignores_slow_nodes && fault.cause == FollowerFault::Cause::kSlow)) {
         continue;
       }
       FaultSummary& summary = summaries[fault.shard.node];

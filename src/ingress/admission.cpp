@@ -11,10 +11,14 @@ namespace {
 constexpr double kOverloadBacklogS = 0.2;
 /// Below this backlog, streams that were steady kEstablishedAge before the overload are not refused.
 constexpr double kSevereBacklogS = 4;
+/// The same two limits for a shard that is saturated itself.
+constexpr Duration kOverloadSaturationTime = 1s;
+constexpr Duration kSevereSaturationTime = 4s;
 constexpr Duration kEstablishedAge = 5s;
 /// The share of the delivered rate that is admitted in an overload; the rest drains the backlog.
 constexpr double kDrainFactor = 0.85;
 constexpr double kRecoveryFactor = 1.02;
+constexpr double kSaturatedFactor = 0.97;
 /// The load limit of a stage with two nodes.
 constexpr double kMinLoadLimit = 0.5;
 constexpr double kMaxQuarantinesPerSecond = 1;
@@ -128,8 +132,9 @@ void Admission::count_delivered_bytes(uint64_t byte_count) {
 
 void Admission::update(double pipeline_load, const std::function<std::vector<IngressStream*>()>& list_streams) {
   pipeline_load_ = pipeline_load;
+  unsaturated_time_ = context_.transport.is_saturated() ? unsaturated_time_ : context_.loop.get_time();
   tenant_demands_.clear();
-  if (!is_enabled_ || (pipeline_load < kMinLoadLimit && !byte_rate_limit_)) {
+  if (!is_enabled_ || (pipeline_load < kMinLoadLimit && !byte_rate_limit_ && get_saturation_time() < kOverloadSaturationTime)) {
     return;
   }
   const std::vector<IngressStream*> streams = list_streams();
@@ -155,10 +160,13 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
   }
   update_byte_rate_limit(live_backlog_bytes);
   if (byte_rate_limit_) {
-    const bool is_severe = established_backlog_bytes > std::min(kSevereBacklogS * delivered_byte_rate,
+    // Once established streams have saturated the shard, sparing them again would repeat that.
+    has_saturated_shard_ |= get_saturation_time() > kSevereSaturationTime;
+    const bool is_severe = has_saturated_shard_ || established_backlog_bytes > std::min(kSevereBacklogS * delivered_byte_rate,
                                                                 static_cast<double>(log_.get_capacity_bytes()) / 3);
-    if (select_refused_streams(streams, !is_severe) == 0 && pipeline_load < 1) {
+    if (select_refused_streams(streams, !is_severe) == 0 && pipeline_load < 1 && get_saturation_time() == 0s) {
       byte_rate_limit_.reset();
+      has_saturated_shard_ = false;
     }
   }
 }
@@ -168,9 +176,12 @@ void Admission::update_byte_rate_limit(double live_backlog_bytes) {
   const double delivered_byte_rate = delivered_byte_rate_.get_rate(now);
   if (pipeline_load_ > 1 && live_backlog_bytes > kOverloadBacklogS * delivered_byte_rate) {
     byte_rate_limit_ = delivered_byte_rate * kDrainFactor;
-  } else if (byte_rate_limit_ && pipeline_load_ < 0.8) {
+  } else if (get_saturation_time() >= kOverloadSaturationTime) {
+    // The taps' backlog arrives in bursts, so the limit follows the highest recent rate.
+    byte_rate_limit_ = std::max(delivered_byte_rate * kDrainFactor, byte_rate_limit_.value_or(0) * kSaturatedFactor);
+  } else if (byte_rate_limit_ && pipeline_load_ < 0.8 && get_saturation_time() == 0s) {
     // With the pipeline half idle, nothing is gained by a slow start.
-    byte_rate_limit_ = std::max(*byte_rate_limit_ * (pipeline_load_ < 0.5 ? 1.25 : kRecoveryFactor), 1e5);
+    byte_rate_limit_ = std::max(*byte_rate_limit_ * (pipeline_load_ < 0.5 && !has_saturated_shard_ ? 1.25 : kRecoveryFactor), 1e5);
   }
 }
 

@@ -16,7 +16,7 @@ namespace eagerpipe {
 inline constexpr std::string_view kLogFullReason = "the ingress log is full";
 
 /// Decides which streams and chunks of one shard get a busy reply (P4). A tap cannot pause its traffic, so the log
-/// absorbs failures and bursts; chunks are refused only while a whole stage is overloaded.
+/// absorbs failures and bursts; chunks are refused only while a whole stage, or this shard, is overloaded.
 class Admission {
  public:
   Admission(const ShardContext& context, const ReplicatedLog& log, bool is_enabled)
@@ -38,6 +38,8 @@ class Admission {
   void update(double pipeline_load, const std::function<std::vector<IngressStream*>()>& list_streams);
 
  private:
+  /// Zero unless this shard's CPU is the bottleneck. The backlog is then at the taps, where it cannot be measured.
+  Duration get_saturation_time() const { return context_.loop.get_time() - unsaturated_time_; }
   void update_byte_rate_limit(double live_backlog_bytes);
   /// Refuses the streams that do not fit byte_rate_limit_, and returns their number.
   size_t select_refused_streams(std::span<IngressStream* const> streams, bool spares_established);
@@ -55,6 +57,8 @@ class Admission {
   /// Set from the start of an overload until no stream is refused.
   std::optional<double> byte_rate_limit_;
   TimePoint overload_time_;
+  TimePoint unsaturated_time_ = context_.loop.get_time();
+  bool has_saturated_shard_ = false;
   RateMeter<10000> quarantine_rate_;
   /// By backup.
   absl::flat_hash_map<ShardId, TimePoint> commit_times_;

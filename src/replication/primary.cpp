@@ -267,7 +267,8 @@ std::optional<FollowerFault::Cause> Primary::find_fault(const Replica& replica) 
   if (replica.link->has_disk_failed() || (is_late && replica.was_rejected)) {
     return FollowerFault::Cause::kOutOfDisk;
   }
-  return is_late ? std::optional(FollowerFault::Cause::kSlow) : std::nullopt;
+  // In an overload every follower is late, and replacing one would add its load and a backfill to the others.
+  return is_late && !context_.transport.is_saturated() ? std::optional(FollowerFault::Cause::kSlow) : std::nullopt;
 }
 
 bool Primary::has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const {

@@ -115,7 +115,8 @@ uint64_t InputCredit::compute_scarce_grant(size_t queued_bytes) const {
   const bool is_queue_short = queued_bytes < reserve_.get_share_bytes() / 4;
   const uint64_t room_bytes = reserve_.get_room_bytes(
       queued_bytes == 0 ? kEmptyQueueEighths : (is_queue_short ? kShortQueueEighths : kLongQueueEighths));
-  if (room_bytes < kMinGrantBytes) {
+  // A link with a queue waits for a grant that fills a frame. Small grants would halve an overloaded shard's capacity.
+  if (room_bytes < std::max<uint64_t>(kMinGrantBytes, queued_bytes == 0 ? 0 : reserve_.get_share_bytes() / 32)) {
     return 0;
   }
   // A fraction of the room, so that some is left for the next link.

@@ -172,6 +172,7 @@ void PeerLink::request_acknowledgment(const Connection& connection, bool is_urge
 void PeerLink::receive_data_frame(const FrameHeader& header, const Slice& body, TimePoint arrival_time) {
   credit_.charge(header.get_charge());
   last_data_time_ = std::max(last_data_time_, arrival_time);
+  context_.read_delay += (context_.loop.get_time() - arrival_time - context_.read_delay) / 256;
   if ((header.flags & kAcknowledgeNow) != 0) {
     first_request_time_ = std::min(first_request_time_, arrival_time);
   }

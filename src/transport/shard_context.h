@@ -93,6 +93,8 @@ struct ShardContext {
 
   /// A link sends small output at most once per this interval; see journal/event-batching.md.
   Duration batch_interval{};
+  /// How long recent data frames have waited in their sockets.
+  Duration read_delay{};
   double utilization = 0;
   TimePoint utilization_time = loop.get_time();
   Duration utilization_idle_time = loop.get_idle_time();

@@ -20,6 +20,9 @@ using transport::Welcome;
 namespace {
 
 constexpr Duration kIdleTickInterval = 6 * kTickInterval;
+constexpr double kSaturatedUtilization = 0.9;
+/// A loop without idle time may still keep up, with larger batches.
+constexpr Duration kSaturatedReadDelay = 20ms;
 
 }  // namespace
 
@@ -186,6 +189,13 @@ const TransportSettings& Transport::get_settings() const {
 
 std::vector<PortStatus> Transport::get_port_statuses() const {
   return implementation_->context.port_statuses;
+}
+
+bool Transport::is_saturated() const {
+  const transport::ShardContext& context = implementation_->context;
+  return context.utilization > kSaturatedUtilization &&
+         (context.read_delay > kSaturatedReadDelay ||
+          context.pool.get_used_bytes(Reserve::kInput) > context.pool.get_share_bytes(Reserve::kInput) / 4);
 }
 
 TransportStatus Transport::get_status() const {

@@ -79,6 +79,8 @@ class Transport {
   const TransportSettings& get_settings() const;
   std::vector<PortStatus> get_port_statuses() const;
   TransportStatus get_status() const;
+  /// The shard's thread has no idle time left, and received data queues up for it.
+  bool is_saturated() const;
 
  private:
   class Implementation;
