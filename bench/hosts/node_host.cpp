@@ -81,7 +81,7 @@ NodeHost::NodeHost(const Workload& workload, const HostOptions& options, const P
     : workload_(workload),
       scenario_(workload.get_scenario()),
       is_tracing_(options.is_tracing),
-      directory_(scenario_.uses_tmpfs ? "/dev/shm" : fs::temp_directory_path()),
+      directory_(scenario_.uses_tmpfs ? options.tmpfs_directory : fs::temp_directory_path()),
       cluster_(create_cluster(directory_.get_path() / "cluster", scenario_, options, request)),
       admin_(cluster_.get_client_config()) {
   if (request.host_index == 0) {

@@ -17,6 +17,7 @@ struct HostOptions {
   std::vector<std::string> settings;
   /// Receives the nodes' logs, unless it is empty.
   std::filesystem::path log_directory;
+  std::filesystem::path tmpfs_directory = "/dev/shm";
   /// Receives the consumer's JSON Lines, unless it is empty.
   std::filesystem::path results_path;
   bool is_tracing = false;
