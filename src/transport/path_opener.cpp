@@ -13,6 +13,10 @@ constexpr Duration kSlowQueueDelay = 100ms;
 constexpr Duration kHoldDuration = 30s;
 /// While no path is healthy, another is opened at this interval.
 constexpr Duration kRescueInterval = 120ms;
+/// Cross pairs stay if the last period of their trial carries this factor of the period before it.
+constexpr double kMinTrialGain = 1.05;
+constexpr int kTrialPeriodCount = 2;
+constexpr Duration kTrialInterval = 20s;
 
 }  // namespace
 
@@ -44,6 +48,24 @@ void PathOpener::record_queue_delay(Duration delay) {
 
 void PathOpener::request_cross_paths(TimePoint now) {
   cross_until_ = now + kHoldDuration;
+}
+
+std::span<Path> PathOpener::review_cross_paths(TimePoint now, bool is_unbalanced, size_t sent_bytes) {
+  const bool has_trial_ended = remaining_trial_period_count_ > 0 && --remaining_trial_period_count_ == 0;
+  if (has_trial_ended && static_cast<double>(sent_bytes) < kMinTrialGain * static_cast<double>(direct_bytes_) &&
+      std::ranges::all_of(paths_.first(direct_count_), &Path::is_healthy)) {
+    cross_until_ = now;
+    next_trial_time_ = now + kTrialInterval;
+    return paths_.subspan(direct_count_);
+  }
+  if (is_unbalanced && now >= next_trial_time_) {
+    if (now >= cross_until_) {
+      direct_bytes_ = sent_bytes;
+      remaining_trial_period_count_ = kTrialPeriodCount;
+    }
+    request_cross_paths(now);
+  }
+  return {};
 }
 
 void PathOpener::tick(TimePoint now) {

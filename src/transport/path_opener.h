@@ -22,6 +22,10 @@ class PathOpener {
   /// A light link whose data waits may be on a slow port.
   void record_queue_delay(Duration delay);
   void request_cross_paths(TimePoint now);
+  /// Ends a period in which the link sent `sent_bytes`. Cross pairs open on trial while it `is_unbalanced`, because
+  /// they cost throughput unless the two ends have different slow ports. Returns the paths of a failed trial, which the
+  /// caller closes. See journal/multi-port-hashing.md.
+  std::span<Path> review_cross_paths(TimePoint now, bool is_unbalanced, size_t sent_bytes);
   /// A closed path that should be opened now, or null.
   Path* find_path_to_open(TimePoint now, bool is_link_established);
   /// A path that the link no longer needs, or null.
@@ -40,6 +44,10 @@ class PathOpener {
   TimePoint period_end_;
   TimePoint heavy_until_;
   TimePoint cross_until_;
+  int remaining_trial_period_count_ = 0;
+  /// Sent in the period before the trial.
+  size_t direct_bytes_ = 0;
+  TimePoint next_trial_time_;
   TimePoint next_rescue_time_;
 };
 

@@ -225,8 +225,10 @@ void PeerLink::review_path_balance() {
   balance_review_time_ = now + kBalancePeriod;
   size_t min_bytes = std::numeric_limits<size_t>::max();
   size_t max_bytes = 0;
+  size_t total_bytes = 0;
   for (Path& path : paths_) {
     if (path.connection) {
+      total_bytes += path.period_bytes;
       min_bytes = std::min(min_bytes, path.period_bytes);
       max_bytes = std::max(max_bytes, std::exchange(path.period_bytes, 0));
     }
@@ -234,8 +236,10 @@ void PeerLink::review_path_balance() {
   const bool is_unbalanced = sender_.take_path_limited_duration() > kBalancePeriod / 2 && min_bytes < max_bytes / 3 &&
                              context_.settings.port_policy != TransportSettings::PortPolicy::kStaticHash;
   unbalanced_period_count_ = is_unbalanced ? unbalanced_period_count_ + 1 : 0;
-  if (unbalanced_period_count_ > 1 && opener_) {
-    opener_->request_cross_paths(now);
+  if (opener_) {
+    for (Path& path : opener_->review_cross_paths(now, unbalanced_period_count_ > 1, total_bytes)) {
+      close_path(path);
+    }
   }
 }
 

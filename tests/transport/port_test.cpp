@@ -61,6 +61,7 @@ TEST_F(PortTest, OneStreamFillsUnequalPorts) {
   link.open(1, kEndless);
   simulation.run_for(2s);
   EXPECT_GT(measure_rate(), 0.93 * 900);
+  EXPECT_EQ(sender.transport.get_status().connection_count, 4);
 }
 
 TEST_F(PortTest, CrossPairsJoinTheFastPortsOfBothSides) {
