@@ -32,7 +32,32 @@ mean, over 4 s windows:
 
 Single ports were at 1.25 to 1.50 from 6 s on, so that run missed the criterion of 1.25.
 
+## Ports at 85%
+
+The design above left `skew.json` at 1.7 times its load with ingress nodes at 1.11 to 1.13 times the mean, which is
+saturation, and an elephant p99 of 13 s. Forty elephants on 24 nodes give 1.06 at best. The light partitions' bytes, which
+the model took as equal, add a standard deviation of about 3%. So both rejections in the table had to be partly undone.
+
+| Step | Result |
+| --- | --- |
+| Every partition's rate is reported. Light ones move too, after the heavy ones, from 3% above the mean. | Simulated: ingress nodes at 1.02 to 1.04, busiest port 1.096 from 5 s on, and the last move at 22 s. |
+| Counts move only towards shards below the mean bytes | Added with the first step, by reasoning: the two balancers would undo each other. |
+| Ring placement, with 8 followers instead of 16, and light moves only to shards below the mean | The model stuck at 1.07 in 1 of 8 seeds: all of a shard's neighbors were above the mean. They may now pass load along. |
+| A checkpoint every MiB and 100 ms if the state is under 0.5% of that | Meant to shorten the replay after a swap, and the backfill. Not measured alone. |
+
+Rejected by reasoning:
+
+- **Light partitions first.** They need no backfill and pause no elephant. But they cost more CPU per byte, so a node that
+  traded them for four elephants would unbalance an ingress role that is limited by CPU.
+- **Trimming the sink.** A sink move reroutes every stream of the partition, and an elephant's results may be light.
+- **A checkpoint before a swap.** It needs the intent in the map. Without it, a swap replays a stream's input since its
+  last checkpoint, which is long for an elephant with large state.
+
+The full scenario on real processes is limited by the machine. A third of it uses 11 to 13 cores and settles with the
+busiest port at 1.04 to 1.05. The whole gets 24 to 27, its elephants stay seconds behind, and their catching up looks like
+changing load, so moves never stop. Four runs as the code changed gave 1.12, under 1.10, 1.22 and 1.16 from 10 s on; the
+last two, which also had busy replies, followed a change to the transport's batching.
+
 ## Limits
 
-The model ignores differences among light partitions, which grow as streams get fewer. It balances shards, not nodes, and
-assumes that shards are equal.
+It balances shards, not nodes, and assumes that ingress shards are equal.

@@ -82,7 +82,8 @@ class ByteBalancer {
       return false;
     }
     const auto target = find_target(rates_.receive, partition, backup, rate, [&](ShardId shard) {
-      return layout_.get_usage(primary).follower_counts.contains(shard) && can_take(rates_.receive, backup, shard, rate);
+      return layout_.get_usage(primary).follower_counts.contains(shard) &&
+             can_take(rates_.receive, backup, shard, rate);
     });
     if (target) {
       move_backup(partition, *target, rate);

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kSmoothingTime = 2s;
 /// Bounds the weight of the first sample, and of one after a pause.
 constexpr Duration kMaxSampleInterval = 500ms;
+/// Admission control makes saturation intermittent.
+constexpr Duration kSaturationHoldTime = 5s;
 /// One large chunk does not make a partition heavy.
 constexpr Duration kMinHeavyTime = 750ms;
 /// A heavy partition has at least this share of a mean shard's bytes, and this multiple of a mean partition's.
@@ -18,6 +20,12 @@ constexpr double kNegligibleShardBytesPerS = 1e6;
 constexpr double kMaxSteadyChange = 0.25;
 /// Moving a sink partition reroutes its streams, whose input may be far larger than their results.
 constexpr double kSinkTolerance = 0.2;
+
+bool is_role_saturated(const RoleView& view) {
+  size_t count = 0;
+  view.visit_reports([&](ShardId /*shard*/, const LogReport& report) { count += report.is_saturated ? 1 : 0; });
+  return 2 * count > view.count_eligible_shards();
+}
 
 double compute_decay(Duration interval, Duration time_constant) {
   return std::exp(-to_seconds(interval) / to_seconds(time_constant));
@@ -67,6 +75,12 @@ RoleLoad LoadTracker::update(const RoleView& view, const std::vector<PartitionIn
   ShardRates rates(view, load, partitions);
   load.transmit_overloaded_shards = detect_overloads(view, rates.transmit, interval, transmit_detectors_);
   load.receive_overloaded_shards = detect_overloads(view, rates.receive, interval, receive_detectors_);
+  // The rates are then what the shards could take, and a backfill would only add to their work.
+  resume_time_ = is_role_saturated(view) ? now + kSaturationHoldTime : resume_time_;
+  if (now < resume_time_) {
+    load.transmit_overloaded_shards.clear();
+    load.receive_overloaded_shards.clear();
+  }
   return load;
 }
 

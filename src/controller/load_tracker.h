@@ -75,6 +75,8 @@ class LoadTracker {
   std::map<ShardId, ImbalanceDetector> transmit_detectors_;
   std::map<ShardId, ImbalanceDetector> receive_detectors_;
   Duration last_update_time_{};
+  /// No shard counts as overloaded before this time.
+  Duration resume_time_{};
 };
 
 }  // namespace eagerpipe

@@ -108,11 +108,13 @@ struct LogReport {
   std::string role_error;
   /// The payload rates that are not zero, of the partitions of which this shard is the primary.
   std::vector<PartitionLoad> partition_loads;
+  /// As Transport::is_saturated.
+  bool is_saturated = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(positions, synchronized_followers, follower_faults, corrupt_copies, disk_error, role_error,
-            partition_loads);
+    archive(positions, synchronized_followers, follower_faults, corrupt_copies, disk_error, role_error, partition_loads,
+            is_saturated);
   }
 };
 

@@ -66,6 +66,7 @@ class MappedLogShard final : public LogShard {
     }
     primary_->add_to_report(report);
     report.disk_error = store_.get_segments().describe_disk_error();
+    report.is_saturated = context_->transport.is_saturated();
     return report;
   }
 

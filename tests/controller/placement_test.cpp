@@ -216,6 +216,7 @@ class ByteBalanceTest : public RoleFixture {
   }
 
   std::vector<Stream> streams_;
+  bool is_saturated_ = false;
 
  private:
   using Meter = RateMeter<PartitionLoad::kTimeConstant / 1ms>;
@@ -228,7 +229,7 @@ class ByteBalanceTest : public RoleFixture {
       }
     }
     for (auto& node_reports : reports) {
-      node_reports.assign(node_reports.size(), {});
+      node_reports.assign(node_reports.size(), {.is_saturated = is_saturated_});
     }
     for (size_t id = 0; id < kPartitionCount; ++id) {
       reports[partitions[id].get_primary().node][0].partition_loads.push_back(
@@ -272,6 +273,14 @@ TEST_P(SkewBalanceTest, GivesAJoinedNodeItsShareOfBytes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SkewBalanceTest, testing::Range<uint64_t>(0, 8));
+
+TEST_F(ByteBalanceTest, MovesNothingWhileMostShardsAreSaturated) {
+  start_skew(1);
+  is_saturated_ = true;
+  EXPECT_EQ(run_for(10s), 0U);
+  is_saturated_ = false;
+  EXPECT_GT(run_for(10s), 0U);
+}
 
 TEST_F(ByteBalanceTest, DoesNotMoveAStreamThatOverloadsAnyNode) {
   start(3, kPartitionCount);
