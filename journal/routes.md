@@ -45,4 +45,7 @@ half of the results had arrived. The sink now also reports progress once a secon
 arrived after 16 s (one run each). Results that arrive within a second cause no further message.
 
 Unfinished results also hold log space. With 300 MB sink logs and a consumer, the same load stood still for 8 s at "the
-sink's log is full" and was 87% done after 40 s. Nothing releases that space on purpose, so a longer stall is possible.
+sink's log is full" and was 87% done after 40 s. In the simulator, 30 streams with 8 MB results and 64 MiB sink logs stalled for good:
+24 results never arrived, because each waited for the space that the others held. A result that cannot grow for 1 s, or up
+to 9 s for one as large as the log, is now abandoned and its stream rerouted. All then arrive. A log that is full of unread
+results causes one such reroute per stream that was in the middle of a result.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kAttachTimeout = 3s;
 constexpr Duration kPartialProgressInterval = 1s;
+constexpr Duration kPartialResultTimeout = 1s;
 
 }  // namespace
 
@@ -32,6 +33,18 @@ void SinkRoute::advance() {
   }
   append_accepted_results();
   send_progress();
+  if (has_partial_result_expired()) {
+    reset_route("the sink's log is full");
+  }
+}
+
+/// Unfinished results can fill the log and then wait for each other. The smallest give up their space first.
+bool SinkRoute::has_partial_result_expired() const {
+  if (!is_waiting_for_space_ || current_.writer == nullptr || current_.byte_count == 0) {
+    return false;
+  }
+  const double share = static_cast<double>(current_.byte_count) / sink_.get_log().get_capacity_bytes();
+  return sink_.get_context().loop.get_time() - append_time_ > kPartialResultTimeout * (1 + 8 * share);
 }
 
 bool SinkRoute::attach() {
@@ -171,6 +184,8 @@ bool SinkRoute::append_fragment(const Slice& data) {
     return wait_for_space();
   }
   current_.writer->append(data);
+  current_.byte_count += data.size();
+  append_time_ = sink_.get_context().loop.get_time();
   return true;
 }
 

@@ -28,6 +28,7 @@ class SinkRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
   struct FinishedResult {
     std::unique_ptr<EntryWriter> writer;
     bool is_last;
+    uint32_t byte_count = 0;
   };
 
   void on_readable() override { advance(); }
@@ -50,6 +51,8 @@ class SinkRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
   bool append_fragment(const Slice& data);
   bool pass_checkpoint_item(const ChannelItem& item);
   bool wait_for_space();
+
+  bool has_partial_result_expired() const;
 
   /// A result that takes seconds to arrive counts as progress. Otherwise ingress would reroute it and start again.
   void record_arrival(bool is_section_begin);
@@ -77,6 +80,8 @@ class SinkRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
   uint64_t accepted_count_ = 0;
   /// When the open section began, or last counted as progress.
   TimePoint partial_progress_time_;
+  /// Of the latest fragment of `current_`.
+  TimePoint append_time_;
   bool has_new_progress_ = false;
   bool is_waiting_for_space_ = false;
 };

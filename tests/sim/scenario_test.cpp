@@ -22,6 +22,20 @@ TEST(SimulatedScenarioTest, StormStallsStreamsForLongerThanTheFailureTimeoutAndP
   EXPECT_THAT(report["metrics"]["max_stall_s"].get<double>(), testing::DoubleNear(2.2, 0.8));
 }
 
+TEST(SimulatedScenarioTest, UnfinishedResultsThatFillTheSinkLogAreAllDelivered) {
+  auto scenario = nlohmann::json::parse(read_scenario("faults/crash_node.json"));
+  scenario.merge_patch(nlohmann::json::parse(R"({
+    "duration_s": 1.5, "drain_timeout_s": 60, "faults": [],
+    "nodes": {"classification": {"port_rates_mbit_s": [4000]},
+              "sink": {"count": 3, "port_rates_mbit_s": [4000], "log_limit_bytes": 67108864}},
+    "stages": {"costs": {"classification": {"result_bytes": 8000000}}},
+    "stream_classes": [{"name": "large", "count": 30, "total_mbit_s": 1, "max_chunk_bytes": 400000,
+                        "flush_interval_ms": 1000, "flush_phase": "aligned"}],
+    "pass_criteria": [{"metric": "lost_chunk_count", "max": 0}, {"metric": "incorrect_result_count", "max": 0}]})"));
+  const bench::Report report = bench::create_report(simulate_scenario(scenario.dump()));
+  EXPECT_TRUE(report["passed"]) << bench::format_report(report);
+}
+
 TEST(SimulatedScenarioTest, RefusesAnUnknownSettingAndAFaultThatItCannotApply) {
   EXPECT_THROW(simulate_scenario(read_scenario("faults/crash_node.json"), {"transport.credit=false"}), Error);
   EXPECT_THAT([] { simulate_scenario(read_scenario("faults/fill_disk.json")); },
