@@ -19,7 +19,10 @@ constexpr double kNegligibleShardBytesPerS = 1e6;
 /// The light partitions' recent total is within this fraction of their smoothed total while the load is steady.
 constexpr double kMaxSteadyChange = 0.25;
 /// Moving a sink partition reroutes its streams, whose input may be far larger than their results.
-constexpr double kSinkTolerance = 0.2;
+constexpr double kCoarseTolerance = 0.2;
+/// Below this mean rate, single chunks change a shard's measured rate by more than the fine tolerance, and moves would
+/// never end (journal/scale.md).
+constexpr double kMinFineShardBytesPerS = 5e6;
 
 bool is_role_saturated(const RoleView& view) {
   size_t count = 0;
@@ -31,8 +34,8 @@ double compute_decay(Duration interval, Duration time_constant) {
   return std::exp(-to_seconds(interval) / to_seconds(time_constant));
 }
 
-std::set<ShardId> detect_overloads(const RoleView& view, ShardRates::Direction& direction, Duration interval,
-                                   std::map<ShardId, ImbalanceDetector>& detectors) {
+std::set<ShardId> detect_overloads(const RoleView& view, ShardRates::Direction& direction, bool is_fine,
+                                   Duration interval, std::map<ShardId, ImbalanceDetector>& detectors) {
   std::vector<std::pair<ShardId, double>> ratios;
   double tolerance = ImbalanceDetector::kTolerance;
   view.visit_reports([&](ShardId shard, const LogReport& /*report*/) {
@@ -44,7 +47,7 @@ std::set<ShardId> detect_overloads(const RoleView& view, ShardRates::Direction& 
   std::set<ShardId> shards;
   for (const auto& [shard, ratio] : ratios) {
     ImbalanceDetector& detector = detectors[shard];
-    detector.update(ratio - 1, view.role == kIngressRole ? tolerance : kSinkTolerance, interval);
+    detector.update(ratio - 1, is_fine ? tolerance : kCoarseTolerance, interval);
     if (detector.is_overloaded()) {
       shards.insert(shard);
     }
@@ -73,8 +76,9 @@ RoleLoad LoadTracker::update(const RoleView& view, const std::vector<PartitionIn
   RoleLoad load = estimate_load(total_bytes_per_s, std::max<size_t>(view.count_eligible_shards(), 1), interval);
   load.may_trim &= view.role == kIngressRole;
   ShardRates rates(view, load, partitions);
-  load.transmit_overloaded_shards = detect_overloads(view, rates.transmit, interval, transmit_detectors_);
-  load.receive_overloaded_shards = detect_overloads(view, rates.receive, interval, receive_detectors_);
+  const bool is_fine = view.role == kIngressRole && rates.transmit.mean_bytes_per_s >= kMinFineShardBytesPerS;
+  load.transmit_overloaded_shards = detect_overloads(view, rates.transmit, is_fine, interval, transmit_detectors_);
+  load.receive_overloaded_shards = detect_overloads(view, rates.receive, is_fine, interval, receive_detectors_);
   // The rates are then what the shards could take, and a backfill would only add to their work.
   resume_time_ = is_role_saturated(view) ? now + kSaturationHoldTime : resume_time_;
   if (now < resume_time_) {

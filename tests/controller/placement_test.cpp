@@ -243,6 +243,15 @@ class ByteBalanceTest : public RoleFixture {
   Duration now_{};
 };
 
+TEST_F(ByteBalanceTest, RestsInALargeLightlyLoadedRoleWithSlowFlushes) {
+  start(300, kPartitionCount);
+  add_streams(299600, 5250, 1, 16);
+  add_streams(400, 2250, 1e-3, 2);
+  run_for(20s);
+  EXPECT_LT(run_for(10s), kPartitionCount / 50);
+  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.35);
+}
+
 class SkewBalanceTest : public ByteBalanceTest, public testing::WithParamInterface<uint64_t> {};
 
 TEST_P(SkewBalanceTest, BalancesBothDirectionsAndThenStops) {
