@@ -56,6 +56,8 @@ void IngressStream::recover() {
   RouteHint hint = log_.take_route_hint();
   hops_ = std::move(hint.hops);
   admission.byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
+  // Otherwise the stream would look far above its established rate until its next chunk.
+  admission.established_byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
   // After a planned swap the former primary is the backup, and the few moved streams need not yield.
   const Holders& holders = get_context().map.get().ingress_partitions[log_.get_partition()].holders;
   is_recovering_ = holders.size() < 2 || holders[1].state != HolderState::kComplete;
