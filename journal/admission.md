@@ -18,6 +18,9 @@ its turn. The overload went unnoticed until the log was full, and then everyone 
 The last 0.5% was attributed to a partition move: it restarted a stream's rate meters but not its age, so an old elephant
 looked like one far above its established rate.
 
+It returned as 8% when checkpoints began to carry the stream's rate and light partitions began to move: the new primary
+started the recent meter at that rate and the established one at zero. Both now start there.
+
 In `tenant_surge.json`, the second tenant at first got half of the capacity on top of the established streams, whose
 elephants then waited 8 s and had 0.17% of their chunks refused. Tenants now share only what established streams leave, and
 the scenario passes.

@@ -89,3 +89,23 @@ also delays `static_hash` streams on other ports; separate connections would do 
 Two five-hop chains, three alternating runs at load 54 to 68: 0.59 (0.56-0.63) core-s/GB per hop and 21.5 Gb/s, against
 0.49 (0.48-0.49) and 22.7 Gb/s for bare TCP with CRC-32C. CRC-32C is 15% of our profile: a hop checks on receipt and
 computes again on sending, where the bare chain computes once. The rest is nearly all kernel.
+
+## Cross pairs on trial
+
+Through a whole cluster, one stream on ports of 1,000 + 500 + 250 + 100 Mb/s got 84% of their sum. The runs of 1 s above had
+ended before cross pairs opened. With the same slow ports at both ends, cross pairs add no capacity, and a frame on any of
+the seven pairs with a 100 Mb/s end holds back the others. `balancing/one_stream_unequal.json`, one run each:
+
+| Version | Mb/s |
+| --- | --- |
+| Cross pairs after a second of backlog | 1,547 and 1,563 |
+| The same, and a stream window that shrinks at 100 ms of queue instead of 20 | 1,632 |
+| No cross pairs | 1,728 |
+| Cross pairs stay only if they gain 5% within a second; the next trial is 20 s later | 1,760 |
+
+The simulator gave 1,749 with cross pairs, so it did not show this.
+
+## On real processes
+
+[The comparison](../docs/load-balancing.md#policies) through a whole cluster agrees with the mesh simulation: `least_queue`
+has the default's latency and a worse balance, so the default stays.

@@ -45,6 +45,9 @@ the model took as equal, add a standard deviation of about 3%. So both rejection
 | Ring placement, with 8 followers instead of 16, and light moves only to shards below the mean | The model stuck at 1.07 in 1 of 8 seeds: all of a shard's neighbors were above the mean. They may now pass load along. |
 | A checkpoint every MiB and 100 ms if the state is under 0.5% of that | Meant to shorten the replay after a swap, and the backfill. Not measured alone. |
 
+With every ingress shard out of CPU (`kinsale` at twice its load), these rules produced 20 map versions per second, and
+the backfill halved the throughput. Moves for bytes now pause while most shards are saturated. Only the model tests that.
+
 Rejected by reasoning:
 
 - **Light partitions first.** They need no backfill and pause no elephant. But they cost more CPU per byte, so a node that
