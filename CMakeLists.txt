@@ -12,6 +12,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
 
 include(cmake/dependencies.cmake)
+include(cmake/programs.cmake)
 include(cmake/targets.cmake)
 include(cmake/stage_package.cmake)
 enable_testing()

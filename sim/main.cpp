@@ -6,7 +6,6 @@
 
 #include <CLI/CLI.hpp>
 #include <fmt/format.h>
-#include <mimalloc.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -111,8 +110,6 @@ int run_seeds(const Options& options) {
 }
 
 int run_scenario_file(const Options& options) try {
-  // The heap grows to many gigabytes, and is accessed at random.
-  mi_option_enable(mi_option_large_os_pages);
   const bench::History history =
       simulate_scenario(bench::read_scenario_text(options.scenario_path, {}), options.settings);
   if (!options.output_paths.history.empty()) {

@@ -12,3 +12,4 @@ target_link_libraries(eagerpipe PRIVATE
   eagerpipe_capture
   eagerpipe_pipeline
 )
+eagerpipe_optimize_program(eagerpipe)

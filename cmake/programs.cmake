@@ -1,0 +1,20 @@
+# Link-time optimization and a heap in huge pages, for the programs whose speed matters; see journal/data-path-cost.md.
+# Objects also hold machine code, so that the many test programs link quickly. Sanitizers need their own allocator.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_BUILD_TYPE STREQUAL Release
+    AND NOT CMAKE_CXX_FLAGS_RELEASE MATCHES sanitize)
+  set(EAGERPIPE_IS_OPTIMIZED ON)
+  add_compile_options(-flto -ffat-lto-objects)
+  add_link_options($<IF:$<BOOL:$<TARGET_PROPERTY:EAGERPIPE_USES_LTO>>,-flto=auto,-fno-lto>)
+endif()
+
+function(eagerpipe_use_huge_page_heap program)
+  if(EAGERPIPE_IS_OPTIMIZED)
+    target_sources(${program} PRIVATE ${PROJECT_SOURCE_DIR}/cmake/allocator_options.cpp)
+    target_link_libraries(${program} PRIVATE PkgConfig::jemalloc)
+  endif()
+endfunction()
+
+function(eagerpipe_optimize_program program)
+  set_target_properties(${program} PROPERTIES EAGERPIPE_USES_LTO ON)
+  eagerpipe_use_huge_page_heap(${program})
+endfunction()
