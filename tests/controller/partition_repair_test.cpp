@@ -155,8 +155,8 @@ class ImpairmentTest : public RoleFixture {
  protected:
   void SetUp() override { start(3, 1); }
 
-  void report_follower_fault(NodeId reporter, NodeId node) {
-    reports[reporter][0].follower_faults.push_back({{node, 0}, nodes[node].incarnation});
+  void report_follower_fault(NodeId reporter, NodeId node, FollowerFault::Cause cause = {}) {
+    reports[reporter][0].follower_faults.push_back({{node, 0}, nodes[node].incarnation, cause});
   }
 
   std::vector<NodeId> list_impaired_nodes(Duration now) {
@@ -173,6 +173,23 @@ class ImpairmentTest : public RoleFixture {
 
   ImpairmentTracker tracker;
 };
+
+class LargeRoleImpairmentTest : public ImpairmentTest {
+ protected:
+  void SetUp() override { start(12, 1); }
+};
+
+TEST_F(LargeRoleImpairmentTest, RemovesOneSlowNodeAtMost) {
+  report_follower_fault(0, 1, FollowerFault::Cause::kSlow);
+  report_follower_fault(0, 2, FollowerFault::Cause::kSlow);
+  for (Duration now = 0s; now < 3s; now += 500ms) {
+    list_impaired_nodes(now);
+  }
+  EXPECT_THAT(list_impaired_nodes(3s), ElementsAre(1));
+  report_follower_fault(0, 3, FollowerFault::Cause::kUnreachable);
+  list_impaired_nodes(4s);
+  EXPECT_THAT(list_impaired_nodes(5s), ElementsAre(1, 3));
+}
 
 TEST_F(ImpairmentTest, BlamesTheCutOffNodeAndNotThoseItReports) {
   report_follower_fault(1, 0);
