@@ -79,7 +79,9 @@ void add_scenario_options(CLI::App& command, Arguments& arguments) {
       ->allow_extra_args(false);
   command.add_option("--topology", arguments.topology_path, "Replace node and shard counts")->type_name("FILE");
   command.add_option("--logs", host.log_directory, "Keep the nodes' logs here")->type_name("DIR");
-  command.add_option("--tmpfs", host.tmpfs_directory, "Where a scenario on tmpfs keeps its logs")->type_name("DIR")->capture_default_str();
+  command.add_option("--tmpfs", host.tmpfs_directory, "Where a scenario on tmpfs keeps its logs")
+      ->type_name("DIR")
+      ->capture_default_str();
   command.add_flag("--trace", host.is_tracing, "Record when stages compute on each chunk");
   command.add_option("--secret-file", arguments.secret_path, "The secret of the runner and its hosts")
       ->type_name("FILE");

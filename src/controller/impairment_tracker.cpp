@@ -80,7 +80,8 @@ std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_f
     for (const FollowerFault& fault : report.follower_faults) {
       // A follower that lacks the map refuses links, which is no fault.
       if (fault.shard.node >= view.nodes.size() || !view.is_healthy({fault.shard, fault.incarnation}) ||
-          !view.observations[fault.shard.node].is_confirmed || (ignores_slow_nodes && fault.cause == FollowerFault::Cause::kSlow)) {
+          !view.observations[fault.shard.node].is_confirmed ||
+          (ignores_slow_nodes && fault.cause == FollowerFault::Cause::kSlow)) {
         continue;
       }
       FaultSummary& summary = summaries[fault.shard.node];

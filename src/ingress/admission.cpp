@@ -134,7 +134,8 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
   pipeline_load_ = pipeline_load;
   unsaturated_time_ = context_.transport.is_saturated() ? unsaturated_time_ : context_.loop.get_time();
   tenant_demands_.clear();
-  if (!is_enabled_ || (pipeline_load < kMinLoadLimit && !byte_rate_limit_ && get_saturation_time() < kOverloadSaturationTime)) {
+  if (!is_enabled_ ||
+      (pipeline_load < kMinLoadLimit && !byte_rate_limit_ && get_saturation_time() < kOverloadSaturationTime)) {
     return;
   }
   const std::vector<IngressStream*> streams = list_streams();
@@ -162,7 +163,8 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
   if (byte_rate_limit_) {
     // Once established streams have saturated the shard, sparing them again would repeat that.
     has_saturated_shard_ |= get_saturation_time() > kSevereSaturationTime;
-    const bool is_severe = has_saturated_shard_ || established_backlog_bytes > std::min(kSevereBacklogS * delivered_byte_rate,
+    const bool is_severe = has_saturated_shard_ ||
+                           established_backlog_bytes > std::min(kSevereBacklogS * delivered_byte_rate,
                                                                 static_cast<double>(log_.get_capacity_bytes()) / 3);
     if (select_refused_streams(streams, !is_severe) == 0 && pipeline_load < 1 && get_saturation_time() == 0s) {
       byte_rate_limit_.reset();
@@ -181,7 +183,8 @@ void Admission::update_byte_rate_limit(double live_backlog_bytes) {
     byte_rate_limit_ = std::max(delivered_byte_rate * kDrainFactor, byte_rate_limit_.value_or(0) * kSaturatedFactor);
   } else if (byte_rate_limit_ && pipeline_load_ < 0.8 && get_saturation_time() == 0s) {
     // With the pipeline half idle, nothing is gained by a slow start.
-    byte_rate_limit_ = std::max(*byte_rate_limit_ * (pipeline_load_ < 0.5 && !has_saturated_shard_ ? 1.25 : kRecoveryFactor), 1e5);
+    byte_rate_limit_ =
+        std::max(*byte_rate_limit_ * (pipeline_load_ < 0.5 && !has_saturated_shard_ ? 1.25 : kRecoveryFactor), 1e5);
   }
 }
 

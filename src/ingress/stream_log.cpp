@@ -75,12 +75,8 @@ const StoredChunk* StreamLog::find_chunk(uint64_t sequence) const {
   return index < chunks_.size() ? &chunks_[index] : nullptr;
 }
 
-std::unique_ptr<EntryWriter> StreamLog::begin_small_entry() {
-  return log_.is_writable(partition_) ? log_.begin_entry(partition_, 0, SpaceClass::kRelease) : nullptr;
-}
-
 bool StreamLog::append_record_entry(ByteView metadata, std::initializer_list<Kind> kinds) {
-  const auto writer = begin_small_entry();
+  const auto writer = log_.begin_release_entry(partition_);
   if (writer == nullptr) {
     return false;
   }
@@ -123,7 +119,7 @@ bool StreamLog::release_all() {
 }
 
 bool StreamLog::release_quarantines() {
-  const auto writer = begin_small_entry();
+  const auto writer = log_.begin_release_entry(partition_);
   if (writer == nullptr) {
     return false;
   }

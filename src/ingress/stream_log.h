@@ -140,7 +140,6 @@ class StreamLog {
 
  private:
   uint64_t get_key(IngressEntryKind kind) const { return id_ | static_cast<uint64_t>(kind); }
-  std::unique_ptr<EntryWriter> begin_small_entry();
   /// Appends a record entry that releases all earlier entries of `kinds`. Without metadata it releases itself too.
   bool append_record_entry(ByteView metadata, std::initializer_list<IngressEntryKind> kinds);
   void finish_chunk();

@@ -85,6 +85,10 @@ class ReplicatedLog {
   virtual bool is_writable(PartitionId partition) = 0;
   /// Reserves log space for the entry and `payload_bytes`. Null if a holder is too full.
   virtual std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) = 0;
+  /// For an entry without a payload that may free space. Null if the log cannot take it now.
+  std::unique_ptr<EntryWriter> begin_release_entry(PartitionId partition) {
+    return is_writable(partition) ? begin_entry(partition, 0, SpaceClass::kRelease) : nullptr;
+  }
   /// Reads a non-empty prefix, of at most BufferPool::kMaxBufferBytes, of the payload from `offset` on; less than
   /// `max_size` only at the payload's end or at a checksum boundary. The entry is finished, but need not be committed.
   /// Waits for room in the read reserve. Many small reads may be outstanding; they are batched.

@@ -110,7 +110,7 @@ ResultPartition::Commit ResultPartition::apply(const EntryView& entry) {
 }
 
 EntryIndex ResultPartition::append_entry(uint64_t key, ByteView metadata, std::initializer_list<Release> releases) {
-  const auto writer = log_.is_writable(id_) ? log_.begin_entry(id_, 0, SpaceClass::kRelease) : nullptr;
+  const auto writer = log_.begin_release_entry(id_);
   if (writer == nullptr) {
     return 0;
   }
