@@ -37,8 +37,18 @@ reserve, so the replication links, which drain them, got only small grants and s
 | Tap links together get a quarter of the reserve, and each keeps a floor | Buffers stayed at 23 MB. Kept. |
 | Retrying every waiting session whenever the log became writable | A fifth of ingress time in the profile. A retry now stops after 16 futile sessions. |
 
+The limits on tap links were later replaced by a separate input reserve for replication links; see
+[the data path](data-path-cost.md).
+
+## Saturated ingress
+
+When ingress CPU was the bottleneck, taps were slowed by credit and got no busy reply. The backlog is then at the taps, so the
+signal is local: the loop is over 90% busy, and frames wait 20 ms in their sockets or fill a quarter of the input reserve.
+Utilization alone is no signal, because a loop without idle time can keep up with larger batches. After 1 s the shard refuses
+new streams, and after 4 s established ones too. Three ingress nodes that were offered 13 Gb/s delivered 6.4 to 6.8 and refused
+34% of the chunks (one run).
+
 ## Still open
 
-Admission reacts to the stages' load, not to that of ingress or the sink. When ingress CPU is the bottleneck, taps are
-slowed by credit instead of getting busy replies, heavy streams starve first because service is fair per stream, and
-throughput is about half of its peak until the load falls.
+Service is fair per stream, so in such an overload the admitted elephants get little: 0.3 of 3.9 Gb/s in that run, with a stall
+of 10.6 s. A saturated sink causes busy replies only through the backlog in the ingress log.
