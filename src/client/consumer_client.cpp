@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 80ms;
+constexpr Duration kPausedCommitInterval = 100ms;
 constexpr size_t kMaxCursorsPerMessage = 4096;
 /// A result buffer that has grown beyond this is freed after use.
 constexpr size_t kMaxKeptBufferBytes = 4U << 20;
@@ -147,6 +148,7 @@ ConsumerClient::ConsumerClient(EventLoop& loop, Transport& transport, MapView& m
       options_(std::move(options)),
       handler_(handler),
       assign_timer_(loop, [this] { assign_partitions(); }),
+      paused_commit_timer_(loop, [this] { repeat_unconfirmed_commits(); }),
       subscription_(map, [this] { assign_timer_.start_after(0s); }) {
   assign_timer_.start_after(0s);
 }
@@ -154,6 +156,7 @@ ConsumerClient::ConsumerClient(EventLoop& loop, Transport& transport, MapView& m
 ConsumerClient::~ConsumerClient() = default;
 
 void ConsumerClient::set_paused(bool is_paused) {
+  is_paused ? paused_commit_timer_.start_periodic(kPausedCommitInterval) : paused_commit_timer_.cancel();
   if (std::exchange(is_paused_, is_paused) && !is_paused) {
     for (const auto& [shard, link] : links_) {
       link->read_task.schedule();
@@ -171,6 +174,9 @@ std::vector<PartitionCursor> ConsumerClient::take_advanced_cursors() {
 }
 
 void ConsumerClient::commit_cursors(const std::vector<PartitionCursor>& cursors) {
+  if (partitions_.empty()) {
+    assign_partitions();
+  }
   std::map<ShardId, std::vector<PartitionCursor>> requests;
   for (const PartitionCursor& cursor : cursors) {
     Partition& partition = partitions_.at(cursor.partition);
@@ -182,6 +188,17 @@ void ConsumerClient::commit_cursors(const std::vector<PartitionCursor>& cursors)
   for (const auto& [shard, request] : requests) {
     send_cursors<CommitCursors>(*links_.at(shard)->link, request);
   }
+}
+
+void ConsumerClient::repeat_unconfirmed_commits() {
+  std::vector<PartitionCursor> cursors;
+  for (size_t id = 0; id < partitions_.size(); ++id) {
+    if (const Partition& partition = partitions_[id];
+        partition.requested_commit_index > partition.confirmed_commit_index) {
+      cursors.push_back({static_cast<PartitionId>(id), partition.requested_commit_index});
+    }
+  }
+  commit_cursors(cursors);
 }
 
 bool ConsumerClient::has_unconfirmed_commits() const {

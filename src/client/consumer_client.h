@@ -77,6 +77,7 @@ class ConsumerClient {
 
   void select_partitions();
   void assign_partitions();
+  void repeat_unconfirmed_commits();
   void request_partitions(ShardId shard, const std::vector<PartitionId>& ids);
   Partition& get_partition(PartitionId partition);
   void deliver_result(ShardId shard, const ResultHeader& header, ByteView lines);
@@ -99,6 +100,8 @@ class ConsumerClient {
   std::string last_error_;
   std::map<ShardId, std::unique_ptr<SinkLink>> links_;
   Timer assign_timer_;
+  /// A paused client does not read PartitionsUnavailable, so it cannot know that a sink has dropped its commit.
+  Timer paused_commit_timer_;
   MapView::Subscription subscription_;
 };
 

@@ -76,6 +76,27 @@ TEST_F(ConsumerClientTest, RepeatsUnconfirmedCommitAfterLinkLoss) {
   EXPECT_TRUE(simulation.run_until([&] { return !consumer.has_unconfirmed_commits(); }, 1s));
 }
 
+TEST_F(ConsumerClientTest, RepeatsUnconfirmedCommitWhilePaused) {
+  const auto channel = accept_subscription(0, 0);
+  send_result(0, *channel, 5, "a\n");
+  consumer.commit_cursors(consumer.take_advanced_cursors());
+  consumer.set_paused(true);
+  take_message<CommitCursors>(servers[0].messages);
+  channel->send(PartitionsUnavailable{{0}});
+  const auto commit = take_message<CommitCursors>(servers[0].messages);
+  EXPECT_EQ(commit.cursors.at(0).index, 5);
+  servers[0].link->send(CursorsCommitted{commit.cursors});
+  simulation.run_for(1s);
+  EXPECT_FALSE(consumer.has_unconfirmed_commits());
+  EXPECT_TRUE(servers[0].messages.empty());
+}
+
+TEST_F(ConsumerClientTest, CommitsBeforeItsLoopHasRun) {
+  ConsumerClient other(client.process, client.transport, map, {.subscription = {.consumer_id = 9}}, *this);
+  other.commit_cursors({{0, 5}});
+  EXPECT_TRUE(other.has_unconfirmed_commits());
+}
+
 TEST_F(ConsumerClientTest, DeliversNothingWhilePaused) {
   const auto channel = accept_subscription(0, 0);
   consumer.set_paused(true);
