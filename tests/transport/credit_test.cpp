@@ -177,8 +177,13 @@ TEST_F(CreditTest, RecoveryYieldsToLiveTrafficButKeepsAShare) {
   EXPECT_THAT(measure_mbit_s(simulation, 500ms, count_recovery_bytes), testing::DoubleNear(220, 80));
 }
 
-TEST_F(CreditTest, RecoveryOnOneLinkYieldsToLiveTrafficOnAnother) {
-  TestNode& sender = add_node({.port = {.rate_mbit_s = 250}, .settings = {.recovery_max_percent = 30}});
+/// The parameter is recovery_max_percent.
+class RecoveryShareTest : public CreditTest, public testing::WithParamInterface<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Shares, RecoveryShareTest, testing::Values(30, TransportSettings().recovery_max_percent));
+
+TEST_P(RecoveryShareTest, RecoveryOnOneLinkYieldsToLiveTrafficOnAnother) {
+  TestNode& sender = add_node({.port = {.rate_mbit_s = 250}, .settings = {.recovery_max_percent = GetParam()}});
   TestNode& live_receiver = add_node();
   TestNode& recovery_receiver = add_node();
   for (uint64_t key = 0; key < 4; ++key) {
@@ -190,7 +195,8 @@ TEST_F(CreditTest, RecoveryOnOneLinkYieldsToLiveTrafficOnAnother) {
   simulation.run_for(500ms);
   const double rate = measure_mbit_s(simulation, 1s, [&] { return recovery_receiver.received_bytes; });
   EXPECT_GT(rate, 100);
-  EXPECT_LT(rate, 400);
+  // The four ports carry 10 Mb/s per percent.
+  EXPECT_LT(rate, 10 * (GetParam() + 10));
 }
 
 }  // namespace
