@@ -27,7 +27,7 @@ struct Options {
   uint64_t seed_count = 1;
   size_t job_count = 1;
   uint64_t max_failure_count = 100;
-  bool is_verbose = false;
+  RunOptions run;
   bool prints_runs = false;
   std::filesystem::path scenario_path;
   std::vector<std::string> settings;
@@ -56,7 +56,7 @@ void run_job(const Options& options, Progress& progress, size_t job_index) {
     const uint64_t seed = progress.current_seeds[job_index] = options.first_seed + index;
     ++progress.run_count;
     alarm(kRunTimeoutSeconds);
-    const RunResult result = run_schedule(seed, options.is_verbose);
+    const RunResult result = run_schedule(seed, options.run);
     progress.result_count += result.result_count;
     progress.virtual_time_ms += result.virtual_time / 1ms;
     if (!result.violation.empty()) {
@@ -135,7 +135,8 @@ int main(int argc, char** argv) {
       ->capture_default_str()
       ->check(CLI::PositiveNumber);
   app.add_flag("--print-runs", options.prints_runs, "Prints a line for each seed that passes, too");
-  app.add_flag("--verbose", options.is_verbose, "Prints each event and the final state to stderr");
+  app.add_flag("--verbose", options.run.is_verbose, "Prints each event and the final state to stderr");
+  app.add_flag("--busy-shards", options.run.has_busy_shards, "Ingress and sink shards report no idle time");
   CLI::Option* scenario =
       app.add_option("--scenario", options.scenario_path, "Simulates a scenario file of eagerpipe-bench instead");
   app.add_option("--set", options.settings, "Overrides a setting of every node, as KEY=VALUE")->needs(scenario);

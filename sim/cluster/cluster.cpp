@@ -50,7 +50,8 @@ NodeEnvironment create_environment(const Schedule& schedule, History& history, c
               [&](const StageSpec& /*spec*/) {
                 const size_t stage_index = &role - &schedule.roles[2];
                 return create_checksum_stage(schedule.stages[stage_index], stage_index);
-              }};
+              },
+          .has_busy_log_shards = schedule.has_busy_shards};
 }
 
 }  // namespace

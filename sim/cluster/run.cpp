@@ -94,10 +94,11 @@ class Run {
 
 }  // namespace
 
-RunResult run_schedule(uint64_t seed, bool is_verbose) {
-  const Schedule schedule = generate_schedule(seed);
+RunResult run_schedule(uint64_t seed, const RunOptions& options) {
+  Schedule schedule = generate_schedule(seed);
+  schedule.has_busy_shards = options.has_busy_shards;
   Simulation simulation(seed, schedule.network);
-  const VirtualTimeLogger logger(simulation, is_verbose ? spdlog::level::debug : spdlog::level::off);
+  const VirtualTimeLogger logger(simulation, options.is_verbose ? spdlog::level::debug : spdlog::level::off);
   spdlog::info("seed {}: {}", seed, describe_schedule(schedule));
   return Run(simulation, schedule).execute();
 }

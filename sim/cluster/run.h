@@ -17,8 +17,15 @@ struct RunResult {
   Duration max_stall{};
 };
 
-/// Runs the schedule of `seed`. With `is_verbose`, prints the events and the final state to stderr. A failed check of
-/// the production code aborts the process. Not thread-safe, because it sets the default logger.
-RunResult run_schedule(uint64_t seed, bool is_verbose = false);
+struct RunOptions {
+  /// Prints the events and the final state to stderr.
+  bool is_verbose = false;
+  /// As Schedule::has_busy_shards.
+  bool has_busy_shards = false;
+};
+
+/// Runs the schedule of `seed`. A failed check of the production code aborts the process. Not thread-safe, because it
+/// sets the default logger.
+RunResult run_schedule(uint64_t seed, const RunOptions& options = {});
 
 }  // namespace eagerpipe::sim

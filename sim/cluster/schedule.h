@@ -98,6 +98,8 @@ struct Schedule {
   size_t tap_count = 0;
   /// A second reader subscribes and never reads (I3).
   bool has_paused_reader = false;
+  /// Ingress and sink shards report no idle time, so their links batch output, and queued input saturates them.
+  bool has_busy_shards = false;
   std::vector<StreamPlan> streams;
   std::vector<Fault> faults;
 };

@@ -64,6 +64,7 @@ void SimulatedNode::start_shard(size_t shard_index) {
   ShardProcess& owner =
       shards_.emplace_back(simulation_.add_process(get_name(), get_endpoint().size(), environment_.port));
   if (has_log()) {
+    owner.process.set_always_busy(environment_.has_busy_log_shards);
     owner.disk = environment_.open_disk(owner.process, disk_.logs[shard_index]);
   } else if (get_role() == kControllerRole) {
     owner.store = store_.connect(owner.process, incarnation_);

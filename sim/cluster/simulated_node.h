@@ -23,6 +23,7 @@ struct NodeEnvironment {
   /// Opens one shard's log disk.
   std::function<std::unique_ptr<Disk>(EventLoop&, DiskImage&)> open_disk;
   StageCreator create_stage;
+  bool has_busy_log_shards = false;
 };
 
 std::string get_admin_credential();

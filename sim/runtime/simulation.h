@@ -30,6 +30,8 @@ class SimulatedProcess final : public EventLoop, public Network {
   /// As SIGSTOP and SIGCONT: the host still accepts connections and fills receive buffers.
   void pause() { is_paused_ = true; }
   void resume() { is_paused_ = false; }
+  /// Makes get_idle_time() return 0, as on a fully loaded core. Events still run on time.
+  void set_always_busy(bool is_always_busy) { is_always_busy_ = is_always_busy; }
   /// The loop never runs again. Peers get a reset.
   void kill();
   /// The loop never runs again, and the host is silent until it gets a new process. Call it on each of its processes.
@@ -41,7 +43,7 @@ class SimulatedProcess final : public EventLoop, public Network {
   int64_t get_wall_time_s() const override;
   uint64_t generate_random() override;
   void post(std::function<void()> function) override;
-  Duration get_idle_time() const override { return time_ - start_time_ - busy_time_; }
+  Duration get_idle_time() const override { return is_always_busy_ ? 0s : time_ - start_time_ - busy_time_; }
   Duration get_cpu_time() const override { return busy_time_; }
   void spin_for(Duration duration) override;
 
@@ -67,6 +69,7 @@ class SimulatedProcess final : public EventLoop, public Network {
   Task posted_task_;
   bool is_alive_ = true;
   bool is_paused_ = false;
+  bool is_always_busy_ = false;
 };
 
 /// Runs any number of processes on one thread in virtual time. The seed determines everything that it does. Declare it

@@ -22,6 +22,13 @@ TEST(ScheduleTest, FixedSeedsKeepEveryPromiseUnderEveryKindOfFault) {
   EXPECT_EQ(kinds.size(), static_cast<size_t>(FaultKind::kPauseConsumer) + 1);
 }
 
+TEST(ScheduleTest, FixedSeedsKeepEveryPromiseWithBusyShards) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    EXPECT_EQ(run_schedule(seed, {.has_busy_shards = true}).violation, "")
+        << "eagerpipe-sim --verbose --busy-shards --seed " << seed;
+  }
+}
+
 TEST(ScheduleTest, SeedDeterminesTheRun) {
   std::set<uint64_t> fingerprints;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
