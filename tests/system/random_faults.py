@@ -1,12 +1,14 @@
-"""Seeded faults of real processes: at most one node per role at a time, or a crash of all."""
+"""Seeded faults of real processes: at most one node per role at a time, all controllers, or a crash of all."""
 
 import random
 import shutil
 import signal
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
-from conftest import Cluster
+from conftest import Cluster, wait_until
 
 ROLES = ("etcd", "controller", "ingress", "reassembly", "decode", "feature_extraction", "classification", "sink")
 DISK_STATES = ("kept", "old", "corrupt", "empty")
@@ -57,6 +59,28 @@ class RandomFaults:
         end_time = time.monotonic()
         self._wait_for_full_replication()
         return start_time, end_time
+
+    def stop_controllers_during_moves(self, wait_without_controllers: Callable[[], object]) -> None:
+        """Drains a node of every role on the data path, so that maps are being published when the controllers stop."""
+        leader = wait_until(self._cluster.find_leader, "a controller leads")
+        drained_names = [f"{role}-{self._generator.randrange(3)}" for role in ROLES[2:]]
+        killed_names = self._generator.choice(([], ["controller-0", "controller-1"]))
+        paused_names = [f"controller-{index}" for index in range(len(killed_names), 3)]
+        for name in drained_names:
+            self._cluster.request(leader, "/controller/drain_node", {"name": name, "cancel": False})
+        time.sleep(self._generator.uniform(0, 1))
+        print(f"{time.strftime('%T')} no controller, {killed_names} killed, while {drained_names} drain", flush=True)
+        for name in paused_names:
+            self._cluster.send_signal(name, signal.SIGSTOP)
+        self._cluster.kill(*killed_names)
+        wait_without_controllers()
+        for name in paused_names:
+            self._cluster.send_signal(name, signal.SIGCONT)
+        self._cluster.up()
+        for name in drained_names:
+            cancel = partial(self._cluster.run, "node", "drain", name, "--cancel", check=False)
+            wait_until(lambda cancel=cancel: cancel().returncode == 0, f"the drain of {name} is cancelled")
+        self._wait_for_full_replication()
 
     def _wait_for_full_replication(self) -> None:
         # Lets the controller act on what it saw during the fault.

@@ -17,13 +17,31 @@ from pathlib import Path
 from typing import NamedTuple
 
 import eagerpipe
-from conftest import TIMEOUT_S, Cluster, ExitCode, run_eagerpipe, wait_until
+from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster, ExitCode, run_eagerpipe, wait_until
 from eagerpipe.encoding import Reader
 from eagerpipe.transport import Link, Service
 from stream_results import generate_capture
 
 CHUNK_HEADER, STREAM_OPENED, CHUNKS_ACCEPTED, BUSY = 2, 3, 4, 5
 SAMPLE_INTERVAL_S = 2
+
+
+class TapPlan(NamedTuple):
+    client: str
+    rate_mbit_s: float
+    chunk_bytes: int
+
+
+TAPS = (
+    # Chunks of several frames.
+    TapPlan("python", 8, 500_000),
+    TapPlan("send", 8, 500_000),
+    *(TapPlan("python", 1, 20_000), TapPlan("send", 1, 20_000)) * 5,
+    TapPlan("c++", 8, 500_000),
+    TapPlan("c++", 1, 20_000),
+    # Its links time out in the 4 s between two calls.
+    TapPlan("c++", 0.04, 20_000),
+)
 
 
 class TapMessage(NamedTuple):
@@ -50,7 +68,7 @@ class StreamRecord:
     expected_digests: list[bytes]
     due_times: list[float]
     messages: list[TapMessage] = field(default_factory=list)
-    """Empty for a stream of `eagerpipe send`, whose exit status acknowledges every chunk."""
+    """Only for a stream of the Python client. The other taps' exit status acknowledges every chunk."""
 
 
 @dataclass
@@ -116,9 +134,9 @@ class RecordingClient(eagerpipe.Cluster):
 
 
 class RecordedLoad:
-    """Each tap sends streams of random size, one after another. Every other tap is `eagerpipe send`."""
+    """Each tap sends streams of random size, one after another."""
 
-    def __init__(self, cluster: Cluster, seed: int, tap_count: int, max_stream_duration_s: float) -> None:
+    def __init__(self, cluster: Cluster, seed: int, max_stream_duration_s: float) -> None:
         self.record = Record()
         self._cluster = cluster
         self._max_stream_duration_s = max_stream_duration_s
@@ -130,13 +148,28 @@ class RecordedLoad:
         follower = cluster.start("results", "--follow", stdout=subprocess.PIPE)
         self._start_thread(self._record_lines, "results --follow", follower.stdout)
         self._start_thread(self._read_with_python_client)
-        self._threads = [self._start_thread(self._run_tap, seed, index) for index in range(tap_count)]
+        cluster.run("consumer", "create", "library")
+        self._start_thread(self._read_with_cpp_client, self._start_cpp_client("consumer", "library"))
+        self._threads = [self._start_thread(self._run_tap, seed, index) for index in range(len(TAPS))]
         self._threads.append(self._start_thread(self._sample_processes))
-        wait_until(lambda: self.raise_client_error() or len(self.record.streams) >= tap_count, "every tap has started")
+        wait_until(lambda: self.raise_client_error() or len(self.record.streams) >= len(TAPS), "every tap has started")
 
     def raise_client_error(self) -> None:
         if self._errors:
             raise self._errors[0]
+
+    def wait_for_new_streams(self, stream_count: int) -> None:
+        """Waits until `stream_count` streams that start after this call have all of their results."""
+        old_names, deliveries = set(self.record.streams), self.record.deliveries["results --follow"]
+
+        def has_enough_streams():
+            self.raise_client_error()
+            streams = [item for item in list(self.record.streams.items()) if item[0] not in old_names]
+            return (
+                sum(len(deliveries.get(name, [])) == len(stream.due_times) for name, stream in streams) >= stream_count
+            )
+
+        wait_until(has_enough_streams, f"{stream_count} new streams have all of their results")
 
     def abort(self) -> None:
         self._is_ending.set()
@@ -184,10 +217,19 @@ class RecordedLoad:
         results = eagerpipe.read_results(RecordingClient(self._cluster.directory, []), follow=True)
         self._record_lines("python", (line for result in results for line in result.lines.splitlines(keepends=True)))
 
+    def _start_cpp_client(self, mode: str, name: str) -> subprocess.Popen:
+        command = [BUILD_DIRECTORY / "tests/promise_client", mode, self._cluster.directory, name]
+        process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self._cluster.background_processes.append(process)
+        return process
+
+    def _read_with_cpp_client(self, consumer: subprocess.Popen) -> None:
+        self._record_lines("c++", consumer.stdout)
+        raise AssertionError(f"the C++ consumer exited with {consumer.wait()}")
+
     def _run_tap(self, seed: int, tap_index: int) -> None:
         generator = random.Random(f"{seed} {tap_index}")
-        # The first two taps send chunks of several frames.
-        rate_mbit_s, chunk_bytes = (8, 500_000) if tap_index < 2 else (1, 20_000)
+        client, rate_mbit_s, chunk_bytes = TAPS[tap_index]
         for stream_index in itertools.takewhile(lambda _: not self._is_ending.is_set(), itertools.count()):
             path = self._cluster.directory / f"tap-{tap_index}-{stream_index}"
             duration_s = self._max_stream_duration_s ** generator.random()
@@ -198,9 +240,11 @@ class RecordedLoad:
             start_time = time.monotonic()
             due_times = [start_time + (chunk["offset"] + chunk["bytes"]) / rate_mbit_s / 125_000 for chunk in chunks]
             stream = self.record.streams[path.name] = StreamRecord([digest for _, digest in results], due_times)
-            if tap_index % 2:
+            if client == "send":
                 options = ("--chunk-bytes", chunk_bytes, "--rate-mbit-s", rate_mbit_s)
                 self._send_with_command(path, options)
+            elif client == "c++":
+                self._send_with_cpp_client(path, chunks, stream)
             else:
                 self._send_with_python_client(path, chunks, stream)
             path.unlink()
@@ -217,6 +261,15 @@ class RecordedLoad:
             for chunk, due_time in zip(chunks, stream.due_times, strict=True):
                 time.sleep(max(0, due_time - time.monotonic()))
                 tap.send_chunk(file.read(chunk["bytes"]), chunk["is_last"])
+
+    def _send_with_cpp_client(self, path: Path, chunks: list[dict], stream: StreamRecord) -> None:
+        with self._start_cpp_client("tap", path.name) as tap, path.open("rb") as file:
+            for chunk, due_time in zip(chunks, stream.due_times, strict=True):
+                time.sleep(max(0, due_time - time.monotonic()))
+                tap.stdin.write(b"%d %d\n" % (chunk["bytes"], chunk["is_last"]) + file.read(chunk["bytes"]))
+                tap.stdin.flush()
+                assert tap.stdout.readline() == b"%d\n" % file.tell(), f"P1: wrong accepted bytes of {path.name}"
+        assert tap.returncode == 0
 
     def _sample_processes(self) -> None:
         while not self._is_ending.wait(SAMPLE_INTERVAL_S):

@@ -8,11 +8,13 @@ import os
 import random
 import signal
 import statistics
+import subprocess
 import time
 from collections import Counter
+from pathlib import Path
 
 import pytest
-from conftest import is_process_running, wait_until
+from conftest import PROGRAM, is_process_running, wait_until
 from random_faults import ROLES, RandomFaults
 from recorded_load import BUSY, CHUNK_HEADER, Delivery, Record, RecordedLoad, StreamRecord, TapMessage
 from recorded_load import CHUNKS_ACCEPTED as ACCEPTED
@@ -36,9 +38,9 @@ sink.retention_s = {RETENTION_S}
 def start_load(start_cluster):
     loads = []
 
-    def start(config, tap_count, max_stream_duration_s):
+    def start(config, max_stream_duration_s):
         cluster = start_cluster(config)
-        loads.append(RecordedLoad(cluster, SEED, tap_count, max_stream_duration_s))
+        loads.append(RecordedLoad(cluster, SEED, max_stream_duration_s))
         return cluster, loads[-1]
 
     yield start
@@ -78,18 +80,18 @@ def check_results(record: Record) -> None:
             assert actual == expected, f"P2: {reader_name} has wrong results of {name}"
 
 
-def measure_longest_stall(record: Record) -> tuple[float, str]:
+def measure_longest_stall(record: Record, reader_name: str) -> tuple[float, str]:
     """P3: the longest time without a result of a stream that has a due chunk, counted from the end of any outage."""
     stalls = []
     for name, stream in record.streams.items():
         previous_time = 0.0
-        for due_time, delivery in zip(stream.due_times, record.deliveries["results --follow"][name], strict=True):
+        for due_time, delivery in zip(stream.due_times, record.deliveries[reader_name][name], strict=True):
             outage_ends = (end for start, end in record.outages if start < delivery.time)
             stall_s = delivery.time - max(due_time, previous_time, *outage_ends)
             clock_time = time.strftime("%T", time.localtime(time.time() - time.monotonic() + delivery.time))
             stalls.append((stall_s, f"chunk {delivery.sequence} of {name}, until {clock_time}"))
             previous_time = delivery.time
-    print(f"longest stalls: {[f'{stall_s:.2f} s, {where}' for stall_s, where in sorted(stalls)[-3:]]}")
+    print(f"longest stalls of {reader_name}: {[f'{stall_s:.2f} s, {where}' for stall_s, where in sorted(stalls)[-3:]]}")
     return max(stalls)
 
 
@@ -121,14 +123,15 @@ def check_promises(record: Record, max_stall_s: float) -> None:
     for name, stream in record.streams.items():
         check_replies(name, stream)
     check_results(record)
-    stall_s, where = measure_longest_stall(record)
+    stall_s, where = max(measure_longest_stall(record, name) for name in ("results --follow", "c++"))
     check_memory(record)
     assert not SHOULD_CHECK_STALLS or stall_s <= max_stall_s, f"P3: {where}"
 
 
 def test_promises_hold_under_random_faults(start_load):
-    cluster, load = start_load(CONFIG, tap_count=12, max_stream_duration_s=min(DURATION_S / 4, 90))
+    cluster, load = start_load(CONFIG, max_stream_duration_s=min(DURATION_S / 4, 90))
     faults, generator = RandomFaults(cluster, SEED), random.Random(SEED)
+    controller_faults, controller_generator = RandomFaults(cluster, SEED), random.Random(f"{SEED} controllers")
     deadline = time.monotonic() + DURATION_S
     faults.fail_one_node_per_role(len(ROLES))
     load.record.outages.append(faults.kill_all_processes())
@@ -139,11 +142,21 @@ def test_promises_hold_under_random_faults(start_load):
             load.record.outages.append(faults.kill_all_processes())
         else:
             faults.fail_one_node_per_role(generator.randint(1, len(ROLES)))
+        if remaining_s > 30 and controller_generator.random() < 0.2:
+            # Longer than P3's limit, so that a stream that waits for a controller is noticed.
+            controller_faults.stop_controllers_during_moves(lambda: time.sleep(12))
+    print(f"map version: {cluster.request('controller-2', '/status')['map_version']}")
+    check_promises(load.finish(), max_stall_s=10)
+
+
+def test_streams_open_and_end_after_the_controllers_stop_during_moves(start_load):
+    cluster, load = start_load(CONFIG, max_stream_duration_s=3)
+    RandomFaults(cluster, SEED).stop_controllers_during_moves(lambda: load.wait_for_new_streams(45))
     check_promises(load.finish(), max_stall_s=10)
 
 
 def test_rolling_restart_causes_no_busy_reply(start_load):
-    cluster, load = start_load(CONFIG, tap_count=12, max_stream_duration_s=6)
+    cluster, load = start_load(CONFIG, max_stream_duration_s=6)
     for node in cluster.get_nodes():
         print(f"{time.strftime('%T')} restart of {node['name']}")
         cluster.send_signal(node["name"], signal.SIGTERM)
@@ -156,7 +169,7 @@ def test_rolling_restart_causes_no_busy_reply(start_load):
 
 
 def test_full_log_causes_busy_replies_and_loses_nothing(start_load):
-    cluster, load = start_load(f"{CONFIG}nodes.ingress.log_limit_bytes = {8 << 20}", 12, max_stream_duration_s=6)
+    cluster, load = start_load(f"{CONFIG}nodes.ingress.log_limit_bytes = {8 << 20}", max_stream_duration_s=6)
     start_time = time.monotonic()
     for node in cluster.get_nodes("classification"):
         cluster.send_signal(node["name"], signal.SIGSTOP)
@@ -165,6 +178,31 @@ def test_full_log_causes_busy_replies_and_loses_nothing(start_load):
         cluster.send_signal(node["name"], signal.SIGCONT)
     load.record.outages.append((start_time, time.monotonic()))
     check_promises(load.finish(), max_stall_s=10)
+
+
+def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(start_load):
+    cluster, load = start_load(CONFIG, max_stream_duration_s=6)
+    start_time, cpus = time.monotonic(), {max(os.sched_getaffinity(0))}
+    names = [node["name"] for node in cluster.get_nodes("ingress")]
+    # With the scheduler's autogroups, a nice value counts only among the processes of one session.
+    cluster.kill(*names)
+    commands = [[PROGRAM, "node", "run", "--config", cluster.directory / f"config/{name}.toml"] for name in names]
+    nodes = [subprocess.Popen(command, stderr=subprocess.DEVNULL) for command in commands]
+    competitors = [subprocess.Popen(["sha256sum", "/dev/zero"]) for _ in range(2)]
+    cluster.background_processes += nodes + competitors
+    cluster.wait_until_healthy()
+    for competitor in competitors:
+        os.sched_setaffinity(competitor.pid, cpus)
+    for thread in (thread for node in nodes for thread in Path(f"/proc/{node.pid}/task").iterdir()):
+        if (thread / "comm").read_text().startswith("shard"):
+            os.sched_setaffinity(int(thread.name), cpus)
+            os.setpriority(os.PRIO_PROCESS, int(thread.name), 19)
+    wait_until(lambda: count_busy_replies(load.record).total() >= 5, "the taps have 5 busy replies")
+    for competitor in competitors:
+        competitor.kill()
+    load.record.outages.append((start_time, time.monotonic()))
+    check_promises(load.finish(), max_stall_s=10)
+    assert all(cluster.request(name, "/status")["buffers"]["peak_bytes"] <= BUFFER_LIMIT_BYTES for name in names), "P5"
 
 
 @pytest.mark.parametrize(
