@@ -281,7 +281,7 @@ TEST_P(SkewBalanceTest, GivesAJoinedNodeItsShareOfBytes) {
   EXPECT_LT(compute_imbalance(sum_rates(1)), 1.06);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SkewBalanceTest, testing::Range<uint64_t>(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, SkewBalanceTest, testing::Range<uint64_t>(0, 20));
 
 TEST_F(ByteBalanceTest, MovesNothingWhileMostShardsAreSaturated) {
   start_skew(1);
