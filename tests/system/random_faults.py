@@ -5,7 +5,6 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 
 from conftest import Cluster, wait_until
@@ -62,12 +61,11 @@ class RandomFaults:
 
     def stop_controllers_during_moves(self, wait_without_controllers: Callable[[], object]) -> None:
         """Drains a node of every role on the data path, so that maps are being published when the controllers stop."""
-        leader = wait_until(self._cluster.find_leader, "a controller leads")
         drained_names = [f"{role}-{self._generator.randrange(3)}" for role in ROLES[2:]]
         killed_names = self._generator.choice(([], ["controller-0", "controller-1"]))
         paused_names = [f"controller-{index}" for index in range(len(killed_names), 3)]
         for name in drained_names:
-            self._cluster.request(leader, "/controller/drain_node", {"name": name, "cancel": False})
+            self._set_draining(name, True)
         time.sleep(self._generator.uniform(0, 1))
         print(f"{time.strftime('%T')} no controller, {killed_names} killed, while {drained_names} drain", flush=True)
         for name in paused_names:
@@ -78,9 +76,23 @@ class RandomFaults:
             self._cluster.send_signal(name, signal.SIGCONT)
         self._cluster.up()
         for name in drained_names:
-            cancel = partial(self._cluster.run, "node", "drain", name, "--cancel", check=False)
-            wait_until(lambda cancel=cancel: cancel().returncode == 0, f"the drain of {name} is cancelled")
+            self._set_draining(name, False)
         self._wait_for_full_replication()
+
+    def _set_draining(self, name: str, is_draining: bool) -> None:
+        """Unlike `node drain`, it does not wait for the moves."""
+
+        def send_request(controller_name: str) -> bool:
+            try:
+                self._cluster.request(
+                    controller_name, "/controller/drain_node", {"name": name, "cancel": not is_draining}
+                )
+            except OSError:  # It does not lead.
+                return False
+            return True
+
+        controller_names = [node["name"] for node in self._cluster.get_nodes("controller")]
+        wait_until(lambda: any(map(send_request, controller_names)), f"a leader sets {name} to {is_draining=}")
 
     def _wait_for_full_replication(self) -> None:
         # Lets the controller act on what it saw during the fault.
