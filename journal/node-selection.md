@@ -41,7 +41,7 @@ stage has a third of the port rate.
 | Version | Result |
 | --- | --- |
 | Only the penalty for a link's delay above 30 ms | The slow ports stayed at 100%, elephant p99 was 14 s, and there were busy replies (real processes, beside two other runs). The penalty only acts while the port is saturated, so that is its equilibrium. |
-| A factor on the shard's load that grows while its link is congested, and decays slowly | Simulated: ports at 77% at most, p99 48 ms, settled after 4 s. The decay probes the port again, which costs about 5 moves per second. |
+| A factor on the shard's load that grows while its link is congested, and decays slowly | Simulated: ports at 77% at most, p99 48 ms, settled after 4 s. The decay probes the port again, which costs about 5 moves per second there, and 55 on real processes. |
 | The factor grows only at or below the mean load, and the penalty counts from twice the median delay | For full `skew_85` on a machine short of CPU, where every link is slow: 6,805 moves instead of 12,394, one run each. The simulated result above stays (p99 45 ms). |
 
 A tenth-size copy of that scenario, with 8 Mb/s on the slow ports, is too coarse to judge by: a frame takes 32 ms there,
