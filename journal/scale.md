@@ -1,14 +1,15 @@
 # Scale
 
 Problem: nothing had run on separate machines. `docs/scaling.md` describes the virtual machines and the scenarios. Each row
-is one run, and sets of machines differ widely, so small differences mean nothing. No completed run lost, duplicated,
+is one run, and sets of machines differ widely, so small differences mean nothing. No run that drained lost, duplicated,
 misordered or changed a result.
 
-"Trial" is the change of 49e8c4b merged with an unpublished draft of e2a6a2b to 6cca2a6: batched wake-ups, 5 followers per
-shard instead of 16, and fewer stream moves. The two-core figures in `docs/scaling.md` are from it, apart from growth and
-idle streams. Logs were never preallocated.
+## First round
 
-## 20 machines
+"Trial" is the change of 49e8c4b merged with an unpublished draft of e2a6a2b to 6cca2a6: batched wake-ups, 5 followers per
+shard instead of 16, and fewer stream moves. Logs were never preallocated.
+
+### 20 machines
 
 | Code | Cores, ports | Mb/s | Outcome |
 | --- | --- | --- | --- |
@@ -22,7 +23,7 @@ idle streams. Logs were never preallocated.
 The power-loss and partition test ran once, on bc93af2. Its first comparison reported 0 of 32 equal because the script
 filtered on a wrong field name. The same saved output, filtered on `stream_name`, was 32 of 32.
 
-## 200 two-core machines
+### 200 two-core machines
 
 | Code | Sinks, ports | Gb/s | p50 ms | Small, elephant p99 ms | Longest stall s |
 | --- | --- | --- | --- | --- | --- |
@@ -51,10 +52,10 @@ filtered on a wrong field name. The same saved output, filtered on `stream_name`
 - **Wrong guess: one port suits one interface.** It lowered p50, but elephants fell behind. The suspect is one
   connection's minimum window of 96 kB when round trips grow; this is not confirmed.
 
-## 1,000 machines
+### 1,000 machines
 
-Both runs, on 3afb2f1, are in `docs/scaling.md`. Both are invalid, because the load generator was late, and both miss
-`degraded_unaffected_fraction`. In the first, one controller's tunnels did not answer for 35 s, and the first map waited
+Two runs on 3afb2f1, at 7.5 and 2.25 Gb/s, were ready after 41.8 and 4.4 s and stalled for 6.4 and 5.1 s. Both are invalid,
+because the load generator was late (16.5 and 11.8 ms), and both miss `degraded_unaffected_fraction` (1.7% and 1.0%). In the first, one controller's tunnels did not answer for 35 s, and the first map waited
 for it. `capacity_200`'s load per node is too much for one core, hence the lower load. On 200 of these machines the same
 load per node had a p99 of 241 ms.
 
@@ -62,9 +63,66 @@ The second run had 30% of the bytes but used 91% of the CPU, so the cost is per 
 before any fault, and the criterion counts a result as missing 0.5 s after its window. That probably explains the miss,
 but it is not shown.
 
-Open:
+Open after that round:
 
 - A sink had up to 209 connections, where the initial placement should give about 60. The map reached version 90 in 40 s.
   With 14 partitions per shard nearly all count as heavy, and moves ignore which shards are neighbors. That is the suspect.
 - Each tap site has a link to every ingress node, so it batches less as the cluster grows.
 - The report's mean traffic leaves out the bytes of a node that has failed, so the controllers' traffic is a lower bound.
+
+## Second round
+
+| Change | Reason | Effect |
+| --- | --- | --- |
+| Eight followers, all neighbors on a ring; a shard that lacks copies takes its neighbors' first | Backups were on any 16 shards, so each swap gave a partition new peers in every role | After three restarts among 60 shards: at most 9 followers and 3 distant partitions; 43 and 92 with the ring alone |
+| Five candidates per stage instead of eight | A route drifts by a window per hop, and a sink has a link to the whole drift | Not measured alone |
+| Links without channels expire | `LinkCache` never closed one | Not measured alone |
+| A sink collects results for 0.2 ms per sink shard | The consumer got a packet for every second result | Not measured alone |
+| A tolerance of 20% below 5 MB/s per ingress shard | Single chunks move the measured rate by more than 3% | Simulated, 60 ingress nodes: 130 moves per second before, and 9 with a draft of 16% |
+
+Together, at 1,000 nodes: a sink's connections fell from 209 to 102, and p99 before the fault from 0.3-0.7 s to
+0.12-0.27 s. But the roles' sizes changed too, from 300, 4 x 150 and 97 to 400, 4 x 100 and 197, because an ingress or sink
+machine was more than twice as busy as a stage's. The load generators got a third core and a higher priority.
+
+**Rejected: batch when other processes take the CPU** (`experiments/contention_batching`). A shard batches by its own
+utilization, which stays near 0.3 while the tunnel fills its machine. The patch adds the thread's run queue time.
+
+| Without, and with the patch | Busy cores of a sink machine | p50 ms | Elephant p99 ms |
+| --- | --- | --- | --- |
+| 20 two-core machines, 1.5 Gb/s, alternating | 1.20, 1.14; 1.04, 0.94 | 27, 34; 38, 43 | 86, 102; 113, 115 |
+| The same machines, ebe5711, before any per-link batching | 1.22 | 28 | 65 |
+| 20 one-core machines | 0.66; 0.61 | 30; 34 | 96; 128 |
+
+It saves CPU, but latency limits these machines. On 200 local processes it saved 1%. Two more ideas there saved little and
+did not lower p99: `SCHED_BATCH` (35.2 to 34.5 core-s/GB) and timers that wait for the next poll (33.4; both, 33.0).
+
+**Wrong guess: idle wake-ups matter.** An idle node wakes 67 to 90 times per second and uses under 1% of a core, so nothing
+was changed.
+
+**Wrong guess: links explain the capacity gap.** At equal load per node, 200 machines use about 4% more CPU per GB than 20.
+Two of seven sets of 20 miss the limit at 42 Mb/s per node, so a cluster that contains all of them does too.
+
+| Runs | Code | Outcome |
+| --- | --- | --- |
+| `failover_storm_200`, one machine | e3de6b8 | Invalid: 30 cores busy, 2.9 of 6 Gb/s delivered, never drained; 12,651 chunks had no result yet, and 627 results no acknowledgment yet |
+| Its load without faults, 9 to 14 s | Draft of 6326b38 | All 6 Gb/s; p99 128 ms, and 176 ms without per-link batching |
+| `failover_storm_200` | 57260d0 | Only the elephants' final p99 failed: 114 ms. Stall 3.3 s; 5,322 partition and 13,220 stream moves |
+| `capacity_20`, 1.2 Gb/s | ebe5711 | Elephant p99 100.2 ms |
+| `growth_20`, one machine | ebe5711 | The scenario was wrong: it removed two ingress nodes with their disks at once, which loses partitions |
+| `growth_20`, 20 machines | ebe5711 | In `docs/scaling.md`. 540 Mb/s ran first and failed, so the file has 486 |
+| One machine per role destroyed among 21 | ebe5711 | Passed at 720 Mb/s; stall 4.1 s |
+| `capacity_20`, `capacity_200`, `storm_200` | f1f9cd2 with the 20% tolerance | In `docs/scaling.md`. The warm-up grew from 10 to 17 s before these runs, because simulated moves ended at 15 s |
+| `small_machines_20`, `small_machines_1000` | 57260d0 | In `docs/scaling.md`. The second 1,000-node run followed the first without any change |
+
+Open:
+
+- The first 1,000-node run's stall of 52 s and its 803 missing results are not explained. The runner stops the consumer
+  before the taps, so a tap that is still catching up has acknowledged chunks without results. That may be all of them.
+- In the second run, 61 nodes were declared down during the start, before the load, and three more under load.
+- Per-link batching costs these machines latency: at 7.2 Gb/s, p99 was 118 ms with it and 98 ms without. The first round
+  passed 6.6 Gb/s on other machines, so with default settings the capacity on 200 machines did not improve.
+- Among 60 ingress nodes at 10 to 18 MB/s, partition moves do not end on real machines. The tolerance is 0 while any shard
+  is below 85% of the mean, which may be nearly always among so many. A burst of 170 moves among 6 nodes coincided with a
+  p99 of 0.5 s.
+- The 96 kB window was replaced as a suspect by rate samples that included the receiver's scheduling delay. One port at
+  60 Mb/s per node was not run again.
