@@ -45,7 +45,7 @@ One run each of a short copy with only the second fault. Real runs shared the ma
 | None | 5.3 s | 6.3 s | 0.99 |
 | The longest stalled stream gets the next slot | 5.4 s | 6.4 s | 0.97 |
 | And a checkpoint each MiB if the state is small | 5.1 s | 5.6 s | 1.00 |
-| And recovery gets up to 45% (**chosen**) | 3.3 s | 3.9 s | 1.00 |
+| And recovery gets up to 45% (later reverted) | 3.3 s | 3.9 s | 1.00 |
 | Instead 60% | 3.4 s | 7.0 s, without the checkpoints | 0.77 |
 | Instead a stream's first chunk is live traffic | 3.3 s | 8.4 s, with stalls before the fault too | 0.65 |
 | 45%, after a primary's followers went from 16 to 8 and balancing changed | 3.8 s | 4.5 s | 1.00 |
@@ -69,5 +69,10 @@ elephants, whose large state rules out frequent checkpoints. `failover_storm_4m`
 After SIGKILL the storm's stall is 0.8 s simulated, and was 0.66 s in one real run. In two short real runs it was 2.9 and
 3.1 s. In both, no partition moved for about 0.75 s, and in one the controllers logged etcd timeouts, so the killed etcd
 member probably led etcd, whose election takes 0.5 to 1 s.
+
+**45% was wrong.** The full storm then failed at its first fault, which the short copy above lacks: with one decoder of ten
+gone, the survivors' ports and CPUs were oversubscribed, and unaffected streams kept 61%. A copy with only that fault gave 70%
+at 45, 75% at 45 without link batching, and 100% at 30, with stalls of 4.1, 4.0 and 2.9 s. The limit is 30% again. The halved
+decoder in one SIGKILL run at 45% looks like the same overload.
 
 The figures of the final version are in [performance](../docs/performance.md).

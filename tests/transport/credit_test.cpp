@@ -180,7 +180,7 @@ TEST_F(CreditTest, RecoveryYieldsToLiveTrafficButKeepsAShare) {
 /// The parameter is recovery_max_percent.
 class RecoveryShareTest : public CreditTest, public testing::WithParamInterface<uint64_t> {};
 
-INSTANTIATE_TEST_SUITE_P(Shares, RecoveryShareTest, testing::Values(30, TransportSettings().recovery_max_percent));
+INSTANTIATE_TEST_SUITE_P(Shares, RecoveryShareTest, testing::Values(30, 45));
 
 TEST_P(RecoveryShareTest, RecoveryOnOneLinkYieldsToLiveTrafficOnAnother) {
   TestNode& sender = add_node({.port = {.rate_mbit_s = 250}, .settings = {.recovery_max_percent = GetParam()}});
