@@ -100,9 +100,9 @@ void EpollLoop::wait_for_events() {
   update_batching();
   const TimePoint deadline = get_next_deadline();
   const TimePoint next_poll_time = poll_time_ + batch_interval_;
-  if (const TimePoint wake_time = std::min(deadline, next_poll_time); wake_time > start) {
-    // Unlike epoll, this sleep is not ended by each packet.
-    std::this_thread::sleep_until(wake_time);
+  if (deadline > start && next_poll_time > start) {
+    // Unlike epoll, this sleep is not ended by each packet or timer.
+    std::this_thread::sleep_until(next_poll_time);
     refresh_time();
   }
   // Polling in every iteration of a busy loop would split the next batch into many small ones.
