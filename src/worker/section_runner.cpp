@@ -23,6 +23,10 @@ size_t SectionRunner::run(ChannelReceiver& input, TurnOutput& output, size_t max
       size = std::min({size, max_input_bytes - input_bytes, std::max<size_t>(output.get_remaining_budget(), 4096)});
       size = handle_data(item->bytes.get_subslice(0, size), output);
       input_bytes += size;
+    } else if (starts_recovery(*item)) {
+      // The scheduler chose this turn for a live stream, and a chunk in the sandbox blocks the shard for milliseconds.
+      chunk_.is_recovery = true;
+      break;
     } else if (item->type != SectionEnd::kType) {
       begin_section(*item, output);
     } else if (!end_section(output)) {
@@ -32,6 +36,11 @@ size_t SectionRunner::run(ChannelReceiver& input, TurnOutput& output, size_t max
     input.consume(size);
   }
   return input_bytes;
+}
+
+bool SectionRunner::starts_recovery(const ChannelItem& message) const {
+  return message.type == ChunkBegin::kType && !chunk_.is_recovery &&
+         decode<ChunkBegin>(message.bytes.get_bytes()).is_recovery;
 }
 
 void SectionRunner::begin_section(const ChannelItem& message, TurnOutput& output) {

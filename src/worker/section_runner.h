@@ -29,6 +29,7 @@ class SectionRunner {
   size_t get_state_bytes() const { return processor_ == nullptr ? 0 : processor_->get_state_bytes(); }
 
  private:
+  bool starts_recovery(const ChannelItem& message) const;
   void begin_section(const ChannelItem& message, TurnOutput& output);
   size_t handle_data(const Slice& data, TurnOutput& output);
   /// Returns false if the output became full first.
