@@ -2,7 +2,8 @@
 
 ## Problem
 
-The main job should carry 30 Gb/s on 32 cores, and 60 as the goal. These runs compare `49e8c4b` with the `baseline` tag
+The main job should carry 30 Gb/s on 32 cores, and 60 as the goal. There were two measurements; the manual has
+[the second](#second-measurement). The first compared `49e8c4b` with the `baseline` tag
 (`8ce7718`) on an otherwise idle 32-vCPU VM, with logs on tmpfs. Both used the scenarios and topologies of `49e8c4b`, in
 three alternating rounds. The scale went up after a pass and down after a failure. The method is in
 [performance](../docs/performance.md).
@@ -67,4 +68,92 @@ extraction, classification and sink. "Lost" is `lost_chunk_count`: acknowledged,
   reproduce. The first probes were spent on overload, which left one passing run each for 4 MiB and 2 KB chunks.
 - The vCPUs waited for the host for 177, 6 and 43 s in total in the three rounds of `49e8c4b`, so round 1 is pessimistic.
 - A bug in the measurement script discarded Flink's output in every round and skipped the TCP chain and Suricata. The
-  peers' figures in the manual are therefore from earlier runs.
+  second measurement has the peers.
+
+## Second measurement
+
+This followed [the data path changes](data-path-cost.md): `2119c8b` with the build options and topologies of `2f34b5a`, on
+another VM of the same type, with logs on a tmpfs with huge pages. Each of three rounds ran the TCP chain, Flink and the
+baseline, then eagerpipe. The scale rose 12% after a pass, fell 15% after a failure, and then bisected. Within 10% of a
+failure, the highest passing scale was repeated, and lowered by 8% if it failed.
+
+Each peer figure is the median of three consecutive windows. Pairs are 64 KiB and 4 MiB records.
+
+| Round | TCP chain, Gb/s; core-s/GB | Flink, Gb/s | Flink at 5 Gb/s: p50 ms | p99 ms | Core-s/GB | vCPUs' wait for the host: peers, eagerpipe |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 26.2; 7.7 | 13.1, 7.0 | 5.3, 46 | 16.4, 73 | 28.7, 19.2 | 213 s, 116 s |
+| 2 | 29.2; 7.9 | 14.5, 8.4 | 4.9, 39 | 14.3, 55 | 26.3, 16.6 | 36 s, 147 s |
+| 3 | 25.9; 9.2 | 15.5, 6.7 | 6.9, 72 | 23.4, 121 | 38.2, 25.8 | 4 s, 86 s |
+
+The runs are in the order of execution, because the outcome depended on the time more than on the load. "Generator" is its
+cores and its p99 scheduling delay in ms. Every failed run missed a p99 limit; the last column has the other main criteria.
+
+| Round | Scenario, scale | Mb/s | Latency | Elephant p99 | Core-s/GB | Cores | Generator | Outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Baseline `kinsale`, 0.45 | 4,500 | 7.09/30.1/45.7 | 68.8 | 32.3 | 7.2 2.7 1.8 1.5 1.4 3.4 | 2.2; 9.16 | Passed |
+| 1 | `kinsale`, 2.0 | 12,346 | 632/25,147/inf | inf | 13.8 | 11.4 4.2 1.0 0.8 0.9 2.2 | 6.3; 20.6 | Invalid: 809 lost, 55 incorrect, 232 unanswered, 39.2 s stall, 23% busy |
+| 1 | 64 KiB, 2.2 | 11,164 | 11,576/inf/inf | | 16.6 | 9.9 3.4 3.2 3.0 1.7 1.4 | 6.3; 8.53 | Failed: 9,771 lost, 2 incorrect, 6,204 unanswered, 29.1 s stall, 67% busy |
+| 1 | 4 MiB, 3.2 | 9,784 | 17,634/inf/inf | | 18.6 | 10.2 3.4 3.3 3.2 1.6 0.5 | 4.9; 4.98 | Failed: 91 lost, 217 unanswered, 29.1 s stall, 78% busy |
+| 1 | 2 KB, 2.2 | 3,604 | 33.2/62.2/84.8 | | 41 | 7.1 1.3 1.3 1.3 1.3 5.9 | 3.6; 1.33 | Passed |
+| 1 | 64 KiB, 0.5 | 4,997 | 4.8/8.79/11.6 | | 12.4 | 3.3 0.9 0.9 0.9 0.6 0.9 | 1.1; 0.63 | Passed |
+| 1 | 4 MiB, 0.5 | 4,774 | 11.2/22.4/34 | | 6.4 | 1.5 0.5 0.5 0.5 0.3 0.1 | 0.4; 0.89 | Passed |
+| 1 | `kinsale`, 1.7 | 17,054 | 27.5/53.8/72.7 | 83.9 | 8.19 | 8.7 3.8 1.0 0.8 0.8 2.0 | 3.5; 1.57 | Passed |
+| 1 | 64 KiB, 1.87 | 11,792 | 2,462/19,275/inf | | 15.8 | 10.1 3.4 3.1 2.9 1.7 1.5 | 5.8; 5.94 | Failed: 41 lost, 32 unanswered, 24.9 s stall, 51% busy |
+| 1 | 4 MiB, 2.72 | 12,004 | 9,791/inf/inf | | 16.2 | 10.5 3.8 3.6 3.5 1.7 0.5 | 3.7; 3.64 | Failed: 170 lost, 4 incorrect, 223 unanswered, 27.3 s stall, 56% busy |
+| 1 | 2 KB, 2.46 | 4,028 | 34.9/52.6/62.7 | | 38.2 | 7.4 1.3 1.4 1.4 1.4 6.2 | 3.7; 1.35 | Passed |
+| 1 | `kinsale`, 1.84 | 18,515 | 23.8/53.7/109 | 96.6 | 7.59 | 8.8 3.9 1.1 0.8 0.8 2.0 | 3.5; 1.05 | Passed |
+| 1 | 64 KiB, 1.59 | 15,895 | 25.6/76.2/127 | | 9.3 | 8.2 2.4 2.3 2.3 1.4 1.7 | 3.0; 0.87 | Passed |
+| 1 | 4 MiB, 2.31 | 14,003 | 5,179/15,979/19,589 | | 14.4 | 10.5 4.0 3.8 3.9 1.9 0.6 | 3.4; 3.85 | Failed: 21.3 s stall, 21% busy |
+| 2 | Baseline `kinsale`, 0.55 | 5,510 | 4.62/17.9/26.8 | 44.5 | 28.2 | 7.8 2.9 1.8 1.6 1.5 3.6 | 2.3; 3.96 | Passed |
+| 2 | `kinsale`, 1.84 | 18,515 | 23.5/46.8/89 | 79.1 | 7.56 | 8.7 3.8 1.1 0.8 0.8 2.0 | 3.5; 1.12 | Passed |
+| 2 | 64 KiB, 1.72 | 17,180 | 44.6/937/1,845 | | 9.87 | 8.9 3.0 2.9 2.7 1.4 1.8 | 3.4; 1.43 | Failed |
+| 2 | 4 MiB, 1.96 | 15,788 | 1,627/6,418/8,092 | | 13.3 | 10.4 4.4 4.2 4.3 1.9 0.6 | 3.1; 2.88 | Failed: 11.4 s stall, 0.94% busy |
+| 2 | 2 KB, 2.76 | 4,522 | 37.4/60/75.7 | | 36.2 | 7.8 1.4 1.4 1.4 1.5 6.7 | 3.8; 1.42 | Passed |
+| 2 | 64 KiB, 0.5 | 4,997 | 4.88/10.1/14 | | 12.4 | 3.3 0.9 0.9 0.9 0.6 0.9 | 1.1; 0.63 | Passed |
+| 2 | 4 MiB, 0.5 | 4,774 | 11.8/22.9/30.1 | | 6.77 | 1.6 0.6 0.6 0.5 0.3 0.2 | 0.4; 0.95 | Passed |
+| 2 | `kinsale`, 1.84 | 15,659 | 209/2,884/12,564 | 21,414 | 11 | 11.5 4.6 1.0 0.8 0.8 2.3 | 4.5; 6.84 | Failed: 15 s stall, 2.5% busy |
+| 2 | 64 KiB, 1.59 | 9,138 | 4,671/inf/inf | | 19.9 | 9.5 3.2 3.1 3.0 1.8 1.4 | 5.9; 7.36 | Failed: 3,359 lost, 28 incorrect, 2,681 unanswered, 27.2 s stall, 58% busy |
+| 2 | 4 MiB, 1.67 | 12,326 | 1,712/10,689/11,693 | | 15.8 | 10.2 3.8 3.6 3.7 1.9 0.6 | 3.1; 4.48 | Failed: 12.4 s stall, 5.3% busy |
+| 2 | 2 KB, 3.09 | 4,477 | 695/12,229/14,661 | | 39.9 | 8.7 2.0 1.8 1.7 1.6 6.1 | 4.9; 2.92 | Failed: 16.1 s stall, 18% busy |
+| 2 | `kinsale`, 1.7 | 12,809 | 305/12,922/21,329 | 28,573 | 13.6 | 11.6 4.3 1.1 0.8 0.9 2.4 | 5.6; 2.94 | Failed: 26.5 s stall, 11% busy |
+| 2 | 64 KiB, 1.46 | 10,610 | 2,128/9,279/11,039 | | 17.6 | 10.2 3.2 3.1 2.9 1.7 1.7 | 4.7; 8.96 | Failed: 14.2 s stall, 20% busy |
+| 2 | 4 MiB, 1.42 | 14,292 | 27.2/152/207 | | 7.24 | 5.2 2.0 2.0 2.0 1.0 0.4 | 1.5; 1.33 | Passed |
+| 3 | Baseline `kinsale`, 0.65 | 6,504 | 7.33/39.2/101 | 96.6 | 25.2 | 8.4 3.1 1.9 1.6 1.5 3.7 | 2.5; 5.4 | Passed |
+| 3 | `kinsale`, 1.56 | 15,406 | 166/2,043/6,871 | 15,672 | 12.3 | 12.6 4.9 1.2 0.9 0.9 2.6 | 4.6; 3.53 | Failed: 10.8 s stall, 1.4% busy |
+| 3 | 64 KiB, 1.34 | 9,600 | 2,176/14,544/17,335 | | 19.7 | 10.1 3.4 3.1 3.0 1.7 1.6 | 3.7; 71 | Invalid: 19.8 s stall, 31% busy |
+| 3 | 4 MiB, 1.42 | 14,149 | 213/968/1,091 | | 11.7 | 7.8 3.5 3.4 3.4 1.5 0.6 | 2.5; 6.33 | Failed |
+| 3 | 2 KB, 2.76 | 4,446 | 268/749/930 | | 45 | 9.0 2.0 2.0 2.0 2.0 7.8 | 3.9; 3.59 | Failed |
+| 3 | 64 KiB, 0.5 | 4,997 | 5.78/12.1/22.6 | | 14 | 3.8 1.0 1.0 1.0 0.7 1.0 | 1.2; 0.66 | Passed |
+| 3 | 4 MiB, 0.5 | 4,765 | 16.3/46/65.6 | | 9.17 | 2.0 0.8 0.8 0.8 0.4 0.2 | 0.6; 1.12 | Passed |
+| 3 | `kinsale`, 1.44 | 14,975 | 24.6/836/2,245 | 4,308 | 9.62 | 8.9 3.9 1.1 0.8 0.9 2.1 | 3.6; 2.4 | Failed: 0.73% busy |
+| 3 | 64 KiB, 1.23 | 12,302 | 14/25.4/30.6 | | 8.84 | 6.0 1.7 1.7 1.6 1.0 1.3 | 1.9; 0.6 | Passed |
+| 3 | 4 MiB, 1.31 | 12,677 | 214/1,723/2,372 | | 12.8 | 7.8 3.3 3.2 3.2 1.6 0.5 | 2.4; 6.74 | Failed |
+| 3 | 2 KB, 2.46 | 3,472 | 1,083/12,262/16,076 | | 50.8 | 8.8 2.0 1.8 1.6 1.6 5.7 | 4.6; 3.75 | Failed: 17 s stall, 15% busy |
+| 3 | `kinsale`, 1.32 | 13,563 | 71.3/624/1,796 | 6,440 | 12.2 | 10.6 4.3 1.2 0.9 0.9 2.4 | 3.5; 43.4 | Invalid |
+| 3 | 64 KiB, 1.23 | 10,866 | 143/4,595/6,142 | | 13.5 | 8.2 2.7 2.3 2.1 1.2 1.5 | 2.3; 6.96 | Failed: 4.2% busy |
+| 3 | 4 MiB, 1.21 | 12,283 | 59.1/402/594 | | 9.82 | 5.8 2.3 2.4 2.5 1.1 0.4 | 1.7; 2.96 | Failed |
+| 3 | `kinsale`, 1.29 | 12,727 | 42.3/560/1,808 | 4,495 | 12.3 | 10.0 3.9 1.1 0.8 0.9 2.4 | 3.6; 34.2 | Invalid |
+| 3 | `kinsale` with two nodes killed, 1.29 | 12,833 | 59.7/451/2,070 | 6,387 | 12.9 | 10.5 4.1 1.2 0.9 1.0 2.5 | 3.6; 72 | Invalid: 4.65 s stall |
+
+### What these runs show
+
+- **The peak rose, but no capacity was established.** `kinsale` passed at 18.4 Gb/s twice, at 7.6 core-s/GB against 10.6 at
+  11.8 Gb/s before; a higher load also spreads the cost per chunk over more bytes. 2 KB chunks rose from 61,000 per second to
+  276,000. The passthrough scenarios barely changed. The VMs differ, and the two versions did not run in alternation.
+- **From the middle of round 2, 18 of 20 runs above the light load failed**, many below a load that had passed.
+  The VM was slower in round 3: at 5 Gb/s, Flink's cost per byte was 33% to 56% higher than in the other rounds, and
+  eagerpipe's 13% to 43%. But Flink's 64 KiB throughput was highest then, so the VM may not be the whole cause. Huge pages
+  are another candidate: each run allocates up to 100 GiB of logs on a 125 GiB machine. Neither was tested alone.
+- **Throughput still collapses beyond capacity** when all roles share 32 cores. With 4 MiB chunks, offering 19.6, 23.1, 27.2
+  and 32 Gb/s delivered 15.8, 14.0, 12.0 and 9.8, with stalls of 11 to 29 s. At one load, 15.9 Gb/s of 64 KiB chunks, one run
+  passed at 9.3 core-s/GB and one delivered 9.1 Gb/s at 19.9.
+- Six runs ended with lost and unanswered chunks, and four of them with incorrect results. No run without unanswered chunks had
+  an incorrect result, which fits results whose acknowledgment was outstanding. The histories were not kept, so that is unproven.
+
+### Wrong guesses in this measurement
+
+- The starting scales were too high. `passthrough_4m` had once delivered 24 Gb/s on another machine, but needed six
+  runs to reach a passing load.
+- The search assumed a constant machine speed. Alternating with a fixed reference load would have separated the VM's speed from
+  eagerpipe's. The 70% runs came last, when every `kinsale` run failed, and are invalid.
+- The baseline passed all three runs, so its capacity is at least 6.5 Gb/s, not about 5. Its elephant p99 was 97 ms there.
