@@ -30,6 +30,7 @@ own CPU time varied by that much between runs.
 | --- | --- | --- | --- | --- |
 | A link sends small output once per 8 ms | Node cores, `kinsale` at 10 Gb/s; p50 | 15.7; 16 ms | 13.4; 42 ms | At 6 ms, and only from 30% utilization |
 | Instead, the loop polls once per 3 ms; per 6 ms | Node cores; elephant p99 | 13.4; 90 ms | 12.1 and 13.8; 124 and 366 ms | No: each credit round trip of an elephant takes two intervals |
+| The batching sleep ends for timers | Stage cores in `failover_storm`, whose emulated ports are slow | 8.7 | 10.5 | No. The capacity figures were taken with it |
 | Pinning each shard to a vCPU | Delivered at 10 Gb/s offered | 10.0 Gb/s | 4.5 | No. Other jobs ran on some of those vCPUs, so this says little |
 | Rate samples from arrival timestamps, and a reserve for replication input, with the batching | `passthrough_4m`: delivered; core-s/GB | 11.4 of 22 Gb/s; 15.8 | 24.3 of 26; 4.8 | Yes. Not measured apart |
 | jemalloc with huge pages | Node cores at 10 Gb/s | 13.4 | 12.9 | Yes |

@@ -70,9 +70,23 @@ After SIGKILL the storm's stall is 0.8 s simulated, and was 0.66 s in one real r
 3.1 s. In both, no partition moved for about 0.75 s, and in one the controllers logged etcd timeouts, so the killed etcd
 member probably led etcd, whose election takes 0.5 to 1 s.
 
-**45% was wrong.** The full storm then failed at its first fault, which the short copy above lacks: with one decoder of ten
-gone, the survivors' ports and CPUs were oversubscribed, and unaffected streams kept 61%. A copy with only that fault gave 70%
-at 45, 75% at 45 without link batching, and 100% at 30, with stalls of 4.1, 4.0 and 2.9 s. The limit is 30% again. The halved
-decoder in one SIGKILL run at 45% looks like the same overload.
+## Unaffected streams after a stage node fails
+
+The full storm then failed at its first fault, which the short copy above lacks: after one decoder of ten had gone, unaffected
+streams kept 61%. Other tests used ten of the machine's cores during most of these runs.
+
+| Version, with only that fault | Unaffected throughput |
+| --- | --- |
+| Recovery at 45%; without link batching | 0.70; 0.75 |
+| Recovery at 30% | 1.00, then 0.61; the full storm failed on four seeds of four, with 0.62 to 0.73 |
+| And a batching loop sleeps through timers, as it had before | 0.82; 0.84 at 20%; 0.88 without link batching |
+| And no huge pages | 0.99 |
+| Instead, a rerouted stream's first chunk is recovery work (**chosen**) | 0.99, 1.00 |
+
+One good run made 45% look like the cause, and it was not. The decoders' output fell while their ports had room and their
+CPU time rose. They were replaying suspect chunks in the sandbox, at five blocking round trips each, and a new route counted
+as live until its first chunk had begun. So these chunks had priority over the streams that the failure had spared. A busy
+machine, and a child process that starts by faulting in huge pages, only made each one slower. That probably also explains
+the decoder whose throughput halved in one SIGKILL run. The limit stays at 30%; 45% was not tried again after the fix.
 
 The figures of the final version are in [performance](../docs/performance.md).
