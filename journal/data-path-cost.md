@@ -57,7 +57,8 @@ Each of these fed itself.
 6. **A full reserve was granted 8 KiB at a time.**
 
 With all six changed, three ingress nodes that are offered twice their capacity deliver a steady 6.4 to 6.8 Gb/s and refuse the
-rest; see [admission](admission.md).
+rest; see [admission](admission.md). **The collapse is smaller, not gone.** When the whole machine is short of CPU, the
+[capacity runs](capacity.md) still delivered 9.8 of 32 Gb/s of 4 MiB chunks, and `kinsale` stalled for up to 39 s.
 
 ## Wrong guesses
 

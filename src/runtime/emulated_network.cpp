@@ -119,7 +119,8 @@ class EmulatedNetwork::Connection final : private SocketHandler {
       const size_t part_size = std::min(remaining, quantum.size);
       read_arrival_time = quantum.time;
       remaining -= part_size;
-      if ((quantum.size -= part_size) == 0) {
+      quantum.size -= part_size;
+      if (quantum.size == 0) {
         readable_quanta_.pop_front();
       }
     }
