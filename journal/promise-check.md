@@ -77,3 +77,81 @@ No run broke P1, P2, P4 or P5. Following the documents as a new user found these
 
 The `.deb` after `dpkg -x`, the tarball without etcd in `PATH`, and an installation from a `file://` clone, with the clone
 deleted, each ran the README's job with results equal to `analyze`, as root and as `nobody`.
+
+## The second check
+
+Since `d6b7e50`, nodes follow their peers' maps, links batch output, a saturated ingress refuses load, partitions move more
+often, and there is a C++ client. The check covered none of these.
+
+| Addition | What it checks |
+| --- | --- |
+| Three C++ taps, one of them idle for 4 s between calls | Accepted byte counts, also after its links have timed out |
+| A C++ consumer that is replaced every 500 results | Resuming from cursors and from a commit; P3's limit applies to it too |
+| Every controller stops up to 1 s after a node of each role starts to drain | I12 while maps are being published |
+| Ingress shard threads at nice 19, on a core with two busy processes | Busy replies of a saturated ingress |
+| `eagerpipe-sim --busy-shards` | Batching and saturation of ingress and sink, which no simulated schedule had reached |
+
+**A wrong first design.** Lowering the priority of the nodes that `up` had started caused no busy reply in 60 s, and the shard
+stayed 92% idle. With the scheduler's autogroups a nice value counts only within a session, so the test now starts them itself.
+
+### Results
+
+The machine also ran benchmarks, with load averages of up to 39. Stalls are those of `results --follow` and of the C++ reader.
+
+| Commit, cores | Run | Result | Longest stall |
+| --- | --- | --- | --- |
+| `5a36c00` with the fixes below, 32 | Seed 1 for 120 s; rolling restart | Passed | 3.3 s, 3.7 s; 0.93 s |
+| `caa31c0`, 8 | Seed 2 for 30 minutes | **Failed**: etcd's memory was not flat. P1 to P5 held for 1,381 streams and 138,789 chunks. | 4.5 s, 8.8 s |
+| `59de13b`, 2 | Seed 3 for 300 s; no controller; full log; ingress without CPU | Passed | 3.3 s, 4.5 s |
+| `59de13b`, 2 | Rolling restart | **Failed** the 1 s limit; no busy reply, results correct | 1.19 s |
+| `5a36c00` | 67,787 schedules with `--busy-shards` | **1 failed** | |
+| `59de13b` | 8,000 schedules with `--busy-shards` | Passed | |
+
+The 30 minutes had 175 rounds, with 368 pauses and 108 kept, 104 old, 100 corrupt and 104 empty disks, 24 outages of all
+controllers, 4 crashes of all processes, and 8,464 map versions. The largest buffer peak was 4.3 MB of 16.8 MB. That commit had
+`recovery_max_percent` 45. The C++ reader's 8.8 s, when the other reader waited at most 4.5 s, is not explained.
+
+| Median resident MB | Quarter 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| controller | 30.8 | 30.7 | 30.7 | 32.5 |
+| ingress | 42.7 | 43.4 | 47.3 | 47.1 |
+| reassembly | 37.7 | 38.8 | 40.8 | 41.0 |
+| decode | 31.3 | 31.2 | 31.3 | 31.3 |
+| feature_extraction | 31.9 | 31.7 | 31.7 | 31.6 |
+| classification | 32.5 | 32.2 | 32.4 | 32.5 |
+| sink | 48.7 | 50.3 | 50.4 | 51.8 |
+| export | 30.2 | 29.9 | 30.5 | 30.9 |
+| etcd | 78.3 | 96.0 | 120.5 | 130.6 |
+
+**etcd** grew by 36% from the second quarter to the last. It ended near the 127 MB at which it levelled off in the first check. The
+likely cause is its in-memory Raft log of the last 5,000 entries, each a whole map, which fills in the third quarter at this rate.
+That was not measured, and the run was not repeated.
+
+**The rolling restart's** two stalls above 1 s were both of the `send` that paces a chunk over 0.5 s. A chunk that is sent again after
+its partition has moved is paced again, which alone can take 1 s. That is the likely cause: without restarts, but with the usual moves,
+the same tap stalled for 0.81 s. Neither the limit nor the load was changed.
+
+### Findings
+
+| Finding | State |
+| --- | --- |
+| `Consumer::commit()` directly after a start from cursors threw `out_of_range` | Fixed. The new consumer reproduced it. |
+| A paused client never repeated a commit that a sink had dropped, so `commit()` could wait for its timeout | Fixed. Found by reading, and reproduced with a mock sink; a rolling restart did not hit it. |
+| With `--busy-shards`, seed 55176 breaks P3 | **Open**, and a stated limit |
+
+In seed 55176 the primary's disk takes 80 ms per write, too little to replace the node. The shard counts as saturated, and one of
+five streams gets only busy replies for 10 s while others progress. Nothing is lost. Many of those replies blame the backup, because
+no large chunk commits within 150 ms. The first guess, that a saturated primary fails to report a slow backup, was wrong:
+without that rule the seed fails the same way.
+
+### Changed tests
+
+| Change since `d6b7e50` | Strictness |
+| --- | --- |
+| `CreditTest` pinned `recovery_max_percent` to 30 | Weaker, because the default, then 45, went untested. It now runs with both, and the same margin. |
+| The byte balance had 8 seeds instead of 20 | Restored. Its bound is 1.06 instead of 1.15, with the real estimator, after 10 s instead of 10 rounds. |
+| A failed node spreads over 8 survivors instead of 11, and one inherits up to 15% instead of 12.5% | Weaker, as a shard now has 8 followers. The bound on followers fell from 20 to 8. |
+| `growth_20.json` has 30% of its load, limited ports, and 10 s instead of 7 s to settle | Another experiment, with the same limits |
+| `storm_200.json` loses the first machines, not the busiest nodes and the leader | A weaker choice of targets, which an operator must know in advance |
+| The map client's, the hasher's and the ports' tests; the bench's windows | Stricter |
+| The rate report's, the cutter's and the plugin's tests; `sim/cluster` | Equal |
