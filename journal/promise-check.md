@@ -109,7 +109,8 @@ The machine also ran benchmarks, with load averages of up to 39. Stalls are thos
 
 The 30 minutes had 175 rounds, with 368 pauses and 108 kept, 104 old, 100 corrupt and 104 empty disks, 24 outages of all
 controllers, 4 crashes of all processes, and 8,464 map versions. The largest buffer peak was 4.3 MB of 16.8 MB. That commit had
-`recovery_max_percent` 45. The C++ reader's 8.8 s, when the other reader waited at most 4.5 s, is not explained.
+`recovery_max_percent` 45. The C++ reader's 8.8 s came while all three controllers were paused. A new client tries its seeds in
+turn and loses 1.5 s on each paused one, and a new `Consumer` connects twice. That fits both 4.5 s and 9 s, but was not traced.
 
 | Median resident MB | Quarter 1 | 2 | 3 | 4 |
 | --- | --- | --- | --- | --- |
