@@ -157,3 +157,20 @@ cores and its p99 scheduling delay in ms. Every failed run missed a p99 limit; t
 - The search assumed a constant machine speed. Alternating with a fixed reference load would have separated the VM's speed from
   eagerpipe's. The 70% runs came last, when every `kinsale` run failed, and are invalid.
 - The baseline passed all three runs, so its capacity is at least 6.5 Gb/s, not about 5. Its elephant p99 was 97 ms there.
+
+## After the timer change
+
+`kinsale` at `0ea6702`, alternating within each pair of rows, on two more VMs with logs on a tmpfs with huge pages. The TCP chain
+carried 26 to 31 Gb/s on the second. The first run on each VM was invalid, because the load generator was late.
+
+| Variant | Passed | Delivered Gb/s | Elephant p99 ms | Core-s/GB |
+| --- | --- | --- | --- | --- |
+| 18.4 Gb/s for 20 s | 0 of 3 | 15.1, 18.1, 17.8 | Over 10,000 | 12.2, 10.2, 10.6 |
+| The same, heap without huge pages | 0 of 3 | 16.9, 15.9, 17.7 | Over 10,000 | 11.0, 11.6, 10.8 |
+| 12.5 Gb/s | 1 of 3 | 12.7, 12.5, 12.6 | 157, 96, 130 | 10.2, 10.4, 10.5 |
+| 15 Gb/s | 1 of 3 | 15.1, 15.6, 15.3 | 88, 2,383, 2,869 | 8.7, 10.0, 9.7 |
+
+I suspected that huge-page faults stall in memory compaction. The kernel counted no such stall, and the heap's huge pages gain 4%,
+which is within the runs' range. At 15 Gb/s the nodes and the generator use only 18 to 22 of 32 cores, so those failures are
+not explained by the total CPU time. The vCPUs waited 13 to 48 s per run for the host. Whether such a pause, the heavier
+warm-up or partition moves start the backlog is not known. No run had an incorrect result.

@@ -128,7 +128,7 @@ void run_input(FuzzedDataProvider& input) {
   }
   simulation.run_for(200ms);
   for (SimulatedNode& node : cluster.get_nodes()) {
-    node.check_buffer_limit();
+    EAGERPIPE_CHECK(!node.has_exceeded_buffer_limit());
   }
   EAGERPIPE_CHECK(history.get_violation().empty());
 }
