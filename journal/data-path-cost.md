@@ -66,7 +66,8 @@ rest; see [admission](admission.md). **The collapse is smaller, not gone.** When
   passed only half of the time before (679 Mb/s on average, limit 686). Four paths to a slow port queued more than selective
   acknowledgments cover. One frame per such path gives 737.
 - Runs that end in an overload report a few incorrect results. The metric also counts a result whose acknowledgment has not
-  reached the tap when the run ends; no such run with all chunks answered had one.
+  reached the tap when the run ends; with a checker that also replayed unacknowledged chunks, all 19 of one such run
+  had the expected content.
 
 ## Not tried
 

@@ -24,9 +24,9 @@ Compiling the SHA-NI kernels for AVX2 or AVX-512VL, for three-operand instructio
 
 ## In the stage
 
-`stage_cost --stages 1`, ns per byte of capture, median (range) of five alternating runs, in two sessions:
+`stage_cost --stages 1`, ns per byte of capture, median (range) of five alternating runs, in two series:
 
-| Lanes | Session 1 | Session 2 |
+| Lanes | First series | Second series |
 | --- | --- | --- |
 | 1 | 0.92 (0.76 to 0.96) | 0.80 (0.71 to 0.89) |
 | 2 | 0.62 (0.55 to 0.81) | 0.60 (0.52 to 0.70) |
@@ -35,7 +35,7 @@ Compiling the SHA-NI kernels for AVX2 or AVX-512VL, for three-operand instructio
 Two lanes clearly beat one. Four against two is within the noise here; the kernel figures decided for four.
 
 Hashing payloads under 64 bytes at once, without the queue, took 100 MB of minimum-size packets from 0.27 to 0.21 s
-and, in the second session, from 0.23 to 0.21 s.
+and, in the second series, from 0.23 to 0.21 s.
 
 ## First choice: lanes within one call
 
