@@ -50,11 +50,8 @@ bool FrameSender::resend_frames(Window& window, FrameHeader& status) {
 
 void FrameSender::send_control_frames(FrameHeader& status) {
   while (!control_.empty() && control_charge_ + compute_frame_charge(kMaxControlFrameBytes) <= kControlWindowBytes) {
-    // The path of the next data frame, so that both share a write.
     const std::optional<uint64_t> key = channels_.find_next_key();
-    const bool is_adaptive = context_.settings.port_policy == TransportSettings::PortPolicy::kLoadAdjustedHash;
-    Path* path = key && is_adaptive ? selector_.select_for_data(*key, channels_.get_backlog_charge()) : nullptr;
-    path = path != nullptr ? path : selector_.select_for_control();
+    Path* path = selector_.select_before_data(key, channels_.get_backlog_charge());
     if (path == nullptr) {
       return;
     }

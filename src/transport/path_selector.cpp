@@ -129,6 +129,12 @@ Path* PathSelector::select_for_control() {
   return recent_path_;
 }
 
+Path* PathSelector::select_before_data(std::optional<uint64_t> key, size_t backlog_bytes) {
+  const bool is_adaptive = context_.settings.port_policy == PortPolicy::kLoadAdjustedHash;
+  Path* path = key && is_adaptive ? select_for_data(*key, backlog_bytes) : nullptr;
+  return path != nullptr ? path : select_for_control();
+}
+
 bool PathSelector::may_carry(const Path& path, uint64_t key) const {
   return context_.settings.port_policy != PortPolicy::kStaticHash || select_static(key) == &path;
 }

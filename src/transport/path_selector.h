@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "transport/path.h"
@@ -17,6 +18,8 @@ class PathSelector {
   Path* select_for_data(uint64_t key, size_t backlog_bytes);
   /// A healthy path with a short queue, or null if there is no healthy path.
   Path* select_for_control();
+  /// For a control frame: the path of the data frame of stream `key` that follows, if any, so that both share a write.
+  Path* select_before_data(std::optional<uint64_t> key, size_t backlog_bytes);
   /// Whether the items of stream `key` may be in a frame on `path`.
   bool may_carry(const Path& path, uint64_t key) const;
   void record_data_frame(Path& path, size_t bytes);
