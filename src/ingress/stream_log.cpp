@@ -26,14 +26,16 @@ void StreamLog::load_entry(const EntryView& entry) {
     case Kind::kChunk:
       chunks_.push_back({decode<ChunkHeader>(entry.metadata), entry.index, log_.get_written_bytes(), {}});
       break;
-    case Kind::kCheckpoint:
-      checkpoint_ = decode<Checkpoint>(entry.metadata);
-      if (const ByteView rest = entry.metadata.subspan(encode_temporary(checkpoint_).size()); !rest.empty()) {
-        route_hint_ = decode<RouteHint>(rest);
+    case Kind::kCheckpoint: {
+      ByteReader reader(entry.metadata);
+      reader(checkpoint_);
+      if (!reader.get_remaining().empty()) {
+        reader(route_hint_);
       }
       checkpoint_.index = entry.index;
       checkpoint_.byte_count = entry.payload_bytes;
       break;
+    }
     case Kind::kQuarantine:
       auto quarantine = decode<Quarantine>(entry.metadata);
       quarantine.index = entry.index;

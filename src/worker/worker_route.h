@@ -35,9 +35,9 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   const SectionRunner& get_runner() const { return runner_; }
   ShardId get_next_hop() const { return next_hop_; }
   /// Bytes per second, in the size that the chunks had at ingress.
+  double get_byte_rate(TimePoint time) const { return byte_rate_.get_rate(time); }
   /// Follows a change sooner, but is only meaningful for a stream with many chunks per second.
   double get_recent_byte_rate(TimePoint now) const { return recent_byte_rate_.get_rate(now); }
-  double get_byte_rate(TimePoint time) const { return byte_rate_.get_rate(time); }
   /// The input that waits for the next hop's credit.
   size_t get_blocked_bytes() const { return is_blocked_ ? input_->get_queued_bytes() : 0; }
 
