@@ -38,7 +38,7 @@ LocalCluster create_cluster(const fs::path& directory, const Scenario& scenario,
   LocalClusterSpec spec = scenario.cluster;
   spec.hosts = request.hosts;
   spec.secret = options.secret;
-  spec.settings = {"sink.retention_s=0", "log.preallocate=true"};
+  spec.settings = {"sink.retention_s=0", "log.preallocate=true", "node.preallocate_memory=true"};
   if (options.is_plaintext_allowed) {
     spec.settings.insert(spec.settings.end(), {"network.allow_plaintext=true", "admin.allow_plaintext=true"});
   }

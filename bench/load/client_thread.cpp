@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 
 #include "base/error.h"
+#include "base/heap.h"
 
 namespace eagerpipe::bench {
 namespace {
@@ -27,8 +28,9 @@ ClientThread::ClientThread(const std::vector<Endpoint>& seeds, const std::string
       transport_(loop_, network_, pool_, {}, credential),
       map_client_(loop_, transport_, map_, seeds, [this](const LinkError& error) { map_error_ = error.message; }) {}
 
-void ClientThread::start() {
-  thread_ = std::thread([this] {
+void ClientThread::start(size_t preallocated_bytes) {
+  thread_ = std::thread([this, preallocated_bytes] {
+    preallocate_heap(preallocated_bytes);
     setpriority(PRIO_PROCESS, gettid(), std::min(kNiceValue, getpriority(PRIO_PROCESS, 0)));
     try {
       loop_.run();

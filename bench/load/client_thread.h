@@ -39,7 +39,7 @@ class ClientThread {
   ~ClientThread() { stop(); }
 
   /// Starts the thread and waits for the first map. Throws Error if none arrives.
-  void start();
+  void start(size_t preallocated_bytes = 0);
   void stop();
   /// Runs `function` on the thread and waits for it.
   void call(const std::function<void()>& function);

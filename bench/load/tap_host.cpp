@@ -17,6 +17,7 @@ constexpr Duration kProgressInterval = 20ms;
 /// Each keeps a thread about a quarter busy, which leaves room for bursts.
 constexpr double kBytesPerSecondPerThread = 5e8;
 constexpr double kChunksPerSecondPerThread = 50'000;
+constexpr double kPreallocatedBytesPerThread = 128U << 20;
 
 /// In threads.
 double estimate_load(const StreamClass& stream_class, const StreamPlan& stream, double duration_s) {
@@ -56,9 +57,10 @@ class TapHost::TapThread {
     events_.push({sender.get_event_time_s(), &sender});
   }
 
-  void connect() {
+  /// `load` is in threads.
+  void connect(double load) {
     publish_progress();
-    thread_.start();
+    thread_.start(static_cast<size_t>(std::min(load, 1.0) * kPreallocatedBytesPerThread));
   }
 
   void start(const RunClock& clock) {
@@ -157,7 +159,7 @@ TapHost::TapHost(const Workload& workload, const DeliveryCounters& deliveries, c
     assigned_load += get_load(index);
   }
   for (const auto& thread : threads_) {
-    thread->connect();
+    thread->connect(total_load / static_cast<double>(thread_count));
   }
 }
 

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "base/heap.h"
 #include "pipeline/stage_registry.h"
 #include "sandbox/isolated_stage.h"
 
@@ -88,6 +89,9 @@ void Node::start_shards() {
 
 void Node::start_shard(ShardThread& owner, uint16_t index) {
   EventLoop& loop = owner.thread.get_loop();
+  if (config_.is_memory_preallocated && config_.role != kControllerRole) {
+    preallocate_heap(config_.transfer_buffer_limit_bytes / config_.shard_count);
+  }
   if (config_.has_log()) {
     owner.disk = open_file_disk(loop, get_log_directory(config_, index));
   } else if (config_.role == kControllerRole) {

@@ -159,6 +159,7 @@ void NodeConfig::visit_settings(SettingVisitor& visitor) {
   const uint64_t min_limit_bytes = shard_count * BufferPool::kMinLimitBytes;
   transfer_buffer_limit_bytes = std::max(transfer_buffer_limit_bytes, min_limit_bytes);
   visitor.visit("node.transfer_buffer_limit_bytes", transfer_buffer_limit_bytes, min_limit_bytes, UINT64_MAX);
+  visitor.visit("node.preallocate_memory", is_memory_preallocated);
   visitor.visit("node.drain_timeout_s", drain_timeout);
   transport.visit_settings(visitor);
   routing.visit_settings(visitor);
