@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kMinWakeInterval = 500us;
 constexpr Duration kProgressInterval = 20ms;
 /// Each keeps a thread about a quarter busy, which leaves room for bursts.
-constexpr double kBytesPerSecondPerThread = 5e8;
+constexpr double kBytesPerSecondPerThread = 6e8;
 constexpr double kChunksPerSecondPerThread = 50'000;
 constexpr double kPreallocatedBytesPerThread = 128U << 20;
 
