@@ -16,7 +16,7 @@ constexpr Duration kMinWakeInterval = 500us;
 constexpr Duration kProgressInterval = 20ms;
 /// Each keeps a thread about a quarter busy, which leaves room for bursts.
 constexpr double kBytesPerSecondPerThread = 6e8;
-constexpr double kChunksPerSecondPerThread = 50'000;
+constexpr double kChunksPerSecondPerThread = 80'000;
 constexpr double kPreallocatedBytesPerThread = 128U << 20;
 
 /// In threads.

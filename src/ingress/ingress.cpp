@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -169,6 +171,7 @@ void Ingress::on_partition_lost(PartitionId partition) {
 void Ingress::on_committed(PartitionId partition, const EntryView& entry) {
   admission_.record_commit(partition);
   if (const auto stream = streams_by_id_.find(entry.key & ~kEntryKindMask); stream != streams_by_id_.end()) {
+    prefetch_bytes(stream->second, sizeof(IngressStream));
     stream->second->handle_commit(entry);
   }
 }

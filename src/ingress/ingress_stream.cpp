@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/prefetch.h"
 #include "ingress/ingress.h"
 #include "runtime/random_delay.h"
 
@@ -67,6 +68,8 @@ void IngressStream::recover() {
 }
 
 void IngressStream::handle_commit(const EntryView& entry) {
+  prefetch_bytes(route_.get(), sizeof(IngressRoute));
+  prefetch_bytes(tap_, sizeof(TapSession));
   log_.handle_commit(entry);
   if (route_ != nullptr) {
     route_->send_accept_mark();
@@ -148,6 +151,7 @@ void IngressStream::set_tap(TapSession* tap) {
 }
 
 bool IngressStream::begin_chunk(const ChunkHeader& header) {
+  prefetch_bytes(route_.get(), sizeof(IngressRoute));
   if (!log_.begin_chunk(header)) {
     return false;
   }

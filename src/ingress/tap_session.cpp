@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/prefetch.h"
 #include "ingress/ingress.h"
 
 namespace eagerpipe {
@@ -32,6 +33,7 @@ TapSession::TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelRec
 }
 
 void TapSession::on_readable() {
+  prefetch_bytes(stream_, sizeof(IngressStream));
   // A waiting session keeps its position in the queue.
   if (!is_linked()) {
     read_items();

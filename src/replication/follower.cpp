@@ -91,7 +91,7 @@ void Follower::on_entry(PrimaryLink& link, SessionId session, ByteView descripto
   }
   const bool is_backfill = fields.index <= state->manifest_committed_index;
   if (writer->get_payload_bytes() != fields.payload_bytes || (is_backfill && !state->backfill_releases) ||
-      store_.get_partition(fields.partition).get_entries().contains(fields.index)) {
+      store_.get_partition(fields.partition).find_entry(fields.index) != nullptr) {
     throw FormatError("replicated entry " + std::to_string(fields.index) + " is not missing, or has the wrong size");
   }
   if (is_backfill) {

@@ -80,7 +80,7 @@ class MappedLogShard final : public LogShard {
       acquired_count += primary_->is_acquired(partition) ? 1 : 0;
       copy_count += copy.header != CopyHeader{} ? 1 : 0;
       incomplete_count += copy.header.has_holes ? 1 : 0;
-      entry_count += copy.get_entries().size();
+      entry_count += copy.get_entry_count();
     }
     const SegmentLog& segments = store_.get_segments();
     return {{"limit_bytes", store_.get_limit_bytes()},
@@ -106,11 +106,9 @@ class MappedLogShard final : public LogShard {
   void visit_entries(PartitionId partition, const std::function<void(const EntryView&)>& visitor) const override {
     // The visitor may finish entries, which invalidates iterators.
     const PartitionCopy& copy = store_.get_partition(partition);
-    const PartitionCopy::Entries& entries = copy.get_entries();
-    for (auto entry = entries.begin(); entry != entries.end() && entry->first <= copy.header.committed_index;) {
-      const EntryView view = entry->second->get_view();
-      visitor(view);
-      entry = entries.upper_bound(view.index);
+    for (EntryPointer entry = copy.find_next_entry(0); entry && entry->fields.index <= copy.header.committed_index;
+         entry = copy.find_next_entry(entry->fields.index)) {
+      visitor(entry->get_view());
     }
   }
 

@@ -108,6 +108,9 @@ void Primary::on_update(const FollowerUpdate& update) {
       send_missing_entries(*replica, missing);
     }
   }
+  for (const Acknowledgment& acknowledgment : update.acknowledgments) {
+    store_.prefetch_commit(acknowledgment.position.partition);
+  }
   for (const auto& [position, is_complete] : update.acknowledgments) {
     if (Replica* replica = find_replica(position.partition, position.session)) {
       replica->session->acknowledged_index = position.index;

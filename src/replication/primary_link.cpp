@@ -140,6 +140,9 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
   } else if (type == PrimaryUpdate::kType) {
     auto update = decode<PrimaryUpdate>(*message);
     for (const SessionIndex& commit : update.commits) {
+      store_.prefetch_commit(commit.partition);
+    }
+    for (const SessionIndex& commit : update.commits) {
       handler_.on_commit(*this, commit);
     }
     for (Manifest& manifest : update.manifests) {

@@ -103,12 +103,11 @@ void LogStore::drop_entries(PartitionId partition, EntryIndex first_index, Entry
 void LogStore::commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed) {
   PartitionCopy& copy = partitions_[partition];
   while (copy.header.committed_index < index) {
-    const auto next = copy.get_entries().upper_bound(copy.header.committed_index);
-    if (next == copy.get_entries().end() || next->first > index) {
+    const EntryPointer entry = copy.find_next_entry(copy.header.committed_index);
+    if (entry == nullptr || entry->fields.index > index) {
       copy.header.committed_index = index;
       return;
     }
-    const EntryPointer entry = next->second;
     copy.header.committed_index = entry->fields.index;
     copy.apply_releases(*entry, [this](EntryPointer released) { discard_entry(std::move(released)); });
     on_committed(*entry);
@@ -213,6 +212,9 @@ EntryPointer LogStore::create_entry() {
   }
   EntryPointer entry = std::move(spare_entries_.back());
   spare_entries_.pop_back();
+  if (!spare_entries_.empty()) {
+    prefetch_bytes(spare_entries_.back().get(), sizeof(Entry));
+  }
   std::destroy_at(entry.get());
   std::construct_at(entry.get());
   return entry;

@@ -6,6 +6,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/prefetch.h"
 #include "storage/log_space.h"
 #include "storage/partition_copy.h"
 #include "storage/payload_reader.h"
@@ -37,6 +38,12 @@ class LogStore {
   void drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index);
   /// Raises the committed index to `index`, applying each entry's releases and then passing it to `on_committed`.
   void commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed);
+  /// Starts loading what a commit needs. Calling it for a batch of partitions overlaps their cache misses.
+  void prefetch_commit(PartitionId partition) const {
+    if (partition < partitions_.size()) {
+      prefetch_bytes(partitions_[partition].find_newest_recent_entry(), sizeof(Entry));
+    }
+  }
 
   /// Whether the disk queue takes one more fragment or entry.
   bool is_writable() const;

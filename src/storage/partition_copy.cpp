@@ -3,26 +3,78 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace eagerpipe {
+namespace {
 
-EntryPointer PartitionCopy::find_entry(EntryIndex index) const {
-  const auto entry = entries_.find(index);
-  return entry == entries_.end() ? nullptr : entry->second;
+/// Bounds the linear search of a release.
+constexpr size_t kMaxRecentEntryCount = 256;
+
+}  // namespace
+
+const PartitionCopy::Entries& PartitionCopy::get_entries() const {
+  move_recent_entries();
+  return entries_;
 }
 
-bool PartitionCopy::has_corrupt_entry() const {
-  return std::any_of(entries_.begin(), entries_.end(), [](const auto& entry) { return entry.second->is_corrupt; });
-}
-
-void PartitionCopy::insert(EntryPointer entry) {
-  const EntryIndex index = entry->fields.index;
-  indexes_by_key_.insert(indexes_by_key_.end(), {entry->fields.key, index});
-  entries_.emplace_hint(entries_.end(), index, std::move(entry));
+void PartitionCopy::insert_into_trees(RecentEntry recent) const {
+  max_tree_index_ = std::max(max_tree_index_, recent.index);
+  indexes_by_key_.insert(indexes_by_key_.end(), {recent.key, recent.index});
+  entries_.emplace_hint(entries_.end(), recent.index, std::move(recent.entry));
   EAGERPIPE_CHECK(entries_.size() == indexes_by_key_.size());
 }
 
+void PartitionCopy::move_recent_entries() const {
+  for (RecentEntry& recent : std::exchange(recent_entries_, {})) {
+    insert_into_trees(std::move(recent));
+  }
+}
+
+/// Searches backwards, because commits and reads are near the end.
+std::vector<PartitionCopy::RecentEntry>::const_iterator PartitionCopy::find_recent_after(EntryIndex index) const {
+  return std::find_if(recent_entries_.crbegin(), recent_entries_.crend(),
+                      [index](const RecentEntry& recent) { return recent.index <= index; })
+      .base();
+}
+
+EntryPointer PartitionCopy::find_entry(EntryIndex index) const {
+  if (index <= max_tree_index_) {
+    const auto entry = entries_.find(index);
+    return entry == entries_.end() ? nullptr : entry->second;
+  }
+  const auto recent = find_recent_after(index - 1);
+  return recent == recent_entries_.end() || recent->index != index ? nullptr : recent->entry;
+}
+
+EntryPointer PartitionCopy::find_next_entry(EntryIndex index) const {
+  if (const auto entry = index < max_tree_index_ ? entries_.upper_bound(index) : entries_.end();
+      entry != entries_.end()) {
+    return entry->second;
+  }
+  const auto recent = find_recent_after(index);
+  return recent == recent_entries_.end() ? nullptr : recent->entry;
+}
+
+bool PartitionCopy::has_corrupt_entry() const {
+  return std::ranges::any_of(get_entries(), [](const auto& entry) { return entry.second->is_corrupt; });
+}
+
+void PartitionCopy::insert(EntryPointer entry) {
+  RecentEntry recent{entry->fields.index, entry->fields.key, std::move(entry)};
+  if (recent_entries_.size() == kMaxRecentEntryCount ||
+      (!recent_entries_.empty() && recent.index > max_tree_index_ && recent.index <= recent_entries_.back().index)) {
+    move_recent_entries();
+  }
+  if (recent.index <= max_tree_index_) {
+    insert_into_trees(std::move(recent));
+  } else {
+    recent_entries_.push_back(std::move(recent));
+  }
+}
+
 void PartitionCopy::remove_range(EntryIndex first_index, EntryIndex end_index, RemovalHandler on_removed) {
+  move_recent_entries();
   auto entry = entries_.lower_bound(first_index);
   while (entry != entries_.end() && entry->first < end_index) {
     indexes_by_key_.erase({entry->second->fields.key, entry->first});
@@ -34,12 +86,24 @@ void PartitionCopy::remove_range(EntryIndex first_index, EntryIndex end_index, R
 void PartitionCopy::apply_releases(const Entry& entry, RemovalHandler on_removed) {
   for (size_t i = 0; i < entry.fields.release_count; ++i) {
     const Release release = entry.get_release(i);
+    absl::InlinedVector<EntryPointer, 32> released;
+    const auto take_entry = [&released](EntryPointer& pointer) {
+      prefetch_bytes(pointer.get(), sizeof(Entry));
+      released.push_back(std::move(pointer));
+    };
     auto keyed = indexes_by_key_.lower_bound({release.key, 0});
     while (keyed != indexes_by_key_.end() && keyed->first == release.key && keyed->second < release.end_index) {
-      const auto released = entries_.find(keyed->second);
-      on_removed(std::move(released->second));
-      entries_.erase(released);
+      take_entry(entries_.extract(keyed->second).mapped());
       keyed = indexes_by_key_.erase(keyed);
+    }
+    for (RecentEntry& recent : recent_entries_) {
+      if (recent.key == release.key && recent.index < release.end_index) {
+        take_entry(recent.entry);
+      }
+    }
+    std::erase_if(recent_entries_, [](const RecentEntry& recent) { return recent.entry == nullptr; });
+    for (EntryPointer& pointer : released) {
+      on_removed(std::move(pointer));
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <utility>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
@@ -22,7 +23,8 @@ struct CopyHeader {
   bool operator==(const CopyHeader&) const = default;
 };
 
-/// One holder's live entries of one partition, in memory.
+/// One holder's live entries of one partition, in memory. The newest are in a flat array: most are released from there,
+/// and never cost the cache misses of two B-trees (journal/data-path-cost.md).
 class PartitionCopy {
  public:
   using Entries = absl::btree_map<EntryIndex, EntryPointer>;
@@ -36,10 +38,17 @@ class PartitionCopy {
   LogPosition record_position = 0;
   LogPosition end_position = 0;
 
-  const Entries& get_entries() const { return entries_; }
+  /// For scans. An entry that is inserted later may be missing from the result.
+  const Entries& get_entries() const;
+  size_t get_entry_count() const { return entries_.size() + recent_entries_.size(); }
   /// Null if the entry is not live.
   EntryPointer find_entry(EntryIndex index) const;
+  /// The first live entry after `index`, or null.
+  EntryPointer find_next_entry(EntryIndex index) const;
   bool has_corrupt_entry() const;
+  const Entry* find_newest_recent_entry() const {
+    return recent_entries_.empty() ? nullptr : recent_entries_.back().entry.get();
+  }
 
   /// No live entry has that index.
   void insert(EntryPointer entry);
@@ -48,8 +57,22 @@ class PartitionCopy {
   void apply_releases(const Entry& entry, RemovalHandler on_removed);
 
  private:
-  Entries entries_;
-  absl::btree_set<std::pair<uint64_t, EntryIndex>> indexes_by_key_;
+  struct RecentEntry {
+    EntryIndex index = 0;
+    uint64_t key = 0;
+    EntryPointer entry;
+  };
+
+  void insert_into_trees(RecentEntry recent) const;
+  void move_recent_entries() const;
+  std::vector<RecentEntry>::const_iterator find_recent_after(EntryIndex index) const;
+
+  /// Ascending. Their indexes are above `max_tree_index_`.
+  mutable std::vector<RecentEntry> recent_entries_;
+  /// The highest index that was ever in the trees.
+  mutable EntryIndex max_tree_index_ = 0;
+  mutable Entries entries_;
+  mutable absl::btree_set<std::pair<uint64_t, EntryIndex>> indexes_by_key_;
 };
 
 }  // namespace eagerpipe
