@@ -31,16 +31,19 @@ class SimulatedStore::Client final : public MapStore {
   void set_failed_controllers(const std::vector<uint64_t>& incarnations) override { failed_ids_ = incarnations; }
 
   /// The request takes effect also if this controller has stopped, or has lost its lease, by then.
-  void write(Bytes map) override {
+  void write(StoredUpdate update) override {
     const Duration latency = draw_latency();
     write_result_ = std::make_shared<bool>(false);
-    store_.simulation_.schedule_at(loop_.get_time() + latency, [&store = store_, map = std::move(map),
+    store_.simulation_.schedule_at(loop_.get_time() + latency, [&store = store_, update = std::move(update),
                                                                 revision = revision_++, result = write_result_] {
       if (store.is_available_ && store.revision_ == revision) {
         *result = true;
         ++store.revision_;
-        store.value_ = map;
-        store.map_ = apply_map_update({}, map);
+        if (update.is_snapshot) {
+          store.updates_.clear();
+        }
+        store.updates_.push_back(update.bytes);
+        store.map_ = apply_map_update(*store.map_, update.bytes);
         store.handle_map_(*store.map_);
       }
     });
@@ -61,7 +64,7 @@ class SimulatedStore::Client final : public MapStore {
       store_.lease_end_time_ = now + kLeaseTime;
       if (!std::exchange(is_leader_, true)) {
         revision_ = store_.revision_;
-        handler_->on_elected(store_.value_);
+        handler_->on_elected(store_.updates_);
       }
     }
   }
@@ -95,7 +98,7 @@ std::unique_ptr<MapStore> SimulatedStore::connect(EventLoop& loop, uint64_t inca
 
 void SimulatedStore::lose_data() {
   ++revision_;
-  value_.clear();
+  updates_.clear();
   leader_id_ = 0;
 }
 

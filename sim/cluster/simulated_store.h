@@ -8,7 +8,7 @@
 
 namespace eagerpipe::sim {
 
-/// What etcd provides: a lease for the leader, and one value with compare-and-swap.
+/// What etcd provides: a lease for the leader, and a list of map updates with compare-and-swap.
 class SimulatedStore {
  public:
   using MapHandler = std::function<void(const ClusterMap&)>;
@@ -34,7 +34,7 @@ class SimulatedStore {
   uint64_t leader_id_ = 0;
   TimePoint lease_end_time_;
   uint64_t revision_ = 0;
-  Bytes value_;
+  std::vector<Bytes> updates_;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
 };
 

@@ -122,9 +122,10 @@ void LocalCluster::launch(LocalProcess& process, const std::string& cluster_toke
                                                  get_config_path(directory_, process.name)};
   const std::filesystem::path log_path = get_log_path(directory_, process.name);
   std::filesystem::create_directories(log_path.parent_path());
-  process.pid = spawn_process(
-      process.role == kEtcdRole ? get_etcd_command(directory_, process, processes_, cluster_token) : node_command,
-      log_path, options_.is_bound_to_parent);
+  process.pid = process.role == kEtcdRole
+                    ? spawn_process(get_etcd_command(directory_, process, processes_, cluster_token), log_path,
+                                    options_.is_bound_to_parent, {kEtcdMemorySetting})
+                    : spawn_process(node_command, log_path, options_.is_bound_to_parent);
   process.start_ticks = find_start_ticks(process.pid);
   started_names_.insert(process.name);
   write_process_file(directory_, processes_);

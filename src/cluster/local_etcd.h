@@ -5,6 +5,9 @@
 
 namespace eagerpipe {
 
+/// For etcd's environment. By default, Go lets a heap grow to twice its live size before it collects garbage.
+inline constexpr const char* kEtcdMemorySetting = "GOGC=20";
+
 bool has_etcd_data(const LocalProcess& member);
 
 /// `cluster_token` starts a new etcd cluster. It is empty for a member that has data or joins an existing cluster.

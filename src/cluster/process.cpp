@@ -17,7 +17,8 @@ namespace eagerpipe {
 namespace {
 
 /// Only async-signal-safe calls are allowed here. Writes errno to `error_pipe` if the program cannot run.
-[[noreturn]] void run_child(char* const* arguments, int input, int output, int error_pipe, bool is_bound_to_parent) {
+[[noreturn]] void run_child(char* const* arguments, char* const* environment, int input, int output, int error_pipe,
+                            bool is_bound_to_parent) {
   if (is_bound_to_parent) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
   }
@@ -30,25 +31,37 @@ namespace {
   dup2(output, STDOUT_FILENO);
   dup2(output, STDERR_FILENO);
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  execvp(arguments[0], arguments);
+  execvpe(arguments[0], arguments, environment);
   const int error = errno;
   _exit(write(error_pipe, &error, sizeof error));
+}
+
+/// Ends with a null pointer.
+std::vector<char*> make_pointer_array(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers(strings.size() + 1);
+  for (size_t index = 0; index < strings.size(); ++index) {
+    pointers[index] = const_cast<char*>(strings[index].c_str());
+  }
+  return pointers;
 }
 
 }  // namespace
 
 pid_t spawn_process(const std::vector<std::string>& command, const std::filesystem::path& log_path,
-                    bool is_bound_to_parent) {
-  std::vector<char*> arguments(command.size() + 1);
-  for (size_t index = 0; index < command.size(); ++index) {
-    arguments[index] = const_cast<char*>(command[index].c_str());
+                    bool is_bound_to_parent, const std::vector<std::string>& extra_environment) {
+  const std::vector<char*> arguments = make_pointer_array(command);
+  std::vector<char*> environment = make_pointer_array(extra_environment);
+  char** environment_end = environ;
+  while (*environment_end != nullptr) {
+    ++environment_end;
   }
+  environment.insert(environment.begin(), environ, environment_end);
   const FileDescriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
   const FileDescriptor output(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   std::array<int, 2> error_pipe{-1, -1};
   const pid_t pid = output.is_valid() && pipe2(error_pipe.data(), O_CLOEXEC) == 0 ? fork() : -1;
   if (pid == 0) {
-    run_child(arguments.data(), input.get(), output.get(), error_pipe[1], is_bound_to_parent);
+    run_child(arguments.data(), environment.data(), input.get(), output.get(), error_pipe[1], is_bound_to_parent);
   }
   int error = errno;
   const FileDescriptor error_reader(error_pipe[0]);

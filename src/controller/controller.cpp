@@ -15,6 +15,8 @@ constexpr Duration kMoveInterval = 250ms;
 constexpr Duration kSettlingTime = 3s;
 /// Nodes use a map while they save it, so a recovered one skips the versions and epochs that may have been used since.
 constexpr uint32_t kRecoveryMargin = 1000;
+/// Bounds the number of deltas that a new leader applies to a map with a large model.
+constexpr size_t kMaxDeltaBudgetBytes = 32U << 10;
 
 AdminReply make_failure(ExitCode status, std::string_view message) {
   return {status, {{"error", message}}};
@@ -38,8 +40,12 @@ Controller::Controller(EventLoop& loop, Transport& transport, const MapView& loc
   store_.start(*this);
 }
 
-void Controller::on_elected(ByteView stored_map) {
-  stored_map_ = stored_map.empty() ? std::make_shared<ClusterMap>(initial_map_) : apply_map_update({}, stored_map);
+void Controller::on_elected(const std::vector<Bytes>& updates) {
+  stored_map_ = std::make_shared<ClusterMap>(initial_map_);
+  for (const Bytes& update : updates) {
+    stored_map_ = apply_map_update(*stored_map_, update);
+  }
+  delta_budget_bytes_ = 0;
   EAGERPIPE_CHECK(stored_map_->cluster_id == initial_map_.cluster_id);
   spdlog::info("this controller leads, from map version {}", stored_map_->version);
   is_leader_ = true;
@@ -98,8 +104,20 @@ void Controller::tick() {
 void Controller::store_draft() {
   if (draft_.version > stored_map_->version && written_map_ == nullptr && !is_recovering_) {
     written_map_ = std::make_shared<ClusterMap>(draft_);
-    store_.write(encode_map_update({}, draft_));
+    store_.write(encode_draft());
   }
+}
+
+/// etcd holds its last 5,000 writes in memory, so most writes are deltas. They add at most one snapshot's size to what
+/// a new leader reads (journal/controller-failover.md).
+StoredUpdate Controller::encode_draft() {
+  if (Bytes delta = encode_map_update(*stored_map_, draft_); delta.size() <= delta_budget_bytes_) {
+    delta_budget_bytes_ -= delta.size();
+    return {.bytes = std::move(delta)};
+  }
+  Bytes snapshot = encode_map_update({}, draft_);
+  delta_budget_bytes_ = std::min(snapshot.size(), kMaxDeltaBudgetBytes);
+  return {.bytes = std::move(snapshot), .is_snapshot = true};
 }
 
 bool Controller::is_membership_settled() const {

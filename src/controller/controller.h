@@ -65,7 +65,7 @@ class Controller : private MapStoreHandler {
     ReplyHandler reply;
   };
 
-  void on_elected(ByteView stored_map) override;
+  void on_elected(const std::vector<Bytes>& updates) override;
   void on_deposed() override;
   void on_stored() override;
 
@@ -79,6 +79,7 @@ class Controller : private MapStoreHandler {
   bool plan_role(LogRole& role, bool is_move_round);
   RoleView observe(LogRole& role);
   void store_draft();
+  StoredUpdate encode_draft();
   nlohmann::json answer(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller);
   /// Ends the wait for nodes: that of recover_map, or else that of every partition.
   nlohmann::json force_recovery();
@@ -97,6 +98,8 @@ class Controller : private MapStoreHandler {
   std::shared_ptr<const ClusterMap> stored_map_;
   /// Null unless a write is in progress.
   std::shared_ptr<const ClusterMap> written_map_;
+  /// How many more bytes of deltas may follow the stored snapshot.
+  size_t delta_budget_bytes_ = 0;
   std::deque<PendingReply> pending_replies_;
   Duration next_move_time_{};
   Timer tick_timer_;

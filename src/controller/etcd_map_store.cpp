@@ -23,8 +23,10 @@ constexpr Duration kCampaignTimeout = 2s;
 constexpr Duration kWriteTimeout = 700ms;
 constexpr Duration kWriteTimePerByte = 1us;
 constexpr Duration kWarningInterval = 10s;
-/// etcd keeps every old map until it is told to compact.
+/// etcd keeps every old value until it is told to compact.
 constexpr size_t kCompactionWriteCount = 64;
+/// Above the index of any delta.
+constexpr size_t kEndUpdateIndex = 999'999;
 
 std::string encode_base64(std::string_view text) {
   return absl::Base64Escape({text.data(), text.size()});
@@ -46,7 +48,7 @@ EtcdMapStore::EtcdMapStore(EventLoop& loop, EtcdConfig config, uint64_t cluster_
       client_(std::move(config)),
       leader_key_(encode_base64(fmt::format("/eagerpipe/{:016x}/leader", cluster_id))),
       leader_value_(encode_incarnation(incarnation)),
-      map_key_(encode_base64(fmt::format("/eagerpipe/{:016x}/map", cluster_id))) {}
+      map_key_prefix_(fmt::format("/eagerpipe/{:016x}/map", cluster_id)) {}
 
 EtcdMapStore::~EtcdMapStore() {
   {
@@ -74,10 +76,10 @@ void EtcdMapStore::set_failed_controllers(const std::vector<uint64_t>& incarnati
   failed_incarnations_ = incarnations;
 }
 
-void EtcdMapStore::write(Bytes map) {
+void EtcdMapStore::write(StoredUpdate update) {
   {
     const std::lock_guard lock(mutex_);
-    pending_map_ = std::move(map);
+    pending_update_ = std::move(update);
     pending_term_ = announced_term_;
   }
   wakeup_.notify_one();
@@ -88,16 +90,16 @@ void EtcdMapStore::run() {
   TimePoint next_warning_time = Clock::now() + kLeaseLifetime;
   for (bool is_stopping = false; !is_stopping;) {
     std::unique_lock lock(mutex_);
-    wakeup_.wait_for(lock, delay, [this] { return is_stopping_ || pending_map_; });
+    wakeup_.wait_for(lock, delay, [this] { return is_stopping_ || pending_update_; });
     is_stopping = is_stopping_;
     const bool is_candidate = is_candidate_ && !is_stopping;
-    std::optional<Bytes> map = std::exchange(pending_map_, std::nullopt);
+    std::optional<StoredUpdate> update = std::exchange(pending_update_, std::nullopt);
     if (pending_term_ != term_) {
-      map.reset();
+      update.reset();
     }
     lock.unlock();
     try {
-      delay = step(is_candidate, map);
+      delay = step(is_candidate, update);
     } catch (const std::exception& error) {
       delay = kRetryDelay;
       if (Clock::now() > next_warning_time) {
@@ -105,14 +107,14 @@ void EtcdMapStore::run() {
         next_warning_time = Clock::now() + kWarningInterval;
       }
       // After a failed write, only a new read tells which map is stored. The lease may still be valid then.
-      if (map || Clock::now() - lease_renewal_time_ > kLeaseLifetime) {
+      if (update || Clock::now() - lease_renewal_time_ > kLeaseLifetime) {
         end_term();
       }
     }
   }
 }
 
-Duration EtcdMapStore::step(bool is_candidate, const std::optional<Bytes>& map) {
+Duration EtcdMapStore::step(bool is_candidate, const std::optional<StoredUpdate>& update) {
   if (!is_candidate) {
     end_term();
     if (!lease_id_.empty()) {
@@ -124,8 +126,8 @@ Duration EtcdMapStore::step(bool is_candidate, const std::optional<Bytes>& map) 
     campaign();
     return kCampaignInterval;
   }
-  if (map) {
-    store_map(*map);
+  if (update) {
+    store_update(*update);
   }
   if (Clock::now() - lease_renewal_time_ >= kRenewalInterval && !renew_lease()) {
     end_term();
@@ -145,22 +147,28 @@ void EtcdMapStore::campaign() {
   const json is_unchanged = {
       {"key", leader_key_}, {"target", "MOD"}, {"mod_revision", leader.value("mod_revision", "0")}};
   const json take_lead = {{"request_put", {{"key", leader_key_}, {"value", leader_value_}, {"lease", lease_id_}}}};
-  const json read_map = {{"request_range", {{"key", map_key_}}}};
+  const json read_map = {{"request_range", {{"key", get_map_key(0)}, {"range_end", get_map_key(kEndUpdateIndex)}}}};
   const json response = client_.call(
       "kv/txn", {{"compare", json::array({is_unchanged})}, {"success", json::array({take_lead, read_map})}},
       kCampaignTimeout);
   if (!response.value("succeeded", false)) {
     return;
   }
-  const json stored = get_first_entry(response.at("responses").at(1).at("response_range"));
-  std::string map;
-  EAGERPIPE_CHECK(absl::Base64Unescape(stored.value("value", ""), &map));
-  map_revision_ = stored.value("mod_revision", "0");
+  std::vector<Bytes> updates;
+  update_index_ = 0;
+  map_revision_ = "0";
+  for (const json& entry : response.at("responses").at(1).at("response_range").value("kvs", json::array())) {
+    std::string update;
+    EAGERPIPE_CHECK(absl::Base64Unescape(entry.value("value", ""), &update));
+    update_index_ = updates.size();
+    map_revision_ = entry.at("mod_revision");
+    updates.emplace_back(update.begin(), update.end());
+  }
   preempted_value_ = leader.value("value", "");
   is_leader_ = true;
-  loop_.post([this, term = ++term_, map = std::move(map)] {
+  loop_.post([this, term = ++term_, updates = std::move(updates)] {
     announced_term_ = term;
-    handler_->on_elected(to_bytes(map));
+    handler_->on_elected(updates);
   });
 }
 
@@ -184,21 +192,33 @@ bool EtcdMapStore::renew_lease() {
   return true;
 }
 
-void EtcdMapStore::store_map(ByteView map) {
+void EtcdMapStore::store_update(const StoredUpdate& update) {
   const json is_leader = {{"key", leader_key_}, {"target", "LEASE"}, {"lease", lease_id_}};
-  const json is_unchanged = {{"key", map_key_}, {"target", "MOD"}, {"mod_revision", map_revision_}};
-  const json put_map = {{"request_put", {{"key", map_key_}, {"value", encode_base64(to_text(map))}}}};
+  // Another leader's snapshot would have replaced or deleted the last key, and its delta would have added the next.
+  const json is_unchanged = {{"key", get_map_key(update_index_)}, {"target", "MOD"}, {"mod_revision", map_revision_}};
+  const json is_last = {{"key", get_map_key(update_index_ + 1)}, {"target", "MOD"}, {"mod_revision", "0"}};
+  const size_t index = update.is_snapshot ? 0 : update_index_ + 1;
+  json steps = json::array();
+  steps.push_back({{"request_put", {{"key", get_map_key(index)}, {"value", encode_base64(to_text(update.bytes))}}}});
+  if (update.is_snapshot) {
+    steps.push_back({{"request_delete_range", {{"key", get_map_key(1)}, {"range_end", get_map_key(kEndUpdateIndex)}}}});
+  }
   const json response =
-      client_.call("kv/txn", {{"compare", json::array({is_leader, is_unchanged})}, {"success", json::array({put_map})}},
-                   kWriteTimeout + kWriteTimePerByte * map.size());
+      client_.call("kv/txn", {{"compare", json::array({is_leader, is_unchanged, is_last})}, {"success", steps}},
+                   kWriteTimeout + kWriteTimePerByte * update.bytes.size());
   if (!response.value("succeeded", false)) {
     throw Error(ExitCode::kUnavailable, "another controller has taken the lead");
   }
+  update_index_ = index;
   map_revision_ = response.at("header").at("revision");
   loop_.post([this] { handler_->on_stored(); });
   if (++write_count_ % kCompactionWriteCount == 0) {
     client_.call("kv/compaction", {{"revision", map_revision_}});
   }
+}
+
+std::string EtcdMapStore::get_map_key(size_t update_index) const {
+  return encode_base64(update_index == 0 ? map_key_prefix_ : fmt::format("{}/{:06}", map_key_prefix_, update_index));
 }
 
 void EtcdMapStore::end_term() {

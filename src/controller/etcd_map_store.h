@@ -11,8 +11,8 @@
 
 namespace eagerpipe {
 
-/// The leader owns a key with an etcd lease, and writes the map by compare-and-swap. Requests block, so they run on a
-/// thread of this class. Destroy it after `loop` has stopped.
+/// The leader owns a key with an etcd lease, and writes the map by compare-and-swap: a snapshot, and one more key for
+/// each delta. Requests block, so they run on a thread of this class. Destroy it after `loop` has stopped.
 class EtcdMapStore : public MapStore {
  public:
   EtcdMapStore(EventLoop& loop, EtcdConfig config, uint64_t cluster_id, uint64_t incarnation);
@@ -22,17 +22,19 @@ class EtcdMapStore : public MapStore {
   void start(MapStoreHandler& handler) override;
   void set_candidacy(bool is_candidate) override;
   void set_failed_controllers(const std::vector<uint64_t>& incarnations) override;
-  void write(Bytes map) override;
+  void write(StoredUpdate update) override;
 
  private:
   void run();
   /// One request, or a few. Returns the time until the next step. Throws Error.
-  Duration step(bool is_candidate, const std::optional<Bytes>& map);
+  Duration step(bool is_candidate, const std::optional<StoredUpdate>& update);
   void campaign();
   /// Once per failure, so that two controllers that have lost only each other do not alternate.
   bool may_preempt(const std::string& leader_value);
   bool renew_lease();
-  void store_map(ByteView map);
+  void store_update(const StoredUpdate& update);
+  /// In base64. The keys sort by `update_index`.
+  std::string get_map_key(size_t update_index) const;
   void end_term();
 
   EventLoop& loop_;
@@ -45,7 +47,7 @@ class EtcdMapStore : public MapStore {
   bool is_stopping_ = false;
   bool is_candidate_ = true;
   std::vector<uint64_t> failed_incarnations_;
-  std::optional<Bytes> pending_map_;
+  std::optional<StoredUpdate> pending_update_;
   /// A write is dropped if the term in which it was made has ended.
   uint64_t pending_term_ = 0;
 
@@ -54,9 +56,11 @@ class EtcdMapStore : public MapStore {
   std::string leader_key_;
   std::string leader_value_;
   std::string preempted_value_;
-  std::string map_key_;
+  std::string map_key_prefix_;
   std::string lease_id_;
   TimePoint lease_renewal_time_;
+  /// Of the last update that this controller read or wrote. The snapshot has index 0.
+  size_t update_index_ = 0;
   std::string map_revision_;
   uint64_t term_ = 0;
   bool is_leader_ = false;

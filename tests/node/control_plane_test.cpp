@@ -16,15 +16,18 @@ const std::string kSecret = "secret";
 /// The store of a cluster with one controller.
 class SoleStore : public MapStore {
  public:
-  SoleStore(EventLoop& loop, Bytes& value) : loop_(loop), value_(value) {}
+  SoleStore(EventLoop& loop, std::vector<Bytes>& updates) : loop_(loop), updates_(updates) {}
 
   void start(MapStoreHandler& handler) override {
     handler_ = &handler;
-    loop_.post([this] { handler_->on_elected(value_); });
+    loop_.post([this] { handler_->on_elected(updates_); });
   }
   void set_candidacy(bool is_enabled) override { is_candidate = is_enabled; }
-  void write(Bytes map) override {
-    value_ = std::move(map);
+  void write(StoredUpdate update) override {
+    if (update.is_snapshot) {
+      updates_.clear();
+    }
+    updates_.push_back(std::move(update.bytes));
     loop_.post([this] { handler_->on_stored(); });
   }
 
@@ -32,7 +35,7 @@ class SoleStore : public MapStore {
 
  private:
   EventLoop& loop_;
-  Bytes& value_;
+  std::vector<Bytes>& updates_;
   MapStoreHandler* handler_ = nullptr;
 };
 
@@ -42,7 +45,7 @@ struct NodeDisks {
 };
 
 struct TestNode {
-  TestNode(Simulation& simulation, const std::string& name, NodeDisks& disks, Bytes& stored_map)
+  TestNode(Simulation& simulation, const std::string& name, NodeDisks& disks, std::vector<Bytes>& stored_map)
       : process(simulation.add_process(name)),
         config(make_config(name, process.get_endpoint(kTcpPort))),
         incarnation(simulation.generate_random()),
@@ -98,7 +101,7 @@ class ControlPlaneTest : public testing::Test {
   bool is_first_ingress_replaced() { return get_map().count_copies(1) == 0; }
 
   Simulation simulation{1};
-  Bytes stored_map;
+  std::vector<Bytes> stored_map;
   std::map<std::string, NodeDisks> disks;
   std::map<std::string, TestNode> nodes;
 };
@@ -127,7 +130,7 @@ TEST_F(ControlPlaneTest, ChangesNothingAfterAConnectionResetOrItsOwnPause) {
 }
 
 TEST_F(ControlPlaneTest, ResignsInsteadOfEvictingWhenItIsCutOff) {
-  const Bytes map_before = stored_map;
+  const std::vector<Bytes> map_before = stored_map;
   for (const char* name : {"ingress-0", "ingress-1", "ingress-2"}) {
     simulation.get_fabric().set_partitioned("controller", name, true);
   }
@@ -151,6 +154,33 @@ TEST_F(ControlPlaneTest, RestoresAnEmptyStoreFromTheNodes) {
     EXPECT_EQ(get_map().ingress_partitions[id].holders, before.ingress_partitions[id].holders);
     EXPECT_GT(get_map().ingress_partitions[id].epoch, before.ingress_partitions[id].epoch);
   }
+}
+
+TEST_F(ControlPlaneTest, StoresABoundedListOfDeltasFromWhichANewLeaderContinues) {
+  size_t max_update_count = 0;
+  size_t consumer_count = 0;
+  while (consumer_count < 200 && (consumer_count < 100 || stored_map.size() < 3)) {
+    nodes.at("controller")
+        .shard.get_controller()
+        ->handle_request("create_consumer", {{"name", "reader" + std::to_string(consumer_count++)}},
+                         {.kind = CredentialKind::kAdmin}, [](const AdminReply& /*reply*/) {});
+    simulation.run_for(10ms);
+    size_t total_bytes = 0;
+    for (const Bytes& update : stored_map) {
+      total_bytes += update.size();
+    }
+    ASSERT_LE(total_bytes, 2 * stored_map.front().size());
+    max_update_count = std::max(max_update_count, stored_map.size());
+  }
+  EXPECT_GT(max_update_count, 4U);
+  ASSERT_GE(stored_map.size(), 3U);
+  const uint64_t version = get_map().version;
+  get_process("controller").kill();
+  start("controller");
+  simulation.run_for(3s);
+  // A restore from the nodes would skip many versions.
+  EXPECT_EQ(get_map().version, version + 1);
+  EXPECT_EQ(get_map().consumers.size(), consumer_count);
 }
 
 TEST_F(ControlPlaneTest, KeepsItsMapThroughARestartAndRefusesAnotherClustersDisk) {
