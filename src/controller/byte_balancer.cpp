@@ -15,7 +15,7 @@ constexpr double kMinTrimGap = 0.01;
 /// factor keeps measurement noise from moving it back.
 constexpr double kMoveMargin = 1.5;
 /// A partition with a smaller share of a mean shard's bytes is not worth a move.
-constexpr double kMinTrimShare = 0.001;
+constexpr double kMinTrimShare = 0.003;
 /// A more distant holder would need new links to its peers in every role.
 constexpr size_t kMaxTargetDistance = 2 * Layout::kFollowerDistance;
 /// Per shard and round.

@@ -6,6 +6,8 @@ namespace eagerpipe {
 namespace {
 
 constexpr Duration kSmoothingTime = 2s;
+/// A delay of its chunks lowers a heavy partition's recent rate by up to this factor, and must not attract partitions.
+constexpr double kMaxDelayFactor = 1.5;
 /// Bounds the weight of the first sample, and of one after a pause.
 constexpr Duration kMaxSampleInterval = 500ms;
 /// Admission control makes saturation intermittent.
@@ -36,23 +38,27 @@ double compute_decay(Duration interval, Duration time_constant) {
 
 std::set<ShardId> detect_overloads(const RoleView& view, ShardRates::Direction& direction, bool is_fine,
                                    Duration interval, std::map<ShardId, ImbalanceDetector>& detectors) {
-  std::vector<std::pair<ShardId, double>> ratios;
-  double tolerance = ImbalanceDetector::kTolerance;
+  std::set<ShardId> shards;
   view.visit_reports([&](ShardId shard, const LogReport& /*report*/) {
     if (view.is_eligible(shard.node)) {
-      ratios.emplace_back(shard, direction.bytes_per_s[shard] / std::max(direction.mean_bytes_per_s, 1.0));
-      tolerance = ratios.back().second < ImbalanceDetector::kUnderloadFactor ? 0 : tolerance;
+      ImbalanceDetector& detector = detectors[shard];
+      detector.update(direction.bytes_per_s[shard] / std::max(direction.mean_bytes_per_s, 1.0) - 1,
+                      is_fine ? ImbalanceDetector::kTolerance : kCoarseTolerance, interval);
+      if (detector.is_overloaded()) {
+        shards.insert(shard);
+      }
     }
   });
-  std::set<ShardId> shards;
-  for (const auto& [shard, ratio] : ratios) {
-    ImbalanceDetector& detector = detectors[shard];
-    detector.update(ratio - 1, is_fine ? tolerance : kCoarseTolerance, interval);
-    if (detector.is_overloaded()) {
-      shards.insert(shard);
+  return shards;
+}
+
+/// Other shards lose partitions to a failure or for counts.
+void record_overload_moves(const std::set<ShardId>& sources, std::map<ShardId, ImbalanceDetector>& detectors) {
+  for (auto& [shard, detector] : detectors) {
+    if (detector.is_overloaded() && sources.contains(shard)) {
+      detector.record_move();
     }
   }
-  return shards;
 }
 
 }  // namespace
@@ -72,8 +78,15 @@ ShardRates::ShardRates(const RoleView& view, const RoleLoad& load, const std::ve
 
 RoleLoad LoadTracker::update(const RoleView& view, const std::vector<PartitionInfo>& partitions, Duration now) {
   const Duration interval = std::min(now - std::exchange(last_update_time_, now), kMaxSampleInterval);
+  if (const size_t shard_count = view.count_eligible_shards(); std::exchange(shard_count_, shard_count) < shard_count) {
+    // Raised tolerances would keep a new shard from getting its share.
+    transmit_detectors_.clear();
+    receive_detectors_.clear();
+  }
+  estimates_.resize(partitions.size());
+  record_moves(partitions);
   const double total_bytes_per_s = update_estimates(view, partitions, interval);
-  RoleLoad load = estimate_load(total_bytes_per_s, std::max<size_t>(view.count_eligible_shards(), 1), interval);
+  RoleLoad load = estimate_load(total_bytes_per_s, std::max<size_t>(shard_count_, 1), interval);
   load.may_trim &= view.role == kIngressRole;
   ShardRates rates(view, load, partitions);
   const bool is_fine = view.role == kIngressRole && rates.transmit.mean_bytes_per_s >= kMinFineShardBytesPerS;
@@ -88,6 +101,30 @@ RoleLoad LoadTracker::update(const RoleView& view, const std::vector<PartitionIn
   return load;
 }
 
+void LoadTracker::record_moves(const std::vector<PartitionInfo>& partitions) {
+  std::set<ShardId> former_primaries;
+  std::set<ShardId> former_backups;
+  std::set<ShardId> heavy_targets;
+  for (size_t id = 0; id < partitions.size(); ++id) {
+    Estimate& estimate = estimates_[id];
+    const ShardId backup = partitions[id].holders.empty() ? ShardId{} : partitions[id].holders.back().shard;
+    if (partitions[id].get_primary() != estimate.primary) {
+      former_primaries.insert(estimate.primary);
+      if (estimate.heavy_duration >= kMinHeavyTime) {
+        heavy_targets.insert(partitions[id].get_primary());
+      }
+    } else if (backup != estimate.backup) {
+      former_backups.insert(estimate.backup);
+    }
+    estimate.backup = backup;
+  }
+  record_overload_moves(former_primaries, transmit_detectors_);
+  record_overload_moves(former_backups, receive_detectors_);
+  for (const ShardId shard : heavy_targets) {
+    transmit_detectors_[shard].presume_overload();
+  }
+}
+
 double LoadTracker::update_estimates(const RoleView& view, const std::vector<PartitionInfo>& partitions,
                                      Duration interval) {
   std::vector<double> samples(partitions.size());
@@ -100,7 +137,6 @@ double LoadTracker::update_estimates(const RoleView& view, const std::vector<Par
   });
   const double inherited_decay = compute_decay(interval, PartitionLoad::kTimeConstant);
   const double smoothing_weight = 1 - compute_decay(interval, kSmoothingTime);
-  estimates_.resize(partitions.size());
   double total_bytes_per_s = 0;
   for (size_t id = 0; id < partitions.size(); ++id) {
     Estimate& estimate = estimates_[id];
@@ -115,8 +151,8 @@ double LoadTracker::update_estimates(const RoleView& view, const std::vector<Par
   return total_bytes_per_s;
 }
 
-/// A heavy partition counts with its recent rate, so that a new one is seen soon. The others count with their smoothed
-/// rates, scaled to their recent total.
+/// A heavy partition counts with its recent rate, so that a new one is seen soon, unless that is a dip. The others
+/// count with their smoothed rates, scaled to their recent total.
 RoleLoad LoadTracker::estimate_load(double total_bytes_per_s, size_t shard_count, Duration interval) {
   RoleLoad load{.bytes_per_s = std::vector<double>(estimates_.size())};
   const double shard_bytes_per_s = total_bytes_per_s / static_cast<double>(shard_count);
@@ -141,7 +177,9 @@ RoleLoad LoadTracker::estimate_load(double total_bytes_per_s, size_t shard_count
     const Estimate& estimate = estimates_[id];
     const bool uses_recent = estimate.heavy_duration >= kMinHeavyTime ||
                              (estimate.smoothed_bytes_per_s >= load.heavy_bytes_per_s && estimate.heavy_duration == 0s);
-    load.bytes_per_s[id] = uses_recent ? estimate.recent_bytes_per_s : estimate.smoothed_bytes_per_s * scale;
+    load.bytes_per_s[id] = uses_recent ? std::clamp(estimate.smoothed_bytes_per_s, estimate.recent_bytes_per_s,
+                                                    kMaxDelayFactor * estimate.recent_bytes_per_s)
+                                       : estimate.smoothed_bytes_per_s * scale;
   }
   return load;
 }

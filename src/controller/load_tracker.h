@@ -58,6 +58,8 @@ class LoadTracker {
  private:
   struct Estimate {
     ShardId primary;
+    /// As it will be when a move in progress has ended.
+    ShardId backup;
     /// The primary's meter plus `inherited_bytes_per_s`.
     double recent_bytes_per_s = 0;
     /// A new primary's meter starts at zero, so the previous one's value decays here as it would have there.
@@ -67,6 +69,8 @@ class LoadTracker {
     Duration heavy_duration{};
   };
 
+  /// Tells the detectors of the shards that have lost partitions, or gained a heavy one, since the last sample.
+  void record_moves(const std::vector<PartitionInfo>& partitions);
   /// Returns the sum of the recent rates.
   double update_estimates(const RoleView& view, const std::vector<PartitionInfo>& partitions, Duration interval);
   RoleLoad estimate_load(double total_bytes_per_s, size_t shard_count, Duration interval);
@@ -74,6 +78,7 @@ class LoadTracker {
   std::vector<Estimate> estimates_;
   std::map<ShardId, ImbalanceDetector> transmit_detectors_;
   std::map<ShardId, ImbalanceDetector> receive_detectors_;
+  size_t shard_count_ = 0;
   Duration last_update_time_{};
   /// No shard counts as overloaded before this time.
   Duration resume_time_{};

@@ -16,8 +16,8 @@ constexpr int kDrainSpeedup = 4;
 constexpr int kMaxFailedSearchCount = 256;
 
 /// Counts are balanced only towards shards that stay below this multiple of the mean bytes. Otherwise they would undo
-/// the moves for bytes.
-constexpr double kMaxFillRatio = 0.99;
+/// the moves for bytes whenever noise lowers a rate.
+constexpr double kMaxFillRatio = 0.95;
 
 class CountBalancer {
  public:

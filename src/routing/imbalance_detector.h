@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/time.h"
 
@@ -12,15 +13,30 @@ namespace eagerpipe {
 class ImbalanceDetector {
  public:
   static constexpr double kTolerance = 0.03;
-  /// While a shard, such as one that has just joined, is below this factor of the mean, the others get no tolerance.
-  static constexpr double kUnderloadFactor = 0.85;
 
   /// `excess` and `tolerance` are fractions of the mean load.
   void update(double excess, double tolerance, Duration interval) {
+    recent_move_count_ *= std::exp(-to_seconds(interval) / kMoveMemorySeconds);
+    tolerance += std::clamp((recent_move_count_ - kFreeMoveCount) * kBackoffPerMove, 0.0, kMaxBackoff);
     const double hysteresis = std::min(kHysteresisPerSecond * to_seconds(duration_), kMaxHysteresis);
     const double slope = excess - tolerance - hysteresis - sum_ / kLeakTimeSeconds;
     sum_ = std::clamp(sum_ + slope * to_seconds(interval), 0.0, kThresholdSeconds);
     duration_ = excess > tolerance ? duration_ + interval : Duration::zero();
+  }
+
+  /// One round of moves has taken work off the shard.
+  void record_move() { ++recent_move_count_; }
+
+  /// The shard has taken over a large known load, so an excess at the next update needs no more evidence.
+  void presume_overload() {
+    sum_ = kThresholdSeconds;
+    duration_ = kMinDuration;
+  }
+
+  /// The next overload needs new evidence.
+  void restart() {
+    sum_ = 0;
+    duration_ = Duration::zero();
   }
 
   bool is_overloaded() const { return sum_ >= kThresholdSeconds && duration_ >= kMinDuration; }
@@ -34,8 +50,14 @@ class ImbalanceDetector {
   static constexpr double kMaxHysteresis = 0.015;
   /// A shorter burst ends before a move could help.
   static constexpr Duration kMinDuration = 500ms;
+  /// A few rounds of moves remove a real excess. More follow noise, whatever its source, so each raises the tolerance.
+  static constexpr double kFreeMoveCount = 4;
+  static constexpr double kBackoffPerMove = 0.02;
+  static constexpr double kMaxBackoff = 0.2;
+  static constexpr double kMoveMemorySeconds = 300;
 
   double sum_ = 0;
+  double recent_move_count_ = 0;
   /// For how long the excess has been above the tolerance.
   Duration duration_{};
 };

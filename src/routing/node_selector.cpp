@@ -16,6 +16,8 @@ constexpr Duration kUpdateInterval = 100ms;
 /// A shard may take a stream while its load, or for a new stream its count, stays within this factor of the mean.
 constexpr double kLoadBound = 1.02;
 constexpr double kCountBound = 1.05;
+/// While a shard, such as one that has just joined, is below this factor of the mean, the others get no tolerance.
+constexpr double kUnderloadFactor = 0.85;
 /// Below this load, balance gains nothing.
 constexpr double kMinShedLoad = 0.08;
 /// A delay up to this multiple of the median link's is due to the producer or the whole stage, not to one shard.
@@ -23,6 +25,9 @@ constexpr int kTypicalDelayRatio = 2;
 /// A link is congested while its delay exceeds both this and a multiple of the median link's.
 constexpr Duration kMinCongestedDelay = 20ms;
 constexpr int kCongestedDelayRatio = 3;
+/// A link whose delay averages more than this above the median is still slower, so more load would only congest it
+/// again.
+constexpr Duration kNegligibleDelay = 1ms;
 /// Per update, a congestion factor doubles in 1.5 s and halves in a minute.
 constexpr double kCongestionGrowth = 1.05;
 constexpr double kCongestionDecay = 0.9988;
@@ -157,9 +162,12 @@ void NodeSelector::update_congestion_factors(const std::vector<Option>& options)
     // A queue at a shard that has more than its share, as while a stream catches up, says nothing about its ports.
     const bool is_congested = option.queue_delay > max_delay && candidate.report.load <= mean_load * kLoadBound;
     candidate.congested_share += ((is_congested ? 1 : 0) - candidate.congested_share) / 4;
-    candidate.congestion_factor = candidate.congested_share > 0.5
-                                      ? std::min(candidate.congestion_factor * kCongestionGrowth, kMaxCongestionFactor)
-                                      : std::max(candidate.congestion_factor * kCongestionDecay, 1.0);
+    candidate.excess_delay += (option.queue_delay - median_delay_ - candidate.excess_delay) / 32;
+    if (candidate.congested_share > 0.5) {
+      candidate.congestion_factor = std::min(candidate.congestion_factor * kCongestionGrowth, kMaxCongestionFactor);
+    } else if (candidate.excess_delay <= kNegligibleDelay) {
+      candidate.congestion_factor = std::max(candidate.congestion_factor * kCongestionDecay, 1.0);
+    }
   }
 }
 
@@ -169,7 +177,7 @@ void NodeSelector::notify_overloaded_shards(const std::vector<Option>& options) 
     mean_load += option.load / static_cast<double>(options.size());
   }
   const bool has_underloaded_shard = std::ranges::any_of(options, [&](const Option& option) {
-    return option.load < mean_load * ImbalanceDetector::kUnderloadFactor && !option.candidate->report.is_full;
+    return option.load < mean_load * kUnderloadFactor && !option.candidate->report.is_full;
   });
   const float tolerance = has_underloaded_shard ? 0 : ImbalanceDetector::kTolerance;
   for (const Option& option : options) {

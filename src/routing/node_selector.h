@@ -47,6 +47,8 @@ class NodeSelector {
     double congestion_factor = 1;
     /// The share of recent updates in which its link was congested.
     double congested_share = 0;
+    /// The average, over about 3 s, of its link's delay minus the median link's.
+    Duration excess_delay{};
   };
 
   struct Option {

@@ -17,8 +17,20 @@ class LoadShedder {
     ++notice_count_;
   }
 
+  /// The number of the stage's nodes that are up. A raised tolerance would keep a new one from getting its share.
+  void set_node_count(size_t node_count) {
+    if (std::exchange(node_count_, node_count) < node_count) {
+      detector_ = {};
+    }
+  }
+
   /// Streams with `fraction` of the shard's bytes were asked to move.
-  void record_move(double fraction) { leaving_fraction_ = std::min(leaving_fraction_ + fraction, 1.0); }
+  void record_move(double fraction) {
+    leaving_fraction_ = std::min(leaving_fraction_ + fraction, 1.0);
+    if (std::exchange(is_round_pending_, false)) {
+      detector_.record_move();
+    }
+  }
 
   /// Returns the fraction of the shard's bytes that should move now, usually 0.
   double end_interval(size_t producer_count, Duration interval) {
@@ -35,7 +47,8 @@ class LoadShedder {
     if (!detector_.is_overloaded()) {
       return 0;
     }
-    detector_ = {};
+    is_round_pending_ = true;
+    detector_.restart();
     return std::min(kExcessShare * (1 - 1 / ratio), kMaxFraction);
   }
 
@@ -46,8 +59,11 @@ class LoadShedder {
 
   OverloadNotice sum_;
   size_t notice_count_ = 0;
+  size_t node_count_ = 0;
   /// What has moved, and the reported load still shows.
   double leaving_fraction_ = 0;
+  /// No stream has moved since the last decision to shed.
+  bool is_round_pending_ = false;
   ImbalanceDetector detector_;
 };
 

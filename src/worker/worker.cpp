@@ -44,7 +44,7 @@ Worker::Worker(const ShardContext& context, const WorkerSettings& settings, cons
                        .on_message = [this](MessageType /*type*/,
                                             ByteView body) { shedder_.add_notice(decode<OverloadNotice>(body)); }}),
       scheduler_(context_),
-      map_subscription_(context.map, [this] { connect_task_.schedule(); }),
+      map_subscription_(context.map, [this] { handle_map(); }),
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
   const auto on_available = [this] { connect_task_.schedule(); };
   if (stage_index_ + 1 < context.map.get().pipelines.back().stages.size()) {
@@ -158,6 +158,14 @@ void Worker::report_load() {
     report_ = report;
     producer_links_.visit_links([&](Link& link) { link.send(report); });
   }
+}
+
+void Worker::handle_map() {
+  const std::vector<NodeInfo>& nodes = context_.map.get().nodes;
+  shedder_.set_node_count(std::ranges::count_if(nodes, [&](const NodeInfo& node) {
+    return node.state == NodeState::kUp && node.role == nodes[context_.id.node].role;
+  }));
+  connect_task_.schedule();
 }
 
 void Worker::shed_load() {

@@ -38,6 +38,7 @@ class Worker final : public Role {
   void connect_routes();
   void run_maintenance();
   void report_load();
+  void handle_map();
   void shed_load();
   void inspect_routes();
   /// Resets the routes that wait for one next hop, if they fill the input reserve while other hops work (I3).

@@ -169,6 +169,7 @@ class ByteBalanceTest : public RoleFixture {
     size_t partition;
     double bytes_per_s;
     size_t flush_round_count;
+    double late_bytes = 0;
   };
 
   void add_streams(size_t count, double total_mbit_s, double sigma, size_t flush_round_count) {
@@ -180,9 +181,9 @@ class ByteBalanceTest : public RoleFixture {
   }
 
   /// The streams of skew.json.
-  void start_skew(uint64_t seed) {
+  void start_skew(uint64_t seed, size_t node_count = 24) {
     random_.seed(seed);
-    start(24, kPartitionCount);
+    start(node_count, kPartitionCount);
     add_streams(29960, 4200, 1, 8);
     add_streams(40, 1800, 1e-3, 1);
   }
@@ -217,6 +218,8 @@ class ByteBalanceTest : public RoleFixture {
 
   std::vector<Stream> streams_;
   bool is_saturated_ = false;
+  /// The mean of the random fraction of a flush that arrives one round late, as on a busy machine.
+  double mean_late_fraction_ = 0;
 
  private:
   using Meter = RateMeter<PartitionLoad::kTimeConstant / 1ms>;
@@ -224,8 +227,15 @@ class ByteBalanceTest : public RoleFixture {
   void report_rates() {
     const TimePoint time(now_);
     for (size_t index = 0; index < streams_.size(); ++index) {
-      if (const Stream& stream = streams_[index]; (now_ / kRoundTime + index) % stream.flush_round_count == 0) {
-        meters_[stream.partition].add(stream.bytes_per_s * to_seconds(kRoundTime) * stream.flush_round_count, time);
+      Stream& stream = streams_[index];
+      double bytes = std::exchange(stream.late_bytes, 0);
+      if ((now_ / kRoundTime + index) % stream.flush_round_count == 0) {
+        const double flush_bytes = stream.bytes_per_s * to_seconds(kRoundTime) * stream.flush_round_count;
+        stream.late_bytes = flush_bytes * std::uniform_real_distribution(0.0, 2 * mean_late_fraction_)(delay_random_);
+        bytes += flush_bytes - stream.late_bytes;
+      }
+      if (bytes > 0) {
+        meters_[stream.partition].add(bytes, time);
       }
     }
     for (auto& node_reports : reports) {
@@ -238,6 +248,7 @@ class ByteBalanceTest : public RoleFixture {
   }
 
   std::mt19937_64 random_{1};
+  std::mt19937_64 delay_random_{1};
   std::vector<Meter> meters_{kPartitionCount};
   LoadTracker tracker_;
   Duration now_{};
@@ -250,6 +261,21 @@ TEST_F(ByteBalanceTest, RestsInALargeLightlyLoadedRoleWithSlowFlushes) {
   run_for(20s);
   EXPECT_LT(run_for(10s), kPartitionCount / 50);
   EXPECT_LT(compute_imbalance(sum_rates(1)), 1.35);
+}
+
+TEST_F(ByteBalanceTest, RestsWhenElephantsAreHalfOfAShardsLoad) {
+  start_skew(1, 60);
+  run_for(20s);
+  EXPECT_EQ(run_for(40s), 0U);
+  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.1);
+}
+
+TEST_F(ByteBalanceTest, RarelyMovesForRandomDelays) {
+  mean_late_fraction_ = 0.5;
+  start_skew(1, 60);
+  run_for(30s);
+  EXPECT_LT(run_for(60s), 3U * 60);
+  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.1);
 }
 
 class SkewBalanceTest : public ByteBalanceTest, public testing::WithParamInterface<uint64_t> {};

@@ -63,6 +63,19 @@ TEST(LoadShedderTest, ShedsALargeExcessSoonerThanASmallOneAndAMarginalOneNever) 
   EXPECT_EQ(run_shedder(shedder, 0.52).first, 0);
 }
 
+TEST(LoadShedderTest, BacksOffFromAnExcessThatMovesDoNotRemoveUntilANodeJoins) {
+  LoadShedder shedder;
+  size_t round_count = 0;
+  for (Duration time{}; time < 60s; ++round_count) {
+    time += run_shedder(shedder, 0.55).second;
+    shedder.record_move(0);
+  }
+  EXPECT_LT(round_count, 12U);
+  EXPECT_GT(run_shedder(shedder, 1).first, 0);
+  shedder.set_node_count(7);
+  EXPECT_LT(run_shedder(shedder, 0.55).second, 2s);
+}
+
 TEST(LoadShedderTest, IgnoresAMinorityOfProducers) {
   LoadShedder shedder;
   EXPECT_EQ(run_shedder(shedder, 1, 1).first, 0);
