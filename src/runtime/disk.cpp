@@ -164,9 +164,12 @@ class FileDisk final : public Disk {
 
   void create_file(FileId file, size_t size) override {
     Bytes zeros(64U << 10);
-    std::vector<iovec> vectors(size / zeros.size(), {zeros.data(), zeros.size()});
-    vectors.push_back({zeros.data(), size % zeros.size()});
-    throw_if_failed(write_and_sync(file, descriptors_[file], vectors, 0), "write", get_path(file));
+    // The second write of a tmpfs page moves it to the active list, which costs more than the write.
+    for (int pass = 0; pass < (is_in_memory_ ? 2 : 1); ++pass) {
+      std::vector<iovec> vectors(size / zeros.size(), {zeros.data(), zeros.size()});
+      vectors.push_back({zeros.data(), size % zeros.size()});
+      throw_if_failed(write_and_sync(file, descriptors_[file], vectors, 0), "write", get_path(file));
+    }
   }
 
   void remove_file(FileId file) override {
