@@ -247,6 +247,7 @@ void TapStream::handle_opened(const StreamOpened& opened) {
   request_.generation = opened.generation;
   state_ = State::kSending;
   send_sequence_ = next_sequence;
+  resend_end_offset_ = max_send_offset_ = is_reconnect ? max_send_offset_ : 0;
   unsent_bytes_.reset();
   reconnect_delay_ = client_.settings_.initial_reconnect_delay;
   timer_.cancel();
@@ -355,6 +356,7 @@ bool TapStream::send_header() {
   channel_->send(chunk->header);
   started_sequence_ = std::max(started_sequence_, send_sequence_ + 1);
   unsent_bytes_ = chunk->header.chunk.byte_count;
+  send_offset_ = chunk->header.chunk.offset;
   max_bytes_per_s_ = chunk->max_bytes_per_s;
   return true;
 }
@@ -362,11 +364,16 @@ bool TapStream::send_header() {
 bool TapStream::send_bytes() {
   size_t size = std::min<size_t>(*unsent_bytes_, kMaxPieceBytes);
   const TimePoint now = client_.loop_.get_time();
-  if (now < next_send_time_ && (max_bytes_per_s_ > 0 || retry_hold_time_ > 0s)) {
+  // Pacing these bytes again would add up to a chunk's whole sending time to the stall of a failover or a move.
+  const bool is_resend = send_offset_ < resend_end_offset_;
+  const bool is_paced = max_bytes_per_s_ > 0 && !is_resend;
+  if (now < next_send_time_ && (is_paced || retry_hold_time_ > 0s)) {
     pacing_timer_.start_at(next_send_time_);
     return false;
   }
-  if (max_bytes_per_s_ > 0) {
+  if (is_resend) {
+    size = std::min<size_t>(size, resend_end_offset_ - send_offset_);
+  } else if (is_paced) {
     size = std::min(size,
                     std::max(kMinPacedPieceBytes, static_cast<size_t>(max_bytes_per_s_ * to_seconds(kPacingInterval))));
   }
@@ -379,8 +386,10 @@ bool TapStream::send_bytes() {
   if (!piece.empty()) {
     channel_->send_data(piece);
     *unsent_bytes_ -= piece.size();
+    send_offset_ += piece.size();
+    max_send_offset_ = std::max(max_send_offset_, send_offset_);
   }
-  if (max_bytes_per_s_ > 0) {
+  if (is_paced) {
     // A late timer may be made up for, but idle time is not.
     next_send_time_ = std::max(next_send_time_, now - kPacingInterval) + from_seconds(piece.size() / max_bytes_per_s_);
   }

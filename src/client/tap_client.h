@@ -29,7 +29,7 @@ struct TapSettings {
 
 struct TapChunk {
   ChunkHeader header;
-  /// Paces this attempt; 0 sends as fast as credit allows.
+  /// Paces this attempt, except the bytes that a lost connection had already sent; 0 sends as fast as credit allows.
   double max_bytes_per_s = 0;
 };
 
@@ -165,6 +165,10 @@ class TapStream final : private SenderHandler {
   uint64_t last_checksum_ = 0;
   bool is_window_full_ = false;
   double max_bytes_per_s_ = 0;
+  /// The stream offset of the next byte to send, the highest that it has been, and that at the last reconnect.
+  uint64_t send_offset_ = 0;
+  uint64_t max_send_offset_ = 0;
+  uint64_t resend_end_offset_ = 0;
   Duration retry_hold_time_{};
   TimePoint next_send_time_;
 

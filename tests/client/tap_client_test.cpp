@@ -171,5 +171,16 @@ TEST_F(TapClientTest, PacesAcrossChunks) {
   EXPECT_NEAR(channel.data.size(), 250'000, 10'000);
 }
 
+TEST_F(TapClientTest, PacesOnlyNewBytesAfterMove) {
+  max_bytes_per_s = 1e5;
+  const RecordingChannel& old_channel = accept_stream(0, 0);
+  simulation.run_for(700ms);
+  set_primary(1);
+  const RecordingChannel& channel = accept_stream(1, 0);
+  simulation.run_for(200ms);
+  EXPECT_NEAR(old_channel.data.size(), 70'000, 5000);
+  EXPECT_NEAR(channel.data.size(), old_channel.data.size() + 20'000, 5000);
+}
+
 }  // namespace
 }  // namespace eagerpipe
