@@ -38,21 +38,22 @@ std::vector<PartitionCursor> list_cursors(const Consumer::Cursors& cursors, cons
 
 class Consumer::Implementation {
  public:
-  Implementation(const ClientConfig& config, Duration timeout, const Subscribe& subscription, Cursors cursors)
+  Implementation(std::unique_ptr<ClusterConnection> connection, Duration timeout, const Subscribe& subscription,
+                 Cursors cursors)
       : is_named_(subscription.consumer_id != 0),
         cursors_(cursors),
         uncommitted_cursors_(std::move(cursors)),
-        connection_(config, get_reader_kind(config, subscription.tenant), timeout),
-        reader_(connection_,
-                {.subscription = subscription, .start_cursors = list_cursors(cursors_, connection_.wait_for_map())},
+        connection_(std::move(connection)),
+        reader_(*connection_,
+                {.subscription = subscription, .start_cursors = list_cursors(cursors_, connection_->wait_for_map())},
                 timeout, [this](const ResultHeader& header, ByteView lines) {
                   queue_.emplace_back(header.cursor, ChunkResult{header.stream, header.sequence, header.is_last,
                                                                  std::string(to_text(lines))});
                 }) {}
 
   std::optional<ChunkResult> read_result(Duration max_wait) {
-    connection_.check_no_failure();
-    EventLoop& loop = connection_.get_loop();
+    connection_->check_no_failure();
+    EventLoop& loop = connection_->get_loop();
     const TimePoint deadline = loop.refresh_time() + max_wait;
     // The loop runs at least once, so that a caller that never waits still receives new results.
     bool has_run = false;
@@ -72,13 +73,13 @@ class Consumer::Implementation {
   const Cursors& get_cursors() const { return cursors_; }
 
   void commit() {
-    connection_.check_no_failure();
+    connection_->check_no_failure();
     if (!is_named_) {
       throw std::invalid_argument("only a consumer with a name can commit");
     }
-    connection_.get_loop().refresh_time();
+    connection_->get_loop().refresh_time();
     ConsumerClient& client = reader_.get_client();
-    client.commit_cursors(list_cursors(std::exchange(uncommitted_cursors_, {}), connection_.get_map().get()));
+    client.commit_cursors(list_cursors(std::exchange(uncommitted_cursors_, {}), connection_->get_map().get()));
     client.set_paused(true);
     reader_.run_until([&] { return !client.has_unconfirmed_commits(); });
     client.set_paused(false);
@@ -90,16 +91,19 @@ class Consumer::Implementation {
   Cursors uncommitted_cursors_;
   /// What one iteration of the loop has received. The loop reads no more until this is empty.
   std::deque<std::pair<PartitionCursor, ChunkResult>> queue_;
-  ClusterConnection connection_;
+  std::unique_ptr<ClusterConnection> connection_;
   ResultReader reader_;
 };
 
 Consumer::Consumer(const ClientOptions& options, const std::string& name, const Cursors& cursors) {
   const ClientConfig config = load_client_config(options.cluster);
+  auto connection = std::make_unique<ClusterConnection>(config, CredentialKind::kConsumer, options.timeout);
+  const Subscribe subscription = find_subscription(connection->wait_for_map(), name, config.tenant);
   // The subscription's tenant decides which credential reads it.
-  const Subscribe subscription = find_subscription(
-      ClusterConnection(config, CredentialKind::kConsumer, options.timeout).wait_for_map(), name, config.tenant);
-  implementation_ = std::make_unique<Implementation>(config, options.timeout, subscription, cursors);
+  if (const CredentialKind kind = get_reader_kind(config, subscription.tenant); kind != CredentialKind::kConsumer) {
+    connection = std::make_unique<ClusterConnection>(config, kind, options.timeout);
+  }
+  implementation_ = std::make_unique<Implementation>(std::move(connection), options.timeout, subscription, cursors);
 }
 
 Consumer::~Consumer() = default;

@@ -11,6 +11,8 @@ namespace {
 /// which the controllers detect a silent failure, so the client has a working source when the resulting map appears.
 constexpr Duration kConfirmationTimeout = 700ms;
 constexpr Duration kFirstMessageTimeout = 2s;
+/// Between overlapping attempts; the value that RFC 8305 recommends.
+constexpr Duration kAttemptInterval = 250ms;
 constexpr Duration kRetryDelayStep = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
@@ -31,14 +33,37 @@ Endpoint select_client_source(const std::vector<Endpoint>& seeds, const ClusterM
 
 }  // namespace
 
+/// A link whose handshake is not answered yet.
+class MapClient::Attempt final : LinkHandler {
+ public:
+  Attempt(MapClient& client, Endpoint endpoint)
+      : client_(client),
+        endpoint_(std::move(endpoint)),
+        link_(client.transport_.connect(endpoint_, Service::kMap, *this)) {}
+
+  const Endpoint& get_endpoint() const { return endpoint_; }
+
+ private:
+  void on_connected() override { client_.follow_source(std::move(link_)); }
+
+  void on_link_closed(const LinkError& error) override {
+    client_.on_link_closed(error);
+    client_.attempts_.remove_if([this](const Attempt& attempt) { return &attempt == this; });
+  }
+
+  MapClient& client_;
+  const Endpoint endpoint_;
+  std::unique_ptr<Link> link_;
+};
+
 MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, SourceSelector select_source,
                      ErrorHandler handle_error)
     : transport_(transport),
       view_(view),
       select_source_(std::move(select_source)),
       handle_error_(std::move(handle_error)),
-      reconnect_timer_(loop, [this] { connect(); }) {
-  connect();
+      reconnect_timer_(loop, [this] { start_attempt(); }) {
+  start_attempt();
 }
 
 MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, std::vector<Endpoint> seeds,
@@ -50,8 +75,20 @@ MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, std::
           },
           std::move(handle_error)) {}
 
-void MapClient::connect() {
-  link_ = transport_.connect(select_source_(), Service::kMap, *this);
+MapClient::~MapClient() = default;
+
+void MapClient::start_attempt() {
+  link_.reset();
+  if (Endpoint endpoint = select_source_(); std::ranges::count(attempts_, endpoint, &Attempt::get_endpoint) == 0) {
+    attempts_.emplace_back(*this, std::move(endpoint));
+  }
+  reconnect_timer_.start_after(kAttemptInterval);
+}
+
+void MapClient::follow_source(std::unique_ptr<Link> link) {
+  link_ = std::move(link);
+  link_->set_handler(*this);
+  attempts_.clear();
   assembler_ = {};
   link_->send(FollowMap{view_.get().version});
   reconnect_timer_.start_after(kFirstMessageTimeout);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -11,7 +12,8 @@
 namespace eagerpipe {
 
 /// Keeps a client's MapView current through Service::kMap. Any shard of any node serves it, so no controller is needed
-/// (I12). When its source fails, it tries another, without end.
+/// (I12). When its source fails, it tries another, without end. Attempts overlap until one connects, so a silent node
+/// costs a fraction of the link timeout.
 class MapClient : private LinkHandler {
  public:
   /// Called after each failed attempt or lost link, while the client continues. It must not destroy the client.
@@ -26,9 +28,14 @@ class MapClient : private LinkHandler {
   /// Tries `seeds`, which is not empty, and the ingress and sink nodes of the newest map in turn.
   MapClient(EventLoop& loop, Transport& transport, MapView& view, std::vector<Endpoint> seeds,
             ErrorHandler handle_error = {});
+  ~MapClient() override;
 
  private:
-  void connect();
+  class Attempt;
+
+  void start_attempt();
+  /// Makes `link` the source, and ends the other attempts.
+  void follow_source(std::unique_ptr<Link> link);
   void on_message(MessageType type, ByteView body) override;
   void on_link_closed(const LinkError& error) override;
 
@@ -36,10 +43,12 @@ class MapClient : private LinkHandler {
   MapView& view_;
   SourceSelector select_source_;
   ErrorHandler handle_error_;
+  std::list<Attempt> attempts_;
+  /// Null while there are attempts.
   std::unique_ptr<Link> link_;
   FragmentAssembler assembler_;
   size_t failure_count_ = 0;
-  /// Replaces the source if it does not confirm in time that it follows a controller.
+  /// Starts the next attempt. That replaces the source, if it does not confirm in time that it follows a controller.
   Timer reconnect_timer_;
 };
 

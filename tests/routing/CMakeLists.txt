@@ -1,0 +1,1 @@
+eagerpipe_add_test(routing eagerpipe_routing eagerpipe_transport eagerpipe_sim)

@@ -1,0 +1,55 @@
+#include "routing/map_client.h"
+
+#include "routing/map_server.h"
+#include "tests/client/client_fixture.h"
+
+namespace eagerpipe {
+namespace {
+
+struct Seed : TestProcess {
+  Seed(Simulation& simulation, const std::string& name, MapView& map)
+      : TestProcess(simulation, name), server(transport, map) {
+    transport.listen(process.get_endpoint(1), [](Service, const std::string&) { return PeerIdentity{}; });
+  }
+
+  MapServer server;
+};
+
+class MapClientTest : public testing::Test {
+ protected:
+  MapClientTest() {
+    cluster_map.update(std::make_shared<ClusterMap>(ClusterMap{.version = 1}));
+    for (int index = 0; index < 5; ++index) {
+      seeds.emplace_back(simulation, "seed-" + std::to_string(index), cluster_map);
+    }
+  }
+
+  Simulation simulation{1};
+  MapView cluster_map;
+  std::deque<Seed> seeds;
+  TestProcess client{simulation, "client"};
+  MapView map;
+};
+
+TEST_F(MapClientTest, PassesFourPausedSeedsWithinOneLinkTimeout) {
+  for (size_t index = 0; index < 4; ++index) {
+    seeds[index].process.pause();
+  }
+  const MapClient map_client(client.process, client.transport, map, [this, index = size_t{0}]() mutable {
+    return seeds[index++ % seeds.size()].process.get_endpoint(1);
+  });
+  EXPECT_TRUE(
+      simulation.run_until([&] { return map.get().version == 1; }, client.transport.get_settings().link_timeout));
+}
+
+TEST_F(MapClientTest, OpensOneLinkToSoleSeedThatAnswersLate) {
+  seeds.front().process.pause();
+  const MapClient map_client(client.process, client.transport, map, {seeds.front().process.get_endpoint(1)});
+  simulation.run_for(1s);
+  EXPECT_EQ(client.transport.get_status().link_count, 1);
+  seeds.front().process.resume();
+  EXPECT_TRUE(simulation.run_until([&] { return map.get().version == 1; }, 100ms));
+}
+
+}  // namespace
+}  // namespace eagerpipe
