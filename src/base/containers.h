@@ -44,18 +44,25 @@ class WaitList {
   }
 
   /// Like drain, but stops once `function` has returned false, for no progress, `max_retry_count` times in a row. The
-  /// elements that it has not reached stay at the front.
+  /// elements that it has not reached stay at the front, and those that made progress go last, so that none starves.
   template <class Function>
   void drain_while_ready(size_t max_retry_count, Function function) {
     WaitList current;
     current.list_.swap(list_);
+    WaitList unserved;
+    WaitList served;
     for (size_t retry_count = 0; !current.empty() && retry_count < max_retry_count;) {
       retry_count = function(current.pop()) ? 0 : retry_count + 1;
+      (retry_count == 0 ? served : unserved).append(*this);
     }
-    list_.splice(list_.begin(), current.list_);
+    append(current);
+    append(unserved);
+    append(served);
   }
 
  private:
+  void append(WaitList& other) { list_.splice(list_.end(), other.list_); }
+
   boost::intrusive::list<T, boost::intrusive::base_hook<WaitListHook<Tag>>, boost::intrusive::constant_time_size<false>>
       list_;
 };

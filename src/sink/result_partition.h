@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "base/containers.h"
 #include "protocol/route_messages.h"
 #include "replication/replicated_log.h"
 #include "routing/role.h"
@@ -43,7 +44,7 @@ struct ResultRecord {
 
 /// The state of a sink partition on its primary, and its log entries. There are four kinds: a stream's identity, fence
 /// and result count; a result; a consumer's cursor; and a trim, which releases a prefix of one tenant's results.
-class ResultPartition {
+class ResultPartition : public WaitListHook<> {
  public:
   /// What a committed entry has changed.
   struct Commit {
@@ -55,6 +56,7 @@ class ResultPartition {
   /// Loads the live entries.
   ResultPartition(const ShardContext& context, ReplicatedLog& log, PartitionId id);
 
+  PartitionId get_id() const { return id_; }
   SinkStream& get_stream(uint64_t stream_id, const StreamInfo& info);
   const std::map<uint64_t, SinkStream>& get_streams() const { return streams_; }
   Commit apply(const EntryView& entry);

@@ -97,7 +97,22 @@ void Sink::on_committed(PartitionId id, const EntryView& entry) {
   }
 }
 
+bool Sink::release_when_writable(ResultPartition& partition) {
+  if (!log_.is_writable(partition.get_id())) {
+    unwritable_partitions_.push(partition);
+    return false;
+  }
+  for (const auto& [id, subscription] : subscriptions_) {
+    subscription->retry_cursor(partition.get_id());
+  }
+  partition.release_entries(settings_);
+  return true;
+}
+
 void Sink::on_log_writable() {
+  // These go first, because they free space, and a backlog of results would leave them no turn.
+  unwritable_partitions_.drain_while_ready(
+      kMaxFutileWriteCount, [this](ResultPartition& partition) { return release_when_writable(partition); });
   unwritable_routes_.drain_while_ready(kMaxFutileWriteCount, [this](SinkRoute& route) {
     const bool is_writable = log_.is_writable(route.get_partition());
     route.advance();
@@ -116,7 +131,7 @@ void Sink::run_maintenance() {
   const size_t interval_count = log_.get_used_bytes() > log_.get_capacity_bytes() / 5 ? 3 : 50;
   for (size_t i = 0; i <= partitions_.size() / interval_count; ++i) {
     if (ResultPartition* partition = partitions_[next_released_partition_++ % partitions_.size()].get()) {
-      partition->release_entries(settings_);
+      release_when_writable(*partition);
     }
   }
 }

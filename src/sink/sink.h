@@ -41,6 +41,8 @@ class Sink final : public Role, LogHandler {
 
   void apply_map();
   void run_maintenance();
+  /// Logs the partition's pending cursors and releases, or returns false and waits for on_log_writable.
+  bool release_when_writable(ResultPartition& partition);
 
   ShardContext context_;
   ReplicatedLog& log_;
@@ -54,6 +56,7 @@ class Sink final : public Role, LogHandler {
   Task retry_task_;
   LinkCache ingress_links_;
   AcceptedLinks route_links_;
+  WaitList<ResultPartition> unwritable_partitions_;
   WaitList<SinkRoute> unwritable_routes_;
   WaitList<SinkRoute> waiting_routes_;
   WaitList<SinkRoute> reporting_routes_;

@@ -53,6 +53,10 @@ bool SinkRoute::attach() {
   }
   fence_index_ = fence_index_ == 0 ? partition_->append_stream_entry(*stream_) : fence_index_;
   if (fence_index_ == 0) {
+    // A periodic retry alone would always find the log taken by the routes that wait in this queue.
+    if (!sink_.get_log().is_writable(partition_id_)) {
+      sink_.retry_when_writable(*this);
+    }
     return retry_attach("the sink's log is not writable");
   }
   Link* link = sink_.request_ingress_link(open_->ingress);

@@ -81,6 +81,12 @@ void Subscription::run_maintenance() {
   }
 }
 
+void Subscription::retry_cursor(PartitionId partition) {
+  if (const auto pending = pending_cursors_.find(partition); pending != pending_cursors_.end()) {
+    append_cursor(partition, pending->second);
+  }
+}
+
 void Subscription::start_reading(const PartitionCursor& cursor) {
   const ResultPartition* partition = sink_.find_partition(cursor.partition);
   if (partition == nullptr) {

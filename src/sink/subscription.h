@@ -25,6 +25,7 @@ class Subscription final : LinkHandler, SenderHandler {
   void handle_cursor_commit(PartitionId partition, uint64_t consumer_id);
   /// Stops reading `partition`, and tells the consumer if it was reading or committing it.
   void drop_partition(PartitionId partition);
+  void retry_cursor(PartitionId partition);
   /// Retries the cursors that the log could not take, and ends the subscription of a deleted consumer.
   void run_maintenance();
 
