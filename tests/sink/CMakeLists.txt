@@ -1,0 +1,1 @@
+eagerpipe_add_test(sink eagerpipe_cluster_sim)

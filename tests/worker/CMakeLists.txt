@@ -1,0 +1,1 @@
+eagerpipe_add_test(worker eagerpipe_worker eagerpipe_transport eagerpipe_sim)
