@@ -138,7 +138,7 @@ the same tap stalled for 0.81 s. Neither the limit nor the load was changed.
 | --- | --- |
 | `Consumer::commit()` directly after a start from cursors threw `out_of_range` | Fixed. The new consumer reproduced it. |
 | A paused client never repeated a commit that a sink had dropped, so `commit()` could wait for its timeout | Fixed. Found by reading, and reproduced with a mock sink; a rolling restart did not hit it. |
-| With `--busy-shards`, seed 55176 breaks P3 | **Open**, and a stated limit |
+| With `--busy-shards`, seed 55176 breaks P3 | Fixed; see [slow holders](slow-holders.md) |
 
 In seed 55176 the primary's disk takes 80 ms per write, too little to replace the node. The shard counts as saturated, and one of
 five streams gets only busy replies for 10 s while others progress. Nothing is lost. Many of those replies blame the backup, because

@@ -106,8 +106,9 @@ processes, at the same commit; after the recovery changes, 3.3 s against 3.7 s f
 | `rated_storm`, `rated_slow_classifier` | a4d34d2 | Passed; longest stall 3.0 s. `rated_storm` again at 1ba9734: 2.7 s |
 | `rated_skew` | 6095880, with the recovery order's last change | Passed |
 
-## Open seeds
+## Seed 68014
 
 At `0ea6702`, seeds 1 to 100,000 have one failure. In seed 68014, all 60 streams share one partition, and its primary's only port
 falls to 10 Mb/s for good. Results keep arriving and none is lost or wrong, but a stream stalls for over 10 s (P3), because nothing
-moves a partition off a primary whose ports are slow. [The promise check](promise-check.md) has a similar seed with a slow disk.
+moved a partition off a primary whose ports were slow. [The promise check](promise-check.md) has a similar seed with a slow disk.
+[Slow holders](slow-holders.md) has the fix of both.

@@ -59,10 +59,10 @@ void FaultInjector::start_fault(const Fault& fault) {
     case FaultKind::kDropPort:
     case FaultKind::kSlowPort:
     case FaultKind::kResetConnections:
-      return start_network_fault(fault.kind, choose_node());
+      return start_network_fault(fault.kind, fault.node_name.empty() ? choose_node() : get_target(fault));
     case FaultKind::kSlowDisk:
     case FaultKind::kFullDisk:
-      return start_disk_fault(fault.kind);
+      return start_disk_fault(fault);
     case FaultKind::kStoreOutage:
     case FaultKind::kStoreLoss:
     case FaultKind::kControlOutage:
@@ -190,10 +190,12 @@ void FaultInjector::change_port(const std::string& host_name, size_t port_index,
   schedule_undo([=, this] { simulation_.get_fabric().set_port(host_name, port_index, schedule_.port); });
 }
 
-void FaultInjector::start_disk_fault(FaultKind kind) {
-  SimulatedNode& node = choose_log_node();
-  const DiskFaults faults =
-      kind == FaultKind::kFullDisk ? DiskFaults{.is_full = true} : DiskFaults{.write_delay = 20ms * (1 + draw(50))};
+void FaultInjector::start_disk_fault(const Fault& fault) {
+  SimulatedNode& node = fault.node_name.empty() ? choose_log_node() : get_target(fault);
+  DiskFaults faults{.is_full = fault.kind == FaultKind::kFullDisk};
+  if (!faults.is_full) {
+    faults.write_delay = fault.write_delay > 0s ? fault.write_delay : Duration(20ms * (1 + draw(50)));
+  }
   spdlog::info("the disk of {} is {}", node.get_name(),
                faults.is_full ? "full" : fmt::format("{} ms late", faults.write_delay / 1ms));
   mark_disturbed(node);
@@ -273,6 +275,12 @@ void FaultInjector::mark_disturbed(const SimulatedNode& node) {
       quiet_times_[role.name] = std::max(quiet_times_[role.name], current_end_time_ + kSettlingTime);
     }
   }
+}
+
+SimulatedNode& FaultInjector::get_target(const Fault& fault) {
+  const auto node = std::ranges::find(cluster_.get_nodes(), fault.node_name, &SimulatedNode::get_name);
+  EAGERPIPE_CHECK(node != cluster_.get_nodes().end());
+  return *node;
 }
 
 SimulatedNode& FaultInjector::choose_node(std::string_view role) {

@@ -24,7 +24,7 @@ class FaultInjector {
   void start_network_fault(FaultKind kind, SimulatedNode& node);
   void start_control_fault(FaultKind kind);
   void start_client_fault(FaultKind kind);
-  void start_disk_fault(FaultKind kind);
+  void start_disk_fault(const Fault& fault);
   void cut_power(Duration max_duration);
   void lose_tail(Duration duration);
   void partition_pair(const SimulatedNode& first, const SimulatedNode& second);
@@ -38,6 +38,7 @@ class FaultInjector {
   void mark_disturbed(const SimulatedNode& node);
   /// Any node if `role` is empty.
   SimulatedNode& choose_node(std::string_view role = {});
+  SimulatedNode& get_target(const Fault& fault);
   SimulatedNode& choose_log_node() { return choose_node(draw(2) == 0 ? kIngressRole : kSinkRole); }
   uint64_t draw(uint64_t limit) { return simulation_.generate_random(limit); }
 

@@ -97,8 +97,12 @@ class Run {
 RunResult run_schedule(uint64_t seed, const RunOptions& options) {
   Schedule schedule = generate_schedule(seed);
   schedule.has_busy_shards = options.has_busy_shards;
+  return run_schedule(schedule, seed, options.is_verbose);
+}
+
+RunResult run_schedule(const Schedule& schedule, uint64_t seed, bool is_verbose) {
   Simulation simulation(seed, schedule.network);
-  const VirtualTimeLogger logger(simulation, options.is_verbose ? spdlog::level::debug : spdlog::level::off);
+  const VirtualTimeLogger logger(simulation, is_verbose ? spdlog::level::debug : spdlog::level::off);
   spdlog::info("seed {}: {}", seed, describe_schedule(schedule));
   return Run(simulation, schedule).execute();
 }

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "sim/cluster/schedule.h"
 
 namespace eagerpipe::sim {
 
@@ -27,5 +28,7 @@ struct RunOptions {
 /// Runs the schedule of `seed`. A failed check of the production code aborts the process. Not thread-safe, because it
 /// sets the default logger.
 RunResult run_schedule(uint64_t seed, const RunOptions& options = {});
+/// The same for a given `schedule`. `seed` determines the timing and the targets that it leaves open.
+RunResult run_schedule(const Schedule& schedule, uint64_t seed, bool is_verbose = false);
 
 }  // namespace eagerpipe::sim

@@ -55,6 +55,9 @@ struct Fault {
   FaultKind kind;
   Duration time;
   Duration duration;
+  /// A test may fix the target of a network or disk fault, and the delay of kSlowDisk. Otherwise they are drawn.
+  std::string node_name;
+  Duration write_delay{};
 };
 
 struct RolePlan {

@@ -46,7 +46,8 @@ bool ImpairmentTracker::update(RoleView& view, Duration now) {
   for (const auto& [node, impairment] : impairments_) {
     view.observations[node].is_impaired = now < impairment.end_time;
   }
-  const std::map<NodeId, FaultSummary> summaries = summarize_faults(view);
+  std::map<NodeId, FaultSummary> summaries = summarize_faults(view);
+  add_slow_node(view, summaries);
   if (summaries.empty()) {
     first_report_time_.reset();
     return false;
@@ -55,7 +56,7 @@ bool ImpairmentTracker::update(RoleView& view, Duration now) {
   const auto& [node, summary] = *std::ranges::max_element(
       summaries, {}, [](const auto& entry) { return std::pair(entry.second.is_certain, entry.second.reporter_count); });
   if ((summary.is_certain || now - *first_report_time_ >= kCollectionTime) && can_lose_node(view)) {
-    impair(view, node, summary.reason);
+    impair(view, node, summary);
     first_report_time_.reset();
     return true;
   }
@@ -64,8 +65,7 @@ bool ImpairmentTracker::update(RoleView& view, Duration now) {
 
 std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_faults(const RoleView& view) const {
   // A second slow node indicates an overload, which would grow with each node that is removed.
-  const bool ignores_slow_nodes =
-      std::ranges::any_of(impairments_, [&](const auto& entry) { return now_ < entry.second.end_time; });
+  const bool ignores_slow_nodes = has_impaired_node();
   std::map<NodeId, FaultSummary> summaries;
   view.visit_reports([&](ShardId reporter, const LogReport& report) {
     const NodeObservation& observation = view.observations[reporter.node];
@@ -94,12 +94,37 @@ std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_f
   return summaries;
 }
 
-void ImpairmentTracker::impair(RoleView& view, NodeId node, const std::string& reason) {
+void ImpairmentTracker::add_slow_node(RoleView& view, std::map<NodeId, FaultSummary>& summaries) {
+  std::optional<SlowNodeDetector::SlowNode> slow_node = slow_node_detector_.find_slow_node(view, now_);
+  if (!slow_node || !view.observations[slow_node->node].is_confirmed) {
+    return;
+  }
+  // If the other end of a slow link is still slow, the wrong one was removed. A correction is final.
+  for (auto& [node, impairment] : impairments_) {
+    if (now_ < impairment.end_time && impairment.other_suspect == slow_node->node) {
+      impairment.end_time = now_;
+      view.observations[node].is_impaired = false;
+      slow_node->other_suspect = kNoNode;
+    }
+  }
+  if (!has_impaired_node()) {
+    // A primary with slow ports finds its followers slow, so the measurement overrides such reports.
+    summaries[slow_node->node] = {
+        .reason = std::move(slow_node->reason), .is_certain = true, .other_suspect = slow_node->other_suspect};
+  }
+}
+
+bool ImpairmentTracker::has_impaired_node() const {
+  return std::ranges::any_of(impairments_, [this](const auto& entry) { return now_ < entry.second.end_time; });
+}
+
+void ImpairmentTracker::impair(RoleView& view, NodeId node, const FaultSummary& summary) {
   Impairment& impairment = impairments_[node];
   const Duration duration = std::clamp(2 * impairment.duration, kMinDuration, kMaxDuration);
-  impairment = {view.nodes[node].incarnation, reason, now_ + duration, duration};
+  impairment = {view.nodes[node].incarnation, summary.reason, now_ + duration, duration, summary.other_suspect};
   view.observations[node].is_impaired = true;
-  spdlog::warn("node {} holds no partitions for {} s: {}", view.nodes[node].name, to_seconds(duration), reason);
+  slow_node_detector_.restart_backlogs();
+  spdlog::warn("node {} holds no partitions for {} s: {}", view.nodes[node].name, to_seconds(duration), summary.reason);
 }
 
 const ImpairmentTracker::Impairment* ImpairmentTracker::find_impairment(NodeId node) const {

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "controller/role_view.h"
+#include "controller/slow_node_detector.h"
 
 namespace eagerpipe {
 
@@ -20,6 +21,8 @@ class ImpairmentTracker {
     Duration end_time{};
     /// Doubles when the fault recurs soon.
     Duration duration{};
+    /// As SlowNode::other_suspect.
+    NodeId other_suspect = kNoNode;
   };
 
   /// Reads the reports in `view`, and sets `is_impaired` in it. Returns true if a node has just become impaired.
@@ -33,11 +36,15 @@ class ImpairmentTracker {
     NodeId last_reporter = kNoNode;
     std::string reason;
     bool is_certain = false;
+    NodeId other_suspect = kNoNode;
   };
 
   std::map<NodeId, FaultSummary> summarize_faults(const RoleView& view) const;
-  void impair(RoleView& view, NodeId node, const std::string& reason);
+  void add_slow_node(RoleView& view, std::map<NodeId, FaultSummary>& summaries);
+  bool has_impaired_node() const;
+  void impair(RoleView& view, NodeId node, const FaultSummary& summary);
 
+  SlowNodeDetector slow_node_detector_;
   std::map<NodeId, Impairment> impairments_;
   std::optional<Duration> first_report_time_;
   Duration now_{};

@@ -22,7 +22,7 @@ constexpr double kSaturatedFactor = 0.97;
 /// The load limit of a stage with two nodes.
 constexpr double kMinLoadLimit = 0.5;
 constexpr double kMaxQuarantinesPerSecond = 1;
-constexpr Duration kMaxLogWaitTime = 150ms;
+constexpr Duration kMaxRefusalTime = 4s;
 
 double get_demand(const IngressStream& stream, TimePoint now) {
   return stream.admission.refused_byte_rate.value_or(stream.admission.byte_rate.get_rate(now));
@@ -98,7 +98,11 @@ std::string_view Admission::check_chunk(const IngressStream& stream, bool is_bac
     return stream.get_problem().empty() ? std::string_view("the stream's backlog is at its limit")
                                         : stream.get_problem();
   }
-  return stream.admission.refused_byte_rate ? "the pipeline is overloaded" : "";
+  return stream.admission.refused_byte_rate && !is_starved(stream) ? "the pipeline is overloaded" : "";
+}
+
+bool Admission::is_starved(const IngressStream& stream) const {
+  return stream.get_backlog_bytes() == 0 && context_.loop.get_time() - stream.admission.chunk_time > kMaxRefusalTime;
 }
 
 bool Admission::admit_quarantine() {
@@ -107,23 +111,6 @@ bool Admission::admit_quarantine() {
   }
   quarantine_rate_.add(1, context_.loop.get_time());
   return true;
-}
-
-ShardId Admission::get_backup(PartitionId partition) const {
-  const Holders& holders = context_.map.get().ingress_partitions[partition].holders;
-  return holders.size() < 2 ? ShardId{} : holders[1].shard;
-}
-
-bool Admission::is_backup_stalled(PartitionId partition, Duration wait_time) const {
-  if (wait_time < kMaxLogWaitTime) {
-    return false;
-  }
-  const auto commit = commit_times_.find(get_backup(partition));
-  return commit == commit_times_.end() || context_.loop.get_time() - commit->second > kMaxLogWaitTime;
-}
-
-void Admission::record_commit(PartitionId partition) {
-  commit_times_[get_backup(partition)] = context_.loop.get_time();
 }
 
 void Admission::count_delivered_bytes(uint64_t byte_count) {

@@ -6,8 +6,6 @@
 #include <string>
 #include <string_view>
 
-#include <absl/container/flat_hash_map.h>
-
 #include "base/rate_meter.h"
 #include "ingress/ingress_stream.h"
 
@@ -26,12 +24,11 @@ class Admission {
   std::string_view check_new_stream(const std::string& tenant) const;
   std::string_view check_chunk(const IngressStream& stream, bool is_backup_stalled) const;
 
-  /// Whether a writer that has waited for `wait_time` waits for its partition's backup, not for this whole shard.
-  bool is_backup_stalled(PartitionId partition, Duration wait_time) const;
+  /// The stream has no backlog, and no chunk was admitted for seconds. An overload does not refuse its next one (P3).
+  bool is_starved(const IngressStream& stream) const;
 
   /// Limits the rate of quarantines, so that a broken stage does not discard whole streams at once.
   bool admit_quarantine();
-  void record_commit(PartitionId partition);
   void count_delivered_bytes(uint64_t byte_count);
 
   /// `pipeline_load` is the highest mean load of a stage. `list_streams` is called only if that is high.
@@ -44,7 +41,6 @@ class Admission {
   /// Refuses the streams that do not fit byte_rate_limit_, and returns their number.
   size_t select_refused_streams(std::span<IngressStream* const> streams, bool spares_established);
   double get_load_limit() const;
-  ShardId get_backup(PartitionId partition) const;
   bool is_established(const IngressStream& stream) const;
 
   const ShardContext& context_;
@@ -60,8 +56,6 @@ class Admission {
   TimePoint unsaturated_time_ = context_.loop.get_time();
   bool has_saturated_shard_ = false;
   RateMeter<10000> quarantine_rate_;
-  /// By backup.
-  absl::flat_hash_map<ShardId, TimePoint> commit_times_;
 };
 
 }  // namespace eagerpipe

@@ -168,8 +168,7 @@ void Ingress::on_partition_lost(PartitionId partition) {
   retry_task_.schedule();
 }
 
-void Ingress::on_committed(PartitionId partition, const EntryView& entry) {
-  admission_.record_commit(partition);
+void Ingress::on_committed(PartitionId /*partition*/, const EntryView& entry) {
   if (const auto stream = streams_by_id_.find(entry.key & ~kEntryKindMask); stream != streams_by_id_.end()) {
     prefetch_bytes(stream->second, sizeof(IngressStream));
     stream->second->handle_commit(entry);

@@ -156,6 +156,7 @@ bool IngressStream::begin_chunk(const ChunkHeader& header) {
     return false;
   }
   const TimePoint now = get_context().loop.get_time();
+  admission.chunk_time = now;
   admission.byte_rate.add(header.chunk.byte_count, now);
   admission.established_byte_rate.add(header.chunk.byte_count, now);
   if (route_ == nullptr) {

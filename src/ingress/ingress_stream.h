@@ -24,6 +24,8 @@ struct StreamAdmission {
   TimePoint start_time;
   /// When the stream opened, or last exceeded its established rate by far. The latest are refused first.
   TimePoint priority_time;
+  /// When the last chunk was admitted.
+  TimePoint chunk_time = start_time;
   /// While chunks are refused: the rate before that.
   std::optional<double> refused_byte_rate;
 };

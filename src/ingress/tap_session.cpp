@@ -13,6 +13,9 @@ using Cause = StreamRefused::Cause;
 
 constexpr uint32_t kMinRetryDelayMs = 50;
 constexpr uint32_t kRetryJitterMs = 200;
+/// A backup that takes nothing for this long has stalled. A starved stream also waits for one that is merely slow.
+constexpr Duration kBackupTimeout = 150ms;
+constexpr Duration kStarvedBackupTimeout = 1s;
 
 bool is_valid_utf8_name(const std::string& name) {
   try {
@@ -243,9 +246,9 @@ TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view r
 }
 
 bool TapSession::is_backup_stalled() const {
-  return stream_ != nullptr && wait_start_time_ &&
-         ingress_.get_admission().is_backup_stalled(stream_->get_log().get_partition(),
-                                                    ingress_.get_context().loop.get_time() - *wait_start_time_);
+  const Duration timeout = ingress_.get_admission().is_starved(*stream_) ? kStarvedBackupTimeout : kBackupTimeout;
+  return wait_start_time_ && ingress_.get_context().loop.get_time() - *wait_start_time_ >= kBackupTimeout &&
+         ingress_.get_log().is_follower_stalled(stream_->get_log().get_partition(), timeout);
 }
 
 TapSession::Outcome TapSession::wait_until_writable() {

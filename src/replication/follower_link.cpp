@@ -5,6 +5,8 @@ namespace {
 
 /// A follower needs commits only to free space, so they are sent in batches.
 constexpr Duration kCommitInterval = 5ms;
+/// Half of the queue that the transport keeps on a saturated path.
+constexpr Duration kMinCongestedNetworkDelay = 2ms;
 
 }  // namespace
 
@@ -38,6 +40,18 @@ bool FollowerLink::has_space(uint64_t charge_bytes, SpaceLimit limit) const {
       live_channel_->get_sent_charge_bytes() + (backfill_channel_ ? backfill_channel_->get_sent_charge_bytes() : 0);
   const uint64_t unconfirmed_bytes = sent_bytes - space_->received_charge_bytes;
   return space_->used_bytes + unconfirmed_bytes + charge_bytes <= get_space_bytes(space_->limit_bytes, limit);
+}
+
+bool FollowerLink::is_writable() {
+  if (!live_channel_->is_writable()) {
+    return false;
+  }
+  writable_time_ = context_.loop.get_time();
+  return true;
+}
+
+Duration FollowerLink::get_congestion_delay() const {
+  return link_->get_network_delay() >= kMinCongestedNetworkDelay ? link_->get_queue_delay() : Duration::zero();
 }
 
 EntryChannel& FollowerLink::get_backfill_channel() {

@@ -39,8 +39,15 @@ class FollowerLink final : private LinkHandler {
   bool has_space(uint64_t charge_bytes, SpaceLimit limit) const;
   bool has_disk_failed() const { return space_ && space_->limit_bytes == 0; }
 
+  /// When is_writable last returned true, or the creation time.
+  TimePoint get_writable_time() const { return writable_time_; }
+
   // The following need an open link.
 
+  /// Whether the live channel takes one more fragment.
+  bool is_writable();
+  /// The link's queue delay if the network is congested, and zero if it waits for the follower's disk or CPU.
+  Duration get_congestion_delay() const;
   EntryChannel& get_live_channel() { return *live_channel_; }
   EntryChannel& get_backfill_channel();
   void run_transfers();
@@ -64,6 +71,7 @@ class FollowerLink final : private LinkHandler {
   const uint64_t incarnation_;
   const TrafficClass backfill_class_;
   TimePoint reachable_time_;
+  TimePoint writable_time_ = reachable_time_;
 
   std::unique_ptr<Link> link_;
   std::optional<EntryChannel> live_channel_;

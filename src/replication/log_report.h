@@ -96,6 +96,20 @@ struct PartitionLoad {
   }
 };
 
+/// A shard's use of the disk, or of the mean port in its busier direction, in about the last second.
+struct ResourceLoad {
+  uint64_t bytes_per_s = 0;
+  /// The rate while a write, or the fastest frame, was in progress. It exceeds `bytes_per_s` at a light load.
+  uint64_t transfer_bytes_per_s = 0;
+  /// For most of the time the log has waited for it, and not for the CPU.
+  bool has_backlog = false;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(bytes_per_s, transfer_bytes_per_s, has_backlog);
+  }
+};
+
 struct LogReport {
   /// For each partition that is not active and lists this shard, under any incarnation.
   std::vector<CopyPosition> positions;
@@ -110,11 +124,15 @@ struct LogReport {
   std::vector<PartitionLoad> partition_loads;
   /// As Transport::is_saturated.
   bool is_saturated = false;
+  ResourceLoad disk_load;
+  ResourceLoad port_load;
+  /// The node of all followers that get entries from this shard; kNoNode unless there is exactly one.
+  NodeId sole_follower = kNoNode;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(positions, synchronized_followers, follower_faults, corrupt_copies, disk_error, role_error, partition_loads,
-            is_saturated);
+            is_saturated, disk_load, port_load, sole_follower);
   }
 };
 

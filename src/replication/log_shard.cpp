@@ -6,6 +6,7 @@
 
 #include "replication/follower.h"
 #include "replication/primary.h"
+#include "replication/resource_monitor.h"
 
 namespace eagerpipe {
 namespace {
@@ -55,6 +56,7 @@ class MappedLogShard final : public LogShard {
     context.transport.register_service(Service::kReplication,
                                        [this](std::unique_ptr<Link> link) { follower_->accept_link(std::move(link)); });
     subscription_.emplace(context.map, [this] { apply_map(); });
+    monitor_.emplace(context, store_.get_segments(), replication::Primary::kTickInterval);
     tick_timer_.start_periodic(replication::Primary::kTickInterval);
     apply_map();
   }
@@ -65,6 +67,7 @@ class MappedLogShard final : public LogShard {
       add_copy_to_report(static_cast<PartitionId>(i), report);
     }
     primary_->add_to_report(report);
+    monitor_->add_to_report(report);
     report.disk_error = store_.get_segments().describe_disk_error();
     report.is_saturated = context_->transport.is_saturated();
     return report;
@@ -113,6 +116,10 @@ class MappedLogShard final : public LogShard {
   }
 
   bool is_writable(PartitionId partition) override { return primary_->is_writable(partition); }
+
+  bool is_follower_stalled(PartitionId partition, Duration min_duration) override {
+    return primary_->is_follower_stalled(partition, min_duration);
+  }
 
   std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) override {
     return primary_->begin_entry(partition, payload_bytes, space);
@@ -172,6 +179,7 @@ class MappedLogShard final : public LogShard {
   void run_tick() {
     primary_->run_tick();
     follower_->report_space();
+    monitor_->sample(primary_->get_link_delay());
   }
 
   void add_copy_to_report(PartitionId partition, LogReport& report) const {
@@ -199,6 +207,7 @@ class MappedLogShard final : public LogShard {
   PartitionTable table_ = nullptr;
   std::optional<replication::Primary> primary_;
   std::optional<replication::Follower> follower_;
+  std::optional<replication::ResourceMonitor> monitor_;
   std::optional<MapView::Subscription> subscription_;
 
   Timer tick_timer_;

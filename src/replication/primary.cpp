@@ -8,6 +8,7 @@ namespace eagerpipe::replication {
 namespace {
 
 constexpr Duration kUnreachableTimeout = 1s;
+constexpr Duration kLinkUseTime = 1s;
 constexpr uint32_t kSlowTickCount = 2s / Primary::kTickInterval;
 
 }  // namespace
@@ -89,6 +90,11 @@ void Primary::add_to_report(LogReport& report) const {
   for (const auto& [follower, cause] : faults) {
     report.follower_faults.push_back({follower.first, follower.second, cause});
   }
+  const std::vector<const FollowerLink*> links = list_used_links();
+  // They are ordered by node.
+  if (!links.empty() && links.front()->get_shard().node == links.back()->get_shard().node) {
+    report.sole_follower = links.front()->get_shard().node;
+  }
 }
 
 bool Primary::is_writable(PartitionId partition) {
@@ -97,9 +103,32 @@ bool Primary::is_writable(PartitionId partition) {
     is_role_awaiting_disk_ = true;
     return false;
   }
-  return !replicas.empty() && std::ranges::all_of(replicas, [](const Replica& replica) {
-    return replica.is_streaming() && replica.link->get_live_channel().is_writable();
-  });
+  return !replicas.empty() && std::ranges::all_of(replicas, &Replica::is_writable);
+}
+
+bool Primary::is_follower_stalled(PartitionId partition, Duration min_duration) {
+  const auto& replicas = partitions_[partition].replicas;
+  return replicas.empty() || std::ranges::any_of(replicas, [&](const Replica& replica) {
+           return !replica.is_writable() && context_.loop.get_time() - replica.link->get_writable_time() > min_duration;
+         });
+}
+
+std::vector<const FollowerLink*> Primary::list_used_links() const {
+  std::vector<const FollowerLink*> used_links;
+  for (const auto& [id, link] : links_) {
+    if (link->is_open() && (context_.loop.get_time() - link->get_writable_time() < kLinkUseTime ||
+                            link->get_congestion_delay() > kTickInterval)) {
+      used_links.push_back(link.get());
+    }
+  }
+  return used_links;
+}
+
+Duration Primary::get_link_delay() const {
+  std::vector<Duration> delays;
+  std::ranges::transform(list_used_links(), std::back_inserter(delays), &FollowerLink::get_congestion_delay);
+  std::ranges::sort(delays);
+  return delays.empty() ? Duration::zero() : delays[(delays.size() - 1) / 2];
 }
 
 void Primary::on_update(const FollowerUpdate& update) {

@@ -34,6 +34,9 @@ class Primary final : private FollowerLinkHandler {
   bool is_acquired(PartitionId partition) const { return partitions_[partition].is_acquired; }
   uint32_t get_epoch(PartitionId partition) const { return partitions_[partition].epoch; }
   bool is_writable(PartitionId partition);
+  bool is_follower_stalled(PartitionId partition, Duration min_duration);
+  /// The congestion delay that more than half of the links in use reach. One slow follower of several cannot raise it.
+  Duration get_link_delay() const;
   std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space);
 
  private:
@@ -51,6 +54,7 @@ class Primary final : private FollowerLinkHandler {
     uint32_t probe_tick_count = 0;
 
     bool is_streaming() const { return session && session->is_streaming && !session->has_ended; }
+    bool is_writable() const { return is_streaming() && link->is_writable(); }
   };
 
   struct Partition {
@@ -85,6 +89,8 @@ class Primary final : private FollowerLinkHandler {
   void advance_commit(PartitionId partition);
   void probe_replica(PartitionId partition, Replica& replica);
   std::optional<FollowerFault::Cause> find_fault(const Replica& replica) const;
+  /// The open links that have recently taken entries, or still send them.
+  std::vector<const FollowerLink*> list_used_links() const;
   bool has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const;
   /// Continues transfers, and then wakes the role.
   void resume_work();

@@ -14,6 +14,7 @@
 
 #include "base/buffer_pool.h"
 #include "base/identifiers.h"
+#include "base/time.h"
 #include "storage/entry_header.h"
 
 namespace eagerpipe {
@@ -83,6 +84,8 @@ class ReplicatedLog {
   /// Whether the disk queue and the partition's other holders take one more fragment or entry now. A slow holder of
   /// other partitions does not matter (I3).
   virtual bool is_writable(PartitionId partition) = 0;
+  /// Whether another holder of the partition has taken nothing from this shard for `min_duration`, and still does not.
+  virtual bool is_follower_stalled(PartitionId partition, Duration min_duration) = 0;
   /// Reserves log space for the entry and `payload_bytes`. Null if a holder is too full.
   virtual std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) = 0;
   /// For an entry without a payload that may free space. Null if the log cannot take it now.

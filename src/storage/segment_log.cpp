@@ -201,7 +201,9 @@ void SegmentLog::complete_batch(std::error_code error) {
   }
   const Batch& batch = batches_.front();
   durable_position_ = batch.position + batch.size;
-  ++sync_count_;
+  ++write_totals_.write_count;
+  write_totals_.byte_count += batch.size;
+  write_totals_.duration += now - start_time;
   for (; !released_files_.empty() && released_files_.front().first < batch.head_sequence; released_files_.pop_front()) {
     if (const std::optional<FileId> file = released_files_.front().second) {
       free_files_.push_back(*file);

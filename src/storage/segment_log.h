@@ -28,6 +28,13 @@ struct Segment {
 /// durable records are always a prefix. A batch that fails stays in memory and is written again until it succeeds.
 class SegmentLog {
  public:
+  /// Of the successful synced writes.
+  struct WriteTotals {
+    uint64_t write_count = 0;
+    uint64_t byte_count = 0;
+    Duration duration{};
+  };
+
   /// `on_progress` runs after each batch has become durable.
   SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLayout layout, uint64_t limit_bytes,
              std::function<void()> on_progress);
@@ -59,7 +66,8 @@ class SegmentLog {
   /// Everything below it is durable.
   LogPosition get_durable_position() const { return durable_position_; }
   uint64_t get_written_bytes() const { return written_bytes_; }
-  uint64_t get_sync_count() const { return sync_count_; }
+  uint64_t get_sync_count() const { return write_totals_.write_count; }
+  const WriteTotals& get_write_totals() const { return write_totals_; }
   bool has_write_failed() const { return !!write_error_; }
   /// Why writes fail or are persistently slow; empty if they work.
   std::string describe_disk_error() const;
@@ -113,7 +121,7 @@ class SegmentLog {
   TimePoint slow_start_time_;
   TimePoint slow_end_time_;
   uint64_t written_bytes_ = 0;
-  uint64_t sync_count_ = 0;
+  WriteTotals write_totals_;
   Task submit_task_;
   Timer retry_timer_;
 };

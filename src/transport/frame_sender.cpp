@@ -184,6 +184,7 @@ void FrameSender::acknowledge(Window& window, uint64_t sequence, Deliveries& del
       delivery.burst_bytes += frame.transmission.requested_bytes;
     } else {
       delivery = {.queued_bytes = frame.transmission.queued_bytes,
+                  .body_bytes = frame.body_bytes,
                   .sequence = sequence,
                   .send_time = frame.send_time,
                   .queue_time = frame.queue_time,
@@ -209,10 +210,14 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answ
     if (delivery.queued_bytes == 0 || !is_reported || answer_time <= delivery.send_time) {
       continue;
     }
+    const Duration round_trip = answer_time - delivery.send_time;
     if (request_count <= 1) {
-      record_round_trip(answer_time - delivery.send_time, false);
+      record_round_trip(round_trip, false);
+      const double rate = static_cast<double>(delivery.body_bytes) / to_seconds(round_trip);
+      context_.max_frame_rate = std::max(context_.max_frame_rate, rate);
     }
-    estimator.record_delivery(now, delivery.queued_bytes, answer_time - delivery.send_time - get_base_round_trip());
+    estimator.record_delivery(now, delivery.queued_bytes, round_trip - get_base_round_trip());
+    network_delay_ += (round_trip - get_base_round_trip() - network_delay_) / 8;
     const Duration delay = std::max<Duration>(
         (delivery.is_urgent ? now : answer_time - context_.batch_interval) - delivery.queue_time, 0s);
     queue_delay_ += (delay - queue_delay_) / 8;

@@ -47,6 +47,7 @@ class FrameSender {
   /// Returns and clears the count of data bytes sent.
   size_t take_sent_bytes() { return std::exchange(sent_bytes_, 0); }
   Duration get_queue_delay() const;
+  Duration get_network_delay() const { return network_delay_; }
 
  private:
   /// The frames of one kind from the oldest unacknowledged one.
@@ -63,6 +64,7 @@ class FrameSender {
     size_t burst_bytes = 0;
     /// Of the sampled frame; `queued_bytes` is 0 if there is none.
     size_t queued_bytes = 0;
+    size_t body_bytes = 0;
     uint64_t sequence = 0;
     TimePoint send_time;
     TimePoint queue_time;
@@ -97,6 +99,7 @@ class FrameSender {
   Duration path_limited_duration_{};
   bool has_delay_sample_ = false;
   Duration queue_delay_{};
+  Duration network_delay_{};
   std::optional<Duration> base_round_trip_;
 };
 

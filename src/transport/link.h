@@ -161,6 +161,9 @@ class Link {
   /// How long data has recently waited in this link, from being queued until acknowledged; at least the age of the
   /// oldest unacknowledged frame, less the time for which the peer may delay its acknowledgment.
   virtual Duration get_queue_delay() const = 0;
+  /// How long recent frames have waited in the network: their round trip beyond the link's shortest, less the time for
+  /// which either thread delayed the acknowledgment.
+  virtual Duration get_network_delay() const = 0;
   /// The channels that this side has opened and not closed.
   virtual size_t get_sender_count() const = 0;
 

@@ -52,6 +52,7 @@ class PeerLink::Handle final : public Link {
 
   const PeerIdentity& get_peer() const override { return link_.peer_; }
   Duration get_queue_delay() const override { return link_.sender_.get_queue_delay(); }
+  Duration get_network_delay() const override { return link_.sender_.get_network_delay(); }
   size_t get_sender_count() const override { return link_.outbound_.get_channel_count(); }
 
  private:

@@ -88,6 +88,8 @@ struct ShardContext {
   uint64_t next_first_path;
   uint64_t resent_frame_count = 0;
   uint64_t evicted_channel_count = 0;
+  /// As Transport::take_max_frame_rate.
+  double max_frame_rate = 0;
   /// Where a data frame's record headers and small items are collected.
   Bytes frame_scratch;
 

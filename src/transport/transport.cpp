@@ -198,6 +198,10 @@ bool Transport::is_saturated() const {
           context.pool.get_used_bytes(Reserve::kInput) > context.pool.get_share_bytes(Reserve::kInput) / 4);
 }
 
+double Transport::take_max_frame_rate() {
+  return std::exchange(implementation_->context.max_frame_rate, 0);
+}
+
 TransportStatus Transport::get_status() const {
   const transport::ShardContext& context = implementation_->context;
   TransportStatus status{

@@ -81,6 +81,8 @@ class Transport {
   TransportStatus get_status() const;
   /// The shard's thread has no idle time left, and received data queues up for it.
   bool is_saturated() const;
+  /// Returns and clears the highest ratio of a data frame's bytes to its round trip in seconds. Some port is that fast.
+  double take_max_frame_rate();
 
  private:
   class Implementation;

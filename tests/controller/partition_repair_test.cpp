@@ -191,6 +191,52 @@ TEST_F(LargeRoleImpairmentTest, RemovesOneSlowNodeAtMost) {
   EXPECT_THAT(list_impaired_nodes(5s), ElementsAre(1, 3));
 }
 
+/// Each node has proven 100 MB/s, and then reports the given loads for 3 s.
+class SlowNodeTest : public ImpairmentTest {
+ protected:
+  static constexpr ResourceLoad kHealthy{30'000'000, 100'000'000, false};
+  static constexpr ResourceLoad kSlow{5'000'000, 5'000'000, true};
+
+  std::vector<NodeId> report_loads(ResourceLoad LogReport::*resource, const std::vector<ResourceLoad>& loads) {
+    for (const Duration end_time = now + 3s; now < end_time; now += 200ms) {
+      for (size_t node = 0; node < loads.size(); ++node) {
+        reports[node][0].*resource = now == 0s ? kHealthy : loads[node];
+      }
+      list_impaired_nodes(now);
+    }
+    return list_impaired_nodes(now);
+  }
+
+  Duration now{};
+};
+
+TEST_F(SlowNodeTest, RemovesNodeWithBacklogAtFractionOfItsPeersRate) {
+  EXPECT_THAT(report_loads(&LogReport::disk_load, {kHealthy, kSlow, kHealthy}), ElementsAre(1));
+}
+
+TEST_F(SlowNodeTest, KeepsNodeWithBacklogAtFullRateAndSlowNodeWithoutBacklog) {
+  EXPECT_THAT(report_loads(&LogReport::port_load, {{90'000'000, 10'000'000, true}, {1000, 1000, false}, kHealthy}),
+              ElementsAre());
+}
+
+TEST_F(SlowNodeTest, KeepsAllNodesWhenMostAreSlow) {
+  EXPECT_THAT(report_loads(&LogReport::disk_load, {kSlow, kSlow, kHealthy}), ElementsAre());
+}
+
+TEST_F(SlowNodeTest, RemovesSoleFollowerOfPrimaryWhoseOtherFramesAreFast) {
+  reports[0][0].sole_follower = 2;
+  EXPECT_THAT(report_loads(&LogReport::port_load, {{10'000'000, 90'000'000, true}, kHealthy, {5'000'000, 0, false}}),
+              ElementsAre(2));
+}
+
+TEST_F(SlowNodeTest, CorrectsWrongEndOfSlowLinkOnce) {
+  reports[0][0].sole_follower = 1;
+  reports[1][0].sole_follower = 2;
+  EXPECT_THAT(report_loads(&LogReport::port_load, {kSlow, {}, kHealthy}), ElementsAre(0));
+  EXPECT_THAT(report_loads(&LogReport::port_load, {{}, kSlow, {}}), ElementsAre(1));
+  EXPECT_THAT(report_loads(&LogReport::port_load, {{}, {}, kSlow}), ElementsAre(1));
+}
+
 TEST_F(ImpairmentTest, BlamesTheCutOffNodeAndNotThoseItReports) {
   report_follower_fault(1, 0);
   report_follower_fault(1, 2);

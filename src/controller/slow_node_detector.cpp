@@ -1,0 +1,124 @@
+#include "controller/slow_node_detector.h"
+
+#include <algorithm>
+#include <vector>
+
+#include <fmt/core.h>
+
+namespace eagerpipe {
+namespace {
+
+constexpr uint64_t kMinSlowdownFactor = 3;
+/// A primary that its follower limits sends the same bytes to the next role too, so its throughput falls less.
+constexpr uint64_t kMinThroughputFactor = 2;
+constexpr Duration kMinBacklogDuration = 1500ms;
+
+/// A lower bound of the capacity. With a backlog of its own, a resource has no more.
+uint64_t get_proven_rate(const ResourceLoad& load) {
+  return std::max(load.bytes_per_s, load.transfer_bytes_per_s);
+}
+
+bool is_slow(const ResourceLoad& load, uint64_t expected_bytes_per_s) {
+  return get_proven_rate(load) * kMinSlowdownFactor < expected_bytes_per_s;
+}
+
+std::string describe_rate(uint64_t bytes_per_s, uint64_t expected_bytes_per_s) {
+  return fmt::format("{:.1f} MB/s instead of {:.1f}", static_cast<double>(bytes_per_s) / 1e6,
+                     static_cast<double>(expected_bytes_per_s) / 1e6);
+}
+
+/// kNoNode unless the backlogged shards of a node all replicate to the same one.
+NodeId find_sole_follower(const NodeObservation& observation) {
+  std::optional<NodeId> follower;
+  for (const LogReport& report : observation.reports) {
+    if (report.port_load.has_backlog) {
+      follower = follower.value_or(report.sole_follower) == report.sole_follower ? report.sole_follower : kNoNode;
+    }
+  }
+  return follower.value_or(kNoNode);
+}
+
+}  // namespace
+
+std::optional<SlowNodeDetector::SlowNode> SlowNodeDetector::find_slow_node(const RoleView& view, Duration now) {
+  const auto disk = disks_.find_bottleneck(view, now);
+  const auto ports = ports_.find_bottleneck(view, now);
+  if (disk && is_slow(disk->load, disk->expected_bytes_per_s)) {
+    return SlowNode{disk->node, "its disk writes " + describe_rate(disk->load.bytes_per_s, disk->expected_bytes_per_s)};
+  }
+  if (!ports) {
+    return std::nullopt;
+  }
+  const std::string rate = describe_rate(ports->load.bytes_per_s, ports->expected_bytes_per_s);
+  const bool has_fast_frames = ports->load.transfer_bytes_per_s * kMinSlowdownFactor >= ports->expected_bytes_per_s;
+  // With one follower, either end can cause the backlog. A slow follower does if the primary's frames to other roles
+  // are fast, or if it carries more than the primary.
+  const NodeId follower = find_sole_follower(view.observations[ports->node]);
+  if (follower < view.nodes.size() && view.is_eligible(follower)) {
+    const ResourceLoad load = ports_.sum_shard_loads(view.observations[follower]);
+    if (is_slow(load, ports->expected_bytes_per_s) && (has_fast_frames || load.bytes_per_s > ports->load.bytes_per_s)) {
+      return SlowNode{follower, fmt::format("it limits each port of {} to {}", view.nodes[ports->node].name, rate),
+                      ports->node};
+    }
+  }
+  if (is_slow(ports->load, ports->expected_bytes_per_s)) {
+    return SlowNode{ports->node, "each of its ports carries " + rate, follower};
+  }
+  return std::nullopt;
+}
+
+std::optional<SlowNodeDetector::Resource::Bottleneck> SlowNodeDetector::Resource::find_bottleneck(const RoleView& view,
+                                                                                                  Duration now) {
+  std::vector<Bottleneck> candidates;
+  std::vector<uint64_t> peaks;
+  for (size_t node = 0; node < view.nodes.size(); ++node) {
+    if (!view.is_eligible(node)) {
+      histories_.erase(node);
+      continue;
+    }
+    const ResourceLoad load = sum_shard_loads(view.observations[node]);
+    uint64_t& peak_bytes_per_s = histories_[node].peak_bytes_per_s;
+    peak_bytes_per_s = std::max(peak_bytes_per_s, get_proven_rate(load));
+    peaks.push_back(peak_bytes_per_s);
+    candidates.push_back({static_cast<NodeId>(node), load, peak_bytes_per_s});
+  }
+  std::ranges::sort(peaks);
+  std::optional<Bottleneck> slowest;
+  size_t slow_count = 0;
+  for (Bottleneck& candidate : candidates) {
+    // The upper quartile, because a node that has had little load has proven little.
+    candidate.expected_bytes_per_s = std::max(candidate.expected_bytes_per_s, peaks[peaks.size() * 3 / 4]);
+    const ResourceLoad& load = candidate.load;
+    std::optional<Duration>& start_time = histories_[candidate.node].backlog_start_time;
+    if (!load.has_backlog || load.bytes_per_s * kMinThroughputFactor >= candidate.expected_bytes_per_s) {
+      start_time.reset();
+      continue;
+    }
+    start_time = start_time.value_or(now);
+    slow_count += is_slow(load, candidate.expected_bytes_per_s) ? 1 : 0;
+    if (now - *start_time >= kMinBacklogDuration &&
+        (!slowest || get_proven_rate(load) < get_proven_rate(slowest->load))) {
+      slowest = candidate;
+    }
+  }
+  return 2 * slow_count > candidates.size() ? std::nullopt : slowest;
+}
+
+void SlowNodeDetector::Resource::restart_backlogs() {
+  for (auto& [node, history] : histories_) {
+    history.backlog_start_time.reset();
+  }
+}
+
+ResourceLoad SlowNodeDetector::Resource::sum_shard_loads(const NodeObservation& observation) const {
+  ResourceLoad sum;
+  for (const LogReport& report : observation.reports) {
+    const ResourceLoad& load = report.*load_;
+    sum.bytes_per_s += load.bytes_per_s;
+    sum.transfer_bytes_per_s = std::max(sum.transfer_bytes_per_s, load.transfer_bytes_per_s);
+    sum.has_backlog |= load.has_backlog;
+  }
+  return sum;
+}
+
+}  // namespace eagerpipe

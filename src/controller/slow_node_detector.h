@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "controller/role_view.h"
+
+namespace eagerpipe {
+
+/// Finds a node of one role whose disk or ports delay its streams at a fraction of the rate that this node, or its
+/// peers, have reached. A node that merely has more load than its peers runs at that full rate, and an overload delays
+/// most nodes, so neither is reported. See journal/slow-holders.md.
+class SlowNodeDetector {
+ public:
+  struct SlowNode {
+    NodeId node = kNoNode;
+    std::string reason;
+    /// The other end of the only link that was measured, which may be the slow one instead.
+    NodeId other_suspect = kNoNode;
+  };
+
+  /// Reads the reports in `view`.
+  std::optional<SlowNode> find_slow_node(const RoleView& view, Duration now);
+  /// Call it when a node loses its partitions. A backlog must then last anew, because that node may have caused it.
+  void restart_backlogs() {
+    disks_.restart_backlogs();
+    ports_.restart_backlogs();
+  }
+
+ private:
+  /// The disks, or the ports, of the role.
+  class Resource {
+   public:
+    struct Bottleneck {
+      NodeId node = kNoNode;
+      ResourceLoad load;
+      uint64_t expected_bytes_per_s = 0;
+    };
+
+    explicit Resource(ResourceLoad LogReport::*load) : load_(load) {}
+
+    /// The slowest of the nodes whose backlog has lasted, at a throughput far below the expected rate.
+    std::optional<Bottleneck> find_bottleneck(const RoleView& view, Duration now);
+    ResourceLoad sum_shard_loads(const NodeObservation& observation) const;
+    void restart_backlogs();
+
+   private:
+    struct NodeHistory {
+      uint64_t peak_bytes_per_s = 0;
+      std::optional<Duration> backlog_start_time;
+    };
+
+    ResourceLoad LogReport::*load_;
+    std::map<NodeId, NodeHistory> histories_;
+  };
+
+  Resource disks_{&LogReport::disk_load};
+  Resource ports_{&LogReport::port_load};
+};
+
+}  // namespace eagerpipe
