@@ -3,8 +3,8 @@
 #include <bit>
 #include <memory>
 
+#include <openssl/core_names.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 
 #include "base/error.h"
 
@@ -19,9 +19,37 @@ constexpr int kTagBytes = 16;
 constexpr size_t kPacketNumberBytes = 4;
 constexpr uint16_t kTwoByteVarint = 0x4000;
 
+/// Each thread keeps them, because looking an algorithm up takes a lock, and longer than a packet's encryption.
+struct CryptoContexts {
+  using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
+
+  CryptoContexts() {
+    std::string digest_name = "SHA256";
+    const std::array parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
+                                OSSL_PARAM_construct_end()};
+    EAGERPIPE_CHECK(EVP_MAC_CTX_set_params(hmac.get(), parameters.data()) &&
+                    EVP_EncryptInit_ex2(payload_cipher.get(), EVP_aes_128_gcm(), nullptr, nullptr, nullptr) &&
+                    EVP_EncryptInit_ex2(header_cipher.get(), EVP_aes_128_ecb(), nullptr, nullptr, nullptr));
+  }
+
+  std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> algorithm{EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free};
+  std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)> hmac{EVP_MAC_CTX_new(algorithm.get()), EVP_MAC_CTX_free};
+  CipherContext payload_cipher{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+  CipherContext header_cipher{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+};
+
+CryptoContexts& get_crypto_contexts() {
+  thread_local CryptoContexts contexts;
+  return contexts;
+}
+
 Secret compute_hmac(ByteView key, ByteView message) {
+  EVP_MAC_CTX* const hmac = get_crypto_contexts().hmac.get();
   Secret result;
-  EAGERPIPE_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), message.data(), message.size(), result.data(), nullptr));
+  size_t size = 0;
+  EAGERPIPE_CHECK(EVP_MAC_init(hmac, key.data(), key.size(), nullptr) &&
+                  EVP_MAC_update(hmac, message.data(), message.size()) &&
+                  EVP_MAC_final(hmac, result.data(), &size, result.size()));
   return result;
 }
 
@@ -66,18 +94,17 @@ void protect_packet(MutableByteView datagram, size_t header_bytes, const Secret&
     nonce[12 - kPacketNumberBytes + index] ^= packet_number[index];
   }
 
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> owner(EVP_CIPHER_CTX_new(),
-                                                                              EVP_CIPHER_CTX_free);
-  EVP_CIPHER_CTX* const context = owner.get();
+  EVP_CIPHER_CTX* const context = get_crypto_contexts().payload_cipher.get();
+  EVP_CIPHER_CTX* const header_context = get_crypto_contexts().header_cipher.get();
   std::array<uint8_t, 16> mask;
   int size = 0;
-  EAGERPIPE_CHECK(EVP_EncryptInit_ex(context, EVP_aes_128_gcm(), nullptr, key.data(), nonce.data()) &&
+  EAGERPIPE_CHECK(EVP_EncryptInit_ex2(context, nullptr, key.data(), nonce.data(), nullptr) &&
                   EVP_EncryptUpdate(context, nullptr, &size, datagram.data(), header_bytes) &&
                   EVP_EncryptUpdate(context, payload, &size, payload, payload_bytes) &&
                   EVP_EncryptFinal_ex(context, mask.data(), &size) &&
                   EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, kTagBytes, payload + payload_bytes) &&
-                  EVP_EncryptInit_ex(context, EVP_aes_128_ecb(), nullptr, header_key.data(), nullptr) &&
-                  EVP_EncryptUpdate(context, mask.data(), &size, payload, mask.size()));
+                  EVP_EncryptInit_ex2(header_context, nullptr, header_key.data(), nullptr, nullptr) &&
+                  EVP_EncryptUpdate(header_context, mask.data(), &size, payload, mask.size()));
   datagram[0] ^= mask[0] & 0x0f;
   for (size_t index = 0; index < kPacketNumberBytes; ++index) {
     packet_number[index] ^= mask[1 + index];
