@@ -13,7 +13,7 @@ class PeerMapFollower::Source {
         local_map_(local_map),
         next_node_index_(first_node_index),
         subscription_(view_, [this, handle_map] { handle_map(view_.get_shared()); }),
-        client_(loop, transport, view_, [this] { return select_endpoint(); }) {}
+        client_(loop, transport, view_, [this](bool /*has_answered*/) { return select_endpoint(); }) {}
 
  private:
   /// A node that the local map lists as down may have the map that lists it as up, so it is not skipped.

@@ -1,6 +1,8 @@
 #include "routing/map_client.h"
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 #include "routing/map_transfer.h"
 
@@ -16,20 +18,50 @@ constexpr Duration kAttemptInterval = 250ms;
 constexpr Duration kRetryDelayStep = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
-Endpoint select_client_source(const std::vector<Endpoint>& seeds, const ClusterMap& map, size_t attempt_index) {
-  std::vector<const Endpoint*> sources;
-  sources.reserve(seeds.size() + map.nodes.size());
-  for (const Endpoint& seed : seeds) {
-    sources.push_back(&seed);
-  }
-  // A tap outside the cluster's network can reach only these roles.
-  for (const NodeInfo& node : map.nodes) {
-    if (node.is_running() && (node.role == kIngressRole || node.role == kSinkRole)) {
-      sources.push_back(&node.shards.at(attempt_index % node.shards.size()));
+/// A tap may reach only ingress nodes, and a consumer only sinks. So a source that does not answer is followed by one
+/// of another group, instead of by every node of its role (journal/scale.md).
+class ClientSourceSelector {
+ public:
+  ClientSourceSelector(std::vector<Endpoint> seeds, const MapView& view, uint32_t first_index)
+      : seeds_(std::move(seeds)), view_(view), indexes_{first_index, first_index, first_index} {}
+
+  Endpoint operator()(bool has_answered) {
+    group_ += has_answered ? 0 : 1;
+    for (size_t count = 0; count < indexes_.size(); ++count, ++group_) {
+      group_ %= indexes_.size();
+      const std::vector<Endpoint> sources = list_sources();
+      for (size_t step = 0; step < sources.size(); ++step) {
+        if (const Endpoint& source = sources[++indexes_[group_] % sources.size()]; source != previous_source_) {
+          return previous_source_ = source;
+        }
+      }
     }
+    return previous_source_;
   }
-  return *sources[attempt_index % sources.size()];
-}
+
+ private:
+  /// The last group is the seeds.
+  static constexpr std::array kRoles = {kIngressRole, kSinkRole};
+
+  std::vector<Endpoint> list_sources() const {
+    if (group_ == kRoles.size()) {
+      return seeds_;
+    }
+    std::vector<Endpoint> sources;
+    for (const NodeInfo& node : view_.get().nodes) {
+      if (node.is_running() && node.role == kRoles[group_]) {
+        sources.push_back(node.shards.at(indexes_[group_] % node.shards.size()));
+      }
+    }
+    return sources;
+  }
+
+  std::vector<Endpoint> seeds_;
+  const MapView& view_;
+  std::array<size_t, kRoles.size() + 1> indexes_;
+  size_t group_ = 0;
+  Endpoint previous_source_;
+};
 
 }  // namespace
 
@@ -68,18 +100,15 @@ MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, Sourc
 
 MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, std::vector<Endpoint> seeds,
                      ErrorHandler handle_error)
-    : MapClient(
-          loop, transport, view,
-          [seeds = std::move(seeds), &view, attempt_index = loop.generate_random() >> 32]() mutable {
-            return select_client_source(seeds, view.get(), ++attempt_index);
-          },
-          std::move(handle_error)) {}
+    : MapClient(loop, transport, view, ClientSourceSelector(std::move(seeds), view, loop.generate_random() >> 32),
+                std::move(handle_error)) {}
 
 MapClient::~MapClient() = default;
 
 void MapClient::start_attempt() {
   link_.reset();
-  if (Endpoint endpoint = select_source_(); std::ranges::count(attempts_, endpoint, &Attempt::get_endpoint) == 0) {
+  if (Endpoint endpoint = select_source_(std::exchange(has_answered_, false));
+      std::ranges::count(attempts_, endpoint, &Attempt::get_endpoint) == 0) {
     attempts_.emplace_back(*this, std::move(endpoint));
   }
   reconnect_timer_.start_after(kAttemptInterval);
@@ -96,6 +125,7 @@ void MapClient::follow_source(std::unique_ptr<Link> link) {
 
 void MapClient::on_message(MessageType type, ByteView body) {
   failure_count_ = 0;
+  has_answered_ = true;
   reconnect_timer_.start_after(kConfirmationTimeout);
   if (type == kMapUpdateType) {
     if (const auto update = assembler_.add_fragment(body)) {

@@ -20,8 +20,8 @@ class MapClient : private LinkHandler {
   /// `error.is_refused` means that the credential or protocol version was refused.
   using ErrorHandler = std::function<void(const LinkError& error)>;
 
-  /// Returns the shard for the next attempt.
-  using SourceSelector = std::function<Endpoint()>;
+  /// Returns the shard for the next attempt. `has_answered` tells whether the previous one sent anything.
+  using SourceSelector = std::function<Endpoint(bool has_answered)>;
 
   MapClient(EventLoop& loop, Transport& transport, MapView& view, SourceSelector select_source,
             ErrorHandler handle_error = {});
@@ -48,6 +48,7 @@ class MapClient : private LinkHandler {
   std::unique_ptr<Link> link_;
   FragmentAssembler assembler_;
   size_t failure_count_ = 0;
+  bool has_answered_ = false;
   /// Starts the next attempt. That replaces the source, if it does not confirm in time that it follows a controller.
   Timer reconnect_timer_;
 };
