@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kSuspicionTimeout = Membership::kFailureTimeout / 2;
 /// After this long, the silence of most nodes is believed.
 constexpr Duration kMassFailureTimeout = 30s;
+/// In flight at once. Snapshots for all nodes of a new cluster would congest the leader's port until links time out.
+constexpr size_t kMaxFirstMapCount = 16;
 
 bool is_known_role(const std::string& role, const ClusterMap& map) {
   return role == kControllerRole || role == kIngressRole || role == kSinkRole ||
@@ -34,9 +36,20 @@ class Membership::Session : public LinkHandler {
   uint64_t get_map_version() const { return is_connected() ? map_version_ : 0; }
 
   void send_update() {
-    if (is_connected() && owner_.is_leader_) {
+    if (is_connected() && owner_.is_leader_ && map_version_ > 0) {
       owner_.sender_.send_update(*link_, map_version_);
     }
+  }
+
+  bool is_first_map_in_flight() const { return get_map_version() > 0 && member_->heartbeat.map_version == 0; }
+
+  /// Returns whether it sent one.
+  bool send_first_map() {
+    if (!is_connected() || map_version_ > 0) {
+      return false;
+    }
+    owner_.sender_.send_update(*link_, map_version_);
+    return map_version_ > 0;
   }
 
   void request_map() {
@@ -75,10 +88,14 @@ class Membership::Session : public LinkHandler {
 
   void handle_heartbeat(Heartbeat heartbeat) {
     map_version_ = std::max(map_version_, heartbeat.map_version);
+    const bool confirms_first_map = is_first_map_in_flight() && heartbeat.map_version > 0;
     member_->heartbeat = std::move(heartbeat);
     member_->last_heard_time = owner_.observed_time_;
     if (owner_.is_leader_) {
       link_->send_message(kLeaderIsAliveType, {});
+    }
+    if (confirms_first_map) {
+      owner_.send_first_maps();
     }
   }
 
@@ -125,6 +142,14 @@ Membership::~Membership() = default;
 void Membership::advance_time() {
   observed_time_ += std::min(loop_.get_time() - last_tick_time_, 2 * kTickInterval);
   last_tick_time_ = loop_.get_time();
+  send_first_maps();
+}
+
+void Membership::send_first_maps() {
+  size_t count = std::ranges::count_if(sessions_, &Session::is_first_map_in_flight);
+  for (Session& session : sessions_) {
+    count += is_leader_ && count < kMaxFirstMapCount && session.send_first_map() ? 1 : 0;
+  }
 }
 
 Membership::Member& Membership::admit(const NodeHello& hello) {
@@ -261,6 +286,7 @@ void Membership::publish(std::shared_ptr<const ClusterMap> map) {
     for (Session& session : sessions_) {
       session.send_update();
     }
+    send_first_maps();
   }
 }
 

@@ -63,6 +63,8 @@ class Membership {
 
  private:
   Member& admit(const NodeHello& hello);
+  /// To the nodes that have no map.
+  void send_first_maps();
   Duration get_silence(const NodeInfo& node) const;
   bool update_node_state(NodeInfo& node, const ClusterMap& map) const;
   bool is_mass_failure(const std::string& role, const ClusterMap& map) const;

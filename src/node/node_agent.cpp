@@ -50,7 +50,10 @@ class NodeAgent::ControllerLink : public LinkHandler {
       LinkHandler::on_message(type, body);
     } else if (const auto update = assembler_.add_fragment(body)) {
       agent_.last_leader_time_ = agent_.loop_.get_time();
-      agent_.accept_map(apply_map_update(*agent_.get_map(), *update));
+      // If this link was slow, a peer has sent that version already, and a delta's base is gone.
+      if (read_map_version(*update) > agent_.get_map()->version) {
+        agent_.accept_map(apply_map_update(*agent_.get_map(), *update));
+      }
     }
   }
 
@@ -127,7 +130,9 @@ void NodeAgent::follow_peers_without_leader() {
 }
 
 void NodeAgent::report_on_new_map() {
-  if (config_.has_log() && heartbeat_.map_version < get_map()->version) {
+  // The leader waits for this report before it sends another node its first map.
+  const bool is_first_map = heartbeat_.map_version == 0;
+  if ((config_.has_log() || is_first_map) && heartbeat_.map_version < get_map()->version) {
     collect_reports();
   }
 }

@@ -81,6 +81,13 @@ Bytes decompress(ByteView source) {
   return bytes;
 }
 
+MapDelta decode_delta(ByteView update) {
+  if (const auto format = decode<uint8_t>(update); format != kFormatVersion) {
+    throw FormatError(fmt::format("the cluster map has format {}; this program reads {}", format, kFormatVersion));
+  }
+  return decode<MapDelta>(decompress(update.subspan(1)));
+}
+
 }  // namespace
 
 Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience) {
@@ -106,10 +113,7 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudien
 }
 
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update) {
-  if (const auto format = decode<uint8_t>(update); format != kFormatVersion) {
-    throw FormatError(fmt::format("the cluster map has format {}; this program reads {}", format, kFormatVersion));
-  }
-  auto delta = decode<MapDelta>(decompress(update.subspan(1)));
+  MapDelta delta = decode_delta(update);
   const bool is_snapshot = delta.base_version == 0;
   if (!is_snapshot && delta.base_version != base.version) {
     throw FormatError(fmt::format("a delta from map version {} follows version {}", delta.base_version, base.version));
@@ -124,6 +128,10 @@ std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteV
   delta.consumers.apply_to(map->consumers);
   delta.revoked_credential_ids.apply_to(map->revoked_credential_ids);
   return map;
+}
+
+uint64_t read_map_version(ByteView update) {
+  return decode_delta(update).version;
 }
 
 void MapSender::set_map(std::shared_ptr<const ClusterMap> map) {

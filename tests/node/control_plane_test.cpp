@@ -1,4 +1,5 @@
 // A controller, three ingress nodes and a map client in virtual time.
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include "node/node_agent.h"
@@ -94,6 +95,13 @@ class ControlPlaneTest : public testing::Test {
     nodes.try_emplace(name, simulation, name, disks[name], stored_map);
   }
 
+  void create_consumer(const std::string& name) {
+    nodes.at("controller")
+        .shard.get_controller()
+        ->handle_request("create_consumer", {{"name", name}}, {.kind = CredentialKind::kAdmin},
+                         [](const AdminReply& /*reply*/) {});
+  }
+
   SimulatedProcess& get_process(const std::string& name) { return nodes.at(name).process; }
   const ClusterMap& get_map() { return *nodes.at("ingress-2").agent.get_map(); }
   int count_running_nodes() { return std::ranges::count_if(get_map().nodes, &NodeInfo::is_running); }
@@ -160,10 +168,7 @@ TEST_F(ControlPlaneTest, StoresABoundedListOfDeltasFromWhichANewLeaderContinues)
   size_t max_update_count = 0;
   size_t consumer_count = 0;
   while (consumer_count < 200 && (consumer_count < 100 || stored_map.size() < 3)) {
-    nodes.at("controller")
-        .shard.get_controller()
-        ->handle_request("create_consumer", {{"name", "reader" + std::to_string(consumer_count++)}},
-                         {.kind = CredentialKind::kAdmin}, [](const AdminReply& /*reply*/) {});
+    create_consumer("reader" + std::to_string(consumer_count++));
     simulation.run_for(10ms);
     size_t total_bytes = 0;
     for (const Bytes& update : stored_map) {
@@ -199,10 +204,7 @@ TEST_F(ControlPlaneTest, NodesPassOnAMapThatOnlyOneOfThemGotFromTheLastControlle
   for (const char* name : {"ingress-0", "ingress-1"}) {
     simulation.get_fabric().set_partitioned("controller", name, true);
   }
-  nodes.at("controller")
-      .shard.get_controller()
-      ->handle_request("create_consumer", {{"name", "reader"}}, {.kind = CredentialKind::kAdmin},
-                       [](const AdminReply& /*reply*/) {});
+  create_consumer("reader");
   ASSERT_TRUE(simulation.run_until([&] { return get_map().version > old_version; }, 100ms));
   get_process("controller").crash();
   ASSERT_EQ(nodes.at("ingress-0").agent.get_map()->version, old_version);
@@ -225,6 +227,49 @@ TEST_F(ControlPlaneTest, ClientFollowsTheMapAfterItsOnlySeedHasFailed) {
   simulation.run_for(10ms);
   EXPECT_EQ(view.get().ingress_partitions, get_map().ingress_partitions);
   EXPECT_TRUE(view.get().pipelines.empty());
+}
+
+TEST_F(ControlPlaneTest, ClientThatReachesNoSinkFindsAnotherSourceSoon) {
+  constexpr int kSinkCount = 30;
+  for (int index = 0; index < kSinkCount; ++index) {
+    start("sink-" + std::to_string(index));
+  }
+  simulation.run_for(3s);
+  SimulatedProcess& process = simulation.add_process("client");
+  for (int index = 0; index < kSinkCount; ++index) {
+    simulation.get_fabric().set_partitioned("client", "sink-" + std::to_string(index), true);
+  }
+  BufferPool pool(BufferPool::kMinLimitBytes, false);
+  Transport transport(process, process, pool, {}, CredentialAuthority(kSecret).issue(CredentialKind::kTap, "tenant"));
+  MapView view;
+  const MapClient client(process, transport, view, {nodes.at("ingress-0").config.bind_addresses});
+  for (int round = 0; round < 8; ++round) {
+    // The client leaves its source, which does not confirm the map meanwhile.
+    simulation.get_fabric().set_port("client", 0, {.drops_receive = true});
+    simulation.run_for(1s);
+    simulation.get_fabric().set_port("client", 0, {});
+    create_consumer("reader" + std::to_string(round));
+    simulation.run_for(4s);
+    ASSERT_EQ(view.get().version, get_map().version) << "round " << round;
+  }
+}
+
+TEST_F(ControlPlaneTest, SendsFirstMapsThroughASlowPortWithoutLosingANode) {
+  constexpr int kSinkCount = 200;
+  for (int index = 0; index < 150; ++index) {
+    create_consumer(fmt::format("{:x}{:x}{:x}", simulation.generate_random(), simulation.generate_random(),
+                                simulation.generate_random()));
+  }
+  simulation.run_for(1s);
+  simulation.get_fabric().set_port("controller", 0, {.rate_mbit_s = 4});
+  for (int index = 0; index < kSinkCount; ++index) {
+    start("sink-" + std::to_string(index));
+  }
+  for (Duration time{}; time < 10s; time += 50ms) {
+    simulation.run_for(50ms);
+    ASSERT_EQ(count_running_nodes(), get_map().nodes.size());
+  }
+  EXPECT_EQ(nodes.at("sink-199").agent.get_map()->nodes.size(), kSinkCount + 4);
 }
 
 }  // namespace
