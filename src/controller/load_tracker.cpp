@@ -12,6 +12,8 @@ constexpr double kMaxDelayFactor = 1.5;
 constexpr Duration kMaxSampleInterval = 500ms;
 /// Admission control makes saturation intermittent.
 constexpr Duration kSaturationHoldTime = 5s;
+/// After a shard has joined. At other times an underloaded shard is no reason to move: among many, there always is one.
+constexpr Duration kFillTime = 15s;
 /// One large chunk does not make a partition heavy.
 constexpr Duration kMinHeavyTime = 750ms;
 /// A heavy partition has at least this share of a mean shard's bytes, and this multiple of a mean partition's.
@@ -32,18 +34,27 @@ bool is_role_saturated(const RoleView& view) {
   return 2 * count > view.count_eligible_shards();
 }
 
+bool has_underloaded_shard(const RoleView& view, ShardRates::Direction& direction) {
+  bool is_found = false;
+  view.visit_reports([&](ShardId shard, const LogReport& /*report*/) {
+    is_found |= view.is_eligible(shard.node) &&
+                direction.bytes_per_s[shard] < ImbalanceDetector::kUnderloadFactor * direction.mean_bytes_per_s;
+  });
+  return is_found;
+}
+
 double compute_decay(Duration interval, Duration time_constant) {
   return std::exp(-to_seconds(interval) / to_seconds(time_constant));
 }
 
-std::set<ShardId> detect_overloads(const RoleView& view, ShardRates::Direction& direction, bool is_fine,
+std::set<ShardId> detect_overloads(const RoleView& view, ShardRates::Direction& direction, double tolerance,
                                    Duration interval, std::map<ShardId, ImbalanceDetector>& detectors) {
   std::set<ShardId> shards;
   view.visit_reports([&](ShardId shard, const LogReport& /*report*/) {
     if (view.is_eligible(shard.node)) {
       ImbalanceDetector& detector = detectors[shard];
-      detector.update(direction.bytes_per_s[shard] / std::max(direction.mean_bytes_per_s, 1.0) - 1,
-                      is_fine ? ImbalanceDetector::kTolerance : kCoarseTolerance, interval);
+      detector.update(direction.bytes_per_s[shard] / std::max(direction.mean_bytes_per_s, 1.0) - 1, tolerance,
+                      interval);
       if (detector.is_overloaded()) {
         shards.insert(shard);
       }
@@ -78,20 +89,24 @@ ShardRates::ShardRates(const RoleView& view, const RoleLoad& load, const std::ve
 
 RoleLoad LoadTracker::update(const RoleView& view, const std::vector<PartitionInfo>& partitions, Duration now) {
   const Duration interval = std::min(now - std::exchange(last_update_time_, now), kMaxSampleInterval);
-  if (const size_t shard_count = view.count_eligible_shards(); std::exchange(shard_count_, shard_count) < shard_count) {
-    // Raised tolerances would keep a new shard from getting its share.
+  const size_t previous_shard_count = std::exchange(shard_count_, view.count_eligible_shards());
+  if (previous_shard_count > 0 && previous_shard_count < shard_count_) {
+    // Tolerances would keep a new shard from getting its share.
+    fill_end_time_ = now + kFillTime;
     transmit_detectors_.clear();
     receive_detectors_.clear();
   }
   estimates_.resize(partitions.size());
-  record_moves(partitions);
+  record_moves(partitions, now);
   const double total_bytes_per_s = update_estimates(view, partitions, interval);
   RoleLoad load = estimate_load(total_bytes_per_s, std::max<size_t>(shard_count_, 1), interval);
   load.may_trim &= view.role == kIngressRole;
   ShardRates rates(view, load, partitions);
   const bool is_fine = view.role == kIngressRole && rates.transmit.mean_bytes_per_s >= kMinFineShardBytesPerS;
-  load.transmit_overloaded_shards = detect_overloads(view, rates.transmit, is_fine, interval, transmit_detectors_);
-  load.receive_overloaded_shards = detect_overloads(view, rates.receive, is_fine, interval, receive_detectors_);
+  const bool is_filling = now < fill_end_time_ && has_underloaded_shard(view, rates.transmit);
+  const double tolerance = !is_fine ? kCoarseTolerance : is_filling ? 0 : ImbalanceDetector::kTolerance;
+  load.transmit_overloaded_shards = detect_overloads(view, rates.transmit, tolerance, interval, transmit_detectors_);
+  load.receive_overloaded_shards = detect_overloads(view, rates.receive, tolerance, interval, receive_detectors_);
   // The rates are then what the shards could take, and a backfill would only add to their work.
   resume_time_ = is_role_saturated(view) ? now + kSaturationHoldTime : resume_time_;
   if (now < resume_time_) {
@@ -101,7 +116,7 @@ RoleLoad LoadTracker::update(const RoleView& view, const std::vector<PartitionIn
   return load;
 }
 
-void LoadTracker::record_moves(const std::vector<PartitionInfo>& partitions) {
+void LoadTracker::record_moves(const std::vector<PartitionInfo>& partitions, Duration now) {
   std::set<ShardId> former_primaries;
   std::set<ShardId> former_backups;
   std::set<ShardId> heavy_targets;
@@ -118,8 +133,10 @@ void LoadTracker::record_moves(const std::vector<PartitionInfo>& partitions) {
     }
     estimate.backup = backup;
   }
-  record_overload_moves(former_primaries, transmit_detectors_);
-  record_overload_moves(former_backups, receive_detectors_);
+  if (now >= fill_end_time_) {
+    record_overload_moves(former_primaries, transmit_detectors_);
+    record_overload_moves(former_backups, receive_detectors_);
+  }
   for (const ShardId shard : heavy_targets) {
     transmit_detectors_[shard].presume_overload();
   }

@@ -70,7 +70,7 @@ class LoadTracker {
   };
 
   /// Tells the detectors of the shards that have lost partitions, or gained a heavy one, since the last sample.
-  void record_moves(const std::vector<PartitionInfo>& partitions);
+  void record_moves(const std::vector<PartitionInfo>& partitions, Duration now);
   /// Returns the sum of the recent rates.
   double update_estimates(const RoleView& view, const std::vector<PartitionInfo>& partitions, Duration interval);
   RoleLoad estimate_load(double total_bytes_per_s, size_t shard_count, Duration interval);
@@ -79,6 +79,7 @@ class LoadTracker {
   std::map<ShardId, ImbalanceDetector> transmit_detectors_;
   std::map<ShardId, ImbalanceDetector> receive_detectors_;
   size_t shard_count_ = 0;
+  Duration fill_end_time_{};
   Duration last_update_time_{};
   /// No shard counts as overloaded before this time.
   Duration resume_time_{};

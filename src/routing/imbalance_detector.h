@@ -13,6 +13,8 @@ namespace eagerpipe {
 class ImbalanceDetector {
  public:
   static constexpr double kTolerance = 0.03;
+  /// While a shard, such as one that has just joined, is below this factor of the mean, the others get no tolerance.
+  static constexpr double kUnderloadFactor = 0.85;
 
   /// `excess` and `tolerance` are fractions of the mean load.
   void update(double excess, double tolerance, Duration interval) {

@@ -16,8 +16,6 @@ constexpr Duration kUpdateInterval = 100ms;
 /// A shard may take a stream while its load, or for a new stream its count, stays within this factor of the mean.
 constexpr double kLoadBound = 1.02;
 constexpr double kCountBound = 1.05;
-/// While a shard, such as one that has just joined, is below this factor of the mean, the others get no tolerance.
-constexpr double kUnderloadFactor = 0.85;
 /// Below this load, balance gains nothing.
 constexpr double kMinShedLoad = 0.08;
 /// A delay up to this multiple of the median link's is due to the producer or the whole stage, not to one shard.
@@ -177,7 +175,7 @@ void NodeSelector::notify_overloaded_shards(const std::vector<Option>& options) 
     mean_load += option.load / static_cast<double>(options.size());
   }
   const bool has_underloaded_shard = std::ranges::any_of(options, [&](const Option& option) {
-    return option.load < mean_load * kUnderloadFactor && !option.candidate->report.is_full;
+    return option.load < mean_load * ImbalanceDetector::kUnderloadFactor && !option.candidate->report.is_full;
   });
   const float tolerance = has_underloaded_shard ? 0 : ImbalanceDetector::kTolerance;
   for (const Option& option : options) {
