@@ -17,7 +17,7 @@ constexpr Duration kSampleTime = 250ms;
 constexpr Duration kMaxEventGap = 1ms;
 constexpr Duration kMaxEventWork = 400us;
 /// Each credit round trip of a large chunk takes up to twice this.
-constexpr Duration kMaxBatchInterval = 1500us;
+constexpr Duration kMaxBatchInterval = 3ms;
 
 int check_result(int result, const char* call_name) {
   if (result < 0) {
@@ -140,7 +140,7 @@ void EpollLoop::update_batching() {
   const bool has_many_small_events =
       elapsed < sample_event_count_ * kMaxEventGap && work_time < sample_event_count_ * kMaxEventWork;
   // The busier the loop, the more its CPU time is worth, and the less a delay adds to its queueing.
-  const double weight = std::min(2 * to_seconds(work_time) / to_seconds(elapsed), 1.0);
+  const double weight = to_seconds(work_time) / to_seconds(elapsed);
   batch_interval_ = has_many_small_events ? from_seconds(to_seconds(kMaxBatchInterval) * weight) : 0s;
   sample_event_count_ = 0;
   sample_start_time_ = time_;
