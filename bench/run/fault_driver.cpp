@@ -134,7 +134,9 @@ void FaultDriver::select_targets(uint32_t fault_index) {
     ranking.insert(
         {{has_failed(node.name, fault_index, true),
           fault.selection == TargetSelection::kBusiestNeverFailed && has_failed(node.name, fault_index, false),
-          prefers_busiest ? -measure_busyness(node) : 0},
+          prefers_busiest || (fault.selection == TargetSelection::kFirst && node.role == kControllerRole)
+              ? -measure_busyness(node)
+              : 0},
          &node});
   }
   std::map<std::string, size_t> missing_counts;
