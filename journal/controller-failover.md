@@ -47,3 +47,22 @@ a standby preempted a leader that was busy with the first map. The deposed leade
 
 Ports that are free at creation may be taken at a restart, and etcd's peer URLs are hard to change. Each cluster takes a
 random address in 127.0.0.0/8 instead, so only a listener on the wildcard address can conflict.
+
+## etcd's memory
+
+A 30-minute fault run failed its check for flat memory on etcd: 96 to 131 MB over 8,464 map versions. etcd 3.4 keeps
+5,000 Raft entries after each snapshot, and the option that lowers this came later (etcd pull request 15033). Each entry
+was a whole map. With an 8 MB model that would have been 40 GB, and `deployment.md` left `--snapshot-count` at 100,000.
+
+The experiment creates and deletes a consumer through the leader of `eagerpipe up` with 256 partitions, and starts or
+cancels a drain every 400 versions. One run each; resident MB of the median member:
+
+| Map version | 2,000 | 4,000 | 6,000 | 10,000 | 20,000 |
+| --- | --- | --- | --- | --- | --- |
+| Whole maps | 57 | 80 | 97 | 98 | 103 |
+| Deltas | 46 | 52 | 57 | 57 | 59 |
+| Deltas and `GOGC=20` | 34 | 35 | 37 | 38 | 39 |
+
+So the guess was right: memory grew until the log was full. Deltas alone still grew by a quarter, which the check would
+refuse. `GOGC=20` was not run without deltas. A single cumulative delta beside the snapshot was rejected on paper, because its
+mean size is half of its limit.

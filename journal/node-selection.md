@@ -49,3 +49,21 @@ and the four combinations of the last two rules gave elephant p99s from 0.3 to 8
 
 Rejected on paper: a port capacity that the shard learns from its rate when it first queues. One transient would teach
 it a wrong value for long.
+
+## Moves that did not end
+
+A log of the factors in `unequal_nodes` showed the cause: the factor's decay pushed load back onto the slow node until its
+link congested again, and that raised p99 too. Real processes, one run each:
+
+| Version | Stream moves per second | p99 per second |
+| --- | --- | --- |
+| Before, 18 to 28 s | 29 | 49 to 63 ms |
+| Repeated moves raise a shard's tolerance, 18 to 28 s | 10 | 45 to 62 ms |
+| The same, 35 to 50 s, beside other jobs | 10 | 66 to 89 ms |
+| And the factor decays only once the link is no slower than the others, 35 to 50 s | 6 | 39 to 52 ms |
+
+The rest is less than one round per second among 24 stage nodes. Its cause was not examined.
+
+In the simulator, `new_elephants` has a late round of 3 to 10 moves in about one of four seeds, before and after. A
+hysteresis that survives dips did not remove it (14 moves at 26 s), and missed the limit for a new elephant in one of
+three seeds, so it was dropped.

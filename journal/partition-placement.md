@@ -64,3 +64,30 @@ last two, which also had busy replies, followed a change to the transport's batc
 ## Limits
 
 It balances shards, not nodes, and assumes that ingress shards are equal.
+
+## Moves that did not end
+
+Among 60 ingress nodes an elephant is 45% of a shard's load, and a light partition 1.5%. The model of
+`placement_test.cpp` reproduces the moves. "Late" delays a random part of each flush by one round, as a busy machine does.
+Partition changes per second from 120 to 240 s, with one seed:
+
+| Change, alone | 60 nodes | 60, late | 120, late |
+| --- | --- | --- | --- |
+| None | 23 | 78 | 256 |
+| No zero tolerance for an underloaded shard | 0 | 54 | 224 |
+| Counts fill a shard to 90% of the mean bytes, not 99% | 22 | 0.4 | 187 |
+| A heavy partition counts with its smoothed rate, within 0.9 to 1.5 times its recent one | 6 | 10 | 54 |
+| Each round of moves after the fourth adds 1% to the shard's tolerance | 0.9 | 17 | 45 |
+| Chosen: all four, with 95%, 1 to 1.5, and 2% | 0 | 0.8 | 8 |
+
+So the suspect explained only the case without noise. With noise, a shard whose elephant was late looked empty, got
+partitions for counts, and then shed them again. In the simulator, 60 ingress nodes made 283 moves from 18 to 45 s before,
+and 4 after. The busiest node went from 1.07 to 1.08 times the mean.
+
+What failed:
+
+- **A backoff from the first detection, or a lower estimate for a rising rate,** missed the 2 s for a new elephant in 8 to 13
+  of 20 seeds. The chosen rules at first missed it in 4 of 120, against 1 before: the elephant's new shard needed another
+  0.75 s to be detected. It now counts as overloaded at once, and none of 120 missed.
+- **A backoff by the time spent overloaded** would also grow while moves are paused, so it counts moves.
+- **Without the zero tolerance, a joined node** got 0.79 of its share in some seeds. It is back for 15 s after a join.
