@@ -35,9 +35,10 @@ TEST_F(MapClientTest, PassesFourPausedSeedsWithinOneLinkTimeout) {
   for (size_t index = 0; index < 4; ++index) {
     seeds[index].process.pause();
   }
-  const MapClient map_client(client.process, client.transport, map, [this, index = size_t{0}]() mutable {
-    return seeds[index++ % seeds.size()].process.get_endpoint(1);
-  });
+  const MapClient map_client(client.process, client.transport, map,
+                             [this, index = size_t{0}](bool /*has_answered*/) mutable {
+                               return seeds[index++ % seeds.size()].process.get_endpoint(1);
+                             });
   EXPECT_TRUE(
       simulation.run_until([&] { return map.get().version == 1; }, client.transport.get_settings().link_timeout));
 }
