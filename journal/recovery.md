@@ -87,6 +87,26 @@ One good run made 45% look like the cause, and it was not. The decoders' output 
 CPU time rose. They were replaying suspect chunks in the sandbox, at five blocking round trips each, and a new route counted
 as live until its first chunk had begun. So these chunks had priority over the streams that the failure had spared. A busy
 machine, and a child process that starts by faulting in huge pages, only made each one slower. That probably also explains
-the decoder whose throughput halved in one SIGKILL run. The limit stays at 30%; 45% was not tried again after the fix.
+the decoder whose throughput halved in one SIGKILL run. The limit went back to 30% for the time being.
+
+## The recovery share again
+
+At 30% the storm stalled for 3.7 to 5.5 s, while the stages' ports stayed under 85%. The simulated runs are a 14 s copy with only
+the second fault. One run each.
+
+| Share | Simulated stall | Median stage port while the backlog drains | `failover_storm` | `failover_storm_real` |
+| --- | --- | --- | --- | --- |
+| 30% | 5.0 s | 80% | 3.7 to 5.5 s | 7.5 s |
+| 45% (**chosen**) | 2.7 s | 92% | 3.2 s | 6.0 s |
+| 60% | 3.0 s | 95% | Not run | Not run |
+
+Unaffected streams kept 100% in all but the last column, where they kept 98% with both shares. In the real `failover_storm`, one
+elephant took 3.2 s, and every other stream under 3 s.
+
+The 6.0 s run also took a checkpoint from 6 MiB of input on if that is ten times the state, instead of thirty; I did not measure the
+two changes apart. An elephant's state was 0.8 MB, so it replayed up to 7.6 MB instead of up to 24. About 80 small streams and 17
+elephants still took over 3.5 s, while some ingress ports were full for 3 s. Probably the cause is the replay of all the input
+since the small streams' checkpoints, which are up to 30 s apart. More checkpoints would [cost capacity](data-path-cost.md). Not
+tried: giving long replays the first slots.
 
 The figures of the final version are in [performance](../docs/performance.md).

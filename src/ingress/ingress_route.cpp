@@ -15,6 +15,9 @@ constexpr uint64_t kLargeInputBytes = 1U << 20;
 constexpr uint64_t kNegligibleStateRatio = 200;
 /// A byte of checkpoint is serialized and crosses every hop, so it costs about three times as much as one of input.
 constexpr uint64_t kInputPerCheckpointByte = 30;
+/// Replaying more input than this stalls a stream for seconds, which is worth more frequent checkpoints.
+constexpr uint64_t kSlowReplayBytes = 6U << 20;
+constexpr uint64_t kSlowReplayInputPerCheckpointByte = 10;
 
 }  // namespace
 
@@ -158,7 +161,9 @@ bool IngressRoute::is_checkpoint_due() const {
   // A checkpoint costs about as much as a small chunk, and less if it shares that chunk's frames.
   const Duration large_input_interval = input_bytes >= kNegligibleStateRatio * checkpoint.byte_count ? 100ms : 1s;
   const Duration interval = input_bytes >= kLargeInputBytes ? large_input_interval : (is_after_chunk_ ? 1500ms : 3s);
-  if ((age >= interval && input_bytes >= kInputPerCheckpointByte * checkpoint.byte_count) ||
+  const uint64_t min_ratio =
+      input_bytes >= kSlowReplayBytes ? kSlowReplayInputPerCheckpointByte : kInputPerCheckpointByte;
+  if ((age >= interval && input_bytes >= min_ratio * checkpoint.byte_count) ||
       (age >= 1s && stream_.has_old_pipeline())) {
     return true;
   }

@@ -34,7 +34,7 @@ struct TransportSettings {
   /// Recovery traffic gets at least this share of a link that also has a live backlog.
   uint64_t recovery_min_percent = 20;
   /// Recovery traffic gets at most this share of a shard's bytes while live traffic is delayed.
-  uint64_t recovery_max_percent = 30;
+  uint64_t recovery_max_percent = 45;
   /// A peer that opens more channels loses its link.
   uint64_t max_channels_per_link = 100'000;
 
