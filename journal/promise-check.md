@@ -132,6 +132,12 @@ That was not measured, and the run was not repeated.
 its partition has moved is paced again, which alone can take 1 s. That is the likely cause: without restarts, but with the usual moves,
 the same tap stalled for 0.81 s. Neither the limit nor the load was changed.
 
+The tap now paces only bytes that it has not sent before. On 2 cores of a loaded machine, the longest stall was 0.86, 0.90, 1.00 and
+1.28 s without that change, and two of those runs failed. With it, it was 0.56, 0.71, 0.73, 0.73 and 0.86 s.
+
+A new client now tries its next seed after 250 ms, without giving up the earlier ones, and a `Consumer` keeps its first connection
+unless it needs another credential. The 30 minutes were not repeated for that.
+
 ### Findings
 
 | Finding | State |

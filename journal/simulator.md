@@ -112,4 +112,4 @@ At `0ea6702`, seeds 1 to 100,000 have one failure. In seed 68014, all 60 streams
 falls to 10 Mb/s for good. Results keep arriving and none is lost or wrong, but a stream stalls for over 10 s (P3), because nothing
 moved a partition off a primary whose ports were slow. [The promise check](promise-check.md) has a similar seed with a slow disk.
 [Slow holders](slow-holders.md) has the fix of both. With it, at `4e290d2`, seeds 1 to 100,000 passed, and seeds 100,001 to
-120,000 with `--busy-shards`.
+120,000 with `--busy-shards`. So did 20,000 and 5,000 more at `2db7ebf`, with a recovery share of 45%.
