@@ -136,15 +136,13 @@ void EpollLoop::update_batching() {
   if (elapsed < kSampleTime) {
     return;
   }
-  const Duration work_time = elapsed - (idle_time_ - sample_start_idle_time_);
+  const double utilization = measure_utilization();
   const bool has_many_small_events =
-      elapsed < sample_event_count_ * kMaxEventGap && work_time < sample_event_count_ * kMaxEventWork;
+      elapsed < sample_event_count_ * kMaxEventGap && elapsed * utilization < sample_event_count_ * kMaxEventWork;
   // The busier the loop, the more its CPU time is worth, and the less a delay adds to its queueing.
-  const double weight = to_seconds(work_time) / to_seconds(elapsed);
-  batch_interval_ = has_many_small_events ? from_seconds(to_seconds(kMaxBatchInterval) * weight) : 0s;
+  batch_interval_ = has_many_small_events ? from_seconds(to_seconds(kMaxBatchInterval) * utilization) : 0s;
   sample_event_count_ = 0;
   sample_start_time_ = time_;
-  sample_start_idle_time_ = idle_time_;
 }
 
 void EpollLoop::run_posted_functions() {

@@ -62,7 +62,6 @@ class EpollLoop final : public EventLoop {
   Duration batch_interval_{};
   TimePoint poll_time_;
   TimePoint sample_start_time_;
-  Duration sample_start_idle_time_{};
   size_t sample_event_count_ = 0;
 };
 

@@ -9,6 +9,7 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kHeapArity = 4;
+constexpr Duration kUtilizationPeriod = 400ms;
 
 }  // namespace
 
@@ -40,6 +41,16 @@ void Timer::cancel() {
   if (is_active()) {
     loop_.remove_timer(*this);
   }
+}
+
+double EventLoop::measure_utilization() {
+  const Duration elapsed = time_ - std::exchange(utilization_time_, time_).value_or(time_);
+  const Duration idle_time = get_idle_time() - std::exchange(utilization_idle_time_, get_idle_time());
+  if (elapsed > 0s) {
+    const double weight = std::min(1.0, to_seconds(elapsed) / to_seconds(kUtilizationPeriod));
+    utilization_ += weight * (1 - to_seconds(idle_time) / to_seconds(elapsed) - utilization_);
+  }
+  return utilization_;
 }
 
 TimePoint EventLoop::get_next_deadline() const {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
@@ -108,6 +109,8 @@ class EventLoop {
   virtual void post(std::function<void()> function) = 0;
   /// Total time spent waiting for events.
   virtual Duration get_idle_time() const = 0;
+  /// The share of the last few hundred milliseconds that was not idle.
+  double measure_utilization();
   /// Total time on a CPU. It is less than the time that is not idle if the thread is preempted.
   virtual Duration get_cpu_time() const = 0;
   /// Burns CPU for `duration`. The simulator advances this loop's clock instead.
@@ -148,6 +151,10 @@ class EventLoop {
   uint64_t next_timer_sequence_ = 0;
   /// Null once the owner of the running function is destroyed.
   const std::function<void()>* running_function_ = nullptr;
+  double utilization_ = 0;
+  /// The time of the last measurement, if there was one, and the idle time then.
+  std::optional<TimePoint> utilization_time_;
+  Duration utilization_idle_time_{};
 };
 
 inline void Task::schedule() {

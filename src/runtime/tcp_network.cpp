@@ -107,7 +107,7 @@ class TcpSocket final : public BufferedSocket {
       return 0;
     }
     may_have_input_ = message.find<int>(IPPROTO_TCP, TCP_CM_INQ) != 0 || has_ended_;
-    arrival_timestamp_ = message.find<timespec>(SOL_SOCKET, SO_TIMESTAMPNS);
+    arrival_time_ = is_polled_ ? arrival_time_ : read_arrival_time(message);
     if (!is_polled_ || has_ended_) {
       set_readable(may_have_input_);
     }
@@ -136,7 +136,7 @@ class TcpSocket final : public BufferedSocket {
     return size;
   }
 
-  TimePoint get_arrival_time() const override { return convert_timestamp(arrival_timestamp_); }
+  TimePoint get_arrival_time() const override { return arrival_time_; }
   std::string describe_peer() const override { return format_address(peer_); }
 
   Arrival peek_arrival(size_t max_size) override {
@@ -150,7 +150,7 @@ class TcpSocket final : public BufferedSocket {
       return {};
     }
     may_have_input_ = true;
-    return {static_cast<size_t>(size), convert_timestamp(message.find<timespec>(SOL_SOCKET, SO_TIMESTAMPNS))};
+    return {static_cast<size_t>(size), read_arrival_time(message)};
   }
 
   void grow_receive_buffer(size_t size) override {
@@ -167,9 +167,9 @@ class TcpSocket final : public BufferedSocket {
   };
 
   /// The kernel's timestamps use the wall clock, so one that lies in the future, or is absent, counts as now.
-  TimePoint convert_timestamp(const std::optional<timespec>& timestamp) const {
+  TimePoint read_arrival_time(ReceiveMessage& message) const {
     Duration age{};
-    if (timestamp) {
+    if (const auto timestamp = message.find<timespec>(SOL_SOCKET, SO_TIMESTAMPNS)) {
       age = std::chrono::system_clock::now().time_since_epoch() - (timestamp->tv_sec * 1s + timestamp->tv_nsec * 1ns);
     }
     return loop_.refresh_time() - std::max(age, Duration::zero());
@@ -261,7 +261,8 @@ class TcpSocket final : public BufferedSocket {
   FileDescriptor descriptor_;
   std::optional<EpollLoop::Watch> watch_;
   std::string end_reason_ = kEndOfStreamReason;
-  std::optional<timespec> arrival_timestamp_;
+  /// Of the last read. The emulator, which polls, has its own.
+  TimePoint arrival_time_;
   bool is_connected_ = false;
   bool is_write_blocked_ = false;
   bool has_write_failed_ = false;

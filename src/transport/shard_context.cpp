@@ -13,7 +13,6 @@ constexpr Duration kMinLinkTimeout = 5 * kTickInterval;
 /// Live data that takes longer than this beyond the round trip counts as delayed.
 constexpr Duration kLiveDelayLimit = 10ms;
 constexpr int kLimitedTickCount = 3;
-constexpr Duration kUtilizationPeriod = 400ms;
 /// The batch interval grows from 0 to its maximum between these. Below, CPU time is worth less than latency.
 constexpr double kMinBatchUtilization = 0.45;
 constexpr double kFullBatchUtilization = 0.75;
@@ -106,13 +105,8 @@ void ShardContext::request_tick(Duration interval) {
 }
 
 void ShardContext::update_batch_interval() {
-  const Duration elapsed = loop.get_time() - std::exchange(utilization_time, loop.get_time());
-  const Duration idle_time = loop.get_idle_time() - std::exchange(utilization_idle_time, loop.get_idle_time());
-  if (elapsed > 0s) {
-    const double weight = std::min(1.0, to_seconds(elapsed) / to_seconds(kUtilizationPeriod));
-    utilization += weight * (1 - to_seconds(idle_time) / to_seconds(elapsed) - utilization);
-  }
-  const double pressure = (utilization - kMinBatchUtilization) / (kFullBatchUtilization - kMinBatchUtilization);
+  const double pressure =
+      (loop.measure_utilization() - kMinBatchUtilization) / (kFullBatchUtilization - kMinBatchUtilization);
   batch_interval = from_seconds(to_seconds(settings.max_batch_interval) * std::clamp(pressure, 0.0, 1.0));
 }
 

@@ -97,9 +97,6 @@ struct ShardContext {
   Duration batch_interval{};
   /// How long recent data frames have waited in their sockets.
   Duration read_delay{};
-  double utilization = 0;
-  TimePoint utilization_time = loop.get_time();
-  Duration utilization_idle_time = loop.get_idle_time();
 
   TimePoint next_tick_time = TimePoint::max();
   Timer tick_timer;

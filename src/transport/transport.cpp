@@ -193,7 +193,7 @@ std::vector<PortStatus> Transport::get_port_statuses() const {
 
 bool Transport::is_saturated() const {
   const transport::ShardContext& context = implementation_->context;
-  return context.utilization > kSaturatedUtilization &&
+  return context.loop.measure_utilization() > kSaturatedUtilization &&
          (context.read_delay > kSaturatedReadDelay ||
           context.pool.get_used_bytes(Reserve::kInput) > context.pool.get_share_bytes(Reserve::kInput) / 4);
 }
