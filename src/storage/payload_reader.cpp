@@ -7,8 +7,9 @@
 namespace eagerpipe {
 namespace {
 
-/// A batch of this size is still in cache when it is verified and sent.
-constexpr size_t kMaxBatchBytes = 512U << 10;
+/// One batch is read per iteration of the loop, which takes milliseconds on a busy shard. With less, a backlog would be
+/// read more slowly than it arrives.
+constexpr size_t kMaxBatchBytes = 2U << 20;
 constexpr size_t kMaxReadBytes = 256U << 10;
 
 bool has_valid_checksums(std::span<const Extent> extents, ByteView bytes) {
@@ -40,9 +41,12 @@ const Extent* PayloadRead::find_extent() const {
 
 PayloadReader::PayloadReader(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLog& segments,
                              std::function<void(Entry&)> on_corrupt)
-    : pool_(pool), disk_(disk), segments_(segments), on_corrupt_(std::move(on_corrupt)), submit_task_(loop, [this] {
-        submit_batch();
-      }) {}
+    : pool_(pool),
+      disk_(disk),
+      segments_(segments),
+      on_corrupt_(std::move(on_corrupt)),
+      submit_task_(
+          loop, [this] { submit_batch(); }, Task::Phase::kFlush) {}
 
 PayloadReader::~PayloadReader() {
   pool_.notify_on_release(Reserve::kLogRead, nullptr);
