@@ -17,7 +17,7 @@ constexpr Duration kSampleTime = 250ms;
 constexpr Duration kMaxEventGap = 1ms;
 constexpr Duration kMaxEventWork = 400us;
 /// Each credit round trip of a large chunk takes up to twice this.
-constexpr Duration kMaxBatchInterval = 3ms;
+constexpr Duration kMaxBatchInterval = 1500us;
 
 int check_result(int result, const char* call_name) {
   if (result < 0) {
@@ -140,7 +140,8 @@ void EpollLoop::update_batching() {
   const bool has_many_small_events =
       elapsed < sample_event_count_ * kMaxEventGap && elapsed * utilization < sample_event_count_ * kMaxEventWork;
   // The busier the loop, the more its CPU time is worth, and the less a delay adds to its queueing.
-  batch_interval_ = has_many_small_events ? from_seconds(to_seconds(kMaxBatchInterval) * utilization) : 0s;
+  const double weight = std::min(2 * utilization, 1.0);
+  batch_interval_ = has_many_small_events ? from_seconds(to_seconds(kMaxBatchInterval) * weight) : 0s;
   sample_event_count_ = 0;
   sample_start_time_ = time_;
 }

@@ -14,8 +14,8 @@ constexpr Duration kMinLinkTimeout = 5 * kTickInterval;
 constexpr Duration kLiveDelayLimit = 10ms;
 constexpr int kLimitedTickCount = 3;
 /// The batch interval grows from 0 to its maximum between these. Below, CPU time is worth less than latency.
-constexpr double kMinBatchUtilization = 0.45;
-constexpr double kFullBatchUtilization = 0.75;
+constexpr double kMinBatchUtilization = 0.3;
+constexpr double kFullBatchUtilization = 0.6;
 constexpr Duration kBatchGranularity = 1ms;
 /// Recovery may send this much per tick even if live traffic sends nothing.
 constexpr int64_t kMinRecoveryBytesPerTick = 256U << 10;
