@@ -126,3 +126,74 @@ Open:
   p99 of 0.5 s.
 - The 96 kB window was replaced as a suspect by rate samples that included the receiver's scheduling delay. One port at
   60 Mb/s per node was not run again.
+
+## Third round
+
+[Partition moves](partition-placement.md#moves-that-did-not-end) and [stream moves](node-selection.md#moves-that-did-not-end)
+have their own entries.
+
+### The stall of 52 s
+
+The saved reports and machine counters show:
+
+- The backlog grew by about 260 chunks per second, a fifth of one tap site's rate, and stood at 12,000 when the load ended.
+- Between 52 and 53 s, all of it began to drain at once. One tap machine's segment rate rose fourfold then.
+- That machine resent 50 to 100 segments per second before and after, so the stall did not end because its network recovered.
+
+Streams that stall one partition after another and resume together suggest an old map. `MapClient` left a source after
+700 ms without a confirmation, and tried the next nodes in the map's order, once each. The 197 sinks are consecutive, a tap
+has no link to them, and this network can delay the first packet to a new peer by seconds. A tap behind a firewall that
+admits only ingress nodes has the same problem. A simulated client that reaches none of 30 sinks kept an old map for more than
+4 s (`ClientThatReachesNoSinkFindsAnotherSourceSoon`). It now changes the group of sources after each one that does not answer.
+
+The 803 chunks fit that: the tap was draining thousands of chunks per second when the consumer stopped.
+
+Not explained: the tap's map version was not recorded, so none of this is proven. Nor is it known why that machine resent so
+much, or why full replication took 22.5 s and ended in the same second. The simulator's 1,000-node scenario was not run with
+these conditions.
+
+### Nodes declared down at the start
+
+Only the leader's machine kept resending segments, up to 335 per second; the nodes that were declared down were almost idle,
+and many went up and down twice. A simulation of 200 joining nodes and a 4 Mb/s port at the leader reproduces downs.
+
+| Version | Outcome |
+| --- | --- |
+| Before | A node is declared down |
+| At most 32, or 16, first snapshots in flight | Nodes are still declared down. The wrong guess was that pacing suffices |
+| A node skips an update that is not newer than its map, alone | The leader's own node is declared down |
+| Both | None |
+
+A node that has not heard the leader for 600 ms takes newer maps from its peers. The leader's delayed delta then did not fit,
+the node closed that link as corrupt, and its heartbeats stopped. The three downs under load are not explained.
+
+### Fan-out
+
+One run each on one machine, at 17f07ca with the constant changed. Three runs of one older binary gave 7.84 to 7.90
+core-seconds per GB, and a fourth 7.50, so differences under 5% mean little.
+
+| Change, alone | `kinsale` at 15 Gb/s, 14/9/4/3/3/4 nodes: core-s/GB; ingress and reassembly cores | 200 nodes at 6 Gb/s: core-s/GB; most sockets of ingress, reassembly and sink |
+| --- | --- | --- |
+| None | 7.44; 6.62, 2.92 | 32.2; 186, 60, 70 |
+| 4 followers instead of 8 | 7.35; 6.30, 2.98 | 31.8; 159, 60, 56 |
+| 3 candidates instead of all, or of 5 | 7.42; 6.63, 2.75 | 31.5; 175, 36, 62 |
+| One range of partitions per shard instead of 4 | Not run | 32.3; 186, 60, 60 |
+
+**Wrong guess: fan-out between nodes is the cost that grows.** Halving it gains 2% at most, and none of these was kept. With
+4 followers, 12 placement tests fail, and a survivor inherits a quarter of a failed node. Most of an ingress node's sockets
+belong to taps. On the machines below, 200 nodes use the same CPU per GB as 20.
+
+### Machines
+
+All at 18b17c8; `docs/scaling.md` has the figures. They took 80 core-hours.
+
+| Machines | Runs, in order | Outcome |
+| --- | --- | --- |
+| Three sets of 20, one core | 300 and 540 Mb/s | All failed the latency limit. At 300 Mb/s, one set's ingress machines were 0.66 cores busy with 0.22 withheld, for 0.15 in the node |
+| The same, one port | 180 Mb/s | All failed: p99 107 to 121 ms, and 142 to 196 ms for elephants. So 200 one-core machines were not tried |
+| Seven sets of 20, two cores | 840, 1,200 and 1,020 Mb/s | 7, 3 and 4 passed |
+| 200, two cores | 8.4 and 7.2 Gb/s | Failed by 1.3 ms; passed. 26 and 29 partition moves in 15 s, against about 900 before |
+| The same, storm with the leader | 5.04 Gb/s | Passed |
+
+The gain from 4.8 to 7.2 Gb/s is not attributed: moves, the batching threshold and the data path all changed, and so did the
+machines. Only the summaries of the 200-node runs were kept.
