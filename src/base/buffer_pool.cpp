@@ -82,7 +82,8 @@ Slice BufferPool::copy(Reserve reserve, ByteView bytes) {
 
 Slice BufferPool::retain(Reserve reserve, const Slice& slice) {
   const Account& account = get_account(reserve);
-  if (account.used_bytes * 2 > account.share_bytes && slice.size() * 2 < slice.get_footprint()) {
+  const size_t max_footprint_ratio = account.used_bytes * 4 > account.share_bytes * 3 ? 2 : 8;
+  if (account.used_bytes * 2 > account.share_bytes && slice.size() * max_footprint_ratio < slice.get_footprint()) {
     return copy(reserve, slice.get_bytes());
   }
   return {slice, reserve};

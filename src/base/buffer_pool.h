@@ -114,8 +114,9 @@ class BufferPool {
   /// Returns `size` <= kMaxBufferBytes uninitialized bytes, in a buffer that is at most a quarter and 128 bytes larger.
   Slice allocate(Reserve reserve, size_t size);
   Slice copy(Reserve reserve, ByteView bytes);
-  /// Returns the same bytes charged to `reserve`. Shares the buffer, unless the reserve is half full and `slice` is
-  /// under half of its buffer: small slices then cannot fill the reserve with bytes that nobody needs.
+  /// Returns the same bytes charged to `reserve`. Shares the buffer, unless `slice` is under an eighth of it and the
+  /// reserve is half full, or under half of it and the reserve is three quarters full. So small slices cannot fill the
+  /// reserve with bytes that nobody needs.
   Slice retain(Reserve reserve, const Slice& slice);
 
   size_t get_share_bytes(Reserve reserve) const { return get_account(reserve).share_bytes; }

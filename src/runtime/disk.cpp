@@ -124,7 +124,8 @@ class FileDisk final : public Disk {
   FileDisk(EventLoop& loop, std::filesystem::path directory)
       : loop_(loop),
         directory_(std::move(directory)),
-        write_task_(loop, [this] { complete_write(); }),
+        write_task_(
+            loop, [this] { complete_write(); }, Task::Phase::kImmediate),
         read_task_(loop, [this] { complete_read(); }),
         delay_timer_(loop, [this] { start_write(); }) {
     create_directory(std::filesystem::absolute(directory_));

@@ -61,6 +61,7 @@ TimePoint EventLoop::get_next_deadline() const {
 }
 
 void EventLoop::run_iteration() {
+  run_immediate_tasks();
   run_tasks(Task::Phase::kEvents);
   run_timers();
   run_tasks(Task::Phase::kCompute);
@@ -74,9 +75,20 @@ void EventLoop::run_tasks(Task::Phase phase) {
   batch.link_before(scheduled);
   scheduled.unlink();
   while (batch.is_linked()) {
-    auto& task = static_cast<Task&>(batch.get_next());
-    task.unlink();
-    call_function(task.function_);
+    run_first_task(batch);
+    run_immediate_tasks();
+  }
+}
+
+void EventLoop::run_first_task(ListNode& list) {
+  auto& task = static_cast<Task&>(list.get_next());
+  task.unlink();
+  call_function(task.function_);
+}
+
+void EventLoop::run_immediate_tasks() {
+  for (ListNode& scheduled = task_lists_[static_cast<size_t>(Task::Phase::kImmediate)]; scheduled.is_linked();) {
+    run_first_task(scheduled);
   }
 }
 
@@ -91,6 +103,7 @@ void EventLoop::run_timers() {
       set_deadline(timer, time_ + timer.interval_ - (time_ - entry.deadline) % timer.interval_);
     }
     call_function(timer.function_);
+    run_immediate_tasks();
   }
 }
 

@@ -43,7 +43,9 @@ class ListNode {
 class Task : private ListNode {
  public:
   /// kEvents delivers I/O events. kFlush follows kCompute, so everything that an iteration produces shares one write.
-  enum class Phase : uint8_t { kEvents, kCompute, kFlush };
+  /// kImmediate runs as soon as the current function returns, for bytes that should leave while they are in cache.
+  /// A chain of such tasks must end, because nothing else runs meanwhile.
+  enum class Phase : uint8_t { kEvents, kCompute, kFlush, kImmediate };
 
   Task(EventLoop& loop, std::function<void()> function, Phase phase = Phase::kCompute)
       : loop_(loop), function_(std::move(function)), phase_(phase) {}
@@ -138,6 +140,8 @@ class EventLoop {
   };
 
   void run_tasks(Task::Phase phase);
+  void run_first_task(ListNode& list);
+  void run_immediate_tasks();
   void run_timers();
   void call_function(std::function<void()>& function);
   void forget_function(const std::function<void()>& function);
@@ -145,7 +149,7 @@ class EventLoop {
   void remove_timer(Timer& timer);
   void sift_timer(size_t index, TimerEntry entry);
 
-  std::array<ListNode, 3> task_lists_;
+  std::array<ListNode, 4> task_lists_;
   /// A 4-ary min-heap.
   std::vector<TimerEntry> timer_heap_;
   uint64_t next_timer_sequence_ = 0;

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMinSegmentCount = 64;
 constexpr size_t kRecordBufferBytes = 31U << 10;
 constexpr size_t kBatchRecordBytes = sizeof(RecordPrefix) + sizeof(BatchRecord);
+/// A batch of this size is written while it is in cache, unless the disk is busy.
+constexpr size_t kImmediateBytes = 192U << 10;
 constexpr Duration kWriteRetryDelay = 100ms;
 constexpr Duration kSlowWriteDuration = 200ms;
 /// Writes that are slow for this long are reported, until none has been for as long.
@@ -33,6 +35,8 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
       durable_position_(end_position_),
       submit_task_(
           loop, [this] { submit_batch(); }, Task::Phase::kFlush),
+      immediate_submit_task_(
+          loop, [this] { submit_batch(); }, Task::Phase::kImmediate),
       retry_timer_(loop, [this] { submit_batch(); }) {
   for (const std::optional<FileId> file : layout.files) {
     segments_.push_back({.file = file});
@@ -149,6 +153,9 @@ void SegmentLog::add_buffer(Slice buffer) {
   batch.size += buffer.size();
   end_position_ += buffer.size();
   written_bytes_ += buffer.size();
+  if (batch.size >= kImmediateBytes) {
+    immediate_submit_task_.schedule();
+  }
   if (batch.buffers.empty() || !batch.buffers.back().try_merge(buffer)) {
     batch.buffers.push_back(std::move(buffer));
   }

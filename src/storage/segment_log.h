@@ -123,6 +123,7 @@ class SegmentLog {
   uint64_t written_bytes_ = 0;
   WriteTotals write_totals_;
   Task submit_task_;
+  Task immediate_submit_task_;
   Timer retry_timer_;
 };
 

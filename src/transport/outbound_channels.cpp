@@ -12,6 +12,8 @@ constexpr size_t kMinChannelQueueBytes = 64U << 10;
 constexpr size_t kQuantumBytes = 128U << 10;
 /// From this size, the cost of a write is mostly that of its bytes.
 constexpr size_t kBatchBytes = 192U << 10;
+/// A lagging shard sends this much at once, because the rest of its iteration would evict it from the cache.
+constexpr size_t kImmediateBytes = 128U << 10;
 /// Smaller items are copied into the frame: that is cheaper than a write segment, and frees their buffers.
 constexpr size_t kMaxCopiedItemBytes = kMaxChannelMessageBytes;
 /// The room that each woken channel is expected to use.
@@ -223,6 +225,9 @@ class OutboundChannels::Channel final : public ChannelSender {
     admitted_end_ = std::max(queued_charge_ > 0 ? admitted_end_ : 0, get_window_end());
     queued_charge_ += charge;
     owner_->queued_charge_ += charge;
+    if (owner_->queued_charge_ >= kImmediateBytes && owner_->context_.is_lagging()) {
+      owner_->immediate_flush_task_.schedule();
+    }
     if (has_turn_) {
       owner_->flush_task_.schedule();
     }
@@ -271,8 +276,13 @@ class OutboundChannels::Channel final : public ChannelSender {
   bool is_waiting_ = false;
 };
 
-OutboundChannels::OutboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task, Task& notify_task)
-    : context_(context), control_(control), flush_task_(flush_task), notify_task_(notify_task) {}
+OutboundChannels::OutboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task,
+                                   Task& immediate_flush_task, Task& notify_task)
+    : context_(context),
+      control_(control),
+      flush_task_(flush_task),
+      immediate_flush_task_(immediate_flush_task),
+      notify_task_(notify_task) {}
 
 OutboundChannels::~OutboundChannels() {
   for (const uint32_t id : channels_.get_ids()) {
@@ -339,7 +349,7 @@ size_t OutboundChannels::get_room_bytes(TrafficClass traffic_class) const {
 size_t OutboundChannels::get_channel_queue_limit() const {
   const size_t share_bytes = context_.pool.get_share_bytes(Reserve::kOutput) / 8;
   return std::clamp(share_bytes / (1 + turns_[0].size() + turns_[1].size()), kMinChannelQueueBytes,
-                    kMaxChannelQueueBytes);
+                    static_cast<size_t>(kMaxChannelQueueBytes * context_.get_lag_factor()));
 }
 
 bool OutboundChannels::is_memory_low() const {

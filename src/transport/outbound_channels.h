@@ -18,7 +18,8 @@ class OutboundChannels {
  public:
   using KeyFilter = absl::FunctionRef<bool(uint64_t key)>;
 
-  OutboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task, Task& notify_task);
+  OutboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task, Task& immediate_flush_task,
+                   Task& notify_task);
   ~OutboundChannels();
 
   std::unique_ptr<ChannelSender> open(uint64_t key, SenderHandler& handler);
@@ -66,6 +67,7 @@ class OutboundChannels {
   ShardContext& context_;
   ControlQueue& control_;
   Task& flush_task_;
+  Task& immediate_flush_task_;
   Task& notify_task_;
   ChannelTable<Channel> channels_;
   uint32_t next_id_ = 0;

@@ -70,7 +70,8 @@ void PathEstimator::limit_rate(TimePoint now, const PathEstimator& other) {
   sample_time_ = now;
 }
 
-void PathEstimator::tick(TimePoint now, double best_rate) {
+void PathEstimator::tick(TimePoint now, double best_rate, double window_factor) {
+  window_factor_ = window_factor;
   min_frame_bytes_ =
       std::clamp(static_cast<size_t>(4 * kSmallFrameBytes * get_rate() / best_rate), kMinFrameBytes, kSmallFrameBytes);
   burst_bytes_ -= burst_bytes_ / 4;
@@ -86,8 +87,8 @@ size_t PathEstimator::get_window_bytes() const {
   // The paths to a very slow port share it, and the receiver holds the other paths' frames back for all of their
   // queues.
   const size_t min_bytes = min_frame_bytes_ * (min_frame_bytes_ == kMinFrameBytes ? 1 : 3);
-  return std::clamp(static_cast<size_t>(get_rate() * kTargetQueueSeconds) + 2 * burst_bytes_, min_bytes,
-                    kMaxWindowBytes);
+  return std::clamp(static_cast<size_t>(get_rate() * kTargetQueueSeconds * window_factor_) + 2 * burst_bytes_,
+                    min_bytes, kMaxWindowBytes);
 }
 
 size_t PathEstimator::get_frame_bytes() const {

@@ -29,8 +29,8 @@ class PathEstimator {
   void record_burst(size_t bytes);
   /// Lowers the estimate to that of `other`.
   void limit_rate(TimePoint now, const PathEstimator& other);
-  /// `best_rate` is that of the link's fastest path.
-  void tick(TimePoint now, double best_rate);
+  /// `best_rate` is that of the link's fastest path. `window_factor` lengthens the target queue.
+  void tick(TimePoint now, double best_rate, double window_factor = 1);
 
   /// The unacknowledged bytes.
   size_t get_flight_bytes() const { return flight_bytes_; }
@@ -58,6 +58,7 @@ class PathEstimator {
   /// Decaying sums of the samples. They start as one sample of 1 Gb/s.
   double sampled_bytes_ = 125e3;
   double sampled_seconds_ = 1e-3;
+  double window_factor_ = 1;
   /// A decaying maximum.
   size_t burst_bytes_ = 0;
   /// When the bytes in flight are expected to have drained.

@@ -65,11 +65,13 @@ PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths)
       input_reserve_(context.get_input_reserve(hello_.service)),
       flush_task_(
           context.loop, [this] { flush_or_delay(); }, Task::Phase::kFlush),
+      immediate_flush_task_(
+          context.loop, [this] { flush(); }, Task::Phase::kImmediate),
       batch_timer_(context.loop, [this] { flush_task_.schedule(); }),
       notify_task_(context.loop, [this] { notify_handlers(); }),
       paths_(std::move(paths)),
       control_(flush_task_),
-      outbound_(context, control_, flush_task_, notify_task_),
+      outbound_(context, control_, flush_task_, immediate_flush_task_, notify_task_),
       inbound_(context, input_reserve_, control_, flush_task_, notify_task_),
       credit_(input_reserve_),
       sender_(context, paths_, hello_.has_checksums, control_, outbound_),

@@ -105,6 +105,7 @@ class PeerLink final : private ConnectionHandler {
   LinkError error_;
 
   Task flush_task_;
+  Task immediate_flush_task_;
   Timer batch_timer_;
   TimePoint batch_time_;
   Task notify_task_;

@@ -195,7 +195,7 @@ void PeerLink::tick_paths(Duration elapsed) {
   }
   for (Path& path : paths_) {
     if (path.connection) {
-      path.estimator.tick(context_.loop.get_time(), best_rate);
+      path.estimator.tick(context_.loop.get_time(), best_rate, context_.get_lag_factor());
       tick_path(path, elapsed);
     }
   }

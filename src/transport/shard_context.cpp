@@ -17,6 +17,9 @@ constexpr int kLimitedTickCount = 3;
 constexpr double kMinBatchUtilization = 0.3;
 constexpr double kFullBatchUtilization = 0.6;
 constexpr Duration kBatchGranularity = 1ms;
+/// The longest that a loop which is not short of CPU time sleeps between polls.
+constexpr Duration kNormalReadDelay = 1500us;
+constexpr double kMaxLagFactor = 4;
 /// Recovery may send this much per tick even if live traffic sends nothing.
 constexpr int64_t kMinRecoveryBytesPerTick = 256U << 10;
 constexpr int64_t kMaxAllowanceBytes = 4U << 20;
@@ -113,6 +116,10 @@ void ShardContext::update_batch_interval() {
 TimePoint ShardContext::compute_batch_time(int interval_count) const {
   const TimePoint time = loop.get_time() + batch_interval * interval_count + kBatchGranularity / 2;
   return time - time.time_since_epoch() % kBatchGranularity;
+}
+
+double ShardContext::get_lag_factor() const {
+  return std::clamp(to_seconds(read_delay) / to_seconds(kNormalReadDelay), 1.0, kMaxLagFactor);
 }
 
 void ShardContext::wait_for_release(Reserve reserve) {

@@ -67,6 +67,10 @@ struct ShardContext {
   void update_batch_interval();
   /// About `interval_count` batch intervals from now, rounded so that links share wake-ups.
   TimePoint compute_batch_time(int interval_count) const;
+  /// From 1 to 4. A shard that is short of CPU time sees acknowledgments late, so its queues must be this much longer.
+  /// Otherwise input waits, leaves the cache and costs still more time; see journal/data-path-cost.md.
+  double get_lag_factor() const;
+  bool is_lagging() const { return get_lag_factor() > 1; }
   /// Makes `serve_task` run when `reserve` next shrinks.
   void wait_for_release(Reserve reserve);
   /// Closes `connection` now, and destroys it once its callbacks have returned.

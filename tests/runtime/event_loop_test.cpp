@@ -36,6 +36,22 @@ TEST_F(EventLoopTest, RunsPhasesInOrderAndCoalescesTasks) {
   EXPECT_THAT(calls, ElementsAre("posted", "timer", "compute", "flush"));
 }
 
+TEST_F(EventLoopTest, RunsAnImmediateTaskAfterTheFunctionThatScheduledIt) {
+  Task immediate(loop, create_recorder("immediate"), Task::Phase::kImmediate);
+  const auto schedule_immediate = [&] {
+    immediate.schedule();
+    calls.emplace_back("scheduler");
+  };
+  Timer timer(loop, schedule_immediate);
+  Task first(loop, schedule_immediate);
+  Task second(loop, create_recorder("second"));
+  timer.start_after({});
+  first.schedule();
+  second.schedule();
+  simulation.run_for(1ms);
+  EXPECT_THAT(calls, ElementsAre("scheduler", "immediate", "scheduler", "immediate", "second"));
+}
+
 TEST_F(EventLoopTest, SelfSchedulingTaskAndTimerDoNotStarveTheFlush) {
   Task task(loop, [&] { task.schedule(); });
   Timer timer(loop, [&] { timer.start_at({}); });
