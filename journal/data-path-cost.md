@@ -69,7 +69,57 @@ rest; see [admission](admission.md). **The collapse is smaller, not gone.** When
   reached the tap when the run ends; with a checker that also replayed unacknowledged chunks, all 19 of one such run
   had the expected content.
 
+## Third pass: page faults and saturation
+
+Host noise moves a run's CPU time by up to 25%, so most candidates were switched on and off every 0.5 s within one run, in random
+order, about ten times each. Figures marked "runs" are from separate runs.
+
+**The failures with idle cores had two causes.** The first was page faults. In `kinsale`'s warm-up, heaps grow by about 4 GB, and
+this VM's host maps each fresh page on first use. That took 4.3 of 28 busy cores and stopped shards for milliseconds, so the
+backlog reached the measured interval. Some runs passed, probably because the host had not yet reclaimed the previous run's pages.
+Overload also grows the heap, which is why the cost per byte doubled there.
+
+The second was that a saturated ingress shard was less efficient than one at 70%. Its iterations take over 10 ms, so
+acknowledgments come late, windows of 4 ms stay full, input waits and leaves the cache, and the filling reserves make
+`BufferPool::retain` copy it. A shard that saturated once stayed so for 10 s.
+
+| Change | Measure | Before | After | Kept |
+| --- | --- | --- | --- | --- |
+| `node.preallocate_memory`, and an allocator that keeps freed pages | Cores in page faults during the warm-up (runs) | 4.3 | 0.4, in the generator | Yes |
+| The same | 4 MiB chunks: delivered of 32 to 40 Gb/s offered (runs, on different VMs) | 9.8 | 25 | Yes |
+| A flat array of a partition's newest entries, with prefetching for commits | 300,000 chunks of 2 KB per second: ingress and sink cores (two runs each) | 7.2, 6.4 | 6.2, 5.5 | Yes |
+| Writing preallocated tmpfs pages twice | Ingress cores in `pwritev`, at 30 and 26 Gb/s (runs) | 2.3 | 1.6 | Yes; 0.8 with huge pages |
+| Log reads once per iteration, up to 2 MiB | `kinsale` at 32 Gb/s: elephant p99 in s (three runs each) | 2.7, 4.6, 5.5 | 0.09, 0.9, 3.7 | Yes |
+| All five rows below | Log writes of seven saturated ingress shards, GB/s | 4.86 | 6.71 | |
+| Without: sending 128 KiB and writing 192 KiB at once | The same | | 5.75 | Kept; the sending only while input waits |
+| Without: path windows four times as long | The same | | 5.70 | Kept, while input waits |
+| Without: channel queues four times as long | The same | | 5.93 | Kept, while input waits |
+| Without: no copy in `retain` | The same | | 5.94 | Partly: it copies fewer slices |
+| Without: stream windows that never shrink | The same | | 6.32 | No: shrinking isolates streams |
+| What was kept, against the immediate log write alone | The same | 5.41 | 6.18 | Yes |
+| Sending and writing at once, below saturation | Total cores: `kinsale`; 64 KiB; 4 MiB | 17.6; 18.2; 15.8 | 17.0; 19.2; 15.3 | No: more system calls cancel the gain |
+| Longer runs on one port; earlier acknowledgments | Total cores, `kinsale` | 17.6 | 17.7; 17.6 | No |
+| Replies to taps every 96 ms instead of 30 | The same | 17.2 | 17.3 | No |
+| A loop interval of 3 ms; a link interval of 10 ms | The same | 17.2 | 16.1; 16.5 | No: latency |
+| Link batching from 45% utilization instead of 30%, with a loop interval of up to 3 ms | p50; core-s/GB; elephant p90 (two runs each) | 27 ms; 4.85; 47 ms | 22 ms; 5.06; 54 ms | Kept for half an hour, then reverted |
+| Pinning ingress and reassembly shards | Total cores; run-queue wait of ingress | 17.8; 1.2 | 17.0; 0.3 | No: the other threads then lack cores in the warm-up |
+| Checkpoints of small streams three times as rarely | Core-s/GB (runs) | 4.91 | 4.83 | No |
+| Ending the warm-up's fast packet time earlier for early streams | Elephants' longest latency in the warm-up (runs) | About 1.3 s | 1.2 to 1.6 s | No |
+
+Checkpoints at 10 times the state, for [recovery](recovery.md), cost `kinsale` about 2% (5.17 against 5.06 core-s/GB).
+Batching from 45% is better where machines are many and lightly loaded; see [scale](scale.md).
+
+At 30 Gb/s on a quiet host, the steady state takes 20 cores: ingress 8.6, reassembly 4.0, the generator 3.6, and the rest 3.8.
+The warm-up takes about 27, because it creates 60 s of flows in 3 s, so it now limits the capacity. 60 Gb/s would take
+about 35 cores in the steady state.
+
+Wrong guesses:
+
+- A hot CRC runs at 45 GB/s and a cold one at 20, and the copy after it then finds the bytes in cache. So computing each CRC
+  once would save 0.3 of ingress's 8.6 cores, not the 1.1 that the profile shows.
+- Sending at once was rejected twice below saturation before it was measured at saturation, which is where it matters.
+- The first two pairs of runs with later batching showed no cost. They were too short for their noise.
+
 ## Not tried
 
-Computing each byte's CRC once (about 4% of ingress), a flat index of log entries instead of two B-trees (up to 13% of the
-CPU with 2 KB chunks), `vmsplice` (about 10% of a passthrough stage, on loopback only), and `io_uring`.
+`vmsplice` (about 10% of a passthrough stage, on loopback only), `io_uring`, and ingress and reassembly on one node.

@@ -43,7 +43,7 @@ struct NodeConfig {
   uint64_t shard_count = 1;
   uint64_t transfer_buffer_limit_bytes = 256U << 20;
   /// Spares a load surge the page faults, which took up to 15% of the CPU time. Off, because an idle node then occupies
-  /// its whole buffer limit: turn it on for a dedicated machine. See journal/capacity.md.
+  /// its whole buffer limit: turn it on for a dedicated machine. See journal/data-path-cost.md.
   bool is_memory_preallocated = false;
   Duration drain_timeout = 30s;
 
