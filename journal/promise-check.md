@@ -162,3 +162,54 @@ without that rule the seed fails the same way.
 | `storm_200.json` loses the first machines, not the busiest nodes and the leader | A weaker choice of targets, which an operator must know in advance |
 | The map client's, the hasher's and the ports' tests; the bench's windows | Stricter |
 | The rate report's, the cutter's and the plugin's tests; `sim/cluster` | Equal |
+
+## The third check
+
+Since `23a9c76`, slow holders are replaced, etcd stores map deltas, a client overlaps its attempts to reach a seed, and the
+allocator keeps freed pages. All runs are of `f4a6fdb`, beside benchmarks that kept the load average at up to 40. Those other
+than the 30 minutes had 2 cores. No limit, load or seed of a test was changed.
+
+### Results
+
+| Run | Result | Longest stall |
+| --- | --- | --- |
+| Rolling restart, 3 runs | Passed, no busy reply | 0.43, 0.45, 0.52 s |
+| No controller; full log; ingress without CPU | Passed | 0.46, 0.77, 0.96 s |
+| The same taps and readers for 45 s, with an ingress node's ports at 1 Mb/s, or a sink's at 0.3 | Passed; the node was removed three times | 3.1 s, 4.7 s |
+
+The next runs were scripts around the tests' fixtures, and are not in `make test`.
+
+| Check | Result |
+| --- | --- |
+| After 200 to 275 map versions each: all controllers lose their disks; all processes are killed; etcd loses all data while the nodes run; the same while they are stopped | Healthy within 4.2 s, with every consumer and result |
+| All etcd members return with old disks, while the nodes run or after a crash of all | Every consumer and result is kept |
+| Three of nine seeds are paused | `send` takes 0.05 to 0.83 s instead of 0.05 to 0.09 s, as documented |
+| `node.preallocate_memory` with a limit of 128 MiB | Data nodes have 174 to 177 MiB resident instead of 27 to 30; controllers are unchanged |
+| Disks and etcd data of `23a9c76`, after `down` or after SIGKILL with accepted chunks pending | They open, and the results equal those of `analyze` |
+| `send`, `results` and `export` of `23a9c76` | They work with the new nodes |
+| Rolling upgrade from `23a9c76` | **Failed**; see the findings |
+
+The slow holders are `faults/slow_disk.json` with one fault, on the busiest node at 4 s. No run lost or changed a result.
+
+| Fault | Seconds | Node removed | Longest stall | Unaffected throughput |
+| --- | --- | --- | --- | --- |
+| Ingress ports at 5% | 20 | Twice | 3.0 s | **0.48** |
+| The same, to locate the miss | 20 | Twice | 2.9 s | **0.71**; 1.0 until 15 s |
+| The same | 50 | Three times | 5.7 s | **0.47** |
+| Ingress ports at 1% | 30 | Twice | 3.2 s | **0.73** |
+| Ingress ports at 15% | 30 | No | 0.40 s | 1.0 |
+| Sink ports at 5% | 20 | No | 0.09 s | 1.0 |
+| The same, with 12 kB results | 20 | Once | 2.7 s | 0.97 |
+| 80 ms per write, ingress or sink | 20 | No | 0.27 s, 0.21 s | 1.0 |
+| 150 ms per write at ingress, with 160 Mb/s and 8 MiB of buffers | 24 | Twice | 2.1 s | 0.82; 1.0 until 15 s |
+
+### Findings
+
+| Finding | Cause | State |
+| --- | --- | --- |
+| A node that stays slow breaks P3's 80% | When its impairment ends it gets partitions again, without a test of its speed. They include streams that had never used it. The scenarios in `faults/` last 6 s, so they end before that. | **Not fixed**; a limit in [guarantees.md](../docs/guarantees.md) |
+| A rolling upgrade made 43 of 64 ingress partitions unavailable, at the first ingress node | `LogReport` got three fields, inside the heartbeat's list, under the same protocol version. New controllers close an old node's link with "a field of 8 bytes exceeds the remaining 0 bytes", which only that node logs. | **Not fixed**; the changelog now says to stop all nodes |
+
+No test in `make test` is aimed at these documented behaviours: `node.preallocate_memory`, whose effect depends on the release
+build's allocator; the earlier checkpoint from 6 MiB of input; and opening the data of an earlier build. The detection of slow
+holders is tested only by unit tests and in the simulator.
