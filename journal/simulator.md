@@ -113,3 +113,6 @@ falls to 10 Mb/s for good. Results keep arriving and none is lost or wrong, but 
 moved a partition off a primary whose ports were slow. [The promise check](promise-check.md) has a similar seed with a slow disk.
 [Slow holders](slow-holders.md) has the fix of both. With it, at `4e290d2`, seeds 1 to 100,000 passed, and seeds 100,001 to
 120,000 with `--busy-shards`. So did 20,000 and 5,000 more at `2db7ebf`, with a recovery share of 45%.
+
+At `f4a6fdb`, after the changes to saturated shards, seeds 1 to 100,000 passed again (4.75 million results), and seeds 200,001 to
+220,000 with `--busy-shards`. The four planted bugs were found, at seeds 1, 52, 3 and 19.
