@@ -2,8 +2,8 @@
 
 ## Problem
 
-The main job should carry 30 Gb/s on 32 cores, and 60 as the goal. There were two measurements; the manual has
-[the second](#second-measurement). The first compared `49e8c4b` with the `baseline` tag
+The main job should carry 30 Gb/s on 32 cores, and 60 as the goal. There were three measurements; the manual has
+[the third](#third-measurement). The first compared `49e8c4b` with the `baseline` tag
 (`8ce7718`) on an otherwise idle 32-vCPU VM, with logs on tmpfs. Both used the scenarios and topologies of `49e8c4b`, in
 three alternating rounds. The scale went up after a pass and down after a failure. The method is in
 [performance](../docs/performance.md).
@@ -174,3 +174,115 @@ I suspected that huge-page faults stall in memory compaction. The kernel counted
 which is within the runs' range. At 15 Gb/s the nodes and the generator use only 18 to 22 of 32 cores, so those failures are
 not explained by the total CPU time. The vCPUs waited 13 to 48 s per run for the host. Whether such a pause, the heavier
 warm-up or partition moves start the backlog is not known. No run had an incorrect result.
+
+## Third measurement
+
+This followed [the page fault changes](data-path-cost.md#third-pass-page-faults-and-saturation), on fresh VMs of the same type,
+with a new tmpfs for each run. Each search moved one step of about 10% after a run, until a scale had passed three runs of three,
+and then repeated the scale above it. Runs are in the order of execution. Every failed run missed a p99 limit. No run had a lost,
+duplicated, reordered, incorrect or unanswered chunk.
+
+### First VM: `ea901cd`
+
+The TCP chain carried 29.3, 29.3 and 27.6 Gb/s. The vCPUs waited 24 s in total for the host.
+
+| Scenario, scale | Mb/s | Latency | Elephant p99 | Longest stall, s | Core-s/GB | Cores | Generator | Outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Shortened `kinsale`, not counted, 1.5 | 15,118 | 15/28.9/40.6 | 54.3 | 0.242 | 7.89 | 7.5 3.1 0.9 0.7 0.8 1.5 | 2.6; 3.65 | Passed |
+| `kinsale`, 2.0 | 19,383 | 102/7448/13958 | 16335 | 10.3 | 8.87 | 12.1 4.6 0.9 0.8 0.9 1.9 | 4.3; 2.66 | Failed: 2.9% busy |
+| `kinsale`, 1.75 | 17,510 | 17.4/31.5/39.9 | 50.7 | 0.188 | 7.31 | 8.1 3.4 0.9 0.8 0.8 1.6 | 3.1; 1.9 | Passed |
+| Baseline `kinsale`, 0.65 | 6,501 | 4.75/18.4/27.4 | 46.5 | 0.16 | 24.6 | 8.1 3.1 1.9 1.6 1.5 3.7 | 2.4; 3.4 | Passed |
+| `kinsale`, 1.75 | 17,511 | 15.9/29.5/37.7 | 46.3 | 0.827 | 7.08 | 7.9 3.3 0.9 0.7 0.8 1.6 | 3.0; 2.49 | Passed |
+| Baseline `kinsale`, 0.8 | 8,004 | 5.17/23/86.2 | 55.9 | 0.201 | 20.6 | 8.3 3.3 1.9 1.6 1.5 3.7 | 2.5; 3.06 | Passed |
+| `kinsale`, 1.75 | 17,510 | 15.4/28.3/36.5 | 47 | 0.665 | 7.01 | 7.9 3.3 0.9 0.7 0.8 1.6 | 2.9; 1.95 | Passed |
+| `kinsale`, 2.0 | 18,557 | 72.5/9725/17178 | 20419 | 12 | 8.67 | 11.4 4.0 0.9 0.8 0.9 1.8 | 3.9; 1.96 | Failed: 4.3% busy |
+| Baseline `kinsale`, 0.95 | 9,506 | 6.3/26.3/43.2 | 68.8 | 0.217 | 17.8 | 8.6 3.5 1.9 1.6 1.5 3.7 | 2.6; 4.2 | Passed |
+| `kinsale`, 2.0 | 18,460 | 99.7/5947/10824 | 18624 | 18.7 | 8.91 | 11.4 4.2 0.9 0.8 0.9 1.8 | 4.0; 2.14 | Failed: 2.9% busy |
+| Baseline `kinsale`, 0.95 | 9,510 | 6.54/26.5/44.4 | 73 | 0.181 | 17.8 | 8.6 3.5 1.9 1.6 1.5 3.7 | 2.6; 4.42 | Passed |
+| `kinsale`, 2.0 | 18,902 | 77.1/6181/11495 | 14412 | 15.7 | 8.67 | 11.6 4.1 0.9 0.8 0.9 1.8 | 3.9; 1.99 | Failed: 3.1% busy |
+| `kinsale`, 2.0 | 17,490 | 149/7114/13670 | 20722 | 14.7 | 9.58 | 12.0 4.1 0.9 0.8 0.9 1.8 | 4.2; 2.37 | Failed: 6.0% busy |
+| Baseline `kinsale`, 0.95 | 9,510 | 6.06/25.5/43.8 | 77.9 | 0.234 | 17.7 | 8.6 3.5 1.9 1.6 1.5 3.7 | 2.6; 4.09 | Passed |
+| `kinsale`, 1.22 | 12,200 | 8.62/15.9/23.3 | 31.4 | 0.0925 | 7.97 | 6.1 2.4 0.8 0.6 0.7 1.3 | 2.0; 1.61 | Passed |
+| `kinsale`, two nodes killed, 1.22 | 12,199 | 8.81/27/283 | 76.7 | 1.05 | 7.95 | 6.1 2.4 0.8 0.7 0.7 1.3 | 2.0; 1.66 | Passed |
+| `kinsale`, ordinary tmpfs, 1.75 | 17,520 | 17.5/34.1/45.9 | 57.7 | 0.627 | 7.27 | 8.2 3.4 0.9 0.7 0.8 1.6 | 3.0; 2.32 | Passed |
+| `kinsale`, 1.22 | 12,201 | 9.38/18.7/26.4 | 36.9 | 0.135 | 8.4 | 6.4 2.6 0.8 0.7 0.7 1.4 | 2.1; 1.73 | Passed |
+| `kinsale`, two nodes killed, 1.22 | 12,199 | 9.2/28.8/310 | 82.2 | 0.875 | 8.15 | 6.2 2.4 0.8 0.7 0.7 1.4 | 2.0; 1.73 | Passed |
+| `kinsale`, 1.22 | 12,200 | 9.16/18/25 | 34.3 | 0.132 | 8.31 | 6.4 2.5 0.8 0.7 0.7 1.4 | 2.1; 1.69 | Passed |
+| `kinsale`, two nodes killed, 1.22 | 12,201 | 9.86/32.6/293 | 99.9 | 0.896 | 8.46 | 6.4 2.6 0.8 0.7 0.7 1.4 | 2.1; 1.78 | Passed |
+| `kinsale`, 2.0 | 20,361 | 21.9/62.4/193 | 185 | 2.11 | 6.78 | 8.9 3.8 0.9 0.8 0.9 1.7 | 3.4; 1.65 | Failed |
+| `kinsale`, ordinary tmpfs, 1.75 | 17,510 | 16.3/31.1/40.1 | 50.9 | 0.532 | 7.15 | 8.1 3.3 0.9 0.7 0.8 1.6 | 2.9; 2.07 | Passed |
+| `kinsale`, 2.0 | 19,281 | 49.7/4540/11704 | 18992 | 14.6 | 8.38 | 11.1 4.2 0.9 0.8 0.9 1.8 | 3.9; 1.99 | Failed: 2.6% busy |
+| `kinsale`, ordinary tmpfs, 1.75 | 17,512 | 16.6/32/44 | 53.3 | 0.641 | 7.17 | 8.1 3.3 0.9 0.7 0.8 1.6 | 2.9; 1.94 | Passed |
+
+### Second VM: `a5955fb`
+
+The vCPUs waited 188 s for the host in the first six minutes, and 49 s in the other 26. The runs at scale 0.5 last 12 s. Pairs
+are 64 KiB and 4 MiB records.
+
+| Round | TCP chain, Gb/s | Flink, Gb/s | Flink at 5 Gb/s: p50 ms | p99 ms | Four 10 Gb/s ports, Mb/s | Idle cluster, cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 28.2 | 12.3, 7.95 | 4.8, 38 | 14.6, 56.1 | 39,519 | 0.240 |
+| 2 | 31.4 | 15.3, 7.45 | 4.8, 35 | 15.2, 57.2 | 39,467 | 0.242 |
+| 3 | 30.2 | 14.7, 8.02 | 4.9, 38 | 14.3, 57.6 | 39,607 | 0.235 |
+
+| Scenario, scale | Mb/s | Latency | Elephant p99 | Longest stall, s | Core-s/GB | Cores | Generator | Outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Shortened `kinsale`, not counted, 1.5 | 15,079 | 24.2/38.6/49.2 | 64.5 | 0.263 | 7.75 | 7.3 3.1 0.9 0.7 0.8 1.5 | 2.5; 3.25 | Passed |
+| 64 KiB, 1.6 | 16,004 | 25.4/40.5/47.9 |  | 0.0822 | 8.39 | 7.2 2.2 2.2 2.2 1.2 1.4 | 2.2; 1.92 | Passed |
+| 4 MiB, 2.0 | 15,786 | 1857/9258/13162 |  | 15.4 | 12.3 | 10.1 3.9 3.7 3.7 1.8 0.6 | 3.1; 4.85 | Failed: 0.19% busy |
+| 2 KB, 2.7 | 4,425 | 44.9/80.2/98.3 |  | 0.161 | 34.4 | 6.9 1.5 1.5 1.5 1.5 5.8 | 3.9; 2.15 | Passed |
+| `kinsale`, 2.0 | 20,397 | 32.6/390/1452 | 1415 | 3.68 | 7.42 | 10.1 4.2 0.9 0.8 0.9 1.7 | 3.7; 2.06 | Failed |
+| Baseline `kinsale`, 1.25 | 12,710 | 54.1/814/2512 | 12018 | 8.61 | 14 | 9.1 3.9 2.0 1.8 1.7 3.5 | 3.2; 39 | Invalid |
+| 64 KiB, 0.5 | 4,998 | 5.04/8.28/26.3 |  | 0.0587 | 12.5 | 3.3 0.9 0.9 0.9 0.6 0.9 | 1.0; 0.72 | Passed |
+| 4 MiB, 0.5 | 4,774 | 11.7/22.2/29.1 |  | 0.0588 | 6.53 | 1.5 0.5 0.5 0.5 0.3 0.1 | 0.4; 0.86 | Passed |
+| 64 KiB, 1.8 | 17,899 | 38.9/219/371 |  | 0.447 | 9.53 | 9.0 3.1 2.8 2.9 1.5 1.6 | 3.6; 1.54 | Passed |
+| 4 MiB, 1.8 | 18,128 | 35.8/159/185 |  | 0.202 | 6.93 | 6.3 2.5 2.5 2.5 1.1 0.4 | 2.0; 1.21 | Passed |
+| 2 KB, 3.0 | 4,915 | 39.2/56.1/69.8 |  | 0.108 | 33 | 7.3 1.6 1.6 1.6 1.6 6.3 | 4.0; 1.39 | Passed |
+| `kinsale`, 1.75 | 17,508 | 21.7/34.6/41.5 | 51.6 | 0.213 | 6.73 | 7.6 3.1 0.8 0.7 0.8 1.5 | 2.8; 1.66 | Passed |
+| Baseline `kinsale`, 1.1 | 11,006 | 9.56/35.8/59.8 | 97.4 | 0.585 | 15.9 | 9.0 3.8 2.0 1.6 1.6 3.7 | 2.8; 4.75 | Passed |
+| 64 KiB, 2.0 | 13,816 | 2259/15231/17081 |  | 17.5 | 13.9 | 10.3 3.7 3.4 3.2 1.7 1.2 | 6.0; 5.87 | Failed: 44% busy |
+| 4 MiB, 1.8 | 18,019 | 41.9/311/461 |  | 0.694 | 7.29 | 6.4 2.7 2.7 2.6 1.2 0.4 | 2.0; 1.65 | Failed |
+| 2 KB, 3.3 | 5,401 | 42.3/70.4/106 |  | 0.154 | 30.9 | 7.5 1.6 1.6 1.7 1.7 6.5 | 4.0; 1.7 | Passed |
+| `kinsale`, 1.75 | 17,507 | 22.6/36.7/44.5 | 54.3 | 0.692 | 6.78 | 7.6 3.2 0.8 0.7 0.8 1.5 | 2.8; 2.23 | Passed |
+| Baseline `kinsale`, 1.1 | 11,005 | 9.4/37.8/65.6 | 106 | 1.18 | 15.9 | 9.0 3.8 2.0 1.7 1.6 3.7 | 2.8; 5.15 | Failed |
+| 64 KiB, 0.5 | 4,998 | 5/8.53/31.8 |  | 0.0803 | 12.4 | 3.3 0.9 0.9 0.9 0.6 0.9 | 1.0; 0.72 | Passed |
+| 4 MiB, 0.5 | 4,770 | 11.4/21/28 |  | 0.0539 | 6.44 | 1.5 0.5 0.5 0.5 0.3 0.1 | 0.4; 0.92 | Passed |
+| 64 KiB, 1.8 | 14,175 | 991/6513/7688 |  | 9.22 | 13.7 | 10.2 3.7 3.4 3.3 1.7 1.7 | 4.2; 4.94 | Failed: 9.4% busy |
+| 4 MiB, 1.6 | 16,111 | 26.1/82.1/126 |  | 0.192 | 6.4 | 5.1 2.0 2.0 2.0 1.0 0.4 | 1.6; 1.17 | Passed |
+| 2 KB, 3.6 | 5,909 | 129/342/454 |  | 0.569 | 31.8 | 8.0 2.0 2.1 2.1 2.0 6.9 | 4.3; 3.03 | Failed |
+| `kinsale`, 1.75 | 17,508 | 23.2/37.7/45.2 | 56.4 | 0.797 | 6.92 | 7.8 3.2 0.8 0.7 0.8 1.5 | 2.9; 2.94 | Passed |
+| Baseline `kinsale`, 0.95 | 9,507 | 9.29/34.7/57.9 | 94.5 | 0.31 | 17.8 | 8.7 3.5 1.9 1.6 1.6 3.7 | 2.6; 5.32 | Passed |
+| 64 KiB, 1.6 | 15,993 | 23.7/37.3/44 |  | 0.0755 | 8.21 | 7.1 2.2 2.1 2.1 1.2 1.4 | 2.1; 1.65 | Passed |
+| 4 MiB, 1.6 | 16,115 | 26.9/156/263 |  | 0.388 | 6.48 | 5.2 2.1 2.1 2.0 1.0 0.4 | 1.6; 1.24 | Passed |
+| 2 KB, 3.3 | 5,403 | 52.8/103/128 |  | 0.176 | 33 | 7.7 1.8 1.9 1.9 1.8 7.0 | 4.1; 2.11 | Failed |
+| Baseline `kinsale`, 0.95 | 9,508 | 7.29/27.8/45.8 | 73.9 | 0.389 | 17.8 | 8.7 3.5 1.9 1.6 1.5 3.7 | 2.6; 4.9 | Passed |
+| 64 KiB, 0.5 | 4,997 | 5.05/8.43/11 |  | 0.0767 | 12.6 | 3.3 0.9 0.9 0.9 0.6 0.9 | 1.0; 0.76 | Passed |
+| 4 MiB, 0.5 | 4,770 | 11.3/20.9/26.4 |  | 0.0604 | 6.41 | 1.5 0.5 0.5 0.5 0.3 0.1 | 0.4; 0.98 | Passed |
+| 64 KiB, 1.6 | 16,002 | 23.5/37/44.6 |  | 0.0801 | 8.18 | 7.1 2.2 2.1 2.1 1.2 1.4 | 2.1; 1.66 | Passed |
+| 4 MiB, 1.6 | 16,115 | 25.7/72.1/106 |  | 0.122 | 6.34 | 5.1 2.0 2.0 2.0 0.9 0.4 | 1.6; 1.18 | Passed |
+| 2 KB, 3.0 | 4,915 | 41.8/64.1/77.4 |  | 0.107 | 33.6 | 7.4 1.6 1.6 1.7 1.7 6.4 | 4.0; 1.59 | Passed |
+| Baseline `kinsale`, 0.95 | 9,507 | 8.07/30.9/50.7 | 82.5 | 0.286 | 17.9 | 8.7 3.5 1.9 1.6 1.6 3.7 | 2.7; 4.82 | Passed |
+| 2 KB, 3.0 | 4,915 | 41.2/62/77.5 |  | 0.127 | 33.4 | 7.3 1.6 1.6 1.6 1.6 6.4 | 4.0; 1.66 | Passed |
+| 64 KiB, 1.8 | 13,638 | 1167/11906/13359 |  | 10.1 | 13.8 | 10.1 3.4 3.2 3.1 1.8 1.5 | 5.4; 5.67 | Failed: 34% busy |
+| 4 MiB, 1.8 | 18,122 | 48.7/279/490 |  | 0.751 | 7.82 | 7.0 2.8 2.9 2.9 1.3 0.5 | 2.2; 2.02 | Failed |
+| 2 KB, 3.3 | 5,406 | 59.4/130/161 |  | 0.23 | 32.6 | 7.6 1.8 1.9 1.8 1.8 6.8 | 4.1; 2 | Failed |
+| `kinsale`, 2.0 | 19,036 | 102/2912/6216 | 9850 | 12.2 | 8.78 | 11.7 4.3 0.9 0.8 0.9 1.8 | 4.0; 2.01 | Failed: 1.5% busy |
+| Baseline `kinsale`, 1.1 | 11,003 | 10.8/38.3/62.7 | 102 | 0.577 | 15.8 | 8.9 3.7 1.9 1.6 1.6 3.7 | 2.8; 8.23 | Failed |
+| 64 KiB, 1.8 | 14,484 | 795/6377/7741 |  | 9.21 | 13.5 | 10.1 3.8 3.5 3.4 1.7 1.6 | 4.4; 5.53 | Failed: 13% busy |
+| 4 MiB, 1.8 | 18,108 | 42.5/201/259 |  | 0.356 | 7.36 | 6.7 2.7 2.7 2.6 1.2 0.5 | 2.1; 1.36 | Passed |
+| 2 KB, 3.3 | 5,407 | 52.2/104/131 |  | 0.181 | 32.8 | 7.7 1.8 1.8 1.8 1.8 7.0 | 4.1; 2.13 | Failed |
+| `kinsale`, 2.0 | 19,206 | 126/3429/8910 | 10771 | 7.04 | 9.05 | 12.4 4.5 0.9 0.8 0.9 1.9 | 4.2; 2.11 | Failed: 2.1% busy |
+| Baseline `kinsale`, 1.1 | 11,004 | 10.6/40.6/67.1 | 105 | 0.536 | 15.9 | 9.0 3.7 2.0 1.6 1.6 3.7 | 2.8; 5.99 | Failed |
+| 64 KiB, 1.8 | 12,232 | 2414/14636/16771 |  | 17.5 | 15.9 | 10.6 3.7 3.4 3.1 1.7 1.4 | 5.9; 5.83 | Failed: 42% busy |
+| 4 MiB, 1.8 | 16,987 | 70.3/1713/2301 |  | 2.42 | 8.77 | 7.7 3.0 2.9 2.8 1.3 0.5 | 2.3; 2.22 | Failed |
+
+### What the third measurement shows
+
+- **Capacity is now repeatable.** No run at or below a scenario's capacity failed, and `kinsale` passed 9 of 9 runs at 17.5 Gb/s.
+- **The baseline was underestimated twice.** Its capacity is 9.5 Gb/s, not 5 or 6.5, so the ratio is 1.8, not 2.4 or 2.8.
+  It uses about 20 cores at every load, which I had misread as saturation.
+- One `kinsale` run delivered 20 Gb/s on 17 cores and missed only the elephants' p99. That fits a backlog from the warm-up as the
+  limit; the time series were not kept.
+- Throughput still falls beyond capacity with 64 KiB chunks: 18 Gb/s offered delivered 12.2 to 14.5 in four runs of five.
+- Both VMs were about half as fast as the one on which single runs passed 30 Gb/s, where the TCP chain carried 55 Gb/s.
+  The ratio of `kinsale` to the chain is similar: 0.58 and 0.55.
