@@ -276,13 +276,26 @@ are 64 KiB and 4 MiB records.
 | 64 KiB, 1.8 | 12,232 | 2414/14636/16771 |  | 17.5 | 15.9 | 10.6 3.7 3.4 3.1 1.7 1.4 | 5.9; 5.83 | Failed: 42% busy |
 | 4 MiB, 1.8 | 16,987 | 70.3/1713/2301 |  | 2.42 | 8.77 | 7.7 3.0 2.9 2.8 1.3 0.5 | 2.3; 2.22 | Failed |
 
+### Third VM: `f4a6fdb`
+
+The TCP chain carried 29.4 Gb/s. This commit speeds up saturated shards. The capacity is the same. The cost per byte is 10% higher
+than on the second VM, but the two commits did not run in alternation, and the shortened run cost 6% less.
+
+| Scenario, scale | Mb/s | Latency | Elephant p99 | Longest stall, s | Core-s/GB | Cores | Generator | Outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Shortened `kinsale`, not counted, 1.5 | 15,344 | 24.1/38.6/45.4 | 61 | 0.176 | 7.27 | 7.0 3.0 0.8 0.7 0.8 1.4 | 2.5; 5.79 | Passed |
+| `kinsale`, 2.0 | 20,741 | 32.3/317/718 | 2427 | 3.65 | 7.56 | 10.4 4.4 0.9 0.8 0.9 1.8 | 3.8; 2.07 | Failed |
+| `kinsale`, 1.75 | 17,514 | 25/41.3/50.3 | 63.1 | 0.238 | 7.44 | 8.4 3.5 0.8 0.8 0.8 1.6 | 3.1; 1.86 | Passed |
+| `kinsale`, 1.75 | 17,510 | 26.5/43.9/54 | 73.2 | 1.07 | 7.74 | 8.7 3.7 0.9 0.8 0.9 1.7 | 3.2; 2.24 | Passed |
+| `kinsale`, 1.75 | 17,506 | 25/40.6/49.9 | 64.6 | 0.767 | 7.45 | 8.4 3.5 0.8 0.8 0.8 1.6 | 3.1; 1.83 | Passed |
+
 ### What the third measurement shows
 
-- **Capacity is now repeatable.** No run at or below a scenario's capacity failed, and `kinsale` passed 9 of 9 runs at 17.5 Gb/s.
+- **Capacity is now repeatable.** No run at or below a scenario's capacity failed, and `kinsale` passed 12 of 12 runs at 17.5 Gb/s.
 - **The baseline was underestimated twice.** Its capacity is 9.5 Gb/s, not 5 or 6.5, so the ratio is 1.8, not 2.4 or 2.8.
   It uses about 20 cores at every load, which I had misread as saturation.
 - One `kinsale` run delivered 20 Gb/s on 17 cores and missed only the elephants' p99. That fits a backlog from the warm-up as the
   limit; the time series were not kept.
 - Throughput still falls beyond capacity with 64 KiB chunks: 18 Gb/s offered delivered 12.2 to 14.5 in four runs of five.
-- Both VMs were about half as fast as the one on which single runs passed 30 Gb/s, where the TCP chain carried 55 Gb/s.
+- All three VMs were about half as fast as the one on which single runs passed 30 Gb/s, where the TCP chain carried 55 Gb/s.
   The ratio of `kinsale` to the chain is similar: 0.58 and 0.55.
