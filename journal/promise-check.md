@@ -166,16 +166,37 @@ without that rule the seed fails the same way.
 ## The third check
 
 Since `23a9c76`, slow holders are replaced, etcd stores map deltas, a client overlaps its attempts to reach a seed, and the
-allocator keeps freed pages. All runs are of `f4a6fdb`, beside benchmarks that kept the load average at up to 40. Those other
+allocator keeps freed pages. All runs are of `f4a6fdb`, beside benchmarks that kept the load average at up to 44. Those other
 than the 30 minutes had 2 cores. No limit, load or seed of a test was changed.
 
 ### Results
 
 | Run | Result | Longest stall |
 | --- | --- | --- |
+| Seed 21 for 30 minutes, on 4 cores at nice -5 | Passed: 1,346 streams, 139,834 chunks, no busy reply to a Python tap | 6.4 s |
 | Rolling restart, 3 runs | Passed, no busy reply | 0.43, 0.45, 0.52 s |
 | No controller; full log; ingress without CPU | Passed | 0.46, 0.77, 0.96 s |
 | The same taps and readers for 45 s, with an ingress node's ports at 1 Mb/s, or a sink's at 0.3 | Passed; the node was removed three times | 3.1 s, 4.7 s |
+
+The 30 minutes had 159 rounds, with 356 pauses and 99 kept, 93 old, 81 corrupt and 95 empty disks, 34 outages of all controllers,
+5 crashes of all processes, and 7,584 map versions. The largest buffer peak was 3.9 MB of 16.8 MB. The 6.4 s stall was of one
+Python tap, while the leader, an ingress node, a sink and a decoder were paused; that client loses 3 s per paused node, but this
+was not traced. The next longest was 3.4 s. No node was removed by the comparison of rates.
+
+| Median resident MB | Quarter 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| controller | 32.7 | 32.7 | 32.7 | 32.7 |
+| ingress | 43.2 | 46.7 | 49.1 | 51.2 |
+| reassembly | 37.1 | 39.9 | 43.1 | 43.1 |
+| decode | 33.0 | 33.3 | 33.3 | 33.4 |
+| feature_extraction | 32.6 | 33.0 | 33.0 | 33.1 |
+| classification | 32.7 | 33.5 | 33.6 | 33.8 |
+| sink | 45.8 | 46.8 | 49.6 | 49.6 |
+| export | 30.5 | 30.9 | 33.0 | 33.0 |
+| etcd | 51.6 | 55.9 | 58.1 | 59.4 |
+
+Ingress and etcd are within the limit, but grew in every quarter. Ingress now keeps its peak, in pages of 2 MB, which may explain
+its growth; 30 minutes cannot tell that from a leak of 2 MB per quarter.
 
 The next runs were scripts around the tests' fixtures, and are not in `make test`.
 
