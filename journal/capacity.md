@@ -299,3 +299,25 @@ than on the second VM, but the two commits did not run in alternation, and the s
 - Throughput still falls beyond capacity with 64 KiB chunks: 18 Gb/s offered delivered 12.2 to 14.5 in four runs of five.
 - All three VMs were about half as fast as the one on which single runs passed 30 Gb/s, where the TCP chain carried 55 Gb/s.
   The ratio of `kinsale` to the chain is similar: 0.58 and 0.55.
+
+## On the development VM
+
+`f4a6fdb`, logs on a tmpfs with huge pages, consecutive runs on an otherwise idle VM whose TCP chain carried 55.6 Gb/s just before.
+The first row ran 40 minutes earlier. In the hour before it, short runs of the preceding commits at 27 to 33 Gb/s often failed on
+the warm-up's backlog, at 4.5 to 6.1 core-s/GB, partly beside other jobs. So this VM's speed varies too.
+
+| Gb/s | p50/p99/p99.9 ms | Elephant p99 | Core-s/GB | Outcome |
+| --- | --- | --- | --- | --- |
+| 30 | 23.9/163/486 | 374 | 4.64 | Failed: from 20 to 22 s every role used more CPU time, and ingress saturated |
+| 28 | 21.5/35.1/43.6 | 53 | 4.43 | Passed |
+| 28 | 21.2/34.0/43.6 | 54 | 4.46 | Passed |
+| 28 | 21.5/34.3/42.7 | 51 | 4.53 | Passed |
+| 30 | 23.1/37.9/49.6 | 61 | 4.49 | Passed |
+| 30 | 23.6/45.0/75.2 | 90 | 4.54 | Passed |
+| 30 | 23.3/37.9/48.4 | 60 | 4.53 | Passed |
+| 33 | 23.5/39.6/51.8 | 66 | 4.22 | Passed |
+| 33 | 22.9/38.4/50.6 | 62 | 4.18 | Passed |
+| 33 | 23.1/38.1/49.7 | 61 | 4.21 | Passed |
+| 36 | 26.3/46.4/63.7 | 94 | 4.09 | Passed; no higher load was tried |
+
+Ingress on ext4 at 13 Gb/s delivered 12.9, 13.1 and 12.9 Gb/s, after raw runs of 4.14, 4.01 and 3.50 GB/s.

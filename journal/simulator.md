@@ -116,3 +116,4 @@ moved a partition off a primary whose ports were slow. [The promise check](promi
 
 At `f4a6fdb`, after the changes to saturated shards, seeds 1 to 100,000 passed again (4.75 million results), and seeds 200,001 to
 220,000 with `--busy-shards`. The four planted bugs were found, at seeds 1, 52, 3 and 19.
+The three `rated_*` scenarios and `storm_1000` passed at that commit too.
