@@ -23,6 +23,23 @@ SimulatedPort create_port(const RoleSpec& role) {
   return {role.port_rates_mbit_s.front(), from_seconds(role.port_delay_ms / 1e3)};
 }
 
+void apply_port_fault(SimulatedFabric& fabric, const std::string& host_name, const RoleSpec& role,
+                      const bench::Fault& fault, bool is_active) {
+  for (size_t index = 0; index < role.port_rates_mbit_s.size(); ++index) {
+    if (fault.port_index.value_or(index) != index) {
+      continue;
+    }
+    SimulatedPort port = fabric.get_host(host_name).ports.at(index).settings;
+    if (fault.action == FaultAction::kSetPortRate) {
+      port.rate_mbit_s = role.port_rates_mbit_s[index] * (is_active ? fault.factor : 1);
+    } else {
+      port.drops_transmit = is_active && fault.direction != bench::PortDirection::kReceive;
+      port.drops_receive = is_active && fault.direction != bench::PortDirection::kTransmit;
+    }
+    fabric.set_port(host_name, index, port);
+  }
+}
+
 void apply_settings(const std::vector<std::string>& assignments, NodeConfig& config) {
   toml::table document;
   for (const std::string& assignment : assignments) {
@@ -70,10 +87,9 @@ void check_simulated_scenario(const bench::Scenario& scenario) {
   }
   for (const bench::Fault& fault : scenario.faults) {
     const bool is_disk_empty = fault.disk == bench::DiskOutcome::kEmpty || fault.interval_s.end == bench::kInfinity;
-    require(fault.action == FaultAction::kCrashNode || fault.action == FaultAction::kSlowStage ||
-                fault.action == FaultAction::kSetPortRate || (fault.action == FaultAction::kKillNode && is_disk_empty),
-            fmt::format("crash_node, slow_stage, set_port_rate, or kill_node with an empty disk, instead of this {}",
-                        get_action_name(fault.action)));
+    require(fault.is_node_action() && fault.action != FaultAction::kLoseMachine,
+            fmt::format("node actions other than lose_machine, instead of this {}", get_action_name(fault.action)));
+    require(fault.action != FaultAction::kKillNode || is_disk_empty, "an empty disk after kill_node");
   }
 }
 
@@ -163,24 +179,40 @@ std::vector<bench::NodeSurvey> ScenarioCluster::survey_nodes() {
 void ScenarioCluster::apply_fault(const bench::ApplyFault& request) {
   const bench::Fault& fault = scenario_.faults[request.fault_index];
   const bool is_beginning = request.step == bench::ApplyFault::Step::kBegin;
-  const double factor = is_beginning ? fault.factor : 1;
+  SimulatedFabric& fabric = simulation_.get_fabric();
+  if (fault.action == FaultAction::kPartitionPair) {
+    fabric.set_partitioned(request.target_nodes.at(0), request.target_nodes.at(1), is_beginning);
+    return;
+  }
   for (const std::string& name : request.target_nodes) {
     SimulatedNode& node = *std::ranges::find(nodes_, name, &SimulatedNode::get_name);
-    if (fault.action == FaultAction::kSlowStage) {
-      node.send_role_request("set_cost_factor", {{"factor", factor}});
-    } else if (fault.action == FaultAction::kSetPortRate) {
-      SimulatedPort port = create_port(scenario_.cluster.roles.at(node.get_role()));
-      port.rate_mbit_s *= factor;
-      for (size_t index = 0; index < node.get_endpoint().size(); ++index) {
-        if (fault.port_index.value_or(index) == index) {
-          simulation_.get_fabric().set_port(name, index, port);
+    switch (fault.action) {
+      case FaultAction::kCrashNode:
+      case FaultAction::kKillNode:
+        if (is_beginning) {
+          node.stop(fault.action == FaultAction::kCrashNode);
+          node.get_disk() = {};
+        } else if (!node.is_running()) {
+          node.start();
         }
-      }
-    } else if (is_beginning) {
-      node.stop(fault.action == FaultAction::kCrashNode);
-      node.get_disk() = {};
-    } else if (!node.is_running()) {
-      node.start();
+        break;
+      case FaultAction::kPauseNode:
+        node.set_paused(is_beginning);
+        break;
+      case FaultAction::kSlowStage:
+        node.send_role_request("set_cost_factor", {{"factor", is_beginning ? fault.factor : 1}});
+        break;
+      case FaultAction::kSlowDisk:
+        node.set_disk_faults({.write_delay = from_seconds(is_beginning ? fault.disk_delay_ms / 1e3 : 0)});
+        break;
+      case FaultAction::kFillDisk:
+        node.set_disk_faults({.is_full = is_beginning});
+        break;
+      case FaultAction::kResetSinkConnections:
+        fabric.reset_connections(name);
+        break;
+      default:
+        apply_port_fault(fabric, name, scenario_.cluster.roles.at(node.get_role()), fault, is_beginning);
     }
   }
 }

@@ -38,8 +38,8 @@ TEST(SimulatedScenarioTest, UnfinishedResultsThatFillTheSinkLogAreAllDelivered) 
 
 TEST(SimulatedScenarioTest, RefusesAnUnknownSettingAndAFaultThatItCannotApply) {
   EXPECT_THROW(simulate_scenario(read_scenario("faults/crash_node.json"), {"transport.credit=false"}), Error);
-  EXPECT_THAT([] { simulate_scenario(read_scenario("faults/fill_disk.json")); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("fill_disk")));
+  EXPECT_THAT([] { simulate_scenario(read_scenario("faults/disconnect_taps.json")); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("disconnect_taps")));
 }
 
 TEST(SimulatedScenarioTest, AcceptsItsScenarioFiles) {
