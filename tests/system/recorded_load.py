@@ -10,7 +10,6 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass, field
 from http.client import HTTPException
 from pathlib import Path
@@ -123,14 +122,6 @@ class RecordingClient(eagerpipe.Cluster):
         if service == Service.TAP:
             link.__class__, link.messages = RecordingLink, self._messages
         return link
-
-    def fetch_map(self, credential_kind):
-        """Takes the first of several answers, so that a paused seed's timeout is not measured as a stall."""
-        executor, fetch_map = ThreadPoolExecutor(), super().fetch_map
-        requests = [executor.submit(fetch_map, credential_kind) for _ in range(4)]
-        executor.shutdown(wait=False)
-        answered = (request for request in as_completed(requests) if not request.exception())
-        return next(answered, requests[0]).result()
 
 
 class RecordedLoad:

@@ -1,12 +1,14 @@
 """Uses the Python client, also to send what the C++ client never would."""
 
 import io
+import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import eagerpipe
 import pytest
-from eagerpipe.cluster import get_primary
+from conftest import TIMEOUT_S, wait_until
 from eagerpipe.encoding import Reader, pack, pack_string
 from eagerpipe.transport import FrameKind, Service
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, remove_positions
@@ -20,6 +22,13 @@ def read_stream(client, name):
         events += result.parse_events()
         if result.is_last:
             return events
+
+
+def find_primaries(cluster, partition):
+    """Returns the names of the ingress and the sink node."""
+    cluster_map = cluster.request("controller-0", "/map")
+    primaries = [cluster_map[f"{role}_partitions"][partition]["holders"][0]["node"] for role in ("ingress", "sink")]
+    return [cluster_map["nodes"][node]["name"] for node in primaries]
 
 
 @pytest.mark.parametrize("is_tls_enabled", [False, True])
@@ -48,13 +57,59 @@ def test_continues_through_loss_of_both_primaries(start_cluster, capture):
     with eagerpipe.Tap(client, capture.name) as tap, closing(results):
         tap.send_chunk(content[:1_000_000])
         events = next(results).parse_events()
-        partition = client.fetch_map("tap").get_partition("default", capture.name)
-        cluster_map = cluster.request("controller-0", "/map")
-        primaries = [cluster_map[f"{role}_partitions"][partition]["holders"][0]["node"] for role in ("ingress", "sink")]
-        cluster.kill(*(cluster_map["nodes"][node]["name"] for node in primaries))
+        cluster.kill(*find_primaries(cluster, client.fetch_map("tap").get_partition("default", capture.name)))
         tap.send_chunk(content[1_000_000:], is_last=True)
         events += next(results).parse_events()
     assert remove_positions(events) == remove_positions(analyze(capture))
+
+
+def test_waits_for_no_timeout_of_paused_seeds_and_primaries(start_cluster, capture, monkeypatch):
+    cluster = start_cluster(SMALL_CLUSTER)
+    client = eagerpipe.Cluster(cluster.directory)
+    partition = client.fetch_map("tap").get_partition("default", capture.name)
+    # A client that waits for any paused node now outlasts the test's timeouts.
+    monkeypatch.setattr("eagerpipe.transport.SILENCE_TIMEOUT_S", 10 * TIMEOUT_S)
+    pending_services, connect = [], client.connect
+
+    def record_connection(addresses, service, credential_kind):
+        pending_services.append(service)
+        try:
+            return connect(addresses, service, credential_kind)
+        finally:
+            pending_services.remove(service)
+
+    monkeypatch.setattr(client, "connect", record_connection)
+    # Without a controller, the map continues to list the paused primaries.
+    controller_names = [node["name"] for node in cluster.get_nodes("controller")]
+    for name in controller_names + find_primaries(cluster, partition):
+        cluster.send_signal(name, signal.SIGSTOP)
+    executor = ThreadPoolExecutor()
+    tap = executor.submit(eagerpipe.send_file, client, capture.name, io.BytesIO(capture.read_bytes()))
+    consumer = executor.submit(read_stream, client, capture.name)
+    executor.shutdown(wait=False)
+    wait_until(lambda: set(pending_services) == set(Service), "handshakes with a seed and both primaries are pending")
+
+    for name in controller_names:
+        cluster.send_signal(name, signal.SIGCONT)
+    assert tap.result(TIMEOUT_S) == 0
+    assert remove_positions(consumer.result(TIMEOUT_S)) == remove_positions(analyze(capture))
+
+
+def test_fetches_map_from_the_only_answering_seed(start_cluster, monkeypatch):
+    cluster = start_cluster(SMALL_CLUSTER)
+    client = eagerpipe.Cluster(cluster.directory)
+    monkeypatch.setattr("eagerpipe.transport.SILENCE_TIMEOUT_S", 10 * TIMEOUT_S)
+    # The seeds are tried from the end, so ingress-0 is the last.
+    monkeypatch.setattr("random.sample", lambda seeds, count: list(seeds))
+    for name in ("controller-0", "controller-1", "controller-2", "ingress-1", "sink-0"):
+        cluster.send_signal(name, signal.SIGSTOP)
+    cluster.kill("ingress-2", "sink-1", "sink-2")
+    cluster_map = ThreadPoolExecutor().submit(client.fetch_map, "tap").result(TIMEOUT_S)
+    assert len(cluster_map.sink_partitions) == 64
+
+    cluster.down()
+    with pytest.raises(ConnectionRefusedError):
+        client.fetch_map("tap")
 
 
 def encode_open(name, tenant="default", generation=0xFFFFFFFF):
@@ -67,7 +122,7 @@ def encode_header(sequence=0, byte_count=10):
 
 def get_ingress(client, name):
     cluster_map = client.fetch_map("tap")
-    return get_primary(cluster_map.ingress_partitions, cluster_map.get_partition("default", name))
+    return cluster_map.get_primary(Service.TAP, cluster_map.get_partition("default", name))
 
 
 def get_refusal(client, name, items):

@@ -2,12 +2,15 @@
 
 import random
 import ssl
+import threading
 import time
 import tomllib
 import zlib
 from collections.abc import Callable
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import closing
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -19,6 +22,9 @@ T = TypeVar("T")
 _FOLLOW_MAP, _MAP_FRAGMENT = 1, 2
 _MAP_FORMAT_VERSION = 1
 _ACTIVE, _LOST = 0, 2
+# A paused node accepts a connection and never answers. These bound the time for which it delays other attempts.
+_NEXT_SEED_DELAY_S = 0.25
+_PRIMARY_CHECK_INTERVAL_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -30,11 +36,20 @@ class Partition:
 
 @dataclass(frozen=True)
 class ClusterMap:
+    version: int
     ingress_partitions: list[Partition]
     sink_partitions: list[Partition]
 
     def get_partition(self, tenant: str, stream_name: str) -> int:
         return _compute_crc32c(f"{tenant}\0{stream_name}".encode()) % len(self.ingress_partitions)
+
+    def get_primary(self, service: Service, index: int) -> tuple[Address, ...]:
+        partition = (self.ingress_partitions if service == Service.TAP else self.sink_partitions)[index]
+        if partition.is_lost:
+            raise Error(f"every copy of partition {index} is lost")
+        if not partition.primary:
+            raise ConnectionError(f"partition {index} has no primary")
+        return partition.primary
 
 
 class Cluster:
@@ -60,17 +75,36 @@ class Cluster:
             raise Error(f"the client configuration has no credentials.{credential_kind}")
         return Link(random.choice(addresses), service, credential, self._tls)
 
+    def connect_to_primary(self, cluster_map: ClusterMap, service: Service, partition: int) -> Link:
+        """Raises ConnectionError without waiting for the timeout if a newer map replaces a silent primary."""
+        credential_kind = service.name.lower()
+        addresses = cluster_map.get_primary(service, partition)
+        attempt = _run_in_thread(partial(self.connect, addresses, service, credential_kind))
+        try:
+            while not wait([attempt], _PRIMARY_CHECK_INTERVAL_S).done:
+                new_map = self.fetch_map(credential_kind)
+                if new_map.version > cluster_map.version and new_map.get_primary(service, partition) != addresses:
+                    raise ConnectionError(f"partition {partition} has a new primary")
+        except BaseException:
+            attempt.add_done_callback(_close_link)
+            raise
+        return attempt.result()
+
     def fetch_map(self, credential_kind: str) -> ClusterMap:
-        """Asks a random seed for a snapshot."""
-        with closing(self.connect(tuple(self._seeds), Service.MAP, credential_kind)) as link:
-            link.send_message(_FOLLOW_MAP, pack("Q", 0))
-            update = b""
-            while True:
-                message = link.wait_for_message(SILENCE_TIMEOUT_S)
-                if message.type == _MAP_FRAGMENT:
-                    is_last, update = message.body[0], update + message.body[1:]
-                    if is_last:
-                        return _decode_snapshot(update)
+        """Returns the first snapshot of overlapping attempts. The order is random, as a seed's map may be outdated."""
+        seeds = random.sample(self._seeds, len(self._seeds))
+        pending_attempts: set[Future[bytes]] = set()
+        last_error: OSError = ConnectionError("the client configuration has no seeds")
+        while seeds or pending_attempts:
+            if seeds:
+                pending_attempts.add(_run_in_thread(partial(self._fetch_snapshot, seeds.pop(), credential_kind)))
+            finished_attempts, pending_attempts = wait(pending_attempts, _NEXT_SEED_DELAY_S, FIRST_COMPLETED)
+            for attempt in finished_attempts:
+                try:
+                    return _decode_snapshot(attempt.result())
+                except OSError as error:
+                    last_error = error
+        raise last_error
 
     def run_with_retries(self, attempt: Callable[[], T]) -> T:
         deadline = time.monotonic() + self.timeout_s
@@ -82,13 +116,35 @@ class Cluster:
                     raise Error(f"no progress for {self.timeout_s} s: {error}") from error
             time.sleep(random.uniform(0.02, 0.2))
 
+    def _fetch_snapshot(self, seed: Address, credential_kind: str) -> bytes:
+        with closing(self.connect((seed,), Service.MAP, credential_kind)) as link:
+            link.send_message(_FOLLOW_MAP, pack("Q", 0))
+            update = b""
+            while True:
+                message = link.wait_for_message(SILENCE_TIMEOUT_S)
+                if message.type == _MAP_FRAGMENT:
+                    is_last, update = message.body[0], update + message.body[1:]
+                    if is_last:
+                        return update
 
-def get_primary(partitions: list[Partition], index: int) -> tuple[Address, ...]:
-    if partitions[index].is_lost:
-        raise Error(f"every copy of partition {index} is lost")
-    if not partitions[index].primary:
-        raise ConnectionError(f"partition {index} has no primary")
-    return partitions[index].primary
+
+def _run_in_thread(function: Callable[[], T]) -> Future[T]:
+    """Unlike an executor's thread, a daemon thread does not delay the exit of the process."""
+    future: Future[T] = Future()
+
+    def run() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return future
+
+
+def _close_link(attempt: Future[Link]) -> None:
+    if not attempt.exception():
+        attempt.result().close()
 
 
 def _compute_crc32c(data: bytes) -> int:
@@ -104,7 +160,7 @@ def _decode_snapshot(update: bytes) -> ClusterMap:
     if update[0] != _MAP_FORMAT_VERSION:
         raise Error(f"the cluster map has the unknown format {update[0]}")
     reader = Reader(zlib.decompress(update[5:]))
-    reader.read_numbers("QQQ")
+    _, _, version = reader.read_numbers("QQQ")
 
     def read_delta(read_element: Callable[[], T]) -> list[T]:
         size = reader.read_number("I")
@@ -129,4 +185,4 @@ def _decode_snapshot(update: bytes) -> ClusterMap:
         holders = reader.read_list(lambda: reader.read_numbers("HHQB"))
         return Partition(state == _LOST, nodes[holders[0][0]][holders[0][1]] if state == _ACTIVE else ())
 
-    return ClusterMap(read_delta(read_partition), read_delta(read_partition))
+    return ClusterMap(version, read_delta(read_partition), read_delta(read_partition))

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
-from .cluster import Cluster, get_primary
+from .cluster import Cluster
 from .encoding import Error, Reader, pack, pack_string
 from .transport import DATA_TYPE, PING_INTERVAL_S, Address, Link, Message, Service
 
@@ -73,12 +73,13 @@ class _Subscription:
             partitions = {cluster_map.get_partition(tenant, self._stream_name)}
         if self._lagging_partitions is None:
             self._lagging_partitions = set(partitions)
-        requests: dict[tuple[Address, ...], list[bytes]] = defaultdict(list)
+        partitions_by_primary: dict[tuple[Address, ...], list[int]] = defaultdict(list)
         for partition in partitions:
-            cursor = pack("HQ", partition, self._cursors.get(partition, 0))
-            requests[get_primary(cluster_map.sink_partitions, partition)].append(cursor)
-        for addresses, cursors in requests.items():
-            self._links.append(link := self._cluster.connect(addresses, Service.CONSUMER, "consumer"))
+            partitions_by_primary[cluster_map.get_primary(Service.CONSUMER, partition)].append(partition)
+        for link_partitions in partitions_by_primary.values():
+            link = self._cluster.connect_to_primary(cluster_map, Service.CONSUMER, link_partitions[0])
+            self._links.append(link)
+            cursors = [pack("HQ", partition, self._cursors.get(partition, 0)) for partition in link_partitions]
             link.send_message(_SUBSCRIBE, pack("Q", 0) + pack_string(tenant) + pack_string(self._stream_name))
             for start in range(0, len(cursors), _MAX_CURSOR_COUNT):
                 part = cursors[start : start + _MAX_CURSOR_COUNT]

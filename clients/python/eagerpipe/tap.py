@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import BinaryIO, Self
 
-from .cluster import Cluster, get_primary
+from .cluster import Cluster
 from .encoding import Error, Reader, pack, pack_string
 from .transport import DATA_TYPE, Link, Service
 
@@ -103,7 +103,7 @@ class Tap:
     def _connect(self) -> Link:
         cluster_map = self._cluster.fetch_map("tap")
         partition = cluster_map.get_partition(self._cluster.tenant, self._name)
-        self._link = self._cluster.connect(get_primary(cluster_map.ingress_partitions, partition), Service.TAP, "tap")
+        self._link = self._cluster.connect_to_primary(cluster_map, Service.TAP, partition)
         self._link.open_channel()
         return self._link
 
