@@ -17,8 +17,10 @@ demo: configure
 	cmake --build $(BUILD_DIRECTORY) --target eagerpipe
 	scripts/demo $(BUILD_DIRECTORY)/eagerpipe $(if $(CAPTURE),"$$CAPTURE")
 
+# Installing Debian's prometheus would start a service on every interface.
 test: configure
 	@scripts/install-packages test
+	@scripts/unpack-package prometheus
 	cmake --build $(BUILD_DIRECTORY)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $$(nproc) --output-on-failure
 	EAGERPIPE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) /usr/bin/python3 -m pytest -n $(SYSTEM_TEST_JOBS)

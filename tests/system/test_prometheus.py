@@ -1,17 +1,16 @@
 """A real Prometheus scrapes a cluster and evaluates the example alert rules."""
 
 import json
-import shutil
 import socket
 import subprocess
 import urllib.parse
 import urllib.request
 
-import pytest
 from conftest import SOURCE_DIRECTORY, wait_until
 from stream_results import SMALL_CLUSTER
 
-pytestmark = pytest.mark.skipif(shutil.which("prometheus") is None, reason="Prometheus is not installed")
+# From `scripts/unpack-package prometheus`.
+PROGRAM_DIRECTORY = SOURCE_DIRECTORY / "build/prometheus/usr/bin"
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -32,7 +31,8 @@ def test_prometheus_scrapes_every_node_and_alerts_on_a_dead_one(start_cluster, c
     nodes = [node for node in cluster.get_nodes() if node["role"] != "etcd"]
     for node in nodes:
         metrics = cluster.request(node["name"], "/metrics")
-        check = subprocess.run(["promtool", "check", "metrics"], input=metrics, capture_output=True, text=True)
+        command = [PROGRAM_DIRECTORY / "promtool", "check", "metrics"]
+        check = subprocess.run(command, input=metrics, capture_output=True, text=True)
         assert check.returncode == 0, check.stderr
 
     with socket.create_server(("127.0.0.1", 0)) as reservation:
@@ -50,7 +50,7 @@ def test_prometheus_scrapes_every_node_and_alerts_on_a_dead_one(start_cluster, c
         return request("query?" + urllib.parse.urlencode({"query": expression}))["result"]
 
     options = [f"--config.file={config}", f"--storage.tsdb.path={tmp_path}/tsdb", f"--web.listen-address={address}"]
-    with subprocess.Popen(["prometheus", *options]) as prometheus:
+    with subprocess.Popen([PROGRAM_DIRECTORY / "prometheus", *options]) as prometheus:
         try:
             wait_until(lambda: len(query("up == 1")) == len(nodes), "every node is scraped")
             rules = request("rules")["groups"][0]["rules"]
