@@ -1,0 +1,1 @@
+eagerpipe_add_test(stored_data eagerpipe_node)

@@ -1,0 +1,50 @@
+"""This build continues from the data that each earlier release stored."""
+
+import pytest
+from conftest import SOURCE_DIRECTORY, TIMEOUT_S
+from stored_data import (
+    CONFIG,
+    export_results,
+    list_accepted_positions,
+    restore_archive,
+    send_pipe,
+    send_rotated_files,
+)
+from stream_results import analyze, generate_capture, group_by_stream, remove_positions
+
+RELEASES = ["0.1.0"]
+
+
+@pytest.mark.parametrize("map_source", ["etcd", "disks"])
+@pytest.mark.parametrize("release", RELEASES)
+def test_continues_from_stored_data(start_cluster, tmp_path, release, map_source):
+    cluster = start_cluster(CONFIG)
+    directory = tmp_path / "archive"
+    capture, new_capture = directory / "capture.pcap", generate_capture(tmp_path / "new.pcap", 10_000)
+    archive_path = SOURCE_DIRECTORY / f"tests/stored_data/{release}.tar.xz"
+    with restore_archive(archive_path, cluster, directory, map_source) as manifest:
+        cluster.wait_until_healthy()
+        assert cluster.request("controller-0", "/summary")["consumers"] == manifest["consumers"]
+        assert list_accepted_positions(cluster) == manifest["accepted_positions"]
+
+    cluster.run("send", "--stream", "finished", capture)
+    for name, chunk_bytes in manifest["chunk_sizes"].items():
+        cluster.run("send", "--stream", name, "--chunk-bytes", chunk_bytes, capture)
+    assert send_pipe(cluster, directory, new_capture.read_bytes(), TIMEOUT_S) == 0
+    send_rotated_files(cluster, directory, [capture.read_bytes(), new_capture.read_bytes()])
+    live_inputs = {("pipe", 0): capture, ("pipe", 1): new_capture, ("rotation", 1): new_capture}
+    stored_streams = group_by_stream(manifest["events"])
+    streams = group_by_stream(cluster.read_results(len(stored_streams) + len(live_inputs)))
+
+    # Both consumers had read exactly the stored results.
+    new_streams = group_by_stream(export_results(cluster, "sink-cursors", tmp_path / "export"))
+    assert group_by_stream(export_results(cluster, "file-cursors", directory / "export")) == new_streams
+    assert streams == {key: stored_streams.get(key, []) + new_streams.get(key, []) for key in streams}
+
+    for name, chunk_bytes in manifest["chunk_sizes"].items():
+        expected = analyze(capture, "--stream", name, "--chunk-bytes", chunk_bytes)
+        assert new_streams.pop((name, 0)) == [event for event in expected if event["sequence"] > 0]
+    for (name, generation), path in live_inputs.items():
+        expected = analyze(path, "--stream", name)
+        assert remove_positions(new_streams.pop((name, generation))) == remove_positions(expected)
+    assert new_streams == {}
