@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "replication/log_report.h"
+#include "replication/probe_request.h"
 #include "routing/cluster_map.h"
 #include "transport/link.h"
 
@@ -13,7 +14,11 @@ namespace eagerpipe {
 
 inline constexpr Duration kHeartbeatInterval = 200ms;
 
-/// From the node, first.
+/// Of all messages between nodes. Raise it, and say so in the changelog, when a node of the previous release would
+/// misread one. Clients depend only on the transport's version.
+inline constexpr uint16_t kNodeProtocolVersion = 1;
+
+/// From the node, first. The node's kNodeProtocolVersion follows it, and is 1 if absent.
 struct NodeHello {
   static constexpr uint8_t kType = 1;
 
@@ -48,5 +53,32 @@ inline constexpr MessageType kLeaderIsAliveType = 4;
 
 /// From a leader whose store has lost the map. It has no fields. The node answers with a snapshot (kMapUpdateType).
 inline constexpr MessageType kRequestMapType = 5;
+
+/// From the leader, to an impaired node.
+struct StartProbe {
+  static constexpr uint8_t kType = 6;
+
+  uint32_t id = 0;
+  ProbeRequest request;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(id, request);
+  }
+};
+
+/// One shard's answer to StartProbe.
+struct ProbeResult {
+  static constexpr uint8_t kType = 7;
+
+  uint32_t id = 0;
+  /// Empty if the shard has passed.
+  std::string error;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(id, error);
+  }
+};
 
 }  // namespace eagerpipe

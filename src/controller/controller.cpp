@@ -178,7 +178,14 @@ RoleView Controller::observe(LogRole& role) {
     const auto* member = node.role == role.name && node.is_running() ? membership_.find_member(node) : nullptr;
     if (member != nullptr) {
       view.observations[id] = {.reports = member->heartbeat.reports,
-                               .is_confirmed = member->heartbeat.map_version >= role.failure_version};
+                               .is_confirmed = member->heartbeat.map_version >= role.failure_version,
+                               .probe_errors = member->probe_errors};
+    }
+    view.observations[id].has_no_copies = (draft_.*role.partitions).front().epoch > 0;
+  }
+  for (const PartitionInfo& partition : draft_.*role.partitions) {
+    for (const Holder& holder : partition.holders) {
+      view.observations[holder.shard.node].has_no_copies = false;
     }
   }
   if (role.impairments.update(view, membership_.get_time())) {
@@ -191,6 +198,19 @@ RoleView Controller::observe(LogRole& role) {
   return view;
 }
 
+void Controller::start_probes(LogRole& role, const RoleView& view) {
+  for (auto& [node, request] : role.impairments.take_due_probes(view)) {
+    for (size_t id = 0; id < draft_.nodes.size(); ++id) {
+      const auto* peer_role = std::ranges::find(roles_, draft_.nodes[id].role, &LogRole::name);
+      if (peer_role != roles_.end() && draft_.nodes[id].state == NodeState::kUp &&
+          peer_role->impairments.find_impairment(id) == nullptr) {
+        request.peers.push_back(id);
+      }
+    }
+    membership_.start_probe(draft_.nodes[node], request);
+  }
+}
+
 bool Controller::plan_role(LogRole& role, bool is_move_round) {
   const RoleView view = observe(role);
   std::vector<PartitionInfo>& partitions = draft_.*role.partitions;
@@ -200,6 +220,7 @@ bool Controller::plan_role(LogRole& role, bool is_move_round) {
   }
   // The nodes confirm that they are alive by reporting `failure_version`, so that version must be published.
   bool is_changed = repair_partitions(view, partitions) || role.failure_version > draft_.version;
+  start_probes(role, view);
   if (is_move_round) {
     RoleLoad load = role.load.update(view, partitions, membership_.get_time());
     if (routing_.node_policy != RoutingSettings::NodePolicy::kStaticHash &&

@@ -78,6 +78,7 @@ class Controller : private MapStoreHandler {
   void reset_roles();
   bool plan_role(LogRole& role, bool is_move_round);
   RoleView observe(LogRole& role);
+  void start_probes(LogRole& role, const RoleView& view);
   void store_draft();
   StoredUpdate encode_draft();
   nlohmann::json answer(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller);

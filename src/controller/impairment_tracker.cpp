@@ -1,6 +1,7 @@
 #include "controller/impairment_tracker.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -10,8 +11,11 @@ namespace {
 
 /// Time for the other reports of the same fault to arrive.
 constexpr Duration kCollectionTime = 400ms;
-constexpr Duration kMinDuration = 10s;
-constexpr Duration kMaxDuration = 160s;
+constexpr Duration kProbeInterval = 5s;
+/// A node that can just carry its share would soon be slow again, so it must also be this much faster than it was.
+constexpr uint64_t kMinSpeedupFactor = 2;
+/// That ends, because the rate at which the node was removed may be its normal one.
+constexpr Duration kSpeedupDuration = 600s;
 
 std::string_view describe_cause(FollowerFault::Cause cause) {
   switch (cause) {
@@ -41,11 +45,15 @@ bool ImpairmentTracker::update(RoleView& view, Duration now) {
   now_ = now;
   std::erase_if(impairments_, [&](const auto& entry) {
     return view.nodes[entry.first].incarnation != entry.second.incarnation ||
-           now > entry.second.end_time + kMaxDuration;
+           now > entry.second.end_time.value_or(now) + kMaxExclusionDuration;
   });
   for (const auto& [node, impairment] : impairments_) {
-    view.observations[node].is_impaired = now < impairment.end_time;
+    view.observations[node].is_impaired = !impairment.end_time;
   }
+  for (auto& [node, impairment] : impairments_) {
+    review_impairment(view, node, impairment);
+  }
+  impair_untested_nodes(view);
   std::map<NodeId, FaultSummary> summaries = summarize_faults(view);
   add_slow_node(view, summaries);
   if (summaries.empty()) {
@@ -61,6 +69,85 @@ bool ImpairmentTracker::update(RoleView& view, Duration now) {
     return true;
   }
   return false;
+}
+
+/// A previous leader may have impaired a node that has no copies, and slow ports may be why one was down.
+void ImpairmentTracker::impair_untested_nodes(RoleView& view) {
+  std::vector<NodeId> nodes = hold_down_.update(view, now_);
+  if (std::exchange(is_first_update_, false)) {
+    nodes.resize(view.nodes.size());
+    std::iota(nodes.begin(), nodes.end(), 0);
+  }
+  for (const NodeId node : nodes) {
+    if (view.is_eligible(node) && view.observations[node].has_no_copies && can_lose_node(view)) {
+      impairments_[node] = {
+          .incarnation = view.nodes[node].incarnation, .reason = "it awaits a probe", .start_time = now_};
+      view.observations[node].is_impaired = true;
+    }
+  }
+}
+
+void ImpairmentTracker::review_impairment(RoleView& view, NodeId node, Impairment& impairment) const {
+  if (impairment.end_time || now_ < impairment.start_time + impairment.min_duration) {
+    return;
+  }
+  const NodeInfo& info = view.nodes[node];
+  const auto errors = impairment.probe_time ? view.observations[node].probe_errors : std::span<const std::string>();
+  const auto error = std::ranges::find_if_not(errors, &std::string::empty);
+  if (error != errors.end()) {
+    impairment.reason = "a probe shows that " + *error;
+  }
+  const bool has_passed =
+      error == errors.end() && errors.size() == info.shards.size() &&
+      std::ranges::all_of(view.observations[node].reports, &std::string::empty, &LogReport::disk_error);
+  if (has_passed || !info.is_running() || needs_impaired_nodes(view)) {
+    impairment.end_time = now_;
+    view.observations[node].is_impaired = false;
+    if (info.is_running()) {
+      spdlog::info("node {} gets partitions again: {}", info.name,
+                   has_passed ? "it has passed a probe" : "its role has too few other nodes");
+    }
+  }
+}
+
+bool ImpairmentTracker::needs_impaired_nodes(const RoleView& view) const {
+  size_t eligible_count = 0;
+  size_t impaired_count = 0;
+  for (size_t node = 0; node < view.nodes.size(); ++node) {
+    eligible_count += view.is_eligible(node) ? 1 : 0;
+    impaired_count += view.observations[node].is_impaired && view.nodes[node].is_running() ? 1 : 0;
+  }
+  // Reports last only if the role cannot lose the reported node, which may be why a probe fails.
+  const bool has_lasting_report = first_report_time_ && now_ - *first_report_time_ > 2 * kCollectionTime;
+  return eligible_count <= impaired_count || has_lasting_report;
+}
+
+std::map<NodeId, ProbeRequest> ImpairmentTracker::take_due_probes(const RoleView& view) {
+  std::map<NodeId, ProbeRequest> requests;
+  for (auto& [node, impairment] : impairments_) {
+    const Duration due_time = impairment.probe_time ? *impairment.probe_time + kProbeInterval
+                                                    : impairment.start_time + impairment.min_duration;
+    if (!impairment.end_time && now_ >= due_time) {
+      impairment.probe_time = now_;
+      requests[node] = {.disk_bytes_per_s = get_required_rate(view, node, &LogReport::disk_load),
+                        .port_bytes_per_s = get_required_rate(view, node, &LogReport::port_load)};
+    }
+  }
+  return requests;
+}
+
+/// A shard's share of the role's present load. A peak rate could be out of a healthy node's reach.
+uint64_t ImpairmentTracker::get_required_rate(const RoleView& view, NodeId node,
+                                              ResourceLoad LogReport::*resource) const {
+  uint64_t role_bytes_per_s = 0;
+  for (size_t peer = 0; peer < view.nodes.size(); ++peer) {
+    role_bytes_per_s += view.is_eligible(peer) ? sum_shard_loads(view.observations[peer], resource).bytes_per_s : 0;
+  }
+  const Impairment& impairment = impairments_.at(node);
+  const bool needs_speedup = impairment.slow_resource == resource && now_ < impairment.start_time + kSpeedupDuration;
+  const size_t shard_count = view.nodes[node].shards.size();
+  return std::max(role_bytes_per_s / (view.count_eligible_shards() + shard_count),
+                  needs_speedup ? kMinSpeedupFactor * impairment.slow_bytes_per_s / shard_count : 0);
 }
 
 std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_faults(const RoleView& view) const {
@@ -101,7 +188,7 @@ void ImpairmentTracker::add_slow_node(RoleView& view, std::map<NodeId, FaultSumm
   }
   // If the other end of a slow link is still slow, the wrong one was removed. A correction is final.
   for (auto& [node, impairment] : impairments_) {
-    if (now_ < impairment.end_time && impairment.other_suspect == slow_node->node) {
+    if (!impairment.end_time && impairment.other_suspect == slow_node->node) {
       impairment.end_time = now_;
       view.observations[node].is_impaired = false;
       slow_node->other_suspect = kNoNode;
@@ -109,27 +196,38 @@ void ImpairmentTracker::add_slow_node(RoleView& view, std::map<NodeId, FaultSumm
   }
   if (!has_impaired_node()) {
     // A primary with slow ports finds its followers slow, so the measurement overrides such reports.
-    summaries[slow_node->node] = {
-        .reason = std::move(slow_node->reason), .is_certain = true, .other_suspect = slow_node->other_suspect};
+    summaries[slow_node->node] = {.reason = std::move(slow_node->reason),
+                                  .is_certain = true,
+                                  .other_suspect = slow_node->other_suspect,
+                                  .slow_resource = slow_node->resource};
   }
 }
 
 bool ImpairmentTracker::has_impaired_node() const {
-  return std::ranges::any_of(impairments_, [this](const auto& entry) { return now_ < entry.second.end_time; });
+  return std::ranges::any_of(impairments_, [](const auto& entry) { return !entry.second.end_time; });
 }
 
 void ImpairmentTracker::impair(RoleView& view, NodeId node, const FaultSummary& summary) {
   Impairment& impairment = impairments_[node];
-  const Duration duration = std::clamp(2 * impairment.duration, kMinDuration, kMaxDuration);
-  impairment = {view.nodes[node].incarnation, summary.reason, now_ + duration, duration, summary.other_suspect};
+  const Duration duration = extend_exclusion(impairment.min_duration);
+  impairment = {.incarnation = view.nodes[node].incarnation,
+                .reason = summary.reason,
+                .start_time = now_,
+                .min_duration = duration,
+                .slow_resource = summary.slow_resource,
+                .other_suspect = summary.other_suspect};
+  if (summary.slow_resource != nullptr) {
+    impairment.slow_bytes_per_s = sum_shard_loads(view.observations[node], summary.slow_resource).bytes_per_s;
+  }
   view.observations[node].is_impaired = true;
   slow_node_detector_.restart_backlogs();
-  spdlog::warn("node {} holds no partitions for {} s: {}", view.nodes[node].name, to_seconds(duration), summary.reason);
+  spdlog::warn("node {} holds no partitions for at least {} s: {}", view.nodes[node].name, to_seconds(duration),
+               summary.reason);
 }
 
 const ImpairmentTracker::Impairment* ImpairmentTracker::find_impairment(NodeId node) const {
   const auto entry = impairments_.find(node);
-  return entry != impairments_.end() && now_ < entry->second.end_time ? &entry->second : nullptr;
+  return entry != impairments_.end() && !entry->second.end_time ? &entry->second : nullptr;
 }
 
 }  // namespace eagerpipe

@@ -5,28 +5,37 @@
 #include <string>
 
 #include "base/time.h"
+#include "controller/hold_down.h"
 #include "controller/role_view.h"
 #include "controller/slow_node_detector.h"
+#include "replication/probe_request.h"
 
 namespace eagerpipe {
 
 /// Finds the nodes of one role that run but cannot replicate. A primary that is itself cut off reports all of its
-/// followers, so the node with the most reporters is blamed, one at a time, and never half of the role.
+/// followers, so the node with the most reporters is blamed, one at a time, and never half of the role. A node
+/// stays impaired until it passes a probe, so that no stream is moved to it to find out.
 class ImpairmentTracker {
  public:
   struct Impairment {
     uint64_t incarnation = 0;
     std::string reason;
-    /// The node gets partitions again from then on; nothing else can show that it has recovered.
-    Duration end_time{};
-    /// Doubles when the fault recurs soon.
-    Duration duration{};
+    Duration start_time{};
+    /// The time before the first probe. It doubles when the fault recurs soon, as one that no probe finds does.
+    Duration min_duration{};
+    std::optional<Duration> probe_time;
+    std::optional<Duration> end_time;
+    /// The resource that was slow, if the rates showed one, and the node's rate then.
+    ResourceLoad LogReport::*slow_resource = nullptr;
+    uint64_t slow_bytes_per_s = 0;
     /// As SlowNode::other_suspect.
     NodeId other_suspect = kNoNode;
   };
 
   /// Reads the reports in `view`, and sets `is_impaired` in it. Returns true if a node has just become impaired.
   bool update(RoleView& view, Duration now);
+  /// Call it after `update`. The caller adds the peers, and starts the probes.
+  std::map<NodeId, ProbeRequest> take_due_probes(const RoleView& view);
   /// Null unless `node` was impaired at the last update.
   const Impairment* find_impairment(NodeId node) const;
 
@@ -37,15 +46,23 @@ class ImpairmentTracker {
     std::string reason;
     bool is_certain = false;
     NodeId other_suspect = kNoNode;
+    ResourceLoad LogReport::*slow_resource = nullptr;
   };
 
+  void impair_untested_nodes(RoleView& view);
+  void review_impairment(RoleView& view, NodeId node, Impairment& impairment) const;
+  /// So many others fail or drain that a faulty holder is better than none.
+  bool needs_impaired_nodes(const RoleView& view) const;
+  uint64_t get_required_rate(const RoleView& view, NodeId node, ResourceLoad LogReport::*resource) const;
   std::map<NodeId, FaultSummary> summarize_faults(const RoleView& view) const;
   void add_slow_node(RoleView& view, std::map<NodeId, FaultSummary>& summaries);
   bool has_impaired_node() const;
   void impair(RoleView& view, NodeId node, const FaultSummary& summary);
 
+  HoldDown hold_down_;
   SlowNodeDetector slow_node_detector_;
   std::map<NodeId, Impairment> impairments_;
+  bool is_first_update_ = true;
   std::optional<Duration> first_report_time_;
   Duration now_{};
 };

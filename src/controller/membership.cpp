@@ -23,6 +23,20 @@ bool is_known_role(const std::string& role, const ClusterMap& map) {
          std::ranges::count(map.pipelines.back().stages, role, &StageSpec::role) > 0;
 }
 
+NodeHello decode_hello(ByteView body) {
+  NodeHello hello;
+  ByteReader reader(body);
+  reader(hello);
+  const uint16_t version = reader.get_remaining().empty() ? 1 : decode<uint16_t>(reader.get_remaining());
+  if (version != kNodeProtocolVersion) {
+    throw FormatError(
+        fmt::format("node {} has node protocol version {}, and this controller has {}; install one "
+                    "release on all nodes",
+                    hello.node.name, version, kNodeProtocolVersion));
+  }
+  return hello;
+}
+
 }  // namespace
 
 /// One node's link. After the link closes, it tries one connection to the node, to tell an exit from a lost link.
@@ -32,7 +46,7 @@ class Membership::Session : public LinkHandler {
     link_->set_handler(*this);
   }
 
-  bool is_connected() const { return member_ != nullptr && !is_probing_; }
+  bool is_connected() const { return member_ != nullptr && !is_checking_exit_; }
   uint64_t get_map_version() const { return is_connected() ? map_version_ : 0; }
 
   void send_update() {
@@ -58,6 +72,8 @@ class Membership::Session : public LinkHandler {
     }
   }
 
+  void send(const StartProbe& message) { link_->send(message); }
+
   void destroy() {
     if (member_ != nullptr) {
       member_->session = nullptr;
@@ -67,15 +83,19 @@ class Membership::Session : public LinkHandler {
 
  private:
   void on_message(MessageType type, ByteView body) override {
-    if (is_probing_) {
+    if (is_checking_exit_) {
       return;
     }
     if (type == NodeHello::kType && member_ == nullptr) {
-      const auto hello = decode<NodeHello>(body);
+      const NodeHello hello = decode_hello(body);
       member_ = &owner_.admit(hello);
       member_->session = this;
       map_version_ = hello.map_version;
       send_update();
+    } else if (type == ProbeResult::kType && member_ != nullptr) {
+      if (auto result = decode<ProbeResult>(body); result.id == member_->probe_id) {
+        member_->probe_errors.push_back(std::move(result.error));
+      }
     } else if (member_ == nullptr || (type != Heartbeat::kType && type != kMapUpdateType)) {
       LinkHandler::on_message(type, body);
     } else if (const auto whole_body = assembler_.add_fragment(body); whole_body && type == Heartbeat::kType) {
@@ -100,19 +120,19 @@ class Membership::Session : public LinkHandler {
   }
 
   void on_connected() override {
-    if (is_probing_) {
+    if (is_checking_exit_) {
       destroy();
     }
   }
 
   void on_link_closed(const LinkError& /*error*/) override {
     if (is_connected()) {
-      is_probing_ = true;
+      is_checking_exit_ = true;
       link_ = owner_.transport_.connect(member_->node.shards.front(), Service::kMap, *this);
       return;
     }
-    // After silence a failed probe proves nothing: this controller may be the one that is cut off.
-    if (is_probing_ && owner_.get_silence(member_->node) < kSuspicionTimeout) {
+    // After silence a failed connection proves nothing: this controller may be the one that is cut off.
+    if (is_checking_exit_ && owner_.get_silence(member_->node) < kSuspicionTimeout) {
       member_->has_exited = true;
     }
     destroy();
@@ -124,7 +144,7 @@ class Membership::Session : public LinkHandler {
   FragmentAssembler assembler_;
   uint64_t map_version_ = 0;
   bool is_map_requested_ = false;
-  bool is_probing_ = false;
+  bool is_checking_exit_ = false;
 };
 
 Membership::Membership(EventLoop& loop, Transport& transport, const MapView& local_map, uint64_t cluster_id)
@@ -277,6 +297,17 @@ bool Membership::update_nodes(ClusterMap& map) const {
   }
   map.nodes.insert(map.nodes.end(), joining_nodes.begin(), joining_nodes.end());
   return is_changed || !joining_nodes.empty();
+}
+
+void Membership::start_probe(const NodeInfo& node, const ProbeRequest& request) {
+  if (const auto entry = members_.find(node.name); entry != members_.end()) {
+    Member& member = entry->second;
+    member.probe_errors.clear();
+    ++member.probe_id;
+    if (member.session != nullptr && member.session->is_connected()) {
+      member.session->send({member.probe_id, request});
+    }
+  }
 }
 
 void Membership::publish(std::shared_ptr<const ClusterMap> map) {

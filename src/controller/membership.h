@@ -26,6 +26,9 @@ class Membership {
   struct Member {
     NodeInfo node;
     Heartbeat heartbeat;
+    /// Of the latest probe: ProbeResult::error of each shard that has answered.
+    std::vector<std::string> probe_errors;
+    uint32_t probe_id = 0;
     Duration last_heard_time{};
     /// Its link closed and a new connection failed, so the process is gone.
     bool has_exited = false;
@@ -54,6 +57,8 @@ class Membership {
   /// Time since a name was last heard of for the first time.
   Duration get_time_since_join() const { return observed_time_ - last_join_time_; }
 
+  /// The answers replace Member::probe_errors. None comes without a link.
+  void start_probe(const NodeInfo& node, const ProbeRequest& request);
   /// Starts to send `map` to the nodes as their leader, or stops if it is null.
   void publish(std::shared_ptr<const ClusterMap> map);
   /// The highest version that a connected node has.

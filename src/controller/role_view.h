@@ -14,8 +14,14 @@ struct NodeObservation {
   std::span<const LogReport> reports;
   /// It has answered since the latest failure in its role, so it did not fail together with that node.
   bool is_confirmed = false;
-  /// It runs, but its disk fails or its peers cannot replicate to it.
+  /// It runs, but its disk fails or its peers cannot replicate to it, or it has yet to show otherwise.
   bool is_impaired = false;
+  /// It has returned from a failure, and may be flapping.
+  bool is_held_down = false;
+  /// The partitions are assigned, and none lists it.
+  bool has_no_copies = false;
+  /// As Membership::Member::probe_errors.
+  std::span<const std::string> probe_errors;
 };
 
 /// The input of placement decisions for ingress or sink.
@@ -27,7 +33,8 @@ struct RoleView {
 
   /// Whether `node` may get more partitions.
   bool is_eligible(NodeId node) const {
-    return nodes[node].role == role && nodes[node].state == NodeState::kUp && !observations[node].is_impaired;
+    return nodes[node].role == role && nodes[node].state == NodeState::kUp && !observations[node].is_impaired &&
+           !observations[node].is_held_down;
   }
 
   size_t count_eligible_shards() const {

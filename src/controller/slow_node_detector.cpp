@@ -44,7 +44,8 @@ std::optional<SlowNodeDetector::SlowNode> SlowNodeDetector::find_slow_node(const
   const auto disk = disks_.find_bottleneck(view, now);
   const auto ports = ports_.find_bottleneck(view, now);
   if (disk && is_slow(disk->load, disk->expected_bytes_per_s)) {
-    return SlowNode{disk->node, "its disk writes " + describe_rate(disk->load.bytes_per_s, disk->expected_bytes_per_s)};
+    return SlowNode{disk->node, &LogReport::disk_load,
+                    "its disk writes " + describe_rate(disk->load.bytes_per_s, disk->expected_bytes_per_s)};
   }
   if (!ports) {
     return std::nullopt;
@@ -55,14 +56,14 @@ std::optional<SlowNodeDetector::SlowNode> SlowNodeDetector::find_slow_node(const
   // are fast, or if it carries more than the primary.
   const NodeId follower = find_sole_follower(view.observations[ports->node]);
   if (follower < view.nodes.size() && view.is_eligible(follower)) {
-    const ResourceLoad load = ports_.sum_shard_loads(view.observations[follower]);
+    const ResourceLoad load = sum_shard_loads(view.observations[follower], &LogReport::port_load);
     if (is_slow(load, ports->expected_bytes_per_s) && (has_fast_frames || load.bytes_per_s > ports->load.bytes_per_s)) {
-      return SlowNode{follower, fmt::format("it limits each port of {} to {}", view.nodes[ports->node].name, rate),
-                      ports->node};
+      return SlowNode{follower, &LogReport::port_load,
+                      fmt::format("it limits each port of {} to {}", view.nodes[ports->node].name, rate), ports->node};
     }
   }
   if (is_slow(ports->load, ports->expected_bytes_per_s)) {
-    return SlowNode{ports->node, "each of its ports carries " + rate, follower};
+    return SlowNode{ports->node, &LogReport::port_load, "each of its ports carries " + rate, follower};
   }
   return std::nullopt;
 }
@@ -76,7 +77,7 @@ std::optional<SlowNodeDetector::Resource::Bottleneck> SlowNodeDetector::Resource
       histories_.erase(node);
       continue;
     }
-    const ResourceLoad load = sum_shard_loads(view.observations[node]);
+    const ResourceLoad load = sum_shard_loads(view.observations[node], load_);
     uint64_t& peak_bytes_per_s = histories_[node].peak_bytes_per_s;
     peak_bytes_per_s = std::max(peak_bytes_per_s, get_proven_rate(load));
     peaks.push_back(peak_bytes_per_s);
@@ -110,10 +111,10 @@ void SlowNodeDetector::Resource::restart_backlogs() {
   }
 }
 
-ResourceLoad SlowNodeDetector::Resource::sum_shard_loads(const NodeObservation& observation) const {
+ResourceLoad sum_shard_loads(const NodeObservation& observation, ResourceLoad LogReport::*resource) {
   ResourceLoad sum;
   for (const LogReport& report : observation.reports) {
-    const ResourceLoad& load = report.*load_;
+    const ResourceLoad& load = report.*resource;
     sum.bytes_per_s += load.bytes_per_s;
     sum.transfer_bytes_per_s = std::max(sum.transfer_bytes_per_s, load.transfer_bytes_per_s);
     sum.has_backlog |= load.has_backlog;

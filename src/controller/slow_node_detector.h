@@ -9,6 +9,8 @@
 
 namespace eagerpipe {
 
+ResourceLoad sum_shard_loads(const NodeObservation& observation, ResourceLoad LogReport::*resource);
+
 /// Finds a node of one role whose disk or ports delay its streams at a fraction of the rate that this node, or its
 /// peers, have reached. A node that merely has more load than its peers runs at that full rate, and an overload delays
 /// most nodes, so neither is reported. See journal/slow-holders.md.
@@ -16,6 +18,7 @@ class SlowNodeDetector {
  public:
   struct SlowNode {
     NodeId node = kNoNode;
+    ResourceLoad LogReport::*resource = nullptr;
     std::string reason;
     /// The other end of the only link that was measured, which may be the slow one instead.
     NodeId other_suspect = kNoNode;
@@ -43,7 +46,6 @@ class SlowNodeDetector {
 
     /// The slowest of the nodes whose backlog has lasted, at a throughput far below the expected rate.
     std::optional<Bottleneck> find_bottleneck(const RoleView& view, Duration now);
-    ResourceLoad sum_shard_loads(const NodeObservation& observation) const;
     void restart_backlogs();
 
    private:

@@ -38,7 +38,8 @@ class NodeAgent::ControllerLink : public LinkHandler {
   void on_connected() override {
     is_connected_ = true;
     connect_time_ = agent_.loop_.get_time();
-    link_->send(NodeHello{agent_.config_.cluster.id, agent_.get_map()->version, agent_.node_});
+    const NodeHello hello{agent_.config_.cluster.id, agent_.get_map()->version, agent_.node_};
+    link_->send_message(NodeHello::kType, encode(hello, kNodeProtocolVersion));
   }
 
   void on_message(MessageType type, ByteView body) override {
@@ -46,14 +47,29 @@ class NodeAgent::ControllerLink : public LinkHandler {
       agent_.last_leader_time_ = agent_.loop_.get_time();
     } else if (type == kRequestMapType) {
       send_fragments(*link_, kMapUpdateType, encode_map_update({}, *agent_.get_map()));
+    } else if (type == StartProbe::kType) {
+      start_probe(decode<StartProbe>(body));
     } else if (type != kMapUpdateType) {
       LinkHandler::on_message(type, body);
     } else if (const auto update = assembler_.add_fragment(body)) {
       agent_.last_leader_time_ = agent_.loop_.get_time();
       // If this link was slow, a peer has sent that version already, and a delta's base is gone.
-      if (read_map_version(*update) > agent_.get_map()->version) {
-        agent_.accept_map(apply_map_update(*agent_.get_map(), *update));
+      if (auto map = apply_newer_map_update(*agent_.get_map(), *update)) {
+        agent_.accept_map(std::move(map));
       }
+    }
+  }
+
+  void start_probe(const StartProbe& message) {
+    const ProbeHandler send_result = [this, id = message.id](std::string error) {
+      agent_.loop_.post([this, result = ProbeResult{id, std::move(error)}] {
+        if (is_connected_) {
+          link_->send(result);
+        }
+      });
+    };
+    for (Shard* shard : agent_.shards_) {
+      shard->get_loop().post([shard, message, send_result] { shard->start_probe(message.request, send_result); });
     }
   }
 

@@ -72,6 +72,12 @@ LogReport Shard::get_report() const {
   return report;
 }
 
+void Shard::start_probe(const ProbeRequest& request, ProbeHandler handler) {
+  if (log_ != nullptr && context_) {
+    log_->start_probe(request, std::move(handler));
+  }
+}
+
 nlohmann::json Shard::get_status() {
   nlohmann::json ports = nlohmann::json::array();
   for (const PortStatus& port : transport_.get_port_statuses()) {

@@ -38,6 +38,8 @@ class Shard {
   void confirm_map() { map_server_.confirm_map(); }
   /// Empty without a running log.
   LogReport get_report() const;
+  /// Does nothing without a running log.
+  void start_probe(const ProbeRequest& request, ProbeHandler handler);
   nlohmann::json get_status();
   /// Null if the role has not started or has no such request.
   nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments);

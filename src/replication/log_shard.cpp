@@ -6,6 +6,7 @@
 
 #include "replication/follower.h"
 #include "replication/primary.h"
+#include "replication/probe.h"
 #include "replication/resource_monitor.h"
 
 namespace eagerpipe {
@@ -55,6 +56,7 @@ class MappedLogShard final : public LogShard {
     store_.set_progress_handler([this] { handle_disk_progress(); });
     context.transport.register_service(Service::kReplication,
                                        [this](std::unique_ptr<Link> link) { follower_->accept_link(std::move(link)); });
+    probe_responder_.emplace(context.transport);
     subscription_.emplace(context.map, [this] { apply_map(); });
     monitor_.emplace(context, store_.get_segments(), replication::Primary::kTickInterval);
     tick_timer_.start_periodic(replication::Primary::kTickInterval);
@@ -71,6 +73,10 @@ class MappedLogShard final : public LogShard {
     report.disk_error = store_.get_segments().describe_disk_error();
     report.is_saturated = context_->transport.is_saturated();
     return report;
+  }
+
+  void start_probe(ProbeRequest request, ProbeHandler handler) override {
+    probe_.emplace(*context_, store_, std::move(request), std::move(handler));
   }
 
   nlohmann::json get_status() const override {
@@ -174,6 +180,9 @@ class MappedLogShard final : public LogShard {
     if (!is_primary_first) {
       primary_->handle_disk_progress();
     }
+    if (probe_) {
+      probe_->handle_disk_progress();
+    }
   }
 
   void run_tick() {
@@ -208,8 +217,10 @@ class MappedLogShard final : public LogShard {
   std::optional<replication::Primary> primary_;
   std::optional<replication::Follower> follower_;
   std::optional<replication::ResourceMonitor> monitor_;
+  std::optional<replication::ProbeResponder> probe_responder_;
   std::optional<MapView::Subscription> subscription_;
 
+  std::optional<replication::Probe> probe_;
   Timer tick_timer_;
 };
 

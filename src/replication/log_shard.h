@@ -7,6 +7,7 @@
 
 #include "base/settings.h"
 #include "replication/log_report.h"
+#include "replication/probe_request.h"
 #include "replication/replicated_log.h"
 #include "routing/role.h"
 #include "routing/routing_settings.h"
@@ -41,6 +42,8 @@ class LogShard : public ReplicatedLog {
   virtual void start(const ShardContext& context, PartitionTable table, const RoutingSettings& routing) = 0;
   /// For the next heartbeat. Needs `start`.
   virtual LogReport get_report() const = 0;
+  /// Cancels the previous probe. Needs `start`.
+  virtual void start_probe(ProbeRequest request, ProbeHandler handler) = 0;
   /// Space, counters and partition counts. Needs `start`.
   virtual nlohmann::json get_status() const = 0;
 };

@@ -88,6 +88,23 @@ MapDelta decode_delta(ByteView update) {
   return decode<MapDelta>(decompress(update.subspan(1)));
 }
 
+std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta delta) {
+  const bool is_snapshot = delta.base_version == 0;
+  if (!is_snapshot && delta.base_version != base.version) {
+    throw FormatError(fmt::format("a delta from map version {} follows version {}", delta.base_version, base.version));
+  }
+  auto map = is_snapshot ? std::make_shared<ClusterMap>() : std::make_shared<ClusterMap>(base);
+  map->cluster_id = delta.cluster_id;
+  map->version = delta.version;
+  delta.nodes.apply_to(map->nodes);
+  delta.ingress_partitions.apply_to(map->ingress_partitions);
+  delta.sink_partitions.apply_to(map->sink_partitions);
+  delta.pipelines.apply_to(map->pipelines);
+  delta.consumers.apply_to(map->consumers);
+  delta.revoked_credential_ids.apply_to(map->revoked_credential_ids);
+  return map;
+}
+
 }  // namespace
 
 Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience) {
@@ -113,25 +130,12 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudien
 }
 
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update) {
-  MapDelta delta = decode_delta(update);
-  const bool is_snapshot = delta.base_version == 0;
-  if (!is_snapshot && delta.base_version != base.version) {
-    throw FormatError(fmt::format("a delta from map version {} follows version {}", delta.base_version, base.version));
-  }
-  auto map = is_snapshot ? std::make_shared<ClusterMap>() : std::make_shared<ClusterMap>(base);
-  map->cluster_id = delta.cluster_id;
-  map->version = delta.version;
-  delta.nodes.apply_to(map->nodes);
-  delta.ingress_partitions.apply_to(map->ingress_partitions);
-  delta.sink_partitions.apply_to(map->sink_partitions);
-  delta.pipelines.apply_to(map->pipelines);
-  delta.consumers.apply_to(map->consumers);
-  delta.revoked_credential_ids.apply_to(map->revoked_credential_ids);
-  return map;
+  return apply_delta(base, decode_delta(update));
 }
 
-uint64_t read_map_version(ByteView update) {
-  return decode_delta(update).version;
+std::shared_ptr<const ClusterMap> apply_newer_map_update(const ClusterMap& base, ByteView update) {
+  MapDelta delta = decode_delta(update);
+  return delta.version > base.version ? apply_delta(base, std::move(delta)) : nullptr;
 }
 
 void MapSender::set_map(std::shared_ptr<const ClusterMap> map) {

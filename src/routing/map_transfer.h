@@ -16,8 +16,8 @@ enum class MapAudience : uint8_t { kNodes, kClients };
 Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience = MapAudience::kNodes);
 /// Throws FormatError if `update` is damaged, or is a delta from another version than that of `base`.
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update);
-/// The version of the map that `update` yields. Throws FormatError if it is damaged.
-uint64_t read_map_version(ByteView update);
+/// The same, but returns null if `update` yields no higher version than that of `base`.
+std::shared_ptr<const ClusterMap> apply_newer_map_update(const ClusterMap& base, ByteView update);
 
 /// Service::kMap, from the client: asks for every map that is newer than `version`.
 struct FollowMap {

@@ -15,7 +15,6 @@ constexpr size_t kBatchRecordBytes = sizeof(RecordPrefix) + sizeof(BatchRecord);
 /// A batch of this size is written while it is in cache, unless the disk is busy.
 constexpr size_t kImmediateBytes = 192U << 10;
 constexpr Duration kWriteRetryDelay = 100ms;
-constexpr Duration kSlowWriteDuration = 200ms;
 /// Writes that are slow for this long are reported, until none has been for as long.
 constexpr Duration kSlowDiskDuration = 2s;
 

@@ -28,6 +28,8 @@ struct Segment {
 /// durable records are always a prefix. A batch that fails stays in memory and is written again until it succeeds.
 class SegmentLog {
  public:
+  static constexpr Duration kSlowWriteDuration = 200ms;
+
   /// Of the successful synced writes.
   struct WriteTotals {
     uint64_t write_count = 0;

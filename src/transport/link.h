@@ -115,6 +115,7 @@ enum class Service : uint8_t {
   kFeedback = 5,
   kReplication = 6,
   kControl = 7,
+  kProbe = 8,
 };
 
 enum class CredentialKind : uint8_t { kTap, kConsumer, kAdmin, kNode };

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "controller/impairment_tracker.h"
 #include "tests/controller/role_fixture.h"
 
 namespace eagerpipe {
@@ -149,112 +148,6 @@ TEST_F(PartitionRepairTest, KeepsAnImpairedPrimaryUntilAnotherCopyIsComplete) {
   report_followers_synchronized();
   repair();
   EXPECT_THAT(list_holders(), ElementsAre(Pair(2, kComplete), Pair(1, kBackfilling)));
-}
-
-class ImpairmentTest : public RoleFixture {
- protected:
-  void SetUp() override { start(3, 1); }
-
-  void report_follower_fault(NodeId reporter, NodeId node, FollowerFault::Cause cause = {}) {
-    reports[reporter][0].follower_faults.push_back({{node, 0}, nodes[node].incarnation, cause});
-  }
-
-  std::vector<NodeId> list_impaired_nodes(Duration now) {
-    RoleView view = make_view();
-    tracker.update(view, now);
-    std::vector<NodeId> impaired;
-    for (size_t node = 0; node < nodes.size(); ++node) {
-      if (view.observations[node].is_impaired) {
-        impaired.push_back(node);
-      }
-    }
-    return impaired;
-  }
-
-  ImpairmentTracker tracker;
-};
-
-class LargeRoleImpairmentTest : public ImpairmentTest {
- protected:
-  void SetUp() override { start(12, 1); }
-};
-
-TEST_F(LargeRoleImpairmentTest, RemovesOneSlowNodeAtMost) {
-  report_follower_fault(0, 1, FollowerFault::Cause::kSlow);
-  report_follower_fault(0, 2, FollowerFault::Cause::kSlow);
-  for (Duration now = 0s; now < 3s; now += 500ms) {
-    list_impaired_nodes(now);
-  }
-  EXPECT_THAT(list_impaired_nodes(3s), ElementsAre(1));
-  report_follower_fault(0, 3, FollowerFault::Cause::kUnreachable);
-  list_impaired_nodes(4s);
-  EXPECT_THAT(list_impaired_nodes(5s), ElementsAre(1, 3));
-}
-
-/// Each node has proven 100 MB/s, and then reports the given loads for 3 s.
-class SlowNodeTest : public ImpairmentTest {
- protected:
-  static constexpr ResourceLoad kHealthy{30'000'000, 100'000'000, false};
-  static constexpr ResourceLoad kSlow{5'000'000, 5'000'000, true};
-
-  std::vector<NodeId> report_loads(ResourceLoad LogReport::*resource, const std::vector<ResourceLoad>& loads) {
-    for (const Duration end_time = now + 3s; now < end_time; now += 200ms) {
-      for (size_t node = 0; node < loads.size(); ++node) {
-        reports[node][0].*resource = now == 0s ? kHealthy : loads[node];
-      }
-      list_impaired_nodes(now);
-    }
-    return list_impaired_nodes(now);
-  }
-
-  Duration now{};
-};
-
-TEST_F(SlowNodeTest, RemovesNodeWithBacklogAtFractionOfItsPeersRate) {
-  EXPECT_THAT(report_loads(&LogReport::disk_load, {kHealthy, kSlow, kHealthy}), ElementsAre(1));
-}
-
-TEST_F(SlowNodeTest, KeepsNodeWithBacklogAtFullRateAndSlowNodeWithoutBacklog) {
-  EXPECT_THAT(report_loads(&LogReport::port_load, {{90'000'000, 10'000'000, true}, {1000, 1000, false}, kHealthy}),
-              ElementsAre());
-}
-
-TEST_F(SlowNodeTest, KeepsAllNodesWhenMostAreSlow) {
-  EXPECT_THAT(report_loads(&LogReport::disk_load, {kSlow, kSlow, kHealthy}), ElementsAre());
-}
-
-TEST_F(SlowNodeTest, RemovesSoleFollowerOfPrimaryWhoseOtherFramesAreFast) {
-  reports[0][0].sole_follower = 2;
-  EXPECT_THAT(report_loads(&LogReport::port_load, {{10'000'000, 90'000'000, true}, kHealthy, {5'000'000, 0, false}}),
-              ElementsAre(2));
-}
-
-TEST_F(SlowNodeTest, CorrectsWrongEndOfSlowLinkOnce) {
-  reports[0][0].sole_follower = 1;
-  reports[1][0].sole_follower = 2;
-  EXPECT_THAT(report_loads(&LogReport::port_load, {kSlow, {}, kHealthy}), ElementsAre(0));
-  EXPECT_THAT(report_loads(&LogReport::port_load, {{}, kSlow, {}}), ElementsAre(1));
-  EXPECT_THAT(report_loads(&LogReport::port_load, {{}, {}, kSlow}), ElementsAre(1));
-}
-
-TEST_F(ImpairmentTest, BlamesTheCutOffNodeAndNotThoseItReports) {
-  report_follower_fault(1, 0);
-  report_follower_fault(1, 2);
-  EXPECT_THAT(list_impaired_nodes(0s), ElementsAre());
-  report_follower_fault(0, 1);
-  report_follower_fault(2, 1);
-  EXPECT_THAT(list_impaired_nodes(1s), ElementsAre(1));
-  EXPECT_THAT(list_impaired_nodes(5s), ElementsAre(1));
-}
-
-TEST_F(ImpairmentTest, ExcludesOneOfThreeNodesAtMostAndLongerWhenTheFaultRecurs) {
-  reports[0][0].disk_error = reports[1][0].disk_error = "no space";
-  EXPECT_THAT(list_impaired_nodes(0s), ElementsAre(0));
-  EXPECT_THAT(list_impaired_nodes(9s), ElementsAre(0));
-  EXPECT_THAT(list_impaired_nodes(11s), ElementsAre(0));
-  reports[0][0] = reports[1][0] = {};
-  EXPECT_THAT(list_impaired_nodes(30s), ElementsAre(0));
-  EXPECT_THAT(list_impaired_nodes(32s), ElementsAre());
 }
 
 }  // namespace

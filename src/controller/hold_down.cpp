@@ -1,0 +1,59 @@
+#include "controller/hold_down.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace eagerpipe {
+namespace {
+
+constexpr Duration kMinExclusionDuration = 10s;
+
+bool are_all_eligible(const RoleView& view) {
+  for (size_t id = 0; id < view.nodes.size(); ++id) {
+    if (view.nodes[id].role == view.role && view.nodes[id].state != NodeState::kRemoved && !view.is_eligible(id)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+Duration extend_exclusion(Duration previous) {
+  return std::clamp(2 * previous, kMinExclusionDuration, kMaxExclusionDuration);
+}
+
+std::vector<NodeId> HoldDown::update(RoleView& view, Duration now) {
+  for (size_t id = 0; id < view.nodes.size(); ++id) {
+    if (view.nodes[id].role != view.role || view.nodes[id].state != NodeState::kDown) {
+      continue;
+    }
+    History& history = histories_[id];
+    if (!std::exchange(history.is_down, true)) {
+      history.has_recurred =
+          history.duration > 0s && now < history.last_down_time + history.duration + kMaxExclusionDuration;
+      history.duration = extend_exclusion(history.has_recurred ? history.duration : 0s);
+    }
+    history.incarnation = view.nodes[id].incarnation;
+    history.last_down_time = now;
+  }
+  std::vector<NodeId> released_nodes;
+  for (auto& [id, history] : histories_) {
+    if (!view.nodes[id].is_running()) {
+      continue;
+    }
+    if (std::exchange(history.is_down, false)) {
+      // One restart is routine. A process that was silent has the same machine and network as before.
+      history.is_held_down = history.has_recurred || history.incarnation == view.nodes[id].incarnation;
+    }
+    if (history.is_held_down && (now >= history.last_down_time + history.duration ||
+                                 !view.observations[id].has_no_copies || !are_all_eligible(view))) {
+      history.is_held_down = false;
+      released_nodes.push_back(id);
+    }
+    view.observations[id].is_held_down = history.is_held_down;
+  }
+  return released_nodes;
+}
+
+}  // namespace eagerpipe

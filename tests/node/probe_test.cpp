@@ -1,0 +1,98 @@
+// How a node that has failed gets partitions again.
+#include <gmock/gmock.h>
+
+#include "tests/node/control_plane_fixture.h"
+
+namespace eagerpipe {
+namespace {
+
+using testing::HasSubstr;
+
+class ProbeTest : public ControlPlaneTest {
+ protected:
+  std::string run_probe(uint64_t disk_bytes_per_s, uint64_t port_bytes_per_s) {
+    std::vector<std::string> errors;
+    nodes.at("ingress-0")
+        .shard.start_probe({{2, 3}, disk_bytes_per_s, port_bytes_per_s},
+                           [&](const std::string& error) { errors.push_back(error); });
+    simulation.run_for(5s);
+    EXPECT_EQ(errors.size(), 1);
+    return errors.at(0);
+  }
+
+  void set_disk_faults(const DiskFaults& faults) { nodes.at("ingress-0").log_disk.set_faults(faults); }
+
+  bool wait_for_partitions(Duration timeout) {
+    return simulation.run_until([this] { return !is_first_ingress_replaced(); }, timeout);
+  }
+
+  void pause_first_ingress() {
+    get_process("ingress-0").pause();
+    simulation.run_for(3s);
+    get_process("ingress-0").resume();
+    ASSERT_TRUE(is_first_ingress_replaced());
+  }
+};
+
+TEST_F(ProbeTest, PassesOnlyBelowThePortRateAndReturnsItsBuffers) {
+  const size_t used_bytes = nodes.at("ingress-1").shard.get_pool().get_used_bytes();
+  for (size_t index = 0; index < nodes.at("ingress-0").config.bind_addresses.size(); ++index) {
+    simulation.get_fabric().set_port("ingress-0", index, {.rate_mbit_s = 80});
+  }
+  EXPECT_THAT(run_probe(0, 10'500'000), HasSubstr("its ports carry less than"));
+  EXPECT_EQ(run_probe(0, 8'500'000), "");
+  EXPECT_LE(nodes.at("ingress-1").shard.get_pool().get_used_bytes(), used_bytes + BufferPool::kMaxBufferBytes);
+}
+
+TEST_F(ProbeTest, WritesMoreThanTheLogHoldsAndFindsASlowDisk) {
+  EXPECT_EQ(run_probe(5 * LogSettings::kMinShardLimitBytes, 0), "");
+  EXPECT_LE(disks["ingress-0"].log.get_total_bytes(), LogSettings::kMinShardLimitBytes);
+  set_disk_faults({50ms});
+  EXPECT_EQ(run_probe(100'000, 0), "");
+  EXPECT_THAT(run_probe(100'000'000, 0), HasSubstr("its disk writes less than 100.0 MB/s"));
+  set_disk_faults({300ms});
+  EXPECT_THAT(run_probe(0, 0), HasSubstr("its disk completes no write in 0.2 s"));
+}
+
+TEST_F(ProbeTest, NamesAnUnreachablePeer) {
+  simulation.get_fabric().set_partitioned("ingress-0", "ingress-2", true);
+  EXPECT_THAT(run_probe(0, 0), HasSubstr("it cannot reach ingress-2"));
+}
+
+TEST_F(ProbeTest, NodeGetsNoPartitionsFromAnyLeaderUntilItsDiskWorks) {
+  pause_first_ingress();
+  set_disk_faults({.is_full = true});
+  EXPECT_FALSE(wait_for_partitions(400s));
+  get_process("controller").kill();
+  start("controller");
+  EXPECT_FALSE(wait_for_partitions(30s));
+  set_disk_faults({});
+  EXPECT_TRUE(wait_for_partitions(6s));
+}
+
+TEST_F(ProbeTest, FlappingNodeIsHeldDownForLongerEachTime) {
+  for (const Duration duration : {10s, 20s, 40s}) {
+    pause_first_ingress();
+    EXPECT_FALSE(wait_for_partitions(duration));
+    EXPECT_TRUE(wait_for_partitions(2s));
+  }
+}
+
+TEST_F(ProbeTest, OnlyARepeatedRestartIsHeldDown) {
+  for (const bool is_repeated : {false, true}) {
+    get_process("ingress-0").kill();
+    simulation.run_for(1s);
+    start("ingress-0");
+    EXPECT_NE(wait_for_partitions(10s), is_repeated);
+  }
+}
+
+TEST_F(ProbeTest, HeldDownNodeReplacesAFailedOneAtOnce) {
+  pause_first_ingress();
+  simulation.run_for(2s);
+  get_process("ingress-1").kill();
+  EXPECT_TRUE(wait_for_partitions(300ms));
+}
+
+}  // namespace
+}  // namespace eagerpipe
