@@ -6,6 +6,7 @@
 #include <httplib.h>
 
 #include "base/error.h"
+#include "base/sigpipe_blocker.h"
 
 namespace eagerpipe {
 namespace {
@@ -46,6 +47,7 @@ nlohmann::json AdminClient::post_json(const std::string& admin_url, const std::s
 
 nlohmann::json AdminClient::send_request(const std::string& admin_url, const std::string& path,
                                          const nlohmann::json& arguments) const {
+  const SigpipeBlocker sigpipe_blocker;
   httplib::Client client(admin_url);
   client.set_connection_timeout(timeout_);
   client.set_read_timeout(timeout_);

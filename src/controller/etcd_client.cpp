@@ -4,14 +4,20 @@
 #include <httplib.h>
 
 #include "base/error.h"
+#include "base/sigpipe_blocker.h"
 
 namespace eagerpipe {
 
 EtcdClient::EtcdClient(EtcdConfig config) : config_(std::move(config)) {}
 
-EtcdClient::~EtcdClient() = default;
+EtcdClient::~EtcdClient() {
+  // Closing a TLS connection writes to it.
+  const SigpipeBlocker sigpipe_blocker;
+  client_.reset();
+}
 
 nlohmann::json EtcdClient::call(const std::string& path, const nlohmann::json& request, Duration timeout) {
+  const SigpipeBlocker sigpipe_blocker;
   const std::string& url = config_.urls.at(member_index_);
   if (client_ == nullptr) {
     client_ = std::make_unique<httplib::Client>(url, config_.tls.certificate, config_.tls.private_key);

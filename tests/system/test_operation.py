@@ -1,13 +1,24 @@
 """Configuration, credentials, TLS and the operator's commands."""
 
 import json
+import os
 import re
 import signal
+import socket
 import subprocess
 import urllib.error
 
 import pytest
-from conftest import PROGRAM, SOURCE_DIRECTORY, Cluster, ExitCode, is_process_running, run_eagerpipe, wait_until
+from conftest import (
+    PROGRAM,
+    SOURCE_DIRECTORY,
+    TIMEOUT_S,
+    Cluster,
+    ExitCode,
+    is_process_running,
+    run_eagerpipe,
+    wait_until,
+)
 
 SMALL = ("--nodes-per-role", 1)
 
@@ -178,3 +189,24 @@ def test_output_to_full_disk_fails_the_command(tmp_path):
     with open("/dev/full", "w") as full_disk:
         result = run_eagerpipe(*arguments, check=False, capture_output=False, stdout=full_disk, stderr=subprocess.PIPE)
     assert (result.returncode, "No space left on device" in result.stderr) == (1, True)
+
+
+def test_connection_closed_by_node_fails_the_command_with_a_message(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = f"127.0.0.1:{server.getsockname()[1]}"
+        config = f'[cluster]\ncontrollers = ["{address}"]\ncontroller_admin_addresses = ["{address}"]\n'
+        (tmp_path / "init.toml").write_text(config)
+        run_eagerpipe("cluster", "init", "--cluster", tmp_path, "--config", tmp_path / "init.toml")
+        server.settimeout(TIMEOUT_S)
+        command = subprocess.Popen(
+            [PROGRAM, "consumer", "list", "--cluster", tmp_path], stderr=subprocess.PIPE, text=True
+        )
+        with server.accept()[0] as connection:
+            connection.recv(1)
+            # The command sees the end of the stream only after the reset, so the write of its TLS alert fails.
+            command.send_signal(signal.SIGSTOP)
+            os.waitpid(command.pid, os.WUNTRACED)
+            connection.shutdown(socket.SHUT_WR)
+        command.send_signal(signal.SIGCONT)
+        assert "no controller is reachable" in command.communicate(timeout=TIMEOUT_S)[1], command.returncode
+    assert command.returncode == ExitCode.UNREACHABLE
