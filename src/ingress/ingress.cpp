@@ -54,7 +54,8 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
       routing_(routing),
       is_primary_(context.map.get().ingress_partitions.size()),
       admission_(context_, log, settings.is_admission_enabled),
-      selector_(context_, routing, 0, [] {}),
+      selector_(
+          context_, routing, 0, [] {}, [this](ShardId hop) { report_slow_hop(hop); }),
       tap_links_(context.transport, Service::kTap,
                  {.on_channel =
                       [this](std::unique_ptr<ChannelReceiver> channel, const PeerIdentity& peer) {
@@ -221,6 +222,15 @@ std::vector<IngressStream*> Ingress::list_unfinished_streams() const {
                          [](const IngressStream* stream) { return !stream->get_log().is_finished(); });
   }
   return unfinished;
+}
+
+void Ingress::report_slow_hop(ShardId hop) {
+  const RouteReset reset = make_hop_slow_reset(context_.map.get(), hop);
+  for (IngressStream* stream : list_unfinished_streams()) {
+    if (stream->has_first_hop(hop)) {
+      stream->handle_reset(reset);
+    }
+  }
 }
 
 void Ingress::expire_tombstones() {

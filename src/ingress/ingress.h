@@ -79,6 +79,7 @@ class Ingress final : public Role, LogHandler {
   void retry_opening_sessions();
   void resume_writers(size_t max_retry_count);
   void run_maintenance();
+  void report_slow_hop(ShardId hop);
   void expire_tombstones();
   std::vector<IngressStream*> list_unfinished_streams() const;
 

@@ -16,6 +16,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   IngressRoute(IngressStream& stream, Link& link, const RouteOpen& open);
 
   const StreamEpoch& get_epoch() const { return epoch_; }
+  ShardId get_first_hop() const { return first_hop_; }
   PartitionId get_partition() const;
   bool is_attached() const { return feedback_ != nullptr; }
   /// The number of the stream's chunks of which this route has sent any part, or that precede its checkpoint.

@@ -279,6 +279,7 @@ void IngressStream::handle_progress(const RouteProgress& progress) {
     tap_wait_time_ = TimePoint::max();
     ingress_.get_admission().count_delivered_bytes(backlog_bytes - get_backlog_bytes());
     failure_count_ = 0;
+    has_left_slow_hop_ = false;
     suspects_.clear();
     problem_.clear();
     failed_sequence_ = failed_sequence_ < result_count_ ? std::nullopt : failed_sequence_;
@@ -292,6 +293,10 @@ void IngressStream::handle_progress(const RouteProgress& progress) {
 }
 
 void IngressStream::handle_reset(const RouteReset& reset) {
+  // The stream's own chunk may be what makes each hop slow, and must not be restarted forever.
+  if (reset.cause == RouteReset::Cause::kHopSlow && std::exchange(has_left_slow_hop_, true)) {
+    return;
+  }
   if (reset.cause == RouteReset::Cause::kIngressUnreachable) {
     ingress_.report_unreachable_from_sink();
   }
@@ -316,7 +321,8 @@ void IngressStream::handle_reset(const RouteReset& reset) {
 
 bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {
   const auto stage = static_cast<size_t>(std::ranges::find(hops_, reset.suspect) - hops_.begin());
-  if (reset.cause == RouteReset::Cause::kUnavailable || stage + 1 >= hops_.size()) {
+  if (reset.cause == RouteReset::Cause::kUnavailable || reset.cause == RouteReset::Cause::kHopSlow ||
+      stage + 1 >= hops_.size()) {
     return false;
   }
   const bool was_isolated = isolated_stage_ == stage && reset.sequence < isolation_end_;

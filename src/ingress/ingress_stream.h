@@ -90,6 +90,7 @@ class IngressStream {
   const std::string& get_problem() const { return problem_; }
   /// The stages' shards and then the sink's, of the last route that opened.
   const std::vector<ShardId>& get_hops() const { return hops_; }
+  bool has_first_hop(ShardId shard) const { return route_ != nullptr && route_->get_first_hop() == shard; }
 
   StreamAdmission admission;
 
@@ -126,6 +127,8 @@ class IngressStream {
   uint32_t failure_count_ = 0;
   bool is_recovering_ = false;
   bool is_route_lazy_ = false;
+  /// Since the last result.
+  bool has_left_slow_hop_ = false;
 
   /// The chunks from result_count_ up to isolation_end_ run in a child process at isolated_stage_.
   uint8_t isolated_stage_ = ChunkBegin::kNoStage;

@@ -114,6 +114,8 @@ struct RouteReset {
     kStageFailed,
     /// The route has reached the sink, which cannot open the feedback channel.
     kIngressUnreachable,
+    /// `suspect` is far slower than its alternatives. The route stays open unless ingress closes it.
+    kHopSlow,
   };
 
   Cause cause = Cause::kUnavailable;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "base/hash.h"
 #include "routing/imbalance_detector.h"
 
@@ -30,6 +32,16 @@ constexpr Duration kNegligibleDelay = 1ms;
 constexpr double kCongestionGrowth = 1.05;
 constexpr double kCongestionDecay = 0.9988;
 constexpr double kMaxCongestionFactor = 16;
+/// A planned move waits for the stream's queued input, which takes too long at a shard that is this many times slower
+/// than those of other nodes, in its link's delay or its cost per byte.
+constexpr int kSlowRatio = 5;
+constexpr Duration kMinSlowDelay = 500ms;
+/// A burst or a preemption is shorter.
+constexpr Duration kMinSlowTime = 1s;
+/// A slow start is this many times faster while the other nodes are overloaded.
+constexpr int kOverloadRampSpeed = 4;
+/// From this load on, the survivors of a failure take no new streams.
+constexpr double kMaxSurvivorLoad = 0.9;
 
 /// The running shards of `role`, ordered so that neighbors are on different nodes.
 std::vector<ShardId> list_shards(const ClusterMap& map, std::string_view role) {
@@ -53,6 +65,23 @@ void avoid_if(std::vector<T>& elements, Predicate predicate) {
   }
 }
 
+template <class T>
+T compute_lower_median(std::vector<T> values) {
+  const auto median = values.begin() + static_cast<ptrdiff_t>(values.size() - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+/// The mean of `loads` with outliers capped, so that the queue at one faulty node is no overload of the whole stage.
+double compute_stage_load(const std::vector<double>& loads) {
+  const double max_load = std::max(1.0, 2 * compute_lower_median(loads));
+  double total_load = 0;
+  for (const double load : loads) {
+    total_load += std::min(load, max_load);
+  }
+  return total_load / static_cast<double>(loads.size());
+}
+
 }  // namespace
 
 double get_queueing_penalty(Duration queue_delay) {
@@ -65,11 +94,18 @@ RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop) {
           .message = "the link to node " + map.nodes[hop.node].name + " was lost"};
 }
 
+RouteReset make_hop_slow_reset(const ClusterMap& map, ShardId hop) {
+  return {.cause = RouteReset::Cause::kHopSlow,
+          .suspect = hop,
+          .message = "node " + map.nodes[hop.node].name + " is far slower than the others"};
+}
+
 NodeSelector::NodeSelector(const ShardContext& context, const RoutingSettings& settings, size_t stage_index,
-                           std::function<void()> on_available)
+                           std::function<void()> on_available, std::function<void(ShardId)> on_slow)
     : context_(context),
       settings_(settings),
       stage_index_(stage_index),
+      on_slow_(std::move(on_slow)),
       links_(context, Service::kRoute, std::move(on_available),
              [this](ShardId shard, MessageType /*type*/, ByteView body) { handle_report(shard, body); }),
       map_subscription_(context.map, [this] { update_candidates(); }),
@@ -79,6 +115,7 @@ NodeSelector::NodeSelector(const ShardContext& context, const RoutingSettings& s
 }
 
 void NodeSelector::update_candidates() {
+  detect_lost_shards();
   const ClusterMap& map = context_.map.get();
   std::vector<ShardId> shards = list_shards(map, map.pipelines.back().stages[stage_index_].role);
   if (shards.size() > kMaxFullMeshCount) {
@@ -89,6 +126,13 @@ void NodeSelector::update_candidates() {
     const size_t window_count = std::clamp(4 * shards.size() / producer_count, kMaxCandidateCount, shards.size());
     std::ranges::rotate(shards, shards.begin() + rank * shards.size() / producer_count);
     shards.resize(window_count);
+  }
+  const auto may_return = [&](ShardId shard) {
+    const NodeInfo& node = map.nodes[shard.node];
+    return node.is_running() ? std::ranges::count(shards, shard) > 0 : node.state != NodeState::kRemoved;
+  };
+  if (std::ranges::none_of(slow_start_.get_shards(), may_return)) {
+    slow_start_ = {};
   }
   std::vector<Candidate> candidates;
   for (const ShardId shard : shards) {
@@ -112,9 +156,10 @@ std::vector<NodeSelector::Option> NodeSelector::get_options() {
   for (Candidate& candidate : candidates_) {
     if (Link* link = links_.request_link(candidate.shard)) {
       const Duration queue_delay = link->get_queue_delay();
-      const double load = (candidate.report.load + candidate.assigned_load) * candidate.congestion_factor;
+      const double weight = slow_start_.get_weight(candidate.shard);
+      const double load = (candidate.report.load + candidate.assigned_load) * candidate.congestion_factor / weight;
       options.push_back({&candidate, link, queue_delay,
-                         load + get_queueing_penalty(queue_delay - kTypicalDelayRatio * median_delay_)});
+                         load + get_queueing_penalty(queue_delay - kTypicalDelayRatio * median_delay_), weight});
     }
   }
   avoid_if(options, [](const Option& option) { return option.candidate->is_draining; });
@@ -125,31 +170,120 @@ void NodeSelector::update_loads() {
   for (Candidate& candidate : candidates_) {
     candidate.assigned_load *= LoadReport::kDecayPerInterval;
   }
-  const std::vector<Option> options = get_options();
-  double mean_load = 0;
-  double downstream_load = 0;
-  for (const Option& option : options) {
-    const double load =
-        option.candidate->report.load + option.candidate->assigned_load + get_queueing_penalty(option.queue_delay);
-    mean_load += load / static_cast<double>(options.size());
-    downstream_load += option.candidate->report.downstream_load / static_cast<double>(options.size());
+  detect_lost_shards();
+  std::vector<Option> options = get_options();
+  if (options.empty()) {
+    pipeline_load_ = 0;
+    return;
   }
-  pipeline_load_ = std::max(mean_load, downstream_load);
+  advance_slow_start(options);
+  avoid_if(options, [&](const Option& option) { return slow_start_.is_excluded(option.candidate->shard); });
+  update_pipeline_load(options);
   if (settings_.node_policy != RoutingSettings::NodePolicy::kStaticHash) {
     update_congestion_factors(options);
     notify_overloaded_shards(options);
+    detect_slow_shards(options);
   }
 }
 
-void NodeSelector::update_congestion_factors(const std::vector<Option>& options) {
-  if (options.empty()) {
-    return;
+void NodeSelector::update_pipeline_load(const std::vector<Option>& options) {
+  std::vector<double> loads;
+  std::vector<double> downstream_loads;
+  for (const Option& option : options) {
+    const Candidate& candidate = *option.candidate;
+    loads.push_back(candidate.report.load + candidate.assigned_load + get_queueing_penalty(option.queue_delay));
+    downstream_loads.push_back(candidate.report.downstream_load);
   }
+  double load = compute_stage_load(loads);
+  if (load < kMaxSurvivorLoad) {
+    // Admission kept headroom for this failure. The failed shards count as idle, so that it does not demand it twice.
+    const auto failed_count = std::ranges::count_if(slow_start_.get_shards(), [&](ShardId shard) {
+      return std::ranges::none_of(options, [&](const Option& option) { return option.candidate->shard == shard; });
+    });
+    load *= static_cast<double>(options.size()) / static_cast<double>(options.size() + failed_count);
+  }
+  pipeline_load_ = std::max(load, compute_stage_load(downstream_loads));
+}
+
+void NodeSelector::detect_lost_shards() {
+  bool has_link = false;
+  for (Candidate& candidate : candidates_) {
+    const bool is_connected = links_.request_link(candidate.shard) != nullptr;
+    if (std::exchange(candidate.was_connected, is_connected) && !is_connected && !candidate.is_draining) {
+      slow_start_.record_failure(candidate.shard);
+    }
+    has_link |= is_connected;
+  }
+  if (!has_link) {
+    // The fault is probably this producer's.
+    slow_start_ = {};
+  }
+}
+
+void NodeSelector::advance_slow_start(const std::vector<Option>& options) {
+  bool is_connected = false;
+  bool has_spare_capacity = false;
+  for (const Option& option : options) {
+    const bool is_restricted = slow_start_.contains(option.candidate->shard);
+    is_connected |= is_restricted;
+    has_spare_capacity |=
+        !is_restricted && option.candidate->report.load + get_queueing_penalty(option.queue_delay) < 1;
+  }
+  if (is_connected) {
+    slow_start_.advance(kUpdateInterval * (has_spare_capacity ? 1 : kOverloadRampSpeed));
+  }
+}
+
+void NodeSelector::detect_slow_shards(const std::vector<Option>& options) {
+  for (const Option& option : options) {
+    Candidate& candidate = *option.candidate;
+    candidate.slow_time += is_slow(option, options) ? kUpdateInterval : -std::min(candidate.slow_time, kUpdateInterval);
+    if (candidate.slow_time >= kMinSlowTime) {
+      spdlog::warn("rerouting the streams of slow shard {} of node {}: its load is {:.2f}, and its link's delay {} ms",
+                   candidate.shard.index, context_.map.get().nodes[candidate.shard.node].name, candidate.report.load,
+                   option.queue_delay / 1ms);
+      candidate.slow_time = {};
+      slow_start_.record_failure(candidate.shard);
+      on_slow_(candidate.shard);
+    }
+  }
+}
+
+bool NodeSelector::is_slow(const Option& option, const std::vector<Option>& options) {
+  const LoadReport& report = option.candidate->report;
+  if (option.queue_delay <= kMinSlowDelay && report.load <= 1) {
+    return false;
+  }
+  size_t peer_count = 0;
+  size_t faster_count = 0;
+  for (const Option& peer : options) {
+    // A peer in its slow start has too little load to compare with.
+    if (peer.candidate->shard.node != option.candidate->shard.node && peer.weight == 1) {
+      const float peer_cost = peer.candidate->report.load_per_byte_rate;
+      const bool has_faster_link = option.queue_delay > std::max(kMinSlowDelay, kSlowRatio * peer.queue_delay);
+      const bool has_faster_stage =
+          report.load > 1 && peer_cost > 0 && report.load_per_byte_rate > kSlowRatio * peer_cost;
+      ++peer_count;
+      faster_count += has_faster_link || has_faster_stage ? 1 : 0;
+    }
+  }
+  return 2 * faster_count > peer_count;
+}
+
+double NodeSelector::compute_mean_load(const std::vector<Option>& options) {
+  double total_load = 0;
+  double total_weight = 0;
+  for (const Option& option : options) {
+    total_load += option.load * option.weight;
+    total_weight += option.weight;
+  }
+  return total_weight > 0 ? total_load / total_weight : 0;
+}
+
+void NodeSelector::update_congestion_factors(const std::vector<Option>& options) {
   std::vector<Duration> delays(options.size());
   std::ranges::transform(options, delays.begin(), &Option::queue_delay);
-  const auto median = delays.begin() + static_cast<ptrdiff_t>(delays.size() - 1) / 2;
-  std::ranges::nth_element(delays, median);
-  median_delay_ = *median;
+  median_delay_ = compute_lower_median(std::move(delays));
   const Duration max_delay = std::max(kMinCongestedDelay, median_delay_ * kCongestedDelayRatio);
   double mean_load = 0;
   for (const Option& option : options) {
@@ -170,10 +304,7 @@ void NodeSelector::update_congestion_factors(const std::vector<Option>& options)
 }
 
 void NodeSelector::notify_overloaded_shards(const std::vector<Option>& options) {
-  double mean_load = 0;
-  for (const Option& option : options) {
-    mean_load += option.load / static_cast<double>(options.size());
-  }
+  const double mean_load = compute_mean_load(options);
   const bool has_underloaded_shard = std::ranges::any_of(options, [&](const Option& option) {
     return option.load < mean_load * ImbalanceDetector::kUnderloadFactor && !option.candidate->report.is_full;
   });
@@ -192,6 +323,7 @@ std::optional<NodeSelector::Choice> NodeSelector::choose_shard(const RouteOpen& 
   }
   avoid_if(options,
            [&](const Option& option) { return std::ranges::count(route.suspects, option.candidate->shard) > 0; });
+  avoid_if(options, [&](const Option& option) { return slow_start_.is_excluded(option.candidate->shard); });
   const auto previous = std::ranges::find_if(
       options, [&](const Option& option) { return option.candidate->shard == route.hops[stage_index_]; });
   if (previous != options.end()) {
@@ -214,13 +346,14 @@ const NodeSelector::Option& NodeSelector::choose_option(std::vector<Option>& opt
   const auto get_count = [](const Option& option) {
     return option.candidate->report.stream_count + option.candidate->assigned_count;
   };
-  double mean_load = 0;
-  double mean_count = 0;
+  const double mean_load = compute_mean_load(options);
+  double total_count = 0;
+  double total_weight = 0;
   double mean_load_per_byte_rate = 0;
   const auto option_count = static_cast<double>(options.size());
   for (const Option& option : options) {
-    mean_load += option.load / option_count;
-    mean_count += get_count(option) / option_count;
+    total_count += get_count(option);
+    total_weight += option.weight;
     mean_load_per_byte_rate += option.candidate->report.load_per_byte_rate / option_count;
   }
   for (const Option& option : options) {
@@ -235,7 +368,8 @@ const NodeSelector::Option& NodeSelector::choose_option(std::vector<Option>& opt
     // The load of a new stream is unknown, and the reported loads lag, so new streams are spread by count.
     const auto within_bound = std::ranges::find_if(options, [&](const Option& option) {
       return route.byte_rate == 0
-                 ? get_count(option) <= mean_count * kCountBound && option.load <= mean_load * 1.25 + 0.05
+                 ? get_count(option) <= total_count * option.weight / total_weight * kCountBound &&
+                       option.load <= mean_load * 1.25 + 0.05
                  : option.load + route.byte_rate * option.get_load_per_byte_rate() <= mean_load * kLoadBound;
     });
     if (within_bound != options.end()) {

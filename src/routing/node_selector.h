@@ -7,6 +7,7 @@
 #include "protocol/route_messages.h"
 #include "routing/link_cache.h"
 #include "routing/routing_settings.h"
+#include "routing/slow_start.h"
 
 namespace eagerpipe {
 
@@ -14,6 +15,7 @@ namespace eagerpipe {
 double get_queueing_penalty(Duration queue_delay);
 
 RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop);
+RouteReset make_hop_slow_reset(const ClusterMap& map, ShardId hop);
 
 /// Chooses the shard of the next stage for a producer's streams, by live load. It keeps a link to each candidate, so a
 /// route needs no handshake and a dead shard is never chosen.
@@ -24,9 +26,10 @@ class NodeSelector {
     Link* link = nullptr;
   };
 
-  /// `stage_index` is the stage to choose from. `on_available` runs when a candidate becomes usable.
+  /// `stage_index` is the stage to choose from. `on_available` runs when a candidate becomes usable. `on_slow`
+  /// runs when one is so much slower than the others that its streams should leave without waiting for a checkpoint.
   NodeSelector(const ShardContext& context, const RoutingSettings& settings, size_t stage_index,
-               std::function<void()> on_available);
+               std::function<void()> on_available, std::function<void(ShardId)> on_slow);
 
   /// Empty if no candidate is connected.
   std::optional<Choice> choose_shard(const RouteOpen& route);
@@ -39,6 +42,8 @@ class NodeSelector {
   struct Candidate {
     ShardId shard;
     bool is_draining = false;
+    /// At the last update.
+    bool was_connected = false;
     LoadReport report;
     /// What this producer has added, and the report does not show yet.
     double assigned_load = 0;
@@ -49,6 +54,8 @@ class NodeSelector {
     double congested_share = 0;
     /// The average, over about 3 s, of its link's delay minus the median link's.
     Duration excess_delay{};
+    /// Grows while is_slow holds, and shrinks otherwise.
+    Duration slow_time{};
   };
 
   struct Option {
@@ -57,15 +64,24 @@ class NodeSelector {
     Duration queue_delay;
     /// For comparing shards.
     double load;
+    /// From slow_start_. `load` is divided by it.
+    double weight;
 
     double get_load_per_byte_rate() const {
-      return candidate->report.load_per_byte_rate * candidate->congestion_factor;
+      return candidate->report.load_per_byte_rate * candidate->congestion_factor / weight;
     }
   };
 
   void update_candidates();
   void handle_report(ShardId shard, ByteView body);
   void update_loads();
+  void update_pipeline_load(const std::vector<Option>& options);
+  void detect_lost_shards();
+  void advance_slow_start(const std::vector<Option>& options);
+  void detect_slow_shards(const std::vector<Option>& options);
+  /// Whether `option` has a backlog, and most shards of other nodes are several times faster.
+  static bool is_slow(const Option& option, const std::vector<Option>& options);
+  static double compute_mean_load(const std::vector<Option>& options);
   void update_congestion_factors(const std::vector<Option>& options);
   static void notify_overloaded_shards(const std::vector<Option>& options);
   std::vector<Option> get_options();
@@ -74,7 +90,9 @@ class NodeSelector {
   const ShardContext& context_;
   RoutingSettings settings_;
   size_t stage_index_;
+  std::function<void(ShardId)> on_slow_;
   std::vector<Candidate> candidates_;
+  SlowStart slow_start_;
   double pipeline_load_ = 0;
   Duration median_delay_{};
   LinkCache links_;

@@ -48,7 +48,7 @@ Worker::Worker(const ShardContext& context, const WorkerSettings& settings, cons
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
   const auto on_available = [this] { connect_task_.schedule(); };
   if (stage_index_ + 1 < context.map.get().pipelines.back().stages.size()) {
-    selector_.emplace(context_, routing, stage_index_ + 1, on_available);
+    selector_.emplace(context_, routing, stage_index_ + 1, on_available, [this](ShardId hop) { report_slow_hop(hop); });
   } else {
     sink_links_.emplace(context_, Service::kRoute, on_available);
   }
@@ -134,6 +134,15 @@ void Worker::reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes
     if (remaining_bytes > limit_bytes / 2 && route->get_next_hop() == hop && route->get_blocked_bytes() > 0) {
       remaining_bytes -= route->get_blocked_bytes();
       route->reset_route(reset);
+    }
+  }
+}
+
+void Worker::report_slow_hop(ShardId hop) {
+  const RouteReset reset = make_hop_slow_reset(context_.map.get(), hop);
+  for (const auto& [id, route] : routes_) {
+    if (route->get_next_hop() == hop) {
+      route->report_upstream(reset);
     }
   }
 }

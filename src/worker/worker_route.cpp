@@ -124,7 +124,7 @@ bool WorkerRoute::request_move() {
 }
 
 void WorkerRoute::reset_route(const RouteReset& reset) {
-  input_->reply(reset);
+  report_upstream(reset);
   worker_.remove(*this);
 }
 

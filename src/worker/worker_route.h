@@ -25,6 +25,7 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   /// Sends the turn's output, and queues the route again if it has more input.
   void finish_turn(TurnOutput& output);
 
+  void report_upstream(const RouteReset& reset) { input_->reply(reset); }
   /// Reports `reset` upstream and destroys this route.
   void reset_route(const RouteReset& reset);
   /// Asks ingress to move the stream away from this shard. Returns false if it has just done that.

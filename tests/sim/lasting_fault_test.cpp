@@ -1,0 +1,50 @@
+#include <gtest/gtest.h>
+
+#include "bench/check/report.h"
+#include "sim/scenario/simulated_scenario.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+/// The first 20 s of a scenario in bench/scenarios/lasting.
+nlohmann::json read_scenario(const std::string& name) {
+  auto scenario = nlohmann::json::parse(
+      bench::read_scenario_text(EAGERPIPE_SOURCE_DIRECTORY "/bench/scenarios/lasting/" + name + ".json", {}));
+  scenario["duration_s"] = 20;
+  return scenario;
+}
+
+void expect_criteria_hold(const nlohmann::json& scenario) {
+  const bench::Report report = bench::create_report(simulate_scenario(scenario.dump()));
+  EXPECT_TRUE(report["passed"]) << bench::format_report(report);
+}
+
+class LastingStageFaultTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(LastingStageFaultTest, StreamsLeaveTheNodeAndFewReturn) {
+  nlohmann::json scenario = read_scenario(GetParam());
+  scenario["pass_criteria"].push_back({{"metric", "p90_latency_ms"}, {"max", 200}, {"interval_s", {10, 20}}});
+  expect_criteria_hold(scenario);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, LastingStageFaultTest,
+                         testing::Values("slow_stage", "slow_stage_ports", "flapping_stage"));
+
+TEST(StageFaultAdmissionTest, QueueAtOneOfTwoNodesCausesNoBusyReply) {
+  nlohmann::json scenario = read_scenario("slow_stage");
+  scenario.merge_patch(nlohmann::json::parse(R"({
+    "duration_s": 9, "nodes": {"decode": {"count": 2}},
+    "stream_classes": [{"name": "small", "count": 200, "total_mbit_s": 80, "max_chunk_bytes": 400000,
+                        "flush_interval_ms": 500}]})"));
+  scenario["pass_criteria"].push_back({{"metric", "busy_reply_count"}, {"max", 0}});
+  expect_criteria_hold(scenario);
+}
+
+TEST(StageFaultAdmissionTest, StreamsOpenWhileOneOfTwoNodesIsDown) {
+  nlohmann::json scenario = read_scenario("lost_stage");
+  scenario["pass_criteria"].push_back({{"metric", "busy_reply_count"}, {"max", 0}, {"interval_s", {15, 20}}});
+  expect_criteria_hold(scenario);
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim
