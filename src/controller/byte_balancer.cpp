@@ -21,7 +21,7 @@ constexpr size_t kMaxTargetDistance = 2 * Layout::kFollowerDistance;
 /// Per shard and round.
 constexpr int kMaxTrimCount = 24;
 
-/// Balances each direction by itself.
+/// Balances each direction by itself. A node with a backlog is no target, because its rate is all that it can take.
 class ByteBalancer {
  public:
   ByteBalancer(const RoleView& view, const RoleLoad& load, const std::vector<PartitionInfo>& partitions)
@@ -105,7 +105,7 @@ class ByteBalancer {
     const ShardId primary = partition.holders[0].shard;
     const ShardId backup = partition.holders[1].shard;
     return load_.transmit_overloaded_shards.contains(primary) && view_.is_eligible(backup.node) &&
-           is_shift_useful(rates_.transmit, primary, backup, rate);
+           !view_.has_backlog(backup.node) && is_shift_useful(rates_.transmit, primary, backup, rate);
   }
 
   bool may_trim(ShardId shard) { return !untrimmed_shards_.contains(shard) && trim_counts_[shard] < kMaxTrimCount; }
@@ -129,7 +129,7 @@ class ByteBalancer {
       const bool is_allowed = shard.node != primary && shard.node != backup && is_candidate(shard) &&
                               layout_.get_distance(partition.holders[0].shard, shard) <= kMaxTargetDistance &&
                               (!view_.is_same_zone(primary, shard.node) || view_.is_same_zone(primary, backup));
-      if (is_allowed && direction.bytes_per_s[shard] < lightest_rate) {
+      if (is_allowed && direction.bytes_per_s[shard] < lightest_rate && !view_.has_backlog(shard.node)) {
         lightest = shard;
         lightest_rate = direction.bytes_per_s[shard];
       }

@@ -8,9 +8,10 @@ namespace {
 
 constexpr Duration kMinExclusionDuration = 10s;
 
-bool are_all_eligible(const RoleView& view) {
+bool are_all_others_eligible(const RoleView& view, NodeId node) {
   for (size_t id = 0; id < view.nodes.size(); ++id) {
-    if (view.nodes[id].role == view.role && view.nodes[id].state != NodeState::kRemoved && !view.is_eligible(id)) {
+    if (id != node && view.nodes[id].role == view.role && view.nodes[id].state != NodeState::kRemoved &&
+        !view.is_eligible(id)) {
       return false;
     }
   }
@@ -47,7 +48,7 @@ std::vector<NodeId> HoldDown::update(RoleView& view, Duration now) {
       history.is_held_down = history.has_recurred || history.incarnation == view.nodes[id].incarnation;
     }
     if (history.is_held_down && (now >= history.last_down_time + history.duration ||
-                                 !view.observations[id].has_no_copies || !are_all_eligible(view))) {
+                                 !view.observations[id].has_no_copies || !are_all_others_eligible(view, id))) {
       history.is_held_down = false;
       released_nodes.push_back(id);
     }

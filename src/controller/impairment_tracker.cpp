@@ -12,9 +12,7 @@ namespace {
 /// Time for the other reports of the same fault to arrive.
 constexpr Duration kCollectionTime = 400ms;
 constexpr Duration kProbeInterval = 5s;
-/// A node that can just carry its share would soon be slow again, so it must also be this much faster than it was.
-constexpr uint64_t kMinSpeedupFactor = 2;
-/// That ends, because the rate at which the node was removed may be its normal one.
+/// For this long a probe requires SlowNode::recovered_bytes_per_s. The lower rate may be the normal one.
 constexpr Duration kSpeedupDuration = 600s;
 
 std::string_view describe_cause(FollowerFault::Cause cause) {
@@ -147,7 +145,7 @@ uint64_t ImpairmentTracker::get_required_rate(const RoleView& view, NodeId node,
   const bool needs_speedup = impairment.slow_resource == resource && now_ < impairment.start_time + kSpeedupDuration;
   const size_t shard_count = view.nodes[node].shards.size();
   return std::max(role_bytes_per_s / (view.count_eligible_shards() + shard_count),
-                  needs_speedup ? kMinSpeedupFactor * impairment.slow_bytes_per_s / shard_count : 0);
+                  needs_speedup ? impairment.recovered_bytes_per_s / shard_count : 0);
 }
 
 std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_faults(const RoleView& view) const {
@@ -199,7 +197,8 @@ void ImpairmentTracker::add_slow_node(RoleView& view, std::map<NodeId, FaultSumm
     summaries[slow_node->node] = {.reason = std::move(slow_node->reason),
                                   .is_certain = true,
                                   .other_suspect = slow_node->other_suspect,
-                                  .slow_resource = slow_node->resource};
+                                  .slow_resource = slow_node->resource,
+                                  .recovered_bytes_per_s = slow_node->recovered_bytes_per_s};
   }
 }
 
@@ -215,10 +214,8 @@ void ImpairmentTracker::impair(RoleView& view, NodeId node, const FaultSummary& 
                 .start_time = now_,
                 .min_duration = duration,
                 .slow_resource = summary.slow_resource,
+                .recovered_bytes_per_s = summary.recovered_bytes_per_s,
                 .other_suspect = summary.other_suspect};
-  if (summary.slow_resource != nullptr) {
-    impairment.slow_bytes_per_s = sum_shard_loads(view.observations[node], summary.slow_resource).bytes_per_s;
-  }
   view.observations[node].is_impaired = true;
   slow_node_detector_.restart_backlogs();
   spdlog::warn("node {} holds no partitions for at least {} s: {}", view.nodes[node].name, to_seconds(duration),

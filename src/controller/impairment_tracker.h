@@ -25,9 +25,9 @@ class ImpairmentTracker {
     Duration min_duration{};
     std::optional<Duration> probe_time;
     std::optional<Duration> end_time;
-    /// The resource that was slow, if the rates showed one, and the node's rate then.
+    /// As in SlowNode, if the rates showed the fault.
     ResourceLoad LogReport::*slow_resource = nullptr;
-    uint64_t slow_bytes_per_s = 0;
+    uint64_t recovered_bytes_per_s = 0;
     /// As SlowNode::other_suspect.
     NodeId other_suspect = kNoNode;
   };
@@ -47,6 +47,7 @@ class ImpairmentTracker {
     bool is_certain = false;
     NodeId other_suspect = kNoNode;
     ResourceLoad LogReport::*slow_resource = nullptr;
+    uint64_t recovered_bytes_per_s = 0;
   };
 
   void impair_untested_nodes(RoleView& view);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -53,6 +54,13 @@ struct RoleView {
 
   bool is_healthy(const Holder& holder) const {
     return is_live(holder) && !observations[holder.shard.node].is_impaired;
+  }
+
+  /// Whether the log of `node` waits for its disk or ports.
+  bool has_backlog(NodeId node) const {
+    return std::ranges::any_of(observations[node].reports, [](const LogReport& report) {
+      return report.disk_load.has_backlog || report.port_load.has_backlog;
+    });
   }
 
   bool is_same_zone(NodeId first, NodeId second) const {

@@ -12,16 +12,25 @@ namespace eagerpipe {
 ResourceLoad sum_shard_loads(const NodeObservation& observation, ResourceLoad LogReport::*resource);
 
 /// Finds a node of one role whose disk or ports delay its streams at a fraction of the rate that this node, or its
-/// peers, have reached. A node that merely has more load than its peers runs at that full rate, and an overload delays
-/// most nodes, so neither is reported. See journal/slow-holders.md.
+/// peers, have reached. A node that is less slow is found later, by its peers' lack of a backlog. A node that merely
+/// has more load than its peers runs at that full rate, and an overload delays most nodes, so neither is reported. See
+/// journal/slow-holders.md.
 class SlowNodeDetector {
  public:
   struct SlowNode {
     NodeId node = kNoNode;
     ResourceLoad LogReport::*resource = nullptr;
+    /// The rate of `resource` that shows a change. At its present one, the node would soon have a backlog again.
+    uint64_t recovered_bytes_per_s = 0;
     std::string reason;
     /// The other end of the only link that was measured, which may be the slow one instead.
     NodeId other_suspect = kNoNode;
+  };
+
+  struct Bottleneck {
+    NodeId node = kNoNode;
+    ResourceLoad load;
+    uint64_t expected_bytes_per_s = 0;
   };
 
   /// Reads the reports in `view`.
@@ -36,28 +45,29 @@ class SlowNodeDetector {
   /// The disks, or the ports, of the role.
   class Resource {
    public:
-    struct Bottleneck {
-      NodeId node = kNoNode;
-      ResourceLoad load;
-      uint64_t expected_bytes_per_s = 0;
-    };
-
     explicit Resource(ResourceLoad LogReport::*load) : load_(load) {}
 
     /// The slowest of the nodes whose backlog has lasted, at a throughput far below the expected rate.
     std::optional<Bottleneck> find_bottleneck(const RoleView& view, Duration now);
+    /// The only node whose backlog has lasted, if it carries no more than its peers and they can take its load. Call it
+    /// after find_bottleneck.
+    std::optional<Bottleneck> find_straggler(const RoleView& view, Duration interval);
     void restart_backlogs();
 
    private:
     struct NodeHistory {
       uint64_t peak_bytes_per_s = 0;
+      uint64_t expected_bytes_per_s = 0;
       std::optional<Duration> backlog_start_time;
+      /// The time with a backlog less the time without one, so that an intermittent one counts.
+      Duration net_backlog_duration{};
     };
 
     ResourceLoad LogReport::*load_;
     std::map<NodeId, NodeHistory> histories_;
   };
 
+  Duration last_update_time_{};
   Resource disks_{&LogReport::disk_load};
   Resource ports_{&LogReport::port_load};
 };

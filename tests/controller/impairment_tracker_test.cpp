@@ -100,6 +100,22 @@ TEST_F(SlowNodeTest, KeepsNodeWithBacklogAtFullRateAndSlowNodeWithoutBacklog) {
               ElementsAre());
 }
 
+TEST_F(SlowNodeTest, RemovesLessSlowNodeOnlyIfItAloneHasALastingBacklogAndItsLoadFits) {
+  constexpr ResourceLoad kStraggler{40'000'000, 100'000'000, true};
+  constexpr ResourceLoad kBusy{50'000'000, 100'000'000, false};
+  constexpr ResourceLoad kFull{80'000'000, 100'000'000, false};
+  const auto report_for_6_s = [this](const std::vector<ResourceLoad>& loads) {
+    EXPECT_THAT(report_loads(&LogReport::port_load, loads), ElementsAre());
+    return report_loads(&LogReport::port_load, loads);
+  };
+  EXPECT_THAT(report_for_6_s({kStraggler, kHealthy, kHealthy}), ElementsAre());
+  EXPECT_THAT(report_for_6_s({kStraggler, kFull, kFull}), ElementsAre());
+  EXPECT_THAT(report_for_6_s({kBusy, kBusy, kBusy}), ElementsAre());
+  EXPECT_THAT(report_for_6_s({kStraggler, kStraggler, kBusy}), ElementsAre());
+  EXPECT_THAT(report_for_6_s({kBusy, kBusy, kBusy}), ElementsAre());
+  EXPECT_THAT(report_for_6_s({kStraggler, kBusy, kBusy}), ElementsAre(0));
+}
+
 TEST_F(SlowNodeTest, KeepsAllNodesWhenMostAreSlow) {
   EXPECT_THAT(report_loads(&LogReport::disk_load, {kSlow, kSlow, kHealthy}), ElementsAre());
 }
