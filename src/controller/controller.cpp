@@ -179,6 +179,7 @@ RoleView Controller::observe(LogRole& role) {
     if (member != nullptr) {
       view.observations[id] = {.reports = member->heartbeat.reports,
                                .is_confirmed = member->heartbeat.map_version >= role.failure_version,
+                               .is_intermittent = membership_.is_intermittent(*member),
                                .probe_errors = member->probe_errors};
     }
     view.observations[id].has_no_copies = (draft_.*role.partitions).front().epoch > 0;

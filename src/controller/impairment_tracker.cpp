@@ -96,7 +96,7 @@ void ImpairmentTracker::review_impairment(RoleView& view, NodeId node, Impairmen
     impairment.reason = "a probe shows that " + *error;
   }
   const bool has_passed =
-      error == errors.end() && errors.size() == info.shards.size() &&
+      error == errors.end() && errors.size() == info.shards.size() && !view.observations[node].is_intermittent &&
       std::ranges::all_of(view.observations[node].reports, &std::string::empty, &LogReport::disk_error);
   if (has_passed || !info.is_running() || needs_impaired_nodes(view)) {
     impairment.end_time = now_;

@@ -13,6 +13,7 @@ namespace {
 
 /// Nodes that fail together pass kFailureTimeout up to a heartbeat interval apart, but all have passed this by then.
 constexpr Duration kSuspicionTimeout = Membership::kFailureTimeout / 2;
+constexpr Duration kLateHeartbeatSilence = 2 * kHeartbeatInterval;
 /// After this long, the silence of most nodes is believed.
 constexpr Duration kMassFailureTimeout = 30s;
 /// In flight at once. Snapshots for all nodes of a new cluster would congest the leader's port until links time out.
@@ -110,6 +111,9 @@ class Membership::Session : public LinkHandler {
     map_version_ = std::max(map_version_, heartbeat.map_version);
     const bool confirms_first_map = is_first_map_in_flight() && heartbeat.map_version > 0;
     member_->heartbeat = std::move(heartbeat);
+    if (owner_.get_silence(member_->node) >= kLateHeartbeatSilence) {
+      member_->late_time = owner_.observed_time_;
+    }
     member_->last_heard_time = owner_.observed_time_;
     if (owner_.is_leader_) {
       link_->send_message(kLeaderIsAliveType, {});
@@ -226,6 +230,11 @@ bool Membership::is_mass_failure(const std::string& role, const ClusterMap& map)
     }
   }
   return suspect_count > 1 && 2 * suspect_count > running_count;
+}
+
+bool Membership::is_intermittent(const Member& member) const {
+  return get_silence(member.node) >= kLateHeartbeatSilence ||
+         (member.late_time && observed_time_ - *member.late_time < kFailureTimeout);
 }
 
 bool Membership::is_isolated() const {

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "controller/control_messages.h"
@@ -30,6 +31,8 @@ class Membership {
     std::vector<std::string> probe_errors;
     uint32_t probe_id = 0;
     Duration last_heard_time{};
+    /// When the last heartbeat that was late arrived.
+    std::optional<Duration> late_time;
     /// Its link closed and a new connection failed, so the process is gone.
     bool has_exited = false;
     /// Null without a link.
@@ -48,6 +51,8 @@ class Membership {
   bool update_nodes(ClusterMap& map) const;
   /// Null unless this incarnation of `node` has connected.
   const Member* find_member(const NodeInfo& node) const;
+  /// A heartbeat is late, or recently was.
+  bool is_intermittent(const Member& member) const;
   /// Most nodes went silent together, so probably this controller is cut off.
   bool is_isolated() const;
   /// Their incarnations.

@@ -21,6 +21,9 @@ struct NodeObservation {
   bool is_held_down = false;
   /// The partitions are assigned, and none lists it.
   bool has_no_copies = false;
+  /// As Membership::is_intermittent. It counts as a backlog of the ports, of which the reports show only the better
+  /// times.
+  bool is_intermittent = false;
   /// As Membership::Member::probe_errors.
   std::span<const std::string> probe_errors;
 };
@@ -58,9 +61,10 @@ struct RoleView {
 
   /// Whether the log of `node` waits for its disk or ports.
   bool has_backlog(NodeId node) const {
-    return std::ranges::any_of(observations[node].reports, [](const LogReport& report) {
-      return report.disk_load.has_backlog || report.port_load.has_backlog;
-    });
+    return observations[node].is_intermittent ||
+           std::ranges::any_of(observations[node].reports, [](const LogReport& report) {
+             return report.disk_load.has_backlog || report.port_load.has_backlog;
+           });
   }
 
   bool is_same_zone(NodeId first, NodeId second) const {

@@ -137,7 +137,8 @@ std::optional<SlowNodeDetector::Bottleneck> SlowNodeDetector::Resource::find_str
   std::vector<Bottleneck> candidates;
   uint64_t total_bytes_per_s = 0;
   for (auto& [node, history] : histories_) {
-    const ResourceLoad load = sum_shard_loads(view.observations[node], load_);
+    ResourceLoad load = sum_shard_loads(view.observations[node], load_);
+    load.has_backlog |= load_ == &LogReport::port_load && view.observations[node].is_intermittent;
     total_bytes_per_s += load.bytes_per_s;
     history.net_backlog_duration = std::clamp<Duration>(
         history.net_backlog_duration + (load.has_backlog ? interval : -interval), 0s, kMinStragglerDuration);

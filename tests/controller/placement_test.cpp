@@ -218,6 +218,7 @@ class ByteBalanceTest : public RoleFixture {
 
   std::vector<Stream> streams_;
   bool is_saturated_ = false;
+  std::set<NodeId> backlogged_nodes_;
   /// The mean of the random fraction of a flush that arrives one round late, as on a busy machine.
   double mean_late_fraction_ = 0;
 
@@ -240,6 +241,9 @@ class ByteBalanceTest : public RoleFixture {
     }
     for (auto& node_reports : reports) {
       node_reports.assign(node_reports.size(), {.is_saturated = is_saturated_});
+    }
+    for (const NodeId node : backlogged_nodes_) {
+      reports[node][0].port_load.has_backlog = true;
     }
     for (size_t id = 0; id < kPartitionCount; ++id) {
       reports[partitions[id].get_primary().node][0].partition_loads.push_back(
@@ -315,6 +319,18 @@ TEST_F(ByteBalanceTest, MovesNothingWhileMostShardsAreSaturated) {
   EXPECT_EQ(run_for(10s), 0U);
   is_saturated_ = false;
   EXPECT_GT(run_for(10s), 0U);
+}
+
+TEST_F(ByteBalanceTest, MovesNoBytesToANodeWithABacklog) {
+  start_skew(1);
+  for (Stream& stream : streams_) {
+    stream.bytes_per_s /= partitions[stream.partition].get_primary().node == 0 ? 3 : 1;
+  }
+  const double slow_bytes_per_s = sum_rates(1)[0];
+  backlogged_nodes_ = {0};
+  run_for(10s);
+  // Moves for the partition counts add a little.
+  EXPECT_LT(sum_rates(1)[0], 1.2 * slow_bytes_per_s);
 }
 
 TEST_F(ByteBalanceTest, DoesNotMoveAStreamThatOverloadsAnyNode) {
