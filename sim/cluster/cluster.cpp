@@ -26,7 +26,7 @@ NodeConfig create_config(const Schedule& schedule, const RolePlan& role, size_t 
       create_node_config(role.name, index, schedule.port_count, schedule.roles.front().node_count, schedule.port_count);
   config.shard_count = role.shard_count;
   config.transfer_buffer_limit_bytes = role.shard_count * BufferPool::kMinLimitBytes;
-  config.log.limit_bytes = role.shard_count * LogSettings::kMinShardLimitBytes;
+  config.log.limit_bytes = role.shard_count * schedule.shard_log_limit_bytes;
   PipelineSpec pipeline;
   for (const RolePlan& stage : std::span(schedule.roles).subspan(2, schedule.stages.size())) {
     pipeline.stages.push_back({.role = stage.name, .type = "checksum"});

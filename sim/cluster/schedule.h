@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "replication/log_shard.h"
 #include "sim/runtime/simulated_fabric.h"
 
 namespace eagerpipe::sim {
@@ -98,6 +99,7 @@ struct Schedule {
   SimulatedPort port;
   SimulatedNetworkOptions network;
   Duration disk_latency{};
+  uint64_t shard_log_limit_bytes = LogSettings::kMinShardLimitBytes;
   size_t tap_count = 0;
   /// A second reader subscribes and never reads (I3).
   bool has_paused_reader = false;

@@ -1,1 +1,1 @@
-eagerpipe_add_test(ingress eagerpipe_node)
+eagerpipe_add_test(ingress eagerpipe_cluster_sim)
