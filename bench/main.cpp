@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "base/heap.h"
 #include "bench/check/plots.h"
 #include "bench/hosts/host_service.h"
 #include "bench/hosts/interruption.h"
@@ -159,6 +160,7 @@ int run_program(int argument_count, char** argument_values) {
   spdlog::cfg::load_env_levels();
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
+  retain_freed_heap_pages();
 
   Arguments arguments;
   CLI::App app{"Runs load and fault scenarios against an eagerpipe cluster, and checks every result.",

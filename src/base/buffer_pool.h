@@ -135,6 +135,10 @@ class BufferPool {
   /// Bytes of all buffers in use, each counted once.
   size_t get_used_bytes() const { return used_bytes_; }
   size_t get_peak_bytes() const { return peak_bytes_; }
+  /// Bytes of the free buffers that are kept for reuse. They count towards the limit.
+  size_t get_cached_bytes() const { return cached_bytes_; }
+  /// Frees those buffers. Otherwise each size class keeps its own peak, and their sum approaches the limit.
+  void clear_cache() { shrink_cache(0); }
 
  private:
   friend class Slice;

@@ -96,6 +96,7 @@ std::string format_metrics(const json& status, const json& map_summary) {
     metrics.add_fields("node", {{field, status[field]}}, format_label("role", role));
   }
   metrics.add_fields("buffer", status["buffers"]);
+  metrics.add_fields("heap", status.value("heap", json::object()));
   for (size_t port = 0; port < status["ports"].size(); ++port) {
     metrics.add_fields("port", status["ports"][port], format_label("port", std::to_string(port)));
   }

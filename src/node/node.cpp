@@ -15,6 +15,9 @@ namespace {
 
 using nlohmann::json;
 
+/// The heap keeps freed pages for some seconds, so the buffers that are still needed return without page faults.
+constexpr Duration kBufferCacheLifetime = 10s;
+
 std::filesystem::path get_log_directory(const NodeConfig& config, size_t shard_index) {
   return config.data_directory / "log" / std::to_string(shard_index);
 }
@@ -100,6 +103,13 @@ void Node::start_shard(ShardThread& owner, uint16_t index) {
   owner.shard.emplace(ShardEnvironment{loop, owner.thread.get_network(), owner.disk.get(), owner.store.get(),
                                        create_stage, create_isolated_stage},
                       config_, index, incarnation_);
+  if (!config_.is_memory_preallocated) {
+    owner.buffer_cache_timer.emplace(loop, [&owner] {
+      owner.shard->get_pool().clear_cache();
+      owner.buffer_cache_timer->start_after(kBufferCacheLifetime);
+    });
+    owner.buffer_cache_timer->start_after(kBufferCacheLifetime);
+  }
 }
 
 void Node::stop_threads() {
@@ -136,6 +146,9 @@ json Node::get_status() {
                  {"map_version", map->version},
                  {"is_ready", id != kNoNode && map->nodes[id].state == NodeState::kUp},
                  {"has_leader", has_leader}};
+  if (const std::optional<size_t> heap_bytes = get_allocated_heap_bytes()) {
+    status["heap"] = {{"allocated_bytes", *heap_bytes}};
+  }
   json shards = call_shards([](ShardThread& owner) { return owner.shard->get_status(); });
   for (const json& shard : shards) {
     add_counters(status["buffers"], shard["buffers"]);

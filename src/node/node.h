@@ -37,6 +37,7 @@ class Node {
     std::unique_ptr<Disk> disk;
     std::unique_ptr<MapStore> store;
     std::optional<Shard> shard;
+    std::optional<Timer> buffer_cache_timer;
   };
 
   void start_shards();

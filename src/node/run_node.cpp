@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "base/heap.h"
 #include "node/admin_server.h"
 #include "runtime/stop_signals.h"
 
@@ -47,6 +48,11 @@ void run_node(NodeConfig config) {
   const StopSignals signals;
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
+  if (config.is_memory_preallocated) {
+    retain_freed_heap_pages();
+  } else {
+    start_heap_purge_threads();
+  }
   Node node(std::move(config));
   const AdminServer admin_server(node);
   spdlog::info("node {} runs as {}; shard count {}", node.get_config().name, node.get_config().role,

@@ -86,6 +86,7 @@ nlohmann::json Shard::get_status() {
   return {{"buffers",
            {{"limit_bytes", pool_.get_limit_bytes()},
             {"used_bytes", pool_.get_used_bytes()},
+            {"cached_bytes", pool_.get_cached_bytes()},
             {"peak_bytes", pool_.get_peak_bytes()}}},
           {"ports", ports},
           {"is_leader", controller_ && controller_->is_leader()},

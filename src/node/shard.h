@@ -30,6 +30,7 @@ class Shard {
   EventLoop& get_loop() const { return environment_.loop; }
   const MapView& get_map() const { return map_; }
   const BufferPool& get_pool() const { return pool_; }
+  BufferPool& get_pool() { return pool_; }
   /// Null unless the node is a controller.
   Controller* get_controller() { return controller_ ? &*controller_ : nullptr; }
 

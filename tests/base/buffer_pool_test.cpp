@@ -33,6 +33,19 @@ TEST(BufferPool, CopiesSmallSlicesIntoAHalfFullReserve) {
   EXPECT_GT(pool.get_available_bytes(Reserve::kOutput), 0U);
 }
 
+TEST(BufferPool, ClearingTheCacheFreesOnlyUnusedBuffers) {
+  BufferPool pool(BufferPool::kMinLimitBytes, false);
+  const Slice used = pool.allocate(Reserve::kInput, 1000);
+  size_t released_bytes = 0;
+  for (const size_t size : {1000, 200'000}) {
+    released_bytes += pool.allocate(Reserve::kInput, size).get_footprint();
+  }
+  EXPECT_EQ(pool.get_cached_bytes(), released_bytes);
+  pool.clear_cache();
+  EXPECT_EQ(pool.get_cached_bytes(), 0U);
+  EXPECT_EQ(pool.get_used_bytes(), used.get_footprint());
+}
+
 TEST(BufferPool, NotifiesOnceWhenAReserveShrinks) {
   BufferPool pool(BufferPool::kMinLimitBytes, false);
   int call_count = 0;
