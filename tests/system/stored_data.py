@@ -33,7 +33,7 @@ controller.count = 1
 ingress.count = 2
 sink.count = 2
 """
-PACKETS_PER_CHECKPOINT = 4
+PACKETS_PER_CHECKPOINT = 2
 PACKETS_PER_FLOW = 10
 
 
@@ -56,10 +56,11 @@ def export_results(cluster: Cluster, consumer_name: str, output_directory: Path)
     return events
 
 
-def send_pipe(cluster: Cluster, directory: Path, content: bytes, timeout_s: int) -> int:
-    """Returns the exit status."""
-    options = ("--stream", "pipe", "--spool-directory", directory / "spool", "--timeout-s", timeout_s)
-    return cluster.run("send", *options, "--chunk-bytes", 9000, "-", input=content, text=False, check=False).returncode
+def start_pipe_tap(cluster: Cluster, directory: Path, timeout_s: int) -> subprocess.Popen[bytes]:
+    """The spool's segments are so small that it deletes the accepted start of the stream."""
+    options = ("--stream", "pipe", "--chunk-bytes", 10_000, "--flush-interval-ms", 600_000, "--timeout-s", timeout_s)
+    spool_options = ("--spool-directory", directory / "spool", "--spool-bytes", 65_536)
+    return cluster.start("send", *options, *spool_options, "-", stdin=subprocess.PIPE)
 
 
 def send_rotated_files(cluster: Cluster, directory: Path, contents: list[bytes]) -> None:
@@ -163,6 +164,13 @@ def write_stored_data(cluster: Cluster, directory: Path) -> None:
     send_rotated_files(cluster, directory, [capture.read_bytes()])
     cluster.read_results(2)
     manifest: dict[str, Any] = {"chunk_sizes": write_pending_streams(cluster, capture), "addresses": []}
+    tap = start_pipe_tap(cluster, directory, timeout_s=1)
+    tap.stdin.write(capture.read_bytes())
+    tap.stdin.flush()
+    wait_until(
+        lambda: any((stream["name"], stream["accepted_count"]) == ("pipe", 2) for stream in list_streams(cluster)),
+        "all chunks of the pipe but the last are accepted",
+    )
     manifest["accepted_positions"] = list_accepted_positions(cluster)
     manifest["events"] = export_results(cluster, "sink-cursors", cluster.directory / "export")
     export_results(cluster, "file-cursors", directory / "export")
@@ -172,8 +180,9 @@ def write_stored_data(cluster: Cluster, directory: Path) -> None:
     summary = cluster.request("controller-0", "/summary")
     manifest |= {key: summary[key] for key in ("cluster_id", "consumers")}
 
-    cluster.kill(*list_node_names(cluster))
-    assert send_pipe(cluster, directory, capture.read_bytes(), timeout_s=1) == ExitCode.UNREACHABLE
+    cluster.kill(*(name for name in list_node_names(cluster) if name != "reassembly-0"))
+    tap.communicate(timeout=TIMEOUT_S)
+    assert tap.returncode in (ExitCode.UNAVAILABLE, ExitCode.UNREACHABLE)
     response = run_etcdctl(cluster, "get", "--prefix", f"/eagerpipe/{summary['cluster_id']}/map", "--write-out=json")
     manifest["etcd_entries"] = json.loads(response)["kvs"]
     assert len(manifest["etcd_entries"]) > 1, "etcd has a snapshot without deltas; run this again"

@@ -1,5 +1,6 @@
 """This build continues from the data that each earlier release stored."""
 
+import eagerpipe
 import pytest
 from conftest import SOURCE_DIRECTORY, TIMEOUT_S
 from stored_data import (
@@ -7,8 +8,8 @@ from stored_data import (
     export_results,
     list_accepted_positions,
     restore_archive,
-    send_pipe,
     send_rotated_files,
+    start_pipe_tap,
 )
 from stream_results import analyze, generate_capture, group_by_stream, remove_positions
 
@@ -30,11 +31,16 @@ def test_continues_from_stored_data(start_cluster, tmp_path, release, map_source
     cluster.run("send", "--stream", "finished", capture)
     for name, chunk_bytes in manifest["chunk_sizes"].items():
         cluster.run("send", "--stream", name, "--chunk-bytes", chunk_bytes, capture)
-    assert send_pipe(cluster, directory, new_capture.read_bytes(), TIMEOUT_S) == 0
+    tap = start_pipe_tap(cluster, directory, TIMEOUT_S)
+    tap.communicate(new_capture.read_bytes(), TIMEOUT_S)
+    assert tap.returncode == 0
     send_rotated_files(cluster, directory, [capture.read_bytes(), new_capture.read_bytes()])
     live_inputs = {("pipe", 0): capture, ("pipe", 1): new_capture, ("rotation", 1): new_capture}
     stored_streams = group_by_stream(manifest["events"])
     streams = group_by_stream(cluster.read_results(len(stored_streams) + len(live_inputs)))
+    for result in eagerpipe.read_results(eagerpipe.Cluster(cluster.directory)):
+        chunk_event = result.parse_events()[-1]
+        assert (result.sequence, result.is_last) == (chunk_event["sequence"], chunk_event["chunk"]["is_last"])
 
     # Both consumers had read exactly the stored results.
     new_streams = group_by_stream(export_results(cluster, "sink-cursors", tmp_path / "export"))
