@@ -11,6 +11,7 @@ import statistics
 import subprocess
 import time
 from collections import Counter
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -76,7 +77,9 @@ def check_results(record: Record) -> None:
             if reader_name == "retained":
                 # `send` may be ahead of the due times by a chunk or two.
                 expired_count = sum(due_time < end_time - RETENTION_S + 5 for due_time in stream.due_times)
-                expected = expected[min(expired_count, max(0, len(expected) - len(actual))) :]
+                # The sink also deletes during the read, so the missing results need not be a prefix.
+                deleted_sequences = set(range(expired_count)) - {sequence for sequence, _ in actual}
+                expected = [(sequence, digest) for sequence, digest in expected if sequence not in deleted_sequences]
             assert actual == expected, f"P2: {reader_name} has wrong results of {name}"
 
 
@@ -224,4 +227,16 @@ def test_check_finds_wrong_results(reader_name, results):
     record = Record({"stream": StreamRecord([b"a", b"b"], [time.monotonic()] * 2)})
     record.deliveries[reader_name] = {"stream": [Delivery(*result, 0) for result in results]}
     with pytest.raises(AssertionError, match="P2"):
+        check_results(record)
+
+
+@pytest.mark.parametrize(
+    ("sequences", "is_correct"),
+    [([2], True), ([0, 2], True), ([0, 1], False), ([1, 0, 2], False), ([0, 0, 2], False)],
+)
+def test_check_permits_only_the_absence_of_expired_results(sequences, is_correct):
+    now = time.monotonic()
+    record = Record({"stream": StreamRecord([b"a"] * 3, [now - RETENTION_S, now - RETENTION_S, now])})
+    record.deliveries["retained"] = {"stream": [Delivery(sequence, b"a", 0) for sequence in sequences]}
+    with nullcontext() if is_correct else pytest.raises(AssertionError, match="P2"):
         check_results(record)
