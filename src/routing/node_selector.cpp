@@ -138,6 +138,7 @@ void NodeSelector::update_candidates() {
   for (const ShardId shard : shards) {
     const auto previous = std::ranges::find(candidates_, shard, &Candidate::shard);
     candidates.push_back(previous == candidates_.end() ? Candidate{.shard = shard} : *previous);
+    candidates.back().incarnation = map.nodes[shard.node].incarnation;
     candidates.back().is_draining = map.nodes[shard.node].state == NodeState::kDraining;
     links_.request_link(shard);
   }
@@ -210,7 +211,7 @@ void NodeSelector::detect_lost_shards() {
   for (Candidate& candidate : candidates_) {
     const bool is_connected = links_.request_link(candidate.shard) != nullptr;
     if (std::exchange(candidate.was_connected, is_connected) && !is_connected && !candidate.is_draining) {
-      slow_start_.record_failure(candidate.shard);
+      slow_start_.record_failure(candidate.shard, candidate.incarnation);
     }
     has_link |= is_connected;
   }
@@ -221,17 +222,16 @@ void NodeSelector::detect_lost_shards() {
 }
 
 void NodeSelector::advance_slow_start(const std::vector<Option>& options) {
-  bool is_connected = false;
-  bool has_spare_capacity = false;
-  for (const Option& option : options) {
-    const bool is_restricted = slow_start_.contains(option.candidate->shard);
-    is_connected |= is_restricted;
-    has_spare_capacity |=
-        !is_restricted && option.candidate->report.load + get_queueing_penalty(option.queue_delay) < 1;
+  const auto is_restricted = [&](const Option& option) { return slow_start_.contains(option.candidate->shard); };
+  const auto restricted = std::ranges::find_if(options, is_restricted);
+  if (restricted == options.end()) {
+    return;
   }
-  if (is_connected) {
-    slow_start_.advance(kUpdateInterval * (has_spare_capacity ? 1 : kOverloadRampSpeed));
-  }
+  const bool has_spare_capacity = std::ranges::any_of(options, [&](const Option& option) {
+    return !is_restricted(option) && option.candidate->report.load + get_queueing_penalty(option.queue_delay) < 1;
+  });
+  slow_start_.advance(kUpdateInterval * (has_spare_capacity ? 1 : kOverloadRampSpeed),
+                      restricted->candidate->incarnation);
 }
 
 void NodeSelector::detect_slow_shards(const std::vector<Option>& options) {
@@ -243,7 +243,7 @@ void NodeSelector::detect_slow_shards(const std::vector<Option>& options) {
                    candidate.shard.index, context_.map.get().nodes[candidate.shard.node].name, candidate.report.load,
                    option.queue_delay / 1ms);
       candidate.slow_time = {};
-      slow_start_.record_failure(candidate.shard);
+      slow_start_.record_failure(candidate.shard, candidate.incarnation);
       on_slow_(candidate.shard);
     }
   }

@@ -41,6 +41,7 @@ class NodeSelector {
  private:
   struct Candidate {
     ShardId shard;
+    uint64_t incarnation = 0;
     bool is_draining = false;
     /// At the last update.
     bool was_connected = false;

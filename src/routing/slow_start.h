@@ -13,18 +13,23 @@ namespace eagerpipe {
 /// headroom for the loss of only one. See journal/gray-failures.md.
 class SlowStart {
  public:
-  void record_failure(ShardId shard) {
+  void record_failure(ShardId shard, uint64_t incarnation) {
     if (shards_.empty() || shards_.begin()->node != shard.node) {
       *this = {};
     } else if (progress_ > 0) {
       ramp_time_ = std::min(2 * ramp_time_, kMaxRampTime);
     }
     shards_.insert(shard);
+    incarnation_ = incarnation;
     progress_ = kInitialProgress;
   }
 
-  /// The restricted node has been connected for another `interval`.
-  void advance(Duration interval) {
+  /// The restricted node has been connected for another `interval`, as `incarnation`.
+  void advance(Duration interval, uint64_t incarnation) {
+    if (incarnation != incarnation_ && ramp_time_ == kMinRampTime) {
+      // A restart usually ends a first failure.
+      progress_ = std::max(progress_, 1.0);
+    }
     progress_ += to_seconds(interval) / to_seconds(ramp_time_);
     if (progress_ > kExpiryProgress) {
       *this = {};
@@ -49,6 +54,8 @@ class SlowStart {
 
   /// All are on one node.
   std::set<ShardId> shards_;
+  /// Of the process that failed.
+  uint64_t incarnation_ = 0;
   Duration ramp_time_ = kMinRampTime;
   /// The time since the exclusion ended, in units of ramp_time_.
   double progress_ = 0;
