@@ -321,8 +321,8 @@ void IngressStream::handle_reset(const RouteReset& reset) {
 
 bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {
   const auto stage = static_cast<size_t>(std::ranges::find(hops_, reset.suspect) - hops_.begin());
-  if (reset.cause == RouteReset::Cause::kUnavailable || reset.cause == RouteReset::Cause::kHopSlow ||
-      stage + 1 >= hops_.size()) {
+  // A hop whose stage hangs may be reported as slow before its link is lost.
+  if (reset.cause == RouteReset::Cause::kUnavailable || stage + 1 >= hops_.size()) {
     return false;
   }
   const bool was_isolated = isolated_stage_ == stage && reset.sequence < isolation_end_;
