@@ -156,7 +156,7 @@ class Repair {
     Holders holders = {partition.holders.front()};
     std::copy_if(partition.holders.begin() + 1, partition.holders.end(), std::back_inserter(holders),
                  [this](const Holder& holder) { return view_.is_healthy(holder); });
-    if (holders.size() == 3 && is_complete(holders.back())) {
+    if (holders.size() > 2 && is_complete(holders.back())) {
       holders.erase(holders.begin() + 1);
     }
     if (holders.size() > 1 || add_backup(holders, HolderState::kBackfilling)) {
