@@ -228,8 +228,8 @@ The slow holders are `faults/slow_disk.json` with one fault, on the busiest node
 
 | Finding | Cause | State |
 | --- | --- | --- |
-| A node that stays slow breaks P3's 80% | When its impairment ends it gets partitions again, without a test of its speed. They include streams that had never used it. The scenarios in `faults/` last 6 s, so they end before that. | **Not fixed**; a limit in [guarantees.md](../docs/guarantees.md) |
-| A rolling upgrade made 43 of 64 ingress partitions unavailable, at the first ingress node | `LogReport` got three fields, inside the heartbeat's list, under the same protocol version. New controllers close an old node's link with "a field of 8 bytes exceeds the remaining 0 bytes", which only that node logs. | **Not fixed**; the changelog now says to stop all nodes |
+| A node that stays slow breaks P3's 80% | When its impairment ends it gets partitions again, without a test of its speed. They include streams that had never used it. The scenarios in `faults/` last 6 s, so they end before that. | Fixed later by [a probe](slow-holders.md#the-return-of-a-slow-holder) |
+| A rolling upgrade made 43 of 64 ingress partitions unavailable, at the first ingress node | `LogReport` got three fields, inside the heartbeat's list, under the same protocol version. New controllers close an old node's link with "a field of 8 bytes exceeds the remaining 0 bytes", which only that node logs. | The changelog says to stop all nodes. Later builds send a node protocol version. |
 
 No test in `make test` is aimed at these documented behaviours: `node.preallocate_memory`, whose effect depends on the release
 build's allocator; the earlier checkpoint from 6 MiB of input; and opening the data of an earlier build. The detection of slow

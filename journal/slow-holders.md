@@ -58,3 +58,55 @@ Schedules in which every disk is slow, or a stage is, showed four more causes. N
 
 Twelve streams of 500 kB chunks through logs that write 1 MB/s still stall for over 10 s. One round takes 6 s there, and taps
 open their streams again after 4 s without a reply. That is the capacity limit of P3.
+
+## The return of a slow holder
+
+An impaired node got its partitions back after 10 s, because nothing else could show that it had recovered. If it had not, streams
+that had never used it stalled, and the [promise check](promise-check.md#the-third-check) measured 47 to 73% for unaffected streams.
+
+| Option | Result |
+| --- | --- |
+| Return a few partitions, and double them | Not built. A node at 5% looks healthy until it has too many, so some streams always find out. |
+| Probe, and require a third of the peak rate | Not built. On loopback, or with a disk's burst credit, a healthy node never reaches that. |
+| **Chosen:** probe with the node's share of the present load | A healthy node can always pass. It also tests reachability and a full disk, which had the same defect. |
+| Probe every new node too | Not built. An operator adds nodes during an overload, when the peers that echo the probe are slowest. |
+
+The probe counts the bytes that any peer has returned, so a busy peer cannot fail it. The map's format is unchanged: a new leader
+probes each node that has no copies.
+
+Real processes, one run of 40 s each, with the fault from 4 s on. In all, the node was removed once and stayed out. When the fault
+ended at 22 s, the node was back within 3 s.
+
+| Fault | Longest stall | Unaffected throughput | Before |
+| --- | --- | --- | --- |
+| Ingress ports at 9%, 5%, 1%, 0.1% | 1.4, 2.7, 3.6, 3.5 s | 1.0, 0.99, 1.0, 0.99 | 0.47 at 5%, 0.73 at 1% |
+| Sink ports at 5% | 2.5 s | 1.0 | |
+| 150 ms per write at a sink | 3.6 s | 1.0 | |
+| 150 ms per write at ingress | 3.1 s | **0.76**; 1.0 in three later runs | 0.82 |
+
+### Further causes
+
+[Lasting faults](gray-failures.md) at a higher load showed four more. The figures are simulated, with ingress ports at 45%.
+
+| Cause | Change | Unaffected throughput or stall, without and with it |
+| --- | --- | --- |
+| A node that is cut off for 4 s in 10 passes any probe while it is up | Hold-down | 0.48; 0.98 |
+| A slow node carries fewer bytes, so byte balancing gave it more partitions | A node with a backlog is no target | Ports at 35%: 0.71; 1.0. At 5%: 0.83; 0.93 |
+| Above a third of its rate a node was never removed, however far behind it fell | The only node with a backlog for 4 s is removed | Ports at 35%: 8.9 s; 2.3 s. Down for 0.7 s in 1.2: 46 s; 4.0 s |
+| A flapping node reports only while its ports work, when its backlog is smallest | A late heartbeat counts as a backlog | On real processes: 4.4, 7.8 and 10.9 s; 3.5 to 4.9 s in five runs |
+
+### Catch-up as recovery traffic
+
+With the surviving ingress ports at 80%, unaffected elephants are accepted up to 1.3 s late while the affected streams send their
+backlog. I tried to make a reconnected stream yield until it has caught up: on the tap's link, and in the queue for the ingress log.
+The real runs shared the machine.
+
+| Version | Mean of six simulated faults | Real, survivors at 80% | Real, survivors at 60% |
+| --- | --- | --- | --- |
+| **Chosen:** no change | 0.90 | 0.67, 0.70, 0.86 | 0.93, 0.96, 0.98 |
+| In the tap | 0.92 | 0.72, 0.76, 0.86 | 0.89, 0.91, 0.94 |
+| In ingress | 0.90 | 0.69, 0.82, 0.95 | 0.89, 0.94, 0.96 |
+| In both | 0.91 | 0.78, 0.92, 0.93 | 0.84, 0.89, 0.94 |
+
+None reaches 0.8 in every run, and all are worse at the lower load. At 80% one survivor stays at 95 to 100% for many seconds, so the
+limit is mostly capacity. My first comparison gave 0.14 to 0.83 for all versions, because four clusters had used up their ten cores.
