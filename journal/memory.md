@@ -48,11 +48,14 @@ Without `node.preallocate_memory`, a shard clears its pool's cache every 10 s, a
 After a surge of 200 streams, a stage node went from 89 to 34 MB resident within 15 s. With the setting, and in the load generator,
 the pool and the allocator behave as before; `stats_print` shows no decay in any arena, and no background thread.
 
+A second run, with seed 2 for 23 minutes, also passed: ingress had 37.6, 36.4, 37.1 and 37.4 MB resident, reassembly 34.5, 32.4,
+32.7 and 33.6, and the sink 39.9, 39.4, 38.2 and 39.8. etcd still grows in every quarter, to about 60 MB.
+
 | Alternative | Why not |
 | --- | --- |
 | Freeing only the buffers that were unused for the whole interval | It needs a low-water mark on the allocation path. The heap already keeps recently freed pages. Not built. |
 | Decay without jemalloc's background threads | Only allocations trigger it. An idle node had not shrunk after 60 s. |
-| Clearing the clients' pools too | `export` grew by 0.8 to 1.7 MB in 30 minutes. Not built, so a client can keep up to its 128 MiB. |
+| Clearing the clients' pools too | Not built, so a client can keep up to its 128 MiB. `export` grew by 0.8 MB in a run before the change, and by 1.7 and 1.9 MB after it, to the same 32 MB; it was not profiled. |
 
 **Cost.** `kinsale` at 700 Mb/s, with 3,000 streams, for 40 s without preallocation, alternated on 8 cores beside a fault run:
 
