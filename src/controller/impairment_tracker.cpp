@@ -26,15 +26,23 @@ std::string_view describe_cause(FollowerFault::Cause cause) {
   }
 }
 
-bool can_lose_node(const RoleView& view) {
-  size_t healthy_count = 0;
-  size_t impaired_count = 0;
+/// How many more of the role's running nodes are healthy than impaired.
+int compute_healthy_majority(const RoleView& view) {
+  int majority = 0;
   for (size_t node = 0; node < view.nodes.size(); ++node) {
     if (view.nodes[node].role == view.role && view.nodes[node].is_running()) {
-      ++(view.observations[node].is_impaired ? impaired_count : healthy_count);
+      majority += view.observations[node].is_impaired ? -1 : 1;
     }
   }
-  return healthy_count - 1 > impaired_count + 1;
+  return majority;
+}
+
+bool can_lose_node(const RoleView& view) {
+  return compute_healthy_majority(view) > 2;
+}
+
+bool has_impaired_node(const RoleView& view) {
+  return std::ranges::any_of(view.observations, &NodeObservation::is_impaired);
 }
 
 }  // namespace
@@ -46,7 +54,7 @@ bool ImpairmentTracker::update(RoleView& view, Duration now) {
            now > entry.second.end_time.value_or(now) + kMaxExclusionDuration;
   });
   for (const auto& [node, impairment] : impairments_) {
-    view.observations[node].is_impaired = !impairment.end_time;
+    view.observations[node].is_impaired = !impairment.end_time && view.nodes[node].is_running();
   }
   for (auto& [node, impairment] : impairments_) {
     review_impairment(view, node, impairment);
@@ -86,7 +94,7 @@ void ImpairmentTracker::impair_untested_nodes(RoleView& view) {
 }
 
 void ImpairmentTracker::review_impairment(RoleView& view, NodeId node, Impairment& impairment) const {
-  if (impairment.end_time || now_ < impairment.start_time + impairment.min_duration) {
+  if (!view.observations[node].is_impaired) {
     return;
   }
   const NodeInfo& info = view.nodes[node];
@@ -98,26 +106,20 @@ void ImpairmentTracker::review_impairment(RoleView& view, NodeId node, Impairmen
   const bool has_passed =
       error == errors.end() && errors.size() == info.shards.size() && !view.observations[node].is_intermittent &&
       std::ranges::all_of(view.observations[node].reports, &std::string::empty, &LogReport::disk_error);
-  if (has_passed || !info.is_running() || needs_impaired_nodes(view)) {
+  if (has_passed || is_node_needed(view, impairment)) {
     impairment.end_time = now_;
     view.observations[node].is_impaired = false;
-    if (info.is_running()) {
-      spdlog::info("node {} gets partitions again: {}", info.name,
-                   has_passed ? "it has passed a probe" : "its role has too few other nodes");
-    }
+    spdlog::info("node {} gets partitions again: {}", info.name,
+                 has_passed ? "it has passed a probe" : "its role has too few other nodes");
   }
 }
 
-bool ImpairmentTracker::needs_impaired_nodes(const RoleView& view) const {
-  size_t eligible_count = 0;
-  size_t impaired_count = 0;
-  for (size_t node = 0; node < view.nodes.size(); ++node) {
-    eligible_count += view.is_eligible(node) ? 1 : 0;
-    impaired_count += view.observations[node].is_impaired && view.nodes[node].is_running() ? 1 : 0;
-  }
+bool ImpairmentTracker::is_node_needed(const RoleView& view, const Impairment& impairment) const {
   // Reports last only if the role cannot lose the reported node, which may be why a probe fails.
-  const bool has_lasting_report = first_report_time_ && now_ - *first_report_time_ > 2 * kCollectionTime;
-  return eligible_count <= impaired_count || has_lasting_report;
+  // min_duration bounds how often two faulty nodes alternate.
+  const bool has_lasting_report = first_report_time_ && now_ - *first_report_time_ > 2 * kCollectionTime &&
+                                  now_ >= impairment.start_time + impairment.min_duration;
+  return compute_healthy_majority(view) <= 0 || has_lasting_report;
 }
 
 std::map<NodeId, ProbeRequest> ImpairmentTracker::take_due_probes(const RoleView& view) {
@@ -125,7 +127,7 @@ std::map<NodeId, ProbeRequest> ImpairmentTracker::take_due_probes(const RoleView
   for (auto& [node, impairment] : impairments_) {
     const Duration due_time = impairment.probe_time ? *impairment.probe_time + kProbeInterval
                                                     : impairment.start_time + impairment.min_duration;
-    if (!impairment.end_time && now_ >= due_time) {
+    if (view.observations[node].is_impaired && now_ >= due_time) {
       impairment.probe_time = now_;
       requests[node] = {.disk_bytes_per_s = get_required_rate(view, node, &LogReport::disk_load),
                         .port_bytes_per_s = get_required_rate(view, node, &LogReport::port_load)};
@@ -150,7 +152,7 @@ uint64_t ImpairmentTracker::get_required_rate(const RoleView& view, NodeId node,
 
 std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_faults(const RoleView& view) const {
   // A second slow node indicates an overload, which would grow with each node that is removed.
-  const bool ignores_slow_nodes = has_impaired_node();
+  const bool ignores_slow_nodes = has_impaired_node(view);
   std::map<NodeId, FaultSummary> summaries;
   view.visit_reports([&](ShardId reporter, const LogReport& report) {
     const NodeObservation& observation = view.observations[reporter.node];
@@ -192,7 +194,7 @@ void ImpairmentTracker::add_slow_node(RoleView& view, std::map<NodeId, FaultSumm
       slow_node->other_suspect = kNoNode;
     }
   }
-  if (!has_impaired_node()) {
+  if (!has_impaired_node(view)) {
     // A primary with slow ports finds its followers slow, so the measurement overrides such reports.
     summaries[slow_node->node] = {.reason = std::move(slow_node->reason),
                                   .is_certain = true,
@@ -200,10 +202,6 @@ void ImpairmentTracker::add_slow_node(RoleView& view, std::map<NodeId, FaultSumm
                                   .slow_resource = slow_node->resource,
                                   .recovered_bytes_per_s = slow_node->recovered_bytes_per_s};
   }
-}
-
-bool ImpairmentTracker::has_impaired_node() const {
-  return std::ranges::any_of(impairments_, [](const auto& entry) { return !entry.second.end_time; });
 }
 
 void ImpairmentTracker::impair(RoleView& view, NodeId node, const FaultSummary& summary) {

@@ -52,12 +52,11 @@ class ImpairmentTracker {
 
   void impair_untested_nodes(RoleView& view);
   void review_impairment(RoleView& view, NodeId node, Impairment& impairment) const;
-  /// So many others fail or drain that a faulty holder is better than none.
-  bool needs_impaired_nodes(const RoleView& view) const;
+  /// So many others fail that a faulty holder is better than none. A drain can wait.
+  bool is_node_needed(const RoleView& view, const Impairment& impairment) const;
   uint64_t get_required_rate(const RoleView& view, NodeId node, ResourceLoad LogReport::*resource) const;
   std::map<NodeId, FaultSummary> summarize_faults(const RoleView& view) const;
   void add_slow_node(RoleView& view, std::map<NodeId, FaultSummary>& summaries);
-  bool has_impaired_node() const;
   void impair(RoleView& view, NodeId node, const FaultSummary& summary);
 
   HoldDown hold_down_;

@@ -52,7 +52,7 @@ class IngressStream {
 
   // For the tap session.
 
-  const TapSession* get_tap() const { return tap_; }
+  TapSession* get_tap() const { return tap_; }
   /// Replaces the current session, if any, and abandons its incomplete chunk.
   void set_tap(TapSession* tap);
   /// Returns false if the log has no space.

@@ -160,6 +160,13 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
   if (record.tap_id == request.tap_id && request.session <= record.session) {
     return reject(Cause::kSuperseded, "a newer connection has opened the stream");
   }
+  // The network may have delayed the request of a tap that has exited since. Only a running one asks again.
+  if (TapSession* current = stream.get_tap();
+      current != nullptr && record.tap_id != request.tap_id &&
+      std::exchange(current->successor_tap_id_, request.tap_id) != request.tap_id) {
+    close();
+    return Outcome::kDestroyed;
+  }
   if (!ingress_.get_log().is_writable(stream.get_log().get_partition())) {
     return wait_until_writable();
   }

@@ -55,6 +55,8 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   std::string permitted_tenant_;
   IngressStream* stream_ = nullptr;
   bool is_opened_ = false;
+  /// The other tap that has last asked for this session's stream.
+  uint64_t successor_tap_id_ = 0;
   /// From a busy reply until the refused chunk is sent again.
   bool is_discarding_ = false;
   uint64_t acknowledged_count_ = 0;

@@ -10,6 +10,7 @@ namespace {
 /// A step moves one second's worth of its rate.
 constexpr Duration kTransferTimeout = 1s;
 constexpr size_t kFillerBytes = 64U << 10;
+constexpr size_t kInitialWindowBytes = 8U << 10;
 
 Slice allocate_filler(BufferPool& pool, Reserve reserve, size_t max_size) {
   Slice filler = pool.allocate(reserve, std::min(max_size, kFillerBytes));
@@ -69,14 +70,18 @@ class Probe::Peer final : public ProbeLink {
     attach(context.transport.connect(node.shards[context.id.index % node.shards.size()], Service::kProbe, *this));
   }
 
-  /// Sends all that the link takes, so that a busy peer delays nothing. Returns the number of bytes that came back.
+  /// The window doubles with each round trip, so that a slow port is not flooded until heartbeats fail. Returns the
+  /// number of bytes that came back.
   size_t exchange_filler() {
-    while (const size_t size = get_sender().get_writable_bytes()) {
-      get_sender().send_data(allocate_filler(probe_.context_.pool, Reserve::kOutput, size));
-    }
     size_t byte_count = 0;
     while (const size_t size = take_received(SIZE_MAX).size()) {
       byte_count += size;
+    }
+    window_bytes_ += 2 * byte_count;
+    while (const size_t size = std::min(window_bytes_, get_sender().get_writable_bytes())) {
+      const Slice filler = allocate_filler(probe_.context_.pool, Reserve::kOutput, size);
+      get_sender().send_data(filler);
+      window_bytes_ -= filler.size();
     }
     return byte_count;
   }
@@ -93,6 +98,7 @@ class Probe::Peer final : public ProbeLink {
 
   Probe& probe_;
   const std::string name_;
+  size_t window_bytes_ = kInitialWindowBytes;
 };
 
 Probe::Probe(const ShardContext& context, LogStore& store, ProbeRequest request, ProbeHandler handler)

@@ -163,8 +163,20 @@ TEST_F(ImpairmentTest, KeepsNodeThatFailsItsProbesUntilAnotherNodeStops) {
     probe_errors.assign(now < 500s ? 0 : 1, "its disk is slow");
   }
   EXPECT_EQ(tracker.find_impairment(0)->reason, "a probe shows that its disk is slow");
+  stop_node(0);
+  list_impaired_nodes(1000s);
+  nodes[0].state = NodeState::kUp;
+  nodes[1].state = NodeState::kDraining;
+  EXPECT_THAT(list_impaired_nodes(1001s), ElementsAre(0));
   stop_node(1);
-  EXPECT_THAT(list_impaired_nodes(1000s), ElementsAre());
+  EXPECT_THAT(list_impaired_nodes(1002s), ElementsAre());
+}
+
+TEST_F(ImpairmentTest, SecondFailureEndsAnImpairmentBeforeItsFirstProbe) {
+  reports[0][0].role_error = "a fault";
+  EXPECT_THAT(list_impaired_nodes(0s), ElementsAre(0));
+  stop_node(1);
+  EXPECT_THAT(list_impaired_nodes(1s), ElementsAre());
 }
 
 TEST_F(ImpairmentTest, BlamesThePeerThatFailsTheProbeOnceAnotherNodeReportsIt) {
