@@ -234,3 +234,98 @@ The slow holders are `faults/slow_disk.json` with one fault, on the busiest node
 No test in `make test` is aimed at these documented behaviours: `node.preallocate_memory`, whose effect depends on the release
 build's allocator; the earlier checkpoint from 6 MiB of input; and opening the data of an earlier build. The detection of slow
 holders is tested only by unit tests and in the simulator.
+
+## The fourth check
+
+Since `e0fadc7`, an ingress or sink node returns only after a hold-down and a probe, streams leave slow stage nodes, nodes release
+memory, and the Python client overlaps its attempts. Runs are of `19d8478` on 3 cores unless stated, beside builds and benchmarks
+that kept the load average at about 44. No limit, load or seed of a test was changed.
+
+### Results
+
+| Run | Result | Longest stall |
+| --- | --- | --- |
+| Seed 4817 for 30 minutes, on 4 cores | Passed: 1,322 streams, 139,921 chunks, 19 busy replies to Python taps | 3.7 s |
+| Rolling restart, 3 runs | Passed, no busy reply | 0.40, 0.29, 0.33 s |
+| No controller; full log; ingress without CPU | Passed | 0.38, 0.61, 0.79 s |
+
+The 30 minutes had 172 rounds, with 390 pauses and 86 kept, 122 old, 117 corrupt and 94 empty disks, 26 outages of all controllers,
+5 crashes of all processes, and 8,453 map versions. The largest buffer peak was 4.0 MB of 16.8 MB. Twice a node was impaired for
+log writes of over 200 ms, which was not traced.
+
+| Median resident MB | Quarter 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| controller | 30.6 | 31.4 | 31.3 | 31.1 |
+| ingress | 36.2 | 37.8 | 38.3 | 37.9 |
+| reassembly | 33.8 | 35.3 | 35.0 | 34.8 |
+| decode | 30.8 | 30.7 | 30.6 | 30.6 |
+| feature_extraction | 30.3 | 30.1 | 29.9 | 29.8 |
+| classification | 30.8 | 30.6 | 30.4 | 30.4 |
+| sink | 38.8 | 41.6 | 40.8 | 41.2 |
+| export | 30.1 | 31.0 | 31.2 | 31.1 |
+| etcd | 52.1 | 56.5 | 58.7 | 59.6 |
+
+The next runs were scripts around the tests' fixtures, and are not in `make test`. Those with a stall had the same taps and readers.
+
+| Check | Result | Longest stall |
+| --- | --- | --- |
+| Rolling upgrade from `e0fadc7`, controllers last; again to `8796ca8` | Passed, no busy reply | 0.45 s; 0.59 s |
+| A restart during a peer's hold-down, then two rolling restarts of ingress and sink; again at `8796ca8` | Passed, no busy reply | 0.63 s; 0.57 s |
+| Full ingress and sink disks, with a leader change | Both stay out, and return 3 s after the repair. Idle nodes then have 29 to 32 MB. | 0.38 s |
+| A drain while one of three ingress nodes is impaired, with ports at 1 and at 0.4 Mb/s | **Failed** at 0.4 | 8.5 s, 23.3 s |
+| The same at 0.4, at `8796ca8` | Passed | 3.5 s |
+| TLS and two shards: slow ingress ports and a slow sink disk, two leader changes, then a repair of all but one port | **Failed**, probably from CPU starvation | 15.8 s |
+| The same on 6 cores, at `8796ca8` | Both stay out, and return after 2.9 s. **Failed** for one Python tap; the next stall was 2.5 s. | 22.8 s |
+| 200 Python sends while one ingress node has one dead port of two | **Failed**: 33 took over 3 s, and one 10.2 s | |
+| At `8796ca8`, a Python tap, `send` and the `send` of `e0fadc7` each take over an open stream | Passed, within 0.2 s | |
+
+In the first TLS run, a new leader marked four healthy nodes as down after all controllers had restarted, so the slow node got
+partitions. A healthy node's disk, which the whole machine shared, was then slow for 2 s. Its impairment blocked the slow node's
+removal for 10 s. In nine more such restarts the cores were 4 to 20% idle, and no node was marked as down. In five of six starts
+of that cluster, which saturate even 6 cores, a healthy node was impaired as unreachable.
+
+The scenarios are `faults/slow_disk.json` with other faults, for 24 to 50 s. None changed, duplicated or reordered a result.
+
+| Fault | Mb/s | Longest stall | Unaffected throughput | Notes |
+| --- | --- | --- | --- | --- |
+| Ingress ports at 5%; at 1% | 40 | 3.0 s; 2.8 s | 1.0 | Removed once. The third check had 0.47 and 0.73. |
+| 150 ms per write at ingress, with 8 MiB of buffers | 160 | 2.5 s | 1.0 | Removed once |
+| Ingress ports at 25% | 160 | 1.6 s | 1.0 | Removed once |
+| Sink ports at 5%, with 12 kB results | 40 | 3.0 s | 1.0 | Removed once |
+| Ingress ports at 5%, two shards, two leader changes | 100 | 4.2 s | 0.83 | Stays out |
+| Ingress ports at 5% for 14 s, two shards | 220 | 4.5 s | **0.78** | Returns. Delivery dips only at the fault, where the survivors need 73% of their ports. |
+| One dead port, and a full disk for 5 s | 100 | 0.62 s | 1.0 | Returns |
+| Three nodes per role: the leader and second holders crash during a hold-down | 80 | 3.8 s | 1.0 | |
+| Three ingress nodes: a second becomes slow during a hold-down | 80 | 3.7 s | 1.0 | |
+| Three ingress nodes: a second crashes during a repaired one's impairment | 80 | **10.01 s** | 1.0 | 3.5 s at `8796ca8` |
+| An ingress node, a sink and a decoder are down for 4 s of every 10, with a leader change | 100 | 2.0 s | **0.36** | |
+| A decoder is 100 times slower, and two other stages lose a node | 100 | 2.0 s | 1.0 | |
+| Ports at 2% at reassembly; at classification | 100 | 1.7 s; 1.8 s | 1.0 | |
+| A decoder's ports at 5%, at `8796ca8` | 100 | 1.6 s | 0.95 | |
+| Ports at 5% at one node of every role; again at `8796ca8` | 100 | 9.1 s; 6.4 s | 0.93; 1.0 | **32 and 18 chunks had no result at the 12 s drain timeout.** In the simulator the stall is **12.2 s**. |
+| None, with 250 Mb/s stage ports: 4 runs, 3 of them at `8796ca8` | 330 | Up to 1.7 s | | **A healthy ingress node is removed in each** |
+| None, with 150 Mb/s stage ports, at `8796ca8` | 330 | 0.85 s | | No node is removed |
+
+### Findings
+
+Both findings of the third check are fixed.
+
+| Finding | Cause | State |
+| --- | --- | --- |
+| A drain gives partitions to a node that fails its probes, which keeps them during the drain | The draining node counted as lost | Fixed in `8796ca8` |
+| A repaired node stays unused after a second failure | Nothing ended an impairment before its first probe | Fixed in `8796ca8` |
+| One dead port stalls a Python client beyond 10 s | Each attempt picks a random port of the primary, and waits 3 s for a dead one | Open |
+| A healthy ingress node whose ports are 83% busy is removed, and stays out | The peak of its 12.5 MB/s ports was measured as 29 to 30 MB/s, near the stages' port rate, probably from a frame within the emulator's burst. A probe then requires more than 12.5 MB/s. `e0fadc7` removes it too, for 10 s. | Open |
+| With a slow node in every role, a 12.5 Mb/s stream stays on a decoder that carries 10, and falls 20 s behind | No producer reported that hop after the first 10 s. Its link's delay was probably below the 500 ms threshold. | Open |
+| A new leader gives partitions to a flapping node at once | It knows no hold-down, and the node passes a probe while it is up | Within P3's limit for a fault that comes and goes |
+
+### Changed tests
+
+| Change since `e0fadc7` | Strictness |
+| --- | --- |
+| `check_results` lets the last reader miss any expired result, not only a prefix | Justified: a `results` that was paused beyond the retention time got chunks up to 26 and from 62, as documented. It no longer finds a gap among results that are about to expire. Unexpired results, order, content and the other four readers are checked as before. |
+| The recording client no longer asks four seeds at once | Stricter: it measures the Python client as users get it |
+| The impairment tests moved | Unchanged but for the next row. Their probes pass, so they still test the timers. |
+| `ExcludesOneOfThreeNodesAtMostAndLongerWhenTheFaultRecurs` uses a role error, and samples at 10 and 31 s instead of 9 | Equal. A disk error now lasts, which a new test checks. |
+| The simulator's refused fault is `disconnect_taps`; the control plane's fixture moved | Equal |
+| The Prometheus test no longer skips; the credential test covers probes | Stricter |
