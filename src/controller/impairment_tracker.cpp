@@ -140,11 +140,16 @@ std::map<NodeId, ProbeRequest> ImpairmentTracker::take_due_probes(const RoleView
 uint64_t ImpairmentTracker::get_required_rate(const RoleView& view, NodeId node,
                                               ResourceLoad LogReport::*resource) const {
   uint64_t role_bytes_per_s = 0;
+  bool is_role_overloaded = false;
   for (size_t peer = 0; peer < view.nodes.size(); ++peer) {
-    role_bytes_per_s += view.is_eligible(peer) ? sum_shard_loads(view.observations[peer], resource).bytes_per_s : 0;
+    if (view.is_eligible(peer)) {
+      role_bytes_per_s += sum_shard_loads(view.observations[peer], resource).bytes_per_s;
+      is_role_overloaded |= view.has_backlog(peer);
+    }
   }
   const Impairment& impairment = impairments_.at(node);
-  const bool needs_speedup = impairment.slow_resource == resource && now_ < impairment.start_time + kSpeedupDuration;
+  const bool needs_speedup =
+      !is_role_overloaded && impairment.slow_resource == resource && now_ < impairment.start_time + kSpeedupDuration;
   const size_t shard_count = view.nodes[node].shards.size();
   return std::max(role_bytes_per_s / (view.count_eligible_shards() + shard_count),
                   needs_speedup ? impairment.recovered_bytes_per_s / shard_count : 0);

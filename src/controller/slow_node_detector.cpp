@@ -115,7 +115,6 @@ std::optional<SlowNodeDetector::Bottleneck> SlowNodeDetector::Resource::find_bot
   for (Bottleneck& candidate : candidates) {
     // The upper quartile, because a node that has had little load has proven little.
     candidate.expected_bytes_per_s = std::max(candidate.expected_bytes_per_s, peaks[peaks.size() * 3 / 4]);
-    histories_[candidate.node].expected_bytes_per_s = candidate.expected_bytes_per_s;
     const ResourceLoad& load = candidate.load;
     std::optional<Duration>& start_time = histories_[candidate.node].backlog_start_time;
     if (!load.has_backlog || load.bytes_per_s * kMinThroughputFactor >= candidate.expected_bytes_per_s) {
@@ -135,20 +134,24 @@ std::optional<SlowNodeDetector::Bottleneck> SlowNodeDetector::Resource::find_bot
 std::optional<SlowNodeDetector::Bottleneck> SlowNodeDetector::Resource::find_straggler(const RoleView& view,
                                                                                        Duration interval) {
   std::vector<Bottleneck> candidates;
+  std::vector<uint64_t> peaks;
   uint64_t total_bytes_per_s = 0;
   for (auto& [node, history] : histories_) {
     ResourceLoad load = sum_shard_loads(view.observations[node], load_);
     load.has_backlog |= load_ == &LogReport::port_load && view.observations[node].is_intermittent;
+    peaks.push_back(history.peak_bytes_per_s);
     total_bytes_per_s += load.bytes_per_s;
     history.net_backlog_duration = std::clamp<Duration>(
         history.net_backlog_duration + (load.has_backlog ? interval : -interval), 0s, kMinStragglerDuration);
     if (history.net_backlog_duration > kMinStragglerDuration / 2) {
-      candidates.push_back({node, load, history.expected_bytes_per_s});
+      candidates.push_back({node, load});
     }
   }
   if (candidates.size() != 1 || histories_[candidates[0].node].net_backlog_duration < kMinStragglerDuration) {
     return std::nullopt;
   }
+  std::ranges::sort(peaks);
+  candidates[0].expected_bytes_per_s = peaks[(peaks.size() - 1) / 2];
   const uint64_t peer_count = histories_.size() - 1;
   const uint64_t bytes_per_s = candidates[0].load.bytes_per_s;
   const bool is_hot = bytes_per_s * peer_count > total_bytes_per_s - bytes_per_s;

@@ -57,7 +57,6 @@ class SlowNodeDetector {
    private:
     struct NodeHistory {
       uint64_t peak_bytes_per_s = 0;
-      uint64_t expected_bytes_per_s = 0;
       std::optional<Duration> backlog_start_time;
       /// The time with a backlog less the time without one, so that an intermittent one counts.
       Duration net_backlog_duration{};

@@ -99,7 +99,7 @@ struct PartitionLoad {
 /// A shard's use of the disk, or of the mean port in its busier direction, in about the last second.
 struct ResourceLoad {
   uint64_t bytes_per_s = 0;
-  /// The rate while a write, or the fastest frame, was in progress. It exceeds `bytes_per_s` at a light load.
+  /// The rate while a write, or a fast frame, was in progress. It exceeds `bytes_per_s` at a light load.
   uint64_t transfer_bytes_per_s = 0;
   /// For most of the time the log has waited for it, and not for the CPU.
   bool has_backlog = false;

@@ -11,6 +11,8 @@ constexpr Duration kMinSignificantDelay = 15ms;
 /// Without CPU, a write or an acknowledgment takes a few iterations of the event loop, and a timer is late by up to
 /// one.
 constexpr int kMinDelayPerTimerLag = 16;
+/// A round trip excludes estimated thread delays, so a few frames seem far faster than any port.
+constexpr size_t kOutlierCount = 2;
 
 void add_sample(double& average, double sample) {
   average += kSampleWeight * (sample - average);
@@ -52,7 +54,9 @@ void ResourceMonitor::sample_ports(double elapsed_s, Duration link_delay) {
   add_sample(ports_.bytes_per_s, byte_count / static_cast<double>(ports.size()) / elapsed_s);
   std::shift_right(max_frame_rates_.begin(), max_frame_rates_.end(), 1);
   max_frame_rates_.front() = context_.transport.take_max_frame_rate();
-  ports_.transfer_bytes_per_s = std::ranges::max(max_frame_rates_);
+  auto frame_rates = max_frame_rates_;
+  std::ranges::sort(frame_rates, std::greater{});
+  ports_.transfer_bytes_per_s = frame_rates[kOutlierCount];
   add_sample(ports_.backlog_share, is_significant(link_delay) ? 1 : 0);
 }
 

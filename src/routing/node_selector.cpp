@@ -34,8 +34,11 @@ constexpr double kCongestionDecay = 0.9988;
 constexpr double kMaxCongestionFactor = 16;
 /// A planned move waits for the stream's queued input, which takes too long at a shard that is this many times slower
 /// than those of other nodes, in its link's delay or its cost per byte.
-constexpr int kSlowRatio = 5;
-constexpr Duration kMinSlowDelay = 500ms;
+constexpr int kSlowDelayRatio = 5;
+constexpr int kSlowCostRatio = 3;
+/// One stream's credit window can keep the delay near the first. Below the second, kMinSlowTime grows in proportion.
+constexpr Duration kMinSlowDelay = 100ms;
+constexpr Duration kSevereSlowDelay = 500ms;
 /// A burst or a preemption is shorter.
 constexpr Duration kMinSlowTime = 1s;
 /// A slow start is this many times faster while the other nodes are overloaded.
@@ -237,7 +240,10 @@ void NodeSelector::advance_slow_start(const std::vector<Option>& options) {
 void NodeSelector::detect_slow_shards(const std::vector<Option>& options) {
   for (const Option& option : options) {
     Candidate& candidate = *option.candidate;
-    candidate.slow_time += is_slow(option, options) ? kUpdateInterval : -std::min(candidate.slow_time, kUpdateInterval);
+    const double severity =
+        candidate.report.load > 1 ? 1 : std::min(1.0, to_seconds(option.queue_delay) / to_seconds(kSevereSlowDelay));
+    candidate.slow_time += is_slow(option, options) ? from_seconds(severity * to_seconds(kUpdateInterval))
+                                                    : -std::min(candidate.slow_time, kUpdateInterval);
     if (candidate.slow_time >= kMinSlowTime) {
       spdlog::warn("rerouting the streams of slow shard {} of node {}: its load is {:.2f}, and its link's delay {} ms",
                    candidate.shard.index, context_.map.get().nodes[candidate.shard.node].name, candidate.report.load,
@@ -260,9 +266,9 @@ bool NodeSelector::is_slow(const Option& option, const std::vector<Option>& opti
     // A peer in its slow start has too little load to compare with.
     if (peer.candidate->shard.node != option.candidate->shard.node && peer.weight == 1) {
       const float peer_cost = peer.candidate->report.load_per_byte_rate;
-      const bool has_faster_link = option.queue_delay > std::max(kMinSlowDelay, kSlowRatio * peer.queue_delay);
+      const bool has_faster_link = option.queue_delay > std::max(kMinSlowDelay, kSlowDelayRatio * peer.queue_delay);
       const bool has_faster_stage =
-          report.load > 1 && peer_cost > 0 && report.load_per_byte_rate > kSlowRatio * peer_cost;
+          report.load > 1 && peer_cost > 0 && report.load_per_byte_rate > kSlowCostRatio * peer_cost;
       ++peer_count;
       faster_count += has_faster_link || has_faster_stage ? 1 : 0;
     }

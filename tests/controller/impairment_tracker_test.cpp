@@ -92,6 +92,7 @@ TEST_F(SlowNodeTest, ProbeRequiresShareOfLoadAndAtFirstTwiceTheSlowRate) {
   };
   EXPECT_EQ(get_required_rate(kHealthy, 20s), 20'000'000);
   EXPECT_EQ(get_required_rate(kLight, 30s), 10'000'000);
+  EXPECT_EQ(get_required_rate({3'000'000, 100'000'000, true}, 40s), 2'000'000);
   EXPECT_EQ(get_required_rate(kLight, 620s), 2'000'000);
 }
 
@@ -110,6 +111,7 @@ TEST_F(SlowNodeTest, RemovesLessSlowNodeOnlyIfItAloneHasALastingBacklogAndItsLoa
   };
   EXPECT_THAT(report_for_6_s({kStraggler, kHealthy, kHealthy}), ElementsAre());
   EXPECT_THAT(report_for_6_s({kStraggler, kFull, kFull}), ElementsAre());
+  EXPECT_THAT(report_for_6_s({kStraggler, kFull, {80'000'000, 250'000'000, false}}), ElementsAre());
   EXPECT_THAT(report_for_6_s({kBusy, kBusy, kBusy}), ElementsAre());
   EXPECT_THAT(report_for_6_s({kStraggler, kStraggler, kBusy}), ElementsAre());
   EXPECT_THAT(report_for_6_s({kBusy, kBusy, kBusy}), ElementsAre());
