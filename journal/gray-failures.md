@@ -29,6 +29,10 @@ passed. [Ingress and sink nodes](slow-holders.md) have their own entry. Cells ar
    is required. A crash loop's longest stall rose from 2.5 to 3.7 s.
 5. **Isolate the chunks in flight at a slow hop,** as at a lost one. A log showed a crashed node reported as slow just before its
    link timed out, so a hung stage would be too. No test has that timing.
+6. **A third of the cost per byte, not a fifth.** One of three nodes at 53% became four times slower, and new streams were refused for
+   23 s; now 4.3 s. At half the cost, another variant's unaffected streams fell from 100 to 84%.
+7. **A link delay from 100 ms on, for longer.** A lone stream's credit window kept the delay under 500 ms, and it stayed on ports at 5%.
+   With such a node in every role, the stall fell from 12.2 to 8.1 s in virtual time, and was 7.1 s on real processes.
 
 Rejected on paper: probing a stage node's ports with padding, which needs a new message and finds no slow CPU; and restricting
 several nodes at once, which could remove more capacity than admission reserves.
@@ -38,10 +42,10 @@ virtual time and eject no shard.
 
 ## What still fails
 
-- One of three nodes at 53% becomes four times slower. It is not ejected, the stage lacks headroom, and new streams are refused for
-  up to 26 s. Unaffected streams keep 79.7%.
 - `lasting/lost_stage` passes in virtual time, where I/O is free. With one shard per node it failed twice on real processes (13 and
   18 s; 64 and 60%), because I/O added 22% to the survivor's 63%. Admission does not count that time.
 - With two shards and the same stage time, it passes 4 of 6 runs. The unaffected elephants fall behind while the survivor is
   saturated. My guess was that a planned move turns a recovering stream into a live one. Keeping its class gave 51 to 76% in four
   runs, so I reverted that.
+- Letting admission ignore the load of recovering streams gave 79 to 97% in twelve runs, against 74 to 97% in eight without, so I reverted
+  that too. With ten clusters on 22 cores, I/O takes longer, the survivor is overloaded, and every run fails (13 to 65%; up to 24 s).

@@ -103,10 +103,29 @@ The real runs shared the machine.
 
 | Version | Mean of six simulated faults | Real, survivors at 80% | Real, survivors at 60% |
 | --- | --- | --- | --- |
-| **Chosen:** no change | 0.90 | 0.67, 0.70, 0.86 | 0.93, 0.96, 0.98 |
+| No change | 0.90 | 0.67, 0.70, 0.86 | 0.93, 0.96, 0.98 |
 | In the tap | 0.92 | 0.72, 0.76, 0.86 | 0.89, 0.91, 0.94 |
 | In ingress | 0.90 | 0.69, 0.82, 0.95 | 0.89, 0.94, 0.96 |
 | In both | 0.91 | 0.78, 0.92, 0.93 | 0.84, 0.89, 0.94 |
 
-None reaches 0.8 in every run, and all are worse at the lower load. At 80% one survivor stays at 95 to 100% for many seconds, so the
-limit is mostly capacity. My first comparison gave 0.14 to 0.83 for all versions, because four clusters had used up their ten cores.
+None reaches 0.8 in every run, and all are worse at the lower load. I concluded that the limit was capacity, which was wrong: half of
+the affected streams have lost only their backup, and never reconnect. **Chosen:** in ingress, every stream of a partition that has
+lost a holder yields for 10 s, after its first chunk. These runs alternated, on a later build.
+
+| Version | Ten simulated faults | Real, survivors at 80% | Real, survivors at 60% |
+| --- | --- | --- | --- |
+| No change | Mean 0.91, minimum 0.79 | 0.79, 0.81, 0.84, 0.90 | 0.89, 0.94, 0.95, 0.96 |
+| By partition | Mean 0.96, minimum 0.84 | 0.80, 0.89, 0.91, 0.94 | 0.98, 1.0, 1.0, 1.0 |
+
+My first comparison gave 0.14 to 0.83 for all versions, because four clusters had used up their ten cores.
+
+### Defects of these changes
+
+The first was seen on virtual machines, and the [promise check](promise-check.md) found the others.
+
+| Defect | Fix |
+| --- | --- |
+| A probe filled a 4 Mb/s port's queue until heartbeats failed, and being down ended the impairment | Its window starts at 8 KiB per peer, and an impairment outlasts being down |
+| A drain returned a node that failed its probes | A draining node counts as healthy, so the drain waits |
+| After a second failure, a repaired node stayed out for the rest of its 10 s | It returns at once |
+| One mistimed frame gave a 12.5 MB/s port a peak of 29 or 210, and a healthy node at 83% was removed | The third fastest of 12 samples counts, and the median peak decides whether the peers have room. Peaks were then 11.6 to 17.5, and three runs removed no node. |

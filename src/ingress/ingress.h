@@ -48,13 +48,18 @@ class Ingress final : public Role, LogHandler {
   void report_unreachable_from_sink();
 
   bool is_primary(PartitionId partition) const { return is_primary_[partition]; }
+  bool has_recent_failover(PartitionId partition) const {
+    return context_.loop.get_time() < catch_up_end_time_ && has_failover_[partition];
+  }
   StreamEpoch create_stream_epoch(PartitionId partition) { return {log_.get_epoch(partition), ++epoch_counter_}; }
   IngressStream* find_latest_stream(const std::string& tenant, const std::string& name);
   /// Null if the log has no space.
   IngressStream* create_stream(PartitionId partition, const StreamRecord& record);
 
   void retry_when_acquired(TapSession& session) { opening_sessions_.push(session); }
-  void retry_when_writable(TapSession& session) { unwritable_sessions_.push(session); }
+  void retry_when_writable(TapSession& session) {
+    (session.is_catching_up() ? catching_up_sessions_ : unwritable_sessions_).push(session);
+  }
   void retry_when_writable(IngressRoute& route) { unwritable_routes_.push(route); }
   void remove_session(uint64_t id) { sessions_.erase(id); }
 
@@ -77,6 +82,7 @@ class Ingress final : public Role, LogHandler {
   void add_stream(std::unique_ptr<IngressStream> stream);
   void remove_stream(IngressStream& stream);
   void retry_opening_sessions();
+  void record_failovers();
   void resume_writers(size_t max_retry_count);
   void run_maintenance();
   void report_slow_hop(ShardId hop);
@@ -97,6 +103,10 @@ class Ingress final : public Role, LogHandler {
   uint64_t epoch_counter_ = 0;
   uint64_t next_id_ = 0;
   uint64_t maintenance_count_ = 0;
+  uint64_t resume_count_ = 0;
+  /// The partitions that have lost a holder, until catch_up_end_time_.
+  std::vector<bool> has_failover_;
+  TimePoint catch_up_end_time_;
   std::vector<bool> is_primary_;
   Admission admission_;
   RecoverySlots recovery_slots_;
@@ -106,6 +116,8 @@ class Ingress final : public Role, LogHandler {
 
   WaitList<TapSession> opening_sessions_;
   WaitList<TapSession> unwritable_sessions_;
+  /// Like unwritable_sessions_, to which they yield.
+  WaitList<TapSession> catching_up_sessions_;
   WaitList<IngressRoute> unwritable_routes_;
   std::map<uint64_t, std::unique_ptr<TapSession>> sessions_;
   std::map<uint64_t, std::unique_ptr<FeedbackAcceptor>> feedback_acceptors_;

@@ -60,8 +60,7 @@ void IngressStream::recover() {
   // Otherwise the stream would look far above its established rate until its next chunk.
   admission.established_byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
   // After a planned swap the former primary is the backup, and the few moved streams need not yield.
-  const Holders& holders = get_context().map.get().ingress_partitions[log_.get_partition()].holders;
-  is_recovering_ = holders.size() < 2 || holders[1].state != HolderState::kComplete;
+  is_recovering_ = !get_context().map.get().ingress_partitions[log_.get_partition()].has_complete_backup();
   is_route_lazy_ = true;
   tap_wait_time_ = {};
   request_route();

@@ -188,6 +188,7 @@ void TapSession::handle_commit() {
     channel_->reply(StreamOpened{log.get_record().info.generation, position});
   } else if (is_opened_ && position.next_sequence > acknowledged_count_) {
     channel_->reply(ChunksAccepted{position.next_sequence});
+    is_catching_up_ = ingress_.has_recent_failover(log.get_partition());
   }
   acknowledged_count_ = position.next_sequence;
 }

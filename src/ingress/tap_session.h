@@ -22,6 +22,8 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   bool read_items();
   /// Called when an entry of the stream has committed.
   void handle_commit();
+  /// Its partition has recently lost a holder, and a chunk was accepted since, which has ended the stall.
+  bool is_catching_up() const { return is_catching_up_; }
 
   // These destroy this session.
   /// The tap does not retry.
@@ -55,6 +57,7 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   std::string permitted_tenant_;
   IngressStream* stream_ = nullptr;
   bool is_opened_ = false;
+  bool is_catching_up_ = false;
   /// The other tap that has last asked for this session's stream.
   uint64_t successor_tap_id_ = 0;
   /// From a busy reply until the refused chunk is sent again.

@@ -93,6 +93,7 @@ struct PartitionInfo {
 
   /// Invalid unless the partition is active.
   ShardId get_primary() const { return state == PartitionState::kActive ? holders[0].shard : ShardId{}; }
+  bool has_complete_backup() const { return holders.size() >= 2 && holders[1].state == HolderState::kComplete; }
   bool operator==(const PartitionInfo&) const = default;
 
   template <class Archive>

@@ -22,6 +22,21 @@ TEST(SimulatedScenarioTest, StormStallsStreamsForLongerThanTheFailureTimeoutAndP
   EXPECT_THAT(report["metrics"]["max_stall_s"].get<double>(), testing::DoubleNear(2.2, 0.8));
 }
 
+TEST(SimulatedScenarioTest, BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFull) {
+  auto scenario = nlohmann::json::parse(read_scenario("faults/slow_holder_ports.json"));
+  scenario["duration_s"] = 12;
+  scenario["faults"][0]["target"]["select"] = "first";
+  for (auto& stream_class : scenario["stream_classes"]) {
+    stream_class["total_mbit_s"] = 120;
+  }
+  const auto get_unaffected_ratio = [&](const std::string& setting) -> double {
+    return bench::create_report(
+        simulate_scenario(scenario.dump(), {setting}))["metrics"]["min_unaffected_throughput_ratio"];
+  };
+  EXPECT_GE(get_unaffected_ratio("recovery.pacing=true"), 0.85);
+  EXPECT_LT(get_unaffected_ratio("recovery.pacing=false"), 0.85);
+}
+
 TEST(SimulatedScenarioTest, UnfinishedResultsThatFillTheSinkLogAreAllDelivered) {
   auto scenario = nlohmann::json::parse(read_scenario("faults/crash_node.json"));
   scenario.merge_patch(nlohmann::json::parse(R"({
