@@ -112,6 +112,19 @@ def test_fetches_map_from_the_only_answering_seed(start_cluster, monkeypatch):
         client.fetch_map("tap")
 
 
+def test_connects_through_the_only_answering_port(start_cluster, monkeypatch):
+    client = eagerpipe.Cluster(start_cluster(SMALL_CLUSTER).directory)
+    address = get_ingress(client, "stream")[0]
+    monkeypatch.setattr("eagerpipe.transport.SILENCE_TIMEOUT_S", 10 * TIMEOUT_S)
+    monkeypatch.setattr("random.sample", lambda addresses, count: list(addresses))
+    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+        addresses = (address, *[silent_server.getsockname()] * 7)
+        ThreadPoolExecutor().submit(client.connect, addresses, Service.TAP, "tap").result(TIMEOUT_S).close()
+        silent_server.setblocking(False)
+        with closing(silent_server.accept()[0]) as connection:
+            assert connection.recv(1), "the client has tried the silent port first"
+
+
 def encode_open(name, tenant="default", generation=0xFFFFFFFF):
     return OPEN_STREAM, pack_string(tenant) + pack_string(name) + pack("IQI?", generation, 1, 1, False)
 

@@ -6,7 +6,7 @@ import threading
 import time
 import tomllib
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import closing
 from dataclasses import dataclass
@@ -22,8 +22,8 @@ T = TypeVar("T")
 _FOLLOW_MAP, _MAP_FRAGMENT = 1, 2
 _MAP_FORMAT_VERSION = 1
 _ACTIVE, _LOST = 0, 2
-# A paused node accepts a connection and never answers. These bound the time for which it delays other attempts.
-_NEXT_SEED_DELAY_S = 0.25
+# A paused node or a dead port never answers. These bound the time for which it delays other attempts.
+_NEXT_ADDRESS_DELAY_S = 0.25
 _PRIMARY_CHECK_INTERVAL_S = 0.5
 
 
@@ -73,7 +73,7 @@ class Cluster:
     def connect(self, addresses: tuple[Address, ...], service: Service, credential_kind: str) -> Link:
         if not (credential := self._credentials.get(credential_kind) or self._credentials.get("admin")):
             raise Error(f"the client configuration has no credentials.{credential_kind}")
-        return Link(random.choice(addresses), service, credential, self._tls)
+        return _try_addresses(addresses, lambda address: Link(address, service, credential, self._tls), _close_link)
 
     def connect_to_primary(self, cluster_map: ClusterMap, service: Service, partition: int) -> Link:
         """Raises ConnectionError without waiting for the timeout if a newer map replaces a silent primary."""
@@ -91,20 +91,8 @@ class Cluster:
         return attempt.result()
 
     def fetch_map(self, credential_kind: str) -> ClusterMap:
-        """Returns the first snapshot of overlapping attempts. The order is random, as a seed's map may be outdated."""
-        seeds = random.sample(self._seeds, len(self._seeds))
-        pending_attempts: set[Future[bytes]] = set()
-        last_error: OSError = ConnectionError("the client configuration has no seeds")
-        while seeds or pending_attempts:
-            if seeds:
-                pending_attempts.add(_run_in_thread(partial(self._fetch_snapshot, seeds.pop(), credential_kind)))
-            finished_attempts, pending_attempts = wait(pending_attempts, _NEXT_SEED_DELAY_S, FIRST_COMPLETED)
-            for attempt in finished_attempts:
-                try:
-                    return _decode_snapshot(attempt.result())
-                except OSError as error:
-                    last_error = error
-        raise last_error
+        """Any seed may answer, so a retry does not depend on one whose map is outdated."""
+        return _decode_snapshot(_try_addresses(self._seeds, lambda seed: self._fetch_snapshot(seed, credential_kind)))
 
     def run_with_retries(self, attempt: Callable[[], T]) -> T:
         deadline = time.monotonic() + self.timeout_s
@@ -126,6 +114,31 @@ class Cluster:
                     is_last, update = message.body[0], update + message.body[1:]
                     if is_last:
                         return update
+
+
+def _try_addresses(
+    addresses: Sequence[Address],
+    function: Callable[[Address], T],
+    discard: Callable[[Future[T]], None] = lambda _attempt: None,
+) -> T:
+    """Returns the first result of overlapping attempts in random order. `discard` gets the others at their end."""
+    untried_addresses = random.sample(addresses, len(addresses))
+    attempts: set[Future[T]] = set()
+    last_error: OSError = ConnectionError("the client configuration has no seeds")
+    try:
+        while untried_addresses or attempts:
+            if untried_addresses:
+                attempts.add(_run_in_thread(partial(function, untried_addresses.pop())))
+            for attempt in wait(attempts, _NEXT_ADDRESS_DELAY_S, FIRST_COMPLETED).done:
+                attempts.remove(attempt)
+                try:
+                    return attempt.result()
+                except OSError as error:
+                    last_error = error
+        raise last_error
+    finally:
+        for attempt in attempts:
+            attempt.add_done_callback(discard)
 
 
 def _run_in_thread(function: Callable[[], T]) -> Future[T]:
