@@ -73,7 +73,9 @@ class Cluster:
     def connect(self, addresses: tuple[Address, ...], service: Service, credential_kind: str) -> Link:
         if not (credential := self._credentials.get(credential_kind) or self._credentials.get("admin")):
             raise Error(f"the client configuration has no credentials.{credential_kind}")
-        return _try_addresses(addresses, lambda address: Link(address, service, credential, self._tls), _close_link)
+        return _try_addresses(
+            addresses, partial(Link, service=service, credential=credential, tls=self._tls), _close_link
+        )
 
     def connect_to_primary(self, cluster_map: ClusterMap, service: Service, partition: int) -> Link:
         """Raises ConnectionError without waiting for the timeout if a newer map replaces a silent primary."""
