@@ -321,3 +321,18 @@ the warm-up's backlog, at 4.5 to 6.1 core-s/GB, partly beside other jobs. So thi
 | 36 | 26.3/46.4/63.7 | 94 | 4.09 | Passed; no higher load was tried |
 
 Ingress on ext4 at 13 Gb/s delivered 12.9, 13.1 and 12.9 Gb/s, after raw runs of 4.14, 4.01 and 3.50 GB/s.
+
+## After the changes for gray failures
+
+`c3530da` and the `baseline` tag alternated three times on one otherwise idle VM. Each turn raised the load until a run failed.
+
+| Build | Gb/s | Runs passed | p99 ms | Elephant p99 ms | Core-s/GB |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 9.5 | 3 of 3 | 23 to 28 | 68 to 75 | 17.7 to 17.9 |
+| `baseline` | 11 | 3 of 3 | 28 to 35 | 83 to 99 | 15.6 to 15.8 |
+| `baseline` | 12.5 | 1 of 3 | 36 to 59 | 89 to 142 | 13.9 to 14.1 |
+| `c3530da` | 17.5 | 3 of 3 | 30 to 34 | 47 to 49 | 6.3 to 6.6 |
+| `c3530da` | 20 | 2 of 3 | 46 to 63 | 76 to 148 | 6.6 to 6.7 |
+| `c3530da` | 23 | 0 of 2 | 673 | Over 9,000 | 7.7 to 8.1 |
+
+Both passthrough scenarios passed 16 Gb/s once, on another VM.

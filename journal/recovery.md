@@ -110,3 +110,17 @@ since the small streams' checkpoints, which are up to 30 s apart. More checkpoin
 tried: giving long replays the first slots.
 
 The figures of the final version are in [performance](../docs/performance.md).
+
+## After the changes for gray failures
+
+Every run of `failover_storm` at `c3530da`, in order. The seed is the file's own plus the given number.
+
+| Seed | Machine | Result | Longest stall | Unaffected throughput |
+| --- | --- | --- | --- | --- |
+| 0 | 24 of 32 vCPUs, beside other tests | **Failed** | 10.3 s | 0.74 |
+| 0, twice | 32 vCPUs, beside the promise check | **Failed**: the final elephant p99 was 100.3 and 100.6 ms | 5.4, 5.2 s | 1.0, 0.98 |
+| 0, 100, 200 | A second VM, whose vCPUs waited 1,900 s for the host | **Invalid, and failed**; 246, 2,446 and 0 accepted chunks had no result at the drain timeout | 27, 33, 12 s | 0.20, 0.15, 0.70 |
+| 300, 400 | That VM, minutes later | Passed | 2.9, 3.1 s | 1.0 |
+| 0, 100, 200 | The first VM, idle | Passed | 4.1, 2.9, 3.5 s | 1.0 |
+
+Between the two runs of the second row, `e0fadc7` failed too, with a p99 of 280 ms and a stall of 7.2 s. So I take CPU time as the cause.

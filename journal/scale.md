@@ -20,8 +20,9 @@ shard instead of 16, and fewer stream moves. Logs were never preallocated.
 | a3693d4 | 2, 1 | `growth_20` | First set: passed with and without new nodes. Second set: p99 1,041 ms with them, and 5 busy replies without. |
 | 3afb2f1 | 1, 1 | 150; 150; 45 | Elephant p99 155, 110 and 83 ms. |
 
-The power-loss and partition test ran once, on bc93af2. Its first comparison reported 0 of 32 equal because the script
-filtered on a wrong field name. The same saved output, filtered on `stream_name`, was 32 of 32.
+The power-loss and partition test first ran on bc93af2. Its first comparison reported 0 of 32 equal because the script
+filtered on a wrong field name. The same saved output, filtered on `stream_name`, was 32 of 32. A second run, of 2822a88 on 18
+machines with TLS, was 32 of 32 too, and showed [a defect of probes](slow-holders.md#defects-of-these-changes).
 
 ### 200 two-core machines
 

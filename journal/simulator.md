@@ -117,3 +117,13 @@ moved a partition off a primary whose ports were slow. [The promise check](promi
 At `f4a6fdb`, after the changes to saturated shards, seeds 1 to 100,000 passed again (4.75 million results), and seeds 200,001 to
 220,000 with `--busy-shards`. The four planted bugs were found, at seeds 1, 52, 3 and 19.
 The three `rated_*` scenarios and `storm_1000` passed at that commit too.
+
+## Seed 582962
+
+Seeds 500,000 to 599,999 had one failure. A dropped port delayed a tap's first open until that tap had exited and its successor had
+opened the stream. The old request then superseded the running tap, which stopped with an error; nothing was lost. Ingress now closes
+the channel of a first request for a stream that another tap has open, because only a running tap asks again. A delayed request
+can still win if it arrives while the successor is disconnected.
+
+At `c3530da`, seeds 1,000,000 to 1,099,999 passed (4.75 million results), and seeds 1,200,000 to 1,219,999 with `--busy-shards`. The
+planted bugs were found at seeds 1, 52, 3 and 33.

@@ -29,6 +29,10 @@ TEST(ScheduleTest, FixedSeedsKeepEveryPromiseWithBusyShards) {
   }
 }
 
+TEST(ScheduleTest, DelayedOpenOfAnExitedTapDoesNotSupersedeItsSuccessor) {
+  EXPECT_EQ(run_schedule(582962).violation, "");
+}
+
 TEST(ScheduleTest, SeedDeterminesTheRun) {
   std::set<uint64_t> fingerprints;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
