@@ -148,11 +148,11 @@ uint64_t ImpairmentTracker::get_required_rate(const RoleView& view, NodeId node,
     }
   }
   const Impairment& impairment = impairments_.at(node);
-  const bool needs_speedup =
-      !is_role_overloaded && impairment.slow_resource == resource && now_ < impairment.start_time + kSpeedupDuration;
+  const bool needs_speedup = !is_role_overloaded && impairment.slow_node.resource == resource &&
+                             now_ < impairment.start_time + kSpeedupDuration;
   const size_t shard_count = view.nodes[node].shards.size();
   return std::max(role_bytes_per_s / (view.count_eligible_shards() + shard_count),
-                  needs_speedup ? impairment.recovered_bytes_per_s / shard_count : 0);
+                  needs_speedup ? impairment.slow_node.recovered_bytes_per_s / shard_count : 0);
 }
 
 std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_faults(const RoleView& view) const {
@@ -193,7 +193,7 @@ void ImpairmentTracker::add_slow_node(RoleView& view, std::map<NodeId, FaultSumm
   }
   // If the other end of a slow link is still slow, the wrong one was removed. A correction is final.
   for (auto& [node, impairment] : impairments_) {
-    if (!impairment.end_time && impairment.other_suspect == slow_node->node) {
+    if (!impairment.end_time && impairment.slow_node.other_suspect == slow_node->node) {
       impairment.end_time = now_;
       view.observations[node].is_impaired = false;
       slow_node->other_suspect = kNoNode;
@@ -201,11 +201,7 @@ void ImpairmentTracker::add_slow_node(RoleView& view, std::map<NodeId, FaultSumm
   }
   if (!has_impaired_node(view)) {
     // A primary with slow ports finds its followers slow, so the measurement overrides such reports.
-    summaries[slow_node->node] = {.reason = std::move(slow_node->reason),
-                                  .is_certain = true,
-                                  .other_suspect = slow_node->other_suspect,
-                                  .slow_resource = slow_node->resource,
-                                  .recovered_bytes_per_s = slow_node->recovered_bytes_per_s};
+    summaries[slow_node->node] = {.reason = slow_node->reason, .is_certain = true, .slow_node = *slow_node};
   }
 }
 
@@ -216,9 +212,7 @@ void ImpairmentTracker::impair(RoleView& view, NodeId node, const FaultSummary& 
                 .reason = summary.reason,
                 .start_time = now_,
                 .min_duration = duration,
-                .slow_resource = summary.slow_resource,
-                .recovered_bytes_per_s = summary.recovered_bytes_per_s,
-                .other_suspect = summary.other_suspect};
+                .slow_node = summary.slow_node};
   view.observations[node].is_impaired = true;
   slow_node_detector_.restart_backlogs();
   spdlog::warn("node {} holds no partitions for at least {} s: {}", view.nodes[node].name, to_seconds(duration),

@@ -25,11 +25,8 @@ class ImpairmentTracker {
     Duration min_duration{};
     std::optional<Duration> probe_time;
     std::optional<Duration> end_time;
-    /// As in SlowNode, if the rates showed the fault.
-    ResourceLoad LogReport::*slow_resource = nullptr;
-    uint64_t recovered_bytes_per_s = 0;
-    /// As SlowNode::other_suspect.
-    NodeId other_suspect = kNoNode;
+    /// Default unless the rates showed the fault.
+    SlowNodeDetector::SlowNode slow_node;
   };
 
   /// Reads the reports in `view`, and sets `is_impaired` in it. Returns true if a node has just become impaired.
@@ -45,9 +42,7 @@ class ImpairmentTracker {
     NodeId last_reporter = kNoNode;
     std::string reason;
     bool is_certain = false;
-    NodeId other_suspect = kNoNode;
-    ResourceLoad LogReport::*slow_resource = nullptr;
-    uint64_t recovered_bytes_per_s = 0;
+    SlowNodeDetector::SlowNode slow_node;
   };
 
   void impair_untested_nodes(RoleView& view);

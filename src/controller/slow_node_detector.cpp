@@ -6,6 +6,8 @@
 
 #include <fmt/core.h>
 
+#include "base/median.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -150,8 +152,7 @@ std::optional<SlowNodeDetector::Bottleneck> SlowNodeDetector::Resource::find_str
   if (candidates.size() != 1 || histories_[candidates[0].node].net_backlog_duration < kMinStragglerDuration) {
     return std::nullopt;
   }
-  std::ranges::sort(peaks);
-  candidates[0].expected_bytes_per_s = peaks[(peaks.size() - 1) / 2];
+  candidates[0].expected_bytes_per_s = compute_lower_median(std::move(peaks));
   const uint64_t peer_count = histories_.size() - 1;
   const uint64_t bytes_per_s = candidates[0].load.bytes_per_s;
   const bool is_hot = bytes_per_s * peer_count > total_bytes_per_s - bytes_per_s;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/median.h"
 
 namespace eagerpipe::replication {
 namespace {
@@ -127,8 +128,7 @@ std::vector<const FollowerLink*> Primary::list_used_links() const {
 Duration Primary::get_link_delay() const {
   std::vector<Duration> delays;
   std::ranges::transform(list_used_links(), std::back_inserter(delays), &FollowerLink::get_congestion_delay);
-  std::ranges::sort(delays);
-  return delays.empty() ? Duration::zero() : delays[(delays.size() - 1) / 2];
+  return delays.empty() ? Duration::zero() : compute_lower_median(std::move(delays));
 }
 
 void Primary::on_update(const FollowerUpdate& update) {

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
+#include "base/median.h"
 #include "routing/imbalance_detector.h"
 
 namespace eagerpipe {
@@ -66,13 +67,6 @@ void avoid_if(std::vector<T>& elements, Predicate predicate) {
   if (!std::ranges::all_of(elements, predicate)) {
     std::erase_if(elements, predicate);
   }
-}
-
-template <class T>
-T compute_lower_median(std::vector<T> values) {
-  const auto median = values.begin() + static_cast<ptrdiff_t>(values.size() - 1) / 2;
-  std::ranges::nth_element(values, median);
-  return *median;
 }
 
 /// The mean of `loads` with outliers capped, so that the queue at one faulty node is no overload of the whole stage.
