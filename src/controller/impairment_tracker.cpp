@@ -51,6 +51,7 @@ bool ImpairmentTracker::update(RoleView& view, Duration now) {
   now_ = now;
   std::erase_if(impairments_, [&](const auto& entry) {
     return view.nodes[entry.first].incarnation != entry.second.incarnation ||
+           view.nodes[entry.first].state == NodeState::kRemoved ||
            now > entry.second.end_time.value_or(now) + kMaxExclusionDuration;
   });
   for (const auto& [node, impairment] : impairments_) {

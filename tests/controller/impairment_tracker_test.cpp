@@ -181,6 +181,14 @@ TEST_F(ImpairmentTest, SecondFailureEndsAnImpairmentBeforeItsFirstProbe) {
   EXPECT_THAT(list_impaired_nodes(1s), ElementsAre());
 }
 
+TEST_F(ImpairmentTest, ForgetsARemovedNode) {
+  reports[0][0].disk_error = "no space";
+  EXPECT_THAT(list_impaired_nodes(0s), ElementsAre(0));
+  nodes[0].state = NodeState::kRemoved;
+  list_impaired_nodes(1s);
+  EXPECT_EQ(tracker.find_impairment(0), nullptr);
+}
+
 TEST_F(ImpairmentTest, BlamesThePeerThatFailsTheProbeOnceAnotherNodeReportsIt) {
   report_follower_fault(1, 0);
   probe_errors = {"it cannot reach node-1"};
