@@ -129,3 +129,23 @@ The first was seen on virtual machines, and the [promise check](promise-check.md
 | A drain returned a node that failed its probes | A draining node counts as healthy, so the drain waits |
 | After a second failure, a repaired node stayed out for the rest of its 10 s | It returns at once |
 | One mistimed frame gave a 12.5 MB/s port a peak of 29 or 210, and a healthy node at 83% was removed | The third fastest of 12 samples counts, and the median peak decides whether the peers have room. Peaks were then 11.6 to 17.5, and three runs removed no node. |
+
+### A leader change
+
+A new leader knew no hold-down or impairment. It probed each node without copies at once, and a flapping node passes while it is up.
+The [promise check](promise-check.md#the-fourth-check) measured 0.36 for unaffected streams. That run is now `lasting/flapping_holders.json`.
+
+| Option | Result |
+| --- | --- |
+| A new leader holds down every node without copies for 10 s | Not built. It shortens a hold-down of 20 s or more, and delays a node that has only restarted. |
+| Standbys derive the hold-downs from the maps | Not built. A restarted controller has seen none, and a map shows no impairment. |
+| A field per node in the map | Not built. Every node and client would receive what only a leader reads. |
+| **Chosen:** an attachment after the map's fields, in the stored updates only | An older controller ignores it. After an update without one, a new leader probes as before. |
+
+Controllers share no clock, so the attachment has its own, which stands still from a leader's last write until the next one starts. A change
+of the state alone therefore causes a write. Without that, a failure from days ago would count as recent. The cost is one more map
+version, 170 s after a restart. The leader's measured peak rates are still not stored.
+
+| Unaffected throughput | Before | After |
+| --- | --- | --- |
+| Simulated | 0.37 | 1.0 |

@@ -17,6 +17,8 @@ constexpr Duration kSettlingTime = 3s;
 constexpr uint32_t kRecoveryMargin = 1000;
 /// Bounds the number of deltas that a new leader applies to a map with a large model.
 constexpr size_t kMaxDeltaBudgetBytes = 32U << 10;
+/// A leader ignores an attachment of another format, as it does one that an older release has omitted.
+constexpr uint8_t kAttachmentFormatVersion = 1;
 
 AdminReply make_failure(ExitCode status, std::string_view message) {
   return {status, {{"error", message}}};
@@ -52,6 +54,10 @@ void Controller::on_elected(const std::vector<Bytes>& updates) {
   is_recovering_ = false;
   draft_ = *stored_map_;
   reset_roles();
+  if (!updates.empty()) {
+    restore_attachment(decode_map_attachment(updates.back()));
+  }
+  stored_exclusions_ = encode_exclusions();
   membership_.publish(stored_map_);
 }
 
@@ -60,6 +66,18 @@ void Controller::reset_roles() {
             LogRole{.name = kSinkRole, .partitions = &ClusterMap::sink_partitions}};
   for (LogRole& role : roles_) {
     role.failure_version = draft_.version;
+  }
+}
+
+Bytes Controller::encode_attachment() const {
+  return encode(kAttachmentFormatVersion, get_exclusion_time(), roles_[0].impairments, roles_[1].impairments);
+}
+
+void Controller::restore_attachment(ByteView attachment) {
+  if (!attachment.empty() && attachment.front() == kAttachmentFormatVersion) {
+    Duration write_time{};
+    ByteReader{attachment.subspan(1)}(write_time, roles_[0].impairments, roles_[1].impairments);
+    exclusion_time_offset_ = write_time - membership_.get_time();
   }
 }
 
@@ -97,13 +115,14 @@ void Controller::tick() {
   for (LogRole& role : roles_) {
     is_changed |= plan_role(role, is_move_round);
   }
-  draft_.version += is_changed ? 1 : 0;
+  draft_.version += is_changed || encode_exclusions() != stored_exclusions_ ? 1 : 0;
   store_draft();
 }
 
 void Controller::store_draft() {
   if (draft_.version > stored_map_->version && written_map_ == nullptr && !is_recovering_) {
     written_map_ = std::make_shared<ClusterMap>(draft_);
+    stored_exclusions_ = encode_exclusions();
     store_.write(encode_draft());
   }
 }
@@ -111,11 +130,13 @@ void Controller::store_draft() {
 /// etcd holds its last 5,000 writes in memory, so most writes are deltas. They add at most one snapshot's size to what
 /// a new leader reads (journal/controller-failover.md).
 StoredUpdate Controller::encode_draft() {
-  if (Bytes delta = encode_map_update(*stored_map_, draft_); delta.size() <= delta_budget_bytes_) {
+  const Bytes attachment = encode_attachment();
+  Bytes delta = encode_map_update(*stored_map_, draft_, MapAudience::kNodes, attachment);
+  if (delta.size() <= delta_budget_bytes_) {
     delta_budget_bytes_ -= delta.size();
     return {.bytes = std::move(delta)};
   }
-  Bytes snapshot = encode_map_update({}, draft_);
+  Bytes snapshot = encode_map_update({}, draft_, MapAudience::kNodes, attachment);
   delta_budget_bytes_ = std::min(snapshot.size(), kMaxDeltaBudgetBytes);
   return {.bytes = std::move(snapshot), .is_snapshot = true};
 }
@@ -189,7 +210,7 @@ RoleView Controller::observe(LogRole& role) {
       view.observations[holder.shard.node].has_no_copies = false;
     }
   }
-  if (role.impairments.update(view, membership_.get_time())) {
+  if (role.impairments.update(view, get_exclusion_time())) {
     // Its copies may be the only ones, if a failure of their other holder is not yet detected.
     role.failure_version = draft_.version + 1;
     for (NodeObservation& observation : view.observations) {

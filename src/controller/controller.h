@@ -76,6 +76,12 @@ class Controller : private MapStoreHandler {
   bool has_heard_enough_nodes() const;
   void end_recovery();
   void reset_roles();
+  /// The ImpairmentTrackers' clock. It continues from the previous leader's last write, so it never runs ahead.
+  Duration get_exclusion_time() const { return membership_.get_time() + exclusion_time_offset_; }
+  Bytes encode_exclusions() const { return encode(roles_[0].impairments, roles_[1].impairments); }
+  /// The exclusions and their clock are stored with every update of the map, and are not sent to the nodes.
+  Bytes encode_attachment() const;
+  void restore_attachment(ByteView attachment);
   bool plan_role(LogRole& role, bool is_move_round);
   RoleView observe(LogRole& role);
   void start_probes(LogRole& role, const RoleView& view);
@@ -101,6 +107,9 @@ class Controller : private MapStoreHandler {
   std::shared_ptr<const ClusterMap> written_map_;
   /// How many more bytes of deltas may follow the stored snapshot.
   size_t delta_budget_bytes_ = 0;
+  /// As encode_exclusions, at the last write.
+  Bytes stored_exclusions_;
+  Duration exclusion_time_offset_{};
   std::deque<PendingReply> pending_replies_;
   Duration next_move_time_{};
   Timer tick_timer_;

@@ -25,18 +25,21 @@ Duration extend_exclusion(Duration previous) {
 }
 
 std::vector<NodeId> HoldDown::update(RoleView& view, Duration now) {
+  std::erase_if(histories_, [&](const auto& entry) {
+    const auto& [id, history] = entry;
+    return view.nodes[id].state == NodeState::kRemoved ||
+           (!history.is_down && now >= history.return_time + history.duration + kMaxExclusionDuration);
+  });
   for (size_t id = 0; id < view.nodes.size(); ++id) {
     if (view.nodes[id].role != view.role || view.nodes[id].state != NodeState::kDown) {
       continue;
     }
     History& history = histories_[id];
     if (!std::exchange(history.is_down, true)) {
-      history.has_recurred =
-          history.duration > 0s && now < history.last_down_time + history.duration + kMaxExclusionDuration;
-      history.duration = extend_exclusion(history.has_recurred ? history.duration : 0s);
+      history.has_recurred = history.duration > 0s;
+      history.duration = extend_exclusion(history.duration);
     }
     history.incarnation = view.nodes[id].incarnation;
-    history.last_down_time = now;
   }
   std::vector<NodeId> released_nodes;
   for (auto& [id, history] : histories_) {
@@ -44,10 +47,11 @@ std::vector<NodeId> HoldDown::update(RoleView& view, Duration now) {
       continue;
     }
     if (std::exchange(history.is_down, false)) {
+      history.return_time = now;
       // One restart is routine. A process that was silent has the same machine and network as before.
       history.is_held_down = history.has_recurred || history.incarnation == view.nodes[id].incarnation;
     }
-    if (history.is_held_down && (now >= history.last_down_time + history.duration ||
+    if (history.is_held_down && (now >= history.return_time + history.duration ||
                                  !view.observations[id].has_no_copies || !are_all_others_eligible(view, id))) {
       history.is_held_down = false;
       released_nodes.push_back(id);

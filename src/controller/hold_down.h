@@ -3,6 +3,9 @@
 #include <map>
 #include <vector>
 
+#include <cereal/types/chrono.hpp>
+#include <cereal/types/map.hpp>
+
 #include "base/time.h"
 #include "controller/role_view.h"
 
@@ -21,14 +24,24 @@ class HoldDown {
   /// Sets `is_held_down` in `view`. Returns the nodes whose hold-down ends now.
   std::vector<NodeId> update(RoleView& view, Duration now);
 
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(histories_);
+  }
+
  private:
   struct History {
     uint64_t incarnation = 0;
-    Duration last_down_time{};
+    Duration return_time{};
     Duration duration{};
     bool has_recurred = false;
     bool is_down = false;
     bool is_held_down = false;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(incarnation, return_time, duration, has_recurred, is_down, is_held_down);
+    }
   };
 
   std::map<NodeId, History> histories_;

@@ -78,7 +78,7 @@ bool ImpairmentTracker::update(RoleView& view, Duration now) {
   return false;
 }
 
-/// A previous leader may have impaired a node that has no copies, and slow ports may be why one was down.
+/// A leader whose state is lost may have impaired a node that has no copies, and slow ports may be why one was down.
 void ImpairmentTracker::impair_untested_nodes(RoleView& view) {
   std::vector<NodeId> nodes = hold_down_.update(view, now_);
   if (std::exchange(is_first_update_, false)) {
@@ -87,8 +87,7 @@ void ImpairmentTracker::impair_untested_nodes(RoleView& view) {
   }
   for (const NodeId node : nodes) {
     if (view.is_eligible(node) && view.observations[node].has_no_copies && can_lose_node(view)) {
-      impairments_[node] = {
-          .incarnation = view.nodes[node].incarnation, .reason = "it awaits a probe", .start_time = now_};
+      impairments_[node] = {.incarnation = view.nodes[node].incarnation, .start_time = now_};
       view.observations[node].is_impaired = true;
     }
   }

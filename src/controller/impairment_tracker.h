@@ -4,6 +4,8 @@
 #include <optional>
 #include <string>
 
+#include <cereal/types/optional.hpp>
+
 #include "base/time.h"
 #include "controller/hold_down.h"
 #include "controller/role_view.h"
@@ -19,7 +21,7 @@ class ImpairmentTracker {
  public:
   struct Impairment {
     uint64_t incarnation = 0;
-    std::string reason;
+    std::string reason = "it awaits a probe";
     Duration start_time{};
     /// The time before the first probe. It doubles when the fault recurs soon, as one that no probe finds does.
     Duration min_duration{};
@@ -27,6 +29,12 @@ class ImpairmentTracker {
     std::optional<Duration> end_time;
     /// Default unless the rates showed the fault.
     SlowNodeDetector::SlowNode slow_node;
+
+    /// Omits `reason` and `probe_time`, which change with every probe. A new leader runs its own probes.
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(incarnation, start_time, min_duration, end_time, slow_node);
+    }
   };
 
   /// Reads the reports in `view`, and sets `is_impaired` in it. Returns true if a node has just become impaired.
@@ -35,6 +43,12 @@ class ImpairmentTracker {
   std::map<NodeId, ProbeRequest> take_due_probes(const RoleView& view);
   /// Null unless `node` was impaired at the last update.
   const Impairment* find_impairment(NodeId node) const;
+
+  /// The state that the next leader continues with. It changes only at events, not with time alone.
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(hold_down_, impairments_, is_first_update_);
+  }
 
  private:
   struct FaultSummary {

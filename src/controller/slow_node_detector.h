@@ -19,12 +19,19 @@ class SlowNodeDetector {
  public:
   struct SlowNode {
     NodeId node = kNoNode;
-    ResourceLoad LogReport::*resource = nullptr;
+    ResourceLoad LogReport::*resource = &LogReport::disk_load;
     /// The rate of `resource` that shows a change. At its present one, the node would soon have a backlog again.
     uint64_t recovered_bytes_per_s = 0;
     std::string reason;
     /// The other end of the only link that was measured, which may be the slow one instead.
     NodeId other_suspect = kNoNode;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      bool is_disk = resource == &LogReport::disk_load;
+      archive(node, is_disk, recovered_bytes_per_s, other_suspect);
+      resource = is_disk ? &LogReport::disk_load : &LogReport::port_load;
+    }
   };
 
   struct Bottleneck {

@@ -81,11 +81,15 @@ Bytes decompress(ByteView source) {
   return bytes;
 }
 
-MapDelta decode_delta(ByteView update) {
+Bytes extract_content(ByteView update) {
   if (const auto format = decode<uint8_t>(update); format != kFormatVersion) {
     throw FormatError(fmt::format("the cluster map has format {}; this program reads {}", format, kFormatVersion));
   }
-  return decode<MapDelta>(decompress(update.subspan(1)));
+  return decompress(update.subspan(1));
+}
+
+MapDelta decode_delta(ByteView update) {
+  return decode<MapDelta>(extract_content(update));
 }
 
 std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta delta) {
@@ -107,7 +111,7 @@ std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta d
 
 }  // namespace
 
-Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience) {
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience, const Bytes& attachment) {
   MapDelta fields{.cluster_id = map.cluster_id,
                   .base_version = base.version,
                   .version = map.version,
@@ -119,7 +123,7 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudien
     fields.pipelines = {base.pipelines, map.pipelines};
     fields.revoked_credential_ids = {base.revoked_credential_ids, map.revoked_credential_ids};
   }
-  const Bytes delta = encode(fields);
+  const Bytes delta = attachment.empty() ? encode(fields) : encode(fields, attachment);
   Bytes update = encode(kFormatVersion, static_cast<uint32_t>(delta.size()));
   const size_t header_bytes = update.size();
   uLongf size = compressBound(delta.size());
@@ -127,6 +131,14 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudien
   EAGERPIPE_CHECK(compress2(&update[header_bytes], &size, delta.data(), delta.size(), Z_BEST_SPEED) == Z_OK);
   update.resize(header_bytes + size);
   return update;
+}
+
+Bytes decode_map_attachment(ByteView update) {
+  const Bytes content = extract_content(update);
+  ByteReader reader(content);
+  MapDelta fields;
+  reader(fields);
+  return reader.get_remaining().empty() ? Bytes() : decode<Bytes>(reader.get_remaining());
 }
 
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update) {

@@ -13,7 +13,11 @@ namespace eagerpipe {
 enum class MapAudience : uint8_t { kNodes, kClients };
 
 /// Returns the versioned, compressed difference from `base` to `map`. With an empty `base` it is a snapshot.
-Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience = MapAudience::kNodes);
+/// `attachment` follows the map's fields, where only decode_map_attachment reads it.
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience = MapAudience::kNodes,
+                        const Bytes& attachment = {});
+/// Empty if `update` has no attachment. Throws FormatError if `update` is damaged.
+Bytes decode_map_attachment(ByteView update);
 /// Throws FormatError if `update` is damaged, or is a delta from another version than that of `base`.
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update);
 /// The same, but returns null if `update` yields no higher version than that of `base`.

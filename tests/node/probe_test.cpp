@@ -26,6 +26,11 @@ class ProbeTest : public ControlPlaneTest {
     return simulation.run_until([this] { return !is_first_ingress_replaced(); }, timeout);
   }
 
+  void restart_controller() {
+    get_process("controller").kill();
+    start("controller");
+  }
+
   void pause_first_ingress() {
     get_process("ingress-0").pause();
     simulation.run_for(3s);
@@ -63,8 +68,7 @@ TEST_F(ProbeTest, NodeGetsNoPartitionsFromAnyLeaderUntilItsDiskWorks) {
   pause_first_ingress();
   set_disk_faults({.is_full = true});
   EXPECT_FALSE(wait_for_partitions(400s));
-  get_process("controller").kill();
-  start("controller");
+  restart_controller();
   EXPECT_FALSE(wait_for_partitions(30s));
   set_disk_faults({});
   EXPECT_TRUE(wait_for_partitions(6s));
@@ -76,6 +80,56 @@ TEST_F(ProbeTest, FlappingNodeIsHeldDownForLongerEachTime) {
     EXPECT_FALSE(wait_for_partitions(duration));
     EXPECT_TRUE(wait_for_partitions(2s));
   }
+}
+
+TEST_F(ProbeTest, NewLeaderContinuesAHoldDownAndItsDoubling) {
+  for (const Duration duration : {10s, 20s, 40s}) {
+    pause_first_ingress();
+    simulation.run_for(2s);
+    restart_controller();
+    EXPECT_FALSE(wait_for_partitions(duration - 2s));
+    EXPECT_TRUE(wait_for_partitions(4s));
+    restart_controller();
+    simulation.run_for(10s);
+  }
+}
+
+TEST_F(ProbeTest, NewLeaderContinuesAnImpairmentAndItsDoubling) {
+  const auto set_partitioned = [this](bool is_partitioned) {
+    for (const char* peer : {"ingress-1", "ingress-2"}) {
+      simulation.get_fabric().set_partitioned("ingress-0", peer, is_partitioned);
+    }
+  };
+  for (const Duration duration : {10s, 20s}) {
+    set_partitioned(true);
+    ASSERT_TRUE(simulation.run_until([this] { return is_first_ingress_replaced(); }, 5s));
+    set_partitioned(false);
+    restart_controller();
+    EXPECT_FALSE(wait_for_partitions(duration - 1s));
+    EXPECT_TRUE(wait_for_partitions(3s));
+    simulation.run_for(10s);
+  }
+}
+
+TEST_F(ProbeTest, NewLeaderDoesNotCountAnExpiredFailure) {
+  for (int round = 0; round < 2; ++round) {
+    pause_first_ingress();
+    EXPECT_TRUE(wait_for_partitions(12s));
+    simulation.run_for(kMaxExclusionDuration + 1s);
+    restart_controller();
+    simulation.run_for(1s);
+  }
+}
+
+TEST_F(ProbeTest, NewLeaderProbesNodeWithoutPartitionsIfTheStoredMapHasNoAttachment) {
+  pause_first_ingress();
+  set_disk_faults({.is_full = true});
+  simulation.run_for(2s);
+  stored_map = {encode_map_update({}, get_map())};
+  restart_controller();
+  EXPECT_FALSE(wait_for_partitions(30s));
+  set_disk_faults({});
+  EXPECT_TRUE(wait_for_partitions(6s));
 }
 
 TEST_F(ProbeTest, OnlyARepeatedRestartIsHeldDown) {

@@ -30,6 +30,13 @@ TEST_P(LastingStageFaultTest, StreamsLeaveTheNodeAndFewReturn) {
 INSTANTIATE_TEST_SUITE_P(Scenarios, LastingStageFaultTest,
                          testing::Values("slow_stage", "slow_stage_ports", "flapping_stage"));
 
+TEST(LastingHolderFaultTest, FlappingNodesGetNoPartitionsFromANewLeader) {
+  nlohmann::json scenario = read_scenario("flapping_holders");
+  // The leader crashes at 20 s, and the next outage ends at 28 s.
+  scenario["duration_s"] = 30;
+  expect_criteria_hold(scenario);
+}
+
 TEST(StageFaultAdmissionTest, QueueAtOneOfTwoNodesCausesNoBusyReply) {
   nlohmann::json scenario = read_scenario("slow_stage");
   scenario.merge_patch(nlohmann::json::parse(R"({
