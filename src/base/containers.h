@@ -27,6 +27,9 @@ class WaitList {
     }
   }
 
+  /// `element` must not be in a list of this Tag.
+  void push_front(T& element) { list_.push_front(element); }
+
   T& pop() {
     T& element = list_.front();
     list_.pop_front();

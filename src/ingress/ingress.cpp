@@ -255,7 +255,7 @@ std::vector<IngressStream*> Ingress::list_unfinished_streams() const {
 }
 
 void Ingress::report_slow_hop(ShardId hop) {
-  const RouteReset reset = make_hop_slow_reset(context_.map.get(), hop);
+  const RouteReset reset = make_hop_slow_reset(context_.map.get(), hop, selector_.get_silence_time(hop));
   for (IngressStream* stream : list_unfinished_streams()) {
     if (stream->has_first_hop(hop)) {
       stream->handle_reset(reset);

@@ -278,7 +278,8 @@ void IngressRoute::on_reply(MessageType type, ByteView body) {
 }
 
 void IngressRoute::on_sender_closed(bool is_link_lost) {
-  stream_.handle_reset(is_link_lost ? make_hop_lost_reset(stream_.get_context().map.get(), first_hop_)
+  const Duration silence_time = stream_.get_ingress().get_selector().get_silence_time(first_hop_);
+  stream_.handle_reset(is_link_lost ? make_hop_lost_reset(stream_.get_context().map.get(), first_hop_, silence_time)
                                     : RouteReset{.message = "a hop closed the route"});
 }
 

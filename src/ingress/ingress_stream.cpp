@@ -16,8 +16,13 @@ namespace {
 constexpr Duration kStallTimeout = 4s;
 constexpr Duration kResetReportTimeout = 50ms;
 constexpr Duration kRouteRetryInterval = 100ms;
-/// A recovering stream has caught up when it forwards a chunk this young.
+/// A recovering stream has caught up when it forwards a chunk this young, and none in flight is older than the second.
 constexpr Duration kCaughtUpAge = 50ms;
+constexpr Duration kCaughtUpLatency = 300ms;
+/// A tap's backlog arrives as young chunks, so ingress cannot see its end.
+constexpr Duration kTapCatchUpTime = 5s;
+/// A running hop answers a frame within this time.
+constexpr Duration kMaxAnswerDelay = 100ms;
 constexpr size_t kMaxSuspectCount = 6;
 
 }  // namespace
@@ -318,6 +323,16 @@ void IngressStream::handle_reset(const RouteReset& reset) {
   route_timer_.start_after(draw_delay(get_context().loop, 0s, backoff));
 }
 
+uint64_t IngressStream::find_suspect_end(const RouteReset& reset) const {
+  const TimePoint max_arrival_time =
+      get_context().loop.get_time() - static_cast<uint32_t>(reset.silence_ms) * 1ms + kMaxAnswerDelay;
+  uint64_t end = route_->get_begun_count();
+  while (end > result_count_ && log_.find_chunk(end - 1)->arrival_time > max_arrival_time) {
+    --end;
+  }
+  return end;
+}
+
 bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {
   const auto stage = static_cast<size_t>(std::ranges::find(hops_, reset.suspect) - hops_.begin());
   // A hop whose stage hangs may be reported as slow before its link is lost.
@@ -326,7 +341,7 @@ bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {
   }
   const bool was_isolated = isolated_stage_ == stage && reset.sequence < isolation_end_;
   isolated_stage_ = static_cast<uint8_t>(stage);
-  isolation_end_ = std::max(isolation_end_, route_->get_begun_count());
+  isolation_end_ = std::max(isolation_end_, find_suspect_end(reset));
   if (reset.cause != RouteReset::Cause::kStageFailed || reset.sequence < result_count_) {
     return false;
   }
@@ -368,7 +383,6 @@ void IngressStream::handle_move_request(ShardId shard) {
 void IngressStream::move_route() {
   route_.reset();
   route_timer_.cancel();
-  is_recovering_ = false;
   is_route_lazy_ = false;
   add_suspect(std::exchange(overloaded_hop_, {}));
   ++ingress_.get_counters().move_count;
@@ -387,9 +401,20 @@ void IngressStream::finish_if_complete() {
   }
 }
 
+void IngressStream::expect_tap_backlog() {
+  tap_catch_up_time_ = get_context().loop.get_time() + kTapCatchUpTime;
+}
+
+bool IngressStream::has_caught_up(const StoredChunk& chunk) const {
+  const TimePoint now = get_context().loop.get_time();
+  const StoredChunk* oldest = log_.find_chunk(result_count_);
+  return now - chunk.arrival_time <= kCaughtUpAge &&
+         (oldest == nullptr || now - oldest->arrival_time <= kCaughtUpLatency);
+}
+
 ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
   const uint64_t sequence = chunk.header.chunk.sequence;
-  is_recovering_ = is_recovering_ && get_context().loop.get_time() - chunk.arrival_time > kCaughtUpAge;
+  is_recovering_ = is_recovering_ && !has_caught_up(chunk);
   ChunkBegin begin{.chunk = chunk.header.chunk, .is_recovery = get_traffic_class() == TrafficClass::kRecovery};
   begin.chunk.is_quarantined = log_.get_quarantines().contains(sequence);
   if (sequence >= result_count_ && sequence < isolation_end_) {
@@ -400,8 +425,8 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
 
 TrafficClass IngressStream::get_traffic_class() const {
   // The backlog of a refused stream must not delay the admitted ones.
-  const bool is_yielding =
-      admission.refused_byte_rate || (is_recovering_ && ingress_.get_routing_settings().is_recovery_paced);
+  const bool is_yielding = admission.refused_byte_rate || get_context().loop.get_time() < tap_catch_up_time_ ||
+                           (is_recovering_ && ingress_.get_routing_settings().is_recovery_paced);
   return is_yielding ? TrafficClass::kRecovery : TrafficClass::kLive;
 }
 

@@ -59,6 +59,8 @@ class IngressStream {
   bool begin_chunk(const ChunkHeader& header);
   void append_fragment(const Slice& fragment);
   void abandon_chunk();
+  /// The stream yields to live ones for a few seconds, while its tap sends what it has kept.
+  void expect_tap_backlog();
   void record_tap_wait(TimePoint start_time) { tap_wait_time_ = std::min(tap_wait_time_, start_time); }
 
   // For the route. handle_reset, handle_move_request, move_route and finish_if_complete may destroy it.
@@ -100,7 +102,12 @@ class IngressStream {
   void wait_for_route(std::string problem);
   /// Orders the recovery.
   TimePoint get_stall_start_time() const;
+  /// `chunk` is about to be forwarded.
+  bool has_caught_up(const StoredChunk& chunk) const;
   void add_suspect(ShardId shard);
+  /// The sequence after the last chunk that can have reached `reset.suspect` while it ran. The sandbox is slow, and
+  /// most chunks in flight at a silent failure are later ones.
+  uint64_t find_suspect_end(const RouteReset& reset) const;
   /// Marks the chunks that may have made a stage fail. Returns true if `reset` proves that one did.
   bool isolate_suspect_chunks(const RouteReset& reset);
   void quarantine_chunk(const RouteReset& reset);
@@ -126,6 +133,8 @@ class IngressStream {
   std::string problem_;
   uint32_t failure_count_ = 0;
   bool is_recovering_ = false;
+  /// The stream yields until then, even if it is not recovering.
+  TimePoint tap_catch_up_time_;
   bool is_route_lazy_ = false;
   /// Since the last result.
   bool has_left_slow_hop_ = false;

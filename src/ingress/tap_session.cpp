@@ -123,6 +123,7 @@ TapSession::Outcome TapSession::wait_for_partition(PartitionId partition) {
 TapSession::Outcome TapSession::create_stream(const OpenStream& request, PartitionId partition,
                                               IngressStream* previous) {
   if (const std::string_view reason = ingress_.get_admission().check_new_stream(request.tenant); !reason.empty()) {
+    ingress_.get_admission().record_refused_stream();
     return reply_busy(0, reason);
   }
   if (!ingress_.get_log().is_writable(partition)) {
@@ -140,6 +141,9 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
     return reply_busy(0, kLogFullReason);
   }
   stream_->set_tap(this);
+  if (ingress_.get_admission().has_recently_refused_stream()) {
+    stream_->expect_tap_backlog();
+  }
   if (previous != nullptr) {
     previous->close();
   }

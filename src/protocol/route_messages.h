@@ -121,11 +121,14 @@ struct RouteReset {
   Cause cause = Cause::kUnavailable;
   ShardId suspect;
   uint64_t sequence = 0;
+  /// How long a lost or slow `suspect` has not answered. A younger chunk cannot have made it hang.
+  uint64_t silence_ms = 0;
   std::string message;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(cause, suspect, sequence, message);
+    archive(cause, suspect);
+    archive(cause == Cause::kStageFailed ? sequence : silence_ms, message);
   }
 };
 
@@ -194,7 +197,8 @@ struct LoadReport {
   /// The share of a change that `load` does not show yet shrinks by this factor every 100 ms.
   static constexpr double kDecayPerInterval = 0.85;
 
-  /// The share of time that the stage computes, plus a penalty for queueing. Above 1, the shard is overloaded.
+  /// The share of time that the stage computes, plus a penalty for queueing. Above 1, the shard is overloaded. While
+  /// recovering streams take all spare time, it is the share that will remain after they have caught up.
   float load = 0;
   /// The load that one byte per second at ingress adds.
   float load_per_byte_rate = 0;

@@ -45,7 +45,7 @@ constexpr Duration kMinSlowTime = 1s;
 /// A slow start is this many times faster while the other nodes are overloaded.
 constexpr int kOverloadRampSpeed = 4;
 /// From this load on, the survivors of a failure take no new streams.
-constexpr double kMaxSurvivorLoad = 0.9;
+constexpr double kMaxSurvivorLoad = 0.97;
 
 /// The running shards of `role`, ordered so that neighbors are on different nodes.
 std::vector<ShardId> list_shards(const ClusterMap& map, std::string_view role) {
@@ -85,15 +85,17 @@ double get_queueing_penalty(Duration queue_delay) {
   return std::clamp(to_seconds(queue_delay - 30ms) / 0.3, 0.0, 1.5);
 }
 
-RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop) {
+RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop, Duration silence_time) {
   return {.cause = RouteReset::Cause::kHopLost,
           .suspect = hop,
+          .silence_ms = static_cast<uint64_t>(silence_time / 1ms),
           .message = "the link to node " + map.nodes[hop.node].name + " was lost"};
 }
 
-RouteReset make_hop_slow_reset(const ClusterMap& map, ShardId hop) {
+RouteReset make_hop_slow_reset(const ClusterMap& map, ShardId hop, Duration silence_time) {
   return {.cause = RouteReset::Cause::kHopSlow,
           .suspect = hop,
+          .silence_ms = static_cast<uint64_t>(silence_time / 1ms),
           .message = "node " + map.nodes[hop.node].name + " is far slower than the others"};
 }
 

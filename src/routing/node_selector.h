@@ -14,8 +14,8 @@ namespace eagerpipe {
 /// The load that a queueing delay adds. It separates shards that are all fully busy, and reveals saturated ports.
 double get_queueing_penalty(Duration queue_delay);
 
-RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop);
-RouteReset make_hop_slow_reset(const ClusterMap& map, ShardId hop);
+RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop, Duration silence_time);
+RouteReset make_hop_slow_reset(const ClusterMap& map, ShardId hop, Duration silence_time);
 
 /// Chooses the shard of the next stage for a producer's streams, by live load. It keeps a link to each candidate, so a
 /// route needs no handshake and a dead shard is never chosen.
@@ -36,6 +36,7 @@ class NodeSelector {
 
   /// The highest mean load of this stage or a later one.
   double get_pipeline_load() const { return pipeline_load_; }
+  Duration get_silence_time(ShardId shard) const { return links_.get_silence_time(shard); }
   size_t get_candidate_count() const { return candidates_.size(); }
 
  private:

@@ -53,6 +53,7 @@ class PeerLink::Handle final : public Link {
   const PeerIdentity& get_peer() const override { return link_.peer_; }
   Duration get_queue_delay() const override { return link_.sender_.get_queue_delay(); }
   Duration get_network_delay() const override { return link_.sender_.get_network_delay(); }
+  Duration get_silence_time() const override { return link_.get_silence_time(); }
   size_t get_sender_count() const override { return link_.outbound_.get_channel_count(); }
 
  private:
@@ -465,7 +466,7 @@ void PeerLink::begin_close(LinkError error, State state) {
   if (std::exchange(state_, state) >= State::kClosing) {
     return;
   }
-  error_ = {error.is_refused, replace_control_characters(std::move(error.message))};
+  error_ = {error.is_refused, replace_control_characters(std::move(error.message)), get_silence_time()};
   is_close_notification_due_ = true;
   notify_task_.schedule();
   silence_duration_ = {};

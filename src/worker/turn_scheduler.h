@@ -37,11 +37,14 @@ class TurnScheduler {
   /// The mean time for which routes waited for a turn since the last call.
   Duration take_queue_delay();
   /// For how long some route has been ready without interruption.
-  Duration get_saturation_time() const {
-    return saturation_start_ ? context_.loop.get_time() - *saturation_start_ : 0s;
-  }
+  Duration get_saturation_time() const { return get_time_since(saturation_start_); }
+  /// The same for the routes that are not recovering.
+  Duration get_live_saturation_time() const { return get_time_since(live_saturation_start_); }
 
  private:
+  Duration get_time_since(std::optional<TimePoint> start) const {
+    return start ? context_.loop.get_time() - *start : 0s;
+  }
   void run_turns();
   WorkerRoute* pop_route();
   void run_turn(WorkerRoute& route);
@@ -64,6 +67,7 @@ class TurnScheduler {
   TimePoint accounted_work_time_;
   bool has_idled_ = true;
   std::optional<TimePoint> saturation_start_;
+  std::optional<TimePoint> live_saturation_start_;
 
   RateMeter<600> compute_time_;
   /// Since the last measure_utilization.

@@ -19,6 +19,11 @@ constexpr size_t kMaxDrainMoveCount = 250;
 constexpr double kHeavyShare = 0.05;
 /// With less input waiting, the shard does not count as backpressured.
 constexpr size_t kMinBlockedBytes = 1U << 20;
+constexpr double kMaxSaturationPenalty = 0.3;
+/// A run queue that empties sooner has held only a burst.
+constexpr Duration kMinCatchUpTime = 300ms;
+/// After this, the recovering streams' backlog counts as load, so that no new streams open until it has drained.
+constexpr Duration kMaxCatchUpTime = 30s;
 
 size_t find_stage_index(const ShardContext& context) {
   const ClusterMap& map = context.map.get();
@@ -139,7 +144,7 @@ void Worker::reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes
 }
 
 void Worker::report_slow_hop(ShardId hop) {
-  const RouteReset reset = make_hop_slow_reset(context_.map.get(), hop);
+  const RouteReset reset = make_hop_slow_reset(context_.map.get(), hop, get_silence_time(hop));
   for (const auto& [id, route] : routes_) {
     if (route->get_next_hop() == hop) {
       route->report_upstream(reset);
@@ -147,19 +152,36 @@ void Worker::report_slow_hop(ShardId hop) {
   }
 }
 
+double Worker::measure_load(double utilization) {
+  // Turns are fair, so a backlog of a few heavy streams causes no long wait for a turn.
+  const double saturation_penalty =
+      std::min(get_queueing_penalty(scheduler_.get_live_saturation_time() / 2), kMaxSaturationPenalty);
+  const double load = utilization + std::max(get_queueing_penalty(scheduler_.take_queue_delay()), saturation_penalty);
+  if (scheduler_.get_saturation_time() < kMinCatchUpTime || scheduler_.get_live_saturation_time() >= kMinCatchUpTime) {
+    return load;
+  }
+  if (scheduler_.get_saturation_time() > kMaxCatchUpTime) {
+    return std::max(load, 1.0);
+  }
+  // Recovering streams take all spare time, so the load is what will remain once they have caught up.
+  double offered_byte_rate = 0;
+  for (const auto& [id, route] : routes_) {
+    offered_byte_rate += route->get_offered_byte_rate(context_.loop.get_time());
+  }
+  const double byte_rate = std::max(chunk_byte_rate_.get_rate(context_.loop.get_time()), 1.0);
+  return std::min(offered_byte_rate / byte_rate, 1 + kMaxSaturationPenalty);
+}
+
 void Worker::report_load() {
   const double utilization = scheduler_.measure_utilization();
   const double byte_rate = chunk_byte_rate_.get_rate(context_.loop.get_time());
-  // Turns are fair, so a backlog of a few heavy streams causes no long wait for a turn.
-  const double saturation_penalty = std::min(get_queueing_penalty(scheduler_.get_saturation_time() / 2), 0.3);
-  const LoadReport report{
-      .load = static_cast<float>(utilization +
-                                 std::max(get_queueing_penalty(scheduler_.take_queue_delay()), saturation_penalty)),
-      .load_per_byte_rate = utilization > 0.002 && byte_rate > 1 ? static_cast<float>(utilization / byte_rate)
-                                                                 : report_.load_per_byte_rate,
-      .stream_count = static_cast<uint32_t>(routes_.size()),
-      .downstream_load = selector_ ? static_cast<float>(selector_->get_pipeline_load()) : 0,
-      .is_full = state_bytes_ > settings_.state_limit_bytes};
+  const LoadReport report{.load = static_cast<float>(measure_load(utilization)),
+                          .load_per_byte_rate = utilization > 0.002 && byte_rate > 1
+                                                    ? static_cast<float>(utilization / byte_rate)
+                                                    : report_.load_per_byte_rate,
+                          .stream_count = static_cast<uint32_t>(routes_.size()),
+                          .downstream_load = selector_ ? static_cast<float>(selector_->get_pipeline_load()) : 0,
+                          .is_full = state_bytes_ > settings_.state_limit_bytes};
   constexpr double kMinChange = 0.002;
   if (std::abs(report.load - report_.load) > kMinChange ||
       std::abs(report.downstream_load - report_.downstream_load) > 5 * kMinChange ||

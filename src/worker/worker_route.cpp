@@ -143,7 +143,7 @@ void WorkerRoute::on_reply(MessageType type, ByteView body) {
 
 void WorkerRoute::on_sender_closed(bool is_link_lost) {
   if (is_link_lost) {
-    reset_route(make_hop_lost_reset(worker_.get_context().map.get(), next_hop_));
+    reset_route(make_hop_lost_reset(worker_.get_context().map.get(), next_hop_, worker_.get_silence_time(next_hop_)));
   } else {
     worker_.remove(*this);
   }

@@ -39,11 +39,17 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   double get_byte_rate(TimePoint time) const { return byte_rate_.get_rate(time); }
   /// Follows a change sooner, but is only meaningful for a stream with many chunks per second.
   double get_recent_byte_rate(TimePoint now) const { return recent_byte_rate_.get_rate(now); }
+  /// The recent rate, or for a recovering stream the rate at which its tap sent when the route opened.
+  double get_offered_byte_rate(TimePoint now) const {
+    return runner_.get_chunk().is_recovery && open_.byte_rate > 0 ? open_.byte_rate : get_recent_byte_rate(now);
+  }
   /// The input that waits for the next hop's credit.
   size_t get_blocked_bytes() const { return is_blocked_ ? input_->get_queued_bytes() : 0; }
 
   /// When the route last entered a run queue.
   TimePoint ready_time;
+  /// A recovering route's input in the scheduler's current round; 0 once it has had its share.
+  size_t round_bytes = 0;
 
  private:
   void on_readable() override;

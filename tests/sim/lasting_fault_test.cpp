@@ -53,5 +53,16 @@ TEST(StageFaultAdmissionTest, StreamsOpenWhileOneOfTwoNodesIsDown) {
   expect_criteria_hold(scenario);
 }
 
+// Virtual time has no I/O cost, so the stage's cost stands for both.
+TEST(StageFaultAdmissionTest, BacklogsYieldAtSurvivorThatIs92PercentBusy) {
+  nlohmann::json scenario = read_scenario("lost_stage");
+  scenario.merge_patch(
+      nlohmann::json::parse(R"({"duration_s": 25, "stages": {"costs": {"decode": {"ns_per_byte": 51}}}})"));
+  scenario["pass_criteria"].push_back({{"metric", "max_stall_s"}, {"max", 6}});
+  scenario["pass_criteria"].push_back(
+      {{"metric", "min_unaffected_throughput_ratio"}, {"group", "elephant"}, {"min", 0.95}});
+  expect_criteria_hold(scenario);
+}
+
 }  // namespace
 }  // namespace eagerpipe::sim
