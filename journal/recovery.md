@@ -124,3 +124,43 @@ Every run of `failover_storm` at `c3530da`, in order. The seed is the file's own
 | 0, 100, 200 | The first VM, idle | Passed | 4.1, 2.9, 3.5 s | 1.0 |
 
 Between the two runs of the second row, `e0fadc7` failed too, with a p99 of 280 ms and a stall of 7.2 s. So I take CPU time as the cause.
+
+## A stage near its limit
+
+In `lasting/lost_stage` the surviving decoder needs 85 to 90% of its time, I/O included, and every run broke both limits of P3. I had
+blamed admission for not counting I/O, but the load before the fault was under 50% either way. Listing each second's due and delivered
+bytes for unaffected, rerouted and new streams showed the real causes:
+
+- Catch-up work took all spare time for 12 s and counted as load, so new streams were refused for that long.
+- They then opened together, with 200 Mb of their taps' backlog, as live traffic. Fair turns starved the established elephants, the
+  stage refused streams again, and this repeated every 7 s.
+- With those fixed, a rerouted elephant stalled for 15 s, because it got as many bytes per round as each of 300 small streams.
+- Replaying every chunk in flight in the sandbox cost about 1 s of the survivor's time. A round trip to it takes 135 to 230 µs here.
+
+Each row lacks one change. Cells are the longest stall and the unaffected streams' share. The simulated survivor is 92% busy (two seeds).
+The real runs (three, of the scenario itself) shared a machine whose load average was about 40, which hides most differences.
+
+| Version | Simulated | Real |
+| --- | --- | --- |
+| Before (one simulated seed; three real seeds) | 13.0 s; 63% | 13.2 to 15.9 s; 44 to 46% |
+| **All changes** | 4.2, 4.5 s; 97, 99% | 4.4 to 9.1 s; 95 to 98% |
+| Without: the load report leaves out catch-up work | 14.1, 20.1 s; 89, 93% | 7.3 to 8.6 s; 99 to 100% |
+| Without: a stream that opens after a refusal yields for 5 s | 4.5, 4.7 s; 97, 99% | 4.5 to 7.3 s; 77 to 100% |
+| Without: recovering streams take turns of one chunk | 6.1, 7.0 s; 97, 99% | 6.6 to 8.7 s; 97 to 100% |
+| Without: a stream recovers until its results have caught up, also across a move | 6.1, 7.3 s; 92, 98% | 6.0 to 7.2 s; 94 to 98% |
+| Without: recovery gets 5% instead of 20% while live streams have a backlog | 4.4, 4.5 s; 89, 97% | 4.2 to 8.7 s; 97 to 99% |
+| Without: survivors take new streams up to 97% instead of 90% | 6.5, 7.4 s; 93, 98% | 4.4 to 9.3 s; 93 to 100% |
+| Without: no sandbox for chunks that are younger than the hop's silence | No sandbox | 5.9 to 10.3 s; 95% |
+
+Tried and dropped:
+
+| Attempt | Result |
+| --- | --- |
+| The sandbox runs on its caller's CPU | 40 instead of 135 µs per round trip on idle cores, and 165 instead of about 200 on busy ones |
+| Links batch as if a stage's timer cost were CPU time | The survivor used 0.2 cores either way |
+| A stream that opens after a refusal yields until it has caught up | No gain at a simulated 97%. At 108%, unaffected streams kept 78 to 97% instead of 97 to 100%. |
+
+Capacity remains a condition. At a simulated 97%, new streams are refused for 10 to 11 s, and at 108% for 20 to 24 s; open streams stall for
+under 5.3 s in both. Twelve real runs at a load average of 60 to 105, half of them with the batching above, all failed, and six were
+invalid: the survivor had less capacity than the load, and new streams waited 13 to 49 s. Unaffected streams kept 52 to 94%, and four runs
+ended with up to 3,925 accepted chunks still queued.
