@@ -54,6 +54,7 @@ void PathEstimator::record_delivery(TimePoint now, size_t queued_bytes, Duration
     sampled_seconds_ =
         sampled_seconds_ * kSampleRetention + to_seconds(std::clamp(delay, kMinSampleDuration, kMaxSampleDuration));
     sample_time_ = now;
+    is_rate_overstated_ = delay > kMaxSampleDuration;
   }
   // A longer delay than a sample may have is a queue at a port that other links share. It outlasts this path's bytes.
   const Duration shared_queue_delay = std::max<Duration>(delay - kMaxSampleDuration, 0s);
@@ -87,8 +88,8 @@ size_t PathEstimator::get_window_bytes() const {
   // The paths to a very slow port share it, and the receiver holds the other paths' frames back for all of their
   // queues.
   const size_t min_bytes = min_frame_bytes_ * (min_frame_bytes_ == kMinFrameBytes ? 1 : 3);
-  return std::clamp(static_cast<size_t>(get_rate() * kTargetQueueSeconds * window_factor_) + 2 * burst_bytes_,
-                    min_bytes, kMaxWindowBytes);
+  const double queue_bytes = is_rate_overstated_ ? 0 : get_rate() * kTargetQueueSeconds * window_factor_;
+  return std::clamp(static_cast<size_t>(queue_bytes) + 2 * burst_bytes_, min_bytes, kMaxWindowBytes);
 }
 
 size_t PathEstimator::get_frame_bytes() const {
