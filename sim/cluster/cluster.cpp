@@ -56,7 +56,8 @@ NodeEnvironment create_environment(const Schedule& schedule, History& history, c
 
 }  // namespace
 
-Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& history)
+Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& history,
+                 const std::function<void(NodeEnvironment&)>& edit_environment)
     : taps(schedule.tap_count),
       simulation_(simulation),
       schedule_(schedule),
@@ -64,10 +65,11 @@ Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& hist
       store_(simulation, [&history](const ClusterMap& map) { history.record_stored_map(map); }) {
   for (const RolePlan& role : schedule.roles) {
     for (size_t index = 0; index < role.node_count; ++index) {
-      nodes_
-          .emplace_back(simulation, store_, create_config(schedule, role, index),
-                        create_environment(schedule, history, role, index))
-          .start();
+      NodeEnvironment environment = create_environment(schedule, history, role, index);
+      if (edit_environment) {
+        edit_environment(environment);
+      }
+      nodes_.emplace_back(simulation, store_, create_config(schedule, role, index), std::move(environment)).start();
     }
   }
 }

@@ -10,8 +10,9 @@ namespace eagerpipe::sim {
 /// The nodes and clients of one schedule.
 class Cluster {
  public:
-  /// Starts the nodes.
-  Cluster(Simulation& simulation, const Schedule& schedule, History& history);
+  /// Starts the nodes. `edit_environment` may change what each of them runs on.
+  Cluster(Simulation& simulation, const Schedule& schedule, History& history,
+          const std::function<void(NodeEnvironment&)>& edit_environment = nullptr);
 
   /// Runs until the cluster is ready, and creates the consumer. Returns false after a timeout.
   bool create_consumer();

@@ -283,7 +283,7 @@ void IngressStream::handle_progress(const RouteProgress& progress) {
     tap_wait_time_ = TimePoint::max();
     ingress_.get_admission().count_delivered_bytes(backlog_bytes - get_backlog_bytes());
     failure_count_ = 0;
-    has_left_slow_hop_ = false;
+    slow_nodes_.clear();
     suspects_.clear();
     problem_.clear();
     failed_sequence_ = failed_sequence_ < result_count_ ? std::nullopt : failed_sequence_;
@@ -297,8 +297,7 @@ void IngressStream::handle_progress(const RouteProgress& progress) {
 }
 
 void IngressStream::handle_reset(const RouteReset& reset) {
-  // The stream's own chunk may be what makes each hop slow, and must not be restarted forever.
-  if (reset.cause == RouteReset::Cause::kHopSlow && std::exchange(has_left_slow_hop_, true)) {
+  if (reset.cause == RouteReset::Cause::kHopSlow && !record_slow_hop(reset.suspect)) {
     return;
   }
   if (reset.cause == RouteReset::Cause::kIngressUnreachable) {
@@ -331,6 +330,17 @@ uint64_t IngressStream::find_suspect_end(const RouteReset& reset) const {
     --end;
   }
   return end;
+}
+
+bool IngressStream::record_slow_hop(ShardId hop) {
+  const std::vector<NodeInfo>& nodes = get_context().map.get().nodes;
+  const auto has_same_role = [&](NodeId node) { return nodes[node].role == nodes[hop.node].role; };
+  // The reporter's map may be newer, and have more nodes.
+  if (hop.node >= nodes.size() || std::ranges::any_of(slow_nodes_, has_same_role)) {
+    return false;
+  }
+  slow_nodes_.push_back(hop.node);
+  return true;
 }
 
 bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {
@@ -374,7 +384,8 @@ void IngressStream::add_suspect(ShardId shard) {
 }
 
 void IngressStream::handle_move_request(ShardId shard) {
-  if (route_->is_attached()) {
+  const double byte_rate = admission.byte_rate.get_rate(get_context().loop.get_time());
+  if (route_->is_attached() && ingress_.get_selector().has_move_target(shard, byte_rate)) {
     overloaded_hop_ = shard;
     route_->prepare_move();
   }

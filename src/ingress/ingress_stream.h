@@ -108,6 +108,9 @@ class IngressStream {
   /// The sequence after the last chunk that can have reached `reset.suspect` while it ran. The sandbox is slow, and
   /// most chunks in flight at a silent failure are later ones.
   uint64_t find_suspect_end(const RouteReset& reset) const;
+  /// Returns false if the stream has left a slow hop of the same stage since its last result. Its own chunk may then be
+  /// what makes each hop slow, and must not be restarted forever.
+  bool record_slow_hop(ShardId hop);
   /// Marks the chunks that may have made a stage fail. Returns true if `reset` proves that one did.
   bool isolate_suspect_chunks(const RouteReset& reset);
   void quarantine_chunk(const RouteReset& reset);
@@ -128,6 +131,8 @@ class IngressStream {
   std::unique_ptr<IngressRoute> route_;
   std::vector<ShardId> hops_;
   std::vector<ShardId> suspects_;
+  /// The nodes that the stream has left as slow since its last result.
+  std::vector<NodeId> slow_nodes_;
   /// The hop that a planned move leaves.
   ShardId overloaded_hop_;
   std::string problem_;
@@ -136,8 +141,6 @@ class IngressStream {
   /// The stream yields until then, even if it is not recovering.
   TimePoint tap_catch_up_time_;
   bool is_route_lazy_ = false;
-  /// Since the last result.
-  bool has_left_slow_hop_ = false;
 
   /// The chunks from result_count_ up to isolation_end_ run in a child process at isolated_stage_.
   uint8_t isolated_stage_ = ChunkBegin::kNoStage;

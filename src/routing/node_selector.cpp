@@ -34,8 +34,9 @@ constexpr double kCongestionGrowth = 1.05;
 constexpr double kCongestionDecay = 0.9988;
 constexpr double kMaxCongestionFactor = 16;
 /// A planned move waits for the stream's queued input, which takes too long at a shard that is this many times slower
-/// than those of other nodes, in its link's delay or its cost per byte.
+/// than those of other nodes, in its link's delay and rate, or in its cost per byte.
 constexpr int kSlowDelayRatio = 5;
+constexpr int kSlowRateRatio = 3;
 constexpr int kSlowCostRatio = 3;
 /// One stream's credit window can keep the delay near the first. Below the second, kMinSlowTime grows in proportion.
 constexpr Duration kMinSlowDelay = 100ms;
@@ -176,6 +177,9 @@ void NodeSelector::update_loads() {
     pipeline_load_ = 0;
     return;
   }
+  for (const Option& option : options) {
+    option.candidate->link_monitor.sample_link(*option.link, kUpdateInterval);
+  }
   advance_slow_start(options);
   avoid_if(options, [&](const Option& option) { return slow_start_.is_excluded(option.candidate->shard); });
   update_pipeline_load(options);
@@ -229,8 +233,23 @@ void NodeSelector::advance_slow_start(const std::vector<Option>& options) {
   const bool has_spare_capacity = std::ranges::any_of(options, [&](const Option& option) {
     return !is_restricted(option) && option.candidate->report.load + get_queueing_penalty(option.queue_delay) < 1;
   });
-  slow_start_.advance(kUpdateInterval * (has_spare_capacity ? 1 : kOverloadRampSpeed),
-                      restricted->candidate->incarnation);
+  // A node whose ports are still slow keeps the share that they carry. A larger one would stall healthy streams.
+  const bool is_paused =
+      !slow_start_.is_excluded(restricted->candidate->shard) && has_slower_ports(*restricted, options);
+  const int speed = has_spare_capacity ? (is_paused ? 0 : 1) : kOverloadRampSpeed;
+  slow_start_.advance(kUpdateInterval * speed, restricted->candidate->incarnation);
+}
+
+bool NodeSelector::has_slower_ports(const Option& restricted, const std::vector<Option>& options) {
+  std::vector<Duration> peer_delays;
+  for (const Option& peer : options) {
+    if (peer.candidate->shard.node != restricted.candidate->shard.node) {
+      peer_delays.push_back(peer.candidate->link_monitor.get_port_delay());
+    }
+  }
+  return !peer_delays.empty() &&
+         restricted.candidate->link_monitor.get_port_delay() >
+             kTypicalDelayRatio * compute_lower_median(std::move(peer_delays)) + kNegligibleDelay;
 }
 
 void NodeSelector::detect_slow_shards(const std::vector<Option>& options) {
@@ -245,24 +264,27 @@ void NodeSelector::detect_slow_shards(const std::vector<Option>& options) {
                    candidate.shard.index, context_.map.get().nodes[candidate.shard.node].name, candidate.report.load,
                    option.queue_delay / 1ms);
       candidate.slow_time = {};
+      candidate.was_slow = true;
       slow_start_.record_failure(candidate.shard, candidate.incarnation);
       on_slow_(candidate.shard);
     }
   }
 }
 
-bool NodeSelector::is_slow(const Option& option, const std::vector<Option>& options) {
+bool NodeSelector::is_slow(const Option& option, const std::vector<Option>& options) const {
   const LoadReport& report = option.candidate->report;
   if (option.queue_delay <= kMinSlowDelay && report.load <= 1) {
     return false;
   }
+  const bool may_link_be_slow = !has_usual_rate(*option.candidate);
   size_t peer_count = 0;
   size_t faster_count = 0;
   for (const Option& peer : options) {
     // A peer in its slow start has too little load to compare with.
     if (peer.candidate->shard.node != option.candidate->shard.node && peer.weight == 1) {
       const float peer_cost = peer.candidate->report.load_per_byte_rate;
-      const bool has_faster_link = option.queue_delay > std::max(kMinSlowDelay, kSlowDelayRatio * peer.queue_delay);
+      const bool has_faster_link =
+          may_link_be_slow && option.queue_delay > std::max(kMinSlowDelay, kSlowDelayRatio * peer.queue_delay);
       const bool has_faster_stage =
           report.load > 1 && peer_cost > 0 && report.load_per_byte_rate > kSlowCostRatio * peer_cost;
       ++peer_count;
@@ -270,6 +292,17 @@ bool NodeSelector::is_slow(const Option& option, const std::vector<Option>& opti
     }
   }
   return 2 * faster_count > peer_count;
+}
+
+bool NodeSelector::has_usual_rate(const Candidate& candidate) const {
+  double peak_rate = 0;
+  bool has_tested_peer = false;
+  for (const Candidate& other : candidates_) {
+    peak_rate = std::max(peak_rate, other.link_monitor.get_peak_rate());
+    has_tested_peer |= other.was_slow && other.shard.node != candidate.shard.node;
+  }
+  // An idle link shows no rate, so it takes one reroute to tell a slow node from a slow stage.
+  return has_tested_peer && kSlowRateRatio * candidate.link_monitor.get_drain_rate() > peak_rate;
 }
 
 double NodeSelector::compute_mean_load(const std::vector<Option>& options) {
@@ -326,6 +359,8 @@ std::optional<NodeSelector::Choice> NodeSelector::choose_shard(const RouteOpen& 
   avoid_if(options,
            [&](const Option& option) { return std::ranges::count(route.suspects, option.candidate->shard) > 0; });
   avoid_if(options, [&](const Option& option) { return slow_start_.is_excluded(option.candidate->shard); });
+  const double mean_load = compute_mean_load(options);
+  avoid_if(options, [&](const Option& option) { return option.is_share_too_small(route.byte_rate, mean_load); });
   const auto previous = std::ranges::find_if(
       options, [&](const Option& option) { return option.candidate->shard == route.hops[stage_index_]; });
   if (previous != options.end()) {
@@ -336,6 +371,19 @@ std::optional<NodeSelector::Choice> NodeSelector::choose_shard(const RouteOpen& 
   option.candidate->assigned_load += route.byte_rate * option.candidate->report.load_per_byte_rate;
   ++option.candidate->assigned_count;
   return Choice{option.candidate->shard, option.link};
+}
+
+bool NodeSelector::has_move_target(ShardId source, double byte_rate) {
+  const std::vector<Option> options = get_options();
+  const double mean_load = compute_mean_load(options);
+  const auto is_source = [&](const Option& option) { return option.candidate->shard == source; };
+  const auto is_target = [&](const Option& option) {
+    const bool is_healthy = option.weight == 1 && option.candidate->slow_time == 0s;
+    return !is_source(option) && !slow_start_.is_excluded(option.candidate->shard) &&
+           (is_healthy || (option.load < mean_load && !option.is_share_too_small(byte_rate, mean_load)));
+  };
+  // A source that is no option is draining, or belongs to a later stage.
+  return std::ranges::none_of(options, is_source) || std::ranges::any_of(options, is_target);
 }
 
 const NodeSelector::Option& NodeSelector::choose_option(std::vector<Option>& options, const RouteOpen& route) const {

@@ -6,6 +6,7 @@
 
 #include "protocol/route_messages.h"
 #include "routing/link_cache.h"
+#include "routing/link_monitor.h"
 #include "routing/routing_settings.h"
 #include "routing/slow_start.h"
 
@@ -33,6 +34,9 @@ class NodeSelector {
 
   /// Empty if no candidate is connected.
   std::optional<Choice> choose_shard(const RouteOpen& route);
+  /// Whether a planned move of a stream with `byte_rate` from `source` would find a shard that can take it. Other
+  /// producers' notices may have caused the request, and an idle producer does not know that a shard is slow.
+  bool has_move_target(ShardId source, double byte_rate);
 
   /// The highest mean load of this stage or a later one.
   double get_pipeline_load() const { return pipeline_load_; }
@@ -56,8 +60,11 @@ class NodeSelector {
     double congested_share = 0;
     /// The average, over about 3 s, of its link's delay minus the median link's.
     Duration excess_delay{};
+    LinkMonitor link_monitor;
     /// Grows while is_slow holds, and shrinks otherwise.
     Duration slow_time{};
+    /// Its streams were once rerouted, so its link has had a backlog and shown its capacity.
+    bool was_slow = false;
   };
 
   struct Option {
@@ -72,6 +79,10 @@ class NodeSelector {
     double get_load_per_byte_rate() const {
       return candidate->report.load_per_byte_rate * candidate->congestion_factor / weight;
     }
+    /// A shard in its slow start is often the least loaded, but one elephant would be many times its share.
+    bool is_share_too_small(double byte_rate, double mean_load) const {
+      return weight < 1 && byte_rate * get_load_per_byte_rate() > mean_load;
+    }
   };
 
   void update_candidates();
@@ -80,9 +91,14 @@ class NodeSelector {
   void update_pipeline_load(const std::vector<Option>& options);
   void detect_lost_shards();
   void advance_slow_start(const std::vector<Option>& options);
+  /// Whether frames to `restricted` wait far longer than those to most other nodes, although it has less load.
+  static bool has_slower_ports(const Option& restricted, const std::vector<Option>& options);
   void detect_slow_shards(const std::vector<Option>& options);
   /// Whether `option` has a backlog, and most shards of other nodes are several times faster.
-  static bool is_slow(const Option& option, const std::vector<Option>& options);
+  bool is_slow(const Option& option, const std::vector<Option>& options) const;
+  /// Whether the link to `candidate` drains about as fast as any has. Its streams would then have the same backlog on a
+  /// link that is idle now.
+  bool has_usual_rate(const Candidate& candidate) const;
   static double compute_mean_load(const std::vector<Option>& options);
   void update_congestion_factors(const std::vector<Option>& options);
   static void notify_overloaded_shards(const std::vector<Option>& options);

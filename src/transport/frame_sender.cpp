@@ -169,6 +169,7 @@ void FrameSender::acknowledge(Window& window, uint64_t sequence, Deliveries& del
     control_charge_ -= frame.get_charge();
   } else {
     channels_.release_frame(frame.body_bytes);
+    acknowledged_bytes_ += frame.body_bytes;
   }
   const size_t path_index = std::exchange(frame.path_index, OutgoingFrame::kNoPath);
   if (path_index == OutgoingFrame::kNoPath) {
@@ -215,6 +216,8 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answ
       record_round_trip(round_trip, false);
       const double rate = static_cast<double>(delivery.body_bytes) / to_seconds(round_trip);
       context_.max_frame_rate = std::max(context_.max_frame_rate, rate);
+      frame_bytes_ += (static_cast<double>(delivery.body_bytes) - frame_bytes_) / 8;
+      frame_round_trip_ += (round_trip - frame_round_trip_) / 8;
     }
     estimator.record_delivery(now, delivery.queued_bytes, round_trip - get_base_round_trip());
     network_delay_ += (round_trip - get_base_round_trip() - network_delay_) / 8;
@@ -274,6 +277,12 @@ void FrameSender::clear() {
   control_window_.frames.clear();
   data_window_.frames.clear();
   resend_count_ = 0;
+}
+
+double FrameSender::get_burst_rate() const {
+  const auto port_count =
+      std::ranges::count_if(paths_, [](const Path& path) { return path.local_port == path.remote_port; });
+  return static_cast<double>(port_count) * frame_bytes_ / to_seconds(frame_round_trip_);
 }
 
 Duration FrameSender::get_queue_delay() const {

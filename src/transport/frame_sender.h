@@ -48,6 +48,8 @@ class FrameSender {
   size_t take_sent_bytes() { return std::exchange(sent_bytes_, 0); }
   Duration get_queue_delay() const;
   Duration get_network_delay() const { return network_delay_; }
+  double get_burst_rate() const;
+  uint64_t take_acknowledged_bytes() { return std::exchange(acknowledged_bytes_, 0); }
 
  private:
   /// The frames of one kind from the oldest unacknowledged one.
@@ -100,6 +102,10 @@ class FrameSender {
   bool has_delay_sample_ = false;
   Duration queue_delay_{};
   Duration network_delay_{};
+  uint64_t acknowledged_bytes_ = 0;
+  /// Averages over recent frames. The initial time keeps one mistimed first frame from showing a high rate.
+  double frame_bytes_ = 0;
+  Duration frame_round_trip_ = 1ms;
   std::optional<Duration> base_round_trip_;
 };
 

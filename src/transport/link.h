@@ -169,6 +169,11 @@ class Link {
   virtual Duration get_network_delay() const = 0;
   /// How long the peer has owed an answer and sent nothing.
   virtual Duration get_silence_time() const = 0;
+  /// The bytes per second of recent frames over their round trips, times the ports that can send in parallel. A link
+  /// with little load shows its capacity this way.
+  virtual double get_burst_rate() const = 0;
+  /// Returns and clears the count of data bytes that the peer has acknowledged.
+  virtual uint64_t take_acknowledged_bytes() = 0;
   /// The channels that this side has opened and not closed.
   virtual size_t get_sender_count() const = 0;
 

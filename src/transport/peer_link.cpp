@@ -54,6 +54,8 @@ class PeerLink::Handle final : public Link {
   Duration get_queue_delay() const override { return link_.sender_.get_queue_delay(); }
   Duration get_network_delay() const override { return link_.sender_.get_network_delay(); }
   Duration get_silence_time() const override { return link_.get_silence_time(); }
+  double get_burst_rate() const override { return link_.sender_.get_burst_rate(); }
+  uint64_t take_acknowledged_bytes() override { return link_.sender_.take_acknowledged_bytes(); }
   size_t get_sender_count() const override { return link_.outbound_.get_channel_count(); }
 
  private:

@@ -27,6 +27,9 @@ class Worker final : public Role {
   Stage& get_stage(uint32_t pipeline_version, bool is_isolated);
 
   std::optional<NodeSelector::Choice> choose_next_hop(const RouteOpen& route);
+  bool has_move_target(ShardId source, double byte_rate) {
+    return !selector_ || selector_->has_move_target(source, byte_rate);
+  }
   void wait_for_next_hop(WorkerRoute& route) { unconnected_routes_.push(route); }
   void schedule(WorkerRoute& route) { scheduler_.schedule(route); }
   Duration get_silence_time(ShardId next_hop) const { return selector_ ? selector_->get_silence_time(next_hop) : 0s; }

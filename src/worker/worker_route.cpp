@@ -138,7 +138,10 @@ void WorkerRoute::on_writable() {
 }
 
 void WorkerRoute::on_reply(MessageType type, ByteView body) {
-  input_->send_reply(type, body);
+  if (type != MoveRequest::kType ||
+      worker_.has_move_target(decode<MoveRequest>(body).shard, get_byte_rate(worker_.get_context().loop.get_time()))) {
+    input_->send_reply(type, body);
+  }
 }
 
 void WorkerRoute::on_sender_closed(bool is_link_lost) {

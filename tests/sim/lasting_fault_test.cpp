@@ -37,6 +37,30 @@ TEST(LastingHolderFaultTest, FlappingNodesGetNoPartitionsFromANewLeader) {
   expect_criteria_hold(scenario);
 }
 
+TEST(SlowPortsTest, StreamLeavesASlowNodeInEveryStageBeforeItsNextResult) {
+  nlohmann::json scenario = read_scenario("slow_ports_every_role");
+  scenario["duration_s"] = 12;
+  scenario["faults"][0]["rate_factor"] = 0.02;
+  scenario["pass_criteria"].push_back({{"metric", "max_stall_s"}, {"max", 7}});
+  expect_criteria_hold(scenario);
+}
+
+TEST(SlowPortsTest, SlowStartGivesANodeNoMoreThanItsPortsCarry) {
+  nlohmann::json scenario = read_scenario("slow_ports_every_role");
+  scenario.merge_patch({{"seed", 3}, {"duration_s", 26}});
+  scenario["faults"][0]["rate_factor"] = 0.02;
+  scenario["pass_criteria"].push_back({{"metric", "max_stall_s"}, {"max", 1}, {"interval_s", {12, 26}}});
+  expect_criteria_hold(scenario);
+}
+
+TEST(SlowPortsTest, NoticesOfAnIdleProducerMoveNoStreamToTheSlowOneOfTwoNodes) {
+  nlohmann::json scenario = read_scenario("slow_ports_every_role");
+  for (const auto& stage : scenario["stages"]["costs"].items()) {
+    scenario["nodes"][stage.key()]["count"] = 2;
+  }
+  expect_criteria_hold(scenario);
+}
+
 TEST(StageFaultAdmissionTest, QueueAtOneOfTwoNodesCausesNoBusyReply) {
   nlohmann::json scenario = read_scenario("slow_stage");
   scenario.merge_patch(nlohmann::json::parse(R"({

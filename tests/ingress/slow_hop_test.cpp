@@ -1,0 +1,125 @@
+// How one stream leaves a slow stage node, in virtual time.
+#include <gtest/gtest.h>
+
+#include "sim/cluster/cluster.h"
+#include "sim/cluster/virtual_time_logger.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+constexpr size_t kPortCount = 2;
+constexpr double kFastRateMbitS = 200;
+constexpr double kSlowRateMbitS = 5;
+
+class SlowHopTest : public testing::Test {
+ protected:
+  /// Starts a stream that sends 1 MB per `chunk_interval`.
+  void start_stream(double stage_rate_mbit_s, int chunk_count, Duration chunk_interval) {
+    for (int index = 0; index < chunk_count; ++index) {
+      schedule_.streams.front().chunks.push_back({index * chunk_interval, 1'000'000});
+    }
+    history_.emplace(simulation_, schedule_);
+    cluster_.emplace(simulation_, schedule_, *history_, [this](NodeEnvironment& environment) {
+      environment.create_isolated_stage = [this, create_stage = environment.create_stage](const StageSpec& spec) {
+        ++isolated_stage_count_;
+        return create_stage(spec);
+      };
+    });
+    set_stage_port_rate(stage_rate_mbit_s);
+    ASSERT_TRUE(cluster_->create_consumer());
+    cluster_->start_load();
+  }
+
+  void set_port_rate(const std::string& node_name, double rate_mbit_s) {
+    for (size_t port_index = 0; port_index < kPortCount; ++port_index) {
+      simulation_.get_fabric().set_port(node_name, port_index, {.rate_mbit_s = rate_mbit_s});
+    }
+  }
+
+  void set_stage_port_rate(double rate_mbit_s) {
+    for (const char* name : {"stage0-0", "stage0-1", "stage0-2"}) {
+      set_port_rate(name, rate_mbit_s);
+    }
+  }
+
+  /// Returns the name of the stream's stage node.
+  std::string slow_down_hop() {
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      if (node.get_role() == "stage0" && node.get_shard_statuses().front()["role"]["stream_count"] == 1) {
+        set_port_rate(node.get_name(), kSlowRateMbitS);
+        return node.get_name();
+      }
+    }
+    throw std::runtime_error("no stage node has the stream");
+  }
+
+  int count_reroutes() {
+    int count = 0;
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      count += node.get_role() == kIngressRole
+                   ? node.get_shard_statuses().front()["role"].at("reroute_count").get<int>()
+                   : 0;
+    }
+    return count;
+  }
+
+  void wait_for_results() {
+    EXPECT_TRUE(simulation_.run_until([this] { return history_->is_complete(true); }, 60s));
+    EXPECT_EQ(history_->get_violation(), "");
+  }
+
+  Schedule schedule_{.roles = {{"controller", 1}, {"ingress", 2}, {"stage0", 3}, {"sink", 2}},
+                     .stages = {{}},
+                     .partition_count = 1,
+                     .port_count = kPortCount,
+                     .port = {.rate_mbit_s = kFastRateMbitS},
+                     .shard_log_limit_bytes = 1U << 30,
+                     .tap_count = 1,
+                     .streams = {{"stream"}}};
+  Simulation simulation_{1};
+  VirtualTimeLogger logger_{simulation_, spdlog::level::off};
+  int isolated_stage_count_ = 0;
+  std::optional<History> history_;
+  std::optional<Cluster> cluster_;
+};
+
+TEST_F(SlowHopTest, BulkStreamOnEquallySlowNodesIsReroutedAtMostOnce) {
+  start_stream(kSlowRateMbitS, 25, 0s);
+  wait_for_results();
+  EXPECT_LE(count_reroutes(), 1);
+}
+
+TEST_F(SlowHopTest, StreamWithLittleLoadLeavesASecondSlowNode) {
+  // 16 Mb/s is under three times what a slow node carries, so only the frames' round trips show a higher capacity.
+  start_stream(kFastRateMbitS, 40, 500ms);
+  simulation_.run_for(2s);
+  const std::string first_node_name = slow_down_hop();
+  simulation_.run_for(8s);
+  EXPECT_EQ(count_reroutes(), 1);
+  set_port_rate(first_node_name, kFastRateMbitS);
+  slow_down_hop();
+  wait_for_results();
+  EXPECT_EQ(count_reroutes(), 2);
+}
+
+TEST_F(SlowHopTest, ChunkThatIsSlowOnEveryHopIsNotRestartedForever) {
+  start_stream(kFastRateMbitS, 2, 3s);
+  simulation_.run_for(2s);
+  set_stage_port_rate(1);
+  wait_for_results();
+  EXPECT_EQ(count_reroutes(), 1);
+}
+
+// A chunk that hangs a stage delays the link before that is lost, and must not hang the next node too.
+TEST_F(SlowHopTest, ChunksInFlightAtASlowHopRunIsolated) {
+  start_stream(kFastRateMbitS, 20, 500ms);
+  simulation_.run_for(2s);
+  EXPECT_EQ(isolated_stage_count_, 0);
+  slow_down_hop();
+  wait_for_results();
+  EXPECT_EQ(count_reroutes(), 1);
+  EXPECT_EQ(isolated_stage_count_, 1);
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim
