@@ -24,6 +24,9 @@ class LoadShedder {
     }
   }
 
+  /// The excess of this round has a known cause, so it is no noise, and does not raise the tolerance.
+  void exempt_round() { is_round_pending_ = false; }
+
   /// Streams with `fraction` of the shard's bytes were asked to move.
   void record_move(double fraction) {
     leaving_fraction_ = std::min(leaving_fraction_ + fraction, 1.0);

@@ -208,8 +208,15 @@ void Worker::shed_load() {
   const TimePoint now = context_.loop.get_time();
   const double total_byte_rate = std::max(chunk_byte_rate_.get_rate(now), 1.0);
   double excess_byte_rate = is_draining ? INFINITY : total_byte_rate * shed_fraction;
+  const std::vector<WorkerRoute*> routes = sort_routes_by_rate();
+  const auto is_new_elephant = [&](const WorkerRoute* route) {
+    return route->was_underestimated(now) && route->get_recent_byte_rate(now) > kHeavyShare * total_byte_rate;
+  };
+  if (std::ranges::any_of(routes, is_new_elephant)) {
+    shedder_.exempt_round();
+  }
   size_t move_count = 0;
-  for (WorkerRoute* route : sort_routes_by_rate()) {
+  for (WorkerRoute* route : routes) {
     // The average understates a new elephant, which would then overload the next shard instead of this one.
     const double recent_byte_rate = route->get_recent_byte_rate(now);
     const double byte_rate =

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kNextHopTimeout = 1s;
 constexpr Duration kMoveInterval = 2s;
+constexpr Duration kMaxNewRouteAge = 4s;
+constexpr double kUnderestimateRatio = 4;
 constexpr size_t kMaxTurnOutputBytes = 256U << 10;
 constexpr size_t kPrefetchBytes = 192;
 
@@ -111,6 +113,10 @@ void WorkerRoute::finish_turn(TurnOutput& output) {
   if (input_->peek() != nullptr) {
     worker_.schedule(*this);
   }
+}
+
+bool WorkerRoute::was_underestimated(TimePoint now) const {
+  return now - open_time_ < kMaxNewRouteAge && get_recent_byte_rate(now) > kUnderestimateRatio * open_.byte_rate;
 }
 
 bool WorkerRoute::request_move() {

@@ -43,6 +43,8 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   double get_offered_byte_rate(TimePoint now) const {
     return runner_.get_chunk().is_recovery && open_.byte_rate > 0 ? open_.byte_rate : get_recent_byte_rate(now);
   }
+  /// Whether the route has just opened, and carries several times the rate for which its hops were chosen.
+  bool was_underestimated(TimePoint now) const;
   /// The input that waits for the next hop's credit.
   size_t get_blocked_bytes() const { return is_blocked_ ? input_->get_queued_bytes() : 0; }
 
