@@ -1,5 +1,5 @@
 // How one stream leaves a slow stage node, in virtual time.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "sim/cluster/cluster.h"
 #include "sim/cluster/virtual_time_logger.h"
@@ -11,6 +11,42 @@ constexpr size_t kPortCount = 2;
 constexpr double kFastRateMbitS = 200;
 constexpr double kSlowRateMbitS = 5;
 
+/// Records the sequence of each chunk that the processors of a stage begin.
+class RecordingStage final : public Stage {
+ public:
+  RecordingStage(std::unique_ptr<Stage> stage, std::vector<uint64_t>& sequences)
+      : stage_(std::move(stage)), sequences_(sequences) {}
+
+  std::unique_ptr<StreamProcessor> create_processor(const StreamInfo& stream, uint32_t pipeline_version,
+                                                    ByteView snapshot) override {
+    return std::make_unique<Processor>(stage_->create_processor(stream, pipeline_version, snapshot), sequences_);
+  }
+
+ private:
+  class Processor final : public StreamProcessor {
+   public:
+    Processor(std::unique_ptr<StreamProcessor> inner, std::vector<uint64_t>& sequences)
+        : inner_(std::move(inner)), sequences_(sequences) {}
+
+    void begin_chunk(const ChunkInfo& chunk, StageOutput& output) override {
+      sequences_.push_back(chunk.sequence);
+      inner_->begin_chunk(chunk, output);
+    }
+    size_t process(ByteView input, StageOutput& output) override { return inner_->process(input, output); }
+    bool finish_chunk(const ChunkInfo& chunk, StageOutput& output) override {
+      return inner_->finish_chunk(chunk, output);
+    }
+    void write_snapshot(Bytes& snapshot) const override { inner_->write_snapshot(snapshot); }
+
+   private:
+    std::unique_ptr<StreamProcessor> inner_;
+    std::vector<uint64_t>& sequences_;
+  };
+
+  std::unique_ptr<Stage> stage_;
+  std::vector<uint64_t>& sequences_;
+};
+
 class SlowHopTest : public testing::Test {
  protected:
   /// Starts a stream that sends 1 MB per `chunk_interval`.
@@ -21,8 +57,7 @@ class SlowHopTest : public testing::Test {
     history_.emplace(simulation_, schedule_);
     cluster_.emplace(simulation_, schedule_, *history_, [this](NodeEnvironment& environment) {
       environment.create_isolated_stage = [this, create_stage = environment.create_stage](const StageSpec& spec) {
-        ++isolated_stage_count_;
-        return create_stage(spec);
+        return std::make_unique<RecordingStage>(create_stage(spec), isolated_sequences_);
       };
     });
     set_stage_port_rate(stage_rate_mbit_s);
@@ -42,16 +77,18 @@ class SlowHopTest : public testing::Test {
     }
   }
 
-  /// Returns the name of the stream's stage node.
-  std::string slow_down_hop() {
+  /// Those that have `stream_count` streams.
+  std::vector<SimulatedNode*> list_stage_nodes(int stream_count) {
+    std::vector<SimulatedNode*> nodes;
     for (SimulatedNode& node : cluster_->get_nodes()) {
-      if (node.get_role() == "stage0" && node.get_shard_statuses().front()["role"]["stream_count"] == 1) {
-        set_port_rate(node.get_name(), kSlowRateMbitS);
-        return node.get_name();
+      if (node.get_role() == "stage0" && node.get_shard_statuses().front()["role"]["stream_count"] == stream_count) {
+        nodes.push_back(&node);
       }
     }
-    throw std::runtime_error("no stage node has the stream");
+    return nodes;
   }
+
+  SimulatedNode& get_hop() { return *list_stage_nodes(1).at(0); }
 
   int count_reroutes() {
     int count = 0;
@@ -78,7 +115,7 @@ class SlowHopTest : public testing::Test {
                      .streams = {{"stream"}}};
   Simulation simulation_{1};
   VirtualTimeLogger logger_{simulation_, spdlog::level::off};
-  int isolated_stage_count_ = 0;
+  std::vector<uint64_t> isolated_sequences_;
   std::optional<History> history_;
   std::optional<Cluster> cluster_;
 };
@@ -93,11 +130,12 @@ TEST_F(SlowHopTest, StreamWithLittleLoadLeavesASecondSlowNode) {
   // 16 Mb/s is under three times what a slow node carries, so only the frames' round trips show a higher capacity.
   start_stream(kFastRateMbitS, 40, 500ms);
   simulation_.run_for(2s);
-  const std::string first_node_name = slow_down_hop();
+  const std::string first_node_name = get_hop().get_name();
+  set_port_rate(first_node_name, kSlowRateMbitS);
   simulation_.run_for(8s);
   EXPECT_EQ(count_reroutes(), 1);
   set_port_rate(first_node_name, kFastRateMbitS);
-  slow_down_hop();
+  set_port_rate(get_hop().get_name(), kSlowRateMbitS);
   wait_for_results();
   EXPECT_EQ(count_reroutes(), 2);
 }
@@ -110,15 +148,36 @@ TEST_F(SlowHopTest, ChunkThatIsSlowOnEveryHopIsNotRestartedForever) {
   EXPECT_EQ(count_reroutes(), 1);
 }
 
-// A chunk that hangs a stage delays the link before that is lost, and must not hang the next node too.
-TEST_F(SlowHopTest, ChunksInFlightAtASlowHopRunIsolated) {
-  start_stream(kFastRateMbitS, 20, 500ms);
-  simulation_.run_for(2s);
-  EXPECT_EQ(isolated_stage_count_, 0);
-  slow_down_hop();
-  wait_for_results();
+/// The hop hangs while it receives one chunk, which must not hang the next node too. Later chunks cannot be the cause.
+class HungHopTest : public SlowHopTest {
+ protected:
+  static constexpr int kHangingSequence = 8;
+
+  void SetUp() override {
+    start_stream(kFastRateMbitS, 20, 250ms);
+    simulation_.run_for(kHangingSequence * 250ms + 10ms);
+  }
+};
+
+TEST_F(HungHopTest, OnlyTheChunkInFlightRunsIsolatedAfterASlowHopReport) {
+  get_hop().set_paused(true);
+  simulation_.run_for(TransportSettings{}.link_timeout - 100ms);
   EXPECT_EQ(count_reroutes(), 1);
-  EXPECT_EQ(isolated_stage_count_, 1);
+  wait_for_results();
+  EXPECT_THAT(isolated_sequences_, testing::ElementsAre(kHangingSequence));
+}
+
+TEST_F(HungHopTest, OnlyTheChunkInFlightRunsIsolatedAfterALinkTimeout) {
+  get_hop().set_paused(true);
+  // A hop without peers is never reported as slow.
+  const std::vector<SimulatedNode*> peers = list_stage_nodes(0);
+  for (SimulatedNode* peer : peers) {
+    peer->stop(false);
+  }
+  simulation_.run_for(2 * TransportSettings{}.link_timeout);
+  peers.front()->start();
+  wait_for_results();
+  EXPECT_THAT(isolated_sequences_, testing::ElementsAre(kHangingSequence));
 }
 
 }  // namespace
