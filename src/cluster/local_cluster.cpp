@@ -21,7 +21,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kPollInterval = 25ms;
+constexpr Duration kMinPollDelay = 25ms;
+constexpr Duration kMaxPollDelay = 2s;
 constexpr Duration kStopTimeout = 5s;
 /// A cluster that serves is ready after this time, even if it is still backfilling.
 constexpr Duration kReplicationTimeout = 5s;
@@ -205,6 +206,7 @@ void LocalCluster::wait_until_ready(Duration timeout, const std::function<bool()
   while (!(is_cancelled && is_cancelled())) {
     // A process that was killed just before may end only now.
     start_missing_processes();
+    const TimePoint poll_time = Clock::now();
     std::string unmet_condition;
     try {
       const ClusterSnapshot snapshot = fetch_cluster_snapshot(client);
@@ -223,7 +225,8 @@ void LocalCluster::wait_until_ready(Duration timeout, const std::function<bool()
                   fmt::format("the cluster is not ready after {} s: {}; see {}", to_seconds(timeout), unmet_condition,
                               (directory_ / "logs").string()));
     }
-    std::this_thread::sleep_for(kPollInterval);
+    // A poll costs a TLS handshake per node, on the cores that the nodes need for their own.
+    std::this_thread::sleep_for(std::clamp<Duration>(2 * (Clock::now() - poll_time), kMinPollDelay, kMaxPollDelay));
   }
   throw Error(ExitCode::kFailure, "the start of the cluster was interrupted");
 }

@@ -110,6 +110,7 @@ void FollowerLink::on_message(MessageType type, ByteView body) {
       throw FormatError("unexpected message type " + std::to_string(type) + " from a follower");
     }
     const auto update = decode<FollowerUpdate>(*message);
+    has_heard_follower_ = true;
     space_ = update.space;
     handler_.on_update(update);
   }

@@ -30,6 +30,8 @@ class FollowerLink final : private LinkHandler {
 
   void connect();
   bool is_open() const { return link_ != nullptr; }
+  /// On any connection so far.
+  bool has_heard_follower() const { return has_heard_follower_; }
   /// The last time at which an open link had heard from the follower, or the creation time.
   TimePoint get_reachable_time() const { return is_open() && space_ ? context_.loop.get_time() : reachable_time_; }
   /// Whether `writer` was opened on the current connection.
@@ -70,6 +72,7 @@ class FollowerLink final : private LinkHandler {
   const ShardId shard_;
   const uint64_t incarnation_;
   const TrafficClass backfill_class_;
+  bool has_heard_follower_ = false;
   TimePoint reachable_time_;
   TimePoint writable_time_ = reachable_time_;
 

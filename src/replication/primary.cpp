@@ -9,6 +9,11 @@ namespace eagerpipe::replication {
 namespace {
 
 constexpr Duration kUnreachableTimeout = 1s;
+/// When a cluster starts, all shards open all links at once, and a follower's first answer waits for their TLS
+/// handshakes (journal/tls.md). Half of P3's 10 s remains to replace one that is really cut off.
+constexpr Duration kStartupGracePeriod = 5s;
+/// For this long, a lack of CPU in this shard renews the grace period.
+constexpr Duration kMaxStartupDuration = 30s;
 constexpr Duration kLinkUseTime = 1s;
 constexpr uint32_t kSlowTickCount = 2s / Primary::kTickInterval;
 
@@ -54,6 +59,12 @@ void Primary::handle_disk_progress() {
 }
 
 void Primary::run_tick() {
+  const TimePoint now = context_.loop.get_time();
+  const TimePoint previous_time = std::exchange(tick_time_, now);
+  if (now - previous_time >= 2 * kTickInterval && now < start_time_ + kMaxStartupDuration &&
+      previous_time < startup_lag_time_.value_or(start_time_) + kStartupGracePeriod) {
+    startup_lag_time_ = now;
+  }
   std::erase_if(links_, [](const auto& link) { return link.second.use_count() == 1; });
   for (const auto& [id, link] : links_) {
     link->connect();
@@ -291,16 +302,23 @@ void Primary::probe_replica(PartitionId partition, Replica& replica) {
   }
 }
 
+bool Primary::is_in_startup_grace_period(const FollowerLink& link) const {
+  return (startup_lag_time_ || !link.has_heard_follower()) &&
+         context_.loop.get_time() < startup_lag_time_.value_or(start_time_) + kStartupGracePeriod;
+}
+
 std::optional<FollowerFault::Cause> Primary::find_fault(const Replica& replica) const {
+  const bool is_starting = is_in_startup_grace_period(*replica.link);
   const bool is_late = replica.probe_tick_count >= kSlowTickCount && !(replica.session && replica.session->has_ended);
-  if (context_.loop.get_time() - replica.link->get_reachable_time() >= kUnreachableTimeout) {
+  if (!is_starting && context_.loop.get_time() - replica.link->get_reachable_time() >= kUnreachableTimeout) {
     return FollowerFault::Cause::kUnreachable;
   }
   if (replica.link->has_disk_failed() || (is_late && replica.was_rejected)) {
     return FollowerFault::Cause::kOutOfDisk;
   }
   // In an overload every follower is late, and replacing one would add its load and a backfill to the others.
-  return is_late && !context_.transport.is_saturated() ? std::optional(FollowerFault::Cause::kSlow) : std::nullopt;
+  const bool is_slow = is_late && !is_starting && !context_.transport.is_saturated();
+  return is_slow ? std::optional(FollowerFault::Cause::kSlow) : std::nullopt;
 }
 
 bool Primary::has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const {

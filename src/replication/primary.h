@@ -88,6 +88,8 @@ class Primary final : private FollowerLinkHandler {
   void await_sync(PartitionId partition);
   void advance_commit(PartitionId partition);
   void probe_replica(PartitionId partition, Replica& replica);
+  /// Whether the start of the cluster explains a silent or late follower.
+  bool is_in_startup_grace_period(const FollowerLink& link) const;
   std::optional<FollowerFault::Cause> find_fault(const Replica& replica) const;
   /// The open links that have recently taken entries, or still send them.
   std::vector<const FollowerLink*> list_used_links() const;
@@ -96,6 +98,10 @@ class Primary final : private FollowerLinkHandler {
   void resume_work();
 
   const ShardContext context_;
+  const TimePoint start_time_ = context_.loop.get_time();
+  TimePoint tick_time_ = start_time_;
+  /// Of the last tick that was late while this shard started.
+  std::optional<TimePoint> startup_lag_time_;
   LogStore& store_;
   const TrafficClass backfill_class_;
   LogHandler* handler_ = nullptr;

@@ -93,6 +93,41 @@ TEST_F(ReplicationTest, PausedBackupBlocksOnlyItsPartitions) {
   EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
 }
 
+/// Node 0 has just started, and its follower does not answer.
+class StartupTest : public ReplicationTest {
+ protected:
+  void SetUp() override {
+    cluster_.stop_node(0, false);
+    cluster_.start_node(0);
+    cluster_.get_process(1).process.pause();
+    cluster_.assign(0, {cluster_.make_holder(0), cluster_.make_holder(1)});
+    cluster_.publish_map();
+  }
+
+  void expect_first_report_after(Duration delay) {
+    simulation_.run_for(delay - 500ms);
+    EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
+    simulation_.run_for(1s);
+    EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kUnreachable)));
+  }
+};
+
+TEST_F(StartupTest, FollowerHasAGracePeriodForItsFirstAnswer) {
+  expect_first_report_after(5s);
+}
+
+TEST_F(StartupTest, LackOfCpuRenewsTheGracePeriodOnlyInTheFirst30Seconds) {
+  for (Duration elapsed = 0s; elapsed < 32s; elapsed += 1s) {
+    simulation_.run_for(600ms);
+    EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
+    cluster_.get_process(0).process.pause();
+    simulation_.run_for(300ms);
+    cluster_.get_process(0).process.resume();
+    simulation_.run_for(100ms);
+  }
+  expect_first_report_after(3s);
+}
+
 TEST_F(ReplicationTest, ReplacedPrimaryCommitsNothing) {
   write_and_commit(0, 0, {.payload_bytes = 100});
   cluster_.assign(0, {cluster_.make_holder(1), cluster_.make_holder(2, HolderState::kBackfilling)});
