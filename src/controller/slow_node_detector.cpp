@@ -35,6 +35,13 @@ uint64_t compute_recovered_rate(const Bottleneck& bottleneck) {
   return std::min(2 * bytes_per_s, (3 * bytes_per_s + bottleneck.expected_bytes_per_s) / 4);
 }
 
+std::vector<uint64_t> list_sorted_peaks(const std::vector<Bottleneck>& candidates) {
+  std::vector<uint64_t> peaks(candidates.size());
+  std::ranges::transform(candidates, peaks.begin(), &Bottleneck::expected_bytes_per_s);
+  std::ranges::sort(peaks);
+  return peaks;
+}
+
 std::string describe_rate(const Bottleneck& bottleneck) {
   return fmt::format("{:.1f} MB/s instead of {:.1f}", static_cast<double>(bottleneck.load.bytes_per_s) / 1e6,
                      static_cast<double>(bottleneck.expected_bytes_per_s) / 1e6);
@@ -79,11 +86,13 @@ std::optional<SlowNode> find_slow_link_end(const RoleView& view, const Bottlenec
 }  // namespace
 
 std::optional<SlowNodeDetector::SlowNode> SlowNodeDetector::find_slow_node(const RoleView& view, Duration now) {
-  const auto disk = disks_.find_bottleneck(view, now);
-  const auto ports = ports_.find_bottleneck(view, now);
+  const std::vector<Bottleneck> disk_loads = disks_.record_loads(view);
+  const std::vector<Bottleneck> port_loads = ports_.record_loads(view);
+  const auto disk = disks_.find_bottleneck(disk_loads, now);
+  const auto ports = ports_.find_bottleneck(port_loads, now);
   const Duration interval = std::min<Duration>(now - std::exchange(last_update_time_, now), 500ms);
-  const auto disk_straggler = disks_.find_straggler(view, interval);
-  const auto port_straggler = ports_.find_straggler(view, interval);
+  const auto disk_straggler = disks_.find_straggler(view, disk_loads, interval);
+  const auto port_straggler = ports_.find_straggler(view, port_loads, interval);
   if (disk && is_slow(disk->load, disk->expected_bytes_per_s)) {
     return blame_disk(*disk);
   }
@@ -96,10 +105,8 @@ std::optional<SlowNodeDetector::SlowNode> SlowNodeDetector::find_slow_node(const
   return port_straggler ? std::optional(blame_ports(view, *port_straggler)) : std::nullopt;
 }
 
-std::optional<SlowNodeDetector::Bottleneck> SlowNodeDetector::Resource::find_bottleneck(const RoleView& view,
-                                                                                        Duration now) {
+std::vector<Bottleneck> SlowNodeDetector::Resource::record_loads(const RoleView& view) {
   std::vector<Bottleneck> candidates;
-  std::vector<uint64_t> peaks;
   for (size_t node = 0; node < view.nodes.size(); ++node) {
     if (!view.is_eligible(node)) {
       histories_.erase(node);
@@ -108,10 +115,14 @@ std::optional<SlowNodeDetector::Bottleneck> SlowNodeDetector::Resource::find_bot
     const ResourceLoad load = sum_shard_loads(view.observations[node], load_);
     uint64_t& peak_bytes_per_s = histories_[node].peak_bytes_per_s;
     peak_bytes_per_s = std::max(peak_bytes_per_s, get_proven_rate(load));
-    peaks.push_back(peak_bytes_per_s);
     candidates.push_back({static_cast<NodeId>(node), load, peak_bytes_per_s});
   }
-  std::ranges::sort(peaks);
+  return candidates;
+}
+
+std::optional<Bottleneck> SlowNodeDetector::Resource::find_bottleneck(std::vector<Bottleneck> candidates,
+                                                                      Duration now) {
+  const std::vector<uint64_t> peaks = list_sorted_peaks(candidates);
   std::optional<Bottleneck> slowest;
   size_t slow_count = 0;
   for (Bottleneck& candidate : candidates) {
@@ -133,27 +144,26 @@ std::optional<SlowNodeDetector::Bottleneck> SlowNodeDetector::Resource::find_bot
   return 2 * slow_count > candidates.size() ? std::nullopt : slowest;
 }
 
-std::optional<SlowNodeDetector::Bottleneck> SlowNodeDetector::Resource::find_straggler(const RoleView& view,
-                                                                                       Duration interval) {
-  std::vector<Bottleneck> candidates;
-  std::vector<uint64_t> peaks;
+std::optional<Bottleneck> SlowNodeDetector::Resource::find_straggler(const RoleView& view,
+                                                                     std::vector<Bottleneck> candidates,
+                                                                     Duration interval) {
+  std::vector<uint64_t> peaks = list_sorted_peaks(candidates);
   uint64_t total_bytes_per_s = 0;
-  for (auto& [node, history] : histories_) {
-    ResourceLoad load = sum_shard_loads(view.observations[node], load_);
-    load.has_backlog |= load_ == &LogReport::port_load && view.observations[node].is_intermittent;
-    peaks.push_back(history.peak_bytes_per_s);
+  for (Bottleneck& candidate : candidates) {
+    ResourceLoad& load = candidate.load;
+    load.has_backlog |= load_ == &LogReport::port_load && view.observations[candidate.node].is_intermittent;
     total_bytes_per_s += load.bytes_per_s;
-    history.net_backlog_duration = std::clamp<Duration>(
-        history.net_backlog_duration + (load.has_backlog ? interval : -interval), 0s, kMinStragglerDuration);
-    if (history.net_backlog_duration > kMinStragglerDuration / 2) {
-      candidates.push_back({node, load});
-    }
+    Duration& duration = histories_[candidate.node].net_backlog_duration;
+    duration = std::clamp<Duration>(duration + (load.has_backlog ? interval : -interval), 0s, kMinStragglerDuration);
   }
+  std::erase_if(candidates, [this](const Bottleneck& candidate) {
+    return histories_[candidate.node].net_backlog_duration <= kMinStragglerDuration / 2;
+  });
   if (candidates.size() != 1 || histories_[candidates[0].node].net_backlog_duration < kMinStragglerDuration) {
     return std::nullopt;
   }
+  const uint64_t peer_count = peaks.size() - 1;
   candidates[0].expected_bytes_per_s = compute_lower_median(std::move(peaks));
-  const uint64_t peer_count = histories_.size() - 1;
   const uint64_t bytes_per_s = candidates[0].load.bytes_per_s;
   const bool is_hot = bytes_per_s * peer_count > total_bytes_per_s - bytes_per_s;
   const bool fits_peers =

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 #include "controller/role_view.h"
@@ -54,11 +55,13 @@ class SlowNodeDetector {
    public:
     explicit Resource(ResourceLoad LogReport::*load) : load_(load) {}
 
+    /// Returns the load of each eligible node, with its own peak as the expected rate. It forgets the other nodes.
+    std::vector<Bottleneck> record_loads(const RoleView& view);
     /// The slowest of the nodes whose backlog has lasted, at a throughput far below the expected rate.
-    std::optional<Bottleneck> find_bottleneck(const RoleView& view, Duration now);
-    /// The only node whose backlog has lasted, if it carries no more than its peers and they can take its load. Call it
-    /// after find_bottleneck.
-    std::optional<Bottleneck> find_straggler(const RoleView& view, Duration interval);
+    std::optional<Bottleneck> find_bottleneck(std::vector<Bottleneck> candidates, Duration now);
+    /// The only node whose backlog has lasted, if it carries no more than its peers and they can take its load.
+    std::optional<Bottleneck> find_straggler(const RoleView& view, std::vector<Bottleneck> candidates,
+                                             Duration interval);
     void restart_backlogs();
 
    private:
