@@ -1,13 +1,8 @@
 #pragma once
 
-#include <boost/container/devector.hpp>
 #include <boost/intrusive/list.hpp>
 
 namespace eagerpipe {
-
-/// A contiguous queue that, unlike std::deque, allocates nothing while it has never held an element.
-template <class T>
-using Fifo = boost::container::devector<T>;
 
 /// A base class for the elements of a WaitList. An element leaves its list when it is destroyed.
 template <class Tag = void>

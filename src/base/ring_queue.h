@@ -29,16 +29,25 @@ class RingQueue {
   T pop_front() {
     T item = std::exchange(items_[head_], T{});
     head_ = (head_ + 1) & (capacity_ - 1);
-    if (--size_ == 0 && capacity_ > kMaxIdleCapacity) {
-      clear();
-    }
+    decrement_size();
     return item;
+  }
+
+  void pop_back() {
+    back() = T{};
+    decrement_size();
   }
 
   void clear() { *this = {}; }
 
  private:
   static constexpr uint32_t kMinCapacity = 4;
+
+  void decrement_size() {
+    if (--size_ == 0 && capacity_ > kMaxIdleCapacity) {
+      clear();
+    }
+  }
 
   void grow() {
     const uint32_t capacity = capacity_ == 0 ? kMinCapacity : capacity_ * 2;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/buffer_pool.h"
-#include "base/containers.h"
+#include "base/ring_queue.h"
 
 namespace eagerpipe {
 
@@ -53,7 +53,7 @@ class ForwardCache {
     }
   }
 
-  Fifo<Piece> pieces_;
+  RingQueue<Piece> pieces_;
   size_t byte_count_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/containers.h"
 #include "ingress/stream_log.h"
 
 namespace eagerpipe {

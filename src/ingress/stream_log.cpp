@@ -177,7 +177,9 @@ void StreamLog::append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, co
     undecided_index_ = checkpoint.index;
   }
   checkpoint_ = checkpoint;
-  chunks_.erase(chunks_.begin(), chunks_.begin() + static_cast<ptrdiff_t>(covered_count));
+  for (uint64_t i = 0; i < covered_count; ++i) {
+    chunks_.pop_front();
+  }
 }
 
 void StreamLog::append_quarantine(EntryWriter& writer, Quarantine quarantine) {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "base/containers.h"
+#include "base/ring_queue.h"
 #include "protocol/route_messages.h"
 #include "protocol/tap_messages.h"
 #include "replication/replicated_log.h"
@@ -151,7 +151,7 @@ class StreamLog {
   StreamRecord record_;
   Checkpoint checkpoint_;
   RouteHint route_hint_;
-  Fifo<StoredChunk> chunks_;
+  RingQueue<StoredChunk> chunks_;
   std::map<uint64_t, Quarantine> quarantines_;
   StreamPosition appended_;
   StreamPosition accepted_;

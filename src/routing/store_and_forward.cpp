@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/containers.h"
+#include "base/ring_queue.h"
 #include "protocol/route_messages.h"
 
 namespace eagerpipe {
@@ -33,7 +33,7 @@ class SectionQueue {
   static bool is_section_end(MessageType type) { return type == SectionEnd::kType || type == RouteOpen::kType; }
 
   BufferPool& pool_;
-  Fifo<ChannelItem> items_;
+  RingQueue<ChannelItem> items_;
   size_t section_count_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/containers.h"
+#include "base/ring_queue.h"
 #include "sink/result_partition.h"
 
 namespace eagerpipe {
@@ -76,7 +77,7 @@ class SinkRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
   /// The open section's result. Without a writer, the sink already has it.
   FinishedResult current_{};
   /// Complete results that wait for their accept mark, from sequence SinkStream::appended_count on.
-  Fifo<FinishedResult> unmarked_results_;
+  RingQueue<FinishedResult> unmarked_results_;
   uint64_t accepted_count_ = 0;
   /// When the open section began, or last counted as progress.
   TimePoint partial_progress_time_;

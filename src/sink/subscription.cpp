@@ -151,12 +151,14 @@ void Subscription::drop_partition(PartitionId partition) {
   if (readers_.erase(partition) + pending_cursors_.erase(partition) == 0) {
     return;
   }
-  const auto dropped = std::ranges::remove_if(transfers_, [&](const std::unique_ptr<Transfer>& transfer) {
-    const bool is_dropped = transfer->header.cursor.partition == partition;
-    transfer_bytes_ -= is_dropped ? transfer->header.byte_count - transfer->read_offset + transfer->bytes.size() : 0;
-    return is_dropped;
-  });
-  transfers_.erase(dropped.begin(), dropped.end());
+  for (size_t count = transfers_.size(); count > 0; --count) {
+    std::unique_ptr<Transfer> transfer = transfers_.pop_front();
+    if (transfer->header.cursor.partition == partition) {
+      transfer_bytes_ -= transfer->header.byte_count - transfer->read_offset + transfer->bytes.size();
+    } else {
+      transfers_.push_back(std::move(transfer));
+    }
+  }
   std::erase(caught_up_partitions_, partition);
   unavailable_partitions_.push_back(partition);
   task_.schedule();

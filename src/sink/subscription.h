@@ -7,7 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/containers.h"
+#include "base/ring_queue.h"
 #include "protocol/consumer_messages.h"
 #include "sink/result_partition.h"
 
@@ -79,8 +79,8 @@ class Subscription final : LinkHandler, SenderHandler {
   Subscribe request_;
 
   absl::flat_hash_map<PartitionId, Reader> readers_;
-  Fifo<PartitionId> ready_partitions_;
-  Fifo<std::unique_ptr<Transfer>> transfers_;
+  RingQueue<PartitionId> ready_partitions_;
+  RingQueue<std::unique_ptr<Transfer>> transfers_;
   /// The bytes of transfers_ that are not sent yet.
   uint64_t transfer_bytes_ = 0;
   /// Sent when transfers_ has drained.

@@ -2,12 +2,30 @@
 
 #include <gmock/gmock.h>
 
+#include "base/ring_queue.h"
+
 namespace eagerpipe {
 namespace {
 
 struct Writer : WaitListHook<> {
   int write_count = 0;
 };
+
+TEST(RingQueueTest, PopBackReleasesTheNewestItemAcrossTheWrap) {
+  RingQueue<std::shared_ptr<int>> queue;
+  for (int value = 0; value < 5; ++value) {
+    queue.push_back(std::make_shared<int>(value));
+    if (queue.size() > 3) {
+      queue.pop_front();
+    }
+  }
+  const std::weak_ptr<int> newest = queue.back();
+  queue.pop_back();
+  EXPECT_TRUE(newest.expired());
+  ASSERT_EQ(queue.size(), 2);
+  EXPECT_EQ(*queue.front(), 2);
+  EXPECT_EQ(*queue.back(), 3);
+}
 
 TEST(WaitListTest, WritersTakeTurnsWhenEachDrainHasRoomForOne) {
   std::vector<Writer> writers(5);
