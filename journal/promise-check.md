@@ -317,7 +317,7 @@ Both findings of the third check are fixed.
 | One dead port stalls a Python client beyond 10 s | Each attempt picks a random port of the primary, and waits 3 s for a dead one | Fixed in `99ad57e` |
 | A healthy ingress node whose ports are 83% busy is removed, and stays out | The peak of its 12.5 MB/s ports was measured as 29 to 30 MB/s, near the stages' port rate, probably from a frame within the emulator's burst. A probe then requires more than 12.5 MB/s. `e0fadc7` removes it too, for 10 s. | Fixed in `c2f71ef` |
 | With a slow node in every role, a 12.5 Mb/s stream stays on a decoder that carries 10, and falls 20 s behind | No producer reported that hop after the first 10 s. Its link's delay was probably below the 500 ms threshold. | The stream leaves since `c2f71ef`, but [can stall for 10.6 s](#the-fifth-check) |
-| A new leader gives partitions to a flapping node at once | It knows no hold-down, and the node passes a probe while it is up | Within P3's limit for a fault that comes and goes |
+| A new leader gives partitions to a flapping node at once | It knows no hold-down, and the node passes a probe while it is up | [Fixed](slow-holders.md#a-leader-change) after the fifth check |
 
 ### Changed tests
 

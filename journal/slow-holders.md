@@ -149,3 +149,7 @@ version, 170 s after a restart. The leader's measured peak rates are still not s
 | Unaffected throughput | Before | After |
 | --- | --- | --- |
 | Simulated | 0.37 | 1.0 |
+| Real processes, three runs | 0.46, 0.43, 0.36 | 0.93, 0.94, 0.97 |
+
+The two versions ran at the same time on 3 and 4 cores of a shared machine. The last two runs of each were invalid, because the load
+generator's p99 scheduling delay was 11 to 12 ms, with a limit of 10.

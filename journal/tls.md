@@ -26,3 +26,29 @@ alternating 1 s runs on a shared 32-vCPU EPYC machine. The cost covers both ends
 | TLS 1.3 | 11.9, 9.9, 7.5 | 1.28, 1.46, 1.86 |
 
 TLS adds about 1.1 core-s/GB per hop. At the 4 GB/s per core that AES-GCM reaches here, the cipher is about half of that.
+
+## Starting on few cores
+
+The [promise check](promise-check.md#the-fourth-check) saw healthy nodes impaired as unreachable when a TLS cluster started. A follower had
+1 s for its first answer, while 21 nodes with two shards and two ports opened about 900 connections. One handshake cost 9.8 ms for both
+ends, because that machine's OpenSSL configuration prefers P-384, which OpenSSL 3.0 computes with generic code. The key exchange is the
+host's policy, so it stays. The status polls of `up` added 500 handshakes.
+
+All starts had 2 cores of a shared machine. The last column is the duration of `up`; four starts of the first row were timed.
+
+| Version | Starts with an impaired node | Seconds |
+| --- | --- | --- |
+| No change | 6 of 6 | 10 to 15 |
+| A shard's first 5 s are a grace period for followers that have yet to answer | 1 of 1 | 16 |
+| Also, `up` waits twice as long as its last poll took | 1 of 1 | 14 |
+| **Chosen:** also, a late timer renews the grace period, for all followers | 2 of 11 | 5 to 11 |
+| Also, handshakes get 2 ms per iteration of the event loop | 4 of 4 | 23 to 25 |
+
+On 4 cores the first step sufficed, in one start. Omitting the authority's certificate from the chain saves only 6% of a handshake.
+
+The time budget kept heartbeats flowing, so no node was marked as down. But a blocked loop also stops its link timeouts. With a responsive
+one, connection attempts expired and were repeated, and a start took 4,500 handshakes.
+
+What remains is a shard that runs nothing but handshakes for 1.5 s. Of the chosen version's 11 starts, three marked nodes as down, one
+impaired a node for a slow disk, and one for a reason that I did not record. On one core, a cluster with one shard per node now starts cleanly
+in 5.6 s, against 11.6 s and two impairments. With two shards it takes 37 s, with two impairments and 12 failure detections. Each of these is one start.
