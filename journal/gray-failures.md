@@ -40,8 +40,57 @@ several nodes at once, which could remove more capacity than admission reserves.
 Three of the faults also pass when they last 235 s. `skew`, `overload`, `eager_overrun`, `tenant_surge` and `unequal_nodes` pass in
 virtual time and eject no shard.
 
+## Slow ports in every role
+
+The [fifth check](promise-check.md#the-fifth-check) measured stalls of up to 10.6 s. I logged each stream's routes, resets and results at
+ingress. The worst streams left one slow hop after 1.4 s. The report of the next came 0.1 to 0.9 s later and was ignored, so they waited in
+that hop's queue. The detection times overlapped, and the slow ingress node was removed after 2.3 to 2.7 s.
+
+Cells are simulated: the range of the longest stall, and the seeds that fail a criterion.
+
+| Version | Ports at 5% | At 2% | At 10% | Two nodes per stage |
+| --- | --- | --- | --- | --- |
+| Before | 5.8 to 13.5 s; 5 of 12 | 9.0 to 15.5 s; 4 of 5 | 5.0 to 6.1 s; 0 of 5 | 11.8 to 24 s; 4 of 4 |
+| One reroute per stage between two results | 2.8 to 4.3 s; 0 of 12 | 2.8 to 5.2 s; 1 of 5 | 4.1 to 5.8 s; 1 of 5 | 10.0 to 16.4 s; 4 of 4 |
+| The slow start pauses while the ports are slower | | 2.8 to 4.1 s; 0 of 5 | 4.1 to 5.8 s; 0 of 5 | 13 to 25 s; 6 of 6 |
+| It gets no stream that exceeds its share | | The same | 4.1 to 5.4 s; 0 of 5 | 14 to 31 s; 6 of 6 |
+| A producer drops a move request without a target | | | | 3.3 to 5.4 s; 0 of 8 |
+
+The variants ran for 20 s in the first two rows, and then for 30 s. With two nodes, a slow node is idle, so it never learns that a
+next hop is slow. Its notices alone were a quorum, and the healthy node shed up to 135 streams in 2 s to the slow one.
+Of ten runs with all changes, one fails without the pause (10.1 s), and three without the limit on a stream's size (unaffected
+streams keep 0 to 42%).
+
+| Real processes, with all changes | Longest stall | Unaffected streams keep |
+| --- | --- | --- |
+| The scenario, 12 runs of 6 seeds | 3.2 to 5.1 s | 91 to 100% |
+| Ports at 2%; at 10% | 3.7, 4.0 s; 4.5, 5.3 s | 100% |
+| Two nodes per stage | 6.1, 6.7 s | 92%; the second run had no such stream, which fails the criterion |
+| Five per stage, six holders per role, twice the load | 4.5, 5.1 s | 94, 97% |
+| 30% of the load | 4.2, 5.3 s | 100% |
+| Four per stage with two shards, 1.5 times the load, ports at 3% | **8.1**, 6.2 s | 93, 96% |
+
+The variants have new seeds, and the last was not traced. Eight earlier runs of the scenario had 3.7 to 4.7 s. Four of them were invalid, at a load
+average of 67; one of those had 75% for four unaffected streams, and one had none. At a light load the detection times do add up, to
+about 1.4 s per stage, because a slow hop passes on too little to fill the next one's queue.
+
+Other scenarios: all of `faults/` passed. `single_ports` failed with 79% beside two clusters and three simulations on 11 cores. Beside three clusters,
+it and `slow_stage` failed with and without these changes. With cores to spare it passed twice (1.6 and 1.3 s; 100%).
+`reconnect_30000` had 7.5, 9.5 and 10.5 s on the shared machine, and 13.2 s before; only the second run passed.
+
+## A bulk stream is no fault
+
+One unpaced stream delays any link that limits it, and idle links have no delay. With 2 x 5 Mb/s it was rerouted 7 times and took 42 s.
+An idle link shows no rate either, and a probe would need a new message. So the first reroute stays, as the experiment. After it,
+a link must also drain at under a third of the best rate shown. Frames' round trips count for that rate, so that a lightly loaded
+stage still finds its second fault.
+
+That gave 26, 26 and 30 s. In the third, one frame waited for seconds, [because of a path's window](multi-port-hashing.md#probing-a-slow-path).
+With that fixed, six runs took 25.6 to 28.4 s, with one reroute each.
+
 ## What still fails
 
+- A producer whose own ports have become slow can still report a healthy next hop, which uses up the stream's reroute for that stage.
 - `lasting/lost_stage` passes in virtual time, where I/O is free. With one shard per node it failed twice on real processes (13 and
   18 s; 64 and 60%), because I/O added 22% to the survivor's 63%. Admission does not count that time.
 - With two shards and the same stage time, it passes 4 of 6 runs. The unaffected elephants fall behind while the survivor is

@@ -109,3 +109,15 @@ The simulator gave 1,749 with cross pairs, so it did not show this.
 
 [The comparison](../docs/load-balancing.md#policies) through a whole cluster agrees with the mesh simulation: `least_queue`
 has the default's latency and a worse balance, so the default stays.
+
+## Probing a slow path
+
+On 5 Mb/s ports, a link's oldest frame sometimes waited for 3 to 8.5 s. A log of the paths showed why. A path that was avoided for its delay
+got no samples, so its estimate doubled every 400 ms. At 395 MB/s it took 1.6 MB at once, and the receiver held all later frames back.
+
+| Version | Longest delay in each run of one bulk stream |
+| --- | --- |
+| No doubling while a path is stalled | 1.6 to 1.9 s in three, and 5.4 s in one: the avoided path was healthy |
+| **Chosen:** the smallest window while the last sample was over 50 ms | 1.7 to 1.9 s in six |
+
+The rest is a new path's first window, which assumes 1 Gb/s.

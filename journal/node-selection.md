@@ -67,3 +67,16 @@ The rest is less than one round per second among 24 stage nodes. Its cause was n
 In the simulator, `new_elephants` has a late round of 3 to 10 moves in about one of four seeds, before and after. A
 hysteresis that survives dips did not remove it (14 moves at 26 s), and missed the limit for a new elephant in one of
 three seeds, so it was dropped.
+
+## Elephants are not noise
+
+`new_elephants` failed with 1.125 in virtual time and 1.119 on real processes. In the simulated run, all three elephants chose one
+classifier. Its eight rounds of moves raised its tolerance, and it stayed at 1.11 times the mean.
+
+| Version | Imbalance 2 to 4 s after the third elephant, simulated |
+| --- | --- |
+| A round that reaches 40 moves continues in the next interval | 1.108; dropped |
+| **Chosen:** rounds do not count while the shard has a new heavy stream at four times its announced rate | 1.054, with or without the first |
+
+One run on real processes then had 1.064. It failed the limit of 100 ms with a chunk of 181 ms, while it used 9 of 11 shared cores.
+The late round of moves remains, in 2 of 9 simulated seeds. The controller's partition moves have the same backoff and no such exemption.
