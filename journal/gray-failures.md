@@ -76,7 +76,8 @@ about 1.4 s per stage, because a slow hop passes on too little to fill the next 
 
 Other scenarios: all of `faults/` passed. `single_ports` failed with 79% beside two clusters and three simulations on 11 cores. Beside three clusters,
 it and `slow_stage` failed with and without these changes. With cores to spare it passed twice (1.6 and 1.3 s; 100%).
-`reconnect_30000` had 7.5, 9.5 and 10.5 s on the shared machine, and 13.2 s before; only the second run passed.
+On the shared machine, `reconnect_30000` failed once with 10.5 s and passed once with 9.5 s. Two runs were invalid, because the load
+generator was late: 7.5 s with these changes, and 13.3 s without.
 
 ## A bulk stream is no fault
 
