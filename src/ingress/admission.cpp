@@ -9,6 +9,7 @@ namespace {
 
 /// A backlog of this many seconds, with a stage fully loaded, is an overload.
 constexpr double kOverloadBacklogS = 0.2;
+constexpr double kSaturatedLoad = 0.9;
 /// Below this backlog, streams that were steady kEstablishedAge before the overload are not refused.
 constexpr double kSevereBacklogS = 4;
 /// The same two limits for a shard that is saturated itself.
@@ -131,6 +132,7 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
   const double delivered_byte_rate = std::max(delivered_byte_rate_.get_rate(now), 1.0);
   const double heavy_byte_rate = 4 * delivered_byte_rate / static_cast<double>(streams.size() + 1);
   double live_backlog_bytes = 0;
+  double overdue_backlog_bytes = 0;
   double established_backlog_bytes = 0;
   for (IngressStream* stream : streams) {
     StreamAdmission& state = stream->admission;
@@ -138,6 +140,7 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
     tenant_demands_[stream->get_log().get_record().info.tenant] += demand;
     const double backlog_bytes = stream->is_recovering() ? 0 : static_cast<double>(stream->get_backlog_bytes());
     live_backlog_bytes += backlog_bytes;
+    overdue_backlog_bytes += stream->is_catch_up_overdue(now) ? backlog_bytes : 0;
     established_backlog_bytes += is_established(*stream) ? backlog_bytes : 0;
     // The slow meter reaches only this share of a steady rate.
     const double warm_up_factor = 1 - std::exp(-to_seconds(now - state.start_time) / 30);
@@ -146,7 +149,8 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
       state.priority_time = now;
     }
   }
-  update_byte_rate_limit(live_backlog_bytes);
+  // Streams that yield can saturate a stage, but not raise its load above 1.
+  update_byte_rate_limit(pipeline_load > 1 ? live_backlog_bytes : overdue_backlog_bytes);
   if (byte_rate_limit_) {
     // Once established streams have saturated the shard, sparing them again would repeat that.
     has_saturated_shard_ |= get_saturation_time() > kSevereSaturationTime;
@@ -160,10 +164,10 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
   }
 }
 
-void Admission::update_byte_rate_limit(double live_backlog_bytes) {
+void Admission::update_byte_rate_limit(double backlog_bytes) {
   const TimePoint now = context_.loop.get_time();
   const double delivered_byte_rate = delivered_byte_rate_.get_rate(now);
-  if (pipeline_load_ > 1 && live_backlog_bytes > kOverloadBacklogS * delivered_byte_rate) {
+  if (pipeline_load_ > kSaturatedLoad && backlog_bytes > kOverloadBacklogS * delivered_byte_rate) {
     byte_rate_limit_ = delivered_byte_rate * kDrainFactor;
   } else if (get_saturation_time() >= kOverloadSaturationTime) {
     // The taps' backlog arrives in bursts, so the limit follows the highest recent rate.

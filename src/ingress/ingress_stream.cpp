@@ -61,6 +61,7 @@ void IngressStream::recover() {
   is_closing_ = log_.get_record().tap_id == 0;
   RouteHint hint = log_.take_route_hint();
   hops_ = std::move(hint.hops);
+  inherited_route_ = {hops_, log_.get_appended_position().next_sequence};
   admission.byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
   // Otherwise the stream would look far above its established rate until its next chunk.
   admission.established_byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
@@ -266,6 +267,7 @@ void IngressStream::attach_route(const RouteAttached& attached, std::unique_ptr<
     return;
   }
   handle_progress({attached.committed_count});
+  isolate_inherited_chunks();
   route_->attach(std::move(feedback));
   route_->read_feedback();
 }
@@ -349,15 +351,32 @@ bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {
   if (reset.cause == RouteReset::Cause::kUnavailable || stage + 1 >= hops_.size()) {
     return false;
   }
-  const bool was_isolated = isolated_stage_ == stage && reset.sequence < isolation_end_;
-  isolated_stage_ = static_cast<uint8_t>(stage);
-  isolation_end_ = std::max(isolation_end_, find_suspect_end(reset));
+  const bool was_isolated =
+      (isolated_stage_ == stage || isolated_stage_ == ChunkBegin::kAllStages) && reset.sequence < isolation_end_;
+  isolate_chunks(stage, find_suspect_end(reset));
   if (reset.cause != RouteReset::Cause::kStageFailed || reset.sequence < result_count_) {
     return false;
   }
   // The route held the chunk until the sink, which has fenced older epochs, confirmed that it is next.
   const bool was_held = std::exchange(failed_sequence_, reset.sequence) == reset.sequence;
   return was_isolated && was_held && !log_.get_quarantines().contains(reset.sequence);
+}
+
+void IngressStream::isolate_chunks(size_t stage, uint64_t end) {
+  if (end > result_count_) {
+    const bool has_other_stage = isolation_end_ > result_count_ && isolated_stage_ != stage;
+    isolated_stage_ = has_other_stage ? ChunkBegin::kAllStages : static_cast<uint8_t>(stage);
+    isolation_end_ = std::max(isolation_end_, end);
+  }
+}
+
+void IngressStream::isolate_inherited_chunks() {
+  const InheritedRoute inherited = std::exchange(inherited_route_, {});
+  for (size_t stage = 0; stage + 1 < hops_.size(); ++stage) {
+    if (stage >= inherited.hops.size() || inherited.hops[stage] != hops_[stage]) {
+      isolate_chunks(stage, inherited.chunk_count);
+    }
+  }
 }
 
 void IngressStream::quarantine_chunk(const RouteReset& reset) {
@@ -419,13 +438,20 @@ void IngressStream::expect_tap_backlog() {
 bool IngressStream::has_caught_up(const StoredChunk& chunk) const {
   const TimePoint now = get_context().loop.get_time();
   const StoredChunk* oldest = log_.find_chunk(result_count_);
-  return now - chunk.arrival_time <= kCaughtUpAge &&
+  // Until the first result after a reroute, a young chunk waits behind the replay.
+  return failure_count_ == 0 && now - chunk.arrival_time <= kCaughtUpAge &&
          (oldest == nullptr || now - oldest->arrival_time <= kCaughtUpLatency);
 }
 
 ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
   const uint64_t sequence = chunk.header.chunk.sequence;
   is_recovering_ = is_recovering_ && !has_caught_up(chunk);
+  // Links report only the delay of live traffic, so a backlog that keeps growing must become live.
+  const ReplicatedLog& log = ingress_.get_log();
+  if (is_catch_up_overdue(get_context().loop.get_time()) &&
+      (has_caught_up(chunk) || log.get_used_bytes() > log.get_capacity_bytes() / 2)) {
+    tap_catch_up_time_.reset();
+  }
   ChunkBegin begin{.chunk = chunk.header.chunk, .is_recovery = get_traffic_class() == TrafficClass::kRecovery};
   begin.chunk.is_quarantined = log_.get_quarantines().contains(sequence);
   if (sequence >= result_count_ && sequence < isolation_end_) {
@@ -436,7 +462,7 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
 
 TrafficClass IngressStream::get_traffic_class() const {
   // The backlog of a refused stream must not delay the admitted ones.
-  const bool is_yielding = admission.refused_byte_rate || get_context().loop.get_time() < tap_catch_up_time_ ||
+  const bool is_yielding = admission.refused_byte_rate || tap_catch_up_time_ ||
                            (is_recovering_ && ingress_.get_routing_settings().is_recovery_paced);
   return is_yielding ? TrafficClass::kRecovery : TrafficClass::kLive;
 }

@@ -59,7 +59,7 @@ class IngressStream {
   bool begin_chunk(const ChunkHeader& header);
   void append_fragment(const Slice& fragment);
   void abandon_chunk();
-  /// The stream yields to live ones for a few seconds, while its tap sends what it has kept.
+  /// The stream yields to live ones until the traffic that its tap has kept is processed.
   void expect_tap_backlog();
   void record_tap_wait(TimePoint start_time) { tap_wait_time_ = std::min(tap_wait_time_, start_time); }
 
@@ -86,6 +86,8 @@ class IngressStream {
   /// The appended bytes without a result.
   uint64_t get_backlog_bytes() const;
   bool is_recovering() const { return is_recovering_; }
+  /// The stream still yields, although its tap should have caught up.
+  bool is_catch_up_overdue(TimePoint now) const { return tap_catch_up_time_ && now >= *tap_catch_up_time_; }
   /// How long an accepted chunk has waited without any new result.
   Duration get_stall_time() const;
   /// Why the route last failed or waits; empty once it delivers.
@@ -97,6 +99,12 @@ class IngressStream {
   StreamAdmission admission;
 
  private:
+  /// What the log says about the previous primary's route.
+  struct InheritedRoute {
+    std::vector<ShardId> hops;
+    uint64_t chunk_count = 0;
+  };
+
   void request_route();
   void open_route();
   void wait_for_route(std::string problem);
@@ -113,6 +121,10 @@ class IngressStream {
   bool record_slow_hop(ShardId hop);
   /// Marks the chunks that may have made a stage fail. Returns true if `reset` proves that one did.
   bool isolate_suspect_chunks(const RouteReset& reset);
+  /// Adds the chunks below sequence `end` at `stage`.
+  void isolate_chunks(size_t stage, uint64_t end);
+  /// A chunk that the previous primary sent may have made a hop hang, unless that hop has just opened the new route.
+  void isolate_inherited_chunks();
   void quarantine_chunk(const RouteReset& reset);
   void append_last_chunk();
 
@@ -138,13 +150,15 @@ class IngressStream {
   std::string problem_;
   uint32_t failure_count_ = 0;
   bool is_recovering_ = false;
-  /// The stream yields until then, even if it is not recovering.
-  TimePoint tap_catch_up_time_;
+  /// Set while the stream yields because of its tap's backlog, which lasts at least until then.
+  std::optional<TimePoint> tap_catch_up_time_;
   bool is_route_lazy_ = false;
 
   /// The chunks from result_count_ up to isolation_end_ run in a child process at isolated_stage_.
   uint8_t isolated_stage_ = ChunkBegin::kNoStage;
   uint64_t isolation_end_ = 0;
+  /// Empty once a route has attached.
+  InheritedRoute inherited_route_;
   std::optional<uint64_t> failed_sequence_;
   std::unique_ptr<QuarantineWriter> quarantine_writer_;
 

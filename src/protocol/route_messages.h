@@ -77,6 +77,7 @@ struct ChunkBegin {
   uint8_t isolated_stage = kNoStage;
 
   static constexpr uint8_t kNoStage = 0xff;
+  static constexpr uint8_t kAllStages = 0xfe;
 
   template <class Archive>
   void serialize(Archive& archive) {

@@ -24,6 +24,9 @@ constexpr double kMaxSaturationPenalty = 0.3;
 constexpr Duration kMinCatchUpTime = 300ms;
 /// After this, the recovering streams' backlog counts as load, so that no new streams open until it has drained.
 constexpr Duration kMaxCatchUpTime = 30s;
+/// An overload makes ingress refuse chunks, which is needless while live streams keep up. Beyond this, the shard is
+/// slow.
+constexpr double kMaxCatchUpLoad = 2;
 
 size_t find_stage_index(const ShardContext& context) {
   const ClusterMap& map = context.map.get();
@@ -169,7 +172,8 @@ double Worker::measure_load(double utilization) {
     offered_byte_rate += route->get_offered_byte_rate(context_.loop.get_time());
   }
   const double byte_rate = std::max(chunk_byte_rate_.get_rate(context_.loop.get_time()), 1.0);
-  return std::min(offered_byte_rate / byte_rate, 1 + kMaxSaturationPenalty);
+  const double offered_load = offered_byte_rate / byte_rate;
+  return offered_load > kMaxCatchUpLoad ? 1 + kMaxSaturationPenalty : std::min(offered_load, 1.0);
 }
 
 void Worker::report_load() {

@@ -57,7 +57,7 @@ class SlowHopTest : public testing::Test {
     history_.emplace(simulation_, schedule_);
     cluster_.emplace(simulation_, schedule_, *history_, [this](NodeEnvironment& environment) {
       environment.create_isolated_stage = [this, create_stage = environment.create_stage](const StageSpec& spec) {
-        return std::make_unique<RecordingStage>(create_stage(spec), isolated_sequences_);
+        return std::make_unique<RecordingStage>(create_stage(spec), isolated_sequences_[spec.role]);
       };
     });
     set_stage_port_rate(stage_rate_mbit_s);
@@ -78,17 +78,17 @@ class SlowHopTest : public testing::Test {
   }
 
   /// Those that have `stream_count` streams.
-  std::vector<SimulatedNode*> list_stage_nodes(int stream_count) {
+  std::vector<SimulatedNode*> list_nodes(int stream_count, std::string_view role = "stage0") {
     std::vector<SimulatedNode*> nodes;
     for (SimulatedNode& node : cluster_->get_nodes()) {
-      if (node.get_role() == "stage0" && node.get_shard_statuses().front()["role"]["stream_count"] == stream_count) {
+      if (node.get_role() == role && node.get_shard_statuses().front()["role"]["stream_count"] == stream_count) {
         nodes.push_back(&node);
       }
     }
     return nodes;
   }
 
-  SimulatedNode& get_hop() { return *list_stage_nodes(1).at(0); }
+  SimulatedNode& get_hop() { return *list_nodes(1).at(0); }
 
   int count_reroutes() {
     int count = 0;
@@ -115,7 +115,8 @@ class SlowHopTest : public testing::Test {
                      .streams = {{"stream"}}};
   Simulation simulation_{1};
   VirtualTimeLogger logger_{simulation_, spdlog::level::off};
-  std::vector<uint64_t> isolated_sequences_;
+  /// By role.
+  std::map<std::string, std::vector<uint64_t>> isolated_sequences_;
   std::optional<History> history_;
   std::optional<Cluster> cluster_;
 };
@@ -154,6 +155,9 @@ class HungHopTest : public SlowHopTest {
   static constexpr int kHangingSequence = 8;
 
   void SetUp() override {
+    schedule_.roles.insert(schedule_.roles.end() - 1, {"stage1", 2});
+    schedule_.stages.emplace_back();
+    schedule_.roles[1].node_count = 3;
     start_stream(kFastRateMbitS, 20, 250ms);
     simulation_.run_for(kHangingSequence * 250ms + 10ms);
   }
@@ -164,20 +168,43 @@ TEST_F(HungHopTest, OnlyTheChunkInFlightRunsIsolatedAfterASlowHopReport) {
   simulation_.run_for(TransportSettings{}.link_timeout - 100ms);
   EXPECT_EQ(count_reroutes(), 1);
   wait_for_results();
-  EXPECT_THAT(isolated_sequences_, testing::ElementsAre(kHangingSequence));
+  EXPECT_THAT(isolated_sequences_["stage0"], testing::ElementsAre(kHangingSequence));
 }
 
 TEST_F(HungHopTest, OnlyTheChunkInFlightRunsIsolatedAfterALinkTimeout) {
   get_hop().set_paused(true);
   // A hop without peers is never reported as slow.
-  const std::vector<SimulatedNode*> peers = list_stage_nodes(0);
+  const std::vector<SimulatedNode*> peers = list_nodes(0);
   for (SimulatedNode* peer : peers) {
     peer->stop(false);
   }
   simulation_.run_for(2 * TransportSettings{}.link_timeout);
   peers.front()->start();
   wait_for_results();
-  EXPECT_THAT(isolated_sequences_, testing::ElementsAre(kHangingSequence));
+  EXPECT_THAT(isolated_sequences_["stage0"], testing::ElementsAre(kHangingSequence));
+}
+
+TEST_F(HungHopTest, ChunkInFlightRunsIsolatedAfterTheIngressPrimaryChanges) {
+  SimulatedNode& primary = *list_nodes(1, kIngressRole).at(0);
+  get_hop().set_paused(true);
+  simulation_.run_for(200ms);
+  primary.stop(false);
+  wait_for_results();
+  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence));
+}
+
+TEST_F(HungHopTest, ChunkStaysIsolatedWhenANodeOfAnotherStageFailsDuringItsReplay) {
+  get_hop().set_paused(true);
+  ASSERT_TRUE(simulation_.run_until([this] { return !isolated_sequences_["stage0"].empty(); }, 5s));
+  // The paused node's route is still open at one of them.
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    if (node.get_role() == "stage1") {
+      node.stop(false);
+      node.start();
+    }
+  }
+  wait_for_results();
+  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence).Times(2));
 }
 
 }  // namespace

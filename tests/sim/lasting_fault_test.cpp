@@ -77,6 +77,15 @@ TEST(StageFaultAdmissionTest, StreamsOpenWhileOneOfTwoNodesIsDown) {
   expect_criteria_hold(scenario);
 }
 
+TEST(StageFaultAdmissionTest, ReplayAfterSigkillIsNoOverloadOfSurvivor) {
+  nlohmann::json scenario = read_scenario("lost_stage");
+  scenario.merge_patch(nlohmann::json::parse(
+      R"({"seed": 625, "duration_s": 12, "stages": {"costs": {"decode": {"ns_per_byte": 51}}}})"));
+  scenario["faults"][0]["action"] = "kill_node";
+  scenario["pass_criteria"].push_back({{"metric", "busy_reply_count"}, {"group", "small"}, {"max", 0}});
+  expect_criteria_hold(scenario);
+}
+
 // Virtual time has no I/O cost, so the stage's cost stands for both.
 TEST(StageFaultAdmissionTest, BacklogsYieldAtSurvivorThatIs92PercentBusy) {
   nlohmann::json scenario = read_scenario("lost_stage");
