@@ -52,3 +52,6 @@ one, connection attempts expired and were repeated, and a start took 4,500 hands
 What remains is a shard that runs nothing but handshakes for 1.5 s. Of the chosen version's 11 starts, three marked nodes as down, one
 impaired a node for a slow disk, and one for a reason that I did not record. On one core, a cluster with one shard per node now starts cleanly
 in 5.6 s, against 11.6 s and two impairments. With two shards it takes 37 s, with two impairments and 12 failure detections. Each of these is one start.
+
+The chosen version withheld every report for up to 35 s, and the promise check stalled streams for 29 s with it. A fault that lasts 5 s is now
+always reported. I did not repeat the starts above after that.

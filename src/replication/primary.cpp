@@ -12,10 +12,10 @@ constexpr Duration kUnreachableTimeout = 1s;
 /// When a cluster starts, all shards open all links at once, and a follower's first answer waits for their TLS
 /// handshakes (journal/tls.md). Half of P3's 10 s remains to replace one that is really cut off.
 constexpr Duration kStartupGracePeriod = 5s;
-/// For this long, a lack of CPU in this shard renews the grace period.
+/// For this long, a lack of CPU in this shard renews the grace period. It never delays one report by more.
 constexpr Duration kMaxStartupDuration = 30s;
 constexpr Duration kLinkUseTime = 1s;
-constexpr uint32_t kSlowTickCount = 2s / Primary::kTickInterval;
+constexpr Duration kSlowTimeout = 2s;
 
 }  // namespace
 
@@ -309,15 +309,17 @@ bool Primary::is_in_startup_grace_period(const FollowerLink& link) const {
 
 std::optional<FollowerFault::Cause> Primary::find_fault(const Replica& replica) const {
   const bool is_starting = is_in_startup_grace_period(*replica.link);
-  const bool is_late = replica.probe_tick_count >= kSlowTickCount && !(replica.session && replica.session->has_ended);
-  if (!is_starting && context_.loop.get_time() - replica.link->get_reachable_time() >= kUnreachableTimeout) {
+  const bool is_late = replica.probe_tick_count * kTickInterval >= (is_starting ? kStartupGracePeriod : kSlowTimeout) &&
+                       !(replica.session && replica.session->has_ended);
+  if (context_.loop.get_time() - replica.link->get_reachable_time() >=
+      (is_starting ? kStartupGracePeriod : kUnreachableTimeout)) {
     return FollowerFault::Cause::kUnreachable;
   }
   if (replica.link->has_disk_failed() || (is_late && replica.was_rejected)) {
     return FollowerFault::Cause::kOutOfDisk;
   }
   // In an overload every follower is late, and replacing one would add its load and a backfill to the others.
-  const bool is_slow = is_late && !is_starting && !context_.transport.is_saturated();
+  const bool is_slow = is_late && !context_.transport.is_saturated();
   return is_slow ? std::optional(FollowerFault::Cause::kSlow) : std::nullopt;
 }
 

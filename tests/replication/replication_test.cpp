@@ -104,6 +104,16 @@ class StartupTest : public ReplicationTest {
     cluster_.publish_map();
   }
 
+  void run_with_late_ticks(Duration duration) {
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 1s) {
+      simulation_.run_for(600ms);
+      cluster_.get_process(0).process.pause();
+      simulation_.run_for(300ms);
+      cluster_.get_process(0).process.resume();
+      simulation_.run_for(100ms);
+    }
+  }
+
   void expect_first_report_after(Duration delay) {
     simulation_.run_for(delay - 500ms);
     EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
@@ -116,16 +126,19 @@ TEST_F(StartupTest, FollowerHasAGracePeriodForItsFirstAnswer) {
   expect_first_report_after(5s);
 }
 
+TEST_F(StartupTest, LackOfCpuDoesNotDelayTheReportOfALastingFault) {
+  run_with_late_ticks(6s);
+  EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kUnreachable)));
+}
+
 TEST_F(StartupTest, LackOfCpuRenewsTheGracePeriodOnlyInTheFirst30Seconds) {
-  for (Duration elapsed = 0s; elapsed < 32s; elapsed += 1s) {
-    simulation_.run_for(600ms);
-    EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
-    cluster_.get_process(0).process.pause();
-    simulation_.run_for(300ms);
-    cluster_.get_process(0).process.resume();
-    simulation_.run_for(100ms);
+  for (const bool is_report_expected : {false, true}) {
+    cluster_.get_process(1).process.resume();
+    run_with_late_ticks(20s);
+    cluster_.get_process(1).process.pause();
+    run_with_late_ticks(4s);
+    EXPECT_EQ(cluster_.get_report(0).follower_faults.size(), is_report_expected ? 1 : 0);
   }
-  expect_first_report_after(3s);
 }
 
 TEST_F(ReplicationTest, ReplacedPrimaryCommitsNothing) {
