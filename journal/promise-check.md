@@ -316,7 +316,7 @@ Both findings of the third check are fixed.
 | A repaired node stays unused after a second failure | Nothing ended an impairment before its first probe | Fixed in `8796ca8` |
 | One dead port stalls a Python client beyond 10 s | Each attempt picks a random port of the primary, and waits 3 s for a dead one | Fixed in `99ad57e` |
 | A healthy ingress node whose ports are 83% busy is removed, and stays out | The peak of its 12.5 MB/s ports was measured as 29 to 30 MB/s, near the stages' port rate, probably from a frame within the emulator's burst. A probe then requires more than 12.5 MB/s. `e0fadc7` removes it too, for 10 s. | Fixed in `c2f71ef` |
-| With a slow node in every role, a 12.5 Mb/s stream stays on a decoder that carries 10, and falls 20 s behind | No producer reported that hop after the first 10 s. Its link's delay was probably below the 500 ms threshold. | The stream leaves since `c2f71ef`, but [can stall for 10.6 s](#the-fifth-check) |
+| With a slow node in every role, a 12.5 Mb/s stream stays on a decoder that carries 10, and falls 20 s behind | No producer reported that hop after the first 10 s. Its link's delay was probably below the 500 ms threshold. | The stream leaves since `c2f71ef`, but [could stall for 10.6 s](#the-fifth-check) until `3ac70e2` |
 | A new leader gives partitions to a flapping node at once | It knows no hold-down, and the node passes a probe while it is up | [Fixed](slow-holders.md#a-leader-change) after the fifth check |
 
 ### Changed tests
@@ -362,9 +362,9 @@ peak was 4.3 MB of 16.8 MB. From the second quarter to the last, no node grew by
 
 | Finding | Cause | State |
 | --- | --- | --- |
-| With slow ports in every role, 1 of 6 runs breaks P3's 10 s | Probably a stream meets several slow nodes in turn, and their detection times add up | Open |
-| The loss of one of two decoders with one shard each breaks both limits of P3, at a load that admission accepted | Admission [does not count a stage's I/O](gray-failures.md#what-still-fails) | Open |
-| A bulk stream on healthy 5 Mb/s stage ports is rerouted 6 times, instead of at most once, and takes twice as long | Its own frames delay each link by about 250 ms, above the new threshold of 100 ms, and the idle peers always look faster | Open; no promise is broken |
+| With slow ports in every role, 1 of 6 runs breaks P3's 10 s | Probably a stream meets several slow nodes in turn, and their detection times add up | Fixed in `3ac70e2` |
+| The loss of one of two decoders with one shard each breaks both limits of P3, at a load that admission accepted | Admission [does not count a stage's I/O](gray-failures.md#what-still-fails) | [Improved](#the-sixth-check) in `e81e677`; the [causes were others](recovery.md#a-stage-near-its-limit) |
+| A bulk stream on healthy 5 Mb/s stage ports is rerouted 6 times, instead of at most once, and takes twice as long | Its own frames delay each link by about 250 ms, above the new threshold of 100 ms, and the idle peers always look faster | Fixed in `3ac70e2` |
 
 ### Changed tests
 
@@ -373,3 +373,71 @@ peak was 4.3 MB of 16.8 MB. From the second quarter to the last, no node grew by
 | `d0f17f2` gives the decoders of `lost_stage.json` two shards, at twice the cost per byte | **Weaker.** The criteria and the compute load are equal, but each shard has half of the I/O, which caused the failure. The original still fails. |
 | `KeepsNodeThatFailsItsProbesUntilAnotherNodeStops` first stops the node and drains a peer | Stricter; its last assertion remains |
 | The other changes only add tests or assertions | Stricter |
+
+## The sixth check
+
+Since `a3e14a7`, backlogs yield at a saturated stage, fewer chunks are replayed in the sandbox, a stream leaves a slow hop in every
+stage, etcd stores hold-downs, and followers get a grace period at start-up. Runs are of `dd15e8a` unless stated, with 4 or 5 cores per
+cluster. Load is the machine's load average, and steal its stolen CPU time. No limit, load or seed of a test was changed.
+
+### Results
+
+| Run | Result | Longest stall | Load; steal |
+| --- | --- | --- | --- |
+| Seed 6283 for 30 minutes | Passed: 1,355 streams, 139,341 chunks, 3 busy replies to Python taps | 3.7 s | 5 to 55; 1.8% |
+| Rolling restart, 3 runs | Passed, no busy reply | 0.85, 0.77, 0.87 s | 29 to 50; 5 to 14% |
+| No controller; full log; ingress without CPU | Passed | 0.34, 1.36, 0.54 s | 32 to 37; 2 to 5% |
+| Rolling upgrade from `a3e14a7` | **Failed** the 1 s limit; no busy reply, results correct | **1.05 s** | 62; 15% |
+| The same, with the tests above | Passed | 0.41 s | 37; 2.7% |
+| SIGTERM to a node of every stage, while a peer is in its slow start, is paused, or has slow ports; `node drain` in a slow start | Passed; each ends within 1.6 s | Up to 2.4 s | 44 to 59; 8 to 16% |
+| A chunk that crashes or hangs a stage: alone, beside 24 streams, with 16 MiB buffers, or after its hop was paused; 13 runs | Passed; one node is lost | | 34 to 67; 3 to 20% |
+| A hanging chunk beside 576 Mb/s, with default buffers, 5 runs | **Two nodes hang in 2 runs**; in 0 of 4 at `a3e14a7` | | 34 to 43; 4 to 16% |
+| One unpaced `send` with 5 Mb/s after ingress, 3 runs | 26 to 29 s. One run's results equal `analyze`. The other two have one reroute, which fails a script that allows none. | 8.2 s in the first | 35 to 43; 7 to 18% |
+| 1,500 simulated schedules | Passed | | |
+
+The 30 minutes had 167 rounds, 36 outages of all controllers, 3 crashes of all processes, and 4,545 map versions. The largest buffer
+peak was 4.4 MB of 16.8 MB. From the second quarter to the last, no node grew, and etcd grew by 5.1 MB.
+
+The scenarios are those of `lasting/`, mostly with new seeds. None changed, duplicated or reordered a result. In an invalid run,
+the load generator was over 10 ms late.
+
+| Scenario | Passed | Longest stall | Unaffected throughput | Load; steal |
+| --- | --- | --- | --- | --- |
+| `slow_ports_every_role`: 4 seeds, and ports at 2% and 10% | 6 of 6 | 3.1 to 4.2 s | 0.90 to 1.0 | 30 to 58; 4 to 14% |
+| `flapping_holders`: 2 seeds, a leader change during an outage, and two changes | 4 of 4 | 1.9 to 2.3 s | 0.99 to 1.0 | 30 to 55; 4 to 14% |
+| `lost_stage`, seeds 616 to 618 | 3 of 3 | 4.0 to 7.7 s | 0.94 to 1.0 | 24 to 31; 0.3% |
+| Seeds 614 and 615 | **0 of 2** | **15.7, 10.8 s** | 0.94, 1.0 | 38 to 42; 2 to 3% |
+| Seeds 107, 611, 612, and 613, which was invalid | **0 of 4** | **19.8, 15.6, 13.0, 40.2 s** | 0.93 to 0.95 | 39 to 67; 10 to 16% |
+| The lost node is of the first stage; of the last | 2 of 2 | 4.8, 3.8 s | 0.98, 0.97 | 31 to 39; 4 to 7% |
+| A node of every role is lost | **0 of 1** | **17.0 s** | 0.96 | 38; 11% |
+| SIGKILL instead of a silent crash | **0 of 2** | **16.6**, 8.0 s | **0.46, 0.76** | 62, 31; 12%, 2.5% |
+| Two elephants with 4 MB chunks; the first run was invalid, and **2 chunks had no result at its drain timeout** | **0 of 2** | **17.3**, 6.0 s | **0.47, 0.35** | 65, 31; 11%, 0.3% |
+| The same at `ce85c51` | **0 of 1** | 4.3 s | **0.56** | 28; 0.2% |
+| `slow_stage`; `flapping_stage` | 2 of 2 | 4.4, 3.0 s | 1.0 | 34, 30; 5%, 0.2% |
+| `slow_stage_ports`, invalid | **0 of 1** | 7.6 s | **0.75** | 45; 9% |
+| The same beside `a3e14a7`, which had 3.8 to 4.5 s and 0.96 to 1.0 | 3 of 3 | 3.2 to 3.7 s | 0.99 to 1.0 | 30 to 55; 0.4% |
+| Two ingress nodes are partitioned just after the start | 1 of 1 | 3.3 s, as at `a3e14a7` | 1.0 | 34; 7% |
+| The same, and both pause for 0.25 s of every 4 | **0 of 1** | **29.0 s**; 3.2 s at `a3e14a7` | **0.50** | 36; 6% |
+
+**A wrong first attempt.** The first runs used binaries that were copied before the build had linked them, and so lacked the changes.
+At 21 to 24% steal, `flapping_holders` kept 0.37 and 0.34, `slow_ports_every_role` stalled for 6.2 and 6.6 s, and `lost_stage` for 40 and
+23 s. The first runs of `flapping_holders` and `lost_stage` were invalid, and the latter left 300 chunks without a result.
+
+### Findings
+
+| Finding | Cause | State |
+| --- | --- | --- |
+| One hanging chunk hangs two nodes, if the ingress primary changes or a node of another stage fails. So it does at `a3e14a7`. | The suspect stage was one field in the primary's memory. Under load, a partition move probably loses it. | Both cases cost one node since `b9ced76` |
+| With that fix at ingress, and stage nodes of `a3e14a7`, the second case hangs all three nodes of the stage | An old worker does not know `kAllStages`, and isolates nothing | Open |
+| A partition between two holders stalls streams for 29 s after a start | One late tick in 5 s withheld every follower report, for up to 35 s | `ce85c51` bounds the delay; not run again in this check |
+| After a decoder's SIGKILL, established streams get busy replies and keep under 80% | The replay counted as an overload | `b9ced76` addresses it; not run again in this check |
+| With 2% of steal or more, `lost_stage` refuses new streams for over 10 s | The survivor has almost no spare capacity. Established streams stalled for at most 5.8 s in the valid runs, and kept 1.0. | Open |
+| With 4 MB chunks, `lost_stage` misses the 80% | Partly the metric: a chunk is due every 1.6 s, and counts as missing 0.5 s after its window. In the run with 0.35, none took over 1.4 s. | Open |
+
+### Changed tests
+
+| Change from `a3e14a7` to `ce85c51` | Strictness |
+| --- | --- |
+| `LackOfCpuRenewsTheGracePeriodOnlyInTheFirst30Seconds` uses faults of 4 s instead of a lasting one | Justified: it had asserted the delay that broke P3. A new test requires the report. |
+| `HungHopTest` has a second stage and a third ingress node | Equal |
+| The other changes add tests or rename; no existing scenario changed | Equal or stricter |
