@@ -427,17 +427,52 @@ At 21 to 24% steal, `flapping_holders` kept 0.37 and 0.34, `slow_ports_every_rol
 
 | Finding | Cause | State |
 | --- | --- | --- |
-| One hanging chunk hangs two nodes, if the ingress primary changes or a node of another stage fails. So it does at `a3e14a7`. | The suspect stage was one field in the primary's memory. Under load, a partition move probably loses it. | Both cases cost one node since `b9ced76` |
+| One hanging chunk hangs two nodes, if the ingress primary changes or a node of another stage fails. So it does at `a3e14a7`. | The suspect stage was one field in the primary's memory. Under load, a partition move probably loses it. | Both reproductions cost one node since `b9ced76`; [two other cases](#after-the-fixes) remain |
 | With that fix at ingress, and stage nodes of `a3e14a7`, the second case hangs all three nodes of the stage | An old worker does not know `kAllStages`, and isolates nothing | Open |
-| A partition between two holders stalls streams for 29 s after a start | One late tick in 5 s withheld every follower report, for up to 35 s | `ce85c51` bounds the delay; not run again in this check |
-| After a decoder's SIGKILL, established streams get busy replies and keep under 80% | The replay counted as an overload | `b9ced76` addresses it; not run again in this check |
-| With 2% of steal or more, `lost_stage` refuses new streams for over 10 s | The survivor has almost no spare capacity. Established streams stalled for at most 5.8 s in the valid runs, and kept 1.0. | Open |
+| A partition between two holders stalls streams for 29 s after a start | One late tick in 5 s withheld every follower report, for up to 35 s | Since `ce85c51`, 6.5 to 6.8 s on 4 cores, but 10.9 s on one |
+| After a decoder's SIGKILL, established streams get busy replies and keep under 80% | The replay counted as an overload | Since `b9ced76` they keep over 90%, but still get busy replies |
+| With 2% of steal or more, `lost_stage` refuses new streams for over 10 s | The survivor has almost no spare capacity. Established streams stalled for at most 5.8 s in the valid runs, and kept 1.0. | Open; after SIGKILL, also [without steal](#after-the-fixes) |
 | With 4 MB chunks, `lost_stage` misses the 80% | Partly the metric: a chunk is due every 1.6 s, and counts as missing 0.5 s after its window. In the run with 0.35, none took over 1.4 s. | Open |
 
 ### Changed tests
 
 | Change from `a3e14a7` to `ce85c51` | Strictness |
 | --- | --- |
-| `LackOfCpuRenewsTheGracePeriodOnlyInTheFirst30Seconds` uses faults of 4 s instead of a lasting one | Justified: it had asserted the delay that broke P3. A new test requires the report. |
+| `LackOfCpuRenewsTheGracePeriodOnlyInTheFirst30Seconds` uses faults of 4 s instead of a lasting one | Justified: it had asserted the delay that broke P3. A new test requires the report. The 30 s limit is [checked less strictly](#after-the-fixes). |
 | `HungHopTest` has a second stage and a third ingress node | Equal |
 | The other changes add tests or rename; no existing scenario changed | Equal or stricter |
+
+### After the fixes
+
+All runs are of `ce85c51`, on 4 cores unless stated. The load average was 10 to 31, and steal at most 0.3%, or 2.2% in the runs on one core.
+
+| Run | Result | Longest stall |
+| --- | --- | --- |
+| Seed 9473 for 30 minutes | Passed: 1,354 streams, 139,507 chunks, 11 busy replies to Python taps | 3.8 s |
+| Rolling restart, 3 runs; rolling upgrade from `a3e14a7` | Passed, no busy reply | 0.24 to 0.27 s; 0.32 s |
+| No controller; full log; ingress without CPU | Passed | 0.36, 0.84, 0.42 s |
+| A hanging chunk beside 576 Mb/s, 5 runs | Passed; one node is lost | |
+| A hanging or crashing chunk, then a new primary or a failure in another stage; 5 runs on one core | Passed; one node is lost | |
+| The hang and the failure in another stage, with stage nodes of `a3e14a7`, on one core | **Failed**: all three nodes hang | |
+| Two ingress nodes are partitioned after the start, and pause for 0.25 s of every 4; 3 runs | Passed | 6.5 to 6.8 s |
+| The same on one saturated core | **Failed**; unaffected streams kept **0.37** | **10.9 s** |
+| The same in virtual time, with a pair of ingress nodes, of sinks, or both | Passed; `a3e14a7` has about 3 s | 6.5 to 6.7 s |
+| Such pauses with a slow disk or slow ports, in virtual time | Passed | 2.9 s |
+| `lost_stage` with SIGKILL, seed 625 | **Failed** for new streams; unaffected streams kept 1.0, and established ones got 3 busy replies | **11.3 s** |
+| The same with seed 626 | Passed with 0.93, but established streams got 563 busy replies | 2.6 s |
+| `lost_stage`; with 4 MB chunks | Passed with 0.98 and 0.90. In the second, no elephant was unaffected. | 7.1, 5.0 s |
+| 7,000 simulated schedules, 2,000 of them with `--busy-shards` | Passed | |
+
+A hanging chunk still hangs two nodes in two cases of a primary change. The chunk is then quarantined, and its stream ends.
+
+| Case, on one core | Cause | State |
+| --- | --- | --- |
+| The stream moved to another stage node after its last checkpoint: 2 of 2 runs. Without the move or the primary change, one node hangs. | The checkpoint names the hop before the move. The new primary prefers that hop, and does not isolate the chunk because it equals the checkpoint's. | Open |
+| The primary forwards the chunk, and is killed before its backup has it: 1 of 1 runs | The tap sends the chunk again, so the new primary does not count it as inherited | Open |
+
+Both scripts were wrong at first. The first cut its chunks inside capture records, so its two control runs failed on an additional
+`error` event. The second passed three times with an idle tap; in the run that was inspected, no node had hung before the kill.
+
+`StartupTest` was run against mutations of `primary.cpp`. It detects the code before `ce85c51`, a grace period that is never renewed,
+and one that is renewed without a limit. It **passes** with a limit of 21 or 41 s instead of 30 s, although the replaced test required the
+report between 34.5 and 35.5 s. It also passes if slow followers are never reported during the grace period.
