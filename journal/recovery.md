@@ -164,3 +164,40 @@ Capacity remains a condition. At a simulated 97%, new streams are refused for 10
 under 5.3 s in both. Twelve real runs at a load average of 60 to 105, half of them with the batching above, all failed, and six were
 invalid: the survivor had less capacity than the load, and new streams waited 13 to 49 s. Unaffected streams kept 52 to 94%, and four runs
 ended with up to 3,925 accepted chunks still queued.
+
+### After SIGKILL
+
+The promise check repeated the scenario with SIGKILL, and unaffected streams kept 46%. A rerouted stream's next chunk was young, so it counted as
+caught up while its replay was still queued. Its backlog then looked like an overload, and other streams' chunks were refused. A stream now
+recovers at least until its first new result: at a simulated 92%, unaffected streams keep 100% instead of 94%, and none of their chunks is refused.
+
+Beyond the capacity, each row adds one change. Cells are the unaffected streams' share in one simulated run.
+
+| Version | SIGKILL, 103% | Silent failure, 108% |
+| --- | --- | --- |
+| That rule, and an overdue tap backlog counts as an overload | 79% | 93% |
+| Catch-up work reports a load of at most 1 | 71% | 77% |
+| A stream that opened after a refusal yields until it has caught up, after all (**chosen**) | 82% | 93% |
+| A stream whose chunks were refused yields too when it is admitted again | 79% | 93% |
+
+These differences are small for single runs. The last change also cost 3 points at 92 and 97%. At 113%, every version keeps under 75%.
+
+### Poison chunks
+
+A hanging chunk reached a second node in two ways: a failure in another stage replaced the stage at which it was isolated, and a new ingress
+primary knew no suspects. Both are fixed for accepted chunks whose checkpoint names the hop. The check found two cases that remain: a
+checkpoint from before a move, and a chunk that was forwarded but not accepted. Covering those would run every moved stream's next chunks in
+the sandbox at every stage, which I did not try.
+
+### Runs at `ce85c51`
+
+[Performance](../docs/performance.md#faults) has the runs on idle VMs. After `failover_storm_kill` had failed its final p99, I alternated it
+three times with `a3e14a7`. The final elephant p99 was 59 to 61 ms against 57 to 69, and the stall 0.5 to 1.4 s against 0.7 to 3.7; the older
+build's worst run was invalid. So I take the host as the cause of the failure. Without pacing, the storm had failed at `c3530da` (79%), and passes now.
+
+At `dd15e8a`, on a VM whose host took 1 to 8 cores, `failover_storm` failed its final p99 (217 ms). `kinsale`, `skew` and `failover_storm_real`
+were invalid there, and the first two failed their p99.
+
+`faults/pause_node` failed in 2 of 145 runs, and in 0 of 36 at `a3e14a7`: an elephant that counted as unaffected stalled for 1.6 s. The first
+partition moves fall near that scenario's fault, and the routes are read 0.3 s before it. So the stream had probably moved to the paused node in between.
+None of the 90 runs with tracing failed, so that is not confirmed.

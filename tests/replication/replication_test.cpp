@@ -131,14 +131,23 @@ TEST_F(StartupTest, LackOfCpuDoesNotDelayTheReportOfALastingFault) {
   EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kUnreachable)));
 }
 
+TEST_F(StartupTest, LackOfCpuDoesNotDelayTheReportOfALastingSlowDisk) {
+  cluster_.get_process(1).process.resume();
+  run_with_late_ticks(6s);
+  cluster_.get_process(1).disk.set_faults({.write_delay = 20s});
+  ASSERT_TRUE(cluster_.get_client(0).write_entry(0, {.payload_bytes = 100}));
+  run_with_late_ticks(4s);
+  EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
+  run_with_late_ticks(4s);
+  EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kSlow)));
+}
+
 TEST_F(StartupTest, LackOfCpuRenewsTheGracePeriodOnlyInTheFirst30Seconds) {
-  for (const bool is_report_expected : {false, true}) {
-    cluster_.get_process(1).process.resume();
-    run_with_late_ticks(20s);
-    cluster_.get_process(1).process.pause();
-    run_with_late_ticks(4s);
-    EXPECT_EQ(cluster_.get_report(0).follower_faults.size(), is_report_expected ? 1 : 0);
-  }
+  cluster_.get_process(1).process.resume();
+  run_with_late_ticks(30s);
+  cluster_.get_process(1).process.pause();
+  run_with_late_ticks(2s);
+  expect_first_report_after(3s);
 }
 
 TEST_F(ReplicationTest, ReplacedPrimaryCommitsNothing) {
