@@ -336,3 +336,28 @@ Ingress on ext4 at 13 Gb/s delivered 12.9, 13.1 and 12.9 Gb/s, after raw runs of
 | `c3530da` | 23 | 0 of 2 | 673 | Over 9,000 | 7.7 to 8.1 |
 
 Both passthrough scenarios passed 16 Gb/s once, on another VM.
+
+## After the changes to recovery at a stage
+
+`ce85c51` and the `baseline` tag alternated three times on one otherwise idle VM. Both did worse there than in the previous section, and I
+tried no lower load, so this gives neither capacity.
+
+| Build | Gb/s | Runs passed | p99 ms | Elephant p99 ms | Core-s/GB |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 11 | 0 of 3, all invalid | 108 or more | 352 or more | 15.3 or more |
+| `baseline` | 12.5 | 0 of 1, invalid | 1,348 | 23,463 | 16.6 |
+| `ce85c51` | 17.5 | 2 of 3 | 40 to 45 | 60, 85, **142** | 7.2 to 7.5 |
+| `ce85c51` | 20 | 0 of 1 | 368 | 2,953 | 7.9 |
+
+One baseline run delivered only 4.1 Gb/s, and ended with 191 chunks counted as lost and 67 results as incorrect, as
+[runs that end in an overload](data-path-cost.md#wrong-guesses) do. I did not examine them.
+
+On that VM, `skew`, `overload`, `eager_overrun` and `passthrough_4m` at 16 Gb/s passed once each. **Two scenarios failed:** `eager_latency`, with a
+p50 of 22.5 ms against a limit of 20, and `passthrough_64k` at 16 Gb/s, with a stall of 15.7 s. To look for a regression, I alternated both three
+times with `a3e14a7` on another VM, where all twelve runs passed.
+
+| Measure | `a3e14a7` | `ce85c51` |
+| --- | --- | --- |
+| `eager_latency`, p50 ms | 18.5 to 19.0 | 18.0 to 18.7 |
+| `passthrough_64k`, p99 ms | 36 to 43 | 35 to 41 |
+| `passthrough_64k`, core-s/GB | 8.0 to 8.4 | 7.8 to 8.3 |
