@@ -189,6 +189,15 @@ primary knew no suspects. Both are fixed for accepted chunks whose checkpoint na
 checkpoint from before a move, and a chunk that was forwarded but not accepted. Covering those would run every moved stream's next chunks in
 the sandbox at every stage, which I did not try.
 
+The cause of the first was that a checkpoint's hops are stale after any reroute, not only after a move, so blanking the hop that a move
+leaves would have fixed one case of several. The sink already logs a fence before a route carries a chunk. That entry now has the route's
+hops and suspects, and the sink compares the hops of a new primary's route with them. This also fixed a third case, a primary change during
+the isolated replay, and streams without a checkpoint no longer run in the sandbox at every stage. For the second case, a route forwards at
+most two unaccepted chunks. The alternative was that the tap reports what it has sent; that changes both clients, and includes up to 1.5 s
+of chunks that a silent primary never forwarded.
+
+I kept `kAllStages` instead of a set of stages: the previous build sends and expects it, so a set would need both encodings.
+
 ### Runs at `ce85c51`
 
 [Performance](../docs/performance.md#faults) has the runs on idle VMs. After `failover_storm_kill` had failed its final p99, I alternated it

@@ -105,6 +105,17 @@ void serialize(Archive& archive, cereal::NameValuePair<T>& pair) {
   archive(pair.value);
 }
 
+/// For fields that were appended to an encoding, which must end with them. They keep their values if it lacks them.
+template <class Archive, class... Fields>
+void serialize_appended(Archive& archive, Fields&... fields) {
+  if constexpr (std::is_same_v<Archive, ByteReader>) {
+    if (archive.get_remaining().empty()) {
+      return;
+    }
+  }
+  archive(fields...);
+}
+
 template <class... Values>
 Bytes encode(const Values&... values) {
   Bytes bytes;

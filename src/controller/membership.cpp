@@ -28,7 +28,8 @@ NodeHello decode_hello(ByteView body) {
   NodeHello hello;
   ByteReader reader(body);
   reader(hello);
-  const uint16_t version = reader.get_remaining().empty() ? 1 : decode<uint16_t>(reader.get_remaining());
+  uint16_t version = 1;
+  serialize_appended(reader, version);
   if (version != kNodeProtocolVersion) {
     throw FormatError(
         fmt::format("node {} has node protocol version {}, and this controller has {}; install one "

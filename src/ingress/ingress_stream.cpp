@@ -24,6 +24,9 @@ constexpr Duration kTapCatchUpTime = 5s;
 /// A running hop answers a frame within this time.
 constexpr Duration kMaxAnswerDelay = 100ms;
 constexpr size_t kMaxSuspectCount = 6;
+/// A route forwards at most this many chunks that are not accepted, so a new primary knows which ones may have reached
+/// a stage: one that the backup syncs, and one that is arriving.
+constexpr uint64_t kMaxUnacceptedForwardCount = 2;
 
 }  // namespace
 
@@ -61,7 +64,7 @@ void IngressStream::recover() {
   is_closing_ = log_.get_record().tap_id == 0;
   RouteHint hint = log_.take_route_hint();
   hops_ = std::move(hint.hops);
-  inherited_route_ = {hops_, log_.get_appended_position().next_sequence};
+  poison_detector_.inherit_chunks(log_.get_appended_position().next_sequence + kMaxUnacceptedForwardCount);
   admission.byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
   // Otherwise the stream would look far above its established rate until its next chunk.
   admission.established_byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
@@ -75,10 +78,11 @@ void IngressStream::recover() {
 void IngressStream::handle_commit(const EntryView& entry) {
   prefetch_bytes(route_.get(), sizeof(IngressRoute));
   prefetch_bytes(tap_, sizeof(TapSession));
+  const bool was_held = route_ != nullptr && is_held(route_->get_begun_count());
   log_.handle_commit(entry);
   if (route_ != nullptr) {
     route_->send_accept_mark();
-    if (failed_sequence_) {
+    if (was_held) {
       route_->send_sections();
     }
   } else if (!route_timer_.is_active()) {
@@ -236,6 +240,7 @@ void IngressStream::open_route() {
                  .byte_rate = admission.byte_rate.get_rate(context.loop.get_time()),
                  .hops = hops_,
                  .suspects = suspects_};
+  poison_detector_.describe_suspects(open);
   open.hops.resize(map.pipelines.back().stages.size());
   const std::optional<NodeSelector::Choice> choice = ingress_.get_selector().choose_shard(open);
   if (!choice) {
@@ -267,7 +272,7 @@ void IngressStream::attach_route(const RouteAttached& attached, std::unique_ptr<
     return;
   }
   handle_progress({attached.committed_count});
-  isolate_inherited_chunks();
+  poison_detector_.handle_attach(attached);
   route_->attach(std::move(feedback));
   route_->read_feedback();
 }
@@ -288,7 +293,7 @@ void IngressStream::handle_progress(const RouteProgress& progress) {
     slow_nodes_.clear();
     suspects_.clear();
     problem_.clear();
-    failed_sequence_ = failed_sequence_ < result_count_ ? std::nullopt : failed_sequence_;
+    poison_detector_.handle_results(result_count_);
   }
   if (result_count_ > previous_count || get_backlog_bytes() == 0 || progress.is_sink_full) {
     recovery_slot_.release();
@@ -351,32 +356,8 @@ bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {
   if (reset.cause == RouteReset::Cause::kUnavailable || stage + 1 >= hops_.size()) {
     return false;
   }
-  const bool was_isolated =
-      (isolated_stage_ == stage || isolated_stage_ == ChunkBegin::kAllStages) && reset.sequence < isolation_end_;
-  isolate_chunks(stage, find_suspect_end(reset));
-  if (reset.cause != RouteReset::Cause::kStageFailed || reset.sequence < result_count_) {
-    return false;
-  }
-  // The route held the chunk until the sink, which has fenced older epochs, confirmed that it is next.
-  const bool was_held = std::exchange(failed_sequence_, reset.sequence) == reset.sequence;
-  return was_isolated && was_held && !log_.get_quarantines().contains(reset.sequence);
-}
-
-void IngressStream::isolate_chunks(size_t stage, uint64_t end) {
-  if (end > result_count_) {
-    const bool has_other_stage = isolation_end_ > result_count_ && isolated_stage_ != stage;
-    isolated_stage_ = has_other_stage ? ChunkBegin::kAllStages : static_cast<uint8_t>(stage);
-    isolation_end_ = std::max(isolation_end_, end);
-  }
-}
-
-void IngressStream::isolate_inherited_chunks() {
-  const InheritedRoute inherited = std::exchange(inherited_route_, {});
-  for (size_t stage = 0; stage + 1 < hops_.size(); ++stage) {
-    if (stage >= inherited.hops.size() || inherited.hops[stage] != hops_[stage]) {
-      isolate_chunks(stage, inherited.chunk_count);
-    }
-  }
+  return poison_detector_.handle_reset(reset, {static_cast<uint8_t>(stage), find_suspect_end(reset)}, result_count_) &&
+         !log_.get_quarantines().contains(reset.sequence);
 }
 
 void IngressStream::quarantine_chunk(const RouteReset& reset) {
@@ -454,9 +435,7 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
   }
   ChunkBegin begin{.chunk = chunk.header.chunk, .is_recovery = get_traffic_class() == TrafficClass::kRecovery};
   begin.chunk.is_quarantined = log_.get_quarantines().contains(sequence);
-  if (sequence >= result_count_ && sequence < isolation_end_) {
-    begin.isolated_stage = isolated_stage_;
-  }
+  begin.isolated_stage = poison_detector_.get_isolated_stage(sequence, result_count_);
   return begin;
 }
 
@@ -468,10 +447,9 @@ TrafficClass IngressStream::get_traffic_class() const {
 }
 
 bool IngressStream::is_held(uint64_t sequence) const {
-  if (!failed_sequence_ || sequence != *failed_sequence_) {
-    return failed_sequence_ && sequence > *failed_sequence_;
-  }
-  return result_count_ < sequence || log_.get_accepted_position().next_sequence <= sequence;
+  const uint64_t accepted_count = log_.get_accepted_position().next_sequence;
+  return sequence >= accepted_count + kMaxUnacceptedForwardCount ||
+         poison_detector_.is_held(sequence, result_count_, accepted_count);
 }
 
 bool IngressStream::has_old_pipeline() const {

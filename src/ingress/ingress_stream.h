@@ -7,6 +7,7 @@
 #include "base/rate_meter.h"
 #include "ingress/forward_cache.h"
 #include "ingress/ingress_route.h"
+#include "ingress/poison_detector.h"
 #include "ingress/quarantine_writer.h"
 #include "ingress/recovery_slots.h"
 #include "ingress/stream_log.h"
@@ -76,8 +77,7 @@ class IngressStream {
   void finish_if_complete();
   ChunkBegin make_chunk_begin(const StoredChunk& chunk);
   TrafficClass get_traffic_class() const;
-  /// A chunk that made a stage fail waits until it is accepted and next at the sink. Later chunks wait for its
-  /// result, because one of them could end the route first, in an earlier stage, every time.
+  /// The route must not begin chunk `sequence` yet.
   bool is_held(uint64_t sequence) const;
   bool has_old_pipeline() const;
 
@@ -99,12 +99,6 @@ class IngressStream {
   StreamAdmission admission;
 
  private:
-  /// What the log says about the previous primary's route.
-  struct InheritedRoute {
-    std::vector<ShardId> hops;
-    uint64_t chunk_count = 0;
-  };
-
   void request_route();
   void open_route();
   void wait_for_route(std::string problem);
@@ -121,10 +115,6 @@ class IngressStream {
   bool record_slow_hop(ShardId hop);
   /// Marks the chunks that may have made a stage fail. Returns true if `reset` proves that one did.
   bool isolate_suspect_chunks(const RouteReset& reset);
-  /// Adds the chunks below sequence `end` at `stage`.
-  void isolate_chunks(size_t stage, uint64_t end);
-  /// A chunk that the previous primary sent may have made a hop hang, unless that hop has just opened the new route.
-  void isolate_inherited_chunks();
   void quarantine_chunk(const RouteReset& reset);
   void append_last_chunk();
 
@@ -154,12 +144,7 @@ class IngressStream {
   std::optional<TimePoint> tap_catch_up_time_;
   bool is_route_lazy_ = false;
 
-  /// The chunks from result_count_ up to isolation_end_ run in a child process at isolated_stage_.
-  uint8_t isolated_stage_ = ChunkBegin::kNoStage;
-  uint64_t isolation_end_ = 0;
-  /// Empty once a route has attached.
-  InheritedRoute inherited_route_;
-  std::optional<uint64_t> failed_sequence_;
+  PoisonDetector poison_detector_;
   std::unique_ptr<QuarantineWriter> quarantine_writer_;
 
   /// Opens a route; if there is one, resets it.

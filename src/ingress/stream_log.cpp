@@ -29,9 +29,7 @@ void StreamLog::load_entry(const EntryView& entry) {
     case Kind::kCheckpoint: {
       ByteReader reader(entry.metadata);
       reader(checkpoint_);
-      if (!reader.get_remaining().empty()) {
-        reader(route_hint_);
-      }
+      serialize_appended(reader, route_hint_);
       checkpoint_.index = entry.index;
       checkpoint_.byte_count = entry.payload_bytes;
       break;

@@ -7,12 +7,14 @@
 // A checkpoint is, for each stage in order, a 64-bit size and that stage's snapshot.
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <string>
 #include <vector>
 
 #include "base/identifiers.h"
+#include "eagerpipe/serialization.h"
 #include "eagerpipe/stream.h"
 
 namespace eagerpipe {
@@ -33,6 +35,32 @@ struct StreamEpoch {
 /// Ingress draws stream identifiers at random. Their low bits are zero, so that log keys can add an entry kind.
 inline constexpr uint64_t kEntryKindMask = 7;
 
+/// A selection of stages is one stage's index, or one of these.
+inline constexpr uint8_t kNoStage = 0xff;
+inline constexpr uint8_t kAllStages = 0xfe;
+
+inline bool includes_stage(uint8_t selection, size_t stage_index) {
+  return selection == stage_index || selection == kAllStages;
+}
+
+/// The chunks without a result below sequence `end` may have made a node of the selected stages fail.
+struct SuspectChunks {
+  uint8_t stage = kNoStage;
+  uint64_t end = 0;
+
+  void add(const SuspectChunks& other, uint64_t result_count) {
+    if (other.end > result_count) {
+      stage = end > result_count && stage != other.stage ? kAllStages : other.stage;
+      end = std::max(end, other.end);
+    }
+  }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(stage, end);
+  }
+};
+
 struct RouteOpen {
   static constexpr uint8_t kType = 1;
 
@@ -51,10 +79,15 @@ struct RouteOpen {
   std::vector<ShardId> hops;
   /// Shards to avoid while there is an alternative.
   std::vector<ShardId> suspects;
+  SuspectChunks suspect_chunks;
+  /// Another primary may have sent the chunks below this sequence on the previous route. They become suspects at each
+  /// stage whose hop differs from that route's, because only a hop that passes this message on is known not to hang.
+  uint64_t inherited_end = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects);
+    serialize_appended(archive, suspect_chunks, inherited_end);
   }
 };
 
@@ -73,11 +106,8 @@ struct ChunkBegin {
   ChunkInfo chunk;
   /// The stream is catching up after a failure, and yields to others.
   bool is_recovery = false;
-  /// The chunk was in flight when this stage failed, so the stage runs it in a child process.
+  /// The chunk is a suspect at the selected stages, which run it in a child process.
   uint8_t isolated_stage = kNoStage;
-
-  static constexpr uint8_t kNoStage = 0xff;
-  static constexpr uint8_t kAllStages = 0xfe;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -157,10 +187,13 @@ struct RouteAttached {
   std::vector<ShardId> hops;
   ShardId sink;
   uint64_t committed_count = 0;
+  /// Of this and all earlier routes.
+  SuspectChunks suspect_chunks;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, stream_id, epoch, hops, sink, committed_count);
+    serialize_appended(archive, suspect_chunks);
   }
 };
 

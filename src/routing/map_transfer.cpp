@@ -138,7 +138,9 @@ Bytes decode_map_attachment(ByteView update) {
   ByteReader reader(content);
   MapDelta fields;
   reader(fields);
-  return reader.get_remaining().empty() ? Bytes() : decode<Bytes>(reader.get_remaining());
+  Bytes attachment;
+  serialize_appended(reader, attachment);
+  return attachment;
 }
 
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update) {

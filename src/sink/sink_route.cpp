@@ -68,7 +68,7 @@ bool SinkRoute::attach() {
   }
   feedback_ = link->open_channel(stream_->id, *this);
   feedback_->send(RouteAttached{partition_id_, stream_->id, open_->epoch, open_->hops, sink_.get_context().id,
-                                stream_->committed_count});
+                                stream_->committed_count, stream_->suspect_chunks});
   open_.reset();
   return true;
 }
@@ -105,7 +105,7 @@ bool SinkRoute::claim_stream() {
   if (stream.route != nullptr) {
     sink_.remove(*stream.route);
   }
-  stream.epoch = open_->epoch;
+  stream.start_epoch(*open_);
   stream.route = this;
   stream_ = &stream;
   return true;

@@ -47,18 +47,25 @@ class RecordingStage final : public Stage {
   std::vector<uint64_t>& sequences_;
 };
 
+using SequencesByRole = std::map<std::string, std::vector<uint64_t>>;
+
+StageCreator add_recording(const StageCreator& create_stage, SequencesByRole& sequences) {
+  return [create_stage, &sequences](const StageSpec& spec) {
+    return std::make_unique<RecordingStage>(create_stage(spec), sequences[spec.role]);
+  };
+}
+
 class SlowHopTest : public testing::Test {
  protected:
-  /// Starts a stream that sends 1 MB per `chunk_interval`.
+  /// Starts a stream that sends a chunk per `chunk_interval`.
   void start_stream(double stage_rate_mbit_s, int chunk_count, Duration chunk_interval) {
     for (int index = 0; index < chunk_count; ++index) {
-      schedule_.streams.front().chunks.push_back({index * chunk_interval, 1'000'000});
+      schedule_.streams.front().chunks.push_back({index * chunk_interval, chunk_bytes_});
     }
     history_.emplace(simulation_, schedule_);
     cluster_.emplace(simulation_, schedule_, *history_, [this](NodeEnvironment& environment) {
-      environment.create_isolated_stage = [this, create_stage = environment.create_stage](const StageSpec& spec) {
-        return std::make_unique<RecordingStage>(create_stage(spec), isolated_sequences_[spec.role]);
-      };
+      environment.create_isolated_stage = add_recording(environment.create_stage, isolated_sequences_);
+      environment.create_stage = add_recording(environment.create_stage, ordinary_sequences_);
     });
     set_stage_port_rate(stage_rate_mbit_s);
     ASSERT_TRUE(cluster_->create_consumer());
@@ -113,10 +120,11 @@ class SlowHopTest : public testing::Test {
                      .shard_log_limit_bytes = 1U << 30,
                      .tap_count = 1,
                      .streams = {{"stream"}}};
+  uint32_t chunk_bytes_ = 1'000'000;
   Simulation simulation_{1};
   VirtualTimeLogger logger_{simulation_, spdlog::level::off};
-  /// By role.
-  std::map<std::string, std::vector<uint64_t>> isolated_sequences_;
+  SequencesByRole isolated_sequences_;
+  SequencesByRole ordinary_sequences_;
   std::optional<History> history_;
   std::optional<Cluster> cluster_;
 };
@@ -153,13 +161,27 @@ TEST_F(SlowHopTest, ChunkThatIsSlowOnEveryHopIsNotRestartedForever) {
 class HungHopTest : public SlowHopTest {
  protected:
   static constexpr int kHangingSequence = 8;
+  static constexpr Duration kChunkInterval = 250ms;
 
   void SetUp() override {
     schedule_.roles.insert(schedule_.roles.end() - 1, {"stage1", 2});
     schedule_.stages.emplace_back();
     schedule_.roles[1].node_count = 3;
-    start_stream(kFastRateMbitS, 20, 250ms);
-    simulation_.run_for(kHangingSequence * 250ms + 10ms);
+    schedule_.roles.back().node_count = 3;
+    start_stream(kFastRateMbitS, 20, kChunkInterval);
+    simulation_.run_for(kHangingSequence * kChunkInterval + 10ms);
+  }
+
+  SimulatedNode& get_primary(std::string_view role) { return *list_nodes(1, role).at(0); }
+
+  /// Returns once the stream has all its results.
+  void hang_hop_and_stop(const std::vector<SimulatedNode*>& nodes) {
+    get_hop().set_paused(true);
+    simulation_.run_for(200ms);
+    for (SimulatedNode* node : nodes) {
+      node->stop(false);
+    }
+    wait_for_results();
   }
 };
 
@@ -184,13 +206,51 @@ TEST_F(HungHopTest, OnlyTheChunkInFlightRunsIsolatedAfterALinkTimeout) {
   EXPECT_THAT(isolated_sequences_["stage0"], testing::ElementsAre(kHangingSequence));
 }
 
-TEST_F(HungHopTest, ChunkInFlightRunsIsolatedAfterTheIngressPrimaryChanges) {
-  SimulatedNode& primary = *list_nodes(1, kIngressRole).at(0);
-  get_hop().set_paused(true);
-  simulation_.run_for(200ms);
-  primary.stop(false);
+TEST_F(HungHopTest, NewIngressPrimaryIsolatesNothingAtHopsThatRun) {
+  get_primary(kIngressRole).stop(false);
   wait_for_results();
+  EXPECT_THAT(isolated_sequences_, testing::IsEmpty());
+}
+
+TEST_F(HungHopTest, ChunkInFlightRunsIsolatedAfterTheIngressPrimaryChanges) {
+  hang_hop_and_stop({&get_primary(kIngressRole)});
   EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence));
+  EXPECT_THAT(isolated_sequences_["stage1"], testing::IsEmpty());
+}
+
+TEST_F(HungHopTest, NewPrimariesIsolateTheChunkAlthoughTheCheckpointNamesAnEarlierHop) {
+  SimulatedNode& first_hop = get_hop();
+  cluster_->send_request("drain_node", {{"name", first_hop.get_name()}, {"cancel", false}});
+  simulation_.run_for(2 * kChunkInterval);
+  cluster_->send_request("drain_node", {{"name", first_hop.get_name()}, {"cancel", true}});
+  ASSERT_NE(&get_hop(), &first_hop);
+  hang_hop_and_stop({&get_primary(kIngressRole), &get_primary(kSinkRole)});
+  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence + 2));
+}
+
+class HungHopSmallChunkTest : public HungHopTest {
+ protected:
+  HungHopSmallChunkTest() { chunk_bytes_ = 1000; }
+};
+
+TEST_F(HungHopSmallChunkTest, NewIngressPrimaryIsolatesEveryChunkThatWasForwardedButNotAccepted) {
+  SimulatedNode& primary = get_primary(kIngressRole);
+  for (const SimulatedNode* peer : list_nodes(0, kIngressRole)) {
+    simulation_.get_fabric().set_blocked(peer->get_name(), primary.get_name(), true);
+  }
+  simulation_.run_for(4 * kChunkInterval);
+  const uint64_t forwarded_sequence = ordinary_sequences_["stage0"].back();
+  ASSERT_GT(forwarded_sequence, kHangingSequence);
+  hang_hop_and_stop({&primary});
+  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(forwarded_sequence));
+}
+
+TEST_F(HungHopTest, ChunkStaysIsolatedWhenTheIngressPrimaryChangesDuringItsReplay) {
+  get_hop().set_paused(true);
+  ASSERT_TRUE(simulation_.run_until([this] { return !isolated_sequences_["stage0"].empty(); }, 5s));
+  get_primary(kIngressRole).stop(false);
+  wait_for_results();
+  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence).Times(2));
 }
 
 TEST_F(HungHopTest, ChunkStaysIsolatedWhenANodeOfAnotherStageFailsDuringItsReplay) {
