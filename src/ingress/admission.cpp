@@ -150,7 +150,8 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
     }
   }
   // Streams that yield can saturate a stage, but not raise its load above 1.
-  update_byte_rate_limit(pipeline_load > 1 ? live_backlog_bytes : overdue_backlog_bytes);
+  const double excess_bytes = pipeline_load > 1 ? live_backlog_bytes : overdue_backlog_bytes;
+  update_byte_rate_limit(pipeline_load > kSaturatedLoad && excess_bytes > kOverloadBacklogS * delivered_byte_rate);
   if (byte_rate_limit_) {
     // Once established streams have saturated the shard, sparing them again would repeat that.
     has_saturated_shard_ |= get_saturation_time() > kSevereSaturationTime;
@@ -164,10 +165,10 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
   }
 }
 
-void Admission::update_byte_rate_limit(double backlog_bytes) {
+void Admission::update_byte_rate_limit(bool is_stage_overloaded) {
   const TimePoint now = context_.loop.get_time();
   const double delivered_byte_rate = delivered_byte_rate_.get_rate(now);
-  if (pipeline_load_ > kSaturatedLoad && backlog_bytes > kOverloadBacklogS * delivered_byte_rate) {
+  if (is_stage_overloaded) {
     byte_rate_limit_ = delivered_byte_rate * kDrainFactor;
   } else if (get_saturation_time() >= kOverloadSaturationTime) {
     // The taps' backlog arrives in bursts, so the limit follows the highest recent rate.

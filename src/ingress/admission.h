@@ -44,7 +44,7 @@ class Admission {
 
   /// Zero unless this shard's CPU is the bottleneck. The backlog is then at the taps, where it cannot be measured.
   Duration get_saturation_time() const { return context_.loop.get_time() - unsaturated_time_; }
-  void update_byte_rate_limit(double backlog_bytes);
+  void update_byte_rate_limit(bool is_stage_overloaded);
   /// Refuses the streams that do not fit byte_rate_limit_, and returns their number.
   size_t select_refused_streams(std::span<IngressStream* const> streams, bool spares_established);
   double get_load_limit() const;

@@ -60,7 +60,7 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
       is_primary_(context.map.get().ingress_partitions.size()),
       admission_(context_, log, settings.is_admission_enabled),
       selector_(
-          context_, routing, 0, [] {}, [this](ShardId hop) { report_slow_hop(hop); }),
+          context_, routing, 0, [] {}, [this](const RouteReset& reset) { report_slow_hop(reset); }),
       tap_links_(context.transport, Service::kTap,
                  {.on_channel =
                       [this](std::unique_ptr<ChannelReceiver> channel, const PeerIdentity& peer) {
@@ -254,10 +254,9 @@ std::vector<IngressStream*> Ingress::list_unfinished_streams() const {
   return unfinished;
 }
 
-void Ingress::report_slow_hop(ShardId hop) {
-  const RouteReset reset = make_hop_slow_reset(context_.map.get(), hop, selector_.get_silence_time(hop));
+void Ingress::report_slow_hop(const RouteReset& reset) {
   for (IngressStream* stream : list_unfinished_streams()) {
-    if (stream->has_first_hop(hop)) {
+    if (stream->has_first_hop(reset.suspect)) {
       stream->handle_reset(reset);
     }
   }

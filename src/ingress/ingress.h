@@ -85,7 +85,7 @@ class Ingress final : public Role, LogHandler {
   void record_failovers();
   void resume_writers(size_t max_retry_count);
   void run_maintenance();
-  void report_slow_hop(ShardId hop);
+  void report_slow_hop(const RouteReset& reset);
   void expire_tombstones();
   std::vector<IngressStream*> list_unfinished_streams() const;
 

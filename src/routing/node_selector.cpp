@@ -93,15 +93,8 @@ RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop, Duration sile
           .message = "the link to node " + map.nodes[hop.node].name + " was lost"};
 }
 
-RouteReset make_hop_slow_reset(const ClusterMap& map, ShardId hop, Duration silence_time) {
-  return {.cause = RouteReset::Cause::kHopSlow,
-          .suspect = hop,
-          .silence_ms = static_cast<uint64_t>(silence_time / 1ms),
-          .message = "node " + map.nodes[hop.node].name + " is far slower than the others"};
-}
-
 NodeSelector::NodeSelector(const ShardContext& context, const RoutingSettings& settings, size_t stage_index,
-                           std::function<void()> on_available, std::function<void(ShardId)> on_slow)
+                           std::function<void()> on_available, std::function<void(const RouteReset&)> on_slow)
     : context_(context),
       settings_(settings),
       stage_index_(stage_index),
@@ -266,7 +259,11 @@ void NodeSelector::detect_slow_shards(const std::vector<Option>& options) {
       candidate.slow_time = {};
       candidate.was_slow = true;
       slow_start_.record_failure(candidate.shard, candidate.incarnation);
-      on_slow_(candidate.shard);
+      on_slow_({.cause = RouteReset::Cause::kHopSlow,
+                .suspect = candidate.shard,
+                .silence_ms = static_cast<uint64_t>(get_silence_time(candidate.shard) / 1ms),
+                .message =
+                    "node " + context_.map.get().nodes[candidate.shard.node].name + " is far slower than the others"});
     }
   }
 }

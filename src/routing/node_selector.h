@@ -16,7 +16,6 @@ namespace eagerpipe {
 double get_queueing_penalty(Duration queue_delay);
 
 RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop, Duration silence_time);
-RouteReset make_hop_slow_reset(const ClusterMap& map, ShardId hop, Duration silence_time);
 
 /// Chooses the shard of the next stage for a producer's streams, by live load. It keeps a link to each candidate, so a
 /// route needs no handshake and a dead shard is never chosen.
@@ -30,7 +29,7 @@ class NodeSelector {
   /// `stage_index` is the stage to choose from. `on_available` runs when a candidate becomes usable. `on_slow`
   /// runs when one is so much slower than the others that its streams should leave without waiting for a checkpoint.
   NodeSelector(const ShardContext& context, const RoutingSettings& settings, size_t stage_index,
-               std::function<void()> on_available, std::function<void(ShardId)> on_slow);
+               std::function<void()> on_available, std::function<void(const RouteReset&)> on_slow);
 
   /// Empty if no candidate is connected.
   std::optional<Choice> choose_shard(const RouteOpen& route);
@@ -108,7 +107,7 @@ class NodeSelector {
   const ShardContext& context_;
   RoutingSettings settings_;
   size_t stage_index_;
-  std::function<void(ShardId)> on_slow_;
+  std::function<void(const RouteReset&)> on_slow_;
   std::vector<Candidate> candidates_;
   SlowStart slow_start_;
   double pipeline_load_ = 0;

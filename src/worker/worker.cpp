@@ -56,7 +56,8 @@ Worker::Worker(const ShardContext& context, const WorkerSettings& settings, cons
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
   const auto on_available = [this] { connect_task_.schedule(); };
   if (stage_index_ + 1 < context.map.get().pipelines.back().stages.size()) {
-    selector_.emplace(context_, routing, stage_index_ + 1, on_available, [this](ShardId hop) { report_slow_hop(hop); });
+    selector_.emplace(context_, routing, stage_index_ + 1, on_available,
+                      [this](const RouteReset& reset) { report_slow_hop(reset); });
   } else {
     sink_links_.emplace(context_, Service::kRoute, on_available);
   }
@@ -146,10 +147,9 @@ void Worker::reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes
   }
 }
 
-void Worker::report_slow_hop(ShardId hop) {
-  const RouteReset reset = make_hop_slow_reset(context_.map.get(), hop, get_silence_time(hop));
+void Worker::report_slow_hop(const RouteReset& reset) {
   for (const auto& [id, route] : routes_) {
-    if (route->get_next_hop() == hop) {
+    if (route->get_next_hop() == reset.suspect) {
       route->report_upstream(reset);
     }
   }

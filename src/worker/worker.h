@@ -41,7 +41,7 @@ class Worker final : public Role {
   void accept_route(std::unique_ptr<ChannelReceiver> channel);
   void connect_routes();
   void run_maintenance();
-  void report_slow_hop(ShardId hop);
+  void report_slow_hop(const RouteReset& reset);
   double measure_load(double utilization);
   void report_load();
   void handle_map();
