@@ -114,6 +114,14 @@ class StartupTest : public ReplicationTest {
     }
   }
 
+  /// Pauses the follower. The link timeout and the report then take 2.5 s.
+  void expect_no_grace_period() {
+    cluster_.get_process(1).process.pause();
+    ASSERT_TRUE(cluster_.get_client(0).write_entry(0, {.payload_bytes = 100}));
+    simulation_.run_for(3s);
+    EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kUnreachable)));
+  }
+
   void expect_first_report_after(Duration delay) {
     simulation_.run_for(delay - 500ms);
     EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
@@ -126,9 +134,22 @@ TEST_F(StartupTest, FollowerHasAGracePeriodForItsFirstAnswer) {
   expect_first_report_after(5s);
 }
 
+TEST_F(StartupTest, FirstAnswerEndsTheGracePeriod) {
+  cluster_.get_process(1).process.resume();
+  simulation_.run_for(1s);
+  expect_no_grace_period();
+}
+
+TEST_F(StartupTest, LackOfCpuDoesNotRenewAnExpiredGracePeriod) {
+  cluster_.get_process(1).process.resume();
+  simulation_.run_for(5s);
+  run_with_late_ticks(1s);
+  expect_no_grace_period();
+}
+
 TEST_F(StartupTest, LackOfCpuDoesNotDelayTheReportOfALastingFault) {
-  run_with_late_ticks(6s);
-  EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kUnreachable)));
+  run_with_late_ticks(4s);
+  expect_first_report_after(1s);
 }
 
 TEST_F(StartupTest, LackOfCpuDoesNotDelayTheReportOfALastingSlowDisk) {
@@ -136,9 +157,10 @@ TEST_F(StartupTest, LackOfCpuDoesNotDelayTheReportOfALastingSlowDisk) {
   run_with_late_ticks(6s);
   cluster_.get_process(1).disk.set_faults({.write_delay = 20s});
   ASSERT_TRUE(cluster_.get_client(0).write_entry(0, {.payload_bytes = 100}));
-  run_with_late_ticks(4s);
+  // The 5 s are counted in ticks, of which 8 run per second.
+  run_with_late_ticks(6s);
   EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
-  run_with_late_ticks(4s);
+  run_with_late_ticks(1s);
   EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kSlow)));
 }
 
