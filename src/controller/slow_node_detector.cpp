@@ -35,10 +35,9 @@ uint64_t compute_recovered_rate(const Bottleneck& bottleneck) {
   return std::min(2 * bytes_per_s, (3 * bytes_per_s + bottleneck.expected_bytes_per_s) / 4);
 }
 
-std::vector<uint64_t> list_sorted_peaks(const std::vector<Bottleneck>& candidates) {
+std::vector<uint64_t> list_peaks(const std::vector<Bottleneck>& candidates) {
   std::vector<uint64_t> peaks(candidates.size());
   std::ranges::transform(candidates, peaks.begin(), &Bottleneck::expected_bytes_per_s);
-  std::ranges::sort(peaks);
   return peaks;
 }
 
@@ -122,7 +121,8 @@ std::vector<Bottleneck> SlowNodeDetector::Resource::record_loads(const RoleView&
 
 std::optional<Bottleneck> SlowNodeDetector::Resource::find_bottleneck(std::vector<Bottleneck> candidates,
                                                                       Duration now) {
-  const std::vector<uint64_t> peaks = list_sorted_peaks(candidates);
+  std::vector<uint64_t> peaks = list_peaks(candidates);
+  std::ranges::sort(peaks);
   std::optional<Bottleneck> slowest;
   size_t slow_count = 0;
   for (Bottleneck& candidate : candidates) {
@@ -147,7 +147,7 @@ std::optional<Bottleneck> SlowNodeDetector::Resource::find_bottleneck(std::vecto
 std::optional<Bottleneck> SlowNodeDetector::Resource::find_straggler(const RoleView& view,
                                                                      std::vector<Bottleneck> candidates,
                                                                      Duration interval) {
-  std::vector<uint64_t> peaks = list_sorted_peaks(candidates);
+  std::vector<uint64_t> peaks = list_peaks(candidates);
   uint64_t total_bytes_per_s = 0;
   for (Bottleneck& candidate : candidates) {
     ResourceLoad& load = candidate.load;

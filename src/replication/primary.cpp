@@ -62,7 +62,7 @@ void Primary::run_tick() {
   const TimePoint now = context_.loop.get_time();
   const TimePoint previous_time = std::exchange(tick_time_, now);
   if (now - previous_time >= 2 * kTickInterval && now < start_time_ + kMaxStartupDuration &&
-      previous_time < startup_lag_time_.value_or(start_time_) + kStartupGracePeriod) {
+      previous_time < get_grace_period_end_time()) {
     startup_lag_time_ = now;
   }
   std::erase_if(links_, [](const auto& link) { return link.second.use_count() == 1; });
@@ -302,9 +302,12 @@ void Primary::probe_replica(PartitionId partition, Replica& replica) {
   }
 }
 
+TimePoint Primary::get_grace_period_end_time() const {
+  return startup_lag_time_.value_or(start_time_) + kStartupGracePeriod;
+}
+
 bool Primary::is_in_startup_grace_period(const FollowerLink& link) const {
-  return (startup_lag_time_ || !link.has_heard_follower()) &&
-         context_.loop.get_time() < startup_lag_time_.value_or(start_time_) + kStartupGracePeriod;
+  return (startup_lag_time_ || !link.has_heard_follower()) && context_.loop.get_time() < get_grace_period_end_time();
 }
 
 std::optional<FollowerFault::Cause> Primary::find_fault(const Replica& replica) const {

@@ -88,6 +88,7 @@ class Primary final : private FollowerLinkHandler {
   void await_sync(PartitionId partition);
   void advance_commit(PartitionId partition);
   void probe_replica(PartitionId partition, Replica& replica);
+  TimePoint get_grace_period_end_time() const;
   /// Whether the start of the cluster explains a silent or late follower.
   bool is_in_startup_grace_period(const FollowerLink& link) const;
   std::optional<FollowerFault::Cause> find_fault(const Replica& replica) const;
