@@ -196,6 +196,11 @@ the isolated replay, and streams without a checkpoint no longer run in the sandb
 most two unaccepted chunks. The alternative was that the tap reports what it has sent; that changes both clients, and includes up to 1.5 s
 of chunks that a silent primary never forwarded.
 
+The next check showed that the rule was still too narrow. Any reroute in the 1.5 s before a hang is detected lost the suspects, because
+the route that finally blamed the hop had carried no chunk. The comparison of hops now applies to every unplanned reroute. It also found
+that ingress waited only 50 ms for a hop's report after the sink had closed the route. With 30 ms of delay on one node, a crashing chunk
+ended all three nodes of its stage, and a throwing one was never quarantined. That timeout now doubles with each failure.
+
 I kept `kAllStages` instead of a set of stages: the previous build sends and expects it, so a set would need both encodings.
 
 ### Runs at `ce85c51`

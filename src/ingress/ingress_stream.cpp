@@ -14,6 +14,7 @@ namespace {
 
 /// Hops report failures, so this only covers a lost report. It doubles with each failure, up to eight times.
 constexpr Duration kStallTimeout = 4s;
+/// It doubles with each failure, because a quarantine needs the report, however slow the links are.
 constexpr Duration kResetReportTimeout = 50ms;
 constexpr Duration kRouteRetryInterval = 100ms;
 /// A recovering stream has caught up when it forwards a chunk this young, and none in flight is older than the second.
@@ -57,6 +58,10 @@ const ShardContext& IngressStream::get_context() const {
   return ingress_.get_context();
 }
 
+size_t IngressStream::get_stage_count() const {
+  return get_context().map.get().pipelines.back().stages.size();
+}
+
 void IngressStream::recover() {
   result_count_ = log_.get_checkpoint().position.next_sequence;
   admission.priority_time -=
@@ -64,7 +69,8 @@ void IngressStream::recover() {
   is_closing_ = log_.get_record().tap_id == 0;
   RouteHint hint = log_.take_route_hint();
   hops_ = std::move(hint.hops);
-  poison_detector_.inherit_chunks(log_.get_appended_position().next_sequence + kMaxUnacceptedForwardCount);
+  poison_detector_.record_forwarded_chunks(get_stage_count(),
+                                           log_.get_appended_position().next_sequence + kMaxUnacceptedForwardCount);
   admission.byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
   // Otherwise the stream would look far above its established rate until its next chunk.
   admission.established_byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
@@ -199,6 +205,7 @@ void IngressStream::abandon_chunk() {
   cache_.clear();
   // A second attempt at a partly forwarded chunk needs a new stream epoch (I10).
   if (route_ != nullptr && route_->get_begun_count() > log_.get_appended_position().next_sequence) {
+    poison_detector_.record_forwarded_chunks(get_stage_count(), route_->get_begun_count());
     route_.reset();
     route_timer_.start_after({});
   }
@@ -241,7 +248,7 @@ void IngressStream::open_route() {
                  .hops = hops_,
                  .suspects = suspects_};
   poison_detector_.describe_suspects(open);
-  open.hops.resize(map.pipelines.back().stages.size());
+  open.hops.resize(get_stage_count());
   const std::optional<NodeSelector::Choice> choice = ingress_.get_selector().choose_shard(open);
   if (!choice) {
     wait_for_route(fmt::format("no {} node is reachable", map.pipelines.back().stages.front().role));
@@ -352,11 +359,15 @@ bool IngressStream::record_slow_hop(ShardId hop) {
 
 bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {
   const auto stage = static_cast<size_t>(std::ranges::find(hops_, reset.suspect) - hops_.begin());
+  // Any hop may hang, whichever one is blamed. Nothing has passed a silent hop.
+  const uint64_t suspect_end = find_suspect_end(reset);
+  poison_detector_.record_forwarded_chunks(get_stage_count(), suspect_end);
+  poison_detector_.record_forwarded_chunks(std::min(stage, get_stage_count()), route_->get_begun_count());
   // A hop whose stage hangs may be reported as slow before its link is lost.
   if (reset.cause == RouteReset::Cause::kUnavailable || stage + 1 >= hops_.size()) {
     return false;
   }
-  return poison_detector_.handle_reset(reset, {static_cast<uint8_t>(stage), find_suspect_end(reset)}, result_count_) &&
+  return poison_detector_.handle_reset(reset, {static_cast<uint8_t>(stage), suspect_end}, result_count_) &&
          !log_.get_quarantines().contains(reset.sequence);
 }
 
@@ -373,7 +384,7 @@ void IngressStream::quarantine_chunk(const RouteReset& reset) {
 }
 
 void IngressStream::await_reset() {
-  route_timer_.start_after(kResetReportTimeout);
+  route_timer_.start_after(kResetReportTimeout * (1 << std::min(failure_count_, 5U)));
 }
 
 void IngressStream::add_suspect(ShardId shard) {

@@ -99,6 +99,7 @@ class IngressStream {
   StreamAdmission admission;
 
  private:
+  size_t get_stage_count() const;
   void request_route();
   void open_route();
   void wait_for_route(std::string problem);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "protocol/route_messages.h"
 
@@ -10,18 +12,23 @@ namespace eagerpipe {
 /// Finds a chunk of one stream that makes a stage fail. Every `result_count` is the number of committed results.
 class PoisonDetector {
  public:
-  /// The previous primary may have forwarded the chunks below sequence `end`.
-  void inherit_chunks(uint64_t end) { inherited_end_ = end; }
+  /// A route has ended, and its first `stage_count` hops may have got the chunks below sequence `end`.
+  void record_forwarded_chunks(size_t stage_count, uint64_t end) {
+    forwarded_ends_.resize(std::max(forwarded_ends_.size(), stage_count));
+    for (size_t stage = 0; stage < stage_count; ++stage) {
+      forwarded_ends_[stage] = std::max(forwarded_ends_[stage], end);
+    }
+  }
 
   /// The sink stores the suspects with the route's fence, so they outlive this primary.
   void describe_suspects(RouteOpen& open) const {
     open.suspect_chunks = suspects_;
-    open.inherited_end = inherited_end_;
+    open.forwarded_ends = forwarded_ends_;
   }
 
   void handle_attach(const RouteAttached& attached) {
     suspects_.add(attached.suspect_chunks, attached.committed_count);
-    inherited_end_ = 0;
+    forwarded_ends_.clear();
   }
 
   void handle_results(uint64_t result_count) {
@@ -55,8 +62,8 @@ class PoisonDetector {
 
  private:
   SuspectChunks suspects_;
-  /// Zero once a route has attached.
-  uint64_t inherited_end_ = 0;
+  /// Empty once a route has attached.
+  std::vector<uint64_t> forwarded_ends_;
   std::optional<uint64_t> failed_sequence_;
 };
 

@@ -80,14 +80,14 @@ struct RouteOpen {
   /// Shards to avoid while there is an alternative.
   std::vector<ShardId> suspects;
   SuspectChunks suspect_chunks;
-  /// Another primary may have sent the chunks below this sequence on the previous route. They become suspects at each
-  /// stage whose hop differs from that route's, because only a hop that passes this message on is known not to hang.
-  uint64_t inherited_end = 0;
+  /// Per stage, the previous route's hop may have got the chunks below this sequence. They become suspects if the hop
+  /// changes, because only one that passes this message on is known not to hang. Empty after a planned move.
+  std::vector<uint64_t> forwarded_ends;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects);
-    serialize_appended(archive, suspect_chunks, inherited_end);
+    serialize_appended(archive, suspect_chunks, forwarded_ends);
   }
 };
 

@@ -52,9 +52,9 @@ uint64_t get_cursor_key(uint64_t consumer_id) {
 
 void SinkStream::start_epoch(const RouteOpen& open) {
   suspect_chunks.add(open.suspect_chunks, committed_count);
-  for (size_t stage = 0; stage < std::min(hops.size(), open.hops.size()); ++stage) {
+  for (size_t stage = 0; stage < std::min({hops.size(), open.hops.size(), open.forwarded_ends.size()}); ++stage) {
     if (hops[stage] != open.hops[stage]) {
-      suspect_chunks.add({static_cast<uint8_t>(stage), open.inherited_end}, committed_count);
+      suspect_chunks.add({static_cast<uint8_t>(stage), open.forwarded_ends[stage]}, committed_count);
     }
   }
   epoch = open.epoch;

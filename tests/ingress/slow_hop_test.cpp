@@ -218,6 +218,21 @@ TEST_F(HungHopTest, ChunkInFlightRunsIsolatedAfterTheIngressPrimaryChanges) {
   EXPECT_THAT(isolated_sequences_["stage1"], testing::IsEmpty());
 }
 
+TEST_F(HungHopTest, ChunkInFlightRunsIsolatedIfAnotherFailureEndsItsRouteFirst) {
+  hang_hop_and_stop({&get_primary(kSinkRole)});
+  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence));
+  EXPECT_THAT(isolated_sequences_["stage1"], testing::IsEmpty());
+}
+
+TEST_F(HungHopTest, ChunkInFlightRunsIsolatedIfItsTapReconnectsFirst) {
+  get_hop().set_paused(true);
+  SimulatedTap& tap = *cluster_->taps.front();
+  tap.get_process().refresh_time();
+  tap.get_client().reset_links(20ms);
+  wait_for_results();
+  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence));
+}
+
 TEST_F(HungHopTest, NewPrimariesIsolateTheChunkAlthoughTheCheckpointNamesAnEarlierHop) {
   SimulatedNode& first_hop = get_hop();
   cluster_->send_request("drain_node", {{"name", first_hop.get_name()}, {"cancel", false}});

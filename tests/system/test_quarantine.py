@@ -46,3 +46,16 @@ def test_poison_chunk_is_quarantined_and_its_stream_continues(start_cluster, cap
 
     cluster.run("quarantine", "delete", "--stream", failure)
     assert cluster.run("quarantine", "list").stdout == ""
+
+
+def test_poison_chunk_costs_one_node_when_its_route_closes_before_the_report_arrives(start_cluster, capture):
+    cluster = start_cluster(CONFIG + "[nodes]\nport_rates_mbit_s = [100, 100]\n")
+    for node in cluster.get_nodes("reassembly"):
+        cluster.request(node["name"], "/faults/port", {"delay_ms": 150})
+    poison = capture.with_name("crash")
+    poison.write_bytes(capture.read_bytes())
+
+    cluster.run("send", "--chunk-bytes", 200_000, poison)
+
+    assert [event["sequence"] for event in cluster.read_results(1) if event["event_type"] == "error"] == [3]
+    assert sum(not is_process_running(node["pid"]) for node in cluster.get_nodes()) == 1
