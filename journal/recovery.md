@@ -182,6 +182,20 @@ Beyond the capacity, each row adds one change. Cells are the unaffected streams'
 
 These differences are small for single runs. The last change also cost 3 points at 92 and 97%. At 113%, every version keeps under 75%.
 
+The test of that fix had passed by chance. An unrelated change made it fail, and then 17 of 20 seeds refused chunks of established streams.
+A trace showed the live backlog just above the 0.2 s that count as an overload, while the replay had lowered the delivered rate by a third.
+Admission then allowed 85% of that low rate, and the refused streams' return started the next overload.
+
+| The live backlog that is an overload | Seeds with such busy replies, at 92% | Unaffected streams, 4 seeds at 97% | At 103% |
+| --- | --- | --- | --- |
+| 0.2 s | 17 of 20 | 86 to 95% | 83 to 97% |
+| That plus the shard's own recent replay, up to 0.5 s | 2 of 20: other shards' replays count too | 99 to 100% | 93 to 99% |
+| 0.7 s for 5 s after a reroute (**chosen**) | 0 of 20 | 99 to 100% | 98 to 99% |
+
+Above 100%, new streams still wait for 8 to 18 s. A saturated stage that computes on the CPU spent 18% of its time on I/O here, and one with
+timer costs about 30%, mostly to wake its peers. I did not add I/O to the load that admission sees: batching makes it shrink as the load
+grows, so its share before a failure says little about its share after one.
+
 ### Poison chunks
 
 A hanging chunk reached a second node in two ways: a failure in another stage replaced the stage at which it was isolated, and a new ingress

@@ -9,6 +9,9 @@ namespace {
 
 /// A backlog of this many seconds, with a stage fully loaded, is an overload.
 constexpr double kOverloadBacklogS = 0.2;
+/// For a while after a reroute the limit is higher, because replays delay live streams, also other shards' replays.
+constexpr double kReplayOverloadBacklogS = 0.7;
+constexpr Duration kReplayTime = 5s;
 constexpr double kSaturatedLoad = 0.9;
 /// Below this backlog, streams that were steady kEstablishedAge before the overload are not refused.
 constexpr double kSevereBacklogS = 4;
@@ -151,7 +154,8 @@ void Admission::update(double pipeline_load, const std::function<std::vector<Ing
   }
   // Streams that yield can saturate a stage, but not raise its load above 1.
   const double excess_bytes = pipeline_load > 1 ? live_backlog_bytes : overdue_backlog_bytes;
-  update_byte_rate_limit(pipeline_load > kSaturatedLoad && excess_bytes > kOverloadBacklogS * delivered_byte_rate);
+  const double max_backlog_s = reroute_time_ > now - kReplayTime ? kReplayOverloadBacklogS : kOverloadBacklogS;
+  update_byte_rate_limit(pipeline_load > kSaturatedLoad && excess_bytes > max_backlog_s * delivered_byte_rate);
   if (byte_rate_limit_) {
     // Once established streams have saturated the shard, sparing them again would repeat that.
     has_saturated_shard_ |= get_saturation_time() > kSevereSaturationTime;

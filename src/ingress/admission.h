@@ -33,6 +33,7 @@ class Admission {
 
   /// Limits the rate of quarantines, so that a broken stage does not discard whole streams at once.
   bool admit_quarantine();
+  void record_reroute() { reroute_time_ = context_.loop.get_time(); }
   void count_delivered_bytes(uint64_t byte_count);
 
   /// `pipeline_load` is the highest mean load of a stage. `list_streams` is called only if that is high.
@@ -61,6 +62,7 @@ class Admission {
   std::optional<double> byte_rate_limit_;
   TimePoint overload_time_;
   TimePoint retry_end_time_;
+  std::optional<TimePoint> reroute_time_;
   TimePoint unsaturated_time_ = context_.loop.get_time();
   bool has_saturated_shard_ = false;
   RateMeter<10000> quarantine_rate_;

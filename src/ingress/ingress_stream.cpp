@@ -325,6 +325,7 @@ void IngressStream::handle_reset(const RouteReset& reset) {
   is_recovering_ = true;
   is_route_lazy_ = true;
   ++ingress_.get_counters().reroute_count;
+  ingress_.get_admission().record_reroute();
   spdlog::debug("stream {:x} is rerouted: {}", log_.get_id(), reset.message);
   if (is_poison && ingress_.get_admission().admit_quarantine()) {
     route_timer_.cancel();

@@ -79,11 +79,14 @@ TEST(StageFaultAdmissionTest, StreamsOpenWhileOneOfTwoNodesIsDown) {
 
 TEST(StageFaultAdmissionTest, ReplayAfterSigkillIsNoOverloadOfSurvivor) {
   nlohmann::json scenario = read_scenario("lost_stage");
-  scenario.merge_patch(nlohmann::json::parse(
-      R"({"seed": 625, "duration_s": 12, "stages": {"costs": {"decode": {"ns_per_byte": 51}}}})"));
+  scenario.merge_patch(
+      nlohmann::json::parse(R"({"duration_s": 12, "stages": {"costs": {"decode": {"ns_per_byte": 51}}}})"));
   scenario["faults"][0]["action"] = "kill_node";
   scenario["pass_criteria"].push_back({{"metric", "busy_reply_count"}, {"group", "small"}, {"max", 0}});
-  expect_criteria_hold(scenario);
+  for (const int seed : {625, 633, 638}) {
+    scenario["seed"] = seed;
+    expect_criteria_hold(scenario);
+  }
 }
 
 // Virtual time has no I/O cost, so the stage's cost stands for both.
