@@ -199,7 +199,9 @@ void NodeSelector::update_pipeline_load(const std::vector<Option>& options) {
     });
     load *= static_cast<double>(options.size()) / static_cast<double>(options.size() + failed_count);
   }
-  pipeline_load_ = std::max(load, compute_stage_load(downstream_loads));
+  // These are views of the same stages. A shard with slow ports sees a queue at every next hop, and a mean would add
+  // its error once per stage.
+  pipeline_load_ = std::max(load, compute_lower_median(std::move(downstream_loads)));
 }
 
 void NodeSelector::detect_lost_shards() {

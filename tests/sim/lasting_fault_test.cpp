@@ -14,9 +14,10 @@ nlohmann::json read_scenario(const std::string& name) {
   return scenario;
 }
 
-void expect_criteria_hold(const nlohmann::json& scenario) {
-  const bench::Report report = bench::create_report(simulate_scenario(scenario.dump()));
+bench::Report expect_criteria_hold(const nlohmann::json& scenario) {
+  bench::Report report = bench::create_report(simulate_scenario(scenario.dump()));
   EXPECT_TRUE(report["passed"]) << bench::format_report(report);
+  return report;
 }
 
 class LastingStageFaultTest : public testing::TestWithParam<const char*> {};
@@ -58,7 +59,17 @@ TEST(SlowPortsTest, NoticesOfAnIdleProducerMoveNoStreamToTheSlowOneOfTwoNodes) {
   for (const auto& stage : scenario["stages"]["costs"].items()) {
     scenario["nodes"][stage.key()]["count"] = 2;
   }
-  expect_criteria_hold(scenario);
+  auto& criteria = scenario["pass_criteria"].get_ref<nlohmann::json::array_t&>();
+  criteria.push_back({{"metric", "max_stall_s"}, {"max", 3.5}, {"interval_s", {12, 20}}});
+  // If the slow nodes' queues count as an overload, there are hundreds.
+  criteria.push_back({{"metric", "busy_reply_count"}, {"max", 100}});
+  // About one stream in 50 avoids all six slow nodes, so there may be none, which would fail this criterion.
+  const std::string ratio_metric = "min_unaffected_throughput_ratio";
+  std::erase_if(criteria, [&](const nlohmann::json& criterion) { return criterion["metric"] == ratio_metric; });
+  const bench::Report report = expect_criteria_hold(scenario);
+  if (report["faults"][0].at("unaffected_stream_count") > 0) {
+    EXPECT_GE(report["metrics"][ratio_metric].get<double>(), 0.8);
+  }
 }
 
 TEST(StageFaultAdmissionTest, QueueAtOneOfTwoNodesCausesNoBusyReply) {
