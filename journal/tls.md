@@ -54,4 +54,10 @@ impaired a node for a slow disk, and one for a reason that I did not record. On 
 in 5.6 s, against 11.6 s and two impairments. With two shards it takes 37 s, with two impairments and 12 failure detections. Each of these is one start.
 
 The chosen version withheld every report for up to 35 s, and the promise check stalled streams for 29 s with it. A fault that lasts 5 s is now
-always reported. I did not repeat the starts above after that.
+always reported. After that change, 21 nodes started as follows, observed until 5 s after `up` returned.
+
+| Cores | Shards per node | Starts with an impaired node | With a node marked as down | Seconds |
+| --- | --- | --- | --- | --- |
+| 2 | 1 | 0 of 2 | 0 of 2 | 3 to 4 |
+| 2 | 2 | 3 of 3 | 3 of 3 | 17 to 24 |
+| 1 | 1 | 1 of 2 | 2 of 2 | 6 to 18 |
