@@ -278,6 +278,7 @@ void IngressStream::attach_route(const RouteAttached& attached, std::unique_ptr<
                                          log_.get_accepted_position().next_sequence)});
     return;
   }
+  log_.append_initial_route_hint({.hops = hops_});
   handle_progress({attached.committed_count});
   poison_detector_.handle_attach(attached);
   route_->attach(std::move(feedback));

@@ -180,6 +180,17 @@ void StreamLog::append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, co
   }
 }
 
+void StreamLog::append_initial_route_hint(const RouteHint& hint) {
+  if (checkpoint_.position.next_sequence > 0 || !log_.is_writable(partition_)) {
+    return;
+  }
+  if (const auto writer = log_.begin_entry(partition_, 0, SpaceClass::kData)) {
+    writer->finish({.key = get_key(Kind::kCheckpoint),
+                    .metadata = encode(checkpoint_, hint),
+                    .releases = {{get_key(Kind::kCheckpoint), log_.get_next_index(partition_)}}});
+  }
+}
+
 void StreamLog::append_quarantine(EntryWriter& writer, Quarantine quarantine) {
   quarantine.index = writer.finish({.key = get_key(Kind::kQuarantine), .metadata = encode_temporary(quarantine)});
   undecided_index_ = quarantine.index;

@@ -134,6 +134,9 @@ class StreamLog {
 
   /// `writer` has the payload.
   void append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, const RouteHint& hint);
+  /// Before the first checkpoint, stores `hint` in an empty one at the start of the stream. Does nothing after it, or
+  /// if the log cannot take the entry now.
+  void append_initial_route_hint(const RouteHint& hint);
   /// That of the checkpoint which was loaded.
   RouteHint take_route_hint() { return std::move(route_hint_); }
   void append_quarantine(EntryWriter& writer, Quarantine quarantine);
