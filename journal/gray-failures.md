@@ -89,8 +89,44 @@ stage still finds its second fault.
 That gave 26, 26 and 30 s. In the third, one frame waited for seconds, [because of a path's window](multi-port-hashing.md#probing-a-slow-path).
 With that fixed, six runs took 25.6 to 28.4 s, with one reroute each.
 
+## A partition swap just after a silent failure
+
+`faults/pause_node` [failed in 2 of 145 runs](recovery.md#runs-at-ce85c51). The guess was a wrong measurement: a swap between the runner's survey at 1.7 s
+and the fault at 2 s. But in 160 traced runs the first swap came between 2.0 and 3.0 s, and none failed. Nor did 1,600 simulated ones. Ten
+clusters on ten cores failed in 22 of 50 runs, but in another way: they lacked CPU.
+
+With the fault at 2.15 or 2.25 s, 2 of 100 runs on real processes failed, with the same trace. The swap came 20 to 50 ms *after* the fault, and before the
+elephant's first checkpoint at about 2.3 s. The new primary had no hops for it, and the new route took the paused decoder, whose link had a delay of
+only 16 ms. After about 100 ms, that delay keeps new routes away. The stream had not used the decoder when it failed, so the measurement was right.
+
+| Option | Result |
+| --- | --- |
+| Survey the routes later | Rejected: it would hide a real stall |
+| An early first checkpoint | Not built: it costs every new stream a snapshot of each stage |
+| **Chosen:** when a route attaches before the first checkpoint, log an empty one with the hops | One small entry per new stream, in the existing format |
+
+## Slow nodes that looked like an overload
+
+That entry changed the simulator's timing, and the test with a slow node in each stage of two failed. It had passed by chance. Of 25 seeds, 4 had no
+unaffected stream, and in 12 of the others those streams kept under 80%. Most had got busy replies before the slow nodes were detected.
+
+A slow node sees a queue at every next hop, and reports that as the load of later stages. Its producer took a mean with outliers capped at twice the
+median. Each stage thus raised the estimate, from 0.5 to 0.75 to over 1.
+
+| Load of later stages | Busy replies per run | Seeds under 80% |
+| --- | --- | --- |
+| Capped mean | 30 to 1,807 | 12 of 21 |
+| **Chosen:** lower median | 27 to 52 | 2 of 21 |
+
+The test keeps its seed, and the 80% if any stream is unaffected. It now also limits the busy replies, and every stream's stall from 12 s on. That stall was
+0.6 to 2.8 s, and 4.0 to 20 s without the check for a move's target; the 10 s limit alone missed that mutation in 5 of 25 seeds.
+
 ## What still fails
 
+- The controller can move a partition's backup to a node that has been silent for under 0.4 s. That stalled an unaffected elephant in 1 of 150 simulated
+  variants of `pause_node`.
+- After a stream's move, its checkpoint names the previous hops until the next one, so a partition swap can send it back.
+- With two nodes per stage, the slow start gives healthy streams to a node that is still slow, where a chunk takes about 1 s.
 - A producer whose own ports have become slow can still report a healthy next hop, which uses up the stream's reroute for that stage.
 - `lasting/lost_stage` passes in virtual time, where I/O is free. With one shard per node it failed twice on real processes (13 and
   18 s; 64 and 60%), because I/O added 22% to the survivor's 63%. Admission does not count that time.

@@ -226,6 +226,5 @@ build's worst run was invalid. So I take the host as the cause of the failure. W
 At `dd15e8a`, on a VM whose host took 1 to 8 cores, `failover_storm` failed its final p99 (217 ms). `kinsale`, `skew` and `failover_storm_real`
 were invalid there, and the first two failed their p99.
 
-`faults/pause_node` failed in 2 of 145 runs, and in 0 of 36 at `a3e14a7`: an elephant that counted as unaffected stalled for 1.6 s. The first
-partition moves fall near that scenario's fault, and the routes are read 0.3 s before it. So the stream had probably moved to the paused node in between.
-None of the 90 runs with tracing failed, so that is not confirmed.
+`faults/pause_node` failed in 2 of 145 runs, and in 0 of 36 at `a3e14a7`: an elephant that counted as unaffected stalled for 1.6 s.
+The [probable cause](gray-failures.md#a-partition-swap-just-after-a-silent-failure) is a partition swap that routed it to the paused node.
