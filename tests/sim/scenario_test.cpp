@@ -33,8 +33,19 @@ TEST(SimulatedScenarioTest, BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFul
     return bench::create_report(
         simulate_scenario(scenario.dump(), {setting}))["metrics"]["min_unaffected_throughput_ratio"];
   };
-  EXPECT_GE(get_unaffected_ratio("recovery.pacing=true"), 0.85);
-  EXPECT_LT(get_unaffected_ratio("recovery.pacing=false"), 0.85);
+  // One elephant chunk changes a run's ratio by 0.026.
+  constexpr int kSeedCount = 6;
+  double paced_sum = 0;
+  double unpaced_sum = 0;
+  for (int index = 0; index < kSeedCount; ++index) {
+    const double ratio = get_unaffected_ratio("recovery.pacing=true");
+    EXPECT_GE(ratio, 0.8) << "seed " << scenario["seed"];
+    paced_sum += ratio;
+    unpaced_sum += get_unaffected_ratio("recovery.pacing=false");
+    scenario["seed"] = scenario["seed"].get<int>() + 1;
+  }
+  EXPECT_GE(paced_sum / kSeedCount, 0.85);
+  EXPECT_LT(unpaced_sum / kSeedCount, 0.85);
 }
 
 TEST(SimulatedScenarioTest, UnfinishedResultsThatFillTheSinkLogAreAllDelivered) {
