@@ -361,3 +361,22 @@ times with `a3e14a7` on another VM, where all twelve runs passed.
 | `eager_latency`, p50 ms | 18.5 to 19.0 | 18.0 to 18.7 |
 | `passthrough_64k`, p99 ms | 36 to 43 | 35 to 41 |
 | `passthrough_64k`, core-s/GB | 8.0 to 8.4 | 7.8 to 8.3 |
+
+## After the changes for poison chunks
+
+`8646083` and the baseline alternated three times on one otherwise idle VM. Each turn raised the load until a run failed.
+
+| Build | Gb/s | Runs passed | p99 ms | Elephant p99 ms | Core-s/GB |
+| --- | --- | --- | --- | --- | --- |
+| Baseline | 9.5 | 2 of 3 | 26, 27 | 71, 82 | 17.5, 17.9 |
+| Baseline | 11 | 2 of 2 | 35, 37 | 91, 99.8 | 15.5, 15.8 |
+| Baseline | 12.5 | 0 of 2 | 46, 127 | 103, 494 | 14.0, 14.1 |
+| `8646083` | 15.5 | 3 of 3 | 29 to 33 | 46 to 55 | 6.8 to 7.1 |
+| `8646083` | 17.5 | 3 of 3 | 33 to 34 | 49 to 50 | 6.6 to 6.8 |
+| `8646083` | 20 | 2 of 3 | 46 to 59 | 80, 92, **185** | 6.7 to 6.8 |
+| `8646083` | 23 | 0 of 2 | 560, 835 | Over 9,000 | 7.6, 8.2 |
+
+In the baseline's first turn, the vCPUs waited 355 s for the host, against at most 8 s in the others. Its runs at 9.5 and 8.5 Gb/s were invalid,
+and the former ended in an overload, with 483 chunks counted as lost and 74 results as incorrect. Both passthrough scenarios passed 16 Gb/s 3 of 3 times.
+
+The `baseline` tag was not in the published repository, which broke `bench/compare-with-baseline`. It now names the commit.

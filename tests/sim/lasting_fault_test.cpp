@@ -66,10 +66,16 @@ TEST(SlowPortsTest, NoticesOfAnIdleProducerMoveNoStreamToTheSlowOneOfTwoNodes) {
   // About one stream in 50 avoids all six slow nodes, so there may be none, which would fail this criterion.
   const std::string ratio_metric = "min_unaffected_throughput_ratio";
   std::erase_if(criteria, [&](const nlohmann::json& criterion) { return criterion["metric"] == ratio_metric; });
-  const bench::Report report = expect_criteria_hold(scenario);
-  if (report["faults"][0].at("unaffected_stream_count") > 0) {
-    EXPECT_GE(report["metrics"][ratio_metric].get<double>(), 0.8);
+  int ratio_count = 0;
+  for (const int seed : {2, 3, 4}) {
+    scenario["seed"] = seed;
+    const bench::Report report = expect_criteria_hold(scenario);
+    if (report["faults"][0].at("unaffected_stream_count") > 0) {
+      EXPECT_GE(report["metrics"][ratio_metric].get<double>(), 0.8) << "seed " << seed;
+      ++ratio_count;
+    }
   }
+  EXPECT_GT(ratio_count, 0);
 }
 
 TEST(StageFaultAdmissionTest, QueueAtOneOfTwoNodesCausesNoBusyReply) {
