@@ -508,9 +508,9 @@ failed only because their script required a lost node, and none was lost.
 
 | Finding | Cause | State |
 | --- | --- | --- |
-| `reconnect_30000` with seed 811, on 8 cores of which 6.2 are busy before the fault, **fails 3 of 7 runs**: 7.9 to **16.0 s**. `ce85c51` took 7.1 to 8.9 s in 5 runs, of which one was invalid. On 18 cores, both take 4.1 s. | CPU is short; no single change was identified. Two runs each of `a755c47`, without the empty checkpoint, and without the limit of two unaccepted chunks took 5.9 to 7.3 s. | Open; a possible regression |
-| With 150 ms of delay on one upstream node, a hanging chunk stalls its stream for **12.4 to 12.6 s**. With 300 ms it is 9.9 to **22.7 s**, and up to **13.2 s** for a crashing one; with 80 ms, 7 s. | Each attempt takes several round trips, and the first reports miss their timeout. A timeout of 400 ms gave 8 s at 150 ms, but 17 s at 300 ms. | Open. `ce85c51` lost more nodes instead. |
-| With slow ports in every role and two nodes per stage, unaffected streams keep **0.25 and 0.67** in 2 of 17 simulated seeds | Not traced; these ratios are of 1 and 3 streams | Open; 6 of 20 at `ce85c51` |
+| `reconnect_30000` with seed 811, on 8 cores of which 6.2 are busy before the fault, **fails 3 of 7 runs**: 7.9 to **16.0 s**. `ce85c51` took 7.1 to 8.9 s in 5 runs, of which one was invalid. On 18 cores, both take 4.1 s. | CPU is short; no single change was identified. Two runs each of `a755c47`, without the empty checkpoint, and without the limit of two unaccepted chunks took 5.9 to 7.3 s. | A stated limit. Eight more runs of each build, side by side, took 5.2 to 10.5 s (median 8.2) against 5.2 to 9.8 (6.9), so a small regression is likely. |
+| With 150 ms of delay on one upstream node, a hanging chunk stalls its stream for **12.4 to 12.6 s**. With 300 ms it is 9.9 to **22.7 s**, and up to **13.2 s** for a crashing one; with 80 ms, 7 s. | Each attempt takes several round trips, and the first reports miss their timeout. A timeout of 400 ms gave 8 s at 150 ms, but 17 s at 300 ms. | A stated limit. `ce85c51` lost more nodes instead. |
+| With slow ports in every role and two nodes per stage, unaffected streams keep **0.25 and 0.67** in 2 of 17 simulated seeds | Not traced; these ratios are of 1 and 3 streams | A stated limit; 6 of 20 at `ce85c51` |
 | In 1 of 9 simulated seeds of `tenant_surge`, a stream of the refused tenant stalls for **11.1 s** | Not traced | No node fails, so no promise applies; up to 9.6 s in 7 seeds at `ce85c51` |
 
 ### Changed tests
@@ -519,6 +519,6 @@ failed only because their script required a lost node, and none was lost.
 | --- | --- | --- |
 | `ReplayAfterSigkill...` adds two seeds | Stricter. 20 new seeds pass; 5 of them do at `ce85c51`. | The old backlog limit |
 | `BacklogOfAFailoverYields...` requires 0.8 of six seeds and 0.85 of their mean, instead of 0.85 of one | Looser for that seed, which now gives 0.844, but accepted: the mean of 20 seeds rose from 0.870 to 0.884. One of the six passes by only 0.0005. | A backlog that does not yield |
-| `NoticesOfAnIdleProducer...` limits stalls and busy replies, and requires 80% only if a stream is unaffected | Stricter in the first two, but **the 80% is never checked**: its seed has no such stream | A move without a target; the capped mean |
+| `NoticesOfAnIdleProducer...` limits stalls and busy replies, and requires 80% only if a stream is unaffected | Stricter in the first two, but **the 80% was never checked**: its seed has no such stream. It now also runs seeds 3 and 4, and requires that check. | A move without a target; the capped mean |
 | `StartupTest` checks both bounds | Stricter: a slow disk's report is now required after 6 to 7 s instead of 4 to 8 | Limits of 21 and 41 s |
 | `HungHopTest` has a third sink node and more cases; `RouteHintTest` is new | Equal or stricter | No empty checkpoint |

@@ -215,11 +215,15 @@ the route that finally blamed the hop had carried no chunk. The comparison of ho
 that ingress waited only 50 ms for a hop's report after the sink had closed the route. With 30 ms of delay on one node, a crashing chunk
 ended all three nodes of its stage, and a throwing one was never quarantined. That timeout now doubles with each failure.
 
+The limit of two chunks slows one bulk `send` with 64 KiB chunks: 2.28 s against 2.08 without it (medians of six). The default chunk size
+and the capacities are unchanged.
+
 I kept `kAllStages` instead of a set of stages: the previous build sends and expects it, so a set would need both encodings.
 
 ### Runs at `ce85c51`
 
-[Performance](../docs/performance.md#faults) has the runs on idle VMs. After `failover_storm_kill` had failed its final p99, I alternated it
+On idle VMs, `failover_storm` stalled for 2.4 to 3.1 s in five seeds, for 2.9 s with 4 MB chunks and for 5.3 s with the real stages.
+After `failover_storm_kill` had failed its final p99 in one of four runs (132 ms), I alternated it
 three times with `a3e14a7`. The final elephant p99 was 59 to 61 ms against 57 to 69, and the stall 0.5 to 1.4 s against 0.7 to 3.7; the older
 build's worst run was invalid. So I take the host as the cause of the failure. Without pacing, the storm had failed at `c3530da` (79%), and passes now.
 
@@ -228,3 +232,9 @@ were invalid there, and the first two failed their p99.
 
 `faults/pause_node` failed in 2 of 145 runs, and in 0 of 36 at `a3e14a7`: an elephant that counted as unaffected stalled for 1.6 s.
 The [probable cause](gray-failures.md#a-partition-swap-just-after-a-silent-failure) is a partition swap that routed it to the paused node.
+
+### Runs at `8646083`
+
+[Performance](../docs/performance.md#faults) has the storms. `overload`, `skew`, `eager_overrun` and `eager_latency` passed once each on the same VM.
+The storms' stalls are 0.3 to 0.9 s above those at `ce85c51`. The host took up to 0.8 cores, and I did not alternate the builds, so I cannot tell
+whether the additional chunks in the sandbox are the cause.
