@@ -129,3 +129,6 @@ At `c3530da`, seeds 1,000,000 to 1,099,999 passed (4.75 million results), and se
 planted bugs were found at seeds 1, 52, 3 and 33.
 
 At `ce85c51`, seeds 3,000,000 to 3,099,999 passed (4.77 million results), and seeds 3,200,000 to 3,219,999 with `--busy-shards`.
+
+At `8646083`, seeds 9,000,000 to 9,099,999 passed (4.79 million results), and the next 20,000 with `--busy-shards`. The planted bugs were
+found at seeds 1, 8, 15 and 19.
