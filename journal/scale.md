@@ -23,6 +23,7 @@ shard instead of 16, and fewer stream moves. Logs were never preallocated.
 The power-loss and partition test first ran on bc93af2. Its first comparison reported 0 of 32 equal because the script
 filtered on a wrong field name. The same saved output, filtered on `stream_name`, was 32 of 32. A second run, of 2822a88 on 18
 machines with TLS, was 32 of 32 too, and showed [a defect of probes](slow-holders.md#defects-of-these-changes).
+A third, with the source of 8646083, was 32 of 32 after two power losses and the first partition, with 70 MB per stream.
 
 ### 200 two-core machines
 
