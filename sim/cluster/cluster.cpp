@@ -57,7 +57,8 @@ NodeEnvironment create_environment(const Schedule& schedule, History& history, c
 }  // namespace
 
 Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& history,
-                 const std::function<void(NodeEnvironment&)>& edit_environment)
+                 const std::function<void(NodeEnvironment&)>& edit_environment,
+                 const std::function<void(NodeConfig&)>& edit_config)
     : taps(schedule.tap_count),
       simulation_(simulation),
       schedule_(schedule),
@@ -69,7 +70,11 @@ Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& hist
       if (edit_environment) {
         edit_environment(environment);
       }
-      nodes_.emplace_back(simulation, store_, create_config(schedule, role, index), std::move(environment)).start();
+      NodeConfig config = create_config(schedule, role, index);
+      if (edit_config) {
+        edit_config(config);
+      }
+      nodes_.emplace_back(simulation, store_, std::move(config), std::move(environment)).start();
     }
   }
 }
@@ -115,10 +120,17 @@ std::unique_ptr<ClientProcess> Cluster::create_client(const std::string& host_na
                                          seeds);
 }
 
-void Cluster::send_request(std::string_view name, const nlohmann::json& arguments) {
+void Cluster::send_request(std::string_view name, const nlohmann::json& arguments,
+                           const Controller::ReplyHandler& handle_reply) {
   for (SimulatedNode& node : nodes_) {
-    node.send_controller_request(name, arguments);
+    node.send_controller_request(name, arguments, handle_reply);
   }
+}
+
+SimulatedNode& Cluster::get_node(std::string_view name) {
+  const auto node = std::ranges::find(nodes_, name, &SimulatedNode::get_name);
+  EAGERPIPE_CHECK(node != nodes_.end());
+  return *node;
 }
 
 bool Cluster::is_fully_replicated(std::string_view role) const {

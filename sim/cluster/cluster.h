@@ -10,9 +10,10 @@ namespace eagerpipe::sim {
 /// The nodes and clients of one schedule.
 class Cluster {
  public:
-  /// Starts the nodes. `edit_environment` may change what each of them runs on.
+  /// Starts the nodes. `edit_environment` may change what each of them runs on, and `edit_config` its settings.
   Cluster(Simulation& simulation, const Schedule& schedule, History& history,
-          const std::function<void(NodeEnvironment&)>& edit_environment = nullptr);
+          const std::function<void(NodeEnvironment&)>& edit_environment = nullptr,
+          const std::function<void(NodeConfig&)>& edit_config = nullptr);
 
   /// Runs until the cluster is ready, and creates the consumer. Returns false after a timeout.
   bool create_consumer();
@@ -24,7 +25,9 @@ class Cluster {
   void start_consumer();
 
   /// Sends an operator's request to the controller that leads, if one does.
-  void send_request(std::string_view name, const nlohmann::json& arguments);
+  /// Every running controller calls `handle_reply`; those that do not lead reply with ExitCode::kUnavailable.
+  void send_request(std::string_view name, const nlohmann::json& arguments,
+                    const Controller::ReplyHandler& handle_reply = nullptr);
   /// Whether all nodes of a role run, and the stored map has two complete copies of each of its partitions on them.
   bool is_fully_replicated(std::string_view role) const;
   /// The stored map, and the status of each node and stream.
@@ -32,6 +35,8 @@ class Cluster {
 
   SimulatedStore& get_store() { return store_; }
   std::deque<SimulatedNode>& get_nodes() { return nodes_; }
+  /// `name` is ROLE-INDEX, and must exist.
+  SimulatedNode& get_node(std::string_view name);
 
   /// Null while stopped.
   std::vector<std::unique_ptr<SimulatedTap>> taps;

@@ -59,7 +59,8 @@ void FaultInjector::start_fault(const Fault& fault) {
     case FaultKind::kDropPort:
     case FaultKind::kSlowPort:
     case FaultKind::kResetConnections:
-      return start_network_fault(fault.kind, fault.node_name.empty() ? choose_node() : get_target(fault));
+      return start_network_fault(fault.kind,
+                                 fault.node_name.empty() ? choose_node() : cluster_.get_node(fault.node_name));
     case FaultKind::kSlowDisk:
     case FaultKind::kFullDisk:
       return start_disk_fault(fault);
@@ -191,7 +192,7 @@ void FaultInjector::change_port(const std::string& host_name, size_t port_index,
 }
 
 void FaultInjector::start_disk_fault(const Fault& fault) {
-  SimulatedNode& node = fault.node_name.empty() ? choose_log_node() : get_target(fault);
+  SimulatedNode& node = fault.node_name.empty() ? choose_log_node() : cluster_.get_node(fault.node_name);
   DiskFaults faults{.is_full = fault.kind == FaultKind::kFullDisk};
   if (!faults.is_full) {
     faults.write_delay = fault.write_delay > 0s ? fault.write_delay : Duration(20ms * (1 + draw(50)));
@@ -275,12 +276,6 @@ void FaultInjector::mark_disturbed(const SimulatedNode& node) {
       quiet_times_[role.name] = std::max(quiet_times_[role.name], current_end_time_ + kSettlingTime);
     }
   }
-}
-
-SimulatedNode& FaultInjector::get_target(const Fault& fault) {
-  const auto node = std::ranges::find(cluster_.get_nodes(), fault.node_name, &SimulatedNode::get_name);
-  EAGERPIPE_CHECK(node != cluster_.get_nodes().end());
-  return *node;
 }
 
 SimulatedNode& FaultInjector::choose_node(std::string_view role) {

@@ -38,7 +38,6 @@ class FaultInjector {
   void mark_disturbed(const SimulatedNode& node);
   /// Any node if `role` is empty.
   SimulatedNode& choose_node(std::string_view role = {});
-  SimulatedNode& get_target(const Fault& fault);
   SimulatedNode& choose_log_node() { return choose_node(draw(2) == 0 ? kIngressRole : kSinkRole); }
   uint64_t draw(uint64_t limit) { return simulation_.generate_random(limit); }
 

@@ -106,11 +106,12 @@ void SimulatedNode::set_disk_faults(const DiskFaults& faults) {
   }
 }
 
-void SimulatedNode::send_controller_request(std::string_view name, const nlohmann::json& arguments) {
+void SimulatedNode::send_controller_request(std::string_view name, const nlohmann::json& arguments,
+                                            Controller::ReplyHandler handle_reply) {
   if (is_running() && get_role() == kControllerRole) {
-    shards_.front().process.post([this, name = std::string(name), arguments] {
-      shards_.front().shard->get_controller()->handle_request(name, arguments, kAdministrator,
-                                                              [](const AdminReply& /*reply*/) {});
+    shards_.front().process.post([this, name = std::string(name), arguments, handle_reply = std::move(handle_reply)] {
+      shards_.front().shard->get_controller()->handle_request(
+          name, arguments, kAdministrator, handle_reply ? handle_reply : [](const AdminReply& /*reply*/) {});
     });
   }
 }

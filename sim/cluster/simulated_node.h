@@ -57,7 +57,8 @@ class SimulatedNode {
   // These do nothing while the node is stopped.
   void set_paused(bool is_paused);
   void set_disk_faults(const DiskFaults& faults);
-  void send_controller_request(std::string_view name, const nlohmann::json& arguments);
+  void send_controller_request(std::string_view name, const nlohmann::json& arguments,
+                               Controller::ReplyHandler handle_reply = nullptr);
   /// One element per shard.
   std::vector<nlohmann::json> send_role_request(std::string_view name, const nlohmann::json& arguments);
   std::vector<nlohmann::json> get_shard_statuses();

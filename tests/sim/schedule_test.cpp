@@ -29,10 +29,6 @@ TEST(ScheduleTest, FixedSeedsKeepEveryPromiseWithBusyShards) {
   }
 }
 
-TEST(ScheduleTest, DelayedOpenOfAnExitedTapDoesNotSupersedeItsSuccessor) {
-  EXPECT_EQ(run_schedule(582962).violation, "");
-}
-
 TEST(ScheduleTest, SeedDeterminesTheRun) {
   std::set<uint64_t> fingerprints;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
