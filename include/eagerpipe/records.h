@@ -32,6 +32,8 @@ enum class RecordType : uint16_t {
   kAnomaly = 6,
   kError = 7,
   kChunkSummary = 8,
+  kTcpPosition = 9,
+  kCaptureDrops = 10,
   /// Types from here to kFirstPluginType belong to the built-in stages after `reassembly`.
   kFirstAnalysisType = 64,
   kFirstPluginType = 1024,
@@ -51,12 +53,24 @@ enum IpProtocol : uint8_t { kIcmp = 1, kTcp = 6, kUdp = 17, kIcmpv6 = 58, kSctp 
 
 enum TcpFlag : uint8_t { kFin = 0x01, kSyn = 0x02, kRst = 0x04, kPsh = 0x08, kAck = 0x10, kUrg = 0x20 };
 
-enum class TunnelType : uint8_t { kNone, kIpInIp, kGre, kErspan, kVxlan, kGeneve, kGtpu };
+// clang-format off
+enum class TunnelType : uint8_t {
+  kNone, kIpInIp, kGre, kErspan, kVxlan, kGeneve, kGtpu, kTzsp, kL2tp, kCapwap, kEtherIp, kMpls, kLisp, kHpErm,
+  kJuniperMirror,
+};
+
+/// The values of `encapsulation.type`, indexed by TunnelType.
+inline constexpr auto kTunnelTypeNames = std::to_array<std::string_view>({
+  "none", "ip_in_ip", "gre", "erspan", "vxlan", "geneve", "gtpu", "tzsp", "l2tp", "capwap", "etherip", "mpls", "lisp",
+  "hp_erm", "juniper_mirror",
+});
+// clang-format on
+static_assert(kTunnelTypeNames.size() == static_cast<size_t>(TunnelType::kJuniperMirror) + 1);
 
 /// Network byte order. An IPv4 address is the first 4 bytes, and the rest is zero.
 using IpAddress = std::array<uint8_t, 16>;
 
-/// The innermost packet's endpoints, and what encapsulated it.
+/// The innermost packet's endpoints, and what encapsulated the flow's first packet.
 struct FlowIdentity {
   /// 51 bits; unique within the stream.
   uint64_t flow_id = 0;
@@ -67,7 +81,7 @@ struct FlowIdentity {
   uint16_t server_port = 0;
   /// The innermost frame's tags, outer first; 0 if absent.
   std::array<uint16_t, 2> vlan_ids{};
-  /// The VNI, GRE key, ERSPAN session or first TEID of the innermost tunnel; 0 if it has none.
+  /// The VNI, GRE key, ERSPAN or L2TP session or TEID of the innermost tunnel; 0 if it has none.
   uint32_t tunnel_id = 0;
   TunnelType tunnel_type = TunnelType::kNone;
   uint8_t ip_version = 4;
@@ -92,6 +106,7 @@ struct FlowStartRecord {
 struct PayloadRecord {
   static constexpr RecordType kType = RecordType::kPayload;
 
+  /// The timestamp of the packet that carried the bytes.
   int64_t time_ns = 0;
   uint32_t flow_index = 0;
   Direction direction = kToServer;
@@ -106,6 +121,24 @@ struct GapRecord {
   uint64_t byte_count = 0;
   uint32_t flow_index = 0;
   Direction direction = kToServer;
+  std::array<uint8_t, 3> reserved{};
+};
+
+/// Precedes each PayloadRecord of a TCP flow, and the GapRecord before it if there is one. The records of the two
+/// directions interleave in capture order, which can differ from the order of sending; these numbers give that order.
+struct TcpPositionRecord {
+  static constexpr RecordType kType = RecordType::kTcpPosition;
+  static constexpr int64_t kUnknown = INT64_MIN;
+
+  /// That of the PayloadRecord.
+  int64_t time_ns = 0;
+  /// The sequence number of the PayloadRecord's first byte. Both numbers continue past 2^32 instead of wrapping.
+  int64_t sequence_number = kUnknown;
+  /// The acknowledgment number of the segment that carried the bytes.
+  int64_t acknowledgment_number = kUnknown;
+  uint32_t flow_index = 0;
+  /// 1 if the direction's SYN was captured, so that no bytes precede its first record.
+  uint8_t has_syn = 0;
   std::array<uint8_t, 3> reserved{};
 };
 
@@ -153,7 +186,7 @@ enum class FlowEndReason : uint8_t { kNone, kTimeout, kForced, kShutdown, kTcpRe
 
 /// Self-contained, so that a later stage needs no state to describe the flow.
 struct FlowSummary {
-  /// The stream's packet time when the record was emitted.
+  /// The packet time at which the record was due, such as the end of the idle timeout.
   int64_t time_ns = 0;
   uint32_t flow_index = 0;
   FlowState state = FlowState::kNew;
@@ -193,6 +226,13 @@ struct ErrorRecord {
   static constexpr RecordType kType = RecordType::kError;
 
   int64_t time_ns = 0;
+};
+
+/// Packets that a pcapng file declares as dropped, beyond those of earlier records.
+struct CaptureDropsRecord {
+  static constexpr RecordType kType = RecordType::kCaptureDrops;
+
+  uint64_t packet_count = 0;
 };
 
 /// The last record of every chunk.

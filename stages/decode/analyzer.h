@@ -9,6 +9,7 @@
 #include "stages/decode/client_hello.h"
 #include "stages/decode/mirror_filter.h"
 #include "stages/decode/quic_initial.h"
+#include "stages/events/event_vocabulary.h"
 #include "stages/events/json_writer.h"
 
 namespace eagerpipe {
@@ -77,15 +78,15 @@ struct AnalyzerContext {
   /// Emits the scratch field list.
   void emit_event(EventType type) { emit_event(type, scratch.fields, time_ns); }
 
-  void emit_login(std::string_view mechanism) {
-    append_field(begin_fields(), FieldId::kLoginMechanism, mechanism);
+  void emit_login(ListedName<kLoginMechanisms> mechanism) {
+    append_field(begin_fields(), FieldId::kLoginMechanism, mechanism.text);
     emit_event(EventType::kLogin);
   }
 
   /// Emits the flow's first anomaly only: after it, a parser is usually out of step.
-  void report_anomaly(std::string_view name) {
+  void report_anomaly(ListedName<kFlowAnomalyNames> name) {
     if (std::exchange(flow.has_reported_anomaly, 1) == 0) {
-      append_field(begin_fields(), FieldId::kAnomalyEvent, name);
+      append_field(begin_fields(), FieldId::kAnomalyEvent, name.text);
       append_field(scratch.fields, FieldId::kAnomalyCount, 1);
       emit_event(EventType::kAnomaly);
     }

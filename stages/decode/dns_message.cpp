@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "stages/decode/wire_reader.h"
+#include "stages/events/event_vocabulary.h"
 
 namespace eagerpipe {
 namespace {
@@ -14,52 +15,6 @@ constexpr uint32_t kMaxQuestionCount = 128;
 constexpr size_t kMaxAnswersJsonBytes = 32U << 10;
 constexpr size_t kMaxTextBytes = 4U << 10;
 constexpr uint32_t kMaxRecordCount = 0xffff / 11;
-
-enum RecordTypeCode : uint16_t {
-  kA = 1,
-  kNs = 2,
-  kCname = 5,
-  kSoa = 6,
-  kNull = 10,
-  kPtr = 12,
-  kMx = 15,
-  kTxt = 16,
-  kAaaa = 28,
-  kSrv = 33,
-  kDname = 39
-};
-
-struct CodeName {
-  uint16_t code;
-  std::string_view name;
-};
-
-constexpr auto kRecordTypeNames = std::to_array<CodeName>(
-    {{kA, "A"},     {kAaaa, "AAAA"},    {kCname, "CNAME"}, {65, "HTTPS"}, {kPtr, "PTR"},   {kNs, "NS"},
-     {kSoa, "SOA"}, {kNull, "NULL"},    {13, "HINFO"},     {kMx, "MX"},   {kTxt, "TXT"},   {24, "SIG"},
-     {25, "KEY"},   {29, "LOC"},        {kSrv, "SRV"},     {35, "NAPTR"}, {37, "CERT"},    {kDname, "DNAME"},
-     {41, "OPT"},   {43, "DS"},         {44, "SSHFP"},     {46, "RRSIG"}, {47, "NSEC"},    {48, "DNSKEY"},
-     {50, "NSEC3"}, {51, "NSEC3PARAM"}, {52, "TLSA"},      {59, "CDS"},   {60, "CDNSKEY"}, {64, "SVCB"},
-     {99, "SPF"},   {249, "TKEY"},      {250, "TSIG"},     {251, "IXFR"}, {252, "AXFR"},   {255, "ANY"},
-     {256, "URI"},  {257, "CAA"}});
-
-constexpr auto kResponseCodeNames = std::to_array<CodeName>({{0, "NOERROR"},
-                                                             {1, "FORMERR"},
-                                                             {2, "SERVFAIL"},
-                                                             {3, "NXDOMAIN"},
-                                                             {4, "NOTIMP"},
-                                                             {5, "REFUSED"},
-                                                             {6, "YXDOMAIN"},
-                                                             {7, "YXRRSET"},
-                                                             {8, "NXRRSET"},
-                                                             {9, "NOTAUTH"},
-                                                             {10, "NOTZONE"}});
-
-/// Returns the mnemonic of `code`, or else its decimal digits. Either fits in a std::string without allocation.
-std::string format_code(std::span<const CodeName> names, uint16_t code) {
-  const auto entry = std::ranges::find(names, code, &CodeName::code);
-  return entry == names.end() ? std::to_string(code) : std::string(entry->name);
-}
 
 struct Header {
   uint16_t id = 0;
@@ -144,31 +99,31 @@ void write_record_data(const ResourceRecord& record, MessageReader& message, Dec
   JsonWriter& json = scratch.json;
   WireReader data(record.data);
   switch (record.type) {
-    case kA:
-    case kAaaa:
-      if (record.data.size() == (record.type == kA ? 4 : 16)) {
+    case kDnsA:
+    case kDnsAaaa:
+      if (record.data.size() == (record.type == kDnsA ? 4 : 16)) {
         json.write_key("rdata").write_address(record.data);
       }
       break;
-    case kMx:
+    case kDnsMx:
       data.read_integer(2);  // Preference.
       [[fallthrough]];
-    case kNs:
-    case kCname:
-    case kPtr:
-    case kDname:
+    case kDnsNs:
+    case kDnsCname:
+    case kDnsPtr:
+    case kDnsDname:
       json.write_key("rdata").write_text(message.read_name(data));
       break;
-    case kTxt:
+    case kDnsTxt:
       for (scratch.line.clear(); data.has_remaining();) {
         scratch.line += to_text(data.read_vector(1));
       }
       json.write_key("rdata").write_text(std::string_view(scratch.line).substr(0, kMaxTextBytes));
       break;
-    case kNull:
+    case kDnsNull:
       json.write_key("rdata").write_text(to_text(record.data).substr(0, kMaxTextBytes));
       break;
-    case kSoa:
+    case kDnsSoa:
       json.write_key("soa").begin_object();
       for (const std::string_view key : {"mname", "rname"}) {
         json.write_key(key).write_text(message.read_name(data));
@@ -178,7 +133,7 @@ void write_record_data(const ResourceRecord& record, MessageReader& message, Dec
       }
       json.end_object();
       break;
-    case kSrv:
+    case kDnsSrv:
       json.write_key("srv").begin_object();
       for (const std::string_view key : {"priority", "weight", "port"}) {
         json.write_key(key).write_integer(data.read_integer(2));

@@ -40,8 +40,11 @@ bool LoginAnalyzer::process_command(std::string_view line, AnalyzerContext& cont
   } else if (is_one_of(command, {"PASS", "LOGIN"}) && !argument.empty() && !is_anonymous_) {
     context.emit_login("password");
     return false;
-  } else if (is_sasl && is_one_of(argument, {"PLAIN", "LOGIN"})) {
-    context.emit_login(is_one_of(argument, {"PLAIN"}) ? "sasl_plain" : "sasl_login");
+  } else if (is_sasl && is_one_of(argument, {"PLAIN"})) {
+    context.emit_login("sasl_plain");
+    return false;
+  } else if (is_sasl && is_one_of(argument, {"LOGIN"})) {
+    context.emit_login("sasl_login");
     return false;
   }
   // A message follows these commands, and its lines are no commands.
