@@ -9,6 +9,7 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "base/error.h"
 
@@ -32,11 +33,29 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
   if (file == nullptr) {
     throw fmt::system_error(errno, "cannot create {}", temporary_path);
   }
-  const bool is_written = std::fwrite(content.data(), 1, content.size(), file) == content.size();
+  const bool is_written = std::fwrite(content.data(), 1, content.size(), file) == content.size() &&
+                          std::fflush(file) == 0 && fsync(descriptor) == 0;
   if (std::fclose(file) != 0 || !is_written) {
     throw fmt::system_error(errno, "cannot write {}", temporary_path);
   }
   std::filesystem::rename(temporary_path, path);
+  synchronize_directory(std::filesystem::absolute(path).parent_path());
+}
+
+void synchronize_directory(const std::filesystem::path& directory) {
+  const FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  check_file_operation(descriptor.is_valid() && fsync(descriptor.get()) == 0, "synchronize", directory);
+}
+
+void create_durable_directory(const std::filesystem::path& directory) {
+  const std::filesystem::path path = std::filesystem::absolute(directory);
+  if (std::error_code error; !std::filesystem::is_directory(path, error)) {
+    create_durable_directory(path.parent_path());
+    std::filesystem::create_directory(path, error);
+    errno = error.value();
+    check_file_operation(!error, "create", path);
+    synchronize_directory(path.parent_path());
+  }
 }
 
 void check_file_operation(bool is_successful, std::string_view action, const std::filesystem::path& path) {

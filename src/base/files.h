@@ -11,8 +11,13 @@ namespace eagerpipe {
 /// Throws Error (kBadConfiguration) with the path and the cause.
 std::string read_file(const std::filesystem::path& path);
 
-/// Replaces `path` atomically with a file that only its owner can read. Throws std::system_error.
+/// Replaces `path` atomically and durably with a file that only its owner can read. Throws std::system_error or Error.
 void write_private_file(const std::filesystem::path& path, std::string_view content);
+
+/// Makes the names in `directory` durable. Throws Error (kFailure).
+void synchronize_directory(const std::filesystem::path& directory);
+/// Creates `directory` and its missing parents so that they survive a power loss. Throws Error (kFailure).
+void create_durable_directory(const std::filesystem::path& directory);
 
 /// Unless `is_successful`, throws Error (kFailure) with the message "cannot ACTION PATH" and the cause in errno.
 void check_file_operation(bool is_successful, std::string_view action, const std::filesystem::path& path);

@@ -41,7 +41,7 @@ void init_cluster(const std::filesystem::path& directory, const ClusterInitOptio
     throw Error(ExitCode::kFailure, fmt::format("{} already has a cluster", directory.string()));
   }
   check_pipeline(options.pipeline);
-  std::filesystem::create_directories(directory);
+  create_durable_directory(directory);
   ClusterIdentity identity{.secret = options.secret.empty() ? generate_random_hex(kSecretBytes) : options.secret};
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(to_bytes(identity.secret).data(), identity.secret.size(), digest.data());
@@ -57,7 +57,7 @@ void init_cluster(const std::filesystem::path& directory, const ClusterInitOptio
   }
   if (options.is_tls_enabled) {
     const Certificate certificate = create_certificate_authority(fmt::format("eagerpipe {:016x}", identity.id));
-    std::filesystem::create_directories((directory / kAuthorityFile).parent_path());
+    create_durable_directory((directory / kAuthorityFile).parent_path());
     write_private_file(directory / kAuthorityFile, certificate.certificate_pem);
     write_private_file(directory / kAuthorityKeyFile, certificate.private_key_pem);
     client.ca_file = kAuthorityFile;

@@ -160,7 +160,7 @@ class LayoutBuilder {
   void write_node_configs() const {
     for (const auto& [name, document] : documents_) {
       const std::filesystem::path path = get_config_path(directory_, name);
-      std::filesystem::create_directories(path.parent_path());
+      create_durable_directory(path.parent_path());
       ConfigReader reader(document, path);
       read_node_config(reader);
       write_private_file(path, format_toml(document) + "\n");

@@ -20,6 +20,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/files.h"
 #include "runtime/event_loop.h"
 
 namespace eagerpipe {
@@ -128,7 +129,7 @@ class FileDisk final : public Disk {
             loop, [this] { complete_write(); }, Task::Phase::kImmediate),
         read_task_(loop, [this] { complete_read(); }),
         delay_timer_(loop, [this] { start_write(); }) {
-    create_directory(std::filesystem::absolute(directory_));
+    create_durable_directory(directory_);
     directory_descriptor_ = FileDescriptor(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     struct statfs file_system {};
     if (fstatfs(directory_descriptor_.get(), &file_system) != 0) {
@@ -145,6 +146,9 @@ class FileDisk final : public Disk {
       if (absl::SimpleAtoi(absl::StripPrefix(name, kFilePrefix), &file) && item.path() == get_path(file)) {
         // A killed process can leave bytes in the page cache that are not yet durable.
         throw_if_failed(write_and_sync(file, descriptors_[file], {}, 0), "open", item.path());
+        // A failed fdatasync of an earlier process has marked its pages clean, although the device lacks them. The scan
+        // must read the device, so that those records count as missing.
+        posix_fadvise(descriptors_[file].get(), 0, 0, POSIX_FADV_DONTNEED);
         files.push_back(file);
       }
     }
@@ -244,18 +248,6 @@ class FileDisk final : public Disk {
   }
 
   /// Creates the missing ancestors too, and makes each new name durable.
-  static void create_directory(const std::filesystem::path& path) {
-    std::error_code error;
-    if (std::filesystem::is_directory(path, error)) {
-      return;
-    }
-    create_directory(path.parent_path());
-    std::filesystem::create_directory(path, error);
-    throw_if_failed(error, "create", path);
-    const FileDescriptor parent(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    throw_if_failed(fsync(parent.get()) == 0 ? error : get_last_error(), "create", path);
-  }
-
   std::filesystem::path get_path(FileId file) const { return directory_ / fmt::format("{}{:06}", kFilePrefix, file); }
 
   /// Sets `descriptor` once the file's name is durable.
