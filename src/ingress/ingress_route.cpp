@@ -272,14 +272,15 @@ Duration IngressRoute::get_stall_time() {
 void IngressRoute::on_reply(MessageType type, ByteView body) {
   if (type == MoveRequest::kType) {
     stream_.handle_move_request(decode<MoveRequest>(body).shard);
+  } else if (type == StageCallPending::kType) {
+    record_progress();
   } else {
     stream_.handle_reset(decode<RouteReset>(body));
   }
 }
 
 void IngressRoute::on_sender_closed(bool is_link_lost) {
-  const Duration silence_time = stream_.get_ingress().get_selector().get_silence_time(first_hop_);
-  stream_.handle_reset(is_link_lost ? make_hop_lost_reset(stream_.get_context().map.get(), first_hop_, silence_time)
+  stream_.handle_reset(is_link_lost ? make_hop_lost_reset(stream_.get_context().map.get(), first_hop_)
                                     : RouteReset{.message = "a hop closed the route"});
 }
 

@@ -22,12 +22,7 @@ constexpr Duration kCaughtUpAge = 50ms;
 constexpr Duration kCaughtUpLatency = 300ms;
 /// A tap's backlog arrives as young chunks, so ingress cannot see its end.
 constexpr Duration kTapCatchUpTime = 5s;
-/// A running hop answers a frame within this time.
-constexpr Duration kMaxAnswerDelay = 100ms;
 constexpr size_t kMaxSuspectCount = 6;
-/// A route forwards at most this many chunks that are not accepted, so a new primary knows which ones may have reached
-/// a stage: one that the backup syncs, and one that is arriving.
-constexpr uint64_t kMaxUnacceptedForwardCount = 2;
 
 }  // namespace
 
@@ -69,8 +64,6 @@ void IngressStream::recover() {
   is_closing_ = log_.get_record().tap_id == 0;
   RouteHint hint = log_.take_route_hint();
   hops_ = std::move(hint.hops);
-  poison_detector_.record_forwarded_chunks(get_stage_count(),
-                                           log_.get_appended_position().next_sequence + kMaxUnacceptedForwardCount);
   admission.byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
   // Otherwise the stream would look far above its established rate until its next chunk.
   admission.established_byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
@@ -205,7 +198,6 @@ void IngressStream::abandon_chunk() {
   cache_.clear();
   // A second attempt at a partly forwarded chunk needs a new stream epoch (I10).
   if (route_ != nullptr && route_->get_begun_count() > log_.get_appended_position().next_sequence) {
-    poison_detector_.record_forwarded_chunks(get_stage_count(), route_->get_begun_count());
     route_.reset();
     route_timer_.start_after({});
   }
@@ -246,8 +238,9 @@ void IngressStream::open_route() {
                  .map_version = map.version,
                  .byte_rate = admission.byte_rate.get_rate(context.loop.get_time()),
                  .hops = hops_,
-                 .suspects = suspects_};
-  poison_detector_.describe_suspects(open);
+                 .suspects = suspects_,
+                 .isolated_stages = poison_detector_.get_isolated_stages(),
+                 .result_count = result_count_};
   open.hops.resize(get_stage_count());
   const std::optional<NodeSelector::Choice> choice = ingress_.get_selector().choose_shard(open);
   if (!choice) {
@@ -280,7 +273,6 @@ void IngressStream::attach_route(const RouteAttached& attached, std::unique_ptr<
   }
   log_.append_initial_route_hint({.hops = hops_});
   handle_progress({attached.committed_count});
-  poison_detector_.handle_attach(attached);
   route_->attach(std::move(feedback));
   route_->read_feedback();
 }
@@ -338,16 +330,6 @@ void IngressStream::handle_reset(const RouteReset& reset) {
   route_timer_.start_after(draw_delay(get_context().loop, 0s, backoff));
 }
 
-uint64_t IngressStream::find_suspect_end(const RouteReset& reset) const {
-  const TimePoint max_arrival_time =
-      get_context().loop.get_time() - static_cast<uint32_t>(reset.silence_ms) * 1ms + kMaxAnswerDelay;
-  uint64_t end = route_->get_begun_count();
-  while (end > result_count_ && log_.find_chunk(end - 1)->arrival_time > max_arrival_time) {
-    --end;
-  }
-  return end;
-}
-
 bool IngressStream::record_slow_hop(ShardId hop) {
   const std::vector<NodeInfo>& nodes = get_context().map.get().nodes;
   const auto has_same_role = [&](NodeId node) { return nodes[node].role == nodes[hop.node].role; };
@@ -361,15 +343,8 @@ bool IngressStream::record_slow_hop(ShardId hop) {
 
 bool IngressStream::isolate_suspect_chunks(const RouteReset& reset) {
   const auto stage = static_cast<size_t>(std::ranges::find(hops_, reset.suspect) - hops_.begin());
-  // Any hop may hang, whichever one is blamed. Nothing has passed a silent hop.
-  const uint64_t suspect_end = find_suspect_end(reset);
-  poison_detector_.record_forwarded_chunks(get_stage_count(), suspect_end);
-  poison_detector_.record_forwarded_chunks(std::min(stage, get_stage_count()), route_->get_begun_count());
-  // A hop whose stage hangs may be reported as slow before its link is lost.
-  if (reset.cause == RouteReset::Cause::kUnavailable || stage + 1 >= hops_.size()) {
-    return false;
-  }
-  return poison_detector_.handle_reset(reset, {static_cast<uint8_t>(stage), suspect_end}, result_count_) &&
+  return reset.cause == RouteReset::Cause::kStageFailed && stage + 1 < hops_.size() &&
+         poison_detector_.handle_failure(reset, stage, result_count_) &&
          !log_.get_quarantines().contains(reset.sequence);
 }
 
@@ -448,7 +423,6 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
   }
   ChunkBegin begin{.chunk = chunk.header.chunk, .is_recovery = get_traffic_class() == TrafficClass::kRecovery};
   begin.chunk.is_quarantined = log_.get_quarantines().contains(sequence);
-  begin.isolated_stage = poison_detector_.get_isolated_stage(sequence, result_count_);
   return begin;
 }
 
@@ -461,8 +435,7 @@ TrafficClass IngressStream::get_traffic_class() const {
 
 bool IngressStream::is_held(uint64_t sequence) const {
   const uint64_t accepted_count = log_.get_accepted_position().next_sequence;
-  return sequence >= accepted_count + kMaxUnacceptedForwardCount ||
-         poison_detector_.is_held(sequence, result_count_, accepted_count);
+  return poison_detector_.is_held(sequence, result_count_, accepted_count);
 }
 
 bool IngressStream::has_old_pipeline() const {

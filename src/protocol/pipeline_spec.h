@@ -34,6 +34,10 @@ struct PipelineSpec {
   void serialize(Archive& archive) {
     archive(version, stages);
   }
+
+  /// See routing/cluster_map.h.
+  template <class Archive>
+  void serialize_extension(Archive& /*archive*/) {}
 };
 
 /// The four capture stages with default settings.

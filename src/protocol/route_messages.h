@@ -7,7 +7,6 @@
 // A checkpoint is, for each stage in order, a 64-bit size and that stage's snapshot.
 #pragma once
 
-#include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <string>
@@ -35,31 +34,16 @@ struct StreamEpoch {
 /// Ingress draws stream identifiers at random. Their low bits are zero, so that log keys can add an entry kind.
 inline constexpr uint64_t kEntryKindMask = 7;
 
-/// A selection of stages is one stage's index, or one of these.
-inline constexpr uint8_t kNoStage = 0xff;
-inline constexpr uint8_t kAllStages = 0xfe;
+/// Bit n is set for the stage with index n.
+using StageSet = uint64_t;
+inline constexpr size_t kMaxStageCount = 64;
 
-inline bool includes_stage(uint8_t selection, size_t stage_index) {
-  return selection == stage_index || selection == kAllStages;
+inline StageSet make_stage_set(size_t stage_index) {
+  return stage_index < kMaxStageCount ? StageSet{1} << stage_index : 0;
 }
 
-/// The chunks without a result below sequence `end` may have made a node of the selected stages fail.
-struct SuspectChunks {
-  uint8_t stage = kNoStage;
-  uint64_t end = 0;
-
-  void add(const SuspectChunks& other, uint64_t result_count) {
-    if (other.end > result_count) {
-      stage = end > result_count && stage != other.stage ? kAllStages : other.stage;
-      end = std::max(end, other.end);
-    }
-  }
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(stage, end);
-  }
-};
+/// The section of a route for which a stage was called.
+enum class StageCall : uint8_t { kRestore, kChunk, kSnapshot };
 
 struct RouteOpen {
   static constexpr uint8_t kType = 1;
@@ -79,15 +63,16 @@ struct RouteOpen {
   std::vector<ShardId> hops;
   /// Shards to avoid while there is an alternative.
   std::vector<ShardId> suspects;
-  SuspectChunks suspect_chunks;
-  /// Per stage, the previous route's hop may have got the chunks below this sequence. They become suspects if the hop
-  /// changes, because only one that passes this message on is known not to hang. Empty after a planned move.
-  std::vector<uint64_t> forwarded_ends;
+  /// These stages run the whole route in a child process, including its restore and its snapshots.
+  StageSet isolated_stages = 0;
+  /// Ingress knows that the results below this sequence were committed. A sink partition that has lost some of them in
+  /// a recovery continues from here.
+  uint64_t result_count = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects);
-    serialize_appended(archive, suspect_chunks, forwarded_ends);
+    archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects,
+            isolated_stages, result_count);
   }
 };
 
@@ -106,12 +91,10 @@ struct ChunkBegin {
   ChunkInfo chunk;
   /// The stream is catching up after a failure, and yields to others.
   bool is_recovery = false;
-  /// The chunk is a suspect at the selected stages, which run it in a child process.
-  uint8_t isolated_stage = kNoStage;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(chunk, is_recovery, isolated_stage);
+    archive(chunk, is_recovery);
   }
 };
 
@@ -141,8 +124,11 @@ struct RouteReset {
     kHopLost,
     /// `suspect`, if valid, cannot serve the route.
     kUnavailable,
-    /// Chunk `sequence` made the stage on `suspect` fail.
+    /// The code of the stage on `suspect` threw in `call`, or crashed or timed out in a child process.
     kStageFailed,
+    /// `suspect` cannot create its stage for the route's pipeline version. A hop finds this out at the restore section
+    /// and not earlier, because a route must be able to attach before its stream can leave that version.
+    kVersionUnusable,
     /// The route has reached the sink, which cannot open the feedback channel.
     kIngressUnreachable,
     /// `suspect` is far slower than its alternatives. The route stays open unless ingress closes it.
@@ -151,15 +137,15 @@ struct RouteReset {
 
   Cause cause = Cause::kUnavailable;
   ShardId suspect;
+  /// For kStageFailed: the call, whether it ran in a child process, and the chunk that it processed or followed.
+  StageCall call = StageCall::kChunk;
+  bool is_isolated = false;
   uint64_t sequence = 0;
-  /// How long a lost or slow `suspect` has not answered. A younger chunk cannot have made it hang.
-  uint64_t silence_ms = 0;
   std::string message;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(cause, suspect);
-    archive(cause == Cause::kStageFailed ? sequence : silence_ms, message);
+    archive(cause, suspect, call, is_isolated, sequence, message);
   }
 };
 
@@ -168,11 +154,23 @@ struct MoveRequest {
   static constexpr uint8_t kType = 7;
 
   ShardId shard;
+  /// The shard's stage state exceeds its limit. Every hop passes this request on, with or without a move target. If no
+  /// shard has room, ingress finishes the accepted chunks, closes the route and refuses the stream until one has.
+  bool is_state_full = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(shard);
+    archive(shard, is_state_full);
   }
+};
+
+/// A stage call in a child process has lasted another second and is within its time limit, so the route has not
+/// stalled.
+struct StageCallPending {
+  static constexpr uint8_t kType = 13;
+
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
 };
 
 // The feedback channel.
@@ -187,13 +185,12 @@ struct RouteAttached {
   std::vector<ShardId> hops;
   ShardId sink;
   uint64_t committed_count = 0;
-  /// Of this and all earlier routes.
-  SuspectChunks suspect_chunks;
+  /// The stream's last result is among the committed ones.
+  bool is_ended = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, stream_id, epoch, hops, sink, committed_count);
-    serialize_appended(archive, suspect_chunks);
+    archive(partition, stream_id, epoch, hops, sink, committed_count, is_ended);
   }
 };
 
@@ -223,6 +220,34 @@ struct AcceptMark {
   }
 };
 
+/// From a stage node to the primary of the stream's ingress partition, on a channel of its own on a Service::kFeedback
+/// link: a stage call in the node has crashed or is very slow. Ingress isolates the stream at that stage, and closes
+/// the channel. Before that, it replies SuspectCallLogged if the isolation is committed or the stream has ended;
+/// otherwise the node repeats the report on a new channel.
+struct SuspectCallReport {
+  static constexpr uint8_t kType = 14;
+
+  PartitionId partition = 0;
+  uint64_t stream_id = 0;
+  uint8_t stage_index = 0;
+  StageCall call = StageCall::kChunk;
+  /// The chunk that the call processed or followed.
+  uint64_t sequence = 0;
+  std::string message;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, stream_id, stage_index, call, sequence, message);
+  }
+};
+
+struct SuspectCallLogged {
+  static constexpr uint8_t kType = 15;
+
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
 // Control messages of a route link.
 
 /// From a stage shard to its producers.
@@ -241,10 +266,14 @@ struct LoadReport {
   float downstream_load = 0;
   /// The shard's stage state is at its limit.
   bool is_full = false;
+  /// NodeSelector::is_pipeline_full of this shard: no route from it finds room for state in every later stage.
+  bool is_downstream_full = false;
+
+  bool has_room_for_state() const { return !is_full && !is_downstream_full; }
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(load, load_per_byte_rate, stream_count, downstream_load, is_full);
+    archive(load, load_per_byte_rate, stream_count, downstream_load, is_full, is_downstream_full);
   }
 };
 

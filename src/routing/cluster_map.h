@@ -1,3 +1,5 @@
+// The cluster map. An element's `serialize` has the fields of version 0.1.0, whose clients and stored maps remain in
+// use. Later fields are in its `serialize_extension`, which a map update appends after all that those clients read.
 #pragma once
 
 #include <cstdint>
@@ -36,6 +38,9 @@ struct NodeInfo {
   void serialize(Archive& archive) {
     archive(name, role, zone, incarnation, state, shards, admin_url);
   }
+
+  template <class Archive>
+  void serialize_extension(Archive& /*archive*/) {}
 };
 
 enum class HolderState : uint8_t {
@@ -90,6 +95,8 @@ struct PartitionInfo {
   PartitionState state = PartitionState::kWaiting;
   /// On different nodes: two, or three during a planned move.
   Holders holders;
+  /// Names the sequence of committed entries (I15). It is 0 until a recovery may have lost some, and never repeats.
+  uint64_t history = 0;
 
   /// Invalid unless the partition is active.
   ShardId get_primary() const { return state == PartitionState::kActive ? holders[0].shard : ShardId{}; }
@@ -100,6 +107,11 @@ struct PartitionInfo {
   void serialize(Archive& archive) {
     archive(epoch, state, holders);
   }
+
+  template <class Archive>
+  void serialize_extension(Archive& archive) {
+    archive(history);
+  }
 };
 
 struct ConsumerInfo {
@@ -108,12 +120,19 @@ struct ConsumerInfo {
   std::string name;
   /// Empty if it reads every tenant.
   std::string tenant;
+  /// A consumer credential of `tenant` created it, and not an administrator.
+  bool is_tenant_owned = false;
 
   bool operator==(const ConsumerInfo&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(id, name, tenant);
+  }
+
+  template <class Archive>
+  void serialize_extension(Archive& archive) {
+    archive(is_tenant_owned);
   }
 };
 

@@ -16,7 +16,6 @@ class LinkCache::Peer final : public LinkHandler {
       : cache_(cache), shard_(shard), incarnation_(incarnation) {}
 
   uint64_t get_incarnation() const { return incarnation_; }
-  Duration get_silence_time() const { return is_connected_ ? link_->get_silence_time() : last_silence_time_; }
 
   /// Whether the link was requested or had a channel since the previous call.
   bool take_usage() {
@@ -49,9 +48,8 @@ class LinkCache::Peer final : public LinkHandler {
     cache_.on_message_(shard_, type, body);
   }
 
-  void on_link_closed(const LinkError& error) override {
+  void on_link_closed(const LinkError& /*error*/) override {
     // A failed attempt to connect has carried no data.
-    last_silence_time_ = is_connected_ ? error.silence_time : 0s;
     link_.reset();
     is_connected_ = false;
     retry_time_ = cache_.context_.loop.get_time() + backoff_;
@@ -64,7 +62,6 @@ class LinkCache::Peer final : public LinkHandler {
   std::unique_ptr<Link> link_;
   bool is_connected_ = false;
   bool is_used_ = false;
-  Duration last_silence_time_{};
   TimePoint retry_time_;
   Duration backoff_ = kMinBackoff;
 };
@@ -93,11 +90,6 @@ Link* LinkCache::request_link(ShardId shard) {
     peer = std::make_unique<Peer>(*this, shard, map.nodes[shard.node].incarnation);
   }
   return peer->request_link(*endpoint);
-}
-
-Duration LinkCache::get_silence_time(ShardId shard) const {
-  const auto peer = peers_.find(shard);
-  return peer == peers_.end() ? 0s : peer->second->get_silence_time();
 }
 
 void LinkCache::drop_stopped_peers() {

@@ -21,8 +21,6 @@ class LinkCache {
 
   /// Returns the link if it is connected. Otherwise returns null, and connects unless an attempt has just failed.
   Link* request_link(ShardId shard);
-  /// Link::get_silence_time of the connected link to `shard`, or else of the last one. Zero if there was none.
-  Duration get_silence_time(ShardId shard) const;
 
  private:
   class Peer;

@@ -46,6 +46,13 @@ struct VectorDelta {
   void serialize(Archive& archive) {
     archive(size, changes);
   }
+
+  template <class Archive>
+  void serialize_extension(Archive& archive) {
+    for (auto& [index, element] : changes) {
+      element.serialize_extension(archive);
+    }
+  }
 };
 
 struct MapDelta {
@@ -58,12 +65,30 @@ struct MapDelta {
   VectorDelta<PipelineSpec> pipelines;
   VectorDelta<ConsumerInfo> consumers;
   VectorDelta<std::string> revoked_credential_ids;
+  Bytes attachment;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(cluster_id, base_version, version, nodes, ingress_partitions, sink_partitions, pipelines, consumers,
             revoked_credential_ids);
+    // An update of version 0.1.0 ends before or after the attachment.
+    serialize_appended(archive, attachment);
+    Extensions extensions{*this};
+    serialize_appended(archive, extensions);
   }
+
+  struct Extensions {
+    MapDelta& delta;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      delta.nodes.serialize_extension(archive);
+      delta.ingress_partitions.serialize_extension(archive);
+      delta.sink_partitions.serialize_extension(archive);
+      delta.pipelines.serialize_extension(archive);
+      delta.consumers.serialize_extension(archive);
+    }
+  };
 };
 
 /// `source` is the 32-bit decompressed size and a zlib stream, which clients in any language can read.
@@ -118,12 +143,13 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudien
                   .nodes = {base.nodes, map.nodes},
                   .ingress_partitions = {base.ingress_partitions, map.ingress_partitions},
                   .sink_partitions = {base.sink_partitions, map.sink_partitions},
-                  .consumers = {base.consumers, map.consumers}};
+                  .consumers = {base.consumers, map.consumers},
+                  .attachment = attachment};
   if (audience == MapAudience::kNodes) {
     fields.pipelines = {base.pipelines, map.pipelines};
     fields.revoked_credential_ids = {base.revoked_credential_ids, map.revoked_credential_ids};
   }
-  const Bytes delta = attachment.empty() ? encode(fields) : encode(fields, attachment);
+  const Bytes delta = encode(fields);
   Bytes update = encode(kFormatVersion, static_cast<uint32_t>(delta.size()));
   const size_t header_bytes = update.size();
   uLongf size = compressBound(delta.size());
@@ -134,13 +160,7 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudien
 }
 
 Bytes decode_map_attachment(ByteView update) {
-  const Bytes content = extract_content(update);
-  ByteReader reader(content);
-  MapDelta fields;
-  reader(fields);
-  Bytes attachment;
-  serialize_appended(reader, attachment);
-  return attachment;
+  return decode_delta(update).attachment;
 }
 
 std::shared_ptr<const ClusterMap> apply_map_update(const ClusterMap& base, ByteView update) {

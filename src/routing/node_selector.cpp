@@ -86,10 +86,9 @@ double get_queueing_penalty(Duration queue_delay) {
   return std::clamp(to_seconds(queue_delay - 30ms) / 0.3, 0.0, 1.5);
 }
 
-RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop, Duration silence_time) {
+RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop) {
   return {.cause = RouteReset::Cause::kHopLost,
           .suspect = hop,
-          .silence_ms = static_cast<uint64_t>(silence_time / 1ms),
           .message = "the link to node " + map.nodes[hop.node].name + " was lost"};
 }
 
@@ -166,6 +165,7 @@ void NodeSelector::update_loads() {
   }
   detect_lost_shards();
   std::vector<Option> options = get_options();
+  is_pipeline_full_ = !options.empty() && std::ranges::none_of(options, &Option::has_room_for_state);
   if (options.empty()) {
     pipeline_load_ = 0;
     return;
@@ -263,7 +263,6 @@ void NodeSelector::detect_slow_shards(const std::vector<Option>& options) {
       slow_start_.record_failure(candidate.shard, candidate.incarnation);
       on_slow_({.cause = RouteReset::Cause::kHopSlow,
                 .suspect = candidate.shard,
-                .silence_ms = static_cast<uint64_t>(get_silence_time(candidate.shard) / 1ms),
                 .message =
                     "node " + context_.map.get().nodes[candidate.shard.node].name + " is far slower than the others"});
     }
@@ -340,7 +339,7 @@ void NodeSelector::update_congestion_factors(const std::vector<Option>& options)
 void NodeSelector::notify_overloaded_shards(const std::vector<Option>& options) {
   const double mean_load = compute_mean_load(options);
   const bool has_underloaded_shard = std::ranges::any_of(options, [&](const Option& option) {
-    return option.load < mean_load * ImbalanceDetector::kUnderloadFactor && !option.candidate->report.is_full;
+    return option.load < mean_load * ImbalanceDetector::kUnderloadFactor && option.has_room_for_state();
   });
   const float tolerance = has_underloaded_shard ? 0 : ImbalanceDetector::kTolerance;
   for (const Option& option : options) {
@@ -365,7 +364,7 @@ std::optional<NodeSelector::Choice> NodeSelector::choose_shard(const RouteOpen& 
   if (previous != options.end()) {
     return Choice{previous->candidate->shard, previous->link};
   }
-  avoid_if(options, [](const Option& option) { return option.candidate->report.is_full; });
+  avoid_if(options, [](const Option& option) { return !option.has_room_for_state(); });
   const Option& option = choose_option(options, route);
   option.candidate->assigned_load += route.byte_rate * option.candidate->report.load_per_byte_rate;
   ++option.candidate->assigned_count;

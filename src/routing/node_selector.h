@@ -15,7 +15,7 @@ namespace eagerpipe {
 /// The load that a queueing delay adds. It separates shards that are all fully busy, and reveals saturated ports.
 double get_queueing_penalty(Duration queue_delay);
 
-RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop, Duration silence_time);
+RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop);
 
 /// Chooses the shard of the next stage for a producer's streams, by live load. It keeps a link to each candidate, so a
 /// route needs no handshake and a dead shard is never chosen.
@@ -39,7 +39,8 @@ class NodeSelector {
 
   /// The highest mean load of this stage or a later one.
   double get_pipeline_load() const { return pipeline_load_; }
-  Duration get_silence_time(ShardId shard) const { return links_.get_silence_time(shard); }
+  /// Whether no connected candidate has room for more stage state, in itself and in the stages after it.
+  bool is_pipeline_full() const { return is_pipeline_full_; }
   size_t get_candidate_count() const { return candidates_.size(); }
 
  private:
@@ -75,6 +76,7 @@ class NodeSelector {
     /// From slow_start_. `load` is divided by it.
     double weight;
 
+    bool has_room_for_state() const { return candidate->report.has_room_for_state(); }
     double get_load_per_byte_rate() const {
       return candidate->report.load_per_byte_rate * candidate->congestion_factor / weight;
     }
@@ -111,6 +113,7 @@ class NodeSelector {
   std::vector<Candidate> candidates_;
   SlowStart slow_start_;
   double pipeline_load_ = 0;
+  bool is_pipeline_full_ = false;
   Duration median_delay_{};
   LinkCache links_;
   MapView::Subscription map_subscription_;

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <nlohmann/json_fwd.hpp>
 
@@ -21,6 +22,19 @@ struct ShardContext {
   uint64_t incarnation;
 };
 
+/// The pipeline versions that the streams of some ingress partitions can still need, now or after any failover.
+struct PipelineUsage {
+  /// The partitions that the shard leads and has loaded.
+  std::vector<PartitionId> partitions;
+  /// Sorted. The last is the current version in the shard's map, and stands for every later one too.
+  std::vector<uint32_t> versions;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partitions, versions);
+  }
+};
+
 /// The protocol logic of one shard: ingress, a stage worker or a sink.
 class Role {
  public:
@@ -30,6 +44,8 @@ class Role {
   virtual nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) = 0;
   /// Why the controller should move this node's partitions to other nodes; usually empty.
   virtual std::string describe_impairment() const { return {}; }
+  /// Empty except for ingress.
+  virtual PipelineUsage get_pipeline_usage() const { return {}; }
 };
 
 }  // namespace eagerpipe

@@ -11,18 +11,16 @@ namespace {
 // The kinds of entry, in the low bits of its key. Their metadata is stored data: a new field needs serialize_appended.
 enum EntryKind : uint8_t { kStream = 0, kResult = 1, kCursor = 2, kTrim = 3 };
 
+/// Entries of version 0.1.0 continue with a list of hops and 9 more bytes, which are ignored.
 struct StreamEntry {
   StreamInfo info;
   StreamEpoch epoch;
   uint64_t result_count = 0;
   bool is_ended = false;
-  std::vector<ShardId> hops;
-  SuspectChunks suspect_chunks;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(info, epoch, result_count, is_ended);
-    serialize_appended(archive, hops, suspect_chunks);
   }
 };
 
@@ -49,17 +47,6 @@ uint64_t get_cursor_key(uint64_t consumer_id) {
 }
 
 }  // namespace
-
-void SinkStream::start_epoch(const RouteOpen& open) {
-  suspect_chunks.add(open.suspect_chunks, committed_count);
-  for (size_t stage = 0; stage < std::min({hops.size(), open.hops.size(), open.forwarded_ends.size()}); ++stage) {
-    if (hops[stage] != open.hops[stage]) {
-      suspect_chunks.add({static_cast<uint8_t>(stage), open.forwarded_ends[stage]}, committed_count);
-    }
-  }
-  epoch = open.epoch;
-  hops = open.hops;
-}
 
 ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log, PartitionId id)
     : context_(context), log_(log), id_(id) {
@@ -98,11 +85,7 @@ ResultPartition::Commit ResultPartition::apply(const EntryView& entry) {
   if (kind == kStream) {
     const auto state = decode<StreamEntry>(entry.metadata);
     stream = &get_stream(entry.key, state.info);
-    if (state.epoch > stream->epoch) {
-      stream->epoch = state.epoch;
-      stream->hops = state.hops;
-      stream->suspect_chunks = state.suspect_chunks;
-    }
+    stream->epoch = std::max(stream->epoch, state.epoch);
     stream->logged_count = std::max(stream->logged_count, state.result_count);
     stream->committed_count = std::max(stream->committed_count, state.result_count);
     stream->is_ended |= state.is_ended;
@@ -138,8 +121,7 @@ EntryIndex ResultPartition::append_entry(uint64_t key, ByteView metadata, std::i
 }
 
 EntryIndex ResultPartition::append_stream_entry(SinkStream& stream) {
-  const StreamEntry entry{stream.info,     stream.epoch, stream.appended_count,
-                          stream.is_ended, stream.hops,  stream.suspect_chunks};
+  const StreamEntry entry{stream.info, stream.epoch, stream.appended_count, stream.is_ended};
   const EntryIndex index = append_entry(stream.id, encode_temporary(entry), {});
   stream.logged_count = index == 0 ? stream.logged_count : stream.appended_count;
   return index;

@@ -29,11 +29,6 @@ struct SinkStream {
   /// The time of the last result, or of this primary's start.
   TimePoint last_result_time;
   SinkRoute* route = nullptr;
-  /// Of the route of `epoch`. The sink keeps these two for the next ingress primary.
-  std::vector<ShardId> hops;
-  SuspectChunks suspect_chunks;
-
-  void start_epoch(const RouteOpen& open);
 };
 
 struct ResultRecord {

@@ -68,7 +68,7 @@ bool SinkRoute::attach() {
   }
   feedback_ = link->open_channel(stream_->id, *this);
   feedback_->send(RouteAttached{partition_id_, stream_->id, open_->epoch, open_->hops, sink_.get_context().id,
-                                stream_->committed_count, stream_->suspect_chunks});
+                                stream_->committed_count, stream_->is_ended});
   open_.reset();
   return true;
 }
@@ -105,7 +105,11 @@ bool SinkRoute::claim_stream() {
   if (stream.route != nullptr) {
     sink_.remove(*stream.route);
   }
-  stream.start_epoch(*open_);
+  stream.epoch = open_->epoch;
+  if (map.sink_partitions[partition_id_].history != 0) {
+    // The fence entry records the results that a recovery has lost as committed, so that the stream continues.
+    stream.appended_count = std::max(stream.appended_count, open_->result_count);
+  }
   stream.route = this;
   stream_ = &stream;
   return true;

@@ -132,8 +132,6 @@ struct LinkError {
   /// The peer refused the credential or the protocol version, so a retry is futile.
   bool is_refused = false;
   std::string message;
-  /// The last value of Link::get_silence_time.
-  Duration silence_time{};
 };
 
 class LinkHandler {
@@ -167,8 +165,6 @@ class Link {
   /// How long recent frames have waited in the network: their round trip beyond the link's shortest, less the time for
   /// which either thread delayed the acknowledgment.
   virtual Duration get_network_delay() const = 0;
-  /// How long the peer has owed an answer and sent nothing.
-  virtual Duration get_silence_time() const = 0;
   /// The bytes per second of recent frames over their round trips, times the ports that can send in parallel. A link
   /// with little load shows its capacity this way.
   virtual double get_burst_rate() const = 0;

@@ -53,7 +53,6 @@ class PeerLink::Handle final : public Link {
   const PeerIdentity& get_peer() const override { return link_.peer_; }
   Duration get_queue_delay() const override { return link_.sender_.get_queue_delay(); }
   Duration get_network_delay() const override { return link_.sender_.get_network_delay(); }
-  Duration get_silence_time() const override { return link_.get_silence_time(); }
   double get_burst_rate() const override { return link_.sender_.get_burst_rate(); }
   uint64_t take_acknowledged_bytes() override { return link_.sender_.take_acknowledged_bytes(); }
   size_t get_sender_count() const override { return link_.outbound_.get_channel_count(); }
@@ -468,7 +467,7 @@ void PeerLink::begin_close(LinkError error, State state) {
   if (std::exchange(state_, state) >= State::kClosing) {
     return;
   }
-  error_ = {error.is_refused, replace_control_characters(std::move(error.message)), get_silence_time()};
+  error_ = {error.is_refused, replace_control_characters(std::move(error.message))};
   is_close_notification_due_ = true;
   notify_task_.schedule();
   silence_duration_ = {};

@@ -87,7 +87,6 @@ class PeerLink final : private ConnectionHandler {
   void withdraw_stalled_frames(Duration min_wait_duration);
   void review_path_balance();
   void check_liveness(Duration elapsed);
-  Duration get_silence_time() const { return has_heard_peer_ ? 0s : silence_duration_; }
   void record_data_bytes(size_t bytes);
   bool has_healthy_path() const;
   bool is_awaiting_answer() const;

@@ -51,7 +51,6 @@ void SectionRunner::begin_section(const ChannelItem& message, TurnOutput& output
   if (message.type == ChunkBegin::kType) {
     chunk_ = decode<ChunkBegin>(message.bytes.get_bytes());
     chunk_byte_count_ += chunk_.chunk.byte_count;
-    set_isolation(includes_stage(chunk_.isolated_stage, stage_index_));
   }
   section_ = message.type;
   if (is_in_chunk()) {

@@ -32,7 +32,6 @@ class Worker final : public Role {
   }
   void wait_for_next_hop(WorkerRoute& route) { unconnected_routes_.push(route); }
   void schedule(WorkerRoute& route) { scheduler_.schedule(route); }
-  Duration get_silence_time(ShardId next_hop) const { return selector_ ? selector_->get_silence_time(next_hop) : 0s; }
   void count_chunk_bytes(double byte_count) { chunk_byte_rate_.add(byte_count, context_.loop.get_time()); }
   /// Destroys `route`.
   void remove(WorkerRoute& route);

@@ -25,7 +25,9 @@ WorkerRoute::WorkerRoute(Worker& worker, uint64_t id, std::unique_ptr<ChannelRec
       input_(std::move(input)),
       runner_(worker.get_stage_index(),
               [this](ByteView snapshot, bool is_isolated) {
-                return worker_.get_stage(open_.pipeline_version, is_isolated)
+                return worker_
+                    .get_stage(open_.pipeline_version,
+                               is_isolated || (open_.isolated_stages & make_stage_set(worker_.get_stage_index())) != 0)
                     .create_processor(open_.stream, open_.pipeline_version, snapshot);
               }),
       open_time_(worker.get_context().loop.get_time()),
@@ -101,6 +103,7 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
     const bool is_chunk_at_fault = runner_.is_in_chunk() && dynamic_cast<const StateLostError*>(&error) == nullptr;
     reset_route({.cause = is_chunk_at_fault ? RouteReset::Cause::kStageFailed : RouteReset::Cause::kUnavailable,
                  .suspect = worker_.get_context().id,
+                 .is_isolated = (open_.isolated_stages & make_stage_set(worker_.get_stage_index())) != 0,
                  .sequence = runner_.get_chunk().chunk.sequence,
                  .message = std::string(error.what()).substr(0, 1000)});
     return std::nullopt;
@@ -152,7 +155,7 @@ void WorkerRoute::on_reply(MessageType type, ByteView body) {
 
 void WorkerRoute::on_sender_closed(bool is_link_lost) {
   if (is_link_lost) {
-    reset_route(make_hop_lost_reset(worker_.get_context().map.get(), next_hop_, worker_.get_silence_time(next_hop_)));
+    reset_route(make_hop_lost_reset(worker_.get_context().map.get(), next_hop_));
   } else {
     worker_.remove(*this);
   }

@@ -11,50 +11,6 @@ constexpr size_t kPortCount = 2;
 constexpr double kFastRateMbitS = 200;
 constexpr double kSlowRateMbitS = 5;
 
-/// Records the sequence of each chunk that the processors of a stage begin.
-class RecordingStage final : public Stage {
- public:
-  RecordingStage(std::unique_ptr<Stage> stage, std::vector<uint64_t>& sequences)
-      : stage_(std::move(stage)), sequences_(sequences) {}
-
-  std::unique_ptr<StreamProcessor> create_processor(const StreamInfo& stream, uint32_t pipeline_version,
-                                                    ByteView snapshot) override {
-    return std::make_unique<Processor>(stage_->create_processor(stream, pipeline_version, snapshot), sequences_);
-  }
-
- private:
-  class Processor final : public StreamProcessor {
-   public:
-    Processor(std::unique_ptr<StreamProcessor> inner, std::vector<uint64_t>& sequences)
-        : inner_(std::move(inner)), sequences_(sequences) {}
-
-    void begin_chunk(const ChunkInfo& chunk, StageOutput& output) override {
-      sequences_.push_back(chunk.sequence);
-      inner_->begin_chunk(chunk, output);
-    }
-    size_t process(ByteView input, StageOutput& output) override { return inner_->process(input, output); }
-    bool finish_chunk(const ChunkInfo& chunk, StageOutput& output) override {
-      return inner_->finish_chunk(chunk, output);
-    }
-    void write_snapshot(Bytes& snapshot) const override { inner_->write_snapshot(snapshot); }
-
-   private:
-    std::unique_ptr<StreamProcessor> inner_;
-    std::vector<uint64_t>& sequences_;
-  };
-
-  std::unique_ptr<Stage> stage_;
-  std::vector<uint64_t>& sequences_;
-};
-
-using SequencesByRole = std::map<std::string, std::vector<uint64_t>>;
-
-StageCreator add_recording(const StageCreator& create_stage, SequencesByRole& sequences) {
-  return [create_stage, &sequences](const StageSpec& spec) {
-    return std::make_unique<RecordingStage>(create_stage(spec), sequences[spec.role]);
-  };
-}
-
 class SlowHopTest : public testing::Test {
  protected:
   /// Starts a stream that sends a chunk per `chunk_interval`.
@@ -63,10 +19,7 @@ class SlowHopTest : public testing::Test {
       schedule_.streams.front().chunks.push_back({index * chunk_interval, chunk_bytes_});
     }
     history_.emplace(simulation_, schedule_);
-    cluster_.emplace(simulation_, schedule_, *history_, [this](NodeEnvironment& environment) {
-      environment.create_isolated_stage = add_recording(environment.create_stage, isolated_sequences_);
-      environment.create_stage = add_recording(environment.create_stage, ordinary_sequences_);
-    });
+    cluster_.emplace(simulation_, schedule_, *history_);
     set_stage_port_rate(stage_rate_mbit_s);
     ASSERT_TRUE(cluster_->create_consumer());
     cluster_->start_load();
@@ -123,8 +76,6 @@ class SlowHopTest : public testing::Test {
   uint32_t chunk_bytes_ = 1'000'000;
   Simulation simulation_{1};
   VirtualTimeLogger logger_{simulation_, spdlog::level::off};
-  SequencesByRole isolated_sequences_;
-  SequencesByRole ordinary_sequences_;
   std::optional<History> history_;
   std::optional<Cluster> cluster_;
 };
@@ -155,131 +106,6 @@ TEST_F(SlowHopTest, ChunkThatIsSlowOnEveryHopIsNotRestartedForever) {
   set_stage_port_rate(1);
   wait_for_results();
   EXPECT_EQ(count_reroutes(), 1);
-}
-
-/// The hop hangs while it receives one chunk, which must not hang the next node too. Later chunks cannot be the cause.
-class HungHopTest : public SlowHopTest {
- protected:
-  static constexpr int kHangingSequence = 8;
-  static constexpr Duration kChunkInterval = 250ms;
-
-  void SetUp() override {
-    schedule_.roles.insert(schedule_.roles.end() - 1, {"stage1", 2});
-    schedule_.stages.emplace_back();
-    schedule_.roles[1].node_count = 3;
-    schedule_.roles.back().node_count = 3;
-    start_stream(kFastRateMbitS, 20, kChunkInterval);
-    simulation_.run_for(kHangingSequence * kChunkInterval + 10ms);
-  }
-
-  SimulatedNode& get_primary(std::string_view role) { return *list_nodes(1, role).at(0); }
-
-  /// Returns once the stream has all its results.
-  void hang_hop_and_stop(const std::vector<SimulatedNode*>& nodes) {
-    get_hop().set_paused(true);
-    simulation_.run_for(200ms);
-    for (SimulatedNode* node : nodes) {
-      node->stop(false);
-    }
-    wait_for_results();
-  }
-};
-
-TEST_F(HungHopTest, OnlyTheChunkInFlightRunsIsolatedAfterASlowHopReport) {
-  get_hop().set_paused(true);
-  simulation_.run_for(TransportSettings{}.link_timeout - 100ms);
-  EXPECT_EQ(count_reroutes(), 1);
-  wait_for_results();
-  EXPECT_THAT(isolated_sequences_["stage0"], testing::ElementsAre(kHangingSequence));
-}
-
-TEST_F(HungHopTest, OnlyTheChunkInFlightRunsIsolatedAfterALinkTimeout) {
-  get_hop().set_paused(true);
-  // A hop without peers is never reported as slow.
-  const std::vector<SimulatedNode*> peers = list_nodes(0);
-  for (SimulatedNode* peer : peers) {
-    peer->stop(false);
-  }
-  simulation_.run_for(2 * TransportSettings{}.link_timeout);
-  peers.front()->start();
-  wait_for_results();
-  EXPECT_THAT(isolated_sequences_["stage0"], testing::ElementsAre(kHangingSequence));
-}
-
-TEST_F(HungHopTest, NewIngressPrimaryIsolatesNothingAtHopsThatRun) {
-  get_primary(kIngressRole).stop(false);
-  wait_for_results();
-  EXPECT_THAT(isolated_sequences_, testing::IsEmpty());
-}
-
-TEST_F(HungHopTest, ChunkInFlightRunsIsolatedAfterTheIngressPrimaryChanges) {
-  hang_hop_and_stop({&get_primary(kIngressRole)});
-  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence));
-  EXPECT_THAT(isolated_sequences_["stage1"], testing::IsEmpty());
-}
-
-TEST_F(HungHopTest, ChunkInFlightRunsIsolatedIfAnotherFailureEndsItsRouteFirst) {
-  hang_hop_and_stop({&get_primary(kSinkRole)});
-  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence));
-  EXPECT_THAT(isolated_sequences_["stage1"], testing::IsEmpty());
-}
-
-TEST_F(HungHopTest, ChunkInFlightRunsIsolatedIfItsTapReconnectsFirst) {
-  get_hop().set_paused(true);
-  SimulatedTap& tap = *cluster_->taps.front();
-  tap.get_process().refresh_time();
-  tap.get_client().reset_links(20ms);
-  wait_for_results();
-  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence));
-}
-
-TEST_F(HungHopTest, NewPrimariesIsolateTheChunkAlthoughTheCheckpointNamesAnEarlierHop) {
-  SimulatedNode& first_hop = get_hop();
-  cluster_->send_request("drain_node", {{"name", first_hop.get_name()}, {"cancel", false}});
-  simulation_.run_for(2 * kChunkInterval);
-  cluster_->send_request("drain_node", {{"name", first_hop.get_name()}, {"cancel", true}});
-  ASSERT_NE(&get_hop(), &first_hop);
-  hang_hop_and_stop({&get_primary(kIngressRole), &get_primary(kSinkRole)});
-  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence + 2));
-}
-
-class HungHopSmallChunkTest : public HungHopTest {
- protected:
-  HungHopSmallChunkTest() { chunk_bytes_ = 1000; }
-};
-
-TEST_F(HungHopSmallChunkTest, NewIngressPrimaryIsolatesEveryChunkThatWasForwardedButNotAccepted) {
-  SimulatedNode& primary = get_primary(kIngressRole);
-  for (const SimulatedNode* peer : list_nodes(0, kIngressRole)) {
-    simulation_.get_fabric().set_blocked(peer->get_name(), primary.get_name(), true);
-  }
-  simulation_.run_for(4 * kChunkInterval);
-  const uint64_t forwarded_sequence = ordinary_sequences_["stage0"].back();
-  ASSERT_GT(forwarded_sequence, kHangingSequence);
-  hang_hop_and_stop({&primary});
-  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(forwarded_sequence));
-}
-
-TEST_F(HungHopTest, ChunkStaysIsolatedWhenTheIngressPrimaryChangesDuringItsReplay) {
-  get_hop().set_paused(true);
-  ASSERT_TRUE(simulation_.run_until([this] { return !isolated_sequences_["stage0"].empty(); }, 5s));
-  get_primary(kIngressRole).stop(false);
-  wait_for_results();
-  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence).Times(2));
-}
-
-TEST_F(HungHopTest, ChunkStaysIsolatedWhenANodeOfAnotherStageFailsDuringItsReplay) {
-  get_hop().set_paused(true);
-  ASSERT_TRUE(simulation_.run_until([this] { return !isolated_sequences_["stage0"].empty(); }, 5s));
-  // The paused node's route is still open at one of them.
-  for (SimulatedNode& node : cluster_->get_nodes()) {
-    if (node.get_role() == "stage1") {
-      node.stop(false);
-      node.start();
-    }
-  }
-  wait_for_results();
-  EXPECT_THAT(isolated_sequences_["stage0"], testing::Contains(kHangingSequence).Times(2));
 }
 
 }  // namespace

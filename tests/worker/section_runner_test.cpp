@@ -70,7 +70,7 @@ class SectionRunnerTest : public testing::Test {
 };
 
 TEST_F(SectionRunnerTest, EndsLiveTurnBeforeSandboxedReplay) {
-  add_section(ChunkBegin{.chunk = {.sequence = 0}, .is_recovery = true, .isolated_stage = 0});
+  add_section(ChunkBegin{.chunk = {.sequence = 0}, .is_recovery = true});
   add_section(ChunkBegin{.chunk = {.sequence = 1}, .is_recovery = true});
   EXPECT_EQ(run_turn(), Sequences{});
   EXPECT_EQ(sandbox_count, 0);
