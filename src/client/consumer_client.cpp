@@ -96,6 +96,8 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
       if (header_->byte_count == 0) {
         read_data({});
       }
+    } else if (type == ResultsMissing::kType) {
+      client_.deliver_missing_results(decode<ResultsMissing>(body));
     } else if (type == PartitionsCaughtUp::kType) {
       for (const PartitionId id : decode<PartitionsCaughtUp>(body).partitions) {
         if (Partition& partition = client_.get_partition(id); partition.reader == shard_) {
@@ -150,6 +152,7 @@ ConsumerClient::ConsumerClient(EventLoop& loop, Transport& transport, MapView& m
       assign_timer_(loop, [this] { assign_partitions(); }),
       paused_commit_timer_(loop, [this] { repeat_unconfirmed_commits(); }),
       subscription_(map, [this] { assign_timer_.start_after(0s); }) {
+  options_.subscription.accepts_missing_results = true;
   assign_timer_.start_after(0s);
 }
 
@@ -301,12 +304,60 @@ ConsumerClient::Partition& ConsumerClient::get_partition(PartitionId partition) 
 void ConsumerClient::deliver_result(ShardId shard, const ResultHeader& header, ByteView lines) {
   Partition& partition = get_partition(header.cursor.partition);
   partition.is_served |= partition.reader == shard;
-  if (header.cursor.index > partition.delivered_index) {
-    partition.delivered_index = header.cursor.index;
-    if (!std::exchange(partition.has_advanced, true)) {
-      advanced_partitions_.push_back(header.cursor.partition);
-    }
+  if (header.cursor.index <= partition.delivered_index) {
+    return;
+  }
+  if (header.is_partial || header.piece_index > 0) {
+    deliver_piece(header, lines);
+  } else {
+    advance_cursor(header.cursor);
     handler_.on_result(header, lines);
+  }
+}
+
+void ConsumerClient::deliver_piece(ResultHeader header, ByteView piece) {
+  const std::tuple key(header.stream.tenant, header.stream.name, header.stream.generation);
+  auto unfinished_line = unfinished_lines_.extract(key);
+  std::string_view text = to_text(piece);
+  const bool has_previous_piece = unfinished_line && unfinished_line.mapped().sequence == header.sequence &&
+                                  unfinished_line.mapped().piece_index + 1 == header.piece_index;
+  if (header.continues_line && has_previous_piece) {
+    append_bytes(unfinished_line.mapped().bytes, piece);
+    text = to_text(unfinished_line.mapped().bytes);
+  } else if (header.continues_line) {
+    // An earlier process has received the start of this line.
+    text.remove_prefix(std::min(text.find('\n'), text.size() - 1) + 1);
+    handler_.on_results_missing({.cause = ResultsMissing::Cause::kLost,
+                                 .cursor = header.cursor,
+                                 .stream = header.stream,
+                                 .first_sequence = header.sequence,
+                                 .last_sequence = header.sequence});
+  }
+  const size_t line_bytes = header.is_partial ? text.rfind('\n') + 1 : text.size();
+  if (const ByteView rest = to_bytes(text.substr(line_bytes)); !rest.empty()) {
+    unfinished_lines_[key] = {header.sequence, header.piece_index, {rest.begin(), rest.end()}};
+  }
+  header.byte_count = line_bytes;
+  header.continues_line = false;
+  advance_cursor(header.cursor);
+  handler_.on_result(header, to_bytes(text.substr(0, line_bytes)));
+}
+
+void ConsumerClient::deliver_missing_results(const ResultsMissing& missing) {
+  if (missing.cursor.index <= get_partition(missing.cursor.partition).delivered_index) {
+    return;
+  }
+  if (missing.advances_cursor()) {
+    advance_cursor(missing.cursor);
+  }
+  handler_.on_results_missing(missing);
+}
+
+void ConsumerClient::advance_cursor(const PartitionCursor& cursor) {
+  Partition& partition = partitions_[cursor.partition];
+  partition.delivered_index = cursor.index;
+  if (!std::exchange(partition.has_advanced, true)) {
+    advanced_partitions_.push_back(cursor.partition);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "protocol/consumer_messages.h"
@@ -17,7 +18,8 @@ struct ConsumerOptions {
   /// Reads the partitions whose number modulo `reader_count` is `reader_index`, so that readers can run in parallel.
   size_t reader_index = 0;
   size_t reader_count = 1;
-  /// Partitions that are not listed start at the consumer's committed cursor, or at the oldest retained result.
+  /// A partition starts at its cursor here, or at the oldest retained result. If the consumer has committed a later
+  /// cursor, it starts there, unless the subscription ignores committed cursors.
   std::vector<PartitionCursor> start_cursors;
 };
 
@@ -26,8 +28,10 @@ class ConsumerHandler {
  public:
   virtual ~ConsumerHandler() = default;
 
-  /// One chunk's whole result, as JSON Lines. `lines` is valid during the call.
+  /// One chunk's result, or a piece of it, as whole JSON Lines. `lines` is valid during the call.
   virtual void on_result(const ResultHeader& header, ByteView lines) = 0;
+  /// Called before any later result of the partition.
+  virtual void on_results_missing(const ResultsMissing& /*missing*/) {}
   /// Once: each partition is lost, or has delivered every result that was committed when the client first reached it.
   virtual void on_caught_up() {}
   /// Every copy of the partition is gone. The other partitions continue.
@@ -47,7 +51,7 @@ class ConsumerClient {
   /// While paused, the client consumes nothing, so flow control stops the sink.
   void set_paused(bool is_paused);
 
-  /// Returns the cursors that results have advanced since the last call.
+  /// Returns the cursors that results and ResultsMissing have advanced since the last call.
   std::vector<PartitionCursor> take_advanced_cursors();
   /// Lets the sink delete results up to `cursors`. The client repeats the request until the sink confirms it.
   void commit_cursors(const std::vector<PartitionCursor>& cursors);
@@ -75,12 +79,23 @@ class ConsumerClient {
     uint64_t confirmed_commit_index = 0;
   };
 
+  /// The start of a line that the piece after `piece_index` continues.
+  struct UnfinishedLine {
+    uint64_t sequence = 0;
+    uint32_t piece_index = 0;
+    Bytes bytes;
+  };
+
   void select_partitions();
   void assign_partitions();
   void repeat_unconfirmed_commits();
   void request_partitions(ShardId shard, const std::vector<PartitionId>& ids);
   Partition& get_partition(PartitionId partition);
   void deliver_result(ShardId shard, const ResultHeader& header, ByteView lines);
+  /// Delivers the whole lines of `piece`, after joining one that was cut.
+  void deliver_piece(ResultHeader header, ByteView piece);
+  void deliver_missing_results(const ResultsMissing& missing);
+  void advance_cursor(const PartitionCursor& cursor);
   void mark_caught_up(Partition& partition);
   void release_partition(Partition& partition);
   void drop_link(ShardId shard, std::string reason);
@@ -94,6 +109,8 @@ class ConsumerClient {
   /// Indexed by PartitionId; empty until the map is known.
   std::vector<Partition> partitions_;
   std::vector<PartitionId> advanced_partitions_;
+  /// By tenant, stream name and generation.
+  std::map<std::tuple<std::string, std::string, uint32_t>, UnfinishedLine> unfinished_lines_;
   size_t lagging_partition_count_ = 0;
   bool is_paused_ = false;
   bool is_refused_ = false;

@@ -2,7 +2,8 @@
 
 #include <utility>
 
-#include <fmt/core.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
 
 namespace eagerpipe {
 
@@ -12,10 +13,30 @@ CredentialKind get_reader_kind(const ClientConfig& config, const std::string& te
   return needs_admin ? CredentialKind::kAdmin : CredentialKind::kConsumer;
 }
 
+std::string describe_missing_results(const ResultsMissing& missing) {
+  const StreamInfo& stream = missing.stream;
+  switch (missing.cause) {
+    case ResultsMissing::Cause::kDeleted:
+      return fmt::format(
+          "the sink no longer retains older results{}: it has deleted those that every consumer had read",
+          missing.wall_time_s == 0 ? ""
+                                   : fmt::format(", such as one of tenant {} that was stored at {:%FT%TZ}",
+                                                 stream.tenant, fmt::gmtime(missing.wall_time_s)));
+    case ResultsMissing::Cause::kRecovered:
+      return fmt::format(
+          "sink partition {} was recovered with data loss: earlier results may be missing, or may come again",
+          missing.cursor.partition);
+    default:
+      return fmt::format("the results of chunks {} to {} of stream {:?} (tenant {}, generation {}) are lost",
+                         missing.first_sequence, missing.last_sequence, stream.name, stream.tenant, stream.generation);
+  }
+}
+
 ResultReader::ResultReader(ClusterConnection& connection, ConsumerOptions options, Duration timeout,
-                           ResultHandler handle_result)
+                           ResultHandler handle_result, MissingResultsHandler handle_missing_results)
     : connection_(connection),
       handle_result_(std::move(handle_result)),
+      handle_missing_results_(std::move(handle_missing_results)),
       client_(connection.get_loop(), connection.get_transport(), connection.get_map(), std::move(options), *this),
       stall_monitor_(connection, timeout),
       progress_timer_(connection.get_loop(), [this] { check_progress(); }) {
@@ -36,10 +57,21 @@ void ResultReader::check_no_partition_lost() const {
   }
 }
 
-void ResultReader::on_result(const ResultHeader& header, ByteView lines) {
+void ResultReader::print_missing_results(const ResultsMissing& missing) {
+  if (printed_causes_.insert(missing.cause).second || missing.cause == ResultsMissing::Cause::kLost) {
+    fmt::print(stderr, "eagerpipe: {}\n", describe_missing_results(missing));
+  }
+}
+
+template <class Handler>
+void ResultReader::call_handler(const Handler& handler) {
+  if (has_handler_failed_) {
+    return;
+  }
   try {
-    handle_result_(header, lines);
+    handler();
   } catch (const std::exception&) {  // It must not unwind through the transport.
+    has_handler_failed_ = true;
     client_.set_paused(true);
     connection_.fail(std::current_exception());
   }
@@ -47,6 +79,14 @@ void ResultReader::on_result(const ResultHeader& header, ByteView lines) {
   if (!std::exchange(is_poll_requested_, true)) {
     connection_.stop();
   }
+}
+
+void ResultReader::on_result(const ResultHeader& header, ByteView lines) {
+  call_handler([&] { handle_result_(header, lines); });
+}
+
+void ResultReader::on_results_missing(const ResultsMissing& missing) {
+  call_handler([&] { handle_missing_results_ ? handle_missing_results_(missing) : print_missing_results(missing); });
 }
 
 void ResultReader::on_caught_up() {

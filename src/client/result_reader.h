@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "client/consumer_client.h"
 #include "client/stall_monitor.h"
@@ -10,13 +11,19 @@ namespace eagerpipe {
 /// The kind of credential that reads `tenant`, which is empty for all.
 CredentialKind get_reader_kind(const ClientConfig& config, const std::string& tenant);
 
+/// A sentence for the user.
+std::string describe_missing_results(const ResultsMissing& missing);
+
 /// Runs a ConsumerClient for a command: it reports what it waits for, and turns failures into errors.
 class ResultReader final : private ConsumerHandler {
  public:
   using ResultHandler = std::function<void(const ResultHeader& header, ByteView lines)>;
+  using MissingResultsHandler = std::function<void(const ResultsMissing& missing)>;
 
-  /// With a `timeout` of 0 it waits for unavailable partitions without limit.
-  ResultReader(ClusterConnection& connection, ConsumerOptions options, Duration timeout, ResultHandler handle_result);
+  /// With a `timeout` of 0 it waits for unavailable partitions without limit. Without `handle_missing_results`, it
+  /// calls print_missing_results. No handler is called after one has thrown.
+  ResultReader(ClusterConnection& connection, ConsumerOptions options, Duration timeout, ResultHandler handle_result,
+               MissingResultsHandler handle_missing_results = nullptr);
 
   /// Reads until `poll`, which is called after each batch of results and ten times a second, returns true. Throws what
   /// a callback throws, and Error.
@@ -24,25 +31,35 @@ class ResultReader final : private ConsumerHandler {
   /// Throws Error (kUnavailable) if partitions were lost, so that some results are missing.
   void check_no_partition_lost() const;
 
+  /// Prints each lost range of a stream on stderr, and the first notice of each other cause, which most partitions
+  /// repeat.
+  void print_missing_results(const ResultsMissing& missing);
+
   ConsumerClient& get_client() { return client_; }
   bool is_caught_up() const { return is_caught_up_; }
 
  private:
   void on_result(const ResultHeader& header, ByteView lines) override;
+  void on_results_missing(const ResultsMissing& missing) override;
   void on_caught_up() override;
   void on_partition_lost(PartitionId partition) override;
   void on_refused(const std::string& message) override;
   void check_progress();
+  template <class Handler>
+  void call_handler(const Handler& handler);
 
   ClusterConnection& connection_;
   ResultHandler handle_result_;
+  MissingResultsHandler handle_missing_results_;
   ConsumerClient client_;
   StallMonitor stall_monitor_;
   Timer progress_timer_;
   bool is_caught_up_ = false;
   bool has_new_result_ = false;
   bool is_poll_requested_ = false;
+  bool has_handler_failed_ = false;
   size_t lost_partition_count_ = 0;
+  std::set<ResultsMissing::Cause> printed_causes_;
 };
 
 }  // namespace eagerpipe

@@ -1,5 +1,6 @@
 // Service::kConsumer. A consumer has a link to each sink shard. It sends control messages, Subscribe first. The sink
-// opens one channel, on which it sends, per result, ResultHeader and then `byte_count` data bytes of JSON Lines.
+// opens one channel, on which it sends, per result or piece of one, ResultHeader and then `byte_count` data bytes of
+// JSON Lines.
 #pragma once
 
 #include <cstdint>
@@ -7,11 +8,13 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "eagerpipe/serialization.h"
 #include "eagerpipe/stream.h"
 
 namespace eagerpipe {
 
-/// The results of a partition up to and including entry `index` are read; none if it is 0.
+/// The results of a partition up to and including entry `index` are read; none if it is 0. The high bits of an index
+/// are the partition's history, so a recovery reuses none, and a cursor stays valid across it (I15).
 struct PartitionCursor {
   PartitionId partition = 0;
   uint64_t index = 0;
@@ -31,10 +34,15 @@ struct Subscribe {
   /// Empty for all.
   std::string tenant;
   std::string stream_name;
+  /// ReadPartitions starts at the given index even if the consumer has committed a later one.
+  bool ignores_committed_cursors = false;
+  /// The client knows ResultsMissing. ConsumerClient sets this.
+  bool accepts_missing_results = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(consumer_id, tenant, stream_name);
+    serialize_appended(archive, ignores_committed_cursors, accepts_missing_results);
   }
 };
 
@@ -94,12 +102,55 @@ struct ResultHeader {
   PartitionCursor cursor;
   StreamInfo stream;
   uint64_t sequence = 0;
+  /// The stream ends with these bytes.
   bool is_last = false;
   uint64_t byte_count = 0;
+  /// A large result has several pieces, which count from 0. Each has its own cursor.
+  uint32_t piece_index = 0;
+  /// Another piece of this result follows.
+  bool is_partial = false;
+  /// The previous piece ended within a line, because that line alone is too large for the sink's log.
+  bool continues_line = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(cursor, stream, sequence, is_last, byte_count);
+    serialize_appended(archive, piece_index, is_partial, continues_line);
+  }
+};
+
+/// Results of the subscription after the reader's position cannot be sent. It precedes every later result of the
+/// partition. It is sent only after Subscribe::accepts_missing_results.
+struct ResultsMissing {
+  static constexpr uint8_t kType = 9;
+
+  enum class Cause : uint8_t {
+    /// The sink has deleted the results of `stream.tenant` up to `cursor`, which it had stored by `wall_time_s`.
+    kDeleted,
+    /// The partition was recovered with a possible loss of data. Results before `cursor` may be missing, and lost ones
+    /// that ingress could compute again come after it.
+    kRecovered,
+    /// All or part of each result of `stream` from `first_sequence` to `last_sequence` is lost.
+    kLost,
+  };
+
+  Cause cause = Cause::kDeleted;
+  /// The reader's cursor advances to it, except for kLost, where it is that of the stream's next result.
+  PartitionCursor cursor;
+  /// The consumer's committed cursor in this partition; 0 if it has none. Results that were deleted beyond it were
+  /// deleted before the consumer existed.
+  uint64_t committed_index = 0;
+  /// Unknown fields are empty or 0.
+  StreamInfo stream;
+  uint64_t first_sequence = 0;
+  uint64_t last_sequence = 0;
+  int64_t wall_time_s = 0;
+
+  bool advances_cursor() const { return cause != Cause::kLost; }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(cause, cursor, committed_index, stream, first_sequence, last_sequence, wall_time_s);
   }
 };
 
