@@ -5,3 +5,6 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS default_rules.tom
 file(READ default_rules.toml default_rules)
 file(CONFIGURE OUTPUT default_rules.inc CONTENT [[R"toml(@default_rules@)toml"]] @ONLY)
 target_include_directories(eagerpipe_classification PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+
+# The installed docs link to the file by this path.
+install(FILES default_rules.toml DESTINATION share/doc/eagerpipe/stages/classification)

@@ -71,6 +71,7 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     sequence_ = chunk.sequence;
     event_index_ = 0;
     chunk_summary_ = {};
+    capture_drop_count_ = 0;
   }
 
   void process_record(const RecordView& record, StageOutput& output) {
@@ -80,6 +81,8 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
       write_flow(record.get_body<FlowFeaturesRecord>(), output);
     } else if (record.type == ChunkSummaryRecord::kType) {
       chunk_summary_ = record.get_body<ChunkSummaryRecord>();
+    } else if (record.type == CaptureDropsRecord::kType) {
+      capture_drop_count_ += record.get_body<CaptureDropsRecord>().packet_count;
     } else if (record.type == AnomalyRecord::kType) {
       write_anomaly(record.get_body<AnomalyRecord>(), to_text(record.get_tail<AnomalyRecord>()), output);
     } else if (record.type == ErrorRecord::kType) {
@@ -90,7 +93,9 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
   }
 
   bool finish_chunk(const ChunkInfo& chunk, StageOutput& output) override {
-    write_chunk_object(chunk, chunk_summary_, pipeline_version_, begin_line(chunk_summary_.time_ns, "chunk"));
+    ChunkInfo reported_chunk = chunk;
+    reported_chunk.dropped_packet_count += capture_drop_count_;
+    write_chunk_object(reported_chunk, chunk_summary_, pipeline_version_, begin_line(chunk_summary_.time_ns, "chunk"));
     end_line(output);
     return true;
   }
@@ -214,6 +219,8 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
   uint64_t sequence_ = 0;
   uint64_t event_index_ = 0;
   ChunkSummaryRecord chunk_summary_;
+  /// Packets that the capture file itself declares as dropped in this chunk.
+  uint64_t capture_drop_count_ = 0;
 };
 
 class ClassificationStage final : public Stage {
@@ -247,16 +254,29 @@ std::unique_ptr<Stage> create_classification_stage(std::string_view settings_jso
   std::vector<std::string> model_labels;
   uint32_t max_suppression_entries = 1U << 16;
   SettingsReader reader("classification", settings_json);
-  const std::string rules = reader.read_text("rules").value_or(std::string(get_default_rules()));
-  const std::optional<std::string> model = reader.read_text("model");
+  auto revision = SettingsRevision::kOriginal;
+  reader.read_integer("revision", 1, static_cast<uint64_t>(SettingsRevision::kCurrent), revision);
+  const std::optional<std::string> rules = reader.read_text("rules");
+  const std::optional<std::string> model_text = reader.read_text("model");
   reader.read_texts("model_labels", model_labels);
   reader.read_integer("max_suppression_entries", 16, 1U << 24, max_suppression_entries);
   reader.reject_unknown();
 
-  Classifier classifier{RuleSet(rules), std::optional<XgboostModel>(model), std::move(model_labels),
-                        max_suppression_entries};
-  complete_model_labels(classifier.model ? classifier.model->get_class_count() : 0, classifier.model_labels);
-  return std::make_unique<ClassificationStage>(std::move(classifier));
+  std::optional<XgboostModel> model;
+  if (model_text) {
+    model.emplace(*model_text, revision);
+  }
+  complete_model_labels(model ? model->get_class_count() : 0, model_labels);
+  return std::make_unique<ClassificationStage>(
+      Classifier{RuleSet(rules, revision, model_labels), std::move(model), model_labels, max_suppression_entries});
+}
+
+std::string add_classification_revision(std::string_view settings_json) {
+  nlohmann::json settings = nlohmann::json::parse(settings_json);
+  if (settings.contains("rules") || settings.contains("model")) {
+    settings.emplace("revision", SettingsRevision::kCurrent);
+  }
+  return settings.dump();
 }
 
 }  // namespace eagerpipe

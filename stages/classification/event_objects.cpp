@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "stages/classification/url_redaction.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -44,16 +46,21 @@ void write_payload_object(const DecodedFlowRecord& flow, Direction direction, Js
   json.end_object();
 }
 
-void write_rule_value(const RuleValue& value, JsonWriter& json) {
+void write_rule_value(const RuleAttribute& attribute, const RuleInput& input, JsonWriter& json) {
+  const RuleValue value = attribute.get_value(input);
   if (const auto* const number = std::get_if<double>(&value)) {
     // A flow_id has more digits than a float.
     const bool is_count =
         *number >= 0 && *number < 0x1p53 && *number == static_cast<double>(static_cast<uint64_t>(*number));
     is_count ? json.write_integer(static_cast<uint64_t>(*number)) : json.write_float(static_cast<float>(*number));
   } else if (const auto* const text = std::get_if<std::string_view>(&value)) {
-    json.write_text(*text);
+    // Alerts go to more readers than the events do.
+    attribute.get_format() == RuleAttribute::Format::kUrl ? json.write_text(redact_passwords(*text))
+                                                          : json.write_text(*text);
+  } else if (const auto* const address = std::get_if<ByteView>(&value)) {
+    json.write_address(*address);
   } else {
-    json.write_address(std::get<ByteView>(value));
+    json.write_json("null");
   }
 }
 
@@ -152,7 +159,7 @@ void write_alert_members(const AlertRule& rule, const RuleInput& input, JsonWrit
   for (const RuleCondition& condition : rule.conditions) {
     const RuleAttribute& attribute = condition.get_attribute();
     if (std::exchange(previous_name, attribute.get_name()) != attribute.get_name()) {
-      write_rule_value(attribute.get_value(input), json.write_key(attribute.get_name()));
+      write_rule_value(attribute, input, json.write_key(attribute.get_name()));
     }
   }
   json.end_object();

@@ -21,10 +21,8 @@ void write_encapsulation(const FlowIdentity& flow, JsonWriter& json) {
     json.end_array();
   }
   if (flow.tunnel_type != TunnelType::kNone) {
-    constexpr auto kNames =
-        std::to_array<std::string_view>({"none", "ip_in_ip", "gre", "erspan", "vxlan", "geneve", "gtpu"});
     json.write_key("encapsulation").begin_object();
-    json.write_key("type").write_name(get_enumerator_name(kNames, flow.tunnel_type));
+    json.write_key("type").write_name(get_enumerator_name(kTunnelTypeNames, flow.tunnel_type));
     json.write_key("id").write_integer(flow.tunnel_id);
     json.end_object();
   }

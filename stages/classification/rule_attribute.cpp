@@ -47,7 +47,39 @@ RuleValue get_field(const RuleInput& input, size_t index) {
                                                     : field->value;
 }
 
+RuleAttribute::Format get_field_format(size_t index) {
+  using enum RuleAttribute::Format;
+  switch (static_cast<FieldId>(index)) {
+    case FieldId::kDnsName:
+    case FieldId::kHttpHostname:
+    case FieldId::kServerName:
+      return kHostName;
+    case FieldId::kHttpUrl:
+    case FieldId::kHttpReferer:
+      return kUrl;
+    default:
+      return kFields[index].kind == FieldKind::kJson ? kJson : kPlain;
+  }
+}
+
 }  // namespace
+
+std::string_view RuleAttribute::get_dns_type() const {
+  if (getter_ != get_field) {
+    return {};
+  }
+  switch (static_cast<FieldId>(index_)) {
+    case FieldId::kDnsResponseCode:
+    case FieldId::kDnsAnswers:
+    case FieldId::kDnsOmittedAnswerCount:
+      return "answer";
+    case FieldId::kDnsSubdomainLength:
+    case FieldId::kDnsLongSubdomainCount:
+      return "query";
+    default:
+      return {};
+  }
+}
 
 std::optional<RuleAttribute> RuleAttribute::find(std::string_view name, EventType event_type, bool is_alert_rule) {
   std::vector<RuleAttribute> attributes{
@@ -64,13 +96,13 @@ std::optional<RuleAttribute> RuleAttribute::find(std::string_view name, EventTyp
     attributes.push_back({"score", Type::kNumber, get_score});
   }
   for (size_t index = 0; event_type == EventType::kFlow && index < kFeatureNames.size(); ++index) {
-    attributes.push_back({kFeatureNames[index], Type::kNumber, get_feature, index});
+    attributes.push_back({kFeatureNames[index], Type::kNumber, get_feature, index, Format::kSinglePrecision});
   }
   for (size_t index = 0; index < kFields.size(); ++index) {
     if (const FieldInfo& field = kFields[index];
         field.event_type == (event_type == EventType::kQuic ? EventType::kTls : event_type)) {
-      attributes.push_back(
-          {field.name, field.kind == FieldKind::kInteger ? Type::kNumber : Type::kText, get_field, index});
+      attributes.push_back({field.name, field.kind == FieldKind::kInteger ? Type::kNumber : Type::kText, get_field,
+                            index, get_field_format(index)});
     }
   }
   const auto attribute = std::ranges::find(attributes, name, &RuleAttribute::name_);

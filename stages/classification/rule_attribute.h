@@ -23,22 +23,28 @@ using RuleValue = std::variant<std::monostate, double, std::string_view, ByteVie
 class RuleAttribute {
  public:
   enum class Type : uint8_t { kNumber, kText, kAddress };
+  enum class Format : uint8_t { kPlain, kSinglePrecision, kHostName, kUrl, kJson };
 
   /// Returns nothing if events of `event_type` have no such value. Only alert rules have `label` and `score`.
   static std::optional<RuleAttribute> find(std::string_view name, EventType event_type, bool is_alert_rule);
 
   std::string_view get_name() const { return name_; }
   Type get_type() const { return type_; }
+  Format get_format() const { return format_; }
+  /// "query" or "answer" if only DNS events of that type have the attribute; otherwise empty.
+  std::string_view get_dns_type() const;
   RuleValue get_value(const RuleInput& input) const { return getter_(input, index_); }
 
  private:
   using Getter = RuleValue (*)(const RuleInput& input, size_t index);
 
-  constexpr RuleAttribute(std::string_view name, Type type, Getter getter, size_t index = 0)
-      : name_(name), type_(type), getter_(getter), index_(index) {}
+  constexpr RuleAttribute(std::string_view name, Type type, Getter getter, size_t index = 0,
+                          Format format = Format::kPlain)
+      : name_(name), type_(type), format_(format), getter_(getter), index_(index) {}
 
   std::string_view name_;
   Type type_;
+  Format format_;
   Getter getter_;
   /// The Feature or FieldId.
   size_t index_;

@@ -1,5 +1,8 @@
 #include "stages/classification/rule_condition.h"
 
+#include <cmath>
+#include <utility>
+
 #include <arpa/inet.h>
 
 #include "stages/events/text.h"
@@ -12,6 +15,10 @@ bool is_text_less(std::string_view left, std::string_view right) {
   return left.size() != right.size()
              ? left.size() < right.size()
              : std::ranges::lexicographical_compare(left, right, {}, to_lowercase, to_lowercase);
+}
+
+std::string_view remove_trailing_dot(std::string_view name) {
+  return name.substr(0, name.size() - (name.ends_with('.') ? 1 : 0));
 }
 
 }  // namespace
@@ -36,24 +43,48 @@ bool AddressRange::contains(ByteView address) const {
          (bit_count == 0 || (address[byte_count] ^ prefix[byte_count]) >> (8 - bit_count) == 0);
 }
 
-RuleCondition::RuleCondition(RuleAttribute attribute, Test test, bool is_negated, Operands operands)
-    : attribute_(attribute), test_(test), is_negated_(is_negated), operands_(std::move(operands)) {
+RuleCondition::RuleCondition(RuleAttribute attribute, Test test, bool is_negated, Operands operands,
+                             SettingsRevision revision)
+    : attribute_(attribute),
+      test_(test),
+      is_negated_(is_negated),
+      matches_missing_(is_negated && revision != SettingsRevision::kOriginal),
+      operands_(std::move(operands)) {
+  const auto format = revision == SettingsRevision::kOriginal ? RuleAttribute::Format::kPlain : attribute.get_format();
+  if (format == RuleAttribute::Format::kHostName && (test == Test::kIs || test == Test::kSuffix)) {
+    normalize_host_names();
+  } else if (format == RuleAttribute::Format::kSinglePrecision) {
+    // An operand is rounded like the values, or none would equal 100000001.
+    for (double& number : operands_.numbers) {
+      number = std::abs(number) < 0x1p64 ? static_cast<float>(number) : number;
+    }
+  }
   std::ranges::sort(operands_.numbers);
   std::ranges::sort(operands_.texts, is_text_less);
+  std::ranges::sort(operands_.wildcard_suffixes, is_text_less);
 }
 
-bool RuleCondition::matches(const RuleInput& input) const {
-  const RuleValue value = attribute_.get_value(input);
+void RuleCondition::normalize_host_names() {
+  ignores_trailing_dot_ = true;
+  for (const std::string& operand : std::exchange(operands_.texts, {})) {
+    const bool has_wildcard = operand.starts_with("*.");
+    auto& list = has_wildcard && test_ == Test::kIs ? operands_.wildcard_suffixes : operands_.texts;
+    list.emplace_back(remove_trailing_dot(operand).substr(has_wildcard ? 1 : 0));
+  }
+}
+
+bool RuleCondition::matches_value(const RuleValue& value) const {
   if (const auto* const number = std::get_if<double>(&value)) {
     return matches_number(*number) != is_negated_;
   }
   if (const auto* const text = std::get_if<std::string_view>(&value)) {
     return matches_text(*text) != is_negated_;
   }
-  const auto* const address = std::get_if<ByteView>(&value);
-  return address != nullptr && is_negated_ != std::ranges::any_of(operands_.ranges, [&](const AddressRange& range) {
-                                 return range.contains(*address);
-                               });
+  if (const auto* const address = std::get_if<ByteView>(&value)) {
+    return std::ranges::any_of(operands_.ranges, [&](const AddressRange& range) { return range.contains(*address); }) !=
+           is_negated_;
+  }
+  return matches_missing_;
 }
 
 bool RuleCondition::matches_number(double number) const {
@@ -67,9 +98,21 @@ bool RuleCondition::matches_number(double number) const {
   }
 }
 
+bool RuleCondition::matches_wildcard(std::string_view name) const {
+  const std::vector<std::string>& suffixes = operands_.wildcard_suffixes;
+  for (size_t dot = name.find('.'); dot != std::string_view::npos; dot = name.find('.', dot + 1)) {
+    if (std::binary_search(suffixes.begin(), suffixes.end(), name.substr(dot), is_text_less)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool RuleCondition::matches_text(std::string_view text) const {
+  text = ignores_trailing_dot_ ? remove_trailing_dot(text) : text;
   if (test_ == Test::kIs) {
-    return std::binary_search(operands_.texts.begin(), operands_.texts.end(), text, is_text_less);
+    return std::binary_search(operands_.texts.begin(), operands_.texts.end(), text, is_text_less) ||
+           (!operands_.wildcard_suffixes.empty() && matches_wildcard(text));
   }
   const auto has_part = test_ == Test::kPrefix   ? starts_with_ignoring_case
                         : test_ == Test::kSuffix ? ends_with_ignoring_case

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "stages/classification/rule_attribute.h"
+#include "stages/classification/settings_revision.h"
 
 namespace eagerpipe {
 
@@ -19,7 +20,7 @@ struct AddressRange {
 };
 
 /// One test of one attribute against a list of operands, of which any may match. Text is compared ignoring ASCII case.
-/// A missing value fails every test, also a negated one.
+/// A negated test is the exact opposite of the test, so a missing value passes it.
 class RuleCondition {
  public:
   enum class Test : uint8_t { kIs, kMin, kMax, kPrefix, kSuffix, kContains };
@@ -29,20 +30,31 @@ class RuleCondition {
     std::vector<double> numbers;
     std::vector<std::string> texts;
     std::vector<AddressRange> ranges;
+    /// The constructor moves here each host name of kIs that starts with "*.", without the asterisk.
+    std::vector<std::string> wildcard_suffixes;
   };
 
-  RuleCondition(RuleAttribute attribute, Test test, bool is_negated, Operands operands);
+  RuleCondition(RuleAttribute attribute, Test test, bool is_negated, Operands operands, SettingsRevision revision);
 
   const RuleAttribute& get_attribute() const { return attribute_; }
-  bool matches(const RuleInput& input) const;
+  Test get_test() const { return test_; }
+  bool is_negated() const { return is_negated_; }
+  const Operands& get_operands() const { return operands_; }
+
+  bool matches(const RuleInput& input) const { return matches_value(attribute_.get_value(input)); }
+  bool matches_value(const RuleValue& value) const;
 
  private:
+  void normalize_host_names();
   bool matches_number(double number) const;
+  bool matches_wildcard(std::string_view name) const;
   bool matches_text(std::string_view text) const;
 
   RuleAttribute attribute_;
   Test test_;
   bool is_negated_;
+  bool matches_missing_;
+  bool ignores_trailing_dot_ = false;
   /// Sorted, so that kIs stays fast with long lists of indicators.
   Operands operands_;
 };

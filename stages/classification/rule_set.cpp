@@ -1,20 +1,23 @@
 #include "stages/classification/rule_set.h"
 
 #include <cmath>
-#include <ranges>
+#include <map>
 #include <set>
 
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include "stages/classification/flow_identity.h"
-#include "stages/events/text.h"
+#include "stages/classification/rule_checks.h"
 
 namespace eagerpipe {
 namespace {
 
 using Test = RuleCondition::Test;
 using Type = RuleAttribute::Type;
+
+constexpr std::string_view kDefaultRules =
+#include "default_rules.inc"
+    ;
 
 constexpr int64_t kDefaultSeverity = 3;
 constexpr int64_t kDefaultSuppressS = 600;
@@ -71,7 +74,9 @@ std::vector<const toml::node*> list_elements(const toml::node& node) {
 std::vector<toml::table*> list_rules(toml::table& document, std::string_view key) {
   std::vector<toml::table*> rules;
   if (toml::node* const node = document.get(key)) {
-    require(node->is_array_of_tables(), *node, "each rule must be a table that starts with [[{}]]", key);
+    const bool is_empty_array = node->is_array() && node->as_array()->empty();
+    require(node->is_array_of_tables() || is_empty_array, *node, "each rule must be a table that starts with [[{}]]",
+            key);
     for (toml::node& element : *node->as_array()) {
       rules.push_back(element.as_table());
     }
@@ -101,16 +106,28 @@ double to_number(const toml::node& node, std::string_view key) {
   return value;
 }
 
-/// A misspelled protocol would never match, so it is an error.
-bool is_possible_value(std::string_view attribute_name, std::string_view text) {
-  const auto is_text = [&](std::string_view name) { return equals_ignoring_case(name, text); };
-  if (attribute_name == "proto") {
-    return std::ranges::any_of(std::views::iota(0, 256), is_text, get_ip_protocol_name);
-  }
-  return attribute_name != "app_proto" || std::ranges::any_of(kAppProtocolNames, is_text);
-}
+/// What decides a rule's attributes and their values.
+struct RuleScope {
+  EventType event_type;
+  bool is_alert_rule;
+  SettingsRevision revision;
+  const ClassificationRange& range;
 
-RuleCondition parse_condition(const RuleAttribute& attribute, std::string_view operator_name, const toml::node& node) {
+  RuleAttribute get_attribute(std::string_view name, const toml::node& node) const {
+    const std::optional<RuleAttribute> attribute = RuleAttribute::find(name, event_type, is_alert_rule);
+    require(attribute.has_value(), node, "{} events have no attribute \"{}\"",
+            get_enumerator_name(kEventTypeNames, event_type), name);
+    return *attribute;
+  }
+
+  /// A stored version must still load, although it may have a rule that never matched.
+  void require_no_error(const std::string& error, const toml::node& node) const {
+    require(error.empty() || revision == SettingsRevision::kOriginal, node, "{}", error);
+  }
+};
+
+RuleCondition parse_condition(const RuleAttribute& attribute, std::string_view operator_name, const toml::node& node,
+                              const RuleScope& scope) {
   const std::string_view name = attribute.get_name();
   const auto* const found = std::ranges::find(kOperators, operator_name, &Operator::name);
   require(found != kOperators.end() && found->type.value_or(attribute.get_type()) == attribute.get_type(), node,
@@ -121,9 +138,10 @@ RuleCondition parse_condition(const RuleAttribute& attribute, std::string_view o
   for (const toml::node* const element : elements) {
     if (attribute.get_type() == Type::kNumber) {
       operands.numbers.push_back(to_number(*element, name));
+      scope.require_no_error(find_operand_error(attribute, found->test, operands.numbers.back(), scope.range),
+                             *element);
     } else if (const std::string text = to_string(*element, name); attribute.get_type() == Type::kText) {
-      require(found->test != Test::kIs || is_possible_value(name, text), *element, "\"{}\" is no value of {}", text,
-              name);
+      scope.require_no_error(find_operand_error(attribute, found->test, text, scope.range), *element);
       operands.texts.push_back(text);
     } else {
       const std::optional<AddressRange> range = AddressRange::parse(text);
@@ -131,34 +149,33 @@ RuleCondition parse_condition(const RuleAttribute& attribute, std::string_view o
       operands.ranges.push_back(*range);
     }
   }
-  return {attribute, found->test, found->is_negated, std::move(operands)};
+  return {attribute, found->test, found->is_negated, std::move(operands), scope.revision};
 }
 
-/// The events that a rule applies to, which decides its attributes.
-struct RuleScope {
-  EventType event_type;
-  bool is_alert_rule;
-
-  RuleAttribute get_attribute(std::string_view name, const toml::node& node) const {
-    const std::optional<RuleAttribute> attribute = RuleAttribute::find(name, event_type, is_alert_rule);
-    require(attribute.has_value(), node, "{} events have no attribute \"{}\"",
-            get_enumerator_name(kEventTypeNames, event_type), name);
-    return *attribute;
+/// `rcode.is_not = "NOERROR"` means the failed answers. Every query lacks an rcode, and would pass that condition too.
+void add_implied_dns_type(const toml::node& when, const RuleScope& scope, std::vector<RuleCondition>& conditions) {
+  const auto negation = std::ranges::find_if(conditions, [](const RuleCondition& condition) {
+    return condition.is_negated() && !condition.get_attribute().get_dns_type().empty();
+  });
+  if (negation != conditions.end() && !when.as_table()->contains("type") &&
+      scope.revision != SettingsRevision::kOriginal) {
+    RuleCondition::Operands operands{.texts = {std::string(negation->get_attribute().get_dns_type())}};
+    conditions.emplace_back(scope.get_attribute("type", when), Test::kIs, false, std::move(operands), scope.revision);
   }
-};
+}
 
 void parse_attribute_conditions(const std::string& name, const toml::node& node, const RuleScope& scope,
                                 std::vector<RuleCondition>& conditions) {
   const toml::table* const table = node.as_table();
   if (table == nullptr) {
-    conditions.push_back(parse_condition(scope.get_attribute(name, node), "is", node));
+    conditions.push_back(parse_condition(scope.get_attribute(name, node), "is", node, scope));
     return;
   }
   require(!table->empty(), node, "{} has no condition", name);
   const bool is_attribute = RuleAttribute::find(name, scope.event_type, scope.is_alert_rule).has_value();
   for (const auto& [key, value] : *table) {
     if (is_attribute || std::ranges::count(kOperators, key.str(), &Operator::name) > 0) {
-      conditions.push_back(parse_condition(scope.get_attribute(name, node), key.str(), value));
+      conditions.push_back(parse_condition(scope.get_attribute(name, node), key.str(), value, scope));
     } else {
       // TOML reads the name ja3.hash as a nested table.
       parse_attribute_conditions(fmt::format("{}.{}", name, key.str()), value, scope, conditions);
@@ -173,15 +190,17 @@ std::vector<RuleCondition> parse_conditions(const toml::table& rule, const RuleS
     for (const auto& [name, node] : *when->as_table()) {
       parse_attribute_conditions(std::string(name.str()), node, scope, conditions);
     }
+    add_implied_dns_type(*when, scope, conditions);
+    scope.require_no_error(find_contradiction(conditions, scope.range), *when);
   }
   return conditions;
 }
 
-LabelRule parse_label_rule(const toml::table& rule) {
+LabelRule parse_label_rule(const toml::table& rule, SettingsRevision revision) {
   require_known_keys(rule, {"label", "score", "when"});
   return {.label = to_string(get_required(rule, "label"), "label"),
           .score = rule.contains("score") ? to_number(*rule.get("score"), "score") : 1,
-          .conditions = parse_conditions(rule, {EventType::kFlow, false})};
+          .conditions = parse_conditions(rule, {EventType::kFlow, false, revision, {}})};
 }
 
 EventType parse_event_type(const toml::node& node) {
@@ -193,8 +212,7 @@ EventType parse_event_type(const toml::node& node) {
 }
 
 /// `rule` has the keys of insert_alert_defaults.
-AlertRule parse_alert_rule(const toml::table& rule, uint32_t signature_id, EventType event_type) {
-  const RuleScope scope{event_type, true};
+AlertRule parse_alert_rule(const toml::table& rule, uint32_t signature_id, const RuleScope& scope) {
   AlertRule alert{.signature_id = signature_id,
                   .signature = to_string(get_required(rule, "signature"), "signature"),
                   .category = to_string(*rule.get("category"), "category"),
@@ -223,26 +241,110 @@ toml::table parse_toml(std::string_view text) {
   }
 }
 
+/// The user's rules, and what they say about the default rules.
+struct RuleDocuments {
+  toml::table custom;
+  /// Without the disabled alerts.
+  toml::table defaults;
+};
+
+uint32_t get_signature_id(const toml::table& rule) {
+  return to_integer(get_required(rule, "signature_id"), "signature_id", 1, UINT32_MAX);
+}
+
+void remove_default_alert(const toml::node& signature_id, toml::array& alerts) {
+  const uint32_t id = to_integer(signature_id, "each element of disabled_signature_ids", 1, UINT32_MAX);
+  const auto alert =
+      std::ranges::find(alerts, id, [](const toml::node& rule) { return get_signature_id(*rule.as_table()); });
+  require(alert != alerts.end(), signature_id, "disabled_signature_ids has {} twice, or no default alert has it", id);
+  alerts.erase(alert);
+}
+
+RuleDocuments parse_documents(const std::optional<std::string>& toml_text, SettingsRevision revision) {
+  RuleDocuments documents{.custom = parse_toml(toml_text.value_or("")), .defaults = parse_toml(kDefaultRules)};
+  bool uses_default_rules = revision != SettingsRevision::kOriginal || !toml_text;
+  require_known_keys(documents.custom, {"label", "alert", "use_default_rules", "disabled_signature_ids"});
+  if (const toml::node* const node = documents.custom.get("use_default_rules")) {
+    require(node->is_boolean(), *node, "use_default_rules must be true or false");
+    uses_default_rules = node->as_boolean()->get();
+  }
+  if (const toml::node* const node = documents.custom.get("disabled_signature_ids")) {
+    for (const toml::node* const element : list_elements(*node)) {
+      remove_default_alert(*element, *documents.defaults["alert"].as_array());
+    }
+  }
+  if (!uses_default_rules) {
+    documents.defaults.clear();
+  }
+  return documents;
+}
+
+/// The user's rules come first, so they take precedence. The last rule, and only that, has no conditions.
+std::vector<LabelRule> parse_label_rules(RuleDocuments& documents, SettingsRevision revision) {
+  std::vector<LabelRule> rules;
+  const auto is_complete = [&] { return !rules.empty() && rules.back().conditions.empty(); };
+  for (toml::table* const document : {&documents.custom, &documents.defaults}) {
+    for (const toml::table* const rule : list_rules(*document, "label")) {
+      require(!is_complete() || document == &documents.defaults || revision == SettingsRevision::kOriginal, *rule,
+              "the rule can never match, because an earlier [[label]] has no conditions");
+      if (!is_complete()) {
+        rules.push_back(parse_label_rule(*rule, revision));
+      }
+    }
+  }
+  if (!is_complete()) {
+    rules.push_back({.label = "unknown"});
+  }
+  return rules;
+}
+
+ClassificationRange compute_classification_range(const std::vector<LabelRule>& rules,
+                                                 const std::vector<std::string>& model_labels) {
+  if (!model_labels.empty()) {
+    return {model_labels, 0, 1};
+  }
+  std::set<std::string> labels;
+  std::ranges::transform(rules, std::inserter(labels, labels.end()), &LabelRule::label);
+  const auto [min, max] = std::ranges::minmax_element(rules, {}, &LabelRule::score);
+  return {{labels.begin(), labels.end()}, min->score, max->score};
+}
+
+std::vector<EventType> parse_event_types(const toml::node& node, SettingsRevision revision) {
+  std::vector<EventType> event_types;
+  for (const toml::node* const element : list_elements(node)) {
+    event_types.push_back(parse_event_type(*element));
+    require(std::ranges::count(event_types, event_types.back()) == 1 || revision == SettingsRevision::kOriginal, node,
+            "event lists a type twice");
+  }
+  require(!event_types.empty() || revision == SettingsRevision::kOriginal, node, "the list for event is empty");
+  return event_types;
+}
+
 }  // namespace
 
-RuleSet::RuleSet(std::string_view toml_text) {
-  toml::table document = parse_toml(toml_text);
-  require_known_keys(document, {"label", "alert"});
-  for (const toml::table* const rule : list_rules(document, "label")) {
-    label_rules_.push_back(parse_label_rule(*rule));
-  }
-  label_rules_.push_back({.label = "unknown"});
+RuleSet::RuleSet(const std::optional<std::string>& toml_text, SettingsRevision revision,
+                 const std::vector<std::string>& model_labels) {
+  RuleDocuments documents = parse_documents(toml_text, revision);
+  label_rules_ = parse_label_rules(documents, revision);
+  const ClassificationRange range = compute_classification_range(label_rules_, model_labels);
 
-  std::set<uint32_t> signature_ids;
-  for (toml::table* const rule : list_rules(document, "alert")) {
-    require_known_keys(
-        *rule, {"signature_id", "signature", "category", "severity", "event", "when", "suppress_by", "suppress_s"});
-    insert_alert_defaults(*rule);
-    const uint32_t signature_id = to_integer(get_required(*rule, "signature_id"), "signature_id", 1, UINT32_MAX);
-    require(signature_ids.insert(signature_id).second, *rule, "signature_id {} is used twice", signature_id);
-    for (const toml::node* const event : list_elements(*rule->get("event"))) {
-      const EventType event_type = parse_event_type(*event);
-      alert_rules_[static_cast<size_t>(event_type)].push_back(parse_alert_rule(*rule, signature_id, event_type));
+  std::map<uint32_t, const toml::table*> documents_by_id;
+  for (toml::table* const document : {&documents.defaults, &documents.custom}) {
+    for (toml::table* const rule : list_rules(*document, "alert")) {
+      require_known_keys(
+          *rule, {"signature_id", "signature", "category", "severity", "event", "when", "suppress_by", "suppress_s"});
+      insert_alert_defaults(*rule);
+      const uint32_t signature_id = get_signature_id(*rule);
+      const auto [first, is_new] = documents_by_id.emplace(signature_id, document);
+      require(first->second == document, *rule,
+              "a default alert has signature_id {}; use another, or list it in disabled_signature_ids to replace that "
+              "alert, or set use_default_rules = false",
+              signature_id);
+      require(is_new, *rule, "signature_id {} is used twice", signature_id);
+      for (const EventType event_type : parse_event_types(*rule->get("event"), revision)) {
+        alert_rules_[static_cast<size_t>(event_type)].push_back(
+            parse_alert_rule(*rule, signature_id, {event_type, true, revision, range}));
+      }
     }
   }
 }
@@ -250,12 +352,6 @@ RuleSet::RuleSet(std::string_view toml_text) {
 const LabelRule& RuleSet::find_label(const RuleInput& input) const {
   return *std::ranges::find_if(label_rules_,
                                [&](const LabelRule& rule) { return matches_all(rule.conditions, input); });
-}
-
-std::string_view get_default_rules() {
-  return
-#include "default_rules.inc"
-      ;
 }
 
 }  // namespace eagerpipe

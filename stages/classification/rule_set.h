@@ -24,8 +24,10 @@ struct AlertRule {
 
 class RuleSet {
  public:
-  /// Throws std::invalid_argument, naming the line and the cause, if `toml_text` is not valid rules.
-  explicit RuleSet(std::string_view toml_text);
+  /// Combines the default rules with the user's `toml_text`, if there is one. `model_labels` is empty without a model.
+  /// Throws std::invalid_argument, naming the line and the cause, if a rule is not valid or can never match.
+  RuleSet(const std::optional<std::string>& toml_text, SettingsRevision revision,
+          const std::vector<std::string>& model_labels);
 
   /// Returns the first rule that matches, or one with the label "unknown".
   const LabelRule& find_label(const RuleInput& input) const;
@@ -40,8 +42,5 @@ class RuleSet {
   std::vector<LabelRule> label_rules_;
   std::array<std::vector<AlertRule>, kEventTypeNames.size()> alert_rules_;
 };
-
-/// The text of default_rules.toml.
-std::string_view get_default_rules();
 
 }  // namespace eagerpipe

@@ -40,9 +40,33 @@ uint32_t to_index(const Json& json) {
 
 /// XGBoost writes its parameters as strings.
 size_t get_count_parameter(const Json& parameters, const char* name) {
-  const auto count = parse_integer<size_t>(parameters.value(name, "1"));
+  const auto count = parse_integer<uint32_t>(parameters.value(name, "1"));
   require(count.has_value(), "{} is not a count", name);
   return *count;
+}
+
+/// XGBClassifier before 2.0 saves its parameters, among them the value that it treats as missing.
+void check_missing_value(const Json& attributes) {
+  const std::string parameters = absl::StrReplaceAll(attributes.value("scikit_learn", "{}"), {{" NaN", " null"}});
+  const Json missing = parse_json(parameters).value("missing", Json());
+  require(missing.is_null(), "it treats {} as missing; train it with missing=numpy.nan", missing.dump());
+}
+
+/// A field that a later XGBoost adds to the ensemble or to a tree is likely to change the predictions.
+void check_known_fields(const Json& ensemble) {
+  const auto check_keys = [](const Json& object, std::initializer_list<std::string_view> known_keys) {
+    for (const auto& item : object.items()) {
+      require(std::ranges::count(known_keys, item.key()) > 0,
+              "it has the unknown field \"{}\", which may change its predictions", item.key());
+    }
+  };
+  check_keys(ensemble, {"cats", "gbtree_model_param", "iteration_indptr", "tree_info", "trees", "weight_drop"});
+  for (const Json& tree : ensemble.at("trees")) {
+    check_keys(tree,
+               {"base_weights", "categories", "categories_nodes", "categories_segments", "categories_sizes",
+                "default_left", "id", "leaf_child_counts", "leaf_weights", "left_children", "loss_changes", "parents",
+                "right_children", "split_conditions", "split_indices", "split_type", "sum_hessian", "tree_param"});
+  }
 }
 
 /// Returns an index into Node::children. Inlined, its test for NaN becomes a mispredicted branch at every split.
@@ -54,7 +78,7 @@ size_t get_count_parameter(const Json& parameters, const char* name) {
 
 class XgboostModel::Loader {
  public:
-  explicit Loader(XgboostModel& model) : model_(model) {}
+  Loader(XgboostModel& model, SettingsRevision revision) : model_(model), revision_(revision) {}
 
   void load(const Json& learner) {
     const Json& booster = learner.at("gradient_booster");
@@ -69,12 +93,48 @@ class XgboostModel::Loader {
     require(ensemble.value(Json::json_pointer("/cats/enc"), Json::array()).empty(),
             "it re-encodes the categories of a data frame; train on the numeric values with feature_types");
     const Json& trees = ensemble.at("trees");
-    for (size_t index = 0; index < trees.size(); ++index) {
-      load_tree(trees.at(index), to_index(ensemble.at("tree_info").at(index)));
+    std::vector<float> weights(trees.size(), 1);
+    if (revision_ != SettingsRevision::kOriginal) {
+      const Json attributes = learner.value("attributes", Json::object());
+      check_missing_value(attributes);
+      check_known_fields(ensemble);
+      weights = load_tree_weights(ensemble, attributes);
+    }
+    for (size_t index = 0; index < weights.size(); ++index) {
+      load_tree(trees.at(index), to_index(ensemble.at("tree_info").at(index)), weights[index]);
     }
   }
 
  private:
+  /// Returns the weight of each tree that a prediction uses.
+  std::vector<float> load_tree_weights(const Json& ensemble, const Json& attributes) const {
+    const size_t tree_count = ensemble.at("trees").size();
+    // Training with dropout scales the trees. An ensemble without it has no weights.
+    auto weights = ensemble.value("weight_drop", std::vector<float>());
+    require(weights.empty() || weights.size() == tree_count, "weight_drop has {} values for {} trees", weights.size(),
+            tree_count);
+    weights.resize(tree_count, 1);
+    // After early stopping the file also has the later trees, which XGBClassifier does not use.
+    if (attributes.contains("best_iteration")) {
+      const size_t best_iteration = get_count_parameter(attributes, "best_iteration");
+      const size_t best_tree_count = count_trees_through(best_iteration, ensemble);
+      require(best_tree_count <= tree_count, "best_iteration is {}, but the model ends before it", best_iteration);
+      weights.resize(best_tree_count);
+    }
+    return weights;
+  }
+
+  /// Returns SIZE_MAX if `iteration` is past the list of iterations.
+  size_t count_trees_through(size_t iteration, const Json& ensemble) const {
+    if (ensemble.contains("iteration_indptr")) {
+      const Json& offsets = ensemble.at("iteration_indptr");
+      return iteration + 1 < offsets.size() ? to_index(offsets.at(iteration + 1)) : SIZE_MAX;
+    }
+    // Before XGBoost 2.0, each iteration has the same number of trees.
+    return (iteration + 1) * model_.base_margins_.size() *
+           get_count_parameter(ensemble.at("gbtree_model_param"), "num_parallel_tree");
+  }
+
   void load_base_margins(const std::string& objective, const Json& parameters) {
     const bool is_binary = objective == "binary:logistic" || objective == "reg:logistic";
     require(is_binary || objective == "multi:softprob" || objective == "multi:softmax",
@@ -112,7 +172,7 @@ class XgboostModel::Loader {
     }
   }
 
-  void load_tree(const Json& json, uint32_t output_index) {
+  void load_tree(const Json& json, uint32_t output_index, float weight) {
     require(output_index < model_.base_margins_.size(), "a tree belongs to class {}, which does not exist",
             output_index);
     require(get_count_parameter(json.at("tree_param"), "size_leaf_vector") <= 1, "a tree has vector leaves");
@@ -138,6 +198,8 @@ class XgboostModel::Loader {
         node.category_set = category_sets.contains(index) ? category_sets.at(index) : 0;
         queue.emplace_back(to_index(left_children.at(index)), depth + 1);
         queue.emplace_back(to_index(json.at("right_children").at(index)), depth + 1);
+      } else {
+        node.value *= weight;
       }
       model_.nodes_.push_back(node);
     }
@@ -162,13 +224,14 @@ class XgboostModel::Loader {
   }
 
   XgboostModel& model_;
+  SettingsRevision revision_;
   /// The Feature of each of the model's columns.
   std::vector<uint32_t> feature_indexes_;
 };
 
-XgboostModel::XgboostModel(std::string_view json_text) {
+XgboostModel::XgboostModel(std::string_view json_text, SettingsRevision revision) {
   try {
-    Loader(*this).load(parse_json(json_text).at("learner"));
+    Loader(*this, revision).load(parse_json(json_text).at("learner"));
   } catch (const Json::exception& error) {
     require(false, "not a model that XGBoost's save_model wrote to a .json file: {}", error.what());
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "eagerpipe/features.h"
+#include "stages/classification/settings_revision.h"
 
 namespace eagerpipe {
 
@@ -19,7 +20,7 @@ struct Prediction {
 class XgboostModel {
  public:
   /// Throws std::invalid_argument, naming the cause, if `json_text` is not a supported model of the feature vector.
-  explicit XgboostModel(std::string_view json_text);
+  XgboostModel(std::string_view json_text, SettingsRevision revision);
 
   size_t get_class_count() const { return std::max<size_t>(base_margins_.size(), 2); }
 

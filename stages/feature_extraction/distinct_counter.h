@@ -29,6 +29,12 @@ class DistinctCounter {
     return kEstimates[set_count];
   }
 
+  static uint32_t get_max_estimate() {
+    DistinctCounter counter;
+    counter.words_.fill(UINT32_MAX);
+    return counter.estimate_count();
+  }
+
  private:
   static constexpr size_t kBitCount = 256;
 

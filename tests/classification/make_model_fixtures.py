@@ -22,7 +22,7 @@ def read_feature_names() -> list[str]:
     return re.findall(r'"(\w+)"', header)
 
 
-def write_fixture(name: str, parameters: dict[str, object], is_named: bool) -> None:
+def write_fixture(name: str, parameters: dict[str, object], is_named: bool, stops_early: bool = False) -> None:
     """A named model has only COLUMNS, with a categorical app_protocol. The other kind has every feature."""
     random = np.random.default_rng(1)
     values = random.integers(0, 30, (TRAINING_ROW_COUNT, len(COLUMNS))) * np.array([1, 1, 10**7, -1, 1])
@@ -38,7 +38,18 @@ def write_fixture(name: str, parameters: dict[str, object], is_named: bool) -> N
         all_features = np.full((TRAINING_ROW_COUNT, len(names)), np.nan, np.float32)
         all_features[:, [names.index(column) for column in COLUMNS]] = rows
         data = xgboost.DMatrix(all_features, labels)
-    booster = xgboost.train({"max_depth": 3, "nthread": 1, "eta": 0.7, **parameters}, data, 10 if not is_named else 3)
+    parameters = {"max_depth": 3, "nthread": 1, "eta": 0.7, **parameters}
+    if stops_early:
+        # The loss on shuffled labels rises from the first iteration on.
+        validation_data = data.slice(np.arange(TRAINING_ROW_COUNT, dtype=np.int32))
+        validation_data.set_label(random.permutation(labels))
+        evaluations = [(validation_data, "validation")]
+        booster = xgboost.train(parameters, data, 10, evals=evaluations, early_stopping_rounds=2, verbose_eval=False)
+        assert booster.best_iteration + 1 < booster.num_boosted_rounds()
+    else:
+        booster = xgboost.train(parameters, data, 10 if not is_named else 3)
+    # XGBClassifier.predict selects these iterations.
+    iteration_range = (0, booster.best_iteration + 1 if stops_early else 0)
 
     stem = f"{name}_xgboost{xgboost.__version__.split('.')[0]}"
     booster.save_model(DIRECTORY / "models" / f"{stem}.json")
@@ -46,7 +57,7 @@ def write_fixture(name: str, parameters: dict[str, object], is_named: bool) -> N
         "xgboost_version": xgboost.__version__,
         "columns": COLUMNS,
         "rows": [[None if np.isnan(value) else int(value) for value in row] for row in rows[:TEST_ROW_COUNT]],
-        "predictions": booster.predict(data)[:TEST_ROW_COUNT].tolist(),
+        "predictions": booster.predict(data, iteration_range=iteration_range)[:TEST_ROW_COUNT].tolist(),
     }
     (DIRECTORY / "models" / f"{stem}.predictions").write_text(json.dumps(predictions, separators=(",", ":")) + "\n")
 
@@ -57,3 +68,7 @@ if __name__ == "__main__":
         "binary", {"objective": "binary:logistic", "tree_method": "exact", "gamma": 3, "base_score": 0.3}, False
     )
     write_fixture("multiclass", {"objective": "multi:softprob", "tree_method": "hist", "num_class": 3}, True)
+    forest = {"objective": "multi:softprob", "num_class": 3, "num_parallel_tree": 2, "max_depth": 1}
+    write_fixture("early_stopping", forest, False, stops_early=True)
+    if tuple(map(int, xgboost.__version__.split(".")[:2])) >= (3, 3):
+        write_fixture("dropout", {"objective": "binary:logistic", "rate_drop": 0.5, "max_depth": 2}, False)

@@ -29,7 +29,7 @@ TEST(XgboostModel, PredictsWhatXgboostPredicts) {
     if (path.extension() != ".json") {
       continue;
     }
-    XgboostModel model(read_file(path));
+    XgboostModel model(read_file(path), SettingsRevision::kCurrent);
     const auto fixture = nlohmann::json::parse(read_file(path.replace_extension(".predictions")));
     for (size_t index = 0; index < fixture.at("rows").size(); ++index, ++row_count) {
       const Prediction actual = model.predict(make_features(fixture.at("columns"), fixture.at("rows")[index]));
@@ -41,6 +41,16 @@ TEST(XgboostModel, PredictsWhatXgboostPredicts) {
     }
   }
   EXPECT_GE(row_count, 80U);
+}
+
+TEST(XgboostModel, OfTheOriginalRevisionUsesEveryTreeWithoutAWeight) {
+  auto json = nlohmann::json::parse(read_file(kModelDirectory / "binary_xgboost3.json"));
+  const auto predict = [&](SettingsRevision revision) { return XgboostModel(json.dump(), revision).predict({}).score; };
+  const float unweighted_score = predict(SettingsRevision::kCurrent);
+  json["learner"]["attributes"] = {{"best_iteration", "2"}, {"scikit_learn", R"({"missing": NaN})"}};
+  json["learner"]["gradient_booster"]["model"]["weight_drop"] = std::vector(10, 0.5);
+  EXPECT_EQ(predict(SettingsRevision::kOriginal), unweighted_score);
+  EXPECT_NE(predict(SettingsRevision::kCurrent), unweighted_score);
 }
 
 TEST(XgboostModel, LabelsFlowsAndFeedsAlertRules) {
@@ -71,10 +81,15 @@ TEST(XgboostModel, NamesWhatItDoesNotSupport) {
            {"/gradient_booster/model/trees/0/left_children/0", 0, "do not form a tree"},
            {"/gradient_booster/model/trees/0/split_indices/0", 500, "feature 500"},
            {"/gradient_booster/model/trees/0/right_children/0", 1e38, "not an integer"},
+           {"/gradient_booster/model/weight_drop", {0.5, 1}, "weight_drop has 2 values for 10 trees"},
+           {"/attributes/best_iteration", "10", "best_iteration is 10, but the model ends before it"},
+           {"/attributes/scikit_learn", R"({"gamma": NaN, "missing": -1})", "it treats -1 as missing"},
+           {"/gradient_booster/model/tree_scales", 1, "unknown field \"tree_scales\""},
+           {"/gradient_booster/model/trees/3/leaf_slopes", 1, "unknown field \"leaf_slopes\""},
            {"", nullptr, "not a model that XGBoost's save_model wrote"}}) {
     nlohmann::json model = valid;
     model[nlohmann::json::json_pointer("/learner" + path)] = value;
-    EXPECT_THAT([&] { XgboostModel{model.dump()}; },
+    EXPECT_THAT([&] { XgboostModel(model.dump(), SettingsRevision::kCurrent); },
                 ::testing::ThrowsMessage<std::invalid_argument>(::testing::HasSubstr(message)));
   }
 }

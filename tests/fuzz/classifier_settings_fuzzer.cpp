@@ -10,13 +10,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FeatureVector features{6, 50000, NAN, -1, 2, 1e10};
   try {
     if (text.starts_with('{')) {
-      XgboostModel model(text);
+      XgboostModel model(text, SettingsRevision::kCurrent);
       if (model.predict(features).class_index >= model.get_class_count()) {
         std::abort();
       }
       return 0;
     }
-    const RuleSet rules(text);
+    const RuleSet rules(std::string(text), SettingsRevision::kCurrent, {});
     const FlowIdentity identity;
     const RuleInput input{.identity = identity, .features = &features};
     rules.find_label(input);
