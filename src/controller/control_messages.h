@@ -16,19 +16,20 @@ inline constexpr Duration kHeartbeatInterval = 200ms;
 
 /// Of all messages between nodes. Raise it, and say so in the changelog, when a node of the previous release would
 /// misread one. Clients depend only on the transport's version.
-inline constexpr uint16_t kNodeProtocolVersion = 1;
+inline constexpr uint16_t kNodeProtocolVersion = 2;
 
-/// From the node, first. The node's kNodeProtocolVersion follows it, and is 1 if absent.
+/// From the node, first. Its encoding never changes, so that a node of any release learns why it is refused.
 struct NodeHello {
   static constexpr uint8_t kType = 1;
 
   uint64_t cluster_id = 0;
   uint64_t map_version = 0;
   NodeInfo node;
+  uint16_t protocol_version = kNodeProtocolVersion;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(cluster_id, map_version, node);
+    archive(cluster_id, map_version, node, protocol_version);
   }
 };
 
@@ -78,6 +79,32 @@ struct ProbeResult {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(id, error);
+  }
+};
+
+/// From a new leader. It has no fields. The node answers with MapVersionAnswer.
+inline constexpr MessageType kQueryMapVersionType = 8;
+
+struct MapVersionAnswer {
+  static constexpr uint8_t kType = 9;
+
+  uint64_t version = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(version);
+  }
+};
+
+/// From a node with a log: after NodeHello, and whenever SavedMap::get_written_version changes.
+struct MapSaved {
+  static constexpr uint8_t kType = 10;
+
+  uint64_t version = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(version);
   }
 };
 

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/map_edits.h"
+#include "controller/map_history.h"
 #include "controller/partition_moves.h"
 #include "controller/partition_repair.h"
 
@@ -12,12 +13,11 @@ namespace eagerpipe {
 namespace {
 
 constexpr Duration kMoveInterval = 250ms;
-constexpr Duration kSettlingTime = 3s;
-/// Nodes use a map while they save it, so a recovered one skips the versions and epochs that may have been used since.
-constexpr uint32_t kRecoveryMargin = 1000;
+/// Nodes use a map while they save it, so a restored one skips the epochs that may have been used since.
+constexpr uint32_t kEpochMargin = 1000;
 /// Bounds the number of deltas that a new leader applies to a map with a large model.
 constexpr size_t kMaxDeltaBudgetBytes = 32U << 10;
-/// A leader ignores an attachment of another format, as it does one that an older release has omitted.
+/// A leader ignores an attachment of another format.
 constexpr uint8_t kAttachmentFormatVersion = 1;
 
 AdminReply make_failure(ExitCode status, std::string_view message) {
@@ -32,11 +32,12 @@ bool has_failed(const NodeInfo& before, const NodeInfo& after) {
 
 Controller::Controller(EventLoop& loop, Transport& transport, const MapView& local_map, MapStore& store,
                        ClusterMap initial_map, const ControllerSettings& settings, const RoutingSettings& routing)
-    : store_(store),
+    : loop_(loop),
+      store_(store),
       initial_map_(std::move(initial_map)),
       settings_(settings),
       routing_(routing),
-      membership_(loop, transport, local_map, initial_map_.cluster_id),
+      membership_(loop, transport, local_map, initial_map_.cluster_id, [this] { send_replies(); }),
       tick_timer_(loop, [this] { tick(); }) {
   tick_timer_.start_periodic(Membership::kTickInterval);
   store_.start(*this);
@@ -50,9 +51,7 @@ void Controller::on_elected(const std::vector<Bytes>& updates) {
   delta_budget_bytes_ = 0;
   EAGERPIPE_CHECK(stored_map_->cluster_id == initial_map_.cluster_id);
   spdlog::info("this controller leads, from map version {}", stored_map_->version);
-  is_leader_ = true;
-  is_recovering_ = false;
-  draft_ = *stored_map_;
+  start_query(Phase::kQuerying);
   reset_roles();
   if (!updates.empty()) {
     restore_attachment(decode_map_attachment(updates.back()));
@@ -74,7 +73,7 @@ Bytes Controller::encode_attachment() const {
 }
 
 void Controller::restore_attachment(ByteView attachment) {
-  if (!attachment.empty() && attachment.front() == kAttachmentFormatVersion) {
+  if (decode<uint8_t>(attachment) == kAttachmentFormatVersion) {
     Duration write_time{};
     ByteReader{attachment.subspan(1)}(write_time, roles_[0].impairments, roles_[1].impairments);
     exclusion_time_offset_ = write_time - membership_.get_time();
@@ -83,9 +82,13 @@ void Controller::restore_attachment(ByteView attachment) {
 
 void Controller::on_deposed() {
   spdlog::warn("this controller does not lead any more");
-  is_leader_ = false;
+  phase_ = Phase::kStandby;
   written_map_.reset();
   membership_.publish(nullptr);
+  fail_replies();
+}
+
+void Controller::fail_replies() {
   for (const PendingReply& pending : std::exchange(pending_replies_, {})) {
     pending.reply(make_failure(ExitCode::kUnavailable, "the leader changed; the request may have taken effect"));
   }
@@ -94,7 +97,12 @@ void Controller::on_deposed() {
 void Controller::on_stored() {
   stored_map_ = std::exchange(written_map_, nullptr);
   membership_.publish(stored_map_);
-  while (!pending_replies_.empty() && pending_replies_.front().map_version <= stored_map_->version) {
+  send_replies();
+}
+
+void Controller::send_replies() {
+  while (!pending_replies_.empty() && pending_replies_.front().map_version <= stored_map_->version &&
+         has_write_quorum(*stored_map_, membership_, pending_replies_.front().map_version)) {
     pending_replies_.front().reply({.body = std::move(pending_replies_.front().body)});
     pending_replies_.pop_front();
   }
@@ -104,7 +112,7 @@ void Controller::tick() {
   membership_.advance_time();
   store_.set_candidacy(!membership_.is_isolated());
   store_.set_failed_controllers(membership_.list_failed_controllers());
-  if (!is_leader_ || written_map_ != nullptr || !recover_map() || (draft_.version == 0 && !is_membership_settled())) {
+  if (!is_leader() || written_map_ != nullptr || !confirm_history() || (draft_.version == 0 && !is_membership_settled())) {
     return;
   }
   const bool is_move_round = membership_.get_time() >= next_move_time_;
@@ -116,11 +124,15 @@ void Controller::tick() {
     is_changed |= plan_role(role, is_move_round);
   }
   draft_.version += is_changed || encode_exclusions() != stored_exclusions_ ? 1 : 0;
+  if (has_holders(draft_) && !has_holders(*stored_map_)) {
+    draft_.version = choose_first_assignment_version(draft_.version, loop_);
+  }
   store_draft();
 }
 
 void Controller::store_draft() {
-  if (draft_.version > stored_map_->version && written_map_ == nullptr && !is_recovering_) {
+  if (draft_.version > stored_map_->version && written_map_ == nullptr) {
+    EAGERPIPE_CHECK(phase_ == Phase::kLeading);
     written_map_ = std::make_shared<ClusterMap>(draft_);
     stored_exclusions_ = encode_exclusions();
     store_.write(encode_draft());
@@ -143,44 +155,54 @@ StoredUpdate Controller::encode_draft() {
 
 bool Controller::is_membership_settled() const {
   return settings_.expected_node_count > 0 ? membership_.get_member_count() >= settings_.expected_node_count
-                                           : membership_.get_time_since_join() >= kSettlingTime;
+                                           : membership_.get_time_since_join() >= Membership::kSettlingTime;
 }
 
-bool Controller::recover_map() {
-  if (membership_.get_highest_map_version() > (is_recovering_ ? draft_.version : stored_map_->version)) {
+void Controller::start_query(Phase phase) {
+  phase_ = phase;
+  query_time_ = membership_.get_time();
+  draft_ = *stored_map_;
+  fail_replies();
+  membership_.query_map_versions();
+}
+
+bool Controller::confirm_history() {
+  if (membership_.get_highest_map_version() > (phase_ == Phase::kRestoring ? draft_.version : stored_map_->version)) {
     // Another leader has written that map, and this one's next write fails, or the store is empty or old.
+    if (phase_ != Phase::kRestoring) {
+      start_query(Phase::kRestoring);
+    }
     if (const auto map = membership_.fetch_highest_map()) {
       spdlog::warn("a node has map version {}, but the store had version {}", map->version, stored_map_->version);
       draft_ = *map;
-      is_recovering_ = true;
     }
     return false;
   }
-  if (is_recovering_ && has_heard_enough_nodes()) {
-    end_recovery();
+  if (phase_ == Phase::kRestoring && has_restore_quorum(draft_, membership_)) {
+    end_restore();
     store_draft();
     return false;
   }
-  return !is_recovering_;
+  if (phase_ == Phase::kQuerying && has_read_quorum(draft_, membership_)) {
+    start_term();
+  }
+  return phase_ == Phase::kLeading;
 }
 
-/// An entry commits on two nodes of one role, so one missing node per role hides no map that mattered.
-bool Controller::has_heard_enough_nodes() const {
-  const int allowed_count = membership_.get_time_since_join() >= kSettlingTime ? 1 : 0;
-  return std::ranges::all_of(roles_, [&](const LogRole& role) {
-    return std::ranges::count_if(draft_.nodes, [&](const NodeInfo& node) {
-             return node.role == role.name && node.is_running() && !membership_.has_member(node.name);
-           }) <= allowed_count;
-  });
+void Controller::start_term() {
+  phase_ = Phase::kLeading;
+  if (draft_.version > 0) {
+    draft_.version = choose_first_term_version(draft_, loop_);
+  }
+  edit_version_ = draft_.version;
 }
 
-void Controller::end_recovery() {
-  is_recovering_ = false;
-  draft_.version += kRecoveryMargin;
+void Controller::end_restore() {
+  start_term();
   reset_roles();
   for (const LogRole& role : roles_) {
     for (PartitionInfo& partition : draft_.*role.partitions) {
-      partition.epoch += partition.epoch > 0 ? kRecoveryMargin : 0;
+      partition.epoch += partition.epoch > 0 ? kEpochMargin : 0;
     }
   }
 }
@@ -256,6 +278,7 @@ bool Controller::plan_role(LogRole& role, bool is_move_round) {
 
 void Controller::handle_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
                                 ReplyHandler reply) {
+  const uint64_t previous_version = draft_.version;
   nlohmann::json body;
   try {
     body = answer(name, arguments, caller);
@@ -264,22 +287,24 @@ void Controller::handle_request(std::string_view name, const nlohmann::json& arg
   } catch (const nlohmann::json::exception& error) {
     return reply(make_failure(ExitCode::kBadInput, error.what()));
   }
-  if (name == "status" || draft_.version == stored_map_->version) {
+  if (name == "status") {
     return reply({.body = std::move(body)});
   }
-  pending_replies_.push_back({draft_.version, std::move(body), std::move(reply)});
+  edit_version_ = draft_.version > previous_version ? draft_.version : edit_version_;
+  pending_replies_.push_back({edit_version_, std::move(body), std::move(reply)});
   store_draft();
+  send_replies();
 }
 
 nlohmann::json Controller::answer(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller) {
-  if (!is_leader_) {
+  if (!is_leader()) {
     throw Error(ExitCode::kUnavailable, "this controller is not the leader");
   }
   if (name == "status" || name == "recover") {
     require_administrator(caller);
     return name == "status" ? get_status() : force_recovery();
   }
-  if (is_recovering_ || draft_.version == 0) {
+  if (phase_ != Phase::kLeading || draft_.version == 0) {
     throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
   }
   return edit_map(draft_, name, arguments, caller);
@@ -287,9 +312,13 @@ nlohmann::json Controller::answer(std::string_view name, const nlohmann::json& a
 
 nlohmann::json Controller::force_recovery() {
   size_t forced_count = 0;
-  const bool was_recovering = is_recovering_;
-  if (is_recovering_) {
-    end_recovery();
+  const bool was_recovering = phase_ != Phase::kLeading;
+  if (was_recovering) {
+    // Every election has such a wait, so the operator may not have meant this one.
+    if (membership_.get_time() - query_time_ < Membership::kSettlingTime) {
+      throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
+    }
+    end_restore();
   } else if (draft_.version > 0) {
     for (LogRole& role : roles_) {
       forced_count += force_partitions_active(observe(role), draft_.*role.partitions);
@@ -308,9 +337,16 @@ nlohmann::json Controller::get_status() const {
       }
     }
   }
+  std::vector<std::string> problems;
+  if (phase_ == Phase::kRestoring) {
+    problems.emplace_back("etcd has lost the map, and the leader waits for more ingress and sink nodes");
+  } else if (phase_ == Phase::kQuerying) {
+    problems.emplace_back("the leader waits for more ingress and sink nodes to confirm that etcd has the newest map");
+  }
   return {{"map_version", stored_map_->version},
+          {"problems", problems},
           {"connected_node_count", membership_.get_member_count()},
-          {"is_recovering_map", is_recovering_},
+          {"is_recovering_map", phase_ != Phase::kLeading},
           {"impaired_nodes", impaired_nodes}};
 }
 

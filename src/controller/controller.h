@@ -41,12 +41,22 @@ class Controller : private MapStoreHandler {
   Controller(EventLoop& loop, Transport& transport, const MapView& local_map, MapStore& store, ClusterMap initial_map,
              const ControllerSettings& settings, const RoutingSettings& routing);
 
-  bool is_leader() const { return is_leader_; }
-  /// Calls `reply` once the map that the answer depends on is stored, possibly at once.
+  bool is_leader() const { return phase_ != Phase::kStandby; }
+  /// Calls `reply` once the store and a write quorum of nodes have the edits that it depends on, possibly at once.
   void handle_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
                       ReplyHandler reply);
 
  private:
+  enum class Phase : uint8_t {
+    kStandby,
+    /// It leads, and asks the nodes whether the store had the newest map.
+    kQuerying,
+    /// A node had a newer map than the store. The draft is the newest that has been fetched.
+    kRestoring,
+    /// It may edit the draft.
+    kLeading,
+  };
+
   /// What the leader remembers about ingress or sink.
   struct LogRole {
     std::string_view name;
@@ -71,10 +81,14 @@ class Controller : private MapStoreHandler {
 
   void tick();
   bool is_membership_settled() const;
-  /// Restores the map from the nodes if the store has lost it. Returns whether the draft can be used.
-  bool recover_map();
-  bool has_heard_enough_nodes() const;
-  void end_recovery();
+  /// Advances `phase_` to kLeading, and restores the map from the nodes if the store has lost it. Returns whether the
+  /// draft can be used.
+  bool confirm_history();
+  void start_query(Phase phase);
+  void start_term();
+  void end_restore();
+  void send_replies();
+  void fail_replies();
   void reset_roles();
   /// The ImpairmentTrackers' clock. It continues from the previous leader's last write, so it never runs ahead.
   Duration get_exclusion_time() const { return membership_.get_time() + exclusion_time_offset_; }
@@ -88,18 +102,19 @@ class Controller : private MapStoreHandler {
   void store_draft();
   StoredUpdate encode_draft();
   nlohmann::json answer(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller);
-  /// Ends the wait for nodes: that of recover_map, or else that of every partition.
+  /// Ends the wait for nodes: that of confirm_history, or else that of every partition.
   nlohmann::json force_recovery();
   nlohmann::json get_status() const;
 
+  EventLoop& loop_;
   MapStore& store_;
   ClusterMap initial_map_;
   ControllerSettings settings_;
   RoutingSettings routing_;
   Membership membership_;
   std::array<LogRole, 2> roles_;
-  bool is_leader_ = false;
-  bool is_recovering_ = false;
+  Phase phase_ = Phase::kStandby;
+  Duration query_time_{};
   /// Its version is above that of `stored_map_` if it has changes.
   ClusterMap draft_;
   std::shared_ptr<const ClusterMap> stored_map_;
@@ -110,6 +125,8 @@ class Controller : private MapStoreHandler {
   /// As encode_exclusions, at the last write.
   Bytes stored_exclusions_;
   Duration exclusion_time_offset_{};
+  /// The version of the latest edit by a request, or the first of this term, which covers those of earlier terms.
+  uint64_t edit_version_ = 0;
   std::deque<PendingReply> pending_replies_;
   Duration next_move_time_{};
   Timer tick_timer_;

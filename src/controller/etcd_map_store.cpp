@@ -23,8 +23,6 @@ constexpr Duration kCampaignTimeout = 2s;
 constexpr Duration kWriteTimeout = 700ms;
 constexpr Duration kWriteTimePerByte = 1us;
 constexpr Duration kWarningInterval = 10s;
-/// etcd keeps every old value until it is told to compact.
-constexpr size_t kCompactionWriteCount = 64;
 /// Above the index of any delta.
 constexpr size_t kEndUpdateIndex = 999'999;
 
@@ -212,8 +210,17 @@ void EtcdMapStore::store_update(const StoredUpdate& update) {
   update_index_ = index;
   map_revision_ = response.at("header").at("revision");
   loop_.post([this] { handler_->on_stored(); });
-  if (++write_count_ % kCompactionWriteCount == 0) {
+  if (update.is_snapshot) {
+    compact_history();
+  }
+}
+
+void EtcdMapStore::compact_history() {
+  try {
     client_.call("kv/compaction", {{"revision", map_revision_}});
+  } catch (const Error& error) {
+    // The term continues, and the next snapshot's compaction covers this one.
+    spdlog::warn("{}", error.what());
   }
 }
 

@@ -33,6 +33,8 @@ class EtcdMapStore : public MapStore {
   bool may_preempt(const std::string& leader_value);
   bool renew_lease();
   void store_update(const StoredUpdate& update);
+  /// etcd keeps every replaced value until it is told to compact. Only a snapshot replaces updates.
+  void compact_history();
   /// In base64. The keys sort by `update_index`.
   std::string get_map_key(size_t update_index) const;
   void end_term();
@@ -64,7 +66,6 @@ class EtcdMapStore : public MapStore {
   std::string map_revision_;
   uint64_t term_ = 0;
   bool is_leader_ = false;
-  size_t write_count_ = 0;
   std::thread thread_;
 };
 

@@ -24,21 +24,6 @@ bool is_known_role(const std::string& role, const ClusterMap& map) {
          std::ranges::count(map.pipelines.back().stages, role, &StageSpec::role) > 0;
 }
 
-NodeHello decode_hello(ByteView body) {
-  NodeHello hello;
-  ByteReader reader(body);
-  reader(hello);
-  uint16_t version = 1;
-  serialize_appended(reader, version);
-  if (version != kNodeProtocolVersion) {
-    throw FormatError(
-        fmt::format("node {} has node protocol version {}, and this controller has {}; install one "
-                    "release on all nodes",
-                    hello.node.name, version, kNodeProtocolVersion));
-  }
-  return hello;
-}
-
 }  // namespace
 
 /// One node's link. After the link closes, it tries one connection to the node, to tell an exit from a lost link.
@@ -74,6 +59,13 @@ class Membership::Session : public LinkHandler {
     }
   }
 
+  void query_map_version() {
+    if (is_connected()) {
+      ++unanswered_query_count_;
+      link_->send_message(kQueryMapVersionType, {});
+    }
+  }
+
   void send(const StartProbe& message) { link_->send(message); }
 
   void destroy() {
@@ -88,23 +80,41 @@ class Membership::Session : public LinkHandler {
     if (is_checking_exit_) {
       return;
     }
-    if (type == NodeHello::kType && member_ == nullptr) {
-      const NodeHello hello = decode_hello(body);
-      member_ = &owner_.admit(hello);
-      member_->session = this;
-      map_version_ = hello.map_version;
-      send_update();
-    } else if (type == ProbeResult::kType && member_ != nullptr) {
+    if (member_ == nullptr) {
+      type == NodeHello::kType ? handle_hello(decode<NodeHello>(body)) : LinkHandler::on_message(type, body);
+    } else if (type == MapVersionAnswer::kType) {
+      handle_map_version(decode<MapVersionAnswer>(body).version);
+    } else if (type == MapSaved::kType) {
+      member_->saved_map_version = decode<MapSaved>(body).version;
+      owner_.on_map_saved_();
+    } else if (type == ProbeResult::kType) {
       if (auto result = decode<ProbeResult>(body); result.id == member_->probe_id) {
         member_->probe_errors.push_back(std::move(result.error));
       }
-    } else if (member_ == nullptr || (type != Heartbeat::kType && type != kMapUpdateType)) {
+    } else if (type != Heartbeat::kType && type != kMapUpdateType) {
       LinkHandler::on_message(type, body);
     } else if (const auto whole_body = assembler_.add_fragment(body); whole_body && type == Heartbeat::kType) {
       handle_heartbeat(decode<Heartbeat>(*whole_body));
     } else if (whole_body) {
       owner_.fetched_map_ = apply_map_update({}, *whole_body);
       is_map_requested_ = false;
+    }
+  }
+
+  void handle_hello(const NodeHello& hello) {
+    member_ = &owner_.admit(hello);
+    member_->session = this;
+    map_version_ = hello.map_version;
+    if (owner_.is_leader_) {
+      query_map_version();
+    }
+    send_update();
+  }
+
+  void handle_map_version(uint64_t version) {
+    map_version_ = std::max(map_version_, version);
+    if (--unanswered_query_count_ == 0) {
+      member_->queried_map_version = version;
     }
   }
 
@@ -148,15 +158,17 @@ class Membership::Session : public LinkHandler {
   Member* member_ = nullptr;
   FragmentAssembler assembler_;
   uint64_t map_version_ = 0;
+  size_t unanswered_query_count_ = 0;
   bool is_map_requested_ = false;
   bool is_checking_exit_ = false;
 };
 
-Membership::Membership(EventLoop& loop, Transport& transport, const MapView& local_map, uint64_t cluster_id)
+Membership::Membership(EventLoop& loop, Transport& transport, const MapView& local_map, uint64_t cluster_id, std::function<void()> on_map_saved)
     : loop_(loop),
       transport_(transport),
       local_map_(local_map),
       cluster_id_(cluster_id),
+      on_map_saved_(std::move(on_map_saved)),
       last_tick_time_(loop.get_time()) {
   transport.register_service(Service::kControl,
                              [this](std::unique_ptr<Link> link) { sessions_.emplace_back(*this, std::move(link)); });
@@ -180,6 +192,12 @@ void Membership::send_first_maps() {
 Membership::Member& Membership::admit(const NodeHello& hello) {
   const NodeInfo& node = hello.node;
   const ClusterMap& map = local_map_.get();
+  if (hello.protocol_version != kNodeProtocolVersion) {
+    throw FormatError(
+        fmt::format("node {} has node protocol version {}, and this controller has {}; install one "
+                    "release on all nodes",
+                    node.name, hello.protocol_version, kNodeProtocolVersion));
+  }
   if (hello.cluster_id != cluster_id_ || node.shards.empty()) {
     throw FormatError(fmt::format("node {} has cluster_id {:016x} and {} shards; this cluster has cluster_id {:016x}",
                                   node.name, hello.cluster_id, node.shards.size(), cluster_id_));
@@ -329,6 +347,20 @@ void Membership::publish(std::shared_ptr<const ClusterMap> map) {
     }
     send_first_maps();
   }
+}
+
+void Membership::query_map_versions() {
+  for (auto& [name, member] : members_) {
+    member.queried_map_version.reset();
+  }
+  for (Session& session : sessions_) {
+    session.query_map_version();
+  }
+}
+
+std::optional<uint64_t> Membership::find_queried_map_version(const std::string& name) const {
+  const auto member = members_.find(name);
+  return member == members_.end() ? std::nullopt : member->second.queried_map_version;
 }
 
 uint64_t Membership::get_highest_map_version() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <optional>
@@ -20,6 +21,8 @@ class Membership {
  public:
   static constexpr Duration kTickInterval = 50ms;
   static constexpr Duration kFailureTimeout = 1500ms;
+  /// If no node has joined for this long, probably all that run have.
+  static constexpr Duration kSettlingTime = 3s;
 
   class Session;
 
@@ -30,6 +33,10 @@ class Membership {
     /// Of the latest probe: ProbeResult::error of each shard that has answered.
     std::vector<std::string> probe_errors;
     uint32_t probe_id = 0;
+    /// Its answer to the latest query_map_versions.
+    std::optional<uint64_t> queried_map_version;
+    /// Of its latest MapSaved.
+    uint64_t saved_map_version = 0;
     Duration last_heard_time{};
     /// When the last heartbeat that was late arrived.
     std::optional<Duration> late_time;
@@ -39,8 +46,9 @@ class Membership {
     Session* session = nullptr;
   };
 
-  /// `local_map` is the map of the controller's own node.
-  Membership(EventLoop& loop, Transport& transport, const MapView& local_map, uint64_t cluster_id);
+  /// `local_map` is the map of the controller's own node. `on_map_saved` is called after each MapSaved.
+  Membership(EventLoop& loop, Transport& transport, const MapView& local_map, uint64_t cluster_id,
+             std::function<void()> on_map_saved);
   ~Membership();
 
   /// Call it every kTickInterval.
@@ -58,7 +66,6 @@ class Membership {
   /// Their incarnations.
   std::vector<uint64_t> list_failed_controllers() const;
   size_t get_member_count() const { return members_.size(); }
-  bool has_member(const std::string& name) const { return members_.contains(name); }
   /// Time since a name was last heard of for the first time.
   Duration get_time_since_join() const { return observed_time_ - last_join_time_; }
 
@@ -66,6 +73,11 @@ class Membership {
   void start_probe(const NodeInfo& node, const ProbeRequest& request);
   /// Starts to send `map` to the nodes as their leader, or stops if it is null.
   void publish(std::shared_ptr<const ClusterMap> map);
+  /// Asks every node for its map's version, also those that connect later, and forgets the earlier answers. A
+  /// heartbeat would not do, because it may have been sent before the previous leader's last map.
+  void query_map_versions();
+  /// The answer of the node that is named `name`, if it has arrived.
+  std::optional<uint64_t> find_queried_map_version(const std::string& name) const;
   /// The highest version that a connected node has.
   uint64_t get_highest_map_version() const;
   /// Returns a node's map of that version once it has arrived; until then asks for it and returns null.
@@ -83,6 +95,7 @@ class Membership {
   Transport& transport_;
   const MapView& local_map_;
   uint64_t cluster_id_;
+  std::function<void()> on_map_saved_;
   TimePoint last_tick_time_;
   Duration observed_time_{};
   Duration last_join_time_{};

@@ -135,6 +135,9 @@ void AdminServer::add_admin_routes() {
   server_->Get("/map",
                for_administrator([this](const Request& /*request*/) { return describe_map(*node_.get_map()); }));
   server_->Post(R"(/shards/(\w{1,64}))", for_administrator([this](const Request& request) {
+                  if (request.matches[1] == "set_cost_factor" && !has_emulator()) {
+                    throw Error(ExitCode::kBadInput, "set_cost_factor is a fault, which needs an [emulator] table");
+                  }
                   return node_.call_roles(request.matches[1], parse_arguments(request));
                 }));
   if (node_.get_config().role == kControllerRole) {
@@ -146,7 +149,7 @@ void AdminServer::add_admin_routes() {
     const PeerIdentity caller = authenticate(request);
     set_json(response, node_.call_controller(request.matches[1], parse_arguments(request), caller));
   });
-  if (!node_.get_config().emulator.port_rates_mbit_s.empty()) {
+  if (has_emulator()) {
     server_->Post(R"(/faults/(\w{1,64}))", for_administrator([this](const Request& request) {
                     node_.inject_fault(request.matches[1], parse_arguments(request));
                     return json::object();

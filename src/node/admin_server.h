@@ -22,6 +22,7 @@ class AdminServer {
  private:
   void add_public_routes();
   void add_admin_routes();
+  bool has_emulator() const { return !node_.get_config().emulator.port_rates_mbit_s.empty(); }
   /// Throws Error (kAccessDenied).
   PeerIdentity authenticate(const httplib::Request& request);
 

@@ -29,6 +29,12 @@ class NodeAgent::ControllerLink : public LinkHandler {
     }
   }
 
+  void report_saved_map() {
+    if (is_connected_ && agent_.config_.has_log()) {
+      link_->send(MapSaved{agent_.saved_map_.get_written_version()});
+    }
+  }
+
  private:
   void connect() {
     link_ = agent_.transport_.connect(endpoint_, Service::kControl, *this);
@@ -38,13 +44,15 @@ class NodeAgent::ControllerLink : public LinkHandler {
   void on_connected() override {
     is_connected_ = true;
     connect_time_ = agent_.loop_.get_time();
-    const NodeHello hello{agent_.config_.cluster.id, agent_.get_map()->version, agent_.node_};
-    link_->send_message(NodeHello::kType, encode(hello, kNodeProtocolVersion));
+    link_->send(NodeHello{agent_.config_.cluster.id, agent_.get_map()->version, agent_.node_});
+    report_saved_map();
   }
 
   void on_message(MessageType type, ByteView body) override {
     if (type == kLeaderIsAliveType) {
       agent_.last_leader_time_ = agent_.loop_.get_time();
+    } else if (type == kQueryMapVersionType) {
+      link_->send(MapVersionAnswer{agent_.get_map()->version});
     } else if (type == kRequestMapType) {
       send_fragments(*link_, kMapUpdateType, encode_map_update({}, *agent_.get_map()));
     } else if (type == StartProbe::kType) {
@@ -99,7 +107,7 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
       config_(config),
       node_(config.describe(incarnation)),
       shards_(std::move(shards)),
-      saved_map_(disk, config.cluster.id),
+      saved_map_(disk, config.cluster.id, [this] { std::ranges::for_each(links_, &ControllerLink::report_saved_map); }),
       pool_(BufferPool::kMinLimitBytes, false),
       transport_(loop, network, pool_, config.transport,
                  CredentialAuthority(config.cluster.secret).sign_node_credential()),

@@ -13,10 +13,11 @@ constexpr uint64_t kMaxDeltaCount = 256;
 
 }  // namespace
 
-SavedMap::SavedMap(Disk& disk, uint64_t cluster_id) : disk_(disk) {
+SavedMap::SavedMap(Disk& disk, uint64_t cluster_id, std::function<void()> on_written) : disk_(disk), on_written_(std::move(on_written)) {
   for (const FileId file : disk.list_files()) {
     load(file);
   }
+  written_version_ = map_->version;
   if (map_->version > 0 && map_->cluster_id != cluster_id) {
     throw Error(ExitCode::kBadConfiguration,
                 fmt::format("node.data_directory has data of cluster {:016x}, but node.cluster_file has id {:016x}",
@@ -66,9 +67,11 @@ void SavedMap::write() {
       delta_count_ = offset == 0 ? 0 : delta_count_ + 1;
       written_map_ = delta_count_ < kMaxDeltaCount ? map : nullptr;
     }
+    written_version_ = map->version;
     if (map_ != map) {
       write();
     }
+    on_written_();
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "routing/cluster_map.h"
@@ -14,19 +15,25 @@ namespace eagerpipe {
 class SavedMap {
  public:
   /// Throws Error (kBadConfiguration) if the disk has the map of another cluster. Damaged files count as absent.
-  SavedMap(Disk& disk, uint64_t cluster_id);
+  /// `on_written` is called after each write.
+  SavedMap(Disk& disk, uint64_t cluster_id, std::function<void()> on_written = [] {});
   ~SavedMap() { disk_.cancel_operations(); }
 
   /// The newest map that was loaded or given to `save`; of version 0 if there is none.
   const std::shared_ptr<const ClusterMap>& get() const { return map_; }
   /// Writes in the background. Of the maps that arrive during a write, only the last is written.
   void save(std::shared_ptr<const ClusterMap> map);
+  /// The version that was loaded, or whose write ended last. A failed write counts: otherwise no command could be
+  /// acknowledged in a cluster with full disks.
+  uint64_t get_written_version() const { return written_version_; }
 
  private:
   void load(FileId file);
   void write();
 
   Disk& disk_;
+  std::function<void()> on_written_;
+  uint64_t written_version_ = 0;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
   /// The file with the newest durable map.
   FileId file_ = 0;
