@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/sigpipe_blocker.h"
+#include "routing/consumer_access.h"
 
 namespace eagerpipe {
 namespace {
@@ -31,7 +32,7 @@ ExitCode to_exit_code(int http_status) {
 }
 
 ConsumerInfo parse_consumer(const nlohmann::json& consumer) {
-  return {.id = consumer.at("id"), .name = consumer.at("name"), .tenant = consumer.at("tenant")};
+  return {.id = consumer.at("id"), .name = consumer.at("name"), .tenant = consumer.at("tenant"), .is_tenant_owned = consumer.at("owner") == kTenantOwner};
 }
 
 }  // namespace

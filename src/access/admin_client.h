@@ -29,8 +29,8 @@ class AdminClient {
   nlohmann::json call_controller(const std::string& name,
                                  const nlohmann::json& arguments = nlohmann::json::object()) const;
 
-  /// Returns the consumer once the map that lists it is stored; the existing one if `name` exists with that tenant.
-  /// An empty `tenant` reads all tenants. A consumer credential manages only its own tenant's consumers.
+  /// Returns the consumer once the map that lists it is stored; the existing one if `name` exists with that tenant
+  /// and owner. An empty `tenant` reads all tenants. A consumer credential manages only those that its tenant owns.
   ConsumerInfo create_consumer(const std::string& name, const std::string& tenant) const;
   std::vector<ConsumerInfo> list_consumers() const;
   void delete_consumer(const std::string& name) const;

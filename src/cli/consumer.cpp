@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/tenant_options.h"
+#include "routing/consumer_access.h"
 
 namespace eagerpipe {
 namespace {
@@ -12,14 +13,15 @@ namespace {
 struct ConsumerCommandOptions {
   std::filesystem::path cluster;
   std::string name;
+  std::string owner;
   TenantOptions tenant;
 };
 
 void list_consumers(const ConsumerCommandOptions& options) {
   const std::vector<ConsumerInfo> consumers = AdminClient(load_client_config(options.cluster)).list_consumers();
-  std::vector<TableRow> rows{{"NAME", "TENANT"}};
+  std::vector<TableRow> rows{{"NAME", "TENANT", "OWNER"}};
   for (const ConsumerInfo& consumer : consumers) {
-    rows.push_back({consumer.name, consumer.tenant.empty() ? "(all)" : consumer.tenant});
+    rows.push_back({consumer.name, consumer.tenant.empty() ? "(all)" : consumer.tenant, std::string(get_owner_name(consumer))});
   }
   fmt::print("{}", format_table(std::move(rows)));
 }
@@ -45,6 +47,16 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   });
 
   add_verb("list", "Print the consumers")->callback([options] { list_consumers(*options); });
+
+  CLI::App* const set_owner = add_verb("set-owner", "Let the tenant's credentials use and delete NAME, or end that");
+  set_owner->add_option("NAME", options->name, "The consumer")->required();
+  set_owner->add_option("OWNER", options->owner, "Who may use it besides administrators")
+      ->required()
+      ->check(CLI::IsMember({std::string(kTenantOwner), std::string(kAdministratorOwner)}));
+  set_owner->callback([options] {
+    AdminClient(load_client_config(options->cluster))
+        .call_controller("set_consumer_owner", {{"name", options->name}, {"owner", options->owner}});
+  });
 
   CLI::App* const remove = add_verb("delete", "Stop keeping results for NAME");
   remove->add_option("NAME", options->name, "The consumer")->required();

@@ -9,6 +9,7 @@
 #include "base/files.h"
 #include "node/node_config.h"
 #include "pipeline/stage_registry.h"
+#include "routing/consumer_access.h"
 #include "routing/map_transfer.h"
 #include "runtime/certificates.h"
 
@@ -52,9 +53,10 @@ void init_cluster(const std::filesystem::path& directory, const ClusterInitOptio
     client.seeds.push_back({address});
   }
   const CredentialAuthority authority(identity.secret);
-  for (const CredentialKind kind : {CredentialKind::kTap, CredentialKind::kConsumer, CredentialKind::kAdmin}) {
-    client.credentials[kind] = authority.issue(kind, kind == CredentialKind::kAdmin ? "" : client.tenant);
-  }
+  client.credentials[CredentialKind::kTap] = authority.issue(CredentialKind::kTap, client.tenant);
+  client.credentials[CredentialKind::kConsumer] =
+      authority.sign({CredentialKind::kConsumer, std::string(kAdministratorReaderId), client.tenant});
+  client.credentials[CredentialKind::kAdmin] = authority.issue(CredentialKind::kAdmin, "");
   if (options.is_tls_enabled) {
     const Certificate certificate = create_certificate_authority(fmt::format("eagerpipe {:016x}", identity.id));
     create_durable_directory((directory / kAuthorityFile).parent_path());

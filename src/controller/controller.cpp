@@ -143,12 +143,12 @@ void Controller::store_draft() {
 /// a new leader reads (journal/controller-failover.md).
 StoredUpdate Controller::encode_draft() {
   const Bytes attachment = encode_attachment();
-  Bytes delta = encode_map_update(*stored_map_, draft_, MapAudience::kNodes, attachment);
+  Bytes delta = encode_map_update(*stored_map_, draft_, kNodeAudience, attachment);
   if (delta.size() <= delta_budget_bytes_) {
     delta_budget_bytes_ -= delta.size();
     return {.bytes = std::move(delta)};
   }
-  Bytes snapshot = encode_map_update({}, draft_, MapAudience::kNodes, attachment);
+  Bytes snapshot = encode_map_update({}, draft_, kNodeAudience, attachment);
   delta_budget_bytes_ = std::min(snapshot.size(), kMaxDeltaBudgetBytes);
   return {.bytes = std::move(snapshot), .is_snapshot = true};
 }

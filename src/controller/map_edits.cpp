@@ -8,6 +8,7 @@
 #include "access/credentials.h"
 #include "base/error.h"
 #include "controller/map_store.h"
+#include "routing/consumer_access.h"
 #include "routing/map_transfer.h"
 
 namespace eagerpipe {
@@ -23,52 +24,76 @@ template <class... Arguments>
 }
 
 json describe_consumer(const ConsumerInfo& consumer) {
-  return {{"id", consumer.id}, {"name", consumer.name}, {"tenant", consumer.tenant}};
-}
-
-bool may_manage(const PeerIdentity& caller, const std::string& tenant) {
-  return caller.kind == CredentialKind::kAdmin || (caller.kind == CredentialKind::kConsumer && caller.tenant == tenant);
+  return {{"id", consumer.id},
+          {"name", consumer.name},
+          {"tenant", consumer.tenant},
+          {"owner", get_owner_name(consumer)}};
 }
 
 json create_consumer(ClusterMap& map, const json& arguments, const PeerIdentity& caller) {
-  const std::string name = arguments.at("name");
-  const std::string tenant = arguments.value("tenant", "");
-  if (!may_manage(caller, tenant)) {
-    throw Error(ExitCode::kAccessDenied, fmt::format("this credential may not read tenant {:?}", tenant));
+  ConsumerInfo consumer{.name = arguments.at("name"),
+                        .tenant = arguments.value("tenant", ""),
+                        .is_tenant_owned = caller.kind != CredentialKind::kAdmin && !is_administrator_reader(caller)};
+  if (!may_use_consumer(caller, consumer)) {
+    throw Error(ExitCode::kAccessDenied, fmt::format("this credential may not read tenant {:?}", consumer.tenant));
   }
-  if (!is_valid_name(name) || !(tenant.empty() || is_valid_name(tenant))) {
-    refuse("consumer name {:?} or tenant {:?} is invalid; expected 1 to 64 letters, digits, '_' or '-'", name, tenant);
+  if (!is_valid_name(consumer.name) || !(consumer.tenant.empty() || is_valid_name(consumer.tenant))) {
+    refuse("consumer name {:?} or tenant {:?} is invalid; expected 1 to 64 letters, digits, '_' or '-'", consumer.name,
+           consumer.tenant);
   }
-  if (const auto existing = std::ranges::find(map.consumers, name, &ConsumerInfo::name);
+  if (const auto existing = std::ranges::find(map.consumers, consumer.name, &ConsumerInfo::name);
       existing != map.consumers.end()) {
-    if (existing->tenant != tenant) {
-      refuse("consumer {} exists, but not for tenant {:?}", name, tenant);
+    // An administrator must not get, as its own, a consumer that a tenant can advance.
+    if (existing->tenant != consumer.tenant || existing->is_tenant_owned != consumer.is_tenant_owned) {
+      refuse("consumer name {} is in use, for another tenant or owner; choose another name", consumer.name);
     }
     return describe_consumer(*existing);
   }
   if (map.consumers.size() >= kMaxConsumerCount) {
     refuse("the cluster has {} consumers, which is the limit", kMaxConsumerCount);
   }
-  return describe_consumer(map.consumers.emplace_back(ConsumerInfo{++map.version, name, tenant}));
+  consumer.id = ++map.version;
+  return describe_consumer(map.consumers.emplace_back(std::move(consumer)));
 }
 
 json list_consumers(const ClusterMap& map, const PeerIdentity& caller) {
   json consumers = json::array();
   for (const ConsumerInfo& consumer : map.consumers) {
-    if (may_manage(caller, consumer.tenant)) {
+    if (may_use_consumer(caller, consumer)) {
       consumers.push_back(describe_consumer(consumer));
     }
   }
   return consumers;
 }
 
-json delete_consumer(ClusterMap& map, const std::string& name, const PeerIdentity& caller) {
+auto find_consumer(ClusterMap& map, const std::string& name, const PeerIdentity& caller) {
   const auto consumer = std::ranges::find(map.consumers, name, &ConsumerInfo::name);
-  if (consumer == map.consumers.end() || !may_manage(caller, consumer->tenant)) {
+  if (consumer == map.consumers.end() || !may_see_consumer(caller, *consumer)) {
     refuse("there is no consumer {:?}", name);
   }
-  map.consumers.erase(consumer);
+  if (!may_use_consumer(caller, *consumer)) {
+    throw Error(ExitCode::kAccessDenied, fmt::format("consumer {} needs an admin credential", name));
+  }
+  return consumer;
+}
+
+json delete_consumer(ClusterMap& map, const std::string& name, const PeerIdentity& caller) {
+  map.consumers.erase(find_consumer(map, name, caller));
   return {{"map_version", ++map.version}};
+}
+
+json set_consumer_owner(ClusterMap& map, const std::string& name, const std::string& owner,
+                        const PeerIdentity& caller) {
+  ConsumerInfo& consumer = *find_consumer(map, name, caller);
+  if (owner != kTenantOwner && owner != kAdministratorOwner) {
+    refuse("owner {:?} is invalid; expected {} or {}", owner, kTenantOwner, kAdministratorOwner);
+  }
+  if (owner == kTenantOwner && consumer.tenant.empty()) {
+    refuse("consumer {} reads all tenants, so no tenant can own it", name);
+  }
+  consumer.is_tenant_owned = owner == kTenantOwner;
+  ++map.version;
+  return describe_consumer(consumer);
 }
 
 NodeInfo& find_node(ClusterMap& map, const std::string& name) {
@@ -160,6 +185,9 @@ json edit_map(ClusterMap& map, std::string_view name, const json& arguments, con
     return delete_consumer(map, arguments.at("name"), caller);
   }
   require_administrator(caller);
+  if (name == "set_consumer_owner") {
+    return set_consumer_owner(map, arguments.at("name"), arguments.at("owner"), caller);
+  }
   if (name == "drain_node") {
     return drain_node(map, arguments.at("name"), arguments.value("cancel", false));
   }

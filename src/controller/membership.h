@@ -102,7 +102,7 @@ class Membership {
   std::map<std::string, Member> members_;
   std::list<Session> sessions_;
   bool is_leader_ = false;
-  MapSender sender_{MapAudience::kNodes};
+  MapSender sender_{kNodeAudience};
   std::shared_ptr<const ClusterMap> fetched_map_;
 };
 

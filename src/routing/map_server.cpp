@@ -1,16 +1,17 @@
 #include "routing/map_server.h"
 
+#include "routing/consumer_access.h"
+
 namespace eagerpipe {
 
 class MapServer::Session : public LinkHandler {
  public:
-  Session(MapServer& server, std::unique_ptr<Link> link) : server_(server), link_(std::move(link)) {
+  Session(MapServer& server, std::unique_ptr<Link> link) : server_(server), link_(std::move(link)), sender_(server.get_sender(link_->get_peer())) {
     link_->set_handler(*this);
   }
 
   void send_update() {
-    MapSender& sender = link_->get_peer().kind == CredentialKind::kNode ? server_.node_sender_ : server_.client_sender_;
-    sender.send_update(*link_, client_version_);
+    sender_->send_update(*link_, client_version_);
   }
 
   void confirm_map() { link_->send_message(kMapIsCurrentType, {}); }
@@ -32,21 +33,33 @@ class MapServer::Session : public LinkHandler {
 
   MapServer& server_;
   std::unique_ptr<Link> link_;
+  std::shared_ptr<MapSender> sender_;
   uint64_t client_version_ = kNotFollowing;
 };
 
 MapServer::MapServer(Transport& transport, MapView& view)
-    : subscription_(view, [this, &view] { publish_map(view.get_shared()); }) {
-  publish_map(view.get_shared());
+    : view_(view), subscription_(view, [this] { publish_map(); }) {
   transport.register_service(Service::kMap,
                              [this](std::unique_ptr<Link> link) { sessions_.emplace_back(*this, std::move(link)); });
 }
 
 MapServer::~MapServer() = default;
 
-void MapServer::publish_map(const std::shared_ptr<const ClusterMap>& map) {
-  client_sender_.set_map(map);
-  node_sender_.set_map(map);
+std::shared_ptr<MapSender> MapServer::get_sender(const PeerIdentity& peer) {
+  const bool is_reader = peer.kind == CredentialKind::kConsumer;
+  std::shared_ptr<MapSender>& sender = senders_[{peer.kind, is_reader ? peer.tenant : "", is_administrator_reader(peer)}];
+  if (sender == nullptr) {
+    sender = std::make_shared<MapSender>(peer);
+    sender->set_map(view_.get_shared());
+  }
+  return sender;
+}
+
+void MapServer::publish_map() {
+  std::erase_if(senders_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  for (const auto& [key, sender] : senders_) {
+    sender->set_map(view_.get_shared());
+  }
   for (Session& session : sessions_) {
     session.send_update();
   }

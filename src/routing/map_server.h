@@ -1,6 +1,8 @@
 #pragma once
 
 #include <list>
+#include <map>
+#include <tuple>
 
 #include "routing/map_transfer.h"
 #include "routing/map_view.h"
@@ -20,10 +22,15 @@ class MapServer {
  private:
   class Session;
 
-  void publish_map(const std::shared_ptr<const ClusterMap>& map);
+  /// The credential's kind, the tenant of a consumer credential, and is_administrator_reader.
+  using AudienceKey = std::tuple<CredentialKind, std::string, bool>;
 
-  MapSender client_sender_{MapAudience::kClients};
-  MapSender node_sender_{MapAudience::kNodes};
+  std::shared_ptr<MapSender> get_sender(const PeerIdentity& peer);
+  void publish_map();
+
+  MapView& view_;
+  /// Peers that see the same map share a sender. One that no session uses lasts until the next map.
+  std::map<AudienceKey, std::shared_ptr<MapSender>> senders_;
   std::list<Session> sessions_;
   MapView::Subscription subscription_;
 };

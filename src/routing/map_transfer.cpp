@@ -1,10 +1,13 @@
 #include "routing/map_transfer.h"
 
+#include <algorithm>
+
 #include <cereal/types/utility.hpp>
 #include <fmt/core.h>
 #include <zlib.h>
 
 #include "base/error.h"
+#include "routing/consumer_access.h"
 #include "routing/message_fragments.h"
 
 namespace eagerpipe {
@@ -113,6 +116,13 @@ Bytes extract_content(ByteView update) {
   return decompress(update.subspan(1));
 }
 
+std::vector<ConsumerInfo> list_visible_consumers(const ClusterMap& map, const PeerIdentity& audience) {
+  std::vector<ConsumerInfo> consumers;
+  std::ranges::copy_if(map.consumers, std::back_inserter(consumers),
+                       [&](const ConsumerInfo& consumer) { return may_see_consumer(audience, consumer); });
+  return consumers;
+}
+
 MapDelta decode_delta(ByteView update) {
   return decode<MapDelta>(extract_content(update));
 }
@@ -136,16 +146,16 @@ std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta d
 
 }  // namespace
 
-Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience, const Bytes& attachment) {
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const PeerIdentity& audience, const Bytes& attachment) {
   MapDelta fields{.cluster_id = map.cluster_id,
                   .base_version = base.version,
                   .version = map.version,
                   .nodes = {base.nodes, map.nodes},
                   .ingress_partitions = {base.ingress_partitions, map.ingress_partitions},
                   .sink_partitions = {base.sink_partitions, map.sink_partitions},
-                  .consumers = {base.consumers, map.consumers},
+                  .consumers = {list_visible_consumers(base, audience), list_visible_consumers(map, audience)},
                   .attachment = attachment};
-  if (audience == MapAudience::kNodes) {
+  if (audience.kind == CredentialKind::kNode) {
     fields.pipelines = {base.pipelines, map.pipelines};
     fields.revoked_credential_ids = {base.revoked_credential_ids, map.revoked_credential_ids};
   }

@@ -9,12 +9,12 @@
 
 namespace eagerpipe {
 
-/// A client gets no pipelines, whose rules and models are the operator's, and no revocations.
-enum class MapAudience : uint8_t { kNodes, kClients };
+inline const PeerIdentity kNodeAudience{.kind = CredentialKind::kNode};
 
 /// Returns the versioned, compressed difference from `base` to `map`. With an empty `base` it is a snapshot.
-/// `attachment` follows the map's fields, where only decode_map_attachment reads it.
-Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, MapAudience audience = MapAudience::kNodes,
+/// An `audience` that is no node gets only the consumers that it may see, no revocations, and no pipelines, whose rules
+/// and models are the operator's. `attachment` follows the map's fields, where only decode_map_attachment reads it.
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const PeerIdentity& audience = kNodeAudience,
                         const Bytes& attachment = {});
 /// Empty if `update` has no attachment. Throws FormatError if `update` is damaged.
 Bytes decode_map_attachment(ByteView update);
@@ -44,14 +44,14 @@ inline constexpr MessageType kMapIsCurrentType = 3;
 /// Encodes each map at most twice, as a delta and as a snapshot, however many links follow it.
 class MapSender {
  public:
-  explicit MapSender(MapAudience audience) : audience_(audience) {}
+  explicit MapSender(PeerIdentity audience) : audience_(std::move(audience)) {}
 
   void set_map(std::shared_ptr<const ClusterMap> map);
   /// Sends the map if it is newer than `peer_version`, and then advances that.
   void send_update(Link& link, uint64_t& peer_version);
 
  private:
-  MapAudience audience_;
+  PeerIdentity audience_;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
   std::shared_ptr<const ClusterMap> previous_map_ = map_;
   std::optional<Bytes> delta_;
