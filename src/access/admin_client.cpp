@@ -32,7 +32,10 @@ ExitCode to_exit_code(int http_status) {
 }
 
 ConsumerInfo parse_consumer(const nlohmann::json& consumer) {
-  return {.id = consumer.at("id"), .name = consumer.at("name"), .tenant = consumer.at("tenant"), .is_tenant_owned = consumer.at("owner") == kTenantOwner};
+  return {.id = consumer.at("id"),
+          .name = consumer.at("name"),
+          .tenant = consumer.at("tenant"),
+          .is_tenant_owned = consumer.at("owner") == kTenantOwner};
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ void list_consumers(const ConsumerCommandOptions& options) {
   const std::vector<ConsumerInfo> consumers = AdminClient(load_client_config(options.cluster)).list_consumers();
   std::vector<TableRow> rows{{"NAME", "TENANT", "OWNER"}};
   for (const ConsumerInfo& consumer : consumers) {
-    rows.push_back({consumer.name, consumer.tenant.empty() ? "(all)" : consumer.tenant, std::string(get_owner_name(consumer))});
+    rows.push_back(
+        {consumer.name, consumer.tenant.empty() ? "(all)" : consumer.tenant, std::string(get_owner_name(consumer))});
   }
   fmt::print("{}", format_table(std::move(rows)));
 }

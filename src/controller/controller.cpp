@@ -112,7 +112,8 @@ void Controller::tick() {
   membership_.advance_time();
   store_.set_candidacy(!membership_.is_isolated());
   store_.set_failed_controllers(membership_.list_failed_controllers());
-  if (!is_leader() || written_map_ != nullptr || !confirm_history() || (draft_.version == 0 && !is_membership_settled())) {
+  if (!is_leader() || written_map_ != nullptr || !confirm_history() ||
+      (draft_.version == 0 && !is_membership_settled())) {
     return;
   }
   const bool is_move_round = membership_.get_time() >= next_move_time_;

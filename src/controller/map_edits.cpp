@@ -24,10 +24,8 @@ template <class... Arguments>
 }
 
 json describe_consumer(const ConsumerInfo& consumer) {
-  return {{"id", consumer.id},
-          {"name", consumer.name},
-          {"tenant", consumer.tenant},
-          {"owner", get_owner_name(consumer)}};
+  return {
+      {"id", consumer.id}, {"name", consumer.name}, {"tenant", consumer.tenant}, {"owner", get_owner_name(consumer)}};
 }
 
 json create_consumer(ClusterMap& map, const json& arguments, const PeerIdentity& caller) {

@@ -163,7 +163,8 @@ class Membership::Session : public LinkHandler {
   bool is_checking_exit_ = false;
 };
 
-Membership::Membership(EventLoop& loop, Transport& transport, const MapView& local_map, uint64_t cluster_id, std::function<void()> on_map_saved)
+Membership::Membership(EventLoop& loop, Transport& transport, const MapView& local_map, uint64_t cluster_id,
+                       std::function<void()> on_map_saved)
     : loop_(loop),
       transport_(transport),
       local_map_(local_map),

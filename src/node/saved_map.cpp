@@ -13,7 +13,8 @@ constexpr uint64_t kMaxDeltaCount = 256;
 
 }  // namespace
 
-SavedMap::SavedMap(Disk& disk, uint64_t cluster_id, std::function<void()> on_written) : disk_(disk), on_written_(std::move(on_written)) {
+SavedMap::SavedMap(Disk& disk, uint64_t cluster_id, std::function<void()> on_written)
+    : disk_(disk), on_written_(std::move(on_written)) {
   for (const FileId file : disk.list_files()) {
     load(file);
   }

@@ -16,7 +16,8 @@ class SavedMap {
  public:
   /// Throws Error (kBadConfiguration) if the disk has the map of another cluster. Damaged files count as absent.
   /// `on_written` is called after each write.
-  SavedMap(Disk& disk, uint64_t cluster_id, std::function<void()> on_written = [] {});
+  SavedMap(
+      Disk& disk, uint64_t cluster_id, std::function<void()> on_written = [] {});
   ~SavedMap() { disk_.cancel_operations(); }
 
   /// The newest map that was loaded or given to `save`; of version 0 if there is none.

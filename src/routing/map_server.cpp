@@ -6,13 +6,12 @@ namespace eagerpipe {
 
 class MapServer::Session : public LinkHandler {
  public:
-  Session(MapServer& server, std::unique_ptr<Link> link) : server_(server), link_(std::move(link)), sender_(server.get_sender(link_->get_peer())) {
+  Session(MapServer& server, std::unique_ptr<Link> link)
+      : server_(server), link_(std::move(link)), sender_(server.get_sender(link_->get_peer())) {
     link_->set_handler(*this);
   }
 
-  void send_update() {
-    sender_->send_update(*link_, client_version_);
-  }
+  void send_update() { sender_->send_update(*link_, client_version_); }
 
   void confirm_map() { link_->send_message(kMapIsCurrentType, {}); }
 
@@ -47,7 +46,8 @@ MapServer::~MapServer() = default;
 
 std::shared_ptr<MapSender> MapServer::get_sender(const PeerIdentity& peer) {
   const bool is_reader = peer.kind == CredentialKind::kConsumer;
-  std::shared_ptr<MapSender>& sender = senders_[{peer.kind, is_reader ? peer.tenant : "", is_administrator_reader(peer)}];
+  std::shared_ptr<MapSender>& sender =
+      senders_[{peer.kind, is_reader ? peer.tenant : "", is_administrator_reader(peer)}];
   if (sender == nullptr) {
     sender = std::make_shared<MapSender>(peer);
     sender->set_map(view_.get_shared());

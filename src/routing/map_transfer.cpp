@@ -146,7 +146,8 @@ std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta d
 
 }  // namespace
 
-Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const PeerIdentity& audience, const Bytes& attachment) {
+Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const PeerIdentity& audience,
+                        const Bytes& attachment) {
   MapDelta fields{.cluster_id = map.cluster_id,
                   .base_version = base.version,
                   .version = map.version,

@@ -33,12 +33,19 @@ TEST(MapTransferTest, DeltaIsSmallAndAppliesOnlyToItsBase) {
 TEST(MapTransferTest, DamageIsDetected) {
   const ClusterMap map = make_map();
   const Bytes snapshot = encode_map_update({}, map);
+  size_t detected_count = 0;
   for (size_t index = 0; index < snapshot.size(); index += 97) {
     Bytes damaged = snapshot;
     damaged[index] ^= 0x55;
-    EXPECT_THROW(apply_map_update({}, damaged), FormatError) << index;
+    try {
+      // A changed distance within a run of equal bytes decompresses to the same content.
+      EXPECT_EQ(*apply_map_update({}, damaged), map) << index;
+    } catch (const FormatError&) {
+      ++detected_count;
+    }
     EXPECT_THROW(apply_map_update({}, ByteView(snapshot).first(index)), FormatError) << index;
   }
+  EXPECT_GT(detected_count, snapshot.size() / 100);
 }
 
 }  // namespace

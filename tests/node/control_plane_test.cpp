@@ -72,12 +72,13 @@ TEST_F(ControlPlaneTest, StoresABoundedListOfDeltasFromWhichANewLeaderContinues)
   }
   EXPECT_GT(max_update_count, 4U);
   ASSERT_GE(stored_map.size(), 3U);
-  const uint64_t version = get_map().version;
+  const ClusterMap before = get_map();
   get_process("controller").kill();
   start("controller");
   simulation.run_for(3s);
-  // A restore from the nodes would skip many versions.
-  EXPECT_EQ(get_map().version, version + 1);
+  EXPECT_GT(get_map().version, before.version);
+  // A restore from the nodes would advance the epochs.
+  EXPECT_EQ(get_map().ingress_partitions, before.ingress_partitions);
   EXPECT_EQ(get_map().consumers.size(), consumer_count);
 }
 
@@ -147,7 +148,7 @@ TEST_F(ControlPlaneTest, ClientThatReachesNoSinkFindsAnotherSourceSoon) {
   }
 }
 
-TEST_F(ControlPlaneTest, AdmitsHelloWithoutVersionAndRefusesAnotherVersionByName) {
+TEST_F(ControlPlaneTest, RefusesAnotherNodeProtocolVersionByName) {
   struct Handler : LinkHandler {
     void on_message(MessageType /*type*/, ByteView /*body*/) override {}
     void on_link_closed(const LinkError& error) override { message = error.message; }
@@ -156,16 +157,16 @@ TEST_F(ControlPlaneTest, AdmitsHelloWithoutVersionAndRefusesAnotherVersionByName
   SimulatedProcess& process = simulation.add_process("other");
   BufferPool pool(BufferPool::kMinLimitBytes, false);
   Transport transport(process, process, pool, {}, CredentialAuthority(kSecret).sign_node_credential());
-  const auto send_hello = [&](const auto&... version) {
+  const auto send_hello = [&](uint16_t version) {
     const auto link = transport.connect(get_process("controller").get_endpoint(kTcpPort), Service::kControl, handler);
     const NodeInfo node{.name = "sink-0", .role = "sink", .shards = {process.get_endpoint(kTcpPort)}};
-    link->send_message(NodeHello::kType, encode(NodeHello{kClusterId, 0, node}, version...));
+    link->send(NodeHello{kClusterId, 0, node, version});
     simulation.run_for(1s);
   };
-  send_hello(uint16_t{2});
-  EXPECT_THAT(handler.message, testing::HasSubstr("sink-0 has node protocol version 2, and this controller has 1"));
+  send_hello(1);
+  EXPECT_THAT(handler.message, testing::HasSubstr("sink-0 has node protocol version 1, and this controller has 2"));
   EXPECT_EQ(get_map().nodes.size(), 4);
-  send_hello();
+  send_hello(kNodeProtocolVersion);
   EXPECT_EQ(get_map().nodes.size(), 5);
 }
 

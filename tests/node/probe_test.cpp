@@ -121,11 +121,11 @@ TEST_F(ProbeTest, NewLeaderDoesNotCountAnExpiredFailure) {
   }
 }
 
-TEST_F(ProbeTest, NewLeaderProbesNodeWithoutPartitionsIfTheStoredMapHasNoAttachment) {
+TEST_F(ProbeTest, NewLeaderProbesNodeWithoutPartitionsIfTheAttachmentHasAnotherFormat) {
   pause_first_ingress();
   set_disk_faults({.is_full = true});
   simulation.run_for(2s);
-  stored_map = {encode_map_update({}, get_map())};
+  stored_map = {encode_map_update({}, get_map(), kNodeAudience, encode(uint8_t{0}))};
   restart_controller();
   EXPECT_FALSE(wait_for_partitions(30s));
   set_disk_faults({});
