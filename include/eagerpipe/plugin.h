@@ -14,6 +14,14 @@ struct PluginDescriptor {
   StageFactory create_stage = nullptr;
 };
 
+/// What a plugin reads of the flows' payload. One that declares nothing gets all payload if it gets any.
+enum class PayloadNeed : uint8_t {
+  /// The plugin ignores payload records, so `reassembly` forwards only what `decode` needs.
+  kNone,
+  /// The stages before the plugin forward every payload byte. A pipeline in which they cannot is refused.
+  kAll,
+};
+
 }  // namespace eagerpipe
 
 /// Exports `factory`, a StageFactory. Use it once in a plugin, outside any namespace.
@@ -21,3 +29,7 @@ struct PluginDescriptor {
   extern "C" [[gnu::visibility("default")]] const eagerpipe::PluginDescriptor eagerpipe_plugin { \
     eagerpipe::kPluginApiVersion, (factory)                                                      \
   }
+
+/// Exports `need`, a PayloadNeed. Use it at most once in a plugin, outside any namespace.
+#define EAGERPIPE_DECLARE_PAYLOAD_NEED(need) \
+  extern "C" [[gnu::visibility("default")]] const eagerpipe::PayloadNeed eagerpipe_payload_need = (need)

@@ -62,7 +62,8 @@ class StageOutput {
 };
 
 /// One stage's state for one stream. Calls for a chunk are begin_chunk, process zero or more times, and finish_chunk.
-/// Bad input is reported in the output; an exception counts as a crash of the stage.
+/// Bad input is reported in the output; an exception counts as a crash of the stage. So does a call, including the
+/// creation and the destruction, that exceeds the pipeline's `call_timeout_s` or writes more than 1 GiB.
 class StreamProcessor {
  public:
   virtual ~StreamProcessor() = default;
@@ -80,7 +81,7 @@ class StreamProcessor {
   /// Appends the state to `snapshot`; nothing for a stateless stage. Called between chunks.
   virtual void write_snapshot(Bytes& snapshot) const = 0;
 
-  /// Approximate memory held for this stream.
+  /// Approximate memory held for this stream. Called after each chunk, so it should take constant time.
   virtual size_t get_state_bytes() const { return 0; }
 };
 

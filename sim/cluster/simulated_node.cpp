@@ -69,12 +69,8 @@ void SimulatedNode::start_shard(size_t shard_index) {
   } else if (get_role() == kControllerRole) {
     owner.store = store_.connect(owner.process, incarnation_);
   }
-  ShardEnvironment environment{owner.process,
-                               owner.process,
-                               owner.disk.get(),
-                               owner.store.get(),
-                               environment_.create_stage,
-                               environment_.create_isolated_stage};
+  ShardEnvironment environment{owner.process, owner.process, owner.disk.get(), owner.store.get(),
+                               environment_.create_stage};
   owner.shard.emplace(std::move(environment), config_, shard_index, incarnation_);
 }
 

@@ -23,8 +23,6 @@ struct NodeEnvironment {
   /// Opens one shard's log disk.
   std::function<std::unique_ptr<Disk>(EventLoop&, DiskImage&)> open_disk;
   StageCreator create_stage;
-  /// If null, isolated chunks run in the ordinary stage.
-  StageCreator create_isolated_stage;
   bool has_busy_log_shards = false;
 };
 

@@ -1,13 +1,13 @@
 #include "cli/commands.h"
 #include "pipeline/stage_registry.h"
-#include "sandbox/isolated_stage.h"
+#include "sandbox/sandbox_protocol.h"
 
 namespace eagerpipe {
 namespace {
 
 // Nodes start this command themselves; the empty group hides it from --help.
 const CommandRegistration kRegistration([](CLI::App& app) {
-  app.add_subcommand(kSandboxCommand)->group("")->callback([] { serve_isolated_stage(create_stage); });
+  app.add_subcommand(kSandboxCommand)->group("")->callback([] { serve_sandbox(create_stage); });
 });
 
 }  // namespace

@@ -18,7 +18,7 @@ class LoopThread {
   LoopThread(const std::string& thread_name, const NodeConfig& config, LinkEmulator* emulator);
   ~LoopThread() { stop(); }
 
-  EventLoop& get_loop() { return loop_; }
+  EpollLoop& get_loop() { return loop_; }
   Network& get_network() { return *network_; }
   /// Afterwards, the objects of this loop may be destroyed on the calling thread.
   void stop();
@@ -42,9 +42,10 @@ class LoopThread {
 
 /// Throws Error (kUnavailable) if the result does not come in time.
 template <class Result>
-Result wait_for_result(std::future<Result> future) {
-  if (future.wait_for(5s) != std::future_status::ready) {
-    throw Error(ExitCode::kUnavailable, "an event loop of this node has not answered for 5 s");
+Result wait_for_result(std::future<Result> future, std::chrono::seconds timeout = 5s) {
+  if (future.wait_for(timeout) != std::future_status::ready) {
+    throw Error(ExitCode::kUnavailable,
+                "an event loop of this node has not answered for " + std::to_string(timeout.count()) + " s");
   }
   return future.get();
 }

@@ -8,7 +8,6 @@
 #include "base/files.h"
 #include "base/heap.h"
 #include "pipeline/stage_registry.h"
-#include "sandbox/isolated_stage.h"
 
 namespace eagerpipe {
 namespace {
@@ -71,6 +70,9 @@ Node::Node(NodeConfig config)
       EventLoop& loop = agent_thread_.get_loop();
       agent_disk_ = open_file_disk(loop, config_.data_directory / "map");
       agent_.emplace(loop, agent_thread_.get_network(), *agent_disk_, config_, incarnation_, std::move(shards));
+      if (config_.has_stage()) {
+        start_watchdog();
+      }
     };
     agent_thread_.submit(start_agent).get();
   } catch (...) {
@@ -92,6 +94,8 @@ void Node::start_shards() {
 
 void Node::start_shard(ShardThread& owner, uint16_t index) {
   EventLoop& loop = owner.thread.get_loop();
+  owner.thread_id = gettid();
+  CrashHandler::prepare_thread();
   if (config_.is_memory_preallocated && config_.role != kControllerRole) {
     preallocate_heap(config_.transfer_buffer_limit_bytes / config_.shard_count);
   }
@@ -100,8 +104,12 @@ void Node::start_shard(ShardThread& owner, uint16_t index) {
   } else if (config_.role == kControllerRole) {
     owner.store = std::make_unique<EtcdMapStore>(loop, config_.etcd, config_.cluster.id, incarnation_);
   }
-  owner.shard.emplace(ShardEnvironment{loop, owner.thread.get_network(), owner.disk.get(), owner.store.get(),
-                                       create_stage, create_isolated_stage},
+  owner.shard.emplace(ShardEnvironment{loop,
+                                       owner.thread.get_network(),
+                                       owner.disk.get(),
+                                       owner.store.get(),
+                                       create_stage,
+                                       {&owner.call_slot, owner.sandboxes.get_factory()}},
                       config_, index, incarnation_);
   if (!config_.is_memory_preallocated) {
     owner.buffer_cache_timer.emplace(loop, [&owner] {
@@ -112,11 +120,21 @@ void Node::start_shard(ShardThread& owner, uint16_t index) {
   }
 }
 
+void Node::start_watchdog() {
+  std::vector<CallWatchdog::ShardThread> threads;
+  for (ShardThread& owner : shards_) {
+    threads.push_back({owner.thread_id, &owner.call_slot});
+  }
+  watchdog_.emplace(agent_thread_.get_loop(), agent_thread_.get_network(), config_, threads,
+                    [this] { return agent_->get_map(); });
+}
+
 void Node::stop_threads() {
-  agent_thread_.stop();
+  // The watchdog stops last, so that it still ends a node whose shard hangs.
   for (ShardThread& owner : shards_) {
     owner.thread.stop();
   }
+  agent_thread_.stop();
 }
 
 json Node::call_shards(const std::function<json(ShardThread&)>& function) {
@@ -175,7 +193,7 @@ json Node::call_controller(const std::string& name, const json& arguments, const
     shard.get_controller()->handle_request(name, arguments, caller,
                                            [promise](AdminReply reply) { promise->set_value(std::move(reply)); });
   });
-  AdminReply reply = wait_for_result(promise->get_future());
+  AdminReply reply = wait_for_result(promise->get_future(), name == "apply_pipeline" ? 90s : 5s);
   if (reply.status != ExitCode::kSuccess) {
     throw Error(reply.status, reply.body["error"]);
   }

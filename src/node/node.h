@@ -4,13 +4,15 @@
 #include <optional>
 
 #include "controller/etcd_map_store.h"
+#include "node/call_watchdog.h"
 #include "node/loop_thread.h"
 #include "node/node_agent.h"
+#include "sandbox/sandbox_launcher.h"
 
 namespace eagerpipe {
 
-/// A running node: a thread per shard, and one for the agent. Its methods block, are for any other thread, and throw
-/// Error.
+/// A running node: a thread per shard, and one for the agent and the watchdog. Its methods block, are for any other
+/// thread, and throw Error.
 class Node {
  public:
   /// Returns when the logs are scanned and the shards listen.
@@ -31,9 +33,12 @@ class Node {
  private:
   struct ShardThread {
     ShardThread(size_t index, const NodeConfig& config, LinkEmulator* emulator)
-        : thread("shard-" + std::to_string(index), config, emulator) {}
+        : thread("shard-" + std::to_string(index), config, emulator), sandboxes(thread.get_loop()) {}
 
     LoopThread thread;
+    pid_t thread_id = 0;
+    CallSlot call_slot;
+    SandboxLauncher sandboxes;
     std::unique_ptr<Disk> disk;
     std::unique_ptr<MapStore> store;
     std::optional<Shard> shard;
@@ -42,6 +47,7 @@ class Node {
 
   void start_shards();
   void start_shard(ShardThread& owner, uint16_t index);
+  void start_watchdog();
   void stop_threads();
   /// Runs `function` on every shard's thread at once, and returns the list of its results.
   nlohmann::json call_shards(const std::function<nlohmann::json(ShardThread&)>& function);
@@ -55,6 +61,7 @@ class Node {
   LoopThread agent_thread_;
   std::unique_ptr<Disk> agent_disk_;
   std::optional<NodeAgent> agent_;
+  std::optional<CallWatchdog> watchdog_;
 };
 
 }  // namespace eagerpipe

@@ -70,6 +70,7 @@ struct NodeConfig {
   /// The settings that have defaults.
   void visit_settings(SettingVisitor& visitor);
   bool has_log() const { return role == kIngressRole || role == kSinkRole; }
+  bool has_stage() const { return !has_log() && role != kControllerRole; }
   bool has_tls() const { return !tls.authority.empty(); }
   Endpoint get_bind_endpoint(size_t shard_index) const;
   /// This node's entry in the map.

@@ -59,7 +59,7 @@ void Shard::start_role(NodeId node) {
     role_ = create_sink_role(context, *log_, config_.sink);
   } else if (config_.role != kControllerRole) {
     role_ = create_worker_role(context, config_.worker, config_.routing, environment_.create_stage,
-                               environment_.create_isolated_stage);
+                               environment_.supervision);
   }
 }
 

@@ -18,7 +18,7 @@ struct ShardEnvironment {
   MapStore* store = nullptr;
   /// For a stage.
   StageCreator create_stage;
-  StageCreator create_isolated_stage;
+  StageSupervision supervision;
 };
 
 /// One shard's pool, transport, map, log and role. Use it on its loop's thread only.

@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "base/error.h"
+#include "pipeline/payload_forwarding.h"
 #include "pipeline/stage_registry.h"
 
 namespace eagerpipe {
@@ -43,8 +44,8 @@ LocalPipeline::LocalPipeline(const PipelineSpec& spec) : version_(spec.version) 
   if (spec.stages.empty()) {
     throw std::invalid_argument("a pipeline needs at least one stage");
   }
-  for (const StageSpec& stage : spec.stages) {
-    stages_.push_back(create_stage(stage));
+  for (size_t index = 0; index < spec.stages.size(); ++index) {
+    stages_.push_back(create_stage(resolve_stage_spec(spec, index)));
     connectors_.push_back(std::make_unique<Connector>());
   }
 }

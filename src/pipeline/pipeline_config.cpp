@@ -9,6 +9,8 @@
 
 #include "base/error.h"
 #include "config/config_reader.h"
+#include "pipeline/payload_forwarding.h"
+#include "protocol/route_messages.h"
 
 namespace eagerpipe {
 namespace {
@@ -94,6 +96,27 @@ StageSpec parse_stage(const toml::table& table, const std::filesystem::path& bas
   return stage;
 }
 
+PipelineSpec parse_stages(const toml::table& table, const std::filesystem::path& base_directory) {
+  const toml::array* const stages = table["stages"].as_array();
+  if (stages == nullptr || stages->empty()) {
+    throw_config_error(table.source(), "pipeline needs at least one [[pipeline.stages]] table");
+  }
+  if (stages->size() > kMaxStageCount) {
+    throw_config_error(table.source(),
+                       fmt::format("pipeline has {} stages; the maximum is {}", stages->size(), kMaxStageCount));
+  }
+  PipelineSpec pipeline;
+  for (const toml::node& node : *stages) {
+    pipeline.stages.push_back(parse_stage(get_table(node, "each element of pipeline.stages"), base_directory));
+  }
+  try {
+    apply_payload_declarations(pipeline);
+  } catch (const std::invalid_argument& error) {
+    throw_config_error(table.source(), error.what());
+  }
+  return pipeline;
+}
+
 }  // namespace
 
 PipelineSpec parse_pipeline_config(const toml::table& document, const std::filesystem::path& base_directory) {
@@ -101,14 +124,17 @@ PipelineSpec parse_pipeline_config(const toml::table& document, const std::files
     return make_default_pipeline();
   }
   const toml::table& table = get_table(document.at("pipeline"), "pipeline");
-  check_keys(table, "pipeline", {"stages"});
-  const toml::array* const stages = table["stages"].as_array();
-  if (stages == nullptr || stages->empty()) {
-    throw_config_error(table.source(), "pipeline needs at least one [[pipeline.stages]] table");
-  }
-  PipelineSpec pipeline;
-  for (const toml::node& node : *stages) {
-    pipeline.stages.push_back(parse_stage(get_table(node, "each element of pipeline.stages"), base_directory));
+  check_keys(table, "pipeline", {"call_timeout_s", "stages"});
+  const toml::node* const timeout = table.get("call_timeout_s");
+  PipelineSpec pipeline =
+      timeout != nullptr && !table.contains("stages") ? make_default_pipeline() : parse_stages(table, base_directory);
+  if (timeout != nullptr) {
+    const int64_t timeout_s = timeout->value_exact<int64_t>().value_or(0);
+    if (timeout_s < 1 || timeout_s > PipelineSpec::kMaxCallTimeoutS) {
+      throw_config_error(timeout->source(), fmt::format("pipeline.call_timeout_s must be an integer from 1 to {}",
+                                                        PipelineSpec::kMaxCallTimeoutS));
+    }
+    pipeline.call_timeout_s = timeout_s;
   }
   return pipeline;
 }
@@ -116,7 +142,7 @@ PipelineSpec parse_pipeline_config(const toml::table& document, const std::files
 PipelineSpec read_pipeline_config(const std::filesystem::path& path) {
   const toml::table document = parse_toml_file(path);
   // Otherwise a misspelled table, or a rules file given by mistake, would select the default settings.
-  if (!document.contains("pipeline")) {
+  if (!document["pipeline"]["stages"]) {
     throw Error(ExitCode::kBadConfiguration, fmt::format("{} has no [[pipeline.stages]] table", path.string()));
   }
   return parse_pipeline_config(document, path.parent_path());

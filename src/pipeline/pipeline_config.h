@@ -1,5 +1,8 @@
 // Reads a PipelineSpec from TOML:
 //
+//   [pipeline]
+//   call_timeout_s = 10
+//
 //   [[pipeline.stages]]
 //   role = "classification"           # default: the type
 //   type = "classification"
@@ -18,7 +21,7 @@ namespace eagerpipe {
 
 /// Reads the `pipeline` table of `document` and ignores its other keys. Without one, returns the default pipeline.
 /// Relative paths start at `base_directory`. Throws Error (kBadConfiguration), naming the key, if the table is wrong.
-/// Does not check the stages' settings: create_stage does.
+/// Loads the plugins, for their declarations. Does not check the stages' settings: create_stage does.
 PipelineSpec parse_pipeline_config(const toml::table& document, const std::filesystem::path& base_directory);
 
 /// The same, from the file at `path`, which must have that table.

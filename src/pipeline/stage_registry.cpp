@@ -4,10 +4,9 @@
 #include <ranges>
 #include <stdexcept>
 
-#include <dlfcn.h>
 #include <fmt/format.h>
 
-#include "eagerpipe/plugin.h"
+#include "pipeline/plugin_loader.h"
 #include "stages/classification/classification_stage.h"
 #include "stages/decode/decode_stage.h"
 #include "stages/feature_extraction/feature_extraction_stage.h"
@@ -15,30 +14,10 @@
 #include "stages/synthetic/synthetic_stage.h"
 
 namespace eagerpipe {
-namespace {
-
-/// The library stays loaded until the process ends, because its stages and exceptions refer to its code.
-StageFactory load_plugin(const std::string& path) {
-  void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
-  if (library == nullptr) {
-    throw std::invalid_argument(fmt::format("cannot load the plugin: {}", dlerror()));
-  }
-  const auto* const plugin = static_cast<const PluginDescriptor*>(dlsym(library, "eagerpipe_plugin"));
-  if (plugin == nullptr) {
-    throw std::invalid_argument(fmt::format("{} is not a plugin: it lacks EAGERPIPE_DEFINE_PLUGIN", path));
-  }
-  if (plugin->api_version != kPluginApiVersion) {
-    throw std::invalid_argument(fmt::format("the plugin {} was built for API version {}; rebuild it for version {}",
-                                            path, plugin->api_version, kPluginApiVersion));
-  }
-  return plugin->create_stage;
-}
-
-}  // namespace
 
 std::unique_ptr<Stage> create_stage(const StageSpec& spec) {
   if (spec.is_plugin()) {
-    return load_plugin(spec.type)(spec.settings_json);
+    return load_plugin(spec.type).create_stage(spec.settings_json);
   }
   static const std::map<std::string_view, StageFactory> kFactories{
       {"classification", create_classification_stage},

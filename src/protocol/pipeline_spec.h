@@ -25,8 +25,13 @@ struct StageSpec {
 };
 
 struct PipelineSpec {
+  static constexpr uint32_t kDefaultCallTimeoutS = 10;
+  static constexpr uint32_t kMaxCallTimeoutS = 3600;
+
   uint32_t version = 1;
   std::vector<StageSpec> stages;
+  /// The time limit of each call of stage code, in a node and in a child process alike (I13). At least 1.
+  uint32_t call_timeout_s = kDefaultCallTimeoutS;
 
   bool operator==(const PipelineSpec&) const = default;
 
@@ -37,7 +42,9 @@ struct PipelineSpec {
 
   /// See routing/cluster_map.h.
   template <class Archive>
-  void serialize_extension(Archive& /*archive*/) {}
+  void serialize_extension(Archive& archive) {
+    archive(call_timeout_s);
+  }
 };
 
 /// The four capture stages with default settings.

@@ -1,1 +1,1 @@
-eagerpipe_add_library(sandbox eagerpipe_base)
+eagerpipe_add_library(sandbox eagerpipe_runtime)

@@ -1,49 +1,34 @@
-// The calls between a node and its stage sandbox, over a blocking socket. Both are the same executable.
+// The messages between a node and a child process, on the socket that is the child's standard input. Both are the same
+// executable. A message is a 64-bit size and that many bytes.
+//
+// The node sends a SandboxSetup, and then a CallRequest per call. The child sends an empty CallResult before it runs
+// any stage code, one for the creation of the stage, and one per call.
 #pragma once
 
-#include <cstdint>
-#include <string>
+#include <array>
+#include <csignal>
 
-#include "eagerpipe/serialization.h"
-#include "eagerpipe/stream.h"
-#include "protocol/pipeline_spec.h"
+#include "sandbox/sandbox.h"
 
 namespace eagerpipe {
 
-struct SandboxRequest {
-  enum class Call : uint8_t { kCreate, kDestroy, kBeginChunk, kProcess, kFinishChunk, kWriteSnapshot };
+/// The subcommand of this executable that calls serve_sandbox.
+inline constexpr const char* kSandboxCommand = "stage-sandbox";
 
-  Call call = Call::kCreate;
-  uint64_t processor_id = 0;
-  ChunkInfo chunk;
-  /// The input, or the snapshot.
-  Bytes bytes;
-  StreamInfo stream;
-  uint32_t pipeline_version = 0;
+/// The signals with which faulty code ends its own process.
+inline constexpr std::array kCrashSignals{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
 
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(call, processor_id, chunk, bytes, stream, pipeline_version);
-  }
-};
+inline constexpr size_t kSandboxHeaderBytes = sizeof(uint64_t);
 
-struct SandboxResponse {
-  /// What the stage threw, if not empty.
-  std::string error;
-  uint64_t return_value = 0;
-  /// The output, or the snapshot.
-  Bytes bytes;
-  int64_t cost_ns = 0;
-  bool uses_cpu = false;
+template <class Message>
+void append_sandbox_message(Bytes& bytes, const Message& message) {
+  const size_t start = bytes.size();
+  ByteWriter{bytes}(uint64_t{0}, message);
+  const uint64_t size = bytes.size() - start - kSandboxHeaderBytes;
+  std::memcpy(&bytes[start], &size, sizeof size);
+}
 
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(error, return_value, bytes, cost_ns, uses_cpu);
-  }
-};
-
-/// These return false if the peer has closed the socket.
-bool write_sandbox_message(int socket, ByteView message);
-bool read_sandbox_message(int socket, Bytes& message);
+/// The child's side. It ends the process when the node closes the socket.
+[[noreturn]] void serve_sandbox(const StageCreator& create_stage);
 
 }  // namespace eagerpipe

@@ -1,1 +1,1 @@
-eagerpipe_add_library(worker eagerpipe_routing nlohmann_json::nlohmann_json)
+eagerpipe_add_library(worker eagerpipe_pipeline eagerpipe_routing eagerpipe_sandbox nlohmann_json::nlohmann_json)

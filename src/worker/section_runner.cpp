@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <fmt/format.h>
+
 namespace eagerpipe {
 namespace {
 
@@ -12,30 +14,43 @@ constexpr size_t kSizePrefixBytes = sizeof(uint64_t);
 size_t SectionRunner::run(ChannelReceiver& input, TurnOutput& output, size_t max_input_bytes) {
   // A message costs about as much time as this much data, which bounds a turn of empty chunks.
   constexpr size_t kMessageCostBytes = 256;
+  // Many calls that are each too short to be reported must not add up to a silent shard.
+  const uint64_t sample_count = processor_.get_sample_count();
   size_t input_bytes = 0;
-  for (size_t cost_bytes = 0; cost_bytes < max_input_bytes && output.get_remaining_budget() > 0;) {
-    const ChannelItem* item = input.peek();
-    if (item == nullptr) {
+  for (size_t cost_bytes = 0; cost_bytes < max_input_bytes && output.get_remaining_budget() > 0 &&
+                              !processor_.is_waiting() && processor_.get_sample_count() == sample_count;) {
+    size_t size = 0;
+    if (processor_.has_result()) {
+      size = complete_call(processor_.take_result(output, deferred_output_), input, output);
+    } else if (!deferred_output_.empty()) {
+      write_deferred_output(output);
+    } else if (const ChannelItem* item = input.peek(); item == nullptr) {
       break;
-    }
-    size_t size = item->bytes.size();
-    if (item->type == kDataType) {
-      size = std::min({size, max_input_bytes - input_bytes, std::max<size_t>(output.get_remaining_budget(), 4096)});
-      size = handle_data(item->bytes.get_subslice(0, size), output);
-      input_bytes += size;
     } else if (starts_recovery(*item)) {
-      // The scheduler chose this turn for a live stream, and a chunk in the sandbox blocks the shard for milliseconds.
+      // The scheduler chose this turn for a live stream.
       chunk_.is_recovery = true;
       break;
-    } else if (item->type != SectionEnd::kType) {
-      begin_section(*item, output);
-    } else if (!end_section(output)) {
-      break;
+    } else {
+      size = handle_item(input, output, max_input_bytes - input_bytes);
     }
+    input_bytes += size;
     cost_bytes += std::max(size, kMessageCostBytes);
-    input.consume(size);
   }
   return input_bytes;
+}
+
+size_t SectionRunner::handle_item(ChannelReceiver& input, TurnOutput& output, size_t max_size) {
+  const ChannelItem& item = *input.peek();
+  if (item.type == kDataType) {
+    const size_t size = std::min({item.bytes.size(), max_size, std::max<size_t>(output.get_remaining_budget(), 4096)});
+    return handle_data(item.bytes.get_subslice(0, size), input, output);
+  }
+  if (item.type == SectionEnd::kType) {
+    end_section(input, output);
+  } else {
+    begin_section(input, output);
+  }
+  return 0;
 }
 
 bool SectionRunner::starts_recovery(const ChannelItem& message) const {
@@ -43,96 +58,133 @@ bool SectionRunner::starts_recovery(const ChannelItem& message) const {
          decode<ChunkBegin>(message.bytes.get_bytes()).is_recovery;
 }
 
-void SectionRunner::begin_section(const ChannelItem& message, TurnOutput& output) {
-  if (section_ != kDataType || (processor_ == nullptr) != (message.type == RestoreBegin::kType)) {
-    throw FormatError("route message of type " + std::to_string(message.type) + " is out of order");
+void SectionRunner::begin_section(ChannelReceiver& input, TurnOutput& output) {
+  const ChannelItem& message = *input.peek();
+  if (section_ != kDataType || has_begun_restore_ == (message.type == RestoreBegin::kType)) {
+    throw FormatError(fmt::format("route message of type {} is out of order", message.type));
   }
-  output.add_message(message);
-  if (message.type == ChunkBegin::kType) {
+  has_begun_restore_ = true;
+  section_ = message.type;
+  if (section_ == ChunkBegin::kType) {
     chunk_ = decode<ChunkBegin>(message.bytes.get_bytes());
     chunk_byte_count_ += chunk_.chunk.byte_count;
   }
-  section_ = message.type;
-  if (is_in_chunk()) {
-    processor_->begin_chunk(chunk_.chunk, output);
+  output.add_message(message);
+  input.consume(message.bytes.size());
+  if (section_ == ChunkBegin::kType) {
+    call_stage(StageMethod::kBeginChunk, {}, input, output);
   }
 }
 
-size_t SectionRunner::handle_data(const Slice& data, TurnOutput& output) {
+size_t SectionRunner::handle_data(const Slice& data, ChannelReceiver& input, TurnOutput& output) {
+  size_t size = data.size();
   switch (section_) {
-    case ChunkBegin::kType: {
+    case ChunkBegin::kType:
       output.set_input(&data);
-      const size_t size = processor_->process(data.get_bytes(), output);
+      size = call_stage(StageMethod::kProcess, data.get_bytes(), input, output);
       output.set_input(nullptr);
       return size;
-    }
     case RestoreBegin::kType:
-      return read_snapshot(data, output);
+      size = read_snapshot(data, output);
+      break;
     case BarrierBegin::kType:
       output.add_data(data);
-      return data.size();
+      break;
     default:
       throw FormatError("route data is outside a section");
   }
-}
-
-bool SectionRunner::end_section(TurnOutput& output) {
-  switch (section_) {
-    case ChunkBegin::kType:
-      if (!processor_->finish_chunk(chunk_.chunk, output)) {
-        return false;
-      }
-      break;
-    case RestoreBegin::kType:
-      processor_ = create_processor_(ByteView(snapshot_).subspan(std::min(snapshot_.size(), kSizePrefixBytes)), false);
-      break;
-    case BarrierBegin::kType:
-      if (!write_snapshot(output)) {
-        return false;
-      }
-      break;
-    default:
-      throw FormatError("a route section ends without a beginning");
-  }
-  snapshot_ = Bytes();
-  section_ = kDataType;
-  output.add_section_end();
-  return true;
-}
-
-size_t SectionRunner::read_snapshot(const Slice& data, TurnOutput& output) {
-  const size_t expected_size =
-      kSizePrefixBytes + (snapshot_.size() < kSizePrefixBytes ? 0 : decode<uint64_t>(snapshot_));
-  if (snapshot_.size() == expected_size) {
-    output.add_data(data);
-    return data.size();
-  }
-  const size_t size = std::min(data.size(), expected_size - snapshot_.size());
-  append_bytes(snapshot_, data.get_bytes().first(size));
+  input.consume(size);
   return size;
 }
 
-bool SectionRunner::write_snapshot(TurnOutput& output) {
-  if (snapshot_.empty()) {
-    snapshot_.resize(kSizePrefixBytes);
-    processor_->write_snapshot(snapshot_);
-    const uint64_t size = snapshot_.size() - kSizePrefixBytes;
-    std::memcpy(snapshot_.data(), &size, kSizePrefixBytes);
-    written_snapshot_bytes_ = 0;
+void SectionRunner::end_section(ChannelReceiver& input, TurnOutput& output) {
+  if (!is_section_complete_) {
+    make_last_call(input, output);
   }
-  const ByteView remaining = ByteView(snapshot_).subspan(written_snapshot_bytes_);
-  const size_t size = std::min(remaining.size(), output.get_remaining_budget());
-  output.write(remaining.first(size));
-  written_snapshot_bytes_ += size;
-  return size == remaining.size();
+  if (is_section_complete_ && deferred_output_.empty()) {
+    is_section_complete_ = false;
+    section_ = kDataType;
+    output.add_section_end();
+    input.consume(input.peek()->bytes.size());
+  }
 }
 
-void SectionRunner::set_isolation(bool is_isolated) {
-  if (is_isolated != is_isolated_) {
-    Bytes snapshot;
-    processor_->write_snapshot(snapshot);
-    processor_ = create_processor_(snapshot, is_isolated);
-    is_isolated_ = is_isolated;
+void SectionRunner::make_last_call(ChannelReceiver& input, TurnOutput& output) {
+  if (section_ == ChunkBegin::kType) {
+    call_stage(StageMethod::kFinishChunk, {}, input, output);
+  } else if (section_ == BarrierBegin::kType) {
+    call_stage(StageMethod::kWriteSnapshot, {}, input, output);
+  } else if (section_ == RestoreBegin::kType) {
+    if (!incoming_snapshot_.empty() && incoming_snapshot_.size() != get_expected_snapshot_size()) {
+      throw FormatError("the restore section ends inside a snapshot");
+    }
+    const Bytes snapshot = std::exchange(incoming_snapshot_, Bytes());
+    call_stage(StageMethod::kCreateProcessor, ByteView(snapshot).subspan(std::min(snapshot.size(), kSizePrefixBytes)),
+               input, output);
+  } else {
+    throw FormatError("a route section ends without a beginning");
+  }
+}
+
+size_t SectionRunner::call_stage(StageMethod method, ByteView bytes, ChannelReceiver& input, TurnOutput& output) {
+  const std::optional<uint64_t> return_value =
+      processor_.start_call(method, chunk_.chunk, bytes, output, deferred_output_);
+  return return_value ? complete_call(*return_value, input, output) : 0;
+}
+
+size_t SectionRunner::complete_call(uint64_t return_value, ChannelReceiver& input, TurnOutput& output) {
+  switch (processor_.get_call().method) {
+    case StageMethod::kProcess:
+      // Only a child process with corrupted memory could exceed the input.
+      if (return_value > input.peek()->bytes.size()) {
+        throw CallError(CallStatus::kStageFailed, "process returned more than the size of its input");
+      }
+      input.consume(return_value);
+      return return_value;
+    case StageMethod::kFinishChunk:
+      is_section_complete_ = return_value != 0;
+      break;
+    case StageMethod::kWriteSnapshot:
+      output.write(encode(uint64_t{deferred_output_.size()}));
+      is_section_complete_ = true;
+      break;
+    case StageMethod::kCreateProcessor:
+      is_section_complete_ = true;
+      break;
+    default:
+      break;
+  }
+  return 0;
+}
+
+size_t SectionRunner::get_expected_snapshot_size() const {
+  const uint64_t size = incoming_snapshot_.size() < kSizePrefixBytes ? 0 : decode<uint64_t>(incoming_snapshot_);
+  if (size > kMaxCallOutputBytes) {
+    throw FormatError(fmt::format("a snapshot of {} bytes exceeds the limit of {}", size, kMaxCallOutputBytes));
+  }
+  return kSizePrefixBytes + size;
+}
+
+size_t SectionRunner::read_snapshot(const Slice& data, TurnOutput& output) {
+  const size_t expected_size = get_expected_snapshot_size();
+  if (incoming_snapshot_.size() == expected_size) {
+    output.add_data(data);
+    return data.size();
+  }
+  const size_t size = std::min(data.size(), expected_size - incoming_snapshot_.size());
+  incoming_snapshot_.reserve(expected_size);
+  append_bytes(incoming_snapshot_, data.get_bytes().first(size));
+  return size;
+}
+
+void SectionRunner::write_deferred_output(TurnOutput& output) {
+  const ByteView remaining = ByteView(deferred_output_).subspan(written_deferred_bytes_);
+  const size_t size = std::min(remaining.size(), output.get_remaining_budget());
+  output.write(remaining.first(size));
+  written_deferred_bytes_ += size;
+  if (size == remaining.size()) {
+    deferred_output_ = Bytes();
+    written_deferred_bytes_ = 0;
   }
 }
 

@@ -1,55 +1,64 @@
 #pragma once
 
-#include <memory>
-
-#include "eagerpipe/stage.h"
-#include "protocol/route_messages.h"
-#include "worker/turn_output.h"
+#include "worker/route_processor.h"
 
 namespace eagerpipe {
 
 /// Applies one stage to the sections of one route: restores its state, processes chunks, and adds to checkpoints.
 class SectionRunner {
  public:
-  /// Creates the stream's processor from a snapshot; in a child process if `is_isolated`.
-  using ProcessorFactory = std::function<std::unique_ptr<StreamProcessor>(ByteView snapshot, bool is_isolated)>;
+  /// The arguments are those of RouteProcessor.
+  SectionRunner(StageHost& host, const RouteOpen& route, const PipelineSpec& pipeline, std::function<void()> on_result)
+      : processor_(host, route, pipeline, std::move(on_result)) {}
 
-  SectionRunner(size_t stage_index, ProcessorFactory create_processor)
-      : stage_index_(stage_index), create_processor_(std::move(create_processor)) {}
-
-  /// Consumes items until `input` is empty, `output` is full, or `max_input_bytes` of data are read, and returns that
-  /// byte count. Passes on what the stage throws.
+  /// Consumes items until `input` is empty, `output` is full, `max_input_bytes` of data are read, or a call continues
+  /// in the sandbox, and returns that byte count. Throws CallError, or FormatError if `input` is no valid route.
   size_t run(ChannelReceiver& input, TurnOutput& output, size_t max_input_bytes);
+  /// Whether `run` would make progress with an output that has room.
+  bool is_ready(ChannelReceiver& input) const {
+    return !processor_.is_waiting() &&
+           (processor_.has_result() || !deferred_output_.empty() || input.peek() != nullptr);
+  }
 
-  bool is_in_chunk() const { return section_ == ChunkBegin::kType; }
   /// The current or last chunk.
   const ChunkBegin& get_chunk() const { return chunk_; }
   uint64_t get_chunk_byte_count() const { return chunk_byte_count_; }
-  const StreamProcessor* get_processor() const { return processor_.get(); }
-  size_t get_state_bytes() const { return processor_ == nullptr ? 0 : processor_->get_state_bytes(); }
+  const RouteProcessor& get_processor() const { return processor_; }
+  /// Includes the runner's buffers, which are not transfer memory.
+  size_t get_state_bytes() const {
+    return processor_.get_state_bytes() + incoming_snapshot_.capacity() + deferred_output_.capacity();
+  }
 
  private:
-  bool starts_recovery(const ChannelItem& message) const;
-  void begin_section(const ChannelItem& message, TurnOutput& output);
-  size_t handle_data(const Slice& data, TurnOutput& output);
-  /// Returns false if the output became full first.
-  bool end_section(TurnOutput& output);
-  size_t read_snapshot(const Slice& data, TurnOutput& output);
-  bool write_snapshot(TurnOutput& output);
-  void set_isolation(bool is_isolated);
+  // These return the count of data bytes that they have consumed.
+  size_t handle_item(ChannelReceiver& input, TurnOutput& output, size_t max_size);
+  size_t handle_data(const Slice& data, ChannelReceiver& input, TurnOutput& output);
+  size_t call_stage(StageMethod method, ByteView bytes, ChannelReceiver& input, TurnOutput& output);
+  size_t complete_call(uint64_t return_value, ChannelReceiver& input, TurnOutput& output);
 
-  size_t stage_index_;
-  ProcessorFactory create_processor_;
-  std::unique_ptr<StreamProcessor> processor_;
-  bool is_isolated_ = false;
+  bool starts_recovery(const ChannelItem& message) const;
+  void begin_section(ChannelReceiver& input, TurnOutput& output);
+  void end_section(ChannelReceiver& input, TurnOutput& output);
+  void make_last_call(ChannelReceiver& input, TurnOutput& output);
+  size_t read_snapshot(const Slice& data, TurnOutput& output);
+  /// The size that `incoming_snapshot_` is known to reach.
+  size_t get_expected_snapshot_size() const;
+  void write_deferred_output(TurnOutput& output);
+
   /// The type of the open section's begin message, or kDataType between sections.
   MessageType section_ = kDataType;
+  bool has_begun_restore_ = false;
+  /// The section's last call has returned, so its end follows the deferred output.
+  bool is_section_complete_ = false;
   ChunkBegin chunk_;
   /// The sum of the chunks' sizes at ingress.
   uint64_t chunk_byte_count_ = 0;
-  /// A snapshot in transit, with its size prefix. It counts as stage state, not as transfer memory.
-  Bytes snapshot_;
-  size_t written_snapshot_bytes_ = 0;
+  /// What the last call wrote beyond its turn's budget. It is sent before the next item is handled (I2).
+  Bytes deferred_output_;
+  size_t written_deferred_bytes_ = 0;
+  RouteProcessor processor_;
+  /// This stage's part of the restore section, with its size prefix.
+  Bytes incoming_snapshot_;
 };
 
 }  // namespace eagerpipe

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/route_messages.h"
+#include "sandbox/stage_call.h"
 
 namespace eagerpipe {
 namespace {
@@ -10,11 +11,14 @@ namespace {
 constexpr size_t kBufferBytes = (128U << 10) - 64;
 /// Below this size, a copy is cheaper than an item of its own.
 constexpr size_t kMinSharedBytes = 2U << 10;
+/// With one further allocation, this stays within the excess that ChannelSender accepts.
+constexpr size_t kMaxExcessBytes = 32U << 10;
 
 }  // namespace
 
 void TurnOutput::begin_turn(size_t budget_bytes) {
   budget_bytes_ = budget_bytes;
+  excess_bytes_ = 0;
   is_full_ = false;
   has_declared_cost_ = false;
   declared_idle_cost_ = {};
@@ -26,7 +30,9 @@ size_t TurnOutput::get_remaining_budget() {
 }
 
 void TurnOutput::push_data(Slice data) {
-  budget_bytes_ -= std::min(budget_bytes_, data.size());
+  const size_t budgeted_bytes = std::min(budget_bytes_, data.size());
+  budget_bytes_ -= budgeted_bytes;
+  excess_bytes_ += data.size() - budgeted_bytes;
   is_full_ = budget_bytes_ == 0;
   if (items_.empty() || items_.back().type != kDataType || !items_.back().bytes.try_merge(data)) {
     items_.push_back({kDataType, std::move(data)});
@@ -43,13 +49,24 @@ void TurnOutput::seal_written_bytes() {
 }
 
 void TurnOutput::replace_space(size_t min_size) {
-  seal_written_bytes();
+  if (!has_overflow()) {
+    seal_written_bytes();
+  }
+  if (excess_bytes_ > kMaxExcessBytes) {
+    space_ = extend_call_output(overflow_, space_.size());
+    return;
+  }
   if (buffer_.size() < min_size) {
     buffer_ = context_.pool.allocate(Reserve::kOutput, kBufferBytes);
   }
   // The space ends at the budget, so that the next write finds the output full.
   const size_t size = std::max(min_size, is_full_ ? kMaxAllocationBytes : budget_bytes_);
   space_ = buffer_.get_mutable_bytes().first(std::min(size, buffer_.size()));
+}
+
+Bytes TurnOutput::take_overflow() {
+  overflow_.resize(overflow_.size() - std::exchange(space_, {}).size());
+  return std::exchange(overflow_, Bytes());
 }
 
 void TurnOutput::add_data(const Slice& data) {
@@ -67,7 +84,7 @@ void TurnOutput::add_section_end() {
 }
 
 void TurnOutput::forward(ByteView input_part) {
-  if (input_ == nullptr || input_part.size() < kMinSharedBytes) {
+  if (input_ == nullptr || input_part.size() < kMinSharedBytes || excess_bytes_ > kMaxExcessBytes) {
     write(input_part);
   } else {
     add_data(input_->get_subslice(input_part.data() - input_->data(), input_part.size()));
@@ -101,6 +118,10 @@ void TurnOutput::send_to(ChannelSender& sender) {
 }
 
 void TurnOutput::discard() {
+  input_ = nullptr;
+  if (has_overflow()) {
+    take_overflow();
+  }
   seal_written_bytes();
   items_.clear();
 }

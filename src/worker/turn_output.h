@@ -7,7 +7,8 @@
 
 namespace eagerpipe {
 
-/// Collects what one stream produces in one turn on the shard, in pool buffers. Consecutive turns share a buffer.
+/// Collects what one stream produces in one turn on the shard, in pool buffers. Consecutive turns share a buffer. What
+/// a call writes far beyond the budget is overflow, which stays out of the pool (I1).
 class TurnOutput final : public StageOutput {
  public:
   explicit TurnOutput(const ShardContext& context) : context_(context) {}
@@ -24,6 +25,10 @@ class TurnOutput final : public StageOutput {
 
   void forward(ByteView input_part) override;
   void add_cost(Duration cost, bool uses_cpu) override;
+
+  bool has_overflow() const { return !overflow_.empty(); }
+  /// Must follow a call that has left overflow.
+  Bytes take_overflow();
 
   void set_cost_factor(double factor) { cost_factor_ = factor; }
   /// The time for which the shard must stay idle to complete a turn that took `elapsed`.
@@ -44,6 +49,10 @@ class TurnOutput final : public StageOutput {
   Slice buffer_;
   const Slice* input_ = nullptr;
   size_t budget_bytes_ = 0;
+  /// The bytes in items beyond the budget.
+  size_t excess_bytes_ = 0;
+  /// While it is not empty, space_ is its end instead.
+  Bytes overflow_;
   double cost_factor_ = 1;
   bool has_declared_cost_ = false;
   Duration declared_idle_cost_{};

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include <nlohmann/json.hpp>
+#include <spdlog/spdlog.h>
 
 #include "base/error.h"
 #include "routing/store_and_forward.h"
@@ -39,12 +40,11 @@ size_t find_stage_index(const ShardContext& context) {
 }  // namespace
 
 Worker::Worker(const ShardContext& context, const WorkerSettings& settings, const RoutingSettings& routing,
-               StageCreator create_stage, StageCreator create_isolated_stage)
+               StageCreator create_stage, StageSupervision supervision)
     : context_(context),
       settings_(settings),
-      create_stage_(std::move(create_stage)),
-      create_isolated_stage_(std::move(create_isolated_stage)),
-      stage_index_(find_stage_index(context)),
+      stages_(context.loop, find_stage_index(context), settings.max_sandbox_count, std::move(create_stage),
+              std::move(supervision)),
       connect_task_(context.loop, [this] { connect_routes(); }),
       producer_links_(context.transport, Service::kRoute,
                       {.on_channel = [this](auto channel, const auto& /*peer*/) { accept_route(std::move(channel)); },
@@ -55,23 +55,13 @@ Worker::Worker(const ShardContext& context, const WorkerSettings& settings, cons
       map_subscription_(context.map, [this] { handle_map(); }),
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
   const auto on_available = [this] { connect_task_.schedule(); };
-  if (stage_index_ + 1 < context.map.get().pipelines.back().stages.size()) {
-    selector_.emplace(context_, routing, stage_index_ + 1, on_available,
+  if (get_stage_index() + 1 < context.map.get().pipelines.back().stages.size()) {
+    selector_.emplace(context_, routing, get_stage_index() + 1, on_available,
                       [this](const RouteReset& reset) { report_slow_hop(reset); });
   } else {
     sink_links_.emplace(context_, Service::kRoute, on_available);
   }
   maintenance_timer_.start_periodic(kMaintenanceInterval);
-}
-
-Stage& Worker::get_stage(uint32_t pipeline_version, bool is_isolated) {
-  is_isolated = is_isolated && create_isolated_stage_;
-  std::unique_ptr<Stage>& stage = stages_[{pipeline_version, is_isolated}];
-  if (stage == nullptr) {
-    const StageSpec& spec = context_.map.get().find_pipeline(pipeline_version)->stages[stage_index_];
-    stage = is_isolated ? create_isolated_stage_(spec) : create_stage_(spec);
-  }
-  return *stage;
 }
 
 void Worker::accept_route(std::unique_ptr<ChannelReceiver> channel) {
@@ -94,30 +84,59 @@ void Worker::connect_routes() {
 
 void Worker::remove(WorkerRoute& route) {
   scheduler_.cancel(route);
+  state_bytes_ -= route.get_state_bytes();
   routes_.erase(route.get_id());
+  EAGERPIPE_CHECK(!routes_.empty() || (state_bytes_ == 0 && stages_.get_sandbox_count() == 0));
+}
+
+void Worker::log_stage_failure(const RouteOpen& route, const RouteReset& reset) {
+  ++stage_failure_count_;
+  if (context_.loop.get_time() >= next_failure_log_time_) {
+    next_failure_log_time_ = context_.loop.get_time() + kMaintenanceInterval;
+    spdlog::error("stream {:?} of tenant {:?}, chunk {}, pipeline version {}{}: {:?}", route.stream.name,
+                  route.stream.tenant, reset.sequence, route.pipeline_version, reset.is_isolated ? ", isolated" : "",
+                  reset.message);
+  }
+}
+
+std::string Worker::describe_impairment() const {
+  const uint32_t version = context_.map.get().pipelines.back().version;
+  const std::string error = stages_.get_load_error(version);
+  return error.empty() ? "" : fmt::format("cannot create its stage of pipeline version {}: {}", version, error);
 }
 
 void Worker::run_maintenance() {
-  ++interval_count_;
   connect_routes();
+  stages_.drop_unused_versions(context_.map.get().pipelines.back().version);
   inspect_routes();
+  shed_state();
   report_load();
   shed_load();
 }
 
+void Worker::shed_state() {
+  const uint64_t limit_bytes = settings_.state_limit_bytes;
+  // Without the hysteresis, a stream that has left would return at once.
+  is_state_full_ = state_bytes_ > (is_state_full_ ? limit_bytes - limit_bytes / 8 : limit_bytes);
+  // The oldest route stays, so that some stream always finishes.
+  uint64_t remaining_bytes = state_bytes_;
+  for (auto entry = routes_.rbegin(); remaining_bytes > limit_bytes && std::next(entry) != routes_.rend(); ++entry) {
+    if (WorkerRoute& route = *entry->second; route.get_state_bytes() > 0) {
+      remaining_bytes -= route.get_state_bytes();
+      move_request_count_ += route.request_move(true) ? 1 : 0;
+    }
+  }
+}
+
 void Worker::inspect_routes() {
-  // Visiting every route is too slow for each interval.
-  const bool measures_state = interval_count_ % 10 == 0;
-  if (!measures_state && context_.pool.get_used_bytes(Reserve::kInput) < kMinBlockedBytes) {
+  if (context_.pool.get_used_bytes(Reserve::kInput) < kMinBlockedBytes) {
     return;
   }
-  state_bytes_ = measures_state ? 0 : state_bytes_;
   std::map<ShardId, size_t> blocked_bytes;
   for (const auto& [id, route] : routes_) {
     if (const size_t size = route->get_blocked_bytes(); size > 0) {
       blocked_bytes[route->get_next_hop()] += size;
     }
-    state_bytes_ += measures_state ? route->get_runner().get_state_bytes() : 0;
   }
   if (!blocked_bytes.empty()) {
     backpressured_time_ += kMaintenanceInterval;
@@ -185,11 +204,13 @@ void Worker::report_load() {
                                                     : report_.load_per_byte_rate,
                           .stream_count = static_cast<uint32_t>(routes_.size()),
                           .downstream_load = selector_ ? static_cast<float>(selector_->get_pipeline_load()) : 0,
-                          .is_full = state_bytes_ > settings_.state_limit_bytes};
+                          .is_full = is_state_full_,
+                          .is_downstream_full = selector_ && selector_->is_pipeline_full()};
   constexpr double kMinChange = 0.002;
   if (std::abs(report.load - report_.load) > kMinChange ||
       std::abs(report.downstream_load - report_.downstream_load) > 5 * kMinChange ||
-      report.stream_count != report_.stream_count || report.is_full != report_.is_full) {
+      report.stream_count != report_.stream_count || report.is_full != report_.is_full ||
+      report.is_downstream_full != report_.is_downstream_full) {
     report_ = report;
     producer_links_.visit_links([&](Link& link) { link.send(report); });
   }
@@ -226,7 +247,8 @@ void Worker::shed_load() {
     const double byte_rate =
         recent_byte_rate > kHeavyShare * total_byte_rate ? recent_byte_rate : route->get_byte_rate(now);
     const bool is_worth_moving = is_draining || (byte_rate <= excess_byte_rate && byte_rate > excess_byte_rate / 200);
-    if (move_count < (is_draining ? kMaxDrainMoveCount : kMaxMoveCount) && is_worth_moving && route->request_move()) {
+    if (move_count < (is_draining ? kMaxDrainMoveCount : kMaxMoveCount) && is_worth_moving &&
+        route->request_move(false)) {
       excess_byte_rate -= byte_rate;
       shedder_.record_move(byte_rate / total_byte_rate);
       ++move_count;
@@ -263,6 +285,9 @@ nlohmann::json Worker::get_status() const {
   return {{"stream_count", routes_.size()},
           {"input_bytes", scheduler_.get_input_bytes()},
           {"state_bytes", state_bytes_},
+          {"isolated_route_count", stages_.get_sandbox_count()},
+          {"pipeline_version_count", stages_.get_version_count()},
+          {"stage_failure_count", stage_failure_count_},
           {"busy_s", to_seconds(scheduler_.get_busy_time())},
           {"backpressured_s", to_seconds(backpressured_time_)},
           {"load", report_.load},
@@ -293,9 +318,8 @@ nlohmann::json Worker::handle_request(std::string_view name, const nlohmann::jso
 
 std::unique_ptr<Role> create_worker_role(const ShardContext& context, const WorkerSettings& settings,
                                          const RoutingSettings& routing, StageCreator create_stage,
-                                         StageCreator create_isolated_stage) {
-  return std::make_unique<Worker>(context, settings, routing, std::move(create_stage),
-                                  std::move(create_isolated_stage));
+                                         StageSupervision supervision) {
+  return std::make_unique<Worker>(context, settings, routing, std::move(create_stage), std::move(supervision));
 }
 
 }  // namespace eagerpipe

@@ -17,14 +17,14 @@ namespace eagerpipe {
 class Worker final : public Role {
  public:
   Worker(const ShardContext& context, const WorkerSettings& settings, const RoutingSettings& routing,
-         StageCreator create_stage, StageCreator create_isolated_stage);
+         StageCreator create_stage, StageSupervision supervision);
 
   nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) override;
+  std::string describe_impairment() const override;
 
   const ShardContext& get_context() const { return context_; }
-  size_t get_stage_index() const { return stage_index_; }
-  /// The map has `pipeline_version`.
-  Stage& get_stage(uint32_t pipeline_version, bool is_isolated);
+  size_t get_stage_index() const { return stages_.get_stage_index(); }
+  StageHost& get_stages() { return stages_; }
 
   std::optional<NodeSelector::Choice> choose_next_hop(const RouteOpen& route);
   bool has_move_target(ShardId source, double byte_rate) {
@@ -33,6 +33,9 @@ class Worker final : public Role {
   void wait_for_next_hop(WorkerRoute& route) { unconnected_routes_.push(route); }
   void schedule(WorkerRoute& route) { scheduler_.schedule(route); }
   void count_chunk_bytes(double byte_count) { chunk_byte_rate_.add(byte_count, context_.loop.get_time()); }
+  void change_state_bytes(size_t old_size, size_t new_size) { state_bytes_ += new_size - old_size; }
+  /// Logs at most one failure per maintenance interval, because one fault may fail every stream.
+  void log_stage_failure(const RouteOpen& route, const RouteReset& reset);
   /// Destroys `route`.
   void remove(WorkerRoute& route);
 
@@ -45,6 +48,8 @@ class Worker final : public Role {
   void report_load();
   void handle_map();
   void shed_load();
+  /// Asks the newest streams to leave while the state exceeds its limit.
+  void shed_state();
   void inspect_routes();
   /// Resets the routes that wait for one next hop, if they fill the input reserve while other hops work (I3).
   void reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes);
@@ -53,11 +58,7 @@ class Worker final : public Role {
 
   ShardContext context_;
   WorkerSettings settings_;
-  StageCreator create_stage_;
-  StageCreator create_isolated_stage_;
-  size_t stage_index_;
-  /// By pipeline version and isolation.
-  std::map<std::pair<uint32_t, bool>, std::unique_ptr<Stage>> stages_;
+  StageHost stages_;
 
   Task connect_task_;
   /// The last stage has sink_links_, the others selector_.
@@ -72,8 +73,11 @@ class Worker final : public Role {
   LoadReport report_;
   RateMeter<600> chunk_byte_rate_;
   LoadShedder shedder_;
-  uint64_t interval_count_ = 0;
+  /// The sum over all routes.
   uint64_t state_bytes_ = 0;
+  bool is_state_full_ = false;
+  uint64_t stage_failure_count_ = 0;
+  TimePoint next_failure_log_time_;
   uint64_t move_request_count_ = 0;
   Duration backpressured_time_{};
 

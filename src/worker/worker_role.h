@@ -1,34 +1,42 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "base/settings.h"
-#include "eagerpipe/stage.h"
 #include "routing/role.h"
 #include "routing/routing_settings.h"
+#include "sandbox/sandbox.h"
+#include "worker/call_slot.h"
 
 namespace eagerpipe {
 
 struct WorkerSettings {
-  /// A shard takes no new stream while its streams' state exceeds this.
+  /// A shard sheds streams while their state exceeds this, and takes no new stream shortly before.
   uint64_t state_limit_bytes = 4ULL << 30;
+  /// A shard refuses further isolated routes while it has this many.
+  uint64_t max_sandbox_count = 64;
 
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("worker.state_limit_bytes", state_limit_bytes, 1U << 20, UINT64_MAX);
+    visitor.visit("worker.max_sandbox_count", max_sandbox_count, 1, 10'000);
   }
 };
 
-using StageCreator = std::function<std::unique_ptr<Stage>(const StageSpec&)>;
+/// What protects a node from its stage's code. A simulation may leave both members null.
+struct StageSupervision {
+  /// Where the shard publishes its stage calls. It outlives the role.
+  CallSlot* call_slot = nullptr;
+  /// For isolated routes. The default is make_inline_sandbox_factory.
+  SandboxFactory create_sandbox;
+};
 
-/// Runs the pipeline's stage whose role is this node's. Suspect chunks run on a stage from `create_isolated_stage`, if
-/// that is set. Requests:
+/// Runs the pipeline's stage whose role is this node's. Requests:
 /// - "status": counters, `busy_s`, `backpressured_s`, `load` and `heaviest_streams`.
 /// - "set_cost_factor" with `factor`: makes the stage that much slower. A fault injection.
 /// - "trace": returns and clears the compute intervals recorded since the last such request, each with `name`,
 ///   `sequence`, `start_ns` and `end_ns` of the monotonic clock. Records the next `max_interval_count`.
 std::unique_ptr<Role> create_worker_role(const ShardContext& context, const WorkerSettings& settings,
                                          const RoutingSettings& routing, StageCreator create_stage,
-                                         StageCreator create_isolated_stage = nullptr);
+                                         StageSupervision supervision = {});
 
 }  // namespace eagerpipe

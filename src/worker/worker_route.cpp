@@ -4,7 +4,6 @@
 
 #include "base/prefetch.h"
 #include "routing/store_and_forward.h"
-#include "sandbox/isolated_stage.h"
 #include "worker/worker.h"
 
 namespace eagerpipe {
@@ -12,10 +11,19 @@ namespace {
 
 constexpr Duration kNextHopTimeout = 1s;
 constexpr Duration kMoveInterval = 2s;
+constexpr Duration kPendingCallInterval = 1s;
+constexpr size_t kMaxErrorBytes = 1000;
 constexpr Duration kMaxNewRouteAge = 4s;
 constexpr double kUnderestimateRatio = 4;
 constexpr size_t kMaxTurnOutputBytes = 256U << 10;
 constexpr size_t kPrefetchBytes = 192;
+
+RouteReset::Cause get_reset_cause(CallStatus status) {
+  if (status == CallStatus::kStageFailed) {
+    return RouteReset::Cause::kStageFailed;
+  }
+  return status == CallStatus::kStageUnusable ? RouteReset::Cause::kVersionUnusable : RouteReset::Cause::kUnavailable;
+}
 
 }  // namespace
 
@@ -23,13 +31,6 @@ WorkerRoute::WorkerRoute(Worker& worker, uint64_t id, std::unique_ptr<ChannelRec
     : worker_(worker),
       id_(id),
       input_(std::move(input)),
-      runner_(worker.get_stage_index(),
-              [this](ByteView snapshot, bool is_isolated) {
-                return worker_
-                    .get_stage(open_.pipeline_version,
-                               is_isolated || (open_.isolated_stages & make_stage_set(worker_.get_stage_index())) != 0)
-                    .create_processor(open_.stream, open_.pipeline_version, snapshot);
-              }),
       open_time_(worker.get_context().loop.get_time()),
       next_move_time_(open_time_ + kMoveInterval / 2) {
   input_->set_handler(*this);
@@ -40,7 +41,7 @@ void WorkerRoute::on_readable() {
     read_route_open();
   } else if (output_ != nullptr && !is_blocked_) {
     prefetch_bytes(output_.get(), kPrefetchBytes);
-    prefetch_bytes(runner_.get_processor(), kPrefetchBytes);
+    prefetch_bytes(runner_->get_processor().get_local_processor(), kPrefetchBytes);
     worker_.schedule(*this);
   }
 }
@@ -65,8 +66,9 @@ void WorkerRoute::read_route_open() {
 
 void WorkerRoute::connect_next_hop() {
   const ShardContext& context = worker_.get_context();
-  const bool has_pipeline = context.map.get().find_pipeline(open_.pipeline_version) != nullptr;
-  if (const auto choice = has_pipeline ? worker_.choose_next_hop(open_) : std::nullopt) {
+  const PipelineSpec* pipeline = context.map.get().find_pipeline(open_.pipeline_version);
+  if (const auto choice = pipeline != nullptr ? worker_.choose_next_hop(open_) : std::nullopt) {
+    start_runner(*pipeline);
     next_hop_ = choice->shard;
     open_.map_version = context.map.get().version;
     output_ = open_route_channel(context, *choice->link, open_.stream_id, *this);
@@ -81,6 +83,24 @@ void WorkerRoute::connect_next_hop() {
   }
 }
 
+void WorkerRoute::start_runner(const PipelineSpec& pipeline) {
+  runner_.emplace(worker_.get_stages(), open_, pipeline, [this] {
+    has_recent_call_ = true;
+    on_readable();
+  });
+  if (runner_->get_processor().is_isolated()) {
+    pending_call_timer_ = std::make_unique<Timer>(worker_.get_context().loop, [this] { report_pending_call(); });
+    pending_call_timer_->start_periodic(kPendingCallInterval);
+  }
+}
+
+void WorkerRoute::report_pending_call() {
+  // A chunk may take many calls, each of which returns between two ticks.
+  if (std::exchange(has_recent_call_, false) || runner_->get_processor().is_waiting()) {
+    input_->reply(StageCallPending{});
+  }
+}
+
 std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input_bytes) {
   const size_t writable_bytes = output_->get_writable_bytes();
   if (writable_bytes == 0) {
@@ -89,31 +109,42 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
   }
   output.begin_turn(std::min(writable_bytes, kMaxTurnOutputBytes));
   try {
-    const uint64_t previous_byte_count = runner_.get_chunk_byte_count();
-    const size_t input_bytes = runner_.run(*input_, output, max_input_bytes);
-    if (const auto chunk_bytes = static_cast<double>(runner_.get_chunk_byte_count() - previous_byte_count)) {
+    const uint64_t previous_byte_count = runner_->get_chunk_byte_count();
+    const size_t input_bytes = runner_->run(*input_, output, max_input_bytes);
+    if (const auto chunk_bytes = static_cast<double>(runner_->get_chunk_byte_count() - previous_byte_count)) {
       byte_rate_.add(chunk_bytes, worker_.get_context().loop.get_time());
       recent_byte_rate_.add(chunk_bytes, worker_.get_context().loop.get_time());
       worker_.count_chunk_bytes(chunk_bytes);
     }
+    const size_t state_bytes = runner_->get_state_bytes();
+    worker_.change_state_bytes(std::exchange(state_bytes_, state_bytes), state_bytes);
     return input_bytes;
-  } catch (const std::exception& error) {
-    output.set_input(nullptr);
+  } catch (const CallError& error) {
     output.discard();
-    const bool is_chunk_at_fault = runner_.is_in_chunk() && dynamic_cast<const StateLostError*>(&error) == nullptr;
-    reset_route({.cause = is_chunk_at_fault ? RouteReset::Cause::kStageFailed : RouteReset::Cause::kUnavailable,
-                 .suspect = worker_.get_context().id,
-                 .is_isolated = (open_.isolated_stages & make_stage_set(worker_.get_stage_index())) != 0,
-                 .sequence = runner_.get_chunk().chunk.sequence,
-                 .message = std::string(error.what()).substr(0, 1000)});
-    return std::nullopt;
+    fail_route(error);
+  } catch (const std::exception& error) {
+    output.discard();
+    fail_route(CallError(CallStatus::kUnavailable, error.what()));
   }
+  return std::nullopt;
+}
+
+void WorkerRoute::fail_route(const CallError& error) {
+  const RouteProcessor& processor = runner_->get_processor();
+  const RouteReset reset{.cause = get_reset_cause(error.get_status()),
+                         .suspect = worker_.get_context().id,
+                         .call = get_stage_call(processor.get_call().method),
+                         .is_isolated = processor.is_isolated(),
+                         .sequence = processor.get_call().sequence,
+                         .message = std::string(error.what()).substr(0, kMaxErrorBytes)};
+  worker_.log_stage_failure(open_, reset);
+  reset_route(reset);
 }
 
 void WorkerRoute::finish_turn(TurnOutput& output) {
-  output_->set_traffic_class(runner_.get_chunk().is_recovery ? TrafficClass::kRecovery : TrafficClass::kLive);
+  output_->set_traffic_class(runner_->get_chunk().is_recovery ? TrafficClass::kRecovery : TrafficClass::kLive);
   output.send_to(*output_);
-  if (input_->peek() != nullptr) {
+  if (runner_->is_ready(*input_)) {
     worker_.schedule(*this);
   }
 }
@@ -122,13 +153,13 @@ bool WorkerRoute::was_underestimated(TimePoint now) const {
   return now - open_time_ < kMaxNewRouteAge && get_recent_byte_rate(now) > kUnderestimateRatio * open_.byte_rate;
 }
 
-bool WorkerRoute::request_move() {
+bool WorkerRoute::request_move(bool is_state_full) {
   const TimePoint now = worker_.get_context().loop.get_time();
   if (output_ == nullptr || now < next_move_time_) {
     return false;
   }
   next_move_time_ = now + kMoveInterval;
-  input_->reply(MoveRequest{worker_.get_context().id});
+  input_->reply(MoveRequest{worker_.get_context().id, is_state_full});
   return true;
 }
 
@@ -147,10 +178,14 @@ void WorkerRoute::on_writable() {
 }
 
 void WorkerRoute::on_reply(MessageType type, ByteView body) {
-  if (type != MoveRequest::kType ||
-      worker_.has_move_target(decode<MoveRequest>(body).shard, get_byte_rate(worker_.get_context().loop.get_time()))) {
-    input_->send_reply(type, body);
+  if (type == MoveRequest::kType) {
+    const auto request = decode<MoveRequest>(body);
+    if (!request.is_state_full &&
+        !worker_.has_move_target(request.shard, get_byte_rate(worker_.get_context().loop.get_time()))) {
+      return;
+    }
   }
+  input_->send_reply(type, body);
 }
 
 void WorkerRoute::on_sender_closed(bool is_link_lost) {

@@ -29,11 +29,14 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   /// Reports `reset` upstream and destroys this route.
   void reset_route(const RouteReset& reset);
   /// Asks ingress to move the stream away from this shard. Returns false if it has just done that.
-  bool request_move();
+  bool request_move(bool is_state_full);
 
   uint64_t get_id() const { return id_; }
   const StreamInfo& get_stream() const { return open_.stream; }
-  const SectionRunner& get_runner() const { return runner_; }
+  /// Only for a route that has been scheduled.
+  const SectionRunner& get_runner() const { return *runner_; }
+  /// As of the last turn.
+  size_t get_state_bytes() const { return state_bytes_; }
   ShardId get_next_hop() const { return next_hop_; }
   /// Bytes per second, in the size that the chunks had at ingress.
   double get_byte_rate(TimePoint time) const { return byte_rate_.get_rate(time); }
@@ -41,7 +44,8 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   double get_recent_byte_rate(TimePoint now) const { return recent_byte_rate_.get_rate(now); }
   /// The recent rate, or for a recovering stream the rate at which its tap sent when the route opened.
   double get_offered_byte_rate(TimePoint now) const {
-    return runner_.get_chunk().is_recovery && open_.byte_rate > 0 ? open_.byte_rate : get_recent_byte_rate(now);
+    return runner_ && runner_->get_chunk().is_recovery && open_.byte_rate > 0 ? open_.byte_rate
+                                                                              : get_recent_byte_rate(now);
   }
   /// Whether the route has just opened, and carries several times the rate for which its hops were chosen.
   bool was_underestimated(TimePoint now) const;
@@ -61,6 +65,9 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   void on_sender_closed(bool is_link_lost) override;
 
   void read_route_open();
+  void start_runner(const PipelineSpec& pipeline);
+  void fail_route(const CallError& error);
+  void report_pending_call();
 
   Worker& worker_;
   uint64_t id_;
@@ -68,12 +75,17 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   std::unique_ptr<ChannelSender> output_;
   RouteOpen open_;
   ShardId next_hop_;
-  SectionRunner runner_;
+  /// Exists once the route has a next hop.
+  std::optional<SectionRunner> runner_;
+  size_t state_bytes_ = 0;
   RateMeter<2000> byte_rate_;
   RateMeter<600> recent_byte_rate_;
   TimePoint open_time_;
   TimePoint next_move_time_;
   bool is_blocked_ = false;
+  /// A sandbox call has returned since the last tick of pending_call_timer_, which only an isolated route has.
+  bool has_recent_call_ = false;
+  std::unique_ptr<Timer> pending_call_timer_;
 };
 
 }  // namespace eagerpipe

@@ -1,58 +1,120 @@
 #include "worker/section_runner.h"
 
+#include <gmock/gmock.h>
+
 #include "tests/client/client_fixture.h"
 
 namespace eagerpipe {
 namespace {
 
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr size_t kTurnBytes = 64U << 10;
+
 class QueuedInput final : public ChannelReceiver {
  public:
   void set_handler(ReceiverHandler& /*handler*/) override {}
   const ChannelItem* peek() override { return items.empty() ? nullptr : &items.front(); }
-  void consume(size_t /*size*/) override { items.pop_front(); }
+  void consume(size_t size) override {
+    items.front().bytes.remove_prefix(size);
+    if (items.front().bytes.empty()) {
+      items.pop_front();
+    }
+  }
   size_t get_queued_bytes() const override { return 0; }
   void send_reply(MessageType /*type*/, ByteView /*body*/) override {}
 
   std::deque<ChannelItem> items;
 };
 
-class RecordingProcessor final : public StreamProcessor {
+/// Records a message as its type in angle brackets.
+class RecordingSender final : public ChannelSender {
  public:
-  explicit RecordingProcessor(std::vector<uint64_t>& sequences) : sequences_(sequences) {}
+  size_t get_writable_bytes() override { return kTurnBytes; }
+  void send_data(const Slice& data) override { text.append(data.data(), data.data() + data.size()); }
+  void send_message(MessageType type, ByteView /*body*/) override { text += "<" + std::to_string(type) + ">"; }
+  void set_traffic_class(TrafficClass /*traffic_class*/) override {}
 
-  void begin_chunk(const ChunkInfo& chunk, StageOutput& /*output*/) override { sequences_.push_back(chunk.sequence); }
-  size_t process(ByteView input, StageOutput& /*output*/) override { return input.size(); }
-  bool finish_chunk(const ChunkInfo& /*chunk*/, StageOutput& /*output*/) override { return true; }
-  void write_snapshot(Bytes& /*snapshot*/) const override {}
-
- private:
-  std::vector<uint64_t>& sequences_;
+  std::string text;
 };
 
-class SectionRunnerTest : public testing::Test {
+/// What the stage's calls do. By default it forwards its input, and its snapshot is the one that it was restored from.
+struct Script {
+  std::function<void(const ChunkInfo&, StageOutput&)> begin_chunk = [](const ChunkInfo&, StageOutput&) {};
+  std::function<size_t(ByteView, StageOutput&)> process = [](ByteView input, StageOutput& output) {
+    output.forward(input);
+    return input.size();
+  };
+  std::function<bool(StageOutput&)> finish_chunk = [](StageOutput&) { return true; };
+};
+
+class ScriptedProcessor final : public StreamProcessor {
+ public:
+  ScriptedProcessor(const Script& script, ByteView snapshot)
+      : script_(script), snapshot_(snapshot.begin(), snapshot.end()) {}
+
+  void begin_chunk(const ChunkInfo& chunk, StageOutput& output) override { script_.begin_chunk(chunk, output); }
+  size_t process(ByteView input, StageOutput& output) override { return script_.process(input, output); }
+  bool finish_chunk(const ChunkInfo& /*chunk*/, StageOutput& output) override { return script_.finish_chunk(output); }
+  void write_snapshot(Bytes& snapshot) const override { append_bytes(snapshot, snapshot_); }
+  size_t get_state_bytes() const override { return snapshot_.size(); }
+
+ private:
+  const Script& script_;
+  Bytes snapshot_;
+};
+
+class ScriptedStage final : public Stage {
+ public:
+  explicit ScriptedStage(const Script& script) : script_(script) {}
+
+  std::unique_ptr<StreamProcessor> create_processor(const StreamInfo& /*stream*/, uint32_t /*pipeline_version*/,
+                                                    ByteView snapshot) override {
+    return std::make_unique<ScriptedProcessor>(script_, snapshot);
+  }
+
+ private:
+  const Script& script_;
+};
+
+/// The parameter says whether the route is isolated.
+class SectionRunnerTest : public testing::TestWithParam<bool> {
  protected:
-  using Sequences = std::vector<uint64_t>;
-
-  SectionRunnerTest() { add_section(RestoreBegin{}); }
-
   template <class Begin>
-  void add_section(const Begin& begin) {
-    add_message(begin);
-    add_message(SectionEnd{});
+  void add_section(const Begin& begin, std::string_view data = "") {
+    add_item(Begin::kType, encode(begin));
+    if (!data.empty()) {
+      add_item(kDataType, to_bytes(data));
+    }
+    add_item(SectionEnd::kType, {});
   }
 
-  template <class Message>
-  void add_message(const Message& message) {
-    const Bytes body = encode(message);
-    input.items.push_back({Message::kType, body.empty() ? Slice() : node.pool.copy(Reserve::kInput, body)});
+  void add_item(MessageType type, ByteView bytes) {
+    input.items.push_back({type, bytes.empty() ? Slice() : node.pool.copy(Reserve::kInput, bytes)});
   }
 
-  /// Returns the chunks that the stage began in the turn.
-  Sequences run_turn() {
-    output.begin_turn(64U << 10);
-    runner.run(input, output, 64U << 10);
-    output.discard();
-    return std::exchange(sequences, {});
+  static std::string prefix_size(const std::string& snapshot) {
+    const Bytes size = encode(uint64_t{snapshot.size()});
+    return std::string(size.begin(), size.end()) + snapshot;
+  }
+
+  std::string run_turn() {
+    RecordingSender sender;
+    output.begin_turn(kTurnBytes);
+    runner->run(input, output, kTurnBytes);
+    output.send_to(sender);
+    max_turn_bytes = std::max(max_turn_bytes, sender.text.size());
+    return sender.text;
+  }
+
+  std::string run_all_turns() {
+    std::string text;
+    while (runner->is_ready(input)) {
+      text += run_turn();
+      simulation.run_for(1ms);
+    }
+    return text;
   }
 
   Simulation simulation{1};
@@ -61,33 +123,108 @@ class SectionRunnerTest : public testing::Test {
   ShardContext context{node.process, node.pool, node.transport, map};
   TurnOutput output{context};
   QueuedInput input;
-  Sequences sequences;
-  int sandbox_count = 0;
-  SectionRunner runner{0, [this](ByteView /*snapshot*/, bool is_isolated) {
-                         sandbox_count += is_isolated ? 1 : 0;
-                         return std::make_unique<RecordingProcessor>(sequences);
-                       }};
+  Script script;
+  CallSlot slot;
+  size_t max_turn_bytes = 0;
+  StageHost host{
+      node.process, 0, 1, [this](const StageSpec&) { return std::make_unique<ScriptedStage>(script); }, {&slot}};
+  PipelineSpec pipeline{.version = 1, .stages = {{.role = "scripted"}}};
+  RouteOpen route{.partition = 5, .stream_id = 8, .pipeline_version = 1, .isolated_stages = GetParam() ? 1U : 0U};
+  std::optional<SectionRunner> runner{std::in_place, host, route, pipeline, [] {}};
 };
 
-TEST_F(SectionRunnerTest, EndsLiveTurnBeforeSandboxedReplay) {
-  add_section(ChunkBegin{.chunk = {.sequence = 0}, .is_recovery = true});
-  add_section(ChunkBegin{.chunk = {.sequence = 1}, .is_recovery = true});
-  EXPECT_EQ(run_turn(), Sequences{});
-  EXPECT_EQ(sandbox_count, 0);
-  // TurnScheduler selects the run queue by this flag.
-  EXPECT_TRUE(runner.get_chunk().is_recovery);
-  EXPECT_EQ(run_turn(), (Sequences{0, 1}));
-  EXPECT_EQ(sandbox_count, 1);
+TEST_P(SectionRunnerTest, TakesItsSnapshotFromTheCheckpointAndAppendsItToTheNext) {
+  const std::string snapshot(200'000, 's');
+  add_section(RestoreBegin{}, prefix_size(snapshot) + "later stages");
+  add_section(ChunkBegin{}, "data");
+  add_section(BarrierBegin{}, "earlier stages");
+  EXPECT_EQ(run_all_turns(), "<2>later stages<5><3>data<5><4>earlier stages" + prefix_size(snapshot) + "<5>");
+  EXPECT_EQ(runner->get_state_bytes(), snapshot.size());
+  EXPECT_EQ(host.get_sandbox_count(), GetParam() ? 1 : 0);
 }
 
-TEST_F(SectionRunnerTest, EndsTurnOnlyWhereLiveChunksChangeToRecovery) {
+TEST_P(SectionRunnerTest, KeepsOutputOfCallsThatIgnoreTheBudgetOutOfThePool) {
+  const std::string first(5'000'000, 'b');
+  const std::string last(5'000'001, 'f');
+  const std::string data(10'000, 'd');
+  script.begin_chunk = [&](const ChunkInfo&, StageOutput& output) { output.write(to_bytes(first)); };
+  script.process = [](ByteView input, StageOutput& output) {
+    for (int count = 0; count < 100; ++count) {
+      output.forward(input);
+    }
+    return input.size();
+  };
+  script.finish_chunk = [&](StageOutput& output) {
+    output.write(to_bytes(last));
+    return true;
+  };
+  add_section(RestoreBegin{});
+  add_section(ChunkBegin{}, data);
+  EXPECT_TRUE(run_all_turns() == "<2><5><3>" + first + std::string(100 * data.size(), 'd') + last + "<5>");
+  EXPECT_LE(max_turn_bytes, 2 * kTurnBytes);
+  EXPECT_LT(node.pool.get_peak_bytes(), 1U << 20);
+}
+
+TEST_P(SectionRunnerTest, FailsCallThatWouldBeRepeatedForever) {
+  script.finish_chunk = [](StageOutput&) { return false; };
+  add_section(RestoreBegin{});
+  add_section(ChunkBegin{});
+  EXPECT_THAT([this] { run_all_turns(); },
+              ThrowsMessage<CallError>(HasSubstr("finish_chunk failed: it returned false")));
+}
+
+TEST_P(SectionRunnerTest, FailsCallThatThrowsAnyType) {
+  script.process = [](ByteView, StageOutput&) -> size_t { throw 1; };
+  add_section(RestoreBegin{});
+  add_section(ChunkBegin{}, "data");
+  EXPECT_THAT([this] { run_all_turns(); }, ThrowsMessage<CallError>(HasSubstr("process failed")));
+}
+
+TEST_P(SectionRunnerTest, RefusesTruncatedSnapshot) {
+  add_section(RestoreBegin{}, prefix_size("state").substr(0, 10));
+  EXPECT_THROW(run_all_turns(), FormatError);
+}
+
+TEST_P(SectionRunnerTest, DropsVersionOnceItHasNoRouteAndIsNotCurrent) {
+  host.drop_unused_versions(2);
+  EXPECT_EQ(host.get_version_count(), 1);
+  runner.reset();
+  host.drop_unused_versions(1);
+  EXPECT_EQ(host.get_version_count(), 1);
+  host.drop_unused_versions(2);
+  EXPECT_EQ(host.get_version_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(InNodeAndIsolated, SectionRunnerTest, testing::Bool());
+
+class LocalSectionRunnerTest : public SectionRunnerTest {};
+
+TEST_P(LocalSectionRunnerTest, PublishesCallAndEndsTurnThatTheWatchdogHasSampled) {
+  std::optional<CallSlot::Sample> sample;
+  script.begin_chunk = [&](const ChunkInfo&, StageOutput&) { sample = slot.take_sample(); };
+  add_section(RestoreBegin{});
+  add_section(ChunkBegin{.chunk = {.sequence = 7}});
+  EXPECT_EQ(run_turn(), "<2><5><3>");
+  ASSERT_TRUE(sample);
+  EXPECT_EQ(std::tie(sample->call.partition, sample->call.stream_id, sample->call.sequence, sample->call.method),
+            std::tuple(5, 8, 7, StageMethod::kBeginChunk));
+  EXPECT_FALSE(slot.take_sample());
+}
+
+TEST_P(LocalSectionRunnerTest, EndsTurnOnlyWhereLiveChunksChangeToRecovery) {
+  script.begin_chunk = [](const ChunkInfo& chunk, StageOutput& output) {
+    output.write(to_bytes(std::to_string(chunk.sequence)));
+  };
+  add_section(RestoreBegin{});
   for (uint64_t sequence = 0; sequence < 4; ++sequence) {
     add_section(ChunkBegin{.chunk = {.sequence = sequence}, .is_recovery = sequence == 2});
   }
-  EXPECT_EQ(run_turn(), (Sequences{0, 1}));
-  EXPECT_EQ(run_turn(), (Sequences{2, 3}));
-  EXPECT_FALSE(runner.get_chunk().is_recovery);
+  EXPECT_EQ(run_turn(), "<2><5><3>0<5><3>1<5>");
+  EXPECT_EQ(run_turn(), "<3>2<5><3>3<5>");
+  EXPECT_FALSE(runner->get_chunk().is_recovery);
 }
+
+INSTANTIATE_TEST_SUITE_P(InNode, LocalSectionRunnerTest, testing::Values(false));
 
 }  // namespace
 }  // namespace eagerpipe

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "worker/worker_role.h"
+
+namespace eagerpipe {
+
+/// One shard's stages, by pipeline version, and its means to supervise their calls.
+class StageHost {
+ public:
+  /// Routes share a version, which stays usable after the map has dropped it.
+  struct Version {
+    StageSpec spec;
+    uint32_t call_timeout_s = 0;
+    /// Null until a route needs it in the node.
+    std::unique_ptr<Stage> stage;
+    /// Why the last attempt to create the stage failed, if it did.
+    std::string error;
+  };
+
+  StageHost(EventLoop& loop, size_t stage_index, size_t max_sandbox_count, StageCreator create_stage,
+            StageSupervision supervision);
+
+  size_t get_stage_index() const { return stage_index_; }
+  CallSlot& get_call_slot() { return call_slot_; }
+
+  std::shared_ptr<Version> acquire_version(const PipelineSpec& pipeline);
+  /// Creates the stage, as a part of `call`, unless it exists. Throws CallError.
+  void load_stage(Version& version, const RunningCall& call);
+  std::string get_load_error(uint32_t pipeline_version) const;
+  /// Keeps `current_version`, which the next new stream needs.
+  void drop_unused_versions(uint32_t current_version);
+  size_t get_version_count() const { return versions_.size(); }
+
+  /// Throws CallError if the shard has its maximum count of sandboxes.
+  std::unique_ptr<Sandbox> create_sandbox(const SandboxSetup& setup, Sandbox::ResultHandler handler);
+  void destroy_sandbox(std::unique_ptr<Sandbox> sandbox);
+  size_t get_sandbox_count() const { return sandbox_count_; }
+
+ private:
+  size_t stage_index_;
+  size_t max_sandbox_count_;
+  StageCreator create_stage_;
+  SandboxFactory create_sandbox_;
+  CallSlot unwatched_slot_;
+  CallSlot& call_slot_;
+  std::map<uint32_t, std::shared_ptr<Version>> versions_;
+  size_t sandbox_count_ = 0;
+};
+
+}  // namespace eagerpipe
