@@ -11,6 +11,7 @@
 #include "config/config_reader.h"
 #include "pipeline/payload_forwarding.h"
 #include "protocol/route_messages.h"
+#include "stages/classification/classification_stage.h"
 
 namespace eagerpipe {
 namespace {
@@ -73,7 +74,11 @@ std::string convert_settings(const toml::table& settings, const std::filesystem:
   try {
     return json.dump();
   } catch (const nlohmann::json::type_error& error) {
-    throw_config_error(settings.source(), fmt::format("a setting's file is not UTF-8 text: {}", error.what()));
+    throw_config_error(settings.source(),
+                       settings.contains("model_file")
+                           ? "model_file or another setting's file is not UTF-8 text; XGBoost writes JSON instead of "
+                             "binary UBJSON (.ubj) only with save_model(\"model.json\")"
+                           : fmt::format("a setting's file is not UTF-8 text: {}", error.what()));
   }
 }
 
@@ -92,6 +97,9 @@ StageSpec parse_stage(const toml::table& table, const std::filesystem::path& bas
   }
   if (table.contains("settings")) {
     stage.settings_json = convert_settings(get_table(table.at("settings"), "pipeline.stages.settings"), base_directory);
+    if (stage.type == "classification") {
+      stage.settings_json = add_classification_revision(stage.settings_json);
+    }
   }
   return stage;
 }

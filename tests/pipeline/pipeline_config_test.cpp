@@ -29,7 +29,8 @@ TEST(PipelineConfig, ReadsStagesAndReplacesFileSettingsByText) {
   EXPECT_EQ(pipeline.stages[0], (StageSpec{"reassembly", "reassembly", "{}"}));
   EXPECT_EQ(pipeline.stages[1].role, "last");
   const auto settings = nlohmann::json::parse(pipeline.stages[1].settings_json);
-  EXPECT_EQ(settings.size(), 2);
+  EXPECT_EQ(settings.size(), 3);
+  EXPECT_EQ(settings.at("revision"), 2);
   EXPECT_EQ(settings.at("count"), 3);
   EXPECT_THAT(settings.at("rules").get<std::string>(), ::testing::StartsWith("eagerpipe_add_test("));
 }
