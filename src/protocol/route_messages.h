@@ -187,10 +187,12 @@ struct RouteAttached {
   uint64_t committed_count = 0;
   /// The stream's last result is among the committed ones.
   bool is_ended = false;
+  /// Pieces of result `committed_count` are committed, so that chunk should keep its pipeline version (I9).
+  bool has_partial_result = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, stream_id, epoch, hops, sink, committed_count, is_ended);
+    archive(partition, stream_id, epoch, hops, sink, committed_count, is_ended, has_partial_result);
   }
 };
 
@@ -199,12 +201,15 @@ struct RouteProgress {
 
   /// The stream's results below this sequence are committed.
   uint64_t committed_count = 0;
-  /// The sink's log is full. It repeats this message while the route waits for space.
+  /// The sink has no space for any result of the stream's tenant. It implies `is_waiting_for_space`.
   bool is_sink_full = false;
+  /// The route waits for space in the sink's log, and may discard further chunks. The sink repeats this message every
+  /// 100 ms, and sends one more when the wait ends.
+  bool is_waiting_for_space = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(committed_count, is_sink_full);
+    archive(committed_count, is_sink_full, is_waiting_for_space);
   }
 };
 
