@@ -127,6 +127,10 @@ class MappedLogShard final : public LogShard {
     return primary_->is_follower_stalled(partition, min_duration);
   }
 
+  bool has_space(PartitionId partition, uint64_t byte_count) const override {
+    return primary_->has_space(partition, byte_count, SpaceClass::kData);
+  }
+
   std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) override {
     return primary_->begin_entry(partition, payload_bytes, space);
   }

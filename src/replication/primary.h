@@ -37,6 +37,7 @@ class Primary final : private FollowerLinkHandler {
   bool is_follower_stalled(PartitionId partition, Duration min_duration);
   /// The congestion delay that more than half of the links in use reach. One slow follower of several cannot raise it.
   Duration get_link_delay() const;
+  bool has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const;
   std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space);
 
  private:
@@ -94,7 +95,6 @@ class Primary final : private FollowerLinkHandler {
   std::optional<FollowerFault::Cause> find_fault(const Replica& replica) const;
   /// The open links that have recently taken entries, or still send them.
   std::vector<const FollowerLink*> list_used_links() const;
-  bool has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const;
   /// Continues transfers, and then wakes the role.
   void resume_work();
 

@@ -86,6 +86,8 @@ class ReplicatedLog {
   virtual bool is_writable(PartitionId partition) = 0;
   /// Whether another holder of the partition has taken nothing from this shard for `min_duration`, and still does not.
   virtual bool is_follower_stalled(PartitionId partition, Duration min_duration) = 0;
+  /// Whether every holder of the partition has room for `byte_count` more bytes of SpaceClass::kData.
+  virtual bool has_space(PartitionId partition, uint64_t byte_count) const = 0;
   /// Reserves log space for the entry and `payload_bytes`. Null if a holder is too full.
   virtual std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) = 0;
   /// For an entry without a payload that may free space. Null if the log cannot take it now.
