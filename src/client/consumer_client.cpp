@@ -316,26 +316,28 @@ void ConsumerClient::deliver_result(ShardId shard, const ResultHeader& header, B
 }
 
 void ConsumerClient::deliver_piece(ResultHeader header, ByteView piece) {
-  const std::tuple key(header.stream.tenant, header.stream.name, header.stream.generation);
-  auto unfinished_line = unfinished_lines_.extract(key);
+  auto unfinished_line = unfinished_lines_.extract(header.stream_id);
   std::string_view text = to_text(piece);
   const bool has_previous_piece = unfinished_line && unfinished_line.mapped().sequence == header.sequence &&
                                   unfinished_line.mapped().piece_index + 1 == header.piece_index;
   if (header.continues_line && has_previous_piece) {
+    header.result_offset -= unfinished_line.mapped().bytes.size();
     append_bytes(unfinished_line.mapped().bytes, piece);
     text = to_text(unfinished_line.mapped().bytes);
   } else if (header.continues_line) {
     // An earlier process has received the start of this line.
     text.remove_prefix(std::min(text.find('\n'), text.size() - 1) + 1);
+    header.result_offset += piece.size() - text.size();
     handler_.on_results_missing({.cause = ResultsMissing::Cause::kLost,
                                  .cursor = header.cursor,
                                  .stream = header.stream,
                                  .first_sequence = header.sequence,
-                                 .last_sequence = header.sequence});
+                                 .last_sequence = header.sequence,
+                                 .stream_id = header.stream_id});
   }
   const size_t line_bytes = header.is_partial ? text.rfind('\n') + 1 : text.size();
   if (const ByteView rest = to_bytes(text.substr(line_bytes)); !rest.empty()) {
-    unfinished_lines_[key] = {header.sequence, header.piece_index, {rest.begin(), rest.end()}};
+    unfinished_lines_[header.stream_id] = {header.sequence, header.piece_index, {rest.begin(), rest.end()}};
   }
   header.byte_count = line_bytes;
   header.continues_line = false;

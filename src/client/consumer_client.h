@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "protocol/consumer_messages.h"
@@ -109,8 +108,8 @@ class ConsumerClient {
   /// Indexed by PartitionId; empty until the map is known.
   std::vector<Partition> partitions_;
   std::vector<PartitionId> advanced_partitions_;
-  /// By tenant, stream name and generation.
-  std::map<std::tuple<std::string, std::string, uint32_t>, UnfinishedLine> unfinished_lines_;
+  /// By stream identifier.
+  std::map<uint64_t, UnfinishedLine> unfinished_lines_;
   size_t lagging_partition_count_ = 0;
   bool is_paused_ = false;
   bool is_refused_ = false;

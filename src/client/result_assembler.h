@@ -1,8 +1,6 @@
 #pragma once
 
 #include <map>
-#include <string>
-#include <tuple>
 
 #include "protocol/consumer_messages.h"
 
@@ -18,19 +16,18 @@ class ResultAssembler {
       handle_result(header, piece);
       return;
     }
-    const std::tuple key(header.stream.tenant, header.stream.name, header.stream.generation);
-    Bytes& lines = lines_[key];
+    Bytes& lines = lines_[header.stream_id];
     append_bytes(lines, piece);
     if (!header.is_partial) {
       handle_result(ResultHeader{header.cursor, header.stream, header.sequence, header.is_last, lines.size()},
                     ByteView(lines));
-      lines_.erase(key);
+      lines_.erase(header.stream_id);
     }
   }
 
  private:
-  /// By tenant, stream name and generation.
-  std::map<std::tuple<std::string, std::string, uint32_t>, Bytes> lines_;
+  /// By stream identifier.
+  std::map<uint64_t, Bytes> lines_;
 };
 
 }  // namespace eagerpipe

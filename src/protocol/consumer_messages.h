@@ -111,11 +111,15 @@ struct ResultHeader {
   bool is_partial = false;
   /// The previous piece ended within a line, because that line alone is too large for the sink's log.
   bool continues_line = false;
+  /// Random, and unlike a name and generation never used again.
+  uint64_t stream_id = 0;
+  /// The size of the result's earlier pieces.
+  uint64_t result_offset = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(cursor, stream, sequence, is_last, byte_count);
-    serialize_appended(archive, piece_index, is_partial, continues_line);
+    serialize_appended(archive, piece_index, is_partial, continues_line, stream_id, result_offset);
   }
 };
 
@@ -145,12 +149,13 @@ struct ResultsMissing {
   uint64_t first_sequence = 0;
   uint64_t last_sequence = 0;
   int64_t wall_time_s = 0;
+  uint64_t stream_id = 0;
 
   bool advances_cursor() const { return cause != Cause::kLost; }
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(cause, cursor, committed_index, stream, first_sequence, last_sequence, wall_time_s);
+    archive(cause, cursor, committed_index, stream, first_sequence, last_sequence, wall_time_s, stream_id);
   }
 };
 
