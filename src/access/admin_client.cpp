@@ -76,7 +76,8 @@ nlohmann::json AdminClient::send_request(const std::string& admin_url, const std
   return body;
 }
 
-nlohmann::json AdminClient::call_controller(const std::string& name, const nlohmann::json& arguments) const {
+nlohmann::json AdminClient::call_controller(const std::string& name, const nlohmann::json& arguments,
+                                            std::optional<Duration> answer_timeout) const {
   if (config_.controller_urls.empty()) {
     throw Error(ExitCode::kBadConfiguration, "the client configuration has no controller_urls");
   }
@@ -86,19 +87,26 @@ nlohmann::json AdminClient::call_controller(const std::string& name, const nlohm
     std::string failure;
     for (const std::string& url : config_.controller_urls) {
       try {
-        return post_json(url, "/controller/" + name, arguments);
+        if (answer_timeout) {
+          // A controller that is paused or cut off then costs only the short timeout.
+          post_json(url, "/controller/status");
+        }
+        return AdminClient(config_, answer_timeout.value_or(timeout_)).post_json(url, "/controller/" + name, arguments);
       } catch (const Error& error) {
         if (error.get_exit_code() != ExitCode::kUnavailable && error.get_exit_code() != ExitCode::kUnreachable) {
           throw;
         }
-        (error.get_exit_code() == ExitCode::kUnavailable ? refusal : failure) = error.what();
+        std::string& message = error.get_exit_code() == ExitCode::kUnavailable ? refusal : failure;
+        if (message.find(error.what()) == std::string::npos) {
+          message += (message.empty() ? "" : "; ") + std::string(error.what());
+        }
       }
     }
     if (refusal.empty()) {
       throw Error(ExitCode::kUnreachable, fmt::format("no controller is reachable ({})", failure));
     }
     if (std::chrono::steady_clock::now() > deadline) {
-      throw Error(ExitCode::kUnavailable, fmt::format("no controller leads ({})", refusal));
+      throw Error(ExitCode::kUnavailable, fmt::format("no controller leads, or the leader is not ready ({})", refusal));
     }
     std::this_thread::sleep_for(kRetryDelay);
   }

@@ -1,6 +1,7 @@
 // A blocking client of the admin HTTP API that every node serves. docs/admin-api.md describes the requests.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,9 +26,10 @@ class AdminClient {
   nlohmann::json post_json(const std::string& admin_url, const std::string& path,
                            const nlohmann::json& arguments = nlohmann::json::object()) const;
 
-  /// Posts to /controller/`name` of whichever controller leads, and waits through an election.
-  nlohmann::json call_controller(const std::string& name,
-                                 const nlohmann::json& arguments = nlohmann::json::object()) const;
+  /// Posts to /controller/`name` of whichever controller leads, and waits through an election. `answer_timeout` is for
+  /// a request that takes the leader longer than the client's timeout.
+  nlohmann::json call_controller(const std::string& name, const nlohmann::json& arguments = nlohmann::json::object(),
+                                 std::optional<Duration> answer_timeout = std::nullopt) const;
 
   /// Returns the consumer once the map that lists it is stored; the existing one if `name` exists with that tenant
   /// and owner. An empty `tenant` reads all tenants. A consumer credential manages only those that its tenant owns.

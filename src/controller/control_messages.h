@@ -8,6 +8,7 @@
 #include "replication/log_report.h"
 #include "replication/probe_request.h"
 #include "routing/cluster_map.h"
+#include "routing/role.h"
 #include "transport/link.h"
 
 namespace eagerpipe {
@@ -42,10 +43,14 @@ struct Heartbeat {
   bool is_drain_requested = false;
   /// One per shard; none for a role without a log.
   std::vector<LogReport> reports;
+  /// One per shard of an ingress node. They are empty while the map has a single pipeline version.
+  std::vector<PipelineUsage> pipeline_usages;
+  /// Why a stage node cannot run the current pipeline version, as a predicate that follows its name; usually empty.
+  std::string stage_error;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(map_version, is_drain_requested, reports);
+    archive(map_version, is_drain_requested, reports, pipeline_usages, stage_error);
   }
 };
 
@@ -105,6 +110,35 @@ struct MapSaved {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(version);
+  }
+};
+
+/// From the leader to a stage node, in fragments: tries to create a stage of a version that is not yet in the map.
+struct ValidateStage {
+  static constexpr uint8_t kType = 11;
+
+  uint64_t id = 0;
+  /// Its other stages are empty.
+  PipelineSpec pipeline;
+  uint32_t stage_index = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(id, pipeline, stage_index);
+    pipeline.serialize_extension(archive);
+  }
+};
+
+struct StageValidationResult {
+  static constexpr uint8_t kType = 12;
+
+  uint64_t id = 0;
+  /// Empty if the node has created the stage.
+  std::string error;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(id, error);
   }
 };
 

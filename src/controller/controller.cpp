@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "access/credentials.h"
 #include "controller/map_edits.h"
 #include "controller/map_history.h"
 #include "controller/partition_moves.h"
@@ -22,6 +23,17 @@ constexpr uint8_t kAttachmentFormatVersion = 1;
 
 AdminReply make_failure(ExitCode status, std::string_view message) {
   return {status, {{"error", message}}};
+}
+
+/// JSON escapes the caller's text, and a pipeline's settings are too long for a log.
+std::string format_log_value(const nlohmann::json& value) {
+  constexpr size_t kMaxLength = 500;
+  return value.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace).substr(0, kMaxLength);
+}
+
+std::string describe_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller) {
+  return fmt::format("{} credential {}{} requested {} {}", get_name(caller.kind), caller.credential_id,
+                     caller.tenant.empty() ? "" : " of tenant " + caller.tenant, name, format_log_value(arguments));
 }
 
 bool has_failed(const NodeInfo& before, const NodeInfo& after) {
@@ -89,6 +101,9 @@ void Controller::on_deposed() {
 }
 
 void Controller::fail_replies() {
+  if (const auto request = std::exchange(pipeline_request_, std::nullopt)) {
+    request->reply(make_failure(ExitCode::kUnavailable, "the leader changed before the pipeline was validated"));
+  }
   for (const PendingReply& pending : std::exchange(pending_replies_, {})) {
     pending.reply(make_failure(ExitCode::kUnavailable, "the leader changed; the request may have taken effect"));
   }
@@ -124,7 +139,9 @@ void Controller::tick() {
   for (LogRole& role : roles_) {
     is_changed |= plan_role(role, is_move_round);
   }
+  is_changed |= is_move_round && prune_pipelines(draft_, membership_);
   draft_.version += is_changed || encode_exclusions() != stored_exclusions_ ? 1 : 0;
+  advance_pipeline_request();
   if (has_holders(draft_) && !has_holders(*stored_map_)) {
     draft_.version = choose_first_assignment_version(draft_.version, loop_);
   }
@@ -279,36 +296,77 @@ bool Controller::plan_role(LogRole& role, bool is_move_round) {
 
 void Controller::handle_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
                                 ReplyHandler reply) {
-  const uint64_t previous_version = draft_.version;
-  nlohmann::json body;
+  if (!is_leader()) {
+    return reply(make_failure(ExitCode::kUnavailable, "this controller is not the leader"));
+  }
+  if (name != "status" && name != "list_consumers") {
+    const std::string request = describe_request(name, arguments, caller);
+    spdlog::info("{}", request);
+    reply = [reply, request](AdminReply result) {
+      if (result.status != ExitCode::kSuccess) {
+        spdlog::warn("{}, which failed: {}", request, format_log_value(result.body.at("error")));
+      }
+      reply(std::move(result));
+    };
+  }
   try {
-    body = answer(name, arguments, caller);
+    execute_request(name, arguments, caller, reply);
   } catch (const Error& error) {
-    return reply(make_failure(error.get_exit_code(), error.what()));
+    reply(make_failure(error.get_exit_code(), error.what()));
   } catch (const nlohmann::json::exception& error) {
-    return reply(make_failure(ExitCode::kBadInput, error.what()));
+    reply(make_failure(ExitCode::kBadInput, error.what()));
+  }
+}
+
+void Controller::execute_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
+                                 const ReplyHandler& reply) {
+  if (name == "status" || name == "recover" || name == "apply_pipeline") {
+    require_administrator(caller);
   }
   if (name == "status") {
-    return reply({.body = std::move(body)});
+    return reply({.body = get_status()});
   }
+  if (name != "recover" && (phase_ != Phase::kLeading || draft_.version == 0)) {
+    throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
+  }
+  if (name == "apply_pipeline") {
+    return propose_pipeline(arguments, reply);
+  }
+  const uint64_t previous_version = draft_.version;
+  nlohmann::json body = name == "recover" ? force_recovery() : edit_map(draft_, name, arguments, caller);
   edit_version_ = draft_.version > previous_version ? draft_.version : edit_version_;
-  pending_replies_.push_back({edit_version_, std::move(body), std::move(reply)});
+  queue_reply(std::move(body), reply);
   store_draft();
+}
+
+void Controller::queue_reply(nlohmann::json body, ReplyHandler reply) {
+  pending_replies_.push_back({edit_version_, std::move(body), std::move(reply)});
   send_replies();
 }
 
-nlohmann::json Controller::answer(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller) {
-  if (!is_leader()) {
-    throw Error(ExitCode::kUnavailable, "this controller is not the leader");
+void Controller::propose_pipeline(const nlohmann::json& arguments, const ReplyHandler& reply) {
+  PipelineSpec pipeline = parse_next_pipeline(draft_.pipelines.back(), arguments);
+  if (pipeline_request_) {
+    throw Error(ExitCode::kUnavailable, "the stage nodes are validating another pipeline");
   }
-  if (name == "status" || name == "recover") {
-    require_administrator(caller);
-    return name == "status" ? get_status() : force_recovery();
+  if (pipeline.version == draft_.pipelines.back().version) {
+    return queue_reply({{"pipeline_version", pipeline.version}}, reply);
   }
-  if (phase_ != Phase::kLeading || draft_.version == 0) {
-    throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
+  pipeline_request_ = {{std::move(pipeline), loop_.generate_random(), membership_.get_time()}, reply};
+}
+
+void Controller::advance_pipeline_request() {
+  try {
+    if (!pipeline_request_ || !pipeline_request_->proposal.advance(draft_, membership_)) {
+      return;
+    }
+    draft_.pipelines.push_back(pipeline_request_->proposal.take_pipeline());
+    edit_version_ = ++draft_.version;
+    queue_reply({{"pipeline_version", draft_.pipelines.back().version}}, std::move(pipeline_request_->reply));
+  } catch (const Error& error) {
+    pipeline_request_->reply(make_failure(error.get_exit_code(), error.what()));
   }
-  return edit_map(draft_, name, arguments, caller);
+  pipeline_request_.reset();
 }
 
 nlohmann::json Controller::force_recovery() {
@@ -338,17 +396,30 @@ nlohmann::json Controller::get_status() const {
       }
     }
   }
+  std::vector<uint32_t> pipeline_versions(stored_map_->pipelines.size());
+  std::ranges::transform(stored_map_->pipelines, pipeline_versions.begin(), &PipelineSpec::version);
+  return {{"map_version", stored_map_->version},
+          {"pipeline_versions", pipeline_versions},
+          {"problems", list_problems()},
+          {"connected_node_count", membership_.get_member_count()},
+          {"is_recovering_map", phase_ != Phase::kLeading},
+          {"impaired_nodes", impaired_nodes}};
+}
+
+std::vector<std::string> Controller::list_problems() const {
   std::vector<std::string> problems;
   if (phase_ == Phase::kRestoring) {
     problems.emplace_back("etcd has lost the map, and the leader waits for more ingress and sink nodes");
   } else if (phase_ == Phase::kQuerying) {
     problems.emplace_back("the leader waits for more ingress and sink nodes to confirm that etcd has the newest map");
   }
-  return {{"map_version", stored_map_->version},
-          {"problems", problems},
-          {"connected_node_count", membership_.get_member_count()},
-          {"is_recovering_map", phase_ != Phase::kLeading},
-          {"impaired_nodes", impaired_nodes}};
+  for (const NodeInfo& node : draft_.nodes) {
+    const Membership::Member* member = node.is_running() ? membership_.find_member(node) : nullptr;
+    if (member != nullptr && !member->heartbeat.stage_error.empty()) {
+      problems.push_back(fmt::format("node {} {}", node.name, member->heartbeat.stage_error));
+    }
+  }
+  return problems;
 }
 
 }  // namespace eagerpipe

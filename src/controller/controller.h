@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <optional>
 
 #include <nlohmann/json.hpp>
 
@@ -12,6 +13,7 @@
 #include "controller/load_tracker.h"
 #include "controller/map_store.h"
 #include "controller/membership.h"
+#include "controller/pipeline_versions.h"
 #include "routing/routing_settings.h"
 
 namespace eagerpipe {
@@ -75,6 +77,11 @@ class Controller : private MapStoreHandler {
     ReplyHandler reply;
   };
 
+  struct PipelineRequest {
+    PipelineProposal proposal;
+    ReplyHandler reply;
+  };
+
   void on_elected(const std::vector<Bytes>& updates) override;
   void on_deposed() override;
   void on_stored() override;
@@ -101,10 +108,17 @@ class Controller : private MapStoreHandler {
   void start_probes(LogRole& role, const RoleView& view);
   void store_draft();
   StoredUpdate encode_draft();
-  nlohmann::json answer(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller);
+  /// Throws, or else calls `reply` or keeps it.
+  void execute_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
+                       const ReplyHandler& reply);
+  void propose_pipeline(const nlohmann::json& arguments, const ReplyHandler& reply);
+  void advance_pipeline_request();
+  /// Sends `body` once the edits up to `edit_version_` are durable.
+  void queue_reply(nlohmann::json body, ReplyHandler reply);
   /// Ends the wait for nodes: that of confirm_history, or else that of every partition.
   nlohmann::json force_recovery();
   nlohmann::json get_status() const;
+  std::vector<std::string> list_problems() const;
 
   EventLoop& loop_;
   MapStore& store_;
@@ -128,6 +142,7 @@ class Controller : private MapStoreHandler {
   /// The version of the latest edit by a request, or the first of this term, which covers those of earlier terms.
   uint64_t edit_version_ = 0;
   std::deque<PendingReply> pending_replies_;
+  std::optional<PipelineRequest> pipeline_request_;
   Duration next_move_time_{};
   Timer tick_timer_;
 };

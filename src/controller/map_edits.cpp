@@ -7,9 +7,7 @@
 
 #include "access/credentials.h"
 #include "base/error.h"
-#include "controller/map_store.h"
 #include "routing/consumer_access.h"
-#include "routing/map_transfer.h"
 
 namespace eagerpipe {
 namespace {
@@ -141,29 +139,6 @@ json revoke_credential(ClusterMap& map, const std::string& id, const PeerIdentit
   return {{"map_version", ++map.version}};
 }
 
-json apply_pipeline(ClusterMap& map, const json& stages) {
-  const PipelineSpec& current = map.pipelines.back();
-  PipelineSpec pipeline{.version = current.version + 1};
-  for (const json& stage : stages) {
-    pipeline.stages.push_back({stage.at("role"), stage.at("type"), stage.at("settings_json")});
-  }
-  if (!std::ranges::equal(pipeline.stages, current.stages, [](const StageSpec& first, const StageSpec& second) {
-        return first.role == second.role && first.type == second.type;
-      })) {
-    refuse("the stages' roles and types differ from those of pipeline version {}; only settings can change",
-           current.version);
-  }
-  if (pipeline.stages != current.stages) {
-    map.pipelines.push_back(std::move(pipeline));
-    if (const size_t size = encode_map_update({}, map).size(); size > kMaxStoredMapBytes) {
-      map.pipelines.pop_back();
-      refuse("with this pipeline the compressed map has {} bytes; the limit is {}", size, kMaxStoredMapBytes);
-    }
-    ++map.version;
-  }
-  return {{"pipeline_version", map.pipelines.back().version}};
-}
-
 }  // namespace
 
 void require_administrator(const PeerIdentity& caller) {
@@ -194,9 +169,6 @@ json edit_map(ClusterMap& map, std::string_view name, const json& arguments, con
   }
   if (name == "revoke_credential") {
     return revoke_credential(map, arguments.at("id"), caller);
-  }
-  if (name == "apply_pipeline") {
-    return apply_pipeline(map, arguments.at("stages"));
   }
   refuse("the controller has no request {:?}", name);
 }

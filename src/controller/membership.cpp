@@ -66,6 +66,13 @@ class Membership::Session : public LinkHandler {
     }
   }
 
+  void request_validation(uint64_t id, ByteView request) {
+    if (is_connected() && validation_id_ != id) {
+      validation_id_ = id;
+      send_fragments(*link_, ValidateStage::kType, request);
+    }
+  }
+
   void send(const StartProbe& message) { link_->send(message); }
 
   void destroy() {
@@ -87,6 +94,10 @@ class Membership::Session : public LinkHandler {
     } else if (type == MapSaved::kType) {
       member_->saved_map_version = decode<MapSaved>(body).version;
       owner_.on_map_saved_();
+    } else if (type == StageValidationResult::kType) {
+      if (auto result = decode<StageValidationResult>(body); result.id == validation_id_) {
+        member_->validation = std::move(result);
+      }
     } else if (type == ProbeResult::kType) {
       if (auto result = decode<ProbeResult>(body); result.id == member_->probe_id) {
         member_->probe_errors.push_back(std::move(result.error));
@@ -158,6 +169,7 @@ class Membership::Session : public LinkHandler {
   Member* member_ = nullptr;
   FragmentAssembler assembler_;
   uint64_t map_version_ = 0;
+  uint64_t validation_id_ = 0;
   size_t unanswered_query_count_ = 0;
   bool is_map_requested_ = false;
   bool is_checking_exit_ = false;
@@ -336,6 +348,12 @@ void Membership::start_probe(const NodeInfo& node, const ProbeRequest& request) 
     if (member.session != nullptr && member.session->is_connected()) {
       member.session->send({member.probe_id, request});
     }
+  }
+}
+
+void Membership::request_validation(const NodeInfo& node, uint64_t id, ByteView request) {
+  if (const Member* member = find_member(node); member != nullptr && member->session != nullptr) {
+    member->session->request_validation(id, request);
   }
 }
 

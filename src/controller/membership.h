@@ -33,6 +33,8 @@ class Membership {
     /// Of the latest probe: ProbeResult::error of each shard that has answered.
     std::vector<std::string> probe_errors;
     uint32_t probe_id = 0;
+    /// The latest answer to request_validation.
+    StageValidationResult validation;
     /// Its answer to the latest query_map_versions.
     std::optional<uint64_t> queried_map_version;
     /// Of its latest MapSaved.
@@ -71,6 +73,8 @@ class Membership {
 
   /// The answers replace Member::probe_errors. None comes without a link.
   void start_probe(const NodeInfo& node, const ProbeRequest& request);
+  /// Sends `request`, an encoded ValidateStage with that `id`, unless the node has no link or got it on this link.
+  void request_validation(const NodeInfo& node, uint64_t id, ByteView request);
   /// Starts to send `map` to the nodes as their leader, or stops if it is null.
   void publish(std::shared_ptr<const ClusterMap> map);
   /// Asks every node for its map's version, also those that connect later, and forgets the earlier answers. A

@@ -69,7 +69,8 @@ Node::Node(NodeConfig config)
       }
       EventLoop& loop = agent_thread_.get_loop();
       agent_disk_ = open_file_disk(loop, config_.data_directory / "map");
-      agent_.emplace(loop, agent_thread_.get_network(), *agent_disk_, config_, incarnation_, std::move(shards));
+      agent_.emplace(loop, agent_thread_.get_network(), *agent_disk_, config_, incarnation_, std::move(shards),
+                     std::bind_front(&SandboxValidator::validate_stage, &validator_));
       if (config_.has_stage()) {
         start_watchdog();
       }

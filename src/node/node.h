@@ -8,6 +8,7 @@
 #include "node/loop_thread.h"
 #include "node/node_agent.h"
 #include "sandbox/sandbox_launcher.h"
+#include "sandbox/sandbox_validator.h"
 
 namespace eagerpipe {
 
@@ -59,6 +60,8 @@ class Node {
   std::unique_ptr<LinkEmulator> emulator_;
   std::list<ShardThread> shards_;
   LoopThread agent_thread_;
+  SandboxLauncher agent_sandboxes_{agent_thread_.get_loop()};
+  SandboxValidator validator_{agent_sandboxes_.get_factory()};
   std::unique_ptr<Disk> agent_disk_;
   std::optional<NodeAgent> agent_;
   std::optional<CallWatchdog> watchdog_;

@@ -13,6 +13,7 @@ constexpr Duration kMaxReconnectDelay = 400ms;
 constexpr size_t kQuietFailureCount = 8;
 /// The leader answers every heartbeat.
 constexpr Duration kPeerFollowingDelay = 3 * kHeartbeatInterval;
+constexpr size_t kMaxStageErrorBytes = 2000;
 
 }  // namespace
 
@@ -57,15 +58,25 @@ class NodeAgent::ControllerLink : public LinkHandler {
       send_fragments(*link_, kMapUpdateType, encode_map_update({}, *agent_.get_map()));
     } else if (type == StartProbe::kType) {
       start_probe(decode<StartProbe>(body));
-    } else if (type != kMapUpdateType) {
+    } else if (type != kMapUpdateType && type != ValidateStage::kType) {
       LinkHandler::on_message(type, body);
-    } else if (const auto update = assembler_.add_fragment(body)) {
+    } else if (const auto whole_body = assembler_.add_fragment(body); whole_body && type == ValidateStage::kType) {
+      validate_stage(decode<ValidateStage>(*whole_body));
+    } else if (whole_body) {
       agent_.last_leader_time_ = agent_.loop_.get_time();
       // If this link was slow, a peer has sent that version already, and a delta's base is gone.
-      if (auto map = apply_newer_map_update(*agent_.get_map(), *update)) {
+      if (auto map = apply_newer_map_update(*agent_.get_map(), *whole_body)) {
         agent_.accept_map(std::move(map));
       }
     }
+  }
+
+  void validate_stage(const ValidateStage& request) {
+    agent_.validate_stage(request.pipeline, request.stage_index, [this, id = request.id](std::string error) {
+      if (is_connected_) {
+        link_->send(StageValidationResult{id, std::move(error)});
+      }
+    });
   }
 
   void start_probe(const StartProbe& message) {
@@ -102,11 +113,13 @@ class NodeAgent::ControllerLink : public LinkHandler {
 };
 
 NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeConfig& config, uint64_t incarnation,
-                     std::vector<Shard*> shards)
+                     std::vector<Shard*> shards, StageValidator validate_stage)
     : loop_(loop),
       config_(config),
       node_(config.describe(incarnation)),
       shards_(std::move(shards)),
+      validate_stage_(std::move(validate_stage)),
+      stage_monitor_(loop, config.role, std::bind_front(&NodeAgent::validate_stage, this)),
       saved_map_(disk, config.cluster.id, [this] { std::ranges::for_each(links_, &ControllerLink::report_saved_map); }),
       pool_(BufferPool::kMinLimitBytes, false),
       transport_(loop, network, pool_, config.transport,
@@ -117,6 +130,7 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
         follow_peers_without_leader();
       }) {
   heartbeat_.reports.resize(config.has_log() ? shards_.size() : 0);
+  heartbeat_.pipeline_usages.resize(config.role == kIngressRole ? shards_.size() : 0);
   send_map_to_shards();
   for (const Endpoint& endpoint : config.cluster.controllers) {
     links_.emplace_back(*this, endpoint);
@@ -165,6 +179,20 @@ void NodeAgent::send_map_to_shards() {
   for (Shard* shard : shards_) {
     shard->get_loop().post([shard, map = get_map()] { shard->set_map(map); });
   }
+  stage_monitor_.set_map(get_map());
+}
+
+void NodeAgent::validate_stage(const PipelineSpec& pipeline, size_t stage_index,
+                               const std::function<void(std::string)>& handle_result) {
+  const auto handle_error = [handle_result](const std::string& error) {
+    handle_result(error.substr(0, kMaxStageErrorBytes));
+  };
+  if (validate_stage_) {
+    return validate_stage_(pipeline, stage_index, handle_error);
+  }
+  shards_.front()->get_loop().post([this, spec = pipeline.stages.at(stage_index), handle_error] {
+    loop_.post(std::bind_front(handle_error, shards_.front()->validate_stage(spec)));
+  });
 }
 
 void NodeAgent::collect_reports() {
@@ -173,6 +201,7 @@ void NodeAgent::collect_reports() {
   }
   const bool needs_confirmation = has_leader();
   heartbeat_.map_version = get_map()->version;
+  heartbeat_.stage_error = stage_monitor_.get_error();
   missing_report_count_ = shards_.size();
   for (size_t index = 0; index < shards_.size(); ++index) {
     shards_[index]->get_loop().post([this, index, needs_confirmation] {
@@ -180,14 +209,21 @@ void NodeAgent::collect_reports() {
         shards_[index]->confirm_map();
       }
       loop_.post(
-          [this, index, report = shards_[index]->get_report()]() mutable { add_report(index, std::move(report)); });
+          [this, index, report = shards_[index]->get_report(), usage = shards_[index]->get_pipeline_usage()]() mutable {
+            add_report(index, std::move(report), std::move(usage));
+          });
     });
   }
 }
 
-void NodeAgent::add_report(size_t shard_index, LogReport report) {
+void NodeAgent::add_report(size_t shard_index, LogReport report, PipelineUsage usage) {
   if (config_.has_log()) {
     heartbeat_.reports[shard_index] = std::move(report);
+  } else if (heartbeat_.stage_error.empty() && !report.role_error.empty()) {
+    heartbeat_.stage_error = "cannot run its stage: " + report.role_error;
+  }
+  if (config_.role == kIngressRole) {
+    heartbeat_.pipeline_usages[shard_index] = std::move(usage);
   }
   if (--missing_report_count_ == 0) {
     const Bytes heartbeat = encode(heartbeat_);

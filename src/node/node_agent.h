@@ -7,6 +7,7 @@
 #include "node/peer_map_follower.h"
 #include "node/saved_map.h"
 #include "node/shard.h"
+#include "node/stage_monitor.h"
 
 namespace eagerpipe {
 
@@ -14,9 +15,10 @@ namespace eagerpipe {
 /// reaches the shards by posting to their loops, so all loops stop before it or a shard is destroyed.
 class NodeAgent {
  public:
-  /// `config`, `disk` and `shards` outlive the agent. `incarnation` is that of the shards. Throws Error.
+  /// `config`, `disk` and `shards` outlive the agent. `incarnation` is that of the shards. Without `validate_stage`,
+  /// stages are validated on the first shard, which suits only stages that cannot crash or hang. Throws Error.
   NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeConfig& config, uint64_t incarnation,
-            std::vector<Shard*> shards);
+            std::vector<Shard*> shards, StageValidator validate_stage = nullptr);
   ~NodeAgent();
 
   const std::shared_ptr<const ClusterMap>& get_map() const { return saved_map_.get(); }
@@ -35,12 +37,17 @@ class NodeAgent {
   void report_on_new_map();
   /// A heartbeat needs an answer from every shard, so a node with a hung shard is declared down.
   void collect_reports();
-  void add_report(size_t shard_index, LogReport report);
+  void add_report(size_t shard_index, LogReport report, PipelineUsage usage);
+  /// A StageValidator whose errors fit into a message.
+  void validate_stage(const PipelineSpec& pipeline, size_t stage_index,
+                      const std::function<void(std::string)>& handle_result);
 
   EventLoop& loop_;
   const NodeConfig& config_;
   NodeInfo node_;
   std::vector<Shard*> shards_;
+  StageValidator validate_stage_;
+  StageMonitor stage_monitor_;
   SavedMap saved_map_;
   /// Control messages carry no stream data, so this pool stays almost empty.
   BufferPool pool_;

@@ -64,12 +64,33 @@ void Shard::start_role(NodeId node) {
 }
 
 LogReport Shard::get_report() const {
-  if (log_ == nullptr || !context_) {
+  if (role_ == nullptr) {
     return {};
   }
-  LogReport report = log_->get_report();
+  LogReport report = log_ == nullptr ? LogReport{} : log_->get_report();
   report.role_error = role_->describe_impairment();
   return report;
+}
+
+PipelineUsage Shard::get_pipeline_usage() const {
+  const std::vector<PipelineSpec>& pipelines = map_.get().pipelines;
+  if (role_ == nullptr || pipelines.size() == 1) {
+    return {};
+  }
+  PipelineUsage usage = role_->get_pipeline_usage();
+  if (usage.versions.empty() || usage.versions.back() < pipelines.back().version) {
+    usage.versions.push_back(pipelines.back().version);
+  }
+  return usage;
+}
+
+std::string Shard::validate_stage(const StageSpec& spec) const {
+  try {
+    environment_.create_stage(spec);
+    return {};
+  } catch (const std::exception& error) {
+    return error.what();
+  }
 }
 
 void Shard::start_probe(const ProbeRequest& request, ProbeHandler handler) {

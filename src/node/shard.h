@@ -37,8 +37,12 @@ class Shard {
   /// Starts the role once `map` lists this incarnation.
   void set_map(std::shared_ptr<const ClusterMap> map);
   void confirm_map() { map_server_.confirm_map(); }
-  /// Empty without a running log.
+  /// Without a running log, it has only `role_error`.
   LogReport get_report() const;
+  /// Empty unless there is a version to prune.
+  PipelineUsage get_pipeline_usage() const;
+  /// Creates and destroys a stage on this shard. Returns the cause of a failure, or an empty string.
+  std::string validate_stage(const StageSpec& spec) const;
   /// Does nothing without a running log.
   void start_probe(const ProbeRequest& request, ProbeHandler handler);
   nlohmann::json get_status();
