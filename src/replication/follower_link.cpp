@@ -33,13 +33,17 @@ void FollowerLink::connect() {
 }
 
 bool FollowerLink::has_space(uint64_t charge_bytes, SpaceLimit limit) const {
+  return !space_ || get_usage().used_bytes + charge_bytes <= get_space_bytes(space_->limit_bytes, limit);
+}
+
+LogUsage FollowerLink::get_usage() const {
   if (!space_) {
-    return true;
+    return {};
   }
   const uint64_t sent_bytes =
       live_channel_->get_sent_charge_bytes() + (backfill_channel_ ? backfill_channel_->get_sent_charge_bytes() : 0);
   const uint64_t unconfirmed_bytes = sent_bytes - space_->received_charge_bytes;
-  return space_->used_bytes + unconfirmed_bytes + charge_bytes <= get_space_bytes(space_->limit_bytes, limit);
+  return {space_->used_bytes + unconfirmed_bytes, get_space_bytes(space_->limit_bytes, SpaceLimit::kData)};
 }
 
 bool FollowerLink::is_writable() {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/entry_channel.h"
+#include "replication/replicated_log.h"
 #include "routing/role.h"
 
 namespace eagerpipe::replication {
@@ -39,6 +40,8 @@ class FollowerLink final : private LinkHandler {
 
   /// True until the follower has reported its space.
   bool has_space(uint64_t charge_bytes, SpaceLimit limit) const;
+  /// Includes what the follower has not confirmed yet. Zero while it has reported nothing.
+  LogUsage get_usage() const;
   bool has_disk_failed() const { return space_ && space_->limit_bytes == 0; }
 
   /// When is_writable last returned true, or the creation time.

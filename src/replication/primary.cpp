@@ -326,6 +326,18 @@ std::optional<FollowerFault::Cause> Primary::find_fault(const Replica& replica) 
   return is_slow ? std::optional(FollowerFault::Cause::kSlow) : std::nullopt;
 }
 
+LogUsage Primary::get_usage(PartitionId partition) const {
+  LogUsage fullest{store_.get_used_bytes(), get_space_bytes(store_.get_limit_bytes(), SpaceLimit::kData)};
+  for (const Replica& replica : partitions_[partition].replicas) {
+    const LogUsage usage = replica.link->get_usage();
+    if (usage.capacity_bytes > 0 && static_cast<double>(usage.used_bytes) * static_cast<double>(fullest.capacity_bytes) >
+                                        static_cast<double>(fullest.used_bytes) * static_cast<double>(usage.capacity_bytes)) {
+      fullest = usage;
+    }
+  }
+  return fullest;
+}
+
 bool Primary::has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const {
   const SpaceLimit limit = space == SpaceClass::kData ? SpaceLimit::kData : SpaceLimit::kRelease;
   return store_.has_space(charge_bytes, limit) &&

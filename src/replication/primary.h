@@ -34,6 +34,7 @@ class Primary final : private FollowerLinkHandler {
   bool is_acquired(PartitionId partition) const { return partitions_[partition].is_acquired; }
   uint32_t get_epoch(PartitionId partition) const { return partitions_[partition].epoch; }
   bool is_writable(PartitionId partition);
+  LogUsage get_usage(PartitionId partition) const;
   bool is_follower_stalled(PartitionId partition, Duration min_duration);
   /// The congestion delay that more than half of the links in use reach. One slow follower of several cannot raise it.
   Duration get_link_delay() const;

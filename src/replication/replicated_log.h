@@ -40,6 +40,12 @@ class EntryWriter {
   virtual EntryIndex finish(const EntryHeader& header) = 0;
 };
 
+/// One holder's ReplicatedLog::get_used_bytes and get_capacity_bytes.
+struct LogUsage {
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;
+};
+
 /// A read in progress. Destroying it cancels the handler, also from the handler.
 class PendingRead {
  public:
@@ -90,6 +96,8 @@ class ReplicatedLog {
   virtual bool has_space(PartitionId partition, uint64_t byte_count) const = 0;
   /// Reserves log space for the entry and `payload_bytes`. Null if a holder is too full.
   virtual std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) = 0;
+  /// The usage of the partition's holder whose log is fullest.
+  virtual LogUsage get_usage(PartitionId partition) const = 0;
   /// For an entry without a payload that may free space. Null if the log cannot take it now.
   std::unique_ptr<EntryWriter> begin_release_entry(PartitionId partition) {
     return is_writable(partition) ? begin_entry(partition, 0, SpaceClass::kRelease) : nullptr;
