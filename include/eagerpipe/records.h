@@ -124,7 +124,7 @@ struct GapRecord {
   std::array<uint8_t, 3> reserved{};
 };
 
-/// Precedes each PayloadRecord of a TCP flow, and the GapRecord before it if there is one. The records of the two
+/// Precedes the PayloadRecords of each TCP segment, and the GapRecord before them if any. The records of the two
 /// directions interleave in capture order, which can differ from the order of sending; these numbers give that order.
 struct TcpPositionRecord {
   static constexpr RecordType kType = RecordType::kTcpPosition;
@@ -132,7 +132,7 @@ struct TcpPositionRecord {
 
   /// That of the PayloadRecord.
   int64_t time_ns = 0;
-  /// The sequence number of the PayloadRecord's first byte. Both numbers continue past 2^32 instead of wrapping.
+  /// The sequence number of the first payload byte. Both numbers continue past 2^32 instead of wrapping.
   int64_t sequence_number = kUnknown;
   /// The acknowledgment number of the segment that carried the bytes.
   int64_t acknowledgment_number = kUnknown;

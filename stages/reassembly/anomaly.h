@@ -21,6 +21,7 @@ enum class Anomaly : uint8_t {
   kTcpOutOfWindow,
   kTcpBufferEvicted,
   kFlowEvicted,
+  kTimeOutlier,
 };
 
 inline constexpr auto kAnomalyNames = std::to_array<std::string_view>({
@@ -37,6 +38,7 @@ inline constexpr auto kAnomalyNames = std::to_array<std::string_view>({
     "stream.out_of_window",
     "stream.buffer_evicted",
     "flow.evicted",
+    "capture.time_outlier",
 });
 
 }  // namespace eagerpipe

@@ -24,4 +24,8 @@ Integer load_big_endian(const uint8_t* bytes) {
   }
 }
 
+inline size_t round_up_to_word(size_t size) {
+  return (size + 3) / 4 * 4;
+}
+
 }  // namespace eagerpipe

@@ -7,8 +7,21 @@ namespace {
 
 __extension__ using Int128 = __int128;
 
-enum BlockType : uint32_t { kInterfaceBlock = 1, kObsoletePacketBlock = 2, kSimplePacketBlock = 3, kPacketBlock = 6 };
-enum OptionCode : uint16_t { kEndOfOptions = 0, kTimeResolutionOption = 9, kTimeOffsetOption = 14 };
+enum BlockType : uint32_t {
+  kInterfaceBlock = 1,
+  kObsoletePacketBlock = 2,
+  kSimplePacketBlock = 3,
+  kStatisticsBlock = 5,
+  kPacketBlock = 6
+};
+enum OptionCode : uint16_t {
+  kEndOfOptions = 0,
+  kPacketDropsOption = 4,
+  kInterfaceDropsOption = 5,
+  kSystemDropsOption = 7,
+  kTimeResolutionOption = 9,
+  kTimeOffsetOption = 14
+};
 
 }  // namespace
 
@@ -56,9 +69,25 @@ CaptureParser::Outcome CaptureParser::parse_other(CaptureFramer::Record record, 
       return parse_packet_block(body, type == kObsoletePacketBlock, packet);
     case kSimplePacketBlock:
       return parse_simple_packet_block(body, packet);
+    case kStatisticsBlock:
+      parse_statistics_block(body);
+      return Outcome::kMetadata;
     default:
       return Outcome::kMetadata;
   }
+}
+
+template <class Handler>
+bool CaptureParser::read_options(ByteView options, Handler handle_option) const {
+  while (!options.empty() && framer_.load<uint16_t>(options.data()) != kEndOfOptions) {
+    const size_t size = framer_.load<uint16_t>(&options[2]);
+    if (4 + round_up_to_word(size) > options.size()) {
+      return false;
+    }
+    handle_option(framer_.load<uint16_t>(options.data()), options.subspan(4, size));
+    options = options.subspan(4 + round_up_to_word(size));
+  }
+  return true;
 }
 
 CaptureParser::Outcome CaptureParser::parse_interface_block(ByteView body) {
@@ -72,28 +101,42 @@ CaptureParser::Outcome CaptureParser::parse_interface_block(ByteView body) {
   }
   interface.link_type = framer_.load<uint16_t>(body.data());
   interface.snapshot_length = framer_.load<uint32_t>(&body[4]);
-  for (ByteView options = body.subspan(8); !options.empty();) {
-    const auto code = framer_.load<uint16_t>(options.data());
-    const size_t size = framer_.load<uint16_t>(&options[2]);
-    const size_t option_bytes = 4 + (size + 3) / 4 * 4;
-    if (code == kEndOfOptions) {
-      break;
+  const bool is_valid = read_options(body.subspan(8), [&](uint16_t code, ByteView value) {
+    if (code == kTimeResolutionOption && value.size() == 1) {
+      interface.time_resolution = value[0];
+    } else if (code == kTimeOffsetOption && value.size() == 8) {
+      interface.time_offset_s = static_cast<int64_t>(framer_.load<uint64_t>(value.data()));
     }
-    if (option_bytes > options.size()) {
-      return Outcome::kCorruptContents;
-    }
-    if (code == kTimeResolutionOption && size == 1) {
-      interface.time_resolution = options[4];
-    } else if (code == kTimeOffsetOption && size == 8) {
-      interface.time_offset_s = static_cast<int64_t>(framer_.load<uint64_t>(&options[4]));
-    }
-    options = options.subspan(option_bytes);
-  }
-  return Outcome::kMetadata;
+  });
+  return is_valid ? Outcome::kMetadata : Outcome::kCorruptContents;
 }
 
-CaptureParser::Outcome CaptureParser::parse_packet_block(ByteView body, bool is_obsolete_type,
-                                                         CapturedPacket& packet) const {
+uint64_t CaptureParser::sum_drop_options(ByteView options, std::initializer_list<uint16_t> codes) const {
+  uint64_t sum = 0;
+  read_options(options, [&](uint16_t code, ByteView value) {
+    if (value.size() == 8 && std::ranges::count(codes, code) > 0) {
+      // Writers store -1 for an unknown count.
+      sum += std::max<int64_t>(static_cast<int64_t>(framer_.load<uint64_t>(value.data())), 0);
+    }
+  });
+  return sum;
+}
+
+void CaptureParser::report_drop_total(Interface& interface, uint64_t total) {
+  if (total > interface.reported_drop_count) {
+    dropped_packet_count_ += total - std::exchange(interface.reported_drop_count, total);
+  }
+}
+
+void CaptureParser::parse_statistics_block(ByteView body) {
+  constexpr size_t kFixedBytes = 12;
+  if (body.size() >= kFixedBytes && framer_.load<uint32_t>(body.data()) < interfaces_.size()) {
+    report_drop_total(interfaces_[framer_.load<uint32_t>(body.data())],
+                      sum_drop_options(body.subspan(kFixedBytes), {kInterfaceDropsOption, kSystemDropsOption}));
+  }
+}
+
+CaptureParser::Outcome CaptureParser::parse_packet_block(ByteView body, bool is_obsolete_type, CapturedPacket& packet) {
   constexpr size_t kFixedBytes = 20;
   if (body.size() < kFixedBytes || framer_.load<uint32_t>(&body[12]) > body.size() - kFixedBytes) {
     return Outcome::kCorruptContents;
@@ -105,8 +148,17 @@ CaptureParser::Outcome CaptureParser::parse_packet_block(ByteView body, bool is_
   const uint64_t ticks = uint64_t{framer_.load<uint32_t>(&body[4])} << 32 | framer_.load<uint32_t>(&body[8]);
   packet.bytes = body.subspan(kFixedBytes, framer_.load<uint32_t>(&body[12]));
   packet.wire_bytes = std::max<uint32_t>(framer_.load<uint32_t>(&body[16]), packet.bytes.size());
-  packet.link_type = interfaces_[index].link_type;
-  packet.time_ns = interfaces_[index].convert_to_ns(ticks);
+  Interface& interface = interfaces_[index];
+  packet.link_type = interface.link_type;
+  packet.time_ns = interface.convert_to_ns(ticks);
+  if (is_obsolete_type) {
+    const auto drop_count = framer_.load<uint16_t>(&body[2]);
+    interface.packet_block_drop_count += drop_count == UINT16_MAX ? 0 : drop_count;
+  } else if (const ByteView options = body.subspan(kFixedBytes + round_up_to_word(packet.bytes.size()));
+             !options.empty()) {
+    interface.packet_block_drop_count += sum_drop_options(options, {kPacketDropsOption});
+  }
+  report_drop_total(interface, interface.packet_block_drop_count);
   return Outcome::kPacket;
 }
 

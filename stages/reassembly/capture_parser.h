@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 #include "eagerpipe/bytes.h"
@@ -47,11 +48,29 @@ class CaptureParser {
     return parse_other(record, bytes, packet);
   }
 
+  /// The packets that pcapng blocks have declared as dropped since the last call.
+  uint64_t take_dropped_packet_count() { return std::exchange(dropped_packet_count_, 0); }
+
   size_t get_state_bytes() const { return interfaces_.size() * sizeof(Interface); }
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(framer_, interfaces_);
+  }
+
+  /// What take_dropped_packet_count needs beyond serialize, which has the encoding of version 1 snapshots.
+  template <class Archive>
+  void save_drop_counters(Archive& archive) const {
+    for (const Interface& interface : interfaces_) {
+      archive(interface.packet_block_drop_count, interface.reported_drop_count);
+    }
+  }
+
+  template <class Archive>
+  void load_drop_counters(Archive& archive) {
+    for (Interface& interface : interfaces_) {
+      archive(interface.packet_block_drop_count, interface.reported_drop_count);
+    }
   }
 
  private:
@@ -61,6 +80,10 @@ class CaptureParser {
     uint16_t link_type = 0;
     /// pcapng's if_tsresol: a tick is 10^-n seconds, or 2^-n if the high bit is set.
     uint8_t time_resolution = 6;
+    /// Packet blocks count drops since the previous packet, and statistics blocks count the same drops since the
+    /// capture's start. The higher total is reported.
+    uint64_t packet_block_drop_count = 0;
+    uint64_t reported_drop_count = 0;
 
     int64_t convert_to_ns(uint64_t ticks) const;
 
@@ -81,9 +104,18 @@ class CaptureParser {
 
   Outcome parse_other(CaptureFramer::Record record, const uint8_t* bytes, CapturedPacket& packet);
   Outcome parse_interface_block(ByteView body);
-  Outcome parse_packet_block(ByteView body, bool is_obsolete_type, CapturedPacket& packet) const;
+  Outcome parse_packet_block(ByteView body, bool is_obsolete_type, CapturedPacket& packet);
+  void parse_statistics_block(ByteView body);
   Outcome parse_simple_packet_block(ByteView body, CapturedPacket& packet) const;
 
+  /// Calls `handle_option(code, value)` for each option. Returns false if one exceeds `options`.
+  template <class Handler>
+  bool read_options(ByteView options, Handler handle_option) const;
+  /// Sums the 64-bit options that have one of `codes`.
+  uint64_t sum_drop_options(ByteView options, std::initializer_list<uint16_t> codes) const;
+  void report_drop_total(Interface& interface, uint64_t total);
+
+  uint64_t dropped_packet_count_ = 0;
   CaptureFramer framer_;
   std::vector<Interface> interfaces_;
 };

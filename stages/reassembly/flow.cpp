@@ -12,6 +12,7 @@ namespace {
 
 // Most words of FlowFields are small or zero. A snapshot has each word's byte count in a nibble, then those low bytes.
 constexpr size_t kWordCount = sizeof(FlowFields) / sizeof(uint64_t);
+constexpr size_t kVersion1WordCount = offsetof(FlowFields, networks) / sizeof(uint64_t);
 constexpr size_t kNibbleBytes = (kWordCount + 1) / 2;
 static_assert(sizeof(FlowFields) % sizeof(uint64_t) == 0 && std::has_unique_object_representations_v<FlowFields>);
 
@@ -30,11 +31,11 @@ void write_packed(const FlowFields& fields, ByteWriter& writer) {
   writer.write(packed.data(), size);
 }
 
-FlowFields read_packed(ByteReader& reader) {
-  std::array<uint8_t, kNibbleBytes> nibbles;
-  reader.read(nibbles.data(), nibbles.size());
+FlowFields read_packed(ByteReader& reader, size_t word_count) {
+  std::array<uint8_t, kNibbleBytes> nibbles{};
+  reader.read(nibbles.data(), (word_count + 1) / 2);
   std::array<uint64_t, kWordCount> words{};
-  for (size_t index = 0; index < kWordCount; ++index) {
+  for (size_t index = 0; index < word_count; ++index) {
     reader.read(&words[index], std::min<size_t>(nibbles[index / 2] >> (index % 2 * 4) & 0x0f, sizeof(uint64_t)));
   }
   return std::bit_cast<FlowFields>(words);
@@ -77,7 +78,8 @@ void Flow::count_packet(Direction direction, const DecodedPacket& packet, const 
   sent.packet_size_square_sum += size * origin.wire_bytes;
   sent.tcp_flags |= packet.tcp_flags;
 
-  if (first_payload_count < counters.first_payload_sizes.size() && packet.payload.get_size() > 0) {
+  if (first_payload_count < counters.first_payload_sizes.size() && packet.payload.get_size() > 0 &&
+      !packet.may_have_padding_only()) {
     const int payload_size = static_cast<int>(std::min<size_t>(packet.payload.get_size(), INT16_MAX));
     counters.first_payload_sizes[first_payload_count++] = direction == kToServer ? payload_size : -payload_size;
   }
@@ -130,10 +132,13 @@ void Flow::save(ByteWriter& writer) const {
   }
 }
 
-void Flow::load(ByteReader& reader) {
-  static_cast<FlowFields&>(*this) = read_packed(reader);
+void Flow::load(ByteReader& reader, uint8_t version) {
+  static_cast<FlowFields&>(*this) = read_packed(reader, version >= 2 ? kWordCount : kVersion1WordCount);
+  if (version < 2) {
+    networks = {key.network, key.network};
+  }
   if (client_index > 1 || counters.start_ns < 0 || counters.end_ns < counters.start_ns ||
-      counters.end_ns > kMaxTimeNs || tunnel_type > TunnelType::kGtpu) {
+      counters.end_ns > kMaxTimeNs || static_cast<size_t>(tunnel_type) >= kTunnelTypeNames.size()) {
     throw FormatError("a flow's client index, times or tunnel type are out of range");
   }
   for (const Direction direction : {kToServer, kToClient}) {
@@ -145,7 +150,7 @@ void Flow::load(ByteReader& reader) {
   for (const Direction direction : {kToServer, kToClient}) {
     if ((buffer_mask >> direction & 1) != 0) {
       out_of_order[direction] = std::make_unique<SegmentBuffer>();
-      out_of_order[direction]->load(reader);
+      out_of_order[direction]->load(reader, version);
     }
   }
 }

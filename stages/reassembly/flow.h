@@ -12,10 +12,12 @@ namespace eagerpipe {
 
 /// Offsets count the direction's payload and gap bytes from 0.
 struct TcpDirection {
-  /// The sequence number of offset 0.
+  /// The sequence number of offset 0. Until is_started, the last number that the receiver acknowledged.
   uint32_t base_sequence = 0;
   uint8_t is_started = 0;
-  std::array<uint8_t, 3> reserved{};
+  /// The capture has this sender's checksums, so a wrong one is not just left to offloading.
+  uint8_t has_valid_checksum = 0;
+  uint16_t reserved = 0;
   /// The highest offset that the receiver acknowledged.
   uint64_t acknowledged_offset = 0;
   /// The end of the last PayloadRecord.
@@ -42,12 +44,19 @@ struct FlowFields {
   /// A packet other than the first arrived since the flow's timer was set.
   uint8_t is_recently_used = 0;
   uint8_t first_payload_count = 0;
-  uint16_t reserved = 0;
+  /// See FlowTable.
+  uint8_t is_outside_group = 0;
+  uint8_t reserved = 0;
   FlowCounters counters;
   std::array<TcpDirection, 2> tcp;
+  /// FlowKey::network of the packets from each endpoint of the key; the key's own until that endpoint sends one.
+  /// Snapshots of version 1 end before it.
+  std::array<uint64_t, 2> networks{};
 };
 
 struct Flow : FlowFields {
+  /// Another flow with the same endpoints; see FlowTable.
+  Flow* next_in_group = nullptr;
   /// Null while empty.
   std::array<std::unique_ptr<SegmentBuffer>, 2> out_of_order;
   std::array<Sha256State, 2> hashes;
@@ -56,6 +65,8 @@ struct Flow : FlowFields {
   uint64_t get_next_offset(Direction direction) const {
     return counters.directions[direction].payload_bytes + counters.directions[direction].gap_bytes;
   }
+
+  Direction get_direction(uint8_t source_index) const { return static_cast<Direction>(source_index ^ client_index); }
 
   bool is_closed() const {
     const uint8_t client_flags = counters.directions[kToServer].tcp_flags;
@@ -73,7 +84,7 @@ struct Flow : FlowFields {
   FlowState get_state() const;
 
   void save(ByteWriter& writer) const;
-  void load(ByteReader& reader);
+  void load(ByteReader& reader, uint8_t version);
 };
 
 /// Starts all of a cold flow's cache misses at once.

@@ -23,10 +23,10 @@ struct FlowKey {
   uint8_t get_ip_version() const { return transport >> 48; }
   uint16_t get_vlan_id(size_t index) const { return network >> (16 * index); }
 
-  bool operator==(const FlowKey& other) const {
+  bool has_same_endpoints(const FlowKey& other) const {
     return ((addresses[0][0] ^ other.addresses[0][0]) | (addresses[0][1] ^ other.addresses[0][1]) |
             (addresses[1][0] ^ other.addresses[1][0]) | (addresses[1][1] ^ other.addresses[1][1]) |
-            (transport ^ other.transport) | (network ^ other.network)) == 0;
+            (transport ^ other.transport)) == 0;
   }
 };
 

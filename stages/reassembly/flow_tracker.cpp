@@ -5,6 +5,8 @@
 
 #include <xxhash.h>
 
+#include "stages/reassembly/server_ports.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -30,20 +32,6 @@ uint8_t get_source_index(const DecodedPacket& packet, std::array<uint16_t, 2> po
   return std::memcmp(packet.addresses, packet.addresses + address_bytes, address_bytes) > 0 ? 1 : 0;
 }
 
-/// Decides for a flow's first packet. Without a handshake, a system or registered port is taken for the server's.
-bool is_from_server(const DecodedPacket& packet) {
-  const auto is_source_below = [&](uint16_t port) {
-    return packet.source_port < port && packet.destination_port >= port;
-  };
-  if (packet.protocol == kUdp) {
-    return is_source_below(1024);
-  }
-  if ((packet.tcp_flags & kSyn) != 0) {
-    return (packet.tcp_flags & kAck) != 0;
-  }
-  return packet.protocol == kTcp && (is_source_below(1024) || is_source_below(32768));
-}
-
 uint64_t compute_first_flow_id(const StreamInfo& stream) {
   const Bytes identity = encode(stream);
   return XXH3_64bits(identity.data(), identity.size());
@@ -59,25 +47,25 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
   const uint8_t source_index = get_source_index(packet, ports);
   const FlowKey key = make_flow_key(packet, ports, source_index);
 
-  const auto position = flows_.find(key);
-  const bool is_new = position == flows_.end();
-  Flow& flow = is_new ? create_flow(key, source_index, packet, time_ns) : **position;
-  const auto get_direction = [&] { return static_cast<Direction>(source_index ^ flow.client_index); };
-  flow.is_recently_used = is_new ? 0 : 1;
-  if ((packet.tcp_flags & kSyn) != 0 && TcpReassembler::is_new_connection(flow, get_direction(), packet)) {
+  Flow* const found = flows_.find(key, source_index, packet);
+  Flow& flow = found == nullptr ? create_flow(key, source_index, packet, time_ns) : *found;
+  flow.is_recently_used = found == nullptr ? 0 : 1;
+  if ((packet.tcp_flags & kSyn) != 0 &&
+      TcpReassembler::is_new_connection(flow, flow.get_direction(source_index), packet)) {
     emit_flow_end(flow, FlowEndReason::kTcpReuse);
-    flow = Flow{{.key = key, .index = flow.index}};
+    flow = Flow{{.key = key, .index = flow.index, .is_outside_group = flow.is_outside_group}, flow.next_in_group};
     start_flow(flow, source_index, packet, time_ns);
   }
 
-  const Direction direction = get_direction();
+  const Direction direction = flow.get_direction(source_index);
+  flow.networks[source_index] = key.network;
   flow.last_packet_clock_ns = context_.get_clock_ns();
   flow.count_packet(direction, packet, origin, time_ns);
   if (packet.protocol == kTcp) {
-    tcp_.add_segment(flow, direction, packet);
+    tcp_.add_segment(flow, direction, packet, time_ns);
     tcp_.skip_lost_bytes(flow);
   } else {
-    add_datagram(flow, direction, packet.payload);
+    add_datagram(flow, direction, packet.payload, time_ns);
   }
   if (flow.last_packet_clock_ns - flow.last_update_clock_ns >= kUpdateIntervalNs && !flow.is_closed()) [[unlikely]] {
     flow.last_update_clock_ns = flow.last_packet_clock_ns;
@@ -99,7 +87,7 @@ Flow& FlowTracker::create_flow(const FlowKey& key, uint8_t source_index, const D
     free_indexes_.pop_back();
   }
   start_flow(flow, source_index, packet, time_ns);
-  flows_.insert(&flow);
+  flows_.insert(flow);
   set_timer(std::move(owner));
   return flow;
 }
@@ -107,6 +95,7 @@ Flow& FlowTracker::create_flow(const FlowKey& key, uint8_t source_index, const D
 void FlowTracker::start_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns) {
   flow.last_packet_clock_ns = flow.last_update_clock_ns = context_.get_clock_ns();
   flow.serial_number = started_flow_count_++;
+  flow.networks = {flow.key.network, flow.key.network};
   flow.tunnel_id = packet.tunnel_id;
   flow.tunnel_type = packet.tunnel_type;
   flow.client_index = source_index ^ (is_from_server(packet) ? 1 : 0);
@@ -117,7 +106,7 @@ void FlowTracker::start_flow(Flow& flow, uint8_t source_index, const DecodedPack
   context_.emit(FlowStartRecord{time_ns, flow.index, packet.sequence_number, flow.get_identity(first_flow_id_)});
 }
 
-void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payload) {
+void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payload, int64_t time_ns) {
   DirectionCounters& sent = flow.counters.directions[direction];
   sent.gap_bytes += payload.get_missing_bytes();
   if (payload.get_captured().empty()) {
@@ -125,13 +114,14 @@ void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payl
   }
   if (context_.get_settings().forwards_all_payload ||
       is_datagram_decodable(payload.get_captured(), sent.packet_count)) {
-    emit_payload(flow, direction, payload.get_captured(), context_);
+    emit_payload(flow, direction, payload.get_captured(), time_ns, context_);
   }
   flow.count_payload(direction, payload.get_captured(), context_);
 }
 
 FlowSummary FlowTracker::summarize(const Flow& flow, FlowEndReason reason) const {
-  return {.time_ns = context_.get_time_ns(),
+  const uint64_t due_clock_ns = reason == FlowEndReason::kTimeout ? get_deadline_ns(flow) : context_.get_clock_ns();
+  return {.time_ns = context_.convert_clock_to_time(due_clock_ns),
           .flow_index = flow.index,
           .state = flow.get_state(),
           .reason = reason,
@@ -148,7 +138,7 @@ void FlowTracker::emit_flow_end(Flow& flow, FlowEndReason reason) {
 
 void FlowTracker::remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason) {
   emit_flow_end(*flow, reason);
-  flows_.erase(flow.get());
+  flows_.erase(*flow);
   free_indexes_.push_back(flow->index);
   if (timers_.empty()) {  // An idle stream keeps nothing of its busiest time.
     flows_ = decltype(flows_)();
@@ -200,7 +190,7 @@ std::unique_ptr<Flow> FlowTracker::pop_timer() {
   if (timers_.size() >= 3) {
     prefetch_flow(*timers_[1].flow);
     prefetch_flow(*timers_[2].flow);
-    flows_.prefetch(timers_[0].flow.get());
+    flows_.prefetch(*timers_[0].flow);
   }
   return flow;
 }
@@ -228,7 +218,7 @@ void FlowTracker::save(ByteWriter& writer) const {
   }
 }
 
-void FlowTracker::load(ByteReader& reader) {
+void FlowTracker::load(ByteReader& reader, uint8_t version) {
   uint32_t flow_count = 0;
   reader(started_flow_count_, timer_count_, free_indexes_, flow_count);
   reader.require(size_t{flow_count} * 2 * sizeof(uint64_t));
@@ -245,9 +235,9 @@ void FlowTracker::load(ByteReader& reader) {
   for (Timer& timer : timers_) {
     timer.flow = std::make_unique_for_overwrite<Flow>();
     reader(timer.clock_ns, timer.serial_number);
-    timer.flow->load(reader);
+    timer.flow->load(reader, version);
     claim_index(timer.flow->index);
-    if (!flows_.insert(timer.flow.get()).second) {
+    if (!flows_.insert(*timer.flow)) {
       throw FormatError("a flow key occurs twice");
     }
     tcp_.add_restored_flow(*timer.flow);

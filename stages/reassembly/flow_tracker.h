@@ -3,10 +3,8 @@
 #include <memory>
 #include <vector>
 
-#include <absl/container/flat_hash_set.h>
-
 #include "eagerpipe/stream.h"
-#include "stages/reassembly/flow.h"
+#include "stages/reassembly/flow_table.h"
 #include "stages/reassembly/stream_context.h"
 #include "stages/reassembly/tcp_reassembler.h"
 
@@ -32,15 +30,16 @@ class FlowTracker {
   /// Ends one flow because the stream ends. Returns false if there was none.
   bool shut_down_flow();
 
+  bool has_flows() const { return !timers_.empty(); }
   size_t get_state_bytes() const { return timers_.size() * kFlowStateBytes + tcp_.get_state_bytes(); }
 
   void save(ByteWriter& writer) const;
-  void load(ByteReader& reader);
+  void load(ByteReader& reader, uint8_t version);
 
  private:
-  /// A Flow, its allocation header, and its share of the heap and the hash table. Eviction depends on this constant.
+  /// A Flow and its share of the heap and the hash table. Eviction depends on this constant.
   static constexpr size_t kFlowStateBytes = 640;
-  static_assert(sizeof(Flow) + 64 <= kFlowStateBytes);
+  static_assert(sizeof(Flow) + 48 <= kFlowStateBytes);
 
   struct Timer {
     uint64_t clock_ns = 0;
@@ -53,30 +52,11 @@ class FlowTracker {
     }
   };
 
-  /// Abseil's hash has a seed that differs between processes.
-  struct KeyHash {
-    using is_transparent = void;
-    size_t operator()(const FlowKey& key) const {
-      return absl::HashOf(key.addresses[0][0], key.addresses[0][1], key.addresses[1][0], key.addresses[1][1],
-                          key.transport, key.network);
-    }
-    size_t operator()(const Flow* flow) const { return (*this)(flow->key); }
-  };
-
-  struct KeyEqual {
-    using is_transparent = void;
-    bool operator()(const Flow* flow, const FlowKey& key) const {
-      prefetch_flow(*flow);
-      return flow->key == key;
-    }
-    bool operator()(const Flow* left, const Flow* right) const { return left == right || left->key == right->key; }
-  };
-
   Flow& create_flow(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
 
-  /// Fills in a flow that has only its key and index.
+  /// Fills in a flow that has only its key, its index and its position in flows_.
   void start_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
-  void add_datagram(Flow& flow, Direction direction, PacketBytes payload);
+  void add_datagram(Flow& flow, Direction direction, PacketBytes payload, int64_t time_ns);
   FlowSummary summarize(const Flow& flow, FlowEndReason reason) const;
   void emit_flow_end(Flow& flow, FlowEndReason reason);
   void remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason);
@@ -88,7 +68,7 @@ class FlowTracker {
   void fire_timer();
 
   StreamContext& context_;
-  absl::flat_hash_set<Flow*, KeyHash, KeyEqual> flows_;
+  FlowTable flows_;
   /// A min-heap that owns the flows.
   std::vector<Timer> timers_;
   TcpReassembler tcp_;

@@ -46,7 +46,7 @@ std::optional<FragmentTable::Datagram> FragmentTable::add(const DecodedPacket& f
   if (!fragment.has_more_fragments && entry.total_bytes == 0) {
     entry.total_bytes = fragment.fragment_offset + fragment.payload.get_size();
   }
-  if (!entry.fragments.insert(fragment.fragment_offset, fragment.payload, 0)) {
+  if (!entry.fragments.insert(fragment.fragment_offset, fragment.payload, {})) {
     context.count_anomaly(Anomaly::kFragmentConflict);
   }
   state_bytes_ += entry.get_state_bytes();
@@ -77,17 +77,19 @@ void FragmentTable::save(ByteWriter& writer) const {
   writer(static_cast<uint32_t>(entries_.size()));
   for (const Entry& entry : entries_) {
     writer.write(&entry.key, sizeof entry.key);
-    writer(entry.deadline_ns, entry.total_bytes, entry.origin, entry.fragments);
+    writer(entry.deadline_ns, entry.total_bytes, entry.origin);
+    entry.fragments.save(writer);
   }
 }
 
-void FragmentTable::load(ByteReader& reader) {
+void FragmentTable::load(ByteReader& reader, uint8_t version) {
   uint32_t entry_count = 0;
   reader(entry_count);
   for (uint32_t index = 0; index < entry_count; ++index) {
     Entry& entry = entries_.emplace_back();
     reader.read(&entry.key, sizeof entry.key);
-    reader(entry.deadline_ns, entry.total_bytes, entry.origin, entry.fragments);
+    reader(entry.deadline_ns, entry.total_bytes, entry.origin);
+    entry.fragments.load(reader, version);
     if (entry.origin.record_count > INT64_MAX / entry_count ||
         !entries_by_key_.try_emplace(entry.key, std::prev(entries_.end())).second) {
       throw FormatError("a fragmented datagram occurs twice, or its record count is out of range");

@@ -33,7 +33,7 @@ class FragmentTable {
   size_t get_state_bytes() const { return state_bytes_; }
 
   void save(ByteWriter& writer) const;
-  void load(ByteReader& reader);
+  void load(ByteReader& reader, uint8_t version);
 
  private:
   struct Entry {

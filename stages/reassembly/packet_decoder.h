@@ -1,4 +1,4 @@
-// Decodes link layers, tunnels and IP down to the innermost transport header. Stateless; checksums are ignored.
+// Decodes link layers, tunnels and IP down to the innermost transport header. Stateless.
 #pragma once
 
 #include <array>
@@ -37,6 +37,7 @@ class PacketBytes {
 struct DecodedPacket {
   /// 4 or 16 bytes in the captured packet: the source address, followed by the destination address.
   const uint8_t* addresses = nullptr;
+  const uint8_t* tcp_header = nullptr;
   PacketBytes payload;
   std::array<uint16_t, 2> vlan_ids{};
   uint32_t tunnel_id = 0;
@@ -53,6 +54,17 @@ struct DecodedPacket {
   uint16_t fragment_offset = 0;
   bool has_more_fragments = false;
   uint8_t tunnel_depth = 0;
+  /// The low 8 bits of tunnel_id are NVGRE's FlowID, which each sender chooses (RFC 7637, section 3.2).
+  bool has_tunnel_entropy = false;
+  /// The radio padded the IEEE 802.11 header to a multiple of 4 bytes.
+  bool has_padded_wireless_header = false;
+
+  /// Whether the payload, which is not empty, may be Ethernet padding that some equipment adds to the IPv4 length.
+  bool may_have_padding_only() const {
+    constexpr size_t kMaxPaddingBytes = 6;
+    return payload.get_size() <= kMaxPaddingBytes && protocol == kTcp && (tcp_flags & kPsh) == 0 &&
+           static_cast<size_t>(std::ranges::count(payload.get_captured(), 0)) == payload.get_size();
+  }
 };
 
 enum class DecodeStatus : uint8_t {
@@ -70,5 +82,8 @@ DecodeStatus decode_packet(uint16_t link_type, PacketBytes frame, DecodedPacket&
 
 /// Continues with the reassembled payload of the datagram that the fragment in `packet` completed.
 DecodeStatus decode_reassembled(PacketBytes datagram, DecodedPacket& packet);
+
+/// `packet` is a TCP segment. The result is false if it is truncated.
+bool has_valid_tcp_checksum(const DecodedPacket& packet);
 
 }  // namespace eagerpipe

@@ -4,6 +4,8 @@
 #include <charconv>
 #include <optional>
 
+#include "stages/events/proxy_header.h"
+#include "stages/events/quic_version.h"
 #include "stages/reassembly/byte_order.h"
 
 namespace eagerpipe {
@@ -77,7 +79,8 @@ std::optional<HttpFraming> parse_http_framing(std::string_view text) {
   constexpr std::string_view kContentLength = "content-length:";
   std::optional<uint64_t> body_bytes;
   for (auto line = take_line(rest); line != ""; line = take_line(rest)) {
-    if (!line || has_field_name(*line, "transfer-encoding")) {
+    // A client need not send a body for which it expects a 100 response.
+    if (!line || has_field_name(*line, "transfer-encoding") || has_field_name(*line, "expect:")) {
       return std::nullopt;
     }
     if (has_field_name(*line, kContentLength)) {
@@ -106,6 +109,11 @@ size_t TcpPayloadFilter::start_message(ByteView bytes) {
     mode_ = Mode::kPrefix;
     boundary_ += prefix_bytes;
     return 0;
+  }
+  if (const size_t header_bytes = get_proxy_header_bytes(to_text(bytes));
+      header_bytes > 0 && header_bytes <= bytes.size()) {
+    boundary_ += header_bytes;
+    return header_bytes;
   }
   const auto framing = parse_http_framing(to_text(bytes));
   if (!framing) {
@@ -156,11 +164,15 @@ bool is_datagram_decodable(ByteView payload, uint64_t packet_count) {
   if (payload.size() < 12) {
     return false;
   }
-  // Each of a DNS header's four record counts is below 256 in a datagram.
-  const bool may_be_dns = (payload[4] | payload[6] | payload[8] | payload[10]) == 0 && (payload[5] | payload[7]) != 0;
-  const auto version = load_big_endian<uint32_t>(&payload[1]);
-  const bool is_quic_long_header = (payload[0] & 0x80) != 0 && (version == 1 || version == 0x6b3343cf);
-  return may_be_dns || is_quic_long_header;
+  // Each of a DNS header's four record counts is below 256 in a datagram. An error response may have no record.
+  const bool is_dns_error = (payload[2] & 0x80) != 0 && (payload[3] & 0x0f) != 0;
+  const bool may_be_dns = (payload[4] | payload[6] | payload[8] | payload[10]) == 0 &&
+                          ((payload[5] | payload[7] | payload[11]) != 0 || is_dns_error);
+  const bool is_quic_long_header =
+      (payload[0] & 0x80) != 0 && find_quic_version(load_big_endian<uint32_t>(&payload[1])) != nullptr;
+  const bool is_dtls_handshake = payload[0] == 22 && payload[1] == 0xfe;
+  return may_be_dns || is_quic_long_header || is_dtls_handshake ||
+         (payload[0] == '\r' && get_proxy_header_bytes(to_text(payload)) > 0);
 }
 
 }  // namespace eagerpipe

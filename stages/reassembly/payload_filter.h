@@ -12,9 +12,12 @@ class TcpPayloadFilter {
  public:
   /// Returns the part of `bytes`, which start at `offset` of the direction, to forward.
   ByteView select(uint64_t offset, ByteView bytes) {
-    const bool is_omitted =
-        mode_ == Mode::kPrefix ? offset >= boundary_ : mode_ == Mode::kMessages && offset + bytes.size() <= boundary_;
-    return is_omitted ? ByteView() : select_part(offset, bytes);
+    return omits(offset, bytes.size()) ? ByteView() : select_part(offset, bytes);
+  }
+
+  /// Whether it is already certain that none of `size` bytes at `offset` is forwarded.
+  bool omits(uint64_t offset, size_t size) const {
+    return mode_ == Mode::kPrefix ? offset >= boundary_ : mode_ == Mode::kMessages && offset + size <= boundary_;
   }
 
  private:
@@ -30,7 +33,8 @@ class TcpPayloadFilter {
 
   ByteView select_part(uint64_t offset, ByteView bytes);
 
-  /// Sets the mode from `bytes`, which start at the boundary. Returns the size of the HTTP head there, or else 0.
+  /// Sets the mode from `bytes`, which start at the boundary. Returns the size of the HTTP head or PROXY
+  /// header there, or else 0.
   size_t start_message(ByteView bytes);
 
   uint64_t boundary_ = 0;

@@ -1,7 +1,9 @@
 #include "stages/reassembly/reassembly_stage.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include <cereal/types/memory.hpp>
 #include <fmt/core.h>
 
 #include "stages/reassembly/capture_parser.h"
@@ -11,8 +13,25 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 1;
+constexpr uint8_t kSnapshotVersion = 2;
 constexpr size_t kPrefixBytes = CaptureFramer::kPrefixBytes;
+
+/// A packet that is this far ahead of packet time may have a wrong timestamp, which would end the open flows.
+constexpr int64_t kTimeJumpNs = 10 * kSecondNs;
+
+/// A packet that waits for the next timestamp to show whether time has really advanced to its own.
+struct HeldPacket {
+  Bytes bytes;
+  uint32_t wire_bytes = 0;
+  uint16_t link_type = 0;
+  int64_t time_ns = 0;
+  uint64_t offset = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(bytes, wire_bytes, link_type, time_ns, offset);
+  }
+};
 
 Anomaly get_anomaly(DecodeStatus status) {
   switch (status) {
@@ -40,7 +59,11 @@ class ReassemblyProcessor final : public StreamProcessor {
   void begin_chunk(const ChunkInfo& chunk, StageOutput& output) override {
     context_.begin_call({}, output);
     has_finished_chunk_ = false;
-    if (chunk.is_quarantined) {
+    if (chunk.is_quarantined && chunk.is_last && chunk.byte_count == 0) {
+      emit_error(fmt::format("the stream was aborted at offset {}; its remaining chunks and open flows are discarded",
+                             chunk.offset));
+      is_skipping_ = true;
+    } else if (chunk.is_quarantined) {
       emit_error(fmt::format("chunk {} ({} bytes at offset {}) made a stage fail and is quarantined", chunk.sequence,
                              chunk.byte_count, chunk.offset));
       partial_ = Bytes();
@@ -64,11 +87,15 @@ class ReassemblyProcessor final : public StreamProcessor {
   bool finish_chunk(const ChunkInfo& chunk, StageOutput& output) override {
     context_.begin_call({}, output);
     if (context_.drain_backlog() && !has_finished_chunk_) {
+      if (held_packet_ && (chunk.time_ns > 0 || chunk.is_last)) {
+        release_held_packet(chunk.time_ns > 0 ? chunk.time_ns : kMaxTimeNs);
+      }
       if (std::min(chunk.time_ns, kMaxTimeNs) > context_.get_time_ns()) {
         advance_time(std::min(chunk.time_ns, kMaxTimeNs));
       }
       has_finished_chunk_ = !chunk.is_last || finish_stream(output);
       if (has_finished_chunk_) {
+        emit_capture_drops();
         context_.emit(ChunkSummaryRecord{context_.get_time_ns(), std::exchange(packet_count_, 0),
                                          context_.take_undecoded_packet_count()});
       }
@@ -78,20 +105,37 @@ class ReassemblyProcessor final : public StreamProcessor {
 
   void write_snapshot(Bytes& snapshot) const override {
     snapshot.reserve(snapshot.size() + get_state_bytes() / 2);
-    ByteWriter{snapshot}(kSnapshotVersion, offset_, is_skipping_, partial_, parser_, context_, fragments_, flows_);
+    ByteWriter writer(snapshot);
+    writer(kSnapshotVersion, offset_, is_skipping_, partial_, parser_, context_);
+    fragments_.save(writer);
+    flows_.save(writer);
+    parser_.save_drop_counters(writer);
+    writer(held_packet_);
   }
 
   size_t get_state_bytes() const override {
     return sizeof *this + partial_.size() + parser_.get_state_bytes() + fragments_.get_state_bytes() +
-           flows_.get_state_bytes();
+           flows_.get_state_bytes() + (held_packet_ ? held_packet_->bytes.size() : 0);
   }
 
  private:
   void restore(ByteView snapshot) {
-    if (snapshot[0] != kSnapshotVersion) {
-      throw FormatError(fmt::format("reassembly snapshot has version {}; expected {}", snapshot[0], kSnapshotVersion));
+    const uint8_t version = snapshot[0];
+    if (version < 1 || version > kSnapshotVersion) {
+      throw FormatError(fmt::format("reassembly snapshot has version {}; expected 1 to {}", version, kSnapshotVersion));
     }
-    ByteReader{snapshot.subspan(1)}(offset_, is_skipping_, partial_, parser_, context_, fragments_, flows_);
+    ByteReader reader(snapshot.subspan(1));
+    reader(offset_, is_skipping_, partial_, parser_, context_);
+    fragments_.load(reader, version);
+    flows_.load(reader, version);
+    if (version >= 2) {
+      parser_.load_drop_counters(reader);
+      reader(held_packet_);
+    }
+    if (held_packet_ && (held_packet_->time_ns < 0 || held_packet_->time_ns > kMaxTimeNs ||
+                         held_packet_->wire_bytes < held_packet_->bytes.size())) {
+      throw FormatError("reassembly snapshot holds a packet whose time or size is out of range");
+    }
     if (partial_.size() >= get_required_bytes(partial_)) {
       throw FormatError("reassembly snapshot holds a whole capture record as a partial one");
     }
@@ -164,18 +208,48 @@ class ReassemblyProcessor final : public StreamProcessor {
 
   void skip_to_next_file(std::string_view cause) {
     emit_error(fmt::format("{} (offset {}); input is skipped until the next file header", cause, offset_));
+    emit_capture_drops();
     parser_ = {};
     is_skipping_ = true;
   }
 
-  void handle_packet(const CapturedPacket& captured) {
+  void handle_packet(CapturedPacket packet) {
     ++packet_count_;
-    const int64_t time_ns = captured.time_ns == CapturedPacket::kNoTime ? context_.get_time_ns() : captured.time_ns;
-    advance_time(time_ns);
+    if (held_packet_) [[unlikely]] {
+      release_held_packet(packet.time_ns == CapturedPacket::kNoTime ? kMaxTimeNs : packet.time_ns);
+    }
+    if (packet.time_ns == CapturedPacket::kNoTime) {
+      packet.time_ns = context_.get_time_ns();
+    }
+    if (packet.time_ns - context_.get_time_ns() < kTimeJumpNs) [[likely]] {
+      advance_time(packet.time_ns);
+    } else if (flows_.has_flows()) {
+      held_packet_ =
+          std::make_unique<HeldPacket>(HeldPacket{Bytes(packet.bytes.begin(), packet.bytes.end()), packet.wire_bytes,
+                                                  packet.link_type, packet.time_ns, offset_});
+      return;
+    } else {
+      advance_time(packet.time_ns);
+      context_.mark_time_unconfirmed();
+    }
+    decode_and_track(packet, offset_);
+  }
 
+  /// Time advances to the held packet's if `next_time_ns` is nearer to that than to the time before it.
+  void release_held_packet(int64_t next_time_ns) {
+    const std::unique_ptr<HeldPacket> held = std::move(held_packet_);
+    if (next_time_ns > std::midpoint(context_.get_time_ns(), held->time_ns)) {
+      advance_time(held->time_ns);
+    } else {
+      context_.count_anomaly(Anomaly::kTimeOutlier);
+    }
+    decode_and_track({held->bytes, held->wire_bytes, held->link_type, held->time_ns}, held->offset);
+  }
+
+  [[gnu::always_inline]] void decode_and_track(const CapturedPacket& captured, uint64_t offset) {
     DecodedPacket packet;
     const DecodeStatus status = decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet);
-    handle_decoded(status, packet, {offset_, offset_, 1, captured.wire_bytes}, time_ns);
+    handle_decoded(status, packet, {offset, offset, 1, captured.wire_bytes}, captured.time_ns);
   }
 
   void handle_decoded(DecodeStatus status, DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
@@ -225,6 +299,12 @@ class ReassemblyProcessor final : public StreamProcessor {
     return true;
   }
 
+  void emit_capture_drops() {
+    if (const uint64_t count = parser_.take_dropped_packet_count(); count > 0) {
+      context_.emit(CaptureDropsRecord{count});
+    }
+  }
+
   void emit_error(std::string_view message) { context_.emit(ErrorRecord{context_.get_time_ns()}, to_bytes(message)); }
 
   /// The stream offset of the current record.
@@ -235,6 +315,7 @@ class ReassemblyProcessor final : public StreamProcessor {
   bool has_finished_chunk_ = false;
   /// The start of the current record, if it did not arrive whole.
   Bytes partial_;
+  std::unique_ptr<HeldPacket> held_packet_;
   CaptureParser parser_;
   StreamContext context_;
   FlowTracker flows_;

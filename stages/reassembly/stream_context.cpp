@@ -8,8 +8,8 @@ namespace {
 /// Anomalies are summed over this much packet time, so that a flood of them is not a flood of events.
 constexpr uint64_t kAnomalyIntervalNs = 10 * kSecondNs;
 
-/// This many consecutive packets that are this late reset packet time. Otherwise a clock step or one timestamp in the
-/// future would stop all timeouts.
+/// This many consecutive packets that are this late reset packet time. Otherwise a step back of the capture's
+/// clock would stop all timeouts.
 constexpr uint32_t kTimeResetPacketCount = 256;
 constexpr int64_t kTimeResetDelayNs = 60 * kSecondNs;
 
@@ -34,6 +34,10 @@ bool StreamContext::drain_backlog() {
   backlog_ = Bytes();
   drained_bytes_ = 0;
   return true;
+}
+
+void StreamContext::mark_time_unconfirmed() {
+  late_packet_count_ = kTimeResetPacketCount - 2;
 }
 
 void StreamContext::observe_late_time(int64_t time_ns) {

@@ -60,6 +60,14 @@ class StreamContext {
   /// The clock for timeouts. It advances with packet time and never goes backwards.
   uint64_t get_clock_ns() const { return clock_ns_; }
 
+  /// The packet time at which the clock showed `clock_ns`, which is not in its future.
+  int64_t convert_clock_to_time(uint64_t clock_ns) const {
+    return time_ns_ - static_cast<int64_t>(std::min<uint64_t>(clock_ns_ - clock_ns, time_ns_));
+  }
+
+  /// The current time rests on one packet, so the next two suffice to set it back.
+  void mark_time_unconfirmed();
+
   /// `time_ns` is in [0, kMaxTimeNs].
   void observe_time(int64_t time_ns) {
     if (time_ns >= time_ns_) [[likely]] {

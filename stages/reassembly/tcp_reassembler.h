@@ -13,8 +13,12 @@ class TcpReassembler {
   /// Whether `packet`, which has the SYN flag, belongs to a later connection than `flow`.
   static bool is_new_connection(const Flow& flow, Direction direction, const DecodedPacket& packet);
 
+  /// How far the numbers of `packet` are from those that `flow` expects; above 2^31 if they cannot be compared or if
+  /// a SYN contradicts them.
+  static uint64_t get_sequence_distance(const Flow& flow, Direction direction, const DecodedPacket& packet);
+
   /// Call it after Flow::count_packet.
-  void add_segment(Flow& flow, Direction direction, const DecodedPacket& packet);
+  void add_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns);
 
   /// Skips the holes that the receiver acknowledged and that the capture has not filled in time.
   void skip_lost_bytes(Flow& flow) {
@@ -33,19 +37,24 @@ class TcpReassembler {
   size_t get_state_bytes() const { return buffered_bytes_; }
 
  private:
-  void buffer_segment(Flow& flow, Direction direction, uint64_t offset, PacketBytes bytes);
+  void buffer_segment(Flow& flow, Direction direction, uint64_t offset, PacketBytes bytes,
+                      const SegmentBuffer::Arrival& arrival);
 
   /// Delivers buffered segments up to the first hole that can still be filled.
   void release_segments(Flow& flow, Direction direction, bool is_final);
 
-  /// Delivers the direction's next bytes.
-  void deliver(Flow& flow, Direction direction, PacketBytes bytes);
+  SegmentBuffer::Segment take_first_segment(SegmentBuffer& buffer);
+
+  /// Delivers the direction's next bytes. `get_arrival()` is called only if some of them are forwarded.
+  template <class GetArrival>
+  void deliver(Flow& flow, Direction direction, PacketBytes bytes, GetArrival get_arrival);
 
   StreamContext& context_;
   size_t buffered_bytes_ = 0;
 };
 
-/// Emits `bytes` as one PayloadRecord or, above the size of the largest IP datagram, as several.
-void emit_payload(const Flow& flow, Direction direction, ByteView bytes, StreamContext& context);
+/// Emits `bytes` as one PayloadRecord or, above the size of the largest IP datagram, as several. In a TCP flow, they
+/// continue the preceding TcpPositionRecord.
+void emit_payload(const Flow& flow, Direction direction, ByteView bytes, int64_t time_ns, StreamContext& context);
 
 }  // namespace eagerpipe

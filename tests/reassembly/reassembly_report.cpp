@@ -50,7 +50,9 @@ class ReportBuilder final : private StageOutput {
           record.get_body<AnomalyRecord>().count;
     } else if (record.type == RecordType::kError) {
       report.errors.emplace_back(to_text(record.get_tail<ErrorRecord>()));
-    } else {
+    } else if (record.type == RecordType::kCaptureDrops) {
+      report.dropped_packet_count += record.get_body<CaptureDropsRecord>().packet_count;
+    } else if (record.type != RecordType::kTcpPosition) {
       report.packet_count += record.get_body<ChunkSummaryRecord>().packet_count;
       report.undecoded_packet_count += record.get_body<ChunkSummaryRecord>().undecoded_packet_count;
     }

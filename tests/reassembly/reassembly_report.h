@@ -27,6 +27,7 @@ struct ReassemblyReport {
   std::vector<std::string> errors;
   uint64_t packet_count = 0;
   uint64_t undecoded_packet_count = 0;
+  uint64_t dropped_packet_count = 0;
   size_t max_state_bytes = 0;
 };
 

@@ -1,0 +1,179 @@
+// The frames and tags between a capture's link header, or a tunnel's header, and IP.
+#include "stages/reassembly/packet_layers.h"
+
+namespace eagerpipe::packet_layers {
+namespace {
+
+enum TagType : uint16_t {
+  kMaxIeee8023Length = 1500,
+  kEtherTrill = 0x22f3,
+  kEtherMplsMulticast = 0x8848,
+  kEtherJumboLlc = 0x8870,
+  kEtherServiceVlan = 0x88a8,
+  kEtherMacsec = 0x88e5,
+  kEtherBackboneBridge = 0x88e7,
+  kEtherFabricPath = 0x8903,
+  kEtherCiscoMetadata = 0x8909,
+  kEtherVnTag = 0x8926,
+  kEtherHsr = 0x892f,
+  kEtherPortExtender = 0x893f,
+  kEtherCiscoTimestamp = 0x8988,
+  kEtherQinq9100 = 0x9100,
+  kEtherQinq9200 = 0x9200,
+  kEtherQinq9300 = 0x9300,
+  kEtherAristaTimestamp = 0xd28b,
+  kEtherRedundancyTag = 0xf1c1,
+};
+
+/// The parsers below may read this many bytes unchecked. Every header has at least an IP header after it.
+constexpr size_t kMinLayerBytes = 14;
+
+/// What follows a link-layer header. A `header_bytes` of 0 means that it is nothing that we decode.
+struct NextLayer {
+  uint16_t ether_type = 0;
+  size_t header_bytes = 0;
+};
+
+NextLayer parse_ppp(PacketBytes bytes) {
+  const size_t protocol_index = load16(bytes, 0) == 0xff03 ? 2 : 0;
+  const bool is_compressed = (bytes[protocol_index] & 1) != 0;
+  const uint16_t protocol = is_compressed ? bytes[protocol_index] : load16(bytes, protocol_index);
+  const size_t header_bytes = protocol_index + (is_compressed ? 1 : 2);
+  if (protocol == 0x21 || protocol == 0x57) {
+    return {kEtherIpv4, header_bytes};
+  }
+  return protocol == 0x281 ? NextLayer{kEtherMpls, header_bytes} : NextLayer{};
+}
+
+/// MPLS does not name its payload, so the first nibble decides (RFC 4928). A pseudowire's control word starts with 0.
+NextLayer parse_mpls(PacketBytes bytes) {
+  if ((bytes[2] & 1) == 0) {
+    return {kEtherMpls, 4};
+  }
+  const int nibble = bytes[4] >> 4;
+  if (nibble == 4 || nibble == 6) {
+    return {kEtherIpv4, 4};
+  }
+  return {kEtherBridged, load16(bytes, 4) == 0 ? 8U : 4U};
+}
+
+NextLayer parse_llc(PacketBytes bytes) {
+  if (load32(bytes, 0) == 0xaaaa0300 && load32(bytes, 4) == 0x80c20007) {  // Bridged Ethernet (RFC 2684).
+    return {kEtherBridged, 10};
+  }
+  const bool is_snap = load32(bytes, 0) == 0xaaaa0300 && (load16(bytes, 4) == 0 || load16(bytes, 4) == 0xf8);
+  return is_snap ? NextLayer{load16(bytes, 6), 8} : NextLayer{};
+}
+
+/// A tag of `size` bytes that the next EtherType follows.
+NextLayer skip_tag(PacketBytes bytes, size_t size) {
+  return {has_bytes(bytes, size + 2) ? load16(bytes, size) : uint16_t{kEtherUnknown}, size + 2};
+}
+
+/// Only a data frame without encryption or aggregation has an LLC header next.
+NextLayer parse_wireless(PacketBytes bytes, bool is_padded) {
+  const bool has_qos = (bytes[0] & 0x80) != 0;
+  const size_t qos_index = (bytes[1] & 3) == 3 ? 30 : 24;
+  const size_t header_bytes = qos_index + (has_qos ? 2 : 0) + (has_qos && (bytes[1] & 0x80) != 0 ? 4 : 0);
+  if ((bytes[0] & 0x4f) != 0x08 || (bytes[1] & 0x40) != 0) {
+    return {};
+  }
+  return {kEtherLlc, is_padded ? round_up_to_word(header_bytes) : header_bytes};
+}
+
+/// Cisco's Inter-Switch Link puts a 26-byte header, with a fixed multicast address, before the frame.
+bool is_isl_header(PacketBytes bytes) {
+  return (load32(bytes, 0) & ~0x02000000U) == 0x01000c00 && bytes[4] == 0 && bytes[5] >> 4 == 0 &&
+         has_bytes(bytes, 40) && load16(bytes, 14) == 0xaaaa;
+}
+
+NextLayer parse_header(uint16_t type, PacketBytes bytes, const DecodedPacket& packet) {
+  switch (type) {
+    case kEtherMpls:
+    case kEtherMplsMulticast:
+      return parse_mpls(bytes);
+    case kEtherPpp:
+      return parse_ppp(bytes);
+    case kEtherWireless:
+      return parse_wireless(bytes, packet.has_padded_wireless_header);
+    case kEtherVnTag:
+    case kEtherHsr:
+    case kEtherRedundancyTag:
+      return skip_tag(bytes, 4);
+    case kEtherPortExtender:
+    case kEtherCiscoTimestamp:
+      return skip_tag(bytes, 6);
+    case kEtherCiscoMetadata:
+      return skip_tag(bytes, 2 + 4 * std::max<size_t>(bytes[1], 1));
+    case kEtherAristaTimestamp:  // The version tells a 48-bit time from a 64-bit one.
+      return skip_tag(bytes, bytes[3] >> 4 == 2 ? 10 : 12);
+    case kEtherMacsec:  // The contents are readable unless they are encrypted or changed.
+      return (bytes[0] & 0x0c) == 0 ? skip_tag(bytes, (bytes[0] & 0x20) != 0 ? 14 : 6) : NextLayer{};
+    case kEtherFabricPath:
+      return {kEtherBridged, 2};
+    case kEtherBackboneBridge:
+      return {kEtherBridged, 4};
+    case kEtherTrill:
+      return {kEtherBridged, 6 + 4 * size_t{load16(bytes, 0) >> 6U & 0x1fU}};
+    case kEtherNsh:
+      return {convert_next_protocol(bytes[3]), 4 * size_t{bytes[1] & 0x3fU}};
+    default:
+      return type <= kMaxIeee8023Length || type == kEtherJumboLlc ? parse_llc(bytes) : NextLayer{};
+  }
+}
+
+bool is_vlan_tag(uint16_t type) {
+  return type == kEtherVlan || type == kEtherServiceVlan || type == kEtherQinq9100 || type == kEtherQinq9200 ||
+         type == kEtherQinq9300;
+}
+
+}  // namespace
+
+DecodeStatus decode_ether_type(uint16_t type, PacketBytes bytes, DecodedPacket& packet) {
+  size_t vlan_count = 0;
+  size_t max_bytes = SIZE_MAX;
+  const auto add_vlan = [&](uint16_t id) {
+    if (vlan_count < packet.vlan_ids.size()) {
+      packet.vlan_ids[vlan_count++] = id & 0x0fff;
+    }
+  };
+  const auto get_short_frame_status = [&] {
+    return bytes.get_missing_bytes() > 0 || type == kEtherBridged ? DecodeStatus::kTruncatedHeader
+                                                                  : DecodeStatus::kNotIp;
+  };
+  while (type != kEtherIpv4 && type != kEtherIpv6) {
+    if (!has_bytes(bytes, kMinLayerBytes)) {
+      return get_short_frame_status();
+    }
+    NextLayer next;
+    if (type == kEtherBridged) {
+      packet.vlan_ids = {};
+      vlan_count = 0;
+      next = {load16(bytes, 12), 14};
+      if (is_isl_header(bytes)) [[unlikely]] {
+        add_vlan(load16(bytes, 20) >> 1);
+        next = {load16(bytes, 38), 40};
+      }
+    } else if (is_vlan_tag(type)) {
+      add_vlan(load16(bytes, 0));
+      next = {load16(bytes, 2), 4};
+    } else if (type == kEtherPppoe) {
+      next = {kEtherPpp, 6};
+      max_bytes = load16(bytes, 4) == 0 ? SIZE_MAX : 6 + load16(bytes, 4);
+    } else {
+      next = parse_header(type, bytes, packet);
+    }
+    if (next.header_bytes == 0) {
+      return DecodeStatus::kNotIp;
+    }
+    if (!has_bytes(bytes, next.header_bytes)) {
+      return get_short_frame_status();
+    }
+    type = next.ether_type;
+    bytes = bytes.skip(next.header_bytes);
+    max_bytes -= next.header_bytes;
+  }
+  return decode_ip(bytes, packet, max_bytes);
+}
+
+}  // namespace eagerpipe::packet_layers
