@@ -1,1 +1,1 @@
-eagerpipe_add_library(decode eagerpipe_events)
+eagerpipe_add_library(decode eagerpipe_events PkgConfig::nghttp2)

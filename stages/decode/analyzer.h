@@ -38,6 +38,8 @@ struct FlowDescription {
     kIsReversed = 1,
     /// Also `identity` is reversed, because `reassembly` could only guess the client.
     kIsIdentitySwapped = 2,
+    /// Shifted left by a direction of `reassembly`: that direction has had a payload.
+    kHasPayload = 4,
   };
 
   FlowIdentity identity;
@@ -48,8 +50,28 @@ struct FlowDescription {
   Phase phase = Phase::kNoFlow;
   uint8_t flags = 0;
   uint8_t has_reported_anomaly = 0;
+
+  /// Converts a direction of `reassembly` to the analyzer's, or back.
+  Direction convert_direction(Direction direction) const {
+    return static_cast<Direction>(direction ^ (flags & kIsReversed));
+  }
+
+  /// Exchanges the analyzer's client and server, and those of `identity` unless a TCP handshake or a multicast or
+  /// broadcast address has fixed them.
+  void reverse_roles() {
+    flags ^= kIsReversed;
+    const bool has_group_address = identity.server_address[0] >= (identity.ip_version == 4 ? 224 : 255);
+    if ((identity.is_midstream != 0 || identity.protocol != kTcp) && !has_group_address) {
+      flags ^= kIsIdentitySwapped;
+      std::swap(identity.client_address, identity.server_address);
+      std::swap(identity.client_port, identity.server_port);
+    }
+  }
 };
 static_assert(std::has_unique_object_representations_v<FlowDescription>);
+
+/// Whether bytes that were not captured or not understood held the start of a message.
+enum class Loss : uint8_t { kNone, kPossible, kCertain };
 
 /// The surroundings of one call to an analyzer.
 struct AnalyzerContext {
@@ -58,6 +80,20 @@ struct AnalyzerContext {
   FlowDescription& flow;
   MirrorFilter& mirror_filter;
   int64_t time_ns = 0;
+  /// The TCP sequence number after the current payload or gap, and the acknowledgment number of its segment.
+  int64_t end_sequence_number = TcpPositionRecord::kUnknown;
+  int64_t acknowledgment_number = TcpPositionRecord::kUnknown;
+  /// Set while the flow ends.
+  const FlowSummary* final_summary = nullptr;
+  /// An analyzer that stops can leave the rest of the payload here, for the protocol that it starts.
+  ByteView tunneled_payload;
+
+  /// The sequence number of the last `remaining_bytes` of the current payload or gap.
+  int64_t get_sequence_number(uint64_t remaining_bytes) const {
+    return end_sequence_number == TcpPositionRecord::kUnknown
+               ? end_sequence_number
+               : static_cast<int64_t>(end_sequence_number - remaining_bytes);
+  }
 
   /// Returns the scratch field list, empty.
   Bytes& begin_fields() {
@@ -78,9 +114,9 @@ struct AnalyzerContext {
   /// Emits the scratch field list.
   void emit_event(EventType type) { emit_event(type, scratch.fields, time_ns); }
 
-  void emit_login(ListedName<kLoginMechanisms> mechanism) {
+  void emit_login(ListedName<kLoginMechanisms> mechanism, int64_t event_time_ns) {
     append_field(begin_fields(), FieldId::kLoginMechanism, mechanism.text);
-    emit_event(EventType::kLogin);
+    emit_event(EventType::kLogin, scratch.fields, event_time_ns);
   }
 
   /// Emits the flow's first anomaly only: after it, a parser is usually out of step.
@@ -94,10 +130,12 @@ struct AnalyzerContext {
 };
 
 /// The interface of an analyzer. `process` and `skip` return false when the analyzer needs no more of the flow; it is
-/// then finished and released.
+/// then finished and released. `serialize(archive, version)` saves or loads its state in that snapshot version.
 struct AnalyzerDefaults {
   bool process(Direction /*direction*/, ByteView /*payload*/, AnalyzerContext& /*context*/) { return true; }
   bool skip(Direction /*direction*/, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) { return false; }
+  /// Precedes the direction's first payload if that may not be the start of its data.
+  void lose_start(Direction /*direction*/, Loss /*loss*/) {}
   /// Emits what is still pending.
   void finish(AnalyzerContext& /*context*/) {}
   /// Whether a TLS ClientHello may come next, as after STARTTLS or CONNECT.

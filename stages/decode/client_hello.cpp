@@ -6,6 +6,7 @@
 
 #include "eagerpipe/event_fields.h"
 #include "stages/decode/wire_reader.h"
+#include "stages/events/event_vocabulary.h"
 
 namespace eagerpipe {
 namespace {
@@ -56,9 +57,16 @@ char* format_hex_list(std::span<const uint16_t> codes, char* output) {
 }
 
 std::string_view get_ja4_version(uint16_t version) {
-  constexpr uint16_t kSsl3 = 0x0300;
-  constexpr std::array<std::string_view, 5> kNames{"s3", "10", "11", "12", "13"};
-  return version >= kSsl3 && version < kSsl3 + kNames.size() ? kNames[version - kSsl3] : "00";
+  constexpr auto kNames = std::to_array<CodeName>({{0x0304, "13"},
+                                                   {0x0303, "12"},
+                                                   {0x0302, "11"},
+                                                   {0x0301, "10"},
+                                                   {0x0300, "s3"},
+                                                   {0xfeff, "d1"},
+                                                   {0xfefd, "d2"},
+                                                   {0xfefc, "d3"}});
+  const auto entry = std::ranges::find(kNames, version, &CodeName::code);
+  return entry == kNames.end() ? "00" : entry->name;
 }
 
 std::array<char, 2> get_ja4_count(size_t count) {
@@ -81,8 +89,8 @@ std::array<char, 2> get_ja4_alpn(std::string_view alpn) {
 
 }  // namespace
 
-bool ClientHelloParser::append_fields(ByteView body, bool is_quic, Bytes& fields) {
-  if (!parse(body)) {
+bool ClientHelloParser::append_fields(ByteView body, HelloTransport transport, Bytes& fields) {
+  if (!parse(body, transport == HelloTransport::kDtls)) {
     return false;
   }
   if (!server_name_.empty()) {
@@ -100,7 +108,7 @@ bool ClientHelloParser::append_fields(ByteView body, bool is_quic, Bytes& fields
   // Both fingerprints take at most 6 characters for each byte of the message.
   hash_input_.resize(std::max(hash_input_.size(), 6 * body.size()));
   append_ja3(fields);
-  append_ja4(is_quic, fields);
+  append_ja4(transport, fields);
   return true;
 }
 
@@ -108,7 +116,7 @@ bool ClientHelloParser::offers_early_data() const {
   return std::ranges::binary_search(extensions_, kEarlyDataExtension);
 }
 
-bool ClientHelloParser::parse(ByteView body) {
+bool ClientHelloParser::parse(ByteView body, bool is_dtls) {
   for (Codes* codes : {&ciphers_, &extensions_, &groups_, &point_formats_, &signature_algorithms_, &versions_}) {
     codes->clear();
   }
@@ -119,6 +127,9 @@ bool ClientHelloParser::parse(ByteView body) {
   legacy_version_ = reader.read_integer(2);
   reader.read_bytes(kRandomBytes);
   reader.read_vector(1);  // Session id.
+  if (is_dtls) {
+    reader.read_vector(1);  // Cookie.
+  }
   read_codes(reader.read_vector(2), ciphers_);
   reader.read_vector(1);  // Compression methods.
   // Before TLS 1.3 the extension list is optional.
@@ -130,7 +141,7 @@ bool ClientHelloParser::parse(ByteView body) {
       extensions_.push_back(type);
     }
   }
-  return reader.is_valid() && extensions.is_valid() && legacy_version_ >> 8 == 3;
+  return reader.is_valid() && extensions.is_valid() && legacy_version_ >> 8 == (is_dtls ? 0xfe : 3);
 }
 
 void ClientHelloParser::parse_extension(uint16_t type, ByteView content) {
@@ -176,9 +187,11 @@ void ClientHelloParser::append_ja3(Bytes& fields) {
   append_field(fields, FieldId::kJa3, {hash.data(), hash.size()});
 }
 
-void ClientHelloParser::append_ja4(bool is_quic, Bytes& fields) {
-  ja4_.assign(1, is_quic ? 'q' : 't');
-  ja4_ += get_ja4_version(versions_.empty() ? legacy_version_ : std::ranges::max(versions_));
+void ClientHelloParser::append_ja4(HelloTransport transport, Bytes& fields) {
+  ja4_.assign(1, static_cast<char>(transport));
+  // The numbers of DTLS versions decrease.
+  const auto get_order = [&](uint16_t version) { return transport == HelloTransport::kDtls ? -version : version; };
+  ja4_ += get_ja4_version(versions_.empty() ? legacy_version_ : std::ranges::max(versions_, {}, get_order));
   ja4_ += std::ranges::count(extensions_, kServerNameExtension) > 0 ? 'd' : 'i';
   for (const auto& characters : {get_ja4_count(ciphers_.size()), get_ja4_count(extensions_.size()),
                                  get_ja4_alpn(alpns_.empty() ? "" : alpns_.front())}) {

@@ -7,15 +7,15 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 1;
+constexpr uint8_t kSnapshotVersion = 2;
 /// Far above the flow count of `reassembly`. It bounds the table for damaged input.
 constexpr uint32_t kMaxFlowIndex = 1U << 23;
 
 struct DecodeSettings {
   /// Of one stream's analyzers, with their partial messages and waiting requests.
   size_t max_buffered_bytes = 32U << 20;
-  /// Gives a plugin after this stage the payload and gap records. Off because no built-in stage reads them and they
-  /// are most of this stage's input; turn it on for such a plugin (journal/protocol-decoding.md).
+  /// Gives a plugin after this stage the position, payload and gap records. Off because no built-in stage reads them
+  /// and they are most of this stage's input; turn it on for such a plugin (journal/protocol-decoding.md).
   bool forwards_payload = false;
 };
 
@@ -23,19 +23,30 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
  public:
   DecodeProcessor(const DecodeSettings& settings, DecodeScratch& scratch, ByteView snapshot)
       : settings_(settings), scratch_(scratch) {
-    read_snapshot(snapshot, kSnapshotVersion,
-                  [this](ByteReader& reader) { reader(last_payload_ns_, mirror_filter_, flows_); });
+    const uint8_t version = !snapshot.empty() && snapshot[0] == 1 ? 1 : kSnapshotVersion;
+    read_snapshot(snapshot, version, [&](ByteReader& reader) {
+      uint32_t index_count = 0;
+      reader(last_payload_ns_, mirror_filter_, index_count);
+      reader.require(index_count);
+      flows_.resize(index_count);
+      for (FlowDecoder& flow : flows_) {
+        flow.load(reader, version);
+      }
+    });
     for (const FlowDecoder& flow : flows_) {
       flow_count_ += flow.has_flow() ? 1 : 0;
       buffered_bytes_ += flow.get_buffered_bytes();
     }
   }
 
+  void begin_chunk(const ChunkInfo& /*chunk*/, StageOutput& /*output*/) override { position_.reset(); }
+
   void process_record(const RecordView& record, StageOutput& output) {
     switch (record.type) {
       case RecordType::kFlowStart:
         start_flow(record.get_body<FlowStartRecord>());
         break;
+      case RecordType::kTcpPosition:
       case RecordType::kPayload:
       case RecordType::kGap:
         process_bytes(record, output);
@@ -58,7 +69,11 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   }
 
   void write_snapshot(Bytes& snapshot) const override {
-    ByteWriter{snapshot}(kSnapshotVersion, last_payload_ns_, mirror_filter_, flows_);
+    ByteWriter writer(snapshot);
+    writer(kSnapshotVersion, last_payload_ns_, mirror_filter_, static_cast<uint32_t>(flows_.size()));
+    for (const FlowDecoder& flow : flows_) {
+      flow.save(writer, kSnapshotVersion);
+    }
   }
 
   size_t get_state_bytes() const override {
@@ -91,9 +106,15 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   }
 
   void process_bytes(const RecordView& record, StageOutput& output) {
+    if (record.type == RecordType::kTcpPosition) {
+      position_ = record.get_body<TcpPositionRecord>();
+      last_payload_ns_ = position_->time_ns;
+      return;
+    }
     if (record.type == RecordType::kGap) {
       const auto gap = record.get_body<GapRecord>();
       update_flow(gap.flow_index, last_payload_ns_, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
+        apply_position(gap.flow_index, 0, context);
         flow.process_gap(static_cast<Direction>(gap.direction & 1), gap.byte_count, context);
       });
       return;
@@ -101,17 +122,32 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     const auto payload = record.get_body<PayloadRecord>();
     last_payload_ns_ = payload.time_ns;
     update_flow(payload.flow_index, payload.time_ns, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
-      flow.process_payload(static_cast<Direction>(payload.direction & 1), record.get_tail<PayloadRecord>(), context);
+      const ByteView bytes = record.get_tail<PayloadRecord>();
+      const bool has_syn = apply_position(payload.flow_index, bytes.size(), context);
+      flow.process_payload(static_cast<Direction>(payload.direction & 1), bytes, has_syn, context);
     });
     if (buffered_bytes_ > settings_.max_buffered_bytes) {
       evict_largest_buffers(output);
     }
   }
 
+  /// Gives `context` the TCP numbers for `payload_bytes` more of the flow, and returns whether its direction had a SYN.
+  /// Without a TcpPositionRecord, as from a plugin that writes its own payload, messages pair by their order alone.
+  bool apply_position(uint32_t flow_index, size_t payload_bytes, AnalyzerContext& context) {
+    if (!position_ || position_->flow_index != flow_index) {
+      return context.flow.identity.is_midstream == 0;
+    }
+    position_->sequence_number = static_cast<int64_t>(position_->sequence_number + payload_bytes);
+    context.end_sequence_number = position_->sequence_number;
+    context.acknowledgment_number = position_->acknowledgment_number;
+    return position_->has_syn != 0;
+  }
+
   void write_flow(DecodedFlowRecord record, StageOutput& output) {
     const FlowSummary& summary = record.summary;
     update_flow(summary.flow_index, summary.counters.end_ns, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
       if (record.is_final()) {
+        context.final_summary = &summary;
         flow.stop_analyzer(context);
       }
       flow.complete_record(record);
@@ -147,6 +183,8 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   /// Indexed by flow_index.
   std::vector<FlowDecoder> flows_;
   MirrorFilter mirror_filter_;
+  /// It and its segment's records are in one chunk, so it is no part of a snapshot.
+  std::optional<TcpPositionRecord> position_;
   size_t flow_count_ = 0;
   size_t buffered_bytes_ = 0;
   /// The time of events that a GapRecord causes, since it has none.

@@ -16,12 +16,20 @@ size_t get_missing_size(ByteView partial) {
   return get_expected_size(partial) - std::min(partial.size(), get_expected_size(partial));
 }
 
+bool starts_with_whole_message(ByteView bytes) {
+  return get_missing_size(bytes) == 0 && is_dns_message(bytes.first(get_expected_size(bytes)).subspan(kLengthBytes));
+}
+
 }  // namespace
 
 bool DnsAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext& context) {
   Side& side = sides_[direction];
   side.discard_bytes -= take_prefix(payload, side.discard_bytes).size();
+  if (side.is_searching && starts_with_whole_message(payload)) {
+    side.partial = Bytes();
+  }
   while (!payload.empty()) {
+    side.time_ns = context.time_ns;
     append_bytes(side.partial, take_prefix(payload, get_missing_size(side.partial)));
     const ByteView partial = side.partial;
     const bool is_misaligned =
@@ -30,6 +38,7 @@ bool DnsAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext
       decode_partial(side, context);
     }
     if (is_misaligned) {
+      side.is_searching = true;
       break;  // The next segment probably starts a message.
     }
   }
@@ -38,9 +47,11 @@ bool DnsAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext
 
 bool DnsAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context) {
   Side& side = sides_[direction];
-  const uint64_t missing_bytes = side.discard_bytes + (side.partial.empty() ? 0 : get_missing_size(side.partial));
+  const bool has_length = side.partial.size() >= kLengthBytes && !side.is_searching;
+  const uint64_t missing_bytes = side.discard_bytes + (has_length ? get_missing_size(side.partial) : 0);
   side.discard_bytes = missing_bytes - std::min(missing_bytes, gap_bytes);
   decode_partial(side, context);
+  side.is_searching |= gap_bytes > missing_bytes;
   return true;
 }
 
@@ -52,8 +63,11 @@ void DnsAnalyzer::finish(AnalyzerContext& context) {
 
 void DnsAnalyzer::decode_partial(Side& side, AnalyzerContext& context) {
   const Bytes partial = std::exchange(side.partial, {});
-  if (partial.size() > kLengthBytes) {
-    decode_dns_message(ByteView(partial).subspan(kLengthBytes), context);
+  side.is_searching &= !starts_with_whole_message(partial);
+  if (partial.size() > kLengthBytes && !side.is_searching) {
+    AnalyzerContext message_context = context;
+    message_context.time_ns = side.time_ns == 0 ? context.time_ns : side.time_ns;
+    decode_dns_message(ByteView(partial).subspan(kLengthBytes), message_context);
   }
 }
 

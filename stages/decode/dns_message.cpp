@@ -23,6 +23,7 @@ struct Header {
   uint16_t answer_count = 0;
   /// Of the answer, authority and additional sections.
   uint32_t record_count = 0;
+  uint16_t additional_count = 0;
 
   bool is_response() const { return (flags & 0x8000) != 0; }
 };
@@ -46,7 +47,9 @@ class MessageReader {
     header_.flags = reader_.read_integer(2);
     header_.question_count = reader_.read_integer(2);
     header_.answer_count = reader_.read_integer(2);
-    header_.record_count = header_.answer_count + reader_.read_integer(2) + reader_.read_integer(2);
+    const uint32_t authority_count = reader_.read_integer(2);
+    header_.additional_count = reader_.read_integer(2);
+    header_.record_count = header_.answer_count + authority_count + header_.additional_count;
   }
 
   const Header& get_header() const { return header_; }
@@ -60,6 +63,30 @@ class MessageReader {
   }
 
   ResourceRecord read_record() { return {read_question(), reader_.read_integer(4), reader_.read_vector(2)}; }
+
+  /// The response code, whose upper bits are in the OPT record (RFC 6891, section 6.1.3). Call it after the questions.
+  /// Returns nothing if the message ends before an OPT record that is likely to have such bits.
+  std::optional<uint16_t> find_response_code() const {
+    const uint16_t low_bits = header_.flags & 15;
+    WireReader reader = reader_;
+    for (uint32_t index = 0; header_.additional_count > 0 && index < header_.record_count && reader.is_valid();
+         ++index) {
+      uint32_t length = reader.read_integer(1);
+      for (; length > 0 && length < 0xc0; length = reader.read_integer(1)) {
+        reader.read_bytes(length);
+      }
+      reader.read_bytes(length == 0 ? 0 : 1);
+      const uint32_t type = reader.read_integer(4) >> 16;
+      const uint32_t ttl = reader.read_integer(4);
+      if (type == kDnsOpt && reader.is_valid()) {
+        return ttl >> 24 << 4 | low_bits;
+      }
+      reader.read_vector(2);
+    }
+    // A response with an extended code has no answer or authority records.
+    const bool may_be_extended = !reader.is_valid() && header_.record_count == header_.additional_count;
+    return may_be_extended ? std::nullopt : std::optional(low_bits);
+  }
 
   /// Reads a name of this message from `reader`, which fails if the name is invalid.
   std::string_view read_name(WireReader& reader) {
@@ -202,8 +229,9 @@ void decode_answer(MessageReader& message, AnalyzerContext& context) {
   for (uint32_t index = 1; index < message.get_header().question_count; ++index) {
     message.read_question();
   }
-  const uint16_t response_code = message.get_header().flags & 15;
-  append_field(context.scratch.fields, FieldId::kDnsResponseCode, format_code(kResponseCodeNames, response_code));
+  if (const auto response_code = message.find_response_code()) {
+    append_field(context.scratch.fields, FieldId::kDnsResponseCode, format_code(kResponseCodeNames, *response_code));
+  }
   append_answers(message, context.scratch);
   context.emit_event(EventType::kDns);
 }

@@ -1,43 +1,85 @@
 #include "stages/decode/flow_decoder.h"
 
-#include <cereal/types/memory.hpp>
-#include <cereal/types/variant.hpp>
-
 #include "stages/decode/dns_message.h"
+#include "stages/events/proxy_header.h"
 
 namespace eagerpipe {
+namespace {
 
-void FlowDecoder::process_payload(Direction direction, ByteView payload, AnalyzerContext& context) {
-  if (description_.phase == Phase::kDetecting) {
-    detect(direction, payload, context);
+/// Returns `bytes` without the whole PROXY header that they start with, if any.
+ByteView skip_proxy_header(ByteView bytes) {
+  const size_t size = get_proxy_header_bytes(to_text(bytes));
+  return size <= bytes.size() ? bytes.subspan(size) : bytes;
+}
+
+/// Sets `variant` to a new analyzer of the type with `index`, counted from 1. Returns false if there is no such type.
+template <class... Types>
+bool create_analyzer(std::variant<std::monostate, std::unique_ptr<Types>...>& variant, int64_t index) {
+  int64_t candidate = 0;
+  return ((++candidate == index && (variant = std::make_unique<Types>(), true)) || ...);
+}
+
+}  // namespace
+
+template <class Operation>
+auto FlowDecoder::visit_analyzer(Operation&& operation) const {
+  using Result = std::invoke_result_t<Operation, PendingDetection&>;
+  return std::visit(
+      [&]<class Pointer>(const Pointer& pointer) -> Result {
+        if constexpr (std::is_same_v<Pointer, std::monostate>) {
+          return Result();
+        } else {
+          return operation(*pointer);
+        }
+      },
+      analyzer_);
+}
+
+void FlowDecoder::process_payload(Direction direction, ByteView payload, bool has_syn, AnalyzerContext& context) {
+  const uint8_t payload_flag = FlowDescription::kHasPayload << direction;
+  const bool is_first = (std::exchange(description_.flags, description_.flags | payload_flag) & payload_flag) == 0;
+  const bool is_tcp = description_.identity.protocol == kTcp;
+  if (is_first && is_tcp && !has_syn) {
+    if (description_.phase == Phase::kDetecting && !has_analyzer()) {
+      set_analyzer<PendingDetection>();
+    }
+    visit_analyzer(
+        [&](auto& analyzer) { analyzer.lose_start(description_.convert_direction(direction), Loss::kPossible); });
+  }
+  if (is_first || !is_tcp) {
+    payload = skip_proxy_header(payload);
+  }
+  if (payload.empty()) {
     return;
   }
-  if (description_.identity.protocol == kTcp && starts_with_client_hello(payload) &&
-      (!analyzer_ || std::visit([](const auto& analyzer) { return analyzer.accepts_tls(); }, *analyzer_))) {
-    stop_analyzer(context);
-    set_analyzer<TlsAnalyzer>();
-    description_.flags ^= get_protocol_direction(direction) == kToClient ? FlowDescription::kIsReversed : 0;
+  if (description_.phase == Phase::kDetecting) {
+    detect(direction, payload, context);
+  } else {
+    switch_analyzer(direction, payload, false, context);
+    analyze(direction, payload, context);
   }
-  analyze(direction, payload, context);
 }
 
 void FlowDecoder::process_gap(Direction direction, uint64_t gap_bytes, AnalyzerContext& context) {
-  if (description_.phase == Phase::kDetecting && !analyzer_) {
+  if (description_.phase == Phase::kDetecting && !has_analyzer()) {
     set_analyzer<PendingDetection>();
   }
-  direction = get_protocol_direction(direction);
-  if (analyzer_ &&
-      !std::visit([&](auto& analyzer) { return analyzer.skip(direction, gap_bytes, context); }, *analyzer_)) {
+  direction = description_.convert_direction(direction);
+  if (!visit_analyzer([&](auto& analyzer) { return analyzer.skip(direction, gap_bytes, context); })) {
     stop_analyzer(context);
   }
 }
 
 void FlowDecoder::stop_analyzer(AnalyzerContext& context) {
-  if (analyzer_) {
-    std::visit([&](auto& analyzer) { analyzer.finish(context); }, *analyzer_);
-    analyzer_.reset();
+  if (has_analyzer()) {
+    visit_analyzer([&](auto& analyzer) { analyzer.finish(context); });
+    analyzer_ = std::monostate();
     description_.phase = Phase::kAnalyzing;
   }
+}
+
+size_t FlowDecoder::get_buffered_bytes() const {
+  return visit_analyzer([](const auto& analyzer) { return sizeof analyzer + analyzer.get_buffered_bytes(); });
 }
 
 void FlowDecoder::complete_record(DecodedFlowRecord& record) const {
@@ -54,74 +96,97 @@ void FlowDecoder::complete_record(DecodedFlowRecord& record) const {
   }
 }
 
-void FlowDecoder::save(ByteWriter& writer) const {
+void FlowDecoder::save(ByteWriter& writer, uint8_t version) const {
   writer(has_flow());
   if (has_flow()) {
     writer.write(&description_, sizeof description_);
-    writer(analyzer_);
+    writer(has_analyzer());
+    visit_analyzer([&](auto& analyzer) {
+      writer(static_cast<int32_t>(analyzer_.index() - 1));
+      analyzer.serialize(writer, version);
+    });
   }
 }
 
-void FlowDecoder::load(ByteReader& reader) {
+void FlowDecoder::load(ByteReader& reader, uint8_t version) {
   bool is_present = false;
+  bool is_analyzer_present = false;
   reader(is_present);
   if (is_present) {
     reader.read(&description_, sizeof description_);
-    reader(analyzer_);
+    reader(is_analyzer_present);
   }
   if (is_present != has_flow()) {
     throw FormatError("a flow in the snapshot has no phase");
+  }
+  if (is_analyzer_present) {
+    int32_t index = 0;
+    reader(index);
+    if (!create_analyzer(analyzer_, int64_t{index} + 1)) {
+      throw FormatError("a flow in the snapshot has the unknown analyzer index " + std::to_string(index));
+    }
+    visit_analyzer([&](auto& analyzer) { analyzer.serialize(reader, version); });
   }
 }
 
 void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext& context) {
   // Most flows are detected at their first payload, and never allocate this state.
-  PendingDetection* const stored = std::get_if<PendingDetection>(analyzer_.get());
-  PendingDetection pending = stored != nullptr ? std::move(*stored) : PendingDetection();
+  auto* const stored = std::get_if<std::unique_ptr<PendingDetection>>(&analyzer_);
+  PendingDetection pending = stored != nullptr ? std::move(**stored) : PendingDetection();
   const FlowIdentity& identity = description_.identity;
+  const auto other_direction = static_cast<Direction>(direction ^ 1);
   Bytes& prefix = pending.prefixes[direction];
   const bool has_prefix = !prefix.empty();
   if (has_prefix) {
     append_bytes(prefix, payload);
   }
+  ByteView start = has_prefix ? skip_proxy_header(prefix) : payload;
   const bool is_at_start = !pending.is_past_start[direction];
-  Detection detection = is_at_start ? detect_protocol(identity, has_prefix ? prefix : payload) : Detection();
-  const size_t start_size = has_prefix ? prefix.size() : payload.size();
-  if (detection.protocol == AppProtocol::kUnknown && (has_prefix || !is_at_start)) {
+  const bool is_in_proxy_header = is_at_start && get_proxy_header_bytes(to_text(start)) > start.size();
+  Detection detection =
+      is_at_start && !is_in_proxy_header && !start.empty() ? detect_protocol(identity, start) : Detection();
+  if (detection.protocol == AppProtocol::kUnknown && !is_in_proxy_header && (has_prefix || !is_at_start)) {
     detection = detect_protocol_at_segment(identity, payload);
     if (detection.protocol != AppProtocol::kUnknown) {
-      pending = {};
+      start = payload;
+      pending.leave_start(direction);
+      if (!pending.prefixes[other_direction].empty()) {
+        pending.leave_start(other_direction);
+      }
     }
   }
 
   if (detection.protocol != AppProtocol::kUnknown) {
     start_analyzer(detection, direction);
-    if (const auto other_direction = static_cast<Direction>(direction ^ 1);
-        !pending.prefixes[other_direction].empty()) {
-      analyze(other_direction, pending.prefixes[other_direction], context);
+    for (const Direction sender : {kToServer, kToClient}) {
+      if (const Loss loss = pending.losses[sender]; loss != Loss::kNone) {
+        visit_analyzer([&](auto& analyzer) { analyzer.lose_start(description_.convert_direction(sender), loss); });
+      }
     }
-    analyze(direction, prefix.empty() ? payload : prefix, context);
+    if (!pending.prefixes[other_direction].empty()) {
+      AnalyzerContext earlier_context{context.scratch, context.output, context.flow, context.mirror_filter,
+                                      context.time_ns};
+      analyze(other_direction, pending.prefixes[other_direction], earlier_context);
+    }
+    switch_analyzer(direction, start, false, context);
+    analyze(direction, start, context);
   } else if (identity.protocol == kTcp) {
-    if (!is_at_start || start_size > PendingDetection::kMaxPrefixBytes) {
+    if (!is_at_start || (start.size() > PendingDetection::kMaxPrefixBytes && !is_in_proxy_header)) {
       pending.leave_start(direction);
-    } else if (!has_prefix) {
-      append_bytes(prefix, payload);
+    } else if (!has_prefix || start.size() < prefix.size()) {
+      prefix = Bytes(start.begin(), start.end());
     }
-    set_analyzer(std::move(pending));
+    (stored != nullptr ? **stored : set_analyzer<PendingDetection>()) = std::move(pending);
   }
 }
 
 void FlowDecoder::start_analyzer(const Detection& detection, Direction direction) {
-  FlowIdentity& identity = description_.identity;
+  const FlowIdentity& identity = description_.identity;
   description_.app_protocol = detection.protocol;
   description_.phase = Phase::kAnalyzing;
-  analyzer_.reset();
-  const bool is_reversed = detection.direction.value_or(direction) != direction;
-  description_.flags = is_reversed ? FlowDescription::kIsReversed : 0;
-  if (is_reversed && identity.is_midstream != 0) {
-    description_.flags |= FlowDescription::kIsIdentitySwapped;
-    std::swap(identity.client_address, identity.server_address);
-    std::swap(identity.client_port, identity.server_port);
+  analyzer_ = std::monostate();
+  if (detection.direction.value_or(direction) != direction) {
+    description_.reverse_roles();
   }
   switch (detection.protocol) {
     using enum AppProtocol;
@@ -135,6 +200,7 @@ void FlowDecoder::start_analyzer(const Detection& detection, Direction direction
       }
       break;
     case kHttp:
+    case kHttp2:
       set_analyzer<HttpAnalyzer>();
       break;
     case kFtp:
@@ -160,13 +226,34 @@ void FlowDecoder::start_analyzer(const Detection& detection, Direction direction
   }
 }
 
+void FlowDecoder::switch_analyzer(Direction direction, ByteView payload, bool is_tunneled, AnalyzerContext& context) {
+  if (description_.identity.protocol != kTcp) {
+    // WebRTC starts DTLS after STUN.
+    if (!has_analyzer() && description_.phase == Phase::kAnalyzing &&
+        get_dtls_handshake_type(payload) == kClientHelloType) {
+      set_analyzer<DtlsAnalyzer>();
+    }
+  } else if (is_tunneled && starts_with_ssh_banner(payload)) {
+    set_analyzer<SshAnalyzer>();
+  } else if (starts_with_client_hello(payload) &&
+             (!has_analyzer() || visit_analyzer([](const auto& analyzer) { return analyzer.accepts_tls(); }))) {
+    stop_analyzer(context);
+    set_analyzer<TlsAnalyzer>();
+    description_.flags ^= description_.convert_direction(direction) == kToClient ? FlowDescription::kIsReversed : 0;
+  }
+}
+
 void FlowDecoder::analyze(Direction direction, ByteView payload, AnalyzerContext& context) {
-  direction = get_protocol_direction(direction);
   if (description_.phase == Phase::kDnsDatagrams) {
     decode_dns_message(payload, context);
-  } else if (analyzer_ &&
-             !std::visit([&](auto& analyzer) { return analyzer.process(direction, payload, context); }, *analyzer_)) {
+    return;
+  }
+  while (!payload.empty() && !visit_analyzer([&](auto& analyzer) {
+    return analyzer.process(description_.convert_direction(direction), payload, context);
+  })) {
     stop_analyzer(context);
+    payload = std::exchange(context.tunneled_payload, {});
+    switch_analyzer(direction, payload, true, context);
   }
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <variant>
 
 #include "eagerpipe/serialization.h"
 #include "stages/decode/dns_analyzer.h"
+#include "stages/decode/dtls_analyzer.h"
 #include "stages/decode/http_analyzer.h"
 #include "stages/decode/login_analyzer.h"
 #include "stages/decode/protocol_detector.h"
@@ -25,7 +27,8 @@ class FlowDecoder {
   bool has_flow() const { return description_.phase != Phase::kNoFlow; }
   FlowDescription& get_description() { return description_; }
 
-  void process_payload(Direction direction, ByteView payload, AnalyzerContext& context);
+  /// `has_syn` is that of the TcpPositionRecord.
+  void process_payload(Direction direction, ByteView payload, bool has_syn, AnalyzerContext& context);
   void process_gap(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
 
   /// Emits pending events and releases the analyzer's buffers. The flow keeps its protocol.
@@ -35,40 +38,40 @@ class FlowDecoder {
   void complete_record(DecodedFlowRecord& record) const;
 
   /// The analyzer and its buffers.
-  size_t get_buffered_bytes() const {
-    const auto get_size = [](const auto& analyzer) { return sizeof(Analyzer) + analyzer.get_buffered_bytes(); };
-    return analyzer_ ? std::visit(get_size, *analyzer_) : 0;
-  }
+  size_t get_buffered_bytes() const;
 
-  void save(ByteWriter& writer) const;
-  void load(ByteReader& reader);
+  void save(ByteWriter& writer, uint8_t version) const;
+  void load(ByteReader& reader, uint8_t version);
 
  private:
   using Phase = FlowDescription::Phase;
-  using Analyzer =
-      std::variant<PendingDetection, DnsAnalyzer, HttpAnalyzer, LoginAnalyzer, QuicAnalyzer, SshAnalyzer, TlsAnalyzer>;
+  template <class... Types>
+  using PointerVariant = std::variant<std::monostate, std::unique_ptr<Types>...>;
+  /// Snapshots store the index, so append new types. The sizes differ widely, so each has its own allocation.
+  using Analyzer = PointerVariant<PendingDetection, DnsAnalyzer, HttpAnalyzer, LoginAnalyzer, QuicAnalyzer, SshAnalyzer,
+                                  TlsAnalyzer, DtlsAnalyzer>;
 
   /// Analyzes the payload, and the bytes kept before it, if it reveals the protocol.
   void detect(Direction direction, ByteView payload, AnalyzerContext& context);
   void start_analyzer(const Detection& detection, Direction direction);
+  /// Replaces the analyzer if `payload` starts TLS, DTLS or, if `is_tunneled`, SSH within the detected protocol.
+  void switch_analyzer(Direction direction, ByteView payload, bool is_tunneled, AnalyzerContext& context);
   void analyze(Direction direction, ByteView payload, AnalyzerContext& context);
 
-  template <class Type>
-  void set_analyzer(Type analyzer = {}) {
-    if (analyzer_) {
-      *analyzer_ = std::move(analyzer);
-    } else {
-      analyzer_ = std::make_unique<Analyzer>(std::move(analyzer));
-    }
-  }
+  bool has_analyzer() const { return analyzer_.index() > 0; }
 
-  Direction get_protocol_direction(Direction direction) const {
-    return static_cast<Direction>(direction ^ (description_.flags & FlowDescription::kIsReversed));
+  /// Returns `operation(analyzer)`, or a default value if there is no analyzer.
+  template <class Operation>
+  auto visit_analyzer(Operation&& operation) const;
+
+  template <class Type>
+  Type& set_analyzer() {
+    return *analyzer_.emplace<std::unique_ptr<Type>>(std::make_unique<Type>());
   }
 
   FlowDescription description_;
-  /// Null for most flows, which only wait for their timeout.
-  std::unique_ptr<Analyzer> analyzer_;
+  /// Empty for most flows, which only wait for their timeout. A pointer in it is never null.
+  Analyzer analyzer_;
 };
 
 }  // namespace eagerpipe

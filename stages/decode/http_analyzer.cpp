@@ -1,106 +1,38 @@
 #include "stages/decode/http_analyzer.h"
 
+#include "stages/decode/ssh_analyzer.h"
+#include "stages/decode/tls_analyzer.h"
 #include "stages/events/text.h"
 
 namespace eagerpipe {
 namespace {
 
-constexpr size_t kMaxMethodBytes = 20;
-constexpr size_t kMaxPipelinedRequests = 256;
-constexpr size_t kTypicalRequestBytes = 384;
-constexpr std::string_view kVersionPrefix = "HTTP/1.";
-/// A request without a version or a header.
-constexpr std::string_view kSimpleVersion = "HTTP/0.9";
-constexpr size_t kVersionBytes = kVersionPrefix.size() + 1;
+constexpr int64_t kUnknown = TcpPositionRecord::kUnknown;
+constexpr uint16_t kContinueStatus = 100;
+constexpr uint16_t kSwitchingProtocolsStatus = 101;
 
-size_t count_method_characters(std::string_view text) {
-  size_t size = 0;
-  while (size < std::min(text.size(), kMaxMethodBytes) &&
-         ((text[size] >= 'A' && text[size] <= 'Z') || text[size] == '-' || text[size] == '_')) {
-    ++size;
-  }
-  return size;
+bool starts_with_blank(std::string_view text) {
+  return text.starts_with(' ') || text.starts_with('\t');
 }
 
-/// Returns the method that starts `text` and that a space follows, or an empty view.
-std::string_view get_method(std::string_view text) {
-  const size_t size = count_method_characters(text);
-  return size >= 3 && text.substr(size).starts_with(' ') ? text.substr(0, size) : std::string_view();
+bool is_final_status(uint16_t status) {
+  return status >= 200 || status == kSwitchingProtocolsStatus;
 }
 
-bool can_become_start_line(Direction direction, std::string_view partial_line) {
-  return direction == kToServer
-             ? count_method_characters(partial_line) == partial_line.size() || !get_method(partial_line).empty()
-             : kVersionPrefix.starts_with(partial_line.substr(0, kVersionPrefix.size()));
-}
-
-struct RequestLine {
-  std::string_view method;
-  std::string_view url;
-  /// Everything after the URL's first space, as in EVE. Empty if the line was truncated.
-  std::string_view version;
-};
-
-std::optional<RequestLine> parse_request_line(std::string_view line) {
-  const std::string_view method = get_method(line);
-  if (method.empty()) {
-    return std::nullopt;
-  }
-  const std::string_view rest = trim_blanks(line.substr(method.size()));
-  const size_t space = rest.find(' ');
-  if (rest.size() > kVersionBytes && space < rest.size() - kVersionBytes &&
-      rest.substr(rest.size() - kVersionBytes).starts_with(kVersionPrefix)) {
-    return RequestLine{method, rest.substr(0, space), trim_blanks(rest.substr(space))};
-  }
-  if (line.size() == LineReader::kMaxLineBytes) {
-    return RequestLine{method, rest};
-  }
-  const bool is_simple = method == "GET" && rest.starts_with('/') && space == std::string_view::npos;
-  return is_simple ? std::optional(RequestLine{method, rest, kSimpleVersion}) : std::nullopt;
-}
-
-/// Appends a Host header as a lowercase host name without IPv6 brackets, and a port if it has one.
-void append_host(Bytes& fields, std::string_view host) {
-  const size_t colon = host.rfind(':');
-  const bool can_have_port = colon != std::string_view::npos && (host.find(':') == colon || host[colon - 1] == ']');
-  const auto port = can_have_port ? parse_integer<uint16_t>(host.substr(colon + 1)) : std::nullopt;
-  if (port) {
-    host = host.substr(0, colon);
-  }
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-  }
-  append_field(fields, FieldId::kHttpHostname, host);
-  const auto name = fields.end() - static_cast<ptrdiff_t>(host.size());
-  std::transform(name, fields.end(), name, to_lowercase);
-  if (port) {
-    append_field(fields, FieldId::kHttpPort, *port);
-  }
-}
-
-/// Sets the bit of `id`, and returns whether it was clear.
-bool mark_first_occurrence(uint32_t& seen_headers, FieldId id) {
-  const uint32_t bit = 1U << static_cast<uint32_t>(id);
-  return (std::exchange(seen_headers, seen_headers | bit) & bit) == 0;
+/// Moves the head out of `message`, which keeps its numbers.
+HttpMessage take_head(HttpMessage& message) {
+  HttpMessage head = std::move(message);
+  message = {head.time_ns, head.sequence_number, head.acknowledgment_number};
+  return head;
 }
 
 }  // namespace
 
-bool starts_with_http_request(std::string_view text) {
-  const std::string_view method = get_method(text);
-  if (method.empty()) {
-    return false;
-  }
-  if (const size_t end = text.find_first_of("\r\n"); end != std::string_view::npos) {
-    return parse_request_line(text.substr(0, end)).has_value();
-  }
-  const std::string_view url = text.substr(method.size() + 1);
-  return url.starts_with('/') || starts_with_ignoring_case(url, "http://");
-}
-
-bool starts_with_http_response(std::string_view text) {
-  return text.starts_with(kVersionPrefix) && text.size() >= kVersionBytes + 4 && text[kVersionBytes] == ' ' &&
-         parse_integer<uint16_t>(text.substr(kVersionBytes + 1, 3)) >= 100;
+void HttpAnalyzer::Side::begin_body() {
+  // A response body that lasts until the close is searched for status lines like any unparsed bytes, because some
+  // servers omit the length of an empty body and keep the connection.
+  const bool has_length = framing == Framing::kLength && remaining_bytes > 0;
+  phase = framing == Framing::kChunked ? Phase::kChunkSize : has_length ? Phase::kBody : Phase::kStartLine;
 }
 
 uint64_t HttpAnalyzer::Side::skip_body(uint64_t size) {
@@ -112,97 +44,254 @@ uint64_t HttpAnalyzer::Side::skip_body(uint64_t size) {
   return size;
 }
 
+void HttpAnalyzer::Side::note_loss(Loss loss, int64_t sequence_number) {
+  if (message.preceding_loss == Loss::kNone) {
+    message.loss_sequence_number = sequence_number;
+  }
+  message.preceding_loss = std::max(message.preceding_loss, loss);
+}
+
+void HttpAnalyzer::Side::mark_start(std::string_view input, const AnalyzerContext& context) {
+  message.time_ns = context.time_ns;
+  message.sequence_number = context.get_sequence_number(input.size());
+  message.acknowledgment_number = context.acknowledgment_number;
+}
+
 bool HttpAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext& context) {
   Side& side = sides_[direction];
+  side.stream_bytes += payload.size();
+  side.end_sequence_number = context.end_sequence_number;
   std::string_view input = to_text(payload);
-  while (!input.empty() && !is_upgraded_) {
+  if (side.phase == Phase::kStartLine) {
+    // What was kept of unparsed bytes must not become the start of this segment's method.
+    if (side.message.preceding_loss != Loss::kNone && !side.lines.get_partial_line().empty() &&
+        starts_with_http_request(input) && !starts_inside_method(input)) {
+      side.lines.clear();
+    }
+    side.can_start_message = true;
+  }
+  while (!input.empty() && side.phase != Phase::kUpgraded) {
     if (side.is_in_body()) {
       input.remove_prefix(side.skip_body(input.size()));
-    } else if (const auto line = side.lines.take_line(input, context.scratch.line)) {
-      process_line(direction, *line, context);
+    } else if (side.phase == Phase::kHeaders) {
+      read_header_line(direction, input, context);
+    } else if (side.phase == Phase::kStartLine) {
+      if (!read_start_line(direction, input, context)) {
+        context.tunneled_payload = to_bytes(input);
+        return false;
+      }
+    } else if (side.phase == Phase::kPossibleBody) {
+      read_possible_body(direction, input, context);
+    } else if (side.phase == Phase::kHttp2 && http2_) {
+      http2_->process(direction, to_bytes(std::exchange(input, {})), has_reported_login_, context);
+    } else {
+      read_chunk_line(direction, input, context);
     }
   }
-  // The end of an unparsed body has no line end, and must not hide a message that starts the next segment.
-  if (side.phase == Phase::kStartLine && !can_become_start_line(direction, side.lines.get_partial_line())) {
-    side.lines.clear();
-  }
-  return !is_upgraded_;
+  // The request of an upgrade can be captured after its response.
+  return sides_[kToClient].phase != Phase::kUpgraded || matcher_.has_waiting_response();
 }
 
 bool HttpAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context) {
   Side& side = sides_[direction];
-  if (!side.is_in_body() || side.skip_body(gap_bytes) < gap_bytes) {
-    resynchronize(direction, context);
+  side.stream_bytes += gap_bytes;
+  if (side.phase == Phase::kHttp2 && http2_) {
+    http2_->skip(direction, gap_bytes, context);
+    return true;
+  }
+  const uint64_t unparsed_bytes = gap_bytes - (side.is_in_body() ? side.skip_body(gap_bytes) : 0);
+  if (unparsed_bytes > 0 && side.phase != Phase::kUpgraded) {
+    const bool has_message_start = side.phase == Phase::kStartLine && side.message.preceding_loss == Loss::kNone;
+    abandon_message(direction, context);
+    side.note_loss(has_message_start ? Loss::kCertain : Loss::kPossible, context.get_sequence_number(unparsed_bytes));
   }
   return true;
 }
 
 void HttpAnalyzer::finish(AnalyzerContext& context) {
-  resynchronize(kToServer, context);
-  resynchronize(kToClient, context);
+  const Side& client = sides_[kToServer];
+  HttpMatcher::Ending ending;
+  if (const FlowSummary* const summary = context.final_summary) {
+    ending.is_idle = summary->state == FlowState::kClosed || summary->reason == FlowEndReason::kTimeout;
+    ending.response_loss = get_trailing_response_loss(*summary, context.flow);
+  }
+  if (client.message.preceding_loss == Loss::kNone && client.lines.get_partial_line().empty()) {
+    ending.request_end_sequence_number = client.end_sequence_number;
+  }
+  abandon_message(kToServer, context);
+  abandon_message(kToClient, context);
+  matcher_.finish(ending, context);
+  if (http2_) {
+    http2_->finish(context);
+  }
+}
+
+Loss HttpAnalyzer::get_trailing_response_loss(const FlowSummary& summary, const FlowDescription& flow) const {
+  const Side& server = sides_[kToClient];
+  if (server.message.preceding_loss != Loss::kNone ||
+      (server.phase != Phase::kStartLine && server.phase != Phase::kBody)) {
+    return std::max(server.message.preceding_loss, Loss::kPossible);
+  }
+  const DirectionCounters& sent = summary.counters.directions[flow.convert_direction(kToClient)];
+  const uint64_t parsed_bytes = server.stream_bytes + (server.phase == Phase::kBody ? server.remaining_bytes : 0);
+  const uint64_t sent_bytes = sent.payload_bytes + sent.gap_bytes;
+  return sent_bytes == parsed_bytes                        ? Loss::kNone
+         : sent_bytes > parsed_bytes && sent.gap_bytes > 0 ? Loss::kCertain
+                                                           : Loss::kPossible;
 }
 
 size_t HttpAnalyzer::get_buffered_bytes() const {
-  size_t size = sides_[0].lines.get_partial_line().size() + sides_[1].lines.get_partial_line().size();
-  for (const Request& request : requests_) {
-    size += sizeof request + std::max(request.fields.size(), kTypicalRequestBytes);
+  size_t size = matcher_.get_buffered_bytes() + (http2_ ? http2_->get_buffered_bytes() : 0);
+  for (const Side& side : sides_) {
+    size += side.lines.get_partial_line().size() + side.open_field.size() + side.message.fields.bytes.size();
   }
   return size;
 }
 
-void HttpAnalyzer::process_line(Direction direction, std::string_view line, AnalyzerContext& context) {
+bool HttpAnalyzer::read_start_line(Direction direction, std::string_view& input, AnalyzerContext& context) {
   Side& side = sides_[direction];
-  switch (side.phase) {
-    case Phase::kStartLine:
-      direction == kToServer ? begin_request(line, context) : begin_response(line);
-      break;
-    case Phase::kHeaders:
-      line.empty() ? end_header(direction, context) : process_header_field(direction, line, context);
-      break;
-    case Phase::kChunkSize:
-      if (const auto size = parse_integer<uint64_t>(trim_blanks(line.substr(0, line.find(';'))), 16)) {
-        side.remaining_bytes = *size;
-        side.phase = *size == 0 ? Phase::kTrailers : Phase::kChunkData;
-      } else {
-        context.report_anomaly("http.invalid_chunk_size");
-        resynchronize(direction, context);
-      }
-      break;
-    case Phase::kChunkEnd:
-      side.phase = Phase::kChunkSize;
-      break;
-    default:
-      side.phase = line.empty() ? Phase::kStartLine : Phase::kTrailers;
-      break;
+  if (side.lines.get_partial_line().empty() && side.can_start_message) {
+    if (has_connect_request_ &&
+        (starts_with_client_hello(to_bytes(input)) || starts_with_ssh_banner(to_bytes(input)))) {
+      return false;
+    }
+    if (direction == kToClient && side.message.preceding_loss == Loss::kNone &&
+        (context.flow.app_protocol == AppProtocol::kHttp2 || starts_with_http2_settings(to_bytes(input)))) {
+      begin_http2(kToClient);
+      return true;
+    }
+    side.mark_start(input, context);
+  }
+  const auto line = side.lines.take_line(input, context.scratch.line);
+  if (!line) {
+    // The end of an unparsed body has no line end, and must not hide a message that starts the next segment.
+    const std::string_view partial_line = side.lines.get_partial_line();
+    if (partial_line != "\r" && !(side.can_start_message && can_become_start_line(direction, partial_line))) {
+      side.lines.clear();
+      side.note_loss(Loss::kPossible, side.message.sequence_number);
+    }
+  } else if (line->empty()) {
+    side.can_start_message = true;
+  } else if (!side.can_start_message ||
+             !(direction == kToServer ? begin_request(*line, context) : begin_response(*line))) {
+    side.can_start_message = false;
+    side.note_loss(Loss::kPossible, side.message.sequence_number);
+  }
+  return true;
+}
+
+void HttpAnalyzer::read_possible_body(Direction direction, std::string_view& input, const AnalyzerContext& context) {
+  constexpr size_t kMaxUndecidedBytes = 256;
+  Side& side = sides_[direction];
+  const size_t kept_bytes = side.lines.get_partial_line().size();
+  if (kept_bytes == 0) {
+    const bool has_no_reply = context.acknowledgment_number != kUnknown &&
+                              context.acknowledgment_number == side.message.acknowledgment_number;
+    if (direction == kToServer && (!awaits_continue_ || has_no_reply)) {
+      side.begin_body();
+      return;
+    }
+    side.mark_start(input, context);
+  }
+  const std::string text = std::string(side.lines.get_partial_line()).append(input.substr(0, kMaxUndecidedBytes));
+  const bool is_whole_body = side.framing == Framing::kLength && text.size() == side.remaining_bytes;
+  if (direction == kToServer ? starts_with_http_request(text) : text.starts_with(kHttp1VersionPrefix)) {
+    side.phase = Phase::kStartLine;
+    side.can_start_message = true;
+  } else if (can_become_start_line(direction, text) && !is_whole_body && text.size() < kMaxUndecidedBytes &&
+             text.find('\n') == std::string::npos) {
+    side.lines.take_line(input, context.scratch.line);
+  } else {
+    side.begin_body();
+    if (side.phase == Phase::kBody) {
+      side.skip_body(kept_bytes);
+      side.lines.clear();
+    }
   }
 }
 
-void HttpAnalyzer::begin_request(std::string_view line, AnalyzerContext& context) {
-  const std::optional<RequestLine> request_line = parse_request_line(line);
-  if (!request_line) {
+void HttpAnalyzer::read_header_line(Direction direction, std::string_view& input, AnalyzerContext& context) {
+  Side& side = sides_[direction];
+  const auto line = side.lines.take_line(input, context.scratch.line);
+  if (!line) {
     return;
   }
-  if (requests_.size() >= kMaxPipelinedRequests) {
-    emit_oldest_request(context);
-    ++unmatched_response_count_;
+  if (!side.open_field.empty()) [[unlikely]] {
+    if (starts_with_blank(*line)) {
+      side.open_field.append(" ").append(trim_blanks(*line));
+      side.open_field.resize(std::min(side.open_field.size(), LineReader::kMaxLineBytes));
+      return;
+    }
+    close_open_field(direction, context);
   }
-  Bytes& fields = requests_.emplace_back(Request{context.time_ns}).fields;
-  fields.reserve(kTypicalRequestBytes);
-  append_field(fields, FieldId::kHttpMethod, request_line->method);
-  append_field(fields, FieldId::kHttpUrl, request_line->url);
-  if (!request_line->version.empty()) {
-    append_field(fields, FieldId::kHttpProtocol, request_line->version);
+  if (line->empty()) {
+    direction == kToServer ? end_request_head(context) : end_response_head(context);
+  } else if (input.empty() || starts_with_blank(input)) [[unlikely]] {
+    side.open_field = trim_blanks(*line);
+  } else {
+    process_header_field(direction, *line, context);
   }
-  sides_[kToServer] = {.phase = request_line->version == kSimpleVersion ? Phase::kStartLine : Phase::kHeaders};
 }
 
-void HttpAnalyzer::begin_response(std::string_view line) {
-  if (starts_with_http_response(line)) {
-    status_ = *parse_integer<uint16_t>(line.substr(kVersionBytes + 1, 3));
-    sides_[kToClient] = {.phase = Phase::kHeaders};
-    if (is_answering_request()) {
-      append_field(requests_.front().fields, FieldId::kHttpStatus, status_);
-    }
+void HttpAnalyzer::read_chunk_line(Direction direction, std::string_view& input, AnalyzerContext& context) {
+  Side& side = sides_[direction];
+  const auto line = side.lines.take_line(input, context.scratch.line);
+  if (!line) {
+    return;
+  }
+  if (side.phase == Phase::kChunkEnd) {
+    side.phase = Phase::kChunkSize;
+  } else if (side.phase != Phase::kChunkSize) {
+    side.phase = line->empty() ? Phase::kStartLine : Phase::kTrailers;
+  } else if (const auto size = parse_integer<uint64_t>(trim_blanks(line->substr(0, line->find(';'))), 16)) {
+    side.remaining_bytes = *size;
+    side.phase = *size == 0 ? Phase::kTrailers : Phase::kChunkData;
+  } else {
+    context.report_anomaly("http.invalid_chunk_size");
+    abandon_message(direction, context);
+    side.note_loss(Loss::kPossible, context.get_sequence_number(input.size()));
+  }
+}
+
+bool HttpAnalyzer::begin_request(std::string_view line, AnalyzerContext& context) {
+  Side& side = sides_[kToServer];
+  if (line == kHttp2PrefaceLine) {
+    begin_http2(kToServer);
+    return true;
+  }
+  const std::optional<RequestLine> request_line = parse_request_line(line);
+  if (!request_line || (side.message.preceding_loss != Loss::kNone && starts_inside_method(request_line->method))) {
+    return false;
+  }
+  side.message.fields.add_request_line(*request_line);
+  side.phase = Phase::kHeaders;
+  side.framing = Framing::kUnspecified;
+  awaits_continue_ = false;
+  has_connect_request_ |= equals_ignoring_case(request_line->method, "CONNECT");
+  if (request_line->version == kSimpleHttpVersion) {
+    end_request_head(context);
+  }
+  return true;
+}
+
+bool HttpAnalyzer::begin_response(std::string_view line) {
+  const std::optional<uint16_t> status = parse_status_line(line);
+  if (status) {
+    Side& side = sides_[kToClient];
+    status_ = *status;
+    awaits_continue_ &= status_ != kContinueStatus;
+    is_upgrade_to_http2_ = false;
+    append_field(side.message.fields.bytes, FieldId::kHttpStatus, status_);
+    side.phase = Phase::kHeaders;
+    side.framing = Framing::kUnspecified;
+  }
+  return status.has_value();
+}
+
+void HttpAnalyzer::begin_http2(Direction direction) {
+  sides_[direction].phase = Phase::kHttp2;
+  if (!http2_) {
+    http2_ = std::make_unique<Http2Analyzer>();
   }
 }
 
@@ -211,93 +300,112 @@ void HttpAnalyzer::process_header_field(Direction direction, std::string_view li
   if (colon == std::string_view::npos) {
     return;
   }
-  const std::string_view name = line.substr(0, colon);
+  const std::string_view name = trim_blanks(line.substr(0, colon));
   const std::string_view value = trim_blanks(line.substr(colon + 1));
   Side& side = sides_[direction];
   if (equals_ignoring_case(name, "content-length")) {
-    if (const auto length = parse_integer<uint64_t>(value); length && side.framing == Framing::kUnspecified) {
+    if (const auto length = parse_content_length(value); length && side.framing == Framing::kUnspecified) {
       side.framing = Framing::kLength;
       side.remaining_bytes = *length;
     }
   } else if (equals_ignoring_case(name, "transfer-encoding")) {
     side.framing = ends_with_ignoring_case(value, "chunked") ? Framing::kChunked : side.framing;
-  } else if (direction == kToServer) {
-    process_request_field(name, value, context);
-  } else if (equals_ignoring_case(name, "content-type") && is_answering_request() &&
-             mark_first_occurrence(side.seen_headers, FieldId::kHttpContentType)) {
-    append_field(requests_.front().fields, FieldId::kHttpContentType, value.substr(0, value.find(';')));
-  }
-}
-
-void HttpAnalyzer::process_request_field(std::string_view name, std::string_view value, AnalyzerContext& context) {
-  // An early response has already emitted the request if there is none.
-  const auto is_first_field = [&](std::string_view expected_name, FieldId id) {
-    return equals_ignoring_case(name, expected_name) && !requests_.empty() &&
-           mark_first_occurrence(sides_[kToServer].seen_headers, id);
-  };
-  if (is_first_field("host", FieldId::kHttpHostname)) {
-    append_host(requests_.back().fields, value);
-  } else if (is_first_field("user-agent", FieldId::kHttpUserAgent)) {
-    append_field(requests_.back().fields, FieldId::kHttpUserAgent, value);
-  } else if (is_first_field("referer", FieldId::kHttpReferer)) {
-    append_field(requests_.back().fields, FieldId::kHttpReferer, value);
-  } else if ((equals_ignoring_case(name, "authorization") || equals_ignoring_case(name, "proxy-authorization")) &&
-             starts_with_ignoring_case(value, "basic ") && !std::exchange(has_reported_login_, true)) {
-    context.emit_login("basic");
-  }
-}
-
-// The rules of RFC 9112, section 6.3.
-void HttpAnalyzer::end_header(Direction direction, AnalyzerContext& context) {
-  Side& side = sides_[direction];
-  const bool can_have_body = direction == kToServer || end_response_header(context);
-  if (can_have_body && side.framing == Framing::kChunked) {
-    side.phase = Phase::kChunkSize;
-  } else if (can_have_body && side.framing == Framing::kLength) {
-    side.phase = side.remaining_bytes > 0 ? Phase::kBody : Phase::kStartLine;
+  } else if (direction == kToClient) {
+    side.message.fields.add_response_field(name, value);
+    is_upgrade_to_http2_ |= equals_ignoring_case(name, "upgrade") && equals_ignoring_case(value, "h2c");
   } else {
-    // A response body that lasts until the close is searched for status lines like any unparsed bytes, because some
-    // servers omit the length of an empty body and keep the connection.
-    side.phase = Phase::kStartLine;
+    side.message.fields.add_request_field(name, value);
+    awaits_continue_ |= equals_ignoring_case(name, "expect");
+    if (is_basic_authorization(name, value) && !std::exchange(has_reported_login_, true)) {
+      context.emit_login("basic", side.message.time_ns);
+    }
   }
 }
 
-bool HttpAnalyzer::end_response_header(AnalyzerContext& context) {
-  bool can_have_body = status_ >= 200 && status_ != 204 && status_ != 304;
-  is_upgraded_ = status_ == 101;
-  if (is_answering_request()) {
-    const std::string_view method = find_field(requests_.front().fields, FieldId::kHttpMethod).value_or(Field{}).value;
-    can_have_body &= method != "HEAD";
-    is_upgraded_ |= method == "CONNECT" && status_ / 100 == 2;
-    emit_oldest_request(context);
-  } else if (status_ >= 200 && unmatched_response_count_ > 0) {
-    --unmatched_response_count_;
+void HttpAnalyzer::close_open_field(Direction direction, AnalyzerContext& context) {
+  process_header_field(direction, std::exchange(sides_[direction].open_field, {}), context);
+}
+
+// This and the next function have the rules of RFC 9112, section 6.3.
+void HttpAnalyzer::end_request_head(AnalyzerContext& context) {
+  Side& side = sides_[kToServer];
+  matcher_.add_request(take_head(side.message), context);
+  side.begin_body();
+  if (awaits_continue_ && side.phase != Phase::kStartLine) {
+    side.phase = Phase::kPossibleBody;
   }
-  return can_have_body;
 }
 
-bool HttpAnalyzer::is_answering_request() const {
-  return (status_ >= 200 || status_ == 101) && unmatched_response_count_ == 0 && !requests_.empty();
+void HttpAnalyzer::end_response_head(AnalyzerContext& context) {
+  using RequestKind = HttpMatcher::RequestKind;
+  Side& side = sides_[kToClient];
+  side.phase = Phase::kStartLine;
+  if (interim_sequence_number_ == kUnknown) {
+    interim_sequence_number_ = side.message.sequence_number;
+  }
+  if (!is_final_status(status_)) {
+    side.message.fields = {};
+    return;
+  }
+  side.message.sequence_number = std::exchange(interim_sequence_number_, kUnknown);
+  const RequestKind request = matcher_.add_response(take_head(side.message), context);
+  const bool is_tunnel = request == RequestKind::kConnect && status_ / 100 == 2;
+  if (status_ == kSwitchingProtocolsStatus) {
+    side.phase = Phase::kUpgraded;
+    if (is_upgrade_to_http2_) {
+      begin_http2(kToClient);
+    }
+  } else if (status_ != 204 && status_ != 304 && request != RequestKind::kHead && !is_tunnel) {
+    side.begin_body();
+    if (request == RequestKind::kUnknown && side.phase != Phase::kStartLine) {
+      side.phase = Phase::kPossibleBody;
+    }
+  }
 }
 
-void HttpAnalyzer::emit_oldest_request(AnalyzerContext& context) {
-  context.emit_event(EventType::kHttp, requests_.front().fields, requests_.front().time_ns);
-  requests_.erase(requests_.begin());
-}
-
-void HttpAnalyzer::resynchronize(Direction direction, AnalyzerContext& context) {
+void HttpAnalyzer::abandon_message(Direction direction, AnalyzerContext& context) {
   Side& side = sides_[direction];
   if (side.phase == Phase::kStartLine && starts_with_http_request(side.lines.get_partial_line())) {
     context.report_anomaly("http.truncated_request_line");
-  }
-  side = {};
-  if (direction == kToClient) {
-    // Responses may be lost, so a later status cannot be assigned to any of the waiting requests.
-    unmatched_response_count_ = 0;
-    while (!requests_.empty()) {
-      emit_oldest_request(context);
+  } else if (side.phase == Phase::kHeaders) {
+    if (!starts_with_blank(side.lines.get_partial_line())) {
+      close_open_field(direction, context);
     }
+    direction == kToServer ? end_request_head(context) : end_response_head(context);
   }
+  side.lines.clear();
+  side.open_field = {};
+  side.phase = side.phase == Phase::kUpgraded ? side.phase : Phase::kStartLine;
+  side.can_start_message = false;
+  if (direction == kToClient) {
+    interim_sequence_number_ = kUnknown;
+  }
+}
+
+void HttpAnalyzer::load_version1(ByteReader& reader) {
+  for (Side& side : sides_) {
+    reader(side.lines, side.phase, side.framing, side.remaining_bytes, side.message.fields.seen_ids);
+    side.message.fields.seen_ids *= side.phase == Phase::kHeaders ? 1 : 0;
+  }
+  uint32_t request_count = 0;
+  reader(request_count);
+  reader.require(request_count);
+  std::vector<HttpMessage> requests(request_count);
+  for (HttpMessage& request : requests) {
+    reader(request.time_ns, request.fields.bytes);
+  }
+  uint32_t skipped_response_count = 0;
+  bool is_upgraded = false;
+  reader(skipped_response_count, status_, is_upgraded, has_reported_login_);
+  // The list included an unfinished request, and its first element had the fields of an unfinished response.
+  if (Side& client = sides_[kToServer]; client.phase == Phase::kHeaders && !requests.empty()) {
+    client.message.time_ns = requests.back().time_ns;
+    client.message.fields.bytes = std::move(requests.back().fields.bytes);
+    requests.pop_back();
+  } else if (client.phase == Phase::kHeaders) {  // An early response had completed it.
+    client.phase = Phase::kTrailers;
+  }
+  matcher_.restore_requests(std::move(requests), skipped_response_count);
 }
 
 }  // namespace eagerpipe

@@ -1,84 +1,120 @@
 #pragma once
 
-#include "stages/decode/analyzer.h"
+#include <memory>
+
+#include <cereal/types/memory.hpp>
+
+#include "stages/decode/http2_analyzer.h"
+#include "stages/decode/http_matcher.h"
 #include "stages/decode/line_reader.h"
 
 namespace eagerpipe {
 
-/// Whether `text` starts with an HTTP/1 request line, or is a long enough start of one.
-bool starts_with_http_request(std::string_view text);
-bool starts_with_http_response(std::string_view text);
-
-/// HTTP/1. Emits one event for each request, with the request's time, when its final response header or the flow ends.
-/// After a gap or a syntax error it resumes at the next request or status line.
+/// Parses each direction of an HTTP/1 connection by itself, and passes the heads of its messages to an HttpMatcher. A
+/// direction that continues with HTTP/2 goes to an Http2Analyzer. After a gap or a syntax error, parsing resumes at a
+/// request or status line that starts a segment or follows an empty line.
 class HttpAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
+  void lose_start(Direction direction, Loss loss) { sides_[direction].note_loss(loss, TcpPositionRecord::kUnknown); }
   void finish(AnalyzerContext& context);
   bool accepts_tls() const { return sides_[kToServer].phase == Phase::kStartLine; }
   size_t get_buffered_bytes() const;
 
   template <class Archive>
-  void serialize(Archive& archive) {
-    for (Side& side : sides_) {
-      archive(side.lines, side.phase, side.framing, side.remaining_bytes, side.seen_headers);
+  void serialize(Archive& archive, uint8_t version) {
+    if constexpr (std::is_same_v<Archive, ByteReader>) {
+      if (version < 2) {
+        load_version1(archive);
+        return;
+      }
     }
-    archive(requests_, unmatched_response_count_, status_, is_upgraded_, has_reported_login_);
+    for (Side& side : sides_) {
+      archive(side.lines, side.open_field, side.message, side.remaining_bytes, side.stream_bytes,
+              side.end_sequence_number, side.phase, side.framing, side.can_start_message);
+    }
+    archive(matcher_, http2_, interim_sequence_number_, status_, awaits_continue_, has_connect_request_,
+            is_upgrade_to_http2_, has_reported_login_);
   }
 
  private:
-  enum class Phase : uint8_t { kStartLine, kHeaders, kBody, kChunkSize, kChunkData, kChunkEnd, kTrailers };
+  /// Snapshots store these values.
+  enum class Phase : uint8_t {
+    kStartLine,
+    kHeaders,
+    kBody,
+    kChunkSize,
+    kChunkData,
+    kChunkEnd,
+    kTrailers,
+    /// The announced body or the next message follows: the client need not send a body whose Expect was refused, and a
+    /// response has none if its request, which is not known, was HEAD.
+    kPossibleBody,
+    kHttp2,
+    /// The connection now carries another protocol.
+    kUpgraded,
+  };
   /// How the header says that the body ends.
   enum class Framing : uint8_t { kUnspecified, kLength, kChunked };
 
   struct Side {
     LineReader lines;
+    /// A header field that the next line may continue (RFC 9112, section 5.2).
+    std::string open_field;
+    /// The current head. Between heads it has the loss before the next one, and the numbers of the last one.
+    HttpMessage message;
     /// Of the body or the chunk.
     uint64_t remaining_bytes = 0;
-    /// A bit for each FieldId that the current header has set: the first of repeated header fields counts.
-    uint32_t seen_headers = 0;
+    /// The payload and gap bytes so far, and the sequence number after them.
+    uint64_t stream_bytes = 0;
+    int64_t end_sequence_number = TcpPositionRecord::kUnknown;
     Phase phase = Phase::kStartLine;
     Framing framing = Framing::kUnspecified;
+    /// The current line follows a message or an empty line, or starts a segment.
+    bool can_start_message = true;
 
     bool is_in_body() const { return phase == Phase::kBody || phase == Phase::kChunkData; }
+    void begin_body();
     /// Passes up to `size` bytes of the body or chunk, and returns how many.
     uint64_t skip_body(uint64_t size);
+    void note_loss(Loss loss, int64_t sequence_number);
+    /// Records that a message may start at the first byte of `input`, which ends the current payload.
+    void mark_start(std::string_view input, const AnalyzerContext& context);
   };
 
-  /// A request that awaits its response.
-  struct Request {
-    int64_t time_ns = 0;
-    /// The method comes first.
-    Bytes fields;
+  /// Each consumes a prefix of `input`. The first returns false if another analyzer must take the rest.
+  bool read_start_line(Direction direction, std::string_view& input, AnalyzerContext& context);
+  void read_possible_body(Direction direction, std::string_view& input, const AnalyzerContext& context);
+  void read_header_line(Direction direction, std::string_view& input, AnalyzerContext& context);
+  void read_chunk_line(Direction direction, std::string_view& input, AnalyzerContext& context);
 
-    template <class Archive>
-    void serialize(Archive& archive) {
-      archive(time_ns, fields);
-    }
-  };
-
-  void process_line(Direction direction, std::string_view line, AnalyzerContext& context);
-  void begin_request(std::string_view line, AnalyzerContext& context);
-  void begin_response(std::string_view line);
+  /// Both return whether `line` is a start line.
+  bool begin_request(std::string_view line, AnalyzerContext& context);
+  bool begin_response(std::string_view line);
+  void begin_http2(Direction direction);
   void process_header_field(Direction direction, std::string_view line, AnalyzerContext& context);
-  void process_request_field(std::string_view name, std::string_view value, AnalyzerContext& context);
-  void end_header(Direction direction, AnalyzerContext& context);
-  /// Emits the request that the current response answers. Returns whether the response can have a body.
-  bool end_response_header(AnalyzerContext& context);
-  /// Whether the current response is final and answers the oldest request.
-  bool is_answering_request() const;
-  void emit_oldest_request(AnalyzerContext& context);
-  void resynchronize(Direction direction, AnalyzerContext& context);
+  void close_open_field(Direction direction, AnalyzerContext& context);
+  /// Passes the head to the matcher, and sets the phase for what follows it.
+  void end_request_head(AnalyzerContext& context);
+  void end_response_head(AnalyzerContext& context);
+  /// Ends the current message where it is, because the rest cannot be read.
+  void abandon_message(Direction direction, AnalyzerContext& context);
+  Loss get_trailing_response_loss(const FlowSummary& summary, const FlowDescription& flow) const;
+  void load_version1(ByteReader& reader);
 
   std::array<Side, 2> sides_;
-  /// Oldest first.
-  std::vector<Request> requests_;
-  /// Responses still to come for requests that were emitted early because requests_ was full.
-  uint32_t unmatched_response_count_ = 0;
+  HttpMatcher matcher_;
+  /// Null until a direction continues with HTTP/2.
+  std::unique_ptr<Http2Analyzer> http2_;
+  /// Where the first interim response since the last final one starts.
+  int64_t interim_sequence_number_ = TcpPositionRecord::kUnknown;
+  /// Of the current or last response.
   uint16_t status_ = 0;
-  /// The connection now carries another protocol.
-  bool is_upgraded_ = false;
+  /// The last request has `Expect: 100-continue`, and no 100 response has come.
+  bool awaits_continue_ = false;
+  bool has_connect_request_ = false;
+  bool is_upgrade_to_http2_ = false;
   bool has_reported_login_ = false;
 };
 

@@ -38,13 +38,13 @@ bool LoginAnalyzer::process_command(std::string_view line, AnalyzerContext& cont
   if (is_one_of(command, {"USER"})) {
     is_anonymous_ = protocol == AppProtocol::kFtp && is_one_of(argument, {"anonymous", "ftp"});
   } else if (is_one_of(command, {"PASS", "LOGIN"}) && !argument.empty() && !is_anonymous_) {
-    context.emit_login("password");
+    context.emit_login("password", context.time_ns);
     return false;
   } else if (is_sasl && is_one_of(argument, {"PLAIN"})) {
-    context.emit_login("sasl_plain");
+    context.emit_login("sasl_plain", context.time_ns);
     return false;
   } else if (is_sasl && is_one_of(argument, {"LOGIN"})) {
-    context.emit_login("sasl_login");
+    context.emit_login("sasl_login", context.time_ns);
     return false;
   }
   // A message follows these commands, and its lines are no commands.

@@ -16,7 +16,7 @@ class LoginAnalyzer : public AnalyzerDefaults {
   size_t get_buffered_bytes() const { return lines_.get_partial_line().size(); }
 
   template <class Archive>
-  void serialize(Archive& archive) {
+  void serialize(Archive& archive, uint8_t /*version*/) {
     archive(lines_, is_anonymous_);
   }
 

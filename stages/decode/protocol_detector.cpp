@@ -1,7 +1,8 @@
 #include "stages/decode/protocol_detector.h"
 
 #include "stages/decode/dns_message.h"
-#include "stages/decode/http_analyzer.h"
+#include "stages/decode/dtls_analyzer.h"
+#include "stages/decode/http2_analyzer.h"
 #include "stages/decode/tls_analyzer.h"
 #include "stages/decode/wire_reader.h"
 #include "stages/events/text.h"
@@ -25,7 +26,6 @@ struct Signature {
 
 constexpr auto kTcpSignatures = std::to_array<Signature>({
     {kSsh, "SSH-?."},
-    {kHttp2, "PRI * HTTP/2.0\r\n"},
     {kSmb, "\0???\xffSMB"sv},
     {kSmb, "\0???\xfeSMB"sv},
     {kSmb, "\0???\xfdSMB"sv},
@@ -119,26 +119,74 @@ Direction get_dns_direction(ByteView message) {
   return (message[2] & 0x80) == 0 ? kToServer : kToClient;
 }
 
+/// Reads the tag and the length of a BER element, and returns the length.
+uint32_t read_ber_header(WireReader& reader) {
+  reader.read_integer(1);
+  const uint32_t length = reader.read_integer(1);
+  return length < 0x80 ? length : reader.read_integer(length & 3);
+}
+
+/// For versions 1 and 2c, whose PDU follows the version and the community.
+std::optional<Direction> get_snmp_direction(ByteView message) {
+  constexpr uint32_t kFirstPduTag = 0xa0;
+  constexpr uint32_t kResponseTag = 0xa2;
+  WireReader reader(message);
+  read_ber_header(reader);
+  reader.read_bytes(read_ber_header(reader));
+  reader.read_bytes(read_ber_header(reader));
+  const uint32_t tag = reader.read_integer(1);
+  return tag < kFirstPduTag ? std::nullopt : std::optional(tag == kResponseTag ? kToClient : kToServer);
+}
+
+/// `datagram` has matched a signature of `protocol`.
+std::optional<Direction> get_datagram_direction(AppProtocol protocol, ByteView datagram) {
+  const auto select_direction = [](bool is_request, bool is_response) {
+    return is_request ? std::optional(kToServer) : is_response ? std::optional(kToClient) : std::nullopt;
+  };
+  switch (protocol) {
+    case kSyslog:
+    case kTftp:
+      return kToServer;
+    case kSip:  // Either side sends requests, so only a response has a signature.
+      return kToClient;
+    case kSsdp:
+      return datagram[0] == 'H' ? kToClient : kToServer;
+    case kNtp:
+      return select_direction((datagram[0] & 7) == 3, (datagram[0] & 7) == 4);
+    case kStun:
+      return select_direction(false, datagram[0] == 1);
+    case kSnmp:
+      return get_snmp_direction(datagram);
+    case kDtls: {
+      const uint8_t type = get_dtls_handshake_type(datagram).value_or(0);
+      return select_direction(type == kClientHelloType, type == 2 || type == 3);  // ServerHello, HelloVerifyRequest.
+    }
+    default:
+      return std::nullopt;
+  }
+}
+
 Detection detect_datagram(const FlowIdentity& flow, ByteView datagram) {
   constexpr std::array<std::pair<uint16_t, AppProtocol>, 4> kDnsFormatPorts{
       {{kDnsPort, kDns}, {5353, kMdns}, {5355, kLlmnr}, {137, kNetbios}}};
   for (const auto& [port, protocol] : kDnsFormatPorts) {
     if (has_port(flow, port) && starts_as_dns_message(datagram)) {
-      return {protocol};
+      return {protocol, get_dns_direction(datagram)};
     }
   }
   if (ByteView rest = datagram; take_quic_packet(rest)) {
-    return {kQuic, kToServer};
+    return {kQuic};
   }
   if (is_dns_message(datagram)) {
-    return {kDns};
+    return {kDns, get_dns_direction(datagram)};
   }
   const std::string_view text = to_text(datagram);
   if ((text.size() == 148 && text.starts_with("\1\0\0\0"sv)) || (text.size() == 92 && text.starts_with("\2\0\0\0"sv))) {
-    return {kWireguard};
+    return {kWireguard, datagram[0] == 1 ? kToServer : kToClient};
   }
   const AppProtocol protocol = match_signatures(kUdpSignatures, flow, text);
-  return {protocol == kUnknown && match_first_line(text) == kSip ? kSip : protocol};
+  return {protocol == kUnknown && match_first_line(text) == kSip ? kSip : protocol,
+          get_datagram_direction(protocol, datagram)};
 }
 
 bool starts_with_tls_record(ByteView bytes) {
@@ -164,8 +212,11 @@ Detection detect_protocol_at_segment(const FlowIdentity& flow, ByteView segment)
   if (starts_with_http_request(to_text(segment))) {
     return {kHttp, kToServer};
   }
-  if (starts_with_http_response(to_text(segment))) {
+  if (parse_status_line(to_text(segment))) {
     return {kHttp, kToClient};
+  }
+  if (to_text(segment).starts_with(kHttp2PrefaceLine)) {
+    return {kHttp2, kToServer};
   }
   WireReader reader(segment);
   const uint32_t size = reader.read_integer(2);
@@ -183,6 +234,9 @@ Detection detect_protocol(const FlowIdentity& flow, ByteView bytes) {
   }
   if (const Detection detection = detect_protocol_at_segment(flow, bytes); detection.protocol != kUnknown) {
     return detection;
+  }
+  if (flow.is_midstream == 0 && starts_with_http2_settings(bytes)) {
+    return {kHttp2};
   }
   const AppProtocol protocol = match_signatures(kTcpSignatures, flow, to_text(bytes));
   return {protocol == kUnknown ? match_first_line(to_text(bytes)) : protocol};

@@ -26,13 +26,19 @@ struct PendingDetection : AnalyzerDefaults {
   /// Every byte of a direction so far, unless is_past_start.
   std::array<Bytes, 2> prefixes;
   std::array<bool, 2> is_past_start{};
+  /// What precedes each direction's prefix, or its next payload if is_past_start.
+  std::array<Loss, 2> losses{};
+
+  void lose_start(Direction direction, Loss loss) { losses[direction] = std::max(losses[direction], loss); }
 
   void leave_start(Direction direction) {
     prefixes[direction] = Bytes();
     is_past_start[direction] = true;
+    lose_start(direction, Loss::kPossible);
   }
 
   bool skip(Direction direction, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) {
+    lose_start(direction, is_past_start[direction] ? Loss::kPossible : Loss::kCertain);
     leave_start(direction);
     return true;
   }
@@ -40,8 +46,11 @@ struct PendingDetection : AnalyzerDefaults {
   size_t get_buffered_bytes() const { return prefixes[0].size() + prefixes[1].size(); }
 
   template <class Archive>
-  void serialize(Archive& archive) {
+  void serialize(Archive& archive, uint8_t version) {
     archive(prefixes[0], prefixes[1], is_past_start[0], is_past_start[1]);
+    if (version >= 2) {
+      archive(losses[0], losses[1]);
+    }
   }
 };
 

@@ -7,8 +7,6 @@
 namespace eagerpipe {
 namespace {
 
-constexpr size_t kMaxCryptoBytes = 16U << 10;
-
 enum FrameType : uint8_t { kPaddingFrame = 0, kPingFrame = 1, kAckFrame = 2, kAckEcnFrame = 3, kCryptoFrame = 6 };
 
 void skip_ack_frame(WireReader& reader, bool has_ecn_counts) {
@@ -23,11 +21,14 @@ void skip_ack_frame(WireReader& reader, bool has_ecn_counts) {
 }  // namespace
 
 bool QuicAnalyzer::process(Direction direction, ByteView datagram, AnalyzerContext& context) {
-  if (direction != kToServer) {
+  if (direction != kToServer && has_keys_) {
     return true;
   }
   while (const std::optional<QuicPacket> packet = take_quic_packet(datagram)) {
     if (const auto frames = packet->is_initial ? decrypt(*packet, context.scratch.quic_decryptor) : std::nullopt) {
+      if (std::exchange(direction, kToServer) != kToServer) {
+        context.flow.reverse_roles();
+      }
       read_frames(*frames);
       emit_client_hello_if_complete(context);
     }
@@ -36,7 +37,7 @@ bool QuicAnalyzer::process(Direction direction, ByteView datagram, AnalyzerConte
 }
 
 void QuicAnalyzer::finish(AnalyzerContext& context) {
-  if (!crypto_data_.empty()) {
+  if (crypto_data_.get_buffered_bytes() > 0) {
     context.report_anomaly("quic.unreadable_client_hello");
   }
 }
@@ -44,14 +45,16 @@ void QuicAnalyzer::finish(AnalyzerContext& context) {
 // The keys stay those of the first destination id when the client switches to the server's id. They change after a
 // Retry packet, and for a new connection on the same ports.
 std::optional<ByteView> QuicAnalyzer::decrypt(const QuicPacket& packet, QuicDecryptor& decryptor) {
-  if (const auto frames = has_keys_ ? decryptor.decrypt(packet, keys_) : std::nullopt) {
+  if (const auto frames = has_keys_ ? decryptor.decrypt(packet, keys_, next_packet_number_) : std::nullopt) {
     return frames;
   }
-  const QuicKeys keys = decryptor.derive_client_keys(packet.version, packet.destination_id);
-  const std::optional<ByteView> frames = decryptor.decrypt(packet, keys);
+  const QuicKeys keys = decryptor.derive_client_keys(*packet.version, packet.destination_id);
+  uint64_t next_packet_number = 0;
+  const std::optional<ByteView> frames = decryptor.decrypt(packet, keys, next_packet_number);
   if (frames) {
     keys_ = keys;
     has_keys_ = true;
+    next_packet_number_ = next_packet_number;
     restart_crypto_stream(0);
   }
   return frames;
@@ -82,26 +85,18 @@ void QuicAnalyzer::read_frames(ByteView frames) {
 
 void QuicAnalyzer::add_crypto_data(uint64_t offset, ByteView data) {
   offset += take_prefix(data, crypto_offset_ - std::min<uint64_t>(offset, crypto_offset_)).size();
-  const uint64_t start = offset - crypto_offset_;
-  if (data.empty() || start + data.size() > kMaxCryptoBytes) {
-    return;
-  }
-  crypto_data_.resize(std::max(crypto_data_.size(), start + data.size()));
-  is_received_.resize(crypto_data_.size());
-  std::memcpy(&crypto_data_[start], data.data(), data.size());
-  std::memset(&is_received_[start], 1, data.size());
+  crypto_data_.add_fragment(offset - crypto_offset_, data);
 }
 
 void QuicAnalyzer::emit_client_hello_if_complete(AnalyzerContext& context) {
-  ByteView data = crypto_data_;
-  WireReader reader(take_prefix(data, to_text(is_received_).find('\0')));
+  WireReader reader(crypto_data_.get_prefix());
   const uint32_t type = reader.read_integer(1);
   const ByteView body = reader.read_vector(3);
   if (!reader.is_valid() || type != kClientHelloType) {
     return;
   }
   if (const uint64_t hash = XXH3_64bits(body.data(), body.size()); std::exchange(last_hello_hash_, hash) != hash) {
-    if (context.scratch.client_hello_parser.append_fields(body, true, context.begin_fields())) {
+    if (context.scratch.client_hello_parser.append_fields(body, HelloTransport::kQuic, context.begin_fields())) {
       context.emit_event(EventType::kQuic);
     } else {
       finish(context);
@@ -112,8 +107,7 @@ void QuicAnalyzer::emit_client_hello_if_complete(AnalyzerContext& context) {
 
 void QuicAnalyzer::restart_crypto_stream(uint32_t offset) {
   crypto_offset_ = offset;
-  crypto_data_ = Bytes();
-  is_received_ = Bytes();
+  crypto_data_ = {};
 }
 
 }  // namespace eagerpipe

@@ -3,21 +3,25 @@
 #include <cereal/types/array.hpp>
 
 #include "stages/decode/analyzer.h"
+#include "stages/decode/handshake_buffer.h"
 
 namespace eagerpipe {
 
-/// Emits each ClientHello in a QUIC client's Initial packets, whose CRYPTO frames may come in any order.
+/// Emits each ClientHello in a QUIC client's Initial packets, whose CRYPTO frames may come in any order. The
+/// client is the sender of the first packet that a client's keys authenticate.
 class QuicAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView datagram, AnalyzerContext& context);
   void finish(AnalyzerContext& context);
   bool accepts_tls() const { return false; }
-  size_t get_buffered_bytes() const { return crypto_data_.size() + is_received_.size(); }
+  size_t get_buffered_bytes() const { return crypto_data_.get_buffered_bytes(); }
 
   template <class Archive>
-  void serialize(Archive& archive) {
-    archive(keys_.payload_key, keys_.iv, keys_.header_key, has_keys_, crypto_offset_, last_hello_hash_, crypto_data_,
-            is_received_);
+  void serialize(Archive& archive, uint8_t version) {
+    archive(keys_.payload_key, keys_.iv, keys_.header_key, has_keys_, crypto_offset_, last_hello_hash_, crypto_data_);
+    if (version >= 2) {
+      archive(next_packet_number_);
+    }
   }
 
  private:
@@ -33,9 +37,8 @@ class QuicAnalyzer : public AnalyzerDefaults {
   uint32_t crypto_offset_ = 0;
   /// After a Retry packet the client repeats its ClientHello under new keys. That is no new event.
   uint64_t last_hello_hash_ = 0;
-  Bytes crypto_data_;
-  /// 1 for each byte of crypto_data_ that has arrived.
-  Bytes is_received_;
+  uint64_t next_packet_number_ = 0;
+  HandshakeBuffer crypto_data_;
 };
 
 }  // namespace eagerpipe

@@ -17,32 +17,36 @@ constexpr size_t kTagBytes = 16;
 /// The numbering of version 1. Version 2 adds one, modulo 4.
 enum PacketType : uint8_t { kInitial = 0, kRetry = 3 };
 
-struct VersionParameters {
-  std::array<uint8_t, 20> salt;
-  std::string_view payload_key_label;
-  std::string_view iv_label;
-  std::string_view header_key_label;
+struct KeyLabels {
+  std::string_view payload_key;
+  std::string_view iv;
+  std::string_view header_key;
 };
 
-constexpr VersionParameters kVersion1Parameters{{0x38, 0x76, 0x2c, 0xf7, 0xf5, 0x59, 0x34, 0xb3, 0x4d, 0x17,
-                                                 0x9a, 0xe6, 0xa4, 0xc8, 0x0c, 0xad, 0xcc, 0xbb, 0x7f, 0x0a},
-                                                "tls13 quic key",
-                                                "tls13 quic iv",
-                                                "tls13 quic hp"};
-constexpr VersionParameters kVersion2Parameters{{0x0d, 0xed, 0xe3, 0xde, 0xf7, 0x00, 0xa6, 0xdb, 0x81, 0x93,
-                                                 0x81, 0xbe, 0x6e, 0x26, 0x9d, 0xcb, 0xf9, 0xbd, 0x2e, 0xd9},
-                                                "tls13 quicv2 key",
-                                                "tls13 quicv2 iv",
-                                                "tls13 quicv2 hp"};
+constexpr KeyLabels kVersion1Labels{"tls13 quic key", "tls13 quic iv", "tls13 quic hp"};
+constexpr KeyLabels kVersion2Labels{"tls13 quicv2 key", "tls13 quicv2 iv", "tls13 quicv2 hp"};
+
+/// Returns the number nearest to `expected` that ends with the `size` bytes `truncated` (RFC 9000, appendix A.3).
+uint64_t expand_packet_number(uint64_t expected, uint64_t truncated, size_t size) {
+  const uint64_t window = uint64_t{1} << (8 * size);
+  const uint64_t candidate = (expected & ~(window - 1)) | truncated;
+  if (candidate + window / 2 <= expected) {
+    return candidate + window;
+  }
+  return candidate > expected + window / 2 && candidate >= window ? candidate - window : candidate;
+}
 
 }  // namespace
 
 std::optional<QuicPacket> take_quic_packet(ByteView& datagram) {
   WireReader reader(datagram);
   const uint32_t flags = reader.read_integer(1);
-  QuicPacket packet{.version = reader.read_integer(4)};
-  const uint32_t type = ((flags >> 4) - (packet.version == kQuicVersion2 ? 1 : 0)) & 3;
-  if ((flags & 0x80) == 0 || (packet.version != kQuicVersion1 && packet.version != kQuicVersion2) || type == kRetry) {
+  QuicPacket packet{.version = (flags & 0x80) == 0 ? nullptr : find_quic_version(reader.read_integer(4))};
+  if (packet.version == nullptr) {
+    return std::nullopt;
+  }
+  const uint32_t type = ((flags >> 4) - (packet.version->is_like_version2 ? 1 : 0)) & 3;
+  if (type == kRetry) {
     return std::nullopt;
   }
   packet.is_initial = type == kInitial;
@@ -94,18 +98,19 @@ void QuicDecryptor::expand_label(ByteView secret, std::string_view label, Mutabl
   std::copy_n(block.begin(), output.size(), output.begin());
 }
 
-QuicKeys QuicDecryptor::derive_client_keys(uint32_t version, ByteView destination_id) {
-  const VersionParameters& parameters = version == kQuicVersion2 ? kVersion2Parameters : kVersion1Parameters;
+QuicKeys QuicDecryptor::derive_client_keys(const QuicVersion& version, ByteView destination_id) {
+  const KeyLabels& labels = version.is_like_version2 ? kVersion2Labels : kVersion1Labels;
   Secret client_secret{};
-  expand_label(compute_hmac(parameters.salt, destination_id), "tls13 client in", client_secret);
+  expand_label(compute_hmac(*version.salt, destination_id), "tls13 client in", client_secret);
   QuicKeys keys;
-  expand_label(client_secret, parameters.payload_key_label, keys.payload_key);
-  expand_label({}, parameters.iv_label, keys.iv);
-  expand_label({}, parameters.header_key_label, keys.header_key);
+  expand_label(client_secret, labels.payload_key, keys.payload_key);
+  expand_label({}, labels.iv, keys.iv);
+  expand_label({}, labels.header_key, keys.header_key);
   return keys;
 }
 
-std::optional<ByteView> QuicDecryptor::decrypt(const QuicPacket& packet, const QuicKeys& keys) {
+std::optional<ByteView> QuicDecryptor::decrypt(const QuicPacket& packet, const QuicKeys& keys,
+                                               uint64_t& next_packet_number) {
   packet_.assign(packet.bytes.begin(), packet.bytes.end());
   uint8_t* const packet_number = &packet_[packet.packet_number_offset];
   std::array<uint8_t, 2 * kSampleBytes> mask{};
@@ -116,11 +121,14 @@ std::optional<ByteView> QuicDecryptor::decrypt(const QuicPacket& packet, const Q
                   "AES-ECB");
   packet_[0] ^= mask[0] & 0x0f;
   const size_t number_size = (packet_[0] & 3) + 1;
-  // Initial packet numbers are small, so the truncated number is the whole number.
-  auto nonce = keys.iv;
   for (size_t index = 0; index < number_size; ++index) {
     packet_number[index] ^= mask[index + 1];
-    nonce[nonce.size() - number_size + index] ^= packet_number[index];
+  }
+  const uint64_t number = expand_packet_number(
+      next_packet_number, WireReader({packet_number, number_size}).read_integer(number_size), number_size);
+  auto nonce = keys.iv;
+  for (size_t index = 0; index < sizeof number; ++index) {
+    nonce[nonce.size() - 1 - index] ^= number >> (8 * index);
   }
 
   const size_t header_size = packet.packet_number_offset + number_size;
@@ -134,7 +142,11 @@ std::optional<ByteView> QuicDecryptor::decrypt(const QuicPacket& packet, const Q
       EVP_DecryptUpdate(cipher, frames.data(), &size, frames.data(), static_cast<int>(frames.size())) == 1 &&
       EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag) == 1 &&
       EVP_DecryptFinal_ex(cipher, tag, &size) == 1;
-  return is_authentic ? std::optional<ByteView>(frames) : std::nullopt;
+  if (!is_authentic) {
+    return std::nullopt;
+  }
+  next_packet_number = std::max(next_packet_number, number + 1);
+  return frames;
 }
 
 }  // namespace eagerpipe

@@ -5,15 +5,13 @@
 #include <optional>
 
 #include "stages/events/digest.h"
+#include "stages/events/quic_version.h"
 
 namespace eagerpipe {
 
-inline constexpr uint32_t kQuicVersion1 = 1;
-inline constexpr uint32_t kQuicVersion2 = 0x6b3343cf;
-
-/// A packet of version 1 or 2 with a long header and a length.
+/// A packet of a known version with a long header and a length.
 struct QuicPacket {
-  uint32_t version = 0;
+  const QuicVersion* version = nullptr;
   bool is_initial = false;
   ByteView destination_id;
   ByteView bytes;
@@ -34,10 +32,11 @@ class QuicDecryptor {
   QuicDecryptor();
 
   /// `destination_id` is that of the client's first Initial packet.
-  QuicKeys derive_client_keys(uint32_t version, ByteView destination_id);
+  QuicKeys derive_client_keys(const QuicVersion& version, ByteView destination_id);
 
   /// Returns the frames of `packet`, valid until the next call, or nothing if `keys` do not authenticate it.
-  std::optional<ByteView> decrypt(const QuicPacket& packet, const QuicKeys& keys);
+  /// `next_packet_number` is one more than the highest packet number so far, and is updated.
+  std::optional<ByteView> decrypt(const QuicPacket& packet, const QuicKeys& keys, uint64_t& next_packet_number);
 
  private:
   using Secret = std::array<uint8_t, 32>;

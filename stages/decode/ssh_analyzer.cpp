@@ -17,6 +17,7 @@ bool SshAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext
       // Comments follow the first space.
       const size_t end = std::min(line->find(' '), kMaxIdentificationBytes);
       side.versions = line->substr(0, end).substr(kIdentificationPrefix.size());
+      time_ns_ = context.time_ns;
     }
   }
   return sides_[kToServer].versions.empty() || sides_[kToClient].versions.empty();
@@ -40,7 +41,7 @@ void SshAnalyzer::finish(AnalyzerContext& context) {
     }
   }
   if (!fields.empty()) {
-    context.emit_event(EventType::kSsh);
+    context.emit_event(EventType::kSsh, fields, time_ns_ == 0 ? context.time_ns : time_ns_);
   }
 }
 

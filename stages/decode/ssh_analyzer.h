@@ -5,6 +5,10 @@
 
 namespace eagerpipe {
 
+inline bool starts_with_ssh_banner(ByteView payload) {
+  return to_text(payload).starts_with("SSH-2.0-") || to_text(payload).starts_with("SSH-1.");
+}
+
 /// Emits one event with the identification strings of both sides (RFC 4253, section 4.2), or with those that it got.
 class SshAnalyzer : public AnalyzerDefaults {
  public:
@@ -15,9 +19,12 @@ class SshAnalyzer : public AnalyzerDefaults {
   size_t get_buffered_bytes() const;
 
   template <class Archive>
-  void serialize(Archive& archive) {
+  void serialize(Archive& archive, uint8_t version) {
     for (Side& side : sides_) {
       archive(side.lines, side.versions);
+    }
+    if (version >= 2) {
+      archive(time_ns_);
     }
   }
 
@@ -29,6 +36,8 @@ class SshAnalyzer : public AnalyzerDefaults {
   };
 
   std::array<Side, 2> sides_;
+  /// Of the later identification line; 0 if a snapshot of version 1 did not store it.
+  int64_t time_ns_ = 0;
 };
 
 }  // namespace eagerpipe

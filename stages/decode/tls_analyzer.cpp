@@ -48,7 +48,7 @@ bool TlsAnalyzer::process_handshake(ByteView content, AnalyzerContext& context) 
     }
     return size <= kMaxClientHelloBytes;
   }
-  if (!context.scratch.client_hello_parser.append_fields(body, false, context.begin_fields())) {
+  if (!context.scratch.client_hello_parser.append_fields(body, HelloTransport::kTcp, context.begin_fields())) {
     return false;
   }
   context.emit_event(EventType::kTls);

@@ -24,7 +24,7 @@ class TlsAnalyzer : public AnalyzerDefaults {
   size_t get_buffered_bytes() const { return handshake_.size(); }
 
   template <class Archive>
-  void serialize(Archive& archive) {
+  void serialize(Archive& archive, uint8_t /*version*/) {
     archive(record_header_, record_header_size_, record_remaining_bytes_, has_client_hello_, expects_early_data_,
             handshake_);
   }

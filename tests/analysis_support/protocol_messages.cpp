@@ -107,7 +107,7 @@ std::string QuicInitial::protect(std::string frames) const {
   std::string header = encode_integer(version == kQuicVersion2 ? 0xd1 : 0xc1, 1) + encode_integer(version, 4) +
                        encode_vector(destination_id.empty() ? key_id : destination_id, 1) + "\0\0"s +
                        encode_varint(2 + frames.size() + kTagBytes) + encode_integer(packet_number, 2);
-  QuicKeys keys = QuicDecryptor().derive_client_keys(version, to_bytes(key_id));
+  QuicKeys keys = QuicDecryptor().derive_client_keys(*find_quic_version(version), to_bytes(key_id));
   keys.iv[10] ^= packet_number >> 8;
   keys.iv[11] ^= packet_number & 0xff;
 

@@ -48,11 +48,25 @@ void RecordScript::add_payload(uint32_t flow_index, Direction direction, std::st
   ++counters.directions[direction].packet_count;
   counters.directions[direction].payload_bytes += payload.size();
   counters.directions[direction].tcp_flags |= kAck;
-  add_record(PayloadRecord{time_ns_, flow_index, direction}, payload);
+  records_.push_back(encode_position(flow_index, direction, payload.size()) +
+                     testing::encode_record(PayloadRecord{time_ns_, flow_index, direction}, payload));
 }
 
 void RecordScript::add_gap(uint32_t flow_index, Direction direction, uint64_t byte_count) {
-  add_record(GapRecord{byte_count, flow_index, direction});
+  get_counters(flow_index).directions[direction].gap_bytes += byte_count;
+  records_.push_back(encode_position(flow_index, direction, 0) +
+                     testing::encode_record(GapRecord{byte_count, flow_index, direction}));
+}
+
+std::string RecordScript::encode_position(uint32_t flow_index, Direction direction, size_t payload_bytes) const {
+  const FlowSummary& flow = flows_.at(flow_index);
+  const auto get_end = [&](size_t index) {
+    return static_cast<int64_t>(flow.counters.directions[index].payload_bytes +
+                                flow.counters.directions[index].gap_bytes);
+  };
+  const TcpPositionRecord position{time_ns_, get_end(direction) - static_cast<int64_t>(payload_bytes),
+                                   get_end(direction ^ 1), flow_index, flow.identity.is_midstream == 0};
+  return flow.identity.protocol == kTcp ? testing::encode_record(position) : "";
 }
 
 void RecordScript::update_flow(uint32_t flow_index) {

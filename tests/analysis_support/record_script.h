@@ -37,6 +37,9 @@ class RecordScript {
   std::vector<testing::TestChunk> make_chunks(size_t max_chunk_count = 1) const;
 
  private:
+  /// For the last `payload_bytes` of the direction, whose segment acknowledges all of the opposite one.
+  std::string encode_position(uint32_t flow_index, Direction direction, size_t payload_bytes) const;
+
   int64_t time_ns_ = kScriptStartNs;
   std::vector<FlowSummary> flows_;
   std::vector<std::string> records_;

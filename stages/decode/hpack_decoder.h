@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "eagerpipe/serialization.h"
+
+struct nghttp2_hd_inflater;
+
+namespace eagerpipe {
+
+/// Decompresses the header blocks of one HTTP/2 direction (RFC 7541). Between blocks, nghttp2's state is just the
+/// dynamic table, which a snapshot stores as a block that rebuilds it.
+class HpackDecoder {
+ public:
+  using FieldHandler = std::function<void(std::string_view name, std::string_view value)>;
+
+  /// Calls `handle_field` for each field of the whole `block`. After a result of false, the table is unusable.
+  bool decode_block(ByteView block, const FieldHandler& handle_field);
+
+  size_t get_buffered_bytes() const;
+
+  void save(ByteWriter& writer) const;
+  void load(ByteReader& reader);
+
+ private:
+  struct DeleteInflater {
+    void operator()(nghttp2_hd_inflater* inflater) const;
+  };
+
+  /// Null before the first block.
+  std::unique_ptr<nghttp2_hd_inflater, DeleteInflater> inflater_;
+};
+
+}  // namespace eagerpipe

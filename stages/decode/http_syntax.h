@@ -1,0 +1,68 @@
+// The stateless parts of HTTP: start lines, and the event fields that a message's head gives.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "stages/decode/analyzer.h"
+
+namespace eagerpipe {
+
+/// A request without a version or a header.
+inline constexpr std::string_view kSimpleHttpVersion = "HTTP/0.9";
+inline constexpr std::string_view kHttp1VersionPrefix = "HTTP/1.";
+
+struct RequestLine {
+  std::string_view method;
+  std::string_view url;
+  /// Everything after the URL's first blank, as in EVE. Empty if the line was truncated.
+  std::string_view version;
+};
+
+std::optional<RequestLine> parse_request_line(std::string_view line);
+
+/// Returns the status code if `text` starts with a status line.
+std::optional<uint16_t> parse_status_line(std::string_view text);
+
+/// Whether `text` starts with an HTTP/1 request line, or is a long enough start of one.
+bool starts_with_http_request(std::string_view text);
+
+/// Whether more bytes can make `partial_line` a request line or, toward the client, a status line.
+bool can_become_start_line(Direction direction, std::string_view partial_line);
+
+/// Whether `text` starts with the end of a standard method, such as OST, as a segment after a gap can.
+bool starts_inside_method(std::string_view text);
+
+/// Returns the length that a Content-Length `value` gives: one number, or a list of equal ones.
+std::optional<uint64_t> parse_content_length(std::string_view value);
+
+/// The event fields of one request or response. The first of repeated header fields counts.
+struct HttpFields {
+  /// What a request reserves.
+  static constexpr size_t kTypicalBytes = 384;
+
+  Bytes bytes;
+  /// A bit for each FieldId that `bytes` has from a header field or the target.
+  uint32_t seen_ids = 0;
+
+  /// It comes first, so that the host of an absolute or CONNECT target overrides Host (RFC 9112, section 3.2.2).
+  void add_request_line(const RequestLine& line);
+  void add_request_field(std::string_view name, std::string_view value);
+  void add_response_field(std::string_view name, std::string_view value);
+  size_t get_buffered_bytes() const { return std::max(bytes.size(), kTypicalBytes); }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(bytes, seen_ids);
+  }
+
+ private:
+  /// Sets the bit of `id`, and returns whether it was clear.
+  bool mark_first_occurrence(FieldId id);
+  void add_host(std::string_view host);
+};
+
+/// Whether a request's header field sends a password with the Basic scheme.
+bool is_basic_authorization(std::string_view name, std::string_view value);
+
+}  // namespace eagerpipe
