@@ -64,11 +64,11 @@ TEST(Tls, DecodesTheClientHelloAfterStarttls) {
 TEST(Quic, DerivesTheKeysOfRfc9001AndRfc9369) {
   const ByteView connection_id = to_bytes("\x83\x94\xc8\xf0\x3e\x51\x57\x08");
   QuicDecryptor decryptor;
-  const QuicKeys first = decryptor.derive_client_keys(kQuicVersion1, connection_id);
+  const QuicKeys first = decryptor.derive_client_keys(*find_quic_version(kQuicVersion1), connection_id);
   EXPECT_EQ(to_hex(first.payload_key), "1f369613dd76d5467730efcbe3b1a22d");
   EXPECT_EQ(to_hex(first.iv), "fa044b2f42a3fd3b46fb255c");
   EXPECT_EQ(to_hex(first.header_key), "9f50449e04a0e810283a1e9933adedd2");
-  const QuicKeys second = decryptor.derive_client_keys(kQuicVersion2, connection_id);
+  const QuicKeys second = decryptor.derive_client_keys(*find_quic_version(kQuicVersion2), connection_id);
   EXPECT_EQ(to_hex(second.payload_key), "8b1a0bc121284290a29e0971b5cd045d");
   EXPECT_EQ(to_hex(second.iv), "91f73e2351d8fa91660e909f");
   EXPECT_EQ(to_hex(second.header_key), "45b95e15235d6f45a6b19cbcb0294ba9");

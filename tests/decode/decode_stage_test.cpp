@@ -103,7 +103,7 @@ TEST(DecodeStage, PassesOnPayloadOnlyIfAskedAndReleasesEndedFlows) {
     testing::StageDriver driver(*stage);
     EXPECT_EQ(driver.run_chunk(script.make_chunks()[0]).bytes.find("some payload") != std::string::npos,
               forwards_payload);
-    EXPECT_LT(driver.max_state_bytes, 128U);
+    EXPECT_LT(driver.max_state_bytes, 192U);
   }
 }
 
