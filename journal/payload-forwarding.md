@@ -26,3 +26,14 @@ The generated mix has most bytes in large TLS flows. Short real captures forward
 `mixed-web-browsing.pcap`, 41% of `mixed-tls-teams.pcap`, 44% of `mixed-lan.pcap`, and 51% and 63% of two captures
 under 80 KB. A TLS connection whose capture starts inside a record, STARTTLS and chunked downloads are forwarded whole.
 One-packet flows grow: 384 bytes of records for a 94-byte capture record.
+
+## Plugins
+
+With the cheap default, a plugin that scanned payload found 0 of 140 matches in `mixed-web-browsing.pcap`, silently.
+
+| Option | Result |
+| --- | --- |
+| A virtual method of `Stage`, or a member of the descriptor | Not built: either changes the ABI of existing plugins |
+| `reassembly` nodes load the later plugins to ask them | Not built: their results would depend on a file outside the pipeline version, and a plugin would run on other roles' nodes |
+| Only rewrite the settings when the configuration is read | Not built: stored versions and callers of the admin API would still miss payload |
+| `reassembly` forwards everything whenever its records reach a plugin; an optional second symbol becomes settings when the configuration is read | Chosen. An old plugin is right, and pays the full volume until it declares `kNone` |

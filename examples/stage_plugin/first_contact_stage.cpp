@@ -64,3 +64,4 @@ std::unique_ptr<Stage> create_first_contact_stage(std::string_view settings_json
 }  // namespace
 
 EAGERPIPE_DEFINE_PLUGIN(create_first_contact_stage);
+EAGERPIPE_DECLARE_PAYLOAD_NEED(eagerpipe::PayloadNeed::kNone);

@@ -62,7 +62,11 @@ void* open_private_library(const std::string& path) {
   const int descriptor = memfd_create("plugin", MFD_CLOEXEC);
   const std::string copy_path = fmt::format("/proc/self/fd/{}", descriptor);
   std::ofstream(copy_path, std::ios::binary) << image;
-  void* const library = dlopen(copy_path.c_str(), kOpenFlags);
+  void* library = dlopen(copy_path.c_str(), kOpenFlags);
+  // The copy cannot find a dependency through $ORIGIN, but it uses one that the original has loaded.
+  if (library == nullptr && dlopen(path.c_str(), kOpenFlags) != nullptr) {
+    library = dlopen(copy_path.c_str(), kOpenFlags);
+  }
   // The dynamic linker identifies a library by its path, so the number of a loaded one's descriptor is never reused.
   if (library == nullptr) {
     close(descriptor);

@@ -12,14 +12,14 @@ STAGES = [
     ("feature_extraction",) * 2,
     ("classification",) * 2,
 ]
-CONFIG = "[cluster]\npartition_count = 64\n" + "".join(
+CONFIG = "[cluster]\npartition_count = 64\n[pipeline]\ncall_timeout_s = 2\n" + "".join(
     f'[[pipeline.stages]]\nrole = "{role}"\ntype = "{stage_type}"\n' for role, stage_type in STAGES
 )
 
 
 @pytest.mark.parametrize(
     ("failure", "reason", "exit_count"),
-    [("throw", "poison", 0), ("crash", "SIGSEGV", 1), ("hang", "did not return", 0)],
+    [("throw_finish", "poison", 0), ("crash_finish", "SIGSEGV", 1), ("hang_finish", "did not return", 1)],
 )
 def test_poison_chunk_is_quarantined_and_its_stream_continues(start_cluster, capture, failure, reason, exit_count):
     cluster = start_cluster(CONFIG)
@@ -52,7 +52,7 @@ def test_poison_chunk_costs_one_node_when_its_route_closes_before_the_report_arr
     cluster = start_cluster(CONFIG + "[nodes]\nport_rates_mbit_s = [100, 100]\n")
     for node in cluster.get_nodes("reassembly"):
         cluster.request(node["name"], "/faults/port", {"delay_ms": 150})
-    poison = capture.with_name("crash")
+    poison = capture.with_name("crash_finish")
     poison.write_bytes(capture.read_bytes())
 
     cluster.run("send", "--chunk-bytes", 200_000, poison)

@@ -1,0 +1,1 @@
+eagerpipe_add_test(sandbox eagerpipe_sandbox)

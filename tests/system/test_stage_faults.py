@@ -1,0 +1,112 @@
+"""A stage call has one time limit, and a stream whose calls fail costs at most one node."""
+
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from conftest import BUILD_DIRECTORY, Cluster, is_process_running, wait_until
+from stream_results import SMALL_CLUSTER, analyze, get_chunks
+
+CHUNK_OPTIONS = ("--chunk-bytes", 200_000)
+
+
+def format_config(call_timeout_s: int, node_count: int = 3) -> str:
+    stages = ["reassembly", "poison", "decode", "feature_extraction", "classification"]
+    types = {"poison": BUILD_DIRECTORY / "tests/libpoison_plugin.so"}
+    return (
+        f"{SMALL_CLUSTER}[nodes.poison]\ncount = {node_count}\n[pipeline]\ncall_timeout_s = {call_timeout_s}\n"
+        + "".join(f'[[pipeline.stages]]\nrole = "{role}"\ntype = "{types.get(role, role)}"\n' for role in stages)
+    )
+
+
+def start_stream(cluster: Cluster, capture: Path, name: str, rate_mbit_s: float = 100) -> Path:
+    path = Path(shutil.copy(capture, capture.with_name(name)))
+    cluster.start("send", *CHUNK_OPTIONS, "--rate-mbit-s", rate_mbit_s, path)
+    return path
+
+
+def read_stream(cluster: Cluster, name: str) -> list[dict]:
+    return cluster.read_results(1, "--stream", name)
+
+
+def wait_for_log_line(cluster: Cluster, text: str) -> str:
+    """Returns the name of a node of the plugin that has logged `text`."""
+
+    def find_node() -> str | None:
+        names = [node["name"] for node in cluster.get_nodes("poison")]
+        return next((name for name in names if text in (cluster.directory / f"logs/{name}.log").read_text()), None)
+
+    return wait_until(find_node, f"a node logs {text!r}")
+
+
+def count_dead_nodes(cluster: Cluster) -> int:
+    return sum(not is_process_running(node["pid"]) for node in cluster.get_nodes())
+
+
+def check_other_stream_and_node_count(cluster: Cluster, capture: Path, dead_count: int) -> None:
+    wait_until(lambda: count_dead_nodes(cluster) >= dead_count, f"{dead_count} nodes have ended")
+    path = start_stream(cluster, capture, f"other-{time.monotonic_ns()}")
+    assert read_stream(cluster, path.name) == analyze(path, *CHUNK_OPTIONS)
+    assert count_dead_nodes(cluster) == dead_count
+
+
+@pytest.mark.parametrize("kills_node", [False, True])
+def test_valid_slow_call_has_its_result(start_cluster, capture, kills_node):
+    cluster = start_cluster(format_config(10))
+    path = start_stream(cluster, capture, "slow_finish")
+    if kills_node:
+        cluster.kill(wait_for_log_line(cluster, "runs slow_finish"))
+    assert read_stream(cluster, path.name) == analyze(path, *CHUNK_OPTIONS)
+    assert count_dead_nodes(cluster) == int(kills_node)
+
+
+def test_pause_of_a_node_does_not_count_towards_the_limit(start_cluster, capture):
+    cluster = start_cluster(format_config(5, node_count=1))
+    path = start_stream(cluster, capture, "slow_finish")
+    node = wait_for_log_line(cluster, "has taken over")
+    cluster.send_signal(node, signal.SIGSTOP)
+    time.sleep(6)
+    cluster.send_signal(node, signal.SIGCONT)
+    assert read_stream(cluster, path.name) == analyze(path, *CHUNK_OPTIONS)
+    assert count_dead_nodes(cluster) == 0
+
+
+@pytest.mark.parametrize(
+    ("call", "dead_counts"),
+    [
+        ("begin", {"throw": 0, "crash": 1, "hang": 2}),
+        ("process", {"throw": 0, "crash": 1, "hang": 2}),
+        ("finish", {"overflow": 1, "exit": 2}),
+    ],
+)
+def test_failing_call_of_a_chunk_costs_that_chunk(start_cluster, capture, call, dead_counts):
+    cluster = start_cluster(format_config(2))
+    chunk_count = len(get_chunks(analyze(capture, *CHUNK_OPTIONS)))
+    for action, dead_count in dead_counts.items():
+        events = read_stream(cluster, start_stream(cluster, capture, f"{action}_{call}").name)
+        assert [event["sequence"] for event in events if event["event_type"] == "error"] == [3]
+        assert len(get_chunks(events)) == chunk_count
+        check_other_stream_and_node_count(cluster, capture, dead_count)
+
+
+@pytest.mark.parametrize(
+    ("call", "dead_counts"),
+    [("snapshot", {"throw": 0, "crash": 1, "hang": 2}), ("destroy", {"throw": 1, "crash": 2, "hang": 3})],
+)
+def test_failing_snapshot_or_destructor_costs_no_result(start_cluster, capture, call, dead_counts):
+    cluster = start_cluster(format_config(2, node_count=4))
+    for action, dead_count in dead_counts.items():
+        path = start_stream(cluster, capture, f"{action}_{call}", rate_mbit_s=3 if call == "snapshot" else 100)
+        assert read_stream(cluster, path.name) == analyze(path, *CHUNK_OPTIONS)
+        wait_for_log_line(cluster, f"runs {path.name}")
+        check_other_stream_and_node_count(cluster, capture, dead_count)
+
+
+def test_failing_creation_stops_only_its_stream(start_cluster, capture):
+    cluster = start_cluster(format_config(2))
+    for action, dead_count in {"throw": 0, "crash": 1, "hang": 2}.items():
+        path = start_stream(cluster, capture, f"{action}_create")
+        wait_for_log_line(cluster, f'"{path.name}" of tenant "default", chunk 0, pipeline version 1, isolated')
+        check_other_stream_and_node_count(cluster, capture, dead_count)
