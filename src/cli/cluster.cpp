@@ -1,4 +1,7 @@
-#include <fmt/core.h>
+#include <map>
+#include <thread>
+
+#include <fmt/format.h>
 
 #include "access/admin_client.h"
 #include "cli/commands.h"
@@ -44,13 +47,39 @@ ClusterInitOptions read_init_options(const std::filesystem::path& path) {
   return options;
 }
 
+/// Returns once the holders have merged their copies. The merge continues if this gives up.
+void wait_until_recovered(const AdminClient& client) {
+  constexpr Duration kPollInterval = 100ms;
+  constexpr Duration kProgressTimeout = 60s;
+  size_t previous_count = 0;
+  Duration elapsed{};
+  while (const size_t count = client.call_controller("status").at("recovering_partition_count")) {
+    elapsed = count == std::exchange(previous_count, count) ? elapsed + kPollInterval : Duration{};
+    if (elapsed >= kProgressTimeout) {
+      throw Error(ExitCode::kUnavailable,
+                  fmt::format("{} partitions are still being recovered; `status` shows what they wait for", count));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 void recover_cluster(const ClusterOptions& options) {
-  const nlohmann::json answer = AdminClient(load_client_config(options.cluster)).call_controller("recover");
+  const AdminClient client(load_client_config(options.cluster));
+  const nlohmann::json answer = client.call_controller("recover");
   if (answer["is_map_restored"]) {
     fmt::print(stderr, "the map is restored from the nodes that have connected\n");
-  } else {
-    fmt::print(stderr, "{} partitions continue with the data that is left\n", answer["partition_count"].get<size_t>());
+    return;
   }
+  std::map<std::pair<std::string, std::string>, std::vector<PartitionId>> partitions_by_loss;
+  for (const nlohmann::json& loss : answer.at("partitions")) {
+    partitions_by_loss[{loss.at("role"), loss.at("copies")}].push_back(loss.at("partition"));
+  }
+  for (const auto& [loss, partitions] : partitions_by_loss) {
+    fmt::print(stderr, "{} partition{} {} may have lost entries: {}\n", loss.first, partitions.size() > 1 ? "s" : "",
+               fmt::join(partitions, ", "), loss.second);
+  }
+  wait_until_recovered(client);
+  fmt::print(stderr, "{} partitions continue with the data that is left\n", answer["partition_count"].get<size_t>());
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

@@ -291,6 +291,9 @@ bool Controller::plan_role(LogRole& role, bool is_move_round) {
     }
     is_changed |= balance_partition_counts(view, load, partitions);
   }
+  for (size_t id = 0; is_changed && id < partitions.size(); ++id) {
+    check_copies_retained(draft_.nodes, ((*stored_map_).*role.partitions)[id], partitions[id]);
+  }
   return is_changed;
 }
 
@@ -370,7 +373,7 @@ void Controller::advance_pipeline_request() {
 }
 
 nlohmann::json Controller::force_recovery() {
-  size_t forced_count = 0;
+  nlohmann::json losses = nlohmann::json::array();
   const bool was_recovering = phase_ != Phase::kLeading;
   if (was_recovering) {
     // Every election has such a wait, so the operator may not have meant this one.
@@ -380,16 +383,20 @@ nlohmann::json Controller::force_recovery() {
     end_restore();
   } else if (draft_.version > 0) {
     for (LogRole& role : roles_) {
-      forced_count += force_partitions_active(observe(role), draft_.*role.partitions);
+      for (const AcceptedLoss& loss : accept_partition_losses(observe(role), draft_.*role.partitions)) {
+        losses.push_back({{"role", role.name}, {"partition", loss.partition}, {"copies", loss.description}});
+      }
     }
     ++draft_.version;
   }
-  return {{"is_map_restored", was_recovering}, {"partition_count", forced_count}};
+  return {{"is_map_restored", was_recovering}, {"partition_count", losses.size()}, {"partitions", losses}};
 }
 
 nlohmann::json Controller::get_status() const {
   nlohmann::json impaired_nodes = nlohmann::json::object();
+  size_t recovering_count = 0;
   for (const LogRole& role : roles_) {
+    recovering_count += std::ranges::count_if((*stored_map_).*role.partitions, &PartitionInfo::is_loss_accepted);
     for (size_t id = 0; id < draft_.nodes.size(); ++id) {
       if (const auto* impairment = role.impairments.find_impairment(id)) {
         impaired_nodes[draft_.nodes[id].name] = impairment->reason;
@@ -403,6 +410,7 @@ nlohmann::json Controller::get_status() const {
           {"problems", list_problems()},
           {"connected_node_count", membership_.get_member_count()},
           {"is_recovering_map", phase_ != Phase::kLeading},
+          {"recovering_partition_count", recovering_count},
           {"impaired_nodes", impaired_nodes}};
 }
 

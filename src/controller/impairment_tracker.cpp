@@ -45,6 +45,16 @@ bool has_impaired_node(const RoleView& view) {
   return std::ranges::any_of(view.observations, &NodeObservation::is_impaired);
 }
 
+bool has_replication_fault(const RoleView& view, NodeId node) {
+  bool has_fault = view.has_backlog(node);
+  view.visit_reports([&](ShardId reporter, const LogReport& report) {
+    has_fault |= (reporter.node == node && !report.disk_error.empty()) ||
+                 std::ranges::any_of(report.follower_faults,
+                                     [node](const FollowerFault& fault) { return fault.shard.node == node; });
+  });
+  return has_fault;
+}
+
 }  // namespace
 
 bool ImpairmentTracker::update(RoleView& view, Duration now) {
@@ -97,6 +107,8 @@ void ImpairmentTracker::review_impairment(RoleView& view, NodeId node, Impairmen
   if (!view.observations[node].is_impaired) {
     return;
   }
+  impairment.still_replicates = impairment.still_replicates && !has_replication_fault(view, node);
+  view.observations[node].still_replicates = impairment.still_replicates;
   const NodeInfo& info = view.nodes[node];
   const auto errors = impairment.probe_time ? view.observations[node].probe_errors : std::span<const std::string>();
   const auto error = std::ranges::find_if_not(errors, &std::string::empty);
@@ -167,7 +179,7 @@ std::map<NodeId, ImpairmentTracker::FaultSummary> ImpairmentTracker::summarize_f
     if (!report.disk_error.empty()) {
       summaries[reporter.node] = {.reason = "its disk fails: " + report.disk_error, .is_certain = true};
     } else if (!report.role_error.empty()) {
-      summaries[reporter.node] = {.reason = report.role_error, .is_certain = true};
+      summaries[reporter.node] = {.reason = report.role_error, .is_certain = true, .is_role_error = true};
     }
     for (const FollowerFault& fault : report.follower_faults) {
       // A follower that lacks the map refuses links, which is no fault.
@@ -212,7 +224,9 @@ void ImpairmentTracker::impair(RoleView& view, NodeId node, const FaultSummary& 
                 .reason = summary.reason,
                 .start_time = now_,
                 .min_duration = duration,
-                .slow_node = summary.slow_node};
+                .slow_node = summary.slow_node,
+                .still_replicates = summary.is_role_error && !has_replication_fault(view, node)};
+  view.observations[node].still_replicates = impairment.still_replicates;
   view.observations[node].is_impaired = true;
   slow_node_detector_.restart_backlogs();
   spdlog::warn("node {} holds no partitions for at least {} s: {}", view.nodes[node].name, to_seconds(duration),

@@ -29,8 +29,11 @@ class ImpairmentTracker {
     std::optional<Duration> end_time;
     /// Default unless the rates showed the fault.
     SlowNodeDetector::SlowNode slow_node;
+    /// As NodeObservation::still_replicates.
+    bool still_replicates = false;
 
-    /// Omits `reason` and `probe_time`, which change with every probe. A new leader runs its own probes.
+    /// Omits `reason` and `probe_time`, which change with every probe. A new leader runs its own probes, and retires
+    /// the copies that have not moved yet.
     template <class Archive>
     void serialize(Archive& archive) {
       archive(incarnation, start_time, min_duration, end_time, slow_node);
@@ -56,6 +59,7 @@ class ImpairmentTracker {
     NodeId last_reporter = kNoNode;
     std::string reason;
     bool is_certain = false;
+    bool is_role_error = false;
     SlowNodeDetector::SlowNode slow_node;
   };
 

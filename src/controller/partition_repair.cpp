@@ -4,28 +4,47 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/error.h"
+#include "controller/copy_comparison.h"
 #include "controller/layout.h"
 
 namespace eagerpipe {
 namespace {
 
-bool is_complete(const Holder& holder) {
-  return holder.state == HolderState::kComplete;
-}
-
-bool was_complete(const Holder& holder) {
-  return holder.state != HolderState::kBackfilling;
-}
-
-void make_primary(PartitionInfo& partition, size_t holder_index) {
+void move_to_front(PartitionInfo& partition, size_t holder_index) {
   const auto holder = partition.holders.begin() + holder_index;
   std::rotate(partition.holders.begin(), holder, holder + 1);
-  partition.state = PartitionState::kActive;
 }
 
 /// Positions stay valid between kWaiting and kLost, so that change keeps the epoch.
 bool needs_new_epoch(const PartitionInfo& before, const PartitionInfo& after) {
-  return before.holders != after.holders || before.get_primary() != after.get_primary();
+  return before.holders != after.holders || before.get_primary() != after.get_primary() ||
+         before.is_restoring != after.is_restoring || before.is_loss_accepted != after.is_loss_accepted;
+}
+
+bool has_two_complete_copies(const std::vector<NodeInfo>& nodes, const PartitionInfo& partition) {
+  return partition.state == PartitionState::kActive &&
+         std::ranges::count_if(partition.holders, [&](const Holder& holder) {
+           const NodeInfo& node = nodes[holder.shard.node];
+           return is_complete(holder) && node.is_running() && node.incarnation == holder.incarnation;
+         }) >= 2;
+}
+
+/// Lists each process that `after` no longer has as a holder. A shard keeps its earliest incarnation, which shows that
+/// it has restarted.
+void retire_former_holders(const PartitionInfo& before, PartitionInfo& after) {
+  for (const Holder& holder : before.holders) {
+    const auto current = std::ranges::find(after.holders, holder.shard, &Holder::shard);
+    if (current != after.holders.end() && current->incarnation == holder.incarnation) {
+      continue;
+    }
+    const auto retired = std::ranges::find(after.retired_holders, holder.shard, &RetiredHolder::shard);
+    if (retired == after.retired_holders.end()) {
+      after.retired_holders.push_back({holder.shard, holder.incarnation, before.epoch});
+    } else {
+      retired->last_epoch = before.epoch;
+    }
+  }
 }
 
 /// One pass over one role's partitions.
@@ -44,15 +63,20 @@ class Repair {
     return is_changed_;
   }
 
-  size_t force_all() {
-    size_t forced_count = 0;
+  std::vector<AcceptedLoss> accept_losses() {
+    std::vector<AcceptedLoss> losses;
     for (size_t id = 0; id < partitions_.size(); ++id) {
-      if (partitions_[id].epoch > 0 && partitions_[id].state != PartitionState::kActive) {
-        replace(id, force(id));
-        forced_count += partitions_[id].state == PartitionState::kActive ? 1 : 0;
+      PartitionInfo partition = partitions_[id];
+      if (partition.epoch > 0 && partition.state != PartitionState::kActive) {
+        losses.push_back({static_cast<PartitionId>(id), describe_loss(view_, list_reported_copies(id))});
+        partition.state = PartitionState::kWaiting;
+        partition.is_restoring = false;
+        ++partition.history;
+        partition.is_loss_accepted = true;
+        replace(id, std::move(partition));
       }
     }
-    return forced_count;
+    return losses;
   }
 
  private:
@@ -66,6 +90,7 @@ class Repair {
     for (const CopyPosition& position : report.positions) {
       if (is_current(position.partition, position.map_epoch)) {
         positions_[{position.partition, reporter}] = &position;
+        list_copy(position.partition, reporter);
       }
     }
     for (const CorruptCopy& copy : report.corrupt_copies) {
@@ -78,12 +103,23 @@ class Repair {
           partitions_[follower.partition].get_primary() != reporter) {
         continue;
       }
-      for (Holder& holder : partitions_[follower.partition].holders) {
-        if (holder.shard == follower.shard && !is_complete(holder)) {
+      PartitionInfo& partition = partitions_[follower.partition];
+      for (Holder& holder : partition.holders) {
+        if (holder.shard == follower.shard && (!is_complete(holder) || partition.min_copy_epoch == 0)) {
           holder.state = HolderState::kComplete;
+          partition.min_copy_epoch = partition.epoch;
           is_changed_ = true;
         }
       }
+    }
+  }
+
+  /// A node that was down when it was unlisted still has its copy.
+  void list_copy(PartitionId id, ShardId shard) {
+    PartitionInfo& partition = partitions_[id];
+    if (partition.epoch > 0 && partition.state != PartitionState::kActive && !partition.lists_copy(shard)) {
+      partition.retired_holders.push_back({shard});
+      is_changed_ = true;
     }
   }
 
@@ -91,9 +127,19 @@ class Repair {
     return !corrupt_copies_.empty() && is_complete(holder) && corrupt_copies_.contains({id, holder.shard});
   }
 
-  const CopyPosition* find_position(PartitionId id, const Holder& holder) const {
-    const auto position = positions_.find({id, holder.shard});
-    return position != positions_.end() && view_.is_live(holder) ? position->second : nullptr;
+  std::vector<ReportedCopy> list_reported_copies(PartitionId id) const {
+    std::vector<ReportedCopy> copies;
+    for (const ShardId shard : partitions_[id].list_copies()) {
+      // A node has fewer shards than before only if it has lost its disk. Its other shards do not know the partition.
+      static const CopyPosition kEmptyPosition;
+      const NodeInfo& node = view_.nodes[shard.node];
+      const auto position = positions_.find({id, shard});
+      copies.push_back({shard, position != positions_.end() ? position->second : nullptr});
+      if (node.is_running() && shard.index >= node.shards.size()) {
+        copies.back().position = &kEmptyPosition;
+      }
+    }
+    return copies;
   }
 
   bool needs_repair(PartitionId id) const {
@@ -101,7 +147,8 @@ class Repair {
     const auto is_intact = [&](const Holder& holder) { return view_.is_healthy(holder) && !is_corrupt(id, holder); };
     return partition.epoch > 0 &&
            (partition.state != PartitionState::kActive || !std::ranges::all_of(partition.holders, is_intact) ||
-            (is_moving(partition) && is_complete(partition.holders.back())));
+            (is_moving(partition) && is_complete(partition.holders.back())) ||
+            (!partition.retired_holders.empty() && has_two_complete_copies(view_.nodes, partition)));
   }
 
   PartitionInfo repair(PartitionId id) {
@@ -117,12 +164,11 @@ class Repair {
       adopt_restart(holder);
     }
     if (survivor) {
-      make_primary(partition, *survivor);
-      replace_followers(partition);
-    } else if (partition.state == PartitionState::kActive || partition.holders != partitions_[id].holders) {
+      activate(partition, *survivor);
+    } else if (partition.state == PartitionState::kActive) {
       partition.state = PartitionState::kWaiting;
-    } else {
-      compare_copies(id, partition);
+    } else if (partition.holders == partitions_[id].holders) {
+      apply_verdict(id, partition);
     }
     return partition;
   }
@@ -151,97 +197,96 @@ class Repair {
     }
   }
 
-  /// A failed follower stays if nothing can replace it; no entry commits without it then.
+  void activate(PartitionInfo& partition, size_t primary_index) {
+    move_to_front(partition, primary_index);
+    partition.state = PartitionState::kActive;
+    partition.is_restoring = false;
+    if (std::exchange(partition.is_loss_accepted, false)) {
+      partition.history_epoch = partition.min_copy_epoch = partition.epoch;
+    }
+    replace_followers(partition);
+  }
+
+  /// A failed follower stays if nothing can replace it; no entry commits without it then. A complete one that still
+  /// replicates leaves as in a planned move.
   void replace_followers(PartitionInfo& partition) {
     Holders holders = {partition.holders.front()};
-    std::copy_if(partition.holders.begin() + 1, partition.holders.end(), std::back_inserter(holders),
-                 [this](const Holder& holder) { return view_.is_healthy(holder); });
+    for (const Holder& holder : std::span(partition.holders).subspan(1)) {
+      if (view_.is_healthy(holder) || (holders.size() == 1 && is_complete(holder) && view_.is_live(holder) &&
+                                       view_.observations[holder.shard.node].still_replicates)) {
+        holders.push_back(holder);
+      }
+    }
     if (holders.size() > 2 && is_complete(holders.back())) {
       holders.erase(holders.begin() + 1);
     }
-    if (holders.size() > 1 || add_backup(holders, HolderState::kBackfilling)) {
+    if (holders.size() == 1 || (holders.size() == 2 && !view_.is_healthy(holders[1]))) {
+      add_backup(holders);
+    }
+    if (holders.size() > 1) {
       partition.holders = std::move(holders);
     }
   }
 
-  bool add_backup(Holders& holders, HolderState state) {
+  void add_backup(Holders& holders) {
     const PartitionInfo without_backup{.holders = holders};
     get_layout().add(without_backup);
     const std::optional<ShardId> shard = get_layout().choose_backup(holders);
     get_layout().remove(without_backup);
     if (shard) {
-      holders.push_back(view_.make_holder(*shard, state));
+      holders.push_back(view_.make_holder(*shard, HolderState::kBackfilling));
     }
-    return shard.has_value();
   }
 
-  /// Applies I7 to a partition whose holders have all restarted or are down.
-  void compare_copies(PartitionId id, PartitionInfo& partition) const {
-    const bool is_sole_copy = std::ranges::count_if(partition.holders, was_complete) == 1;
-    std::optional<size_t> winner;
-    const CopyPosition* best = nullptr;
-    uint64_t committed_index = 0;
-    for (size_t index = 0; index < partition.holders.size(); ++index) {
-      const Holder& holder = partition.holders[index];
-      const CopyPosition* position = find_position(id, holder);
-      if (position == nullptr) {
-        // Only a backfilling holder can tell that a sole copy is old.
-        if (was_complete(holder) || is_sole_copy) {
-          partition.state = PartitionState::kWaiting;
-          return;
-        }
-        continue;
-      }
-      committed_index = std::max(committed_index, position->committed_index);
-      if (was_complete(holder) && position->state == CopyState::kUsable &&
-          (best == nullptr || get_rank(*position) > get_rank(*best))) {
-        winner = index;
-        best = position;
-      }
-    }
-    if (best == nullptr || best->last_index < committed_index) {
+  /// For a partition that is not active and has no survivor. It stays kLost while a node restarts, because a wiped disk
+  /// looks intact after its second start.
+  void apply_verdict(PartitionId id, PartitionInfo& partition) {
+    using enum CopyVerdict::Action;
+    const std::vector<ReportedCopy> copies = list_reported_copies(id);
+    const auto [action, shard] = compare_copies(view_, partition, copies);
+    if (action == kDeclareLost) {
       partition.state = PartitionState::kLost;
-      return;
+    } else if (action == kRestore) {
+      if (const std::optional<ShardId> restorer = shard.is_valid() ? shard : get_layout().choose_primary()) {
+        move_to_front(partition, find_or_add_holder(partition, *restorer));
+        partition.is_restoring = true;
+      }
+    } else if (action == kActivate) {
+      const size_t winner = find_or_add_holder(partition, shard);
+      const uint64_t committed_index =
+          std::ranges::find(copies, shard, &ReportedCopy::shard)->position->committed_index;
+      for (Holder& holder : partition.holders) {
+        const CopyPosition* position = std::ranges::find(copies, holder.shard, &ReportedCopy::shard)->position;
+        const bool may_be_complete = was_complete(holder) && !partition.is_loss_accepted && position != nullptr &&
+                                     position->state == CopyState::kUsable && position->last_index >= committed_index;
+        holder.state = may_be_complete ? HolderState::kUnverified : HolderState::kBackfilling;
+      }
+      partition.holders[winner].state = HolderState::kComplete;
+      activate(partition, winner);
     }
-    for (Holder& holder : partition.holders) {
-      const CopyPosition* position = find_position(id, holder);
-      const bool may_be_complete =
-          was_complete(holder) && position->state == CopyState::kUsable && position->last_index >= committed_index;
-      holder.state = may_be_complete ? HolderState::kUnverified : HolderState::kBackfilling;
-    }
-    partition.holders[*winner].state = HolderState::kComplete;
-    make_primary(partition, *winner);
   }
 
-  static std::tuple<bool, uint32_t, uint64_t> get_rank(const CopyPosition& position) {
-    return {position.state == CopyState::kUsable, position.epoch, position.last_index};
-  }
-
-  PartitionInfo force(PartitionId id) {
-    std::optional<ShardId> primary = get_layout().choose_primary();
-    const CopyPosition* best = nullptr;
-    for (const Holder& holder : partitions_[id].holders) {
-      const CopyPosition* position = find_position(id, holder);
-      if (position == nullptr && view_.nodes[holder.shard.node].is_running()) {
-        return partitions_[id];
-      }
-      if (position != nullptr && (best == nullptr || get_rank(*position) > get_rank(*best))) {
-        primary = holder.shard;
-        best = position;
-      }
+  /// A shard that is no holder replaces the one on its node, or else the last one.
+  size_t find_or_add_holder(PartitionInfo& partition, ShardId shard) const {
+    Holders& holders = partition.holders;
+    const auto holder = std::find_if(holders.begin(), holders.end() - 1,
+                                     [shard](const Holder& other) { return other.shard.node == shard.node; });
+    if (holder->shard != shard) {
+      *holder = view_.make_holder(shard, HolderState::kBackfilling);
     }
-    PartitionInfo partition{.epoch = partitions_[id].epoch, .state = PartitionState::kActive};
-    if (primary) {
-      partition.holders.push_back(view_.make_holder(*primary, HolderState::kComplete));
-    }
-    return primary && add_backup(partition.holders, HolderState::kBackfilling) ? partition : partitions_[id];
+    return holder - holders.begin();
   }
 
   void replace(PartitionId id, PartitionInfo partition) {
     PartitionInfo& current = partitions_[id];
+    retire_former_holders(current, partition);
+    if (has_two_complete_copies(view_.nodes, partition) || (current.is_loss_accepted && !partition.is_loss_accepted)) {
+      partition.retired_holders.clear();
+    }
     if (partition == current) {
       return;
     }
+    check_copies_retained(view_.nodes, current, partition);
     partition.epoch += needs_new_epoch(current, partition) ? 1 : 0;
     if (layout_) {
       layout_->remove(current);
@@ -296,7 +341,8 @@ bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
   for (size_t turn = 0; turn < ids.size(); ++turn) {
     partitions[ids[turn]] = {.epoch = 1,
                              .state = PartitionState::kActive,
-                             .holders = {view.make_holder(shards[turn % shards.size()], HolderState::kComplete)}};
+                             .holders = {view.make_holder(shards[turn % shards.size()], HolderState::kComplete)},
+                             .min_copy_epoch = 0};
     layout.add(partitions[ids[turn]]);
   }
   for (const PartitionId id : ids) {
@@ -313,8 +359,14 @@ bool repair_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
   return Repair(view, partitions).repair_all();
 }
 
-size_t force_partitions_active(const RoleView& view, std::vector<PartitionInfo>& partitions) {
-  return Repair(view, partitions).force_all();
+std::vector<AcceptedLoss> accept_partition_losses(const RoleView& view, std::vector<PartitionInfo>& partitions) {
+  return Repair(view, partitions).accept_losses();
+}
+
+void check_copies_retained(const std::vector<NodeInfo>& nodes, const PartitionInfo& before,
+                           const PartitionInfo& after) {
+  EAGERPIPE_CHECK(std::ranges::all_of(before.list_copies(), [&](ShardId shard) { return after.lists_copy(shard); }) ||
+                  has_two_complete_copies(nodes, after) || before.is_loss_accepted);
 }
 
 }  // namespace eagerpipe

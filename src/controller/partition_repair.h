@@ -1,6 +1,8 @@
-// The rules that keep partitions served and safe (I5 to I7). They are pure functions of the map and the reports, and
-// return whether they changed `partitions`.
+// The rules that keep partitions served and safe (I5 to I7, I13). They are pure functions of the map and the reports,
+// and return whether they changed `partitions`.
 #pragma once
+
+#include <string>
 
 #include "controller/role_view.h"
 
@@ -12,8 +14,17 @@ bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
 /// Applies the logs' reports, replaces failed holders, promotes survivors, and ends moves whose backfill has ended.
 bool repair_partitions(const RoleView& view, std::vector<PartitionInfo>& partitions);
 
-/// The operator's override: activates each waiting or lost partition with the best copy that has reported, or empty.
-/// Committed entries may be lost. Returns the number of partitions.
-size_t force_partitions_active(const RoleView& view, std::vector<PartitionInfo>& partitions);
+struct AcceptedLoss {
+  PartitionId partition = 0;
+  /// What each listed node has left.
+  std::string description;
+};
+
+/// The operator's override: each waiting or lost partition starts a new history. repair_partitions activates it
+/// once one holder has merged the intact entries of all running nodes. Committed entries may be lost.
+std::vector<AcceptedLoss> accept_partition_losses(const RoleView& view, std::vector<PartitionInfo>& partitions);
+
+/// Checks I13: a change unlists a copy only if two other running nodes are complete, or a loss was accepted.
+void check_copies_retained(const std::vector<NodeInfo>& nodes, const PartitionInfo& before, const PartitionInfo& after);
 
 }  // namespace eagerpipe

@@ -26,7 +26,17 @@ struct NodeObservation {
   bool is_intermittent = false;
   /// As Membership::Member::probe_errors.
   std::span<const std::string> probe_errors;
+  /// It is impaired only because its role cannot serve there, so it may follow until its copies have moved.
+  bool still_replicates = false;
 };
+
+inline bool is_complete(const Holder& holder) {
+  return holder.state == HolderState::kComplete;
+}
+
+inline bool was_complete(const Holder& holder) {
+  return holder.state != HolderState::kBackfilling;
+}
 
 /// The input of placement decisions for ingress or sink.
 struct RoleView {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <span>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -21,11 +22,6 @@ const char* get_name(const Names& names, Enum value) {
   return names.at(static_cast<size_t>(value));
 }
 
-bool is_live(const ClusterMap& map, const Holder& holder) {
-  const NodeInfo& node = map.nodes[holder.shard.node];
-  return node.is_running() && node.incarnation == holder.incarnation;
-}
-
 /// Why a partition commits nothing; empty if it does.
 std::string explain_unavailability(const ClusterMap& map, const PartitionInfo& partition) {
   if (partition.epoch == 0) {
@@ -34,7 +30,14 @@ std::string explain_unavailability(const ClusterMap& map, const PartitionInfo& p
   std::vector<std::string> names;
   std::vector<std::string> down_names;
   for (const Holder& holder : partition.holders) {
-    (is_live(map, holder) ? names : down_names).push_back(map.nodes[holder.shard.node].name);
+    const NodeInfo& node = map.nodes[holder.shard.node];
+    (node.is_running() && node.incarnation == holder.incarnation ? names : down_names).push_back(node.name);
+  }
+  if (partition.state != PartitionState::kActive) {
+    const auto shards = partition.list_copies();
+    for (const ShardId shard : std::span(shards).subspan(partition.holders.size())) {
+      (map.nodes[shard.node].is_running() ? names : down_names).push_back(map.nodes[shard.node].name);
+    }
   }
   std::ranges::sort(names);
   std::ranges::sort(down_names);
@@ -42,10 +45,13 @@ std::string explain_unavailability(const ClusterMap& map, const PartitionInfo& p
     return fmt::format("the copies on {} are empty, corrupt or old; `cluster recover` accepts the loss",
                        fmt::join(names, " and "));
   }
+  if (partition.is_loss_accepted) {
+    return fmt::format("the copies on {} are being merged after `cluster recover`", fmt::join(names, " and "));
+  }
   if (!down_names.empty()) {
     return fmt::format("they wait for {}", fmt::join(down_names, " and "));
   }
-  return partition.state == PartitionState::kActive ? "" : "their restarted holders are comparing their disks";
+  return partition.state == PartitionState::kActive ? "" : "their holders are comparing and merging their copies";
 }
 
 json summarize_partitions(const ClusterMap& map, const std::vector<PartitionInfo>& partitions) {
@@ -80,9 +86,9 @@ json describe_nodes(const ClusterMap& map) {
   std::vector<size_t> copy_counts(map.nodes.size());
   for (const auto* partitions : {&map.ingress_partitions, &map.sink_partitions}) {
     for (const PartitionInfo& partition : *partitions) {
-      for (const Holder& holder : partition.holders) {
-        ++copy_counts[holder.shard.node];
-        primary_counts[holder.shard.node] += holder.shard == partition.get_primary() ? 1 : 0;
+      for (const ShardId shard : partition.list_copies()) {
+        ++copy_counts[shard.node];
+        primary_counts[shard.node] += shard == partition.get_primary() ? 1 : 0;
       }
     }
   }
@@ -114,6 +120,11 @@ json describe_partitions(const std::vector<PartitionInfo>& partitions) {
       holder_entry["shard"] = holder.shard.index;
       holder_entry["state"] = get_name(kHolderStateNames, holder.state);
     }
+    json& retired_holders = entry["retired_holders"] = json::array();
+    for (const RetiredHolder& retired : partition.retired_holders) {
+      retired_holders.push_back({{"node", retired.shard.node}, {"shard", retired.shard.index}});
+    }
+    entry["history"] = partition.history;
   }
   return list;
 }

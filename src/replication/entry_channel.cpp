@@ -51,22 +51,51 @@ void EntryChannel::send_entry(const std::shared_ptr<Session>& session, EntryPoin
   context_.on_progress();
 }
 
+void EntryChannel::send_backfill(const std::shared_ptr<Session>& session, std::span<const IndexRange> ranges) {
+  backfills_.push_back({session, {ranges.begin(), ranges.end()}});
+  context_.on_progress();
+}
+
 void EntryChannel::run_transfers(absl::FunctionRef<bool(uint64_t)> may_start) {
   send_completed_reads();
   // Bytes are read only if they can be sent on arrival, so a follower that is blocked holds none of the read reserve.
   const size_t shared_limit_bytes = std::min(context_.pool.get_share_bytes(Reserve::kLogRead) / 2,
                                              context_.pool.get_available_bytes(Reserve::kOutput));
-  while (requested_count_ < transfers_.size() &&
+  while ((requested_count_ < transfers_.size() || plan_transfer()) &&
          sender_->get_writable_bytes() > in_flight_bytes_ + requested_count_ * kEntryOverheadBytes &&
          context_.in_flight_bytes <= shared_limit_bytes) {
     Transfer& transfer = transfers_[requested_count_];
-    if (!transfer.needs_read()) {
-      ++requested_count_;
-      send_completed_reads();
-    } else if (!start_read(transfer, may_start)) {
+    if (transfer.entry && !transfer.is_obsolete() && transfer.requested_bytes == 0 &&
+        !may_start(kEntryReservationBytes + get_payload_charge(transfer.entry->fields.payload_bytes))) {
       break;
     }
+    if (transfer.needs_read()) {
+      start_read(transfer);
+    } else {
+      ++requested_count_;
+      send_completed_reads();
+    }
   }
+}
+
+bool EntryChannel::plan_transfer() {
+  if (backfills_.empty()) {
+    return false;
+  }
+  auto& [session, ranges] = backfills_.front();
+  const PartitionCopy& copy = context_.store.get_partition(session->partition);
+  for (; !ranges.empty() && !session->has_ended; ranges.pop_front()) {
+    IndexRange& range = ranges.front();
+    if (EntryPointer entry = copy.find_next_entry(range.first_index - 1);
+        entry && entry->fields.index < range.end_index) {
+      range.first_index = entry->fields.index + 1;
+      transfers_.push_back({session, std::move(entry)});
+      return true;
+    }
+  }
+  transfers_.push_back({.session = session});
+  backfills_.pop_front();
+  return true;
 }
 
 void EntryChannel::on_writable() {
@@ -80,20 +109,16 @@ void EntryChannel::select_writer(const SelectWriter& message) {
   sent_charge_bytes_ += get_charge(message);
 }
 
-void EntryChannel::send_finish(const Session& session, const Entry& entry, WriterId writer) {
+void EntryChannel::send_finish(const Session& session, const Entry& entry, WriterId writer, bool is_corrupt) {
   message_.clear();
-  append_bytes(message_, view_object(FinishEntry{writer, session.id}));
+  append_bytes(message_, view_object(FinishEntry{writer, session.id, is_corrupt ? 1U : 0U}));
   append_bytes(message_, view_object(entry.fields));
   append_bytes(message_, entry.tail);
   sender_->send_message(FinishEntry::kType, message_);
 }
 
-bool EntryChannel::start_read(Transfer& transfer, absl::FunctionRef<bool(uint64_t)> may_start) {
+void EntryChannel::start_read(Transfer& transfer) {
   const Entry& entry = *transfer.entry;
-  if (transfer.requested_bytes == 0 &&
-      !may_start(kEntryReservationBytes + get_payload_charge(entry.fields.payload_bytes))) {
-    return false;
-  }
   Read& read = reads_.emplace_back();
   read.size = std::ranges::lower_bound(entry.extents, transfer.requested_bytes, {}, &Extent::payload_offset)->size;
   read.request.emplace(context_.store.get_reader(), transfer.entry, transfer.requested_bytes, read.size,
@@ -105,7 +130,6 @@ bool EntryChannel::start_read(Transfer& transfer, absl::FunctionRef<bool(uint64_
   ++transfer.pending_read_count;
   in_flight_bytes_ += read.size;
   context_.in_flight_bytes += read.size;
-  return true;
 }
 
 void EntryChannel::send_completed_reads() {
@@ -141,7 +165,9 @@ void EntryChannel::complete_transfer(const Transfer& transfer) {
     if (transfer.writer != 0) {
       abandon_writer(transfer.writer);
     }
-    if (transfer.entry && transfer.entry->is_live) {
+    if (session.is_restore && !session.has_ended && transfer.entry->is_live) {
+      send_finish(session, *transfer.entry, open_writer(0, false), true);
+    } else if (transfer.entry && transfer.entry->is_live) {
       // No later entry may be sent past a corrupt one of the tail, because acknowledgments are cumulative.
       (is_backfill_ ? session.has_backfill_failed : session.has_ended) = true;
     }

@@ -4,8 +4,10 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "replication/messages.h"
+#include "replication/step_queue.h"
 #include "storage/log_store.h"
 
 namespace eagerpipe::replication {
@@ -16,6 +18,8 @@ struct Session {
   PartitionId partition = 0;
   EntryIndex manifest_committed_index = 0;
   EntryIndex manifest_last_index = 0;
+  /// The other side restores its copy, and gets the descriptors of corrupt entries too.
+  bool is_restore = false;
   /// The follower has answered the manifest.
   bool is_streaming = false;
   /// Queued transfers of an ended session are skipped.
@@ -30,10 +34,18 @@ struct Session {
   bool is_commit_queued = false;
 };
 
+/// Ends `session`, if it is not null, and forgets it.
+inline void end_session(std::shared_ptr<Session>& session) {
+  if (session) {
+    std::exchange(session, nullptr)->has_ended = true;
+  }
+}
+
 /// What all of a primary's channels share.
 struct TransferContext {
   LogStore& store;
   BufferPool& pool;
+  StepQueue& steps;
   /// Runs when a channel may be able to send or read more.
   std::function<void()> on_progress;
   WriterId next_writer = 1;
@@ -60,7 +72,8 @@ class EntryChannel final : private SenderHandler {
   void abandon_writer(WriterId writer) { sender_->send(AbandonWriter{writer}); }
   /// Sends `entry` after the session's earlier transfers. `writer` has sent its payload, or is 0 to read it from disk.
   void send_entry(const std::shared_ptr<Session>& session, EntryPointer entry, WriterId writer);
-  void send_backfill_end(const std::shared_ptr<Session>& session) { transfers_.push_back({.session = session}); }
+  /// Sends the live entries in `ranges`, and then BackfillEnd. Each is looked up only when the channel can take it.
+  void send_backfill(const std::shared_ptr<Session>& session, std::span<const IndexRange> ranges);
 
   /// Continues the transfers. `may_start` says whether the follower has room for an entry with that charge.
   void run_transfers(absl::FunctionRef<bool(uint64_t)> may_start);
@@ -79,6 +92,12 @@ class EntryChannel final : private SenderHandler {
     bool needs_read() const { return entry && !is_obsolete() && requested_bytes < entry->fields.payload_bytes; }
   };
 
+  struct Backfill {
+    std::shared_ptr<Session> session;
+    /// What is not yet in `transfers_`.
+    std::deque<IndexRange> ranges;
+  };
+
   struct Read {
     size_t size = 0;
     std::optional<PayloadRead> request;
@@ -90,8 +109,10 @@ class EntryChannel final : private SenderHandler {
   void on_sender_closed(bool /*is_link_lost*/) override { on_closed_(); }
 
   void select_writer(const SelectWriter& message);
-  void send_finish(const Session& session, const Entry& entry, WriterId writer);
-  bool start_read(Transfer& transfer, absl::FunctionRef<bool(uint64_t)> may_start);
+  void send_finish(const Session& session, const Entry& entry, WriterId writer, bool is_corrupt = false);
+  /// Adds the next transfer of the oldest backfill. Returns false if there is no backfill.
+  bool plan_transfer();
+  void start_read(Transfer& transfer);
   void send_completed_reads();
   void complete_transfer(const Transfer& transfer);
 
@@ -101,6 +122,7 @@ class EntryChannel final : private SenderHandler {
   const std::unique_ptr<ChannelSender> sender_;
   WriterId selected_writer_ = 0;
   uint64_t sent_charge_bytes_ = 0;
+  std::deque<Backfill> backfills_;
   std::deque<Transfer> transfers_;
   /// The leading transfers that need no further read.
   size_t requested_count_ = 0;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/manifest_comparison.h"
-
 namespace eagerpipe::replication {
 namespace {
 
@@ -12,8 +10,14 @@ constexpr uint64_t kSpaceReportDivisor = 32;
 
 }  // namespace
 
-Follower::Follower(const ShardContext& context, LogStore& store, PartitionTable table)
-    : context_(context), store_(store), table_(table), partitions_((context.map.get().*table).size()) {}
+Follower::Follower(const ShardContext& context, LogStore& store, StepQueue& steps, Restorer& restorer,
+                   PartitionTable table)
+    : context_(context),
+      store_(store),
+      steps_(steps),
+      restorer_(restorer),
+      table_(table),
+      partitions_((context.map.get().*table).size()) {}
 
 void Follower::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
   const uint32_t epoch = assignment != nullptr ? assignment->epoch : 0;
@@ -23,7 +27,7 @@ void Follower::apply_assignment(PartitionId partition, const PartitionInfo* assi
 }
 
 void Follower::retry_early_manifests() {
-  for (auto& [partition, early] : std::exchange(early_manifests_, {})) {
+  for (auto& [key, early] : std::exchange(early_manifests_, {})) {
     on_manifest(*early.link, std::move(early.manifest));
   }
 }
@@ -42,24 +46,37 @@ void Follower::handle_disk_progress() {
   }
 }
 
+void Follower::run_tick() {
+  report_space();
+  for (size_t partition = 0; partition < partitions_.size(); ++partition) {
+    const Partition& state = partitions_[partition];
+    // A complete holder reports the damage instead, so that it is not promoted meanwhile.
+    if (state.link != nullptr && !state.comparison && !store_.get_partition(partition).get_corrupt_indexes().empty() &&
+        !is_listed_complete(partition)) {
+      reject_session(partition, 0);
+    }
+  }
+}
+
 void Follower::report_space() {
   reported_used_bytes_ = store_.get_used_bytes();
   std::ranges::for_each(links_, &PrimaryLink::send_update);
 }
 
 void Follower::on_manifest(PrimaryLink& link, Manifest manifest) {
-  check_manifest(manifest);
   const PartitionInfo& assignment = get_assignment(manifest.partition);
   const Partition& state = partitions_[manifest.partition];
-  if (manifest.epoch > assignment.epoch || (manifest.epoch == assignment.epoch && state.epoch == 0)) {
-    EarlyManifest& early = early_manifests_[manifest.partition];
+  if (manifest.epoch == restorer_.get_epoch(manifest.partition)) {
+    restorer_.add_offer(link, std::move(manifest));
+  } else if (manifest.epoch > assignment.epoch || (manifest.epoch == assignment.epoch && state.epoch == 0)) {
+    EarlyManifest& early = early_manifests_[{manifest.partition, link.get_primary().primary}];
     if (std::tie(manifest.epoch, manifest.session) > std::tie(early.manifest.epoch, early.manifest.session)) {
       early = {&link, std::move(manifest)};
     }
   } else if (manifest.epoch == state.epoch && manifest.session > state.session &&
              assignment.holders[0].shard == link.get_primary().primary &&
              assignment.holders[0].incarnation == link.get_primary().primary_incarnation) {
-    start_session(link, manifest);
+    start_session(link, std::move(manifest));
   }
 }
 
@@ -78,15 +95,15 @@ void Follower::on_commit(PrimaryLink& link, const SessionIndex& position) {
   });
 }
 
-void Follower::on_entry(PrimaryLink& link, SessionId session, ByteView descriptor, PayloadWriter* writer) {
+void Follower::on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) {
   const auto fields = read_object<EntryFields>(descriptor);
-  Partition* state = find_session(link, fields.partition, session);
+  Partition* state = find_session(link, fields.partition, message.session);
   if (state == nullptr) {
+    restorer_.add_entry(link, message, descriptor, writer);
     return;
   }
   if (writer == nullptr || writer->is_corrupt()) {
-    state->link = nullptr;
-    link.send_rejection({fields.partition, session, fields.index});
+    reject_session(fields.partition, fields.index);
     return;
   }
   const bool is_backfill = fields.index <= state->manifest_committed_index;
@@ -115,6 +132,8 @@ void Follower::on_backfill_end(PrimaryLink& link, const SessionIndex& position) 
     on_commit(link, position);
     state->backfill_releases.reset();
     record_progress(position.partition);
+  } else {
+    restorer_.end_transfer(link, position);
   }
 }
 
@@ -122,6 +141,7 @@ void Follower::on_link_lost(PrimaryLink& link) {
   for (Partition& state : partitions_) {
     state.link = state.link == &link ? nullptr : state.link;
   }
+  restorer_.remove_link(link);
   std::erase_if(early_manifests_, [&](const auto& early) { return early.second.link == &link; });
   links_.remove_if([&](const PrimaryLink& other) { return &other == &link; });
 }
@@ -133,41 +153,77 @@ const PartitionInfo& Follower::get_assignment(PartitionId partition) const {
   return (context_.map.get().*table_)[partition];
 }
 
-void Follower::start_session(PrimaryLink& link, const Manifest& manifest) {
+bool Follower::is_listed_complete(PartitionId partition) const {
+  return std::ranges::find(get_assignment(partition).holders, context_.id, &Holder::shard)->state ==
+         HolderState::kComplete;
+}
+
+void Follower::start_session(PrimaryLink& link, Manifest manifest) {
   const PartitionId partition = manifest.partition;
   const PartitionCopy& copy = store_.get_partition(partition);
-  const Holder& holder = *std::ranges::find(get_assignment(partition).holders, context_.id, &Holder::shard);
-  const bool is_trusted = holder.state == HolderState::kComplete && !copy.header.has_holes;
-  ManifestComparison comparison = compare_with_manifest(copy, manifest, is_trusted);
-
-  // A crash may cut the log between any two records. The drops must precede the new committed index, which could
-  // otherwise cover a dropped entry; holes that the drops leave must be declared before them.
-  if (!comparison.dropped_ranges.empty() && !is_trusted) {
-    CopyHeader header = copy.header;
-    header.has_holes = comparison.header.has_holes;
-    store_.set_header(partition, header);
-  }
-  for (const auto& [first_index, end_index] : comparison.dropped_ranges) {
-    store_.drop_entries(partition, first_index, end_index);
-  }
-  store_.set_header(partition, comparison.header);
-
-  const std::vector<EntryRun>& missing = comparison.missing_runs;
+  const bool is_trusted = is_listed_complete(partition) && !copy.has_holes();
   Partition& state = partitions_[partition];
-  state = {manifest.epoch, manifest.session, &link, manifest.committed_index, manifest.last_index};
-  if (!missing.empty() && missing.back().get_end_index() - 1 > manifest.committed_index) {
-    state.awaited_tail_index = missing.back().get_end_index() - 1;
+  state = {.epoch = manifest.epoch,
+           .session = manifest.session,
+           .link = &link,
+           .manifest_committed_index = manifest.committed_index,
+           .manifest_last_index = manifest.last_index};
+  state.comparison = std::make_unique<ManifestComparison>(copy, std::move(manifest), is_trusted);
+  steps_.add_step([this, partition, &state, epoch = state.epoch, session = state.session](int64_t& budget) {
+    const bool is_current = state.link != nullptr && state.epoch == epoch && state.session == session;
+    return is_current ? continue_session_start(partition, budget) : StepQueue::Result::kDone;
+  });
+}
+
+/// A crash may cut the log between any two records. The drops must precede the new committed index, which could
+/// otherwise cover a dropped entry; the gap that the drops leave must be declared before them.
+StepQueue::Result Follower::continue_session_start(PartitionId partition, int64_t& budget) {
+  Partition& state = partitions_[partition];
+  std::vector<IndexRange>& ranges = state.comparison->get_dropped_ranges();
+  if (!state.has_compared) {
+    state.has_compared = state.comparison->compare_entries(budget);
+    if (!state.has_compared) {
+      return StepQueue::Result::kUnfinished;
+    }
+    if (const IndexGap gap = state.comparison->get_header().gap; !ranges.empty() && !gap.is_empty()) {
+      CopyHeader header = store_.get_partition(partition).header;
+      header.gap = header.gap.unite(gap);
+      store_.set_header(partition, header);
+    }
   }
-  if (!missing.empty() && missing.front().first_index <= manifest.committed_index) {
+  for (; !ranges.empty(); ranges.pop_back()) {
+    const StepQueue::Result result = drop_entries_in_steps(store_, partition, ranges.back(), budget);
+    if (result != StepQueue::Result::kDone) {
+      return result;
+    }
+  }
+  answer_manifest(partition);
+  return StepQueue::Result::kDone;
+}
+
+void Follower::answer_manifest(PartitionId partition) {
+  Partition& state = partitions_[partition];
+  const std::unique_ptr<ManifestComparison> comparison = std::move(state.comparison);
+  store_.set_header(partition, comparison->get_header());
+  std::vector<IndexRange> missing = comparison->take_missing_ranges();
+  if (!missing.empty() && missing.back().end_index - 1 > state.manifest_committed_index) {
+    state.awaited_tail_index = missing.back().end_index - 1;
+  }
+  if (!missing.empty() && missing.front().first_index <= state.manifest_committed_index) {
     state.backfill_releases = std::make_unique<absl::flat_hash_map<uint64_t, EntryIndex>>();
   }
-  link.send_missing_entries({partition, manifest.session, std::move(comparison.missing_runs)});
+  state.link->send_missing_entries({partition, state.session, std::move(missing)});
   record_progress(partition);
+}
+
+void Follower::reject_session(PartitionId partition, EntryIndex index) {
+  Partition& state = partitions_[partition];
+  std::exchange(state.link, nullptr)->send_rejection({partition, state.session, index});
 }
 
 Follower::Partition* Follower::find_session(const PrimaryLink& link, PartitionId partition, SessionId session) {
   const bool is_current = partition < partitions_.size() && partitions_[partition].link == &link &&
-                          partitions_[partition].session == session;
+                          partitions_[partition].session == session && !partitions_[partition].comparison;
   return is_current ? &partitions_[partition] : nullptr;
 }
 
@@ -176,12 +232,11 @@ void Follower::record_progress(PartitionId partition) {
   if (state.awaited_tail_index != 0) {
     return;
   }
-  const PartitionCopy& copy = store_.get_partition(partition);
-  CopyHeader header = copy.header;
+  CopyHeader header = store_.get_partition(partition).header;
   header.last_index = std::max(header.last_index, state.manifest_last_index);
+  header.epoch = state.epoch;
   if (!state.backfill_releases) {
-    header.epoch = state.epoch;
-    header.has_holes = header.has_holes && copy.has_corrupt_entry();
+    header.gap = {};
   }
   store_.set_header(partition, header);
   acknowledge(partition);
@@ -189,8 +244,8 @@ void Follower::record_progress(PartitionId partition) {
 
 void Follower::acknowledge(PartitionId partition) {
   const Partition& state = partitions_[partition];
-  const CopyHeader& header = store_.get_partition(partition).header;
-  state.link->acknowledge_when_durable({{partition, state.session, header.last_index}, !header.has_holes});
+  const PartitionCopy& copy = store_.get_partition(partition);
+  state.link->acknowledge_when_durable({{partition, state.session, copy.header.last_index}, !copy.has_holes()});
 }
 
 }  // namespace eagerpipe::replication

@@ -8,15 +8,18 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "replication/log_shard.h"
+#include "replication/manifest_comparison.h"
 #include "replication/primary_link.h"
+#include "replication/restorer.h"
 
 namespace eagerpipe::replication {
 
 /// Keeps this shard's copies of the partitions that it follows equal to their primaries' copies. It accepts a session
-/// only from the primary of its own map's epoch, and only under the incarnation that the map lists (I6).
+/// only from the primary of its own map's epoch, and only under the incarnation that the map lists (I6). It owns
+/// the accepted links, and passes the messages about a partition that this shard restores to `restorer`.
 class Follower final : private PrimaryLinkHandler {
  public:
-  Follower(const ShardContext& context, LogStore& store, PartitionTable table);
+  Follower(const ShardContext& context, LogStore& store, StepQueue& steps, Restorer& restorer, PartitionTable table);
 
   void accept_link(std::unique_ptr<Link> link) {
     links_.emplace_back(context_.loop, store_, get_handler(), std::move(link));
@@ -26,8 +29,8 @@ class Follower final : private PrimaryLinkHandler {
   /// Handles the manifests that came before the map of their epoch. Call it after the assignments of a new map.
   void retry_early_manifests();
   void handle_disk_progress();
-  /// Tells each primary the space, if that has changed.
-  void report_space();
+  /// Reports the space, and ends the sessions whose copies have become corrupt before the map lists them as complete.
+  void run_tick();
 
  private:
   struct Partition {
@@ -36,6 +39,9 @@ class Follower final : private PrimaryLinkHandler {
     /// The newest session of the epoch. It has ended if `link` is null.
     SessionId session = 0;
     PrimaryLink* link = nullptr;
+    /// Exists until the manifest is answered.
+    std::unique_ptr<ManifestComparison> comparison;
+    bool has_compared = false;
     EntryIndex manifest_committed_index = 0;
     EntryIndex manifest_last_index = 0;
     /// The last missing entry of the manifest's uncommitted tail, or 0 once that has arrived.
@@ -52,13 +58,20 @@ class Follower final : private PrimaryLinkHandler {
 
   void on_manifest(PrimaryLink& link, Manifest manifest) override;
   void on_commit(PrimaryLink& link, const SessionIndex& position) override;
-  void on_entry(PrimaryLink& link, SessionId session, ByteView descriptor, PayloadWriter* writer) override;
+  void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) override;
   void on_backfill_end(PrimaryLink& link, const SessionIndex& position) override;
   void on_link_lost(PrimaryLink& link) override;
 
   PrimaryLinkHandler& get_handler() { return *this; }
   const PartitionInfo& get_assignment(PartitionId partition) const;
-  void start_session(PrimaryLink& link, const Manifest& manifest);
+  bool is_listed_complete(PartitionId partition) const;
+  /// Tells each primary the space, if that has changed.
+  void report_space();
+  void start_session(PrimaryLink& link, Manifest manifest);
+  /// Compares the manifest, drops what it lacks, and answers it.
+  StepQueue::Result continue_session_start(PartitionId partition, int64_t& budget);
+  void answer_manifest(PartitionId partition);
+  void reject_session(PartitionId partition, EntryIndex index);
   /// Null if the session has ended.
   Partition* find_session(const PrimaryLink& link, PartitionId partition, SessionId session);
   /// Logs and acknowledges the arrival of the whole tail, or the end of the backfill.
@@ -67,10 +80,13 @@ class Follower final : private PrimaryLinkHandler {
 
   const ShardContext context_;
   LogStore& store_;
+  StepQueue& steps_;
+  Restorer& restorer_;
   const PartitionTable table_;
   std::vector<Partition> partitions_;
   std::list<PrimaryLink> links_;
-  std::map<PartitionId, EarlyManifest> early_manifests_;
+  /// By partition and sender.
+  std::map<std::pair<PartitionId, ShardId>, EarlyManifest> early_manifests_;
   uint64_t reported_used_bytes_ = 0;
 };
 

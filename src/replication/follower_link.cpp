@@ -1,5 +1,7 @@
 #include "replication/follower_link.h"
 
+#include <algorithm>
+
 namespace eagerpipe::replication {
 namespace {
 
@@ -74,9 +76,36 @@ void FollowerLink::run_transfers() {
   }
 }
 
-void FollowerLink::queue_manifest(Manifest manifest) {
-  update_.manifests.push_back(std::move(manifest));
-  update_task_.schedule();
+std::shared_ptr<Session> FollowerLink::start_session(PartitionId partition, uint32_t epoch, SessionId id) {
+  const PartitionCopy& copy = transfers_.store.get_partition(partition);
+  const CopyHeader& header = copy.header;
+  auto session = std::make_shared<Session>(Session{id, partition, header.committed_index, header.last_index});
+  const Manifest fields{.partition = partition,
+                        .epoch = epoch,
+                        .session = id,
+                        .committed_index = header.committed_index,
+                        .last_index = header.last_index,
+                        .copy_epoch = header.epoch,
+                        .gap = header.gap,
+                        .is_copy_lost = header.epoch == 0 && transfers_.store.was_lost_at_start()};
+  transfers_.steps.add_step([this, &copy, session, fields, next_index = EntryIndex{0}](int64_t& budget) mutable {
+    // A session ends before its link is closed or destroyed.
+    if (session->has_ended) {
+      return StepQueue::Result::kDone;
+    }
+    Manifest& part = update_.manifests.emplace_back(fields);
+    const PartitionCopy::Entries& entries = copy.get_entries();
+    const auto end = entries.upper_bound(fields.last_index);
+    auto entry = entries.lower_bound(next_index);
+    for (; entry != end && budget > 0; ++entry, --budget) {
+      add_to_runs(part.runs, entry->first, entry->second->fields.epoch);
+      next_index = entry->first + 1;
+    }
+    part.is_last_part = entry == end;
+    update_task_.schedule();
+    return part.is_last_part ? StepQueue::Result::kDone : StepQueue::Result::kUnfinished;
+  });
+  return session;
 }
 
 void FollowerLink::queue_commit(const std::shared_ptr<Session>& session) {
@@ -130,6 +159,36 @@ void FollowerLink::close() {
   update_ = {};
   committed_sessions_.clear();
   handler_.on_link_lost(*this);
+}
+
+std::shared_ptr<FollowerLink> FollowerLinkSet::get_link(const Holder& holder) {
+  std::shared_ptr<FollowerLink>& link = links_[{holder.shard, holder.incarnation}];
+  if (!link) {
+    link = std::make_shared<FollowerLink>(context_, transfers_, handler_, holder, backfill_class_);
+    link->connect();
+  }
+  return link;
+}
+
+void FollowerLinkSet::run_tick() {
+  std::erase_if(links_, [](const auto& link) { return link.second.use_count() == 1; });
+  for (const auto& [id, link] : links_) {
+    link->connect();
+    link->send_update();
+  }
+}
+
+void FollowerLinkSet::run_transfers() {
+  // The links share the read budget, so a random one goes first.
+  const size_t first_link = links_.size() > 1 ? context_.loop.generate_random() % links_.size() : 0;
+  const auto middle = std::next(links_.begin(), static_cast<ptrdiff_t>(first_link));
+  for (const auto& [begin, end] : {std::pair(middle, links_.end()), std::pair(links_.begin(), middle)}) {
+    std::for_each(begin, end, [](const auto& link) {
+      if (link.second->is_open()) {
+        link.second->run_transfers();
+      }
+    });
+  }
 }
 
 }  // namespace eagerpipe::replication

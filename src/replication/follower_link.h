@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -56,8 +57,8 @@ class FollowerLink final : private LinkHandler {
   EntryChannel& get_live_channel() { return *live_channel_; }
   EntryChannel& get_backfill_channel();
   void run_transfers();
-  /// Manifests are sent at the end of this iteration.
-  void queue_manifest(Manifest manifest);
+  /// Sends the manifest of this shard's copy, in steps. Until the answer, the copy may only gain later entries.
+  std::shared_ptr<Session> start_session(PartitionId partition, uint32_t epoch, SessionId id);
   /// The session's committed index is sent with the next send_update.
   void queue_commit(const std::shared_ptr<Session>& session);
   void send_update();
@@ -89,6 +90,30 @@ class FollowerLink final : private LinkHandler {
   std::vector<std::shared_ptr<Session>> committed_sessions_;
   TimePoint update_time_;
   Task update_task_;
+};
+
+/// The links on which one shard sends entries, by shard and incarnation.
+class FollowerLinkSet {
+ public:
+  using Links = std::map<std::pair<ShardId, uint64_t>, std::shared_ptr<FollowerLink>>;
+
+  FollowerLinkSet(const ShardContext& context, TransferContext& transfers, FollowerLinkHandler& handler,
+                  TrafficClass backfill_class)
+      : context_(context), transfers_(transfers), handler_(handler), backfill_class_(backfill_class) {}
+
+  const Links& get_links() const { return links_; }
+  /// Opens the link if there is none.
+  std::shared_ptr<FollowerLink> get_link(const Holder& holder);
+  /// Removes the links to which only this set refers, reconnects the others, and sends their waiting commits.
+  void run_tick();
+  void run_transfers();
+
+ private:
+  const ShardContext context_;
+  TransferContext& transfers_;
+  FollowerLinkHandler& handler_;
+  const TrafficClass backfill_class_;
+  Links links_;
 };
 
 }  // namespace eagerpipe::replication

@@ -9,37 +9,49 @@
 #include "base/identifiers.h"
 #include "base/time.h"
 #include "eagerpipe/serialization.h"
+#include "storage/index_gap.h"
 
 namespace eagerpipe {
 
 enum class CopyState : uint8_t {
   /// A gapless prefix of the partition's history. A partition that never had an entry is usable too.
   kUsable,
-  /// The disk does not know the partition: it was wiped, or the holder stopped within milliseconds of its assignment.
+  /// The log was empty or damaged at start, and does not know the partition.
   kEmpty,
-  /// Backfill had not ended, or the disk is corrupt.
+  /// It has a gap, because a backfill had not ended, or corrupt entries. Other copies may complete it.
   kIncomplete,
+  /// The log has lost records, so the position may be too low, and any entry may be missing.
+  kDamaged,
+  /// The log is intact and does not know the partition: the shard has acknowledged nothing, or its disk is old.
+  kUnknown,
 };
 
-/// A durable copy of a partition that is not active. Among usable copies the highest (epoch, last_index) wins (I7).
+/// A durable copy of a partition that is not active. The highest (epoch, last_index) wins (I7).
 struct CopyPosition {
   PartitionId partition = 0;
   /// The partition's epoch in the map that this shard had. The position cannot change unless the partition is active.
   uint32_t map_epoch = 0;
   CopyState state = CopyState::kEmpty;
-  /// The last epoch in which this copy was the primary's or was synchronized with it.
+  /// The last epoch in which this copy was the primary's or had its whole tail.
   uint32_t epoch = 0;
   uint64_t last_index = 0;
   /// A lower bound of the committed index. A winner whose last_index is below another copy's bound has lost data.
   uint64_t committed_index = 0;
+  IndexGap gap;
+  uint64_t intact_entry_count = 0;
+  uint64_t corrupt_entry_count = 0;
+  /// If this shard restores the partition, the shards whose copies add nothing more to this one.
+  std::vector<ShardId> merged_sources;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, map_epoch, state, epoch, last_index, committed_index);
+    archive(partition, map_epoch, state, epoch, last_index, committed_index, gap, intact_entry_count,
+            corrupt_entry_count, merged_sources);
   }
 };
 
-/// A follower that the map does not list as kComplete, and that has every committed entry in `epoch`.
+/// A follower that has every committed entry in `epoch`, which the map does not yet show. The primary has that epoch on
+/// its disk too.
 struct SynchronizedFollower {
   PartitionId partition = 0;
   uint32_t epoch = 0;
@@ -111,7 +123,7 @@ struct ResourceLoad {
 };
 
 struct LogReport {
-  /// For each partition that is not active and lists this shard, under any incarnation.
+  /// For each partition that is not active and that lists this shard or has entries here.
   std::vector<CopyPosition> positions;
   std::vector<SynchronizedFollower> synchronized_followers;
   std::vector<FollowerFault> follower_faults;

@@ -1,6 +1,7 @@
 #include "replication/log_shard.h"
 
 #include <algorithm>
+#include <set>
 
 #include <nlohmann/json.hpp>
 
@@ -8,9 +9,12 @@
 #include "replication/primary.h"
 #include "replication/probe.h"
 #include "replication/resource_monitor.h"
+#include "replication/restore_source.h"
 
 namespace eagerpipe {
 namespace {
+
+using replication::StepQueue;
 
 class EntryRead final : public PendingRead {
  public:
@@ -27,18 +31,23 @@ bool is_fully_replicated(const PartitionInfo& assignment) {
                              [](const Holder& holder) { return holder.state == HolderState::kComplete; });
 }
 
-CopyState get_copy_state(const CopyHeader& header) {
-  if (header.has_holes) {
-    return CopyState::kIncomplete;
+CopyState get_copy_state(const PartitionCopy& copy, bool was_log_lost) {
+  if (copy.header.gap.is_unbounded()) {
+    return CopyState::kDamaged;
   }
-  return header.epoch == 0 ? CopyState::kEmpty : CopyState::kUsable;
+  if (copy.header.epoch == 0 && copy.header.last_index == 0) {
+    return was_log_lost ? CopyState::kEmpty : CopyState::kUnknown;
+  }
+  return copy.has_holes() || copy.header.epoch == 0 ? CopyState::kIncomplete : CopyState::kUsable;
 }
 
-/// Gives each partition to the primary or the follower logic, as the map says.
+/// Gives each partition to the primary, follower or restore logic, as the map says.
 class MappedLogShard final : public LogShard {
  public:
   MappedLogShard(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, bool is_preallocated)
-      : store_(loop, pool, disk, limit_bytes, is_preallocated), tick_timer_(loop, [this] { run_tick(); }) {}
+      : store_(loop, pool, disk, limit_bytes, is_preallocated),
+        steps_(loop),
+        tick_timer_(loop, [this] { run_tick(); }) {}
 
   ~MappedLogShard() override {
     if (context_) {
@@ -50,9 +59,11 @@ class MappedLogShard final : public LogShard {
     context_.emplace(context);
     table_ = table;
     store_.ensure_partition_count(get_assignments().size());
-    primary_.emplace(context, store_, get_assignments().size(),
+    primary_.emplace(context, store_, steps_, get_assignments().size(),
                      routing.is_recovery_paced ? TrafficClass::kRecovery : TrafficClass::kLive);
-    follower_.emplace(context, store_, table);
+    restorer_.emplace(context, store_, steps_, table);
+    restore_source_.emplace(context, store_, steps_);
+    follower_.emplace(context, store_, steps_, *restorer_, table);
     store_.set_progress_handler([this] { handle_disk_progress(); });
     context.transport.register_service(Service::kReplication,
                                        [this](std::unique_ptr<Link> link) { follower_->accept_link(std::move(link)); });
@@ -88,7 +99,7 @@ class MappedLogShard final : public LogShard {
       const PartitionCopy& copy = store_.get_partition(partition);
       acquired_count += primary_->is_acquired(partition) ? 1 : 0;
       copy_count += copy.header != CopyHeader{} ? 1 : 0;
-      incomplete_count += copy.header.has_holes ? 1 : 0;
+      incomplete_count += copy.has_holes() ? 1 : 0;
       entry_count += copy.get_entry_count();
     }
     const SegmentLog& segments = store_.get_segments();
@@ -97,6 +108,7 @@ class MappedLogShard final : public LogShard {
             {"used_bytes", get_used_bytes()},
             {"written_bytes", get_written_bytes()},
             {"copied_bytes", store_.get_copied_bytes()},
+            {"scrubbed_bytes", store_.get_scrubbed_bytes()},
             {"sync_count", segments.get_sync_count()},
             {"segment_count", segments.get_segment_count()},
             {"entry_count", entry_count},
@@ -157,22 +169,76 @@ class MappedLogShard final : public LogShard {
   }
 
   void apply_map() {
+    int64_t budget = StepQueue::kIterationBudget;
+    if (apply_assignments(budget) != StepQueue::Result::kDone && !std::exchange(is_map_step_queued_, true)) {
+      steps_.add_step([this](int64_t& step_budget) {
+        const auto result = apply_assignments(step_budget);
+        is_map_step_queued_ = result != StepQueue::Result::kDone;
+        return result;
+      });
+    }
+  }
+
+  /// The role unloads each partition that it loses. Those beyond `budget` stay in their old epoch for now, which is as
+  /// safe as a late map.
+  StepQueue::Result apply_assignments(int64_t& budget) {
+    auto result = StepQueue::Result::kDone;
     for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
-      const PartitionInfo& assignment = get_assignments()[partition];
-      const Holder* holder = find_own_holder(assignment);
-      const bool is_acting = holder != nullptr && holder->incarnation == context_->incarnation &&
-                             assignment.state == PartitionState::kActive;
-      const bool is_primary = is_acting && holder == assignment.holders.data();
-      primary_->apply_assignment(partition, is_primary ? &assignment : nullptr);
-      follower_->apply_assignment(partition, is_acting && !is_primary ? &assignment : nullptr);
-      if (holder == nullptr && store_.get_partition(partition).header != CopyHeader{} &&
-          is_fully_replicated(assignment)) {
-        // The empty header goes first, so that no crash leaves a copy that looks usable and lacks its entries.
-        store_.set_header(partition, {});
-        store_.drop_entries(partition, 0, UINT64_MAX);
+      if (primary_->is_acquired(partition) && get_assignments()[partition].get_primary() != context_->id) {
+        if (budget <= 0) {
+          result = StepQueue::Result::kUnfinished;
+          continue;
+        }
+        budget -= StepQueue::kEntryChangeCost * static_cast<int64_t>(store_.get_partition(partition).get_entry_count());
       }
+      apply_assignment(partition);
     }
     follower_->retry_early_manifests();
+    return result;
+  }
+
+  void apply_assignment(PartitionId partition) {
+    const PartitionInfo& assignment = get_assignments()[partition];
+    const Holder* holder = find_own_holder(assignment);
+    const bool is_current = holder != nullptr && holder->incarnation == context_->incarnation;
+    const bool is_first = is_current && holder == assignment.holders.data();
+    const bool is_active = assignment.state == PartitionState::kActive;
+    // A copy that has dropped a corrupt entry may be promoted before its report arrives. The report then demotes it.
+    const bool is_primary = is_active && is_first && store_.get_partition(partition).header.gap.is_empty();
+    const bool is_source =
+        assignment.is_restoring && assignment.lists_copy(context_->id) && assignment.holders[0].shard != context_->id;
+    primary_->apply_assignment(partition, is_primary ? &assignment : nullptr);
+    follower_->apply_assignment(partition, is_active && is_current && !is_first ? &assignment : nullptr);
+    restorer_->apply_assignment(partition, assignment.is_restoring && is_first ? &assignment : nullptr);
+    restore_source_->apply_assignment(partition, is_source ? &assignment : nullptr);
+    if (is_copy_obsolete(partition) && dropped_partitions_.insert(partition).second) {
+      steps_.add_step([this, partition](int64_t& budget) { return drop_copy(partition, budget); });
+    }
+  }
+
+  /// This is the only condition under which a shard gives up a whole copy (I13).
+  bool is_copy_obsolete(PartitionId partition) const {
+    const PartitionInfo& assignment = get_assignments()[partition];
+    const PartitionCopy& copy = store_.get_partition(partition);
+    return !assignment.lists_copy(context_->id) && (copy.header != CopyHeader{} || copy.get_entry_count() > 0) &&
+           is_fully_replicated(assignment);
+  }
+
+  StepQueue::Result drop_copy(PartitionId partition, int64_t& budget) {
+    if (is_copy_obsolete(partition)) {
+      // The gap goes first, so that no crash leaves a copy that looks usable and lacks entries.
+      if (const CopyHeader header{.gap = IndexGap::make_unbounded()};
+          store_.get_partition(partition).header != header) {
+        store_.set_header(partition, header);
+      }
+      const auto result = replication::drop_entries_in_steps(store_, partition, {0, UINT64_MAX}, budget);
+      if (result != StepQueue::Result::kDone) {
+        return result;
+      }
+      store_.set_header(partition, {});
+    }
+    dropped_partitions_.erase(partition);
+    return StepQueue::Result::kDone;
   }
 
   void handle_disk_progress() {
@@ -185,6 +251,7 @@ class MappedLogShard final : public LogShard {
     if (!is_primary_first) {
       primary_->handle_disk_progress();
     }
+    steps_.handle_disk_progress();
     if (probe_) {
       probe_->handle_disk_progress();
     }
@@ -192,34 +259,42 @@ class MappedLogShard final : public LogShard {
 
   void run_tick() {
     primary_->run_tick();
-    follower_->report_space();
+    follower_->run_tick();
+    restore_source_->run_tick();
     monitor_->sample(primary_->get_link_delay());
   }
 
   void add_copy_to_report(PartitionId partition, LogReport& report) const {
     const PartitionInfo& assignment = get_assignments()[partition];
     const Holder* holder = find_own_holder(assignment);
-    if (holder == nullptr) {
-      return;
-    }
     const PartitionCopy& copy = store_.get_partition(partition);
-    const CopyHeader& header = copy.header;
-    if (assignment.state != PartitionState::kActive) {
-      if (copy.end_position <= store_.get_segments().get_durable_position()) {
-        report.positions.push_back({partition, assignment.epoch, get_copy_state(header), header.epoch,
-                                    header.last_index, header.committed_index});
+    if (assignment.state == PartitionState::kActive) {
+      if (holder != nullptr && copy.has_holes() && holder->state == HolderState::kComplete &&
+          holder->incarnation == context_->incarnation) {
+        report.corrupt_copies.push_back({partition, assignment.epoch});
       }
-    } else if (header.has_holes && holder->state == HolderState::kComplete &&
-               holder->incarnation == context_->incarnation) {
-      report.corrupt_copies.push_back({partition, assignment.epoch});
+    } else if ((assignment.lists_copy(context_->id) || copy.get_entry_count() > 0) &&
+               !primary_->is_acquired(partition) && copy.end_position <= store_.get_segments().get_durable_position()) {
+      const CopyHeader& header = copy.header;
+      const size_t corrupt_count = copy.get_corrupt_indexes().size();
+      report.positions.push_back({partition, assignment.epoch, get_copy_state(copy, store_.was_lost_at_start()),
+                                  header.epoch, header.last_index, header.committed_index, header.gap,
+                                  copy.get_entry_count() - corrupt_count, corrupt_count,
+                                  restorer_->list_merged_sources(partition)});
     }
   }
 
   LogStore store_;
+  StepQueue steps_;
+  bool is_map_step_queued_ = false;
+  /// Those with a queued drop_copy.
+  std::set<PartitionId> dropped_partitions_;
   // These are set by `start`.
   std::optional<ShardContext> context_;
   PartitionTable table_ = nullptr;
   std::optional<replication::Primary> primary_;
+  std::optional<replication::Restorer> restorer_;
+  std::optional<replication::RestoreSource> restore_source_;
   std::optional<replication::Follower> follower_;
   std::optional<replication::ResourceMonitor> monitor_;
   std::optional<replication::ProbeResponder> probe_responder_;

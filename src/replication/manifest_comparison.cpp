@@ -4,50 +4,59 @@
 
 namespace eagerpipe::replication {
 
-void check_manifest(const Manifest& manifest) {
-  EntryIndex end_index = 1;
-  for (const EntryRun& run : manifest.runs) {
-    if (run.first_index < end_index || run.get_end_index() <= run.first_index ||
-        run.get_end_index() - 1 > manifest.last_index) {
-      throw FormatError("a manifest's entries are not in index order");
+bool ManifestScan::visit_entries(const Manifest& manifest, int64_t& budget, Visitor visitor) {
+  for (; run_index_ < manifest.runs.size(); ++run_index_) {
+    const EntryRun& run = manifest.runs[run_index_];
+    for (next_index_ = std::max(next_index_, run.first_index); next_index_ < run.get_end_index(); ++next_index_) {
+      if (budget-- <= 0) {
+        return false;
+      }
+      const bool is_missing = visitor(next_index_, run.epoch);
+      if (is_missing && is_range_open_) {
+        ranges_.back().end_index = next_index_ + 1;
+      } else if (is_missing) {
+        ranges_.push_back({next_index_, next_index_ + 1});
+      }
+      is_range_open_ = is_missing;
     }
-    end_index = run.get_end_index();
   }
+  return true;
 }
 
-ManifestComparison compare_with_manifest(const PartitionCopy& copy, const Manifest& manifest, bool is_trusted) {
-  const EntryIndex trusted_index = is_trusted ? std::min(copy.header.committed_index, manifest.last_index) : 0;
-  ManifestComparison result;
-  auto own = copy.get_entries().begin();
-  const auto own_end = copy.get_entries().end();
-  EntryIndex kept_index = 0;
-  bool has_dropped = false;
-  for (const EntryRun& run : manifest.runs) {
-    for (EntryIndex index = run.first_index; index < run.get_end_index(); ++index) {
-      for (; own != own_end && own->first < index; ++own) {
-        has_dropped = true;
-      }
-      if (own != own_end && own->first == index && own->second->fields.epoch == run.epoch && !own->second->is_corrupt) {
-        if (std::exchange(has_dropped, false)) {
-          result.dropped_ranges.emplace_back(kept_index + 1, index);
-        }
-        kept_index = index;
-        ++own;
-      } else if (index > trusted_index) {
-        add_to_runs(result.missing_runs, index, run.epoch);
-      }
-    }
-  }
-  if (has_dropped || own != own_end) {
-    result.dropped_ranges.emplace_back(kept_index + 1, UINT64_MAX);
-  }
+ManifestComparison::ManifestComparison(const PartitionCopy& copy, Manifest manifest, bool is_trusted)
+    : copy_(copy),
+      manifest_(std::move(manifest)),
+      trusted_index_(is_trusted ? std::min(copy.header.committed_index, manifest_.last_index) : 0) {}
 
-  result.header = copy.header;
-  result.header.committed_index = std::max(manifest.committed_index, trusted_index);
-  result.header.last_index = std::max(result.header.committed_index, kept_index);
-  result.header.has_holes |=
-      !result.missing_runs.empty() && result.missing_runs.front().first_index <= result.header.last_index;
-  return result;
+bool ManifestComparison::compare_entries(int64_t& budget) {
+  const PartitionCopy::Entries& entries = copy_.get_entries();
+  auto first_unkept = entries.upper_bound(kept_index_);
+  const bool has_ended = scan_.visit_entries(manifest_, budget, [&](EntryIndex index, uint32_t epoch) {
+    const auto own = first_unkept == entries.end() || first_unkept->first == index ? first_unkept : entries.find(index);
+    if (own != entries.end() && own->second->fields.epoch == epoch && !own->second->is_corrupt) {
+      if (own != first_unkept) {
+        dropped_ranges_.push_back({kept_index_ + 1, index});
+      }
+      kept_index_ = index;
+      first_unkept = std::next(own);
+      gap_ = missing_span_;
+      return false;
+    }
+    if (index > trusted_index_) {
+      missing_span_ = missing_span_.unite({index, index, epoch});
+      gap_ = index <= manifest_.committed_index ? missing_span_ : gap_;
+    }
+    return index > trusted_index_;
+  });
+  if (has_ended && first_unkept != entries.end()) {
+    dropped_ranges_.push_back({kept_index_ + 1, UINT64_MAX});
+  }
+  return has_ended;
+}
+
+CopyHeader ManifestComparison::get_header() const {
+  const EntryIndex committed_index = std::max(manifest_.committed_index, trusted_index_);
+  return {copy_.header.epoch, gap_, std::max(committed_index, kept_index_), committed_index};
 }
 
 }  // namespace eagerpipe::replication

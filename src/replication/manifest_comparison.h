@@ -1,26 +1,59 @@
 #pragma once
 
-#include <utility>
 #include <vector>
+
+#include <absl/functional/function_ref.h>
 
 #include "replication/messages.h"
 #include "storage/partition_copy.h"
 
 namespace eagerpipe::replication {
 
-struct ManifestComparison {
-  /// Half-open index ranges that cover each entry that is not in the manifest or is corrupt, and no other live entry.
-  std::vector<std::pair<EntryIndex, EntryIndex>> dropped_ranges;
-  std::vector<EntryRun> missing_runs;
-  /// The copy's header once the ranges are dropped. Its epoch is still the old one.
-  CopyHeader header;
+/// Visits the entries of a manifest in index order, in any number of steps, and collects those to ask for.
+class ManifestScan {
+ public:
+  /// Returns whether to ask for the entry.
+  using Visitor = absl::FunctionRef<bool(EntryIndex index, uint32_t epoch)>;
+
+  /// Continues until `budget` is used up. Returns whether every entry has been visited.
+  bool visit_entries(const Manifest& manifest, int64_t& budget, Visitor visitor);
+  std::vector<IndexRange> take_ranges() { return std::move(ranges_); }
+
+ private:
+  size_t run_index_ = 0;
+  EntryIndex next_index_ = 0;
+  std::vector<IndexRange> ranges_;
+  bool is_range_open_ = false;
 };
 
-/// Throws FormatError if the runs are not in order.
-void check_manifest(const Manifest& manifest);
+/// Finds how a follower's copy differs from its primary's manifest. The copy does not change meanwhile.
+class ManifestComparison {
+ public:
+  /// A copy that `is_trusted` has had every entry up to its committed index, so one that it lacks there is released,
+  /// and has only reappeared on the primary.
+  ManifestComparison(const PartitionCopy& copy, Manifest manifest, bool is_trusted);
 
-/// A copy that `is_trusted` has had every entry up to its committed index, so one that it lacks there is released, and
-/// has only reappeared on the primary.
-ManifestComparison compare_with_manifest(const PartitionCopy& copy, const Manifest& manifest, bool is_trusted);
+  /// Continues until `budget` is used up. Returns whether the comparison has ended. The results below need that.
+  bool compare_entries(int64_t& budget);
+
+  /// They cover each entry that is not in the manifest or is corrupt, and no other live entry.
+  std::vector<IndexRange>& get_dropped_ranges() { return dropped_ranges_; }
+  std::vector<IndexRange> take_missing_ranges() { return scan_.take_ranges(); }
+  /// The copy's header once the ranges are dropped. Its epoch is still the old one.
+  CopyHeader get_header() const;
+
+ private:
+  const PartitionCopy& copy_;
+  const Manifest manifest_;
+  const EntryIndex trusted_index_;
+  ManifestScan scan_;
+  std::vector<IndexRange> dropped_ranges_;
+  /// The last entry that both have.
+  EntryIndex kept_index_ = 0;
+  /// Spans all missing entries.
+  IndexGap missing_span_;
+  /// Spans those below the copy's new last index. The others arrive in order, and so leave no gap.
+  IndexGap gap_;
+};
 
 }  // namespace eagerpipe::replication

@@ -17,6 +17,16 @@ void add_to_runs(std::vector<EntryRun>& runs, EntryIndex index, uint32_t epoch) 
   }
 }
 
+void check_manifest(const Manifest& part, EntryIndex end_index) {
+  for (const EntryRun& run : part.runs) {
+    if (run.first_index < end_index || run.get_end_index() <= run.first_index ||
+        run.get_end_index() - 1 > part.last_index) {
+      throw FormatError("a manifest's entries are not in index order");
+    }
+    end_index = run.get_end_index();
+  }
+}
+
 uint64_t get_charge(const SelectWriter& message) {
   return get_payload_charge(message.reserve_bytes) + (message.is_new ? kEntryReservationBytes : 0);
 }

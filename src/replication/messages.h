@@ -3,6 +3,9 @@
 //
 // A session is one synchronization of one follower with one partition, and the entries that follow it. It ends with
 // the link, with the epoch, or when the follower rejects it. Messages of an ended session are ignored.
+//
+// While a partition is restored, each other copy takes the primary's side of a session with holders[0]. That holder
+// drops nothing for such a manifest, and may ask for missing entries several times.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +14,7 @@
 
 #include "base/identifiers.h"
 #include "storage/entry_header.h"
+#include "storage/index_gap.h"
 #include "transport/link.h"
 
 namespace eagerpipe::replication {
@@ -48,7 +52,20 @@ struct EntryRun {
   }
 };
 
-/// Starts a session.
+/// The half-open range [first_index, end_index).
+struct IndexRange {
+  EntryIndex first_index = 0;
+  EntryIndex end_index = 0;
+
+  bool operator==(const IndexRange&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(first_index, end_index);
+  }
+};
+
+/// Starts a session. A large one is sent in parts, which differ only in `runs` and `is_last_part`.
 struct Manifest {
   PartitionId partition = 0;
   uint32_t epoch = 0;
@@ -57,10 +74,15 @@ struct Manifest {
   EntryIndex last_index = 0;
   /// All live entries, in index order.
   std::vector<EntryRun> runs;
+  bool is_last_part = true;
+  /// The rest of the sender's CopyHeader, and whether its copy is CopyState::kEmpty. Only a restore needs them.
+  uint32_t copy_epoch = 0;
+  IndexGap gap;
+  bool is_copy_lost = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, session, committed_index, last_index, runs);
+    archive(partition, epoch, session, committed_index, last_index, runs, is_last_part, copy_epoch, gap, is_copy_lost);
   }
 };
 
@@ -112,6 +134,8 @@ struct FinishEntry {
 
   WriterId writer = 0;
   SessionId session = 0;
+  /// 1 if the sender of a restore has only the descriptor, so that the receiver learns what it lacks.
+  uint64_t is_corrupt = 0;
 };
 
 struct AbandonWriter {
@@ -143,11 +167,12 @@ struct BackfillEnd {
 struct MissingEntries {
   PartitionId partition = 0;
   SessionId session = 0;
-  std::vector<EntryRun> runs;
+  /// Every entry of the manifest in these ranges, which are in index order.
+  std::vector<IndexRange> ranges;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, session, runs);
+    archive(partition, session, ranges);
   }
 };
 
@@ -195,6 +220,8 @@ struct FollowerUpdate {
 
 /// Appends `index` to the last run if it continues it.
 void add_to_runs(std::vector<EntryRun>& runs, EntryIndex index, uint32_t epoch);
+/// Throws FormatError unless the runs of `part` are in order and start at or after `end_index`.
+void check_manifest(const Manifest& part, EntryIndex end_index);
 uint64_t get_charge(const SelectWriter& message);
 
 /// Sends a control message of any size, in parts that a MessageAssembler joins.

@@ -1,6 +1,7 @@
 #include "replication/primary.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/error.h"
 #include "base/median.h"
@@ -19,18 +20,19 @@ constexpr Duration kSlowTimeout = 2s;
 
 }  // namespace
 
-Primary::Primary(const ShardContext& context, LogStore& store, size_t partition_count, TrafficClass backfill_class)
+Primary::Primary(const ShardContext& context, LogStore& store, StepQueue& steps, size_t partition_count,
+                 TrafficClass backfill_class)
     : context_(context),
       store_(store),
-      backfill_class_(backfill_class),
       resume_task_(context.loop, [this] { resume_work(); }),
-      transfers_{store, context.pool, [this] { resume_task_.schedule(); }},
+      transfers_{store, context.pool, steps, [this] { resume_task_.schedule(); }},
+      links_(context, transfers_, *this, backfill_class),
       partitions_(partition_count) {}
 
 void Primary::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
   Partition& state = partitions_[partition];
   if (state.epoch != (assignment != nullptr ? assignment->epoch : 0)) {
-    std::ranges::for_each(state.replicas, end_session);
+    std::ranges::for_each(state.replicas, end_session, &Replica::session);
     state.replicas.clear();
     if (assignment != nullptr) {
       start_epoch(partition, *assignment);
@@ -39,7 +41,8 @@ void Primary::apply_assignment(PartitionId partition, const PartitionInfo* assig
     }
   }
   for (size_t i = 0; i < state.replicas.size(); ++i) {
-    state.replicas[i].is_listed_complete = assignment->holders[i + 1].state == HolderState::kComplete;
+    state.replicas[i].needs_report =
+        assignment->holders[i + 1].state != HolderState::kComplete || assignment->min_copy_epoch == 0;
   }
 }
 
@@ -65,11 +68,7 @@ void Primary::run_tick() {
       previous_time < get_grace_period_end_time()) {
     startup_lag_time_ = now;
   }
-  std::erase_if(links_, [](const auto& link) { return link.second.use_count() == 1; });
-  for (const auto& [id, link] : links_) {
-    link->connect();
-    link->send_update();
-  }
+  links_.run_tick();
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
     for (Replica& replica : partitions_[partition].replicas) {
       if (!replica.session) {
@@ -91,7 +90,7 @@ void Primary::add_to_report(LogReport& report) const {
     }
     for (const Replica& replica : state.replicas) {
       const ShardId shard = replica.link->get_shard();
-      if (!replica.is_listed_complete && replica.session && replica.session->is_complete) {
+      if (replica.needs_report && state.durable_index && replica.session && replica.session->is_complete) {
         report.synchronized_followers.push_back({static_cast<PartitionId>(partition), state.epoch, shard});
       }
       if (const auto cause = find_fault(replica)) {
@@ -127,7 +126,7 @@ bool Primary::is_follower_stalled(PartitionId partition, Duration min_duration) 
 
 std::vector<const FollowerLink*> Primary::list_used_links() const {
   std::vector<const FollowerLink*> used_links;
-  for (const auto& [id, link] : links_) {
+  for (const auto& [id, link] : links_.get_links()) {
     if (link->is_open() && (context_.loop.get_time() - link->get_writable_time() < kLinkUseTime ||
                             link->get_congestion_delay() > kTickInterval)) {
       used_links.push_back(link.get());
@@ -161,7 +160,7 @@ void Primary::on_update(const FollowerUpdate& update) {
   }
   for (const SessionIndex& rejection : update.rejections) {
     if (Replica* replica = find_replica(rejection.partition, rejection.session)) {
-      end_session(*replica);
+      end_session(replica->session);
       replica->was_rejected = true;
     }
   }
@@ -172,7 +171,7 @@ void Primary::on_link_lost(FollowerLink& link) {
   for (Partition& state : partitions_) {
     for (Replica& replica : state.replicas) {
       if (replica.link.get() == &link) {
-        end_session(replica);
+        end_session(replica.session);
       }
     }
   }
@@ -182,46 +181,24 @@ void Primary::start_epoch(PartitionId partition, const PartitionInfo& assignment
   Partition& state = partitions_[partition];
   state.epoch = assignment.epoch;
   state.durable_index.reset();
-  const PartitionCopy& copy = store_.get_partition(partition);
-  CopyHeader header = copy.header;
+  state.is_acquisition_queued = false;
+  CopyHeader header = store_.get_partition(partition).header;
+  // The followers drop what the manifest lacks, so a gap here would remove their copies of its entries.
+  EAGERPIPE_CHECK(header.gap.is_empty());
   header.epoch = assignment.epoch;
-  // The controller makes an incomplete copy the primary only if an operator has accepted the loss.
-  header.has_holes = header.has_holes && copy.has_corrupt_entry();
+  // Lost entries may have had any index of an earlier history.
+  header.last_index = std::max(header.last_index, assignment.history << kHistoryIndexShift);
   store_.set_header(partition, header);
   await_sync(partition);
   for (const Holder& holder : std::span(assignment.holders).subspan(1)) {
-    start_session(partition, state.replicas.emplace_back(Replica{.link = get_link(holder)}));
+    start_session(partition, state.replicas.emplace_back(Replica{.link = links_.get_link(holder)}));
   }
-}
-
-std::shared_ptr<FollowerLink> Primary::get_link(const Holder& holder) {
-  std::shared_ptr<FollowerLink>& link = links_[{holder.shard, holder.incarnation}];
-  if (!link) {
-    link = std::make_shared<FollowerLink>(context_, transfers_, static_cast<FollowerLinkHandler&>(*this), holder,
-                                          backfill_class_);
-    link->connect();
-  }
-  return link;
 }
 
 void Primary::start_session(PartitionId partition, Replica& replica) {
-  if (!replica.link->is_open()) {
-    return;
-  }
-  const PartitionCopy& copy = store_.get_partition(partition);
-  Manifest manifest{partition, get_epoch(partition), next_session_++, copy.header.committed_index,
-                    copy.header.last_index};
-  for (const auto& [index, entry] : copy.get_entries()) {
-    add_to_runs(manifest.runs, index, entry->fields.epoch);
-  }
-  replica.session =
-      std::make_shared<Session>(Session{manifest.session, partition, manifest.committed_index, manifest.last_index});
-  replica.link->queue_manifest(std::move(manifest));
-}
-
-void Primary::end_session(Replica& replica) {
-  if (replica.session) {
-    std::exchange(replica.session, nullptr)->has_ended = true;
+  // Nothing commits while a replica has not answered, so no entry of the manifest is released meanwhile.
+  if (replica.link->is_open()) {
+    replica.session = replica.link->start_session(partition, get_epoch(partition), next_session_++);
   }
 }
 
@@ -240,20 +217,25 @@ Primary::Replica* Primary::find_replica(PartitionId partition, SessionId session
 void Primary::send_missing_entries(Replica& replica, const MissingEntries& missing) {
   const std::shared_ptr<Session>& session = replica.session;
   const auto& entries = store_.get_partition(session->partition).get_entries();
-  const auto send_range = [&](EntryIndex first_index, EntryIndex end_index) {
+  const EntryIndex tail_index = session->manifest_committed_index + 1;
+  const auto send_tail = [&](EntryIndex first_index, EntryIndex end_index) {
     for (auto entry = entries.lower_bound(first_index); entry != entries.end() && entry->first < end_index; ++entry) {
-      const bool is_backfill = entry->first <= session->manifest_committed_index;
-      (is_backfill ? replica.link->get_backfill_channel() : replica.link->get_live_channel())
-          .send_entry(session, entry->second, 0);
+      replica.link->get_live_channel().send_entry(session, entry->second, 0);
     }
   };
-  for (const EntryRun& run : missing.runs) {
-    send_range(run.first_index, run.get_end_index());
+  std::vector<IndexRange> backfill_ranges;
+  for (const auto& [first_index, end_index] : missing.ranges) {
+    if (first_index < tail_index) {
+      backfill_ranges.push_back({first_index, std::min(end_index, tail_index)});
+    }
+    if (end_index > tail_index) {
+      send_tail(std::max(first_index, tail_index), end_index);
+    }
   }
-  if (!missing.runs.empty() && missing.runs.front().first_index <= session->manifest_committed_index) {
-    replica.link->get_backfill_channel().send_backfill_end(session);
+  if (!backfill_ranges.empty()) {
+    replica.link->get_backfill_channel().send_backfill(session, backfill_ranges);
   }
-  send_range(session->manifest_last_index + 1, UINT64_MAX);
+  send_tail(session->manifest_last_index + 1, UINT64_MAX);
   session->is_streaming = true;
   transfers_.has_follower_unblocked = true;
 }
@@ -284,9 +266,20 @@ void Primary::advance_commit(PartitionId partition) {
     });
   }
   // A session's first acknowledgment covers the whole manifest, so the tail is now committed.
-  if (!std::exchange(state.is_acquired, true)) {
-    handler_->on_partition_acquired(partition);
+  if (!state.is_acquired && !std::exchange(state.is_acquisition_queued, true)) {
+    queue_acquisition(partition);
   }
+}
+
+void Primary::queue_acquisition(PartitionId partition) {
+  transfers_.steps.add_step([this, partition, epoch = get_epoch(partition)](int64_t& budget) {
+    if (get_epoch(partition) == epoch) {
+      budget -= StepQueue::kEntryChangeCost * static_cast<int64_t>(store_.get_partition(partition).get_entry_count());
+      partitions_[partition].is_acquired = true;
+      handler_->on_partition_acquired(partition);
+    }
+    return StepQueue::Result::kDone;
+  });
 }
 
 void Primary::probe_replica(PartitionId partition, Replica& replica) {
@@ -330,8 +323,9 @@ LogUsage Primary::get_usage(PartitionId partition) const {
   LogUsage fullest{store_.get_used_bytes(), get_space_bytes(store_.get_limit_bytes(), SpaceLimit::kData)};
   for (const Replica& replica : partitions_[partition].replicas) {
     const LogUsage usage = replica.link->get_usage();
-    if (usage.capacity_bytes > 0 && static_cast<double>(usage.used_bytes) * static_cast<double>(fullest.capacity_bytes) >
-                                        static_cast<double>(fullest.used_bytes) * static_cast<double>(usage.capacity_bytes)) {
+    if (usage.capacity_bytes > 0 &&
+        static_cast<double>(usage.used_bytes) * static_cast<double>(fullest.capacity_bytes) >
+            static_cast<double>(fullest.used_bytes) * static_cast<double>(usage.capacity_bytes)) {
       fullest = usage;
     }
   }
@@ -346,16 +340,7 @@ bool Primary::has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass
 }
 
 void Primary::resume_work() {
-  // The links share the read budget, so a random one goes first.
-  const size_t first_link = links_.size() > 1 ? context_.loop.generate_random() % links_.size() : 0;
-  const auto middle = std::next(links_.begin(), static_cast<ptrdiff_t>(first_link));
-  for (const auto& [begin, end] : {std::pair(middle, links_.end()), std::pair(links_.begin(), middle)}) {
-    std::for_each(begin, end, [](const auto& link) {
-      if (link.second->is_open()) {
-        link.second->run_transfers();
-      }
-    });
-  }
+  links_.run_transfers();
   // Streams that wait for a dead follower must not be polled whenever the other streams make progress.
   is_role_awaiting_disk_ |= std::exchange(transfers_.has_follower_unblocked, false);
   if (is_role_awaiting_disk_ && store_.is_writable()) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -21,7 +20,8 @@ class Primary final : private FollowerLinkHandler {
   /// The period of run_tick.
   static constexpr Duration kTickInterval = 100ms;
 
-  Primary(const ShardContext& context, LogStore& store, size_t partition_count, TrafficClass backfill_class);
+  Primary(const ShardContext& context, LogStore& store, StepQueue& steps, size_t partition_count,
+          TrafficClass backfill_class);
 
   void set_handler(LogHandler& handler) { handler_ = &handler; }
   /// Starts, continues or, with null, stops leading the partition.
@@ -49,7 +49,8 @@ class Primary final : private FollowerLinkHandler {
     std::shared_ptr<FollowerLink> link;
     /// Null while the link is closed, and from a rejection to the next tick.
     std::shared_ptr<Session> session;
-    bool is_listed_complete = false;
+    /// The map does not yet show that both have this epoch's entries.
+    bool needs_report = false;
     bool was_rejected = false;
     /// For how many ticks the follower has owed the acknowledgment of `probe_index`.
     EntryIndex probe_index = 0;
@@ -63,6 +64,8 @@ class Primary final : private FollowerLinkHandler {
     /// 0 unless this shard is the primary.
     uint32_t epoch = 0;
     bool is_acquired = false;
+    /// The tail is committed, and the role is told in a later step.
+    bool is_acquisition_queued = false;
     /// Null until this epoch's partition record is durable.
     std::optional<EntryIndex> durable_index;
     absl::InlinedVector<Replica, 1> replicas;
@@ -81,14 +84,13 @@ class Primary final : private FollowerLinkHandler {
   void on_link_lost(FollowerLink& link) override;
 
   void start_epoch(PartitionId partition, const PartitionInfo& assignment);
-  std::shared_ptr<FollowerLink> get_link(const Holder& holder);
   void start_session(PartitionId partition, Replica& replica);
-  static void end_session(Replica& replica);
   /// Null if the session has ended.
   Replica* find_replica(PartitionId partition, SessionId session);
   void send_missing_entries(Replica& replica, const MissingEntries& missing);
   void await_sync(PartitionId partition);
   void advance_commit(PartitionId partition);
+  void queue_acquisition(PartitionId partition);
   void probe_replica(PartitionId partition, Replica& replica);
   TimePoint get_grace_period_end_time() const;
   /// Whether the start of the cluster explains a silent or late follower.
@@ -105,12 +107,10 @@ class Primary final : private FollowerLinkHandler {
   /// Of the last tick that was late while this shard started.
   std::optional<TimePoint> startup_lag_time_;
   LogStore& store_;
-  const TrafficClass backfill_class_;
   LogHandler* handler_ = nullptr;
   Task resume_task_;
   TransferContext transfers_;
-  /// By shard and incarnation. A link that only this map refers to is removed at the next tick.
-  std::map<std::pair<ShardId, uint64_t>, std::shared_ptr<FollowerLink>> links_;
+  FollowerLinkSet links_;
   std::vector<Partition> partitions_;
   std::deque<UnsyncedIndex> unsynced_indexes_;
   SessionId next_session_ = 1;

@@ -146,7 +146,7 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
       handler_.on_commit(*this, commit);
     }
     for (Manifest& manifest : update.manifests) {
-      handler_.on_manifest(*this, std::move(manifest));
+      add_manifest_part(std::move(manifest));
     }
   } else {
     throw FormatError("unexpected message type " + std::to_string(type) + " from a primary");
@@ -165,6 +165,22 @@ void PrimaryLink::resume_channels() {
   } catch (const FormatError& error) {
     spdlog::warn("closing a replication link: {}", error.what());
     handler_.on_link_lost(*this);
+  }
+}
+
+void PrimaryLink::add_manifest_part(Manifest part) {
+  auto earlier = partial_manifests_.extract(part.partition);
+  std::vector<EntryRun> runs;
+  if (earlier && earlier.mapped().session == part.session) {
+    runs = std::move(earlier.mapped().runs);
+  }
+  check_manifest(part, runs.empty() ? 1 : runs.back().get_end_index());
+  runs.insert(runs.end(), part.runs.begin(), part.runs.end());
+  part.runs = std::move(runs);
+  if (part.is_last_part) {
+    handler_.on_manifest(*this, std::move(part));
+  } else {
+    partial_manifests_.emplace(part.partition, std::move(part));
   }
 }
 
@@ -193,9 +209,9 @@ void PrimaryLink::select_writer(const SelectWriter& message) {
 }
 
 void PrimaryLink::finish_entry(ByteView message) {
-  const auto [writer_id, session] = read_object<FinishEntry>(message);
-  const auto writer = writers_.extract(writer_id);
-  handler_.on_entry(*this, session, message.subspan(sizeof(FinishEntry)), writer ? writer.mapped().get() : nullptr);
+  const auto finish = read_object<FinishEntry>(message);
+  const auto writer = writers_.extract(finish.writer);
+  handler_.on_entry(*this, finish, message.subspan(sizeof(FinishEntry)), writer ? writer.mapped().get() : nullptr);
 }
 
 }  // namespace eagerpipe::replication

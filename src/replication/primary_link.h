@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <memory>
 
 #include "replication/messages.h"
@@ -18,7 +19,7 @@ class PrimaryLinkHandler {
   virtual void on_manifest(PrimaryLink& link, Manifest manifest) = 0;
   virtual void on_commit(PrimaryLink& link, const SessionIndex& position) = 0;
   /// `writer` has the whole payload, or is null if that did not fit.
-  virtual void on_entry(PrimaryLink& link, SessionId session, ByteView descriptor, PayloadWriter* writer) = 0;
+  virtual void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) = 0;
   virtual void on_backfill_end(PrimaryLink& link, const SessionIndex& position) = 0;
   /// The callee destroys the link.
   virtual void on_link_lost(PrimaryLink& link) = 0;
@@ -49,6 +50,7 @@ class PrimaryLink final : private LinkHandler {
   void on_link_closed(const LinkError& /*error*/) override { handler_.on_link_lost(*this); }
 
   void resume_channels();
+  void add_manifest_part(Manifest part);
   void select_writer(const SelectWriter& message);
   void finish_entry(ByteView message);
 
@@ -58,6 +60,8 @@ class PrimaryLink final : private LinkHandler {
   std::list<Channel> channels_;
   Hello hello_;
   MessageAssembler assembler_;
+  /// The leading parts of each partition's newest manifest.
+  std::map<PartitionId, Manifest> partial_manifests_;
   /// A writer that did not fit is absent.
   absl::btree_map<WriterId, std::unique_ptr<PayloadWriter>> writers_;
   std::deque<std::pair<LogPosition, Acknowledgment>> unsynced_acknowledgments_;

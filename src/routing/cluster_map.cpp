@@ -6,6 +6,22 @@
 
 namespace eagerpipe {
 
+absl::InlinedVector<ShardId, 4> PartitionInfo::list_copies() const {
+  absl::InlinedVector<ShardId, 4> shards;
+  std::ranges::transform(holders, std::back_inserter(shards), &Holder::shard);
+  for (const RetiredHolder& retired : retired_holders) {
+    if (std::ranges::count(holders, retired.shard, &Holder::shard) == 0) {
+      shards.push_back(retired.shard);
+    }
+  }
+  return shards;
+}
+
+bool PartitionInfo::lists_copy(ShardId shard) const {
+  return std::ranges::count(holders, shard, &Holder::shard) > 0 ||
+         std::ranges::count(retired_holders, shard, &RetiredHolder::shard) > 0;
+}
+
 PartitionId ClusterMap::get_partition(std::string_view tenant, std::string_view stream_name) const {
   constexpr uint8_t kSeparator[] = {0};
   const uint32_t prefix_crc = compute_crc32c(kSeparator, compute_crc32c(to_bytes(tenant)));
@@ -41,7 +57,7 @@ size_t ClusterMap::count_copies(NodeId node) const {
   size_t count = 0;
   for (const auto* partitions : {&ingress_partitions, &sink_partitions}) {
     for (const PartitionInfo& partition : *partitions) {
-      count += std::ranges::count(partition.holders, node, [](const Holder& holder) { return holder.shard.node; });
+      count += std::ranges::count(partition.list_copies(), node, &ShardId::node) > 0 ? 1 : 0;
     }
   }
   return count;

@@ -80,12 +80,28 @@ void serialize(Archive& archive, Holders& holders) {
   }
 }
 
+/// A process that was a holder. Its shard keeps its copy, outside the commit quorum, for as long as it is listed (I13).
+struct RetiredHolder {
+  ShardId shard;
+  /// If the node has another one now, it has restarted, so its disk may be older than what it acknowledged (I7).
+  uint64_t incarnation = 0;
+  /// The last epoch in which it was a holder.
+  uint32_t last_epoch = 0;
+
+  bool operator==(const RetiredHolder&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(shard, incarnation, last_epoch);
+  }
+};
+
 enum class PartitionState : uint8_t {
   /// holders[0] is the primary. An entry commits when all holders, and at least two, have it.
   kActive,
-  /// No holder may become primary yet: each is down or unverified.
+  /// No holder may become primary yet: each is down, unverified or incomplete.
   kWaiting,
-  /// Every complete copy is gone.
+  /// All copies together may lack a committed entry.
   kLost,
 };
 
@@ -95,12 +111,25 @@ struct PartitionInfo {
   PartitionState state = PartitionState::kWaiting;
   /// On different nodes: two, or three during a planned move.
   Holders holders;
-  /// Names the sequence of committed entries (I15). It is 0 until a recovery may have lost some, and never repeats.
+  /// Names the sequence of committed entries (I15). Each recovery that may have lost some raises it by 1.
   uint64_t history = 0;
+  /// The first epoch of `history`. A copy of an earlier epoch is no source of entries.
+  uint32_t history_epoch = 0;
+  /// Two holders have had this epoch on disk, so a copy of an earlier one is old. 0 until the first two have.
+  uint32_t min_copy_epoch = 1;
+  /// The partition is not active, and holders[0] fetches the entries that it lacks from the other copies.
+  bool is_restoring = false;
+  /// The restore gives up the entries that no running node has. Set by an operator, until the partition is active.
+  bool is_loss_accepted = false;
+  /// At most one per shard, which may be in `holders` again. Empty once two running holders are complete.
+  std::vector<RetiredHolder> retired_holders;
 
   /// Invalid unless the partition is active.
   ShardId get_primary() const { return state == PartitionState::kActive ? holders[0].shard : ShardId{}; }
   bool has_complete_backup() const { return holders.size() >= 2 && holders[1].state == HolderState::kComplete; }
+  /// The shards of `holders` and `retired_holders`, each once.
+  absl::InlinedVector<ShardId, 4> list_copies() const;
+  bool lists_copy(ShardId shard) const;
   bool operator==(const PartitionInfo&) const = default;
 
   template <class Archive>
@@ -110,7 +139,7 @@ struct PartitionInfo {
 
   template <class Archive>
   void serialize_extension(Archive& archive) {
-    archive(history);
+    archive(history, history_epoch, min_copy_epoch, is_restoring, is_loss_accepted, retired_holders);
   }
 };
 
@@ -163,7 +192,7 @@ struct ClusterMap {
   NodeId find_incarnation(uint64_t incarnation) const;
   /// Whether enough other nodes of its role are up to take over all work of `node`.
   bool has_replacements(NodeId node) const;
-  /// The number of partitions that list `node` as a holder.
+  /// The number of partitions that list `node` as a holder or a retired holder.
   size_t count_copies(NodeId node) const;
 
   bool operator==(const ClusterMap&) const = default;

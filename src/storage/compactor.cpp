@@ -41,10 +41,18 @@ void Compactor::run() {
   }
 }
 
+void Compactor::free_damaged_segment(uint64_t sequence) {
+  damaged_sequence_ = std::max(damaged_sequence_, sequence);
+  segments_.seal_segments(sequence);
+  task_.schedule();
+}
+
 bool Compactor::is_oldest_segment_due() const {
   const uint64_t head_sequence = segments_.get_head_sequence();
   if (head_sequence <= damaged_sequence_) {
-    return true;
+    // A sealed segment may still have batches to write.
+    return segments_.get_durable_position() == segments_.get_end_position() ||
+           head_sequence < get_sequence(segments_.get_durable_position());
   }
   if (segments_.get_segment_count() <= kSmallSegmentCount ||
       head_sequence >= get_sequence(segments_.get_durable_position())) {
@@ -113,7 +121,8 @@ void Compactor::release_segment() {
   for (size_t partition = 0; partition < store_.partitions_.size(); ++partition) {
     const PartitionCopy& copy = store_.partitions_[partition];
     const bool is_record_here = get_sequence(copy.record_position) == segments_.get_head_sequence();
-    if (copy.header != copy.logged_header || (is_record_here && copy.header != CopyHeader{})) {
+    if (copy.header != copy.logged_header || !copy.get_corrupt_indexes().empty() ||
+        (is_record_here && copy.header != CopyHeader{})) {
       store_.write_partition_record(partition);
     }
   }

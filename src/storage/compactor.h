@@ -18,6 +18,8 @@ class Compactor {
 
   /// Does what is possible without waiting for the disk.
   void run();
+  /// Frees the segments up to `sequence`, in which a record is damaged. The index in memory replaces it.
+  void free_damaged_segment(uint64_t sequence);
   uint64_t get_copied_bytes() const { return copied_bytes_; }
 
  private:
@@ -38,7 +40,7 @@ class Compactor {
 
   LogStore& store_;
   SegmentLog& segments_;
-  const uint64_t damaged_sequence_;
+  uint64_t damaged_sequence_;
   std::deque<Move> moves_;
   std::list<PayloadRead> reads_;
   size_t pending_read_count_ = 0;

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "storage/compactor.h"
+#include "storage/scrubber.h"
 
 namespace eagerpipe {
 namespace {
@@ -55,6 +56,7 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit
 
 LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes)
     : disk_(disk),
+      was_lost_at_start_(log.partitions.empty() || log.damaged_sequence != 0),
       partitions_(std::move(log.partitions)),
       used_bytes_(sum_charges(partitions_)),
       limit_bytes_(fit_limit(limit_bytes, used_bytes_)),
@@ -67,7 +69,8 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
                   }
                 }),
       reader_(loop, pool, disk, segments_, [this](Entry& entry) { mark_corrupt(entry); }),
-      compactor_(std::make_unique<Compactor>(loop, *this, log.damaged_sequence)) {
+      compactor_(std::make_unique<Compactor>(loop, *this, log.damaged_sequence)),
+      scrubber_(std::make_unique<Scrubber>(loop, *this)) {
   if (log.damaged_sequence != 0) {
     spdlog::error("the log is corrupt in segment {}; its partitions are restored from their other holders",
                   log.damaged_sequence);
@@ -100,6 +103,24 @@ void LogStore::drop_entries(PartitionId partition, EntryIndex first_index, Entry
   copy.end_position = segments_.get_end_position();
 }
 
+size_t LogStore::drop_last_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index,
+                                   size_t max_count) {
+  const PartitionCopy::Entries& entries = partitions_[partition].get_entries();
+  auto entry = entries.lower_bound(end_index);
+  size_t count = 0;
+  for (; count < max_count && entry != entries.begin() && std::prev(entry)->first >= first_index; ++count) {
+    --entry;
+  }
+  // The record also voids released entries in the range, which a restart could otherwise bring back.
+  drop_entries(partition, count < max_count ? first_index : entry->first, end_index);
+  return count;
+}
+
+void LogStore::apply_releases(const EntryPointer& entry) {
+  partitions_[entry->fields.partition].apply_releases(
+      *entry, [this](EntryPointer released) { discard_entry(std::move(released)); });
+}
+
 void LogStore::commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed) {
   PartitionCopy& copy = partitions_[partition];
   while (copy.header.committed_index < index) {
@@ -126,11 +147,17 @@ uint64_t LogStore::get_copied_bytes() const {
   return compactor_->get_copied_bytes();
 }
 
+uint64_t LogStore::get_scrubbed_bytes() const {
+  return scrubber_->get_scrubbed_bytes();
+}
+
 void LogStore::write_partition_record(PartitionId partition) {
   PartitionCopy& copy = partitions_[partition];
   const CopyHeader& header = copy.header;
-  const PartitionRecord record{header.last_index, header.committed_index, header.epoch, partition, header.has_holes};
-  copy.record_position = segments_.append_record(LogRecordType::kPartition, {view_object(record)});
+  const PartitionRecord record{header.last_index, header.committed_index, header.epoch, partition, copy.has_holes()};
+  const GapRecord gap{header.gap.first_index, header.gap.last_index, header.gap.last_epoch};
+  copy.record_position = segments_.append_record(
+      LogRecordType::kPartition, {view_object(record), copy.has_holes() ? view_object(gap) : ByteView{}});
   copy.end_position = segments_.get_end_position();
   copy.logged_header = header;
 }
@@ -160,6 +187,10 @@ Extent LogStore::write_fragment(const Entry& entry, const FragmentRecord& record
 
 void LogStore::insert_entry(EntryPointer entry) {
   PartitionCopy& copy = partitions_[entry->fields.partition];
+  if (const EntryIndex index = entry->fields.index; copy.get_corrupt_indexes().contains(index)) {
+    // Recovery keeps the later record of an index, so no drop record is needed.
+    copy.remove_range(index, index + 1, [this](EntryPointer corrupt) { discard_entry(std::move(corrupt)); });
+  }
   for (const Extent& extent : entry->extents) {
     register_entry(*entry, extent.position);
   }
@@ -225,7 +256,7 @@ void LogStore::mark_corrupt(Entry& entry) {
   entry.is_corrupt = true;
   if (entry.record_position != 0) {
     spdlog::error("entry {} of partition {} fails its checksum", entry.fields.index, entry.fields.partition);
-    partitions_[entry.fields.partition].header.has_holes = true;
+    partitions_[entry.fields.partition].mark_corrupt(entry);
     write_partition_record(entry.fields.partition);
   }
 }

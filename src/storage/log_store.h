@@ -16,6 +16,7 @@ namespace eagerpipe {
 
 class Compactor;
 class PayloadWriter;
+class Scrubber;
 
 /// One shard's copies of all partitions: the index in memory, the segments on disk, and the space that they use. It
 /// knows nothing of other holders. A change is durable once the segment log's durable position has passed the end
@@ -36,6 +37,10 @@ class LogStore {
   void set_header(PartitionId partition, const CopyHeader& header);
   /// Deletes the entries in [first_index, end_index) permanently.
   void drop_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index);
+  /// Drops the last `max_count` entries of that range, so that the others are still a prefix. Returns their number.
+  size_t drop_last_entries(PartitionId partition, EntryIndex first_index, EntryIndex end_index, size_t max_count);
+  /// Applies the releases of a committed entry again, to older entries that have been inserted since.
+  void apply_releases(const EntryPointer& entry);
   /// Raises the committed index to `index`, applying each entry's releases and then passing it to `on_committed`.
   void commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed);
   /// Starts loading what a commit needs. Calling it for a batch of partitions overlaps their cache misses.
@@ -56,12 +61,16 @@ class LogStore {
   /// Bytes written after which a live record is copied forward.
   uint64_t get_wrap_bytes() const;
   uint64_t get_copied_bytes() const;
+  uint64_t get_scrubbed_bytes() const;
+  /// Whether the log was empty or damaged at start, so that it may once have had a partition that it does not know.
+  bool was_lost_at_start() const { return was_lost_at_start_; }
   const SegmentLog& get_segments() const { return segments_; }
   PayloadReader& get_reader() { return reader_; }
 
  private:
   friend class Compactor;
   friend class PayloadWriter;
+  friend class Scrubber;
 
   LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes);
 
@@ -83,6 +92,7 @@ class LogStore {
   void mark_corrupt(Entry& entry);
 
   Disk& disk_;
+  const bool was_lost_at_start_;
   std::vector<PartitionCopy> partitions_;
   uint64_t used_bytes_;
   const uint64_t limit_bytes_;
@@ -92,6 +102,7 @@ class LogStore {
   /// Discarded entries, which are reused while they are still in cache.
   std::vector<EntryPointer> spare_entries_;
   std::unique_ptr<Compactor> compactor_;
+  std::unique_ptr<Scrubber> scrubber_;
   std::function<void()> progress_handler_;
 };
 
@@ -116,7 +127,7 @@ class PayloadWriter {
   void append(Slice data);
   /// Writes the last fragment. The caller then sets the entry's descriptor and calls `finish`, or destroys the writer.
   Entry& close_payload();
-  /// Adds the entry to its partition, which has no live entry with that index.
+  /// Adds the entry to its partition, which has no intact entry with that index. It replaces a corrupt one.
   EntryPointer finish();
 
  private:

@@ -56,8 +56,9 @@ EntryPointer PartitionCopy::find_next_entry(EntryIndex index) const {
   return recent == recent_entries_.end() ? nullptr : recent->entry;
 }
 
-bool PartitionCopy::has_corrupt_entry() const {
-  return std::ranges::any_of(get_entries(), [](const auto& entry) { return entry.second->is_corrupt; });
+void PartitionCopy::mark_corrupt(Entry& entry) {
+  entry.is_corrupt = true;
+  corrupt_indexes_.insert(entry.fields.index);
 }
 
 void PartitionCopy::insert(EntryPointer entry) {
@@ -78,6 +79,7 @@ void PartitionCopy::remove_range(EntryIndex first_index, EntryIndex end_index, R
   auto entry = entries_.lower_bound(first_index);
   while (entry != entries_.end() && entry->first < end_index) {
     indexes_by_key_.erase({entry->second->fields.key, entry->first});
+    corrupt_indexes_.erase(entry->first);
     on_removed(std::move(entry->second));
     entry = entries_.erase(entry);
   }
@@ -103,6 +105,9 @@ void PartitionCopy::apply_releases(const Entry& entry, RemovalHandler on_removed
     }
     std::erase_if(recent_entries_, [](const RecentEntry& recent) { return recent.entry == nullptr; });
     for (EntryPointer& pointer : released) {
+      if (pointer->is_corrupt) {
+        corrupt_indexes_.erase(pointer->fields.index);
+      }
       on_removed(std::move(pointer));
     }
   }

@@ -8,14 +8,14 @@
 #include <absl/functional/function_ref.h>
 
 #include "storage/entry.h"
+#include "storage/index_gap.h"
 
 namespace eagerpipe {
 
 struct CopyHeader {
-  /// The last epoch in which the copy was the primary's or was synchronized with it; 0 for an unknown partition.
+  /// The last epoch in which the copy was the primary's or had its whole tail; 0 for an unknown partition.
   uint32_t epoch = 0;
-  /// Entries up to `last_index` may be missing or corrupt.
-  bool has_holes = false;
+  IndexGap gap;
   EntryIndex last_index = 0;
   /// The releases of the entries up to here are applied.
   EntryIndex committed_index = 0;
@@ -45,13 +45,18 @@ class PartitionCopy {
   EntryPointer find_entry(EntryIndex index) const;
   /// The first live entry after `index`, or null.
   EntryPointer find_next_entry(EntryIndex index) const;
-  bool has_corrupt_entry() const;
+  /// Of the live entries whose payloads are lost.
+  const absl::btree_set<EntryIndex>& get_corrupt_indexes() const { return corrupt_indexes_; }
+  /// Whether a live entry may be missing or is corrupt.
+  bool has_holes() const { return !header.gap.is_empty() || !corrupt_indexes_.empty(); }
   const Entry* find_newest_recent_entry() const {
     return recent_entries_.empty() ? nullptr : recent_entries_.back().entry.get();
   }
 
   /// No live entry has that index.
   void insert(EntryPointer entry);
+  /// The entry is live here.
+  void mark_corrupt(Entry& entry);
   void remove_range(EntryIndex first_index, EntryIndex end_index, RemovalHandler on_removed);
   /// The caller keeps `entry` allocated, because it may release itself.
   void apply_releases(const Entry& entry, RemovalHandler on_removed);
@@ -73,6 +78,7 @@ class PartitionCopy {
   mutable EntryIndex max_tree_index_ = 0;
   mutable Entries entries_;
   mutable absl::btree_set<std::pair<uint64_t, EntryIndex>> indexes_by_key_;
+  absl::btree_set<EntryIndex> corrupt_indexes_;
 };
 
 }  // namespace eagerpipe

@@ -61,16 +61,24 @@ void PayloadReader::handle_progress() {
   }
 }
 
+void PayloadReader::read_segment(LogPosition position, size_t size, PayloadRead::Handler handler) {
+  segment_read_ = {position, size, std::move(handler)};
+  submit_task_.schedule();
+}
+
 void PayloadReader::enqueue(std::deque<PayloadRead*>& queue, PayloadRead& request) {
   request.slot_ = &queue.emplace_back(&request);
 }
 
 void PayloadReader::submit_batch() {
-  if (!batch_.empty()) {
+  if (is_batch_submitted_) {
     return;
   }
   disk_reads_.clear();
   head_sequence_ = segments_.get_head_sequence();
+  if (segment_read_) {
+    start_segment_read();
+  }
   for (size_t size = 0; !queue_.empty() && size < kMaxBatchBytes; queue_.pop_front()) {
     if (pool_.get_available_bytes(Reserve::kLogRead) == 0) {
       pool_.notify_on_release(Reserve::kLogRead, [this] { submit_task_.schedule(); });
@@ -80,8 +88,23 @@ void PayloadReader::submit_batch() {
       size += start_read(*request);
     }
   }
-  if (!batch_.empty()) {
+  is_batch_submitted_ = !batch_.empty() || (segment_read_ && segment_read_->is_submitted);
+  if (is_batch_submitted_) {
     disk_.read(disk_reads_, [this] { complete_batch(); });
+  }
+}
+
+void PayloadReader::start_segment_read() {
+  SegmentRead& read = *segment_read_;
+  if (pool_.get_available_bytes(Reserve::kLogRead) == 0) {
+    pool_.notify_on_release(Reserve::kLogRead, [this] { submit_task_.schedule(); });
+    return;
+  }
+  read.is_submitted = true;
+  if (get_sequence(read.position) >= head_sequence_) {
+    read.buffer = pool_.allocate(Reserve::kLogRead, read.size);
+    disk_reads_.push_back({*segments_.get_segment(get_sequence(read.position)).file, get_offset(read.position),
+                           read.buffer.get_mutable_bytes().first(read.size)});
   }
 }
 
@@ -121,7 +144,12 @@ void PayloadReader::complete_batch() {
       complete_read(*request, batch_.front());
     }
   }
-  if (!queue_.empty()) {
+  if (segment_read_ && segment_read_->is_submitted) {
+    SegmentRead read = *std::exchange(segment_read_, std::nullopt);
+    read.handler(get_sequence(read.position) >= segments_.get_head_sequence() ? std::move(read.buffer) : Slice{});
+  }
+  is_batch_submitted_ = false;
+  if (!queue_.empty() || segment_read_) {
     submit_task_.schedule();
   }
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/buffer_pool.h"
@@ -49,6 +50,9 @@ class PayloadReader {
 
   /// Retries the reads of extents that were not yet durable.
   void handle_progress();
+  /// Reads durable bytes of a segment without verifying them. They are empty if the segment has left the log by then.
+  /// One such read is outstanding at most.
+  void read_segment(LogPosition position, size_t size, PayloadRead::Handler handler);
 
  private:
   friend class PayloadRead;
@@ -59,10 +63,19 @@ class PayloadReader {
     Slice buffer;
   };
 
+  struct SegmentRead {
+    LogPosition position = 0;
+    size_t size = 0;
+    PayloadRead::Handler handler;
+    bool is_submitted = false;
+    Slice buffer;
+  };
+
   static void enqueue(std::deque<PayloadRead*>& queue, PayloadRead& request);
   void submit_batch();
   /// Returns the bytes that it has added to the batch.
   size_t start_read(PayloadRead& request);
+  void start_segment_read();
   void complete_batch();
   void complete_read(PayloadRead& request, ActiveRead& read);
 
@@ -74,6 +87,8 @@ class PayloadReader {
   std::deque<PayloadRead*> queue_;
   std::deque<PayloadRead*> awaiting_sync_;
   std::deque<ActiveRead> batch_;
+  std::optional<SegmentRead> segment_read_;
+  bool is_batch_submitted_ = false;
   std::vector<DiskRead> disk_reads_;
   /// The log's head when the batch was submitted.
   uint64_t head_sequence_ = 0;

@@ -6,7 +6,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/error.h"
-#include "base/hash.h"
 
 namespace eagerpipe {
 namespace {
@@ -41,7 +40,9 @@ class LogScanner {
     }
     for (PartitionCopy& partition : log_.partitions) {
       partition.logged_header = partition.header;
-      partition.header.has_holes |= has_lost_records_;
+      if (has_lost_records_) {
+        partition.header.gap = IndexGap::make_unbounded();
+      }
       apply_committed_releases(partition);
       attach_payloads(partition);
     }
@@ -71,7 +72,7 @@ class LogScanner {
       scan_sealed_segment(segment->second, std::next(segment)->second.header);
     }
     log_.layout.files.emplace_back(last.file);
-    log_.layout.last_segment_bytes = scan_segment(last.header, last_bytes, last_batch_offset);
+    log_.layout.segment_sizes.push_back(scan_segment(last.header, last_bytes, last_batch_offset));
   }
 
   void scan_sealed_segment(const SegmentFile& segment, const BatchRecord& next) {
@@ -85,6 +86,8 @@ class LogScanner {
     log_.layout.files.emplace_back(segment.file);
     log_.layout.files.resize(log_.layout.files.size() + gap);
     const size_t size = gap > 0 ? kMaxFileBytes : std::min<uint64_t>(next.previous_segment_bytes, kMaxFileBytes);
+    log_.layout.segment_sizes.push_back(size);
+    log_.layout.segment_sizes.resize(log_.layout.files.size());
     if (scan_segment(segment.header, disk_.load_file(segment.file, size), size) != size) {
       record_damaged_segment(next.sequence - 1);
     }
@@ -95,8 +98,7 @@ class LogScanner {
     size_t offset = 0;
     while (offset < bytes.size()) {
       const auto record = parse_record(bytes, header.salt, offset);
-      const bool is_intact = record && (record->payload.empty() || compute_crc32c(record->payload) ==
-                                                                       read_object<FragmentRecord>(record->body).crc);
+      const bool is_intact = record && record->is_payload_intact();
       if (!is_intact && offset >= synced_bytes) {
         break;
       }
@@ -121,13 +123,9 @@ class LogScanner {
       case LogRecordType::kEntry:
         add_entry(record.body, position);
         break;
-      case LogRecordType::kPartition: {
-        const auto state = read_object<PartitionRecord>(record.body);
-        PartitionCopy& partition = get_partition(state.partition);
-        partition.header = {state.epoch, state.has_holes != 0, state.last_index, state.committed_index};
-        partition.record_position = position;
+      case LogRecordType::kPartition:
+        set_header(record.body, position);
         break;
-      }
       case LogRecordType::kDrop: {
         const auto drop = read_object<DropRecord>(record.body);
         get_partition(drop.partition).remove_range(drop.first_index, drop.end_index, [](const EntryPointer&) {});
@@ -136,6 +134,19 @@ class LogScanner {
       default:
         throw FormatError("a log record has the unknown type " + std::to_string(static_cast<int>(record.type)));
     }
+  }
+
+  void set_header(ByteView body, LogPosition position) {
+    const auto record = read_object<PartitionRecord>(body);
+    IndexGap gap = record.has_holes != 0 ? IndexGap::make_unbounded() : IndexGap{};
+    if (body.size() >= sizeof record + sizeof(GapRecord)) {
+      const auto stored = read_object<GapRecord>(body.subspan(sizeof record));
+      gap = {stored.first_index, stored.last_index, static_cast<uint32_t>(stored.last_epoch)};
+    }
+    PartitionCopy& partition = get_partition(record.partition);
+    partition.header = {record.epoch, gap, record.last_index, record.committed_index};
+    partition.record_position = position;
+    had_holes_[record.partition] = record.has_holes != 0;
   }
 
   void add_fragment(const FragmentRecord& record, LogPosition position, bool is_damaged) {
@@ -174,18 +185,17 @@ class LogScanner {
     }
   }
 
-  void attach_payloads(PartitionCopy& partition) const {
+  void attach_payloads(PartitionCopy& partition) {
     std::vector<EntryIndex> reclaimed_indexes;
-    const bool had_holes = partition.header.has_holes;
     for (const auto& [index, entry] : partition.get_entries()) {
       const auto [payload_bytes, is_damaged] = attach_extents(*entry);
       if (payload_bytes == entry->fields.payload_bytes) {
         continue;
       }
-      if (is_damaged || had_holes || index > partition.header.committed_index) {
+      if (is_damaged || has_lost_records_ || had_holes_[entry->fields.partition] ||
+          index > partition.header.committed_index) {
         entry->extents.clear();
-        entry->is_corrupt = true;
-        partition.header.has_holes = true;
+        partition.mark_corrupt(*entry);
       } else {
         // Only a released entry loses fragments with its segment. The entry that released it is gone too.
         reclaimed_indexes.push_back(index);
@@ -225,6 +235,8 @@ class LogScanner {
   std::map<uint64_t, SegmentFile> segments_;
   /// By payload identifier and offset.
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, Fragment> fragments_;
+  /// PartitionRecord::has_holes of each partition's last record.
+  absl::flat_hash_map<PartitionId, bool> had_holes_;
   bool has_lost_records_ = false;
 };
 

@@ -15,8 +15,8 @@ struct SegmentLayout {
   uint64_t head_sequence = 1;
   /// Null for a segment that is lost.
   std::deque<std::optional<FileId>> files;
-  /// The valid bytes of the last segment.
-  size_t last_segment_bytes = 0;
+  /// The valid bytes of each of `files`.
+  std::deque<size_t> segment_sizes;
   std::vector<FileId> free_files;
 };
 
@@ -28,8 +28,8 @@ struct RecoveredLog {
   uint64_t damaged_sequence = 0;
 };
 
-/// Rebuilds the index and verifies every checksum. A torn last write ends the log. A damaged payload gives its
-/// partition holes; any other damage gives all partitions holes. Throws Error only if the disk or the version is wrong.
+/// Rebuilds the index and verifies every checksum. A torn last write ends the log. A damaged payload makes its entry
+/// corrupt; any other damage gives all partitions an unbounded gap. Throws Error only if the disk or version is wrong.
 RecoveredLog recover_log(Disk& disk);
 
 }  // namespace eagerpipe

@@ -24,25 +24,28 @@ uint32_t compute_record_crc(ByteView record, uint64_t salt, size_t offset) {
   return compute_crc32c(record.subspan(sizeof(RecordPrefix::crc)), static_cast<uint32_t>(mix_bits(salt + offset)));
 }
 
-std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt, size_t offset) {
-  if (offset + sizeof(RecordPrefix) > segment.size()) {
+bool ParsedRecord::is_payload_intact() const {
+  return payload.empty() || compute_crc32c(payload) == read_object<FragmentRecord>(body).crc;
+}
+
+std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, size_t offset) {
+  if (bytes.size() < sizeof(RecordPrefix)) {
     return std::nullopt;
   }
-  const ByteView rest = segment.subspan(offset);
-  const auto prefix = read_object<RecordPrefix>(rest);
+  const auto prefix = read_object<RecordPrefix>(bytes);
   const size_t size = sizeof prefix + prefix.body_bytes;
-  if (prefix.body_bytes == 0 || size > rest.size() ||
-      compute_record_crc(rest.first(size), salt, offset) != prefix.crc) {
+  if (prefix.body_bytes == 0 || size > bytes.size() ||
+      compute_record_crc(bytes.first(size), salt, offset) != prefix.crc) {
     return std::nullopt;
   }
-  ParsedRecord record{.type = prefix.type, .body = rest.subspan(sizeof prefix, prefix.body_bytes)};
+  ParsedRecord record{.type = prefix.type, .body = bytes.subspan(sizeof prefix, prefix.body_bytes)};
   if (prefix.type == LogRecordType::kFragment) {
     const size_t payload_bytes =
         record.body.size() == sizeof(FragmentRecord) ? read_object<FragmentRecord>(record.body).size : 0;
-    if (payload_bytes == 0 || payload_bytes > std::min(kMaxFragmentBytes, rest.size() - size)) {
+    if (payload_bytes == 0 || payload_bytes > std::min(kMaxFragmentBytes, bytes.size() - size)) {
       return std::nullopt;
     }
-    record.payload = rest.subspan(size, payload_bytes);
+    record.payload = bytes.subspan(size, payload_bytes);
   }
   return record;
 }

@@ -4,6 +4,7 @@
 // memory: little-endian, without implicit padding, not aligned.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -89,7 +90,15 @@ struct PartitionRecord {
   EntryIndex committed_index = 0;
   uint32_t epoch = 0;
   PartitionId partition = 0;
+  /// If set, an entry without its fragments is corrupt rather than released, and a GapRecord follows.
   uint16_t has_holes = 0;
+};
+
+/// An IndexGap. A partition record that has holes and lacks this has an unbounded gap.
+struct GapRecord {
+  EntryIndex first_index = 0;
+  EntryIndex last_index = 0;
+  uint64_t last_epoch = 0;
 };
 
 /// Deletes the partition's earlier entry records with an index in [first_index, end_index).
@@ -109,10 +118,15 @@ struct ParsedRecord {
   ByteView payload;
 
   size_t get_size() const { return sizeof(RecordPrefix) + body.size() + payload.size(); }
+  bool is_payload_intact() const;
 };
 
-/// Null unless a record with a valid prefix and body starts at `offset`.
-std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt, size_t offset);
+/// Null unless `bytes`, which are at `offset` in their segment, start with a record with a valid prefix and body.
+std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, size_t offset);
+/// The same for the record at `offset` of a whole segment.
+inline std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt, size_t offset) {
+  return parse_leading_record(segment.subspan(std::min(offset, segment.size())), salt, offset);
+}
 /// Null unless `segment` starts with a valid batch record. Throws Error if that has another version.
 std::optional<BatchRecord> parse_segment_header(ByteView segment);
 /// Returns the offset of the first valid batch record after `offset`, or the segment's size.

@@ -30,7 +30,8 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
       on_progress_(std::move(on_progress)),
       head_sequence_(layout.head_sequence),
       free_files_(std::move(layout.free_files)),
-      end_position_(make_position(head_sequence_ + layout.files.size() - 1, layout.last_segment_bytes)),
+      end_position_(make_position(head_sequence_ + layout.files.size() - 1,
+                                  layout.files.empty() ? 0 : layout.segment_sizes.back())),
       durable_position_(end_position_),
       submit_task_(
           loop, [this] { submit_batch(); }, Task::Phase::kFlush),
@@ -38,7 +39,7 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
           loop, [this] { submit_batch(); }, Task::Phase::kImmediate),
       retry_timer_(loop, [this] { submit_batch(); }) {
   for (const std::optional<FileId> file : layout.files) {
-    segments_.push_back({.file = file});
+    segments_.push_back({.file = file, .durable_bytes = layout.segment_sizes[segments_.size()]});
     next_file_ = std::max(next_file_, file.value_or(0) + 1);
   }
   for (const FileId file : free_files_) {
@@ -77,6 +78,12 @@ LogPosition SegmentLog::append_fragment(const FragmentRecord& record, ByteView p
     add_buffer(pool_.retain(Reserve::kLogWrite, data));
   }
   return position + kHeadBytes;
+}
+
+void SegmentLog::seal_segments(uint64_t sequence) {
+  if (header_.sequence <= sequence) {
+    start_segment();
+  }
 }
 
 void SegmentLog::release_oldest_segment() {
@@ -207,6 +214,7 @@ void SegmentLog::complete_batch(std::error_code error) {
   }
   const Batch& batch = batches_.front();
   durable_position_ = batch.position + batch.size;
+  get_segment(get_sequence(batch.position)).durable_bytes = get_offset(batch.position) + batch.size;
   ++write_totals_.write_count;
   write_totals_.byte_count += batch.size;
   write_totals_.duration += now - start_time;

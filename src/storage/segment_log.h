@@ -18,6 +18,8 @@ namespace eagerpipe {
 struct Segment {
   /// Assigned when the segment's first batch is written.
   std::optional<FileId> file;
+  /// The bytes that are durable.
+  size_t durable_bytes = 0;
   /// Of the extents and entry records that are still needed.
   uint64_t live_bytes = 0;
   /// Every finished entry that has live bytes here, and some that no longer have.
@@ -48,11 +50,15 @@ class SegmentLog {
   LogPosition append_record(LogRecordType type, std::initializer_list<ByteView> parts);
   /// The payload is `prefix`, which is copied, and `data`, which is not. Returns the payload's position.
   LogPosition append_fragment(const FragmentRecord& record, ByteView prefix, const Slice& data);
+  /// Appends nothing more to the segments up to `sequence`.
+  void seal_segments(uint64_t sequence);
   /// Takes the oldest segment out of the log. Its file is reused once everything appended so far is durable.
   void release_oldest_segment();
 
   /// Whether there is memory for one more record.
   bool has_buffer_space() const { return pool_.get_available_bytes(Reserve::kLogWrite) > 0; }
+  /// Whether a small record may be appended. If not, a batch is being written, so progress follows.
+  bool can_queue_record() const { return has_buffer_space() || batches_.empty(); }
   /// Segments that may still be opened. The limit is exceeded rather than a record refused.
   int64_t get_free_segment_count() const {
     return static_cast<int64_t>(max_segment_count_) - static_cast<int64_t>(segments_.size() + released_files_.size());

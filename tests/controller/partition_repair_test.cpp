@@ -7,12 +7,18 @@ namespace {
 
 using enum HolderState;
 using testing::ElementsAre;
+using testing::IsEmpty;
 using testing::Pair;
 
 /// One partition, with node 0 as its primary and node 1 as its backup.
 class PartitionRepairTest : public RoleFixture {
  protected:
-  void SetUp() override { start(3, 1); }
+  void SetUp() override {
+    start(3, 1);
+    reports[0][0].synchronized_followers = {{0, 1, {1, 0}}};
+    repair();
+    reports[0][0] = {};
+  }
 
   PartitionState get_state() const { return partitions[0].state; }
 
@@ -26,6 +32,32 @@ class PartitionRepairTest : public RoleFixture {
 
   void report_position(NodeId node, CopyState state, uint32_t epoch, uint64_t last_index, uint64_t committed_index) {
     reports[node][0].positions = {{0, partitions[0].epoch, state, epoch, last_index, committed_index}};
+    if (state == CopyState::kIncomplete) {
+      reports[node][0].positions[0].gap = {1, committed_index, 1};
+    }
+  }
+
+  /// Keeps the positions, as the nodes report them again in each epoch.
+  void repair_until_stable() {
+    do {
+      for (auto& node_reports : reports) {
+        for (CopyPosition& position : node_reports[0].positions) {
+          position.map_epoch = partitions[0].epoch;
+        }
+      }
+    } while (repair());
+  }
+
+  void report_merged_sources(NodeId node, std::vector<ShardId> sources) {
+    reports[node][0].positions[0].merged_sources = std::move(sources);
+  }
+
+  std::vector<NodeId> list_retired_nodes() const {
+    std::vector<NodeId> retired_nodes;
+    for (const RetiredHolder& retired : partitions[0].retired_holders) {
+      retired_nodes.push_back(retired.shard.node);
+    }
+    return retired_nodes;
   }
 
   void restart_both_holders() {
@@ -48,15 +80,15 @@ TEST_F(PartitionRepairTest, PromotesTheBackupOnceItHasAnsweredAfterTheFailure) {
   EXPECT_THAT(list_holders(), ElementsAre(Pair(1, kComplete), Pair(2, kComplete)));
 }
 
-TEST_F(PartitionRepairTest, NeverPromotesABackfillingHolder) {
+TEST_F(PartitionRepairTest, NeverPromotesAHolderWithAGap) {
   stop_node(1);
   repair();
   stop_node(0);
   repair();
-  report_position(2, CopyState::kUsable, 9, 9, 9);
-  repair();
+  report_position(2, CopyState::kIncomplete, 2, 9, 9);
+  repair_until_stable();
   EXPECT_EQ(get_state(), PartitionState::kWaiting);
-  EXPECT_THAT(list_holders(), ElementsAre(Pair(0, kComplete), Pair(2, kBackfilling)));
+  EXPECT_THAT(list_holders(), ElementsAre(Pair(2, kBackfilling), Pair(0, kComplete)));
   nodes[0].state = NodeState::kUp;
   repair();
   EXPECT_EQ(partitions[0].get_primary().node, 0);
@@ -114,11 +146,15 @@ TEST_F(PartitionRepairTest, LosesThePartitionWithoutAUsableCopyUntilTheOperatorO
   restart_both_holders();
   report_position(0, CopyState::kEmpty, 0, 0, 0);
   report_position(1, CopyState::kIncomplete, 1, 9, 8);
-  repair();
+  repair_until_stable();
   EXPECT_EQ(get_state(), PartitionState::kLost);
-  EXPECT_FALSE(repair());
-  EXPECT_TRUE(run_step([this] { return force_partitions_active(make_view(), partitions) == 1; }));
+  EXPECT_TRUE(run_step([this] { return accept_partition_losses(make_view(), partitions).size() == 1; }));
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kWaiting);
+  report_position(1, CopyState::kUsable, partitions[0].epoch, 9, 8);
+  repair();
   EXPECT_EQ(partitions[0].get_primary().node, 1);
+  EXPECT_EQ(partitions[0].history, 1U);
 }
 
 TEST_F(PartitionRepairTest, RefusesASoleCopyThatABackfillingHolderShowsToBeOld) {
@@ -129,8 +165,88 @@ TEST_F(PartitionRepairTest, RefusesASoleCopyThatABackfillingHolderShowsToBeOld) 
   report_position(0, CopyState::kUsable, 1, 3, 3);
   EXPECT_FALSE(repair());
   report_position(2, CopyState::kIncomplete, 2, 9, 8);
+  report_merged_sources(2, {{0, 0}});
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kWaiting);
+  restart_node(1);
+  report_position(1, CopyState::kEmpty, 0, 0, 0);
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kLost);
+}
+
+TEST_F(PartitionRepairTest, ListsAnImpairedHolderUntilTwoOthersAreComplete) {
+  impaired_nodes = {0};
+  repair();
+  EXPECT_THAT(list_holders(), ElementsAre(Pair(1, kComplete), Pair(2, kBackfilling)));
+  EXPECT_THAT(list_retired_nodes(), ElementsAre(0));
+  report_followers_synchronized();
+  repair();
+  EXPECT_THAT(list_retired_nodes(), IsEmpty());
+}
+
+TEST_F(PartitionRepairTest, MovesAnImpairedHolderThatStillReplicates) {
+  impaired_nodes = replicating_nodes = {0};
+  repair();
+  EXPECT_THAT(list_holders(), ElementsAre(Pair(1, kComplete), Pair(0, kComplete), Pair(2, kBackfilling)));
+  EXPECT_FALSE(repair());
+  report_followers_synchronized();
+  repair();
+  EXPECT_THAT(list_holders(), ElementsAre(Pair(1, kComplete), Pair(2, kComplete)));
+}
+
+TEST_F(PartitionRepairTest, PromotesARetiredHolderIfNothingHasCommittedWithoutIt) {
+  impaired_nodes = {0};
+  repair();
+  stop_node(1);
+  report_position(0, CopyState::kUsable, 1, 9, 8);
+  report_position(2, CopyState::kUnknown, 0, 0, 0);
+  repair_until_stable();
+  EXPECT_EQ(partitions[0].get_primary().node, 0);
+}
+
+TEST_F(PartitionRepairTest, RefusesARetiredHolderIfBothLaterHoldersMayHaveLostEntries) {
+  impaired_nodes = {0};
+  repair();
+  stop_node(1);
+  restart_node(2);
+  report_position(0, CopyState::kUsable, 1, 9, 8);
+  report_position(2, CopyState::kEmpty, 0, 0, 0);
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kWaiting);
+  restart_node(1);
+  report_position(1, CopyState::kEmpty, 0, 0, 0);
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kLost);
+}
+
+TEST_F(PartitionRepairTest, RefusesTwoDisksFromBeforeTheLastSynchronization) {
+  restart_node(1);
+  repair();
+  report_followers_synchronized();
+  repair();
+  restart_both_holders();
+  report_position(0, CopyState::kUsable, 1, 3, 3);
+  report_position(1, CopyState::kUsable, 1, 3, 3);
   repair();
   EXPECT_EQ(get_state(), PartitionState::kLost);
+}
+
+TEST_F(PartitionRepairTest, RestartsAPartitionWhoseFirstEpochNeverReachedBothDisks) {
+  partitions[0].epoch = 0;
+  partitions[0].holders.clear();
+  ASSERT_TRUE(assign_partitions(make_view(), partitions));
+  restart_both_holders();
+  report_position(0, CopyState::kEmpty, 0, 0, 0);
+  report_position(1, CopyState::kEmpty, 0, 0, 0);
+  repair();
+  EXPECT_EQ(get_state(), PartitionState::kActive);
+  EXPECT_EQ(partitions[0].history, 0U);
+}
+
+TEST_F(PartitionRepairTest, CheckRejectsAChangeThatUnlistsACopy) {
+  PartitionInfo changed = partitions[0];
+  changed.holders[1] = make_view().make_holder({2, 0}, kBackfilling);
+  EXPECT_DEATH(check_copies_retained(nodes, partitions[0], changed), "lists_copy");
 }
 
 TEST_F(PartitionRepairTest, RepairsACorruptPrimaryFromItsBackup) {

@@ -39,6 +39,7 @@ class RoleFixture : public testing::Test {
     for (size_t node = 0; node < nodes.size(); ++node) {
       if (nodes[node].is_running()) {
         view.observations[node] = {reports[node], !unconfirmed_nodes.contains(node), impaired_nodes.contains(node)};
+        view.observations[node].still_replicates = replicating_nodes.contains(node);
       }
     }
     return view;
@@ -130,6 +131,7 @@ class RoleFixture : public testing::Test {
   RoleLoad load;
   std::set<NodeId> unconfirmed_nodes;
   std::set<NodeId> impaired_nodes;
+  std::set<NodeId> replicating_nodes;
   uint64_t next_incarnation = 1;
 };
 

@@ -114,7 +114,7 @@ class ImageBuilder {
 
 void read_entries(Simulation& simulation, LogStore& store, PartitionId partition) {
   for (const auto& [index, entry] : store.get_partition(partition).get_entries()) {
-    EAGERPIPE_CHECK(!entry->is_corrupt || store.get_partition(partition).header.has_holes);
+    EAGERPIPE_CHECK(!entry->is_corrupt || store.get_partition(partition).has_holes());
     for (const Extent& extent : entry->extents) {
       size_t size = 0;
       const PayloadRead read(store.get_reader(), entry, extent.payload_offset, extent.size,

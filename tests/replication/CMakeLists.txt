@@ -1,1 +1,1 @@
-eagerpipe_add_test(replication eagerpipe_replication eagerpipe_sim)
+eagerpipe_add_test(replication eagerpipe_controller eagerpipe_replication eagerpipe_sim)

@@ -2,20 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/storage/test_payload.h"
+
 namespace eagerpipe {
 namespace {
 
 constexpr uint16_t kTcpPort = 7000;
-
-bool is_complete(const Holder& holder) {
-  return holder.state == HolderState::kComplete;
-}
-
-template <class Item>
-const Item* find_item(const std::vector<Item>& items, PartitionId partition) {
-  const auto item = std::ranges::find(items, partition, &Item::partition);
-  return item == items.end() ? nullptr : &*item;
-}
 
 }  // namespace
 
@@ -46,6 +38,8 @@ void LogCluster::start_node(NodeId node) {
   nodes_[node].process = std::make_unique<LogProcess>(process, nodes_[node].image, limit_bytes_);
   NodeInfo& info = map_.nodes[node];
   ++info.incarnation;
+  info.name = get_host_name(node);
+  info.role = kIngressRole;
   info.state = NodeState::kUp;
   info.shards = {process.get_endpoint(kTcpPort)};
   deliver_map(node);
@@ -67,12 +61,27 @@ void LogCluster::stop_node(NodeId node, bool is_power_lost) {
   nodes_[node].process.reset();
 }
 
+bool LogCluster::damage_payload(NodeId node, uint64_t seed) {
+  const Bytes prefix = generate_payload(seed, 0, 16);
+  bool is_found = false;
+  for (auto& [file, bytes] : nodes_[node].image.files) {
+    while (auto* match = static_cast<uint8_t*>(memmem(bytes.data(), bytes.size(), prefix.data(), prefix.size()))) {
+      *match ^= 1;
+      is_found = true;
+    }
+  }
+  return is_found;
+}
+
 Holder LogCluster::make_holder(NodeId node, HolderState state) const {
   return {{node, 0}, map_.nodes[node].incarnation, state};
 }
 
 void LogCluster::assign(PartitionId partition, Holders holders, PartitionState state) {
-  map_.ingress_partitions[partition] = {get_assignment(partition).epoch + 1, state, std::move(holders)};
+  PartitionInfo& assignment = map_.ingress_partitions[partition];
+  ++assignment.epoch;
+  assignment.state = state;
+  assignment.holders = std::move(holders);
 }
 
 void LogCluster::publish_map(Duration max_delay) {
@@ -93,47 +102,56 @@ void LogCluster::deliver_map(NodeId node) {
   get_process(node).map.update(std::make_shared<const ClusterMap>(map_));
 }
 
-void LogCluster::run_controller() {
-  std::vector<LogReport> reports(nodes_.size());
-  for (size_t node = 0; node < nodes_.size(); ++node) {
-    reports[node] = is_running(node) ? get_report(node) : LogReport{};
-  }
-  const std::vector<PartitionInfo> old_assignments = map_.ingress_partitions;
-  for (size_t partition = 0; partition < old_assignments.size(); ++partition) {
-    if (get_assignment(partition).state == PartitionState::kActive) {
-      repair_active_partition(partition, reports);
-    } else {
-      elect_primary(partition, reports);
+RoleView LogCluster::observe_nodes() {
+  RoleView view{kIngressRole, map_.nodes, std::vector<NodeObservation>(nodes_.size())};
+  for (size_t id = 0; id < nodes_.size(); ++id) {
+    Node& node = nodes_[id];
+    map_.nodes[id].state = is_running(id) && !node.is_silent ? NodeState::kUp : NodeState::kDown;
+    if (map_.nodes[id].is_running()) {
+      node.report = get_report(id);
+      view.observations[id] = {.reports = {&node.report, 1}, .is_confirmed = true, .is_impaired = node.is_impaired};
     }
   }
-  if (map_.ingress_partitions != old_assignments) {
+  return view;
+}
+
+void LogCluster::run_controller() {
+  const std::vector<NodeInfo> old_nodes = map_.nodes;
+  if (repair_partitions(observe_nodes(), map_.ingress_partitions) || map_.nodes != old_nodes) {
     publish_map(30ms);
   }
 }
 
-bool LogCluster::is_fully_replicated() {
-  for (size_t partition = 0; partition < map_.ingress_partitions.size(); ++partition) {
-    const auto& [epoch, state, holders] = get_assignment(partition);
-    const bool is_replicated =
-        state == PartitionState::kActive && holders.size() == 2 &&
-        std::ranges::all_of(holders, [&](const Holder& holder) { return is_complete(holder) && is_acting(holder); });
-    if (!is_replicated || !get_client(holders[0].shard.node).get_partitions().contains(partition) ||
-        get_process(holders[0].shard.node).log->get_epoch(partition) != epoch) {
-      return false;
-    }
-  }
-  return true;
+std::vector<AcceptedLoss> LogCluster::accept_losses() {
+  std::vector<AcceptedLoss> losses = accept_partition_losses(observe_nodes(), map_.ingress_partitions);
+  publish_map();
+  return losses;
 }
 
-bool LogCluster::wait_until_fully_replicated() {
-  for (int i = 0; i < 1500; ++i) {
+bool LogCluster::run_controller_until(const std::function<bool()>& condition, Duration timeout) {
+  for (Duration elapsed = 0s; elapsed < timeout; elapsed += 20ms) {
     run_controller();
     simulation_.run_for(20ms);
-    if (is_fully_replicated()) {
+    if (condition()) {
       return true;
     }
   }
   return false;
+}
+
+bool LogCluster::is_fully_replicated() {
+  for (size_t partition = 0; partition < map_.ingress_partitions.size(); ++partition) {
+    const PartitionInfo& assignment = get_assignment(partition);
+    const Holders& holders = assignment.holders;
+    const bool is_replicated =
+        assignment.state == PartitionState::kActive && holders.size() == 2 &&
+        std::ranges::all_of(holders, [&](const Holder& holder) { return is_complete(holder) && is_acting(holder); });
+    if (!is_replicated || !get_client(holders[0].shard.node).get_partitions().contains(partition) ||
+        get_process(holders[0].shard.node).log->get_epoch(partition) != assignment.epoch) {
+      return false;
+    }
+  }
+  return true;
 }
 
 bool LogCluster::wait_until_committed(Duration timeout) {
@@ -149,60 +167,6 @@ bool LogCluster::wait_until_committed(Duration timeout) {
 
 bool LogCluster::is_acting(const Holder& holder) const {
   return is_running(holder.shard.node) && map_.nodes[holder.shard.node].incarnation == holder.incarnation;
-}
-
-void LogCluster::repair_active_partition(PartitionId partition, const std::vector<LogReport>& reports) {
-  PartitionInfo& assignment = map_.ingress_partitions[partition];
-  for (const SynchronizedFollower& follower : reports[assignment.holders[0].shard.node].synchronized_followers) {
-    if (follower.partition == partition && follower.epoch == assignment.epoch) {
-      std::ranges::find(assignment.holders, follower.shard, &Holder::shard)->state = HolderState::kComplete;
-    }
-  }
-  Holders holders = assignment.holders;
-  const auto removed = std::ranges::remove_if(holders, [&](const Holder& holder) {
-    const CorruptCopy* corrupt = find_item(reports[holder.shard.node].corrupt_copies, partition);
-    return !is_acting(holder) || (corrupt != nullptr && corrupt->epoch == assignment.epoch);
-  });
-  holders.erase(removed.begin(), removed.end());
-  std::ranges::stable_partition(holders, is_complete);
-  if (holders.empty() || !is_complete(holders[0])) {
-    assign(partition, assignment.holders, PartitionState::kWaiting);
-    return;
-  }
-  if (holders.size() == 3 && is_complete(holders[2])) {
-    holders.erase(holders.begin());
-  }
-  add_backup(holders);
-  if (holders != assignment.holders) {
-    assign(partition, holders);
-  }
-}
-
-void LogCluster::elect_primary(PartitionId partition, const std::vector<LogReport>& reports) {
-  std::optional<std::tuple<uint32_t, EntryIndex, NodeId>> best;
-  for (const Holder& holder : get_assignment(partition).holders) {
-    const CopyPosition* position = find_item(reports[holder.shard.node].positions, partition);
-    if (is_complete(holder) && (position == nullptr || position->map_epoch != get_assignment(partition).epoch)) {
-      return;
-    }
-    if (is_complete(holder) && position->state == CopyState::kUsable) {
-      best = std::max(best, std::optional(std::tuple(position->epoch, position->last_index, holder.shard.node)));
-    }
-  }
-  ASSERT_TRUE(best) << "partition " << partition << " has no usable copy";
-  Holders holders = {make_holder(std::get<NodeId>(*best))};
-  add_backup(holders);
-  assign(partition, holders);
-}
-
-void LogCluster::add_backup(Holders& holders) {
-  const size_t first_node = simulation_.generate_random(nodes_.size());
-  for (size_t i = 0; i < nodes_.size() && holders.size() == 1; ++i) {
-    const NodeId node = (first_node + i) % nodes_.size();
-    if (is_running(node) && node != holders[0].shard.node) {
-      holders.push_back(make_holder(node, HolderState::kBackfilling));
-    }
-  }
 }
 
 }  // namespace eagerpipe

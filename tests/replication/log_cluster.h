@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "controller/partition_repair.h"
 #include "replication/log_shard.h"
 #include "sim/runtime/simulated_disk.h"
 #include "sim/runtime/simulation.h"
@@ -43,6 +44,8 @@ class LogCluster {
 
   void start_node(NodeId node);
   void stop_node(NodeId node, bool is_power_lost);
+  /// Flips a bit in the payload of the entry with that seed. Returns false if the node's disk lacks it.
+  bool damage_payload(NodeId node, uint64_t seed);
 
   const PartitionInfo& get_assignment(PartitionId partition) const { return map_.ingress_partitions[partition]; }
   Holder make_holder(NodeId node, HolderState state = HolderState::kComplete) const;
@@ -52,12 +55,21 @@ class LogCluster {
   void publish_map(Duration max_delay = 1ms);
   void deliver_map(NodeId node);
 
-  /// Replaces failed holders, compares the disks of restarted ones, and completes synchronized followers.
+  /// The controller takes the node for impaired, or for down, whatever it does.
+  void set_impaired(NodeId node, bool is_impaired) { nodes_[node].is_impaired = is_impaired; }
+  void set_silent(NodeId node, bool is_silent) { nodes_[node].is_silent = is_silent; }
+
+  /// Runs the production repair rules once.
   void run_controller();
+  /// Runs them every 20 ms.
+  bool run_controller_until(const std::function<bool()>& condition, Duration timeout = 30s);
+  /// As `cluster recover`.
+  std::vector<AcceptedLoss> accept_losses();
   /// Every partition is acquired, and has two complete holders that run.
   bool is_fully_replicated();
-  /// Runs the controller every 20 ms until that holds.
-  bool wait_until_fully_replicated();
+  bool wait_until_fully_replicated() {
+    return run_controller_until([this] { return is_fully_replicated(); });
+  }
   /// Waits until the clients are idle and all their finished entries are committed.
   bool wait_until_committed(Duration timeout = 30s);
 
@@ -65,12 +77,13 @@ class LogCluster {
   struct Node {
     DiskImage image;
     std::unique_ptr<LogProcess> process;
+    LogReport report;
+    bool is_impaired = false;
+    bool is_silent = false;
   };
 
   bool is_acting(const Holder& holder) const;
-  void repair_active_partition(PartitionId partition, const std::vector<LogReport>& reports);
-  void elect_primary(PartitionId partition, const std::vector<LogReport>& reports);
-  void add_backup(Holders& holders);
+  RoleView observe_nodes();
 
   Simulation simulation_;
   const uint64_t limit_bytes_;

@@ -26,6 +26,10 @@ class FaultSchedule {
       if (step % 10 == 0) {
         cluster_.run_controller();
         restart_nodes(30);
+        for (size_t partition = 0; partition < kPartitionCount; ++partition) {
+          EXPECT_NE(cluster_.get_assignment(partition).state, PartitionState::kLost) << "partition " << partition;
+        }
+        renew_failure_budget();
       }
       simulation_.run_for(Duration(draw(4'000'000)));
     }
@@ -61,7 +65,7 @@ class FaultSchedule {
     if (!cluster_.is_running(node)) {
       return;
     }
-    switch (draw(10)) {
+    switch (draw(14)) {
       case 0:
         cluster_.stop_node(node, draw(2) == 0);
         break;
@@ -81,6 +85,14 @@ class FaultSchedule {
       case 6:
         cluster_.get_process(node).disk.set_faults({Duration(draw(2) * draw(50'000'000)), draw(8) == 0});
         break;
+      case 7:
+      case 8:
+        impair_node(node);
+        break;
+      case 9:
+      case 10:
+        damage_payloads(node);
+        break;
       default:
         change_holders(draw(kPartitionCount), node);
     }
@@ -94,9 +106,45 @@ class FaultSchedule {
     }
   }
 
-  /// One disk may fail per period of full replication, also together with all power.
+  /// A false suspicion, which must not count against the failure budget.
+  void impair_node(NodeId impaired_node) {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      cluster_.set_impaired(node, node == impaired_node);
+    }
+    cluster_.run_controller();
+  }
+
+  /// One disk may fail until every copy has been verified and repaired, whatever the map does meanwhile.
+  bool take_disk_failure() { return !std::exchange(has_failed_disk_, true); }
+
+  void damage_payloads(NodeId node) {
+    if (take_disk_failure()) {
+      for (int i = 0; i < 10; ++i) {
+        cluster_.damage_payload(node, cluster_.get_model().next_seed - draw(50));
+      }
+      node_with_latent_damage_ = node;
+    }
+  }
+
+  /// A read may be the first to find latent damage. Any other failed read is an error.
+  void excuse_failed_reads() {
+    excused_read_count_ = node_with_latent_damage_ ? cluster_.get_model().failed_read_count : excused_read_count_;
+  }
+
+  /// A start verifies the whole disk, and partitions that were complete before it are repaired after it.
+  void renew_failure_budget() {
+    excuse_failed_reads();
+    if (node_with_latent_damage_ && draw(20) == 0) {
+      const NodeId node = *std::exchange(node_with_latent_damage_, std::nullopt);
+      if (cluster_.is_running(node)) {
+        cluster_.stop_node(node, false);
+      }
+    }
+    has_failed_disk_ = has_failed_disk_ && (node_with_latent_damage_ || !cluster_.is_fully_replicated());
+  }
+
   void damage_disk(NodeId node) {
-    if (!cluster_.is_fully_replicated()) {
+    if (!take_disk_failure()) {
       return;
     }
     cluster_.stop_node(node, true);
@@ -113,8 +161,9 @@ class FaultSchedule {
 
   /// Starts a move to `node`, or swaps the primary and the backup.
   void change_holders(PartitionId partition, NodeId node) {
-    auto [epoch, state, holders] = cluster_.get_assignment(partition);
-    if (state != PartitionState::kActive || holders.size() != 2 || holders[1].state != HolderState::kComplete) {
+    Holders holders = cluster_.get_assignment(partition).holders;
+    if (cluster_.get_assignment(partition).state != PartitionState::kActive || holders.size() != 2 ||
+        holders[1].state != HolderState::kComplete) {
       return;
     }
     if (holders[0].shard.node == node || holders[1].shard.node == node) {
@@ -138,6 +187,11 @@ class FaultSchedule {
 
   /// Requires that every partition takes a release, and then that each holder alone has every live entry.
   void check_recovery() {
+    impair_node(kNoNode);
+    excuse_failed_reads();
+    if (node_with_latent_damage_ && cluster_.is_running(*node_with_latent_damage_)) {
+      cluster_.stop_node(*node_with_latent_damage_, false);
+    }
     restart_nodes(400);
     for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
       cluster_.get_client(node).resume_writers();
@@ -159,7 +213,7 @@ class FaultSchedule {
         change_holders(partition, cluster_.get_assignment(partition).holders[0].shard.node);
       }
     }
-    EXPECT_EQ(cluster_.get_model().failed_read_count, 0U);
+    EXPECT_EQ(cluster_.get_model().failed_read_count, excused_read_count_);
     for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
       EXPECT_LE(cluster_.get_image(node).get_total_bytes(), LogSettings::kMinShardLimitBytes);
     }
@@ -170,6 +224,9 @@ class FaultSchedule {
   Simulation& simulation_ = cluster_.get_simulation();
   const uint64_t release_percent_;
   std::map<NodeId, DiskImage> old_images_;
+  bool has_failed_disk_ = false;
+  std::optional<NodeId> node_with_latent_damage_;
+  uint64_t excused_read_count_ = 0;
 };
 
 uint64_t get_seed_count() {

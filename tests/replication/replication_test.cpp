@@ -71,6 +71,8 @@ TEST_F(ReplicationTest, NeverCommitsOneCopy) {
   cluster_.deliver_map(0);
   cluster_.get_client(0).write_entry(0, {});
   EXPECT_FALSE(cluster_.wait_until_committed(1s));
+  cluster_.assign(0, {cluster_.make_holder(0), cluster_.make_holder(2, HolderState::kBackfilling)});
+  cluster_.publish_map();
   check_backup(0);
   EXPECT_EQ(model_.committed_count, 1U);
 }

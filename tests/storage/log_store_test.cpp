@@ -237,7 +237,7 @@ TEST_F(LogStoreTest, LogsACommitBeforeItFreesTheReleasedBytes) {
     ASSERT_TRUE(wait_until_durable());
   }
   restart();
-  EXPECT_FALSE(get_header().has_holes);
+  EXPECT_FALSE(store_->get_partition(0).has_holes());
   EXPECT_THAT(get_indexes(), ElementsAre(2));
 }
 
@@ -269,7 +269,7 @@ TEST_F(LogStoreTest, TornWriteIsNotCorruption) {
     stop();
     image_.lose_power(seed);
     restart();
-    ASSERT_FALSE(get_header().has_holes);
+    ASSERT_FALSE(store_->get_partition(0).has_holes());
     ASSERT_GE(get_header().last_index, durable_index);
     ASSERT_TRUE(has_payload(durable_index, durable_index, 3000));
     torn_count += get_header().last_index < durable_index + 2 ? 1 : 0;
@@ -284,9 +284,9 @@ TEST_F(LogStoreTest, DamagedPayloadAffectsOnlyItsPartition) {
   ASSERT_TRUE(wait_until_durable());
   flip_byte(position + 100);
   restart();
-  EXPECT_TRUE(get_header(0).has_holes);
-  EXPECT_TRUE(store_->get_partition(0).has_corrupt_entry());
-  EXPECT_FALSE(get_header(1).has_holes);
+  EXPECT_TRUE(store_->get_partition(0).has_holes());
+  EXPECT_EQ(store_->get_partition(0).get_corrupt_indexes().size(), 1U);
+  EXPECT_FALSE(store_->get_partition(1).has_holes());
 }
 
 TEST_F(LogStoreTest, DamagedRecordGivesAllPartitionsHolesUntilTheyAreRestored) {
@@ -299,11 +299,11 @@ TEST_F(LogStoreTest, DamagedRecordGivesAllPartitionsHolesUntilTheyAreRestored) {
   EXPECT_THAT(get_indexes(), ElementsAre(2));
   simulation_.run_for(1s);
   restart();
-  EXPECT_TRUE(get_header(0).has_holes && get_header(1).has_holes);
+  EXPECT_TRUE(store_->get_partition(0).has_holes() && store_->get_partition(1).has_holes());
   store_->set_header(1, {.epoch = 2});
   ASSERT_TRUE(wait_until_durable());
   restart();
-  EXPECT_FALSE(get_header(1).has_holes);
+  EXPECT_FALSE(store_->get_partition(1).has_holes());
   EXPECT_TRUE(has_payload(2, 2, 5000));
 }
 
@@ -312,7 +312,7 @@ TEST_F(LogStoreTest, MissingSegmentIsCorruption) {
   ASSERT_TRUE(wait_until_durable());
   get_file(entry->extents[entry->extents.size() / 2].position).clear();
   restart();
-  EXPECT_TRUE(get_header().has_holes);
+  EXPECT_TRUE(store_->get_partition(0).has_holes());
 }
 
 TEST_F(LogStoreTest, ReadFindsCorruption) {
@@ -320,7 +320,7 @@ TEST_F(LogStoreTest, ReadFindsCorruption) {
   ASSERT_TRUE(wait_until_durable());
   flip_byte(position);
   EXPECT_FALSE(has_payload(1, 1, 5000));
-  EXPECT_TRUE(get_header().has_holes);
+  EXPECT_TRUE(store_->get_partition(0).has_holes());
 }
 
 TEST_F(LogStoreTest, FullDiskIsReportedAndLosesNothing) {

@@ -1,0 +1,164 @@
+#include "controller/copy_comparison.h"
+
+#include <algorithm>
+#include <set>
+
+#include <fmt/format.h>
+
+namespace eagerpipe {
+namespace {
+
+using enum CopyVerdict::Action;
+
+/// A running node reports soon, unless its disk keeps its position from becoming durable.
+bool is_report_due(const RoleView& view, const ReportedCopy& copy) {
+  return copy.position == nullptr && view.nodes[copy.shard.node].is_running() &&
+         std::ranges::all_of(view.observations[copy.shard.node].reports, &std::string::empty, &LogReport::disk_error);
+}
+
+bool is_restorer(const PartitionInfo& partition, ShardId shard) {
+  return partition.is_restoring && partition.holders[0].shard == shard;
+}
+
+bool has_merged_all(const ReportedCopy& base, std::span<const ReportedCopy> copies) {
+  return std::ranges::all_of(copies, [&](const ReportedCopy& copy) {
+    return &copy == &base || copy.position == nullptr || copy.position->state == CopyState::kEmpty ||
+           std::ranges::count(base.position->merged_sources, copy.shard) > 0;
+  });
+}
+
+/// The reported copy with the latest history. Among equals it is a usable one, or else the one that already restores.
+const ReportedCopy* find_latest_copy(const PartitionInfo& partition, std::span<const ReportedCopy> copies,
+                                     bool includes_damaged_copies) {
+  const auto get_rank = [&](const ReportedCopy& copy) {
+    return std::tuple(copy.position->epoch, copy.position->last_index, copy.position->state == CopyState::kUsable,
+                      is_restorer(partition, copy.shard), copy.position->intact_entry_count);
+  };
+  const ReportedCopy* latest = nullptr;
+  for (const ReportedCopy& copy : copies) {
+    if (copy.position != nullptr && (includes_damaged_copies || copy.position->state != CopyState::kDamaged) &&
+        (latest == nullptr || get_rank(copy) > get_rank(*latest))) {
+      latest = &copy;
+    }
+  }
+  return latest;
+}
+
+/// The nodes that may have acknowledged an entry that the latest copy lacks, by why their reports prove nothing.
+struct Doubts {
+  std::set<NodeId> silent_nodes;
+  /// Their logs are wiped or damaged.
+  std::set<NodeId> erased_nodes;
+  /// Their disks may be old.
+  std::set<NodeId> restarted_nodes;
+};
+
+/// A copy of `latest_epoch` has all that was committed before that epoch, so only later holders matter. Two holders
+/// that were complete have been in every quorum since, so then only they do.
+Doubts collect_doubts(const RoleView& view, const PartitionInfo& partition, std::span<const ReportedCopy> copies,
+                      uint32_t latest_epoch) {
+  const bool had_two_copies = std::ranges::count_if(partition.holders, was_complete) >= 2;
+  Doubts doubts;
+  for (const auto& [shard, position] : copies) {
+    const auto holder = std::ranges::find(partition.holders, shard, &Holder::shard);
+    const auto retired = std::ranges::find(partition.retired_holders, shard, &RetiredHolder::shard);
+    const bool is_holder = holder != partition.holders.end();
+    const bool was_holder = retired != partition.retired_holders.end() && retired->last_epoch >= latest_epoch;
+    if (had_two_copies ? !is_holder || !was_complete(*holder) : !is_holder && !was_holder) {
+      continue;
+    }
+    const bool has_restarted = was_holder && retired->incarnation != view.nodes[shard.node].incarnation;
+    if (position == nullptr) {
+      doubts.silent_nodes.insert(shard.node);
+    } else if (position->state == CopyState::kDamaged || (has_restarted && position->state == CopyState::kEmpty)) {
+      doubts.erased_nodes.insert(shard.node);
+    } else if (has_restarted) {
+      doubts.restarted_nodes.insert(shard.node);
+    }
+  }
+  return doubts;
+}
+
+/// A usable copy that lacks only the end of the latest copy's tail fetches far less than that copy would.
+const ReportedCopy& choose_base(const ReportedCopy& latest, std::span<const ReportedCopy> copies,
+                                uint64_t committed_index) {
+  const auto usable = std::ranges::find_if(copies, [&](const ReportedCopy& copy) {
+    return copy.position != nullptr && copy.position->state == CopyState::kUsable &&
+           copy.position->epoch == latest.position->epoch &&
+           copy.position->last_index >= std::max(committed_index, latest.position->gap.last_index);
+  });
+  return latest.position->state == CopyState::kUsable || usable == copies.end() ? latest : *usable;
+}
+
+CopyVerdict compare_accepting_loss(const PartitionInfo& partition, std::span<const ReportedCopy> copies) {
+  const ReportedCopy* latest = find_latest_copy(partition, copies, true);
+  if (latest == nullptr) {
+    return {kRestore};
+  }
+  // The restorer takes the partition's epoch when it has given up what is lost.
+  return {latest->position->epoch == partition.epoch && latest->position->state == CopyState::kUsable ? kActivate
+                                                                                                      : kRestore,
+          latest->shard};
+}
+
+}  // namespace
+
+CopyVerdict compare_copies(const RoleView& view, const PartitionInfo& partition, std::span<const ReportedCopy> copies) {
+  if (std::ranges::any_of(copies, [&](const ReportedCopy& copy) { return is_report_due(view, copy); })) {
+    return {kWait};
+  }
+  if (partition.is_loss_accepted) {
+    return compare_accepting_loss(partition, copies);
+  }
+  const ReportedCopy* latest = find_latest_copy(partition, copies, false);
+  uint64_t committed_index = 0;
+  for (const auto& [shard, position] : copies) {
+    if (position != nullptr && position->epoch >= partition.history_epoch) {
+      committed_index = std::max(committed_index, position->committed_index);
+    }
+  }
+  // An entry commits on two nodes, and at most one of them fails. A silent node may be that one; a disk that has been
+  // restarted may be too.
+  const auto [silent_nodes, erased_nodes, restarted_nodes] =
+      collect_doubts(view, partition, copies, latest != nullptr ? latest->position->epoch : 0);
+  if (!silent_nodes.empty() && silent_nodes.size() + erased_nodes.size() + restarted_nodes.size() > 1) {
+    return {kWait};
+  }
+  const CopyVerdict failure{std::ranges::count(copies, nullptr, &ReportedCopy::position) > 0 ? kWait : kDeclareLost};
+  if (latest == nullptr || latest->position->epoch < partition.min_copy_epoch ||
+      latest->position->last_index < committed_index || (erased_nodes.size() > 1 && partition.min_copy_epoch > 0)) {
+    return failure;
+  }
+  const ReportedCopy& base = choose_base(*latest, copies, committed_index);
+  const bool has_holes = !base.position->gap.is_empty() || base.position->corrupt_entry_count > 0;
+  if (!has_holes && &base == latest) {
+    return {kActivate, base.shard};
+  }
+  if (!is_restorer(partition, base.shard) || !has_merged_all(base, copies)) {
+    return {kRestore, base.shard};
+  }
+  return has_holes ? failure : CopyVerdict{kActivate, base.shard};
+}
+
+std::string describe_loss(const RoleView& view, std::span<const ReportedCopy> copies) {
+  std::vector<std::string> parts;
+  for (const auto& [shard, position] : copies) {
+    std::string& part = parts.emplace_back(view.nodes[shard.node].name);
+    if (position == nullptr) {
+      part += " has not reported";
+    } else if (position->state == CopyState::kEmpty || position->state == CopyState::kUnknown) {
+      part += " has no copy";
+    } else {
+      part += fmt::format(" has {} intact and {} corrupt entries up to index {}", position->intact_entry_count,
+                          position->corrupt_entry_count, position->last_index);
+      if (position->gap.is_unbounded()) {
+        part += " and has lost records";
+      } else if (!position->gap.is_empty()) {
+        part += fmt::format(" and lacks some from {} to {}", position->gap.first_index, position->gap.last_index);
+      }
+    }
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+}  // namespace eagerpipe

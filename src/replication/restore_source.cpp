@@ -1,0 +1,71 @@
+#include "replication/restore_source.h"
+
+namespace eagerpipe::replication {
+
+RestoreSource::RestoreSource(const ShardContext& context, LogStore& store, StepQueue& steps)
+    : transfer_task_(context.loop, [this] { links_.run_transfers(); }),
+      transfers_{store, context.pool, steps, [this] { transfer_task_.schedule(); }},
+      // The partition's streams stall until the restore ends, so it does not yield like a backfill.
+      links_(context, transfers_, *this, TrafficClass::kLive) {}
+
+void RestoreSource::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
+  if (const auto offer = offers_.find(partition); offer != offers_.end()) {
+    if (assignment != nullptr && assignment->epoch == offer->second.epoch) {
+      return;
+    }
+    end_session(offer->second.session);
+    offers_.erase(offer);
+  }
+  if (assignment != nullptr) {
+    start_session(partition, offers_[partition] = {assignment->epoch, links_.get_link(assignment->holders[0])});
+  }
+}
+
+void RestoreSource::run_tick() {
+  links_.run_tick();
+  for (auto& [partition, offer] : offers_) {
+    if (!offer.session) {
+      start_session(partition, offer);
+    }
+  }
+  if (!offers_.empty()) {
+    transfer_task_.schedule();
+  }
+}
+
+void RestoreSource::on_update(const FollowerUpdate& update) {
+  for (const MissingEntries& missing : update.missing) {
+    if (const Offer* offer = find_offer(missing.partition, missing.session)) {
+      offer->link->get_backfill_channel().send_backfill(offer->session, missing.ranges);
+    }
+  }
+  for (const SessionIndex& rejection : update.rejections) {
+    if (Offer* offer = find_offer(rejection.partition, rejection.session)) {
+      end_session(offer->session);
+    }
+  }
+  transfer_task_.schedule();
+}
+
+void RestoreSource::on_link_lost(FollowerLink& link) {
+  for (auto& [partition, offer] : offers_) {
+    if (offer.link.get() == &link) {
+      end_session(offer.session);
+    }
+  }
+}
+
+void RestoreSource::start_session(PartitionId partition, Offer& offer) {
+  if (offer.link->is_open()) {
+    offer.session = offer.link->start_session(partition, offer.epoch, next_session_++);
+    offer.session->is_restore = true;
+  }
+}
+
+RestoreSource::Offer* RestoreSource::find_offer(PartitionId partition, SessionId session) {
+  const auto offer = offers_.find(partition);
+  const bool is_current = offer != offers_.end() && offer->second.session && offer->second.session->id == session;
+  return is_current ? &offer->second : nullptr;
+}
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,275 @@
+#include "replication/restorer.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace eagerpipe::replication {
+namespace {
+
+/// Null unless the manifest has an entry at `index`.
+const EntryRun* find_run(const Manifest& manifest, EntryIndex index) {
+  const auto run = std::ranges::upper_bound(manifest.runs, index, {}, &EntryRun::get_end_index);
+  return run != manifest.runs.end() && run->first_index <= index ? &*run : nullptr;
+}
+
+/// A committed index always names the same entry. Above it, two copies that share an entry share all earlier ones.
+EntryIndex compute_valid_index(const IndexGap& gap, const Manifest& offer) {
+  const EntryRun* run = find_run(offer, gap.last_index);
+  return std::max(offer.committed_index, run != nullptr && run->epoch == gap.last_epoch ? gap.last_index : 0);
+}
+
+/// Whether the offer's entries above `header.last_index` continue the copy, and none of them is released.
+bool continues_tail(const CopyHeader& header, const Manifest& offer) {
+  return offer.copy_epoch == header.epoch && offer.committed_index <= header.last_index &&
+         offer.gap.last_index <= header.last_index;
+}
+
+}  // namespace
+
+void Restorer::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
+  if (assignment == nullptr) {
+    restores_.erase(partition);
+    return;
+  }
+  Restore& restore = restores_[partition];
+  if (restore.epoch != assignment->epoch) {
+    restore = {.epoch = assignment->epoch};
+  }
+  // A node that was awaited may be down now.
+  advance_restore(partition, restore);
+}
+
+uint32_t Restorer::get_epoch(PartitionId partition) const {
+  const auto restore = restores_.find(partition);
+  return restore == restores_.end() ? 0 : restore->second.epoch;
+}
+
+std::vector<ShardId> Restorer::list_merged_sources(PartitionId partition) const {
+  std::vector<ShardId> sources;
+  if (const auto restore = restores_.find(partition); restore != restores_.end() && !restore->second.merge) {
+    for (const auto& [source, offer] : restore->second.offers) {
+      sources.push_back(source);
+    }
+  }
+  return sources;
+}
+
+void Restorer::add_offer(PrimaryLink& link, Manifest manifest) {
+  const PartitionId partition = manifest.partition;
+  const auto restore = restores_.find(partition);
+  if (restore == restores_.end()) {
+    return;
+  }
+  if (manifest.copy_epoch < get_assignment(partition).history_epoch && !accepts_loss(partition)) {
+    manifest = {.partition = partition, .session = manifest.session};
+  }
+  const ShardId source = link.get_primary().primary;
+  auto& [epoch, offers, merge] = restore->second;
+  if (merge && merge->source == source) {
+    merge.reset();
+  }
+  offers[source] = {&link, std::move(manifest)};
+  advance_restore(partition, restore->second);
+}
+
+void Restorer::add_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) {
+  const auto fields = read_object<EntryFields>(descriptor);
+  Restore* restore = find_transfer(link, fields.partition, message.session);
+  if (restore == nullptr) {
+    return;
+  }
+  if (writer == nullptr || writer->is_corrupt()) {
+    link.send_rejection({fields.partition, message.session, fields.index});
+    restore->offers.erase(std::exchange(restore->merge, std::nullopt)->source);
+    advance_restore(fields.partition, *restore);
+    return;
+  }
+  const bool is_corrupt = message.is_corrupt != 0;
+  const PartitionCopy& copy = store_.get_partition(fields.partition);
+  const EntryPointer own = copy.find_entry(fields.index);
+  if (writer->get_payload_bytes() != (is_corrupt ? 0 : fields.payload_bytes) || (own && !own->is_corrupt)) {
+    throw FormatError("restored entry " + std::to_string(fields.index) + " is not missing, or has the wrong size");
+  }
+  // An entry of the tail that one holder lacks and the other has damaged was never committed, nor was a later one.
+  const bool ends_tail = fields.index > copy.header.last_index && !accepts_loss(fields.partition) &&
+                         (is_corrupt || fields.index > copy.header.last_index + 1);
+  if (!ends_tail && !(own && is_corrupt)) {
+    Entry& entry = writer->close_payload();
+    entry.parse_descriptor(descriptor);
+    entry.is_corrupt = is_corrupt;
+    writer->finish();
+  }
+}
+
+void Restorer::end_transfer(const PrimaryLink& link, const SessionIndex& position) {
+  if (Restore* restore = find_transfer(link, position.partition, position.session)) {
+    restore->merge->is_transferring = false;
+    add_merge_step(position.partition, *restore->merge, &Restorer::finish_merge);
+  }
+}
+
+void Restorer::remove_link(const PrimaryLink& link) {
+  for (auto& [partition, restore] : restores_) {
+    if (restore.merge && restore.offers.at(restore.merge->source).link == &link) {
+      restore.merge.reset();
+    }
+    if (std::erase_if(restore.offers, [&](const auto& offer) { return offer.second.link == &link; }) > 0) {
+      advance_restore(partition, restore);
+    }
+  }
+}
+
+Restorer::Restore* Restorer::find_transfer(const PrimaryLink& link, PartitionId partition, SessionId session) {
+  const auto restore = restores_.find(partition);
+  if (restore == restores_.end() || !restore->second.merge || !restore->second.merge->is_transferring) {
+    return nullptr;
+  }
+  const Offer& offer = restore->second.offers.at(restore->second.merge->source);
+  return offer.link == &link && offer.manifest.session == session ? &restore->second : nullptr;
+}
+
+void Restorer::advance_restore(PartitionId partition, Restore& restore) {
+  if (restore.merge) {
+    return;
+  }
+  for (const auto& [source, offer] : restore.offers) {
+    if (!offer.is_merged) {
+      const IndexGap& gap = store_.get_partition(partition).header.gap;
+      restore.merge = Merge{next_merge_id_++, source, compute_valid_index(gap, offer.manifest)};
+      add_merge_step(partition, *restore.merge, &Restorer::request_entries);
+      return;
+    }
+  }
+  const bool has_all_offers = std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
+    const ClusterMap& map = context_.map.get();
+    return shard == context_.id || restore.offers.contains(shard) ||
+           (accepts_loss(partition) && (!map.nodes[shard.node].is_running() || map.find_endpoint(shard) == nullptr));
+  });
+  if (has_all_offers && accepts_loss(partition)) {
+    accept_loss(partition, restore);
+  } else if (has_all_offers) {
+    drop_uncommitted_corrupt_tail(partition, restore);
+  }
+}
+
+void Restorer::add_merge_step(PartitionId partition, const Merge& merge, MergeStep step) {
+  steps_.add_step([this, partition, id = merge.id, step](int64_t& budget) {
+    const auto restore = restores_.find(partition);
+    const bool is_current = restore != restores_.end() && restore->second.merge && restore->second.merge->id == id;
+    return is_current ? (this->*step)(partition, restore->second, budget) : StepQueue::Result::kDone;
+  });
+}
+
+StepQueue::Result Restorer::request_entries(PartitionId partition, Restore& restore, int64_t& budget) {
+  Merge& merge = *restore.merge;
+  const Offer& offer = restore.offers.at(merge.source);
+  if (!merge.scan.visit_entries(offer.manifest, budget, [&](EntryIndex index, uint32_t epoch) {
+        return needs_entry(offer.manifest, merge.valid_index, index, epoch);
+      })) {
+    return StepQueue::Result::kUnfinished;
+  }
+  std::vector<IndexRange> ranges = merge.scan.take_ranges();
+  merge.is_transferring = !ranges.empty();
+  if (merge.is_transferring) {
+    offer.link->send_missing_entries({partition, offer.manifest.session, std::move(ranges)});
+  } else {
+    add_merge_step(partition, merge, &Restorer::finish_merge);
+  }
+  return StepQueue::Result::kDone;
+}
+
+bool Restorer::needs_entry(const Manifest& offer, EntryIndex valid_index, EntryIndex index, uint32_t epoch) const {
+  const PartitionCopy& copy = store_.get_partition(offer.partition);
+  const CopyHeader& header = copy.header;
+  if (const EntryPointer own = copy.find_entry(index)) {
+    return own->is_corrupt && own->fields.epoch == epoch;
+  }
+  if (accepts_loss(offer.partition)) {
+    return (header.gap.contains(index) || index > header.last_index) &&
+           (index <= valid_index || std::max(epoch, offer.copy_epoch) >= header.epoch);
+  }
+  if (index > header.last_index) {
+    return continues_tail(header, offer) && epoch <= header.epoch;
+  }
+  // A copy that has lost records may have lost the drop of an entry that was never committed.
+  return header.gap.contains(index) && index <= valid_index && !offer.gap.is_unbounded();
+}
+
+StepQueue::Result Restorer::finish_merge(PartitionId partition, Restore& restore, int64_t& budget) {
+  Merge& merge = *restore.merge;
+  const PartitionCopy& copy = store_.get_partition(partition);
+  for (EntryPointer entry = copy.find_next_entry(merge.release_index);
+       entry && entry->fields.index <= copy.header.committed_index; entry = copy.find_next_entry(merge.release_index)) {
+    if (budget <= 0) {
+      return StepQueue::Result::kUnfinished;
+    }
+    const size_t entry_count = copy.get_entry_count();
+    merge.release_index = entry->fields.index;
+    store_.apply_releases(entry);
+    budget -= StepQueue::kEntryChangeCost * static_cast<int64_t>(1 + entry_count - copy.get_entry_count());
+  }
+  Offer& offer = restore.offers.at(merge.source);
+  drop_released_corrupt_entries(offer.manifest);
+  CopyHeader header = copy.header;
+  header.gap =
+      header.gap.intersect(offer.manifest.gap).unite(header.gap.intersect({merge.valid_index + 1, UINT64_MAX}));
+  if (header != copy.header && !copy.header.gap.is_unbounded()) {
+    store_.set_header(partition, header);
+    // The new end of the gap may show that more of an earlier offer is valid.
+    for (auto& [source, other] : restore.offers) {
+      other.is_merged = false;
+    }
+  }
+  offer.is_merged = true;
+  restore.merge.reset();
+  advance_restore(partition, restore);
+  return StepQueue::Result::kDone;
+}
+
+void Restorer::drop_released_corrupt_entries(const Manifest& offer) {
+  const auto corrupt_indexes = store_.get_partition(offer.partition).get_corrupt_indexes();
+  for (const EntryIndex index : corrupt_indexes) {
+    if (index <= offer.committed_index && !offer.gap.contains(index) && find_run(offer, index) == nullptr) {
+      store_.drop_entries(offer.partition, index, index + 1);
+    }
+  }
+}
+
+/// An entry commits on two listed copies, so one that no other copy has reached is not committed.
+void Restorer::drop_uncommitted_corrupt_tail(PartitionId partition, const Restore& restore) {
+  const PartitionCopy& copy = store_.get_partition(partition);
+  const EntryIndex index = copy.get_corrupt_indexes().empty() ? 0 : *copy.get_corrupt_indexes().begin();
+  const auto ends_before_index = [index](const auto& offer) {
+    const Manifest& manifest = offer.second.manifest;
+    return manifest.last_index < index && !manifest.gap.is_unbounded() && !manifest.is_copy_lost;
+  };
+  if (index > copy.header.committed_index && copy.header.gap.last_index < index &&
+      std::ranges::all_of(restore.offers, ends_before_index)) {
+    CopyHeader header = copy.header;
+    header.last_index = index - 1;
+    store_.drop_entries(partition, index, UINT64_MAX);
+    store_.set_header(partition, header);
+  }
+}
+
+void Restorer::accept_loss(PartitionId partition, const Restore& restore) {
+  const PartitionCopy& copy = store_.get_partition(partition);
+  CopyHeader header = copy.header;
+  if (header.epoch == restore.epoch && !copy.has_holes()) {
+    return;
+  }
+  while (!copy.get_corrupt_indexes().empty()) {
+    const EntryIndex index = *copy.get_corrupt_indexes().begin();
+    spdlog::error("entry {} of partition {} has no intact copy, and is lost", index, partition);
+    store_.drop_entries(partition, index, index + 1);
+  }
+  if (!header.gap.is_empty()) {
+    spdlog::error("partition {} may have lost entries from index {} on", partition, header.gap.first_index);
+  }
+  header.epoch = restore.epoch;
+  header.gap = {};
+  store_.set_header(partition, header);
+}
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replication/log_shard.h"
+#include "replication/manifest_comparison.h"
+#include "replication/primary_link.h"
+#include "replication/step_queue.h"
+
+namespace eagerpipe::replication {
+
+/// Completes this shard's copy of a partition that is not active from the other copies, entry by entry (I13). The
+/// controller has chosen this copy because no other has a later history.
+///
+/// Each other copy sends its manifest as an offer. The offers are merged one at a time: the entries are fetched, and
+/// the gap then shrinks to what the offer does not cover either.
+class Restorer {
+ public:
+  Restorer(const ShardContext& context, LogStore& store, StepQueue& steps, PartitionTable table)
+      : context_(context), store_(store), steps_(steps), table_(table) {}
+
+  /// Starts, continues or, with null, stops restoring the partition.
+  void apply_assignment(PartitionId partition, const PartitionInfo* assignment);
+  /// 0 unless this shard restores the partition.
+  uint32_t get_epoch(PartitionId partition) const;
+  /// The shards that have nothing more to add to this copy.
+  std::vector<ShardId> list_merged_sources(PartitionId partition) const;
+
+  void add_offer(PrimaryLink& link, Manifest manifest);
+  // These two ignore the messages of any other session than the one being merged.
+  void add_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer);
+  void end_transfer(const PrimaryLink& link, const SessionIndex& position);
+  void remove_link(const PrimaryLink& link);
+
+ private:
+  struct Offer {
+    PrimaryLink* link = nullptr;
+    Manifest manifest;
+    bool is_merged = false;
+  };
+
+  struct Merge {
+    /// Tells the steps of this merge from those of one that was given up.
+    uint64_t id = 0;
+    ShardId source;
+    /// The offer's entries up to here belong to this copy's history.
+    EntryIndex valid_index = 0;
+    ManifestScan scan;
+    bool is_transferring = false;
+    /// The releases of the entries up to here are applied to the new entries.
+    EntryIndex release_index = 0;
+  };
+
+  struct Restore {
+    uint32_t epoch = 0;
+    std::map<ShardId, Offer> offers;
+    std::optional<Merge> merge;
+  };
+
+  using MergeStep = StepQueue::Result (Restorer::*)(PartitionId, Restore&, int64_t&);
+
+  const PartitionInfo& get_assignment(PartitionId partition) const { return (context_.map.get().*table_)[partition]; }
+  bool accepts_loss(PartitionId partition) const { return get_assignment(partition).is_loss_accepted; }
+  Restore* find_transfer(const PrimaryLink& link, PartitionId partition, SessionId session);
+  /// Starts the next merge, or concludes if there is none.
+  void advance_restore(PartitionId partition, Restore& restore);
+  void add_merge_step(PartitionId partition, const Merge& merge, MergeStep step);
+  StepQueue::Result request_entries(PartitionId partition, Restore& restore, int64_t& budget);
+  bool needs_entry(const Manifest& offer, EntryIndex valid_index, EntryIndex index, uint32_t epoch) const;
+  StepQueue::Result finish_merge(PartitionId partition, Restore& restore, int64_t& budget);
+  void drop_released_corrupt_entries(const Manifest& offer);
+  void drop_uncommitted_corrupt_tail(PartitionId partition, const Restore& restore);
+  void accept_loss(PartitionId partition, const Restore& restore);
+
+  const ShardContext context_;
+  LogStore& store_;
+  StepQueue& steps_;
+  const PartitionTable table_;
+  std::map<PartitionId, Restore> restores_;
+  uint64_t next_merge_id_ = 1;
+};
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,79 @@
+#include "storage/scrubber.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "storage/compactor.h"
+
+namespace eagerpipe {
+namespace {
+
+/// Several times the largest record. With kPartInterval, the rate is about 4 MiB/s.
+constexpr size_t kPartBytes = 256U << 10;
+constexpr Duration kPartInterval = 60ms;
+
+}  // namespace
+
+Scrubber::Scrubber(EventLoop& loop, LogStore& store)
+    : store_(store), segments_(store.segments_), timer_(loop, [this] { read_next_part(); }) {
+  timer_.start_after(kPassInterval);
+}
+
+void Scrubber::read_next_part() {
+  position_ = std::max(position_, make_position(segments_.get_head_sequence(), 0));
+  for (; position_ < pass_end_position_; skip_segment()) {
+    const Segment& segment = segments_.get_segment(get_sequence(position_));
+    if (segment.file && get_offset(position_) < segment.durable_bytes) {
+      const size_t size = std::min(kPartBytes, segment.durable_bytes - get_offset(position_));
+      store_.reader_.read_segment(position_, size, [this](const Slice& data) {
+        if (!data.empty()) {
+          verify_part(data.get_bytes());
+        }
+        timer_.start_after(kPartInterval);
+      });
+      return;
+    }
+  }
+  position_ = 0;
+  pass_end_position_ = segments_.get_segment_count() > 0 ? segments_.get_durable_position() : 0;
+  timer_.start_after(kPassInterval);
+}
+
+void Scrubber::verify_part(ByteView bytes) {
+  const uint64_t sequence = get_sequence(position_);
+  bool has_salt = get_offset(position_) > 0;
+  if (const auto header = has_salt ? std::nullopt : parse_segment_header(bytes)) {
+    has_salt = header->sequence == sequence;
+    salt_ = header->salt;
+  }
+  const LogPosition first_position = position_;
+  while (const auto record = has_salt ? parse_leading_record(bytes, salt_, get_offset(position_)) : std::nullopt) {
+    position_ += record->get_size();
+    bytes = bytes.subspan(record->get_size());
+    if (!record->is_payload_intact()) {
+      mark_payload_corrupt(position_ - record->payload.size());
+    }
+  }
+  scrubbed_bytes_ += position_ - first_position;
+  // A later record may only be cut off by the end of the part. It is then the first of the next part.
+  if (position_ == first_position) {
+    spdlog::error("the log record at offset {} of segment {} fails its checksum; the segment is rewritten",
+                  get_offset(position_), sequence);
+    store_.compactor_->free_damaged_segment(sequence);
+    skip_segment();
+  }
+}
+
+/// Damage to a released payload needs no repair.
+void Scrubber::mark_payload_corrupt(LogPosition position) {
+  for (const auto& [partition, index] : segments_.get_segment(get_sequence(position)).entry_ids) {
+    const EntryPointer entry = store_.get_partition(partition).find_entry(index);
+    if (entry && std::ranges::count(entry->extents, position, &Extent::position) > 0) {
+      store_.mark_corrupt(*entry);
+      return;
+    }
+  }
+}
+
+}  // namespace eagerpipe

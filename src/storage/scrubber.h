@@ -1,0 +1,37 @@
+#pragma once
+
+#include "storage/log_store.h"
+
+namespace eagerpipe {
+
+/// Reads the log's cold bytes at a low rate, again and again, so that damage is found while another holder still has
+/// the data. A damaged payload makes its entry corrupt. A damaged record is written again from the index in memory.
+class Scrubber {
+ public:
+  /// The pause between passes. A pass ends at what was durable when the previous one ended, so a log that recycles its
+  /// segments within this time is never read.
+  static constexpr Duration kPassInterval = 10s;
+
+  Scrubber(EventLoop& loop, LogStore& store);
+
+  uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
+
+ private:
+  void read_next_part();
+  /// `bytes` start with the record at `position_`, which advances past the whole records among them.
+  void verify_part(ByteView bytes);
+  void mark_payload_corrupt(LogPosition position);
+  void skip_segment() { position_ = make_position(get_sequence(position_) + 1, 0); }
+
+  LogStore& store_;
+  SegmentLog& segments_;
+  LogPosition position_ = 0;
+  /// 0 at first, because the scan at start has just verified the log.
+  LogPosition pass_end_position_ = 0;
+  /// Of the segment at `position_`.
+  uint64_t salt_ = 0;
+  uint64_t scrubbed_bytes_ = 0;
+  Timer timer_;
+};
+
+}  // namespace eagerpipe

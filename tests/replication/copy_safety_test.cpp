@@ -1,0 +1,290 @@
+// I13: no copy is given up while it is needed, and recovery combines all copies entry by entry.
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "storage/scrubber.h"
+#include "tests/replication/log_cluster.h"
+
+namespace eagerpipe {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using enum EntryPlan::Releases;
+
+constexpr size_t kEntryCount = 10;
+
+/// One partition with node 0 as its primary and node 1 as its backup. Entry n has the seed n.
+class CopySafetyTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (size_t i = 0; i < kEntryCount; ++i) {
+      write_and_commit({.key = i % 2, .payload_bytes = 300'000});
+    }
+  }
+
+  NodeId get_primary() const { return cluster_.get_assignment(0).get_primary().node; }
+
+  bool is_acquired() {
+    return get_primary() != kNoNode && cluster_.is_running(get_primary()) &&
+           cluster_.get_client(get_primary()).get_partitions().contains(0);
+  }
+
+  void write_and_commit(const EntryPlan& plan) {
+    const uint64_t committed_count = model_.committed_count;
+    ASSERT_TRUE(cluster_.get_client(get_primary()).write_entry(0, plan));
+    ASSERT_TRUE(simulation_.run_until([&] { return model_.committed_count > committed_count; }, 5s));
+  }
+
+  /// At 2 Mbit/s, a backfill takes about 6 s.
+  void set_port_rates(NodeId node, double rate_mbit_s) {
+    for (const size_t port : {0, 1}) {
+      simulation_.get_fabric().set_port(LogCluster::get_host_name(node), port, {.rate_mbit_s = rate_mbit_s});
+    }
+  }
+
+  /// Returns once another backup takes new entries.
+  void impair_node(NodeId node) {
+    cluster_.set_impaired(node, true);
+    cluster_.run_controller();
+    simulation_.run_for(50ms);
+    ASSERT_TRUE(simulation_.run_until([this] { return is_acquired(); }, 3s));
+    ASSERT_FALSE(cluster_.is_fully_replicated());
+  }
+
+  void lose_disk(NodeId node) {
+    cluster_.stop_node(node, true);
+    cluster_.get_image(node) = {};
+  }
+
+  void restart_node(NodeId node) {
+    cluster_.stop_node(node, true);
+    cluster_.start_node(node);
+  }
+
+  bool wait_until_lost() {
+    return cluster_.run_controller_until([this] { return cluster_.get_assignment(0).state == PartitionState::kLost; });
+  }
+
+  std::vector<EntryIndex> list_live_indexes() {
+    std::vector<EntryIndex> indexes;
+    cluster_.get_process(get_primary()).log->visit_entries(0, [&](const EntryView& entry) {
+      indexes.push_back(entry.index);
+    });
+    return indexes;
+  }
+
+  /// Both holders in turn become the primary, whose client reads every entry and compares it with the model.
+  void expect_two_complete_copies() {
+    for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
+      cluster_.set_impaired(node, false);
+      set_port_rates(node, 10'000);
+    }
+    ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+    model_.failed_read_count = 0;
+    for (int round = 0; round < 2; ++round) {
+      const Holders holders = cluster_.get_assignment(0).holders;
+      cluster_.assign(0, {holders[1], holders[0]});
+      cluster_.publish_map();
+      ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+      ASSERT_TRUE(cluster_.wait_until_committed());
+      EXPECT_THAT(list_live_indexes(), testing::ElementsAreArray(model_.partitions[0].live_indexes));
+    }
+    EXPECT_EQ(model_.failed_read_count, 0U);
+    EXPECT_TRUE(cluster_.get_assignment(0).retired_holders.empty());
+  }
+
+  LogCluster cluster_{1, 4, 1};
+  Simulation& simulation_ = cluster_.get_simulation();
+  LogModel& model_ = cluster_.get_model();
+};
+
+class SlowBackfillTest : public CopySafetyTest {
+ protected:
+  void SetUp() override {
+    CopySafetyTest::SetUp();
+    // The backup learns of the last commit, so no large entry is left in the tail.
+    simulation_.run_for(200ms);
+    set_port_rates(2, 2);
+    set_port_rates(3, 2);
+  }
+};
+
+TEST_F(SlowBackfillTest, RetiredBackupsPrefixAndNewBackupsSuffixAreACompleteCopy) {
+  impair_node(1);
+  write_and_commit({.payload_bytes = 100});
+  lose_disk(0);
+  expect_two_complete_copies();
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount + 1);
+  EXPECT_EQ(cluster_.get_assignment(0).history, 0U);
+}
+
+TEST_F(SlowBackfillTest, RestoreAppliesTheSuffixsReleasesToThePrefix) {
+  impair_node(1);
+  write_and_commit({.key = 0, .releases = kEarlierEntries});
+  simulation_.run_for(200ms);
+  lose_disk(0);
+  expect_two_complete_copies();
+  EXPECT_THAT(list_live_indexes(), ElementsAre(2, 4, 6, 8, 10, 11));
+}
+
+TEST_F(SlowBackfillTest, RestoreCombinesThreeCopiesAndIgnoresAnUncommittedTail) {
+  // Only node 0 gets this entry 11.
+  simulation_.get_fabric().set_blocked("node0", "node1", true);
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
+  simulation_.run_for(10ms);
+  impair_node(0);
+  write_and_commit({.payload_bytes = 100});
+  write_and_commit({.payload_bytes = 100});
+  impair_node(cluster_.get_assignment(0).holders[1].shard.node);
+  write_and_commit({.payload_bytes = 100});
+  lose_disk(1);
+  expect_two_complete_copies();
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount + 3);
+}
+
+TEST_F(SlowBackfillTest, RestoreSurvivesAPowerLossAndAnOldDisk) {
+  const DiskImage old_image = cluster_.get_image(0);
+  impair_node(1);
+  write_and_commit({.payload_bytes = 100});
+  cluster_.stop_node(0, true);
+  cluster_.get_image(0) = old_image;
+  cluster_.start_node(0);
+  for (const NodeId node : {1, 2, 3}) {
+    restart_node(node);
+  }
+  expect_two_complete_copies();
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount + 1);
+}
+
+TEST_F(SlowBackfillTest, RestartedPrimaryFetchesOnlyTheTailFromABackfillingHolder) {
+  impair_node(1);
+  const DiskImage old_image = cluster_.get_image(0);
+  write_and_commit({.payload_bytes = 100});
+  cluster_.stop_node(0, true);
+  cluster_.get_image(0) = old_image;
+  cluster_.start_node(0);
+  // A lagging committed index is what lets node 0 pass for complete.
+  ASSERT_TRUE(cluster_.run_controller_until([this] { return is_acquired(); }, 1s));
+  EXPECT_EQ(get_primary(), 0);
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount + 1);
+}
+
+TEST_F(SlowBackfillTest, PartitionIsLostIfBothLaterHoldersLoseTheirDisks) {
+  impair_node(1);
+  write_and_commit({.payload_bytes = 100});
+  for (const Holder& holder : cluster_.get_assignment(0).holders) {
+    lose_disk(holder.shard.node);
+    cluster_.start_node(holder.shard.node);
+  }
+  ASSERT_TRUE(wait_until_lost());
+  model_.partitions[0].live_indexes.erase(kEntryCount + 1);
+  model_.partitions[0].committed_index = kEntryCount;
+  ASSERT_EQ(cluster_.accept_losses().size(), 1U);
+  expect_two_complete_copies();
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount);
+  EXPECT_NE(cluster_.get_assignment(0).history, 0U);
+}
+
+TEST_F(CopySafetyTest, DamagedBackupAndSilentPrimaryLoseNothing) {
+  ASSERT_TRUE(cluster_.damage_payload(1, 3));
+  cluster_.get_process(0).process.pause();
+  cluster_.set_silent(0, true);
+  EXPECT_FALSE(cluster_.run_controller_until([this] { return cluster_.is_fully_replicated(); }, 3s));
+  EXPECT_EQ(cluster_.get_assignment(0).state, PartitionState::kWaiting);
+  cluster_.get_process(0).process.resume();
+  cluster_.set_silent(0, false);
+  expect_two_complete_copies();
+}
+
+TEST_F(CopySafetyTest, CopiesThatAreDamagedInDifferentEntriesMakeOneCompleteCopy) {
+  ASSERT_TRUE(cluster_.damage_payload(0, 3));
+  ASSERT_TRUE(cluster_.damage_payload(1, 5));
+  restart_node(0);
+  restart_node(1);
+  expect_two_complete_copies();
+}
+
+TEST_F(CopySafetyTest, CopyThatHasLostRecordsSuppliesADamagedPayload) {
+  ASSERT_TRUE(cluster_.damage_payload(0, 8));
+  cluster_.get_image(1).files.begin()->second[20] ^= 1;
+  restart_node(0);
+  restart_node(1);
+  expect_two_complete_copies();
+}
+
+TEST_F(CopySafetyTest, DamagedEntryThatNeverCommittedIsNoLoss) {
+  simulation_.get_fabric().set_blocked("node0", "node1", true);
+  for (int i = 0; i < 2; ++i) {
+    cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
+    simulation_.run_for(10ms);
+  }
+  ASSERT_TRUE(cluster_.damage_payload(0, kEntryCount + 1));
+  restart_node(0);
+  restart_node(1);
+  simulation_.get_fabric().set_blocked("node0", "node1", false);
+  expect_two_complete_copies();
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount);
+}
+
+TEST_F(CopySafetyTest, AcceptedLossKeepsEveryIntactEntryOfEveryCopy) {
+  for (const auto& [node, seed] : {std::pair(0, 3), std::pair(0, 4), std::pair(1, 4), std::pair(1, 5)}) {
+    ASSERT_TRUE(cluster_.damage_payload(node, seed));
+  }
+  restart_node(0);
+  restart_node(1);
+  ASSERT_TRUE(wait_until_lost());
+  model_.partitions[0].live_indexes.erase(4);
+  EXPECT_THAT(cluster_.accept_losses(),
+              ElementsAre(testing::Field(&AcceptedLoss::description, HasSubstr("9 intact and 1 corrupt"))));
+  expect_two_complete_copies();
+  EXPECT_THAT(list_live_indexes(), ElementsAre(1, 2, 3, 5, 6, 7, 8, 9, 10));
+  restart_node(0);
+  restart_node(1);
+  expect_two_complete_copies();
+}
+
+TEST_F(CopySafetyTest, AcceptedLossStartsEmptyIfNoHolderRuns) {
+  lose_disk(0);
+  lose_disk(1);
+  cluster_.run_controller();
+  model_.partitions[0] = {};
+  ASSERT_EQ(cluster_.accept_losses().size(), 1U);
+  expect_two_complete_copies();
+  write_and_commit({.payload_bytes = 100});
+  EXPECT_THAT(list_live_indexes(), ElementsAre((EntryIndex{1} << kHistoryIndexShift) + 1));
+}
+
+TEST_F(CopySafetyTest, ScrubbingRepairsColdPayloadsOfBothHolders) {
+  ASSERT_TRUE(cluster_.damage_payload(0, 3));
+  ASSERT_TRUE(cluster_.damage_payload(1, 10));
+  cluster_.run_controller_until([] { return false; }, 2 * Scrubber::kPassInterval + 3s);
+  ASSERT_TRUE(cluster_.is_fully_replicated());
+  lose_disk(0);
+  expect_two_complete_copies();
+}
+
+TEST_F(CopySafetyTest, ScrubbingRewritesDamagedRecords) {
+  for (auto& [file, bytes] : cluster_.get_image(1).files) {
+    bytes[20] ^= 1;
+  }
+  cluster_.run_controller_until([] { return false; }, 2 * Scrubber::kPassInterval + 3s);
+  lose_disk(0);
+  cluster_.start_node(0);
+  restart_node(1);
+  expect_two_complete_copies();
+}
+
+TEST_F(CopySafetyTest, ScrubbingIsPaced) {
+  const auto get_scrubbed_bytes = [this] {
+    return cluster_.get_process(1).log->get_status()["scrubbed_bytes"].get<uint64_t>();
+  };
+  ASSERT_TRUE(simulation_.run_until([&] { return get_scrubbed_bytes() > 0; }, 3 * Scrubber::kPassInterval));
+  simulation_.run_for(250ms);
+  EXPECT_LT(get_scrubbed_bytes(), 1'500'000U);
+  simulation_.run_for(5s);
+  EXPECT_GT(get_scrubbed_bytes(), kEntryCount * 300'000);
+}
+
+}  // namespace
+}  // namespace eagerpipe
