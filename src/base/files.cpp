@@ -52,7 +52,7 @@ void create_durable_directory(const std::filesystem::path& directory) {
   if (std::error_code error; !std::filesystem::is_directory(path, error)) {
     create_durable_directory(path.parent_path());
     std::filesystem::create_directory(path, error);
-    errno = error.value();
+    errno = error == std::errc::file_exists ? ENOTDIR : error.value();
     check_file_operation(!error, "create", path);
     synchronize_directory(path.parent_path());
   }

@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cluster/cluster_status.h"
+#include "ingress/ingress_role.h"
 
 namespace eagerpipe {
 namespace {
@@ -17,19 +18,31 @@ struct StreamOptions {
   std::string format;
   std::string tenant;
   std::string name;
+  std::optional<uint32_t> generation;
 };
 
 /// In order of tenant, name and generation, with the nodes of each route by name. Empty filters match all.
 std::vector<json> fetch_streams(const AdminClient& client, const std::string& tenant, const std::string& name) {
   const json summary = fetch_map_summary(client);
   std::vector<json> streams;
-  for (json& shard_streams : call_role(client, summary, kIngressRole, "streams")) {
-    for (json& stream : shard_streams) {
-      if ((tenant.empty() || stream["tenant"] == tenant) && (name.empty() || stream["name"] == name)) {
-        for (json& hop : stream["route"]) {
-          hop = hop < summary["nodes"].size() ? summary["nodes"][hop.get<size_t>()]["name"] : "?";
+  json arguments = name.empty() ? json::object() : json{{"tenant", tenant}, {"name", name}};
+  for (size_t end_partition = 0; end_partition != SIZE_MAX;) {
+    arguments["first_partition"] = std::exchange(end_partition, SIZE_MAX);
+    std::vector<json> pages = call_role(client, summary, kIngressRole, "streams", arguments);
+    // The next request starts where the first full page has ended.
+    for (const json& page : pages) {
+      if (name.empty() && page.size() >= kStreamPageSize) {
+        end_partition = std::min(end_partition, page.back()["partition"].get<size_t>() + 1);
+      }
+    }
+    for (json& page : pages) {
+      for (json& stream : page) {
+        if (stream["partition"].get<size_t>() < end_partition && (tenant.empty() || stream["tenant"] == tenant)) {
+          for (json& hop : stream["route"]) {
+            hop = hop < summary["nodes"].size() ? summary["nodes"][hop.get<size_t>()]["name"] : "?";
+          }
+          streams.push_back(std::move(stream));
         }
-        streams.push_back(std::move(stream));
       }
     }
   }
@@ -71,19 +84,39 @@ void describe_stream(const StreamOptions& options) {
   fmt::print("{}\n", generations.back().dump(2, ' ', true));
 }
 
-void close_stream(const StreamOptions& options) {
+/// Returns the answer of the shard that has the stream.
+json send_stream_request(const StreamOptions& options, const std::string& request) {
   const AdminClient client(load_client_config(options.cluster));
-  const json arguments = {{"tenant", get_tenant(options, client)}, {"name", options.name}};
-  const std::vector<json> answers =
-      call_role(client, fetch_map_summary(client), kIngressRole, "close_stream", arguments);
-  if (std::ranges::none_of(answers, [](const json& answer) { return answer["is_found"].get<bool>(); })) {
-    report_unknown_stream(arguments["tenant"], options.name);
+  json arguments = {{"tenant", get_tenant(options, client)}, {"name", options.name}};
+  if (options.generation) {
+    arguments["generation"] = *options.generation;
+  }
+  for (const json& answer : call_role(client, fetch_map_summary(client), kIngressRole, request, arguments)) {
+    if (answer["is_found"]) {
+      return answer;
+    }
+  }
+  report_unknown_stream(arguments["tenant"], options.name);
+}
+
+void close_stream(const StreamOptions& options) {
+  send_stream_request(options, "close_stream");
+}
+
+void abort_stream(const StreamOptions& options) {
+  const json answer = send_stream_request(options, "abort_stream");
+  if (answer["is_finished"]) {
+    fmt::print(stderr, "Generation {} has already finished.\n", answer["generation"].dump());
+  } else {
+    fmt::print(stderr, "Aborting generation {}; up to {} chunks without a result are discarded.\n",
+               answer["generation"].dump(), answer["discarded_count"].dump());
   }
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
   const auto options = std::make_shared<StreamOptions>();
-  CLI::App* const stream = app.add_subcommand("stream", "List, describe or close streams")->require_subcommand(1);
+  CLI::App* const stream =
+      app.add_subcommand("stream", "List, describe, close or abort streams")->require_subcommand(1);
 
   CLI::App* const list = stream->add_subcommand("list", "List the streams that ingress knows");
   add_cluster_option(*list, options->cluster);
@@ -98,9 +131,12 @@ const CommandRegistration kRegistration([](CLI::App& app) {
     command->add_option("--tenant", options->tenant, "Default: the credential's tenant");
     command->footer(fmt::format("Example: eagerpipe stream {} --cluster /tmp/demo capture.pcap", name));
     command->callback([options, run] { run(*options); });
+    return command;
   };
   add_command("describe", "Print the positions and route of a stream's latest generation as JSON", describe_stream);
   add_command("close", "End a stream whose tap is gone, so that its open flows are reported", close_stream);
+  add_command("abort", "End a stream that cannot continue, and discard its chunks that have no result", abort_stream)
+      ->add_option("--generation", options->generation, "Default: the latest");
 });
 
 }  // namespace

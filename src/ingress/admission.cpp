@@ -27,6 +27,14 @@ constexpr double kSaturatedFactor = 0.97;
 constexpr double kMinLoadLimit = 0.5;
 constexpr double kMaxQuarantinesPerSecond = 1;
 constexpr Duration kMaxRefusalTime = 4s;
+/// Suspended streams resume one at a time, so that load reports show the state of each before the next.
+constexpr Duration kResumeInterval = 500ms;
+/// A stream claims at most this many times its checkpoint's size of the state reserve, so small ones pass a full log.
+constexpr uint64_t kMaxStateGrowthFactor = 256;
+/// A tenant's backlog may be this many times the log's free space, so that space remains for the other tenants.
+constexpr uint64_t kTenantBacklogPerFreeByte = 3;
+
+constexpr std::string_view kStateFullReason = "a stage has no memory for more state; see worker.state_limit_bytes";
 
 double get_demand(const IngressStream& stream, TimePoint now) {
   return stream.admission.refused_byte_rate.value_or(stream.admission.byte_rate.get_rate(now));
@@ -72,6 +80,9 @@ std::string_view Admission::check_new_stream(const std::string& tenant) const {
   if (log_.get_used_bytes() > log_.get_capacity_bytes() / 10 * 9) {
     return kLogFullReason;
   }
+  if (selector_.is_pipeline_full()) {
+    return kStateFullReason;
+  }
   if (!is_enabled_ || (!byte_rate_limit_ && (pipeline_load_ < kMinLoadLimit || pipeline_load_ < get_load_limit()))) {
     return {};
   }
@@ -87,22 +98,70 @@ std::string_view Admission::check_new_stream(const std::string& tenant) const {
   return is_below_share ? "" : "the pipeline has no headroom for a new stream";
 }
 
-std::string_view Admission::check_chunk(const IngressStream& stream, bool is_backup_stalled) const {
+std::string_view Admission::check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled) {
   if (is_backup_stalled &&
       context_.pool.get_used_bytes(Reserve::kInput) > context_.pool.get_share_bytes(Reserve::kInput) / 8 * 3) {
     // Waiting chunks would take the memory that the streams of healthy partitions need (I3).
     return "the ingress partition's backup does not answer";
   }
-  if (!is_enabled_) {
+  if (stream.needs_sink_position()) {
+    return "the stream's position is not yet compared with the sink's after a recovery";
+  }
+  if (chunk.is_last && chunk.byte_count == 0) {
     return {};
   }
-  if (stream.get_backlog_bytes() >
-          (log_.get_capacity_bytes() - std::min(log_.get_capacity_bytes(), log_.get_used_bytes())) / 2 &&
-      stream.get_backlog_bytes() > log_.get_capacity_bytes() / 32) {
-    return stream.get_problem().empty() ? std::string_view("the stream's backlog is at its limit")
-                                        : stream.get_problem();
+  std::string_view reason = check_retained_bytes(stream);
+  reason = reason.empty() && is_enabled_ ? check_backlog(stream) : reason;
+  return reason.empty() ? check_route(stream) : reason;
+}
+
+std::string_view Admission::check_route(const IngressStream& stream) {
+  const RouteController& routes = stream.get_routes();
+  if (routes.is_failing() && stream.has_pending_chunk()) {
+    return routes.get_problem();
+  }
+  if (routes.is_suspended()) {
+    const TimePoint now = context_.loop.get_time();
+    if (selector_.is_pipeline_full() || now < next_resume_time_) {
+      return kStateFullReason;
+    }
+    next_resume_time_ = now + kResumeInterval;
+  }
+  return {};
+}
+
+std::string_view Admission::check_retained_bytes(const IngressStream& stream) const {
+  const StreamLog& log = stream.get_log();
+  if (log.count_quarantined_bytes() > log_.get_capacity_bytes() / 4) {
+    return "the stream's quarantined chunks fill a quarter of the ingress log; see `quarantine delete`";
+  }
+  const uint64_t reserve_bytes = get_state_reserve_bytes(log_);
+  if (stream.get_routes().get_poison_detector().has_failing_snapshot() && log.get_retained_bytes() > reserve_bytes) {
+    return "a stage cannot write the stream's snapshot, so its chunks stay in the ingress log; see `stream close`";
+  }
+  // Only more input frees a checkpoint, so streams that all hold part of the log would wait for each other. As in the
+  // banker's algorithm, one grows only while the rest of its claim is free; the last that grew can always finish.
+  const uint64_t claim_bytes = std::min(kMaxStateGrowthFactor * stream.admission.snapshot_bytes,
+                                        reserve_bytes - std::min(reserve_bytes, log.get_retained_bytes()));
+  return log_.has_space(log.get_partition(), claim_bytes) ? "" : kLogFullReason;
+}
+
+std::string_view Admission::check_backlog(const IngressStream& stream) const {
+  const RouteController& routes = stream.get_routes();
+  const uint64_t backlog_bytes = stream.get_backlog_bytes();
+  if ((backlog_bytes > get_free_bytes() / 2 && backlog_bytes > log_.get_capacity_bytes() / 32) ||
+      (routes.is_sink_full() && stream.has_pending_chunk() && log_.get_used_bytes() > log_.get_capacity_bytes() / 4)) {
+    return routes.get_problem().empty() ? std::string_view("the stream's backlog is at its limit")
+                                        : routes.get_problem();
+  }
+  if (stream.get_tenant_usage().backlog_bytes > kTenantBacklogPerFreeByte * get_free_bytes()) {
+    return "the tenant's backlog is at its limit";
   }
   return stream.admission.refused_byte_rate && !is_starved(stream) ? "the pipeline is overloaded" : "";
+}
+
+uint64_t Admission::get_free_bytes() const {
+  return log_.get_capacity_bytes() - std::min(log_.get_capacity_bytes(), log_.get_used_bytes());
 }
 
 bool Admission::is_starved(const IngressStream& stream) const {
@@ -121,7 +180,8 @@ void Admission::count_delivered_bytes(uint64_t byte_count) {
   delivered_byte_rate_.add(static_cast<double>(byte_count), context_.loop.get_time());
 }
 
-void Admission::update(double pipeline_load, const std::function<std::vector<IngressStream*>()>& list_streams) {
+void Admission::update(const std::function<std::vector<IngressStream*>()>& list_streams) {
+  const double pipeline_load = selector_.get_pipeline_load();
   pipeline_load_ = pipeline_load;
   unsaturated_time_ = context_.transport.is_saturated() ? unsaturated_time_ : context_.loop.get_time();
   tenant_demands_.clear();

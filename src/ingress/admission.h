@@ -8,21 +8,29 @@
 
 #include "base/rate_meter.h"
 #include "ingress/ingress_stream.h"
+#include "routing/node_selector.h"
 
 namespace eagerpipe {
 
 inline constexpr std::string_view kLogFullReason = "the ingress log is full";
+inline constexpr std::string_view kSinkFullReason = "the sink's log is full";
+inline constexpr std::string_view kAbortedReason = "the stream was aborted, and its chunks without a result are lost";
+
+/// The most log space that one stream's checkpoint and chunks may need while other streams hold theirs.
+inline uint64_t get_state_reserve_bytes(const ReplicatedLog& log) {
+  return log.get_capacity_bytes() / 3;
+}
 
 /// Decides which streams and chunks of one shard get a busy reply (P4). A tap cannot pause its traffic, so the log
 /// absorbs failures and bursts; chunks are refused only while a whole stage, or this shard, is overloaded.
 class Admission {
  public:
-  Admission(const ShardContext& context, const ReplicatedLog& log, bool is_enabled)
-      : context_(context), log_(log), is_enabled_(is_enabled) {}
+  Admission(const ShardContext& context, const ReplicatedLog& log, const NodeSelector& selector, bool is_enabled)
+      : context_(context), log_(log), selector_(selector), is_enabled_(is_enabled) {}
 
   // These return the reason for a busy reply, or nothing.
   std::string_view check_new_stream(const std::string& tenant) const;
-  std::string_view check_chunk(const IngressStream& stream, bool is_backup_stalled) const;
+  std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled);
 
   void record_refused_stream() { retry_end_time_ = context_.loop.get_time() + kMaxRetryTime; }
   /// A stream that opens now may have been refused, and its tap has kept the traffic since.
@@ -36,13 +44,18 @@ class Admission {
   void record_reroute() { reroute_time_ = context_.loop.get_time(); }
   void count_delivered_bytes(uint64_t byte_count);
 
-  /// `pipeline_load` is the highest mean load of a stage. `list_streams` is called only if that is high.
-  void update(double pipeline_load, const std::function<std::vector<IngressStream*>()>& list_streams);
+  /// `list_streams` is called only if the load is high.
+  void update(const std::function<std::vector<IngressStream*>()>& list_streams);
 
  private:
   /// Several retry delays of a busy reply.
   static constexpr Duration kMaxRetryTime = 1s;
 
+  /// These two keep every accepted chunk able to finish (I14), so they apply even if admission is disabled.
+  std::string_view check_route(const IngressStream& stream);
+  std::string_view check_retained_bytes(const IngressStream& stream) const;
+  std::string_view check_backlog(const IngressStream& stream) const;
+  uint64_t get_free_bytes() const;
   /// Zero unless this shard's CPU is the bottleneck. The backlog is then at the taps, where it cannot be measured.
   Duration get_saturation_time() const { return context_.loop.get_time() - unsaturated_time_; }
   void update_byte_rate_limit(bool is_stage_overloaded);
@@ -53,6 +66,7 @@ class Admission {
 
   const ShardContext& context_;
   const ReplicatedLog& log_;
+  const NodeSelector& selector_;
   bool is_enabled_;
   double pipeline_load_ = 0;
   /// Bytes per second, refused streams included.
@@ -62,6 +76,7 @@ class Admission {
   std::optional<double> byte_rate_limit_;
   TimePoint overload_time_;
   TimePoint retry_end_time_;
+  TimePoint next_resume_time_;
   std::optional<TimePoint> reroute_time_;
   TimePoint unsaturated_time_ = context_.loop.get_time();
   bool has_saturated_shard_ = false;

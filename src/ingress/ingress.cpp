@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
+#include <set>
 
 #include "base/prefetch.h"
 
@@ -12,7 +14,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 10ms;
 constexpr uint64_t kMaintenanceGroupCount = 40;
 constexpr uint64_t kAdmissionIntervalCount = 10;
-constexpr uint64_t kTombstoneIntervalCount = 500;
+/// A log of version 0.1.0 can have a million finished streams to pack.
+constexpr size_t kMaxPackCount = 512;
 /// After a failover, the backlog of its streams yields for this long to the streams that it has spared (P3), except in
 /// one of kCatchUpTurnInterval turns. See journal/slow-holders.md.
 constexpr Duration kCatchUpTime = 10s;
@@ -22,7 +25,7 @@ constexpr Duration kImpairmentReportTime = 1s;
 
 }  // namespace
 
-/// Holds a feedback channel until its first message names its route.
+/// Holds a feedback channel until its first message names its route, or is a report or a query.
 class Ingress::FeedbackAcceptor final : ReceiverHandler {
  public:
   FeedbackAcceptor(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel)
@@ -36,10 +39,17 @@ class Ingress::FeedbackAcceptor final : ReceiverHandler {
     if (item == nullptr) {
       return;
     }
-    const auto attached = decode<RouteAttached>(item->bytes.get_bytes());
-    channel_->consume(item->bytes.size());
-    if (const auto stream = ingress_.streams_by_id_.find(attached.stream_id); stream != ingress_.streams_by_id_.end()) {
-      stream->second->attach_route(attached, std::move(channel_));
+    if (item->type == SuspectCallReport::kType) {
+      ingress_.handle_suspect_call(decode<SuspectCallReport>(item->bytes.get_bytes()), *channel_);
+    } else if (item->type == FinishedStreamsQuery::kType) {
+      ingress_.list_finished_streams(decode<FinishedStreamsQuery>(item->bytes.get_bytes()), *channel_);
+    } else {
+      const auto attached = decode<RouteAttached>(item->bytes.get_bytes());
+      channel_->consume(item->bytes.size());
+      if (const auto stream = ingress_.streams_by_id_.find(attached.stream_id);
+          stream != ingress_.streams_by_id_.end()) {
+        stream->second->get_routes().attach_route(attached, std::move(channel_));
+      }
     }
     on_receiver_closed(false);
   }
@@ -58,9 +68,10 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
       settings_(settings),
       routing_(routing),
       is_primary_(context.map.get().ingress_partitions.size()),
-      admission_(context_, log, settings.is_admission_enabled),
       selector_(
           context_, routing, 0, [] {}, [this](const RouteReset& reset) { report_slow_hop(reset); }),
+      admission_(context_, log, selector_, settings.is_admission_enabled),
+      tombstones_(context.loop, log, is_primary_.size(), settings.tombstone_lifetime),
       tap_links_(context.transport, Service::kTap,
                  {.on_channel =
                       [this](std::unique_ptr<ChannelReceiver> channel, const PeerIdentity& peer) {
@@ -101,7 +112,98 @@ std::string Ingress::describe_impairment() const {
   return context_.loop.get_time() < impairment_end_time_ ? "a sink node cannot reach it" : "";
 }
 
+PipelineUsage Ingress::get_pipeline_usage() const {
+  PipelineUsage usage;
+  const uint32_t current_version = context_.map.get().pipelines.back().version;
+  std::set<uint32_t> versions{current_version};
+  for (size_t partition = 0; partition < is_primary_.size(); ++partition) {
+    if (is_primary_[partition] && context_.map.get().ingress_partitions[partition].get_primary() == context_.id) {
+      usage.partitions.push_back(partition);
+    }
+  }
+  for (const IngressStream* stream : list_unfinished_streams()) {
+    versions.insert({stream->get_log().get_pipeline_version(), stream->get_log().get_committed_pipeline_version()});
+  }
+  usage.versions.assign(versions.begin(), versions.upper_bound(current_version));
+  return usage;
+}
+
+void Ingress::handle_suspect_call(const SuspectCallReport& report, ChannelReceiver& channel) {
+  if (report.partition >= is_primary_.size() || !is_primary_[report.partition]) {
+    return;
+  }
+  const auto stream = streams_by_id_.find(report.stream_id);
+  if (stream != streams_by_id_.end()) {
+    stream->second->get_routes().handle_suspect_call(report);
+  }
+  if (stream == streams_by_id_.end() || stream->second->get_log().is_committed()) {
+    channel.reply(SuspectCallLogged{});
+  }
+}
+
+void Ingress::list_finished_streams(FinishedStreamsQuery query, ChannelReceiver& channel) {
+  if (query.partition >= is_primary_.size() || !is_primary_[query.partition]) {
+    return;
+  }
+  std::erase_if(query.stream_ids, [this](uint64_t id) {
+    const auto stream = streams_by_id_.find(id);
+    return stream != streams_by_id_.end() &&
+           !(stream->second->get_log().is_finished() && stream->second->get_log().is_committed());
+  });
+  channel.reply(FinishedStreams{create_stream_epoch(query.partition), std::move(query.stream_ids)});
+}
+
+std::vector<GenerationState> Ingress::list_generations(const StreamLog& latest) const {
+  const StreamInfo& name = latest.get_record().info;
+  std::map<uint32_t, GenerationState> states;
+  if (name.generation > 0) {
+    tombstones_.visit_tombstones(latest.get_partition(), [&](const Tombstone& tombstone) {
+      const StreamInfo& info = tombstone.info;
+      if (info.tenant == name.tenant && info.name == name.name && info.generation < name.generation &&
+          !tombstones_.is_expired(tombstone.finish_time_s)) {
+        states[info.generation] = {info.generation, tombstone.final_position, tombstone.is_aborted};
+      }
+    });
+  }
+  const auto end = streams_.upper_bound({name.tenant, name.name, name.generation});
+  for (auto position = streams_.lower_bound({name.tenant, name.name, 0}); position != end; ++position) {
+    const IngressStream& stream = *position->second;
+    const uint32_t generation = std::get<2>(position->first);
+    states[generation] = {generation, stream.get_log().get_accepted_position(), stream.has_lost_data()};
+  }
+  while (states.size() > StreamOpened::kMaxGenerationCount) {
+    states.erase(states.begin());
+  }
+  const auto values = std::views::values(states);
+  return {values.begin(), values.end()};
+}
+
 IngressStream* Ingress::find_latest_stream(const std::string& tenant, const std::string& name) {
+  IngressStream* const loaded = find_loaded_stream(tenant, name);
+  // A stream that is open has no successor. A tombstone that says otherwise was released and has reappeared.
+  if (loaded != nullptr && !loaded->get_log().get_appended_position().is_closed) {
+    return loaded;
+  }
+  const PartitionId partition = context_.map.get().get_partition(tenant, name);
+  const std::optional<Tombstone> tombstone = tombstones_.find_latest(partition, tenant, name);
+  if (!tombstone ||
+      (loaded != nullptr && loaded->get_log().get_record().info.generation >= tombstone->info.generation)) {
+    return loaded;
+  }
+  auto stream = std::make_unique<IngressStream>(*this, partition, tombstone->stream_id);
+  stream->get_log().load_record({.info = tombstone->info,
+                                 .tap_id = tombstone->tap_id,
+                                 .session = tombstone->session,
+                                 .finish_time_s = tombstone->finish_time_s,
+                                 .final_position = tombstone->final_position,
+                                 .is_aborted = tombstone->is_aborted});
+  stream->get_log().finish_loading();
+  IngressStream& restored = add_stream(std::move(stream));
+  restored.recover();
+  return &restored;
+}
+
+IngressStream* Ingress::find_loaded_stream(const std::string& tenant, const std::string& name) const {
   const auto next = streams_.upper_bound({tenant, name, UINT32_MAX});
   if (next == streams_.begin()) {
     return nullptr;
@@ -112,34 +214,35 @@ IngressStream* Ingress::find_latest_stream(const std::string& tenant, const std:
 
 IngressStream* Ingress::create_stream(PartitionId partition, const StreamRecord& record) {
   auto stream = std::make_unique<IngressStream>(*this, partition, context_.loop.generate_random() & ~kEntryKindMask);
-  if (!stream->get_log().append_record(record)) {
-    return nullptr;
-  }
-  IngressStream* const created = stream.get();
-  add_stream(std::move(stream));
-  return created;
+  return stream->get_log().append_record(record) ? &add_stream(std::move(stream)) : nullptr;
 }
 
-void Ingress::add_stream(std::unique_ptr<IngressStream> stream) {
+IngressStream& Ingress::add_stream(std::unique_ptr<IngressStream> stream) {
   const StreamLog& log = stream->get_log();
   const StreamInfo& info = log.get_record().info;
+  std::vector<IngressStream*>& partition_streams = streams_by_partition_[log.get_partition()];
   StreamName name{info.tenant, info.name, info.generation};
   if (const auto expired = streams_.find(name); expired != streams_.end()) {
-    // A tombstone that was released has reappeared, and its name is in use again.
+    // A record that was released has reappeared, and its name is in use again.
     expired->second->get_log().release_all();
-    remove_stream(*expired->second);
+    std::erase(partition_streams, expired->second.get());
+    destroy_stream(*expired->second);
   }
+  std::shared_ptr<TenantUsage>& usage = tenant_usages_[info.tenant];
+  usage = usage == nullptr ? std::make_shared<TenantUsage>() : usage;
+  stream->set_tenant_usage(usage);
   streams_by_id_[log.get_id()] = stream.get();
-  streams_by_partition_[log.get_partition()].push_back(stream.get());
-  streams_[std::move(name)] = std::move(stream);
+  partition_streams.push_back(stream.get());
+  return *(streams_[std::move(name)] = std::move(stream));
 }
 
-void Ingress::remove_stream(IngressStream& stream) {
-  const StreamLog& log = stream.get_log();
-  const StreamInfo& info = log.get_record().info;
-  streams_by_id_.erase(log.get_id());
-  std::erase(streams_by_partition_[log.get_partition()], &stream);
+void Ingress::destroy_stream(IngressStream& stream) {
+  const StreamInfo info = stream.get_log().get_record().info;
+  streams_by_id_.erase(stream.get_log().get_id());
   streams_.erase({info.tenant, info.name, info.generation});
+  if (tenant_usages_.at(info.tenant).use_count() == 1) {
+    tenant_usages_.erase(info.tenant);
+  }
 }
 
 void Ingress::on_partition_acquired(PartitionId partition) {
@@ -147,6 +250,10 @@ void Ingress::on_partition_acquired(PartitionId partition) {
   std::vector<std::unique_ptr<IngressStream>> streams;
   absl::flat_hash_map<uint64_t, IngressStream*> loading;
   log_.visit_entries(partition, [&](const EntryView& entry) {
+    if (get_ingress_entry_kind(entry.key) == IngressEntryKind::kTombstones) {
+      tombstones_.load_block(partition, entry);
+      return;
+    }
     const uint64_t id = entry.key & ~kEntryKindMask;
     IngressStream*& stream = loading[id];
     if (stream == nullptr) {
@@ -154,15 +261,24 @@ void Ingress::on_partition_acquired(PartitionId partition) {
     }
     stream->get_log().load_entry(entry);
   });
+  tombstones_.visit_tombstones(partition, [&](const Tombstone& tombstone) {
+    // Released entries of a finished stream have reappeared. Without a record, finish_loading releases them again.
+    if (const auto stream = loading.find(tombstone.stream_id);
+        stream != loading.end() && !stream->second->get_log().is_finished()) {
+      stream->second->get_log().load_record({});
+    }
+  });
   for (std::unique_ptr<IngressStream>& stream : streams) {
     if (stream->get_log().finish_loading()) {
-      stream->recover();
-      add_stream(std::move(stream));
+      add_stream(std::move(stream)).recover();
     }
   }
   for (IngressStream* stream : streams_by_partition_[partition]) {
+    // A successor that has long expired was released and has reappeared.
     const StreamInfo& info = stream->get_log().get_record().info;
-    if (find_latest_stream(info.tenant, info.name) != stream) {
+    const StreamLog& latest = find_loaded_stream(info.tenant, info.name)->get_log();
+    if (&latest != &stream->get_log() &&
+        !(latest.is_finished() && tombstones_.is_expired(latest.get_record().finish_time_s))) {
       stream->close();
     }
   }
@@ -172,9 +288,10 @@ void Ingress::on_partition_acquired(PartitionId partition) {
 void Ingress::on_partition_lost(PartitionId partition) {
   is_primary_[partition] = false;
   quarantine_read_ = {};
-  for (auto& streams = streams_by_partition_[partition]; !streams.empty();) {
-    remove_stream(*streams.back());
+  for (IngressStream* stream : std::exchange(streams_by_partition_[partition], {})) {
+    destroy_stream(*stream);
   }
+  tombstones_.drop_partition(partition);
   retry_task_.schedule();
 }
 
@@ -190,7 +307,8 @@ void Ingress::on_log_writable() {
 }
 
 void Ingress::resume_writers(size_t max_retry_count) {
-  // Checkpoints go first, because they free space.
+  // Records and checkpoints go first, because they let streams continue and free space.
+  unwritten_records_.drain_while_ready(max_retry_count, [](StreamLog& log) { return log.write_record(); });
   unwritable_routes_.drain_while_ready(max_retry_count, [this](IngressRoute& route) {
     const bool is_writable = log_.is_writable(route.get_partition());
     route.read_feedback();
@@ -232,17 +350,37 @@ void Ingress::run_maintenance() {
   ++maintenance_count_;
   recovery_slots_.set_stream_count(streams_.size());
   const uint64_t group_count = kMaintenanceGroupCount / (log_.get_used_bytes() > log_.get_capacity_bytes() / 2 ? 4 : 1);
+  size_t pack_count = 0;
   for (size_t id = maintenance_count_ % group_count; id < streams_by_partition_.size(); id += group_count) {
-    for (IngressStream* stream : streams_by_partition_[id]) {
+    std::erase_if(streams_by_partition_[id], [&](IngressStream* stream) {
       stream->run_maintenance();
-    }
+      const bool is_packed = pack_count < kMaxPackCount && pack_stream(*stream);
+      pack_count += is_packed ? 1 : 0;
+      return is_packed;
+    });
   }
+  tombstones_.release_old_blocks();
   if (maintenance_count_ % kAdmissionIntervalCount == 0) {
-    admission_.update(selector_.get_pipeline_load(), [this] { return list_unfinished_streams(); });
+    admission_.update([this] { return list_unfinished_streams(); });
   }
-  if (maintenance_count_ % kTombstoneIntervalCount == 0) {
-    expire_tombstones();
+}
+
+bool Ingress::pack_stream(IngressStream& stream) {
+  const StreamLog& log = stream.get_log();
+  if (!log.is_finished() || stream.get_tap() != nullptr || !log.is_committed() || !log.get_quarantines().empty()) {
+    return false;
   }
+  // find_latest_stream relies on this: no generation is open once a later one has a tombstone.
+  const StreamInfo& info = log.get_record().info;
+  const bool has_open_predecessor = std::any_of(
+      streams_.lower_bound({info.tenant, info.name, 0}), streams_.find({info.tenant, info.name, info.generation}),
+      [](const auto& entry) { return !entry.second->get_log().get_appended_position().is_closed; });
+  if ((has_open_predecessor && !tombstones_.is_expired(log.get_record().finish_time_s)) ||
+      !tombstones_.store_tombstone(log)) {
+    return false;
+  }
+  destroy_stream(stream);
+  return true;
 }
 
 std::vector<IngressStream*> Ingress::list_unfinished_streams() const {
@@ -256,19 +394,9 @@ std::vector<IngressStream*> Ingress::list_unfinished_streams() const {
 
 void Ingress::report_slow_hop(const RouteReset& reset) {
   for (IngressStream* stream : list_unfinished_streams()) {
-    if (stream->has_first_hop(reset.suspect)) {
-      stream->handle_reset(reset);
-    }
-  }
-}
-
-void Ingress::expire_tombstones() {
-  const int64_t max_finish_time_s = context_.loop.get_wall_time_s() - settings_.tombstone_lifetime / 1s;
-  for (auto position = streams_.begin(); position != streams_.end();) {
-    IngressStream& stream = *(position++)->second;
-    StreamLog& log = stream.get_log();
-    if (log.is_finished() && log.get_record().finish_time_s < max_finish_time_s && log.release_all()) {
-      remove_stream(stream);
+    RouteController& routes = stream->get_routes();
+    if (routes.get_route() != nullptr && routes.get_route()->get_first_hop() == reset.suspect) {
+      routes.handle_reset(reset);
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <string>
@@ -12,6 +13,7 @@
 #include "ingress/ingress_role.h"
 #include "ingress/ingress_stream.h"
 #include "ingress/tap_session.h"
+#include "ingress/tombstone_table.h"
 #include "routing/node_selector.h"
 
 namespace eagerpipe {
@@ -22,7 +24,8 @@ struct IngressCounters {
   uint64_t busy_reply_count = 0;
   uint64_t checkpoint_count = 0;
   uint64_t checkpoint_bytes = 0;
-  uint64_t reroute_count = 0;
+  /// Indexed by RouteReset::Cause.
+  std::array<uint64_t, RouteReset::kCauseNames.size()> reroute_counts{};
   uint64_t move_count = 0;
 };
 
@@ -35,6 +38,7 @@ class Ingress final : public Role, LogHandler {
 
   nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) override;
   std::string describe_impairment() const override;
+  PipelineUsage get_pipeline_usage() const override;
 
   const ShardContext& get_context() const { return context_; }
   ReplicatedLog& get_log() { return log_; }
@@ -43,6 +47,7 @@ class Ingress final : public Role, LogHandler {
   NodeSelector& get_selector() { return selector_; }
   Admission& get_admission() { return admission_; }
   RecoverySlots& get_recovery_slots() { return recovery_slots_; }
+  WaitList<StreamLog>& get_unwritten_records() { return unwritten_records_; }
   IngressCounters& get_counters() { return counters_; }
   /// No reroute avoids the path from a sink primary to this shard, so the partitions have to move.
   void report_unreachable_from_sink();
@@ -52,7 +57,10 @@ class Ingress final : public Role, LogHandler {
     return context_.loop.get_time() < catch_up_end_time_ && has_failover_[partition];
   }
   StreamEpoch create_stream_epoch(PartitionId partition) { return {log_.get_epoch(partition), ++epoch_counter_}; }
+  /// Null if the name has no stream here. A finished stream is restored from its tombstone, until it is packed again.
   IngressStream* find_latest_stream(const std::string& tenant, const std::string& name);
+  /// The generations of a name that this shard remembers, oldest first and ending with `latest`.
+  std::vector<GenerationState> list_generations(const StreamLog& latest) const;
   /// Null if the log has no space.
   IngressStream* create_stream(PartitionId partition, const StreamRecord& record);
 
@@ -79,18 +87,24 @@ class Ingress final : public Role, LogHandler {
   void on_committed(PartitionId partition, const EntryView& entry) override;
   void on_log_writable() override;
 
-  void add_stream(std::unique_ptr<IngressStream> stream);
-  void remove_stream(IngressStream& stream);
+  IngressStream* find_loaded_stream(const std::string& tenant, const std::string& name) const;
+  IngressStream& add_stream(std::unique_ptr<IngressStream> stream);
+  /// Leaves its pointer in streams_by_partition_.
+  void destroy_stream(IngressStream& stream);
+  void handle_suspect_call(const SuspectCallReport& report, ChannelReceiver& channel);
+  void list_finished_streams(FinishedStreamsQuery query, ChannelReceiver& channel);
   void retry_opening_sessions();
   void record_failovers();
   void resume_writers(size_t max_retry_count);
   void run_maintenance();
   void report_slow_hop(const RouteReset& reset);
-  void expire_tombstones();
+  /// Replaces a finished stream by its tombstone, if nothing needs it. Returns true if it has destroyed `stream`.
+  bool pack_stream(IngressStream& stream);
   std::vector<IngressStream*> list_unfinished_streams() const;
 
+  nlohmann::json abort_stream(const std::string& tenant, const std::string& name, uint32_t generation);
   nlohmann::json get_status() const;
-  nlohmann::json list_streams() const;
+  nlohmann::json list_streams(const nlohmann::json& arguments) const;
   nlohmann::json list_quarantines() const;
   nlohmann::json read_quarantine(const nlohmann::json& arguments);
 
@@ -108,9 +122,10 @@ class Ingress final : public Role, LogHandler {
   std::vector<bool> has_failover_;
   TimePoint catch_up_end_time_;
   std::vector<bool> is_primary_;
+  NodeSelector selector_;
   Admission admission_;
   RecoverySlots recovery_slots_;
-  NodeSelector selector_;
+  TombstoneTable tombstones_;
   AcceptedLinks tap_links_;
   AcceptedLinks feedback_links_;
 
@@ -119,12 +134,14 @@ class Ingress final : public Role, LogHandler {
   /// Like unwritable_sessions_, to which they yield.
   WaitList<TapSession> catching_up_sessions_;
   WaitList<IngressRoute> unwritable_routes_;
+  WaitList<StreamLog> unwritten_records_;
   std::map<uint64_t, std::unique_ptr<TapSession>> sessions_;
   std::map<uint64_t, std::unique_ptr<FeedbackAcceptor>> feedback_acceptors_;
 
   std::map<StreamName, std::unique_ptr<IngressStream>> streams_;
   absl::flat_hash_map<uint64_t, IngressStream*> streams_by_id_;
   std::vector<std::vector<IngressStream*>> streams_by_partition_;
+  std::map<std::string, std::shared_ptr<TenantUsage>> tenant_usages_;
   QuarantineRead quarantine_read_;
 
   Task retry_task_;

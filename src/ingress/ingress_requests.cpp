@@ -10,9 +10,43 @@ namespace {
 constexpr Duration kStallReportTime = 3s;
 constexpr size_t kMaxListedStallCount = 20;
 
-nlohmann::json describe_identity(const IngressStream& stream) {
-  const StreamInfo& info = stream.get_log().get_record().info;
+nlohmann::json describe_identity(const StreamInfo& info) {
   return {{"tenant", info.tenant}, {"name", info.name}, {"generation", info.generation}};
+}
+
+/// A stream that has no route and no chunk without a result.
+nlohmann::json describe_position(const StreamInfo& info, PartitionId partition, const StreamPosition& position) {
+  nlohmann::json entry = describe_identity(info);
+  entry.update({{"partition", partition},
+                {"state", "finished"},
+                {"accepted_count", position.next_sequence},
+                {"accepted_bytes", position.byte_count},
+                {"result_count", position.next_sequence},
+                {"checkpoint_count", position.next_sequence},
+                {"pipeline_version", 0},
+                {"bytes_per_s", 0.0},
+                {"problem", ""},
+                {"route", nlohmann::json::array()},
+                {"route_state", get_name(RouteState::kFinished)}});
+  return entry;
+}
+
+nlohmann::json describe_stream(const IngressStream& stream) {
+  const StreamLog& log = stream.get_log();
+  nlohmann::json entry = describe_position(log.get_record().info, log.get_partition(), log.get_accepted_position());
+  if (!log.is_finished()) {
+    entry["state"] = log.get_accepted_position().is_closed ? "closed" : "open";
+    entry["result_count"] = stream.get_result_count();
+    entry["checkpoint_count"] = log.get_checkpoint().position.next_sequence;
+    entry["pipeline_version"] = log.get_pipeline_version();
+    entry["bytes_per_s"] = stream.admission.byte_rate.get_rate(stream.get_context().loop.get_time());
+    entry["problem"] = stream.get_routes().get_problem();
+    entry["route_state"] = get_name(stream.get_routes().get_state());
+    for (const ShardId hop : stream.get_routes().get_hops()) {
+      entry["route"].push_back(hop.node);
+    }
+  }
+  return entry;
 }
 
 }  // namespace
@@ -22,7 +56,7 @@ nlohmann::json Ingress::handle_request(std::string_view name, const nlohmann::js
     return get_status();
   }
   if (name == "streams") {
-    return list_streams();
+    return list_streams(arguments);
   }
   if (name == "quarantines") {
     return list_quarantines();
@@ -49,7 +83,29 @@ nlohmann::json Ingress::handle_request(std::string_view name, const nlohmann::js
     }
     return {{"is_found", stream != nullptr}};
   }
+  if (name == "abort_stream") {
+    return abort_stream(arguments.at("tenant"), arguments.at("name"), arguments.value("generation", kLatestGeneration));
+  }
   return nullptr;
+}
+
+nlohmann::json Ingress::abort_stream(const std::string& tenant, const std::string& name, uint32_t generation) {
+  IngressStream* stream = find_latest_stream(tenant, name);
+  if (generation != kLatestGeneration) {
+    const auto position = streams_.find({tenant, name, generation});
+    stream = position == streams_.end() ? nullptr : position->second.get();
+  }
+  if (stream == nullptr) {
+    return {{"is_found", false}};
+  }
+  const StreamLog& log = stream->get_log();
+  const nlohmann::json reply = {
+      {"is_found", true},
+      {"is_finished", log.is_finished()},
+      {"generation", log.get_record().info.generation},
+      {"discarded_count", log.get_accepted_position().next_sequence - stream->get_result_count()}};
+  stream->abort();
+  return reply;
 }
 
 nlohmann::json Ingress::get_status() const {
@@ -61,10 +117,17 @@ nlohmann::json Ingress::get_status() const {
     stream_count += stream->get_log().is_finished() ? 0 : 1;
     backlog_bytes += stream->get_backlog_bytes();
     if (stream->get_stall_time() > kStallReportTime && ++stalled_count <= kMaxListedStallCount) {
-      nlohmann::json& entry = stalled_streams.emplace_back(describe_identity(*stream));
+      nlohmann::json& entry = stalled_streams.emplace_back(describe_identity(stream->get_log().get_record().info));
       entry["stall_s"] = to_seconds(stream->get_stall_time());
-      entry["reason"] = stream->get_problem().empty() ? "the route is slow" : stream->get_problem();
+      const std::string& problem = stream->get_routes().get_problem();
+      entry["reason"] = problem.empty() ? "the route is slow" : problem;
     }
+  }
+  nlohmann::json reroute_causes;
+  uint64_t reroute_count = 0;
+  for (size_t cause = 0; cause < counters_.reroute_counts.size(); ++cause) {
+    reroute_causes[RouteReset::kCauseNames.at(cause)] = counters_.reroute_counts.at(cause);
+    reroute_count += counters_.reroute_counts.at(cause);
   }
   return {{"stream_count", stream_count},
           {"chunk_count", counters_.chunk_count},
@@ -73,31 +136,42 @@ nlohmann::json Ingress::get_status() const {
           {"busy_reply_count", counters_.busy_reply_count},
           {"checkpoint_count", counters_.checkpoint_count},
           {"checkpoint_bytes", counters_.checkpoint_bytes},
-          {"reroute_count", counters_.reroute_count},
+          {"reroute_count", reroute_count},
+          {"reroute_causes", reroute_causes},
+          {"tombstone_bytes", tombstones_.get_byte_count()},
+          {"evicted_tombstone_block_count", tombstones_.get_evicted_block_count()},
           {"move_count", counters_.move_count},
           {"pipeline_load", selector_.get_pipeline_load()},
           {"stalled_stream_count", stalled_count},
           {"stalled_streams", stalled_streams}};
 }
 
-nlohmann::json Ingress::list_streams() const {
+nlohmann::json Ingress::list_streams(const nlohmann::json& arguments) const {
+  const std::string name = arguments.value("name", "");
+  // Only a name may narrow a page, because a filter that matches little would make one page visit every tombstone.
+  const std::string tenant = name.empty() ? "" : arguments.at("tenant");
+  const auto is_selected = [&](const StreamInfo& info) {
+    return name.empty() || (info.tenant == tenant && info.name == name);
+  };
+  size_t partition = arguments.value("first_partition", size_t{0});
+  size_t end = streams_by_partition_.size();
+  if (!name.empty()) {
+    partition = context_.map.get().get_partition(tenant, name);
+    end = partition + 1;
+  }
   nlohmann::json list = nlohmann::json::array();
-  for (const auto& [name, stream] : streams_) {
-    const StreamLog& log = stream->get_log();
-    nlohmann::json& entry = list.emplace_back(describe_identity(*stream));
-    entry["partition"] = log.get_partition();
-    entry["state"] = log.is_finished() ? "finished" : log.get_accepted_position().is_closed ? "closed" : "open";
-    entry["accepted_count"] = log.get_accepted_position().next_sequence;
-    entry["accepted_bytes"] = log.get_accepted_position().byte_count;
-    entry["result_count"] = stream->get_result_count();
-    entry["checkpoint_count"] = log.get_checkpoint().position.next_sequence;
-    entry["pipeline_version"] = log.get_checkpoint().pipeline_version;
-    entry["bytes_per_s"] = stream->admission.byte_rate.get_rate(context_.loop.get_time());
-    entry["problem"] = stream->get_problem();
-    nlohmann::json& route = entry["route"] = nlohmann::json::array();
-    for (const ShardId hop : stream->get_hops()) {
-      route.push_back(hop.node);
+  for (; partition < end && list.size() < kStreamPageSize; ++partition) {
+    for (const IngressStream* stream : streams_by_partition_[partition]) {
+      if (is_selected(stream->get_log().get_record().info)) {
+        list.push_back(describe_stream(*stream));
+      }
     }
+    tombstones_.visit_tombstones(partition, [&](const Tombstone& tombstone) {
+      if (is_selected(tombstone.info) && !tombstones_.is_expired(tombstone.finish_time_s) &&
+          !streams_by_id_.contains(tombstone.stream_id)) {
+        list.push_back(describe_position(tombstone.info, partition, tombstone.final_position));
+      }
+    });
   }
   return list;
 }
@@ -106,7 +180,7 @@ nlohmann::json Ingress::list_quarantines() const {
   nlohmann::json list = nlohmann::json::array();
   for (const auto& [name, stream] : streams_) {
     for (const auto& [sequence, quarantine] : stream->get_log().get_quarantines()) {
-      nlohmann::json& entry = list.emplace_back(describe_identity(*stream));
+      nlohmann::json& entry = list.emplace_back(describe_identity(stream->get_log().get_record().info));
       entry["sequence"] = sequence;
       entry["byte_count"] = quarantine.chunk.byte_count;
       entry["reason"] = quarantine.reason;

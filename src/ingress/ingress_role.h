@@ -24,16 +24,18 @@ struct IngressSettings {
   }
 };
 
+/// A reply to "streams" ends with the partition in which it reaches this size, which bounds its time (I14).
+inline constexpr size_t kStreamPageSize = 10'000;
+
 /// Accepts chunks into `log`, forwards them, and recovers routes. Requests:
 /// - "status": counters, and `stalled_streams`, each with `tenant`, `name`, `stall_s` and `reason`.
 /// - "streams": each stream's `tenant`, `name`, `generation`, `partition`, positions, and `route`, the NodeIds of its
-///   stages and sink.
-/// - "close_stream" with `tenant` and `name`.
+///   stages and sink. It starts at `first_partition`, or has only the streams with `tenant` and `name`.
+/// - "close_stream" with `tenant` and `name`; "abort_stream" with those and an optional `generation`.
 /// - "quarantines": each quarantined chunk's `tenant`, `name`, `generation`, `sequence`, `byte_count` and `reason`.
 /// - "delete_quarantines" with `tenant` and `name`.
 /// - "read_quarantine" with `tenant`, `name`, `generation`, `sequence` and `offset`: repeated until `is_ready`;
-/// `base64`
-///   then has some bytes from `offset` on.
+///   `base64` then has some bytes from `offset` on.
 std::unique_ptr<Role> create_ingress_role(const ShardContext& context, ReplicatedLog& log,
                                           const IngressSettings& settings, const RoutingSettings& routing);
 

@@ -23,6 +23,7 @@ constexpr uint64_t kSlowReplayInputPerCheckpointByte = 10;
 
 IngressRoute::IngressRoute(IngressStream& stream, Link& link, const RouteOpen& open)
     : stream_(stream),
+      controller_(stream.get_routes()),
       epoch_(open.epoch),
       first_hop_(open.hops.front()),
       output_(open_route_channel(stream.get_context(), link, open.stream_id, *this)),
@@ -65,7 +66,7 @@ bool IngressRoute::begin_section() {
   const StreamLog& log = stream_.get_log();
   const bool has_barrier = is_checkpoint_due();
   is_after_chunk_ = false;
-  const StoredChunk* chunk = is_moving_ || stream_.is_held(next_sequence_) ? nullptr : log.find_chunk(next_sequence_);
+  const StoredChunk* chunk = is_moving() || stream_.is_held(next_sequence_) ? nullptr : log.find_chunk(next_sequence_);
   if (!has_barrier && chunk == nullptr) {
     return false;
   }
@@ -74,11 +75,13 @@ bool IngressRoute::begin_section() {
     return false;
   }
   if (has_barrier) {
-    barrier_ = Barrier{{log.find_chunk(next_sequence_ - 1)->get_end_position(), log.get_checkpoint().pipeline_version}};
+    barrier_ = Barrier{{log.find_chunk(next_sequence_ - 1)->get_end_position(), log.get_pipeline_version()}};
     barrier_time_ = stream_.get_context().loop.get_time();
     barrier_sequence_ = next_sequence_;
     // A new pipeline version starts at a checkpoint beyond which the sink has no result (I9).
-    is_moving_ |= stream_.has_old_pipeline() && next_sequence_ >= stream_.get_result_count();
+    if (!is_moving() && controller_.needs_new_route() && next_sequence_ >= stream_.get_result_count()) {
+      controller_.begin_move();
+    }
     output_->send(BarrierBegin{});
     output_->send(SectionEnd{});
     return true;
@@ -120,7 +123,7 @@ bool IngressRoute::send_section_data() {
     read_ = stream_.get_ingress().get_log().read(
         log.get_partition(), index, sent_bytes_, max_size, [this](const Slice& bytes) {
           if (bytes.empty()) {
-            stream_.handle_reset({.message = "the ingress log cannot be read"});
+            controller_.handle_reset({.message = "the ingress log cannot be read"});
             return;
           }
           send_data(bytes);
@@ -140,6 +143,10 @@ void IngressRoute::send_data(const Slice& bytes) {
   }
 }
 
+bool IngressRoute::is_moving() const {
+  return controller_.get_state() == RouteState::kMoving;
+}
+
 bool IngressRoute::is_checkpoint_due() const {
   const StreamLog& stream_log = stream_.get_log();
   const Checkpoint& checkpoint = stream_log.get_checkpoint();
@@ -147,8 +154,11 @@ bool IngressRoute::is_checkpoint_due() const {
     return false;
   }
   const StreamPosition position = stream_log.find_chunk(next_sequence_ - 1)->get_end_position();
-  if (position.is_closed || is_moving_) {
-    return !position.is_closed;
+  if (position.is_closed || is_moving()) {
+    return !position.is_closed && !(controller_.is_suspended() && has_completed_barrier());
+  }
+  if (!controller_.get_poison_detector().permits_barrier(next_sequence_)) {
+    return false;
   }
   const ReplicatedLog& log = stream_.get_ingress().get_log();
   const uint64_t input_bytes = position.byte_count - checkpoint.position.byte_count;
@@ -164,36 +174,38 @@ bool IngressRoute::is_checkpoint_due() const {
   const uint64_t min_ratio =
       input_bytes >= kSlowReplayBytes ? kSlowReplayInputPerCheckpointByte : kInputPerCheckpointByte;
   if ((age >= interval && input_bytes >= min_ratio * checkpoint.byte_count) ||
-      (age >= 1s && stream_.has_old_pipeline())) {
+      (age >= 1s && controller_.needs_new_route())) {
     return true;
   }
   const uint64_t log_age_bytes =
       log.get_written_bytes() - stream_log.find_chunk(checkpoint.position.next_sequence)->log_position;
-  const bool is_log_filling = log.get_used_bytes() > log.get_capacity_bytes() / 3 * 2;
   const uint64_t max_log_age_bytes = log.get_wrap_bytes() / 10 * (is_after_chunk_ ? 4 : 7);
-  return age >= 100ms && (log_age_bytes > max_log_age_bytes || is_log_filling);
+  // Without new input, a checkpoint that the log did not store would be the same again.
+  return age >= (next_sequence_ == barrier_sequence_ ? 1s : 100ms) &&
+         (log_age_bytes > max_log_age_bytes || !log.has_space(get_partition(), get_state_reserve_bytes(log)));
 }
 
 void IngressRoute::read_feedback() {
-  for (const ChannelItem* item = feedback_->peek(); item != nullptr && handle_feedback(*item);
-       item = feedback_->peek()) {
-    record_progress();
-    feedback_->consume(item->bytes.size());
+  try {
+    for (const ChannelItem* item = feedback_->peek(); item != nullptr && handle_feedback(*item);
+         item = feedback_->peek()) {
+      record_progress();
+      feedback_->consume(item->bytes.size());
+    }
+  } catch (const FormatError& error) {
+    // The caller may be a timer and not the transport, which would close the link.
+    controller_.handle_reset({.message = error.what()});
+    return;
   }
   if (barrier_ && barrier_->is_complete && barrier_->checkpoint.position.next_sequence <= stream_.get_result_count()) {
     log_checkpoint();
   }
-  if (is_moving_) {
-    prepare_move();
-  } else {
-    send_sections();
-    stream_.finish_if_complete();
-  }
+  controller_.advance();
 }
 
 bool IngressRoute::handle_feedback(const ChannelItem& item) {
   if (item.type == RouteProgress::kType) {
-    stream_.handle_progress(decode<RouteProgress>(item.bytes.get_bytes()));
+    controller_.handle_progress(decode<RouteProgress>(item.bytes.get_bytes()));
     return true;
   }
   if (!barrier_ || barrier_->is_complete) {
@@ -209,12 +221,15 @@ bool IngressRoute::handle_feedback(const ChannelItem& item) {
     barrier_->writer = log.begin_entry(partition, 0, SpaceClass::kRelease);
   } else if (item.type == SectionEnd::kType) {
     barrier_->is_complete = true;
-  } else if (barrier_->writer != nullptr && may_grow_checkpoint(item.bytes.size()) &&
-             barrier_->writer->reserve_space(item.bytes.size())) {
-    barrier_->writer->append(item.bytes);
-    barrier_->checkpoint.byte_count += item.bytes.size();
+    stream_.admission.snapshot_bytes = barrier_->checkpoint.byte_count;
   } else {
-    barrier_->writer.reset();
+    if (barrier_->writer != nullptr && may_grow_checkpoint(item.bytes.size()) &&
+        barrier_->writer->reserve_space(item.bytes.size())) {
+      barrier_->writer->append(item.bytes);
+    } else {
+      barrier_->writer.reset();
+    }
+    barrier_->checkpoint.byte_count += item.bytes.size();
   }
   return true;
 }
@@ -229,29 +244,16 @@ bool IngressRoute::may_grow_checkpoint(size_t size) const {
 
 void IngressRoute::log_checkpoint() {
   Checkpoint& checkpoint = barrier_->checkpoint;
-  const uint64_t sequence = checkpoint.position.next_sequence;
+  controller_.get_poison_detector().handle_checkpoint();
   if (barrier_->writer == nullptr) {
-    is_moving_ = false;
+    controller_.handle_discarded_checkpoint();
   } else {
-    if (is_moving_ && sequence == get_begun_count() && sequence == stream_.get_result_count()) {
-      checkpoint.pipeline_version = stream_.get_context().map.get().pipelines.back().version;
-    }
     const double byte_rate = stream_.admission.byte_rate.get_rate(stream_.get_context().loop.get_time());
-    stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint, {stream_.get_hops(), byte_rate});
+    stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint, {controller_.get_hops(), byte_rate});
     ++stream_.get_ingress().get_counters().checkpoint_count;
     stream_.get_ingress().get_counters().checkpoint_bytes += checkpoint.byte_count;
   }
   barrier_.reset();
-}
-
-void IngressRoute::prepare_move() {
-  is_moving_ = true;
-  send_sections();
-  if (get_begun_count() == stream_.get_log().get_checkpoint().position.next_sequence) {
-    stream_.move_route();
-  } else {
-    stream_.finish_if_complete();
-  }
 }
 
 void IngressRoute::record_progress() {
@@ -271,25 +273,29 @@ Duration IngressRoute::get_stall_time() {
 
 void IngressRoute::on_reply(MessageType type, ByteView body) {
   if (type == MoveRequest::kType) {
-    stream_.handle_move_request(decode<MoveRequest>(body).shard);
+    controller_.handle_move_request(decode<MoveRequest>(body));
   } else if (type == StageCallPending::kType) {
     record_progress();
+    controller_.record_slow_call();
   } else {
-    stream_.handle_reset(decode<RouteReset>(body));
+    const auto reset = decode<RouteReset>(body);
+    if (static_cast<size_t>(reset.cause) >= RouteReset::kCauseNames.size()) {
+      throw FormatError("a route reset has an unknown cause");
+    }
+    controller_.handle_reset(reset);
   }
 }
 
 void IngressRoute::on_sender_closed(bool is_link_lost) {
-  stream_.handle_reset(is_link_lost ? make_hop_lost_reset(stream_.get_context().map.get(), first_hop_)
-                                    : RouteReset{.message = "a hop closed the route"});
+  controller_.handle_reset(is_link_lost ? make_hop_lost_reset(stream_.get_context().map.get(), first_hop_)
+                                        : RouteReset{.message = "a hop closed the route"});
 }
 
 void IngressRoute::on_receiver_closed(bool /*is_link_lost*/) {
-  // The report that names the cause takes the longer way, back along the route.
   feedback_.reset();
   read_.reset();
   this->unlink();
-  stream_.await_reset();
+  controller_.await_reset();
 }
 
 }  // namespace eagerpipe

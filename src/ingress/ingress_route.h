@@ -9,9 +9,10 @@
 namespace eagerpipe {
 
 class IngressStream;
+class RouteController;
 
 /// The start of one route, which lasts for one stream epoch. It sends the checkpoint and every later chunk, injects
-/// barriers, and logs the checkpoints that come back. Its stream destroys it when it fails or has prepared a move.
+/// barriers, and logs the checkpoints that come back. Its RouteController owns it.
 class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler {
  public:
   IngressRoute(IngressStream& stream, Link& link, const RouteOpen& open);
@@ -19,7 +20,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   const StreamEpoch& get_epoch() const { return epoch_; }
   ShardId get_first_hop() const { return first_hop_; }
   PartitionId get_partition() const;
-  bool is_attached() const { return feedback_ != nullptr; }
+  /// A barrier has followed the last chunk that was sent, and its checkpoint is stored or discarded.
+  bool has_completed_barrier() const { return !barrier_ && barrier_sequence_ == get_begun_count(); }
   /// The number of the stream's chunks of which this route has sent any part, or that precede its checkpoint.
   uint64_t get_begun_count() const { return next_sequence_ + (section_ == ChunkBegin::kType ? 1 : 0); }
 
@@ -30,8 +32,6 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   void send_accept_mark();
   /// Handles the feedback channel's items. May destroy this route.
   void read_feedback();
-  /// Stops after the current chunk and takes a checkpoint there. May destroy this route.
-  void prepare_move();
 
   /// How long the route has had work outstanding without progress.
   Duration get_stall_time();
@@ -57,6 +57,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   bool handle_feedback(const ChannelItem& item);
 
   void send_data(const Slice& bytes);
+  bool is_moving() const;
   bool is_checkpoint_due() const;
   /// A checkpoint that is larger than what it releases may fill half of the log. More would leave no space for chunks,
   /// and nothing but the end of its stream would free it.
@@ -65,6 +66,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   void record_progress();
 
   IngressStream& stream_;
+  RouteController& controller_;
   StreamEpoch epoch_;
   ShardId first_hop_;
   std::unique_ptr<ChannelSender> output_;
@@ -80,12 +82,11 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   uint64_t marked_count_ = 0;
 
   std::optional<Barrier> barrier_;
-  /// Of the latest barrier.
+  /// The latest barrier followed this many chunks, and was sent at this time.
   uint64_t barrier_sequence_ = 0;
   TimePoint barrier_time_;
   TimePoint progress_time_;
   bool is_after_chunk_ = false;
-  bool is_moving_ = false;
   bool is_out_of_credit_ = false;
 };
 

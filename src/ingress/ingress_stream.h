@@ -1,15 +1,11 @@
 #pragma once
 
-#include <memory>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "base/rate_meter.h"
 #include "ingress/forward_cache.h"
-#include "ingress/ingress_route.h"
-#include "ingress/poison_detector.h"
-#include "ingress/quarantine_writer.h"
-#include "ingress/recovery_slots.h"
+#include "ingress/route_controller.h"
 #include "ingress/stream_log.h"
 
 namespace eagerpipe {
@@ -29,10 +25,16 @@ struct StreamAdmission {
   TimePoint chunk_time = start_time;
   /// While chunks are refused: the rate before that.
   std::optional<double> refused_byte_rate;
+  /// The size of the latest checkpoint that the stages wrote, even if the log did not store it.
+  uint64_t snapshot_bytes = 0;
 };
 
-/// A stream on its ingress primary. It takes chunks from a tap session, and keeps a route open for them: after any
-/// failure, or for a move, it starts a new stream epoch from the latest checkpoint.
+/// The streams of one tenant on a shard share this.
+struct TenantUsage {
+  uint64_t backlog_bytes = 0;
+};
+
+/// A stream on its ingress primary. It takes chunks from a tap session into its log, and tracks their results.
 class IngressStream {
  public:
   IngressStream(Ingress& ingress, PartitionId partition, uint64_t id);
@@ -43,19 +45,27 @@ class IngressStream {
   StreamLog& get_log() { return log_; }
   const StreamLog& get_log() const { return log_; }
   ForwardCache& get_cache() { return cache_; }
+  RouteController& get_routes() { return routes_; }
+  const RouteController& get_routes() const { return routes_; }
+  const TenantUsage& get_tenant_usage() const { return *tenant_usage_; }
+  void set_tenant_usage(std::shared_ptr<TenantUsage> usage) { tenant_usage_ = std::move(usage); }
 
-  /// Starts a stream that was loaded from the log.
+  /// Starts a stream that was loaded from the log or from its tombstone.
   void recover();
   void handle_commit(const EntryView& entry);
   void run_maintenance();
   /// Ends the stream with an empty last chunk, and refuses its tap from now on.
   void close();
+  /// Ends the stream with an `error` event, and discards its state and the chunks that have no result.
+  void abort();
 
   // For the tap session.
 
   TapSession* get_tap() const { return tap_; }
   /// Replaces the current session, if any, and abandons its incomplete chunk.
   void set_tap(TapSession* tap);
+  /// The stream is aborted, or will be after its intact chunks.
+  bool has_lost_data() const { return log_.get_record().is_aborted || log_.has_missing_chunks(); }
   /// Returns false if the log has no space.
   bool begin_chunk(const ChunkHeader& header);
   void append_fragment(const Slice& fragment);
@@ -64,25 +74,24 @@ class IngressStream {
   void expect_tap_backlog();
   void record_tap_wait(TimePoint start_time) { tap_wait_time_ = std::min(tap_wait_time_, start_time); }
 
-  // For the route. handle_reset, handle_move_request, move_route and finish_if_complete may destroy it.
+  // For the route and its controller.
 
-  /// Drops `feedback` unless it belongs to the current route.
-  void attach_route(const RouteAttached& attached, std::unique_ptr<ChannelReceiver> feedback);
-  void handle_progress(const RouteProgress& progress);
-  void handle_reset(const RouteReset& reset);
-  /// Resets the route shortly, unless a report does so first.
-  void await_reset();
-  void handle_move_request(ShardId shard);
-  void move_route();
-  void finish_if_complete();
+  /// The stream takes no chunk until a route has attached: it is being aborted, or a recovery may have left its log
+  /// behind the sink's results (I15).
+  bool needs_sink_position() const { return is_unverified_ || log_.awaits_truncation(); }
+  /// Returns false if the attached route cannot continue, because the stream is aborted.
+  bool apply_sink_position(const RouteAttached& attached);
+  void set_result_count(uint64_t result_count);
+  void begin_recovery() { is_recovering_ = true; }
   ChunkBegin make_chunk_begin(const StoredChunk& chunk);
   TrafficClass get_traffic_class() const;
   /// The route must not begin chunk `sequence` yet.
   bool is_held(uint64_t sequence) const;
-  bool has_old_pipeline() const;
 
   /// The results that the sink is known to have committed.
   uint64_t get_result_count() const { return result_count_; }
+  /// A chunk has begun and has no result.
+  bool has_pending_chunk() const { return log_.find_chunk(result_count_) != nullptr; }
   /// The appended bytes without a result.
   uint64_t get_backlog_bytes() const;
   bool is_recovering() const { return is_recovering_; }
@@ -90,34 +99,16 @@ class IngressStream {
   bool is_catch_up_overdue(TimePoint now) const { return tap_catch_up_time_ && now >= *tap_catch_up_time_; }
   /// How long an accepted chunk has waited without any new result.
   Duration get_stall_time() const;
-  /// Why the route last failed or waits; empty once it delivers.
-  const std::string& get_problem() const { return problem_; }
-  /// The stages' shards and then the sink's, of the last route that opened.
-  const std::vector<ShardId>& get_hops() const { return hops_; }
-  bool has_first_hop(ShardId shard) const { return route_ != nullptr && route_->get_first_hop() == shard; }
+  /// Recovery slots go to the stream for which this is earliest.
+  TimePoint get_stall_start_time() const;
 
   StreamAdmission admission;
 
  private:
-  size_t get_stage_count() const;
-  void request_route();
-  void open_route();
-  void wait_for_route(std::string problem);
-  /// Orders the recovery.
-  TimePoint get_stall_start_time() const;
   /// `chunk` is about to be forwarded.
   bool has_caught_up(const StoredChunk& chunk) const;
-  void add_suspect(ShardId shard);
-  /// The sequence after the last chunk that can have reached `reset.suspect` while it ran. The sandbox is slow, and
-  /// most chunks in flight at a silent failure are later ones.
-  uint64_t find_suspect_end(const RouteReset& reset) const;
-  /// Returns false if the stream has left a slow hop of the same stage since its last result. Its own chunk may then be
-  /// what makes each hop slow, and must not be restarted forever.
-  bool record_slow_hop(ShardId hop);
-  /// Marks the chunks that may have made a stage fail. Returns true if `reset` proves that one did.
-  bool isolate_suspect_chunks(const RouteReset& reset);
-  void quarantine_chunk(const RouteReset& reset);
   void append_last_chunk();
+  void update_tenant_usage();
 
   Ingress& ingress_;
   StreamLog log_;
@@ -125,32 +116,21 @@ class IngressStream {
   TapSession* tap_ = nullptr;
   TimePoint tap_change_time_;
   bool is_closing_ = false;
+  bool is_unverified_ = false;
+  bool is_recovering_ = false;
 
   uint64_t result_count_ = 0;
   TimePoint result_time_;
   /// When a chunk first waited outside the log since the last result. It is zero for a stream from another primary,
   /// whose tap has waited for an unknown time.
   TimePoint tap_wait_time_ = TimePoint::max();
-  std::unique_ptr<IngressRoute> route_;
-  std::vector<ShardId> hops_;
-  std::vector<ShardId> suspects_;
-  /// The nodes that the stream has left as slow since its last result.
-  std::vector<NodeId> slow_nodes_;
-  /// The hop that a planned move leaves.
-  ShardId overloaded_hop_;
-  std::string problem_;
-  uint32_t failure_count_ = 0;
-  bool is_recovering_ = false;
   /// Set while the stream yields because of its tap's backlog, which lasts at least until then.
   std::optional<TimePoint> tap_catch_up_time_;
-  bool is_route_lazy_ = false;
+  std::shared_ptr<TenantUsage> tenant_usage_;
+  /// This stream's part of TenantUsage::backlog_bytes.
+  uint64_t charged_backlog_bytes_ = 0;
 
-  PoisonDetector poison_detector_;
-  std::unique_ptr<QuarantineWriter> quarantine_writer_;
-
-  /// Opens a route; if there is one, resets it.
-  Timer route_timer_;
-  RecoverySlots::Claim recovery_slot_;
+  RouteController routes_;
 };
 
 }  // namespace eagerpipe

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -7,25 +8,53 @@
 
 namespace eagerpipe {
 
-/// Finds a chunk of one stream that makes a stage fail. Every `result_count` is the number of committed results.
+/// Decides what follows from the failures of stages on one stream. Only a failure in a child process is evidence
+/// against a chunk (I13); anything else isolates the stream, which changes no result.
 class PoisonDetector {
  public:
-  StageSet get_isolated_stages() const { return isolated_stages_; }
+  enum class Action : uint8_t {
+    kIsolate,
+    kRetry,
+    kQuarantine,
+    /// No quarantine avoids the failure.
+    kFail,
+  };
+
+  /// `reset` has cause kStageFailed. The stream's latest checkpoint is at `checkpoint_sequence`.
+  Action handle_failure(const RouteReset& reset, uint64_t result_count, uint64_t checkpoint_sequence) {
+    const bool is_new_chunk = reset.call == StageCall::kChunk && reset.sequence >= result_count;
+    // The route held the chunk until the sink, which has fenced older epochs, confirmed that it is next.
+    const bool was_held = is_new_chunk && std::exchange(failed_sequence_, reset.sequence) == reset.sequence;
+    if (!reset.is_isolated) {
+      return Action::kIsolate;
+    }
+    if (reset.call == StageCall::kSnapshot) {
+      // Each attempt costs a replay from the checkpoint. Doubling the distance keeps their sum linear in the input.
+      const uint64_t end = std::max(reset.sequence + 1, checkpoint_sequence + 1);
+      min_barrier_sequence_ = end + (end - checkpoint_sequence);
+      return Action::kRetry;
+    }
+    if (!is_new_chunk) {
+      return Action::kFail;
+    }
+    return was_held ? Action::kQuarantine : Action::kRetry;
+  }
+
+  /// Returns true if the stream has lost a hop of that stage before, with no result since. That covers a node that
+  /// could not report its call, as after an OOM kill.
+  bool handle_lost_hop(size_t stage_index) {
+    const StageSet stage = make_stage_set(stage_index);
+    return (std::exchange(lost_stages_, lost_stages_ | stage) & stage) != 0;
+  }
 
   void handle_results(uint64_t result_count) {
     failed_sequence_ = failed_sequence_ < result_count ? std::nullopt : failed_sequence_;
+    lost_stages_ = 0;
   }
 
-  /// Returns true if chunk `reset.sequence` is poison.
-  bool handle_failure(const RouteReset& reset, size_t stage_index, uint64_t result_count) {
-    isolated_stages_ |= make_stage_set(stage_index);
-    if (reset.call != StageCall::kChunk || reset.sequence < result_count) {
-      return false;
-    }
-    // The route held the chunk until the sink, which has fenced older epochs, confirmed that it is next.
-    const bool was_held = std::exchange(failed_sequence_, reset.sequence) == reset.sequence;
-    return reset.is_isolated && was_held;
-  }
+  void handle_checkpoint() { min_barrier_sequence_ = 0; }
+  bool has_failing_snapshot() const { return min_barrier_sequence_ != 0; }
+  bool permits_barrier(uint64_t sequence) const { return sequence >= min_barrier_sequence_; }
 
   /// A chunk that made a stage fail waits until it is accepted and next at the sink. Later chunks wait for its
   /// result, because one of them could end the route first, in an earlier stage, every time.
@@ -37,8 +66,9 @@ class PoisonDetector {
   }
 
  private:
-  StageSet isolated_stages_ = 0;
   std::optional<uint64_t> failed_sequence_;
+  StageSet lost_stages_ = 0;
+  uint64_t min_barrier_sequence_ = 0;
 };
 
 }  // namespace eagerpipe

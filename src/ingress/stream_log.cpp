@@ -3,15 +3,12 @@
 #include <utility>
 
 #include "base/error.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
 namespace {
 
 using Kind = IngressEntryKind;
-
-Kind get_kind(const EntryView& entry) {
-  return static_cast<Kind>(entry.key & kEntryKindMask);
-}
 
 }  // namespace
 
@@ -19,7 +16,7 @@ void StreamLog::load_entry(const EntryView& entry) {
   if (entry.metadata.empty()) {
     return;
   }
-  switch (get_kind(entry)) {
+  switch (get_ingress_entry_kind(entry.key)) {
     case Kind::kRecord:
       record_ = decode<StreamRecord>(entry.metadata);
       break;
@@ -28,17 +25,19 @@ void StreamLog::load_entry(const EntryView& entry) {
       break;
     case Kind::kCheckpoint: {
       ByteReader reader(entry.metadata);
-      reader(checkpoint_);
-      serialize_appended(reader, route_hint_);
+      reader(checkpoint_, route_hint_);
       checkpoint_.index = entry.index;
       checkpoint_.byte_count = entry.payload_bytes;
       break;
     }
-    case Kind::kQuarantine:
+    case Kind::kQuarantine: {
       auto quarantine = decode<Quarantine>(entry.metadata);
       quarantine.index = entry.index;
       quarantines_[quarantine.chunk.sequence] = quarantine;
       break;
+    }
+    case Kind::kTombstones:
+      EAGERPIPE_CHECK(false);
   }
 }
 
@@ -49,25 +48,45 @@ bool StreamLog::finish_loading() {
   }
   if (is_finished()) {
     checkpoint_ = {.position = record_.final_position};
-  } else if (checkpoint_.index == 0) {
-    checkpoint_.pipeline_version = record_.first_pipeline_version;
+    chunks_ = {};
   }
-  while (!chunks_.empty() && chunks_.front().header.chunk.sequence < checkpoint_.position.next_sequence) {
-    chunks_.pop_front();
+  appended_ = checkpoint_.position;
+  for (RingQueue<StoredChunk> loaded = std::exchange(chunks_, {}); !loaded.empty(); loaded.pop_front()) {
+    const uint64_t sequence = loaded.front().header.chunk.sequence;
+    has_missing_chunks_ |= sequence > appended_.next_sequence;
+    if (sequence == appended_.next_sequence) {
+      chunks_.push_back(loaded.front());
+      appended_ = chunks_.back().get_end_position();
+    }
   }
-  appended_ = chunks_.empty() ? checkpoint_.position : chunks_.back().get_end_position();
   accepted_ = appended_;
-  EAGERPIPE_CHECK(appended_.next_sequence == checkpoint_.position.next_sequence + chunks_.size());
+  committed_pipeline_version_ = get_pipeline_version();
   return true;
 }
 
 void StreamLog::handle_commit(const EntryView& entry) {
-  if (entry.index == undecided_index_) {
-    undecided_index_ = 0;
+  if (entry.index == pending_commit_index_) {
+    pending_commit_index_ = 0;
+    committed_pipeline_version_ = is_committed() ? get_pipeline_version() : committed_pipeline_version_;
   }
-  if (get_kind(entry) == Kind::kChunk) {
-    accepted_ = find_chunk(accepted_.next_sequence)->get_end_position();
+  if (get_ingress_entry_kind(entry.key) == Kind::kChunk) {
+    const StoredChunk* chunk = find_chunk(accepted_.next_sequence);
+    EAGERPIPE_CHECK(chunk != nullptr && chunk->index == entry.index);
+    accepted_ = chunk->get_end_position();
   }
+}
+
+bool StreamLog::is_quarantined(uint64_t sequence) const {
+  const StoredChunk* chunk = find_chunk(sequence);
+  return quarantines_.contains(sequence) || (chunk != nullptr && chunk->header.chunk.is_quarantined);
+}
+
+uint64_t StreamLog::count_quarantined_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [sequence, quarantine] : quarantines_) {
+    byte_count += kEntryChargeBytes + quarantine.chunk.byte_count;
+  }
+  return byte_count;
 }
 
 const StoredChunk* StreamLog::find_chunk(uint64_t sequence) const {
@@ -84,7 +103,7 @@ bool StreamLog::append_record_entry(ByteView metadata, std::initializer_list<Kin
   for (const Kind kind : kinds) {
     header.releases.push_back({get_key(kind), log_.get_next_index(partition_) + (metadata.empty() ? 1 : 0)});
   }
-  undecided_index_ = writer->finish(header);
+  pending_commit_index_ = writer->finish(header);
   return true;
 }
 
@@ -96,9 +115,59 @@ bool StreamLog::append_record(const StreamRecord& record) {
     return false;
   }
   if (record_.info.name.empty()) {
-    checkpoint_.pipeline_version = record.first_pipeline_version;
+    committed_pipeline_version_ = record.min_pipeline_version;
   }
   record_ = record;
+  unlink();
+  return true;
+}
+
+void StreamLog::update_record(const std::function<void(StreamRecord&)>& edit) {
+  edit(record_);
+  write_record();
+}
+
+bool StreamLog::write_record() {
+  if (!append_record(record_)) {
+    unwritten_records_.push(*this);
+  }
+  return !is_linked();
+}
+
+bool StreamLog::awaits_truncation() const {
+  // A tap cannot set is_quarantined in a header, and no other checkpoint follows a stream's end.
+  return record_.is_aborted && !checkpoint_.position.is_closed &&
+         (chunks_.empty() || !chunks_[chunks_.size() - 1].header.chunk.is_quarantined);
+}
+
+bool StreamLog::truncate(uint64_t result_count, bool is_ended) {
+  EAGERPIPE_CHECK(awaits_truncation() && !is_receiving());
+  const auto checkpoint_writer = log_.begin_release_entry(partition_);
+  auto chunk_writer = log_.begin_entry(partition_, 0, SpaceClass::kRelease);
+  if (checkpoint_writer == nullptr || chunk_writer == nullptr || accepted_.next_sequence != appended_.next_sequence) {
+    return false;
+  }
+  StreamPosition position{.next_sequence = result_count, .byte_count = accepted_.byte_count};
+  if (const StoredChunk* chunk = find_chunk(result_count - 1)) {
+    position = chunk->get_end_position();
+  } else if (result_count == checkpoint_.position.next_sequence) {
+    position = checkpoint_.position;
+  }
+  position.is_closed = is_ended;
+  checkpoint_ = {position, get_pipeline_version()};
+  const EntryIndex index = log_.get_next_index(partition_);
+  pending_commit_index_ =
+      checkpoint_writer->finish({.key = get_key(Kind::kCheckpoint),
+                                 .metadata = encode(checkpoint_, RouteHint{}),
+                                 .releases = {{get_key(Kind::kChunk), index}, {get_key(Kind::kCheckpoint), index}}});
+  chunks_ = {};
+  has_missing_chunks_ = false;
+  appended_ = accepted_ = position;
+  if (!is_ended) {
+    const ChunkInfo last{
+        .sequence = result_count, .offset = position.byte_count, .is_last = true, .is_quarantined = true};
+    start_chunk(std::move(chunk_writer), {last, position.stream_checksum});
+  }
   return true;
 }
 
@@ -131,16 +200,25 @@ bool StreamLog::release_quarantines() {
 }
 
 bool StreamLog::begin_chunk(const ChunkHeader& header) {
-  chunk_writer_ = log_.begin_entry(partition_, header.chunk.byte_count, SpaceClass::kData);
-  if (chunk_writer_ == nullptr) {
+  // The end of a stream frees its space, so it must not need any (I14).
+  const bool is_end = header.chunk.is_last && header.chunk.byte_count == 0;
+  auto writer =
+      log_.begin_entry(partition_, header.chunk.byte_count, is_end ? SpaceClass::kRelease : SpaceClass::kData);
+  if (writer == nullptr) {
     return false;
   }
+  start_chunk(std::move(writer), header);
+  return true;
+}
+
+void StreamLog::start_chunk(std::unique_ptr<EntryWriter> writer, const ChunkHeader& header) {
+  EAGERPIPE_CHECK(!is_receiving() && !appended_.is_closed && header.chunk.sequence == appended_.next_sequence);
+  chunk_writer_ = std::move(writer);
   chunks_.push_back({header, 0, log_.get_written_bytes(), context_.loop.get_time()});
   missing_bytes_ = header.chunk.byte_count;
   if (missing_bytes_ == 0) {
     finish_chunk();
   }
-  return true;
 }
 
 void StreamLog::append_fragment(const Slice& fragment) {
@@ -166,14 +244,12 @@ void StreamLog::abandon_chunk() {
 
 void StreamLog::append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, const RouteHint& hint) {
   const uint64_t covered_count = checkpoint.position.next_sequence - checkpoint_.position.next_sequence;
-  EAGERPIPE_CHECK(covered_count > 0 && checkpoint.position.next_sequence <= accepted_.next_sequence);
+  EAGERPIPE_CHECK(covered_count > 0 && checkpoint.position.next_sequence <= accepted_.next_sequence &&
+                  checkpoint.pipeline_version == get_pipeline_version());
   checkpoint.index = writer.finish({.key = get_key(Kind::kCheckpoint),
                                     .metadata = encode(checkpoint, hint),
                                     .releases = {{get_key(Kind::kChunk), chunks_[covered_count - 1].index + 1},
                                                  {get_key(Kind::kCheckpoint), log_.get_next_index(partition_)}}});
-  if (checkpoint.pipeline_version != checkpoint_.pipeline_version) {
-    undecided_index_ = checkpoint.index;
-  }
   checkpoint_ = checkpoint;
   for (uint64_t i = 0; i < covered_count; ++i) {
     chunks_.pop_front();
@@ -186,14 +262,14 @@ void StreamLog::append_initial_route_hint(const RouteHint& hint) {
   }
   if (const auto writer = log_.begin_entry(partition_, 0, SpaceClass::kData)) {
     writer->finish({.key = get_key(Kind::kCheckpoint),
-                    .metadata = encode(checkpoint_, hint),
+                    .metadata = encode(Checkpoint{checkpoint_.position, get_pipeline_version()}, hint),
                     .releases = {{get_key(Kind::kCheckpoint), log_.get_next_index(partition_)}}});
   }
 }
 
 void StreamLog::append_quarantine(EntryWriter& writer, Quarantine quarantine) {
   quarantine.index = writer.finish({.key = get_key(Kind::kQuarantine), .metadata = encode_temporary(quarantine)});
-  undecided_index_ = quarantine.index;
+  pending_commit_index_ = quarantine.index;
   const uint64_t sequence = quarantine.chunk.sequence;
   quarantines_[sequence] = std::move(quarantine);
 }

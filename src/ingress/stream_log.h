@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
 
+#include "base/containers.h"
 #include "base/ring_queue.h"
 #include "protocol/route_messages.h"
 #include "protocol/tap_messages.h"
@@ -14,23 +16,39 @@ namespace eagerpipe {
 
 /// The kinds of a stream's entries, in the low bits of their keys. Their metadata is stored data: a change needs a new
 /// kind.
-enum class IngressEntryKind : uint8_t { kRecord = 0, kChunk = 1, kCheckpoint = 2, kQuarantine = 3 };
+enum class IngressEntryKind : uint8_t { kRecord = 0, kChunk = 1, kCheckpoint = 2, kQuarantine = 3, kTombstones = 4 };
 
-/// A stream's identity and tap session. It is also the tombstone of a finished stream.
+inline uint64_t make_ingress_key(uint64_t id, IngressEntryKind kind) {
+  return id | static_cast<uint64_t>(kind);
+}
+
+inline IngressEntryKind get_ingress_entry_kind(uint64_t key) {
+  return static_cast<IngressEntryKind>(key & kEntryKindMask);
+}
+
+/// A stream's identity, its tap session, and the decisions about it that must survive a failover.
 struct StreamRecord {
   StreamInfo info;
   /// 0 after ingress has closed the stream itself.
   uint64_t tap_id = 0;
   uint32_t session = 0;
-  uint32_t first_pipeline_version = 0;
+  /// The chunks after the latest checkpoint use this version or the checkpoint's, whichever is higher. It rises only
+  /// while the sink has no result beyond that checkpoint (I9).
+  uint32_t min_pipeline_version = 0;
   int64_t creation_time_s = 0;
   /// When the sink had committed the last result; 0 before that.
   int64_t finish_time_s = 0;
   StreamPosition final_position;
+  /// These stages run in a child process, at least until a checkpoint at sequence `isolation_end`.
+  StageSet isolated_stages = 0;
+  uint64_t isolation_end = 0;
+  bool is_aborted = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(info, tap_id, session, first_pipeline_version, creation_time_s, finish_time_s, final_position);
+    archive(info, tap_id, session, min_pipeline_version, creation_time_s, finish_time_s, final_position);
+    // A record of version 0.1.0 ends here.
+    serialize_appended(archive, isolated_stages, isolation_end, is_aborted);
   }
 };
 
@@ -49,7 +67,7 @@ struct Checkpoint {
   }
 };
 
-/// Follows a Checkpoint in its metadata, and may be absent. With it, a partition that moves does not redistribute its
+/// Follows a Checkpoint in its metadata. With it, a partition that moves does not redistribute its
 /// streams over the stages.
 struct RouteHint {
   std::vector<ShardId> hops;
@@ -91,11 +109,15 @@ struct StoredChunk {
 
 /// One stream's entries in the ingress log: its record, its latest checkpoint, and every later chunk (I11). The state
 /// here changes when an entry is appended; only get_accepted_position and is_committed follow commits.
-class StreamLog {
+class StreamLog : public WaitListHook<> {
  public:
-  StreamLog(const ShardContext& context, ReplicatedLog& log, PartitionId partition, uint64_t stream_id)
-      : context_(context), log_(log), partition_(partition), id_(stream_id) {}
+  /// The owner of `unwritten_records` calls write_record on its elements when the log becomes writable.
+  StreamLog(const ShardContext& context, ReplicatedLog& log, WaitList<StreamLog>& unwritten_records,
+            PartitionId partition, uint64_t stream_id)
+      : context_(context), log_(log), unwritten_records_(unwritten_records), partition_(partition), id_(stream_id) {}
 
+  /// Takes the record of a finished stream that has no entries of its own. finish_loading follows.
+  void load_record(const StreamRecord& record) { record_ = record; }
   /// Adds a live entry of a partition that was just acquired. finish_loading follows the last.
   void load_entry(const EntryView& entry);
   /// Returns false, after releasing them, if the entries are only remains of a deleted stream.
@@ -111,12 +133,33 @@ class StreamLog {
   const StreamPosition& get_accepted_position() const { return accepted_; }
   const std::map<uint64_t, Quarantine>& get_quarantines() const { return quarantines_; }
   /// Whether the newest record, pipeline version and quarantine are committed. Nothing may act on them before.
-  bool is_committed() const { return undecided_index_ == 0; }
+  bool is_committed() const { return pending_commit_index_ == 0 && !is_linked(); }
+  /// The version for the chunks after the checkpoint, and the one that a failover now could still find.
+  uint32_t get_pipeline_version() const { return std::max(checkpoint_.pipeline_version, record_.min_pipeline_version); }
+  uint32_t get_committed_pipeline_version() const { return committed_pipeline_version_; }
+  bool is_quarantined(uint64_t sequence) const;
+  uint64_t count_quarantined_bytes() const;
+  /// The checkpoint and the chunks after it.
+  uint64_t get_retained_bytes() const {
+    return checkpoint_.byte_count + appended_.byte_count - checkpoint_.position.byte_count;
+  }
+  /// A recovery has lost a chunk before the last. The stream's positions end before it.
+  bool has_missing_chunks() const { return has_missing_chunks_; }
+  /// The stream is aborted, and still has the entries that `truncate` releases.
+  bool awaits_truncation() const;
   /// Null if the chunk is before the checkpoint or has not begun.
   const StoredChunk* find_chunk(uint64_t sequence) const;
   bool is_receiving() const { return chunk_writer_ != nullptr; }
 
+  /// Changes the record at once, and writes it as soon as the log takes it.
+  void update_record(const std::function<void(StreamRecord&)>& edit);
+  /// Returns false, and waits in `unwritten_records`, if the log cannot take the entry now.
+  bool write_record();
+
   // These return false if the log cannot take the entry now.
+  /// Ends an aborted stream after `result_count` results. An empty checkpoint releases all chunks, and unless the sink
+  /// has the stream's end, an empty, quarantined last chunk follows.
+  bool truncate(uint64_t result_count, bool is_ended);
   bool append_record(const StreamRecord& record);
   /// Releases all but the record and the quarantined chunks.
   bool append_tombstone();
@@ -137,18 +180,20 @@ class StreamLog {
   /// Before the first checkpoint, stores `hint` in an empty one at the start of the stream. Does nothing after it, or
   /// if the log cannot take the entry now.
   void append_initial_route_hint(const RouteHint& hint);
-  /// That of the checkpoint which was loaded.
+  /// Returns the hint that was stored with the loaded checkpoint.
   RouteHint take_route_hint() { return std::move(route_hint_); }
   void append_quarantine(EntryWriter& writer, Quarantine quarantine);
 
  private:
-  uint64_t get_key(IngressEntryKind kind) const { return id_ | static_cast<uint64_t>(kind); }
+  uint64_t get_key(IngressEntryKind kind) const { return make_ingress_key(id_, kind); }
   /// Appends a record entry that releases all earlier entries of `kinds`. Without metadata it releases itself too.
   bool append_record_entry(ByteView metadata, std::initializer_list<IngressEntryKind> kinds);
+  void start_chunk(std::unique_ptr<EntryWriter> writer, const ChunkHeader& header);
   void finish_chunk();
 
   const ShardContext& context_;
   ReplicatedLog& log_;
+  WaitList<StreamLog>& unwritten_records_;
   PartitionId partition_;
   uint64_t id_;
   StreamRecord record_;
@@ -158,7 +203,9 @@ class StreamLog {
   std::map<uint64_t, Quarantine> quarantines_;
   StreamPosition appended_;
   StreamPosition accepted_;
-  EntryIndex undecided_index_ = 0;
+  EntryIndex pending_commit_index_ = 0;
+  uint32_t committed_pipeline_version_ = 0;
+  bool has_missing_chunks_ = false;
   std::unique_ptr<EntryWriter> chunk_writer_;
   size_t missing_bytes_ = 0;
 };

@@ -92,6 +92,12 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
   }
   IngressStream* latest = ingress_.find_latest_stream(request.tenant, request.name);
   const uint32_t generation = latest == nullptr ? 0 : latest->get_log().get_record().info.generation;
+  is_exclusive_ = request.is_exclusive && !request.is_reconnect;
+  if (is_exclusive_ && latest != nullptr && latest->get_tap() != nullptr &&
+      latest->get_log().get_record().tap_id != request.tap_id && !latest->get_log().get_appended_position().is_closed) {
+    reply_opened(latest->get_log(), true);
+    return Outcome::kHandled;
+  }
   if (latest != nullptr && (request.generation == kLatestGeneration || request.generation == generation)) {
     return resume_stream(request, *latest);
   }
@@ -135,7 +141,7 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
       {.info = {request.tenant, request.name, request.generation == kLatestGeneration ? 0 : request.generation},
        .tap_id = request.tap_id,
        .session = request.session,
-       .first_pipeline_version = context.map.get().pipelines.back().version,
+       .min_pipeline_version = context.map.get().pipelines.back().version,
        .creation_time_s = context.loop.get_wall_time_s()});
   if (stream_ == nullptr) {
     return reply_busy(0, kLogFullReason);
@@ -157,6 +163,13 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
     return Outcome::kDestroyed;
   }
   StreamRecord record = stream.get_log().get_record();
+  if (stream.has_lost_data() && request.is_reconnect && (record.tap_id != request.tap_id || !record.is_aborted)) {
+    return reject(Cause::kDataLost, std::string(kAbortedReason));
+  }
+  if (stream.has_lost_data() && (stream.needs_sink_position() || !stream.get_log().get_accepted_position().is_closed)) {
+    // The tap starts the next generation once it sees where this one has ended.
+    return reply_busy(0, "the stream's latest generation is being aborted");
+  }
   if (record.tap_id != request.tap_id && request.is_reconnect) {
     return reject(Cause::kSuperseded,
                   record.tap_id == 0 ? "the stream was closed" : "another tap has opened the stream");
@@ -189,12 +202,17 @@ void TapSession::handle_commit() {
   const StreamPosition& position = log.get_accepted_position();
   if (!is_opened_ && log.is_committed()) {
     is_opened_ = true;
-    channel_->reply(StreamOpened{log.get_record().info.generation, position});
+    reply_opened(log, false);
   } else if (is_opened_ && position.next_sequence > acknowledged_count_) {
     channel_->reply(ChunksAccepted{position.next_sequence});
     is_catching_up_ = ingress_.has_recent_failover(log.get_partition());
   }
   acknowledged_count_ = position.next_sequence;
+}
+
+void TapSession::reply_opened(const StreamLog& log, bool is_in_use) {
+  channel_->reply(StreamOpened{log.get_record().info.generation, log.get_accepted_position(), is_in_use,
+                               is_exclusive_ ? ingress_.list_generations(log) : std::vector<GenerationState>()});
 }
 
 TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header) {
@@ -219,7 +237,7 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header) {
   }
   const bool is_writable = log.is_writable(stream_->get_log().get_partition());
   if (const std::string_view reason =
-          ingress_.get_admission().check_chunk(*stream_, !is_writable && is_backup_stalled());
+          ingress_.get_admission().check_chunk(*stream_, chunk, !is_writable && is_backup_stalled());
       !reason.empty()) {
     return reply_busy(chunk.sequence, reason);
   }

@@ -12,6 +12,7 @@ namespace eagerpipe {
 
 class Ingress;
 class IngressStream;
+class StreamLog;
 
 /// One channel from a tap: validates what it sends, passes it to the stream, and replies.
 class TapSession final : public WaitListHook<>, ReceiverHandler {
@@ -42,6 +43,7 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   Outcome wait_for_partition(PartitionId partition);
   Outcome create_stream(const OpenStream& request, PartitionId partition, IngressStream* previous);
   Outcome resume_stream(const OpenStream& request, IngressStream& stream);
+  void reply_opened(const StreamLog& log, bool is_in_use);
   Outcome begin_chunk(const ChunkHeader& header);
   Outcome append_data(const Slice& data);
   Outcome reply_busy(uint64_t sequence, std::string_view reason);
@@ -57,6 +59,7 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   std::string permitted_tenant_;
   IngressStream* stream_ = nullptr;
   bool is_opened_ = false;
+  bool is_exclusive_ = false;
   bool is_catching_up_ = false;
   /// The other tap that has last asked for this session's stream.
   uint64_t successor_tap_id_ = 0;

@@ -15,12 +15,12 @@ namespace {
 using nlohmann::json;
 
 /// The status fields that only grow, besides times, which end in "_s".
-constexpr std::array kCounterNames = {"busy_reply_count",   "checkpoint_bytes",      "checkpoint_count",
-                                      "chunk_count",        "copied_bytes",          "input_bytes",
-                                      "move_count",         "received_bytes",        "reroute_count",
-                                      "resent_frame_count", "evicted_channel_count", "move_request_count",
-                                      "result_bytes",       "result_count",          "sent_bytes",
-                                      "sync_count",         "written_bytes"};
+constexpr std::array kCounterNames = {
+    "busy_reply_count",   "checkpoint_bytes", "checkpoint_count",   "chunk_count",
+    "copied_bytes",       "input_bytes",      "move_count",         "evicted_tombstone_block_count",
+    "received_bytes",     "reroute_count",    "resent_frame_count", "evicted_channel_count",
+    "move_request_count", "result_bytes",     "result_count",       "sent_bytes",
+    "sync_count",         "written_bytes"};
 
 class MetricSet {
  public:

@@ -7,6 +7,7 @@
 // A checkpoint is, for each stage in order, a 64-bit size and that stage's snapshot.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <string>
@@ -133,7 +134,14 @@ struct RouteReset {
     kIngressUnreachable,
     /// `suspect` is far slower than its alternatives. The route stays open unless ingress closes it.
     kHopSlow,
+    /// The sink has discarded the route's input while it waited for space, and has some now.
+    kSinkHasSpace,
+    /// The stream is new to the sink, and its tenant has no space there.
+    kSinkFull,
   };
+  static constexpr std::array kCauseNames{
+      "hop_lost", "unavailable",    "stage_failed", "version_unusable", "ingress_unreachable",
+      "hop_slow", "sink_has_space", "sink_full"};
 
   Cause cause = Cause::kUnavailable;
   ShardId suspect;
@@ -251,6 +259,34 @@ struct SuspectCallLogged {
 
   template <class Archive>
   void serialize(Archive& /*archive*/) {}
+};
+
+/// From the sink, on a channel of its own on a Service::kFeedback link: asks which ended streams it may forget. The
+/// primary of the ingress partition replies FinishedStreams; any shard then closes the channel.
+struct FinishedStreamsQuery {
+  static constexpr uint8_t kType = 16;
+  static constexpr size_t kMaxStreamCount = 400;
+
+  PartitionId partition = 0;
+  std::vector<uint64_t> stream_ids;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, stream_ids);
+  }
+};
+
+/// These streams get no route from `epoch` on. The answer of a former primary does not cover a stream of a later epoch.
+struct FinishedStreams {
+  static constexpr uint8_t kType = 17;
+
+  StreamEpoch epoch;
+  std::vector<uint64_t> stream_ids;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(epoch, stream_ids);
+  }
 };
 
 // Control messages of a route link.

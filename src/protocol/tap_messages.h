@@ -4,7 +4,9 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
+#include "eagerpipe/serialization.h"
 #include "eagerpipe/stream.h"
 
 namespace eagerpipe {
@@ -25,10 +27,13 @@ struct OpenStream {
   uint32_t session = 0;
   /// The tap has had StreamOpened for `generation`. It is refused if another tap has opened the stream since.
   bool is_reconnect = false;
+  /// Optional. The tap does not displace another that is connected, and gets the optional fields of StreamOpened.
+  bool is_exclusive = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(tenant, name, generation, tap_id, session, is_reconnect);
+    serialize_appended(archive, is_exclusive);
   }
 };
 
@@ -60,18 +65,37 @@ struct StreamPosition {
   }
 };
 
+struct GenerationState {
+  uint32_t generation = 0;
+  StreamPosition position;
+  /// `stream abort` or a recovery has ended it, and chunks that were accepted may have no result.
+  bool has_lost_data = false;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(generation, position, has_lost_data);
+  }
+};
+
 // Replies.
 
 /// Acknowledges every chunk below `position.next_sequence`.
 struct StreamOpened {
   static constexpr uint8_t kType = 3;
+  static constexpr size_t kMaxGenerationCount = 1000;
 
   uint32_t generation = 0;
   StreamPosition position;
+  /// These two are set only in reply to `is_exclusive` without `is_reconnect`. If the stream is in use by another tap,
+  /// it is not opened, and the tap may repeat OpenStream on the channel.
+  bool is_in_use = false;
+  /// The newest generations that ingress remembers, oldest first and ending with `generation`.
+  std::vector<GenerationState> generations;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(generation, position);
+    serialize_appended(archive, is_in_use, generations);
   }
 };
 

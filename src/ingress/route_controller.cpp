@@ -1,0 +1,325 @@
+// The states of a route, and how it opens, moves and ends. route_failures.cpp has what follows a failure.
+#include "ingress/route_controller.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "ingress/ingress.h"
+#include "runtime/random_delay.h"
+
+namespace eagerpipe {
+namespace {
+
+using enum RouteState;
+
+/// Hops report failures, so this only covers a lost report. It doubles after a failure, which stays within P3.
+constexpr Duration kStallTimeout = 4s;
+/// A route that makes no progress for this long gives up its recovery slot and its cached input.
+constexpr Duration kSlowRouteTime = 200ms;
+constexpr Duration kRouteRetryInterval = 100ms;
+
+}  // namespace
+
+RouteController::RouteController(IngressStream& stream)
+    : stream_(stream),
+      ingress_(stream.get_ingress()),
+      log_(stream.get_log()),
+      deadline_timer_(ingress_.get_context().loop, [this] { handle_deadline(); }),
+      recovery_slot_(ingress_.get_recovery_slots(), [this] { deadline_timer_.start_after({}); }),
+      suspect_call_time_(ingress_.get_context().loop.get_time()) {}
+
+void RouteController::transition(RouteState next) {
+  EAGERPIPE_CHECK(is_legal_transition(state_, next));
+  state_ = next;
+  deadline_timer_.cancel();
+  if (!has_route(next)) {
+    route_.reset();
+    is_waiting_for_sink_ = false;
+  }
+  if (!may_hold_recovery_slot(next)) {
+    recovery_slot_.release();
+  }
+  if (next != kQuarantining) {
+    quarantine_writer_.reset();
+  }
+  EAGERPIPE_CHECK(has_route(state_) == (route_ != nullptr));
+}
+
+void RouteController::transition_with_deadline(RouteState next, Duration delay) {
+  transition(next);
+  deadline_timer_.start_after(delay);
+}
+
+void RouteController::handle_deadline() {
+  if (state_ == kAwaitingReset) {
+    handle_reset({.message = "the sink closed the route"});
+  } else {
+    transition(kQueued);
+    open_route();
+  }
+}
+
+void RouteController::recover(std::vector<ShardId> hops) {
+  hops_ = std::move(hops);
+  is_lazy_ = true;
+  if (log_.is_finished()) {
+    transition(kFinished);
+  } else {
+    restart_route();
+  }
+}
+
+void RouteController::request_route() {
+  is_suspended_ = false;
+  if (state_ == kIdle) {
+    restart_route();
+  }
+}
+
+void RouteController::restart_route() {
+  transition_with_deadline(kQueued, {});
+}
+
+void RouteController::handle_commit() {
+  if (state_ == kQueued && !deadline_timer_.is_active()) {
+    open_route();
+  }
+}
+
+void RouteController::open_route() {
+  const ShardContext& context = ingress_.get_context();
+  const ClusterMap& map = context.map.get();
+  const bool has_no_chunk = log_.find_chunk(log_.get_checkpoint().position.next_sequence) == nullptr;
+  const bool may_wait = is_suspended_ ? !stream_.has_pending_chunk() : is_lazy_ && has_no_chunk && !has_old_pipeline();
+  if (may_wait && !stream_.needs_sink_position() && !log_.get_appended_position().is_closed) {
+    transition(kIdle);
+    return;
+  }
+  if (log_.get_pipeline_version() < map.pipelines.back().version &&
+      map.find_pipeline(log_.get_pipeline_version()) == nullptr) {
+    // Only an old copy that `cluster recover` has restored can name a version that was pruned.
+    adopt_current_pipeline();
+  }
+  if (!log_.is_committed()) {
+    recovery_slot_.release();
+    return;
+  }
+  const PartitionId partition = log_.get_partition();
+  if (const PartitionState state = map.sink_partitions[partition].state; state != PartitionState::kActive) {
+    wait_for_route(fmt::format("sink partition {} {}", partition,
+                               state == PartitionState::kLost ? "has lost both copies" : "has no primary"));
+    return;
+  }
+  if (stream_.is_recovering() && ingress_.get_routing_settings().is_recovery_paced &&
+      !recovery_slot_.acquire(stream_.get_stall_start_time())) {
+    return;
+  }
+  RouteOpen open{.partition = partition,
+                 .stream_id = log_.get_id(),
+                 .stream = log_.get_record().info,
+                 .epoch = ingress_.create_stream_epoch(partition),
+                 .ingress = context.id,
+                 .pipeline_version = log_.get_pipeline_version(),
+                 .map_version = map.version,
+                 .byte_rate = stream_.admission.byte_rate.get_rate(context.loop.get_time()),
+                 .hops = hops_,
+                 .suspects = excluded_shards_,
+                 .isolated_stages = log_.get_record().isolated_stages,
+                 .result_count = stream_.get_result_count()};
+  open.hops.resize(map.pipelines.back().stages.size());
+  const std::optional<NodeSelector::Choice> choice = ingress_.get_selector().choose_shard(open);
+  if (!choice) {
+    wait_for_route(fmt::format("no {} node is reachable", map.pipelines.back().stages.front().role));
+    return;
+  }
+  open.hops.front() = choice->shard;
+  route_ = std::make_unique<IngressRoute>(stream_, *choice->link, open);
+  transition(kOpening);
+}
+
+void RouteController::wait_for_route(std::string problem) {
+  problem_ = std::move(problem);
+  transition_with_deadline(
+      kBackoff, draw_delay(ingress_.get_context().loop, kRouteRetryInterval / 2, kRouteRetryInterval * 3 / 2));
+}
+
+void RouteController::attach_route(const RouteAttached& attached, std::unique_ptr<ChannelReceiver> feedback) {
+  if (state_ != kOpening || route_->get_epoch() != attached.epoch) {
+    return;
+  }
+  hops_ = attached.hops;
+  hops_.push_back(attached.sink);
+  if (!reconcile_with_sink(attached)) {
+    return;
+  }
+  log_.append_initial_route_hint({.hops = hops_});
+  transition(kReplaying);
+  if (stream_.get_backlog_bytes() == 0) {
+    transition(kStreaming);
+  }
+  route_->attach(std::move(feedback));
+  route_->read_feedback();
+}
+
+bool RouteController::reconcile_with_sink(const RouteAttached& attached) {
+  if (!stream_.apply_sink_position(attached)) {
+    // Its entries are in the log, or could not be written yet.
+    transition_with_deadline(kBackoff, kRouteRetryInterval);
+    return false;
+  }
+  if (attached.committed_count < log_.get_checkpoint().position.next_sequence) {
+    stage_failure_count_ = kMaxStageFailureCount;
+    handle_reset({.message = fmt::format("data was lost: the sink has {} results, and the checkpoint follows {}",
+                                         attached.committed_count, log_.get_checkpoint().position.next_sequence)});
+    return false;
+  }
+  record_results(attached.committed_count);
+  has_partial_result_ = attached.has_partial_result;
+  is_sink_full_ = false;
+  if (has_old_pipeline() && is_at_checkpoint()) {
+    adopt_current_pipeline();
+    restart_route();
+    return false;
+  }
+  return true;
+}
+
+void RouteController::handle_progress(const RouteProgress& progress) {
+  if (progress.committed_count > log_.get_accepted_position().next_sequence) {
+    throw FormatError("the sink reports a result of a chunk that is not accepted");
+  }
+  const bool has_new_result = progress.committed_count > stream_.get_result_count();
+  record_results(progress.committed_count);
+  if (state_ == kReplaying && (has_new_result || stream_.get_backlog_bytes() == 0 || progress.is_waiting_for_space)) {
+    transition(kStreaming);
+  }
+  is_sink_full_ = progress.is_sink_full;
+  is_waiting_for_sink_ = progress.is_waiting_for_space;
+  if (is_waiting_for_sink_ || is_sink_full_) {
+    problem_ = kSinkFullReason;
+  }
+}
+
+void RouteController::record_results(uint64_t result_count) {
+  if (result_count > stream_.get_result_count()) {
+    stream_.set_result_count(result_count);
+    failure_count_ = 0;
+    stage_failure_count_ = 0;
+    has_partial_result_ = false;
+    slow_nodes_.clear();
+    excluded_shards_.clear();
+    if (!poison_detector_.has_failing_snapshot()) {
+      problem_.clear();
+    }
+    poison_detector_.handle_results(result_count);
+  }
+}
+
+void RouteController::run_maintenance() {
+  if (route_ == nullptr) {
+    stream_.get_cache().clear();
+    if (state_ == kIdle && !is_suspended_ && has_old_pipeline()) {
+      restart_route();
+    }
+    return;
+  }
+  const Duration stall_time = route_->get_stall_time();
+  // A slow route or tap must not keep other streams from recovering.
+  if (state_ == kReplaying &&
+      (stall_time > kSlowRouteTime || stream_.get_result_count() == log_.get_accepted_position().next_sequence)) {
+    transition(kStreaming);
+  }
+  if (stall_time > kSlowRouteTime) {
+    recovery_slot_.release();
+    stream_.get_cache().clear();
+  }
+  if (stall_time > kStallTimeout * (failure_count_ == 0 ? 1 : 2)) {
+    if (!hops_.empty()) {
+      std::for_each(hops_.begin(), hops_.end() - 1, [this](ShardId hop) { add_suspect(hop); });
+    }
+    handle_reset({.message = fmt::format("the route made no progress for {:.1f} s", to_seconds(stall_time))});
+    return;
+  }
+  if (state_ == kStreaming &&
+      ((is_suspended_ && !stream_.has_pending_chunk()) || (is_at_checkpoint() && needs_new_route()))) {
+    begin_move();
+  }
+  advance();
+}
+
+void RouteController::handle_move_request(const MoveRequest& request) {
+  if (state_ != kReplaying && state_ != kStreaming) {
+    return;
+  }
+  NodeSelector& selector = ingress_.get_selector();
+  if (request.is_state_full && selector.is_pipeline_full()) {
+    is_suspended_ = true;
+  } else if (request.is_state_full ||
+             selector.has_move_target(request.shard,
+                                      stream_.admission.byte_rate.get_rate(ingress_.get_context().loop.get_time()))) {
+    overloaded_hop_ = request.shard;
+    begin_move();
+    advance();
+  }
+}
+
+void RouteController::advance() {
+  route_->send_sections();
+  const StreamPosition& position = log_.get_accepted_position();
+  // A suspended stream also ends its route if the log did not store the checkpoint. It then replays its chunks later.
+  const bool is_move_complete = route_->get_begun_count() == log_.get_checkpoint().position.next_sequence ||
+                                (is_suspended_ && route_->has_completed_barrier());
+  if (is_attached(state_) && position.is_closed && stream_.get_result_count() == position.next_sequence) {
+    if (log_.append_tombstone()) {
+      stream_.get_cache().clear();
+      hops_ = {};
+      problem_.clear();
+      transition(kFinished);
+    }
+  } else if (state_ == kMoving && is_move_complete) {
+    finish_move();
+  }
+}
+
+void RouteController::handle_discarded_checkpoint() {
+  if (state_ == kMoving && !is_suspended_) {
+    transition(kStreaming);
+  }
+}
+
+void RouteController::finish_move() {
+  if (has_old_pipeline() && is_at_checkpoint()) {
+    adopt_current_pipeline();
+  }
+  if (may_end_isolation() && log_.get_checkpoint().position.next_sequence >= log_.get_record().isolation_end) {
+    log_.update_record([](StreamRecord& record) { record.isolated_stages = 0; });
+  }
+  if (is_suspended_) {
+    hops_ = {};
+  }
+  is_lazy_ = false;
+  add_suspect(std::exchange(overloaded_hop_, {}));
+  ++ingress_.get_counters().move_count;
+  transition(kQueued);
+  open_route();
+}
+
+bool RouteController::has_old_pipeline() const {
+  return log_.get_pipeline_version() < ingress_.get_context().map.get().pipelines.back().version;
+}
+
+bool RouteController::is_at_checkpoint() const {
+  const uint64_t sequence = log_.get_checkpoint().position.next_sequence;
+  return route_->get_begun_count() == sequence && stream_.get_result_count() == sequence &&
+         (!has_partial_result_ || is_failing());
+}
+
+void RouteController::adopt_current_pipeline() {
+  const uint32_t version = ingress_.get_context().map.get().pipelines.back().version;
+  log_.update_record([&](StreamRecord& record) { record.min_pipeline_version = version; });
+  stage_failure_count_ = 0;
+}
+
+}  // namespace eagerpipe

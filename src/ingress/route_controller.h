@@ -1,0 +1,138 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "ingress/ingress_route.h"
+#include "ingress/poison_detector.h"
+#include "ingress/quarantine_writer.h"
+#include "ingress/recovery_slots.h"
+#include "ingress/route_state.h"
+
+namespace eagerpipe {
+
+class Ingress;
+
+/// Keeps a route open for one stream. After any failure, or for a move, it starts a new stream epoch from the latest
+/// checkpoint. Its RouteState says what it owns, and only `transition` changes it.
+class RouteController {
+ public:
+  explicit RouteController(IngressStream& stream);
+
+  RouteState get_state() const { return state_; }
+  /// Null unless has_route(get_state()).
+  IngressRoute* get_route() const { return route_.get(); }
+  /// The stages' shards and then the sink's, of the last route that attached.
+  const std::vector<ShardId>& get_hops() const { return hops_; }
+  /// Why the route last failed or waits; empty once it delivers.
+  const std::string& get_problem() const { return problem_; }
+  PoisonDetector& get_poison_detector() { return poison_detector_; }
+  const PoisonDetector& get_poison_detector() const { return poison_detector_; }
+  bool has_failed_since_result() const { return failure_count_ > 0; }
+  /// The last attempts ended in kFailed.
+  bool is_failing() const { return stage_failure_count_ >= kMaxStageFailureCount; }
+  bool is_sink_full() const { return is_sink_full_; }
+  bool is_waiting_for_sink() const { return is_waiting_for_sink_; }
+  /// The stages have no memory for the stream's state, so its route ends once the accepted chunks have results.
+  bool is_suspended() const { return is_suspended_; }
+  /// The stream should take a checkpoint and move, to change its pipeline version or to end its isolation.
+  bool needs_new_route() const { return has_old_pipeline() || may_end_isolation(); }
+
+  // For the stream.
+
+  /// Continues a stream that was loaded from the log.
+  void recover(std::vector<ShardId> hops);
+  /// A chunk has begun.
+  void request_route();
+  /// Replaces the route, if there is one, without a delay.
+  void restart_route();
+  void handle_commit();
+  void run_maintenance();
+
+  // For the route and the shard. Each may destroy the route.
+
+  /// Drops `feedback` unless it belongs to the current route.
+  void attach_route(const RouteAttached& attached, std::unique_ptr<ChannelReceiver> feedback);
+  void handle_reset(const RouteReset& reset);
+  void handle_suspect_call(const SuspectCallReport& report);
+  void handle_move_request(const MoveRequest& request);
+  /// Ends a move that has reached its checkpoint, or a stream that has all its results.
+  void advance();
+
+  // For the route. None destroys it.
+
+  void handle_progress(const RouteProgress& progress);
+  void record_slow_call();
+  void begin_move() { transition(RouteState::kMoving); }
+  /// The log had no space for a checkpoint, which cancels a move.
+  void handle_discarded_checkpoint();
+  void await_reset();
+
+ private:
+  /// Enough attempts to try other nodes, of which only some may lack a plugin.
+  static constexpr uint32_t kMaxStageFailureCount = 4;
+
+  /// Asserts that the change is legal, and releases what `next` does not own.
+  void transition(RouteState next);
+  void transition_with_deadline(RouteState next, Duration delay);
+  void handle_deadline();
+  void open_route();
+  void wait_for_route(std::string problem);
+  /// Returns false if it has replaced the route, because the stream cannot simply continue from its checkpoint.
+  bool reconcile_with_sink(const RouteAttached& attached);
+  void record_results(uint64_t result_count);
+  void finish_move();
+
+  bool has_old_pipeline() const;
+  /// The route has begun no chunk, and the sink has no result, beyond the checkpoint.
+  bool is_at_checkpoint() const;
+  void adopt_current_pipeline();
+
+  /// The route has ended for lack of space in the sink, which is no failure.
+  void wait_for_sink(bool has_space);
+  void add_suspect(ShardId shard);
+  /// Returns false if the stream has left a slow hop of the same stage since its last result. Its own chunk may then be
+  /// what makes each hop slow, and must not be restarted forever.
+  bool record_slow_hop(ShardId hop);
+  PoisonDetector::Action diagnose_reset(const RouteReset& reset);
+  /// Runs the stage in a child process until a checkpoint at or after `end_sequence`. Returns false if it already does.
+  bool isolate_stage(size_t stage_index, uint64_t end_sequence);
+  bool may_end_isolation() const;
+  void quarantine_chunk(const RouteReset& reset);
+
+  IngressStream& stream_;
+  Ingress& ingress_;
+  StreamLog& log_;
+
+  RouteState state_ = RouteState::kQueued;
+  std::unique_ptr<IngressRoute> route_;
+  std::unique_ptr<QuarantineWriter> quarantine_writer_;
+  Timer deadline_timer_;
+  RecoverySlots::Claim recovery_slot_;
+
+  std::vector<ShardId> hops_;
+  std::vector<ShardId> excluded_shards_;
+  /// The nodes that the stream has left as slow since its last result.
+  std::vector<NodeId> slow_nodes_;
+  /// The hop that a planned move leaves.
+  ShardId overloaded_hop_;
+  std::string problem_;
+  /// Both count since the last result.
+  uint32_t failure_count_ = 0;
+  uint32_t stage_failure_count_ = 0;
+  /// After a failure, an idle stream waits for its next chunk, which spreads the reroutes.
+  bool is_lazy_ = false;
+  bool is_suspended_ = false;
+  /// The sink last said that the tenant has no space, and that this route waits for some.
+  bool is_sink_full_ = false;
+  bool is_waiting_for_sink_ = false;
+  /// The sink has pieces of the next result.
+  bool has_partial_result_ = false;
+
+  PoisonDetector poison_detector_;
+  /// When a stage call was last slow or failed, or when this primary started.
+  TimePoint suspect_call_time_;
+};
+
+}  // namespace eagerpipe

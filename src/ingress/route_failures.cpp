@@ -1,0 +1,162 @@
+// What a RouteController does when its route fails: the choice between a retry, isolation and quarantine.
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "ingress/ingress.h"
+#include "ingress/route_controller.h"
+#include "runtime/random_delay.h"
+
+namespace eagerpipe {
+namespace {
+
+using enum RouteState;
+using Action = PoisonDetector::Action;
+using Cause = RouteReset::Cause;
+
+/// It doubles with each failure, because a quarantine needs the report, however slow the links are.
+constexpr Duration kResetReportTimeout = 50ms;
+constexpr Duration kMinBackoff = 20ms;
+constexpr Duration kMaxBackoff = 2s;
+/// A slow call blocks its whole shard, so a stream that makes such calls must not return to the node often.
+constexpr Duration kMinIsolationTime = 1min;
+constexpr size_t kMaxExcludedShardCount = 6;
+
+}  // namespace
+
+void RouteController::await_reset() {
+  transition_with_deadline(kAwaitingReset, kResetReportTimeout * (1 << std::min(failure_count_, 5U)));
+}
+
+void RouteController::handle_reset(const RouteReset& reset) {
+  if (reset.cause == Cause::kHopSlow && !record_slow_hop(reset.suspect)) {
+    return;
+  }
+  if (reset.cause == Cause::kSinkHasSpace || reset.cause == Cause::kSinkFull) {
+    wait_for_sink(reset.cause == Cause::kSinkHasSpace);
+    return;
+  }
+  if (reset.cause == Cause::kIngressUnreachable) {
+    ingress_.report_unreachable_from_sink();
+  }
+  const Action action = diagnose_reset(reset);
+  problem_ = reset.message;
+  add_suspect(reset.suspect);
+  is_lazy_ = true;
+  stream_.begin_recovery();
+  ++ingress_.get_counters().reroute_counts.at(static_cast<size_t>(reset.cause));
+  ingress_.get_admission().record_reroute();
+  spdlog::debug("stream {:x} is rerouted: {}", log_.get_id(), reset.message);
+  if (action == Action::kQuarantine && ingress_.get_admission().admit_quarantine()) {
+    quarantine_chunk(reset);
+    return;
+  }
+  if (action == Action::kFail && ++stage_failure_count_ == kMaxStageFailureCount) {
+    spdlog::warn("stream {:?} cannot continue without a new pipeline version or `stream abort`: {:?}",
+                 log_.get_record().info.name, reset.message);
+  }
+  const Duration backoff = failure_count_ > 20 ? kMaxBackoff : kMinBackoff * (1 << std::min(failure_count_, 4U));
+  ++failure_count_;
+  if (is_failing()) {
+    transition_with_deadline(kFailed, kMaxBackoff);
+  } else {
+    transition_with_deadline(kBackoff, draw_delay(ingress_.get_context().loop, 0s, backoff));
+  }
+}
+
+void RouteController::wait_for_sink(bool has_space) {
+  is_sink_full_ = !has_space;
+  problem_ = kSinkFullReason;
+  transition_with_deadline(
+      kBackoff, has_space ? 0s : draw_delay(ingress_.get_context().loop, kMaxBackoff / 4, kMaxBackoff * 3 / 4));
+}
+
+Action RouteController::diagnose_reset(const RouteReset& reset) {
+  if (reset.cause == Cause::kVersionUnusable) {
+    return Action::kFail;
+  }
+  // No stage is called before the route attaches, and the last hop is the sink.
+  const auto stage_index = static_cast<size_t>(std::ranges::find(hops_, reset.suspect) - hops_.begin());
+  if (state_ == kOpening || stage_index + 1 >= hops_.size()) {
+    return Action::kRetry;
+  }
+  if (reset.cause == Cause::kHopLost && poison_detector_.handle_lost_hop(stage_index) && stream_.has_pending_chunk()) {
+    isolate_stage(stage_index, route_->get_begun_count());
+  }
+  if (reset.cause != Cause::kStageFailed) {
+    return Action::kRetry;
+  }
+  isolate_stage(stage_index, reset.sequence + 1);
+  const Action action =
+      poison_detector_.handle_failure(reset, stream_.get_result_count(), log_.get_checkpoint().position.next_sequence);
+  return action == Action::kQuarantine && log_.is_quarantined(reset.sequence) ? Action::kFail : action;
+}
+
+void RouteController::handle_suspect_call(const SuspectCallReport& report) {
+  if (state_ == kFinished || !isolate_stage(report.stage_index, report.sequence + 1)) {
+    return;
+  }
+  spdlog::warn("isolating stream {:?} at stage {}: {:?}", log_.get_record().info.name, report.stage_index,
+               report.message);
+  const ShardId hop = report.stage_index + 1U < hops_.size() ? hops_[report.stage_index] : ShardId{};
+  if (has_route(state_)) {
+    handle_reset({.suspect = hop, .message = report.message});
+  } else {
+    add_suspect(hop);
+  }
+}
+
+void RouteController::record_slow_call() {
+  suspect_call_time_ = ingress_.get_context().loop.get_time();
+}
+
+bool RouteController::isolate_stage(size_t stage_index, uint64_t end_sequence) {
+  record_slow_call();
+  const StageSet stage = make_stage_set(stage_index);
+  const bool is_new = (log_.get_record().isolated_stages & stage) != stage;
+  if (is_new || end_sequence > log_.get_record().isolation_end) {
+    log_.update_record([&](StreamRecord& record) {
+      record.isolated_stages |= stage;
+      record.isolation_end = std::max(record.isolation_end, end_sequence);
+    });
+  }
+  return is_new;
+}
+
+bool RouteController::may_end_isolation() const {
+  return log_.get_record().isolated_stages != 0 && !poison_detector_.has_failing_snapshot() &&
+         ingress_.get_context().loop.get_time() - suspect_call_time_ > kMinIsolationTime &&
+         stream_.get_result_count() >= log_.get_record().isolation_end;
+}
+
+void RouteController::quarantine_chunk(const RouteReset& reset) {
+  const Quarantine quarantine{log_.find_chunk(reset.sequence)->header.chunk, reset.message};
+  spdlog::warn("quarantining chunk {} of stream {:?}: {:?}", reset.sequence, log_.get_record().info.name,
+               reset.message);
+  transition(kQuarantining);
+  quarantine_writer_ =
+      std::make_unique<QuarantineWriter>(ingress_.get_context().loop, ingress_.get_log(), log_, quarantine, [this] {
+        excluded_shards_.clear();
+        restart_route();
+      });
+}
+
+bool RouteController::record_slow_hop(ShardId hop) {
+  const std::vector<NodeInfo>& nodes = ingress_.get_context().map.get().nodes;
+  const auto has_same_role = [&](NodeId node) { return nodes[node].role == nodes[hop.node].role; };
+  // The reporter's map may be newer, and have more nodes.
+  if (hop.node >= nodes.size() || std::ranges::any_of(slow_nodes_, has_same_role)) {
+    return false;
+  }
+  slow_nodes_.push_back(hop.node);
+  return true;
+}
+
+void RouteController::add_suspect(ShardId shard) {
+  if (shard.is_valid() && std::ranges::count(excluded_shards_, shard) == 0) {
+    excluded_shards_.insert(excluded_shards_.begin(), shard);
+    excluded_shards_.resize(std::min(excluded_shards_.size(), kMaxExcludedShardCount));
+  }
+}
+
+}  // namespace eagerpipe
