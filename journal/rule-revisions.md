@@ -42,3 +42,13 @@ to both: it changes no detection, and an upgraded cluster must not go on copying
 `XGBClassifier.predict` stops there and `Booster.predict` does not. It is honored, because whoever stopped early wanted
 that iteration, and the trees after it are the ones that made the validation loss worse. The dropout fault came from an
 ignored field, so unknown fields of the ensemble and its trees are now refused.
+
+## Cost
+
+Instructions in the stage's `process`, by callgrind, without link-time optimization:
+
+| Build | 60 MB of mixed traffic | 31,902 one-packet flows |
+| --- | --- | --- |
+| Before | 11.05 million | 460 million |
+| With the missing-value, trailing-dot and wildcard branches | 11.13 million | 468 million |
+| Also with a precomputed result per `app_proto` value | 10.23 million | 388 million |

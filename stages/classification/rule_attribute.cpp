@@ -89,7 +89,7 @@ std::optional<RuleAttribute> RuleAttribute::find(std::string_view name, EventTyp
       {"dest_ip", Type::kAddress, get_address<&FlowIdentity::server_address>},
       {"dest_port", Type::kNumber, get_identity_number<&FlowIdentity::server_port>},
       {"proto", Type::kText, get_ip_protocol},
-      {"app_proto", Type::kText, get_app_protocol},
+      {"app_proto", Type::kText, get_app_protocol, 0, Format::kAppProtocol},
   };
   if (event_type == EventType::kFlow && is_alert_rule) {
     attributes.push_back({"label", Type::kText, get_label});

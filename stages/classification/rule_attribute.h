@@ -23,7 +23,7 @@ using RuleValue = std::variant<std::monostate, double, std::string_view, ByteVie
 class RuleAttribute {
  public:
   enum class Type : uint8_t { kNumber, kText, kAddress };
-  enum class Format : uint8_t { kPlain, kSinglePrecision, kHostName, kUrl, kJson };
+  enum class Format : uint8_t { kPlain, kSinglePrecision, kHostName, kUrl, kJson, kAppProtocol };
 
   /// Returns nothing if events of `event_type` have no such value. Only alert rules have `label` and `score`.
   static std::optional<RuleAttribute> find(std::string_view name, EventType event_type, bool is_alert_rule);

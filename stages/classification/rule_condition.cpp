@@ -62,6 +62,11 @@ RuleCondition::RuleCondition(RuleAttribute attribute, Test test, bool is_negated
   std::ranges::sort(operands_.numbers);
   std::ranges::sort(operands_.texts, is_text_less);
   std::ranges::sort(operands_.wildcard_suffixes, is_text_less);
+  if (attribute.get_format() == RuleAttribute::Format::kAppProtocol) {
+    for (size_t protocol = 0; protocol < matching_app_protocols_.size(); ++protocol) {
+      matching_app_protocols_[protocol] = matches_value(get_enumerator_name(kAppProtocolNames, protocol));
+    }
+  }
 }
 
 void RuleCondition::normalize_host_names() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <string>
 #include <vector>
 
@@ -41,7 +42,11 @@ class RuleCondition {
   bool is_negated() const { return is_negated_; }
   const Operands& get_operands() const { return operands_; }
 
-  bool matches(const RuleInput& input) const { return matches_value(attribute_.get_value(input)); }
+  bool matches(const RuleInput& input) const {
+    return attribute_.get_format() == RuleAttribute::Format::kAppProtocol
+               ? matching_app_protocols_[static_cast<uint8_t>(input.app_protocol)]
+               : matches_value(attribute_.get_value(input));
+  }
   bool matches_value(const RuleValue& value) const;
 
  private:
@@ -57,6 +62,8 @@ class RuleCondition {
   bool ignores_trailing_dot_ = false;
   /// Sorted, so that kIs stays fast with long lists of indicators.
   Operands operands_;
+  /// The result for each AppProtocol. Most conditions test it, and comparing its name would cost far more.
+  std::bitset<UINT8_MAX + 1> matching_app_protocols_;
 };
 
 inline bool matches_all(std::span<const RuleCondition> conditions, const RuleInput& input) {
