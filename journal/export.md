@@ -53,3 +53,44 @@ gave 97,000, 139,000 and 193,000 events/s with 4, 8 and 16 jobs, and 256 streams
 
 The default is now 8 jobs. The column stays `jsonb`, which can be indexed and is parsed once, and the manual describes
 `json` as an option.
+
+## Whose cursor counts
+
+Release 0.1.0 started at the later of the destination's and the sink's cursor. After a database restore it exported 44 of
+66 rows with exit status 0, although the sink retained all 66. Now only the destination's cursor counts, and the sink
+reports deletions beyond it.
+
+| Rule for a deletion beyond the cursor | Result |
+| --- | --- |
+| Always fail | Every new consumer of a cluster that has ever deleted a result would fail. |
+| Fail if the destination has any cursor | A first run that is killed between two jobs' commits fails for no reason. |
+| Fail if the consumer had committed those results | Misses a consumer that was deleted and created again. |
+| That, or the consumer is not the one with which the destination began | Chosen. The destination stores that consumer's identifier. |
+
+It also stores the scope. Making all tenants the default invites deleting a consumer and creating it wider, and the old
+cursors would then pass over the other tenants' results.
+
+## Results that a recovery repeats
+
+A recovered sink partition gets again the results of which ingress had not heard, with new indexes. A partition's cursor
+cannot recognize them, so the destination stores a position per open stream beside that cursor.
+
+- The key is the stream's random identifier. Name and generation were the first idea, but they are reused after a
+  tombstone expires or ingress loses the partition, and new results would then be dropped.
+- The position is a byte offset and not a piece number, because a second computation may be cut elsewhere.
+- A row per stream would add 30,000 upserts a second at the target load. The positions are one value in the partition's
+  cursor row, which is updated anyway: 25 bytes per stream.
+- Querying the events table needs an index that it lacks, and does not work for files.
+
+## Commits within a file
+
+A result larger than the sink's log arrives in pieces, and the next piece needs the space of the last. Committing only at
+rotation would stall it for the rotation interval at each turn of the log, and a file per piece would ignore that interval.
+The state now records the committed size of each hidden file, and the next process truncates and publishes it.
+
+## Flow times in PostgreSQL
+
+A search by `timestamp` found none of 89 flows in their own window. Giving that column the flow's start would make old and
+new rows disagree, and cannot express an overlap. Generated columns need an immutable wrapper around the cast, and forbid
+changing `event` to `json`. So the exporter writes two more columns, and the upgrade fills old rows in one rewrite.
+Refusing a role that cannot alter old tables would stop a working export and fill the sink, so it continues without them.

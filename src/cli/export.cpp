@@ -7,7 +7,8 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/stop_flag.h"
-#include "client/result_reader.h"
+#include "cli/tenant_options.h"
+#include "client/cluster_connection.h"
 #include "export/exporter.h"
 
 namespace eagerpipe {
@@ -17,19 +18,52 @@ struct ExportCommandOptions {
   std::filesystem::path cluster;
   std::string consumer_name;
   std::string destination;
+  TenantOptions tenant;
   uint64_t rotate_bytes = 256'000'000;
   double rotate_interval_s = 5;
   ExportOptions exporter;
 };
 
-ConsumerInfo find_or_create_consumer(const ClientConfig& config, const ClusterMap& map, const std::string& name) {
-  const auto consumer = std::ranges::find(map.consumers, name, &ConsumerInfo::name);
-  if (consumer != map.consumers.end()) {
-    return *consumer;
+bool has_admin_credential(const ClientConfig& config) {
+  return config.credentials.contains(CredentialKind::kAdmin);
+}
+
+/// Returns the tenant of a consumer that `export` creates; empty for all.
+std::string select_tenant(const ExportCommandOptions& options, const ClientConfig& config, const ExportState& state) {
+  const bool has_results = !state.partitions.empty();
+  if (options.tenant.is_given() || !has_admin_credential(config)) {
+    return options.tenant.get_tenant(config);
   }
-  ConsumerInfo created = AdminClient(config).create_consumer(name, config.tenant);
-  fmt::print(stderr, "eagerpipe: created consumer {}; the sink keeps results for it until it is deleted\n", name);
-  return created;
+  if (has_results && !state.source) {
+    throw Error(ExitCode::kUsage,
+                fmt::format("consumer {} no longer exists, and the destination does not record whose results it has; "
+                            "give the same --tenant or --all-tenants as that consumer had",
+                            options.consumer_name));
+  }
+  return has_results ? state.source->tenant : "";
+}
+
+ConsumerInfo find_or_create_consumer(const ExportCommandOptions& options, const ClientConfig& config,
+                                     const ClusterMap& map, const ExportState& state) {
+  const std::string& name = options.consumer_name;
+  const auto consumer = std::ranges::find(map.consumers, name, &ConsumerInfo::name);
+  if (consumer == map.consumers.end()) {
+    const std::string tenant = select_tenant(options, config, state);
+    check_scope(state, tenant);
+    ConsumerInfo created = AdminClient(config).create_consumer(name, tenant);
+    fmt::print(stderr, "eagerpipe: created consumer {} for {}; the sink keeps results for it until it is deleted\n",
+               name, describe_scope(tenant));
+    return created;
+  }
+  if (options.tenant.is_given() && options.tenant.get_tenant(config) != consumer->tenant) {
+    throw Error(ExitCode::kUsage, fmt::format("consumer {} reads {}, which cannot change; use another consumer name",
+                                              name, describe_scope(consumer->tenant)));
+  }
+  if (!options.tenant.is_given() && has_admin_credential(config) && !consumer->tenant.empty()) {
+    fmt::print(stderr, "eagerpipe: consumer {} reads {}; one with a new name would read all tenants\n", name,
+               describe_scope(consumer->tenant));
+  }
+  return *consumer;
 }
 
 std::unique_ptr<ExportTarget> open_target(const ExportCommandOptions& options, const ExportKey& key) {
@@ -46,11 +80,12 @@ std::unique_ptr<ExportTarget> open_target(const ExportCommandOptions& options, c
 void run_export(const ExportCommandOptions& options) {
   const ClientConfig config = load_client_config(options.cluster);
   ExportOptions exporter = options.exporter;
-  const ClusterMap map = ClusterConnection(config, CredentialKind::kConsumer, exporter.timeout).wait_for_map();
+  // A tenant's credential can neither see nor use an administrator's consumers.
+  exporter.credential_kind = has_admin_credential(config) ? CredentialKind::kAdmin : CredentialKind::kConsumer;
+  const ClusterMap map = ClusterConnection(config, exporter.credential_kind, exporter.timeout).wait_for_map();
   // The destination is checked first, because a consumer that nobody reads would fill the sink.
   const std::unique_ptr<ExportTarget> target = open_target(options, {map.cluster_id, options.consumer_name});
-  const ConsumerInfo consumer = find_or_create_consumer(config, map, options.consumer_name);
-  exporter.credential_kind = get_reader_kind(config, consumer.tenant);
+  const ConsumerInfo consumer = find_or_create_consumer(options, config, map, target->get_initial_state());
   exporter.subscription = {.consumer_id = consumer.id, .tenant = consumer.tenant};
   catch_stop_signals();
   export_results(config, exporter, *target, get_stop_flag());
@@ -70,6 +105,9 @@ const CommandRegistration kRegistration([](CLI::App& app) {
           [](const std::string& name) { return is_valid_name(name) ? "" : "must be 1 to 64 letters, digits, _ or -"; });
   command->add_option("--to", options->destination, "A directory, or a postgresql:// URI")->required();
   command->add_flag("--once", options->exporter.is_once, "Exit after the results that exist now");
+  options->tenant.add_to(*command, "Default: the consumer's; a new one reads every tenant that the credential can");
+  command->add_flag("--accept-missing", options->exporter.accepts_missing_results,
+                    "Continue if the sink has deleted results that the destination lacks");
   command->add_option("--jobs", options->exporter.job_count, "Parallel readers and writers")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();

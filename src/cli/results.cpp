@@ -23,7 +23,7 @@ struct ResultsOptions {
   double timeout_s = 60;
 };
 
-void print_lines(ByteView lines, const EventFilter& filter) {
+void print_lines(ByteView lines, EventFilter& filter) {
   if (filter.matches_all()) {
     write_to_stdout(to_text(lines));
     return;
@@ -37,7 +37,7 @@ void print_lines(ByteView lines, const EventFilter& filter) {
 }
 
 void run_results(const ResultsOptions& options) {
-  const EventFilter filter(options.filter);
+  EventFilter filter(options.filter);
   const ClientConfig config = load_client_config(options.cluster);
   const std::string tenant = options.tenant.get_tenant(config);
   if (std::max(tenant.size(), options.stream_name.size()) > kMaxNameBytes) {
@@ -53,14 +53,27 @@ void run_results(const ResultsOptions& options) {
                         print_lines(lines, filter);
                         ended_stream_count += header.is_last ? 1 : 0;
                       });
-  reader.run_until([&] {
-    flush_stdout();
-    if (is_endless || !reader.is_caught_up()) {
-      return false;
+  const auto read_until = [&](const std::function<bool()>& is_done) {
+    reader.run_until([&] {
+      flush_stdout();
+      return is_done();
+    });
+  };
+  read_until([&] { return reader.is_caught_up(); });
+  if (is_endless) {
+    // A plugin may still emit the type, so this is no error.
+    if (const std::string message = filter.describe_unknown_event_types(); !message.empty()) {
+      fmt::print(stderr, "eagerpipe: {}\n", message);
     }
+    read_until([] { return false; });
+  }
+  read_until([&] {
     reader.check_no_partition_lost();
     return ended_stream_count >= options.awaited_stream_count;
   });
+  if (const std::string message = filter.describe_unknown_event_types(); !message.empty()) {
+    throw Error(ExitCode::kUsage, message);
+  }
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {
@@ -78,8 +91,9 @@ const CommandRegistration kRegistration([](CLI::App& app) {
       ->check(CLI::Range(0U, UINT32_MAX));
   command->add_option("--event-type", options->filter.event_types, "Only events of these types")->delimiter(',');
   command->add_option("--host", options->filter.hosts, "Only events from or to these IP addresses")->delimiter(',');
-  command->add_option("--since", options->filter.since, "Only events from this packet time on (ISO 8601, UTC)");
-  command->add_option("--until", options->filter.until, "Only events before this packet time");
+  command->add_option("--since", options->filter.since,
+                      "Only events, and flows with packets, from this time on (ISO 8601, UTC)");
+  command->add_option("--until", options->filter.until, "Only events, and flows with packets, before this time");
   command
       ->add_option("--timeout-s", options->timeout_s, "Give up on unavailable partitions after this long; 0 never does")
       ->check(CLI::Range(0.0, 1e9))

@@ -4,9 +4,10 @@
 #include <optional>
 
 #include <arpa/inet.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/error.h"
+#include "eagerpipe/event_fields.h"
 #include "export/event_lines.h"
 
 namespace eagerpipe {
@@ -37,12 +38,24 @@ std::string parse_ip_address(const std::string& text) {
   return ::inet_pton(is_ipv6 ? AF_INET6 : AF_INET, text.c_str(), address.data()) == 1 ? address : "";
 }
 
+std::vector<std::string_view> list_built_in_event_types() {
+  std::vector<std::string_view> event_types(kEventTypeNames.begin(), kEventTypeNames.end());
+  event_types.insert(event_types.end(), {"alert", "chunk", "error"});
+  return event_types;
+}
+
 }  // namespace
 
 EventFilter::EventFilter(const EventFilterOptions& options)
     : event_types_(options.event_types),
       since_(parse_time_option(options.since, absl::InfinitePast())),
       until_(parse_time_option(options.until, absl::InfiniteFuture())) {
+  if (since_ >= until_) {
+    throw Error(ExitCode::kUsage, fmt::format("--since {} is not before --until {}", options.since, options.until));
+  }
+  std::ranges::copy_if(event_types_, std::back_inserter(unknown_event_types_), [](std::string_view event_type) {
+    return std::ranges::count(list_built_in_event_types(), event_type) == 0;
+  });
   for (const std::string& host : options.hosts) {
     if (hosts_.emplace_back(parse_ip_address(host)).empty()) {
       throw Error(ExitCode::kUsage, fmt::format("{:?} is not an IPv4 or IPv6 address", host));
@@ -50,18 +63,31 @@ EventFilter::EventFilter(const EventFilterOptions& options)
   }
 }
 
-bool EventFilter::matches(std::string_view line) const {
-  if (!event_types_.empty() && std::ranges::find(event_types_, find_event_type(line)) == event_types_.end()) {
+bool EventFilter::matches(std::string_view line) {
+  const std::string_view event_type = find_event_type(line);
+  if (!event_types_.empty() && std::ranges::find(event_types_, event_type) == event_types_.end()) {
     return false;
   }
+  std::erase(unknown_event_types_, event_type);
   if (!hosts_.empty() && !has_host(line, R"("src_ip":")") && !has_host(line, R"("dest_ip":")")) {
     return false;
   }
   if (!has_time_range()) {
     return true;
   }
-  const std::optional<absl::Time> time = parse_time(std::string(find_timestamp(line)));
-  return time && since_ <= *time && *time < until_;
+  const EventInterval interval = find_event_interval(line, event_type);
+  const std::optional<absl::Time> start = parse_time(std::string(interval.start));
+  const std::optional<absl::Time> end = interval.end == interval.start ? start : parse_time(std::string(interval.end));
+  return start && end && since_ <= *end && *start < until_;
+}
+
+std::string EventFilter::describe_unknown_event_types() const {
+  return unknown_event_types_.empty()
+             ? ""
+             : fmt::format(
+                   "--event-type {:?} is unknown: no plugin's event in the results has it, and the built-in types "
+                   "are {}",
+                   unknown_event_types_.front(), fmt::join(list_built_in_event_types(), ", "));
 }
 
 bool EventFilter::has_host(std::string_view line, std::string_view field_prefix) const {

@@ -13,24 +13,29 @@ struct EventFilterOptions {
   std::vector<std::string> event_types;
   /// IP addresses, of which one must be `src_ip` or `dest_ip`.
   std::vector<std::string> hosts;
-  /// Packet time from `since` and before `until`: a date or time in ISO 8601, in UTC unless it has an offset.
+  /// Packet time from `since` and before `until`: a date or time in ISO 8601, in UTC unless it has an offset. A flow
+  /// matches if the time from its first to its last packet overlaps this window.
   std::string since;
   std::string until;
 };
 
 class EventFilter {
  public:
-  /// Throws Error (kUsage) if an address or a time is malformed.
+  /// Throws Error (kUsage) if an address or a time is malformed, or the window is empty.
   explicit EventFilter(const EventFilterOptions& options);
 
   bool matches_all() const { return event_types_.empty() && hosts_.empty() && !has_time_range(); }
-  bool matches(std::string_view line) const;
+  bool matches(std::string_view line);
+  /// Names a selected type that is not built in and that no line so far has had, or is empty. A plugin can define any
+  /// type, so only the results show whether one exists.
+  std::string describe_unknown_event_types() const;
 
  private:
   bool has_time_range() const { return since_ != absl::InfinitePast() || until_ != absl::InfiniteFuture(); }
   bool has_host(std::string_view line, std::string_view field_prefix) const;
 
   std::vector<std::string> event_types_;
+  std::vector<std::string> unknown_event_types_;
   /// Addresses in binary, of 4 or 16 bytes.
   std::vector<std::string> hosts_;
   absl::Time since_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <charconv>
 #include <cstring>
 #include <string_view>
 
@@ -36,6 +37,32 @@ inline std::string_view find_event_type(std::string_view line) {
 
 inline std::string_view find_timestamp(std::string_view line) {
   return find_string_field(line, R"("timestamp":")");
+}
+
+/// Returns the first `event_index` of `lines`, or 0 if there is none.
+inline uint64_t find_event_index(std::string_view lines) {
+  const std::string_view text = find_string_field(lines, R"("event_index":)");
+  uint64_t index = 0;
+  std::from_chars(text.data(), text.data() + text.size(), index);
+  return index;
+}
+
+/// The times of the first and the last packet that an event describes.
+struct EventInterval {
+  std::string_view start;
+  std::string_view end;
+};
+
+/// A flow's `timestamp` is when it was reported, which can be long after its last packet.
+inline EventInterval find_event_interval(std::string_view line, std::string_view event_type) {
+  if (event_type == "flow" || event_type == "flow_update") {
+    const EventInterval interval{find_string_field(line, R"("start":")"), find_string_field(line, R"("end":")")};
+    if (!interval.start.empty() && !interval.end.empty()) {
+      return interval;
+    }
+  }
+  const std::string_view timestamp = find_timestamp(line);
+  return {timestamp, timestamp};
 }
 
 }  // namespace eagerpipe

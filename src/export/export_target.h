@@ -3,13 +3,14 @@
 #include <filesystem>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "base/time.h"
 #include "eagerpipe/bytes.h"
-#include "protocol/consumer_messages.h"
+#include "export/export_progress.h"
 
 namespace eagerpipe {
+
+enum class BatchEnd : uint8_t { kOpen, kComplete };
 
 /// Stores batches of results for one thread. Methods throw Error.
 class BatchWriter {
@@ -17,11 +18,12 @@ class BatchWriter {
   virtual ~BatchWriter() = default;
 
   virtual void append(const ResultHeader& header, ByteView lines) = 0;
-  /// Makes the appended results and their `cursors` durable and visible, atomically.
-  virtual void commit(const std::vector<PartitionCursor>& cursors) = 0;
+  /// Makes the appended results, if any, and the `changes` of their partitions durable, atomically. The results are
+  /// visible at the latest when their batch is complete, or when the target is next opened.
+  virtual void commit(const ProgressMap& changes, BatchEnd end) = 0;
 };
 
-/// A batch is committed when it has this size or age.
+/// A batch is complete when it has this size or age.
 struct BatchLimits {
   uint64_t byte_count = 0;
   Duration age{};
@@ -32,8 +34,10 @@ class ExportTarget {
  public:
   virtual ~ExportTarget() = default;
 
-  /// The cursors of the committed results at the time of opening.
-  virtual std::vector<PartitionCursor> get_cursors() const = 0;
+  /// What was committed at the time of opening.
+  virtual const ExportState& get_initial_state() const = 0;
+  /// Called before any writer exists.
+  virtual void store_source(const ExportSource& source) = 0;
   virtual BatchLimits get_batch_limits() const = 0;
   /// Writers may be used in parallel, for different partitions. The target outlives them.
   virtual std::unique_ptr<BatchWriter> create_writer() = 0;

@@ -4,6 +4,8 @@
 #include <optional>
 #include <thread>
 
+#include <fmt/core.h>
+
 #include "client/result_reader.h"
 
 namespace eagerpipe {
@@ -11,26 +13,108 @@ namespace {
 
 /// Unconfirmed cursors are safe, because the next run repeats them. They only delay deletion.
 constexpr Duration kConfirmationTimeout = 3s;
+/// The sink cannot delete what is not committed, so a longer batch is committed in parts.
+constexpr Duration kMaxCommitDelay = 5s;
+
+/// Decides what happens when the sink cannot send results. All jobs share it.
+class MissingResultsPolicy {
+ public:
+  MissingResultsPolicy(const ExportOptions& options, const ExportSource& source)
+      : accepts_missing_results_(options.accepts_missing_results),
+        is_first_consumer_(source.consumer_id == options.subscription.consumer_id) {}
+
+  /// Reports `missing` on stderr, or throws Error (kUnavailable).
+  void handle(ResultsMissing missing, const PartitionProgress& progress) {
+    switch (missing.cause) {
+      case ResultsMissing::Cause::kDeleted:
+        handle_deletion(missing);
+        break;
+      case ResultsMissing::Cause::kRecovered:
+        print_once(has_reported_recovery_,
+                   "sink partitions were recovered with data loss; results that they held and that were not yet "
+                   "exported may be missing");
+        break;
+      case ResultsMissing::Cause::kLost:
+        missing.first_sequence = std::max(missing.first_sequence, progress.get_next_sequence(missing.stream_id));
+        if (missing.first_sequence <= missing.last_sequence) {
+          fmt::print(stderr, "eagerpipe: {}\n", describe_missing_results(missing));
+        }
+        break;
+    }
+  }
+
+ private:
+  static void print_once(std::atomic<bool>& is_printed, std::string_view message) {
+    if (!is_printed.exchange(true)) {
+      fmt::print(stderr, "eagerpipe: {}\n", message);
+    }
+  }
+
+  void handle_deletion(const ResultsMissing& missing) {
+    if (is_first_consumer_ && missing.cursor.index > missing.committed_index) {
+      print_once(
+          has_reported_start_,
+          "the export starts at the oldest retained result; older ones were deleted before the consumer existed");
+      return;
+    }
+    const std::string message = fmt::format(
+        "results are missing from the destination, and the sink has deleted them: the destination's cursor of "
+        "partition {} is behind, because {}",
+        missing.cursor.partition,
+        is_first_consumer_ ? "the destination is new or was restored from a backup"
+                           : "the consumer was deleted for a while or the destination was restored from a backup");
+    if (!accepts_missing_results_) {
+      throw Error(ExitCode::kUnavailable, message + "; use --accept-missing to continue with the retained results");
+    }
+    print_once(has_reported_deletion_, message);
+  }
+
+  bool accepts_missing_results_;
+  /// The consumer has existed since the destination began, so the sink has kept everything since then for it.
+  bool is_first_consumer_;
+  std::atomic<bool> has_reported_start_ = false;
+  std::atomic<bool> has_reported_deletion_ = false;
+  std::atomic<bool> has_reported_recovery_ = false;
+};
+
+ConsumerOptions make_consumer_options(const ExportOptions& options, size_t job_index, const ProgressMap& progress) {
+  ConsumerOptions consumer{options.subscription, job_index, options.job_count};
+  // Only the destination knows what it has: it may be new, or restored from a backup.
+  consumer.subscription.ignores_committed_cursors = true;
+  for (const auto& [partition, partition_progress] : progress) {
+    consumer.start_cursors.push_back({partition, partition_progress.index});
+  }
+  return consumer;
+}
 
 class ExportJob {
  public:
-  ExportJob(const ClientConfig& config, const ExportOptions& options, ConsumerOptions consumer, ExportTarget& target)
+  ExportJob(const ClientConfig& config, const ExportOptions& options, size_t job_index, ExportTarget& target,
+            MissingResultsPolicy& policy)
       : is_once_(options.is_once),
         limits_(target.get_batch_limits()),
+        progress_(target.get_initial_state().partitions),
         writer_(target.create_writer()),
         connection_(config, options.credential_kind, options.timeout),
-        reader_(connection_, std::move(consumer), is_once_ ? options.timeout : 0s,
-                [this](const ResultHeader& header, ByteView lines) { append(header, lines); }) {}
+        reader_(
+            connection_, make_consumer_options(options, job_index, progress_), is_once_ ? options.timeout : 0s,
+            [this](const ResultHeader& header, ByteView lines) { append(header, lines); },
+            [this, &policy](const ResultsMissing& missing) {
+              policy.handle(missing, progress_[missing.cursor.partition]);
+              schedule_commit(kMaxCommitDelay);
+            }) {}
 
   void run(const std::atomic<bool>& is_stopping) {
     reader_.run_until([&] {
       if (batch_deadline_ && get_time() >= *batch_deadline_) {
-        commit();
+        commit(BatchEnd::kComplete);
+      } else if (commit_deadline_ && get_time() >= *commit_deadline_) {
+        commit(BatchEnd::kOpen);
       }
       return is_stopping || (is_once_ && reader_.is_caught_up());
     });
-    if (batch_deadline_) {
-      commit();
+    if (batch_deadline_ || commit_deadline_) {
+      commit(BatchEnd::kComplete);
     }
     reader_.get_client().set_paused(true);
     const TimePoint deadline = get_time() + kConfirmationTimeout;
@@ -41,40 +125,89 @@ class ExportJob {
  private:
   TimePoint get_time() { return connection_.get_loop().refresh_time(); }
 
-  void append(const ResultHeader& header, ByteView lines) {
+  void schedule_commit(Duration delay) {
+    commit_deadline_ = std::min(commit_deadline_.value_or(TimePoint::max()), connection_.get_loop().get_time() + delay);
+  }
+
+  void append(ResultHeader header, ByteView lines) {
+    const size_t stored_bytes = progress_[header.cursor.partition].add_result(header, lines.size());
+    header.result_offset += stored_bytes;
+    lines = lines.subspan(stored_bytes);
+    // The next piece may need the space of this one in the sink's log.
+    schedule_commit(header.is_partial ? 0s : kMaxCommitDelay);
+    if (lines.empty()) {
+      return;
+    }
     if (!batch_deadline_) {
       batch_deadline_ = get_time() + limits_.age;
     }
     writer_->append(header, lines);
     batch_bytes_ += lines.size();
     if (batch_bytes_ >= limits_.byte_count) {
-      commit();
+      commit(BatchEnd::kComplete);
     }
   }
 
-  void commit() {
+  void commit(BatchEnd end) {
     const std::vector<PartitionCursor> cursors = reader_.get_client().take_advanced_cursors();
-    writer_->commit(cursors);
+    ProgressMap changes;
+    for (const PartitionCursor& cursor : cursors) {
+      progress_[cursor.partition].index = cursor.index;
+      changes[cursor.partition] = progress_[cursor.partition];
+    }
+    writer_->commit(changes, end);
     reader_.get_client().commit_cursors(cursors);
-    batch_deadline_.reset();
-    batch_bytes_ = 0;
+    commit_deadline_.reset();
+    if (end == BatchEnd::kComplete) {
+      batch_deadline_.reset();
+      batch_bytes_ = 0;
+    }
   }
 
   bool is_once_;
   BatchLimits limits_;
+  /// Includes what is appended and not yet committed. Only this job's partitions change.
+  ProgressMap progress_;
   std::unique_ptr<BatchWriter> writer_;
   ClusterConnection connection_;
   ResultReader reader_;
+  /// Nothing while everything is committed.
+  std::optional<TimePoint> commit_deadline_;
   /// Nothing while the batch is empty.
   std::optional<TimePoint> batch_deadline_;
   uint64_t batch_bytes_ = 0;
 };
 
+/// Returns the destination's source, after storing it if the destination has none.
+ExportSource bind_source(const Subscribe& subscription, ExportTarget& target) {
+  const ExportState& state = target.get_initial_state();
+  check_scope(state, subscription.tenant);
+  if (state.source && !state.partitions.empty()) {
+    return *state.source;
+  }
+  ExportSource source{subscription.consumer_id, subscription.tenant};
+  target.store_source(source);
+  return source;
+}
+
 }  // namespace
+
+std::string describe_scope(const std::string& tenant) {
+  return tenant.empty() ? "all tenants" : fmt::format("only tenant {:?}", tenant);
+}
+
+void check_scope(const ExportState& state, const std::string& tenant) {
+  if (state.source && !state.partitions.empty() && state.source->tenant != tenant) {
+    throw Error(ExitCode::kUsage,
+                fmt::format("the destination's cursors of this consumer name are for {}, not for {}; use another "
+                            "destination or consumer name",
+                            describe_scope(state.source->tenant), describe_scope(tenant)));
+  }
+}
 
 void export_results(const ClientConfig& config, const ExportOptions& options, ExportTarget& target,
                     std::atomic<bool>& is_stopping) {
-  const std::vector<PartitionCursor> cursors = target.get_cursors();
+  MissingResultsPolicy policy(options, bind_source(options.subscription, target));
   std::mutex failure_mutex;
   std::exception_ptr first_failure;
   std::vector<std::jthread> threads;
@@ -82,7 +215,7 @@ void export_results(const ClientConfig& config, const ExportOptions& options, Ex
   for (size_t index = 0; index < options.job_count; ++index) {
     threads.emplace_back([&, index] {
       try {
-        ExportJob(config, options, {options.subscription, index, options.job_count, cursors}, target).run(is_stopping);
+        ExportJob(config, options, index, target, policy).run(is_stopping);
       } catch (const std::exception&) {
         const std::scoped_lock lock(failure_mutex);
         first_failure = first_failure ? first_failure : std::current_exception();

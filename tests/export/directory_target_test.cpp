@@ -27,15 +27,42 @@ TEST_F(DirectoryTargetTest, DiscardsUncommittedBatch) {
     const auto target = open_target();
     const auto writer = target->create_writer();
     writer->append({}, to_bytes("a\n"));
-    writer->commit({{3, 7}});
+    writer->commit({{3, {7}}}, BatchEnd::kComplete);
     writer->append({}, to_bytes("b\n"));
   }
-  const std::vector<PartitionCursor> cursors = open_target()->get_cursors();
-  ASSERT_EQ(cursors.size(), 1);
-  EXPECT_TRUE(cursors[0].partition == 3 && cursors[0].index == 7);
+  const ProgressMap partitions = open_target()->get_initial_state().partitions;
+  ASSERT_EQ(partitions.size(), 1);
+  EXPECT_EQ(partitions.at(3).index, 7);
   EXPECT_EQ(read_file(first_file), "a\n");
   // The file, the state directory and the state.
   EXPECT_EQ(std::distance(fs::recursive_directory_iterator(directory), {}), 3);
+}
+
+TEST_F(DirectoryTargetTest, CompletesTheCommittedPartOfEachOpenBatch) {
+  {
+    const auto target = open_target();
+    target->store_source({5, "acme"});
+    const std::array writers{target->create_writer(), target->create_writer()};
+    for (const PartitionId partition : {0, 1}) {
+      writers.at(partition)->append({}, to_bytes("a\n"));
+      writers.at(partition)->commit({{partition, {7, {{.stream_id = 8, .byte_count = 2}}}}}, BatchEnd::kOpen);
+      writers.at(partition)->append({}, to_bytes("b\n"));
+    }
+    EXPECT_FALSE(fs::exists(first_file));
+  }
+  open_target();
+  const ExportState state = open_target()->get_initial_state();
+  EXPECT_EQ(state.source.value_or(ExportSource{}).tenant, "acme");
+  EXPECT_EQ(state.partitions.at(1).streams.at(0).byte_count, 2);
+  EXPECT_EQ(read_file(first_file), "a\n");
+  EXPECT_EQ(read_file(directory / "archive-000000000002.jsonl"), "a\n");
+  EXPECT_EQ(std::distance(fs::recursive_directory_iterator(directory), {}), 4);
+}
+
+TEST_F(DirectoryTargetTest, CommitsCursorsWithoutAnEmptyFile) {
+  open_target()->create_writer()->commit({{3, {7}}}, BatchEnd::kComplete);
+  EXPECT_EQ(open_target()->get_initial_state().partitions.at(3).index, 7);
+  EXPECT_FALSE(fs::exists(first_file));
 }
 
 TEST_F(DirectoryTargetTest, PublishesCommittedBatchAfterFailure) {
@@ -44,11 +71,11 @@ TEST_F(DirectoryTargetTest, PublishesCommittedBatchAfterFailure) {
     const auto writer = target->create_writer();
     write_private_file(first_file, "another program's file");
     writer->append({}, to_bytes("a\n"));
-    EXPECT_THROW(writer->commit({{3, 7}}), Error);
+    EXPECT_THROW(writer->commit({{3, {7}}}, BatchEnd::kComplete), Error);
   }
   EXPECT_EQ(read_file(first_file), "another program's file");
   fs::remove(first_file);
-  EXPECT_EQ(open_target()->get_cursors().size(), 1);
+  EXPECT_EQ(open_target()->get_initial_state().partitions.size(), 1);
   EXPECT_EQ(read_file(first_file), "a\n");
 }
 
@@ -58,7 +85,7 @@ TEST_F(DirectoryTargetTest, RefusesSecondExporterOtherClusterAndCorruptState) {
     EXPECT_THROW(open_target(), Error);
     const auto writer = target->create_writer();
     writer->append({}, to_bytes("a\n"));
-    writer->commit({{3, 7}});
+    writer->commit({{3, {7}}}, BatchEnd::kComplete);
   }
   EXPECT_THROW(open_target(2), Error);
   const fs::path state_path = directory / ".eagerpipe-archive/state";

@@ -33,7 +33,28 @@ TEST(EventFilter, TimeRangeIsHalfOpen) {
   EXPECT_FALSE(matches({.since = "2024-05-01T13:30:01"}));
 }
 
+TEST(EventFilter, SelectsFlowsThatOverlapTheTimeRange) {
+  const auto matches_flow = [](const std::string& since, const std::string& until) {
+    return EventFilter({.since = "2024-05-01T" + since, .until = "2024-05-01T" + until})
+        .matches(R"({"timestamp":"2024-05-01T13:25:00.000000+0000","event_type":"flow",)"
+                 R"("flow":{"start":"2024-05-01T13:10:00.000000+0000","end":"2024-05-01T13:20:00.000000+0000"}})");
+  };
+  EXPECT_TRUE(matches_flow("13:00", "13:11"));
+  EXPECT_TRUE(matches_flow("13:12", "13:13"));
+  EXPECT_TRUE(matches_flow("13:20", "13:21"));
+  EXPECT_FALSE(matches_flow("13:00", "13:10"));
+  EXPECT_FALSE(matches_flow("13:21", "13:30"));
+}
+
+TEST(EventFilter, KnowsAPluginsTypeOnceALineHasHadIt) {
+  EventFilter filter({.event_types = {"alert", "mine"}, .hosts = {"10.0.0.1"}});
+  EXPECT_TRUE(filter.describe_unknown_event_types().starts_with(R"(--event-type "mine" is unknown)"));
+  EXPECT_FALSE(filter.matches(R"({"event_type":"mine"})"));
+  EXPECT_EQ(filter.describe_unknown_event_types(), "");
+}
+
 TEST(EventFilter, RefusesMalformedValues) {
+  EXPECT_THROW(matches({.since = "2024-05-01", .until = "2024-05-01"}), Error);
   EXPECT_THROW(matches({.hosts = {"example.org"}}), Error);
   EXPECT_THROW(matches({.since = "yesterday"}), Error);
 }

@@ -1,61 +1,18 @@
 """Exports from real clusters to files and to a real PostgreSQL."""
 
-import json
-import os
 import random
-import shutil
 import subprocess
-import tempfile
 import time
-from pathlib import Path
 
 import pytest
-from conftest import parse_lines, wait_until
+from conftest import ExitCode, wait_until
+from export_destinations import read_exported_files, start_database
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, group_by_stream
 
-POSTGRESQL_DIRECTORIES = sorted(Path("/usr/lib/postgresql").glob("*/bin"))
 STREAM_COUNT = 12
 CHUNK_BYTES = 10_000
 
-
-class Database:
-    """A private server on a Unix socket."""
-
-    def __init__(self, directory):
-        self.directory = directory
-        self.url = f"postgresql:///postgres?host={directory}&user=tester"
-
-    def run_tool(self, name, *arguments):
-        # The server refuses to run as root.
-        user = "nobody" if os.geteuid() == 0 else None
-        command = [POSTGRESQL_DIRECTORIES[-1] / name, *arguments]
-        return subprocess.run(command, check=True, user=user, cwd="/", stdout=subprocess.PIPE, text=True).stdout
-
-    def query(self, statement):
-        return self.run_tool("psql", "-XAt", "-v", "ON_ERROR_STOP=1", "-c", statement, self.url)
-
-    def read_events(self):
-        rows = self.query("SELECT to_jsonb(e) FROM eagerpipe_events e ORDER BY stream_name, sequence, event_index")
-        columns = ("tenant", "stream_name", "generation", "sequence", "event_index", "event_type")
-        rows = [json.loads(line) for line in rows.split("\n")[:-1]]
-        assert all(row[column] == row["event"][column] for row in rows for column in columns)
-        assert all(row["timestamp"][:19] == row["event"]["timestamp"][:19] for row in rows)
-        return [row["event"] for row in rows]
-
-
-@pytest.fixture
-def database():
-    if not POSTGRESQL_DIRECTORIES:
-        pytest.skip("PostgreSQL is not installed")
-    with tempfile.TemporaryDirectory(prefix="eagerpipe-postgresql-", dir="/tmp") as directory:
-        if os.geteuid() == 0:
-            shutil.chown(directory, "nobody")
-        database, data = Database(directory), f"{directory}/data"
-        database.run_tool("initdb", "-D", data, "-U", "tester", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync")
-        options = f"-c listen_addresses='' -c timezone=UTC -k {directory}"
-        database.run_tool("pg_ctl", "-D", data, "-l", f"{directory}/log", "-o", options, "start")
-        yield database
-        database.run_tool("pg_ctl", "-D", data, "-m", "immediate", "stop")
+database = pytest.fixture(start_database, name="database")
 
 
 def export_with_kills(start_cluster, tmp_path, destination):
@@ -90,11 +47,7 @@ def export_rest(cluster, arguments, read_events):
 def test_killed_exporter_leaves_each_event_once_in_files(start_cluster, tmp_path):
     directory = tmp_path / "output"
     cluster, arguments, expected = export_with_kills(start_cluster, tmp_path, directory)
-
-    def read_events():
-        return [event for path in sorted(directory.glob("*.jsonl")) for event in parse_lines(path.read_text())]
-
-    assert export_rest(cluster, arguments, read_events) == expected
+    assert export_rest(cluster, arguments, lambda: read_exported_files(directory)) == expected
     assert len(list(directory.glob("*.jsonl"))) > 20
     assert not list(directory.rglob("*.batch"))
 
@@ -149,12 +102,20 @@ def test_results_filters(start_cluster, tmp_path):
     cluster.read_results(2)
     events = analyze(paths[1])
     host, since, until = "10.0.0.3", "2024-01-01T00:00:04", "2024-01-01T00:00:12"
+
+    def overlaps_window(event):
+        times = event.get("flow", {"start": event["timestamp"], "end": event["timestamp"]})
+        return since <= times["end"] and times["start"] < until
+
+    assert any(overlaps_window(event) and event["timestamp"] >= until for event in events)
     for arguments, is_selected in [
         (["--all-tenants"], lambda event: True),
         (["--event-type", "dns,tls"], lambda event: event["event_type"] in ("dns", "tls")),
         (["--host", host], lambda event: host in (event.get("src_ip"), event.get("dest_ip"))),
-        (["--since", since, "--until", until], lambda event: since <= event["timestamp"] < until),
+        (["--since", since, "--until", until], overlaps_window),
     ]:
         selected = cluster.read_results(1, "--stream", paths[1].name, *arguments)
         assert selected and selected == list(filter(is_selected, events)), arguments
     assert cluster.run("results", "--tenant", "other").stdout == ""
+    result = cluster.run("results", "--event-type", "alerts", check=False)
+    assert result.returncode == ExitCode.USAGE and '"alerts" is unknown' in result.stderr

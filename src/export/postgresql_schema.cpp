@@ -1,0 +1,83 @@
+#include "export/postgresql_schema.h"
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include <fmt/core.h>
+
+namespace eagerpipe {
+namespace {
+
+struct Table {
+  const char* name;
+  /// Creates the table of SchemaVersion::kOriginal.
+  const char* create;
+  /// Makes it current, and adds `last_column`.
+  const char* upgrade;
+  const char* last_column;
+};
+
+// Exporters lock the tables in this order. ALTER TYPE fills the times without the dead rows that UPDATE would leave.
+constexpr auto kTables = std::to_array<Table>({
+    {"eagerpipe_events",
+     R"(CREATE TABLE eagerpipe_events (
+          tenant text NOT NULL, stream_name text NOT NULL, generation bigint NOT NULL, sequence bigint NOT NULL,
+          event_index integer NOT NULL, event_type text, timestamp timestamptz, event jsonb NOT NULL))",
+     R"(ALTER TABLE eagerpipe_events ADD start_time timestamptz, ADD end_time timestamptz;
+        ALTER TABLE eagerpipe_events
+          ALTER start_time TYPE timestamptz USING coalesce((event->'flow'->>'start')::timestamptz, timestamp),
+          ALTER end_time TYPE timestamptz USING coalesce((event->'flow'->>'end')::timestamptz, timestamp))",
+     "end_time"},
+    {"eagerpipe_exporters",
+     R"(CREATE TABLE eagerpipe_exporters (
+          cluster_id text, consumer text, epoch bigint NOT NULL, PRIMARY KEY (cluster_id, consumer)))",
+     "ALTER TABLE eagerpipe_exporters ADD first_consumer_id bigint, ADD tenant text", "tenant"},
+    {"eagerpipe_cursors",
+     R"(CREATE TABLE eagerpipe_cursors (
+          cluster_id text, consumer text, partition integer, entry_index bigint NOT NULL,
+          PRIMARY KEY (cluster_id, consumer, partition)))",
+     "ALTER TABLE eagerpipe_cursors ADD stream_positions bytea", "stream_positions"},
+});
+
+}  // namespace
+
+SchemaVersion prepare_schema(Database& database) {
+  database.execute("SELECT pg_advisory_xact_lock(hashtext('eagerpipe_schema'))");
+  std::vector<Table> outdated_tables;
+  bool has_older_table = false;
+  for (const Table& table : kTables) {
+    // CREATE TABLE IF NOT EXISTS would need the CREATE privilege even if the table exists.
+    if (!database.has_rows("SELECT WHERE to_regclass($1) IS NOT NULL", {table.name})) {
+      database.execute(table.create);
+      outdated_tables.push_back(table);
+    } else if (!database.has_rows("SELECT FROM pg_attribute WHERE attrelid = $1::regclass AND attname = $2",
+                                  {table.name, table.last_column})) {
+      outdated_tables.push_back(table);
+      has_older_table = true;
+    }
+  }
+  const auto is_owned = [&](const Table& table) {
+    return database.has_rows("SELECT FROM pg_class WHERE oid = $1::regclass AND pg_has_role(relowner, 'USAGE')",
+                             {table.name});
+  };
+  if (!std::ranges::all_of(outdated_tables, is_owned)) {
+    fmt::print(stderr,
+               "eagerpipe: the tables are from an earlier release, and only their owner can upgrade them; run export "
+               "once as that role\n");
+    return SchemaVersion::kOriginal;
+  }
+  if (has_older_table) {
+    fmt::print(stderr, "eagerpipe: upgrading the tables of an earlier release\n");
+  }
+  for (const Table& table : outdated_tables) {
+    database.execute(table.upgrade);
+  }
+  if (has_older_table) {
+    // A running exporter of another consumer would leave the new columns empty, so it must start again.
+    database.execute("UPDATE eagerpipe_exporters SET epoch = epoch + 1");
+  }
+  return SchemaVersion::kCurrent;
+}
+
+}  // namespace eagerpipe

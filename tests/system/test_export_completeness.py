@@ -1,0 +1,181 @@
+"""`export` neither skips nor repeats a result when its destination, its consumer or the sink has changed."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import Cluster, ExitCode, parse_lines, run_eagerpipe, wait_until
+from export_destinations import Database, read_exported_files, start_database
+from stream_results import SMALL_CLUSTER, analyze, generate_capture, get_chunks, group_by_stream
+
+database = pytest.fixture(start_database, name="database")
+
+TABLES = ("eagerpipe_events", "eagerpipe_exporters", "eagerpipe_cursors")
+DOWNGRADE_TO_RELEASE_0_1_0 = """
+    ALTER TABLE eagerpipe_events DROP start_time, DROP end_time;
+    ALTER TABLE eagerpipe_exporters DROP first_consumer_id, DROP tenant;
+    ALTER TABLE eagerpipe_cursors DROP stream_positions"""
+
+
+def export_once(cluster: Cluster, destination: object, *arguments: object, exit_code: int = 0) -> str:
+    """Returns stderr."""
+    result = cluster.run("export", "--consumer", "archive", "--once", "--to", destination, *arguments, check=False)
+    assert result.returncode == exit_code, result.stderr
+    return result.stderr
+
+
+def send_stream(cluster: Cluster, name: str) -> list[dict[str, Any]]:
+    """Returns the stream's results as `analyze` gives them, once the sink has them."""
+    path = generate_capture(cluster.directory.parent / name, 100_000)
+    cluster.run("send", path)
+    cluster.read_results(1, "--stream", name)
+    return analyze(path)
+
+
+def wait_until_results_are_deleted(cluster: Cluster) -> None:
+    wait_until(lambda: cluster.run("results").stdout == "", "the sink has deleted the exported results")
+
+
+def select_destination(request: pytest.FixtureRequest, tmp_path: Path, kind: str) -> tuple[object, Any]:
+    """Returns the argument of --to, and a function that reads the exported events."""
+    if kind == "files":
+        return tmp_path / "output", lambda: read_exported_files(tmp_path / "output")
+    server: Database = request.getfixturevalue("database")
+    return server.url, server.read_events
+
+
+@pytest.mark.parametrize("kind", ["files", "postgresql"])
+def test_administrator_exports_every_tenant_and_a_scope_never_changes(start_cluster, tmp_path, request, kind):
+    cluster = start_cluster(SMALL_CLUSTER)
+    destination, read_events = select_destination(request, tmp_path, kind)
+    for tenant in ("acme", "globex"):
+        client_path = tmp_path / f"{tenant}.toml"
+        client_path.write_text(cluster.run("credential", "issue", "--kind", "tap", "--tenant", tenant).stdout)
+        run_eagerpipe("send", "--cluster", client_path, generate_capture(tmp_path / tenant, 100_000))
+    expected = group_by_stream(cluster.read_results(2, "--all-tenants"))
+    assert "created consumer archive for all tenants" in export_once(cluster, destination)
+    assert group_by_stream(read_events()) == expected
+    assert "cannot change" in export_once(cluster, destination, "--tenant", "acme", exit_code=ExitCode.USAGE)
+
+    cluster.run("consumer", "delete", "archive")
+    cluster.run("consumer", "create", "archive", "--tenant", "acme")
+    assert "cursors of this consumer name are for all" in export_once(cluster, destination, exit_code=ExitCode.USAGE)
+    assert 'reads only tenant "acme"' in export_once(cluster, tmp_path / "acme-output")
+    assert read_exported_files(tmp_path / "acme-output") == expected["acme", 0]
+
+
+def test_new_and_restored_destinations_get_the_retained_results(start_cluster, tmp_path, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    expected = send_stream(cluster, "a")
+    export_once(cluster, database.url)
+    database.query(";".join(f"CREATE TABLE {table}_backup AS TABLE {table}" for table in TABLES))
+    expected += send_stream(cluster, "b")
+    export_once(cluster, database.url)
+    database.query(";".join(f"TRUNCATE {table}; INSERT INTO {table} TABLE {table}_backup" for table in TABLES))
+    expected += send_stream(cluster, "c")
+    export_once(cluster, database.url)
+    assert database.read_events() == expected
+    export_once(cluster, tmp_path / "new")
+    assert group_by_stream(read_exported_files(tmp_path / "new")) == group_by_stream(expected)
+
+
+def test_deleted_results_fail_only_a_destination_that_should_have_them(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER, "--set", "sink.retention_s=0")
+    other_export = ("export", "--consumer", "other", "--once", "--to", tmp_path / "other")
+    send_stream(cluster, "a")
+    cluster.run(*other_export)
+    wait_until_results_are_deleted(cluster)
+    assert "deleted" in cluster.run("results", "--stream", "a").stderr
+
+    assert "before the consumer existed" in export_once(cluster, tmp_path / "first")
+    expected = send_stream(cluster, "b")
+    assert "deleted" not in export_once(cluster, tmp_path / "first")
+    cluster.run(*other_export)
+    wait_until_results_are_deleted(cluster)
+    for _ in range(2):
+        assert "destination is new" in export_once(cluster, tmp_path / "second", exit_code=ExitCode.UNAVAILABLE)
+
+    cluster.run("consumer", "delete", "archive")
+    send_stream(cluster, "c")
+    cluster.run(*other_export)
+    wait_until_results_are_deleted(cluster)
+    assert "consumer was deleted" in export_once(cluster, tmp_path / "first", exit_code=ExitCode.UNAVAILABLE)
+    expected += send_stream(cluster, "d")
+    assert "results are missing" in export_once(cluster, tmp_path / "first", "--accept-missing")
+    assert "missing" not in export_once(cluster, tmp_path / "first")
+    assert read_exported_files(tmp_path / "first") == expected
+
+
+@pytest.mark.parametrize("kind", ["files", "postgresql"])
+def test_open_stream_is_exported_once_across_a_recovery(start_cluster, tmp_path, request, kind):
+    cluster = start_cluster(SMALL_CLUSTER)
+    destination, read_events = select_destination(request, tmp_path, kind)
+    path, chunk_options = generate_capture(tmp_path / "open", 1_000_000), ("--chunk-bytes", 10_000)
+    tap = cluster.start("send", *chunk_options, "--rate-mbit-s", 0.2, path)
+    wait_until(lambda: len(get_chunks(parse_lines(cluster.run("results").stdout))) >= 3, "three results exist")
+    tap.kill()
+    export_once(cluster, destination)
+    last_exported_sequence = read_events()[-1]["sequence"]
+
+    # The killed ingress nodes forget which results the sink had, so they compute some of them again.
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")))
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("sink")), lose_disk=True)
+    cluster.up()
+    wait_until(lambda: "empty, corrupt or old" in cluster.run("status", check=False).stdout, "the loss is known")
+    cluster.run("cluster", "recover", "--accept-data-loss")
+    cluster.wait_until_healthy()
+    cluster.run("send", *chunk_options, path)
+    assert cluster.read_results(1)[0]["sequence"] <= last_exported_sequence
+    assert "recovered with data loss" in export_once(cluster, destination)
+    assert read_events() == analyze(path, *chunk_options)
+    assert export_once(cluster, destination) == ""
+
+
+@pytest.mark.parametrize("kind", ["files", "postgresql"])
+def test_result_larger_than_the_sinks_log_is_exported_once(start_cluster, tmp_path, request, kind):
+    log_bytes = 8 << 20
+    cluster = start_cluster(SMALL_CLUSTER, "--set", f"nodes.sink.log_limit_bytes={log_bytes}")
+    destination, read_events = select_destination(request, tmp_path, kind)
+    path = tmp_path / "flows"
+    run_eagerpipe("generate", "--bytes", 2_000_000, "--shape", "one-packet-flows", path)
+    assert len(run_eagerpipe("analyze", path).stdout) > 2 * log_bytes
+    cluster.run("consumer", "create", "archive")
+    cluster.run("send", path)
+    wait_until(lambda: cluster.run("results").stdout, "the first piece exists")
+    # Another process continues the result, and no file becomes complete by its age or size.
+    export_once(cluster, destination)
+    exporter = cluster.start("export", "--consumer", "archive", "--to", destination, "--rotate-interval-s", 3600)
+    wait_until(lambda: cluster.run("results", "--event-type", "chunk").stdout.count('"is_last":true'), "the end")
+    exporter.kill()
+    exporter.wait()
+    export_once(cluster, destination)
+    assert read_events() == analyze(path)
+
+
+def test_database_without_utf8_is_refused_before_any_export(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    for encoding in ("LATIN1", "SQL_ASCII"):
+        database.query(f"CREATE DATABASE {encoding} ENCODING '{encoding}' TEMPLATE template0")
+        url = database.get_url(encoding.lower())
+        assert f"encoding is {encoding}" in export_once(cluster, url, exit_code=ExitCode.BAD_CONFIGURATION)
+    assert "archive" not in cluster.run("consumer", "list").stdout
+
+
+def test_role_without_create_exports_and_only_the_owner_upgrades_tables(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    analyst_url = database.get_url(user="analyst")
+    export_once(cluster, database.url)
+    database.query(
+        "REVOKE CREATE ON SCHEMA public FROM PUBLIC; CREATE ROLE analyst LOGIN; "
+        "GRANT INSERT ON eagerpipe_events TO analyst; "
+        "GRANT SELECT, INSERT, UPDATE ON eagerpipe_exporters, eagerpipe_cursors TO analyst"
+    )
+    expected = send_stream(cluster, "a")
+    assert export_once(cluster, analyst_url) == ""
+
+    database.query(DOWNGRADE_TO_RELEASE_0_1_0)
+    expected += send_stream(cluster, "b")
+    assert "only their owner can upgrade them" in export_once(cluster, analyst_url)
+    expected += send_stream(cluster, "c")
+    assert "upgrading the tables" in export_once(cluster, database.url)
+    assert database.read_events() == expected
