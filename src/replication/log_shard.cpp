@@ -260,6 +260,7 @@ class MappedLogShard final : public LogShard {
   void run_tick() {
     primary_->run_tick();
     follower_->run_tick();
+    restorer_->run_tick();
     restore_source_->run_tick();
     monitor_->sample(primary_->get_link_delay());
   }

@@ -35,9 +35,21 @@ void Restorer::apply_assignment(PartitionId partition, const PartitionInfo* assi
   Restore& restore = restores_[partition];
   if (restore.epoch != assignment->epoch) {
     restore = {.epoch = assignment->epoch};
+    if (assignment->is_loss_accepted) {
+      restore.verifier = std::make_unique<CopyVerifier>(context_.loop, store_, partition,
+                                                        [this, partition, &restore] { advance_restore(partition, restore); });
+    }
   }
   // A node that was awaited may be down now.
   advance_restore(partition, restore);
+}
+
+void Restorer::run_tick() {
+  for (auto& [partition, restore] : restores_) {
+    if (has_new_corruption(partition, restore)) {
+      advance_restore(partition, restore);
+    }
+  }
 }
 
 uint32_t Restorer::get_epoch(PartitionId partition) const {
@@ -47,7 +59,8 @@ uint32_t Restorer::get_epoch(PartitionId partition) const {
 
 std::vector<ShardId> Restorer::list_merged_sources(PartitionId partition) const {
   std::vector<ShardId> sources;
-  if (const auto restore = restores_.find(partition); restore != restores_.end() && !restore->second.merge) {
+  const auto restore = restores_.find(partition);
+  if (restore != restores_.end() && !restore->second.merge && !has_new_corruption(partition, restore->second)) {
     for (const auto& [source, offer] : restore->second.offers) {
       sources.push_back(source);
     }
@@ -65,11 +78,11 @@ void Restorer::add_offer(PrimaryLink& link, Manifest manifest) {
     manifest = {.partition = partition, .session = manifest.session};
   }
   const ShardId source = link.get_primary().primary;
-  auto& [epoch, offers, merge] = restore->second;
+  std::optional<Merge>& merge = restore->second.merge;
   if (merge && merge->source == source) {
     merge.reset();
   }
-  offers[source] = {&link, std::move(manifest)};
+  restore->second.offers[source] = {&link, std::move(manifest)};
   advance_restore(partition, restore->second);
 }
 
@@ -129,9 +142,17 @@ Restorer::Restore* Restorer::find_transfer(const PrimaryLink& link, PartitionId 
   return offer.link == &link && offer.manifest.session == session ? &restore->second : nullptr;
 }
 
+bool Restorer::has_new_corruption(PartitionId partition, const Restore& restore) const {
+  return !std::ranges::includes(restore.requested_indexes, store_.get_partition(partition).get_corrupt_indexes());
+}
+
 void Restorer::advance_restore(PartitionId partition, Restore& restore) {
-  if (restore.merge) {
+  if (restore.merge || (restore.verifier && !restore.verifier->is_done())) {
     return;
+  }
+  if (has_new_corruption(partition, restore)) {
+    restore.requested_indexes = store_.get_partition(partition).get_corrupt_indexes();
+    restore.repeat_merges();
   }
   for (const auto& [source, offer] : restore.offers) {
     if (!offer.is_merged) {
@@ -217,9 +238,7 @@ StepQueue::Result Restorer::finish_merge(PartitionId partition, Restore& restore
   if (header != copy.header && !copy.header.gap.is_unbounded()) {
     store_.set_header(partition, header);
     // The new end of the gap may show that more of an earlier offer is valid.
-    for (auto& [source, other] : restore.offers) {
-      other.is_merged = false;
-    }
+    restore.repeat_merges();
   }
   offer.is_merged = true;
   restore.merge.reset();

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "replication/log_shard.h"
 #include "replication/manifest_comparison.h"
 #include "replication/primary_link.h"
 #include "replication/step_queue.h"
+#include "storage/copy_verifier.h"
 
 namespace eagerpipe::replication {
 
@@ -22,6 +24,8 @@ class Restorer {
 
   /// Starts, continues or, with null, stops restoring the partition.
   void apply_assignment(PartitionId partition, const PartitionInfo* assignment);
+  /// Asks for the entries that have been found corrupt since the last merge.
+  void run_tick();
   /// 0 unless this shard restores the partition.
   uint32_t get_epoch(PartitionId partition) const;
   /// The shards that have nothing more to add to this copy.
@@ -56,6 +60,16 @@ class Restorer {
     uint32_t epoch = 0;
     std::map<ShardId, Offer> offers;
     std::optional<Merge> merge;
+    /// The corrupt entries that the merged offers have been asked for.
+    absl::btree_set<EntryIndex> requested_indexes;
+    /// Before a loss is accepted, all damage must be known. Otherwise the partition would be lost again.
+    std::unique_ptr<CopyVerifier> verifier;
+
+    void repeat_merges() {
+      for (auto& [source, offer] : offers) {
+        offer.is_merged = false;
+      }
+    }
   };
 
   using MergeStep = StepQueue::Result (Restorer::*)(PartitionId, Restore&, int64_t&);
@@ -63,6 +77,7 @@ class Restorer {
   const PartitionInfo& get_assignment(PartitionId partition) const { return (context_.map.get().*table_)[partition]; }
   bool accepts_loss(PartitionId partition) const { return get_assignment(partition).is_loss_accepted; }
   Restore* find_transfer(const PrimaryLink& link, PartitionId partition, SessionId session);
+  bool has_new_corruption(PartitionId partition, const Restore& restore) const;
   /// Starts the next merge, or concludes if there is none.
   void advance_restore(PartitionId partition, Restore& restore);
   void add_merge_step(PartitionId partition, const Merge& merge, MergeStep step);

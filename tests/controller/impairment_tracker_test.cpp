@@ -41,6 +41,22 @@ class ImpairmentTest : public RoleFixture {
   ProbeRequest last_request;
 };
 
+TEST_F(ImpairmentTest, NodeWithARoleErrorReplicatesUntilAPrimaryReportsIt) {
+  const auto still_replicates = [this](Duration now) {
+    RoleView view = make_view();
+    tracker.update(view, now);
+    EXPECT_TRUE(view.observations[1].is_impaired);
+    return view.observations[1].still_replicates;
+  };
+  reports[1][0].role_error = "it cannot reach a sink";
+  EXPECT_TRUE(still_replicates(0s));
+  EXPECT_TRUE(still_replicates(1s));
+  report_follower_fault(0, 1);
+  EXPECT_FALSE(still_replicates(2s));
+  reports[0][0] = {};
+  EXPECT_FALSE(still_replicates(3s));
+}
+
 class LargeRoleImpairmentTest : public ImpairmentTest {
  protected:
   void SetUp() override { start(12, 1); }

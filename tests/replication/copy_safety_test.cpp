@@ -244,6 +244,39 @@ TEST_F(CopySafetyTest, AcceptedLossKeepsEveryIntactEntryOfEveryCopy) {
   expect_two_complete_copies();
 }
 
+TEST_F(CopySafetyTest, AcceptedLossCoversDamageThatNoReadHasFound) {
+  ASSERT_TRUE(cluster_.damage_payload(1, 3));
+  lose_disk(0);
+  cluster_.start_node(0);
+  ASSERT_TRUE(wait_until_lost());
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+    cluster_.damage_payload(node, 7);
+  }
+  model_.partitions[0].live_indexes.erase(3);
+  model_.partitions[0].live_indexes.erase(7);
+  ASSERT_EQ(cluster_.accept_losses().size(), 1U);
+  expect_two_complete_copies();
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount - 2);
+}
+
+TEST_F(SlowBackfillTest, RestoreFetchesAnEntryThatIsDamagedWhileItWaits) {
+  impair_node(1);
+  write_and_commit({.payload_bytes = 100});
+  const NodeId backup = cluster_.get_assignment(0).holders[1].shard.node;
+  // Only the silent retired holder has entry 9 intact, and it lacks entry 11.
+  cluster_.set_silent(1, true);
+  cluster_.get_process(1).process.pause();
+  set_port_rates(backup, 10'000);
+  ASSERT_TRUE(cluster_.damage_payload(0, 9));
+  ASSERT_TRUE(cluster_.run_controller_until([this] { return cluster_.get_assignment(0).is_restoring; }));
+  cluster_.run_controller_until([] { return false; }, 3s);
+  ASSERT_TRUE(cluster_.damage_payload(cluster_.get_assignment(0).holders[0].shard.node, kEntryCount + 1));
+  cluster_.run_controller_until([] { return false; }, 2 * Scrubber::kPassInterval + 3s);
+  cluster_.get_process(1).process.resume();
+  cluster_.set_silent(1, false);
+  expect_two_complete_copies();
+}
+
 TEST_F(CopySafetyTest, AcceptedLossStartsEmptyIfNoHolderRuns) {
   lose_disk(0);
   lose_disk(1);

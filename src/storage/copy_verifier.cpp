@@ -1,0 +1,41 @@
+#include "storage/copy_verifier.h"
+
+namespace eagerpipe {
+namespace {
+
+/// Entries and extents that are visited at a time. Thousands of partitions may be verified at once.
+constexpr size_t kBatchSize = 32;
+
+}  // namespace
+
+CopyVerifier::CopyVerifier(EventLoop& loop, LogStore& store, PartitionId partition, std::function<void()> on_done)
+    : store_(store), partition_(partition), on_done_(std::move(on_done)), task_(loop, [this] { start_reads(); }) {
+  task_.schedule();
+}
+
+void CopyVerifier::start_reads() {
+  reads_.clear();
+  for (size_t count = 0; count < kBatchSize; ++count) {
+    if (entry_ && extent_index_ < entry_->extents.size()) {
+      const Extent& extent = entry_->extents[extent_index_++];
+      ++pending_read_count_;
+      reads_.emplace_back(store_.get_reader(), entry_, extent.payload_offset, extent.size, [this](const Slice&) {
+        if (--pending_read_count_ == 0) {
+          task_.schedule();
+        }
+      });
+    } else if (EntryPointer next = store_.get_partition(partition_).find_next_entry(entry_ ? entry_->fields.index : 0)) {
+      entry_ = std::move(next);
+      extent_index_ = 0;
+    } else if (reads_.empty()) {
+      is_done_ = true;
+      on_done_();
+      return;
+    }
+  }
+  if (reads_.empty()) {
+    task_.schedule();
+  }
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "storage/log_store.h"
+
+namespace eagerpipe {
+
+/// Reads every payload of one partition as fast as the disk allows, which marks the damaged entries as corrupt.
+class CopyVerifier {
+ public:
+  /// `on_done` runs from the event loop.
+  CopyVerifier(EventLoop& loop, LogStore& store, PartitionId partition, std::function<void()> on_done);
+
+  bool is_done() const { return is_done_; }
+
+ private:
+  void start_reads();
+
+  LogStore& store_;
+  const PartitionId partition_;
+  const std::function<void()> on_done_;
+  /// The next extent to read; `entry_` is null before the first entry.
+  EntryPointer entry_;
+  size_t extent_index_ = 0;
+  std::list<PayloadRead> reads_;
+  size_t pending_read_count_ = 0;
+  bool is_done_ = false;
+  Task task_;
+};
+
+}  // namespace eagerpipe
