@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "eagerpipe/bytes.h"
 #include "eagerpipe/stream.h"
@@ -48,12 +49,13 @@ class Tap {
   std::unique_ptr<Implementation> implementation_;
 };
 
-/// The events of one chunk.
+/// The events of one chunk, or a piece of them (Consumer::is_result_partial).
 struct ChunkResult {
   StreamInfo stream;
   uint64_t sequence = 0;
+  /// The stream ends with these lines.
   bool is_last = false;
-  /// JSON Lines.
+  /// Whole JSON Lines.
   std::string lines;
 };
 
@@ -63,14 +65,29 @@ class Consumer {
   /// By partition, the index of the last result that was read.
   using Cursors = std::map<uint32_t, uint64_t>;
 
+  enum class Start : uint8_t {
+    /// After the given cursors, or after the committed ones if those are later.
+    kAfterCommittedCursors,
+    /// After the given cursors, so that a destination that has lost results gets those that the sink retains again.
+    kAfterGivenCursors,
+  };
+
   /// `name` is from `eagerpipe consumer create`. If it is empty, this reads the retained results of the credential's
-  /// tenant and holds none back from deletion. Reading starts after `cursors`, or after the committed ones if later.
+  /// tenant and holds none back from deletion. The default start is kAfterCommittedCursors.
   Consumer(const ClientOptions& options, const std::string& name, const Cursors& cursors = {});
+  Consumer(const ClientOptions& options, const std::string& name, const Cursors& cursors, Start start);
   ~Consumer();
 
   /// Returns nothing if every result that existed at the start is read, and no new one arrives within `max_wait`.
   /// It may wait 100 ms longer.
   std::optional<ChunkResult> read_result(std::chrono::milliseconds max_wait = {});
+
+  /// Whether the latest result of read_result is a piece of a large one, which the stream's next result continues.
+  bool is_result_partial() const;
+
+  /// Describes the results that the sink could not send since the last call, because it had deleted or lost them. Of
+  /// more than 10,000 descriptions, it returns the latest. A summary also goes to stderr.
+  std::vector<std::string> take_missing_results();
 
   /// Covers every result that read_result has returned. For exactly-once output, store it atomically with them.
   const Cursors& get_cursors() const;

@@ -10,6 +10,9 @@
 namespace eagerpipe {
 namespace {
 
+/// Bounds the memory of a caller that never takes the descriptions.
+constexpr size_t kMaxMissingResultsCount = 10'000;
+
 Subscribe find_subscription(const ClusterMap& map, const std::string& name, const std::string& tenant) {
   if (name.empty()) {
     return {.tenant = tenant};
@@ -44,12 +47,17 @@ class Consumer::Implementation {
         cursors_(cursors),
         uncommitted_cursors_(std::move(cursors)),
         connection_(std::move(connection)),
-        reader_(*connection_,
-                {.subscription = subscription, .start_cursors = list_cursors(cursors_, connection_->wait_for_map())},
-                timeout, [this](const ResultHeader& header, ByteView lines) {
-                  queue_.emplace_back(header.cursor, ChunkResult{header.stream, header.sequence, header.is_last,
-                                                                 std::string(to_text(lines))});
-                }) {}
+        reader_(
+            *connection_,
+            {.subscription = subscription, .start_cursors = list_cursors(cursors_, connection_->wait_for_map())},
+            timeout,
+            [this](const ResultHeader& header, ByteView lines) {
+              queue_.push_back(
+                  {header.cursor,
+                   ChunkResult{header.stream, header.sequence, header.is_last, std::string(to_text(lines))},
+                   header.is_partial});
+            },
+            [this](const ResultsMissing& missing) { add_missing_results(missing); }) {}
 
   std::optional<ChunkResult> read_result(Duration max_wait) {
     connection_->check_no_failure();
@@ -58,16 +66,26 @@ class Consumer::Implementation {
     // The loop runs at least once, so that a caller that never waits still receives new results.
     bool has_run = false;
     reader_.run_until([&] {
+      for (; !queue_.empty() && !queue_.front().result; queue_.pop_front()) {
+        advance_cursor(queue_.front().cursor);
+      }
       return !queue_.empty() || (std::exchange(has_run, true) && reader_.is_caught_up() && loop.get_time() >= deadline);
     });
     if (queue_.empty()) {
       reader_.check_no_partition_lost();
       return std::nullopt;
     }
-    auto [cursor, result] = std::move(queue_.front());
+    QueuedItem item = std::move(queue_.front());
     queue_.pop_front();
-    cursors_[cursor.partition] = uncommitted_cursors_[cursor.partition] = cursor.index;
-    return std::move(result);
+    advance_cursor(item.cursor);
+    is_result_partial_ = item.is_partial;
+    return std::move(item.result);
+  }
+
+  bool is_result_partial() const { return is_result_partial_; }
+  std::vector<std::string> take_missing_results() {
+    const auto descriptions = std::exchange(missing_results_, {});
+    return {descriptions.begin(), descriptions.end()};
   }
 
   const Cursors& get_cursors() const { return cursors_; }
@@ -86,22 +104,53 @@ class Consumer::Implementation {
   }
 
  private:
+  struct QueuedItem {
+    PartitionCursor cursor;
+    /// Nothing if the cursor only passes missing results.
+    std::optional<ChunkResult> result;
+    bool is_partial = false;
+  };
+
+  void advance_cursor(const PartitionCursor& cursor) {
+    cursors_[cursor.partition] = uncommitted_cursors_[cursor.partition] = cursor.index;
+  }
+
+  void add_missing_results(const ResultsMissing& missing) {
+    reader_.print_missing_results(missing);
+    missing_results_.push_back(describe_missing_results(missing));
+    if (missing_results_.size() > kMaxMissingResultsCount) {
+      missing_results_.pop_front();
+    }
+    if (missing.advances_cursor()) {
+      queue_.push_back({missing.cursor});
+    }
+  }
+
   bool is_named_;
+  bool is_result_partial_ = false;
+  std::deque<std::string> missing_results_;
   Cursors cursors_;
   Cursors uncommitted_cursors_;
   /// What one iteration of the loop has received. The loop reads no more until this is empty.
-  std::deque<std::pair<PartitionCursor, ChunkResult>> queue_;
+  std::deque<QueuedItem> queue_;
   std::unique_ptr<ClusterConnection> connection_;
   ResultReader reader_;
 };
 
-Consumer::Consumer(const ClientOptions& options, const std::string& name, const Cursors& cursors) {
+Consumer::Consumer(const ClientOptions& options, const std::string& name, const Cursors& cursors)
+    : Consumer(options, name, cursors, Start::kAfterCommittedCursors) {}
+
+Consumer::Consumer(const ClientOptions& options, const std::string& name, const Cursors& cursors, Start start) {
   const ClientConfig config = load_client_config(options.cluster);
-  auto connection = std::make_unique<ClusterConnection>(config, CredentialKind::kConsumer, options.timeout);
-  const Subscribe subscription = find_subscription(connection->wait_for_map(), name, config.tenant);
-  // The subscription's tenant decides which credential reads it.
-  if (const CredentialKind kind = get_reader_kind(config, subscription.tenant); kind != CredentialKind::kConsumer) {
-    connection = std::make_unique<ClusterConnection>(config, kind, options.timeout);
+  // A tenant's credential neither sees nor reads every consumer.
+  const bool is_administrator = !name.empty() && config.credentials.contains(CredentialKind::kAdmin);
+  auto connection = std::make_unique<ClusterConnection>(
+      config, is_administrator ? CredentialKind::kAdmin : get_reader_kind(config, config.tenant), options.timeout);
+  Subscribe subscription = find_subscription(connection->wait_for_map(), name, config.tenant);
+  subscription.ignores_committed_cursors = start == Start::kAfterGivenCursors;
+  if (subscription.tenant.empty()) {
+    // This throws an error that names the missing credential.
+    config.get_credential(CredentialKind::kAdmin);
   }
   implementation_ = std::make_unique<Implementation>(std::move(connection), options.timeout, subscription, cursors);
 }
@@ -110,6 +159,14 @@ Consumer::~Consumer() = default;
 
 std::optional<ChunkResult> Consumer::read_result(std::chrono::milliseconds max_wait) {
   return implementation_->read_result(max_wait);
+}
+
+bool Consumer::is_result_partial() const {
+  return implementation_->is_result_partial();
+}
+
+std::vector<std::string> Consumer::take_missing_results() {
+  return implementation_->take_missing_results();
 }
 
 const Consumer::Cursors& Consumer::get_cursors() const {

@@ -6,6 +6,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/unread_results.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -58,6 +60,9 @@ class HealthChecker {
     check_controllers();
     for (const auto& [name, status] : snapshot_.statuses) {
       check_shards(name, status);
+    }
+    for (const std::string& cause : describe_unread_results(snapshot_, is_sink_log_nearly_full_)) {
+      report(ExitCode::kDegraded, "{}", cause);
     }
     return health_;
   }
@@ -134,8 +139,8 @@ class HealthChecker {
       return;
     }
     const json leader = client_.post_json(url, "/controller/status");
-    if (leader["is_recovering_map"]) {
-      report(ExitCode::kDegraded, "etcd has lost the map, and the leader waits for more ingress and sink nodes");
+    for (const json& problem : leader["problems"]) {
+      report(ExitCode::kDegraded, "{}", problem.get<std::string>());
     }
     for (const auto& [name, reason] : leader["impaired_nodes"].items()) {
       report(ExitCode::kDegraded, "node {} gets no partitions: {}", name, reason.get<std::string>());
@@ -153,29 +158,16 @@ class HealthChecker {
       const json& log = shard["log"];
       const double fraction = log.is_null() ? 0 : log["used_bytes"].get<double>() / log["capacity_bytes"].get<double>();
       if (fraction > kLogWarningFraction) {
-        report(ExitCode::kDegraded, "a log of node {} is {:.0f}% full{}", name, 100 * fraction, explain_full_log(role));
+        report(ExitCode::kDegraded, "a log of node {} is {:.0f}% full", name, 100 * fraction);
+        is_sink_log_nearly_full_ |= status["role"] == kSinkRole;
       }
     }
-  }
-
-  static std::string explain_full_log(const json& role) {
-    if (!role.contains("consumers")) {
-      return "";
-    }
-    const json& consumers = role["consumers"];
-    if (consumers.empty()) {
-      return "; results stay until a consumer has read them, and there is no consumer";
-    }
-    const json& slowest = *std::max_element(
-        consumers.begin(), consumers.end(),
-        [](const json& left, const json& right) { return left["unread_bytes"] < right["unread_bytes"]; });
-    return fmt::format("; consumer {} has not read {} bytes", slowest["name"].get<std::string>(),
-                       slowest["unread_bytes"].get<uint64_t>());
   }
 
   const AdminClient& client_;
   const ClusterSnapshot& snapshot_;
   ClusterHealth health_;
+  bool is_sink_log_nearly_full_ = false;
 };
 
 }  // namespace

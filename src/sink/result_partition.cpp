@@ -1,160 +1,283 @@
 #include "sink/result_partition.h"
 
 #include <algorithm>
-#include <optional>
+#include <set>
+#include <span>
 
-#include <xxhash.h>
+#include "base/error.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
 namespace {
 
-// The kinds of entry, in the low bits of its key. Their metadata is stored data: a new field needs serialize_appended.
-enum EntryKind : uint8_t { kStream = 0, kResult = 1, kCursor = 2, kTrim = 3 };
+using Kind = SinkEntryKind;
 
-/// Entries of version 0.1.0 continue with a list of hops and 9 more bytes, which are ignored.
-struct StreamEntry {
-  StreamInfo info;
-  StreamEpoch epoch;
-  uint64_t result_count = 0;
-  bool is_ended = false;
+/// An entry has four releases, and a fence needs one for its predecessor.
+constexpr size_t kStreamCountPerFence = 3;
 
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(info, epoch, result_count, is_ended);
-  }
-};
-
-struct ResultEntry {
-  uint64_t stream_id = 0;
-  uint64_t sequence = 0;
-  uint32_t wall_time_s = 0;
-  bool is_last = false;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(stream_id, sequence, wall_time_s, is_last);
-  }
-};
-
-uint64_t get_tenant_key(const std::string& tenant, EntryKind kind) {
-  return (XXH3_64bits(tenant.data(), tenant.size()) & ~kEntryKindMask) | kind;
+uint64_t get_log_bytes(uint64_t payload_bytes, size_t entry_count = 1) {
+  return payload_bytes + entry_count * kEntryChargeBytes;
 }
 
-constexpr int kConsumerIdShift = 3;
-
-uint64_t get_cursor_key(uint64_t consumer_id) {
-  return consumer_id << kConsumerIdShift | kCursor;
+/// Entries are loaded out of order, so only a later position counts.
+void advance_stream(SinkStream& stream, ResultPosition position, const ResultPrefix& prefix, bool is_ended) {
+  if (position > stream.appended) {
+    stream.appended = stream.committed = position;
+    stream.prefix = prefix;
+  }
+  stream.is_ended |= is_ended;
 }
 
 }  // namespace
 
-ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log, PartitionId id)
-    : context_(context), log_(log), id_(id) {
-  // A stream's entry may follow its results, which need its tenant.
-  for (const bool loads_streams : {true, false}) {
-    log.visit_entries(id, [&](const EntryView& entry) {
-      if (((entry.key & kEntryKindMask) == kStream) == loads_streams) {
-        apply(entry);
-      }
-    });
+ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log, TenantAccounts& accounts,
+                                 PartitionId id)
+    : context_(context),
+      log_(log),
+      accounts_(accounts),
+      id_(id),
+      committed_index_(log.get_next_index(id) - 1),
+      recovery_index_(committed_index_ >> kHistoryIndexShift << kHistoryIndexShift),
+      last_gap_index_(recovery_index_) {
+  // Results go last, because they need their streams' entries, which may follow them.
+  log.visit_entries(id, [this](const EntryView& entry) { load_entry(entry); });
+  log.visit_entries(id, [this](const EntryView& entry) { load_result(entry); });
+  bound_old_trims();
+  for (const auto& [key, trim] : trims_) {
+    last_gap_index_ = std::max(last_gap_index_, trim.last_index);
   }
-  committed_index_ = log.get_next_index(id) - 1;
+  for (auto& [stream_id, stream] : streams_) {
+    stream.expected = stream.expected.value_or(stream.committed);
+    update_idle_list(stream);
+  }
+  update_accounts();
 }
 
-SinkStream& ResultPartition::get_stream(uint64_t stream_id, const StreamInfo& info) {
-  const auto [position, is_new] = streams_.try_emplace(stream_id);
-  if (is_new) {
-    position->second = {.id = stream_id, .info = info, .last_result_time = context_.loop.get_time()};
+void ResultPartition::load_entry(const EntryView& entry) {
+  const Kind kind = get_sink_entry_kind(entry.key);
+  if (entry.metadata.empty()) {
+    if (kind == Kind::kTrim) {
+      trims_[entry.key] = {.last_index = entry.index};
+    }
+  } else if (kind == Kind::kStream) {
+    const auto state = decode<StreamEntry>(entry.metadata);
+    SinkStream& stream = get_stream(entry.key, state.info);
+    stream.epoch = std::max(stream.epoch, state.epoch);
+    stream.logged = std::max(stream.logged, state.position);
+    stream.expected.reset();
+    advance_stream(stream, state.position, state.prefix, state.is_ended);
+  } else if (kind == Kind::kCursor) {
+    EntryIndex& cursor = cursors_[entry.key >> kConsumerIdShift];
+    cursor = std::max(cursor, decode<EntryIndex>(entry.metadata));
+  } else if (kind == Kind::kTrim) {
+    trims_[entry.key] = decode<TrimEntry>(entry.metadata);
+  } else if (kind == Kind::kPartitionFence) {
+    fence_ = std::max(fence_, decode<StreamEpoch>(entry.metadata));
   }
-  return position->second;
+}
+
+void ResultPartition::load_result(const EntryView& entry) {
+  if (get_sink_entry_kind(entry.key) != Kind::kResult) {
+    return;
+  }
+  const auto result = decode<ResultEntry>(entry.metadata);
+  // Only a recovery can have lost the stream's entry.
+  if (SinkStream* stream = find_stream(result.stream_id)) {
+    if (!stream->expected && !trims_.contains(get_tenant_key(stream->info.tenant, Kind::kTrim))) {
+      stream->expected.emplace();
+    }
+    stream->retained_bytes += get_log_bytes(entry.payload_bytes);
+    advance_stream(*stream, result.position.get_next(result.is_partial()), result.prefix, result.is_last);
+    add_record(*stream, entry, result);
+  }
+}
+
+/// A trim of version 0.1.0 does not say where it ended. It ended before the tenant's oldest result, and no consumer
+/// that has a cursor may be told that it has missed a result.
+void ResultPartition::bound_old_trims() {
+  for (const auto& [tenant, results] : results_) {
+    if (const auto trim = trims_.find(get_tenant_key(tenant, Kind::kTrim));
+        trim != trims_.end() && trim->second.tenant.empty()) {
+      trim->second.last_index = std::min(trim->second.last_index, results.records.front().index - 1);
+    }
+  }
+  for (auto& [key, trim] : trims_) {
+    for (auto cursor = cursors_.begin(); trim.tenant.empty() && cursor != cursors_.end(); ++cursor) {
+      trim.last_index = std::min(trim.last_index, cursor->second);
+    }
+  }
 }
 
 ResultPartition::Commit ResultPartition::apply(const EntryView& entry) {
   committed_index_ = entry.index;
-  // An entry without metadata only releases others.
-  if (entry.metadata.empty()) {
+  // The other kinds took effect when they were appended.
+  const Kind kind = get_sink_entry_kind(entry.key);
+  if (kind == Kind::kCursor && !entry.metadata.empty()) {
+    load_entry(entry);
+    update_accounts();
+    return {.consumer_id = entry.key >> kConsumerIdShift};
+  }
+  if (kind == Kind::kStream) {
+    SinkStream* stream = find_stream(entry.key);
+    if (stream != nullptr) {
+      // The entry is ahead of the results if the stream continues after lost ones.
+      stream->committed = std::max(stream->committed, decode<StreamEntry>(entry.metadata).position);
+    }
+    return {.stream = stream};
+  }
+  if (kind != Kind::kResult) {
     return {};
   }
-  const uint64_t kind = entry.key & kEntryKindMask;
-  if (kind == kCursor) {
-    const uint64_t consumer_id = entry.key >> kConsumerIdShift;
-    cursors_[consumer_id] = std::max(cursors_[consumer_id], decode<EntryIndex>(entry.metadata));
-    return {.consumer_id = consumer_id};
-  }
-  SinkStream* stream = nullptr;
-  if (kind == kStream) {
-    const auto state = decode<StreamEntry>(entry.metadata);
-    stream = &get_stream(entry.key, state.info);
-    stream->epoch = std::max(stream->epoch, state.epoch);
-    stream->logged_count = std::max(stream->logged_count, state.result_count);
-    stream->committed_count = std::max(stream->committed_count, state.result_count);
-    stream->is_ended |= state.is_ended;
-  } else {
-    const auto result = decode<ResultEntry>(entry.metadata);
-    const auto position = streams_.find(result.stream_id);
-    if (position == streams_.end()) {
-      return {};
-    }
-    stream = &position->second;
-    stream->committed_count = std::max(stream->committed_count, result.sequence + 1);
-    stream->is_ended |= result.is_last;
-    stream->last_result_time = context_.loop.get_time();
-    ++stream->retained_count;
-    Results& results = results_[stream->info.tenant];
-    const uint64_t offset = results.empty() ? 0 : results.back().tenant_offset + results.back().byte_count;
-    results.push_back(
-        {entry.index, stream, result.sequence, entry.payload_bytes, offset, result.wall_time_s, result.is_last});
-  }
-  stream->appended_count = std::max(stream->appended_count, stream->committed_count);
-  return {.stream = stream, .is_result = kind == kResult};
+  const auto result = decode<ResultEntry>(entry.metadata);
+  SinkStream& stream = streams_.at(result.stream_id);
+  stream.committed = result.position.get_next(result.is_partial());
+  EAGERPIPE_CHECK(stream.committed <= stream.appended && stream.retained_bytes > 0);
+  add_record(stream, entry, result);
+  return {.stream = &stream, .is_result = true};
 }
 
-EntryIndex ResultPartition::append_entry(uint64_t key, ByteView metadata, std::initializer_list<Release> releases) {
+void ResultPartition::add_record(SinkStream& stream, const EntryView& entry, const ResultEntry& result) {
+  if (recovery_index_ != 0 && stream.expected && *stream.expected < result.position) {
+    first_lost_sequences_[entry.index] = stream.expected->sequence;
+  }
+  stream.expected = result.position.get_next(result.is_partial());
+  TenantResults& results = results_[stream.info.tenant];
+  results.account = stream.tenant;
+  Records& records = results.records;
+  const uint64_t offset = records.empty() ? 0 : records.back().tenant_offset + records.back().byte_count;
+  records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset,
+                     static_cast<uint32_t>(entry.payload_bytes), result.wall_time_s, result.position.piece_index,
+                     result.is_last, result.is_partial(), result.continues_line});
+  set_unread_bytes(results, results.unread_bytes + get_log_bytes(entry.payload_bytes));
+}
+
+void ResultPartition::close() {
+  for (auto& [tenant, results] : results_) {
+    results.account->unread_bytes -= std::exchange(results.unread_bytes, 0);
+  }
+  unlink();
+}
+
+size_t ResultPartition::count_results_and_streams() const {
+  size_t count = streams_.size();
+  for (const auto& [tenant, results] : results_) {
+    count += results.records.size();
+  }
+  return count;
+}
+
+SinkStream* ResultPartition::find_stream(uint64_t stream_id) {
+  const auto stream = streams_.find(stream_id);
+  return stream == streams_.end() ? nullptr : &stream->second;
+}
+
+SinkStream& ResultPartition::get_stream(uint64_t stream_id, const StreamInfo& info) {
+  const auto [position, is_new] = streams_.try_emplace(stream_id);
+  SinkStream& stream = position->second;
+  if (is_new) {
+    stream.id = stream_id;
+    stream.info = info;
+    stream.tenant = &accounts_.get_account(info.tenant);
+    stream.expected.emplace();
+  }
+  return stream;
+}
+
+void ResultPartition::set_route(SinkStream& stream, SinkRoute* route) {
+  stream.route = route;
+  update_idle_list(stream);
+}
+
+void ResultPartition::update_idle_list(SinkStream& stream) {
+  stream.unlink();
+  if (stream.route == nullptr && stream.retained_bytes == 0) {
+    stream.idle_time = context_.loop.get_time();
+    idle_streams_.push(stream);
+  }
+}
+
+EntryIndex ResultPartition::append_entry(EntryHeader header) {
   const auto writer = log_.begin_release_entry(id_);
   if (writer == nullptr) {
     return 0;
   }
-  EntryHeader header{.key = key, .metadata = metadata, .releases = releases};
   // Each entry replaces the older ones of its key.
-  header.releases.push_back({key, log_.get_next_index(id_)});
+  header.releases.push_back({header.key, log_.get_next_index(id_)});
   return writer->finish(header);
 }
 
 EntryIndex ResultPartition::append_stream_entry(SinkStream& stream) {
-  const StreamEntry entry{stream.info, stream.epoch, stream.appended_count, stream.is_ended};
-  const EntryIndex index = append_entry(stream.id, encode_temporary(entry), {});
-  stream.logged_count = index == 0 ? stream.logged_count : stream.appended_count;
+  const Bytes metadata =
+      encode(StreamEntry{stream.info, stream.epoch, stream.appended, stream.is_ended, stream.prefix});
+  const EntryIndex index = append_entry({.key = stream.id, .metadata = metadata});
+  stream.logged = index == 0 ? stream.logged : stream.appended;
   return index;
 }
 
-bool ResultPartition::append_cursor(uint64_t consumer_id, EntryIndex index) {
-  return append_entry(get_cursor_key(consumer_id), encode_temporary(index), {}) != 0;
+void ResultPartition::append_result(SinkStream& stream, EntryWriter& writer, uint64_t byte_count, ResultEntry entry) {
+  entry.stream_id = stream.id;
+  entry.position = stream.appended;
+  entry.wall_time_s = static_cast<uint32_t>(context_.loop.get_wall_time_s());
+  stream.appended = entry.position.get_next(entry.is_partial());
+  stream.prefix = entry.prefix;
+  stream.is_ended = entry.is_last;
+  stream.retained_bytes += get_log_bytes(byte_count);
+  writer.finish({.key = get_tenant_key(stream.info.tenant, Kind::kResult), .metadata = encode_temporary(entry)});
 }
 
-void ResultPartition::append_result(SinkStream& stream, EntryWriter& writer, bool is_last) {
-  const ResultEntry entry{stream.id, stream.appended_count++, static_cast<uint32_t>(context_.loop.get_wall_time_s()),
-                          is_last};
-  stream.is_ended = is_last;
-  writer.finish({.key = get_tenant_key(stream.info.tenant, kResult), .metadata = encode_temporary(entry)});
-}
-
-ResultPartition::Results::const_iterator ResultPartition::find_after(const Results& results, EntryIndex index) {
+ResultPartition::Records::const_iterator ResultPartition::find_after(const Records& records, EntryIndex index) {
   // Readers are usually at the end.
-  if (results.empty() || results.back().index <= index) {
-    return results.end();
+  if (records.empty() || records.back().index <= index) {
+    return records.end();
   }
-  return std::ranges::upper_bound(results, index, {}, &ResultRecord::index);
+  return std::ranges::upper_bound(records, index, {}, &ResultRecord::index);
+}
+
+uint64_t ResultPartition::count_bytes_from(const Records& records, const Records::const_iterator& first) {
+  return first == records.end() ? 0 : records.back().tenant_offset + records.back().byte_count - first->tenant_offset;
 }
 
 const ResultRecord* ResultPartition::find_next_result(const std::string& tenant, EntryIndex index) const {
   const ResultRecord* next = nullptr;
   for (const auto& [name, results] : results_) {
-    if (const auto result = tenant.empty() || tenant == name ? find_after(results, index) : results.end();
-        result != results.end() && (next == nullptr || result->index < next->index)) {
+    const Records& records = results.records;
+    if (const auto result = tenant.empty() || tenant == name ? find_after(records, index) : records.end();
+        result != records.end() && (next == nullptr || result->index < next->index)) {
       next = &*result;
     }
   }
   return next;
+}
+
+std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& tenant, EntryIndex index) const {
+  if (index >= last_gap_index_) {
+    return std::nullopt;
+  }
+  std::optional<ResultsMissing> next;
+  if (index < recovery_index_) {
+    next = {.cause = ResultsMissing::Cause::kRecovered, .cursor = {id_, recovery_index_}};
+  }
+  const uint64_t tenant_key = get_tenant_key(tenant, Kind::kTrim);
+  for (const auto& [key, trim] : trims_) {
+    if ((tenant.empty() || key == tenant_key) && index < trim.last_index &&
+        (!next || trim.last_index < next->cursor.index)) {
+      next = {.cursor = {id_, trim.last_index}, .stream = {.tenant = trim.tenant}, .wall_time_s = trim.wall_time_s};
+    }
+  }
+  return next;
+}
+
+std::optional<ResultsMissing> ResultPartition::find_lost_results(const ResultRecord& result) const {
+  const auto lost = first_lost_sequences_.find(result.index);
+  if (lost == first_lost_sequences_.end()) {
+    return std::nullopt;
+  }
+  return ResultsMissing{.cause = ResultsMissing::Cause::kLost,
+                        .cursor = {id_, result.index},
+                        .stream = result.stream->info,
+                        .first_sequence = lost->second,
+                        .last_sequence = result.sequence - (result.piece_index == 0 ? 1 : 0),
+                        .stream_id = result.stream->id};
 }
 
 EntryIndex ResultPartition::get_cursor(uint64_t consumer_id) const {
@@ -162,62 +285,140 @@ EntryIndex ResultPartition::get_cursor(uint64_t consumer_id) const {
   return cursor == cursors_.end() ? 0 : cursor->second;
 }
 
-uint64_t ResultPartition::count_unread_bytes(const ConsumerInfo& consumer) const {
-  uint64_t byte_count = 0;
-  for (const auto& [tenant, results] : results_) {
-    const auto first = find_after(results, get_cursor(consumer.id));
-    if ((consumer.tenant.empty() || consumer.tenant == tenant) && first != results.end()) {
-      byte_count += results.back().tenant_offset + results.back().byte_count - first->tenant_offset;
-    }
-  }
-  return byte_count;
+bool ResultPartition::append_cursor(uint64_t consumer_id, EntryIndex index) {
+  return append_entry({.key = get_cursor_key(consumer_id), .metadata = encode(index)}) != 0;
 }
 
-void ResultPartition::release_entries(const SinkSettings& settings) {
-  for (auto& [tenant, results] : results_) {
-    trim_results(tenant, results, settings.retention);
+void ResultPartition::count_unread_bytes(std::map<std::string, std::map<uint64_t, uint64_t>>& counts) const {
+  for (const auto& [tenant, results] : results_) {
+    for (const uint64_t consumer_id : results.account->consumer_ids) {
+      counts[tenant][consumer_id] +=
+          count_bytes_from(results.records, find_after(results.records, get_cursor(consumer_id)));
+    }
   }
-  std::erase_if(results_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+EntryIndex ResultPartition::get_read_index(const TenantAccount& account) const {
+  EntryIndex index = account.consumer_ids.empty() ? 0 : UINT64_MAX;
+  for (const uint64_t consumer_id : account.consumer_ids) {
+    index = std::min(index, get_cursor(consumer_id));
+  }
+  return index;
+}
+
+void ResultPartition::update_accounts() {
+  for (auto& [tenant, results] : results_) {
+    const Records& records = results.records;
+    const auto first = find_after(records, get_read_index(*results.account));
+    set_unread_bytes(results, get_log_bytes(count_bytes_from(records, first), records.end() - first));
+  }
+}
+
+void ResultPartition::set_unread_bytes(TenantResults& results, uint64_t unread_bytes) {
+  results.account->replace_unread_bytes(results.unread_bytes, unread_bytes, context_.loop.get_time());
+  results.unread_bytes = unread_bytes;
+}
+
+size_t ResultPartition::release_results(Duration retention, size_t max_count) {
+  size_t count = 0;
+  for (auto& [tenant, results] : results_) {
+    count += trim_results(tenant, results, retention, max_count - count);
+  }
+  std::erase_if(results_, [](const auto& entry) {
+    EAGERPIPE_CHECK(!entry.second.records.empty() || entry.second.unread_bytes == 0);
+    return entry.second.records.empty();
+  });
 
   const ClusterMap& map = context_.map.get();
-  const auto release_key = [this](uint64_t key) {
-    return append_entry(key, {}, {{key, log_.get_next_index(id_) + 1}}) != 0;
-  };
   std::erase_if(cursors_, [&](const auto& cursor) {
     // A consumer that is newer than this shard's map is not deleted.
+    const uint64_t key = get_cursor_key(cursor.first);
     return cursor.first <= map.version && std::ranges::count(map.consumers, cursor.first, &ConsumerInfo::id) == 0 &&
-           release_key(get_cursor_key(cursor.first));
+           append_entry({.key = key, .releases = {{key, log_.get_next_index(id_) + 1}}}) != 0;
   });
-  const bool is_ingress_active = map.ingress_partitions[id_].state == PartitionState::kActive;
-  const TimePoint now = context_.loop.get_time();
-  for (auto position = streams_.begin(); position != streams_.end();) {
-    SinkStream& stream = position->second;
-    // An ingress partition that returns may replay a stream whose end it has not logged.
-    stream.last_result_time = is_ingress_active ? stream.last_result_time : now;
-    const bool is_expired = stream.is_ended && stream.retained_count == 0 && stream.route == nullptr &&
-                            now - stream.last_result_time > settings.tombstone_lifetime;
-    position = is_expired && release_key(stream.id) ? streams_.erase(position) : std::next(position);
-  }
+  return count;
 }
 
-void ResultPartition::trim_results(const std::string& tenant, Results& results, Duration retention) {
-  std::optional<EntryIndex> min_cursor;
-  for (const ConsumerInfo& consumer : context_.map.get().consumers) {
-    if (consumer.tenant.empty() || consumer.tenant == tenant) {
-      min_cursor = std::min(min_cursor.value_or(UINT64_MAX), get_cursor(consumer.id));
-    }
-  }
-  const int64_t max_wall_time_s = context_.loop.get_wall_time_s() - retention / 1s;
-  auto end = results.begin();
-  for (; end != results.end() && end->index <= min_cursor.value_or(0) && end->wall_time_s <= max_wall_time_s; ++end) {
-    if (end->sequence >= end->stream->logged_count && append_stream_entry(*end->stream) == 0) {
+size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& results, Duration retention,
+                                     size_t max_count) {
+  const EntryIndex read_index = get_read_index(*results.account);
+  // After the wall clock has stepped back, a result's age is negative. It must not keep space that is needed.
+  const int64_t max_wall_time_s = retention < 1s ? INT64_MAX : context_.loop.get_wall_time_s() - retention / 1s;
+  Records& records = results.records;
+  size_t count = 0;
+  for (; count < std::min(records.size(), max_count); ++count) {
+    const ResultRecord& record = records[count];
+    if (record.index > read_index || record.wall_time_s > max_wall_time_s ||
+        (ResultPosition{record.sequence, record.piece_index} >= record.stream->logged &&
+         append_stream_entry(*record.stream) == 0)) {
       break;
     }
   }
-  if (end != results.begin() && append_entry(get_tenant_key(tenant, kTrim), {},
-                                             {{get_tenant_key(tenant, kResult), std::prev(end)->index + 1}}) != 0) {
-    std::for_each(results.begin(), end, [](const ResultRecord& result) { --result.stream->retained_count; });
-    results.erase(results.begin(), end);
+  if (count == 0) {
+    return 0;
+  }
+  const TrimEntry trim{tenant, records[count - 1].index, records[count - 1].wall_time_s};
+  const uint64_t key = get_tenant_key(tenant, Kind::kTrim);
+  if (append_entry({key, encode(trim), {{get_tenant_key(tenant, Kind::kResult), trim.last_index + 1}}}) == 0) {
+    return 0;
+  }
+  trims_[key] = trim;
+  last_gap_index_ = std::max(last_gap_index_, trim.last_index);
+  for (size_t i = 0; i < count; ++i, records.pop_front()) {
+    SinkStream& stream = *records.front().stream;
+    stream.retained_bytes -= get_log_bytes(records.front().byte_count);
+    update_idle_list(stream);
+    first_lost_sequences_.erase(records.front().index);
+  }
+  return count;
+}
+
+bool ResultPartition::has_idle_stream(Duration min_idle_time) {
+  if (idle_streams_.empty()) {
+    return false;
+  }
+  SinkStream& oldest = idle_streams_.pop();
+  idle_streams_.push_front(oldest);
+  return context_.loop.get_time() - oldest.idle_time > min_idle_time;
+}
+
+std::vector<uint64_t> ResultPartition::take_idle_streams(Duration min_idle_time, size_t max_count) {
+  std::vector<uint64_t> stream_ids;
+  while (stream_ids.size() < max_count && has_idle_stream(min_idle_time)) {
+    SinkStream& stream = idle_streams_.pop();
+    stream_ids.push_back(stream.id);
+    update_idle_list(stream);
+  }
+  return stream_ids;
+}
+
+void ResultPartition::release_streams(const FinishedStreams& finished) {
+  std::vector<const SinkStream*> streams;
+  // A former ingress primary may still have a route for a stream that its successor has finished.
+  StreamEpoch fence = std::max(fence_, StreamEpoch{finished.epoch.partition_epoch, 0});
+  for (const uint64_t stream_id : std::set(finished.stream_ids.begin(), finished.stream_ids.end())) {
+    // A former ingress primary does not know the streams that its successor has created.
+    if (const SinkStream* stream = find_stream(stream_id);
+        stream != nullptr && stream->is_linked() && stream->epoch < finished.epoch) {
+      streams.push_back(stream);
+      fence = std::max(fence, stream->epoch);
+    }
+  }
+  const Bytes metadata = encode(fence);
+  for (std::span rest(streams); !rest.empty();) {
+    const auto batch = rest.first(std::min(rest.size(), kStreamCountPerFence));
+    EntryHeader header{.key = static_cast<uint64_t>(Kind::kPartitionFence), .metadata = metadata};
+    for (const SinkStream* stream : batch) {
+      header.releases.push_back({stream->id, log_.get_next_index(id_)});
+    }
+    if (append_entry(std::move(header)) == 0) {
+      return;
+    }
+    fence_ = fence;
+    for (const SinkStream* stream : batch) {
+      streams_.erase(uint64_t{stream->id});
+    }
+    rest = rest.subspan(batch.size());
   }
 }
 

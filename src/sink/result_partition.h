@@ -2,32 +2,40 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/containers.h"
-#include "protocol/route_messages.h"
-#include "replication/replicated_log.h"
+#include "protocol/consumer_messages.h"
 #include "routing/role.h"
-#include "sink/sink_role.h"
+#include "sink/result_space.h"
+#include "sink/sink_entries.h"
 
 namespace eagerpipe {
 
+class ResultPartition;
 class SinkRoute;
 
-struct SinkStream {
+/// A stream is idle, and in its partition's list of those, while it has neither a route nor a retained result.
+struct SinkStream : WaitListHook<> {
   uint64_t id = 0;
   StreamInfo info;
+  TenantAccount* tenant = nullptr;
   /// Routes of older epochs are refused.
   StreamEpoch epoch;
-  /// Results that are in the log, committed or not.
-  uint64_t appended_count = 0;
-  uint64_t committed_count = 0;
+  /// The position after the entries in the log, committed or not, and the stored prefix of the result there.
+  ResultPosition appended;
+  ResultPrefix prefix;
+  ResultPosition committed;
+  /// The position in the newest stream entry. A result from there on may be released only after a newer entry.
+  ResultPosition logged;
+  /// The position after the newest result entry that this primary has seen. A result beyond it follows lost ones.
+  std::optional<ResultPosition> expected;
   bool is_ended = false;
-  /// The count in the newest stream entry. A later result may be released only after a newer entry.
-  uint64_t logged_count = 0;
-  uint64_t retained_count = 0;
-  /// The time of the last result, or of this primary's start.
-  TimePoint last_result_time;
+  /// The log space of the result entries that are appended and not released.
+  uint64_t retained_bytes = 0;
+  /// When the stream became idle, or was last offered to ingress as finished.
+  TimePoint idle_time;
   SinkRoute* route = nullptr;
 };
 
@@ -35,15 +43,19 @@ struct ResultRecord {
   EntryIndex index;
   SinkStream* stream;
   uint64_t sequence;
-  uint64_t byte_count;
   /// The sum of byte_count over this tenant's earlier results.
   uint64_t tenant_offset;
+  uint64_t result_offset;
+  uint32_t byte_count;
   uint32_t wall_time_s;
+  uint32_t piece_index;
   bool is_last;
+  bool is_partial;
+  bool continues_line;
 };
 
-/// The state of a sink partition on its primary, and its log entries. There are four kinds: a stream's identity, fence
-/// and result count; a result; a consumer's cursor; and a trim, which releases a prefix of one tenant's results.
+/// The state of a sink partition on its primary, which is a function of its live entries (sink_entries.h). Apart from
+/// loading, no method takes time in proportion to the stored results or streams (I14).
 class ResultPartition : public WaitListHook<> {
  public:
   /// What a committed entry has changed.
@@ -54,42 +66,95 @@ class ResultPartition : public WaitListHook<> {
   };
 
   /// Loads the live entries.
-  ResultPartition(const ShardContext& context, ReplicatedLog& log, PartitionId id);
+  ResultPartition(const ShardContext& context, ReplicatedLog& log, TenantAccounts& accounts, PartitionId id);
 
   PartitionId get_id() const { return id_; }
-  SinkStream& get_stream(uint64_t stream_id, const StreamInfo& info);
-  const std::map<uint64_t, SinkStream>& get_streams() const { return streams_; }
   Commit apply(const EntryView& entry);
   EntryIndex get_committed_index() const { return committed_index_; }
+  /// Takes the partition out of its tenants' accounts. Only the destructor may follow.
+  void close();
+  size_t count_results_and_streams() const;
 
-  // These return 0 or false if the log cannot take the entry now.
+  // Writing.
+
+  SinkStream* find_stream(uint64_t stream_id);
+  SinkStream& get_stream(uint64_t stream_id, const StreamInfo& info);
+  size_t get_stream_count() const { return streams_.size(); }
+  /// Routes up to this epoch are refused, whatever their stream.
+  StreamEpoch get_fence() const { return fence_; }
+  void set_route(SinkStream& stream, SinkRoute* route);
+  /// Returns 0 if the log cannot take the entry now.
   EntryIndex append_stream_entry(SinkStream& stream);
-  bool append_cursor(uint64_t consumer_id, EntryIndex index);
+  /// Finishes `writer`, which has `byte_count` bytes. It sets the stream, position and time of `entry`.
+  void append_result(SinkStream& stream, EntryWriter& writer, uint64_t byte_count, ResultEntry entry);
 
-  void append_result(SinkStream& stream, EntryWriter& writer, bool is_last);
+  // Reading. An empty `tenant` stands for all tenants.
 
-  /// The first committed result after `index`, of `tenant` or, if that is empty, of any. Valid until the next commit.
+  /// The first committed result after `index`. It is valid until the next commit or release.
   const ResultRecord* find_next_result(const std::string& tenant, EntryIndex index) const;
+  /// The deletion or recovery with the lowest cursor after `index`.
+  std::optional<ResultsMissing> find_next_gap(const std::string& tenant, EntryIndex index) const;
+  /// The lost results of `result`'s stream that directly precede it.
+  std::optional<ResultsMissing> find_lost_results(const ResultRecord& result) const;
   EntryIndex get_cursor(uint64_t consumer_id) const;
-  uint64_t count_unread_bytes(const ConsumerInfo& consumer) const;
+  /// Returns false if the log cannot take the entry now.
+  bool append_cursor(uint64_t consumer_id, EntryIndex index);
+  /// Adds each consumer's unread payload bytes to `counts`, by tenant and consumer identifier.
+  void count_unread_bytes(std::map<std::string, std::map<uint64_t, uint64_t>>& counts) const;
+  /// Recomputes the tenants' accounts after a change of the consumers.
+  void update_accounts();
 
-  /// Releases what all consumers have committed and has reached its retention time, and expired streams and cursors.
-  void release_entries(const SinkSettings& settings);
+  // Releasing. What the log cannot take now is left for a later call.
+
+  /// Releases the cursors of deleted consumers, and up to `max_count` results that all consumers have committed and
+  /// that have reached the age `retention`. Returns the number of results.
+  size_t release_results(Duration retention, size_t max_count);
+  bool has_idle_stream(Duration min_idle_time);
+  /// Returns up to `max_count` streams that have been idle for `min_idle_time`, and restarts their idle time.
+  std::vector<uint64_t> take_idle_streams(Duration min_idle_time, size_t max_count);
+  void release_streams(const FinishedStreams& finished);
 
  private:
-  using Results = std::deque<ResultRecord>;
+  struct TenantResults {
+    TenantAccount* account = nullptr;
+    std::deque<ResultRecord> records;
+    /// This partition's part of TenantAccount::unread_bytes.
+    uint64_t unread_bytes = 0;
+  };
+  using Records = std::deque<ResultRecord>;
 
-  EntryIndex append_entry(uint64_t key, ByteView metadata, std::initializer_list<Release> releases);
-  void trim_results(const std::string& tenant, Results& results, Duration retention);
-  static Results::const_iterator find_after(const Results& results, EntryIndex index);
+  void load_entry(const EntryView& entry);
+  void load_result(const EntryView& entry);
+  void bound_old_trims();
+  void add_record(SinkStream& stream, const EntryView& entry, const ResultEntry& result);
+  /// The index up to which all of the tenant's consumers have committed; 0 if it has none.
+  EntryIndex get_read_index(const TenantAccount& account) const;
+  void set_unread_bytes(TenantResults& results, uint64_t unread_bytes);
+  void update_idle_list(SinkStream& stream);
+  EntryIndex append_entry(EntryHeader header);
+  size_t trim_results(const std::string& tenant, TenantResults& results, Duration retention, size_t max_count);
+  static Records::const_iterator find_after(const Records& records, EntryIndex index);
+  static uint64_t count_bytes_from(const Records& records, const Records::const_iterator& first);
 
   const ShardContext& context_;
   ReplicatedLog& log_;
+  TenantAccounts& accounts_;
   PartitionId id_;
   EntryIndex committed_index_ = 0;
+  /// The index at which the latest recovery has started a new history; 0 if there was none.
+  EntryIndex recovery_index_ = 0;
+  StreamEpoch fence_;
+  /// In the order of their idle times.
+  WaitList<SinkStream> idle_streams_;
   std::map<uint64_t, SinkStream> streams_;
   /// By tenant.
-  std::map<std::string, Results> results_;
+  std::map<std::string, TenantResults> results_;
+  /// The newest trim of each tenant, by its entry's key.
+  std::map<uint64_t, TrimEntry> trims_;
+  /// The highest index of a trim or recovery. A reader from there on misses nothing.
+  EntryIndex last_gap_index_ = 0;
+  /// By the index of a result that follows lost ones, the first lost sequence.
+  std::map<EntryIndex, uint64_t> first_lost_sequences_;
   std::map<uint64_t, EntryIndex> cursors_;
 };
 

@@ -13,6 +13,16 @@ constexpr Duration kReportDelay = 10ms;
 /// A consumer reads from every sink shard, so together they send it about one write in this time (journal/scale.md).
 constexpr Duration kResultIntervalPerShard = 200us;
 constexpr Duration kMaxResultInterval = 20ms;
+/// A release costs one entry per stream, so a partition has one every 5 s, or every 300 ms once a fifth of a holder's
+/// log is used and results could be copied forward.
+constexpr size_t kBusyReleaseIntervalCount = 3;
+constexpr size_t kIdleReleaseRoundCount = 16;
+/// These bound the work of one iteration, one query and one maintenance interval.
+constexpr size_t kMaxReleaseCount = 2048;
+constexpr size_t kMaxQueryStreamCount = 400;
+constexpr size_t kMaxResumptionCount = 16;
+/// Even in a full log, an open stream without a route is offered to ingress no more often than this.
+constexpr Duration kMinIdleTime = 1s;
 
 void advance_routes(WaitList<SinkRoute>& routes) {
   routes.drain([](SinkRoute& route) { route.advance(); });
@@ -25,7 +35,10 @@ Sink::Sink(const ShardContext& context, ReplicatedLog& log, const SinkSettings& 
       log_(log),
       settings_(settings),
       partitions_(context.map.get().sink_partitions.size()),
+      routes_by_partition_(partitions_.size()),
       retry_task_(context.loop, [this] { advance_routes(waiting_routes_); }),
+      release_task_(context.loop, [this] { release_due_partitions(); }),
+      destroy_task_(context.loop, [this] { destroy_lost_partitions(); }),
       ingress_links_(context_, Service::kFeedback, [this] { retry_task_.schedule(); }),
       route_links_(context.transport, Service::kRoute,
                    {.on_channel =
@@ -52,7 +65,23 @@ void Sink::apply_map() {
     shard_count += node.role == kSinkRole && node.is_running() ? node.shards.size() : 0;
   }
   result_interval_ = std::min<Duration>(kResultIntervalPerShard * shard_count, kMaxResultInterval);
+  if (accounts_.set_consumers(context_.map.get().consumers)) {
+    for (const auto& partition : partitions_) {
+      if (partition != nullptr) {
+        partition->update_accounts();
+      }
+    }
+  }
   retry_task_.schedule();
+}
+
+bool Sink::has_space_for_stream(PartitionId partition, const std::string& tenant) {
+  return find_space_shortage(log_.get_usage(partition), accounts_.get_account(tenant), 0, SpaceRequest::kBeginPiece,
+                             context_.loop.get_time()) == SpaceShortage::kNone;
+}
+
+bool Sink::admit_resumption() {
+  return ++resumption_count_ <= kMaxResumptionCount;
 }
 
 void Sink::report_later(SinkRoute& route) {
@@ -63,26 +92,35 @@ void Sink::report_later(SinkRoute& route) {
 }
 
 void Sink::on_partition_acquired(PartitionId id) {
-  partitions_[id] = std::make_unique<ResultPartition>(context_, log_, id);
+  partitions_[id] = std::make_unique<ResultPartition>(context_, log_, accounts_, id);
   retry_task_.schedule();
 }
 
 void Sink::on_partition_lost(PartitionId id) {
-  for (const auto& [stream_id, stream] : partitions_[id]->get_streams()) {
-    if (stream.route != nullptr) {
-      remove(*stream.route);
-    }
-  }
+  routes_by_partition_[id].drain([this](SinkRoute& route) { remove(route); });
+  queries_.erase(id);
   for (const auto& [subscription_id, subscription] : subscriptions_) {
     subscription->drop_partition(id);
   }
-  partitions_[id].reset();
+  partitions_[id]->close();
+  lost_partitions_.push_back(std::move(partitions_[id]));
+  destroy_task_.schedule();
+}
+
+void Sink::destroy_lost_partitions() {
+  // Most partitions are small, and those go together.
+  for (size_t count = 0; count < kMaxReleaseCount && !lost_partitions_.empty(); lost_partitions_.pop_back()) {
+    count += lost_partitions_.back()->count_results_and_streams();
+  }
+  if (!lost_partitions_.empty()) {
+    destroy_task_.schedule();
+  }
 }
 
 void Sink::on_committed(PartitionId id, const EntryView& entry) {
   const ResultPartition::Commit commit = partitions_[id]->apply(entry);
   if (commit.is_result) {
-    ++result_count_;
+    result_count_ += commit.stream->committed.piece_index == 0 ? 1 : 0;
     result_bytes_ += entry.payload_bytes;
   }
   for (const auto& [subscription_id, subscription] : subscriptions_) {
@@ -92,27 +130,75 @@ void Sink::on_committed(PartitionId id, const EntryView& entry) {
       subscription->handle_cursor_commit(id, commit.consumer_id);
     }
   }
+  if (commit.consumer_id != 0 && is_space_needed(log_.get_usage(id))) {
+    release_later(*partitions_[id]);
+  }
   if (commit.stream != nullptr && commit.stream->route != nullptr) {
     commit.stream->route->handle_commit();
   }
 }
 
-bool Sink::release_when_writable(ResultPartition& partition) {
-  if (!log_.is_writable(partition.get_id())) {
+void Sink::release_later(ResultPartition& partition) {
+  partition.unlink();
+  due_partitions_.push(partition);
+  release_task_.schedule();
+}
+
+void Sink::release_due_partitions() {
+  for (size_t count = 0; count < kMaxReleaseCount && !due_partitions_.empty();) {
+    count += 1 + release_when_writable(due_partitions_.pop(), kMaxReleaseCount - count);
+  }
+  if (!due_partitions_.empty()) {
+    release_task_.schedule();
+  }
+}
+
+size_t Sink::release_when_writable(ResultPartition& partition, size_t max_count) {
+  const PartitionId id = partition.get_id();
+  size_t count = 0;
+  if (log_.is_writable(id)) {
+    for (const auto& [subscription_id, subscription] : subscriptions_) {
+      subscription->retry_cursor(id);
+    }
+    count = partition.release_results(scale_retention(settings_.retention, log_.get_usage(id)), max_count);
+    query_finished_streams(partition);
+  }
+  if (!log_.is_writable(id)) {
     unwritable_partitions_.push(partition);
-    return false;
+  } else if (count == max_count) {
+    release_later(partition);
   }
-  for (const auto& [id, subscription] : subscriptions_) {
-    subscription->retry_cursor(partition.get_id());
+  return count;
+}
+
+void Sink::query_finished_streams(ResultPartition& partition) {
+  const PartitionId id = partition.get_id();
+  const Duration min_idle_time =
+      std::max(scale_retention(settings_.tombstone_lifetime, log_.get_usage(id)), kMinIdleTime);
+  const ShardId ingress = context_.map.get().ingress_partitions[id].get_primary();
+  if (!partition.has_idle_stream(min_idle_time) || !ingress.is_valid() || queries_.contains(id)) {
+    return;
   }
-  partition.release_entries(settings_);
-  return true;
+  if (Link* link = request_ingress_link(ingress)) {
+    const FinishedStreamsQuery query{id, partition.take_idle_streams(min_idle_time, kMaxQueryStreamCount)};
+    queries_[id] =
+        std::make_unique<FinishedStreamQuery>(*link, query, [this, &partition](const FinishedStreams* finished) {
+          queries_.erase(partition.get_id());
+          if (finished != nullptr) {
+            partition.release_streams(*finished);
+            query_finished_streams(partition);
+          }
+        });
+  }
 }
 
 void Sink::on_log_writable() {
   // These go first, because they free space, and a backlog of results would leave them no turn.
-  unwritable_partitions_.drain_while_ready(
-      kMaxFutileWriteCount, [this](ResultPartition& partition) { return release_when_writable(partition); });
+  unwritable_partitions_.drain_while_ready(kMaxFutileWriteCount, [this](ResultPartition& partition) {
+    const bool is_writable = log_.is_writable(partition.get_id());
+    release_when_writable(partition, kMaxReleaseCount / kMaxFutileWriteCount);
+    return is_writable;
+  });
   unwritable_routes_.drain_while_ready(kMaxFutileWriteCount, [this](SinkRoute& route) {
     const bool is_writable = log_.is_writable(route.get_partition());
     route.advance();
@@ -123,36 +209,65 @@ void Sink::on_log_writable() {
 void Sink::run_maintenance() {
   // This reaches the routes behind those that wait for a slow holder.
   advance_routes(unwritable_routes_);
-  advance_routes(waiting_routes_);
+  resumption_count_ = 0;
+  // Those that get space go last, so that all take turns.
+  waiting_routes_.drain_while_ready(SIZE_MAX, [](SinkRoute& route) { return route.advance(); });
   for (auto subscription = subscriptions_.begin(); subscription != subscriptions_.end();) {
     (subscription++)->second->run_maintenance();
   }
-  // A release costs one entry per stream, so it is rare unless results would otherwise be copied forward.
-  const size_t interval_count = log_.get_used_bytes() > log_.get_capacity_bytes() / 5 ? 3 : 50;
-  for (size_t i = 0; i <= partitions_.size() / interval_count; ++i) {
-    if (ResultPartition* partition = partitions_[next_released_partition_++ % partitions_.size()].get()) {
-      release_when_writable(*partition);
+  const uint64_t round = maintenance_count_ / kBusyReleaseIntervalCount;
+  for (size_t id = maintenance_count_++ % kBusyReleaseIntervalCount; id < partitions_.size();
+       id += kBusyReleaseIntervalCount) {
+    if (ResultPartition* partition = partitions_[id].get()) {
+      const LogUsage usage = log_.get_usage(id);
+      if (usage.used_bytes > usage.capacity_bytes / 5 || (round + id) % kIdleReleaseRoundCount == 0) {
+        release_later(*partition);
+      }
     }
   }
 }
 
 nlohmann::json Sink::handle_request(std::string_view name, const nlohmann::json& /*arguments*/) {
-  if (name != "status") {
-    return nullptr;
+  return name == "status" ? describe_status() : nullptr;
+}
+
+nlohmann::json Sink::describe_status() const {
+  std::map<std::string, std::map<uint64_t, uint64_t>> unread_bytes;
+  size_t stored_stream_count = 0;
+  for (const auto& partition : partitions_) {
+    if (partition != nullptr) {
+      partition->count_unread_bytes(unread_bytes);
+      stored_stream_count += partition->get_stream_count();
+    }
   }
   nlohmann::json consumers = nlohmann::json::array();
+  std::map<std::string, std::map<std::string, uint64_t>> unread_bytes_by_name;
   for (const ConsumerInfo& consumer : context_.map.get().consumers) {
-    uint64_t unread_bytes = 0;
-    for (const auto& partition : partitions_) {
-      unread_bytes += partition == nullptr ? 0 : partition->count_unread_bytes(consumer);
+    uint64_t total_bytes = 0;
+    for (const auto& [tenant, counts] : unread_bytes) {
+      if (const auto count = counts.find(consumer.id); count != counts.end()) {
+        total_bytes += unread_bytes_by_name[tenant][consumer.name] = count->second;
+      }
     }
-    consumers.push_back({{"name", consumer.name}, {"unread_bytes", unread_bytes}});
+    consumers.push_back({{"name", consumer.name}, {"unread_bytes", total_bytes}});
+  }
+  nlohmann::json tenants = nlohmann::json::array();
+  for (const auto& [tenant, account] : accounts_.get_accounts()) {
+    if (account.unread_bytes > 0) {
+      tenants.push_back({{"name", tenant},
+                         {"unread_log_bytes", account.unread_bytes},
+                         {"is_being_read", account.is_being_read(context_.loop.get_time())},
+                         {"unread_bytes_by_consumer", unread_bytes_by_name[tenant]}});
+    }
   }
   return {{"stream_count", routes_.size()},
+          {"stored_stream_count", stored_stream_count},
           {"subscription_count", subscriptions_.size()},
+          {"suspension_count", suspension_count_},
           {"result_count", result_count_},
           {"result_bytes", result_bytes_},
-          {"consumers", consumers}};
+          {"consumers", consumers},
+          {"tenants", tenants}};
 }
 
 std::unique_ptr<Role> create_sink_role(const ShardContext& context, ReplicatedLog& log, const SinkSettings& settings) {

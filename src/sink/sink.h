@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "routing/link_cache.h"
+#include "sink/finished_stream_query.h"
+#include "sink/sink_role.h"
 #include "sink/sink_route.h"
 #include "sink/subscription.h"
 
@@ -23,6 +25,11 @@ class Sink final : public Role, LogHandler {
   ResultPartition* find_partition(PartitionId id) { return id < partitions_.size() ? partitions_[id].get() : nullptr; }
   Link* request_ingress_link(ShardId shard) { return ingress_links_.request_link(shard); }
 
+  bool has_space_for_stream(PartitionId partition, const std::string& tenant);
+  /// Paces the replays of suspended routes, which would otherwise all compete for the first free space.
+  bool admit_resumption();
+  void count_suspension() { ++suspension_count_; }
+
   // Each of these leads to SinkRoute::advance.
   void retry_when_writable(SinkRoute& route) { unwritable_routes_.push(route); }
   void retry_later(SinkRoute& route) { waiting_routes_.push(route); }
@@ -30,6 +37,7 @@ class Sink final : public Role, LogHandler {
   /// How long a subscription collects new results after it has sent some.
   Duration get_result_interval() const { return result_interval_; }
 
+  void add_to_partition(SinkRoute& route) { routes_by_partition_[route.get_partition()].push(route); }
   void remove(SinkRoute& route) { routes_.erase(route.get_id()); }
   void remove_subscription(uint64_t id) { subscriptions_.erase(id); }
 
@@ -41,21 +49,40 @@ class Sink final : public Role, LogHandler {
 
   void apply_map();
   void run_maintenance();
-  /// Logs the partition's pending cursors and releases, or returns false and waits for on_log_writable.
-  bool release_when_writable(ResultPartition& partition);
+  void release_later(ResultPartition& partition);
+  /// Releases a bounded number of results, and continues in the next iteration.
+  void release_due_partitions();
+  /// Logs the partition's pending cursors and its releases, or waits for on_log_writable. Returns the number of
+  /// released results.
+  size_t release_when_writable(ResultPartition& partition, size_t max_count);
+  void query_finished_streams(ResultPartition& partition);
+  void destroy_lost_partitions();
+  nlohmann::json describe_status() const;
 
   ShardContext context_;
   ReplicatedLog& log_;
   SinkSettings settings_;
+  TenantAccounts accounts_;
   std::vector<std::unique_ptr<ResultPartition>> partitions_;
-  size_t next_released_partition_ = 0;
+  /// The routes that have claimed a stream.
+  std::vector<WaitList<SinkRoute, ResultPartition>> routes_by_partition_;
+  /// Their destruction is spread over iterations, because it takes time in proportion to their results.
+  std::vector<std::unique_ptr<ResultPartition>> lost_partitions_;
+  uint64_t maintenance_count_ = 0;
+  /// The suspended routes that have resumed since the last maintenance.
+  size_t resumption_count_ = 0;
+  uint64_t suspension_count_ = 0;
   uint64_t result_count_ = 0;
   uint64_t result_bytes_ = 0;
 
   Duration result_interval_{};
   Task retry_task_;
+  Task release_task_;
+  Task destroy_task_;
   LinkCache ingress_links_;
+  std::map<PartitionId, std::unique_ptr<FinishedStreamQuery>> queries_;
   AcceptedLinks route_links_;
+  WaitList<ResultPartition> due_partitions_;
   WaitList<ResultPartition> unwritable_partitions_;
   WaitList<SinkRoute> unwritable_routes_;
   WaitList<SinkRoute> waiting_routes_;

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+#include "base/hash.h"
 #include "sink/sink.h"
 
 namespace eagerpipe {
@@ -9,46 +13,81 @@ namespace {
 
 constexpr Duration kAttachTimeout = 3s;
 constexpr Duration kPartialProgressInterval = 1s;
-constexpr Duration kPartialResultTimeout = 1s;
+/// A route is suspended after one to two times these waits. The longer applies while a consumer is freeing space and
+/// memory is not short, because a suspension costs a replay.
+constexpr Duration kShortSpaceTimeout = 1s;
+constexpr Duration kLongSpaceTimeout = 15s;
 
 }  // namespace
 
 SinkRoute::SinkRoute(Sink& sink, uint64_t id, std::unique_ptr<ChannelReceiver> input)
-    : sink_(sink), id_(id), input_(std::move(input)), open_time_(sink.get_context().loop.get_time()) {
+    : sink_(sink), id_(id), input_(std::move(input)), input_time_(sink.get_context().loop.get_time()) {
   input_->set_handler(*this);
 }
 
 SinkRoute::~SinkRoute() {
   if (stream_ != nullptr) {
-    stream_->route = nullptr;
+    partition_->set_route(*stream_, nullptr);
   }
 }
 
-void SinkRoute::advance() {
-  if (feedback_ == nullptr && !attach()) {
-    return;
-  }
-  is_waiting_for_space_ = false;
-  for (const ChannelItem* item = input_->peek(); item != nullptr && handle_item(*item); item = input_->peek()) {
-  }
-  append_accepted_results();
-  send_progress();
-  if (has_partial_result_expired()) {
-    reset_route("the sink's log is full");
-  }
-}
-
-/// Unfinished results can fill the log and then wait for each other. The smallest give up their space first.
-bool SinkRoute::has_partial_result_expired() const {
-  if (!is_waiting_for_space_ || current_.writer == nullptr || current_.byte_count == 0) {
+bool SinkRoute::advance() {
+  try {
+    return process_input();
+  } catch (const FormatError& error) {
+    // The caller is a timer or the log, which would let the error end the process.
+    spdlog::warn("closing a route with malformed input: {}", error.what());
+    reset_route(error.what());
     return false;
   }
-  const double share = static_cast<double>(current_.byte_count) / sink_.get_log().get_capacity_bytes();
-  return sink_.get_context().loop.get_time() - append_time_ > kPartialResultTimeout * (1 + 8 * share);
+}
+
+bool SinkRoute::process_input() {
+  if (feedback_ == nullptr && !attach()) {
+    return false;
+  }
+  // Ingress also learns of the end of a wait.
+  has_new_progress_ |= is_waiting_for_space();
+  wait_ = Wait::kNone;
+  has_consumed_input_ = false;
+  for (const ChannelItem* item = input_->peek(); item != nullptr && handle_item(*item); item = input_->peek()) {
+  }
+  if (writer_->is_stopped()) {
+    const Wait wait = writer_->find_space_wait(SpaceRequest::kResumeRoute);
+    if (wait == Wait::kNone && sink_.admit_resumption()) {
+      reset_route("the sink has space again", RouteReset::Cause::kSinkHasSpace);
+      return false;
+    }
+    wait_ = wait == Wait::kNone ? Wait::kStreamSpace : wait;
+  } else if (is_waiting_for_space() && is_suspension_due() && !writer_->cut_oversized_line()) {
+    writer_->stop();
+    sink_.count_suspension();
+  }
+  if (wait_ == Wait::kWritableLog) {
+    sink_.retry_when_writable(*this);
+  } else if (wait_ != Wait::kNone) {
+    // The repeated report tells ingress that the route has not stalled.
+    has_new_progress_ = true;
+    sink_.retry_later(*this);
+  }
+  send_progress();
+  return has_consumed_input_;
+}
+
+bool SinkRoute::is_suspension_due() const {
+  const ShardContext& context = sink_.get_context();
+  const TimePoint now = context.loop.get_time();
+  const TenantAccount& tenant = *stream_->tenant;
+  const bool is_memory_short =
+      context.pool.get_used_bytes(Reserve::kInput) > context.pool.get_share_bytes(Reserve::kInput) / 2;
+  const bool is_space_expected = tenant.is_being_read(now) && tenant.unread_bytes > 0;
+  const Duration timeout = is_space_expected && !is_memory_short ? kLongSpaceTimeout : kShortSpaceTimeout;
+  // The timeouts differ, so that one route's unfinished line makes room for another's.
+  return now - input_time_ > timeout + Duration(mix_bits(id_) % timeout.count());
 }
 
 bool SinkRoute::attach() {
-  if (stream_ == nullptr && !claim_stream()) {
+  if (stream_ == nullptr && !(read_open_message() && claim_stream())) {
     return false;
   }
   fence_index_ = fence_index_ == 0 ? partition_->append_stream_entry(*stream_) : fence_index_;
@@ -66,57 +105,75 @@ bool SinkRoute::attach() {
   if (partition_->get_committed_index() < fence_index_) {
     return false;
   }
+  EAGERPIPE_CHECK(stream_->committed >= stream_->appended);
   feedback_ = link->open_channel(stream_->id, *this);
-  feedback_->send(RouteAttached{partition_id_, stream_->id, open_->epoch, open_->hops, sink_.get_context().id,
-                                stream_->committed_count, stream_->is_ended});
+  feedback_->send(RouteAttached{.partition = partition_id_,
+                                .stream_id = stream_->id,
+                                .epoch = open_->epoch,
+                                .hops = open_->hops,
+                                .sink = sink_.get_context().id,
+                                .committed_count = stream_->committed.sequence,
+                                .is_ended = stream_->is_ended,
+                                .has_partial_result = stream_->committed.piece_index > 0});
   open_.reset();
   return true;
 }
 
-bool SinkRoute::claim_stream() {
-  const ClusterMap& map = sink_.get_context().map.get();
-  if (open_ == nullptr) {
-    const ChannelItem* item = input_->peek();
-    if (item == nullptr) {
-      return false;
-    }
+bool SinkRoute::read_open_message() {
+  if (const ChannelItem* item = open_ == nullptr ? input_->peek() : nullptr) {
     auto open = decode<RouteOpen>(item->bytes.get_bytes());
-    if (item->type != RouteOpen::kType || open.partition >= map.sink_partitions.size()) {
+    if (item->type != RouteOpen::kType || open.partition >= sink_.get_context().map.get().sink_partitions.size() ||
+        (open.stream_id & kEntryKindMask) != 0 ||
+        std::max(open.stream.tenant.size(), open.stream.name.size()) > kMaxNameBytes) {
       throw FormatError("a route must start with a valid RouteOpen");
     }
     input_->consume(item->bytes.size());
     open_ = std::make_unique<RouteOpen>(std::move(open));
     partition_id_ = open_->partition;
   }
+  return open_ != nullptr;
+}
+
+bool SinkRoute::claim_stream() {
+  const ShardContext& context = sink_.get_context();
+  const PartitionInfo& assignment = context.map.get().sink_partitions[partition_id_];
   partition_ = sink_.find_partition(partition_id_);
   if (partition_ == nullptr) {
-    if (map.version < open_->map_version ||
-        map.sink_partitions[partition_id_].get_primary() == sink_.get_context().id) {
+    if (context.map.get().version < open_->map_version || assignment.get_primary() == context.id) {
       return retry_attach("the sink partition has no second copy yet");
     }
     reset_route("the sink partition has moved");
     return false;
   }
-  SinkStream& stream = partition_->get_stream(open_->stream_id, open_->stream);
-  if (open_->epoch <= stream.epoch) {
+  const SinkStream* known_stream = partition_->find_stream(open_->stream_id);
+  if (open_->epoch <= std::max(partition_->get_fence(), known_stream ? known_stream->epoch : StreamEpoch{})) {
     reset_route("a newer route exists");
     return false;
   }
+  // A new stream's entry frees no space, so it must not reach the reserve of those that do.
+  if (known_stream == nullptr && !sink_.has_space_for_stream(partition_id_, open_->stream.tenant)) {
+    reset_route("the sink's log is full", RouteReset::Cause::kSinkFull);
+    return false;
+  }
+  SinkStream& stream = partition_->get_stream(open_->stream_id, open_->stream);
   if (stream.route != nullptr) {
     sink_.remove(*stream.route);
   }
   stream.epoch = open_->epoch;
-  if (map.sink_partitions[partition_id_].history != 0) {
+  if (assignment.history != 0 && stream.appended.sequence < open_->result_count) {
     // The fence entry records the results that a recovery has lost as committed, so that the stream continues.
-    stream.appended_count = std::max(stream.appended_count, open_->result_count);
+    stream.appended = {open_->result_count};
+    stream.prefix = {};
   }
-  stream.route = this;
+  partition_->set_route(stream, this);
+  sink_.add_to_partition(*this);
   stream_ = &stream;
+  writer_.emplace(context, sink_.get_log(), *partition_, stream, open_->pipeline_version);
   return true;
 }
 
 bool SinkRoute::retry_attach(const std::string& reason, RouteReset::Cause cause) {
-  if (sink_.get_context().loop.get_time() - open_time_ < kAttachTimeout) {
+  if (sink_.get_context().loop.get_time() - input_time_ < kAttachTimeout) {
     sink_.retry_later(*this);
   } else {
     reset_route(reason, cause);
@@ -136,72 +193,40 @@ bool SinkRoute::handle_item(const ChannelItem& item) {
     throw FormatError("route item of type " + std::to_string(type) + " is out of order");
   }
   const MessageType section = is_begin ? type : section_;
-  if (section == BarrierBegin::kType) {
-    if (!pass_checkpoint_item(item)) {
-      return false;
-    }
-  } else {
-    if (type == ChunkBegin::kType && !begin_result(decode<ChunkBegin>(item.bytes.get_bytes()).chunk)) {
-      return false;
-    }
-    if (type == kDataType && current_.writer != nullptr && !append_fragment(item.bytes)) {
-      return false;
-    }
-    if (type == SectionEnd::kType && current_.writer != nullptr) {
-      unmarked_results_.push_back(std::move(current_));
-    }
-    input_->consume(item.bytes.size());
-    record_arrival(is_begin);
+  if (!(section == BarrierBegin::kType ? pass_checkpoint_item(item) : pass_result_item(item))) {
+    return false;
   }
   section_ = type == SectionEnd::kType ? kDataType : section;
   return true;
 }
 
-void SinkRoute::record_arrival(bool is_section_begin) {
-  const TimePoint now = sink_.get_context().loop.get_time();
-  if (is_section_begin || now - partial_progress_time_ >= kPartialProgressInterval) {
-    has_new_progress_ |= !is_section_begin;
-    partial_progress_time_ = now;
-  }
-}
-
-bool SinkRoute::begin_result(const ChunkInfo& chunk) {
-  const uint64_t expected_sequence = stream_->appended_count + unmarked_results_.size();
-  if (chunk.sequence < expected_sequence) {
+bool SinkRoute::pass_result_item(const ChannelItem& item) {
+  const MessageType type = item.type;
+  size_t size = item.bytes.size();
+  if (type == ChunkBegin::kType) {
     // A replay counts as progress.
-    has_new_progress_ = true;
-    return true;
+    has_new_progress_ |= !writer_->begin_result(decode<ChunkBegin>(item.bytes.get_bytes()).chunk);
+  } else if (type == kDataType) {
+    Slice rest = item.bytes;
+    wait_ = writer_->append(rest);
+    size -= rest.size();
+  } else if (type == SectionEnd::kType) {
+    wait_ = writer_->finish_result();
   }
-  if (chunk.sequence > expected_sequence) {
-    throw FormatError("result " + std::to_string(chunk.sequence) + " precedes " + std::to_string(expected_sequence));
+  if (wait_ == Wait::kNone || (type == kDataType && size > 0)) {
+    input_->consume(size);
+    record_arrival(type != kDataType && type != SectionEnd::kType);
   }
-  if (!sink_.get_log().is_writable(partition_id_)) {
-    sink_.retry_when_writable(*this);
-    return false;
-  }
-  current_ = {sink_.get_log().begin_entry(partition_id_, 0, SpaceClass::kData), chunk.is_last};
-  return current_.writer != nullptr || wait_for_space();
+  return wait_ == Wait::kNone;
 }
 
-bool SinkRoute::append_fragment(const Slice& data) {
-  if (!sink_.get_log().is_writable(partition_id_)) {
-    sink_.retry_when_writable(*this);
-    return false;
+void SinkRoute::record_arrival(bool is_section_begin) {
+  has_consumed_input_ = true;
+  input_time_ = sink_.get_context().loop.get_time();
+  if (is_section_begin || input_time_ - partial_progress_time_ >= kPartialProgressInterval) {
+    has_new_progress_ |= !is_section_begin;
+    partial_progress_time_ = input_time_;
   }
-  if (!current_.writer->reserve_space(data.size())) {
-    return wait_for_space();
-  }
-  current_.writer->append(data);
-  current_.byte_count += data.size();
-  append_time_ = sink_.get_context().loop.get_time();
-  return true;
-}
-
-bool SinkRoute::wait_for_space() {
-  is_waiting_for_space_ = true;
-  has_new_progress_ = true;
-  sink_.retry_later(*this);
-  return false;
 }
 
 bool SinkRoute::pass_checkpoint_item(const ChannelItem& item) {
@@ -220,12 +245,6 @@ bool SinkRoute::pass_checkpoint_item(const ChannelItem& item) {
   return true;
 }
 
-void SinkRoute::append_accepted_results() {
-  for (; !unmarked_results_.empty() && stream_->appended_count < accepted_count_; unmarked_results_.pop_front()) {
-    partition_->append_result(*stream_, *unmarked_results_.front().writer, unmarked_results_.front().is_last);
-  }
-}
-
 void SinkRoute::handle_commit() {
   if (feedback_ == nullptr) {
     advance();
@@ -238,13 +257,17 @@ void SinkRoute::handle_commit() {
 void SinkRoute::send_progress() {
   if (has_new_progress_ && feedback_->get_writable_bytes() > 0) {
     has_new_progress_ = false;
-    feedback_->send(RouteProgress{stream_->committed_count, is_waiting_for_space_});
+    feedback_->send(RouteProgress{.committed_count = stream_->committed.sequence,
+                                  .is_sink_full = wait_ == Wait::kTenantSpace,
+                                  .is_waiting_for_space = is_waiting_for_space()});
   }
 }
 
 void SinkRoute::on_reply(MessageType /*type*/, ByteView body) {
-  accepted_count_ = decode<AcceptMark>(body).accepted_count;
-  append_accepted_results();
+  writer_->set_accepted_count(decode<AcceptMark>(body).accepted_count);
+  if (wait_ == Wait::kAcceptMark) {
+    advance();
+  }
 }
 
 void SinkRoute::on_receiver_closed(bool /*is_link_lost*/) {

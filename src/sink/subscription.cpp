@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <fmt/core.h>
+
+#include "routing/consumer_access.h"
 #include "sink/sink.h"
 
 namespace eagerpipe {
@@ -59,9 +62,14 @@ std::string Subscription::check_consumer() const {
     return {};
   }
   const auto consumer = std::ranges::find(map.consumers, request_.consumer_id, &ConsumerInfo::id);
-  const std::string& tenant = link_->get_peer().tenant;
-  if (consumer == map.consumers.end() || (!tenant.empty() && consumer->tenant != tenant)) {
-    return "consumer " + std::to_string(request_.consumer_id) + " does not exist";
+  const PeerIdentity& peer = link_->get_peer();
+  if (consumer == map.consumers.end() || (!peer.tenant.empty() && consumer->tenant != peer.tenant)) {
+    return fmt::format("consumer {} does not exist", request_.consumer_id);
+  }
+  if (!may_use_consumer(peer, *consumer)) {
+    return fmt::format(
+        "consumer {0} belongs to an administrator, who can hand it over with `eagerpipe consumer set-owner {0} tenant`",
+        consumer->name);
   }
   return {};
 }
@@ -87,8 +95,13 @@ void Subscription::retry_cursor(PartitionId partition) {
   }
 }
 
-void Subscription::start_reading(const PartitionCursor& cursor) {
+const ResultPartition* Subscription::find_partition(const PartitionCursor& cursor) const {
   const ResultPartition* partition = sink_.find_partition(cursor.partition);
+  return partition != nullptr && cursor.index <= partition->get_committed_index() ? partition : nullptr;
+}
+
+void Subscription::start_reading(const PartitionCursor& cursor) {
+  const ResultPartition* partition = find_partition(cursor);
   if (partition == nullptr) {
     unavailable_partitions_.push_back(cursor.partition);
     task_.schedule();
@@ -96,17 +109,17 @@ void Subscription::start_reading(const PartitionCursor& cursor) {
   }
   // A repeated request must not send a result twice.
   Reader& reader = readers_[cursor.partition];
-  reader.position = std::max({reader.position, cursor.index, partition->get_cursor(request_.consumer_id)});
+  const EntryIndex committed_index =
+      request_.ignores_committed_cursors ? 0 : partition->get_cursor(request_.consumer_id);
+  reader.position = std::max({reader.position, cursor.index, committed_index});
   reader.catch_up_index = partition->get_committed_index();
   handle_new_result(cursor.partition);
 }
 
 void Subscription::commit_cursor(const PartitionCursor& cursor) {
-  const ResultPartition* partition = sink_.find_partition(cursor.partition);
+  const ResultPartition* partition = find_partition(cursor);
   if (partition == nullptr) {
     unavailable_partitions_.push_back(cursor.partition);
-  } else if (cursor.index > partition->get_committed_index()) {
-    throw FormatError("cursor " + std::to_string(cursor.index) + " is beyond the end of its partition");
   } else if (cursor.index <= partition->get_cursor(request_.consumer_id)) {
     committed_cursors_.cursors.push_back(cursor);
   } else if (PendingCursor& pending = pending_cursors_[cursor.partition]; cursor.index > pending.index) {
@@ -195,7 +208,7 @@ void Subscription::send_transfers() {
   for (; !transfers_.empty() && transfers_.front()->read == nullptr; transfers_.pop_front()) {
     Transfer& transfer = *transfers_.front();
     if (!std::exchange(transfer.is_header_sent, true)) {
-      channel_->send(transfer.header);
+      send_headers(transfer);
     }
     if (!transfer.bytes.empty()) {
       transfer_bytes_ -= transfer.bytes.size();
@@ -210,6 +223,15 @@ void Subscription::send_transfers() {
       }
       return;
     }
+  }
+}
+
+void Subscription::send_headers(const Transfer& transfer) {
+  if (transfer.missing != nullptr) {
+    channel_->send(*transfer.missing);
+  }
+  if (transfer.missing == nullptr || !transfer.missing->advances_cursor()) {
+    channel_->send(transfer.header);
   }
 }
 
@@ -230,29 +252,51 @@ void Subscription::start_transfers() {
     }
     const PartitionId partition = ready_partitions_.front();
     ready_partitions_.pop_front();
-    const auto position = readers_.find(partition);
-    if (position == readers_.end()) {
-      continue;
-    }
-    Reader& reader = position->second;
-    const ResultRecord* result = sink_.find_partition(partition)->find_next_result(request_.tenant, reader.position);
-    if (reader.catch_up_index && (result == nullptr || result->index > *reader.catch_up_index)) {
-      reader.catch_up_index.reset();
-      caught_up_partitions_.push_back(partition);
-    }
-    reader.is_queued = result != nullptr;
-    if (result == nullptr) {
-      continue;
-    }
-    ready_partitions_.push_back(partition);
-    reader.position = result->index;
-    if (request_.stream_name.empty() || request_.stream_name == result->stream->info.name) {
-      transfers_.push_back(std::make_unique<Transfer>(ResultHeader{
-          {partition, result->index}, result->stream->info, result->sequence, result->is_last, result->byte_count}));
-      transfer_bytes_ += result->byte_count;
-      start_read(*transfers_.back(), budget_bytes - used_bytes);
+    if (const auto reader = readers_.find(partition); reader != readers_.end()) {
+      if (std::unique_ptr<Transfer> transfer = advance_reader(*sink_.find_partition(partition), reader->second)) {
+        transfer_bytes_ += transfer->header.byte_count;
+        transfers_.push_back(std::move(transfer));
+        start_read(*transfers_.back(), budget_bytes - used_bytes);
+      }
     }
   }
+}
+
+std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const ResultPartition& partition, Reader& reader) {
+  const PartitionId id = partition.get_id();
+  const ResultRecord* result = partition.find_next_result(request_.tenant, reader.position);
+  std::optional<ResultsMissing> missing;
+  if (request_.accepts_missing_results) {
+    missing = partition.find_next_gap(request_.tenant, reader.position);
+  }
+  const EntryIndex result_index = result == nullptr ? UINT64_MAX : result->index;
+  const EntryIndex index = std::min(result_index, missing ? missing->cursor.index : UINT64_MAX);
+  if (reader.catch_up_index && index > *reader.catch_up_index) {
+    reader.catch_up_index.reset();
+    caught_up_partitions_.push_back(id);
+  }
+  reader.is_queued = index != UINT64_MAX;
+  if (!reader.is_queued) {
+    return nullptr;
+  }
+  ready_partitions_.push_back(id);
+  reader.position = index;
+  const bool is_result = index == result_index;
+  if (is_result && !request_.stream_name.empty() && request_.stream_name != result->stream->info.name) {
+    return nullptr;
+  }
+  auto transfer = std::make_unique<Transfer>(ResultHeader{.cursor = {id, index}});
+  if (is_result) {
+    transfer->header = {{id, index},        result->stream->info, result->sequence,   result->is_last,
+                        result->byte_count, result->piece_index,  result->is_partial, result->continues_line,
+                        result->stream->id, result->result_offset};
+    missing = request_.accepts_missing_results ? partition.find_lost_results(*result) : std::nullopt;
+  }
+  if (missing) {
+    missing->committed_index = partition.get_cursor(request_.consumer_id);
+    transfer->missing = std::make_unique<ResultsMissing>(std::move(*missing));
+  }
+  return transfer;
 }
 
 void Subscription::start_read(Transfer& transfer, size_t max_size) {

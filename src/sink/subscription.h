@@ -40,6 +40,8 @@ class Subscription final : LinkHandler, SenderHandler {
   /// A result that is being read. Those behind the first are read ahead, and wait in `bytes`.
   struct Transfer {
     ResultHeader header;
+    /// It precedes the header, or replaces it if it advances the cursor.
+    std::unique_ptr<ResultsMissing> missing;
     uint64_t read_offset = 0;
     bool is_header_sent = false;
     Slice bytes;
@@ -61,13 +63,19 @@ class Subscription final : LinkHandler, SenderHandler {
   void refuse(const std::string& message);
   /// Returns why the map does not permit the subscription, or nothing.
   std::string check_consumer() const;
+  /// Null unless this shard leads the partition and has reached the cursor. A cursor beyond the end comes from a newer
+  /// primary or from other data, so reading after it could skip results (I15).
+  const ResultPartition* find_partition(const PartitionCursor& cursor) const;
   void start_reading(const PartitionCursor& cursor);
   void commit_cursor(const PartitionCursor& cursor);
   void append_cursor(PartitionId partition, PendingCursor& cursor);
 
   void send_output();
   void send_transfers();
+  void send_headers(const Transfer& transfer);
   void start_transfers();
+  /// Moves `reader` past the partition's next result or gap. Returns what to send for it, which may be nothing.
+  std::unique_ptr<Transfer> advance_reader(const ResultPartition& partition, Reader& reader);
   void start_read(Transfer& transfer, size_t max_size);
   template <class Message>
   void send_partition_list(std::vector<PartitionId>& partitions);

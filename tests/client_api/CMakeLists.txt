@@ -1,3 +1,7 @@
 add_executable(promise_client promise_client.cpp)
 target_link_libraries(promise_client PRIVATE eagerpipe::client)
 set_target_properties(promise_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+add_executable(reread_client reread_client.cpp)
+target_link_libraries(reread_client PRIVATE eagerpipe::client)
+set_target_properties(reread_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

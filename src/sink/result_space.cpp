@@ -1,0 +1,111 @@
+#include "sink/result_space.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+namespace {
+
+/// Retention shrinks from the configured time to 0 between these two fractions.
+constexpr double kFullRetentionFraction = 0.4;
+constexpr double kNoRetentionFraction = 0.6;
+/// Above this fraction, a stream may have kStreamShare times the free space, so that lighter streams continue.
+constexpr double kStreamLimitFraction = 0.7;
+constexpr double kStreamShare = 0.5;
+/// Above this fraction, a tenant may have kTenantShare times the free space, and only if its results are being read.
+constexpr double kTenantLimitFraction = 0.8;
+constexpr double kTenantShare = 2;
+/// By SpaceRequest, the fraction that is added to the limits.
+constexpr std::array kExtraFractions{-0.05, 0.0, 0.05, 0.1};
+/// Three of an exporter's default commit intervals.
+constexpr Duration kReadTimeout = 15s;
+
+double compute_used_fraction(const LogUsage& usage) {
+  return static_cast<double>(usage.used_bytes) / static_cast<double>(usage.capacity_bytes);
+}
+
+}  // namespace
+
+void TenantAccount::replace_unread_bytes(uint64_t old_bytes, uint64_t new_bytes, TimePoint now) {
+  EAGERPIPE_CHECK(old_bytes <= unread_bytes);
+  if (unread_bytes == 0 || new_bytes < old_bytes) {
+    read_time = now;
+  }
+  unread_bytes = unread_bytes - old_bytes + new_bytes;
+}
+
+bool TenantAccount::is_being_read(TimePoint now) const {
+  return !consumer_ids.empty() && (unread_bytes == 0 || now - read_time < kReadTimeout);
+}
+
+TenantAccount& TenantAccounts::get_account(const std::string& tenant) {
+  const auto [position, is_new] = accounts_.try_emplace(tenant);
+  if (is_new) {
+    assign_consumers(tenant, position->second);
+  }
+  return position->second;
+}
+
+bool TenantAccounts::set_consumers(const std::vector<ConsumerInfo>& consumers) {
+  if (consumers == consumers_) {
+    return false;
+  }
+  consumers_ = consumers;
+  for (auto& [tenant, account] : accounts_) {
+    assign_consumers(tenant, account);
+  }
+  return true;
+}
+
+void TenantAccounts::assign_consumers(const std::string& tenant, TenantAccount& account) const {
+  account.consumer_ids.clear();
+  for (const ConsumerInfo& consumer : consumers_) {
+    if (consumer.tenant.empty() || consumer.tenant == tenant) {
+      account.consumer_ids.push_back(consumer.id);
+    }
+  }
+}
+
+SpaceShortage find_space_shortage(const LogUsage& usage, const TenantAccount& tenant, uint64_t stream_bytes,
+                                  SpaceRequest request, TimePoint now) {
+  const double extra_fraction = kExtraFractions[static_cast<size_t>(request)];
+  const double used_fraction = compute_used_fraction(usage) - extra_fraction;
+  if (used_fraction < kStreamLimitFraction) {
+    return SpaceShortage::kNone;
+  }
+  if (!tenant.is_being_read(now)) {
+    return used_fraction < kTenantLimitFraction ? SpaceShortage::kNone : SpaceShortage::kTenant;
+  }
+  const double free_bytes =
+      (1 - compute_used_fraction(usage) + std::max(extra_fraction, 0.0)) * static_cast<double>(usage.capacity_bytes);
+  if (used_fraction >= kTenantLimitFraction &&
+      static_cast<double>(tenant.unread_bytes + tenant.unfinished_bytes) >= kTenantShare * free_bytes) {
+    return SpaceShortage::kTenant;
+  }
+  return static_cast<double>(stream_bytes) < kStreamShare * free_bytes ? SpaceShortage::kNone : SpaceShortage::kStream;
+}
+
+bool is_line_too_large(const LogUsage& usage, const TenantAccount& tenant, uint64_t stream_bytes, TimePoint now) {
+  // A holder has about as many of the tenant's results in backups as this shard has in its own partitions.
+  const uint64_t other_bytes = 2 * (tenant.unread_bytes + tenant.unfinished_bytes - stream_bytes);
+  const LogUsage remainder{usage.used_bytes - std::min(usage.used_bytes, other_bytes), usage.capacity_bytes};
+  return tenant.is_being_read(now) &&
+         find_space_shortage(remainder, {.consumer_ids = tenant.consumer_ids}, stream_bytes, SpaceRequest::kFinishLine,
+                             now) != SpaceShortage::kNone;
+}
+
+bool is_space_needed(const LogUsage& usage) {
+  return compute_used_fraction(usage) > kFullRetentionFraction;
+}
+
+Duration scale_retention(Duration retention, const LogUsage& usage) {
+  const double remainder = std::clamp(
+      (kNoRetentionFraction - compute_used_fraction(usage)) / (kNoRetentionFraction - kFullRetentionFraction), 0.0,
+      1.0);
+  // The cube resolves the seconds for which a busy log can keep results, and also the hours of a long retention.
+  return std::chrono::duration_cast<Duration>(retention * (remainder * remainder * remainder));
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,210 @@
+#include "sink/result_writer.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+namespace {
+
+// Sizes are the log's capacity divided by these.
+
+/// A smaller result may exceed the space limits somewhat, so that it stays one entry.
+constexpr uint64_t kSmallResultDivisor = 512;
+/// A piece ends with the line that reaches this size.
+constexpr uint64_t kPieceDivisor = 8;
+/// A piece ends within a line only if the line exceeds the first size and waiting would give it no space, or if the
+/// piece has the second size.
+constexpr uint64_t kLongLineDivisor = 64;
+constexpr uint64_t kMaxPieceDivisor = 2;
+/// A larger log has pieces of the same sizes, because a consumer holds a piece in memory.
+constexpr uint64_t kMaxCapacityBytes = uint64_t{2} << 30;
+
+/// The size of the first line of `data` with its line end, or else of all of `data`.
+size_t measure_line(const Slice& data) {
+  return std::min(to_text(data.get_bytes()).find('\n'), data.size() - 1) + 1;
+}
+
+}  // namespace
+
+ResultWriter::ResultWriter(const ShardContext& context, ReplicatedLog& log, ResultPartition& partition,
+                           SinkStream& stream, uint32_t pipeline_version)
+    : context_(context),
+      log_(log),
+      partition_(partition),
+      stream_(stream),
+      pipeline_version_(pipeline_version),
+      sequence_(stream.appended.sequence) {}
+
+ResultWriter::~ResultWriter() {
+  remove_unfinished_bytes(unfinished_bytes_);
+}
+
+bool ResultWriter::begin_result(const ChunkInfo& chunk) {
+  if (is_stopped_ || chunk.sequence < sequence_) {
+    return false;
+  }
+  if (chunk.sequence > sequence_) {
+    throw FormatError(fmt::format("result {} precedes result {}", chunk.sequence, sequence_));
+  }
+  const ResultVariant variant{pipeline_version_, chunk.is_quarantined, chunk.is_last};
+  // Stored pieces cannot be withdrawn, so a result of another variant follows them whole.
+  prefix_ = stream_.appended.sequence == sequence_ ? stream_.prefix : ResultPrefix{};
+  if (prefix_.variant != variant) {
+    prefix_ = {.variant = variant, .other_variant_bytes = prefix_.get_end_offset()};
+  }
+  skip_bytes_ = prefix_.byte_count;
+  is_writing_ = true;
+  return true;
+}
+
+ResultWriter::Wait ResultWriter::append(Slice& data) {
+  skip_stored_bytes(data);
+  while (!data.empty()) {
+    if (const Wait wait = piece_.writer == nullptr ? begin_piece() : continue_piece(data); wait != Wait::kNone) {
+      return wait;
+    }
+  }
+  return Wait::kNone;
+}
+
+void ResultWriter::skip_stored_bytes(Slice& data) {
+  const size_t size = is_writing_ ? std::min<uint64_t>(skip_bytes_, data.size()) : data.size();
+  data.remove_prefix(size);
+  skip_bytes_ -= is_writing_ ? size : 0;
+}
+
+ResultWriter::Wait ResultWriter::finish_result() {
+  if (!is_writing_) {
+    return Wait::kNone;
+  }
+  if (const Wait wait = piece_.writer == nullptr ? begin_piece() : Wait::kNone; wait != Wait::kNone) {
+    return wait;
+  }
+  finish_piece(false);
+  is_writing_ = false;
+  ++sequence_;
+  return Wait::kNone;
+}
+
+ResultWriter::Wait ResultWriter::begin_piece() {
+  // Otherwise a slow tap's chunk could fill the log with pieces that no consumer can read yet.
+  if (!unmarked_pieces_.empty() && unmarked_pieces_.back().entry.is_partial()) {
+    return Wait::kAcceptMark;
+  }
+  if (const Wait wait = find_space_wait(SpaceRequest::kBeginPiece); wait != Wait::kNone) {
+    return wait;
+  }
+  if (!log_.is_writable(partition_.get_id())) {
+    return Wait::kWritableLog;
+  }
+  piece_.writer = log_.begin_entry(partition_.get_id(), 0, SpaceClass::kData);
+  piece_.entry = {
+      .position = {sequence_}, .continues_line = prefix_.ends_within_line, .result_offset = prefix_.get_end_offset()};
+  return piece_.writer == nullptr ? Wait::kStreamSpace : Wait::kNone;
+}
+
+ResultWriter::Wait ResultWriter::continue_piece(Slice& data) {
+  if (!log_.is_writable(partition_.get_id())) {
+    return Wait::kWritableLog;
+  }
+  const uint64_t capacity_bytes = get_capacity_bytes();
+  const auto request = piece_.byte_count < capacity_bytes / kSmallResultDivisor ? SpaceRequest::kFinishSmallResult
+                                                                                : SpaceRequest::kBeginPiece;
+  // begin_piece has just found space for an empty piece.
+  const bool may_grow = piece_.byte_count == 0 ||
+                        (piece_.byte_count < capacity_bytes / kPieceDivisor && find_space_wait(request) == Wait::kNone);
+  if (may_grow && append_to_piece(data, data.size()) == Wait::kNone) {
+    excess_bytes_ = 0;
+    return Wait::kNone;
+  }
+  if (piece_.byte_count == 0) {
+    return Wait::kStreamSpace;
+  }
+  if (prefix_.ends_within_line && piece_.byte_count < capacity_bytes / kMaxPieceDivisor) {
+    const size_t size = measure_line(data);
+    Wait wait = find_space_wait(SpaceRequest::kFinishLine);
+    wait = wait == Wait::kNone ? append_to_piece(data, size) : wait;
+    excess_bytes_ += wait == Wait::kNone ? size : 0;
+    return wait;
+  }
+  finish_piece(true);
+  return Wait::kNone;
+}
+
+ResultWriter::Wait ResultWriter::append_to_piece(Slice& data, size_t size) {
+  if (!piece_.writer->reserve_space(size)) {
+    return Wait::kStreamSpace;
+  }
+  piece_.writer->append(size == data.size() ? data : data.get_subslice(0, size));
+  piece_.byte_count += size;
+  prefix_.byte_count += size;
+  prefix_.ends_within_line = data.data()[size - 1] != '\n';
+  unfinished_bytes_ += size;
+  stream_.tenant->unfinished_bytes += size;
+  data.remove_prefix(size);
+  return Wait::kNone;
+}
+
+void ResultWriter::finish_piece(bool is_partial) {
+  EAGERPIPE_CHECK(!is_partial || piece_.byte_count > 0);
+  piece_.entry.prefix = is_partial ? prefix_ : ResultPrefix{};
+  piece_.entry.is_last = !is_partial && prefix_.variant.is_last;
+  unmarked_pieces_.push_back(std::exchange(piece_, {}));
+  excess_bytes_ = 0;
+  append_accepted_pieces();
+}
+
+void ResultWriter::set_accepted_count(uint64_t accepted_count) {
+  accepted_count_ = accepted_count;
+  append_accepted_pieces();
+}
+
+void ResultWriter::append_accepted_pieces() {
+  while (!unmarked_pieces_.empty() && unmarked_pieces_.front().entry.position.sequence < accepted_count_) {
+    const Piece piece = unmarked_pieces_.pop_front();
+    EAGERPIPE_CHECK(piece.entry.position.sequence == stream_.appended.sequence);
+    remove_unfinished_bytes(piece.byte_count);
+    partition_.append_result(stream_, *piece.writer, piece.byte_count, piece.entry);
+  }
+}
+
+bool ResultWriter::cut_oversized_line() {
+  if (excess_bytes_ < get_capacity_bytes() / kLongLineDivisor ||
+      !is_line_too_large(log_.get_usage(partition_.get_id()), *stream_.tenant, unfinished_bytes_,
+                         context_.loop.get_time())) {
+    return false;
+  }
+  finish_piece(true);
+  return true;
+}
+
+uint64_t ResultWriter::get_capacity_bytes() const {
+  return std::min(log_.get_capacity_bytes(), kMaxCapacityBytes);
+}
+
+void ResultWriter::stop() {
+  remove_unfinished_bytes(std::exchange(piece_, {}).byte_count);
+  is_writing_ = false;
+  is_stopped_ = true;
+}
+
+void ResultWriter::remove_unfinished_bytes(uint64_t byte_count) {
+  EAGERPIPE_CHECK(byte_count <= unfinished_bytes_ && unfinished_bytes_ <= stream_.tenant->unfinished_bytes);
+  unfinished_bytes_ -= byte_count;
+  stream_.tenant->unfinished_bytes -= byte_count;
+}
+
+ResultWriter::Wait ResultWriter::find_space_wait(SpaceRequest request) const {
+  const SpaceShortage shortage =
+      find_space_shortage(log_.get_usage(partition_.get_id()), *stream_.tenant,
+                          stream_.retained_bytes + unfinished_bytes_, request, context_.loop.get_time());
+  if (shortage == SpaceShortage::kNone) {
+    return Wait::kNone;
+  }
+  return shortage == SpaceShortage::kStream ? Wait::kStreamSpace : Wait::kTenantSpace;
+}
+
+}  // namespace eagerpipe

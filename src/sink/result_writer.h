@@ -1,0 +1,83 @@
+#pragma once
+
+#include <memory>
+
+#include "base/ring_queue.h"
+#include "sink/result_partition.h"
+
+namespace eagerpipe {
+
+/// Writes the results of one route to the log as they arrive, and gives each entry an index once ingress has marked its
+/// chunk accepted (I10). It skips what the stream has stored already.
+///
+/// A result is one entry, unless it is large or space is short. It is then cut after a line, so that consumers can
+/// commit the piece and the sink can release it before the rest exists (I14).
+class ResultWriter {
+ public:
+  /// What a call waits for.
+  enum class Wait : uint8_t { kNone, kWritableLog, kAcceptMark, kStreamSpace, kTenantSpace };
+
+  ResultWriter(const ShardContext& context, ReplicatedLog& log, ResultPartition& partition, SinkStream& stream,
+               uint32_t pipeline_version);
+  ResultWriter(const ResultWriter&) = delete;
+  ResultWriter& operator=(const ResultWriter&) = delete;
+  ~ResultWriter();
+
+  /// Returns false if the stream has this result already. Throws FormatError if it is not the next.
+  bool begin_result(const ChunkInfo& chunk);
+  /// Removes what it has taken from `data`, which is everything unless it waits.
+  Wait append(Slice& data);
+  Wait finish_result();
+  void set_accepted_count(uint64_t accepted_count);
+
+  /// Ends a lasting wait for space by finishing the piece within a line, if no wait would make that line fit.
+  bool cut_oversized_line();
+  /// Abandons the unfinished piece, and ignores all later results.
+  void stop();
+  bool is_stopped() const { return is_stopped_; }
+  Wait find_space_wait(SpaceRequest request) const;
+
+ private:
+  struct Piece {
+    std::unique_ptr<EntryWriter> writer;
+    uint64_t byte_count = 0;
+    /// ResultPartition::append_result completes it. Its sequence is set from the start.
+    ResultEntry entry;
+  };
+
+  /// The size that the sizes of pieces are fractions of.
+  uint64_t get_capacity_bytes() const;
+  void skip_stored_bytes(Slice& data);
+  Wait begin_piece();
+  /// Appends a prefix of `data`, or finishes the piece.
+  Wait continue_piece(Slice& data);
+  Wait append_to_piece(Slice& data, size_t size);
+  void finish_piece(bool is_partial);
+  void append_accepted_pieces();
+  void remove_unfinished_bytes(uint64_t byte_count);
+
+  const ShardContext& context_;
+  ReplicatedLog& log_;
+  ResultPartition& partition_;
+  SinkStream& stream_;
+  const uint32_t pipeline_version_;
+  /// The sequence of the result that is being written, or of the next one that the stream lacks.
+  uint64_t sequence_;
+  uint64_t accepted_count_ = 0;
+  bool is_writing_ = false;
+  bool is_stopped_ = false;
+
+  /// The bytes of the current result that are stored or in a piece, and how many of the former are still to skip.
+  ResultPrefix prefix_;
+  uint64_t skip_bytes_ = 0;
+  /// It has no writer until it has its first byte, or the result ends.
+  Piece piece_;
+  /// The bytes that `piece_` has taken since it should have been cut, to reach the end of a line.
+  uint64_t excess_bytes_ = 0;
+  /// Finished pieces that wait for their chunk's accept mark.
+  RingQueue<Piece> unmarked_pieces_;
+  /// This writer's part of TenantAccount::unfinished_bytes.
+  uint64_t unfinished_bytes_ = 0;
+};
+
+}  // namespace eagerpipe

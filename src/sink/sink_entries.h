@@ -1,0 +1,138 @@
+// The sink's log entries. Their metadata is stored data: a new field needs serialize_appended.
+#pragma once
+
+#include <compare>
+#include <string>
+#include <vector>
+
+#include <xxhash.h>
+
+#include "protocol/route_messages.h"
+#include "storage/entry_header.h"
+
+namespace eagerpipe {
+
+/// In the low bits of an entry's key. An entry without metadata only releases others.
+enum class SinkEntryKind : uint8_t {
+  kStream = 0,
+  kResult = 1,
+  /// The metadata is the consumer's committed EntryIndex.
+  kCursor = 2,
+  kTrim = 3,
+  /// Releases finished streams. The metadata is the StreamEpoch up to which the partition refuses every route, so that
+  /// a late route cannot create one of them again.
+  kPartitionFence = 4,
+};
+
+inline constexpr int kConsumerIdShift = 3;
+
+inline SinkEntryKind get_sink_entry_kind(uint64_t key) {
+  return static_cast<SinkEntryKind>(key & kEntryKindMask);
+}
+
+inline uint64_t get_tenant_key(const std::string& tenant, SinkEntryKind kind) {
+  return (XXH3_64bits(tenant.data(), tenant.size()) & ~kEntryKindMask) | static_cast<uint64_t>(kind);
+}
+
+inline uint64_t get_cursor_key(uint64_t consumer_id) {
+  return consumer_id << kConsumerIdShift | static_cast<uint64_t>(SinkEntryKind::kCursor);
+}
+
+/// Orders the pieces of a stream's results.
+struct ResultPosition {
+  uint64_t sequence = 0;
+  uint32_t piece_index = 0;
+
+  auto operator<=>(const ResultPosition&) const = default;
+
+  ResultPosition get_next(bool is_partial) const {
+    return is_partial ? ResultPosition{sequence, piece_index + 1} : ResultPosition{sequence + 1, 0};
+  }
+};
+
+/// What a chunk's result depends on, besides the stream's chunks. A replay with equal values has equal bytes (I9).
+struct ResultVariant {
+  uint32_t pipeline_version = 0;
+  bool is_quarantined = false;
+  bool is_last = false;
+
+  bool operator==(const ResultVariant&) const = default;
+};
+
+/// The part of a result that is stored in pieces. It is empty between results.
+struct ResultPrefix {
+  ResultVariant variant;
+  uint64_t byte_count = 0;
+  bool ends_within_line = false;
+  /// The size of the result's pieces of other variants, which precede these bytes.
+  uint64_t other_variant_bytes = 0;
+
+  uint64_t get_end_offset() const { return other_variant_bytes + byte_count; }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(variant.pipeline_version, variant.is_quarantined, variant.is_last, byte_count, ends_within_line,
+            other_variant_bytes);
+  }
+};
+
+/// A stream's identity, its fence, and where its results continue. The key is the stream's identifier.
+struct StreamEntry {
+  StreamInfo info;
+  StreamEpoch epoch;
+  ResultPosition position;
+  bool is_ended = false;
+  ResultPrefix prefix;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(info, epoch, position.sequence, is_ended);
+    if (Archive::is_loading::value || position.piece_index > 0) {
+      // Entries of version 0.1.0 end with these three fields.
+      std::vector<ShardId> unused_hops;
+      uint8_t unused_stage = 0;
+      uint64_t unused_sequence = 0;
+      serialize_appended(archive, unused_hops, unused_stage, unused_sequence);
+      serialize_appended(archive, position.piece_index, prefix);
+    }
+  }
+};
+
+/// A result, or one piece of it, which is the payload. The key is that of its tenant.
+struct ResultEntry {
+  uint64_t stream_id = 0;
+  ResultPosition position;
+  uint32_t wall_time_s = 0;
+  /// The stream ends with this entry.
+  bool is_last = false;
+  bool continues_line = false;
+  /// The size of the result's earlier pieces.
+  uint64_t result_offset = 0;
+  /// The result up to the end of this piece; empty if this entry completes the result.
+  ResultPrefix prefix;
+
+  bool is_partial() const { return prefix.byte_count > 0; }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(stream_id, position.sequence, wall_time_s, is_last);
+    if (Archive::is_loading::value || position.piece_index > 0 || is_partial()) {
+      serialize_appended(archive, position.piece_index, continues_line, result_offset, prefix);
+    }
+  }
+};
+
+/// Releases a tenant's results up to `last_index`. Entries of version 0.1.0 have no metadata.
+struct TrimEntry {
+  std::string tenant;
+  EntryIndex last_index = 0;
+  /// When the result at `last_index` was stored.
+  uint32_t wall_time_s = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(tenant, last_index, wall_time_s);
+  }
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,129 @@
+#include "sink/sink_entries.h"
+#include "tests/sink/sink_fixture.h"
+
+namespace eagerpipe {
+namespace {
+
+using Cause = ResultsMissing::Cause;
+
+class MissingResultsTest : public SinkFixture {
+ protected:
+  /// Stores results whose only line is their sequence.
+  void store_results(uint64_t first_sequence, uint64_t end_sequence, const std::string& tenant = "acme") {
+    RouteOpen open = describe_route(tenant == "acme" ? 1 : 2, tenant);
+    open.result_count = first_sequence;
+    ScriptedRoute& route = open_route(open);
+    for (uint64_t sequence = first_sequence; sequence < end_sequence; ++sequence) {
+      route.send_result({.sequence = sequence}, fmt::format("{}\n", sequence));
+    }
+    ASSERT_TRUE(wait_until([&] { return route.progress.committed_count == end_sequence; }));
+  }
+
+  /// The consumer reads and commits everything, and stops.
+  std::vector<ResultHeader> consume_results() {
+    RecordingReader& reader = start_reader();
+    simulation_.run_for(1s);
+    EXPECT_TRUE(reader.missing_results.empty());
+    std::vector<ResultHeader> headers = reader.headers;
+    readers_.clear();
+    return headers;
+  }
+
+  void delete_committed_results() {
+    log_.backup_bytes = log_.capacity_bytes;
+    simulation_.run_for(1s);
+    log_.backup_bytes = 0;
+  }
+
+  void recover_partition(const std::function<bool(EntryIndex)>& is_lost) {
+    log_.lose_partition();
+    std::erase_if(log_.entries, [&](const auto& entry) { return is_lost(entry.first); });
+    log_.last_index = EntryIndex{1} << kHistoryIndexShift;
+    set_map(1);
+    log_.acquire_partition();
+  }
+};
+
+TEST_F(MissingResultsTest, OnlyReadersBehindADeletionAreTold) {
+  store_results(0, 1, "globex");
+  store_results(0, 3);
+  const std::vector<ResultHeader> headers = consume_results();
+  delete_committed_results();
+  store_results(3, 4);
+  reload_partition();
+
+  RecordingReader& reader = read_retained_results();
+  EXPECT_EQ(reader.texts, (std::map<std::string, std::string>{{"1", "3\n"}, {"2", "0\n"}}));
+  ASSERT_EQ(reader.missing_results.size(), 1);
+  EXPECT_EQ(reader.missing_results[0].cause, Cause::kDeleted);
+  EXPECT_EQ(reader.missing_results[0].stream.tenant, "acme");
+  EXPECT_EQ(reader.missing_results[0].cursor.index, headers[2].cursor.index);
+  EXPECT_EQ(read_retained_results({.start_cursors = {headers[1].cursor}}).missing_results.size(), 1);
+  EXPECT_TRUE(read_retained_results({.start_cursors = {headers[2].cursor}}).missing_results.empty());
+  EXPECT_TRUE(read_retained_results({.subscription = {.tenant = "globex"}}).missing_results.empty());
+}
+
+TEST_F(MissingResultsTest, DestinationBehindItsConsumerGetsRetainedResultsAgain) {
+  store_results(0, 3);
+  const std::vector<ResultHeader> headers = consume_results();
+  ConsumerOptions options{.subscription = {kConsumerId, "acme"}, .start_cursors = {headers[0].cursor}};
+  EXPECT_TRUE(read_retained_results(options).headers.empty());
+  options.subscription.ignores_committed_cursors = true;
+  EXPECT_EQ(read_retained_results(options).texts["1"], "1\n2\n");
+
+  delete_committed_results();
+  const ResultsMissing missing = read_retained_results(options).missing_results.at(0);
+  EXPECT_EQ(missing.cause, Cause::kDeleted);
+  EXPECT_EQ(missing.committed_index, missing.cursor.index);
+}
+
+TEST_F(MissingResultsTest, TrimOfFirstReleaseIsReportedButNotToItsConsumer) {
+  store_results(0, 3);
+  const std::vector<ResultHeader> headers = consume_results();
+  delete_committed_results();
+  log_.lose_partition();
+  ASSERT_EQ(get_sink_entry_kind(log_.entries.rbegin()->second.key), SinkEntryKind::kTrim);
+  log_.entries.rbegin()->second.metadata.clear();
+  log_.acquire_partition();
+  EXPECT_EQ(read_retained_results({.subscription = {.tenant = "acme"}}).missing_results.size(), 1);
+  EXPECT_TRUE(read_retained_results({.start_cursors = {headers[2].cursor}}).missing_results.empty());
+}
+
+TEST_F(MissingResultsTest, RecoveryNamesTheLostResultsOfAStream) {
+  store_results(0, 5);
+  const std::vector<ResultHeader> headers = read_retained_results().headers;
+  recover_partition(
+      [&](EntryIndex index) { return index == headers[1].cursor.index || index == headers[2].cursor.index; });
+  RecordingReader& reader = read_retained_results();
+  EXPECT_EQ(reader.texts["1"], "0\n3\n4\n");
+  ASSERT_EQ(reader.missing_results.size(), 2);
+  const ResultsMissing& lost = reader.missing_results[0];
+  EXPECT_EQ(std::tuple(lost.cause, lost.stream.name, lost.first_sequence, lost.last_sequence),
+            std::tuple(Cause::kLost, "1", 1, 2));
+  EXPECT_EQ(reader.missing_results[1].cause, Cause::kRecovered);
+}
+
+TEST_F(MissingResultsTest, CursorOfLostHistoryNeitherSkipsNorRepeats) {
+  store_results(0, 5);
+  const std::vector<ResultHeader> headers = consume_results();
+  recover_partition([&](EntryIndex index) { return index > headers[1].cursor.index; });
+  store_results(5, 6);
+  RecordingReader& reader =
+      read_retained_results({.subscription = {kConsumerId, "acme"}, .start_cursors = {headers[4].cursor}});
+  EXPECT_EQ(reader.texts["1"], "5\n");
+  ASSERT_EQ(reader.missing_results.size(), 2);
+  EXPECT_EQ(reader.missing_results[1].first_sequence, 2);
+  simulation_.run_for(1s);
+  EXPECT_FALSE(reader.client.has_unconfirmed_commits());
+}
+
+TEST_F(MissingResultsTest, CursorBeyondTheEndIsNotServed) {
+  store_results(0, 1);
+  RecordingReader& reader = start_reader({.start_cursors = {{0, 1000}}});
+  simulation_.run_for(1s);
+  EXPECT_FALSE(reader.is_caught_up);
+  EXPECT_EQ(reader.client.count_unavailable_partitions(), 1);
+}
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,124 @@
+#include "tests/sink/sink_fixture.h"
+
+namespace eagerpipe {
+namespace {
+
+class SpaceTest : public SinkFixture {
+ protected:
+  static void send_results(ScriptedRoute& route, size_t count, size_t byte_count = 1000) {
+    for (uint64_t sequence = 0; sequence < count; ++sequence) {
+      route.send_result({.sequence = sequence}, create_lines(byte_count));
+    }
+  }
+
+  /// Stores the only result of stream `number`, and closes its route.
+  void send_ended_stream(uint64_t number) {
+    ScriptedRoute& route = open_route(describe_route(number));
+    route.send_result({.is_last = true}, "a\n");
+    ASSERT_TRUE(wait_until([&] { return route.progress.committed_count == 1; }));
+    routes_.pop_back();
+  }
+};
+
+TEST_F(SpaceTest, CommittedResultsStayUntilTheirSpaceIsNeededOnAnyHolder) {
+  start_reader();
+  send_results(open_route(describe_route(1)), 200);
+  simulation_.run_for(60s);
+  EXPECT_EQ(read_retained_results().headers.size(), 200);
+  log_.backup_bytes = log_.capacity_bytes / 2;
+  simulation_.run_for(1s);
+  EXPECT_TRUE(read_retained_results().headers.empty());
+}
+
+TEST_F(SpaceTest, ReadStreamCarriesManyTimesTheLogWithinItsRetention) {
+  RecordingReader& reader = start_reader();
+  send_results(open_route(describe_route(1)), 500, 20'000);
+  EXPECT_TRUE(wait_until([&] { return reader.texts["1"].size() == 500 * 20'000; }));
+}
+
+TEST_F(SpaceTest, TenantWithoutConsumerGetsMostOfTheLogAndStallsNoOther) {
+  ScriptedRoute& unread_route = open_route(describe_route(1, "globex"));
+  send_results(unread_route, 3000);
+  ASSERT_TRUE(wait_until([&] { return unread_route.progress.is_sink_full; }));
+  EXPECT_GT(log_.get_used_bytes(), log_.capacity_bytes * 3 / 4);
+  EXPECT_EQ(open_route(describe_route(2, "globex")).reset.value().cause, RouteReset::Cause::kSinkFull);
+
+  RecordingReader& reader = start_reader();
+  send_results(open_route(describe_route(3)), 1000);
+  EXPECT_TRUE(wait_until([&] { return reader.texts["3"].size() == 1000 * 1000; }));
+  EXPECT_EQ(read_retained_results({.subscription = {.tenant = "globex"}}).headers.size(),
+            unread_route.progress.committed_count);
+}
+
+TEST_F(SpaceTest, HeavyStreamWaitsAloneForItsTenantsConsumer) {
+  ScriptedRoute& heavy_route = open_route(describe_route(1));
+  send_results(heavy_route, 3000);
+  ASSERT_TRUE(wait_until([&] { return heavy_route.progress.is_waiting_for_space; }));
+  EXPECT_FALSE(heavy_route.progress.is_sink_full);
+  ScriptedRoute& light_route = open_route(describe_route(2));
+  send_results(light_route, 20);
+  EXPECT_TRUE(wait_until([&] { return light_route.progress.committed_count == 20; }, 100ms));
+}
+
+TEST_F(SpaceTest, LastingWaitFreesTransferMemoryAndEndsWithOneReset) {
+  ScriptedRoute& route = open_route(describe_route(1));
+  send_results(route, 20'000);
+  simulation_.run_for(60s);
+  EXPECT_TRUE(route.progress.is_waiting_for_space);
+  EXPECT_FALSE(route.has_unsent_items() || route.reset);
+  EXPECT_EQ(get_status()["suspension_count"], 1);
+  EXPECT_FALSE(get_status()["tenants"][0]["is_being_read"]);
+
+  RecordingReader& reader = start_reader();
+  ASSERT_TRUE(wait_until([&] { return route.reset.has_value(); }));
+  EXPECT_EQ(route.reset->cause, RouteReset::Cause::kSinkHasSpace);
+  send_results(open_route(describe_route(1)), 1000);
+  simulation_.run_for(2s);
+  EXPECT_EQ(reader.texts["1"].size(), 1000 * 1000);
+}
+
+TEST_F(SpaceTest, BacklogIsReleasedInBoundedSteps) {
+  log_.capacity_bytes = 100'000'000;
+  ScriptedRoute& route = open_route(describe_route(1));
+  send_results(route, 10'000, 100);
+  start_reader();
+  simulation_.run_for(5s);
+  ASSERT_GT(log_.entries.size(), 10'000);
+  log_.backup_bytes = log_.capacity_bytes;
+  ASSERT_TRUE(wait_until([&] { return log_.entries.size() < 10; }, 1s));
+  EXPECT_LT(log_.max_released_count, 2500);
+}
+
+TEST_F(SpaceTest, StreamIsForgottenOnlyAfterIngressHasFinishedIt) {
+  start_reader();
+  const RouteOpen late_open = describe_route(1);
+  for (uint64_t number = 1; number <= 500; ++number) {
+    send_ended_stream(number);
+    finished_stream_ids_.insert(describe_route(number).stream_id);
+  }
+  finished_stream_ids_.erase(describe_route(500).stream_id);
+  log_.backup_bytes = log_.capacity_bytes / 10 * 6;
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_status()["stored_stream_count"], 1);
+  EXPECT_LT(log_.entries.size(), 5);
+
+  reload_partition();
+  EXPECT_TRUE(open_route(late_open).reset.has_value());
+  EXPECT_TRUE(open_route(describe_route(500)).attached.value().is_ended);
+}
+
+TEST_F(SpaceTest, FormerIngressPrimaryCannotFinishNewerStream) {
+  start_reader();
+  report_epoch_ = describe_route(1).epoch;
+  finished_stream_ids_.insert(describe_route(1).stream_id);
+  send_ended_stream(1);
+  log_.backup_bytes = log_.capacity_bytes / 10 * 6;
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_status()["stored_stream_count"], 1);
+  report_epoch_.reset();
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_status()["stored_stream_count"], 0);
+}
+
+}  // namespace
+}  // namespace eagerpipe
