@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/consumer_messages.h"
+#include "client/result_assembler.h"
 #include "protocol/tap_messages.h"
 #include "routing/cluster_map.h"
 #include "sim/cluster/schedule.h"
@@ -32,6 +32,8 @@ class History {
   void record_accepted(size_t stream, uint64_t next_sequence);
   void record_refusal(size_t stream, const StreamRefused& refusal);
   void record_result(const ResultHeader& header, ByteView lines);
+  /// It outlives the consumer's processes.
+  ResultAssembler result_assembler;
   void record_durable_entry(std::string_view role, size_t node_index, const Entry& entry);
   void record_stored_map(const ClusterMap& map);
 

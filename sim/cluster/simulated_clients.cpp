@@ -114,7 +114,7 @@ SimulatedConsumer::SimulatedConsumer(std::unique_ptr<ClientProcess> client, Hist
 void SimulatedConsumer::on_result(const ResultHeader& header, ByteView lines) {
   std::erase_if(cursors_, [&](const PartitionCursor& cursor) { return cursor.partition == header.cursor.partition; });
   cursors_.push_back(header.cursor);
-  history_.record_result(header, lines);
+  history_.result_assembler.add_piece(header, lines, std::bind_front(&History::record_result, &history_));
 }
 
 void SimulatedConsumer::on_refused(const std::string& message) {
