@@ -110,3 +110,22 @@ def test_failing_creation_stops_only_its_stream(start_cluster, capture):
         path = start_stream(cluster, capture, f"{action}_create")
         wait_for_log_line(cluster, f'"{path.name}" of tenant "default", chunk 0, pipeline version 1, isolated')
         check_other_stream_and_node_count(cluster, capture, dead_count)
+
+
+def test_shard_sheds_the_newer_of_two_streams_that_outgrow_its_state_limit(start_cluster, capture):
+    cluster = start_cluster(format_config(10, node_count=1) + f"[worker]\nstate_limit_bytes = {8 << 20}\n")
+    options = ("--chunk-bytes", 50_000)
+    paths = [Path(shutil.copy(capture, capture.with_name(f"large-{index}"))) for index in range(2)]
+    tap = cluster.start("send", *options, "--rate-mbit-s", 3, *paths)
+    state_sizes = []
+
+    def sample_state_size() -> bool:
+        state_sizes.append(cluster.request("poison-0", "/status")["shards"][0]["role"]["state_bytes"])
+        return tap.poll() is not None
+
+    wait_until(sample_state_size, "the tap has exited")
+    expected = [analyze(path, *options) for path in paths]
+    assert [read_stream(cluster, path.name) for path in paths] == expected
+    # The plugin declares 1 MiB of state per chunk.
+    stream_state_bytes = len(get_chunks(expected[0])) << 20
+    assert 0.5 * stream_state_bytes < max(state_sizes) < 1.5 * stream_state_bytes
