@@ -220,7 +220,7 @@ void NodeAgent::add_report(size_t shard_index, LogReport report, PipelineUsage u
   if (config_.has_log()) {
     heartbeat_.reports[shard_index] = std::move(report);
   } else if (heartbeat_.stage_error.empty() && !report.role_error.empty()) {
-    heartbeat_.stage_error = "cannot run its stage: " + report.role_error;
+    heartbeat_.stage_error = std::move(report.role_error);
   }
   if (config_.role == kIngressRole) {
     heartbeat_.pipeline_usages[shard_index] = std::move(usage);

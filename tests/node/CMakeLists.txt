@@ -1,1 +1,1 @@
-eagerpipe_add_test(node eagerpipe_cluster eagerpipe_sim)
+eagerpipe_add_test(node eagerpipe_cluster eagerpipe_cluster_sim)

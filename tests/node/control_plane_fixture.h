@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "node/node_agent.h"
+#include "pipeline/stage_registry.h"
 #include "sim/runtime/simulated_disk.h"
 #include "sim/runtime/simulation.h"
 
@@ -52,7 +53,7 @@ struct TestNode {
         log_disk(process, disks.log),
         map_disk(process, disks.map),
         store(process, stored_map),
-        shard({process, process, &log_disk, &store}, config, 0, incarnation),
+        shard({process, process, &log_disk, &store, create_stage}, config, 0, incarnation),
         agent(process, process, map_disk, config, incarnation, {&shard}) {}
 
   static NodeConfig make_config(const std::string& name, const Endpoint& endpoint) {
@@ -99,6 +100,18 @@ class ControlPlaneTest : public testing::Test {
         .shard.get_controller()
         ->handle_request("create_consumer", {{"name", name}}, {.kind = CredentialKind::kAdmin},
                          [](const AdminReply& /*reply*/) {});
+  }
+
+  /// Runs until the controller has replied to an administrator. After `timeout` the status is kUnreachable.
+  AdminReply execute_request(std::string_view name, const nlohmann::json& arguments = nlohmann::json::object(),
+                             Duration timeout = 5s) {
+    const auto result = std::make_shared<AdminReply>(AdminReply{.status = ExitCode::kUnreachable});
+    nodes.at("controller")
+        .shard.get_controller()
+        ->handle_request(name, arguments, {.kind = CredentialKind::kAdmin},
+                         [result](AdminReply reply) { *result = std::move(reply); });
+    simulation.run_until([&] { return result->status != ExitCode::kUnreachable; }, timeout);
+    return *result;
   }
 
   SimulatedProcess& get_process(const std::string& name) { return nodes.at(name).process; }

@@ -1,0 +1,6 @@
+foreach(build_number 1 2)
+  add_library(upgrade_plugin_${build_number} MODULE upgrade_plugin.cpp)
+  target_compile_definitions(upgrade_plugin_${build_number} PRIVATE BUILD_NUMBER=${build_number})
+  target_link_libraries(upgrade_plugin_${build_number} PRIVATE eagerpipe::stage_api)
+  set_target_properties(upgrade_plugin_${build_number} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
