@@ -92,9 +92,10 @@ TEST_F(PipelineVersionTest, ValidationOutlastsASilentNodeButNeedsARunningOne) {
 }
 
 TEST_F(PipelineVersionTest, OneNodeThatCannotCreateTheStageRefusesTheVersion) {
-  size_t stage_node_count = 0;
+  // Two controllers, three ingress nodes and stage0-0 are created before stage0-1.
+  size_t node_index = 0;
   start_cluster(nullptr, [&](NodeEnvironment& environment) {
-    if (environment.create_stage && ++stage_node_count == 2) {
+    if (node_index++ == 6) {
       environment.create_stage = [create_stage = environment.create_stage](const StageSpec& spec) {
         return spec.settings_json.find("change") == std::string::npos ? create_stage(spec)
                                                                       : throw std::invalid_argument("no such file");

@@ -9,8 +9,7 @@ from pathlib import Path
 
 import pytest
 from conftest import Cluster, ExitCode, run_eagerpipe, wait_until
-
-NODES = "[cluster]\npartition_count = 64\n[nodes]\ncount = 1\n"
+from stream_results import SMALL_CLUSTER
 
 
 def issue_reader(cluster: Cluster, tenant: str) -> Path:
@@ -22,7 +21,7 @@ def issue_reader(cluster: Cluster, tenant: str) -> Path:
 def test_tenant_uses_a_consumer_only_as_its_owner(
     start_cluster: Callable[..., Cluster], capture: Path, tmp_path: Path
 ) -> None:
-    cluster = start_cluster(NODES)
+    cluster = start_cluster(SMALL_CLUSTER)
     cluster.run("consumer", "create", "archive")
     cluster.run("send", capture)
     line_count = len(cluster.read_results(1))
@@ -50,12 +49,12 @@ def test_tenant_uses_a_consumer_only_as_its_owner(
 
 def test_cost_factor_needs_the_emulator(start_cluster: Callable[..., Cluster]) -> None:
     with pytest.raises(urllib.error.HTTPError) as refusal:
-        start_cluster(NODES).request("decode-0", "/shards/set_cost_factor", {"factor": 2})
+        start_cluster(SMALL_CLUSTER).request("decode-0", "/shards/set_cost_factor", {"factor": 2})
     assert "[emulator]" in json.load(refusal.value)["error"]
 
 
 def test_etcd_is_compacted_although_each_leader_writes_little(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(NODES + "[nodes.controller]\ncount = 1\n")
+    cluster = start_cluster(SMALL_CLUSTER + "[nodes.controller]\ncount = 1\n")
     command = ["etcdctl", "--endpoints", cluster.get_node("etcd-0")["admin_url"], "get", "key"]
     cluster.run("consumer", "create", "first")
     revision = json.loads(subprocess.check_output([*command, "--write-out", "json"]))["header"]["revision"]

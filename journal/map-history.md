@@ -1,0 +1,38 @@
+# The map's history after a restore of etcd
+
+## Problem
+
+With etcd restored from a backup, 31 of 40 waiting `consumer create` commands exited 0 and had no effect. A new leader edited
+the old map at once, and noticed the nodes' newer one only at its next tick. If its edits reached the nodes' version first, it
+never noticed: two maps had one version, and consumer identifiers, which are versions, repeated.
+
+## Options
+
+None of the rejected ones was built; they were rejected by counterexample.
+
+| Option | Why not |
+| --- | --- |
+| Compare versions before each edit, and nothing else | A leader that has just started has heard no node. An edit that only etcd has is acknowledged and can be lost. |
+| Skip 1,000 versions per term | Two terms that read the same old map choose the same number, and one absent node may hold the first's map. |
+| A lineage of random term identifiers in the map, as PostgreSQL's timelines | It detects a fork, but orders nothing. Released clients compare plain numbers, so after a restore of every disk a running tap would ignore all new maps. |
+| Reserve each term's range on the nodes' disks, as Paxos does | It adds a sync to every failover, and does not survive a restore of every disk either. |
+| Wait for all but one node per role at every election | Two failed ingress nodes would then stop all repairs after a leader change. It remains the rule once a loss is detected. |
+
+## Chosen
+
+Intersecting quorums of the partition holders protect acknowledged edits: more than half save an edit, and half answer a new
+leader. The smaller one is the read quorum, because failover depends on it. The query is one round trip, which ends before the
+next 50 ms tick on a local network. The clock only makes versions unique and ordered: a term starts at the time in microseconds.
+
+Ordering by time makes a wrong base dangerous, because the newest term always wins. Two guesses were wrong for that reason:
+
+- A quorum of the *running* nodes is empty if the backup lists them all as down. Holders stay listed.
+- A leader with an empty etcd and no node cannot tell a new cluster from a lost one. So maps without holders keep small
+  versions, and the first assignment starts at 10^12, below every time.
+
+## What remains
+
+- A clock that is behind by more than the time between two terms can order an abandoned branch, which only absent nodes have,
+  above the live one. The random offset still keeps their versions distinct.
+- A map message that is delayed through a whole restore and election could be saved after its node has answered the query.
+  Closing that needs a durable promise on each node.
