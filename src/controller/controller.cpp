@@ -18,7 +18,7 @@ constexpr Duration kMoveInterval = 250ms;
 constexpr uint32_t kEpochMargin = 1000;
 /// Bounds the number of deltas that a new leader applies to a map with a large model.
 constexpr size_t kMaxDeltaBudgetBytes = 32U << 10;
-/// A leader ignores an attachment of another format.
+/// A leader ignores an attachment of another format. Stored data of version 0.1.0 may have none.
 constexpr uint8_t kAttachmentFormatVersion = 1;
 
 AdminReply make_failure(ExitCode status, std::string_view message) {
@@ -85,7 +85,7 @@ Bytes Controller::encode_attachment() const {
 }
 
 void Controller::restore_attachment(ByteView attachment) {
-  if (decode<uint8_t>(attachment) == kAttachmentFormatVersion) {
+  if (!attachment.empty() && attachment.front() == kAttachmentFormatVersion) {
     Duration write_time{};
     ByteReader{attachment.subspan(1)}(write_time, roles_[0].impairments, roles_[1].impairments);
     exclusion_time_offset_ = write_time - membership_.get_time();

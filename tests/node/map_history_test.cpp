@@ -17,7 +17,9 @@ class MapHistoryTest : public ControlPlaneTest {
     start("controller");
   }
 
-  ExitCode create_and_wait(const std::string& name) { return execute_request("create_consumer", {{"name", name}}).status; }
+  ExitCode create_and_wait(const std::string& name) {
+    return execute_request("create_consumer", {{"name", name}}).status;
+  }
 
   std::vector<std::string> list_consumers(const std::string& node_name = "ingress-2") {
     std::vector<std::string> names;
