@@ -73,15 +73,7 @@ LogReport Shard::get_report() const {
 }
 
 PipelineUsage Shard::get_pipeline_usage() const {
-  const std::vector<PipelineSpec>& pipelines = map_.get().pipelines;
-  if (role_ == nullptr || pipelines.size() == 1) {
-    return {};
-  }
-  PipelineUsage usage = role_->get_pipeline_usage();
-  if (usage.versions.empty() || usage.versions.back() < pipelines.back().version) {
-    usage.versions.push_back(pipelines.back().version);
-  }
-  return usage;
+  return role_ == nullptr || map_.get().pipelines.size() == 1 ? PipelineUsage{} : role_->get_pipeline_usage();
 }
 
 std::string Shard::validate_stage(const StageSpec& spec) const {
