@@ -117,8 +117,12 @@ class ControlPlaneTest : public testing::Test {
   SimulatedProcess& get_process(const std::string& name) { return nodes.at(name).process; }
   const ClusterMap& get_map() { return *nodes.at("ingress-2").agent.get_map(); }
   int count_running_nodes() { return std::ranges::count_if(get_map().nodes, &NodeInfo::is_running); }
-  /// Nodes get their identifiers in the order of their names.
-  bool is_first_ingress_replaced() { return get_map().count_copies(1) == 0; }
+  /// Nodes get their identifiers in the order of their names. The node may remain a retired holder.
+  bool is_first_ingress_replaced() {
+    return std::ranges::none_of(get_map().ingress_partitions, [](const PartitionInfo& partition) {
+      return std::ranges::count(partition.holders, ShardId{1, 0}, &Holder::shard) > 0;
+    });
+  }
 
   Simulation simulation{1};
   std::vector<Bytes> stored_map;
