@@ -88,7 +88,7 @@ def test_consumers_are_managed_and_failed_export_creates_none(start_cluster, tmp
     cluster.run("consumer", "create", "everything", "--all-tenants")
     cluster.run("consumer", "create", "archive")
     rows = [line.split() for line in cluster.run("consumer", "list").stdout.splitlines()[1:]]
-    assert sorted(rows) == [["archive", "default"], ["everything", "(all)"]]
+    assert sorted(rows) == [["archive", "default", "admin"], ["everything", "(all)", "admin"]]
     exporter = cluster.start("export", "--consumer", "everything", "--to", tmp_path / "output", stderr=subprocess.PIPE)
     wait_until(lambda: (tmp_path / "output").exists(), "the exporter runs")
     cluster.run("consumer", "delete", "everything")

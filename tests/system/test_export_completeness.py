@@ -134,7 +134,7 @@ def test_open_stream_is_exported_once_across_a_recovery(start_cluster, tmp_path,
 @pytest.mark.parametrize("kind", ["files", "postgresql"])
 def test_result_larger_than_the_sinks_log_is_exported_once(start_cluster, tmp_path, request, kind):
     log_bytes = 8 << 20
-    cluster = start_cluster(SMALL_CLUSTER, "--set", f"nodes.sink.log_limit_bytes={log_bytes}")
+    cluster = start_cluster(f"{SMALL_CLUSTER}log_limit_bytes = {log_bytes}")
     destination, read_events = select_destination(request, tmp_path, kind)
     path = tmp_path / "flows"
     run_eagerpipe("generate", "--bytes", 2_000_000, "--shape", "one-packet-flows", path)

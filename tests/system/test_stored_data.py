@@ -2,7 +2,7 @@
 
 import eagerpipe
 import pytest
-from conftest import SOURCE_DIRECTORY, TIMEOUT_S
+from conftest import SOURCE_DIRECTORY, TIMEOUT_S, Cluster
 from stored_data import (
     CONFIG,
     export_results,
@@ -16,6 +16,12 @@ from stream_results import analyze, generate_capture, group_by_stream, remove_po
 RELEASES = ["0.1.0"]
 
 
+def count_unread_bytes(cluster: Cluster, consumer_name: str) -> int:
+    sinks = [node for node in cluster.get_status()["nodes"] if node["role"] == "sink"]
+    consumers = [entry for node in sinks for shard in node["status"]["shards"] for entry in shard["role"]["consumers"]]
+    return sum(consumer["unread_bytes"] for consumer in consumers if consumer["name"] == consumer_name)
+
+
 @pytest.mark.parametrize("map_source", ["etcd", "disks"])
 @pytest.mark.parametrize("release", RELEASES)
 def test_continues_from_stored_data(start_cluster, tmp_path, release, map_source):
@@ -27,6 +33,8 @@ def test_continues_from_stored_data(start_cluster, tmp_path, release, map_source
         cluster.wait_until_healthy()
         assert cluster.request("controller-0", "/summary")["consumers"] == manifest["consumers"]
         assert list_accepted_positions(cluster) == manifest["accepted_positions"]
+        # Only the first of these consumers has cursors in the sink.
+        assert count_unread_bytes(cluster, "sink-cursors") < count_unread_bytes(cluster, "file-cursors")
 
     cluster.run("send", "--stream", "finished", capture)
     for name, chunk_bytes in manifest["chunk_sizes"].items():
@@ -42,9 +50,9 @@ def test_continues_from_stored_data(start_cluster, tmp_path, release, map_source
         chunk_event = result.parse_events()[-1]
         assert (result.sequence, result.is_last) == (chunk_event["sequence"], chunk_event["chunk"]["is_last"])
 
-    # Both consumers had read exactly the stored results.
-    new_streams = group_by_stream(export_results(cluster, "sink-cursors", tmp_path / "export"))
-    assert group_by_stream(export_results(cluster, "file-cursors", directory / "export")) == new_streams
+    # A new destination gets every result, and the stored one has exactly the stored results.
+    assert group_by_stream(export_results(cluster, "sink-cursors", tmp_path / "export")) == streams
+    new_streams = group_by_stream(export_results(cluster, "file-cursors", directory / "export"))
     assert streams == {key: stored_streams.get(key, []) + new_streams.get(key, []) for key in streams}
 
     for name, chunk_bytes in manifest["chunk_sizes"].items():
