@@ -9,7 +9,7 @@
 
 namespace eagerpipe {
 
-/// Applies an operator's request to `map`, and returns the answer. docs/admin-api.md lists the requests. An edit
+/// Applies a request of docs/admin-api.md that needs nothing but `map`, and returns the answer. An edit
 /// increments the version. Throws Error or nlohmann::json::exception, and then leaves `map` unchanged.
 nlohmann::json edit_map(ClusterMap& map, std::string_view name, const nlohmann::json& arguments,
                         const PeerIdentity& caller);
