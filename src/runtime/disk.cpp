@@ -1,6 +1,7 @@
 #include "runtime/disk.h"
 
 #include <algorithm>
+#include <array>
 #include <climits>
 #include <condition_variable>
 #include <map>
@@ -27,6 +28,7 @@ namespace eagerpipe {
 namespace {
 
 constexpr const char* kFilePrefix = "segment-";
+constexpr size_t kPageBytes = 4096;
 
 std::error_code get_last_error() {
   return {errno, std::generic_category()};
@@ -57,9 +59,18 @@ bool try_read(int descriptor, MutableByteView destination, uint64_t offset, int 
   return preadv2(descriptor, &vector, 1, offset, flags) == static_cast<ssize_t>(destination.size());
 }
 
+/// One unreadable page does not cost the records in its neighbors.
 void read_or_zero(int descriptor, MutableByteView destination, uint64_t offset) {
-  if (!try_read(descriptor, destination, offset, 0)) {
-    std::ranges::fill(destination, 0);
+  if (try_read(descriptor, destination, offset, 0)) {
+    return;
+  }
+  while (!destination.empty()) {
+    const MutableByteView page = destination.first(std::min(destination.size(), kPageBytes - offset % kPageBytes));
+    if (!try_read(descriptor, page, offset, 0)) {
+      std::ranges::fill(page, 0);
+    }
+    destination = destination.subspan(page.size());
+    offset += page.size();
   }
 }
 
@@ -146,13 +157,18 @@ class FileDisk final : public Disk {
       if (absl::SimpleAtoi(absl::StripPrefix(name, kFilePrefix), &file) && item.path() == get_path(file)) {
         // A killed process can leave bytes in the page cache that are not yet durable.
         throw_if_failed(write_and_sync(file, descriptors_[file], {}, 0), "open", item.path());
-        // A failed fdatasync of an earlier process has marked its pages clean, although the device lacks them. The scan
-        // must read the device, so that those records count as missing.
-        posix_fadvise(descriptors_[file].get(), 0, 0, POSIX_FADV_DONTNEED);
         files.push_back(file);
       }
     }
     std::ranges::sort(files);
+    // A failed fdatasync of an earlier process has marked its pages clean, although the device lacks them. That write
+    // was the process's last, so the newest file is written again. If that fails too, the scan must see the device.
+    if (!files.empty()) {
+      rewrite_file(std::ranges::max(files, {}, [this](FileId file) { return last_write_time(get_path(file)); }));
+    }
+    for (const FileId file : files) {
+      posix_fadvise(descriptors_[file].get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
     return files;
   }
 
@@ -206,8 +222,7 @@ class FileDisk final : public Disk {
     uncached_reads_.clear();
     for (const DiskRead& read : reads) {
       const int descriptor = descriptors_.at(read.file).get();
-      if ((read.bypasses_cache && !is_in_memory_) ||
-          !try_read(descriptor, read.destination, read.offset, is_in_memory_ ? 0 : RWF_NOWAIT)) {
+      if (!try_read(descriptor, read.destination, read.offset, is_in_memory_ ? 0 : RWF_NOWAIT)) {
         uncached_reads_.emplace_back(descriptor, read);
       }
     }
@@ -248,7 +263,20 @@ class FileDisk final : public Disk {
     }
   }
 
-  /// Creates the missing ancestors too, and makes each new name durable.
+  /// Skips the pages that cannot be read, and ignores write errors.
+  void rewrite_file(FileId file) {
+    const int descriptor = descriptors_.at(file).get();
+    const uint64_t file_bytes = get_file_size(file);
+    std::array<uint8_t, kPageBytes> page{};
+    for (uint64_t offset = 0; offset < file_bytes; offset += kPageBytes) {
+      iovec vector{page.data(), std::min<uint64_t>(kPageBytes, file_bytes - offset)};
+      if (try_read(descriptor, {page.data(), vector.iov_len}, offset, 0)) {
+        write_all(descriptor, {&vector, 1}, offset);
+      }
+    }
+    fdatasync(descriptor);
+  }
+
   std::filesystem::path get_path(FileId file) const { return directory_ / fmt::format("{}{:06}", kFilePrefix, file); }
 
   /// Sets `descriptor` once the file's name is durable.
@@ -291,10 +319,6 @@ class FileDisk final : public Disk {
 
   void perform_reads() {
     for (const auto& [descriptor, read] : uncached_reads_) {
-      if (read.bypasses_cache) {
-        posix_fadvise(descriptor, static_cast<off_t>(read.offset), static_cast<off_t>(read.destination.size()),
-                      POSIX_FADV_DONTNEED);
-      }
       read_or_zero(descriptor, read.destination, read.offset);
     }
   }

@@ -40,6 +40,23 @@ class FileDiskTest : public testing::TestWithParam<std::string> {
   std::unique_ptr<Disk> disk_ = open_file_disk(loop_, root_ / "log" / "0");
 };
 
+TEST_P(FileDiskTest, StartWritesTheNewestFileAgainUnchanged) {
+  ASSERT_FALSE(write(1, 0, {to_bytes("older")}));
+  ASSERT_FALSE(write(0, 5000, {to_bytes("newest")}));
+  const std::filesystem::path older = root_ / "log/0/segment-000001";
+  const std::filesystem::path newest = root_ / "log/0/segment-000000";
+  const auto write_time = last_write_time(newest) - 1h;
+  last_write_time(older, write_time - 1h);
+  last_write_time(newest, write_time);
+
+  disk_ = open_file_disk(loop_, root_ / "log" / "0");
+  EXPECT_THAT(disk_->list_files(), ElementsAre(0, 1));
+
+  EXPECT_EQ(last_write_time(older), write_time - 1h);
+  EXPECT_GT(last_write_time(newest), write_time);
+  EXPECT_EQ(read(0, 5000, 6), "newest");
+}
+
 TEST_P(FileDiskTest, WritesMoreBuffersThanOneSystemCallTakes) {
   ASSERT_FALSE(write(3, 1, std::vector<ByteView>(5000, to_bytes("ab"))));
   EXPECT_EQ(read(3, 9998, 3), "bab");
