@@ -101,8 +101,15 @@ CopyVerdict compare_accepting_loss(const PartitionInfo& partition, std::span<con
           latest->shard};
 }
 
-CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& partition,
-                                 std::span<const ReportedCopy> copies) {
+}  // namespace
+
+CopyVerdict compare_copies(const RoleView& view, const PartitionInfo& partition, std::span<const ReportedCopy> copies) {
+  if (std::ranges::any_of(copies, [&](const ReportedCopy& copy) { return is_report_due(view, copy); })) {
+    return {kWait};
+  }
+  if (partition.is_loss_accepted) {
+    return compare_accepting_loss(partition, copies);
+  }
   const ReportedCopy* latest = find_latest_copy(partition, copies, false);
   uint64_t committed_index = 0;
   for (const auto& [shard, position] : copies) {
@@ -131,22 +138,6 @@ CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& part
     return {kRestore, base.shard};
   }
   return has_holes ? failure : CopyVerdict{kActivate, base.shard};
-}
-
-}  // namespace
-
-CopyVerdict compare_copies(const RoleView& view, const PartitionInfo& partition, std::span<const ReportedCopy> copies) {
-  if (std::ranges::any_of(copies, [&](const ReportedCopy& copy) { return is_report_due(view, copy); })) {
-    return {kWait};
-  }
-  if (!partition.is_giving_up_entries()) {
-    // The operator's override may come while holders restart that have lost nothing.
-    const CopyVerdict verdict = compare_without_loss(view, partition, copies);
-    if (!partition.is_loss_accepted || verdict.action == kActivate) {
-      return verdict;
-    }
-  }
-  return compare_accepting_loss(partition, copies);
 }
 
 std::string describe_loss(const RoleView& view, std::span<const ReportedCopy> copies) {

@@ -29,8 +29,8 @@ constexpr double kMaxQuarantinesPerSecond = 1;
 constexpr Duration kMaxRefusalTime = 4s;
 /// Suspended streams resume one at a time, so that load reports show the state of each before the next.
 constexpr Duration kResumeInterval = 500ms;
-/// A stream claims at most this many times its checkpoint's size of the state reserve, so small ones pass a full log.
-constexpr uint64_t kMaxStateGrowthFactor = 256;
+/// A stream needs this many times its retained bytes to be free, so that small ones still pass a log that is filling.
+constexpr uint64_t kFreeBytesPerRetainedByte = 256;
 /// A tenant's backlog may be this many times the log's free space, so that space remains for the other tenants.
 constexpr uint64_t kTenantBacklogPerFreeByte = 3;
 
@@ -110,9 +110,9 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
   if (chunk.is_last && chunk.byte_count == 0) {
     return {};
   }
-  std::string_view reason = check_retained_bytes(stream);
-  reason = reason.empty() && is_enabled_ ? check_backlog(stream) : reason;
-  return reason.empty() ? check_route(stream) : reason;
+  std::string_view reason = is_enabled_ ? check_backlog(stream) : "";
+  reason = reason.empty() ? check_route(stream) : reason;
+  return reason.empty() ? check_retained_bytes(stream) : reason;
 }
 
 std::string_view Admission::check_route(const IngressStream& stream) {
@@ -130,7 +130,7 @@ std::string_view Admission::check_route(const IngressStream& stream) {
   return {};
 }
 
-std::string_view Admission::check_retained_bytes(const IngressStream& stream) const {
+std::string_view Admission::check_retained_bytes(const IngressStream& stream) {
   const StreamLog& log = stream.get_log();
   if (log.count_quarantined_bytes() > log_.get_capacity_bytes() / 4) {
     return "the stream's quarantined chunks fill a quarter of the ingress log; see `quarantine delete`";
@@ -139,11 +139,19 @@ std::string_view Admission::check_retained_bytes(const IngressStream& stream) co
   if (stream.get_routes().get_poison_detector().has_failing_snapshot() && log.get_retained_bytes() > reserve_bytes) {
     return "a stage cannot write the stream's snapshot, so its chunks stay in the ingress log; see `stream close`";
   }
-  // Only more input frees a checkpoint, so streams that all hold part of the log would wait for each other. As in the
-  // banker's algorithm, one grows only while the rest of its claim is free; the last that grew can always finish.
-  const uint64_t claim_bytes = std::min(kMaxStateGrowthFactor * stream.admission.snapshot_bytes,
-                                        reserve_bytes - std::min(reserve_bytes, log.get_retained_bytes()));
-  return log_.has_space(log.get_partition(), claim_bytes) ? "" : kLogFullReason;
+  const uint64_t retained_bytes = log.get_retained_bytes();
+  if (log_.has_space(log.get_partition(), std::min(kFreeBytesPerRetainedByte * retained_bytes, reserve_bytes))) {
+    return {};
+  }
+  // What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log
+  // would wait for each other, so the one that retains most gets it alone.
+  const TimePoint now = context_.loop.get_time();
+  if (log.get_id() != reserve_user_.stream_id && retained_bytes <= reserve_user_.retained_bytes &&
+      now < reserve_user_.end_time) {
+    return kLogFullReason;
+  }
+  reserve_user_ = {log.get_id(), retained_bytes, now + kMaxRefusalTime};
+  return {};
 }
 
 std::string_view Admission::check_backlog(const IngressStream& stream) const {

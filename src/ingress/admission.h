@@ -16,7 +16,7 @@ inline constexpr std::string_view kLogFullReason = "the ingress log is full";
 inline constexpr std::string_view kSinkFullReason = "the sink's log is full";
 inline constexpr std::string_view kAbortedReason = "the stream was aborted, and its chunks without a result are lost";
 
-/// The most log space that one stream's checkpoint and chunks may need while other streams hold theirs.
+/// The log space that only small streams and one large stream per shard may use, so that this one can finish.
 inline uint64_t get_state_reserve_bytes(const ReplicatedLog& log) {
   return log.get_capacity_bytes() / 3;
 }
@@ -51,9 +51,16 @@ class Admission {
   /// Several retry delays of a busy reply.
   static constexpr Duration kMaxRetryTime = 1s;
 
+  /// The stream that may use the state reserve, until it has sent nothing for a while or another retains more.
+  struct ReserveUser {
+    uint64_t stream_id = 0;
+    uint64_t retained_bytes = 0;
+    TimePoint end_time;
+  };
+
   /// These two keep every accepted chunk able to finish (I14), so they apply even if admission is disabled.
   std::string_view check_route(const IngressStream& stream);
-  std::string_view check_retained_bytes(const IngressStream& stream) const;
+  std::string_view check_retained_bytes(const IngressStream& stream);
   std::string_view check_backlog(const IngressStream& stream) const;
   uint64_t get_free_bytes() const;
   /// Zero unless this shard's CPU is the bottleneck. The backlog is then at the taps, where it cannot be measured.
@@ -77,6 +84,7 @@ class Admission {
   TimePoint overload_time_;
   TimePoint retry_end_time_;
   TimePoint next_resume_time_;
+  ReserveUser reserve_user_;
   std::optional<TimePoint> reroute_time_;
   TimePoint unsaturated_time_ = context_.loop.get_time();
   bool has_saturated_shard_ = false;

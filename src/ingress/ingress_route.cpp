@@ -221,15 +221,12 @@ bool IngressRoute::handle_feedback(const ChannelItem& item) {
     barrier_->writer = log.begin_entry(partition, 0, SpaceClass::kRelease);
   } else if (item.type == SectionEnd::kType) {
     barrier_->is_complete = true;
-    stream_.admission.snapshot_bytes = barrier_->checkpoint.byte_count;
-  } else {
-    if (barrier_->writer != nullptr && may_grow_checkpoint(item.bytes.size()) &&
-        barrier_->writer->reserve_space(item.bytes.size())) {
-      barrier_->writer->append(item.bytes);
-    } else {
-      barrier_->writer.reset();
-    }
+  } else if (barrier_->writer != nullptr && may_grow_checkpoint(item.bytes.size()) &&
+             barrier_->writer->reserve_space(item.bytes.size())) {
+    barrier_->writer->append(item.bytes);
     barrier_->checkpoint.byte_count += item.bytes.size();
+  } else {
+    barrier_->writer.reset();
   }
   return true;
 }

@@ -46,7 +46,6 @@ void IngressStream::recover() {
   result_count_ = log_.get_checkpoint().position.next_sequence;
   admission.priority_time -=
       std::max<int64_t>(get_context().loop.get_wall_time_s() - log_.get_record().creation_time_s, 0) * 1s;
-  admission.snapshot_bytes = log_.get_checkpoint().byte_count;
   is_closing_ = log_.get_record().tap_id == 0;
   is_unverified_ = partition.history != 0 && !log_.is_finished();
   RouteHint hint = log_.take_route_hint();

@@ -25,8 +25,6 @@ struct StreamAdmission {
   TimePoint chunk_time = start_time;
   /// While chunks are refused: the rate before that.
   std::optional<double> refused_byte_rate;
-  /// The size of the latest checkpoint that the stages wrote, even if the log did not store it.
-  uint64_t snapshot_bytes = 0;
 };
 
 /// The streams of one tenant on a shard share this.
