@@ -44,9 +44,10 @@ struct Progress {
   std::array<uint64_t, kMaxJobCount> current_seeds;
 };
 
-void report_failure(Progress& progress, uint64_t seed, const std::string& violation) {
+void report_failure(const Options& options, Progress& progress, uint64_t seed, const std::string& violation) {
   ++progress.failure_count;
-  fmt::print("seed {} fails: {} [{}]\n", seed, violation, describe_schedule(generate_schedule(seed)));
+  fmt::print("seed {} fails: {} [{}]\n", seed, violation,
+             describe_schedule(generate_schedule(seed, options.run.profile)));
   std::fflush(stdout);
 }
 
@@ -60,10 +61,10 @@ void run_job(const Options& options, Progress& progress, size_t job_index) {
     progress.result_count += result.result_count;
     progress.virtual_time_ms += result.virtual_time / 1ms;
     if (!result.violation.empty()) {
-      report_failure(progress, seed, result.violation);
+      report_failure(options, progress, seed, result.violation);
     } else if (options.prints_runs) {
       fmt::print("seed {} passes: fingerprint {:016x}, stall {:.2f} s [{}]\n", seed, result.fingerprint,
-                 to_seconds(result.max_stall), describe_schedule(generate_schedule(seed)));
+                 to_seconds(result.max_stall), describe_schedule(generate_schedule(seed, options.run.profile)));
       std::fflush(stdout);
     }
   }
@@ -87,7 +88,7 @@ void run_jobs(const Options& options, Progress& progress) {
   for (pid_t pid = 0; (pid = wait(&status)) > 0;) {
     if (status != 0) {
       const size_t job_index = job_indexes.at(pid);
-      report_failure(progress, progress.current_seeds[job_index],
+      report_failure(options, progress, progress.current_seeds[job_index],
                      WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "the process exited");
       start_job(job_index);
     }
@@ -137,6 +138,15 @@ int main(int argc, char** argv) {
   app.add_flag("--print-runs", options.prints_runs, "Prints a line for each seed that passes, too");
   app.add_flag("--verbose", options.run.is_verbose, "Prints each event and the final state to stderr");
   app.add_flag("--busy-shards", options.run.has_busy_shards, "Ingress and sink shards report no idle time");
+  const std::vector<std::string> profile_names = eagerpipe::sim::list_profile_names();
+  app.add_option_function<std::string>(
+         "--profile",
+         [&](const std::string& name) {
+           options.run.profile =
+               static_cast<eagerpipe::sim::Profile>(std::ranges::find(profile_names, name) - profile_names.begin());
+         },
+         "Gives every schedule this profile")
+      ->check(CLI::IsMember(profile_names));
   CLI::Option* scenario =
       app.add_option("--scenario", options.scenario_path, "Simulates a scenario file of eagerpipe-bench instead");
   app.add_option("--set", options.settings, "Overrides a setting of every node, as KEY=VALUE")->needs(scenario);

@@ -16,10 +16,11 @@ class AuditedDisk final : public SimulatedDisk {
 
   /// What survived of a write that was in progress at a restart is durable from here on.
   std::vector<FileId> list_files() override {
-    for (const auto& [file, bytes] : image_.files) {
-      report_entries(file, 0, bytes.size());
+    std::vector<FileId> files = SimulatedDisk::list_files();
+    for (const FileId file : files) {
+      report_entries(image_.read_durable_bytes(file), 0);
     }
-    return SimulatedDisk::list_files();
+    return files;
   }
 
   void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
@@ -28,17 +29,20 @@ class AuditedDisk final : public SimulatedDisk {
         file, offset, buffers,
         [=, this, handler = std::move(handler), size = get_total_size(buffers)](std::error_code error) {
           if (!error) {
-            report_entries(file, offset, offset + size);
+            report_entries(ByteView(image_.files.at(file)).first(offset + size), offset);
           }
           handler(error);
         });
   }
 
  private:
-  void report_entries(FileId file, size_t offset, size_t end_offset) const {
-    const ByteView segment = ByteView(image_.files.at(file)).first(end_offset);
-    const std::optional<BatchRecord> header = parse_segment_header(segment);
-    while (const auto record = header ? parse_record(segment, header->salt, offset) : std::nullopt) {
+  /// Each write starts with a batch record, so `offset` has the segment's salt even if its header is damaged.
+  void report_entries(ByteView segment, size_t offset) const {
+    if (segment.size() < offset + sizeof(RecordPrefix) + sizeof(BatchRecord)) {
+      return;
+    }
+    const uint64_t salt = read_object<BatchRecord>(segment.subspan(offset + sizeof(RecordPrefix))).salt;
+    while (const auto record = parse_record(segment, salt, offset)) {
       if (record->type == LogRecordType::kEntry) {
         Entry entry;
         entry.parse_descriptor(record->body.subspan(sizeof(EntryRecord)));

@@ -9,18 +9,6 @@
 namespace eagerpipe::sim {
 namespace {
 
-std::string describe_partition(const ClusterMap& map, const PartitionInfo& partition) {
-  constexpr std::array kPartitionStates{"active", "waiting", "lost"};
-  constexpr std::array kHolderStates{"complete", "unverified", "backfilling"};
-  std::string text =
-      fmt::format("epoch {} {}", partition.epoch, kPartitionStates.at(static_cast<size_t>(partition.state)));
-  for (const Holder& holder : partition.holders) {
-    text += fmt::format(", {}/{} {}", map.nodes[holder.shard.node].name, holder.shard.index,
-                        kHolderStates.at(static_cast<size_t>(holder.state)));
-  }
-  return text;
-}
-
 NodeConfig create_config(const Schedule& schedule, const RolePlan& role, size_t index) {
   NodeConfig config =
       create_node_config(role.name, index, schedule.port_count, schedule.roles.front().node_count, schedule.port_count);
@@ -38,20 +26,15 @@ NodeConfig create_config(const Schedule& schedule, const RolePlan& role, size_t 
   return config;
 }
 
-NodeEnvironment create_environment(const Schedule& schedule, History& history, const RolePlan& role, size_t index) {
-  return {.port = schedule.port,
-          .open_disk =
-              [&, index](EventLoop& loop, DiskImage& image) {
-                return std::make_unique<AuditedDisk>(
-                    loop, image, schedule.disk_latency,
-                    [&, index](const Entry& entry) { history.record_durable_entry(role.name, index, entry); });
-              },
-          .create_stage =
-              [&](const StageSpec& /*spec*/) {
-                const size_t stage_index = &role - &schedule.roles[2];
-                return create_checksum_stage(schedule.stages[stage_index], stage_index);
-              },
-          .has_busy_log_shards = schedule.has_busy_shards};
+StageCreator create_stage_creator(const StagePlan& plan, size_t stage_index, const DefectHandler& handle_defect) {
+  return [=, &plan, used_settings = std::make_shared<std::set<std::string>>()](const StageSpec& spec) {
+    const VersionDefect defect = get_version_defect(spec);
+    const bool is_first_use = used_settings->insert(spec.settings_json).second;
+    if (defect == VersionDefect::kInvalidSettings || (defect == VersionDefect::kRemovedFile && !is_first_use)) {
+      throw std::invalid_argument("the stage cannot be created with the settings " + spec.settings_json);
+    }
+    return create_checksum_stage(plan, stage_index, handle_defect, defect != VersionDefect::kNoProcessor);
+  };
 }
 
 }  // namespace
@@ -63,10 +46,15 @@ Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& hist
       simulation_(simulation),
       schedule_(schedule),
       history_(history),
-      store_(simulation, [&history](const ClusterMap& map) { history.record_stored_map(map); }) {
+      store_(simulation, [this](const ClusterMap& map) {
+        history_.record_stored_map(map);
+        if (on_map_stored) {
+          on_map_stored();
+        }
+      }) {
   for (const RolePlan& role : schedule.roles) {
     for (size_t index = 0; index < role.node_count; ++index) {
-      NodeEnvironment environment = create_environment(schedule, history, role, index);
+      NodeEnvironment environment = create_environment(role, index);
       if (edit_environment) {
         edit_environment(environment);
       }
@@ -79,12 +67,74 @@ Cluster::Cluster(Simulation& simulation, const Schedule& schedule, History& hist
   }
 }
 
+NodeEnvironment Cluster::create_environment(const RolePlan& role, size_t index) {
+  NodeEnvironment environment{.port = schedule_.port, .has_busy_log_shards = schedule_.has_busy_shards};
+  environment.open_disk = [this, &role, index](EventLoop& loop, DiskImage& image) {
+    return std::make_unique<AuditedDisk>(loop, image, schedule_.disk_latency, [this, &role, index](const Entry& entry) {
+      history_.record_durable_entry(role.name, index, entry);
+    });
+  };
+  // The stages follow the controller and ingress.
+  if (const size_t stage_index = &role - schedule_.roles.data() - 2; stage_index < schedule_.stages.size()) {
+    const size_t node_index = nodes_.size();
+    environment.create_stage = create_stage_creator(
+        schedule_.stages[stage_index], stage_index,
+        [this, node_index](const StageDefect& defect) { nodes_[node_index].run_stage_defect(defect); });
+    environment.on_defect_exit = [this, node_index](const StageDefect& defect) {
+      handle_defect_exit(nodes_[node_index], defect);
+    };
+  }
+  return environment;
+}
+
+void Cluster::handle_defect_exit(SimulatedNode& node, const StageDefect& defect) {
+  constexpr Duration kMaxRestartDelay = 4s;
+  spdlog::info("the defect for {} ends {}", defect.stream_name, node.get_name());
+  if (++defect_exit_counts_[defect.stream_name] > schedule_.max_defect_exit_count) {
+    history_.report_violation("P3", fmt::format("the defect for {} has ended {} nodes", defect.stream_name,
+                                                defect_exit_counts_[defect.stream_name]));
+  }
+  simulation_.schedule_at(simulation_.get_time() + Duration(simulation_.generate_random(kMaxRestartDelay.count())),
+                          [&node] { node.start(); });
+}
+
 bool Cluster::create_consumer() {
   if (!simulation_.run_until([&] { return store_.get_map().version > 0; }, 5s)) {
     return false;
   }
-  send_request("create_consumer", {{"name", "reader"}});
-  return simulation_.run_until([&] { return !store_.get_map().consumers.empty(); }, 5s);
+  return create_consumer("reader", list_other_tenants().empty() ? "" : kDefaultTenant).has_value();
+}
+
+bool Cluster::start_other_consumers() {
+  return std::ranges::all_of(list_other_tenants(), [this](const std::string& tenant) {
+    const std::optional<uint64_t> id = create_consumer(tenant, tenant);
+    if (id) {
+      other_consumers_.emplace_back(create_client("consumer-" + tenant), history_, Subscribe{*id, tenant},
+                                    other_cursors_.emplace_back());
+    }
+    return id.has_value();
+  });
+}
+
+std::optional<uint64_t> Cluster::create_consumer(const std::string& name, const std::string& tenant) {
+  constexpr int kMaxAttemptCount = 10;
+  const auto find_consumer = [&] { return std::ranges::find(store_.get_map().consumers, name, &ConsumerInfo::name); };
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    send_request("create_consumer", {{"name", name}, {"tenant", tenant}});
+    if (simulation_.run_until([&] { return find_consumer() != store_.get_map().consumers.end(); }, 1s)) {
+      return find_consumer()->id;
+    }
+  }
+  return std::nullopt;
+}
+
+std::set<std::string> Cluster::list_other_tenants() const {
+  std::set<std::string> tenants;
+  for (const StreamPlan& stream : schedule_.streams) {
+    tenants.insert(stream.tenant);
+  }
+  tenants.erase(kDefaultTenant);
+  return tenants;
 }
 
 void Cluster::start_load() {
@@ -92,9 +142,12 @@ void Cluster::start_load() {
   for (size_t index = 0; index < taps.size(); ++index) {
     start_tap(index);
   }
-  start_consumer();
+  if (!schedule_.has_late_consumer) {
+    start_consumer();
+  }
   if (schedule_.has_paused_reader) {
-    paused_reader_ = std::make_unique<SimulatedConsumer>(create_client("reader"), history_, 0, paused_reader_cursors_);
+    paused_reader_ =
+        std::make_unique<SimulatedConsumer>(create_client("reader"), history_, Subscribe{}, paused_reader_cursors_);
     paused_reader_->get_client().set_paused(true);
   }
 }
@@ -105,8 +158,9 @@ void Cluster::start_tap(size_t tap_index) {
 }
 
 void Cluster::start_consumer() {
-  consumer = std::make_unique<SimulatedConsumer>(create_client("consumer"), history_,
-                                                 store_.get_map().consumers.front().id, consumer_cursors_);
+  const ConsumerInfo& info = store_.get_map().consumers.front();
+  consumer = std::make_unique<SimulatedConsumer>(create_client("consumer"), history_, Subscribe{info.id, info.tenant},
+                                                 consumer_cursors_);
 }
 
 std::unique_ptr<ClientProcess> Cluster::create_client(const std::string& host_name) {
@@ -145,11 +199,10 @@ bool Cluster::is_fully_replicated(std::string_view role) const {
   const auto is_complete = [&](const Holder& holder) {
     return holder.state == HolderState::kComplete && holder.incarnation == map.nodes[holder.shard.node].incarnation;
   };
-  return std::ranges::all_of(role == kIngressRole ? map.ingress_partitions : map.sink_partitions,
-                             [&](const PartitionInfo& partition) {
-                               return partition.state == PartitionState::kActive &&
-                                      std::ranges::all_of(std::span(partition.holders).first(2), is_complete);
-                             });
+  return std::ranges::all_of(get_partitions(map, role), [&](const PartitionInfo& partition) {
+    return partition.state == PartitionState::kActive &&
+           std::ranges::all_of(std::span(partition.holders).first(2), is_complete);
+  });
 }
 
 std::string Cluster::describe_state() {
@@ -159,8 +212,10 @@ std::string Cluster::describe_state() {
     text += fmt::format("partition {}: {}; {}\n", id, describe_partition(map, map.ingress_partitions[id]),
                         describe_partition(map, map.sink_partitions[id]));
   }
-  for (const StreamPlan& stream : schedule_.streams) {
-    text += fmt::format("{} is in partition {}\n", stream.name, map.get_partition("default", stream.name));
+  constexpr size_t kMaxListedCount = 200;
+  for (const StreamPlan& stream :
+       std::span(schedule_.streams).first(std::min(schedule_.streams.size(), kMaxListedCount))) {
+    text += fmt::format("{} is in partition {}\n", stream.name, map.get_partition(stream.tenant, stream.name));
   }
   for (SimulatedNode& node : nodes_) {
     text += fmt::format("{}: {}\n", node.get_name(), node.describe_state());

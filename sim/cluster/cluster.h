@@ -17,6 +17,8 @@ class Cluster {
 
   /// Runs until the cluster is ready, and creates the consumer. Returns false after a timeout.
   bool create_consumer();
+  /// Creates a consumer for each tenant but kDefaultTenant, and starts to read. Returns false after a timeout.
+  bool start_other_consumers();
   std::unique_ptr<ClientProcess> create_client(const std::string& host_name);
   /// Starts the schedule's clients, after create_consumer.
   void start_load();
@@ -41,16 +43,28 @@ class Cluster {
   /// Null while stopped.
   std::vector<std::unique_ptr<SimulatedTap>> taps;
   std::unique_ptr<SimulatedConsumer> consumer;
+  /// Called after each map that is stored.
+  std::function<void()> on_map_stored;
 
  private:
+  NodeEnvironment create_environment(const RolePlan& role, size_t index);
+  void handle_defect_exit(SimulatedNode& node, const StageDefect& defect);
+  /// Repeats the request until a stored map has the consumer. Returns its identifier, or nothing after a timeout.
+  std::optional<uint64_t> create_consumer(const std::string& name, const std::string& tenant);
+  std::set<std::string> list_other_tenants() const;
+
   Simulation& simulation_;
   const Schedule& schedule_;
   History& history_;
   SimulatedStore store_;
   std::deque<SimulatedNode> nodes_;
+  /// By stream name.
+  std::map<std::string, size_t> defect_exit_counts_;
   std::vector<PartitionCursor> consumer_cursors_;
   std::vector<PartitionCursor> paused_reader_cursors_;
   std::unique_ptr<SimulatedConsumer> paused_reader_;
+  std::deque<std::vector<PartitionCursor>> other_cursors_;
+  std::deque<SimulatedConsumer> other_consumers_;
 };
 
 }  // namespace eagerpipe::sim

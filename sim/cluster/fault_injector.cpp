@@ -5,15 +5,10 @@
 #include <spdlog/spdlog.h>
 
 namespace eagerpipe::sim {
-namespace {
 
-/// Longer than the controller takes to act on a fault that has ended.
-constexpr Duration kSettlingTime = 3s;
-
-}  // namespace
-
-FaultInjector::FaultInjector(Simulation& simulation, const Schedule& schedule, Cluster& cluster)
-    : simulation_(simulation), schedule_(schedule), cluster_(cluster) {
+FaultInjector::FaultInjector(Simulation& simulation, const Schedule& schedule, Cluster& cluster, FailureBudget& budget)
+    : simulation_(simulation), schedule_(schedule), cluster_(cluster), budget_(budget) {
+  cluster.on_map_stored = [this] { std::erase_if(map_observers_, [](const auto& observer) { return observer(); }); };
   const TimePoint start_time = simulation.get_time();
   for (const Fault& fault : schedule.faults) {
     simulation.schedule_at(start_time + fault.time, [this, &fault] { start_fault(fault); });
@@ -54,6 +49,12 @@ void FaultInjector::start_fault(const Fault& fault) {
       return cut_power(fault.duration);
     case FaultKind::kLoseTail:
       return lose_tail(fault.duration);
+    case FaultKind::kLoseSurvivor:
+      return lose_survivor();
+    case FaultKind::kLoseCopies:
+      return lose_copies();
+    case FaultKind::kCorruptColdData:
+      return corrupt_cold_data(*choose_holders().front());
     case FaultKind::kIsolateNode:
     case FaultKind::kPartitionPair:
     case FaultKind::kDropPort:
@@ -63,12 +64,16 @@ void FaultInjector::start_fault(const Fault& fault) {
                                  fault.node_name.empty() ? choose_node() : cluster_.get_node(fault.node_name));
     case FaultKind::kSlowDisk:
     case FaultKind::kFullDisk:
-      return start_disk_fault(fault);
+    case FaultKind::kFailSyncs:
+      return start_disk_fault(fault.kind,
+                              fault.node_name.empty() ? choose_log_node() : cluster_.get_node(fault.node_name),
+                              fault.write_delay);
     case FaultKind::kStoreOutage:
     case FaultKind::kStoreLoss:
     case FaultKind::kControlOutage:
     case FaultKind::kDrainNode:
     case FaultKind::kChangePipeline:
+    case FaultKind::kApplyUnusablePipeline:
       return start_control_fault(fault.kind);
     default:
       return start_client_fault(fault.kind);
@@ -77,10 +82,9 @@ void FaultInjector::start_fault(const Fault& fault) {
 
 void FaultInjector::start_node_fault(FaultKind kind, SimulatedNode& node) {
   if (kind != FaultKind::kPause) {
-    return stop_node(node, kind == FaultKind::kCrash, true);
+    return stop_node(node, kind == FaultKind::kCrash, draw_disk_state());
   }
   spdlog::info("{} pauses", node.get_name());
-  mark_disturbed(node);
   node.set_paused(true);
   schedule_undo([&node] { node.set_paused(false); });
 }
@@ -90,7 +94,8 @@ void FaultInjector::cut_power(Duration max_duration) {
   for (SimulatedNode& node : cluster_.get_nodes()) {
     if (role.empty() || node.get_role() == role) {
       current_end_time_ = simulation_.get_time() + Duration(draw(max_duration.count() + 1));
-      stop_node(node, true, schedule_.mode == FaultMode::kBeyondBudget);
+      stop_node(node, true,
+                schedule_.mode == FaultMode::kBeyondBudget || draw(4) == 0 ? draw_disk_state() : DiskState::kKept);
     }
   }
   if (draw(2) == 0) {
@@ -107,49 +112,14 @@ void FaultInjector::lose_tail(Duration duration) {
   }
   simulation_.schedule_at(simulation_.get_time() + duration / 2, [this, &node, end_time = current_end_time_] {
     current_end_time_ = end_time;
-    stop_node(node, draw(2) == 0, true);
+    stop_node(node, draw(2) == 0, draw_disk_state());
     start_client_fault(FaultKind::kRestartTap);
   });
-}
-
-void FaultInjector::stop_node(SimulatedNode& node, bool is_silent, bool may_lose_disk) {
-  if (!node.is_running()) {
-    return;
-  }
-  const bool is_within_budget =
-      simulation_.get_time() >= quiet_times_[node.get_role()] && cluster_.is_fully_replicated(node.get_role());
-  spdlog::info("{} {}", node.get_name(), is_silent ? "crashes" : "is killed");
-  node.stop(is_silent);
-  if (may_lose_disk && (!node.has_log() || is_within_budget || schedule_.mode == FaultMode::kBeyondBudget)) {
-    replace_disk(node);
-  }
-  schedule_undo([&node] {
-    spdlog::info("{} restarts", node.get_name());
-    node.start();
-  });
-}
-
-void FaultInjector::replace_disk(SimulatedNode& node) {
-  // Without a second copy nothing can tell that a disk is old, or that its last write is damaged rather than torn.
-  const uint64_t choice = draw(schedule_.mode == FaultMode::kBeyondBudget ? 2 : 4);
-  if (choice == 1) {
-    spdlog::info("{} loses its disk", node.get_name());
-    node.get_disk() = {};
-  } else if (choice == 2) {
-    spdlog::info("{} gets an old disk", node.get_name());
-    node.get_disk() = old_disks_[node.get_name()];
-  } else if (choice == 3) {
-    spdlog::info("{} gets a corrupt disk", node.get_name());
-    for (auto& [shard_index, image] : node.get_disk().logs) {
-      image.corrupt(simulation_.generate_random(), 1 + draw(8));
-    }
-  }
 }
 
 void FaultInjector::start_network_fault(FaultKind kind, SimulatedNode& node) {
   const std::string& name = node.get_name();
   const size_t port_index = draw(schedule_.port_count);
-  mark_disturbed(node);
   if (kind == FaultKind::kResetConnections) {
     spdlog::info("the connections of {} are reset", name);
     return simulation_.get_fabric().reset_connections(name, draw(2) == 0 ? port_index : SIZE_MAX);
@@ -168,8 +138,6 @@ void FaultInjector::start_network_fault(FaultKind kind, SimulatedNode& node) {
 
 void FaultInjector::partition_pair(const SimulatedNode& first, const SimulatedNode& second) {
   spdlog::info("{} and {} are partitioned", first.get_name(), second.get_name());
-  mark_disturbed(first);
-  mark_disturbed(second);
   simulation_.get_fabric().set_partitioned(first.get_name(), second.get_name(), true);
   schedule_undo([&] { simulation_.get_fabric().set_partitioned(first.get_name(), second.get_name(), false); });
 }
@@ -191,33 +159,65 @@ void FaultInjector::change_port(const std::string& host_name, size_t port_index,
   schedule_undo([=, this] { simulation_.get_fabric().set_port(host_name, port_index, schedule_.port); });
 }
 
-void FaultInjector::start_disk_fault(const Fault& fault) {
-  SimulatedNode& node = fault.node_name.empty() ? choose_log_node() : cluster_.get_node(fault.node_name);
-  DiskFaults faults{.is_full = fault.kind == FaultKind::kFullDisk};
+void FaultInjector::start_disk_fault(FaultKind kind, SimulatedNode& node, Duration write_delay) {
+  if (kind == FaultKind::kFailSyncs) {
+    spdlog::info("the syncs of {} fail", node.get_name());
+    node.set_syncs_failing(true);
+    schedule_undo([&node] { node.set_syncs_failing(false); });
+    if (schedule_.mode != FaultMode::kLasting && draw(2) == 0) {
+      simulation_.schedule_at(draw_time_in_fault(), [this, &node, end_time = current_end_time_] {
+        current_end_time_ = end_time;
+        stop_node(node, false, DiskState::kKept);
+      });
+    }
+    return;
+  }
+  DiskFaults faults{.is_full = kind == FaultKind::kFullDisk};
   if (!faults.is_full) {
-    faults.write_delay = fault.write_delay > 0s ? fault.write_delay : Duration(20ms * (1 + draw(50)));
+    faults.write_delay = write_delay > 0s ? write_delay : Duration(20ms * (1 + draw(50)));
   }
   spdlog::info("the disk of {} is {}", node.get_name(),
                faults.is_full ? "full" : fmt::format("{} ms late", faults.write_delay / 1ms));
-  mark_disturbed(node);
   node.set_disk_faults(faults);
   schedule_undo([&node] { node.set_disk_faults({}); });
+}
+
+void FaultInjector::drain_node(const SimulatedNode& node) {
+  spdlog::info("{} drains", node.get_name());
+  cluster_.send_request("drain_node", {{"name", node.get_name()}});
+  schedule_undo([&] { cluster_.send_request("drain_node", {{"name", node.get_name()}, {"cancel", true}}); });
+}
+
+void FaultInjector::apply_pipeline(VersionDefect defect) {
+  const uint32_t change = ++pipeline_change_count_;
+  const size_t defective_stage = draw(schedule_.stages.size());
+  nlohmann::json stages;
+  for (const StageSpec& stage : cluster_.get_store().get_map().pipelines.back().stages) {
+    const nlohmann::json settings{{"change", change},
+                                  {"defect", stages.size() == defective_stage ? defect : VersionDefect::kNone}};
+    stages.push_back({{"role", stage.role}, {"type", stage.type}, {"settings_json", settings.dump()}});
+  }
+  spdlog::info("a pipeline with defect {} is applied", fmt::underlying(defect));
+  cluster_.send_request("apply_pipeline", {{"stages", stages}});
+}
+
+void FaultInjector::correct_pipeline() {
+  const auto is_defective = [](const StageSpec& stage) { return get_version_defect(stage) != VersionDefect::kNone; };
+  if (std::ranges::any_of(cluster_.get_store().get_map().pipelines.back().stages, is_defective)) {
+    apply_pipeline(VersionDefect::kNone);
+  }
+  simulation_.schedule_at(simulation_.get_time() + 1s, [this] { correct_pipeline(); });
 }
 
 void FaultInjector::start_control_fault(FaultKind kind) {
   SimulatedStore& store = cluster_.get_store();
   if (kind == FaultKind::kDrainNode) {
-    const std::string& name = choose_node().get_name();
-    spdlog::info("{} drains", name);
-    cluster_.send_request("drain_node", {{"name", name}});
-    schedule_undo([&] { cluster_.send_request("drain_node", {{"name", name}, {"cancel", true}}); });
+    drain_node(choose_node());
   } else if (kind == FaultKind::kChangePipeline) {
-    nlohmann::json stages;
-    const std::string settings = nlohmann::json{{"change", ++pipeline_change_count_}}.dump();
-    for (const StageSpec& stage : store.get_map().pipelines.back().stages) {
-      stages.push_back({{"role", stage.role}, {"type", stage.type}, {"settings_json", settings}});
-    }
-    cluster_.send_request("apply_pipeline", {{"stages", stages}});
+    apply_pipeline(VersionDefect::kNone);
+  } else if (kind == FaultKind::kApplyUnusablePipeline) {
+    apply_pipeline(static_cast<VersionDefect>(1 + draw(3)));
+    schedule_undo([this] { correct_pipeline(); });
   } else if (kind == FaultKind::kStoreLoss) {
     store.lose_data();
   } else {
@@ -227,10 +227,10 @@ void FaultInjector::start_control_fault(FaultKind kind) {
     }
     for (SimulatedNode& node : cluster_.get_nodes()) {
       if (kind == FaultKind::kControlOutage && node.get_role() == kControllerRole) {
-        stop_node(node, true, true);
+        stop_node(node, true, draw_disk_state());
       }
     }
-    stop_node(choose_node(fmt::format("stage{}", draw(schedule_.stages.size()))), draw(2) == 0, true);
+    stop_node(choose_node(fmt::format("stage{}", draw(schedule_.stages.size()))), draw(2) == 0, draw_disk_state());
   }
 }
 
@@ -243,7 +243,7 @@ void FaultInjector::start_client_fault(FaultKind kind) {
     client.reset();
   };
   if (kind == FaultKind::kIsolateClient) {
-    drop_traffic(draw(3) == 0 ? "consumer" : fmt::format("tap{}", tap_index), 0, 1);
+    drop_traffic(draw(3) == 0 && !schedule_.has_late_consumer ? "consumer" : fmt::format("tap{}", tap_index), 0, 1);
   } else if (kind == FaultKind::kRestartTap && tap != nullptr) {
     stop_client(tap);
     schedule_undo([this, tap_index] { cluster_.start_tap(tap_index); });
@@ -267,14 +267,6 @@ void FaultInjector::schedule_undo(Action action) {
     lasting_undos_.push_back(std::move(action));
   } else {
     simulation_.schedule_at(current_end_time_, std::move(action));
-  }
-}
-
-void FaultInjector::mark_disturbed(const SimulatedNode& node) {
-  for (const RolePlan& role : schedule_.roles) {
-    if (role.name == node.get_role() || node.get_role() == kControllerRole) {
-      quiet_times_[role.name] = std::max(quiet_times_[role.name], current_end_time_ + kSettlingTime);
-    }
   }
 }
 

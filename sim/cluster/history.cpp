@@ -1,37 +1,31 @@
 #include "sim/cluster/history.h"
 
 #include <algorithm>
-#include <cstring>
-
-#include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "base/hash.h"
-#include "ingress/stream_log.h"
-#include "protocol/route_messages.h"
 #include "sim/cluster/checksum_stage.h"
 
 namespace eagerpipe::sim {
 namespace {
 
-/// The sink's entry kind of a result, whose metadata starts with the stream identifier and the sequence.
-constexpr uint64_t kResultEntryKind = 1;
-
-IngressEntryKind get_ingress_kind(uint64_t key) {
-  return static_cast<IngressEntryKind>(key & kEntryKindMask);
-}
+/// Ingress learns of a recovery from the map. Until then it may accept chunks of a stream that cannot continue.
+constexpr Duration kMapDeliveryTime = 2s;
 
 }  // namespace
 
 History::History(Simulation& simulation, const Schedule& schedule) : simulation_(simulation), schedule_(schedule) {
   for (const StreamPlan& plan : schedule.streams) {
-    streams_.push_back({.content_ids = std::vector<uint64_t>(plan.chunks.size()),
-                        .stage_crcs = std::vector<uint32_t>(schedule.stages.size())});
+    stream_indexes_[plan.name] = streams_.size();
+    streams_.push_back({.contents = {{StreamModel(schedule, plan)}}});
   }
 }
 
 TimePoint History::get_due_time(size_t stream, uint64_t sequence) const {
-  return load_start_time_ + schedule_.streams[stream].chunks[sequence].due_time;
+  const ChunkPlan& chunk = schedule_.streams[stream].chunks[sequence];
+  if (!chunk.follows_faults) {
+    return load_start_time_ + chunk.due_time;
+  }
+  return fault_end_time_ ? *fault_end_time_ + chunk.due_time : TimePoint::max();
 }
 
 ChunkHeader History::get_chunk_header(size_t stream, uint64_t sequence) const {
@@ -41,211 +35,236 @@ ChunkHeader History::get_chunk_header(size_t stream, uint64_t sequence) const {
   for (const ChunkPlan& earlier : std::span(chunks).first(sequence)) {
     chunk.offset += earlier.byte_count;
   }
-  return {chunk, streams_[stream].content_ids[sequence]};
-}
-
-void History::fill_chunk(size_t stream, uint64_t sequence, size_t offset, MutableByteView destination) const {
-  // A run of equal bytes is quick to write. Its length is prime, so a misplaced piece still shows.
-  constexpr size_t kRunBytes = 61;
-  while (!destination.empty()) {
-    const size_t size = std::min(kRunBytes - offset % kRunBytes, destination.size());
-    std::memset(destination.data(),
-                static_cast<uint8_t>(mix_bits(streams_[stream].content_ids[sequence] + offset / kRunBytes)), size);
-    destination = destination.subspan(size);
-    offset += size;
-  }
+  return {chunk, streams_[stream].contents.back().model.content_ids[sequence]};
 }
 
 void History::record_opened(size_t stream, const StreamPosition& position) {
   Stream& state = streams_[stream];
   const uint64_t count = position.next_sequence;
-  if (count < std::max(state.accepted_count, state.delivered_count)) {
+  if (const Content& last = state.contents.back(); maps_.has_loss(kIngressRole, get_partition(stream))) {
+    // The sink may have results of the chunks that ingress has lost.
+    Content content{StreamModel(schedule_, schedule_.streams[stream]), last.attempt_times,
+                    std::min(last.accepted_count, count), std::min(last.delivered_count, count)};
+    content.model.content_ids = last.model.content_ids;
+    content.delivered_sequences.insert(last.delivered_sequences.begin(), last.delivered_sequences.lower_bound(count));
+    state.contents.push_back(std::move(content));
+  }
+  Content& content = state.contents.back();
+  if (count < std::max(content.accepted_count, content.delivered_count)) {
     return report_violation("P1", fmt::format("stream{} opens at chunk {}, after {} were accepted and {} delivered",
-                                              stream, count, state.accepted_count, state.delivered_count));
+                                              stream, count, content.accepted_count, content.delivered_count));
   }
   record_accepted(stream, count);
-  if (violation_.empty() && count > 0 && position.stream_checksum != state.content_ids[count - 1]) {
+  std::vector<uint64_t>& content_ids = content.model.content_ids;
+  if (get_violation().empty() && count > 0 && position.stream_checksum != content_ids[count - 1]) {
     report_violation("P1", fmt::format("stream{} opens with another chunk {} than was sent", stream, count - 1));
   }
-  if (violation_.empty()) {
-    std::generate(state.content_ids.begin() + count, state.content_ids.end(),
-                  [&] { return simulation_.generate_random(); });
-    state.attempted_count = count;
-    state.refused_sequence = UINT64_MAX;
+  if (get_violation().empty()) {
+    std::generate(content_ids.begin() + count, content_ids.end(), [&] { return simulation_.generate_random(); });
+    content.attempt_times.resize(count);
+    state.busy_sequence = UINT64_MAX;
+    state.is_refused = false;
   }
 }
 
 void History::record_attempt(size_t stream, uint64_t sequence) {
   Stream& state = streams_[stream];
-  state.attempted_count = std::max(state.attempted_count, sequence + 1);
-  state.refused_sequence = sequence == state.refused_sequence ? UINT64_MAX : state.refused_sequence;
+  std::vector<TimePoint>& times = state.contents.back().attempt_times;
+  times.resize(std::max<size_t>(times.size(), sequence + 1), simulation_.get_time());
+  state.busy_sequence = sequence == state.busy_sequence ? UINT64_MAX : state.busy_sequence;
 }
 
 void History::record_busy(size_t stream, uint64_t sequence) {
   spdlog::debug("stream{}: chunk {} is refused", stream, sequence);
   update_fingerprint(stream, sequence);
-  streams_[stream].refused_sequence = std::min(streams_[stream].refused_sequence, sequence);
+  streams_[stream].busy_sequence = std::min(streams_[stream].busy_sequence, sequence);
 }
 
 void History::record_accepted(size_t stream, uint64_t next_sequence) {
   spdlog::debug("stream{}: {} chunks are accepted", stream, next_sequence);
   update_fingerprint(stream, next_sequence);
   Stream& state = streams_[stream];
-  if (next_sequence > state.attempted_count) {
+  Content& content = state.contents.back();
+  if (next_sequence > content.attempt_times.size()) {
     return report_violation(
         "P1", fmt::format("chunk {} of stream{} is accepted, but was not sent", next_sequence - 1, stream));
   }
-  if (next_sequence > state.refused_sequence) {
+  if (next_sequence > state.busy_sequence) {
     return report_violation(
-        "I8", fmt::format("chunk {} of stream{} is accepted after a busy reply", state.refused_sequence, stream));
+        "I8", fmt::format("chunk {} of stream{} is accepted after a busy reply", state.busy_sequence, stream));
   }
-  for (; state.accepted_count < next_sequence; ++state.accepted_count) {
-    check_chunk_copies("I5", stream, state.accepted_count);
+  for (; content.accepted_count < next_sequence; ++content.accepted_count) {
+    check_chunk_copies("I5", stream, content, content.accepted_count);
   }
 }
 
 void History::record_refusal(size_t stream, const StreamRefused& refusal) {
-  if (schedule_.mode != FaultMode::kBeyondBudget || refusal.cause != StreamRefused::Cause::kDataLost) {
+  spdlog::debug("stream{} is refused: {}", stream, refusal.message);
+  streams_[stream].is_refused = true;
+  if (!may_abort(stream) || refusal.cause != StreamRefused::Cause::kDataLost) {
     report_violation("P1", fmt::format("stream{} is refused: {}", stream, refusal.message));
   }
 }
 
 void History::record_result(const ResultHeader& header, ByteView lines) {
-  const size_t stream =
-      std::ranges::find(schedule_.streams, header.stream.name, &StreamPlan::name) - schedule_.streams.begin();
-  const uint64_t sequence = header.sequence;
-  const auto report = [&](std::string_view property, std::string_view problem) {
-    report_violation(property, fmt::format("result {} of {} {}", sequence, header.stream.name, problem));
-  };
-  spdlog::debug("{}: result {} is delivered", header.stream.name, sequence);
-  if (stream == streams_.size() || sequence >= streams_[stream].attempted_count || lines.size() < kTrailerBytes) {
-    return report("P2", "belongs to no chunk that was sent");
+  const auto index = stream_indexes_.find(header.stream.name);
+  if (index == stream_indexes_.end() || schedule_.streams[index->second].tenant != header.stream.tenant) {
+    return report_violation("P2", fmt::format("a result of {} belongs to no stream that was sent", header.stream.name));
   }
+  Stream& state = streams_[index->second];
+  const std::optional<ResultHeader> previous = std::exchange(state.piece_header, std::nullopt);
+  const bool is_continuation =
+      previous && previous->sequence == header.sequence && previous->piece_index + 1 == header.piece_index;
+  if (!is_continuation && (previous || header.piece_index > 0) && !maps_.get_loss_time(header.cursor.partition)) {
+    return report_violation("P2", fmt::format("piece {} of result {} of stream{} is out of order", header.piece_index,
+                                              header.sequence, index->second));
+  }
+  if (header.piece_index == 0 && !header.is_partial) {
+    record_whole_result(index->second, header, lines);
+  } else if (header.piece_index == 0 || is_continuation) {
+    state.piece_bytes.resize(is_continuation ? state.piece_bytes.size() : 0);
+    append_bytes(state.piece_bytes, lines);
+    if (header.is_partial) {
+      state.piece_header = header;
+    } else {
+      record_whole_result(index->second, header, std::exchange(state.piece_bytes, {}));
+    }
+  }
+  if (durability_.count_entry_copies(header.cursor) < 2) {
+    report_violation("I5", fmt::format("result {} of stream{} is delivered before two disks have it", header.sequence,
+                                       index->second));
+  }
+}
+
+void History::record_missing_results(const ResultsMissing& missing) {
+  const PartitionId partition = missing.cursor.partition;
+  const std::string text = fmt::format("the consumer is told that results of partition {} are missing, with cause {}",
+                                       partition, fmt::underlying(missing.cause));
+  spdlog::debug("{}: {} {} to {}", text, missing.stream.name, missing.first_sequence, missing.last_sequence);
+  if (!maps_.get_loss_time(partition)) {
+    return report_violation("P2", text);
+  }
+  if (missing.cause == ResultsMissing::Cause::kRecovered) {
+    announced_partitions_.insert(partition);
+    for (size_t stream = 0; stream < streams_.size(); ++stream) {
+      streams_[stream].permits_repetition |= get_partition(stream) == partition;
+    }
+  } else if (missing.cause == ResultsMissing::Cause::kLost) {
+    const size_t stream = stream_indexes_.at(missing.stream.name);
+    for (uint64_t sequence = missing.first_sequence;
+         sequence <= missing.last_sequence && sequence < schedule_.streams[stream].chunks.size(); ++sequence) {
+      streams_[stream].lost_sequences.insert(sequence);
+    }
+  }
+}
+
+void History::record_whole_result(size_t stream, const ResultHeader& header, ByteView lines) {
+  spdlog::debug("stream{}: result {} is delivered", stream, header.sequence);
   Stream& state = streams_[stream];
-  if (sequence != state.delivered_count) {
-    return report("P2", fmt::format("arrives when result {} is next", state.delivered_count));
+  const Duration stall = get_stall(stream);
+  std::string problem;
+  bool is_matched = false;
+  for (Content& content : state.contents) {
+    problem = match_result(stream, content, header, lines);
+    is_matched |= problem.empty();
   }
-  if (sink_entry_holders_[{header.cursor.partition, header.cursor.index}].size() < 2) {
-    return report("I5", "is delivered before two disks have it");
+  if (!is_matched) {
+    return report_violation("P2", fmt::format("result {} of stream{} {}", header.sequence, stream, problem));
   }
-  check_chunk_copies("I10", stream, sequence);
-  const auto version = decode<uint32_t>(lines.last(kTrailerBytes));
-  if (version < std::exchange(state.pipeline_version, version)) {
-    return report("I9", "has an older pipeline version than its predecessor");
-  }
-  if (!std::ranges::equal(lines, compute_expected_result(stream, sequence)) ||
-      header.is_last != (sequence + 1 == state.content_ids.size())) {
-    return report("P2", "differs from the sequential computation");
-  }
-  update_fingerprint(stream, state.stage_crcs.back());
-  max_stall_ = std::max(max_stall_, get_stall(stream));
+  update_fingerprint(stream, decode<uint64_t>(lines.last(kTrailerBytes)));
+  max_stall_ = std::max(max_stall_, stall);
+  state.required_sequences.erase(header.sequence);
+  state.permits_repetition = false;
   state.result_time = simulation_.get_time();
-  ++state.delivered_count;
   ++result_count_;
 }
 
-Bytes History::compute_expected_result(size_t stream, uint64_t sequence) {
-  const StreamPlan& plan = schedule_.streams[stream];
-  Bytes data(plan.chunks[sequence].byte_count);
-  fill_chunk(stream, sequence, 0, data);
-  for (size_t stage = 0; stage < schedule_.stages.size(); ++stage) {
-    if (is_poison(schedule_.stages[stage], stage, plan.name, sequence)) {
-      data.clear();
-    }
+bool History::is_in_order(size_t stream, const Content& content, uint64_t sequence) const {
+  const Stream& state = streams_[stream];
+  if (sequence < content.delivered_count) {
+    return state.permits_repetition;
   }
-  for (size_t stage = 0; stage < schedule_.stages.size(); ++stage) {
-    apply_checksum_stage(schedule_.stages[stage], streams_[stream].pipeline_version, streams_[stream].stage_crcs[stage],
-                         data);
-  }
-  return data;
+  const auto lost_count = std::distance(state.lost_sequences.lower_bound(content.delivered_count),
+                                        state.lost_sequences.lower_bound(sequence));
+  return content.delivered_count + lost_count == sequence || announced_partitions_.contains(get_partition(stream));
 }
 
-void History::check_chunk_copies(std::string_view property, size_t stream, uint64_t sequence) {
-  if (const size_t count = chunk_holders_[streams_[stream].content_ids[sequence]].size(); count < 2) {
+std::string History::match_result(size_t stream, Content& content, const ResultHeader& header, ByteView lines) {
+  const uint64_t sequence = header.sequence;
+  if (!is_in_order(stream, content, sequence)) {
+    return fmt::format("arrives when result {} is next", content.delivered_count);
+  }
+  if (header.is_last && may_abort(stream) && content.model.match_abort_result(sequence, lines)) {
+    content.is_aborted = true;
+    return {};
+  }
+  if (sequence >= content.attempt_times.size()) {
+    return "belongs to no chunk that was sent";
+  }
+  if (header.is_last != (sequence + 1 == content.model.content_ids.size()) ||
+      !content.model.match_result(sequence, lines)) {
+    return "differs from the sequential computation";
+  }
+  check_chunk_copies("I10", stream, content, sequence);
+  content.delivered_count = sequence + 1;
+  content.delivered_sequences.insert(sequence);
+  return {};
+}
+
+void History::require_result(const StreamInfo& stream, uint64_t sequence) {
+  Stream& state = streams_[stream_indexes_.at(stream.name)];
+  if (std::ranges::none_of(state.contents,
+                           [&](const Content& content) { return content.delivered_sequences.contains(sequence); })) {
+    state.required_sequences.insert(sequence);
+  }
+}
+
+PartitionId History::get_partition(size_t stream) const {
+  const StreamPlan& plan = schedule_.streams[stream];
+  return maps_.get_map().ingress_partitions.empty() ? 0 : maps_.get_map().get_partition(plan.tenant, plan.name);
+}
+
+void History::check_chunk_copies(std::string_view property, size_t stream, const Content& content, uint64_t sequence) {
+  if (const size_t count = durability_.count_chunk_copies(content.model.content_ids[sequence]); count < 2) {
     report_violation(property, fmt::format("chunk {} of stream{} counts as accepted, but {} disks have it", sequence,
                                            stream, count));
   }
 }
 
-void History::record_durable_entry(std::string_view role, size_t node_index, const Entry& entry) {
-  const EntryView view = entry.get_view();
-  if (role == kIngressRole) {
-    check_ingress_entry(node_index, entry);
-  } else if ((view.key & kEntryKindMask) == kResultEntryKind) {
-    sink_entry_holders_[{entry.fields.partition, view.index}].insert(node_index);
-    result_holders_[{decode<uint64_t>(view.metadata), decode<uint64_t>(view.metadata.subspan(sizeof(uint64_t)))}]
-        .insert(node_index);
+std::optional<uint64_t> History::find_missing_result(size_t stream) const {
+  const Stream& state = streams_[stream];
+  const Content& content = state.contents.back();
+  const size_t chunk_count = content.model.content_ids.size();
+  if (!state.required_sequences.empty()) {
+    return *state.required_sequences.begin();
   }
-}
-
-void History::check_ingress_entry(size_t node_index, const Entry& entry) {
-  const EntryView view = entry.get_view();
-  if (view.metadata.empty()) {
-    return;
+  // A refusal, or the result of an abort, reports the loss of the remaining chunks.
+  if ((state.is_refused && !state.permits_abort) || content.is_aborted ||
+      content.delivered_sequences.size() == chunk_count) {
+    return std::nullopt;
   }
-  uint64_t covered_count = 0;
-  if (const IngressEntryKind kind = get_ingress_kind(view.key); kind == IngressEntryKind::kChunk) {
-    chunk_holders_[decode<ChunkHeader>(view.metadata).stream_checksum].insert(node_index);
-  } else if (kind == IngressEntryKind::kCheckpoint) {
-    covered_count = decode<Checkpoint>(view.metadata).position.next_sequence;
-  } else if (kind == IngressEntryKind::kRecord) {
-    covered_count = decode<StreamRecord>(view.metadata).final_position.next_sequence;
-  }
-  if (covered_count > 0 && result_holders_[{view.key & ~kEntryKindMask, covered_count - 1}].size() < 2) {
-    report_violation("I11", fmt::format("{} chunks are released before two disks have their results", covered_count));
-  }
-}
-
-void History::record_stored_map(const ClusterMap& map) {
-  if (map.version <= map_.version) {
-    report_violation("I6", fmt::format("map version {} follows version {}", map.version, map_.version));
-  }
-  for (size_t partition = 0; partition < map_.ingress_partitions.size(); ++partition) {
-    check_partition(map, kIngressRole, map_.ingress_partitions[partition], map.ingress_partitions[partition]);
-    check_partition(map, kSinkRole, map_.sink_partitions[partition], map.sink_partitions[partition]);
-  }
-  map_ = map;
-}
-
-void History::check_partition(const ClusterMap& map, std::string_view role, const PartitionInfo& before,
-                              const PartitionInfo& after) {
-  const auto report = [&](std::string_view property, std::string_view problem) {
-    report_violation(property, fmt::format("in map version {}, a partition of {} {}", map.version, role, problem));
-  };
-  const auto is_same_process = [](const Holder& first, const Holder& second) {
-    return first.shard == second.shard && first.incarnation == second.incarnation;
-  };
-  std::set<NodeId> nodes;
-  for (const Holder& holder : after.holders) {
-    if (map.nodes[holder.shard.node].role != role || !nodes.insert(holder.shard.node).second) {
-      report("P1", "has a holder of another role, or two on one node");
+  const std::optional<TimePoint> loss_time = maps_.get_loss_time(get_partition(stream));
+  const std::vector<TimePoint>& times = content.attempt_times;
+  for (uint64_t sequence = 0; sequence < chunk_count; ++sequence) {
+    const bool is_excused = loss_time && sequence < times.size() && times.front() <= *loss_time &&
+                            times[sequence] <= *loss_time + kMapDeliveryTime;
+    if (!is_excused && !content.delivered_sequences.contains(sequence)) {
+      return sequence;
     }
   }
-  if (after.epoch < before.epoch ||
-      (after.epoch == before.epoch && !std::ranges::equal(before.holders, after.holders, is_same_process))) {
-    report("I6", "changes without a new epoch");
-  }
-  if (after.state == PartitionState::kActive &&
-      (after.holders.size() < 2 || after.holders[0].state != HolderState::kComplete)) {
-    report("I7", "is active without a backup, or with a primary that is not complete");
-  }
-  if (after.state == PartitionState::kLost && schedule_.mode != FaultMode::kBeyondBudget) {
-    report("P1", "is lost");
-  }
+  return std::nullopt;
 }
 
-void History::report_violation(std::string_view property, const std::string& message) {
-  if (violation_.empty()) {
-    violation_ = fmt::format("{}: {}", property, message);
-    spdlog::error("{}", violation_);
-  }
+bool History::is_stream_complete(size_t stream) const {
+  const Stream& state = streams_[stream];
+  return (state.is_refused || state.contents.back().accepted_count == schedule_.streams[stream].chunks.size()) &&
+         !find_missing_result(stream);
 }
 
-bool History::is_complete(bool includes_suspended) const {
-  for (size_t stream = 0; stream < streams_.size(); ++stream) {
-    const Stream& state = streams_[stream];
-    if ((includes_suspended || !schedule_.streams[stream].is_suspended) &&
-        std::min(state.accepted_count, state.delivered_count) < state.content_ids.size()) {
+bool History::is_complete(bool includes_blocked) const {
+  // Later streams tend to end later, so this order ends the search early.
+  for (size_t stream = streams_.size(); stream-- > 0;) {
+    if ((includes_blocked || !schedule_.streams[stream].is_blocked()) && !is_stream_complete(stream)) {
       return false;
     }
   }
@@ -253,24 +272,30 @@ bool History::is_complete(bool includes_suspended) const {
 }
 
 std::string History::describe_incomplete_streams() const {
+  constexpr size_t kMaxListedCount = 8;
   std::string text;
+  size_t incomplete_count = 0;
   for (size_t stream = 0; stream < streams_.size(); ++stream) {
-    const Stream& state = streams_[stream];
-    if (std::min(state.accepted_count, state.delivered_count) < state.content_ids.size()) {
-      text += fmt::format(" stream{}{} has {} accepted and {} delivered of {};", stream,
-                          schedule_.streams[stream].is_suspended ? " (suspended)" : "", state.accepted_count,
-                          state.delivered_count, state.content_ids.size());
+    if (!is_stream_complete(stream) && ++incomplete_count <= kMaxListedCount) {
+      const StreamPlan& plan = schedule_.streams[stream];
+      const std::optional<uint64_t> sequence = find_missing_result(stream);
+      text += fmt::format(" stream{}{} has {} of {} accepted", stream, plan.is_blocked() ? " (blocked)" : "",
+                          streams_[stream].contents.back().accepted_count, plan.chunks.size());
+      text += sequence ? fmt::format(" and lacks {}result {};",
+                                     streams_[stream].required_sequences.empty() ? "" : "the intact ", *sequence)
+                       : ";";
     }
   }
-  return text;
+  return incomplete_count > kMaxListedCount ? fmt::format("{} {} streams in all", text, incomplete_count) : text;
 }
 
 Duration History::get_stall(size_t stream) const {
   const Stream& state = streams_[stream];
-  if (schedule_.streams[stream].is_suspended || state.delivered_count == state.content_ids.size()) {
+  const uint64_t sequence = state.contents.back().delivered_count;
+  if (schedule_.streams[stream].is_blocked() || sequence == schedule_.streams[stream].chunks.size()) {
     return {};
   }
-  return simulation_.get_time() - std::max(state.result_time, get_due_time(stream, state.delivered_count));
+  return simulation_.get_time() - std::max(state.result_time, get_due_time(stream, sequence));
 }
 
 Duration History::get_max_stall() const {

@@ -5,25 +5,29 @@
 #include <string>
 #include <vector>
 
-#include "client/result_assembler.h"
 #include "protocol/tap_messages.h"
-#include "routing/cluster_map.h"
-#include "sim/cluster/schedule.h"
+#include "sim/cluster/durability_audit.h"
+#include "sim/cluster/map_audit.h"
+#include "sim/cluster/stream_model.h"
 #include "sim/runtime/simulation.h"
-#include "storage/entry.h"
 
 namespace eagerpipe::sim {
 
 /// What the clients, the disks and the map store have seen in one run. Each record_ function checks its event against
 /// the earlier ones. Streams are named by their index in the schedule.
-class History {
+class History : public ViolationLog {
  public:
   History(Simulation& simulation, const Schedule& schedule);
 
   void start_load() { load_start_time_ = simulation_.get_time(); }
+  /// The due times of the chunks with ChunkPlan::follows_faults count from now.
+  void end_faults() { fault_end_time_ = simulation_.get_time(); }
+  /// TimePoint::max() if it is not yet known.
   TimePoint get_due_time(size_t stream, uint64_t sequence) const;
   ChunkHeader get_chunk_header(size_t stream, uint64_t sequence) const;
-  void fill_chunk(size_t stream, uint64_t sequence, size_t offset, MutableByteView destination) const;
+  void fill_chunk(size_t stream, uint64_t sequence, size_t offset, MutableByteView destination) const {
+    streams_[stream].contents.back().model.fill_chunk(sequence, offset, destination);
+  }
 
   /// A tap process has opened the stream for the first time. Like a live capture, it has new bytes from there on.
   void record_opened(size_t stream, const StreamPosition& position);
@@ -31,62 +35,95 @@ class History {
   void record_busy(size_t stream, uint64_t sequence);
   void record_accepted(size_t stream, uint64_t next_sequence);
   void record_refusal(size_t stream, const StreamRefused& refusal);
+  /// `lines` is a whole result or a piece.
   void record_result(const ResultHeader& header, ByteView lines);
-  /// It outlives the consumer's processes.
-  ResultAssembler result_assembler;
-  void record_durable_entry(std::string_view role, size_t node_index, const Entry& entry);
-  void record_stored_map(const ClusterMap& map);
+  void record_missing_results(const ResultsMissing& missing);
+  void record_durable_entry(std::string_view role, size_t node_index, const Entry& entry) {
+    durability_.record_durable_entry(role, node_index, entry);
+  }
+  void record_stored_map(const ClusterMap& map) { maps_.record_stored_map(map, simulation_.get_time()); }
 
-  /// Keeps the first violation. `property` is a promise or an invariant, such as "P1".
-  void report_violation(std::string_view property, const std::string& message);
-  const std::string& get_violation() const { return violation_; }
-  /// Whether every chunk is acknowledged and delivered.
-  bool is_complete(bool includes_suspended) const;
+  /// The faults of `role` have exceeded the failure budget. From now on, a partition that a map shows as lost or
+  /// recovered may lose what it had then, and the taps of its streams may be refused.
+  void permit_loss(std::string_view role) { maps_.permit_loss(role); }
+  /// An operator has aborted the stream, so its tap may be refused and its results may end early.
+  void permit_abort(size_t stream) { streams_[stream].permits_abort = true; }
+  /// A sink disk has this committed result intact, so a consumer must get it in spite of a loss.
+  void require_result(const StreamInfo& stream, uint64_t sequence);
+
+  /// Whether every chunk is acknowledged and delivered, except what a permitted loss excuses. See also
+  /// StreamPlan::is_blocked.
+  bool is_complete(bool includes_blocked) const;
+  bool is_stream_complete(size_t stream) const;
   std::string describe_incomplete_streams() const;
-  /// The longest time in which a stream that is not suspended has had a due chunk and got no result, until now.
+  /// The longest time in which a stream that is not blocked has had a due chunk and got no result, until now.
   Duration get_max_stall() const;
   uint64_t get_result_count() const { return result_count_; }
   /// A hash of all client events and their times.
   uint64_t get_fingerprint() const { return fingerprint_; }
 
  private:
-  using NodeSet = std::set<size_t>;
+  /// One sequence of chunks that ingress has accepted under a stream's name.
+  struct Content {
+    StreamModel model;
+    /// When each chunk was first sent. Its size is the number of chunks that were attempted.
+    std::vector<TimePoint> attempt_times;
+    uint64_t accepted_count = 0;
+    /// The sequence after that of the latest result.
+    uint64_t delivered_count = 0;
+    std::set<uint64_t> delivered_sequences;
+    /// The consumer has the result with which ingress ends a stream that cannot continue.
+    bool is_aborted = false;
+  };
 
   struct Stream {
-    /// Each determines its chunk's bytes, and is its ChunkHeader::stream_checksum.
-    std::vector<uint64_t> content_ids;
-    uint64_t attempted_count = 0;
-    uint64_t accepted_count = 0;
-    uint64_t delivered_count = 0;
-    /// The first chunk that was refused and not sent again.
-    uint64_t refused_sequence = UINT64_MAX;
-    uint32_t pipeline_version = 0;
-    std::vector<uint32_t> stage_crcs;
+    /// The last is the tap's. There are several only if ingress has lost accepted chunks.
+    std::vector<Content> contents;
+    /// The first chunk that was answered busy and not sent again.
+    uint64_t busy_sequence = UINT64_MAX;
+    /// The tap's latest attempt to open or continue the stream has ended with an error.
+    bool is_refused = false;
+    bool permits_abort = false;
+    /// By require_result, and not yet delivered.
+    std::set<uint64_t> required_sequences;
+    /// The consumer was told of a recovery after the stream's latest result, so earlier results may come again.
+    bool permits_repetition = false;
+    /// The consumer was told that these results are lost.
+    std::set<uint64_t> lost_sequences;
+    /// The header of the latest piece of a result that is incomplete, and the bytes of its pieces.
+    std::optional<ResultHeader> piece_header;
+    Bytes piece_bytes;
     TimePoint result_time;
   };
 
+  PartitionId get_partition(size_t stream) const;
   void update_fingerprint(size_t stream, uint64_t value);
-  void check_chunk_copies(std::string_view property, size_t stream, uint64_t sequence);
-  void check_ingress_entry(size_t node_index, const Entry& entry);
-  void check_partition(const ClusterMap& map, std::string_view role, const PartitionInfo& before,
-                       const PartitionInfo& after);
-  Bytes compute_expected_result(size_t stream, uint64_t sequence);
+  void check_chunk_copies(std::string_view property, size_t stream, const Content& content, uint64_t sequence);
+  void record_whole_result(size_t stream, const ResultHeader& header, ByteView lines);
+  /// Whether result `sequence` is the next of `content`, or the consumer was told why it is not.
+  bool is_in_order(size_t stream, const Content& content, uint64_t sequence) const;
+  /// Returns what is wrong with the result, or records it as one of `content` and returns an empty string.
+  std::string match_result(size_t stream, Content& content, const ResultHeader& header, ByteView lines);
+  /// The first result that the consumer must still get.
+  std::optional<uint64_t> find_missing_result(size_t stream) const;
+  bool may_abort(size_t stream) const {
+    return streams_[stream].permits_abort || maps_.get_loss_time(get_partition(stream));
+  }
   Duration get_stall(size_t stream) const;
 
   Simulation& simulation_;
   const Schedule& schedule_;
+  DurabilityAudit durability_{*this};
+  MapAudit maps_{*this};
   TimePoint load_start_time_;
+  std::optional<TimePoint> fault_end_time_;
   std::vector<Stream> streams_;
-  /// The nodes that have ever synced a chunk, by content; and a result, by partition and index, and by stream and
-  /// sequence.
-  std::map<uint64_t, NodeSet> chunk_holders_;
-  std::map<std::pair<PartitionId, EntryIndex>, NodeSet> sink_entry_holders_;
-  std::map<std::pair<uint64_t, uint64_t>, NodeSet> result_holders_;
-  ClusterMap map_;
+  std::map<std::string_view, size_t> stream_indexes_;
+  /// The partitions of whose recovery the consumer was told.
+  std::set<PartitionId> announced_partitions_;
   Duration max_stall_{};
   uint64_t result_count_ = 0;
   uint64_t fingerprint_ = 0;
-  std::string violation_;
 };
 
 }  // namespace eagerpipe::sim

@@ -23,6 +23,8 @@ struct RunOptions {
   bool is_verbose = false;
   /// As Schedule::has_busy_shards.
   bool has_busy_shards = false;
+  /// Replaces the profile that the seed determines.
+  std::optional<Profile> profile;
 };
 
 /// Runs the schedule of `seed`. A failed check of the production code aborts the process. Not thread-safe, because it

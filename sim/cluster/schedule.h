@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/time.h"
+#include "protocol/route_messages.h"
 #include "replication/log_shard.h"
 #include "sim/runtime/simulated_fabric.h"
 
@@ -14,10 +16,33 @@ namespace eagerpipe::sim {
 enum class FaultMode : uint8_t {
   /// One failure, of at most one node per role, that lasts until every result has arrived. P3 and I12 are checked too.
   kLasting,
-  /// Several failures that overlap and end. A disk is lost only while its role is fully replicated.
+  /// Several failures that overlap and end. They destroy data only within the FailureBudget.
   kOverlapping,
-  /// The same, but disks are lost at any time. Only safety is checked.
+  /// The same, but they destroy data at any time. An operator then recovers the lost partitions.
   kBeyondBudget,
+};
+
+/// What a schedule concentrates on.
+enum class Profile : uint8_t {
+  kGeneral,
+  /// The load wraps the smallest log, so that segments are recycled and live entries copied forward.
+  kHeavyLoad,
+  /// One of the faults is FaultKind::kLoseSurvivor.
+  kSurvivorLoss,
+  /// One of the faults is FaultKind::kLoseCopies, and the load continues after the recovery.
+  kRecovery,
+  /// Some results are larger than the sink's log.
+  kOversizedResults,
+  /// The checkpoints of all streams together are larger than the ingress log.
+  kLargeCheckpoints,
+  /// So many streams end that their tombstones are larger than either log.
+  kTombstones,
+  /// A tenant without a consumer sends more than both logs hold.
+  kUnreadTenant,
+  /// One of the faults is FaultKind::kApplyUnusablePipeline.
+  kUnusablePipeline,
+  /// A stage has a StageDefect for one or two streams.
+  kDefectiveStage,
 };
 
 enum class FaultKind : uint8_t {
@@ -30,6 +55,10 @@ enum class FaultKind : uint8_t {
   kPowerLoss,
   /// An ingress or sink node cannot reach its role, and then stops with its uncommitted entries; so does a tap.
   kLoseTail,
+  /// A holder gets a fault that destroys no data, and the partition's other holder loses its data.
+  kLoseSurvivor,
+  /// Each holder of a partition loses its disk or gets corrupt data.
+  kLoseCopies,
   kIsolateNode,
   kPartitionPair,
   kDropPort,
@@ -37,12 +66,18 @@ enum class FaultKind : uint8_t {
   kResetConnections,
   kSlowDisk,
   kFullDisk,
+  /// Syncs fail. Sometimes the node restarts meanwhile.
+  kFailSyncs,
+  /// Bits flip in the log of a running node.
+  kCorruptColdData,
   kStoreOutage,
   kStoreLoss,
   /// Every controller crashes, and so does a stage node.
   kControlOutage,
   kDrainNode,
   kChangePipeline,
+  /// A stage cannot use the new version. A valid one follows when the fault ends.
+  kApplyUnusablePipeline,
   kIsolateClient,
   kRestartTap,
   kReconnectTap,
@@ -70,7 +105,11 @@ struct RolePlan {
 struct ChunkPlan {
   Duration due_time{};
   uint32_t byte_count = 0;
+  /// `due_time` counts from the end of the faults and of the recovery, and not from the start of the load.
+  bool follows_faults = false;
 };
+
+inline constexpr const char* kDefaultTenant = "default";
 
 struct StreamPlan {
   std::string name;
@@ -78,6 +117,35 @@ struct StreamPlan {
   size_t tap_index = 0;
   /// The tap stops in the middle of its first chunk until all other streams have ended (I3).
   bool is_suspended = false;
+  /// Another tenant has no consumer until all other streams have ended.
+  std::string tenant = kDefaultTenant;
+  /// See StageDefect::may_stop_stream.
+  bool may_need_abort = false;
+
+  bool is_blocked() const { return is_suspended || tenant != kDefaultTenant || may_need_abort; }
+};
+
+/// The stage's output for this chunk has `byte_count` additional bytes.
+struct Expansion {
+  std::string stream_name;
+  uint64_t sequence = 0;
+  size_t byte_count = 0;
+};
+
+/// What a stage does wrong for one stream, on every node and in every attempt.
+struct StageDefect {
+  enum class Effect : uint8_t { kSlow, kCrash, kHang };
+
+  std::string stream_name;
+  StageCall call = StageCall::kChunk;
+  /// The chunk, or the first chunk after which each snapshot or restore has the defect.
+  uint64_t sequence = 0;
+  Effect effect = Effect::kSlow;
+  /// For Effect::kSlow. It is below the call timeout, so the call is valid.
+  Duration duration{};
+
+  /// Whether the stream may be unable to continue, so that an operator must abort it.
+  bool may_stop_stream() const { return call != StageCall::kChunk && effect != Effect::kSlow; }
 };
 
 struct StagePlan {
@@ -86,6 +154,10 @@ struct StagePlan {
   uint32_t cost_ns_per_byte = 0;
   /// About one chunk in this many makes the stage fail; 0 for none.
   uint32_t poison_interval = 0;
+  /// A snapshot is as large as the stream's input so far, up to `snapshot_bytes`.
+  bool has_growing_snapshot = false;
+  std::vector<Expansion> expansions;
+  std::vector<StageDefect> defects;
 };
 
 /// A cluster, its load and its faults. The targets of the faults are drawn when they start.
@@ -107,9 +179,17 @@ struct Schedule {
   bool has_busy_shards = false;
   std::vector<StreamPlan> streams;
   std::vector<Fault> faults;
+  /// The consumer starts when the faults have ended, so that the sink retains every result through them.
+  bool has_late_consumer = false;
+  /// How many nodes one StageDefect may end. There is no limit if a fault can delay or lose the node's report.
+  size_t max_defect_exit_count = SIZE_MAX;
+  Profile profile = Profile::kGeneral;
 };
 
-Schedule generate_schedule(uint64_t seed);
+/// Without `profile`, the seed determines that too.
+Schedule generate_schedule(uint64_t seed, std::optional<Profile> profile = std::nullopt);
+/// In the order of Profile.
+std::vector<std::string> list_profile_names();
 std::string_view get_fault_name(FaultKind kind);
 std::string describe_schedule(const Schedule& schedule);
 

@@ -22,15 +22,15 @@ class SimulatedTap::Stream final : private TapStreamHandler {
     timer_.start_at(history.get_due_time(index, 0));
   }
 
-  void resume() {
-    is_suspended_ = false;
+  void resume(bool ends_suspension) {
+    is_suspended_ &= !ends_suspension;
     timer_.start_at(history_.get_due_time(index_, 0));
   }
 
  private:
   void wake() {
     if (!stream_.has_value()) {
-      stream_.emplace(client_, "default", plan_.name, static_cast<TapStreamHandler&>(*this));
+      stream_.emplace(client_, plan_.tenant, plan_.name, static_cast<TapStreamHandler&>(*this));
     }
     stream_->wake();
   }
@@ -95,26 +95,39 @@ SimulatedTap::SimulatedTap(std::unique_ptr<ClientProcess> client, const Schedule
 
 SimulatedTap::~SimulatedTap() = default;
 
-void SimulatedTap::resume_suspended_streams() {
-  std::ranges::for_each(streams_, &Stream::resume);
+void SimulatedTap::resume_streams(bool ends_suspension) {
+  for (Stream& stream : streams_) {
+    stream.resume(ends_suspension);
+  }
 }
 
-SimulatedConsumer::SimulatedConsumer(std::unique_ptr<ClientProcess> client, History& history, uint64_t consumer_id,
-                                     std::vector<PartitionCursor>& cursors)
+SimulatedConsumer::SimulatedConsumer(std::unique_ptr<ClientProcess> client, History& history,
+                                     const Subscribe& subscription, std::vector<PartitionCursor>& cursors)
     : client_(std::move(client)),
       history_(history),
       cursors_(cursors),
       consumer_client_(client_->process, client_->transport, client_->map,
-                       {.subscription = {.consumer_id = consumer_id}, .start_cursors = cursors}, *this),
+                       {.subscription = subscription, .start_cursors = cursors}, *this),
       commit_timer_(client_->process,
                     [this] { consumer_client_.commit_cursors(consumer_client_.take_advanced_cursors()); }) {
   commit_timer_.start_periodic(kCommitInterval);
 }
 
 void SimulatedConsumer::on_result(const ResultHeader& header, ByteView lines) {
-  std::erase_if(cursors_, [&](const PartitionCursor& cursor) { return cursor.partition == header.cursor.partition; });
-  cursors_.push_back(header.cursor);
-  history_.result_assembler.add_piece(header, lines, std::bind_front(&History::record_result, &history_));
+  store_cursor(header.cursor);
+  history_.record_result(header, lines);
+}
+
+void SimulatedConsumer::on_results_missing(const ResultsMissing& missing) {
+  if (missing.advances_cursor()) {
+    store_cursor(missing.cursor);
+  }
+  history_.record_missing_results(missing);
+}
+
+void SimulatedConsumer::store_cursor(const PartitionCursor& cursor) {
+  std::erase_if(cursors_, [&](const PartitionCursor& stored) { return stored.partition == cursor.partition; });
+  cursors_.push_back(cursor);
 }
 
 void SimulatedConsumer::on_refused(const std::string& message) {

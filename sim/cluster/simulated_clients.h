@@ -33,7 +33,8 @@ class SimulatedTap {
 
   SimulatedProcess& get_process() const { return client_->process; }
   TapClient& get_client() { return tap_client_; }
-  void resume_suspended_streams();
+  /// Makes each stream read its due times again.
+  void resume_streams(bool ends_suspension);
 
  private:
   class Stream;
@@ -47,7 +48,7 @@ class SimulatedTap {
 class SimulatedConsumer final : private ConsumerHandler {
  public:
   /// `cursors` outlives the process, and changes atomically with each result, as an exporter's does.
-  SimulatedConsumer(std::unique_ptr<ClientProcess> client, History& history, uint64_t consumer_id,
+  SimulatedConsumer(std::unique_ptr<ClientProcess> client, History& history, const Subscribe& subscription,
                     std::vector<PartitionCursor>& cursors);
 
   SimulatedProcess& get_process() const { return client_->process; }
@@ -55,7 +56,9 @@ class SimulatedConsumer final : private ConsumerHandler {
 
  private:
   void on_result(const ResultHeader& header, ByteView lines) override;
+  void on_results_missing(const ResultsMissing& missing) override;
   void on_refused(const std::string& message) override;
+  void store_cursor(const PartitionCursor& cursor);
 
   std::unique_ptr<ClientProcess> client_;
   History& history_;

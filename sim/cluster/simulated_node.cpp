@@ -50,6 +50,11 @@ SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedStore& store, Node
 
 void SimulatedNode::start() {
   incarnation_ = simulation_.generate_random();
+  if (environment_.on_defect_exit) {
+    watchdog_.emplace(
+        simulation_, config_, [this] { return agent_->get_map(); },
+        [this](const StageDefect& defect) { schedule_exit(defect); });
+  }
   std::vector<Shard*> shards;
   for (size_t shard_index = 0; shard_index < config_.shard_count; ++shard_index) {
     start_shard(shard_index);
@@ -71,17 +76,41 @@ void SimulatedNode::start_shard(size_t shard_index) {
   }
   ShardEnvironment environment{owner.process, owner.process, owner.disk.get(), owner.store.get(),
                                environment_.create_stage};
+  if (watchdog_) {
+    environment.supervision = watchdog_->supervise_shard(owner.process, environment_.create_stage);
+  }
   owner.shard.emplace(std::move(environment), config_, shard_index, incarnation_);
+}
+
+void SimulatedNode::schedule_exit(const StageDefect& defect) {
+  simulation_.schedule_at(simulation_.get_time(), [this, &defect, incarnation = incarnation_] {
+    if (is_running() && incarnation_ == incarnation) {
+      stop(false);
+      environment_.on_defect_exit(defect);
+    }
+  });
+}
+
+std::vector<SimulatedProcess*> SimulatedNode::list_processes() {
+  std::vector<SimulatedProcess*> processes;
+  for (ShardProcess& owner : shards_) {
+    processes.push_back(&owner.process);
+  }
+  if (watchdog_ && watchdog_->get_process() != nullptr) {
+    processes.push_back(watchdog_->get_process());
+  }
+  return processes;
 }
 
 void SimulatedNode::stop(bool is_silent) {
   had_exceeded_buffer_limit_ = has_exceeded_buffer_limit();
-  for (ShardProcess& owner : shards_) {
-    is_silent ? owner.process.crash() : owner.process.kill();
+  for (SimulatedProcess* process : list_processes()) {
+    is_silent ? process->crash() : process->kill();
   }
   agent_.reset();
   agent_disk_.reset();
   shards_.clear();
+  watchdog_.reset();
   if (is_silent) {
     disk_.saved_map.lose_power(simulation_.generate_random());
     for (auto& [shard_index, image] : disk_.logs) {
@@ -91,8 +120,14 @@ void SimulatedNode::stop(bool is_silent) {
 }
 
 void SimulatedNode::set_paused(bool is_paused) {
-  for (ShardProcess& owner : shards_) {
-    is_paused ? owner.process.pause() : owner.process.resume();
+  for (SimulatedProcess* process : list_processes()) {
+    is_paused ? process->pause() : process->resume();
+  }
+}
+
+void SimulatedNode::set_syncs_failing(bool are_failing) {
+  for (auto& [shard_index, image] : disk_.logs) {
+    image.are_syncs_failing = are_failing;
   }
 }
 

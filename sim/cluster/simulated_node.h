@@ -6,6 +6,7 @@
 #include "node/node_agent.h"
 #include "node/shard.h"
 #include "sim/cluster/simulated_store.h"
+#include "sim/cluster/simulated_watchdog.h"
 #include "sim/runtime/simulated_disk.h"
 
 namespace eagerpipe::sim {
@@ -24,6 +25,8 @@ struct NodeEnvironment {
   std::function<std::unique_ptr<Disk>(EventLoop&, DiskImage&)> open_disk;
   StageCreator create_stage;
   bool has_busy_log_shards = false;
+  /// If set, a stage node has a SimulatedWatchdog, and calls this after a defect has ended its process.
+  std::function<void(const StageDefect&)> on_defect_exit;
 };
 
 std::string get_admin_credential();
@@ -48,6 +51,10 @@ class SimulatedNode {
   uint64_t get_incarnation() const { return incarnation_; }
   /// It may be changed while the node is stopped.
   NodeDisk& get_disk() { return disk_; }
+  const NodeDisk& get_disk() const { return disk_; }
+
+  /// See DiskImage::are_syncs_failing. It lasts across a restart.
+  void set_syncs_failing(bool are_failing);
 
   void start();
   /// With `is_silent`, as a power loss, and otherwise as SIGKILL.
@@ -57,6 +64,8 @@ class SimulatedNode {
   void set_disk_faults(const DiskFaults& faults);
   void send_controller_request(std::string_view name, const nlohmann::json& arguments,
                                Controller::ReplyHandler handle_reply = nullptr);
+  /// Needs NodeEnvironment::on_defect_exit.
+  void run_stage_defect(const StageDefect& defect) { watchdog_->run_defect(defect); }
   /// One element per shard.
   std::vector<nlohmann::json> send_role_request(std::string_view name, const nlohmann::json& arguments);
   std::vector<nlohmann::json> get_shard_statuses();
@@ -73,6 +82,9 @@ class SimulatedNode {
   };
 
   void start_shard(size_t shard_index);
+  void schedule_exit(const StageDefect& defect);
+  /// The shards' processes, and the watchdog's.
+  std::vector<SimulatedProcess*> list_processes();
 
   Simulation& simulation_;
   SimulatedStore& store_;
@@ -81,6 +93,7 @@ class SimulatedNode {
   NodeDisk disk_;
   uint64_t incarnation_ = 0;
   bool had_exceeded_buffer_limit_ = false;
+  std::optional<SimulatedWatchdog> watchdog_;
   std::deque<ShardProcess> shards_;
   /// These run on the loop of shard 0.
   std::optional<SimulatedDisk> agent_disk_;

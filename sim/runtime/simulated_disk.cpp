@@ -10,24 +10,30 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kSectorBytes = 512;
+constexpr size_t kPageBytes = 4096;
 
 }  // namespace
 
 void DiskImage::lose_power(uint64_t seed) {
-  const auto write = std::exchange(unsynced_write_, std::nullopt);
-  if (!write) {
-    return;
-  }
-  std::mt19937_64 random(seed);
-  constexpr uint64_t kLossPercentages[] = {0, 1, 50, 100};
-  const uint64_t loss_percent = kLossPercentages[random() % std::size(kLossPercentages)];
-  const size_t end = write->offset + write->old_bytes.size();
-  for (size_t offset = write->offset; offset < end;) {
-    const size_t size = std::min(end - offset, kSectorBytes - offset % kSectorBytes);
-    if (random() % 100 < loss_percent) {
-      std::copy_n(&write->old_bytes[offset - write->offset], size, &files.at(write->file)[offset]);
+  if (const auto write = std::exchange(unsynced_write_, std::nullopt)) {
+    std::mt19937_64 random(seed);
+    constexpr uint64_t kLossPercentages[] = {0, 1, 50, 100};
+    const uint64_t loss_percent = kLossPercentages[random() % std::size(kLossPercentages)];
+    const size_t end = write->offset + write->old_bytes.size();
+    for (size_t offset = write->offset; offset < end;) {
+      const size_t size = std::min(end - offset, kSectorBytes - offset % kSectorBytes);
+      if (random() % 100 < loss_percent) {
+        std::copy_n(&write->old_bytes[offset - write->offset], size, &files.at(write->file)[offset]);
+      }
+      offset += size;
     }
-    offset += size;
+  }
+  drop_page_cache();
+}
+
+void DiskImage::drop_page_cache() {
+  for (const auto& [position, page] : std::exchange(lost_pages_, {})) {
+    std::ranges::copy(page, &files.at(position.first)[position.second]);
   }
 }
 
@@ -38,6 +44,66 @@ void DiskImage::corrupt(uint64_t seed, size_t count) {
     if (!bytes.empty()) {
       bytes[random() % bytes.size()] ^= 0xff;
     }
+  }
+}
+
+void DiskImage::corrupt_cold_data(uint64_t seed, size_t count) {
+  std::mt19937_64 random(seed);
+  for (size_t i = 0; i < count && last_synced_write_ && !files.empty(); ++i) {
+    auto& [file, bytes] = *std::next(files.begin(), static_cast<ptrdiff_t>(random() % files.size()));
+    size_t cold_bytes = file == last_synced_write_->first ? last_synced_write_->second : bytes.size();
+    if (unsynced_write_ && unsynced_write_->file == file) {
+      cold_bytes = std::min(cold_bytes, unsynced_write_->offset);
+    }
+    if (cold_bytes > 0) {
+      bytes.at(random() % cold_bytes) ^= 1U << random() % 8;
+    }
+  }
+}
+
+Bytes DiskImage::read_durable_bytes(FileId file, size_t max_size) const {
+  const Bytes& cached_bytes = files.at(file);
+  Bytes bytes(cached_bytes.data(), cached_bytes.data() + std::min(max_size, cached_bytes.size()));
+  for (const auto& [position, page] : lost_pages_) {
+    if (position.first == file && position.second < bytes.size()) {
+      std::copy_n(page.begin(), std::min(page.size(), bytes.size() - position.second), &bytes[position.second]);
+    }
+  }
+  return bytes;
+}
+
+void DiskImage::begin_write(FileId file, size_t offset, std::span<const ByteView> buffers) {
+  size_t size = 0;
+  for (const ByteView buffer : buffers) {
+    size += buffer.size();
+  }
+  Bytes& bytes = files[file];
+  bytes.resize(std::max(bytes.size(), offset + size));
+  uint8_t* destination = bytes.data() + offset;
+  unsynced_write_ = {file, offset, Bytes(destination, destination + size)};
+  for (const ByteView buffer : buffers) {
+    destination = std::copy_n(buffer.data(), buffer.size(), destination);
+  }
+}
+
+void DiskImage::end_write(bool is_synced) {
+  const auto write = std::exchange(unsynced_write_, std::nullopt);
+  if (!write) {
+    return;
+  }
+  const size_t first_page_offset = write->offset / kPageBytes * kPageBytes;
+  const size_t end_offset = write->offset + write->old_bytes.size();
+  if (is_synced) {
+    lost_pages_.erase(lost_pages_.lower_bound({write->file, first_page_offset}),
+                      lost_pages_.lower_bound({write->file, end_offset}));
+    last_synced_write_.emplace(write->file, write->offset);
+    return;
+  }
+  Bytes old_file = files.at(write->file);
+  std::ranges::copy(write->old_bytes, &old_file[write->offset]);
+  for (size_t offset = first_page_offset; offset < end_offset; offset += kPageBytes) {
+    const ByteView page = ByteView(old_file).subspan(offset, std::min(kPageBytes, old_file.size() - offset));
+    lost_pages_.try_emplace({write->file, offset}, page.begin(), page.end());
   }
 }
 
@@ -58,7 +124,9 @@ SimulatedDisk::SimulatedDisk(EventLoop& loop, DiskImage& image, Duration write_l
       read_timer_(loop, [this] { complete_read(); }) {}
 
 std::vector<FileId> SimulatedDisk::list_files() {
-  image_.unsynced_write_.reset();
+  // The real disk syncs each file, and then evicts it from the page cache.
+  image_.end_write(true);
+  image_.drop_page_cache();
   std::vector<FileId> files;
   files.reserve(image_.files.size());
   for (const auto& [file, bytes] : image_.files) {
@@ -72,26 +140,27 @@ Bytes SimulatedDisk::load_file(FileId file, size_t max_size) {
   return {bytes.data(), bytes.data() + std::min(max_size, bytes.size())};
 }
 
+void SimulatedDisk::create_file(FileId file, size_t size) {
+  remove_file(file);
+  image_.files[file].resize(size);
+}
+
+void SimulatedDisk::remove_file(FileId file) {
+  image_.files.erase(file);
+  std::erase_if(image_.lost_pages_, [file](const auto& entry) { return entry.first.first == file; });
+}
+
 void SimulatedDisk::write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
                           std::function<void(std::error_code)> handler) {
   EAGERPIPE_CHECK(!write_handler_);
   write_handler_ = std::move(handler);
   write_timer_.start_after(draw_duration(write_latency_) + faults_.write_delay);
-  write_error_ = faults_.is_full ? std::make_error_code(std::errc::no_space_on_device) : std::error_code{};
-  if (write_error_) {
+  if (faults_.is_full) {
+    write_error_ = std::make_error_code(std::errc::no_space_on_device);
     return;
   }
-  size_t size = 0;
-  for (const ByteView buffer : buffers) {
-    size += buffer.size();
-  }
-  Bytes& bytes = image_.files[file];
-  bytes.resize(std::max<size_t>(bytes.size(), offset + size));
-  uint8_t* destination = bytes.data() + offset;
-  image_.unsynced_write_ = {file, offset, Bytes(destination, destination + size)};
-  for (const ByteView buffer : buffers) {
-    destination = std::copy_n(buffer.data(), buffer.size(), destination);
-  }
+  write_error_ = image_.are_syncs_failing ? std::make_error_code(std::errc::io_error) : std::error_code{};
+  image_.begin_write(file, offset, buffers);
 }
 
 void SimulatedDisk::read(std::span<const DiskRead> reads, std::function<void()> handler) {
@@ -113,7 +182,7 @@ Duration SimulatedDisk::draw_duration(Duration latency) {
 }
 
 void SimulatedDisk::complete_write() {
-  image_.unsynced_write_.reset();
+  image_.end_write(!write_error_);
   std::exchange(write_handler_, nullptr)(write_error_);
 }
 

@@ -12,13 +12,22 @@ namespace eagerpipe {
 /// The contents of a simulated disk, which outlive the processes that use them. A copy is an old disk.
 class DiskImage {
  public:
-  /// Each sector of the write in progress keeps its old or its new bytes. Call it once the process has stopped.
+  /// Each sector of the write in progress keeps its old or its new bytes, and each page whose sync failed gets its old
+  /// bytes. Call it once the process has stopped.
   void lose_power(uint64_t seed);
   /// Inverts `count` random bytes, which may be unused ones.
   void corrupt(uint64_t seed, size_t count);
+  /// The same while a process runs. It spares the last write, whose damage cannot be told from a torn write.
+  void corrupt_cold_data(uint64_t seed, size_t count);
   uint64_t get_total_bytes() const;
+  /// Up to `max_size` leading bytes of `file`, without those whose sync failed.
+  Bytes read_durable_bytes(FileId file, size_t max_size = SIZE_MAX) const;
 
+  /// As reads return them, which is from the page cache.
   std::map<FileId, Bytes> files;
+  /// While set, a write reaches the page cache and then fails with EIO. As in Linux, its pages stay readable and count
+  /// as clean, so a later sync succeeds without storing them unless they are written again.
+  bool are_syncs_failing = false;
 
  private:
   friend class SimulatedDisk;
@@ -29,7 +38,16 @@ class DiskImage {
     Bytes old_bytes;
   };
 
+  void begin_write(FileId file, size_t offset, std::span<const ByteView> buffers);
+  /// Ends the write in progress, if there is one. Unless `is_synced`, its pages become lost pages.
+  void end_write(bool is_synced);
+  void drop_page_cache();
+
   std::optional<UnsyncedWrite> unsynced_write_;
+  /// The file and the offset of the last write that was synced.
+  std::optional<std::pair<FileId, size_t>> last_synced_write_;
+  /// The medium's bytes of each page whose sync failed, by file and page offset.
+  std::map<std::pair<FileId, size_t>, Bytes> lost_pages_;
 };
 
 /// One process's access to a DiskImage, which outlives it. An operation takes between half and twice its latency.
@@ -40,8 +58,8 @@ class SimulatedDisk : public Disk {
   std::vector<FileId> list_files() override;
   uint64_t get_file_size(FileId file) override { return image_.files.at(file).size(); }
   Bytes load_file(FileId file, size_t max_size) override;
-  void create_file(FileId file, size_t size) override { image_.files[file].assign(size, 0); }
-  void remove_file(FileId file) override { image_.files.erase(file); }
+  void create_file(FileId file, size_t size) override;
+  void remove_file(FileId file) override;
 
   void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
              std::function<void(std::error_code)> handler) override;

@@ -83,6 +83,9 @@ class SimulatedFabric::Connection : public std::enable_shared_from_this<Connecti
 
  private:
   void accept();
+  bool is_blocked(const End& end) const {
+    return end.attachment.loop != nullptr && end.attachment.loop->get_block_end_time() > fabric_.simulation_.get_time();
+  }
 
   SimulatedFabric& fabric_;
   Address address_;
@@ -241,7 +244,7 @@ void SimulatedFabric::Connection::close(size_t side, const char* reason) {
 
 void SimulatedFabric::Connection::transmit(size_t side) {
   End& end = ends[side];
-  if (end.is_transmitting || end.transmitted_position == end.get_end_position() ||
+  if (end.is_transmitting || end.transmitted_position == end.get_end_position() || is_blocked(end) ||
       !fabric_.is_reachable(end.attachment, ends[1 - side].attachment)) {
     return;
   }
@@ -404,6 +407,17 @@ std::unique_ptr<Socket> SimulatedFabric::connect(const Attachment& local, const 
     socket->abort("cannot resolve the host name");
   }
   return socket;
+}
+
+void SimulatedFabric::discard_untransmitted_bytes(const EventLoop& loop) {
+  visit_connections([&](Connection& connection) {
+    for (Connection::End& end : connection.ends) {
+      if (end.attachment.loop == &loop) {
+        // Position 1 is the SYN.
+        end.written_position = std::min(end.written_position, std::max<uint64_t>(end.transmitted_position, 1));
+      }
+    }
+  });
 }
 
 void SimulatedFabric::close_sockets(const EventLoop& loop) {

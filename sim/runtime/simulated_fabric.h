@@ -95,6 +95,7 @@ class SimulatedFabric {
   void set_powered(SimulatedHost& host, bool is_powered);
   std::unique_ptr<Listener> listen(const Attachment& local, const Address& address, Network::AcceptHandler handler);
   std::unique_ptr<Socket> connect(const Attachment& local, const Address& address);
+  void discard_untransmitted_bytes(const EventLoop& loop);
   void close_sockets(const EventLoop& loop);
   bool is_reachable(const Attachment& source, const Attachment& destination) const;
   size_t shorten_transfer(size_t size);

@@ -29,6 +29,10 @@ SimulatedProcess::SimulatedProcess(Simulation& simulation, SimulatedHost& host, 
 
 void SimulatedProcess::kill() {
   is_alive_ = false;
+  if (std::exchange(block_end_time_, {}) > simulation_.get_time()) {
+    time_ = simulation_.get_time();
+    simulation_.get_fabric().discard_untransmitted_bytes(*this);
+  }
   simulation_.get_fabric().close_sockets(*this);
 }
 
@@ -66,6 +70,12 @@ void SimulatedProcess::spin_for(Duration duration) {
   busy_time_ += duration;
 }
 
+void SimulatedProcess::block_for(Duration duration) {
+  spin_for(duration);
+  block_end_time_ = time_;
+  simulation_.schedule_event(time_, [this] { simulation_.get_fabric().resume_connections(); });
+}
+
 std::unique_ptr<Listener> SimulatedProcess::listen(size_t port_index, const Address& address, AcceptHandler handler) {
   return simulation_.get_fabric().listen({this, &host_, port_index}, address, std::move(handler));
 }
@@ -75,7 +85,7 @@ std::unique_ptr<Socket> SimulatedProcess::connect(size_t port_index, const Addre
 }
 
 TimePoint SimulatedProcess::get_wake_time() const {
-  return is_paused_ || !is_alive_ ? TimePoint::max() : std::max(get_next_deadline(), time_);
+  return is_paused_ || !is_alive_ ? TimePoint::max() : std::max({get_next_deadline(), time_, block_end_time_});
 }
 
 void SimulatedProcess::run_once() {

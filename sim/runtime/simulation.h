@@ -30,6 +30,11 @@ class SimulatedProcess final : public EventLoop, public Network {
   /// As SIGSTOP and SIGCONT: the host still accepts connections and fills receive buffers.
   void pause() { is_paused_ = true; }
   void resume() { is_paused_ = false; }
+  /// The running function takes `duration`, or never returns. The process transmits nothing meanwhile, and what it has
+  /// written but not transmitted is lost if it ends.
+  void block_for(Duration duration);
+  void block_forever() { block_end_time_ = TimePoint::max(); }
+  TimePoint get_block_end_time() const { return block_end_time_; }
   /// Makes get_idle_time() return 0, as on a fully loaded core. Events still run on time.
   void set_always_busy(bool is_always_busy) { is_always_busy_ = is_always_busy; }
   /// The loop never runs again. Peers get a reset.
@@ -64,6 +69,7 @@ class SimulatedProcess final : public EventLoop, public Network {
   TimePoint queued_wake_time_ = TimePoint::max();
   bool is_wake_time_stale_ = false;
   TimePoint start_time_;
+  TimePoint block_end_time_;
   Duration busy_time_{};
   std::vector<std::function<void()>> posted_functions_;
   Task posted_task_;

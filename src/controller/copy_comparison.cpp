@@ -101,15 +101,8 @@ CopyVerdict compare_accepting_loss(const PartitionInfo& partition, std::span<con
           latest->shard};
 }
 
-}  // namespace
-
-CopyVerdict compare_copies(const RoleView& view, const PartitionInfo& partition, std::span<const ReportedCopy> copies) {
-  if (std::ranges::any_of(copies, [&](const ReportedCopy& copy) { return is_report_due(view, copy); })) {
-    return {kWait};
-  }
-  if (partition.is_loss_accepted) {
-    return compare_accepting_loss(partition, copies);
-  }
+CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& partition,
+                                 std::span<const ReportedCopy> copies) {
   const ReportedCopy* latest = find_latest_copy(partition, copies, false);
   uint64_t committed_index = 0;
   for (const auto& [shard, position] : copies) {
@@ -138,6 +131,22 @@ CopyVerdict compare_copies(const RoleView& view, const PartitionInfo& partition,
     return {kRestore, base.shard};
   }
   return has_holes ? failure : CopyVerdict{kActivate, base.shard};
+}
+
+}  // namespace
+
+CopyVerdict compare_copies(const RoleView& view, const PartitionInfo& partition, std::span<const ReportedCopy> copies) {
+  if (std::ranges::any_of(copies, [&](const ReportedCopy& copy) { return is_report_due(view, copy); })) {
+    return {kWait};
+  }
+  if (!partition.is_giving_up_entries()) {
+    // The operator's override may come while holders restart that have lost nothing.
+    const CopyVerdict verdict = compare_without_loss(view, partition, copies);
+    if (!partition.is_loss_accepted || verdict.action == kActivate) {
+      return verdict;
+    }
+  }
+  return compare_accepting_loss(partition, copies);
 }
 
 std::string describe_loss(const RoleView& view, std::span<const ReportedCopy> copies) {

@@ -70,8 +70,7 @@ class Repair {
       if (partition.epoch > 0 && partition.state != PartitionState::kActive) {
         losses.push_back({static_cast<PartitionId>(id), describe_loss(view_, list_reported_copies(id))});
         partition.state = PartitionState::kWaiting;
-        partition.is_restoring = false;
-        ++partition.history;
+        partition.is_restoring = partition.is_giving_up_entries();
         partition.is_loss_accepted = true;
         replace(id, std::move(partition));
       }
@@ -200,10 +199,10 @@ class Repair {
   void activate(PartitionInfo& partition, size_t primary_index) {
     move_to_front(partition, primary_index);
     partition.state = PartitionState::kActive;
-    partition.is_restoring = false;
-    if (std::exchange(partition.is_loss_accepted, false)) {
+    if (partition.is_giving_up_entries()) {
       partition.history_epoch = partition.min_copy_epoch = partition.epoch;
     }
+    partition.is_restoring = partition.is_loss_accepted = false;
     replace_followers(partition);
   }
 
@@ -249,6 +248,7 @@ class Repair {
     } else if (action == kRestore) {
       if (const std::optional<ShardId> restorer = shard.is_valid() ? shard : get_layout().choose_primary()) {
         move_to_front(partition, find_or_add_holder(partition, *restorer));
+        partition.history += partition.is_loss_accepted && !partition.is_restoring ? 1 : 0;
         partition.is_restoring = true;
       }
     } else if (action == kActivate) {
@@ -257,7 +257,7 @@ class Repair {
           std::ranges::find(copies, shard, &ReportedCopy::shard)->position->committed_index;
       for (Holder& holder : partition.holders) {
         const CopyPosition* position = std::ranges::find(copies, holder.shard, &ReportedCopy::shard)->position;
-        const bool may_be_complete = was_complete(holder) && !partition.is_loss_accepted && position != nullptr &&
+        const bool may_be_complete = was_complete(holder) && !partition.is_giving_up_entries() && position != nullptr &&
                                      position->state == CopyState::kUsable && position->last_index >= committed_index;
         holder.state = may_be_complete ? HolderState::kUnverified : HolderState::kBackfilling;
       }
@@ -280,7 +280,7 @@ class Repair {
   void replace(PartitionId id, PartitionInfo partition) {
     PartitionInfo& current = partitions_[id];
     retire_former_holders(current, partition);
-    if (has_two_complete_copies(view_.nodes, partition) || (current.is_loss_accepted && !partition.is_loss_accepted)) {
+    if (has_two_complete_copies(view_.nodes, partition) || current.history_epoch != partition.history_epoch) {
       partition.retired_holders.clear();
     }
     if (partition == current) {
@@ -366,7 +366,7 @@ std::vector<AcceptedLoss> accept_partition_losses(const RoleView& view, std::vec
 void check_copies_retained(const std::vector<NodeInfo>& nodes, const PartitionInfo& before,
                            const PartitionInfo& after) {
   EAGERPIPE_CHECK(std::ranges::all_of(before.list_copies(), [&](ShardId shard) { return after.lists_copy(shard); }) ||
-                  has_two_complete_copies(nodes, after) || before.is_loss_accepted);
+                  has_two_complete_copies(nodes, after) || before.history_epoch != after.history_epoch);
 }
 
 }  // namespace eagerpipe

@@ -20,8 +20,8 @@ struct AcceptedLoss {
   std::string description;
 };
 
-/// The operator's override: each waiting or lost partition starts a new history. repair_partitions activates it
-/// once one holder has merged the intact entries of all running nodes. Committed entries may be lost.
+/// The operator's override for each waiting or lost partition. Unless a copy turns out to be complete,
+/// repair_partitions then starts a new history, with the intact entries of all running nodes.
 std::vector<AcceptedLoss> accept_partition_losses(const RoleView& view, std::vector<PartitionInfo>& partitions);
 
 /// Checks I13: a change unlists a copy only if two other running nodes are complete, or a loss was accepted.

@@ -212,7 +212,8 @@ class MappedLogShard final : public LogShard {
     restorer_->apply_assignment(partition, assignment.is_restoring && is_first ? &assignment : nullptr);
     restore_source_->apply_assignment(partition, is_source ? &assignment : nullptr);
     if (is_copy_obsolete(partition) && dropped_partitions_.insert(partition).second) {
-      steps_.add_step([this, partition](int64_t& budget) { return drop_copy(partition, budget); });
+      steps_.add_step([this, partition](int64_t& budget) { return drop_copy(partition, budget); },
+                      StepQueue::Priority::kLow);
     }
   }
 

@@ -272,14 +272,15 @@ void Primary::advance_commit(PartitionId partition) {
 }
 
 void Primary::queue_acquisition(PartitionId partition) {
-  transfers_.steps.add_step([this, partition, epoch = get_epoch(partition)](int64_t& budget) {
+  const auto acquire_partition = [this, partition, epoch = get_epoch(partition)](int64_t& budget) {
     if (get_epoch(partition) == epoch) {
       budget -= StepQueue::kEntryChangeCost * static_cast<int64_t>(store_.get_partition(partition).get_entry_count());
       partitions_[partition].is_acquired = true;
       handler_->on_partition_acquired(partition);
     }
     return StepQueue::Result::kDone;
-  });
+  };
+  transfers_.steps.add_step(acquire_partition, StepQueue::Priority::kLow);
 }
 
 void Primary::probe_replica(PartitionId partition, Replica& replica) {

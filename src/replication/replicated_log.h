@@ -3,7 +3,8 @@
 // A partition is a set of live entries with increasing indexes. An entry has a key, small metadata that stays in
 // memory, and a payload on disk. It stays live until a later entry that releases it commits. A role's state must be a
 // function of the live entries, because that is all a new primary has. A released entry may reappear after a restart or
-// failover if the entry that released it was itself released; roles tolerate that and release it again.
+// failover if the entry that released it was itself released; roles tolerate that and release it again. After
+// a change of PartitionInfo::history, any entry may be missing.
 //
 // Handlers are called from the event loop, never from inside a method of these classes.
 #pragma once
@@ -60,7 +61,8 @@ class LogHandler {
  public:
   virtual ~LogHandler() = default;
 
-  /// This shard has become the primary, and all entries that it holds are committed (I5).
+  /// This shard has become the primary, and all entries that it holds are committed (I5). The calls for many
+  /// partitions are spread over iterations, here and in on_partition_lost, so each may visit its partition's entries.
   virtual void on_partition_acquired(PartitionId partition) = 0;
   /// The callee destroys its writers and reads of the partition. Not called if only the backups change.
   virtual void on_partition_lost(PartitionId partition) = 0;
@@ -74,7 +76,7 @@ class LogHandler {
 class ReplicatedLog {
  public:
   /// Gets the bytes, charged to Reserve::kLogRead. They are empty if the entry is released or fails its checksum; the
-  /// log then gives up its corrupt copy.
+  /// partition then moves to another holder, or is restored from one.
   using ReadHandler = std::function<void(Slice)>;
 
   virtual ~ReplicatedLog() = default;

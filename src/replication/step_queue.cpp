@@ -8,22 +8,33 @@ constexpr int64_t kStepCost = 8;
 
 }  // namespace
 
+void StepQueue::add_step(Step step, Priority priority) {
+  steps_[static_cast<size_t>(priority)].push_back(std::move(step));
+  task_.schedule();
+}
+
 void StepQueue::handle_disk_progress() {
-  for (; !blocked_steps_.empty(); blocked_steps_.pop_front()) {
-    add_step(std::move(blocked_steps_.front()));
+  for (auto& [step, priority] : std::exchange(blocked_steps_, {})) {
+    add_step(std::move(step), priority);
   }
 }
 
 void StepQueue::run_steps() {
-  for (int64_t budget = kIterationBudget; budget > 0 && !steps_.empty(); budget -= kStepCost) {
-    Step step = std::move(steps_.front());
-    steps_.pop_front();
-    if (const Result result = step(budget); result != Result::kDone) {
-      (result == Result::kUnfinished ? steps_ : blocked_steps_).push_back(std::move(step));
+  int64_t budget = kIterationBudget;
+  for (const Priority priority : {Priority::kHigh, Priority::kLow}) {
+    std::deque<Step>& steps = steps_[static_cast<size_t>(priority)];
+    for (; budget > 0 && !steps.empty(); budget -= kStepCost) {
+      Step step = std::move(steps.front());
+      steps.pop_front();
+      if (const Result result = step(budget); result == Result::kUnfinished) {
+        steps.push_back(std::move(step));
+      } else if (result == Result::kAwaitsDisk) {
+        blocked_steps_.emplace_back(std::move(step), priority);
+      }
     }
-  }
-  if (!steps_.empty()) {
-    task_.schedule();
+    if (!steps.empty()) {
+      task_.schedule();
+    }
   }
 }
 

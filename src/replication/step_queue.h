@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <vector>
 
 #include "replication/messages.h"
 #include "runtime/event_loop.h"
@@ -18,6 +20,8 @@ class StepQueue {
   /// The cost of an entry that is loaded by the role, or removed from the index.
   static constexpr int64_t kEntryChangeCost = 4;
 
+  /// Work for which no other shard waits is kLow. A follower that answered late would be reported as slow.
+  enum class Priority : uint8_t { kHigh, kLow };
   enum class Result : uint8_t { kDone, kUnfinished, kAwaitsDisk };
   /// Subtracts its work from `budget`, which is positive, and stops soon after that is no longer so.
   using Step = std::function<Result(int64_t& budget)>;
@@ -25,18 +29,15 @@ class StepQueue {
   explicit StepQueue(EventLoop& loop) : task_(loop, [this] { run_steps(); }) {}
 
   /// `step` is called until it returns kDone. Unfinished steps take turns, so a large partition delays no small one.
-  void add_step(Step step) {
-    steps_.push_back(std::move(step));
-    task_.schedule();
-  }
-
+  void add_step(Step step, Priority priority = Priority::kHigh);
   void handle_disk_progress();
 
  private:
   void run_steps();
 
-  std::deque<Step> steps_;
-  std::deque<Step> blocked_steps_;
+  /// By priority.
+  std::array<std::deque<Step>, 2> steps_;
+  std::vector<std::pair<Step, Priority>> blocked_steps_;
   Task task_;
 };
 

@@ -119,7 +119,7 @@ struct PartitionInfo {
   uint32_t min_copy_epoch = 1;
   /// The partition is not active, and holders[0] fetches the entries that it lacks from the other copies.
   bool is_restoring = false;
-  /// The restore gives up the entries that no running node has. Set by an operator, until the partition is active.
+  /// A restore may give up the entries that no running node has. Set by an operator, until the partition is active.
   bool is_loss_accepted = false;
   /// At most one per shard, which may be in `holders` again. Empty once two running holders are complete.
   std::vector<RetiredHolder> retired_holders;
@@ -127,6 +127,7 @@ struct PartitionInfo {
   /// Invalid unless the partition is active.
   ShardId get_primary() const { return state == PartitionState::kActive ? holders[0].shard : ShardId{}; }
   bool has_complete_backup() const { return holders.size() >= 2 && holders[1].state == HolderState::kComplete; }
+  bool is_giving_up_entries() const { return is_restoring && is_loss_accepted; }
   /// The shards of `holders` and `retired_holders`, each once.
   absl::InlinedVector<ShardId, 4> list_copies() const;
   bool lists_copy(ShardId shard) const;

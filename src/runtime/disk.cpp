@@ -222,7 +222,8 @@ class FileDisk final : public Disk {
     uncached_reads_.clear();
     for (const DiskRead& read : reads) {
       const int descriptor = descriptors_.at(read.file).get();
-      if (!try_read(descriptor, read.destination, read.offset, is_in_memory_ ? 0 : RWF_NOWAIT)) {
+      if ((read.bypasses_cache && !is_in_memory_) ||
+          !try_read(descriptor, read.destination, read.offset, is_in_memory_ ? 0 : RWF_NOWAIT)) {
         uncached_reads_.emplace_back(descriptor, read);
       }
     }
@@ -319,6 +320,10 @@ class FileDisk final : public Disk {
 
   void perform_reads() {
     for (const auto& [descriptor, read] : uncached_reads_) {
+      if (read.bypasses_cache) {
+        posix_fadvise(descriptor, static_cast<off_t>(read.offset), static_cast<off_t>(read.destination.size()),
+                      POSIX_FADV_DONTNEED);
+      }
       read_or_zero(descriptor, read.destination, read.offset);
     }
   }

@@ -21,6 +21,8 @@ struct DiskRead {
   FileId file = 0;
   uint64_t offset = 0;
   MutableByteView destination;
+  /// Reads the device even if the page cache has the bytes, which are durable.
+  bool bypasses_cache = false;
 };
 
 /// Fault injection.

@@ -8,7 +8,7 @@
 
 namespace eagerpipe {
 
-/// Starts at 1 and is consecutive within a partition. A committed index always names the same entry.
+/// Starts at 1 and is consecutive within a partition's history. A committed index always names the same entry.
 using EntryIndex = uint64_t;
 /// The bits of an index from here on are the PartitionInfo::history in which it was assigned (I15).
 inline constexpr int kHistoryIndexShift = 40;

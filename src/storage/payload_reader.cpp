@@ -104,7 +104,7 @@ void PayloadReader::start_segment_read() {
   if (get_sequence(read.position) >= head_sequence_) {
     read.buffer = pool_.allocate(Reserve::kLogRead, read.size);
     disk_reads_.push_back({*segments_.get_segment(get_sequence(read.position)).file, get_offset(read.position),
-                           read.buffer.get_mutable_bytes().first(read.size)});
+                           read.buffer.get_mutable_bytes().first(read.size), true});
   }
 }
 

@@ -50,8 +50,8 @@ class PayloadReader {
 
   /// Retries the reads of extents that were not yet durable.
   void handle_progress();
-  /// Reads durable bytes of a segment without verifying them. They are empty if the segment has left the log by then.
-  /// One such read is outstanding at most.
+  /// Reads durable bytes of a segment from the device, without verifying them. They are empty if the segment has left
+  /// the log by then. One such read is outstanding at most.
   void read_segment(LogPosition position, size_t size, PayloadRead::Handler handler);
 
  private:

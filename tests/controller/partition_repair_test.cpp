@@ -157,6 +157,16 @@ TEST_F(PartitionRepairTest, LosesThePartitionWithoutAUsableCopyUntilTheOperatorO
   EXPECT_EQ(partitions[0].history, 1U);
 }
 
+TEST_F(PartitionRepairTest, OverrideKeepsTheHistoryOfAPartitionThatHasLostNothing) {
+  restart_both_holders();
+  ASSERT_EQ(accept_partition_losses(make_view(), partitions).size(), 1U);
+  report_position(0, CopyState::kUsable, 1, 9, 8);
+  report_position(1, CopyState::kUsable, 1, 9, 8);
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kActive);
+  EXPECT_EQ(partitions[0].history, 0U);
+}
+
 TEST_F(PartitionRepairTest, RefusesASoleCopyThatABackfillingHolderShowsToBeOld) {
   stop_node(1);
   repair();

@@ -4,6 +4,7 @@
 
 #include "ingress/stream_log.h"
 #include "sim/cluster/checksum_stage.h"
+#include "sink/sink_entries.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -21,7 +22,7 @@ class HistoryTest : public testing::Test {
     history.record_attempt(0, 1);
     history.fill_chunk(0, 0, 0, result);
     uint32_t crc = 0;
-    apply_checksum_stage(schedule.stages[0], 1, crc, result);
+    apply_checksum_stage(schedule.stages[0], "stream0", 0, 1, crc, result);
   }
 
   void sync_entry(std::string_view role, uint64_t kind, const Bytes& metadata, size_t copy_count) {
@@ -34,7 +35,7 @@ class HistoryTest : public testing::Test {
   void sync_chunk(size_t copy_count) {
     sync_entry(kIngressRole, 1, encode(history.get_chunk_header(0, 0)), copy_count);
   }
-  void sync_result(size_t copy_count) { sync_entry(kSinkRole, 1, encode(kStreamId, uint64_t{0}), copy_count); }
+  void sync_result(size_t copy_count) { sync_entry(kSinkRole, 1, encode(ResultEntry{kStreamId}), copy_count); }
   void sync_checkpoint() { sync_entry(kIngressRole, 2, encode(Checkpoint{{.next_sequence = 1}}), 1); }
   void deliver(uint64_t sequence = 0) { history.record_result({{0, 1}, {"default", "stream0"}, sequence}, result); }
 

@@ -1,0 +1,54 @@
+# Keeping and merging copies
+
+## Problem
+
+The controller unlisted a complete holder as soon as it judged it impaired or down. If the survivor then lost its disk during the
+backfill, the partition was lost although the removed node still had every older entry: 603 of 660 results after one unreachable
+ingress node and one disk loss, and 462 after a slow sink disk. One flipped bit on a backup and a 3 s pause of its primary lost all 11
+results of a partition. The simulator could not find this, because it lost a disk only while the map showed full replication.
+
+## How a partial copy says what it lacks
+
+| Option | Assessment (reasoned; only the last was built) |
+| --- | --- |
+| Keep the impaired holder in the quorum until its successor is complete | Commits wait for the slow or dead node, which breaks P3. Used only where the node still replicates |
+| Store the first index of the suffix, and compare it with the retired holder's last index | Wrong after a second replacement: a retired primary's uncommitted tail has the same indexes as the entries that replaced it. Its committed index alone is too low, because a follower learns of commits up to 100 ms late |
+| Store the list of missing entries | Exact, but as large as the partition, and the compactor would have to move it |
+| Store the first and last missing index and the epoch of the last | 24 bytes. A source that has that entry shares the history up to it. Intervals intersect, so three partial copies combine too |
+
+The copy with the latest history pulls from the others. The reverse, in which the retired holder adopts the short suffix, would end
+the stall sooner, but it promotes the node that was just found impaired, and needs a second way to drop a tail. One case does go that way: a
+restarted primary that lacks only the last entries of a backfilling follower fetches those, or every crash of a primary during a
+backfill could cost a whole transfer.
+
+The sources reuse the primary's side of a session, so the restore adds no message type.
+
+## When the controller may trust the latest copy
+
+Listing more copies creates a new risk: if both later holders are wiped, a retired prefix looks like a usable copy, and the loss
+would be silent. So the map keeps the incarnation and last epoch of each retired process, restarts included, and a position tells a
+wiped log from one that does not know the partition.
+
+Simulator seed 7400035417 with `--busy-shards` lost a partition that never had an entry: one disk was from before the first map, and a
+power loss took the other's first write. Two empty disks cannot tell that from two wiped ones, so the map has to: `min_copy_epoch` is 0
+until a primary reports both disks synchronized. The same field exposes two old disks. Holding back the first commit until the map
+has it would also be safe with two wiped disks in those 200 ms, but would make a new cluster depend on the controller for longer.
+
+## Mistakes found on the way
+
+- A follower drops a corrupt entry at the start of a session. Promoted before its report arrived, it sent a manifest without that
+  entry, and the intact copy dropped it too. A copy with a gap now never leads.
+- A backfilling follower that found damage in an entry that it had kept never became complete, and never reported it. It now restarts its session.
+- A backfill checked the follower's space only for entries with a payload, so tombstones could fill the reserve for releases.
+- The first `cluster recover` gave up only the damage that reads had found, and the backfill then lost the partition again. The restore now reads
+  every payload first.
+- Raising `history` with the operator's request also ended the history of partitions whose holders were merely restarting. It now
+  rises only when a restore may give up entries.
+
+## Scrubbing and steps
+
+The scrubber reads segments rather than entries. That is sequential, and finds damaged records, each of which would leave every copy of
+the shard with an unbounded gap at the next start.
+
+The budget of an iteration counts entries, not time, so the simulator runs the same steps as production. Acquisitions have the lower
+priority: in one queue, a follower that loads a million entries would answer manifests late, and be reported as slow.

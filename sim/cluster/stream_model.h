@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "eagerpipe/bytes.h"
+#include "sim/cluster/schedule.h"
+
+namespace eagerpipe::sim {
+
+/// The bytes of one stream, and the sequential computation of its results.
+class StreamModel {
+ public:
+  StreamModel(const Schedule& schedule, const StreamPlan& plan)
+      : content_ids(plan.chunks.size()), schedule_(&schedule), plan_(&plan) {}
+
+  void fill_chunk(uint64_t sequence, size_t offset, MutableByteView destination) const;
+  /// Whether `lines` is result `sequence`, for pipeline versions that never decrease (I9). If so, the computation
+  /// continues from there. That is quick for the next result; for any other it tries each possible order of versions.
+  bool match_result(uint64_t sequence, ByteView lines);
+  /// Whether `lines` is the result of the empty chunk `sequence` with which ingress ends a stream that it aborts.
+  bool match_abort_result(uint64_t sequence, ByteView lines) const;
+
+  /// Each determines its chunk's bytes, and is its ChunkHeader::stream_checksum.
+  std::vector<uint64_t> content_ids;
+
+ private:
+  /// The stages' state before chunk `next_sequence`.
+  struct State {
+    uint64_t next_sequence = 0;
+    uint32_t pipeline_version = 0;
+    std::vector<uint32_t> stage_crcs;
+  };
+
+  /// Returns the result of the next chunk of `state`.
+  Bytes process_chunk(State& state, uint32_t pipeline_version) const;
+  /// The same for a given input.
+  Bytes apply_stages(State& state, uint32_t pipeline_version, Bytes data) const;
+  bool match_from(State state, uint64_t sequence, uint32_t pipeline_version, ByteView lines);
+
+  const Schedule* schedule_;
+  const StreamPlan* plan_;
+  State state_;
+};
+
+}  // namespace eagerpipe::sim
