@@ -34,13 +34,13 @@ void DtlsAnalyzer::read_handshake_record(ByteView content, AnalyzerContext& cont
     if (std::exchange(message_key_, message_key) != message_key) {
       fragments_ = {};
     }
-    fragments_.add_fragment(offset, fragment);
+    fragments_.add_fragment(offset, fragment, context.time_ns);
     if (const ByteView body = fragments_.get_prefix(); body.size() == size) {
       const uint64_t hash = XXH3_64bits(body.data(), body.size());
       if (std::ranges::count(hello_hashes_, hash) == 0 &&
           context.scratch.client_hello_parser.append_fields(body, HelloTransport::kDtls, context.begin_fields())) {
         hello_hashes_ = {hash, hello_hashes_[0]};
-        context.emit_event(EventType::kTls);
+        context.emit_event(EventType::kTls, context.scratch.fields, fragments_.get_time_ns());
       }
       fragments_ = {};
     }

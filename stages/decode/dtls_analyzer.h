@@ -23,8 +23,9 @@ class DtlsAnalyzer : public AnalyzerDefaults {
   size_t get_buffered_bytes() const { return fragments_.get_buffered_bytes(); }
 
   template <class Archive>
-  void serialize(Archive& archive, uint8_t /*version*/) {
-    archive(fragments_, message_key_, hello_hashes_);
+  void serialize(Archive& archive, uint8_t version) {
+    fragments_.serialize_state(archive, version);
+    archive(message_key_, hello_hashes_);
   }
 
  private:

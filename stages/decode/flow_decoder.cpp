@@ -119,6 +119,9 @@ void FlowDecoder::load(ByteReader& reader, uint8_t version) {
   if (is_present != has_flow()) {
     throw FormatError("a flow in the snapshot has no phase");
   }
+  if (version < 2 && description_.phase > Phase::kDetecting) {
+    description_.flags |= FlowDescription::kHasPayload << kToServer | FlowDescription::kHasPayload << kToClient;
+  }
   if (is_analyzer_present) {
     int32_t index = 0;
     reader(index);
@@ -163,18 +166,28 @@ void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext&
         visit_analyzer([&](auto& analyzer) { analyzer.lose_start(description_.convert_direction(sender), loss); });
       }
     }
-    if (!pending.prefixes[other_direction].empty()) {
-      AnalyzerContext earlier_context{context.scratch, context.output, context.flow, context.mirror_filter,
-                                      context.time_ns};
-      analyze(other_direction, pending.prefixes[other_direction], earlier_context);
+    const auto analyze_prefix = [&](Direction sender, ByteView bytes, int64_t end_sequence_number) {
+      AnalyzerContext earlier_context = context;
+      earlier_context.time_ns = pending.prefix_times_ns[sender] == 0 ? context.time_ns : pending.prefix_times_ns[sender];
+      earlier_context.end_sequence_number = end_sequence_number;
+      earlier_context.acknowledgment_number = pending.prefix_acknowledgments[sender];
+      analyze(sender, bytes, earlier_context);
+    };
+    if (has_prefix || !pending.prefixes[other_direction].empty()) {
+      const ByteView earlier_bytes = take_prefix(start, start.size() - std::min(start.size(), payload.size()));
+      analyze_prefix(other_direction, pending.prefixes[other_direction], TcpPositionRecord::kUnknown);
+      analyze_prefix(direction, earlier_bytes, context.get_sequence_number(start.size()));
+    } else {
+      switch_analyzer(direction, start, false, context);
     }
-    switch_analyzer(direction, start, false, context);
     analyze(direction, start, context);
   } else if (identity.protocol == kTcp) {
     if (!is_at_start || (start.size() > PendingDetection::kMaxPrefixBytes && !is_in_proxy_header)) {
       pending.leave_start(direction);
     } else if (!has_prefix || start.size() < prefix.size()) {
       prefix = Bytes(start.begin(), start.end());
+      pending.prefix_times_ns[direction] = context.time_ns;
+      pending.prefix_acknowledgments[direction] = context.acknowledgment_number;
     }
     (stored != nullptr ? **stored : set_analyzer<PendingDetection>()) = std::move(pending);
   }

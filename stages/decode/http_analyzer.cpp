@@ -65,7 +65,7 @@ bool HttpAnalyzer::process(Direction direction, ByteView payload, AnalyzerContex
   if (side.phase == Phase::kStartLine) {
     // What was kept of unparsed bytes must not become the start of this segment's method.
     if (side.message.preceding_loss != Loss::kNone && !side.lines.get_partial_line().empty() &&
-        starts_with_http_request(input) && !starts_inside_method(input)) {
+        starts_with_http_request(input) && !has_doubtful_method(input)) {
       side.lines.clear();
     }
     side.can_start_message = true;
@@ -195,10 +195,11 @@ void HttpAnalyzer::read_possible_body(Direction direction, std::string_view& inp
   }
   const std::string text = std::string(side.lines.get_partial_line()).append(input.substr(0, kMaxUndecidedBytes));
   const bool is_whole_body = side.framing == Framing::kLength && text.size() == side.remaining_bytes;
-  if (direction == kToServer ? starts_with_http_request(text) : text.starts_with(kHttp1VersionPrefix)) {
+  const bool may_be_start_line = can_become_start_line(direction, text);
+  if (may_be_start_line && (direction == kToServer ? starts_with_http_request(text) : text.size() >= kHttp1VersionPrefix.size())) {
     side.phase = Phase::kStartLine;
     side.can_start_message = true;
-  } else if (can_become_start_line(direction, text) && !is_whole_body && text.size() < kMaxUndecidedBytes &&
+  } else if (may_be_start_line && !is_whole_body && text.size() < kMaxUndecidedBytes &&
              text.find('\n') == std::string::npos) {
     side.lines.take_line(input, context.scratch.line);
   } else {
@@ -260,8 +261,11 @@ bool HttpAnalyzer::begin_request(std::string_view line, AnalyzerContext& context
     return true;
   }
   const std::optional<RequestLine> request_line = parse_request_line(line);
-  if (!request_line || (side.message.preceding_loss != Loss::kNone && starts_inside_method(request_line->method))) {
+  if (!request_line || (side.message.preceding_loss != Loss::kNone && has_doubtful_method(request_line->method))) {
     return false;
+  }
+  if (side.message.time_ns == 0) {  // The line began before a snapshot of version 1.
+    side.message.time_ns = context.time_ns;
   }
   side.message.fields.add_request_line(*request_line);
   side.phase = Phase::kHeaders;

@@ -37,10 +37,13 @@ std::string_view get_method(std::string_view text) {
   return method.size() >= kMinMethodBytes && is_delimited ? method : std::string_view();
 }
 
-/// Without the rest of the line, a word with lowercase letters is more likely text than an unknown method.
-bool is_likely_method_start(std::string_view word) {
-  return std::ranges::none_of(word, absl::ascii_islower) ||
-         std::ranges::any_of(kStandardMethods, [&](auto method) { return starts_with_ignoring_case(method, word); });
+bool is_standard_method(std::string_view word) {
+  return std::ranges::any_of(kStandardMethods, [&](auto method) { return equals_ignoring_case(method, word); });
+}
+
+/// Unless a strict request line confirms it, a word with lowercase letters is more likely text than an unknown method.
+bool is_likely_method(std::string_view word) {
+  return std::ranges::none_of(word, absl::ascii_islower) || is_standard_method(word);
 }
 
 /// Returns the host and port of an absolute or CONNECT target, or an empty view.
@@ -74,10 +77,10 @@ std::optional<RequestLine> parse_request_line(std::string_view line) {
       starts_with_ignoring_case(rest.substr(rest.size() - kVersionBytes), kHttp1VersionPrefix)) {
     const RequestLine request_line{method, rest.substr(0, blank), trim_blanks(rest.substr(blank))};
     // Prose can end with a version too.
-    const bool is_plausible = request_line.version.size() == kVersionBytes || is_likely_method_start(method);
+    const bool is_plausible = request_line.version.size() == kVersionBytes || is_likely_method(method);
     return is_plausible ? std::optional(request_line) : std::nullopt;
   }
-  if (is_truncated && is_likely_method_start(method)) {
+  if (is_truncated && is_likely_method(method)) {
     return RequestLine{method, rest};
   }
   const bool is_simple = method == "GET" && rest.starts_with('/') && blank == std::string_view::npos;
@@ -104,7 +107,7 @@ bool starts_with_http_request(std::string_view text) {
     return parse_request_line(text.substr(0, end)).has_value();
   }
   const std::string_view url = text.substr(method.size() + 1);
-  return is_likely_method_start(method) && (url.starts_with('/') || starts_with_ignoring_case(url, "http://"));
+  return is_likely_method(method) && (url.starts_with('/') || starts_with_ignoring_case(url, "http://"));
 }
 
 bool can_become_start_line(Direction direction, std::string_view partial_line) {
@@ -112,13 +115,19 @@ bool can_become_start_line(Direction direction, std::string_view partial_line) {
     return kHttp1VersionPrefix.starts_with(partial_line.substr(0, kHttp1VersionPrefix.size()));
   }
   const std::string_view word = get_method_characters(partial_line);
-  return (word.size() == partial_line.size() || !get_method(partial_line).empty()) && is_likely_method_start(word);
+  if (word.size() < partial_line.size()) {
+    return !get_method(partial_line).empty() && is_likely_method(word);
+  }
+  return is_likely_method(word) || std::ranges::any_of(kStandardMethods, [&](auto method) { return starts_with_ignoring_case(method, word); });
 }
 
-bool starts_inside_method(std::string_view text) {
+bool has_doubtful_method(std::string_view text) {
   const std::string_view word = get_method_characters(text);
-  return std::ranges::none_of(kStandardMethods, [&](auto method) { return equals_ignoring_case(method, word); }) &&
-         std::ranges::any_of(kStandardMethods, [&](auto method) { return ends_with_ignoring_case(method, word); });
+  const auto overlaps_word = [&](std::string_view method) {
+    const bool has_method_at_end = word.ends_with(method) && !word.substr(0, word.size() - method.size()).ends_with('_');
+    return method.ends_with(word) || has_method_at_end;
+  };
+  return !is_standard_method(word) && (!is_likely_method(word) || std::ranges::any_of(kStandardMethods, overlaps_word));
 }
 
 std::optional<uint64_t> parse_content_length(std::string_view value) {

@@ -30,8 +30,9 @@ bool starts_with_http_request(std::string_view text);
 /// Whether more bytes can make `partial_line` a request line or, toward the client, a status line.
 bool can_become_start_line(Direction direction, std::string_view partial_line);
 
-/// Whether `text` starts with the end of a standard method, such as OST, as a segment after a gap can.
-bool starts_inside_method(std::string_view text);
+/// Whether the method that starts `text` may be an accident of where a segment starts: the end of a standard method,
+/// such as OST, or the end of a body followed by one.
+bool has_doubtful_method(std::string_view text);
 
 /// Returns the length that a Content-Length `value` gives: one number, or a list of equal ones.
 std::optional<uint64_t> parse_content_length(std::string_view value);

@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include <cereal/types/array.hpp>
+
 #include "stages/decode/analyzer.h"
 
 namespace eagerpipe {
@@ -25,6 +27,9 @@ struct PendingDetection : AnalyzerDefaults {
 
   /// Every byte of a direction so far, unless is_past_start.
   std::array<Bytes, 2> prefixes;
+  /// The time and the acknowledgment number of each prefix's first segment. The time is 0 after a version 1 snapshot.
+  std::array<int64_t, 2> prefix_times_ns{};
+  std::array<int64_t, 2> prefix_acknowledgments{TcpPositionRecord::kUnknown, TcpPositionRecord::kUnknown};
   std::array<bool, 2> is_past_start{};
   /// What precedes each direction's prefix, or its next payload if is_past_start.
   std::array<Loss, 2> losses{};
@@ -49,7 +54,7 @@ struct PendingDetection : AnalyzerDefaults {
   void serialize(Archive& archive, uint8_t version) {
     archive(prefixes[0], prefixes[1], is_past_start[0], is_past_start[1]);
     if (version >= 2) {
-      archive(losses[0], losses[1]);
+      archive(losses, prefix_times_ns, prefix_acknowledgments);
     }
   }
 };

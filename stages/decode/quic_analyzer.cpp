@@ -29,7 +29,7 @@ bool QuicAnalyzer::process(Direction direction, ByteView datagram, AnalyzerConte
       if (std::exchange(direction, kToServer) != kToServer) {
         context.flow.reverse_roles();
       }
-      read_frames(*frames);
+      read_frames(*frames, context.time_ns);
       emit_client_hello_if_complete(context);
     }
   }
@@ -60,7 +60,7 @@ std::optional<ByteView> QuicAnalyzer::decrypt(const QuicPacket& packet, QuicDecr
   return frames;
 }
 
-void QuicAnalyzer::read_frames(ByteView frames) {
+void QuicAnalyzer::read_frames(ByteView frames, int64_t time_ns) {
   for (WireReader reader(frames); reader.has_remaining();) {
     switch (const uint64_t type = reader.read_varint()) {
       case kPaddingFrame:
@@ -74,7 +74,7 @@ void QuicAnalyzer::read_frames(ByteView frames) {
         break;
       case kCryptoFrame: {
         const uint64_t offset = reader.read_varint();
-        add_crypto_data(offset, reader.read_bytes(reader.read_varint()));
+        add_crypto_data(offset, reader.read_bytes(reader.read_varint()), time_ns);
         break;
       }
       default:
@@ -83,9 +83,9 @@ void QuicAnalyzer::read_frames(ByteView frames) {
   }
 }
 
-void QuicAnalyzer::add_crypto_data(uint64_t offset, ByteView data) {
+void QuicAnalyzer::add_crypto_data(uint64_t offset, ByteView data, int64_t time_ns) {
   offset += take_prefix(data, crypto_offset_ - std::min<uint64_t>(offset, crypto_offset_)).size();
-  crypto_data_.add_fragment(offset - crypto_offset_, data);
+  crypto_data_.add_fragment(offset - crypto_offset_, data, time_ns);
 }
 
 void QuicAnalyzer::emit_client_hello_if_complete(AnalyzerContext& context) {
@@ -97,7 +97,7 @@ void QuicAnalyzer::emit_client_hello_if_complete(AnalyzerContext& context) {
   }
   if (const uint64_t hash = XXH3_64bits(body.data(), body.size()); std::exchange(last_hello_hash_, hash) != hash) {
     if (context.scratch.client_hello_parser.append_fields(body, HelloTransport::kQuic, context.begin_fields())) {
-      context.emit_event(EventType::kQuic);
+      context.emit_event(EventType::kQuic, context.scratch.fields, crypto_data_.get_time_ns());
     } else {
       finish(context);
     }

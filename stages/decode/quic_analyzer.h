@@ -18,7 +18,8 @@ class QuicAnalyzer : public AnalyzerDefaults {
 
   template <class Archive>
   void serialize(Archive& archive, uint8_t version) {
-    archive(keys_.payload_key, keys_.iv, keys_.header_key, has_keys_, crypto_offset_, last_hello_hash_, crypto_data_);
+    archive(keys_.payload_key, keys_.iv, keys_.header_key, has_keys_, crypto_offset_, last_hello_hash_);
+    crypto_data_.serialize_state(archive, version);
     if (version >= 2) {
       archive(next_packet_number_);
     }
@@ -26,8 +27,8 @@ class QuicAnalyzer : public AnalyzerDefaults {
 
  private:
   std::optional<ByteView> decrypt(const QuicPacket& packet, QuicDecryptor& decryptor);
-  void read_frames(ByteView frames);
-  void add_crypto_data(uint64_t offset, ByteView data);
+  void read_frames(ByteView frames, int64_t time_ns);
+  void add_crypto_data(uint64_t offset, ByteView data, int64_t time_ns);
   void emit_client_hello_if_complete(AnalyzerContext& context);
   void restart_crypto_stream(uint32_t offset);
 

@@ -18,12 +18,15 @@ bool SegmentBuffer::insert(uint64_t offset, PacketBytes bytes, const Arrival& ar
       replaced.emplace_back(current_offset, take(current));
     }
   }
-  const bool is_consistent = fill_holes(offset, bytes, arrival);
+  // Captured bytes of any validity are better than those that truncation has removed from `bytes`.
+  const size_t leading_bytes = replaced.empty() ? bytes.get_size() : bytes.get_captured().size();
+  const bool is_consistent = fill_holes(offset, bytes.resize(leading_bytes), arrival);
   for (const auto& [replaced_offset, segment] : replaced) {
     if (segment.arrival.validity != Validity::kPossiblePadding) {
       fill_holes(replaced_offset, segment.get_bytes(), segment.arrival);
     }
   }
+  fill_holes(offset + leading_bytes, bytes.skip(leading_bytes), arrival);
   return is_consistent || arrival.validity != Validity::kValid;
 }
 

@@ -97,6 +97,22 @@ std::string make_tls_record(std::string_view content, uint8_t content_type) {
   return encode_integer(content_type, 1) + "\3\1" + encode_vector(content, 2);
 }
 
+std::string make_dtls_client_hello(std::string_view server_name, std::string_view cookie, size_t start, size_t end) {
+  const std::string hello = make_client_hello(server_name, {"webrtc"});
+  std::string body = "\xfe\xfd" + hello.substr(6, 33) + encode_vector(cookie, 1) + hello.substr(39);
+  body.replace(body.find("\3\4\3\3"), 4, "\xfe\xfc\xfe\xfd");
+  const std::string fragment = '\1' + encode_integer(body.size(), 3) + encode_integer(cookie.empty() ? 0 : 1, 2) + encode_integer(start, 3) + encode_vector(body.substr(start, end - start), 3);
+  return "\x16\xfe\xff" + std::string(8, '\0') + encode_vector(fragment, 2);
+}
+
+std::string make_http2_frame(uint8_t type, uint8_t flags, uint32_t stream_id, std::string_view payload) {
+  return (encode_integer(payload.size(), 3) + encode_integer(type << 8 | flags, 2) + encode_integer(stream_id, 4)).append(payload);
+}
+
+std::string make_hpack_field(uint8_t name_index, std::string_view value) {
+  return encode_integer(0x40 | name_index, 1) + encode_vector(value, 1);
+}
+
 std::string make_crypto_frame(size_t offset, std::string_view data) {
   return ('\6' + encode_varint(offset) + encode_varint(data.size())).append(data);
 }
@@ -104,9 +120,9 @@ std::string make_crypto_frame(size_t offset, std::string_view data) {
 std::string QuicInitial::protect(std::string frames) const {
   constexpr int kTagBytes = 16;
   frames.append(4, '\0');  // Padding, so that there is a full sample.
-  std::string header = encode_integer(version == kQuicVersion2 ? 0xd1 : 0xc1, 1) + encode_integer(version, 4) +
+  std::string header = encode_integer((find_quic_version(version)->is_like_version2 ? 0xd0 : 0xc0) + packet_number_bytes - 1, 1) + encode_integer(version, 4) +
                        encode_vector(destination_id.empty() ? key_id : destination_id, 1) + "\0\0"s +
-                       encode_varint(2 + frames.size() + kTagBytes) + encode_integer(packet_number, 2);
+                       encode_varint(packet_number_bytes + frames.size() + kTagBytes) + encode_integer(packet_number, packet_number_bytes);
   QuicKeys keys = QuicDecryptor().derive_client_keys(*find_quic_version(version), to_bytes(key_id));
   keys.iv[10] ^= packet_number >> 8;
   keys.iv[11] ^= packet_number & 0xff;
@@ -123,10 +139,11 @@ std::string QuicInitial::protect(std::string frames) const {
 
   std::array<uint8_t, 32> mask{};
   EVP_EncryptInit_ex2(cipher.get(), EVP_aes_128_ecb(), keys.header_key.data(), nullptr, nullptr);
-  EVP_EncryptUpdate(cipher.get(), mask.data(), &size, get_data(frames) + 2, 16);
+  EVP_EncryptUpdate(cipher.get(), mask.data(), &size, get_data(frames) + 4 - packet_number_bytes, 16);
   get_data(header)[0] ^= mask[0] & 0x0f;
-  get_data(header)[header.size() - 2] ^= mask[1];
-  get_data(header)[header.size() - 1] ^= mask[2];
+  for (size_t index = 0; index < packet_number_bytes; ++index) {
+    get_data(header)[header.size() - packet_number_bytes + index] ^= mask[1 + index];
+  }
   return header + frames;
 }
 

@@ -22,6 +22,13 @@ std::string make_client_hello(std::string_view server_name, const std::vector<st
                               bool offers_early_data = false);
 std::string make_tls_record(std::string_view content, uint8_t content_type = 22);
 
+/// One record with the bytes from `start` to `end` of a DTLS 1.2 ClientHello, which is otherwise make_client_hello's.
+std::string make_dtls_client_hello(std::string_view server_name, std::string_view cookie = "", size_t start = 0, size_t end = SIZE_MAX);
+
+std::string make_http2_frame(uint8_t type, uint8_t flags, uint32_t stream_id, std::string_view payload = "");
+/// A literal that enters the dynamic table. `name_index` is an index of the static table.
+std::string make_hpack_field(uint8_t name_index, std::string_view value);
+
 std::string make_crypto_frame(size_t offset, std::string_view data);
 
 struct QuicInitial {
@@ -30,6 +37,8 @@ struct QuicInitial {
   std::string key_id = "firstcid";
   std::string destination_id;
   uint16_t packet_number = 0;
+  /// 1 or 2.
+  size_t packet_number_bytes = 2;
 
   std::string protect(std::string frames) const;
 };

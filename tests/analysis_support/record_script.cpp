@@ -108,8 +108,12 @@ Events AnalysisPipeline::run_chunks(std::vector<testing::TestChunk> chunks) {
   for (const std::unique_ptr<Stage>& stage : stages_) {
     chunks = testing::check_stage(*stage, chunks);
   }
+  return parse_events(chunks);
+}
+
+Events parse_events(const std::vector<testing::TestChunk>& results) {
   Events events;
-  for (const testing::TestChunk& result : chunks) {
+  for (const testing::TestChunk& result : results) {
     for (std::string_view text = result.bytes; !text.empty(); text.remove_prefix(text.find('\n') + 1)) {
       events.push_back(nlohmann::json::parse(text.substr(0, text.find('\n'))));
     }

@@ -68,6 +68,8 @@ class AnalysisPipeline {
   std::array<std::unique_ptr<Stage>, 3> stages_;
 };
 
+Events parse_events(const std::vector<testing::TestChunk>& results);
+
 Events select_events(const Events& events, std::string_view event_type);
 
 /// Returns the value at the JSON pointer `path` of each event of `event_type`; null where it is absent.

@@ -1,1 +1,1 @@
-eagerpipe_add_test(decode eagerpipe_analysis_support)
+eagerpipe_add_test(decode eagerpipe_analysis_support eagerpipe_base eagerpipe_reassembly eagerpipe_traffic)

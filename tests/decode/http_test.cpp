@@ -1,24 +1,8 @@
 #include "tests/decode/conversation.h"
+#include "tests/decode/http_messages.h"
 
 namespace eagerpipe {
 namespace {
-
-std::string make_request(const std::string& method_and_url, const std::string& header_fields = "") {
-  return method_and_url + " HTTP/1.1\r\nHost: a.test\r\n" + header_fields + "\r\n";
-}
-
-std::string make_response(int status, const std::string& header_fields = "Content-Length: 0\r\n") {
-  return "HTTP/1.1 " + std::to_string(status) + " Reason\r\n" + header_fields + "\r\n";
-}
-
-/// Returns [url, status] of each event.
-nlohmann::json list_exchanges(const Events& events) {
-  nlohmann::json exchanges = nlohmann::json::array();
-  for (const nlohmann::json& http : collect_values(events, "http", "/http")) {
-    exchanges.push_back(nlohmann::json::array({http.at("url"), http.value("status", nlohmann::json())}));
-  }
-  return exchanges;
-}
 
 nlohmann::json decode_exchanges(const std::vector<Segment>& segments) {
   return list_exchanges(decode_tcp_flow(8081, segments, "http"));
@@ -53,6 +37,79 @@ TEST(Http, SplitsIpv6Hosts) {
       80, {{kToServer, "GET / HTTP/1.1\r\nHost: [::1]:81\r\n\r\nGET / HTTP/1.1\r\nHost: [::2]\r\n\r\n"}}, "http");
   EXPECT_EQ(collect_values(events, "http", "/http/hostname"), R"(["::1", "::2"])"_json);
   EXPECT_EQ(collect_values(events, "http", "/http/http_port"), "[81, null]"_json);
+}
+
+TEST(Http, ReadsSyntaxVariants) {
+  const std::vector<std::tuple<std::string, std::string, nlohmann::json>> cases{
+      {"get /a HTTP/1.1\r\n\r\n", "/http_method", "get"},
+      {"Frobnicate /a HTTP/1.1\r\n\r\n", "/http_method", "Frobnicate"},
+      {"\r\nGET\t/a\tHTTP/1.1\r\n\r\n", "/url", "/a"},
+      {"GET  /a  http/1.1 \r\n\r\n", "/url", "/a"},
+      {"POST /a HTTP/1.1\r\nContent-Length: 22, 22\r\n\r\nGET /body HTTP/1.1\r\n\r\n", "/url", "/a"},
+      {"POST /a HTTP/1.1\r\nContent-Length:\r\n 22\r\n\r\nGET /body HTTP/1.1\r\n\r\n", "/url", "/a"},
+      {"GET /a HTTP/1.1\r\nUser-Agent: one \r\n two\r\n\tthree\r\n\r\n", "/http_user_agent", "one two three"},
+      {"GET /a HTTP/1.1\r\nHost : a.test:\r\n\r\n", "/hostname", "a.test"},
+      {"GET http://user:x@Target.test?a=/ HTTP/1.1\r\nHost: other.test:81\r\n\r\n", "/hostname", "target.test"},
+      {"GET http://target.test/ HTTP/1.1\r\nHost: other.test:81\r\n\r\n", "/http_port", nullptr},
+      {"GET /?u=http://target.test/ HTTP/1.1\r\nHost: other.test\r\n\r\n", "/hostname", "other.test"},
+      {"CONNECT [::1]:443 HTTP/1.0\r\n\r\n", "/http_port", 443},
+  };
+  for (const auto& [request, path, expected] : cases) {
+    const Events events = decode_flow(make_identity(kTcp, 80), {{kToServer, request}});
+    EXPECT_EQ(collect_values(events, "http", "/http" + path), nlohmann::json::array({expected})) << request;
+  }
+}
+
+TEST(Http, JoinsAFoldedFieldAcrossSegments) {
+  const Events events = decode_tcp_flow(80, {{kToServer, make_request("GET /", "Referer: a\r\n b\r\n")}}, "http");
+  EXPECT_EQ(collect_values(events, "http", "/http/http_refer"), R"(["a b"])"_json);
+}
+
+TEST(Http, ReadsARequestOrTheBodyAfterARefusedExpectation) {
+  const std::string body = "not a request";
+  for (const std::string& framing : {"Content-Length: 13\r\n"s, "Transfer-Encoding: chunked\r\n"s}) {
+    const std::string encoded_body = framing[0] == 'C' ? body : "D\r\n" + body + "\r\n0\r\n\r\n";
+    for (const std::string& sent_body : {""s, encoded_body}) {
+      EXPECT_EQ(decode_exchanges({{kToServer, make_request("PUT /1", "Expect: 100-continue\r\n" + framing)},
+                                  {kToClient, make_response(401)},
+                                  {kToServer, sent_body + make_request("GET /2")},
+                                  {kToClient, make_response(200)}}),
+                R"([["/1",401], ["/2",200]])"_json) << framing << sent_body;
+    }
+  }
+}
+
+TEST(Http, TakesNoRequestFromTheBodyAfter100Continue) {
+  EXPECT_EQ(decode_exchanges({{kToServer, make_request("PUT /1", "Expect: 100-continue\r\nContent-Length: 22\r\n")},
+                              {kToClient, make_response(100, "")},
+                              {kToServer, "GET /body HTTP/1.1\r\n\r\n"},
+                              {kToClient, make_response(201)}}),
+            R"([["/1",201]])"_json);
+}
+
+TEST(Http, TakesNoMethodFromItsEndAfterAGap) {
+  const Events events = decode_flow(make_identity(kTcp, 80), {{kToServer, make_request("GET /1")}, {kToServer, make_request("OST /2"), 1}});
+  EXPECT_EQ(list_exchanges(events), R"([["/1",null]])"_json);
+}
+
+TEST(Http, DecodesHttpAndSshInsideConnect) {
+  const Segment connect{kToServer, make_request("CONNECT a.test:80")};
+  EXPECT_EQ(decode_exchanges({connect, {kToClient, make_response(200, "Content-Length: 9\r\n")}, {kToServer, make_request("GET /1")}, {kToClient, make_response(404)}}),
+            R"([["a.test:80",200], ["/1",404]])"_json);
+  const Events events = decode_flow(make_identity(kTcp, 3128), {connect, {kToClient, make_response(200, "") + "SSH-2.0-server\r\n"}, {kToServer, "SSH-2.0-client\r\n"}});
+  EXPECT_EQ(collect_values(events, "ssh", "/ssh/server/software_version"), R"(["server"])"_json);
+  EXPECT_EQ(collect_values(events, "ssh", "/ssh/client/software_version"), R"(["client"])"_json);
+}
+
+TEST(Http, SkipsProxyHeaders) {
+  const std::string version2 = "\r\n\r\n\0\r\nQUIT\n\x21\x11"s + encode_vector(std::string(200, '\n'), 2);
+  for (const std::string& header : {"PROXY TCP4 192.0.2.1 192.0.2.2 40000 80\r\n"s, "PROXY UNKNOWN\r\n"s, version2}) {
+    EXPECT_EQ(decode_exchanges({{kToServer, header + make_request("GET /1")}, {kToClient, make_response(200)}}), R"([["/1",200]])"_json);
+    const Events events = decode_tcp_flow(443, {{kToServer, header + make_tls_record(make_client_hello("a.test"))}}, "tls");
+    EXPECT_EQ(collect_values(events, "tls", "/tls/sni"), R"(["a.test"])"_json);
+  }
+  const Events events = decode_flow(make_identity(kUdp, 53), {{kToServer, version2 + make_dns_query("a.test")}});
+  EXPECT_EQ(collect_values(events, "dns", "/dns/rrname"), R"(["a.test"])"_json);
 }
 
 TEST(Http, MatchesPipelinedResponsesWithAndWithoutBodies) {

@@ -1,0 +1,77 @@
+#include "tests/decode/conversation.h"
+#include "tests/decode/http_messages.h"
+
+namespace eagerpipe {
+namespace {
+
+enum : uint8_t { kData = 0, kHeaders = 1, kSettings = 4, kPushPromise = 5, kContinuation = 9 };
+enum : uint8_t { kEndHeaders = 0x04, kPadded = 0x08, kPriority = 0x20 };
+
+std::string make_settings() {
+  return make_http2_frame(kSettings, 0, 0, "\0\3\0\0\0\x64"s);
+}
+std::string make_preface() {
+  return "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + make_settings();
+}
+std::string make_headers(uint32_t stream_id, const std::string& block) {
+  return make_http2_frame(kHeaders, kEndHeaders, stream_id, block);
+}
+std::string make_get(uint32_t stream_id, const std::string& path) {
+  return make_headers(stream_id, "\x82" + make_hpack_field(4, path));
+}
+
+// The requests of RFC 7541, appendix C.4, have Huffman codes and use the dynamic table, which snapshots must keep.
+TEST(Http2, PairsStreamsWhoseResponsesComeInAnyOrder) {
+  const std::string first = "\x82\x86\x84\x41\x8c\xf1\xe3\xc2\xe5\xf2\x3a\x6b\xa0\xab\x90\xf4\xff";
+  const std::string second = "\x82\x86\x84\xbe\x58\x86\xa8\xeb\x10\x64\x9c\xbf";
+  const std::string third = "\x82\x87\x85\xbf" + make_hpack_field(58, "agent") + make_hpack_field(23, "Basic eDp5");
+  const Events events = decode_tcp_flow(
+      8080,
+      {{kToServer, make_preface() + make_headers(1, first)},
+       {kToServer, make_http2_frame(kHeaders, kPadded | kPriority, 3, "\2\0\0\0\0\1"s + second.substr(0, 6) + "\0\0"s)},
+       {kToServer, make_http2_frame(kContinuation, kEndHeaders, 3, second.substr(6))},
+       {kToClient, make_settings() + make_headers(3, make_hpack_field(8, "103"))},
+       {kToClient, make_http2_frame(kPushPromise, kEndHeaders, 3, "\0\0\0\2\x82"s + make_hpack_field(31, "text/css"))},
+       {kToClient, make_headers(2, "\x88") + make_headers(3, "\x8d\xbe") + make_http2_frame(kData, 1, 3, "body")},
+       {kToClient, make_headers(5, "\x8e")},
+       {kToServer, make_headers(5, third)}},
+      "http");
+  EXPECT_EQ(collect_values(events, "http", "/http"), R"([
+    {"http_method":"GET", "url":"/", "protocol":"HTTP/2", "hostname":"www.example.com", "status":404,
+     "http_content_type":"text/css"},
+    {"http_method":"GET", "url":"/index.html", "protocol":"HTTP/2", "hostname":"www.example.com",
+     "http_user_agent":"agent", "status":500},
+    {"http_method":"GET", "url":"/", "protocol":"HTTP/2", "hostname":"www.example.com"}])"_json);
+  EXPECT_EQ(collect_values(events, "login", "/login/mechanism"), R"(["basic"])"_json);
+  EXPECT_EQ(collect_values(events, "flow", "/app_proto"), R"(["http2"])"_json);
+}
+
+TEST(Http2, KeepsALargerTableAcrossSnapshots) {
+  std::vector<Segment> segments{{kToServer, make_preface() + make_headers(1, "\x3f\xe1\xff\x03\x82" + make_hpack_field(4, "/oldest"))}};
+  for (uint32_t index = 0; index < 60; ++index) {
+    segments.push_back({kToServer, make_get(3 + 2 * index, "/" + std::string(100, 'x'))});
+  }
+  segments.push_back({kToServer, make_headers(201, "\x82" + encode_integer(0x80 + 62 + 60, 1))});
+  EXPECT_EQ(collect_values(decode_flow(make_identity(kTcp, 80), segments), "http", "/http/url").at(61), "/oldest");
+}
+
+TEST(Http2, StartsAfterAnUpgradeOrInsideConnect) {
+  const Segment request{kToServer, make_preface() + make_get(3, "/2")};
+  const Segment response{kToClient, make_headers(3, "\x8d")};
+  EXPECT_EQ(list_exchanges(decode_tcp_flow(80, {{kToServer, make_request("GET /1", "Upgrade: h2c\r\n")}, {kToClient, make_response(101, "Upgrade: h2c\r\n") + make_settings() + make_headers(1, "\x88")}, request, response}, "http")),
+            R"([["/1",101], ["/2",404]])"_json);
+  EXPECT_EQ(list_exchanges(decode_flow(make_identity(kTcp, 3128), {{kToServer, make_request("CONNECT a.test:80")}, {kToClient, make_response(200, "") + make_settings()}, request, response})),
+            R"([["a.test:80",200], ["/2",404]])"_json);
+}
+
+TEST(Http2, ContinuesAfterAGapOnlyWithinData) {
+  const Events events = decode_flow(make_identity(kTcp, 80),
+      {{kToServer, make_preface() + make_get(1, "/1") + make_http2_frame(kData, 0, 1, std::string(50, 'x')).substr(0, 19)},
+       {kToServer, make_get(3, "/2"), 40},
+       {kToServer, make_headers(7, "\x82\xbe"), 15}});
+  EXPECT_EQ(list_exchanges(events), R"([["/1",null], ["/2",null]])"_json);
+  EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/event"), R"(["http2.unreadable_headers"])"_json);
+}
+
+}  // namespace
+}  // namespace eagerpipe
