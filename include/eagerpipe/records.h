@@ -56,16 +56,16 @@ enum TcpFlag : uint8_t { kFin = 0x01, kSyn = 0x02, kRst = 0x04, kPsh = 0x08, kAc
 // clang-format off
 enum class TunnelType : uint8_t {
   kNone, kIpInIp, kGre, kErspan, kVxlan, kGeneve, kGtpu, kTzsp, kL2tp, kCapwap, kEtherIp, kMpls, kLisp, kHpErm,
-  kJuniperMirror,
+  kJuniperMirror, kTeredo,
 };
 
 /// The values of `encapsulation.type`, indexed by TunnelType.
 inline constexpr auto kTunnelTypeNames = std::to_array<std::string_view>({
   "none", "ip_in_ip", "gre", "erspan", "vxlan", "geneve", "gtpu", "tzsp", "l2tp", "capwap", "etherip", "mpls", "lisp",
-  "hp_erm", "juniper_mirror",
+  "hp_erm", "juniper_mirror", "teredo",
 });
 // clang-format on
-static_assert(kTunnelTypeNames.size() == static_cast<size_t>(TunnelType::kJuniperMirror) + 1);
+static_assert(kTunnelTypeNames.size() == static_cast<size_t>(TunnelType::kTeredo) + 1);
 
 /// Network byte order. An IPv4 address is the first 4 bytes, and the rest is zero.
 using IpAddress = std::array<uint8_t, 16>;
@@ -139,7 +139,9 @@ struct TcpPositionRecord {
   uint32_t flow_index = 0;
   /// 1 if the direction's SYN was captured, so that no bytes precede its first record.
   uint8_t has_syn = 0;
-  std::array<uint8_t, 3> reserved{};
+  /// 1 if a whole segment of the direction is missing so far. Gaps from truncation and filtering do not count.
+  uint8_t has_lost_segment = 0;
+  std::array<uint8_t, 2> reserved{};
 };
 
 /// A packet's size is its original length on the wire, link layer and tunnels included.

@@ -40,6 +40,8 @@ struct FlowDescription {
     kIsIdentitySwapped = 2,
     /// Shifted left by a direction of `reassembly`: that direction has had a payload.
     kHasPayload = 4,
+    /// The capture lacks a TCP segment, or the SYN of one direction.
+    kHasLostSegment = 16,
   };
 
   FlowIdentity identity;

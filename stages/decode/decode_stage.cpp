@@ -140,6 +140,9 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     position_->sequence_number = static_cast<int64_t>(position_->sequence_number + payload_bytes);
     context.end_sequence_number = position_->sequence_number;
     context.acknowledgment_number = position_->acknowledgment_number;
+    if (position_->has_lost_segment != 0 || (position_->has_syn == 0 && context.flow.identity.is_midstream == 0)) {
+      context.flow.flags |= FlowDescription::kHasLostSegment;
+    }
     return position_->has_syn != 0;
   }
 

@@ -168,7 +168,8 @@ void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext&
     }
     const auto analyze_prefix = [&](Direction sender, ByteView bytes, int64_t end_sequence_number) {
       AnalyzerContext earlier_context = context;
-      earlier_context.time_ns = pending.prefix_times_ns[sender] == 0 ? context.time_ns : pending.prefix_times_ns[sender];
+      earlier_context.time_ns =
+          pending.prefix_times_ns[sender] == 0 ? context.time_ns : pending.prefix_times_ns[sender];
       earlier_context.end_sequence_number = end_sequence_number;
       earlier_context.acknowledgment_number = pending.prefix_acknowledgments[sender];
       analyze(sender, bytes, earlier_context);

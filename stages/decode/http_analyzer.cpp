@@ -65,7 +65,7 @@ bool HttpAnalyzer::process(Direction direction, ByteView payload, AnalyzerContex
   if (side.phase == Phase::kStartLine) {
     // What was kept of unparsed bytes must not become the start of this segment's method.
     if (side.message.preceding_loss != Loss::kNone && !side.lines.get_partial_line().empty() &&
-        starts_with_http_request(input) && !has_doubtful_method(input)) {
+        starts_with_unmistakable_request(input)) {
       side.lines.clear();
     }
     side.can_start_message = true;
@@ -194,18 +194,20 @@ void HttpAnalyzer::read_possible_body(Direction direction, std::string_view& inp
     side.mark_start(input, context);
   }
   const std::string text = std::string(side.lines.get_partial_line()).append(input.substr(0, kMaxUndecidedBytes));
-  const bool is_whole_body = side.framing == Framing::kLength && text.size() == side.remaining_bytes;
   const bool may_be_start_line = can_become_start_line(direction, text);
-  if (may_be_start_line && (direction == kToServer ? starts_with_http_request(text) : text.size() >= kHttp1VersionPrefix.size())) {
+  if (may_be_start_line &&
+      (direction == kToServer ? starts_with_unmistakable_request(text) : text.size() >= kHttp1VersionPrefix.size())) {
     side.phase = Phase::kStartLine;
     side.can_start_message = true;
-  } else if (may_be_start_line && !is_whole_body && text.size() < kMaxUndecidedBytes &&
+  } else if (may_be_start_line && !starts_with_http_request(text) && text.size() < kMaxUndecidedBytes &&
              text.find('\n') == std::string::npos) {
     side.lines.take_line(input, context.scratch.line);
   } else {
     side.begin_body();
     if (side.phase == Phase::kBody) {
-      side.skip_body(kept_bytes);
+      if (side.skip_body(kept_bytes) < kept_bytes) {  // The rest was the start of the next message.
+        side.note_loss(Loss::kPossible, side.message.sequence_number);
+      }
       side.lines.clear();
     }
   }
@@ -261,7 +263,7 @@ bool HttpAnalyzer::begin_request(std::string_view line, AnalyzerContext& context
     return true;
   }
   const std::optional<RequestLine> request_line = parse_request_line(line);
-  if (!request_line || (side.message.preceding_loss != Loss::kNone && has_doubtful_method(request_line->method))) {
+  if (!request_line || (side.message.preceding_loss != Loss::kNone && !is_unmistakable(*request_line))) {
     return false;
   }
   if (side.message.time_ns == 0) {  // The line began before a snapshot of version 1.

@@ -9,17 +9,28 @@ namespace {
 constexpr size_t kMaxWaitingCount = 256;
 /// A tentative pair stands if the connection shows no pipelining for this long. It bounds the delay of a busy
 /// connection's events.
-constexpr int64_t kConfirmationNs = 10'000'000'000;
+constexpr uint64_t kConfirmationNs = 10'000'000'000;
 
 /// False if either number is unknown.
 bool is_at_most(int64_t left, int64_t right) {
   return left != TcpPositionRecord::kUnknown && left <= right;
 }
 
+bool is_confirmed(int64_t pair_time_ns, int64_t time_ns) {
+  return time_ns > pair_time_ns &&
+         static_cast<uint64_t>(time_ns) - static_cast<uint64_t>(pair_time_ns) >= kConfirmationNs;
+}
+
 bool is_sent_before(const HttpMessage& response, const HttpMessage& request) {
   const bool is_acknowledged = response.sequence_number != TcpPositionRecord::kUnknown &&
                                response.sequence_number < request.acknowledgment_number;
   return is_acknowledged || is_at_most(response.acknowledgment_number, request.sequence_number);
+}
+
+/// Whether `response_loss` can hide the extra response that would disprove the tentative pairs. Truncated packets and
+/// unparsed bodies cause a loss at every message, but a response that starts a segment is still seen.
+bool can_hide_response(Loss response_loss, const AnalyzerContext& context) {
+  return response_loss != Loss::kNone && (context.flow.flags & FlowDescription::kHasLostSegment) != 0;
 }
 
 HttpMatcher::RequestKind get_request_kind(const HttpMessage& request) {
@@ -66,6 +77,9 @@ HttpMatcher::RequestKind HttpMatcher::add_response(HttpMessage response, Analyze
 HttpMatcher::RequestKind HttpMatcher::match_messages(AnalyzerContext& context) {
   RequestKind kind = RequestKind::kUnknown;
   while (!requests_.empty() && !responses_.empty()) {
+    if (can_hide_response(responses_.front().preceding_loss, context)) {
+      emit_delayed_events(delayed_events_.size(), false, context);
+    }
     if (is_sent_before(responses_.front(), requests_.front())) {
       // Unless its request is lost, the response is one too many for the tentative pairs.
       has_pipelining_ |= state_ == State::kTentative && requests_.front().preceding_loss == Loss::kNone;
@@ -73,7 +87,8 @@ HttpMatcher::RequestKind HttpMatcher::match_messages(AnalyzerContext& context) {
       lose_alignment(context);
       responses_.erase(responses_.begin());
     } else if (check_oldest_pair(context)) {
-      kind = get_request_kind(requests_.front());
+      // A wrong guess about HEAD would make the parser skip the responses that disprove it.
+      kind = state_ == State::kAligned ? get_request_kind(requests_.front()) : RequestKind::kUnknown;
       complete_oldest_request(std::move(responses_.front().fields.bytes), context);
       responses_.erase(responses_.begin());
     } else {
@@ -90,7 +105,7 @@ bool HttpMatcher::check_oldest_pair(AnalyzerContext& context) {
                            request.acknowledgment_number != TcpPositionRecord::kUnknown;
   if (state_ != State::kUnaligned && request.preceding_loss == Loss::kNone && response.preceding_loss == Loss::kNone) {
     has_pipelining_ |= !is_adjacent && request.acknowledgment_number != TcpPositionRecord::kUnknown;
-    if (state_ == State::kTentative && !has_pipelining_ && request.time_ns - anchor_time_ns_ >= kConfirmationNs) {
+    if (state_ == State::kTentative && !has_pipelining_ && is_confirmed(anchor_time_ns_, request.time_ns)) {
       emit_delayed_events(delayed_events_.size(), true, context);
       state_ = State::kAligned;
     }
@@ -102,7 +117,10 @@ bool HttpMatcher::check_oldest_pair(AnalyzerContext& context) {
   const bool follows_unanswered_request =
       is_at_most(request.acknowledgment_number, last_request_acknowledgment_) ||
       (request.preceding_loss == Loss::kCertain && !has_unmatched_response_ && !has_received_lost_response);
-  has_pipelining_ |= follows_unanswered_request;
+  const bool is_surplus_response_lost = state_ == State::kTentative && has_received_lost_response &&
+                                        response.preceding_loss == Loss::kCertain &&
+                                        request.preceding_loss == Loss::kNone;
+  has_pipelining_ |= follows_unanswered_request || is_surplus_response_lost;
   lose_alignment(context);
   if (!is_adjacent || follows_unanswered_request) {
     return false;
@@ -129,7 +147,7 @@ void HttpMatcher::complete_oldest_request(Bytes response_fields, AnalyzerContext
   } else {
     delayed_events_.push_back({time_ns, std::move(request.fields.bytes), std::move(response_fields)});
     while (delayed_events_.size() > kMaxWaitingCount ||
-           (!has_pipelining_ && time_ns - delayed_events_.front().time_ns >= kConfirmationNs)) {
+           (!has_pipelining_ && is_confirmed(delayed_events_.front().time_ns, time_ns))) {
       emit_delayed_events(1, !has_pipelining_, context);
     }
   }
@@ -147,12 +165,18 @@ void HttpMatcher::emit_delayed_events(size_t count, bool keeps_responses, Analyz
 }
 
 void HttpMatcher::finish(const Ending& ending, AnalyzerContext& context) {
+  Loss response_loss = ending.response_loss;
+  for (const HttpMessage& response : responses_) {
+    response_loss = std::max(response_loss, response.preceding_loss);
+  }
   const bool is_balanced =
       ending.is_idle && ending.response_loss == Loss::kNone && requests_.empty() && responses_.empty();
   const bool has_surplus_response =
       responses_.empty() ? requests_.empty() && ending.response_loss == Loss::kCertain
                          : is_at_most(responses_.front().acknowledgment_number, ending.request_end_sequence_number);
-  emit_delayed_events(delayed_events_.size(), has_pipelining_ ? is_balanced : !has_surplus_response, context);
+  emit_delayed_events(
+      delayed_events_.size(),
+      has_pipelining_ ? is_balanced : !has_surplus_response && !can_hide_response(response_loss, context), context);
   state_ = State::kUnaligned;
   while (!requests_.empty()) {
     complete_oldest_request({}, context);
@@ -161,10 +185,11 @@ void HttpMatcher::finish(const Ending& ending, AnalyzerContext& context) {
 
 size_t HttpMatcher::get_buffered_bytes() const {
   size_t size = 0;
-  for (const auto* messages : {&requests_, &responses_}) {
-    for (const HttpMessage& message : *messages) {
-      size += sizeof message + message.fields.get_buffered_bytes();
-    }
+  for (const HttpMessage& request : requests_) {
+    size += sizeof request + std::max(request.fields.bytes.size(), HttpFields::kTypicalBytes);
+  }
+  for (const HttpMessage& response : responses_) {
+    size += sizeof response + response.fields.bytes.size();
   }
   for (const DelayedEvent& event : delayed_events_) {
     size +=

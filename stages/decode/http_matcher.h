@@ -29,7 +29,8 @@ struct HttpMessage {
 /// While no message is missing, the n-th response answers the n-th request. After a loss, pairing resumes at an anchor:
 /// a request whose segment acknowledges exactly the bytes before a response. A client that pipelines can produce the
 /// same numbers with the response to an earlier request, so the pairs from an anchor on are tentative. Their events
-/// wait, and lose their response fields if the connection turns out to pipeline and its messages do not add up.
+/// wait, and lose their response fields if the connection turns out to pipeline and its messages do not add up, or if
+/// another loss hides whether they do.
 class HttpMatcher {
  public:
   enum class RequestKind : uint8_t { kUnknown, kHead, kConnect, kOther };
@@ -39,7 +40,7 @@ class HttpMatcher {
     /// No response is still to come.
     bool is_idle = false;
     /// Whether responses are missing after the last one.
-    Loss response_loss = Loss::kPossible;
+    Loss response_loss = Loss::kNone;
     /// Where the last request ends, if that is known.
     int64_t request_end_sequence_number = TcpPositionRecord::kUnknown;
   };

@@ -62,6 +62,24 @@ std::string_view get_target_host(const RequestLine& line) {
   return target.substr(target.rfind('@') + 1);
 }
 
+/// Parses the first line of `text`, or as much of it as shows that it is a request line.
+std::optional<RequestLine> parse_request_start(std::string_view text) {
+  if (text.starts_with("\r\n")) {  // RFC 9112, section 2.2.
+    text.remove_prefix(2);
+  }
+  const std::string_view method = get_method(text);
+  if (method.empty()) {
+    return std::nullopt;
+  }
+  if (const size_t end = text.find_first_of("\r\n"); end != std::string_view::npos) {
+    return parse_request_line(text.substr(0, end));
+  }
+  const std::string_view url = text.substr(method.size() + 1);
+  const bool is_request =
+      is_likely_method(method) && (url.starts_with('/') || starts_with_ignoring_case(url, "http://"));
+  return is_request ? std::optional(RequestLine{method, url}) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<RequestLine> parse_request_line(std::string_view line) {
@@ -96,18 +114,7 @@ std::optional<uint16_t> parse_status_line(std::string_view text) {
 }
 
 bool starts_with_http_request(std::string_view text) {
-  if (text.starts_with("\r\n")) {  // RFC 9112, section 2.2.
-    text.remove_prefix(2);
-  }
-  const std::string_view method = get_method(text);
-  if (method.empty()) {
-    return false;
-  }
-  if (const size_t end = text.find_first_of("\r\n"); end != std::string_view::npos) {
-    return parse_request_line(text.substr(0, end)).has_value();
-  }
-  const std::string_view url = text.substr(method.size() + 1);
-  return is_likely_method(method) && (url.starts_with('/') || starts_with_ignoring_case(url, "http://"));
+  return parse_request_start(text).has_value();
 }
 
 bool can_become_start_line(Direction direction, std::string_view partial_line) {
@@ -118,16 +125,29 @@ bool can_become_start_line(Direction direction, std::string_view partial_line) {
   if (word.size() < partial_line.size()) {
     return !get_method(partial_line).empty() && is_likely_method(word);
   }
-  return is_likely_method(word) || std::ranges::any_of(kStandardMethods, [&](auto method) { return starts_with_ignoring_case(method, word); });
+  return is_likely_method(word) ||
+         std::ranges::any_of(kStandardMethods, [&](auto method) { return starts_with_ignoring_case(method, word); });
 }
 
-bool has_doubtful_method(std::string_view text) {
-  const std::string_view word = get_method_characters(text);
-  const auto overlaps_word = [&](std::string_view method) {
-    const bool has_method_at_end = word.ends_with(method) && !word.substr(0, word.size() - method.size()).ends_with('_');
-    return method.ends_with(word) || has_method_at_end;
+bool is_unmistakable(const RequestLine& line) {
+  // An underscore marks an extension such as CCM_POST.
+  const auto overlaps_method = [&](std::string_view standard) {
+    const bool is_suffix =
+        line.method.ends_with(standard) && !line.method.substr(0, line.method.size() - standard.size()).ends_with('_');
+    return is_suffix || standard.ends_with(line.method);
   };
-  return !is_standard_method(word) && (!is_likely_method(word) || std::ranges::any_of(kStandardMethods, overlaps_word));
+  const bool has_clear_method =
+      is_standard_method(line.method) ||
+      (is_likely_method(line.method) && std::ranges::none_of(kStandardMethods, overlaps_method));
+  const bool has_clear_target =
+      line.url.starts_with('/') || line.url == "*" || line.url.find(':') != std::string_view::npos;
+  return has_clear_method && has_clear_target && line.version.size() <= kVersionBytes &&
+         line.version != kSimpleHttpVersion;
+}
+
+bool starts_with_unmistakable_request(std::string_view text) {
+  const auto line = parse_request_start(text);
+  return line && is_unmistakable(*line);
 }
 
 std::optional<uint64_t> parse_content_length(std::string_view value) {

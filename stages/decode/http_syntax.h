@@ -30,9 +30,12 @@ bool starts_with_http_request(std::string_view text);
 /// Whether more bytes can make `partial_line` a request line or, toward the client, a status line.
 bool can_become_start_line(Direction direction, std::string_view partial_line);
 
-/// Whether the method that starts `text` may be an accident of where a segment starts: the end of a standard method,
-/// such as OST, or the end of a body followed by one.
-bool has_doubtful_method(std::string_view text);
+/// Whether `line` is regular enough to count where the position of a message's start is unknown. Text in a body, the
+/// end of a method such as OST, or the end of a body followed by a request line can all parse as a request line.
+bool is_unmistakable(const RequestLine& line);
+
+/// Whether `text` starts with an unmistakable request line, or is a long enough start of one.
+bool starts_with_unmistakable_request(std::string_view text);
 
 /// Returns the length that a Content-Length `value` gives: one number, or a list of equal ones.
 std::optional<uint64_t> parse_content_length(std::string_view value);
@@ -50,7 +53,6 @@ struct HttpFields {
   void add_request_line(const RequestLine& line);
   void add_request_field(std::string_view name, std::string_view value);
   void add_response_field(std::string_view name, std::string_view value);
-  size_t get_buffered_bytes() const { return std::max(bytes.size(), kTypicalBytes); }
 
   template <class Archive>
   void serialize(Archive& archive) {

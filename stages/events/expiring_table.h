@@ -55,8 +55,11 @@ class ExpiringTable {
       return 0;
     }
     call_count_ = 0;
+    // One wrong timestamp must not erase everything, so after a jump an entry also survives by the previous time.
+    const uint32_t other_s = is_full || Entry{last_sweep_s_, kMinJumpS}.is_live(now_s) ? now_s : last_sweep_s_;
     last_sweep_s_ = now_s;
-    absl::erase_if(entries_, [&](const auto& pair) { return !pair.second.is_live(now_s); });
+    absl::erase_if(entries_,
+                   [&](const auto& pair) { return !pair.second.is_live(now_s) && !pair.second.is_live(other_s); });
     const size_t target_size = max_size / 4 * 3;
     const size_t evicted_count = is_full && entries_.size() > target_size ? entries_.size() - target_size : 0;
     if (evicted_count > 0) {
@@ -100,6 +103,7 @@ class ExpiringTable {
   static_assert(std::has_unique_object_representations_v<Entry>);
   static constexpr size_t kEntryBytes = sizeof(uint64_t) + sizeof(Entry);
   static constexpr uint32_t kSweepIntervalS = 60;
+  static constexpr uint32_t kMinJumpS = 2 * kSweepIntervalS;
   static constexpr size_t kMaxSweptEntriesPerCall = 64;
 
   void evict_oldest(size_t count) {

@@ -17,7 +17,9 @@ struct TcpDirection {
   uint8_t is_started = 0;
   /// The capture has this sender's checksums, so a wrong one is not just left to offloading.
   uint8_t has_valid_checksum = 0;
-  uint16_t reserved = 0;
+  uint8_t has_lost_segment = 0;
+  /// A segment of this direction had only what may be padding, so a short segment with data may end in padding too.
+  uint8_t may_be_padded = 0;
   /// The highest offset that the receiver acknowledged.
   uint64_t acknowledged_offset = 0;
   /// The end of the last PayloadRecord.

@@ -35,6 +35,9 @@ class PacketBytes {
 };
 
 struct DecodedPacket {
+  /// What a minimal Ethernet frame has after the IPv4 and TCP headers.
+  static constexpr size_t kMaxPaddingBytes = 6;
+
   /// 4 or 16 bytes in the captured packet: the source address, followed by the destination address.
   const uint8_t* addresses = nullptr;
   const uint8_t* tcp_header = nullptr;
@@ -61,7 +64,6 @@ struct DecodedPacket {
 
   /// Whether the payload, which is not empty, may be Ethernet padding that some equipment adds to the IPv4 length.
   bool may_have_padding_only() const {
-    constexpr size_t kMaxPaddingBytes = 6;
     return payload.get_size() <= kMaxPaddingBytes && protocol == kTcp && (tcp_flags & kPsh) == 0 &&
            static_cast<size_t>(std::ranges::count(payload.get_captured(), 0)) == payload.get_size();
   }

@@ -158,7 +158,7 @@ void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes,
       const int64_t time_ns = arrival.time_ns < 0 ? flow.counters.end_ns : arrival.time_ns;
       const uint8_t has_syn = (flow.counters.directions[direction].tcp_flags & kSyn) != 0 ? 1 : 0;
       context_.emit(TcpPositionRecord{time_ns, static_cast<int64_t>(tcp.base_sequence + selected_offset),
-                                      arrival.acknowledgment_number, flow.index, has_syn});
+                                      arrival.acknowledgment_number, flow.index, has_syn, tcp.has_lost_segment});
       if (selected_offset > tcp.forwarded_offset) {
         context_.emit(GapRecord{selected_offset - tcp.forwarded_offset, flow.index, direction});
       }
@@ -189,6 +189,10 @@ void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedP
   if (flow.out_of_order[get_opposite(direction)]) [[unlikely]] {  // What this segment acknowledges was sent before it.
     release_segments(flow, get_opposite(direction), false);
   }
+  if (packet.payload.get_size() <= DecodedPacket::kMaxPaddingBytes &&
+      add_padded_segment(flow, direction, packet, time_ns)) [[unlikely]] {
+    return;
+  }
   const uint64_t next_offset = flow.get_next_offset(direction);
   const int64_t distance = get_distance(flow, direction, get_data_sequence(packet));
   const int64_t repeated_bytes = std::max<int64_t>(-distance, 0);
@@ -209,6 +213,27 @@ void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedP
   if (repeated_bytes < size && distance < kMaxWindowBytes) {
     buffer_segment(flow, direction, offset, packet.payload.skip(repeated_bytes), get_arrival());
   }
+}
+
+bool TcpReassembler::add_padded_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns) {
+  TcpDirection& tcp = flow.tcp[direction];
+  const size_t size = packet.payload.get_size();
+  if (packet.may_have_padding_only()) {
+    tcp.may_be_padded |= size > 1 ? 1 : 0;  // One byte is a keep-alive or a window probe.
+    return false;
+  }
+  const size_t data_bytes = to_text(packet.payload.get_captured()).find_last_not_of('\0') + 1;
+  if (tcp.may_be_padded == 0 || data_bytes == 0 || data_bytes == size || packet.payload.get_missing_bytes() > 0) {
+    return false;
+  }
+  DecodedPacket part = packet;
+  part.payload = packet.payload.resize(data_bytes);
+  add_segment(flow, direction, part, time_ns);
+  part.payload = packet.payload.skip(data_bytes);
+  part.sequence_number = get_data_sequence(packet) + data_bytes;
+  part.tcp_flags &= kAck;
+  add_segment(flow, direction, part, time_ns);
+  return true;
 }
 
 void TcpReassembler::buffer_segment(Flow& flow, Direction direction, uint64_t offset, PacketBytes bytes,
@@ -270,6 +295,7 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
         context_.count_anomaly(Anomaly::kTcpBufferEvicted);
       }
       flow.counters.directions[direction].gap_bytes += hole_bytes;
+      flow.tcp[direction].has_lost_segment = 1;
     }
     const SegmentBuffer::Segment segment = take_first_segment(*buffer);
     deliver(flow, direction, segment.get_bytes(), [&] { return segment.arrival; });

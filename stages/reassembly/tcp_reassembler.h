@@ -37,6 +37,9 @@ class TcpReassembler {
   size_t get_state_bytes() const { return buffered_bytes_; }
 
  private:
+  /// Adds a short segment as its data and its possible padding. Returns false, for the caller to add it, unless it has
+  /// both.
+  bool add_padded_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns);
   void buffer_segment(Flow& flow, Direction direction, uint64_t offset, PacketBytes bytes,
                       const SegmentBuffer::Arrival& arrival);
 

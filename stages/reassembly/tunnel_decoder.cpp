@@ -6,7 +6,7 @@ namespace {
 
 using enum DecodeStatus;
 
-enum GreType : uint16_t { kEtherErspan3 = 0x22eb, kEtherWccp = 0x883e, kEtherErspan = 0x88be };
+enum GreType : uint16_t { kEtherErspan3 = 0x22eb, kEtherMikrotik = 0x6400, kEtherWccp = 0x883e, kEtherErspan = 0x88be };
 
 enum TunnelProtocol : uint8_t {
   kIpv4InIp = 4,
@@ -21,6 +21,7 @@ enum TunnelProtocol : uint8_t {
 enum UdpPort : uint16_t {
   kL2tpPort = 1701,
   kGtpuPort = 2152,
+  kTeredoPort = 3544,
   kLispPort = 4341,
   kGrePort = 4754,
   kVxlanPort = 4789,
@@ -89,6 +90,10 @@ DecodeStatus decode_gre(PacketBytes bytes, DecodedPacket& packet) {
   }
   // PPTP's key is a length and a call identifier that differs by direction.
   const uint32_t key = has_key && !is_pptp ? load32(bytes, key_index) : 0;
+  if (type == kEtherMikrotik && has_key) {  // EoIP's key is a length and a little-endian tunnel identifier.
+    return enter_tunnel(TunnelType::kGre, __builtin_bswap16(load16(bytes, key_index + 2)), kEtherBridged, bytes,
+                        header_bytes, packet);
+  }
   if (type == kEtherWccp) {  // Version 2 adds a redirect header, which cannot start like an IP header.
     const bool is_ip_next = has_bytes(bytes, header_bytes + 1) && bytes[header_bytes] >> 4 == 4;
     return enter_tunnel(TunnelType::kGre, key, kEtherIpv4, bytes, header_bytes + (is_ip_next ? 0 : 4), packet);
@@ -183,20 +188,6 @@ DecodeStatus decode_capwap(PacketBytes bytes, DecodedPacket& packet) {
              : enter_tunnel(TunnelType::kCapwap, 0, type, bytes, 4 * size_t{bytes[1] / 8U}, packet);
 }
 
-/// For the tunnels whose replies come from their port.
-DecodeStatus decode_two_way_tunnel(uint16_t port, PacketBytes bytes, DecodedPacket& packet) {
-  switch (port) {
-    case kGtpuPort:
-      return decode_gtpu(bytes, packet);
-    case kL2tpPort:
-      return decode_l2tp(bytes, packet);
-    case kCapwapPort:
-      return decode_capwap(bytes, packet);
-    default:
-      return kDecoded;
-  }
-}
-
 /// For a header without fixed bits, whose port may be a client's by chance. The inner packet must have a common
 /// protocol and a length that fits the datagram.
 DecodeStatus enter_unmarked_tunnel(TunnelType tunnel_type, uint32_t tunnel_id, uint16_t ether_type, PacketBytes bytes,
@@ -211,6 +202,22 @@ DecodeStatus enter_unmarked_tunnel(TunnelType tunnel_type, uint32_t tunnel_id, u
   }
   packet = inner;
   return status;
+}
+
+/// For the tunnels whose replies come from their port.
+DecodeStatus decode_two_way_tunnel(uint16_t port, PacketBytes bytes, DecodedPacket& packet) {
+  switch (port) {
+    case kGtpuPort:
+      return decode_gtpu(bytes, packet);
+    case kL2tpPort:
+      return decode_l2tp(bytes, packet);
+    case kCapwapPort:
+      return decode_capwap(bytes, packet);
+    case kTeredoPort:  // An origin indication may come first.
+      return enter_unmarked_tunnel(TunnelType::kTeredo, 0, kEtherIpv6, bytes, load16(bytes, 0) == 0 ? 8 : 0, packet);
+    default:
+      return kDecoded;
+  }
 }
 
 }  // namespace
@@ -267,6 +274,7 @@ DecodeStatus decode_udp_tunnel(PacketBytes bytes, DecodedPacket& packet) {
     case kGtpuPort:
     case kL2tpPort:
     case kCapwapPort:
+    case kTeredoPort:
       return decode_two_way_tunnel(port, bytes, packet);
     default:
       return decode_two_way_tunnel(packet.source_port, bytes, packet);

@@ -101,12 +101,14 @@ std::string make_dtls_client_hello(std::string_view server_name, std::string_vie
   const std::string hello = make_client_hello(server_name, {"webrtc"});
   std::string body = "\xfe\xfd" + hello.substr(6, 33) + encode_vector(cookie, 1) + hello.substr(39);
   body.replace(body.find("\3\4\3\3"), 4, "\xfe\xfc\xfe\xfd");
-  const std::string fragment = '\1' + encode_integer(body.size(), 3) + encode_integer(cookie.empty() ? 0 : 1, 2) + encode_integer(start, 3) + encode_vector(body.substr(start, end - start), 3);
+  const std::string fragment = '\1' + encode_integer(body.size(), 3) + encode_integer(cookie.empty() ? 0 : 1, 2) +
+                               encode_integer(start, 3) + encode_vector(body.substr(start, end - start), 3);
   return "\x16\xfe\xff" + std::string(8, '\0') + encode_vector(fragment, 2);
 }
 
 std::string make_http2_frame(uint8_t type, uint8_t flags, uint32_t stream_id, std::string_view payload) {
-  return (encode_integer(payload.size(), 3) + encode_integer(type << 8 | flags, 2) + encode_integer(stream_id, 4)).append(payload);
+  return (encode_integer(payload.size(), 3) + encode_integer(type << 8 | flags, 2) + encode_integer(stream_id, 4))
+      .append(payload);
 }
 
 std::string make_hpack_field(uint8_t name_index, std::string_view value) {
@@ -120,9 +122,11 @@ std::string make_crypto_frame(size_t offset, std::string_view data) {
 std::string QuicInitial::protect(std::string frames) const {
   constexpr int kTagBytes = 16;
   frames.append(4, '\0');  // Padding, so that there is a full sample.
-  std::string header = encode_integer((find_quic_version(version)->is_like_version2 ? 0xd0 : 0xc0) + packet_number_bytes - 1, 1) + encode_integer(version, 4) +
-                       encode_vector(destination_id.empty() ? key_id : destination_id, 1) + "\0\0"s +
-                       encode_varint(packet_number_bytes + frames.size() + kTagBytes) + encode_integer(packet_number, packet_number_bytes);
+  std::string header =
+      encode_integer((find_quic_version(version)->is_like_version2 ? 0xd0 : 0xc0) + packet_number_bytes - 1, 1) +
+      encode_integer(version, 4) + encode_vector(destination_id.empty() ? key_id : destination_id, 1) + "\0\0"s +
+      encode_varint(packet_number_bytes + frames.size() + kTagBytes) +
+      encode_integer(packet_number, packet_number_bytes);
   QuicKeys keys = QuicDecryptor().derive_client_keys(*find_quic_version(version), to_bytes(key_id));
   keys.iv[10] ^= packet_number >> 8;
   keys.iv[11] ^= packet_number & 0xff;

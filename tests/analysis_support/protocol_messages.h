@@ -23,7 +23,8 @@ std::string make_client_hello(std::string_view server_name, const std::vector<st
 std::string make_tls_record(std::string_view content, uint8_t content_type = 22);
 
 /// One record with the bytes from `start` to `end` of a DTLS 1.2 ClientHello, which is otherwise make_client_hello's.
-std::string make_dtls_client_hello(std::string_view server_name, std::string_view cookie = "", size_t start = 0, size_t end = SIZE_MAX);
+std::string make_dtls_client_hello(std::string_view server_name, std::string_view cookie = "", size_t start = 0,
+                                   size_t end = SIZE_MAX);
 
 std::string make_http2_frame(uint8_t type, uint8_t flags, uint32_t stream_id, std::string_view payload = "");
 /// A literal that enters the dynamic table. `name_index` is an index of the static table.

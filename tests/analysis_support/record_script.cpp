@@ -11,15 +11,6 @@ namespace {
 /// Bounds the number of snapshots of a long script.
 constexpr size_t kMaxChunkCount = 64;
 
-Events remove_chunk_positions(Events events) {
-  std::erase_if(events, [](const nlohmann::json& event) { return event.at("event_type") == "chunk"; });
-  for (nlohmann::json& event : events) {
-    event.erase("sequence");
-    event.erase("event_index");
-  }
-  return events;
-}
-
 }  // namespace
 
 FlowIdentity make_identity(uint8_t protocol, uint16_t server_port, const std::string& client, const std::string& server,
@@ -117,6 +108,15 @@ Events parse_events(const std::vector<testing::TestChunk>& results) {
     for (std::string_view text = result.bytes; !text.empty(); text.remove_prefix(text.find('\n') + 1)) {
       events.push_back(nlohmann::json::parse(text.substr(0, text.find('\n'))));
     }
+  }
+  return events;
+}
+
+Events remove_chunk_positions(Events events) {
+  std::erase_if(events, [](const nlohmann::json& event) { return event.at("event_type") == "chunk"; });
+  for (nlohmann::json& event : events) {
+    event.erase("sequence");
+    event.erase("event_index");
   }
   return events;
 }

@@ -70,6 +70,9 @@ class AnalysisPipeline {
 
 Events parse_events(const std::vector<testing::TestChunk>& results);
 
+/// Removes what depends on where chunks were cut.
+Events remove_chunk_positions(Events events);
+
 Events select_events(const Events& events, std::string_view event_type);
 
 /// Returns the value at the JSON pointer `path` of each event of `event_type`; null where it is absent.

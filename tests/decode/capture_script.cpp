@@ -18,10 +18,14 @@ FlowScript::FlowScript(uint8_t protocol, uint16_t server_port, uint16_t client_p
 
 size_t FlowScript::send(Direction direction, const std::string& payload, uint8_t tcp_flags) {
   const size_t opposite = direction ^ 1;
-  const std::string transport = protocol_ == kTcp ? make_tcp(ports_[direction], ports_[opposite], tcp_flags, next_sequences_[direction], next_sequences_[opposite], payload) : make_udp(ports_[direction], ports_[opposite], payload);
+  const std::string transport = protocol_ == kTcp
+                                    ? make_tcp(ports_[direction], ports_[opposite], tcp_flags,
+                                               next_sequences_[direction], next_sequences_[opposite], payload)
+                                    : make_udp(ports_[direction], ports_[opposite], payload);
   next_sequences_[direction] += payload.size() + ((tcp_flags & (kSyn | kFin)) != 0 ? 1 : 0);
   time_us += 1000;
-  frames.push_back({time_us, make_frame(make_ipv4(protocol_, transport, direction == kToServer ? Hosts{1, 2} : Hosts{2, 1}))});
+  frames.push_back(
+      {time_us, make_frame(make_ipv4(protocol_, transport, direction == kToServer ? Hosts{1, 2} : Hosts{2, 1}))});
   return frames.size() - 1;
 }
 
@@ -43,7 +47,8 @@ std::string encode_pcap(const Frames& frames) {
 }
 
 Events analyze_capture(const std::string& capture) {
-  const auto chunks = check_stage(*create_reassembly_stage("{}"), make_chunks(capture, std::max<size_t>(47, capture.size() / 200)));
+  const auto chunks =
+      check_stage(*create_reassembly_stage("{}"), make_chunks(capture, std::max<size_t>(47, capture.size() / 200)));
   return classify_records(check_stage(*create_decode_stage("{}"), chunks));
 }
 

@@ -15,14 +15,10 @@ nlohmann::json find_client_after_reply(uint16_t server_port, uint16_t client_por
 TEST(Datagram, ContentTellsTheClientWhenPortsDoNot) {
   const std::string snmp_prefix = "\x30\x81\x10\2\1\1\4\6public";
   const std::vector<std::tuple<uint16_t, uint16_t, std::string>> replies{
-      {5355, 2000, make_dns_answer("printer", {})},
-      {5353, 5353, make_dns_answer("printer.local", {})},
-      {53, 53, make_dns_answer("a.test", {})},
-      {9953, 2000, make_dns_answer("a.test", {})},
-      {123, 123, '\x24' + make_zeros(47)},
-      {40000, 50000, "HTTP/1.1 200 OK\r\nST: upnp:rootdevice\r\n\r\n"},
-      {5060, 5060, "SIP/2.0 200 OK\r\n\r\n"},
-      {161, 162, snmp_prefix + "\xa2"},
+      {5355, 2000, make_dns_answer("printer", {})}, {5353, 5353, make_dns_answer("printer.local", {})},
+      {53, 53, make_dns_answer("a.test", {})},      {9953, 2000, make_dns_answer("a.test", {})},
+      {123, 123, '\x24' + make_zeros(47)},          {40000, 50000, "HTTP/1.1 200 OK\r\nST: upnp:rootdevice\r\n\r\n"},
+      {5060, 5060, "SIP/2.0 200 OK\r\n\r\n"},       {161, 162, snmp_prefix + "\xa2"},
   };
   for (const auto& [server_port, client_port, payload] : replies) {
     EXPECT_EQ(find_client_after_reply(server_port, client_port, payload), "10.0.0.1") << server_port;
@@ -35,7 +31,8 @@ TEST(Datagram, ContentTellsTheClientWhenPortsDoNot) {
 
 TEST(Datagram, AMulticastGroupIsNeverTheClient) {
   const std::string announcement = make_udp(5353, 5353, make_dns_answer("printer.local", {}));
-  const Events events = analyze_capture(encode_pcap({{0, make_frame(make_ipv4(kUdp, announcement, {1, 0xe00000fb - 0x0a000000}))}}));
+  const Events events =
+      analyze_capture(encode_pcap({{0, make_frame(make_ipv4(kUdp, announcement, {1, 0xe00000fb - 0x0a000000}))}}));
   EXPECT_EQ(collect_values(events, "dns", "/dest_ip"), R"(["224.0.0.251"])"_json);
 }
 
@@ -46,7 +43,8 @@ TEST(Dns, ReadsExtendedAndHeaderOnlyResponseCodes) {
   }
   std::string response;
   for (const uint8_t code : {16, 23, 3}) {
-    response = make_dns_answer("a.test", {}, code & 15) + '\0' + encode16(41) + encode16(1232) + encode32(code >> 4 << 24) + encode16(0);
+    response = make_dns_answer("a.test", {}, code & 15) + '\0' + encode16(41) + encode16(1232) +
+               encode32(code >> 4 << 24) + encode16(0);
     response[11] = 1;
     flow.send(kToClient, response);
   }
@@ -60,17 +58,20 @@ TEST(Quic, DecryptsEveryKnownVersionLateInAFlow) {
   for (const QuicVersion& version : kQuicVersions) {
     FlowScript flow(kUdp, 4433);
     for (uint16_t number = 0; number < 10; ++number) {
-      flow.send(kToServer, QuicInitial{.version = version.last_number, .packet_number = number}.protect(number < 9 ? "\1" : make_crypto_frame(0, make_client_hello("a.test"))));
+      flow.send(kToServer, QuicInitial{.version = version.last_number, .packet_number = number}.protect(
+                               number < 9 ? "\1" : make_crypto_frame(0, make_client_hello("a.test"))));
     }
-    EXPECT_EQ(collect_values(analyze_capture(encode_pcap(flow.frames)), "quic", "/quic/sni"), R"(["a.test"])"_json) << version.last_number;
+    EXPECT_EQ(collect_values(analyze_capture(encode_pcap(flow.frames)), "quic", "/quic/sni"), R"(["a.test"])"_json)
+        << version.last_number;
   }
 }
 
 TEST(Quic, ExpandsATruncatedPacketNumber) {
   const std::string first = make_client_hello("first.test");
-  const Events events = decode_flow(make_identity(kUdp, 443),
-      {{kToServer, QuicInitial{.packet_number = 1023}.protect(make_crypto_frame(0, first))},
-       {kToServer, QuicInitial{.packet_number = 1025, .packet_number_bytes = 1}.protect(make_crypto_frame(first.size(), make_client_hello("second.test")))}});
+  const Events events = decode_flow(
+      make_identity(kUdp, 443), {{kToServer, QuicInitial{.packet_number = 1023}.protect(make_crypto_frame(0, first))},
+                                 {kToServer, QuicInitial{.packet_number = 1025, .packet_number_bytes = 1}.protect(
+                                                 make_crypto_frame(first.size(), make_client_hello("second.test")))}});
   EXPECT_EQ(collect_values(events, "quic", "/quic/sni"), R"(["first.test", "second.test"])"_json);
 }
 

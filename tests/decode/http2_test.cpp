@@ -47,7 +47,8 @@ TEST(Http2, PairsStreamsWhoseResponsesComeInAnyOrder) {
 }
 
 TEST(Http2, KeepsALargerTableAcrossSnapshots) {
-  std::vector<Segment> segments{{kToServer, make_preface() + make_headers(1, "\x3f\xe1\xff\x03\x82" + make_hpack_field(4, "/oldest"))}};
+  std::vector<Segment> segments{
+      {kToServer, make_preface() + make_headers(1, "\x3f\xe1\xff\x03\x82" + make_hpack_field(4, "/oldest"))}};
   for (uint32_t index = 0; index < 60; ++index) {
     segments.push_back({kToServer, make_get(3 + 2 * index, "/" + std::string(100, 'x'))});
   }
@@ -58,17 +59,28 @@ TEST(Http2, KeepsALargerTableAcrossSnapshots) {
 TEST(Http2, StartsAfterAnUpgradeOrInsideConnect) {
   const Segment request{kToServer, make_preface() + make_get(3, "/2")};
   const Segment response{kToClient, make_headers(3, "\x8d")};
-  EXPECT_EQ(list_exchanges(decode_tcp_flow(80, {{kToServer, make_request("GET /1", "Upgrade: h2c\r\n")}, {kToClient, make_response(101, "Upgrade: h2c\r\n") + make_settings() + make_headers(1, "\x88")}, request, response}, "http")),
+  EXPECT_EQ(list_exchanges(decode_tcp_flow(
+                80,
+                {{kToServer, make_request("GET /1", "Upgrade: h2c\r\n")},
+                 {kToClient, make_response(101, "Upgrade: h2c\r\n") + make_settings() + make_headers(1, "\x88")},
+                 request,
+                 response},
+                "http")),
             R"([["/1",101], ["/2",404]])"_json);
-  EXPECT_EQ(list_exchanges(decode_flow(make_identity(kTcp, 3128), {{kToServer, make_request("CONNECT a.test:80")}, {kToClient, make_response(200, "") + make_settings()}, request, response})),
-            R"([["a.test:80",200], ["/2",404]])"_json);
+  EXPECT_EQ(
+      list_exchanges(decode_flow(make_identity(kTcp, 3128), {{kToServer, make_request("CONNECT a.test:80")},
+                                                             {kToClient, make_response(200, "") + make_settings()},
+                                                             request,
+                                                             response})),
+      R"([["a.test:80",200], ["/2",404]])"_json);
 }
 
 TEST(Http2, ContinuesAfterAGapOnlyWithinData) {
   const Events events = decode_flow(make_identity(kTcp, 80),
-      {{kToServer, make_preface() + make_get(1, "/1") + make_http2_frame(kData, 0, 1, std::string(50, 'x')).substr(0, 19)},
-       {kToServer, make_get(3, "/2"), 40},
-       {kToServer, make_headers(7, "\x82\xbe"), 15}});
+                                    {{kToServer, make_preface() + make_get(1, "/1") +
+                                                     make_http2_frame(kData, 0, 1, std::string(50, 'x')).substr(0, 19)},
+                                     {kToServer, make_get(3, "/2"), 40},
+                                     {kToServer, make_headers(7, "\x82\xbe"), 15}});
   EXPECT_EQ(list_exchanges(events), R"([["/1",null], ["/2",null]])"_json);
   EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/event"), R"(["http2.unreadable_headers"])"_json);
 }

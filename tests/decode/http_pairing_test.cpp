@@ -16,7 +16,8 @@ Frames make_connection(std::initializer_list<std::string> steps, int64_t interva
     const int status = 400 + std::stoi(step.substr(1));
     const bool is_request = std::tolower(step[0]) == 'q';
     flow.time_us += is_request ? interval_us : 0;
-    flow.send(is_request ? kToServer : kToClient, is_request ? make_request("GET /" + std::to_string(status)) : make_response(status));
+    flow.send(is_request ? kToServer : kToClient,
+              is_request ? make_request("GET /" + std::to_string(status)) : make_response(status));
     if (std::isupper(step[0]) != 0) {
       flow.frames.pop_back();
     }
@@ -30,8 +31,11 @@ nlohmann::json list_statuses(const Frames& frames) {
 
 TEST(HttpPairing, ResumesAfterALostRequestOrResponse) {
   for (const int64_t interval_us : {0, 400'000, 20'000'000}) {
-    EXPECT_EQ(list_statuses(make_connection({"q1", "r1", "Q2", "r2", "q3", "r3", "q4", "r4"}, interval_us)), "[401, 403, 404]"_json);
-    EXPECT_EQ(list_statuses(make_connection({"q1", "R1", "q2", "r2", "Q3", "R3", "q4", "r4"}, interval_us)), "[null, 402, 404]"_json);
+    EXPECT_EQ(list_statuses(make_connection({"q1", "r1", "Q2", "r2", "q3", "r3", "q4", "r4"}, interval_us)),
+              "[401, 403, 404]"_json);
+    EXPECT_EQ(list_statuses(make_connection({"q1", "R1", "q2", "r2", "Q3", "r3", "q4", "r4"}, interval_us)),
+              "[null, 402, 404]"_json);
+    EXPECT_EQ(list_statuses(make_connection({"q1", "r1", "Q2", "R2", "q3", "r3"}, interval_us)), "[401, 403]"_json);
     EXPECT_EQ(list_statuses(make_connection({"Q1", "r1", "q2", "r2"}, interval_us)), "[402]"_json);
   }
 }
@@ -50,14 +54,17 @@ TEST(HttpPairing, WaitsForARequestThatIsCapturedAfterItsResponse) {
 TEST(HttpPairing, OmitsStatusesOfAPipelineAfterItsLossAndResumesAfterIt) {
   EXPECT_EQ(list_statuses(make_connection({"q1", "Q2", "q3", "r1", "r2", "r3", "q4", "r4"})), "[401, null, 404]"_json);
   EXPECT_EQ(list_statuses(make_connection({"Q1", "q2", "r1", "r2", "q3", "r3"})), "[null, 403]"_json);
-  EXPECT_EQ(list_statuses(make_connection({"q1", "q2", "q3", "R1", "r2", "r3", "q4", "r4"})), "[null, null, null, 404]"_json);
+  EXPECT_EQ(list_statuses(make_connection({"q1", "q2", "q3", "R1", "r2", "r3", "q4", "r4"})),
+            "[null, null, null, 404]"_json);
 }
 
 // After the loss, these have the numbers of a client that does not pipeline, until the extra response at the end.
 TEST(HttpPairing, RevokesStatusesWhenAPipelineShowsLate) {
   EXPECT_EQ(list_statuses(make_connection({"Q1", "Q2", "r1", "q3", "r2", "q4", "r3", "r4"})), "[null, null]"_json);
   EXPECT_EQ(list_statuses(make_connection({"Q1", "Q2", "r1", "q3", "r2", "q4", "r3", "R4"})), "[null, null]"_json);
-  EXPECT_EQ(list_statuses(make_connection({"q1", "q2", "r1", "Q3", "r2", "q4", "r3", "q5", "r4", "r5"})), "[401, 402, null, null]"_json);
+  EXPECT_EQ(list_statuses(make_connection({"Q1", "Q2", "r1", "q3", "r2", "R3", "q4", "r4"})), "[null, 404]"_json);
+  EXPECT_EQ(list_statuses(make_connection({"q1", "q2", "r1", "Q3", "r2", "q4", "r3", "q5", "r4", "r5"})),
+            "[401, 402, null, null]"_json);
 }
 
 TEST(HttpPairing, ResumesInACaptureThatStartsMidstreamOrTruncatesEachHead) {
@@ -72,12 +79,14 @@ TEST(HttpPairing, ResumesInACaptureThatStartsMidstreamOrTruncatesEachHead) {
 }
 
 TEST(HttpPairing, EmitsAConfirmedPairBeforeTheFlowEnds) {
-  const Events events = analyze_capture(encode_pcap(make_connection({"Q1", "r1", "q2", "r2", "q3", "r3", "q4", "r4"}, 20'000'000)));
+  const Events events =
+      analyze_capture(encode_pcap(make_connection({"Q1", "r1", "q2", "r2", "q3", "r3", "q4", "r4"}, 20'000'000)));
   EXPECT_LT(select_events(events, "http").at(0).at("sequence"), select_events(events, "flow").at(0).at("sequence"));
 }
 
 TEST(HttpPairing, GivesARequestAfterAGapItsOwnTime) {
-  const Events events = analyze_capture(encode_pcap(make_connection({"q1", "r1", "Q2", "r2", "q3", "r3", "q4", "r4"}, 7'000'000)));
+  const Events events =
+      analyze_capture(encode_pcap(make_connection({"q1", "r1", "Q2", "r2", "q3", "r3", "q4", "r4"}, 7'000'000)));
   EXPECT_EQ(collect_values(events, "http", "/timestamp"), R"(["2023-11-14T22:13:27.004000+0000",
     "2023-11-14T22:13:41.008000+0000", "2023-11-14T22:13:48.010000+0000"])"_json);
 }

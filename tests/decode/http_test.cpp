@@ -74,7 +74,8 @@ TEST(Http, ReadsARequestOrTheBodyAfterARefusedExpectation) {
                                   {kToClient, make_response(401)},
                                   {kToServer, sent_body + make_request("GET /2")},
                                   {kToClient, make_response(200)}}),
-                R"([["/1",401], ["/2",200]])"_json) << framing << sent_body;
+                R"([["/1",401], ["/2",200]])"_json)
+          << framing << sent_body;
     }
   }
 }
@@ -88,15 +89,31 @@ TEST(Http, TakesNoRequestFromTheBodyAfter100Continue) {
 }
 
 TEST(Http, TakesNoMethodFromItsEndAfterAGap) {
-  const Events events = decode_flow(make_identity(kTcp, 80), {{kToServer, make_request("GET /1")}, {kToServer, make_request("OST /2"), 1}});
+  const Events events = decode_flow(make_identity(kTcp, 80),
+                                    {{kToServer, make_request("GET /1")}, {kToServer, make_request("OST /2"), 1}});
   EXPECT_EQ(list_exchanges(events), R"([["/1",null]])"_json);
+}
+
+TEST(Http, TakesNoRequestFromABodyAfterAGap) {
+  for (const std::string& text :
+       {make_request("tailPOST /2"), make_request("TAILPOST /2"), make_request("GET it GET /2"), "GET /2\r\n"s,
+        "a line\r\n" + make_request("GET /2")}) {
+    const Events events =
+        decode_flow(make_identity(kTcp, 80), {{kToServer, make_request("GET /1")}, {kToServer, text, 100}});
+    EXPECT_EQ(list_exchanges(events), R"([["/1",null]])"_json) << text;
+  }
 }
 
 TEST(Http, DecodesHttpAndSshInsideConnect) {
   const Segment connect{kToServer, make_request("CONNECT a.test:80")};
-  EXPECT_EQ(decode_exchanges({connect, {kToClient, make_response(200, "Content-Length: 9\r\n")}, {kToServer, make_request("GET /1")}, {kToClient, make_response(404)}}),
+  EXPECT_EQ(decode_exchanges({connect,
+                              {kToClient, make_response(200, "Content-Length: 9\r\n")},
+                              {kToServer, make_request("GET /1")},
+                              {kToClient, make_response(404)}}),
             R"([["a.test:80",200], ["/1",404]])"_json);
-  const Events events = decode_flow(make_identity(kTcp, 3128), {connect, {kToClient, make_response(200, "") + "SSH-2.0-server\r\n"}, {kToServer, "SSH-2.0-client\r\n"}});
+  const Events events = decode_flow(
+      make_identity(kTcp, 3128),
+      {connect, {kToClient, make_response(200, "") + "SSH-2.0-server\r\n"}, {kToServer, "SSH-2.0-client\r\n"}});
   EXPECT_EQ(collect_values(events, "ssh", "/ssh/server/software_version"), R"(["server"])"_json);
   EXPECT_EQ(collect_values(events, "ssh", "/ssh/client/software_version"), R"(["client"])"_json);
 }
@@ -104,8 +121,10 @@ TEST(Http, DecodesHttpAndSshInsideConnect) {
 TEST(Http, SkipsProxyHeaders) {
   const std::string version2 = "\r\n\r\n\0\r\nQUIT\n\x21\x11"s + encode_vector(std::string(200, '\n'), 2);
   for (const std::string& header : {"PROXY TCP4 192.0.2.1 192.0.2.2 40000 80\r\n"s, "PROXY UNKNOWN\r\n"s, version2}) {
-    EXPECT_EQ(decode_exchanges({{kToServer, header + make_request("GET /1")}, {kToClient, make_response(200)}}), R"([["/1",200]])"_json);
-    const Events events = decode_tcp_flow(443, {{kToServer, header + make_tls_record(make_client_hello("a.test"))}}, "tls");
+    EXPECT_EQ(decode_exchanges({{kToServer, header + make_request("GET /1")}, {kToClient, make_response(200)}}),
+              R"([["/1",200]])"_json);
+    const Events events =
+        decode_tcp_flow(443, {{kToServer, header + make_tls_record(make_client_hello("a.test"))}}, "tls");
     EXPECT_EQ(collect_values(events, "tls", "/tls/sni"), R"(["a.test"])"_json);
   }
   const Events events = decode_flow(make_identity(kUdp, 53), {{kToServer, version2 + make_dns_query("a.test")}});

@@ -27,7 +27,8 @@ class ConversationGenerator {
     Frames frames;
     for (uint16_t index = 0; index < 12; ++index) {
       constexpr std::array<uint16_t, 4> kPorts{53, 443, 8080, 80};
-      FlowScript flow(kTcp, kPorts[std::min(index, uint16_t{3})], 40000 + index, draw_below(2) == 0 ? -draw_below(5000) : random_());
+      FlowScript flow(kTcp, kPorts[std::min(index, uint16_t{3})], 40000 + index,
+                      draw_below(2) == 0 ? -draw_below(5000) : random_());
       segment_bytes_ = draw_below(3) == 0 ? 20 + draw_below(200) : 1460;
       sends_acknowledgments_ = draw_below(2) == 0;
       index == 0 ? write_dns(flow) : index == 1 ? write_tls(flow) : index == 2 ? write_http2(flow) : write_http(flow);
@@ -72,13 +73,16 @@ class ConversationGenerator {
 
   Exchange make_exchange(const std::string& request_fields = "") {
     const std::string name = make_name();
-    const std::string method = !request_fields.empty() ? "PUT" : std::array{"GET", "GET", "HEAD", "POST"}[draw_below(4)];
+    const std::string method =
+        !request_fields.empty() ? "PUT" : std::array{"GET", "GET", "HEAD", "POST"}[draw_below(4)];
     const auto [request_framing, request_body] = method[0] == 'P' ? make_body() : std::pair(""s, ""s);
     const auto [framing, body] = make_body();
     const int status = std::array{200, 206, 302, 304, 404, 500}[draw_below(6)];
-    return {method + " /" + name + " HTTP/1.1\r\nHost: " + name + "\r\nUser-Agent: " + name + "\r\n" + request_fields + request_framing + "\r\n",
+    return {method + " /" + name + " HTTP/1.1\r\nHost: " + name + "\r\nUser-Agent: " + name + "\r\n" + request_fields +
+                request_framing + "\r\n",
             request_body,
-            make_response(status, "Content-Type: text/" + name + "\r\n" + framing) + (method == "HEAD" || status == 304 ? "" : body)};
+            make_response(status, "Content-Type: text/" + name + "\r\n" + framing) +
+                (method == "HEAD" || status == 304 ? "" : body)};
   }
 
   void write_http(FlowScript& flow) {
@@ -126,7 +130,9 @@ class ConversationGenerator {
       const std::string path = make_hpack_field(4, "/" + make_name());
       send(flow, kToServer, make_http2_frame(1, 5, stream_id, "\x82" + host + path));
       const std::string type = stream_id % 4 == 1 ? make_hpack_field(31, make_name()) : "\xbe";
-      send(flow, kToClient, make_http2_frame(1, 4, stream_id, encode8(0x88 + draw_below(7)) + type) + make_http2_frame(0, 1, stream_id, make_body().second));
+      send(flow, kToClient,
+           make_http2_frame(1, 4, stream_id, encode8(0x88 + draw_below(7)) + type) +
+               make_http2_frame(0, 1, stream_id, make_body().second));
     }
   }
 
@@ -163,7 +169,8 @@ Frames generate_mixed_traffic(uint64_t seed) {
   for (size_t offset = 24; offset < capture.size(); offset += 16 + frames.back().bytes.size()) {
     std::array<uint32_t, 3> header{};
     std::memcpy(header.data(), &capture[offset], sizeof header);
-    frames.push_back({int64_t{header[0] % 1'000'000} * 1'000'000 + header[1], std::string(to_text(capture).substr(offset + 16, header[2]))});
+    frames.push_back({int64_t{header[0] % 1'000'000} * 1'000'000 + header[1],
+                      std::string(to_text(capture).substr(offset + 16, header[2]))});
   }
   return frames;
 }
@@ -197,7 +204,8 @@ bool is_part_of(const nlohmann::json& event, const nlohmann::json& complete_even
   const bool is_truncated = values.contains("omitted_answer_count");
   for (const auto& [key, value] : values.items()) {
     const nlohmann::json expected = complete_event.at(type).value(key, nlohmann::json());
-    const bool is_prefix = is_truncated && key == "answers" && value.size() <= expected.size() && std::equal(value.begin(), value.end(), expected.begin());
+    const bool is_prefix = is_truncated && key == "answers" && value.size() <= expected.size() &&
+                           std::equal(value.begin(), value.end(), expected.begin());
     if (value != expected && !is_prefix && key != "omitted_answer_count") {
       return false;
     }
@@ -232,7 +240,8 @@ void check_seeds(const std::function<Frames(uint64_t)>& generate, uint64_t defau
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     const Frames frames = generate(seed);
     Events unmatched = select_protocol_events(analyze_capture_once(encode_pcap(frames)), complete_counts);
-    for (const nlohmann::json& event : select_protocol_events(analyze_capture_once(encode_pcap(disturb_frames(frames, seed))), counts)) {
+    for (const nlohmann::json& event :
+         select_protocol_events(analyze_capture_once(encode_pcap(disturb_frames(frames, seed))), counts)) {
       const auto match = std::ranges::find_if(unmatched, [&](const auto& other) { return is_part_of(event, other); });
       if (match == unmatched.end()) {
         ADD_FAILURE() << "seed " << seed << ": the complete capture has no such event: " << event;
@@ -265,7 +274,8 @@ TEST(PacketLoss, CompleteConversationsHaveEveryStatusAndDisturbedOnesSurviveSnap
       }
     }
     const std::string disturbed = encode_pcap(disturb_frames(frames, seed));
-    EXPECT_EQ(collect_values(analyze_capture(disturbed), "http", "/http"), collect_values(analyze_capture_once(disturbed), "http", "/http"));
+    EXPECT_EQ(collect_values(analyze_capture(disturbed), "http", "/http"),
+              collect_values(analyze_capture_once(disturbed), "http", "/http"));
   }
 }
 

@@ -79,6 +79,15 @@ TEST(PortableMath, AgreesWithTheCLibrary) {
   }
 }
 
+TEST(ExpiringTable, KeepsEntriesAtOneTimestampInFuture) {
+  ExpiringTable<uint32_t> table;
+  table.find_or_insert(1, 1000, 600).value = 7;
+  for (const uint32_t now_s : {1000, 4600, 1001}) {
+    table.enforce_limits(now_s, 100);
+  }
+  EXPECT_NE(table.find(1, 1001), nullptr);
+}
+
 TEST(ExpiringTable, ExpiresEntriesWhenTimeMovesEitherWay) {
   ExpiringTable<uint32_t> table;
   table.find_or_insert(1, 1000, 10).value = 5;

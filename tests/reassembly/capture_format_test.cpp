@@ -116,5 +116,28 @@ TEST(CaptureFormat, ReportsQuarantinedChunkAndContinues) {
   EXPECT_EQ(report.flows.at(0).counters.last_offset, size + 1000);
 }
 
+TEST(Pcapng, CountsEachDeclaredDropOnce) {
+  for (const bool is_big_endian : {false, true}) {
+    PcapngBuilder pcapng;
+    pcapng.add_section(is_big_endian).add_interface(1).add_interface(1);
+    const auto make_option = [&](uint16_t code, uint64_t count) {
+      return pcapng.encode(code, 2) + pcapng.encode(8, 2) + pcapng.encode(count, 8);
+    };
+    const std::string frame = make_udp_frame("x");
+    const std::string packet =
+        make_zeros(12) + pcapng.encode(frame.size(), 4) + pcapng.encode(frame.size(), 4) + frame + '\0';
+    pcapng.add_block(6, packet + make_option(4, 300)).add_block(6, packet + make_option(4, 200));
+    pcapng.add_block(5, make_zeros(12) + make_option(5, 500) + make_option(7, 20));
+    pcapng.add_block(5, make_zeros(12) + make_option(5, 500) + make_option(7, 40));
+    pcapng.add_block(5, pcapng.encode(1, 4) + make_zeros(8) + make_option(5, 3) + make_option(7, UINT64_MAX));
+    EXPECT_EQ(reassemble(pcapng.bytes).dropped_packet_count, 543);
+  }
+}
+
+TEST(Quarantine, AnAbortedStreamHasOneError) {
+  const auto report = reassemble({{{.sequence = 7, .offset = 900, .is_last = true, .is_quarantined = true}, ""}});
+  EXPECT_THAT(report.errors, ::testing::ElementsAre(::testing::HasSubstr("aborted at offset 900")));
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -70,6 +70,73 @@ TEST(Encapsulation, DecodesLinkLayers) {
   }
 }
 
+TEST(Encapsulation, DecodesSwitchTags) {
+  const std::string ip = encode16(0x0800) + make_inner_packet();
+  const std::string frame = make_inner_frame();
+  const std::vector<std::tuple<const char*, uint16_t, std::string>> cases{
+      {"VN-Tag", 0x8926, encode32(0x21) + ip},
+      {"802.1BR", 0x893f, make_zeros(6) + ip},
+      {"Cisco timestamp", 0x8988, make_zeros(6) + ip},
+      {"Cisco metadata", 0x8909, encode32(0x01010001) + encode16(5) + ip},
+      {"Arista timestamp of 64 bits", 0xd28b, encode32(0x00010010) + make_zeros(8) + ip},
+      {"Arista timestamp of 48 bits", 0xd28b, encode32(0x00010020) + make_zeros(6) + ip},
+      {"HSR", 0x892f, make_zeros(4) + ip},
+      {"802.1CB", 0xf1c1, make_zeros(4) + ip},
+      {"QinQ", 0x9200, encode16(1) + ip},
+      {"MACsec without encryption", 0x88e5, encode16(0x2000) + make_zeros(12) + ip + make_zeros(16)},
+      {"FabricPath", 0x8903, encode16(0x60) + frame + "CRC!"},
+      {"802.1ah", 0x88e7, encode32(1) + frame},
+      {"TRILL with an option", 0x22f3, encode16(0x0041) + make_zeros(8) + frame},
+      {"NSH", 0x894f, encode32(0x0fc60103) + make_zeros(20) + frame},
+  };
+  for (const auto& [name, type, contents] : cases) {
+    SCOPED_TRACE(name);
+    expect_inner_flow(make_ethernet(type) + contents);
+  }
+  const std::string isl = encode32(0x01000c00) + make_zeros(8) + encode16(frame.size() + 16) + encode32(0xaaaa0300) +
+                          encode16(0x0c) + encode16(30 << 1) + make_zeros(4) + frame + "CRC!";
+  EXPECT_THAT(expect_inner_flow(isl).vlan_ids, ElementsAre(30, 0));
+}
+
+TEST(Encapsulation, DecodesCaptureHeaders) {
+  const auto encode_little = [](uint64_t value, size_t size) { return encode_integer(value, size, false); };
+  const std::string ip = make_inner_packet();
+  const std::string frame = make_inner_frame();
+  const std::string llc = encode32(0xaaaa0300) + encode32(0x0800) + ip;
+  const std::string qos_header = encode16(0x8801) + make_zeros(24);
+  const std::vector<std::tuple<const char*, uint32_t, std::string>> cases{
+      {"NFLOG", 239,
+       encode32(0x02000000) + encode_little(0x000a0005, 4) + make_zeros(4) + encode_little(4 + ip.size(), 2) +
+           encode_little(9, 2) + ip},
+      {"big-endian NFLOG", 239,
+       encode32(0x02000000) + encode32(0x00080001) + make_zeros(4) + encode16(4 + ip.size()) + encode16(9) + ip},
+      {"pflog", 117, encode16(0x3d02) + make_zeros(62) + ip},
+      {"enc", 109, encode_little(2, 4) + make_zeros(8) + ip},
+      {"ipnet", 226, encode16(0x0102) + make_zeros(22) + ip},
+      {"PPI", 192, encode_little(8 << 16, 4) + encode_little(1, 4) + frame},
+      {"PKTAP", 258, encode_little(108, 4) + encode_little(1, 4) + encode_little(1, 4) + make_zeros(96) + frame},
+      {"ERF with an extension", 197,
+       make_zeros(8) + encode16(0x8204) + encode16(26 + frame.size()) + encode32(frame.size()) + encode8(4) +
+           make_zeros(9) + frame},
+      {"Juniper", 178, "MGC\x80" + encode16(3) + encode16(0x0301) + encode8(1) + frame},
+      {"preamble", 274, std::string(7, '\x55') + "\xd5" + frame + "CRC!"},
+      {"netANALYZER", 240, encode32(0x00040000) + frame},
+      {"Marvell tag", 284, make_zeros(16) + encode16(0x0800) + ip},
+      {"FDDI", 10, encode8(0x50) + make_zeros(12) + llc},
+      {"bridged ATM", 100, encode32(0xaaaa0300) + encode32(0x80c20007) + make_zeros(2) + frame},
+      {"Cisco framing as PPP", 50, encode32(0x0f000800) + ip},
+      {"802.11", 105, qos_header + llc},
+      {"radiotap with padding", 127,
+       encode_little(17 << 16, 4) + encode_little(3, 4) + make_zeros(8) + encode8(0x20) + qos_header + make_zeros(2) +
+           llc},
+      {"AVS", 163, encode32(0x80211001) + encode32(64) + make_zeros(56) + qos_header + llc},
+  };
+  for (const auto& [name, link_type, bytes] : cases) {
+    SCOPED_TRACE(name);
+    expect_inner_flow(bytes, link_type);
+  }
+}
+
 TEST(Encapsulation, ReportsQinqTags) {
   const std::string frame = make_ethernet(0x88a8) + encode32(0xe0058100) + encode32(0x00060800) + make_inner_packet();
   EXPECT_THAT(expect_inner_flow(frame).vlan_ids, ElementsAre(5, 6));
@@ -93,6 +160,23 @@ TEST(Encapsulation, DecodesTunnels) {
       {kVxlan, 4, wrap_in_udp(4790, encode32(0x0c000001) + encode32(4 << 8) + ip)},
       {kGeneve, 5, wrap_in_udp(6081, encode32(0x01006558) + encode32(5 << 8) + encode32(0) + frame)},
       {kGtpu, 42, wrap_in_gtpu(42, ip)},
+      {kGre, 0, make_ipv4(47, encode32(0x883e) + encode32(0) + ip)},
+      {kGre, 0, wrap_in_udp(4754, encode32(0x0800) + ip)},
+      {kTzsp, 0, wrap_in_udp(37008, encode32(0x01000001) + encode32(0x000a0101) + encode8(1) + frame)},
+      {kL2tp, 0x000b000c,
+       wrap_in_udp(1701, encode16(0x4a02) + encode16(18 + ip.size()) + encode32(0x000b000c) + encode32(0) +
+                             encode16(0) + encode32(0xff030021) + ip)},
+      {kL2tp, 7, make_ipv4(115, encode32(7) + "cookie!!" + frame)},
+      {kL2tp, 7, wrap_in_udp(1701, encode32(0x00030000) + encode32(7) + frame)},
+      {kCapwap, 0, wrap_in_udp(5247, encode32(0x00100200) + encode32(0) + frame)},
+      {kEtherIp, 0, make_ipv4(97, encode16(0x3000) + frame)},
+      {kMpls, 0, make_ipv4(137, encode32(0x20140) + ip)},
+      {kMpls, 0, wrap_in_udp(6635, encode32(0x20140) + ip)},
+      {kLisp, 6, wrap_in_udp(4341, encode32(0x08000000) + encode32(6 << 8) + ip)},
+      {kTeredo, 0, wrap_in_udp(3544, make_ipv6(kUdp, make_udp(40000, 9000, "inner"), {7, 8}))},
+      {kGre, 5, make_ipv4(47, encode32(0x20016400) + encode16(frame.size()) + encode16(0x0500) + frame)},
+      {kHpErm, 0, wrap_in_udp(7932, make_zeros(12) + frame)},
+      {kJuniperMirror, 2, wrap_in_udp(30030, encode32(1) + encode32(2) + ip)},
       {kVxlan, 1, wrap_in_gtpu(42, wrap_in_erspan(9, make_frame(wrap_in_vxlan(1, frame))))},
       {kErspan, 9, wrap_in_vxlan(1, make_frame(make_ipv4(4, wrap_in_erspan(9, frame))))},
   };

@@ -86,6 +86,57 @@ TEST(Flow, ToleratesTimestampThatGoesBackwards) {
   EXPECT_EQ(report.flows[0].counters.max_interval_us, 0);
 }
 
+TEST(Flow, OneTimestampInFutureEndsNoFlow) {
+  for (int future_index = 0; future_index < 4; ++future_index) {
+    PcapBuilder pcap;
+    for (int index = 0; index < 6; ++index) {
+      pcap.seconds = kStartSeconds + index + (index == future_index ? 3600 : 0);
+      pcap.add(make_udp_frame("x", 2000 + index % 2));
+    }
+    const auto report = reassemble(pcap.bytes);
+    ASSERT_EQ(report.flows.size(), 2) << future_index;
+    EXPECT_EQ(report.flows[0].time_ns, (kStartSeconds + 5) * 1'000'000'000);
+    EXPECT_THAT(report.anomaly_counts,
+                ElementsAre(Pair(future_index == 0 ? "capture.time_reset" : "capture.time_outlier", 1)));
+  }
+}
+
+TEST(Flow, HasTheTimeOfItsTimeoutAfterALongPause) {
+  const auto report =
+      reassemble(PcapBuilder().add(make_udp_frame("x")).advance(1'000'000).add(make_udp_frame("x")).bytes);
+  EXPECT_EQ(report.flows.at(0).time_ns, (kStartSeconds + 60) * 1'000'000'000);
+}
+
+TEST(Flow, PortsTellTheServerWithoutAHandshake) {
+  struct Case {
+    uint8_t protocol;
+    uint16_t source_port;
+    uint16_t destination_port;
+    uint16_t server_port;
+  };
+  for (const auto& [protocol, source, destination, server_port] :
+       std::initializer_list<Case>{{kUdp, 514, 5514, 5514},
+                                   {kUdp, 800, 2049, 2049},
+                                   {kUdp, 2049, 800, 2049},
+                                   {kUdp, 443, 2000, 443},
+                                   {kUdp, 1812, 50000, 1812},
+                                   {kUdp, 67, 68, 67},
+                                   {kUdp, 500, 4500, 4500},
+                                   {kTcp, 800, 2049, 2049},
+                                   {kTcp, 2049, 800, 2049},
+                                   {kTcp, 3306, 2000, 3306},
+                                   {kTcp, 80, 3306, 80},
+                                   {kTcp, 9000, 50000, 9000}}) {
+    const std::string transport =
+        protocol == kUdp ? make_udp(source, destination, "x") : make_tcp(source, destination, kAck, 1, 1, "");
+    EXPECT_EQ(reassemble(PcapBuilder().add(make_frame(make_ipv4(protocol, transport))).bytes)
+                  .flows.at(0)
+                  .identity.server_port,
+              server_port)
+        << source << " to " << destination;
+  }
+}
+
 TEST(Flow, TimesOutAgainAfterTimestampInFuture) {
   PcapBuilder pcap;
   pcap.advance(1'000'000).add(make_udp_frame("future", 2000)).advance(-1'000'000).add(make_udp_frame("idle", 2001));

@@ -55,6 +55,63 @@ TEST(Tcp, KeepsFirstBytesOfConflictingOverlap) {
   EXPECT_THAT(report.anomaly_counts, ElementsAre(Pair("stream.conflicting_overlap", 1)));
 }
 
+TEST(Tcp, DropsPaddingWithinTheIpLength) {
+  for (const size_t size : {2, 6}) {
+    const auto make_padded = [&](uint8_t flags, uint32_t sequence_number) {
+      return make_tcp_frame(kToServer, flags, sequence_number, make_zeros(size), 100);
+    };
+    PcapBuilder pcap = open_connection();
+    pcap.add(make_padded(kAck, 100))
+        .advance(5)
+        .add(make_data(100, "abc"))
+        .add(make_padded(kAck, 113))
+        .add(make_data(103, "defghijklm"));
+    pcap.add(make_padded(kAck | kFin, 113))
+        .add(make_tcp_frame(kToClient, kAck | kFin, 100, "", 114))
+        .add(make_padded(kAck, 114));
+    const auto report = reassemble(pcap.bytes);
+    expect_client_bytes(report.flows.at(0), "abcdefghijklm");
+    EXPECT_THAT(report.flows.at(0).counters.first_payload_sizes, ElementsAre(3, 10, 0, 0, 0, 0, 0, 0));
+    EXPECT_THAT(report.anomaly_counts, IsEmpty());
+  }
+}
+
+TEST(Tcp, DropsPaddingAfterShortDataOfASenderThatPads) {
+  PcapBuilder pcap = open_connection();
+  pcap.add(make_tcp_frame(kToServer, kAck, 100, make_zeros(6))).add(make_data(100, "ab" + make_zeros(4)));
+  pcap.add(make_data(102, "c" + make_zeros(5))).add(make_tcp_frame(kToClient, kAck, 100, "", 103));
+  expect_client_bytes(reassemble(pcap.bytes).flows.at(0), "abc");
+}
+
+TEST(Tcp, KeepsZeroBytesThatAreFollowedOrAcknowledged) {
+  PcapBuilder pcap = open_connection();
+  pcap.add(make_tcp_frame(kToServer, kAck, 100, make_zeros(2)))
+      .add(make_tcp_frame(kToServer, kAck, 102, make_zeros(2)));
+  pcap.add(make_data(104, "ab")).add(make_tcp_frame(kToServer, kAck, 106, make_zeros(1)));
+  expect_client_bytes(reassemble(pcap.add(make_tcp_frame(kToClient, kAck, 100, "", 107)).bytes).flows.at(0),
+                      make_zeros(4) + "ab" + make_zeros(1));
+}
+
+std::string add_checksum(std::string frame) {
+  const std::string covered = encode16(kTcp) + encode16(frame.size() - 34) + frame.substr(26) + '\0';
+  uint32_t sum = 0;
+  for (size_t index = 0; index + 1 < covered.size(); index += 2) {
+    sum += static_cast<uint8_t>(covered[index]) << 8 | static_cast<uint8_t>(covered[index + 1]);
+  }
+  return frame.replace(50, 2, encode16(0xffff - sum % 0xffff));
+}
+
+TEST(Tcp, PrefersARetransmissionToASegmentWithAWrongChecksum) {
+  PcapBuilder pcap;
+  pcap.add(add_checksum(make_tcp_frame(kToServer, kSyn, 99))).add(make_tcp_frame(kToClient, kSyn | kAck, 99, "", 100));
+  pcap.add(make_data(100, "cXrrupted, ")).advance(3).add(add_checksum(make_data(100, "cor")));
+  // The receiver acknowledges the rest, as it does segments that offloading merged before the capture.
+  pcap.add(make_data(111, "merged")).add(make_tcp_frame(kToClient, kAck, 100, "", 117));
+  const auto report = reassemble(pcap.add(add_checksum(make_data(111, "REPEAT"))).bytes);
+  expect_client_bytes(report.flows.at(0), "corrupted, merged");
+  EXPECT_THAT(report.anomaly_counts, IsEmpty());
+}
+
 TEST(Tcp, ReportsGapsInMiddleAndAtEnd) {
   PcapBuilder pcap = open_connection();
   pcap.add(make_data(100, "ab")).add(make_data(105, "fg")).add(make_tcp_frame(kToClient, kAck, 100, "", 117));
