@@ -256,9 +256,7 @@ std::optional<uint64_t> History::find_missing_result(size_t stream) const {
 }
 
 bool History::is_stream_complete(size_t stream) const {
-  const Stream& state = streams_[stream];
-  return (state.is_refused || state.contents.back().accepted_count == schedule_.streams[stream].chunks.size()) &&
-         !find_missing_result(stream);
+  return (streams_[stream].is_refused || is_accepted(stream)) && !find_missing_result(stream);
 }
 
 bool History::is_complete(bool includes_blocked) const {

@@ -54,6 +54,9 @@ class History : public ViolationLog {
   /// Whether every chunk is acknowledged and delivered, except what a permitted loss excuses. See also
   /// StreamPlan::is_blocked.
   bool is_complete(bool includes_blocked) const;
+  bool is_accepted(size_t stream) const {
+    return streams_[stream].contents.back().accepted_count == schedule_.streams[stream].chunks.size();
+  }
   bool is_stream_complete(size_t stream) const;
   std::string describe_incomplete_streams() const;
   /// The longest time in which a stream that is not blocked has had a due chunk and got no result, until now.

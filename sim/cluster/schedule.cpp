@@ -288,10 +288,15 @@ class ScheduleGenerator {
   }
 
   void add_short_streams() {
-    constexpr size_t kStreamCount = 24'000;
+    // Their names alone exceed the log's capacity.
+    constexpr size_t kStreamCount = 20'000;
     schedule_.partition_count = 1;
+    schedule_.max_open_file_count = choose({200, 200, 200, 6000});
     for (size_t index = 0; index < kStreamCount; ++index) {
-      add_stream(1, 100, 6s * index / kStreamCount, 1ms).name.resize(kMaxNameBytes, '-');
+      StreamPlan& stream = add_stream(1, 100, 6s * index / kStreamCount, 1ms);
+      stream.name.resize(kMaxNameBytes, '-');
+      stream.tap_index = 0;
+      stream.is_queued_file = true;
     }
   }
 

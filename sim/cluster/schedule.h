@@ -121,6 +121,9 @@ struct StreamPlan {
   std::string tenant = kDefaultTenant;
   /// See StageDefect::may_stop_stream.
   bool may_need_abort = false;
+  /// The stream is one file of a directory. Its tap sends Schedule::max_open_file_count of these at a time, and does
+  /// not open one again after its acceptance.
+  bool is_queued_file = false;
 
   bool is_blocked() const { return is_suspended || tenant != kDefaultTenant || may_need_abort; }
 };
@@ -183,6 +186,7 @@ struct Schedule {
   bool has_late_consumer = false;
   /// How many nodes one StageDefect may end. There is no limit if a fault can delay or lose the node's report.
   size_t max_defect_exit_count = SIZE_MAX;
+  size_t max_open_file_count = 0;
   Profile profile = Profile::kGeneral;
 };
 

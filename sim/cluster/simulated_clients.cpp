@@ -11,14 +11,13 @@ constexpr Duration kCommitInterval = 150ms;
 
 class SimulatedTap::Stream final : private TapStreamHandler {
  public:
-  Stream(EventLoop& loop, TapClient& client, History& history, const StreamPlan& plan, size_t index)
-      : loop_(loop),
-        client_(client),
+  Stream(SimulatedTap& tap, History& history, const StreamPlan& plan, size_t index)
+      : tap_(tap),
         history_(history),
         plan_(plan),
         index_(index),
         is_suspended_(plan.is_suspended),
-        timer_(loop, [this] { wake(); }) {
+        timer_(tap.get_process(), [this] { wake(); }) {
     timer_.start_at(history.get_due_time(index, 0));
   }
 
@@ -30,16 +29,19 @@ class SimulatedTap::Stream final : private TapStreamHandler {
  private:
   void wake() {
     if (!stream_.has_value()) {
-      stream_.emplace(client_, plan_.tenant, plan_.name, static_cast<TapStreamHandler&>(*this));
+      stream_.emplace(tap_.tap_client_, plan_.tenant, plan_.name, static_cast<TapStreamHandler&>(*this));
     }
     stream_->wake();
   }
 
   void on_opening() override { has_attempt_ = false; }
-  void on_opened(const StreamOpened& opened) override { history_.record_opened(index_, opened.position); }
+  void on_opened(const StreamOpened& opened) override {
+    history_.record_opened(index_, opened.position);
+    start_next_file(opened.position.next_sequence);
+  }
 
   std::optional<TapChunk> start_chunk(uint64_t sequence) override {
-    if (const TimePoint due_time = history_.get_due_time(index_, sequence); loop_.get_time() < due_time) {
+    if (const TimePoint due_time = history_.get_due_time(index_, sequence); tap_.get_process().get_time() < due_time) {
       timer_.start_at(due_time);
       return std::nullopt;
     }
@@ -58,7 +60,16 @@ class SimulatedTap::Stream final : private TapStreamHandler {
     return size;
   }
 
-  void on_accepted(uint64_t next_sequence) override { history_.record_accepted(index_, next_sequence); }
+  void on_accepted(uint64_t next_sequence) override {
+    history_.record_accepted(index_, next_sequence);
+    start_next_file(next_sequence);
+  }
+
+  void start_next_file(uint64_t accepted_count) {
+    if (plan_.is_queued_file && accepted_count == plan_.chunks.size()) {
+      tap_.start_queued_file();
+    }
+  }
 
   void on_busy(const Busy& busy) override {
     spdlog::debug("{} is busy: {}", plan_.name, busy.reason);
@@ -69,8 +80,7 @@ class SimulatedTap::Stream final : private TapStreamHandler {
 
   void on_refused(const StreamRefused& refusal) override { history_.record_refusal(index_, refusal); }
 
-  EventLoop& loop_;
-  TapClient& client_;
+  SimulatedTap& tap_;
   History& history_;
   const StreamPlan& plan_;
   size_t index_;
@@ -85,11 +95,27 @@ class SimulatedTap::Stream final : private TapStreamHandler {
 
 SimulatedTap::SimulatedTap(std::unique_ptr<ClientProcess> client, const Schedule& schedule, History& history,
                            size_t tap_index)
-    : client_(std::move(client)), tap_client_(client_->process, client_->pool, client_->transport, client_->map) {
+    : schedule_(schedule),
+      history_(history),
+      client_(std::move(client)),
+      tap_client_(client_->process, client_->pool, client_->transport, client_->map) {
   for (size_t index = 0; index < schedule.streams.size(); ++index) {
-    if (schedule.streams[index].tap_index == tap_index) {
-      streams_.emplace_back(client_->process, tap_client_, history, schedule.streams[index], index);
+    const StreamPlan& plan = schedule.streams[index];
+    if (plan.tap_index == tap_index && !plan.is_queued_file) {
+      streams_.emplace_back(*this, history, plan, index);
+    } else if (plan.tap_index == tap_index && !history.is_accepted(index)) {
+      queued_files_.push_back(index);
     }
+  }
+  for (size_t count = 0; count < schedule.max_open_file_count; ++count) {
+    start_queued_file();
+  }
+}
+
+void SimulatedTap::start_queued_file() {
+  if (!queued_files_.empty()) {
+    streams_.emplace_back(*this, history_, schedule_.streams[queued_files_.front()], queued_files_.front());
+    queued_files_.pop_front();
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "client/consumer_client.h"
@@ -39,9 +40,15 @@ class SimulatedTap {
  private:
   class Stream;
 
+  void start_queued_file();
+
+  const Schedule& schedule_;
+  History& history_;
   std::unique_ptr<ClientProcess> client_;
   TapClient tap_client_;
   std::list<Stream> streams_;
+  /// The indexes of the streams with StreamPlan::is_queued_file that have not started.
+  std::deque<size_t> queued_files_;
 };
 
 /// Records each result, and commits its cursors periodically.

@@ -51,8 +51,9 @@ SimulatedNode::SimulatedNode(Simulation& simulation, SimulatedStore& store, Node
 void SimulatedNode::start() {
   incarnation_ = simulation_.generate_random();
   if (environment_.on_defect_exit) {
+    agent_process_ = &simulation_.add_process(get_name(), get_endpoint().size(), environment_.port);
     watchdog_.emplace(
-        simulation_, config_, [this] { return agent_->get_map(); },
+        *agent_process_, config_, [this] { return agent_->get_map(); },
         [this](const StageDefect& defect) { schedule_exit(defect); });
   }
   std::vector<Shard*> shards;
@@ -60,7 +61,7 @@ void SimulatedNode::start() {
     start_shard(shard_index);
     shards.push_back(&*shards_.back().shard);
   }
-  SimulatedProcess& process = shards_.front().process;
+  SimulatedProcess& process = watchdog_ ? *agent_process_ : shards_.front().process;
   agent_.emplace(process, process, agent_disk_.emplace(process, disk_.saved_map), config_, incarnation_,
                  std::move(shards));
 }
@@ -96,8 +97,8 @@ std::vector<SimulatedProcess*> SimulatedNode::list_processes() {
   for (ShardProcess& owner : shards_) {
     processes.push_back(&owner.process);
   }
-  if (watchdog_ && watchdog_->get_process() != nullptr) {
-    processes.push_back(watchdog_->get_process());
+  if (watchdog_) {
+    processes.push_back(agent_process_);
   }
   return processes;
 }

@@ -83,7 +83,7 @@ class SimulatedNode {
 
   void start_shard(size_t shard_index);
   void schedule_exit(const StageDefect& defect);
-  /// The shards' processes, and the watchdog's.
+  /// The shards' processes, and the agent's.
   std::vector<SimulatedProcess*> list_processes();
 
   Simulation& simulation_;
@@ -93,9 +93,11 @@ class SimulatedNode {
   NodeDisk disk_;
   uint64_t incarnation_ = 0;
   bool had_exceeded_buffer_limit_ = false;
+  /// With a watchdog, the agent has a loop of its own, because a stage call may block that of a shard.
+  SimulatedProcess* agent_process_ = nullptr;
   std::optional<SimulatedWatchdog> watchdog_;
   std::deque<ShardProcess> shards_;
-  /// These run on the loop of shard 0.
+  /// Without a watchdog, these run on the loop of shard 0.
   std::optional<SimulatedDisk> agent_disk_;
   std::optional<NodeAgent> agent_;
 };

@@ -41,12 +41,11 @@ class SimulatedWatchdog::DelayingSandbox final : public Sandbox {
   Timer timer_;
 };
 
-SimulatedWatchdog::Thread::Thread(SimulatedWatchdog& watchdog, SimulatedProcess& process)
-    : process(process),
-      pool(BufferPool::kMinLimitBytes, false),
-      transport(process, process, pool, watchdog.config_.transport,
+SimulatedWatchdog::Reporter::Reporter(SimulatedWatchdog& watchdog)
+    : pool(BufferPool::kMinLimitBytes, false),
+      transport(watchdog.process_, watchdog.process_, pool, watchdog.config_.transport,
                 CredentialAuthority(watchdog.config_.cluster.secret).sign_node_credential()),
-      reporter(process, transport, watchdog.get_map_, [&watchdog] {
+      reporter(watchdog.process_, transport, watchdog.get_map_, [&watchdog] {
         if (watchdog.fatal_defect_ != nullptr) {
           watchdog.end_process_(*watchdog.fatal_defect_);
         }
@@ -78,38 +77,37 @@ void SimulatedWatchdog::run_defect_in_shard(const StageDefect& defect, Simulated
     return;
   }
   spdlog::info("a call for {} meets its defect in the node", defect.stream_name);
-  if (!thread_) {
-    thread_.emplace(*this, simulation_.add_process(config_.name));
+  if (!reporter_) {
+    reporter_.emplace(*this);
   }
-  const Duration start_delay = process.get_time() - simulation_.get_time();
   const Duration report_delay = defect.effect == Effect::kCrash ? 0s : config_.transport.link_timeout / 3;
   if (defect.effect != Effect::kSlow || defect.duration > report_delay) {
-    call_after(start_delay + report_delay, [this, call] {
-      thread_->reporter.send_report({.partition = call.partition,
-                                     .stream_id = call.stream_id,
-                                     .stage_index = call.stage_index,
-                                     .call = get_stage_call(call.method),
-                                     .sequence = call.sequence,
-                                     .message = "the call crashed or is slow"});
+    call_at(process.get_time() + report_delay, [this, call] {
+      reporter_->reporter.send_report({.partition = call.partition,
+                                       .stream_id = call.stream_id,
+                                       .stage_index = call.stage_index,
+                                       .call = get_stage_call(call.method),
+                                       .sequence = call.sequence,
+                                       .message = "the call crashed or is slow"});
     });
   }
   if (defect.effect == Effect::kSlow) {
     return process.block_for(defect.duration);
   }
   process.block_forever();
-  const Duration fatal_delay = start_delay + (defect.effect == Effect::kHang ? call.timeout_s * 1s : 0s);
-  call_after(fatal_delay, [this, &defect] {
+  const TimePoint fatal_time = process.get_time() + (defect.effect == Effect::kHang ? call.timeout_s * 1s : 0s);
+  call_at(fatal_time, [this, &defect] {
     fatal_defect_ = &defect;
-    if (thread_->reporter.is_idle()) {
+    if (reporter_->reporter.is_idle()) {
       end_process_(defect);
     }
   });
-  call_after(fatal_delay + CrashHandler::kMaxHoldTime, [this, &defect] { end_process_(defect); });
+  call_at(fatal_time + CrashHandler::kMaxHoldTime, [this, &defect] { end_process_(defect); });
 }
 
-void SimulatedWatchdog::call_after(Duration delay, std::function<void()> function) {
-  thread_->timers.emplace_back(thread_->process, std::move(function)).start_at(simulation_.get_time() + delay);
-  thread_->process.invalidate_wake_time();
+void SimulatedWatchdog::call_at(TimePoint time, std::function<void()> function) {
+  timers_.emplace_back(process_, std::move(function)).start_at(time);
+  process_.invalidate_wake_time();
 }
 
 }  // namespace eagerpipe::sim

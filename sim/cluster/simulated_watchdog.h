@@ -13,16 +13,15 @@ namespace eagerpipe::sim {
 /// and the child processes, which need threads and signals, and uses the production SuspectReporter.
 class SimulatedWatchdog {
  public:
-  /// `end_process` is called when the node's process would end. It must not destroy the watchdog at once.
-  SimulatedWatchdog(Simulation& simulation, const NodeConfig& config, SuspectReporter::MapSource get_map,
+  /// `process` is that of the node's agent. `end_process` is called when the node would exit. It must not destroy the
+  /// watchdog at once.
+  SimulatedWatchdog(SimulatedProcess& process, const NodeConfig& config, SuspectReporter::MapSource get_map,
                     std::function<void(const StageDefect&)> end_process)
-      : simulation_(simulation), config_(config), get_map_(std::move(get_map)), end_process_(std::move(end_process)) {}
+      : process_(process), config_(config), get_map_(std::move(get_map)), end_process_(std::move(end_process)) {}
 
   StageSupervision supervise_shard(SimulatedProcess& process, StageCreator create_stage);
   /// The stage call that is running, in a shard or in a sandbox, has `defect`, which outlives the watchdog.
   void run_defect(const StageDefect& defect);
-  /// Null until a shard has run a defect.
-  SimulatedProcess* get_process() const { return thread_ ? &thread_->process : nullptr; }
 
  private:
   class DelayingSandbox;
@@ -32,25 +31,25 @@ class SimulatedWatchdog {
     CallSlot slot;
   };
 
-  struct Thread {
-    Thread(SimulatedWatchdog& watchdog, SimulatedProcess& process);
+  struct Reporter {
+    explicit Reporter(SimulatedWatchdog& watchdog);
 
-    SimulatedProcess& process;
     BufferPool pool;
     Transport transport;
     SuspectReporter reporter;
-    std::deque<Timer> timers;
   };
 
   void run_defect_in_shard(const StageDefect& defect, SimulatedProcess& process, const RunningCall& call);
-  void call_after(Duration delay, std::function<void()> function);
+  void call_at(TimePoint time, std::function<void()> function);
 
-  Simulation& simulation_;
+  SimulatedProcess& process_;
   const NodeConfig& config_;
   SuspectReporter::MapSource get_map_;
   std::function<void(const StageDefect&)> end_process_;
   std::deque<WatchedShard> shards_;
-  std::optional<Thread> thread_;
+  /// Most nodes never need one.
+  std::optional<Reporter> reporter_;
+  std::deque<Timer> timers_;
   /// The defect of the call that a sandbox has just executed.
   const StageDefect* sandbox_defect_ = nullptr;
   /// The defect that ends the process once the reporter is idle.
