@@ -19,6 +19,10 @@ uint64_t get_log_bytes(uint64_t payload_bytes, size_t entry_count = 1) {
   return payload_bytes + entry_count * kEntryChargeBytes;
 }
 
+uint64_t get_stream_entry_bytes(const StreamInfo& info) {
+  return get_log_bytes(sizeof(StreamEpoch) + sizeof(ResultPosition) + info.tenant.size() + info.name.size());
+}
+
 /// Entries are loaded out of order, so only a later position counts.
 void advance_stream(SinkStream& stream, ResultPosition position, const ResultPrefix& prefix, bool is_ended) {
   if (position > stream.appended) {
@@ -155,6 +159,9 @@ void ResultPartition::close() {
   for (auto& [tenant, results] : results_) {
     results.account->unread_bytes -= std::exchange(results.unread_bytes, 0);
   }
+  for (const auto& [tenant, byte_count] : stream_entry_bytes_) {
+    accounts_.get_account(tenant).stream_entry_bytes -= byte_count;
+  }
   unlink();
 }
 
@@ -179,8 +186,16 @@ SinkStream& ResultPartition::get_stream(uint64_t stream_id, const StreamInfo& in
     stream.info = info;
     stream.tenant = &accounts_.get_account(info.tenant);
     stream.expected.emplace();
+    stream.tenant->stream_entry_bytes += get_stream_entry_bytes(info);
+    stream_entry_bytes_[info.tenant] += get_stream_entry_bytes(info);
   }
   return stream;
+}
+
+void ResultPartition::erase_stream(const SinkStream& stream) {
+  stream.tenant->stream_entry_bytes -= get_stream_entry_bytes(stream.info);
+  stream_entry_bytes_[stream.info.tenant] -= get_stream_entry_bytes(stream.info);
+  streams_.erase(uint64_t{stream.id});
 }
 
 void ResultPartition::set_route(SinkStream& stream, SinkRoute* route) {
@@ -416,7 +431,7 @@ void ResultPartition::release_streams(const FinishedStreams& finished) {
     }
     fence_ = fence;
     for (const SinkStream* stream : batch) {
-      streams_.erase(uint64_t{stream->id});
+      erase_stream(*stream);
     }
     rest = rest.subspan(batch.size());
   }

@@ -130,6 +130,7 @@ class ResultPartition : public WaitListHook<> {
   /// The index up to which all of the tenant's consumers have committed; 0 if it has none.
   EntryIndex get_read_index(const TenantAccount& account) const;
   void set_unread_bytes(TenantResults& results, uint64_t unread_bytes);
+  void erase_stream(const SinkStream& stream);
   void update_idle_list(SinkStream& stream);
   EntryIndex append_entry(EntryHeader header);
   size_t trim_results(const std::string& tenant, TenantResults& results, Duration retention, size_t max_count);
@@ -147,6 +148,8 @@ class ResultPartition : public WaitListHook<> {
   /// In the order of their idle times.
   WaitList<SinkStream> idle_streams_;
   std::map<uint64_t, SinkStream> streams_;
+  /// This partition's part of each TenantAccount::stream_entry_bytes, by tenant.
+  std::map<std::string, uint64_t> stream_entry_bytes_;
   /// By tenant.
   std::map<std::string, TenantResults> results_;
   /// The newest trim of each tenant, by its entry's key.

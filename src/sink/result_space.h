@@ -19,6 +19,8 @@ struct TenantAccount {
   uint64_t unread_bytes = 0;
   /// The bytes that routes have written to entries that have no index yet.
   uint64_t unfinished_bytes = 0;
+  /// The entries of the tenant's streams.
+  uint64_t stream_entry_bytes = 0;
   /// When `unread_bytes` last decreased or was 0.
   TimePoint read_time;
 

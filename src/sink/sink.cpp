@@ -17,10 +17,11 @@ constexpr Duration kMaxResultInterval = 20ms;
 /// log is used and results could be copied forward.
 constexpr size_t kBusyReleaseIntervalCount = 3;
 constexpr size_t kIdleReleaseRoundCount = 16;
-/// These bound the work of one iteration, one query and one maintenance interval.
+/// These bound the work of one iteration and one query.
 constexpr size_t kMaxReleaseCount = 2048;
 constexpr size_t kMaxQueryStreamCount = 400;
-constexpr size_t kMaxResumptionCount = 16;
+/// Suspended routes resume over this many maintenance intervals.
+constexpr size_t kResumptionIntervalCount = 20;
 /// Even in a full log, an open stream without a route is offered to ingress no more often than this.
 constexpr Duration kMinIdleTime = 1s;
 
@@ -76,12 +77,14 @@ void Sink::apply_map() {
 }
 
 bool Sink::has_space_for_stream(PartitionId partition, const std::string& tenant) {
-  return find_space_shortage(log_.get_usage(partition), accounts_.get_account(tenant), 0, SpaceRequest::kBeginPiece,
+  // All of a tenant's stream entries count as one stream. So they never take the space of the results that end them.
+  const TenantAccount& account = accounts_.get_account(tenant);
+  return find_space_shortage(log_.get_usage(partition), account, account.stream_entry_bytes, SpaceRequest::kBeginPiece,
                              context_.loop.get_time()) == SpaceShortage::kNone;
 }
 
 bool Sink::admit_resumption() {
-  return ++resumption_count_ <= kMaxResumptionCount;
+  return resumption_count_++ <= routes_.size() / kResumptionIntervalCount;
 }
 
 void Sink::report_later(SinkRoute& route) {

@@ -60,6 +60,18 @@ TEST_F(SpaceTest, HeavyStreamWaitsAloneForItsTenantsConsumer) {
   EXPECT_TRUE(wait_until([&] { return light_route.progress.committed_count == 20; }, 100ms));
 }
 
+TEST_F(SpaceTest, NewStreamsLeaveSpaceForTheirResults) {
+  RecordingReader& reader = start_reader();
+  for (uint64_t number = 1; number < 5000 && open_route(describe_route(number)).attached; ++number) {
+  }
+  ASSERT_EQ(routes_.back().reset.value().cause, RouteReset::Cause::kSinkFull);
+  routes_.pop_back();
+  for (ScriptedRoute& route : routes_) {
+    send_results(route, 1);
+  }
+  EXPECT_TRUE(wait_until([&] { return reader.headers.size() == routes_.size(); }));
+}
+
 TEST_F(SpaceTest, LastingWaitFreesTransferMemoryAndEndsWithOneReset) {
   ScriptedRoute& route = open_route(describe_route(1));
   send_results(route, 20'000);
