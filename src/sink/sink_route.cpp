@@ -80,7 +80,8 @@ bool SinkRoute::is_suspension_due() const {
   const TenantAccount& tenant = *stream_->tenant;
   const bool is_memory_short =
       context.pool.get_used_bytes(Reserve::kInput) > context.pool.get_share_bytes(Reserve::kInput) / 2;
-  const bool is_space_expected = tenant.is_being_read(now) && tenant.unread_bytes > 0;
+  const bool is_space_expected =
+      tenant.is_being_read(now) && (tenant.unread_bytes > 0 || now - tenant.read_time < kShortSpaceTimeout);
   const Duration timeout = is_space_expected && !is_memory_short ? kLongSpaceTimeout : kShortSpaceTimeout;
   // The timeouts differ, so that one route's unfinished line makes room for another's.
   return now - input_time_ > timeout + Duration(mix_bits(id_) % timeout.count());

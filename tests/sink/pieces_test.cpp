@@ -123,18 +123,7 @@ TEST_F(PiecesTest, LongLinesThatFitOneByOneAreNotCut) {
   for (uint64_t number = 1; number <= 8; ++number) {
     open_route(describe_route(number));
   }
-  for (ScriptedRoute& route : routes_) {
-    route.send_result({}, line);
-  }
-  for (int step = 0; step < 600 && reader.texts.size() < 8; ++step) {
-    simulation_.run_for(100ms);
-    for (ScriptedRoute& route : routes_) {
-      if (std::exchange(route.reset, std::nullopt)) {
-        open_route(describe_route(std::stoi(route.open.stream.name))).send_result({}, line);
-      }
-    }
-  }
-  EXPECT_EQ(reader.texts.size(), 8);
+  EXPECT_TRUE(send_through_resets(line, reader));
   EXPECT_EQ(reader.headers.size(), 8);
 }
 

@@ -167,6 +167,23 @@ class SinkFixture : public testing::Test, LinkHandler {
     return route;
   }
 
+  /// Sends `text` as result 0 of every route, and again after each reset, until `reader` has heard of all streams.
+  bool send_through_resets(const std::string& text, const RecordingReader& reader) {
+    const size_t stream_count = routes_.size();
+    for (ScriptedRoute& route : routes_) {
+      route.send_result({}, text);
+    }
+    for (int step = 0; step < 600 && reader.texts.size() < stream_count; ++step) {
+      simulation_.run_for(100ms);
+      for (ScriptedRoute& route : routes_) {
+        if (std::exchange(route.reset, std::nullopt)) {
+          open_route(describe_route(std::stoi(route.open.stream.name))).send_result({}, text);
+        }
+      }
+    }
+    return reader.texts.size() == stream_count;
+  }
+
   RecordingReader& start_reader(const ConsumerOptions& options = {.subscription = {kConsumerId, "acme"}}) {
     return readers_.emplace_back(peer_, map_, options);
   }

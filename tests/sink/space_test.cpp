@@ -66,10 +66,7 @@ TEST_F(SpaceTest, NewStreamsLeaveSpaceForTheirResults) {
   }
   ASSERT_EQ(routes_.back().reset.value().cause, RouteReset::Cause::kSinkFull);
   routes_.pop_back();
-  for (ScriptedRoute& route : routes_) {
-    send_results(route, 1);
-  }
-  EXPECT_TRUE(wait_until([&] { return reader.headers.size() == routes_.size(); }));
+  EXPECT_TRUE(send_through_resets(create_lines(1000), reader));
 }
 
 TEST_F(SpaceTest, LastingWaitFreesTransferMemoryAndEndsWithOneReset) {
