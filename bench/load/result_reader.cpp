@@ -8,6 +8,7 @@
 #include "access/admin_client.h"
 #include "base/error.h"
 #include "client/consumer_client.h"
+#include "client/result_assembler.h"
 
 namespace eagerpipe::bench {
 namespace {
@@ -82,7 +83,12 @@ class ResultReader::ReaderThread : private ConsumerHandler {
   }
 
  private:
-  void on_result(const ResultHeader& header, ByteView lines) override {
+  void on_result(const ResultHeader& piece_header, ByteView piece) override {
+    assembler_.add_piece(piece_header, piece,
+                         [this](const ResultHeader& header, ByteView lines) { record_result(header, lines); });
+  }
+
+  void record_result(const ResultHeader& header, ByteView lines) {
     const uint32_t index =
         results_.emplace_back(create_result_record(reader_.workload_, header, lines, clock_.read_time_s()))
             .stream_index;
@@ -105,6 +111,7 @@ class ResultReader::ReaderThread : private ConsumerHandler {
   ConsumerClient client_;
   Timer commit_timer_;
   RunClock clock_;
+  ResultAssembler assembler_;
   size_t pause_count_ = 0;
   std::deque<ResultRecord> results_;
   /// Indexed like Scenario::classes.

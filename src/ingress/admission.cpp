@@ -4,6 +4,8 @@
 #include <cmath>
 #include <vector>
 
+#include "storage/log_space.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -30,9 +32,19 @@ constexpr Duration kMaxRefusalTime = 4s;
 /// Suspended streams resume one at a time, so that load reports show the state of each before the next.
 constexpr Duration kResumeInterval = 500ms;
 /// A stream needs this many times its retained bytes to be free, so that small ones still pass a log that is filling.
-constexpr uint64_t kFreeBytesPerRetainedByte = 256;
-/// A tenant's backlog may be this many times the log's free space, so that space remains for the other tenants.
-constexpr uint64_t kTenantBacklogPerFreeByte = 3;
+constexpr uint64_t kFreeBytesPerRetainedByte = 32;
+/// Percentages of the log's capacity for chunks. Bursts and failovers can fill it with entries that only more input
+/// frees, so the stream that uses the state reserve may go on into the space for checkpoints, and a tenant without a
+/// backlog may still open streams.
+constexpr uint64_t kMaxReserveUsePercent = 120;
+constexpr uint64_t kMaxNewStreamUsePercent = 115;
+constexpr uint64_t kBackloggedNewStreamUsePercent = 90;
+/// A smaller share of the log's capacity does not count as a backlog.
+constexpr uint64_t kCapacityPerNegligibleBacklog = 32;
+/// A tenant with a backlog may retain this many times the log's free space, so that some remains for the others.
+constexpr uint64_t kTenantBytesPerFreeByte = 2;
+/// A sink repeats within this time that a tenant has no space.
+constexpr Duration kSinkFullTime = 2s;
 
 constexpr std::string_view kStateFullReason = "a stage has no memory for more state; see worker.state_limit_bytes";
 
@@ -76,8 +88,10 @@ double Admission::get_load_limit() const {
   return min_node_count < 2 ? 0.9 : 1 - 1 / static_cast<double>(min_node_count);
 }
 
-std::string_view Admission::check_new_stream(const std::string& tenant) const {
-  if (log_.get_used_bytes() > log_.get_capacity_bytes() / 10 * 9) {
+std::string_view Admission::check_new_stream(const std::string& tenant, uint64_t tenant_backlog_bytes) const {
+  const bool has_backlog = tenant_backlog_bytes > log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
+  if (log_.get_used_bytes() >
+      log_.get_capacity_bytes() / 100 * (has_backlog ? kBackloggedNewStreamUsePercent : kMaxNewStreamUsePercent)) {
     return kLogFullReason;
   }
   if (selector_.is_pipeline_full()) {
@@ -112,7 +126,7 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
   }
   std::string_view reason = is_enabled_ ? check_backlog(stream) : "";
   reason = reason.empty() ? check_route(stream) : reason;
-  return reason.empty() ? check_retained_bytes(stream) : reason;
+  return reason.empty() ? check_retained_bytes(stream, chunk.byte_count) : reason;
 }
 
 std::string_view Admission::check_route(const IngressStream& stream) {
@@ -130,7 +144,7 @@ std::string_view Admission::check_route(const IngressStream& stream) {
   return {};
 }
 
-std::string_view Admission::check_retained_bytes(const IngressStream& stream) {
+std::string_view Admission::check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes) {
   const StreamLog& log = stream.get_log();
   if (log.count_quarantined_bytes() > log_.get_capacity_bytes() / 4) {
     return "the stream's quarantined chunks fill a quarter of the ingress log; see `quarantine delete`";
@@ -140,8 +154,16 @@ std::string_view Admission::check_retained_bytes(const IngressStream& stream) {
     return "a stage cannot write the stream's snapshot, so its chunks stay in the ingress log; see `stream close`";
   }
   const uint64_t retained_bytes = log.get_retained_bytes();
-  if (log_.has_space(log.get_partition(), std::min(kFreeBytesPerRetainedByte * retained_bytes, reserve_bytes))) {
+  if (log_.has_space(log.get_partition(),
+                     std::max(kEntryReservationBytes + get_payload_charge(chunk_bytes),
+                              std::min(kFreeBytesPerRetainedByte * retained_bytes, reserve_bytes)))) {
+    release_reserve(log.get_id());
     return {};
+  }
+  const LogUsage usage = log_.get_usage(log.get_partition());
+  if (stream.get_routes().is_waiting_for_sink() ||
+      usage.used_bytes + chunk_bytes > usage.capacity_bytes / 100 * kMaxReserveUsePercent) {
+    return kLogFullReason;
   }
   // What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log
   // would wait for each other, so the one that retains most gets it alone.
@@ -150,26 +172,38 @@ std::string_view Admission::check_retained_bytes(const IngressStream& stream) {
       now < reserve_user_.end_time) {
     return kLogFullReason;
   }
-  reserve_user_ = {log.get_id(), retained_bytes, now + kMaxRefusalTime};
+  reserve_user_ = {log.get_id(), retained_bytes + chunk_bytes, now + kMaxRefusalTime};
   return {};
 }
 
+void Admission::release_reserve(uint64_t stream_id) {
+  reserve_user_ = reserve_user_.stream_id == stream_id ? ReserveUser{} : reserve_user_;
+}
+
 std::string_view Admission::check_backlog(const IngressStream& stream) const {
-  const RouteController& routes = stream.get_routes();
-  const uint64_t backlog_bytes = stream.get_backlog_bytes();
-  if ((backlog_bytes > get_free_bytes() / 2 && backlog_bytes > log_.get_capacity_bytes() / 32) ||
-      (routes.is_sink_full() && stream.has_pending_chunk() && log_.get_used_bytes() > log_.get_capacity_bytes() / 4)) {
-    return routes.get_problem().empty() ? std::string_view("the stream's backlog is at its limit")
-                                        : routes.get_problem();
+  const LogUsage usage = log_.get_usage(stream.get_log().get_partition());
+  const uint64_t free_bytes = usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
+  const uint64_t negligible_bytes = usage.capacity_bytes / kCapacityPerNegligibleBacklog;
+  if (stream.get_backlog_bytes() > std::max(free_bytes / 2, negligible_bytes)) {
+    const std::string& problem = stream.get_routes().get_problem();
+    return problem.empty() ? std::string_view("the stream's backlog is at its limit") : problem;
   }
-  if (stream.get_tenant_usage().backlog_bytes > kTenantBacklogPerFreeByte * get_free_bytes()) {
+  const TenantUsage& tenant = stream.get_tenant_usage();
+  // These chunks stay until a consumer reads, which may be never.
+  if (tenant.sink_full_time > context_.loop.get_time() - kSinkFullTime && usage.used_bytes > usage.capacity_bytes / 4) {
+    return kSinkFullReason;
+  }
+  if (tenant.backlog_bytes > negligible_bytes && tenant.retained_bytes > kTenantBytesPerFreeByte * free_bytes &&
+      get_space_class(stream) == SpaceClass::kData) {
     return "the tenant's backlog is at its limit";
   }
   return stream.admission.refused_byte_rate && !is_starved(stream) ? "the pipeline is overloaded" : "";
 }
 
-uint64_t Admission::get_free_bytes() const {
-  return log_.get_capacity_bytes() - std::min(log_.get_capacity_bytes(), log_.get_used_bytes());
+SpaceClass Admission::get_space_class(const IngressStream& stream) const {
+  return stream.get_log().get_id() == reserve_user_.stream_id && context_.loop.get_time() < reserve_user_.end_time
+             ? SpaceClass::kRelease
+             : SpaceClass::kData;
 }
 
 bool Admission::is_starved(const IngressStream& stream) const {

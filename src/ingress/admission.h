@@ -29,8 +29,12 @@ class Admission {
       : context_(context), log_(log), selector_(selector), is_enabled_(is_enabled) {}
 
   // These return the reason for a busy reply, or nothing.
-  std::string_view check_new_stream(const std::string& tenant) const;
+  std::string_view check_new_stream(const std::string& tenant, uint64_t tenant_backlog_bytes) const;
   std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled);
+  /// The space that a chunk of `stream` takes after check_chunk has admitted it.
+  SpaceClass get_space_class(const IngressStream& stream) const;
+  /// The stream has finished or is small again, so another may use the state reserve.
+  void release_reserve(uint64_t stream_id);
 
   void record_refused_stream() { retry_end_time_ = context_.loop.get_time() + kMaxRetryTime; }
   /// A stream that opens now may have been refused, and its tap has kept the traffic since.
@@ -60,9 +64,8 @@ class Admission {
 
   /// These two keep every accepted chunk able to finish (I14), so they apply even if admission is disabled.
   std::string_view check_route(const IngressStream& stream);
-  std::string_view check_retained_bytes(const IngressStream& stream);
+  std::string_view check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes);
   std::string_view check_backlog(const IngressStream& stream) const;
-  uint64_t get_free_bytes() const;
   /// Zero unless this shard's CPU is the bottleneck. The backlog is then at the taps, where it cannot be measured.
   Duration get_saturation_time() const { return context_.loop.get_time() - unsaturated_time_; }
   void update_byte_rate_limit(bool is_stage_overloaded);

@@ -57,6 +57,10 @@ class Ingress final : public Role, LogHandler {
     return context_.loop.get_time() < catch_up_end_time_ && has_failover_[partition];
   }
   StreamEpoch create_stream_epoch(PartitionId partition) { return {log_.get_epoch(partition), ++epoch_counter_}; }
+  uint64_t get_backlog_bytes(const std::string& tenant) const {
+    const auto usage = tenant_usages_.find(tenant);
+    return usage == tenant_usages_.end() ? 0 : usage->second->backlog_bytes;
+  }
   /// Null if the name has no stream here. A finished stream is restored from its tombstone, until it is packed again.
   IngressStream* find_latest_stream(const std::string& tenant, const std::string& name);
   /// The generations of a name that this shard remembers, oldest first and ending with `latest`.

@@ -157,7 +157,8 @@ bool IngressRoute::is_checkpoint_due() const {
   if (position.is_closed || is_moving()) {
     return !position.is_closed && !(controller_.is_suspended() && has_completed_barrier());
   }
-  if (!controller_.get_poison_detector().permits_barrier(next_sequence_)) {
+  // A checkpoint would hold log space until the sink takes the results before it.
+  if (controller_.is_waiting_for_sink() || !controller_.get_poison_detector().permits_barrier(next_sequence_)) {
     return false;
   }
   const ReplicatedLog& log = stream_.get_ingress().get_log();
@@ -180,8 +181,9 @@ bool IngressRoute::is_checkpoint_due() const {
   const uint64_t log_age_bytes =
       log.get_written_bytes() - stream_log.find_chunk(checkpoint.position.next_sequence)->log_position;
   const uint64_t max_log_age_bytes = log.get_wrap_bytes() / 10 * (is_after_chunk_ ? 4 : 7);
-  // Without new input, a checkpoint that the log did not store would be the same again.
-  return age >= (next_sequence_ == barrier_sequence_ ? 1s : 100ms) &&
+  // Without new input the checkpoint would be the same again, and repeating it would take the log's bandwidth.
+  const bool is_repeat = next_sequence_ == barrier_sequence_;
+  return age >= (is_repeat ? 1s : 100ms) && (!is_repeat || frees_space(barrier_bytes_, position)) &&
          (log_age_bytes > max_log_age_bytes || !log.has_space(get_partition(), get_state_reserve_bytes(log)));
 }
 
@@ -196,6 +198,10 @@ void IngressRoute::read_feedback() {
     // The caller may be a timer and not the transport, which would close the link.
     controller_.handle_reset({.message = error.what()});
     return;
+  }
+  if (barrier_ && controller_.is_waiting_for_sink() &&
+      barrier_->checkpoint.position.next_sequence > stream_.get_result_count()) {
+    barrier_->writer.reset();
   }
   if (barrier_ && barrier_->is_complete && barrier_->checkpoint.position.next_sequence <= stream_.get_result_count()) {
     log_checkpoint();
@@ -221,22 +227,27 @@ bool IngressRoute::handle_feedback(const ChannelItem& item) {
     barrier_->writer = log.begin_entry(partition, 0, SpaceClass::kRelease);
   } else if (item.type == SectionEnd::kType) {
     barrier_->is_complete = true;
-  } else if (barrier_->writer != nullptr && may_grow_checkpoint(item.bytes.size()) &&
-             barrier_->writer->reserve_space(item.bytes.size())) {
-    barrier_->writer->append(item.bytes);
-    barrier_->checkpoint.byte_count += item.bytes.size();
+    barrier_bytes_ = barrier_->checkpoint.byte_count;
   } else {
-    barrier_->writer.reset();
+    Checkpoint& checkpoint = barrier_->checkpoint;
+    checkpoint.byte_count += item.bytes.size();
+    // Only more input would free a checkpoint that frees little itself, so it may fill only half of the log.
+    const bool is_worth_storing = frees_space(checkpoint.byte_count, checkpoint.position) ||
+                                  log.has_space(partition, log.get_capacity_bytes() / 2);
+    if (barrier_->writer != nullptr && is_worth_storing && barrier_->writer->reserve_space(item.bytes.size())) {
+      barrier_->writer->append(item.bytes);
+    } else {
+      barrier_->writer.reset();
+    }
   }
   return true;
 }
 
-bool IngressRoute::may_grow_checkpoint(size_t size) const {
-  const ReplicatedLog& log = stream_.get_ingress().get_log();
+bool IngressRoute::frees_space(uint64_t checkpoint_bytes, const StreamPosition& position) const {
   const Checkpoint& previous = stream_.get_log().get_checkpoint();
-  const Checkpoint& next = barrier_->checkpoint;
-  const uint64_t released_bytes = previous.byte_count + next.position.byte_count - previous.position.byte_count;
-  return next.byte_count + size <= released_bytes || log.get_used_bytes() + size <= log.get_capacity_bytes() / 2;
+  const uint64_t input_bytes = position.byte_count - previous.position.byte_count;
+  // A move needs its checkpoint, whatever the gain.
+  return checkpoint_bytes <= previous.byte_count + (is_moving() ? input_bytes : input_bytes / 2);
 }
 
 void IngressRoute::log_checkpoint() {
@@ -247,6 +258,7 @@ void IngressRoute::log_checkpoint() {
   } else {
     const double byte_rate = stream_.admission.byte_rate.get_rate(stream_.get_context().loop.get_time());
     stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint, {controller_.get_hops(), byte_rate});
+    stream_.update_tenant_usage();
     ++stream_.get_ingress().get_counters().checkpoint_count;
     stream_.get_ingress().get_counters().checkpoint_bytes += checkpoint.byte_count;
   }

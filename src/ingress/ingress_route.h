@@ -59,9 +59,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   void send_data(const Slice& bytes);
   bool is_moving() const;
   bool is_checkpoint_due() const;
-  /// A checkpoint that is larger than what it releases may fill half of the log. More would leave no space for chunks,
-  /// and nothing but the end of its stream would free it.
-  bool may_grow_checkpoint(size_t size) const;
+  /// Whether a checkpoint of that size at `position` is clearly smaller than the entries that it releases.
+  bool frees_space(uint64_t checkpoint_bytes, const StreamPosition& position) const;
   void log_checkpoint();
   void record_progress();
 
@@ -82,8 +81,9 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   uint64_t marked_count_ = 0;
 
   std::optional<Barrier> barrier_;
-  /// The latest barrier followed this many chunks, and was sent at this time.
+  /// The latest barrier followed this many chunks, gave a checkpoint of this size, and was sent at this time.
   uint64_t barrier_sequence_ = 0;
+  uint64_t barrier_bytes_ = 0;
   TimePoint barrier_time_;
   TimePoint progress_time_;
   bool is_after_chunk_ = false;

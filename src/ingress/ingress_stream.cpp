@@ -34,6 +34,7 @@ IngressStream::~IngressStream() {
   }
   if (tenant_usage_ != nullptr) {
     tenant_usage_->backlog_bytes -= charged_backlog_bytes_;
+    tenant_usage_->retained_bytes -= charged_retained_bytes_;
   }
 }
 
@@ -163,13 +164,16 @@ void IngressStream::set_tap(TapSession* tap) {
 
 bool IngressStream::begin_chunk(const ChunkHeader& header) {
   prefetch_bytes(routes_.get_route(), sizeof(IngressRoute));
-  if (!log_.begin_chunk(header)) {
+  // The end of a stream frees its space, so it must not need any (I14).
+  const bool is_end = header.chunk.is_last && header.chunk.byte_count == 0;
+  if (!log_.begin_chunk(header, is_end ? SpaceClass::kRelease : ingress_.get_admission().get_space_class(*this))) {
     return false;
   }
   const TimePoint now = get_context().loop.get_time();
   admission.chunk_time = now;
   admission.byte_rate.add(header.chunk.byte_count, now);
   admission.established_byte_rate.add(header.chunk.byte_count, now);
+  update_tenant_usage();
   routes_.request_route();
   if (routes_.get_route() != nullptr && header.chunk.byte_count == 0) {
     routes_.get_route()->send_sections();
@@ -181,9 +185,6 @@ void IngressStream::append_fragment(const Slice& fragment) {
   const ChunkInfo& chunk = log_.find_chunk(log_.get_appended_position().next_sequence)->header.chunk;
   const uint64_t offset = chunk.offset + chunk.byte_count - log_.get_missing_bytes();
   log_.append_fragment(fragment);
-  if (!log_.is_receiving()) {
-    update_tenant_usage();
-  }
   BufferPool& pool = get_context().pool;
   cache_.push(offset, pool.retain(Reserve::kForward, fragment));
   if (routes_.get_route() != nullptr) {
@@ -200,6 +201,7 @@ void IngressStream::abandon_chunk() {
     return;
   }
   log_.abandon_chunk();
+  update_tenant_usage();
   cache_.clear();
   // A second attempt at a partly forwarded chunk needs a new stream epoch (I10).
   const IngressRoute* route = routes_.get_route();
@@ -219,8 +221,13 @@ void IngressStream::set_result_count(uint64_t result_count) {
 }
 
 void IngressStream::update_tenant_usage() {
-  const uint64_t backlog_bytes = get_backlog_bytes();
+  // An arriving chunk counts, because many streams can begin theirs before the first is complete.
+  const uint64_t arriving_bytes =
+      log_.is_receiving() ? log_.find_chunk(log_.get_appended_position().next_sequence)->header.chunk.byte_count : 0;
+  const uint64_t backlog_bytes = get_backlog_bytes() + arriving_bytes;
+  const uint64_t retained_bytes = log_.get_retained_bytes() + arriving_bytes;
   tenant_usage_->backlog_bytes += backlog_bytes - std::exchange(charged_backlog_bytes_, backlog_bytes);
+  tenant_usage_->retained_bytes += retained_bytes - std::exchange(charged_retained_bytes_, retained_bytes);
 }
 
 void IngressStream::expect_tap_backlog() {

@@ -29,7 +29,11 @@ struct StreamAdmission {
 
 /// The streams of one tenant on a shard share this.
 struct TenantUsage {
+  /// The sums of IngressStream::get_backlog_bytes and of StreamLog::get_retained_bytes.
   uint64_t backlog_bytes = 0;
+  uint64_t retained_bytes = 0;
+  /// When a sink last had no space for the tenant.
+  std::optional<TimePoint> sink_full_time;
 };
 
 /// A stream on its ingress primary. It takes chunks from a tap session into its log, and tracks their results.
@@ -46,6 +50,7 @@ class IngressStream {
   RouteController& get_routes() { return routes_; }
   const RouteController& get_routes() const { return routes_; }
   const TenantUsage& get_tenant_usage() const { return *tenant_usage_; }
+  void record_full_sink() { tenant_usage_->sink_full_time = get_context().loop.get_time(); }
   void set_tenant_usage(std::shared_ptr<TenantUsage> usage) { tenant_usage_ = std::move(usage); }
 
   /// Starts a stream that was loaded from the log or from its tombstone.
@@ -80,6 +85,8 @@ class IngressStream {
   /// Returns false if the attached route cannot continue, because the stream is aborted.
   bool apply_sink_position(const RouteAttached& attached);
   void set_result_count(uint64_t result_count);
+  /// Follows each change of the log or of the result count.
+  void update_tenant_usage();
   void begin_recovery() { is_recovering_ = true; }
   ChunkBegin make_chunk_begin(const StoredChunk& chunk);
   TrafficClass get_traffic_class() const;
@@ -106,7 +113,6 @@ class IngressStream {
   /// `chunk` is about to be forwarded.
   bool has_caught_up(const StoredChunk& chunk) const;
   void append_last_chunk();
-  void update_tenant_usage();
 
   Ingress& ingress_;
   StreamLog log_;
@@ -125,8 +131,9 @@ class IngressStream {
   /// Set while the stream yields because of its tap's backlog, which lasts at least until then.
   std::optional<TimePoint> tap_catch_up_time_;
   std::shared_ptr<TenantUsage> tenant_usage_;
-  /// This stream's part of TenantUsage::backlog_bytes.
+  /// This stream's parts of the sums in tenant_usage_.
   uint64_t charged_backlog_bytes_ = 0;
+  uint64_t charged_retained_bytes_ = 0;
 
   RouteController routes_;
 };

@@ -177,7 +177,6 @@ bool RouteController::reconcile_with_sink(const RouteAttached& attached) {
   }
   record_results(attached.committed_count);
   has_partial_result_ = attached.has_partial_result;
-  is_sink_full_ = false;
   if (has_old_pipeline() && is_at_checkpoint()) {
     adopt_current_pipeline();
     restart_route();
@@ -195,10 +194,12 @@ void RouteController::handle_progress(const RouteProgress& progress) {
   if (state_ == kReplaying && (has_new_result || stream_.get_backlog_bytes() == 0 || progress.is_waiting_for_space)) {
     transition(kStreaming);
   }
-  is_sink_full_ = progress.is_sink_full;
   is_waiting_for_sink_ = progress.is_waiting_for_space;
-  if (is_waiting_for_sink_ || is_sink_full_) {
+  if (is_waiting_for_sink_) {
     problem_ = kSinkFullReason;
+  }
+  if (progress.is_sink_full) {
+    stream_.record_full_sink();
   }
 }
 
@@ -274,6 +275,8 @@ void RouteController::advance() {
   if (is_attached(state_) && position.is_closed && stream_.get_result_count() == position.next_sequence) {
     if (log_.append_tombstone()) {
       stream_.get_cache().clear();
+      stream_.update_tenant_usage();
+      ingress_.get_admission().release_reserve(log_.get_id());
       hops_ = {};
       problem_.clear();
       transition(kFinished);

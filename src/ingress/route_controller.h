@@ -32,7 +32,6 @@ class RouteController {
   bool has_failed_since_result() const { return failure_count_ > 0; }
   /// The last attempts ended in kFailed.
   bool is_failing() const { return stage_failure_count_ >= kMaxStageFailureCount; }
-  bool is_sink_full() const { return is_sink_full_; }
   bool is_waiting_for_sink() const { return is_waiting_for_sink_; }
   /// The stages have no memory for the stream's state, so its route ends once the accepted chunks have results.
   bool is_suspended() const { return is_suspended_; }
@@ -124,8 +123,7 @@ class RouteController {
   /// After a failure, an idle stream waits for its next chunk, which spreads the reroutes.
   bool is_lazy_ = false;
   bool is_suspended_ = false;
-  /// The sink last said that the tenant has no space, and that this route waits for some.
-  bool is_sink_full_ = false;
+  /// The route waits for space in the sink.
   bool is_waiting_for_sink_ = false;
   /// The sink has pieces of the next result.
   bool has_partial_result_ = false;

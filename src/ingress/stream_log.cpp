@@ -199,11 +199,8 @@ bool StreamLog::release_quarantines() {
   return true;
 }
 
-bool StreamLog::begin_chunk(const ChunkHeader& header) {
-  // The end of a stream frees its space, so it must not need any (I14).
-  const bool is_end = header.chunk.is_last && header.chunk.byte_count == 0;
-  auto writer =
-      log_.begin_entry(partition_, header.chunk.byte_count, is_end ? SpaceClass::kRelease : SpaceClass::kData);
+bool StreamLog::begin_chunk(const ChunkHeader& header, SpaceClass space) {
+  auto writer = log_.begin_entry(partition_, header.chunk.byte_count, space);
   if (writer == nullptr) {
     return false;
   }

@@ -168,7 +168,7 @@ class StreamLog : public WaitListHook<> {
   bool release_quarantines();
 
   /// Needs a writable log. Returns false if it has no space.
-  bool begin_chunk(const ChunkHeader& header);
+  bool begin_chunk(const ChunkHeader& header, SpaceClass space);
   /// Needs a writable log. The last fragment finishes the chunk's entry.
   void append_fragment(const Slice& fragment);
   /// The bytes that the arriving chunk still lacks.

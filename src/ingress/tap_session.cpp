@@ -128,7 +128,9 @@ TapSession::Outcome TapSession::wait_for_partition(PartitionId partition) {
 
 TapSession::Outcome TapSession::create_stream(const OpenStream& request, PartitionId partition,
                                               IngressStream* previous) {
-  if (const std::string_view reason = ingress_.get_admission().check_new_stream(request.tenant); !reason.empty()) {
+  if (const std::string_view reason =
+          ingress_.get_admission().check_new_stream(request.tenant, ingress_.get_backlog_bytes(request.tenant));
+      !reason.empty()) {
     ingress_.get_admission().record_refused_stream();
     return reply_busy(0, reason);
   }

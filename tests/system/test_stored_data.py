@@ -11,7 +11,7 @@ from stored_data import (
     send_rotated_files,
     start_pipe_tap,
 )
-from stream_results import analyze, generate_capture, group_by_stream, remove_positions
+from stream_results import analyze, generate_capture, get_chunks, group_by_stream, remove_positions
 
 RELEASES = ["0.1.0"]
 
@@ -20,6 +20,10 @@ def count_unread_bytes(cluster: Cluster, consumer_name: str) -> int:
     sinks = [node for node in cluster.get_status()["nodes"] if node["role"] == "sink"]
     consumers = [entry for node in sinks for shard in node["status"]["shards"] for entry in shard["role"]["consumers"]]
     return sum(consumer["unread_bytes"] for consumer in consumers if consumer["name"] == consumer_name)
+
+
+def remove_timestamp(event: dict[str, object]) -> dict[str, object]:
+    return {key: value for key, value in event.items() if key != "timestamp"}
 
 
 @pytest.mark.parametrize("map_source", ["etcd", "disks"])
@@ -57,7 +61,12 @@ def test_continues_from_stored_data(start_cluster, tmp_path, release, map_source
 
     for name, chunk_bytes in manifest["chunk_sizes"].items():
         expected = analyze(capture, "--stream", name, "--chunk-bytes", chunk_bytes)
-        assert new_streams.pop((name, 0)) == [event for event in expected if event["sequence"] > 0]
+        stored, new = stored_streams[name, 0], new_streams.pop((name, 0))
+        assert get_chunks(stored + new) == get_chunks(expected)
+        # The release could emit an event one chunk earlier, and gave a flow the time of the packet after its timeout.
+        stored, new, expected = map(remove_positions, (stored, new, expected))
+        assert new == expected[len(stored) :]
+        assert list(map(remove_timestamp, stored)) == list(map(remove_timestamp, expected[: len(stored)]))
     for (name, generation), path in live_inputs.items():
         expected = analyze(path, "--stream", name)
         assert remove_positions(new_streams.pop((name, generation))) == remove_positions(expected)
