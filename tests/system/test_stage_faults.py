@@ -52,14 +52,32 @@ def check_other_stream_and_node_count(cluster: Cluster, capture: Path, dead_coun
     assert count_dead_nodes(cluster) == dead_count
 
 
-@pytest.mark.parametrize("kills_node", [False, True])
-def test_valid_slow_call_has_its_result(start_cluster, capture, kills_node):
+@pytest.mark.parametrize(
+    ("name", "kills_node"), [("slow_finish", False), ("slow_finish", True), ("slower_finish", False)]
+)
+def test_valid_slow_call_has_its_result(start_cluster, capture, name, kills_node):
+    """The slow call takes 3 s. The slower one takes 7 s, which is longer than ingress lets a route stall."""
     cluster = start_cluster(format_config(10))
-    path = start_stream(cluster, capture, "slow_finish")
+    path = start_stream(cluster, capture, name)
     if kills_node:
-        cluster.kill(wait_for_log_line(cluster, "runs slow_finish"))
+        cluster.kill(wait_for_log_line(cluster, f"runs {name}"))
     assert read_stream(cluster, path.name) == analyze(path, *CHUNK_OPTIONS)
     assert count_dead_nodes(cluster) == int(kills_node)
+
+
+def test_hang_costs_one_node_when_the_ingress_primary_fails_before_the_report(start_cluster, capture):
+    cluster = start_cluster(format_config(2))
+    path = start_stream(cluster, capture, "hang_finish")
+    wait_for_log_line(cluster, "runs hang_finish")
+    cluster.kill(
+        *(
+            node["name"]
+            for node in cluster.get_nodes("ingress")
+            if cluster.request(node["name"], "/status")["shards"][0]["role"]["stream_count"] > 0
+        )
+    )
+    assert [event["sequence"] for event in read_stream(cluster, path.name) if event["event_type"] == "error"] == [3]
+    check_other_stream_and_node_count(cluster, capture, 2)
 
 
 def test_pause_of_a_node_does_not_count_towards_the_limit(start_cluster, capture):
