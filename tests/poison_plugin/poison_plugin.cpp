@@ -37,11 +37,13 @@ void run_action(const std::string& stream_name, const std::string& call) {
     overflow_stack(0);
   } else if (action == "exit") {
     std::exit(0);
+  } else if (action == "quit") {
+    std::_Exit(0);
   } else if (action == "hang") {
     std::this_thread::sleep_for(1h);
   } else if (action == "slow" || action == "slower") {
     // A pause of the process does not shorten a sequence of sleeps.
-    for (int count = 0; count < (action == "slow" ? 30 : 70); ++count) {
+    for (int count = 0; count < (action == "slow" ? 30 : 100); ++count) {
       std::this_thread::sleep_for(100ms);
     }
   }

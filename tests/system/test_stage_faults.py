@@ -31,12 +31,16 @@ def read_stream(cluster: Cluster, name: str) -> list[dict]:
     return cluster.read_results(1, "--stream", name)
 
 
+def read_logs(cluster: Cluster) -> dict[str, str]:
+    names = [node["name"] for node in cluster.get_nodes("poison")]
+    return {name: (cluster.directory / f"logs/{name}.log").read_text() for name in names}
+
+
 def wait_for_log_line(cluster: Cluster, text: str) -> str:
     """Returns the name of a node of the plugin that has logged `text`."""
 
     def find_node() -> str | None:
-        names = [node["name"] for node in cluster.get_nodes("poison")]
-        return next((name for name in names if text in (cluster.directory / f"logs/{name}.log").read_text()), None)
+        return next((name for name, log in read_logs(cluster).items() if text in log), None)
 
     return wait_until(find_node, f"a node logs {text!r}")
 
@@ -56,13 +60,16 @@ def check_other_stream_and_node_count(cluster: Cluster, capture: Path, dead_coun
     ("name", "kills_node"), [("slow_finish", False), ("slow_finish", True), ("slower_finish", False)]
 )
 def test_valid_slow_call_has_its_result(start_cluster, capture, name, kills_node):
-    """The slow call takes 3 s. The slower one takes 7 s, which is longer than ingress lets a route stall."""
-    cluster = start_cluster(format_config(10))
+    """The slow call takes 3 s. The slower one takes 10 s, which is longer than ingress lets a route stall."""
+    cluster = start_cluster(format_config(20))
     path = start_stream(cluster, capture, name)
     if kills_node:
         cluster.kill(wait_for_log_line(cluster, f"runs {name}"))
     assert read_stream(cluster, path.name) == analyze(path, *CHUNK_OPTIONS)
     assert count_dead_nodes(cluster) == int(kills_node)
+    if not kills_node:
+        # The call runs once in the node and once in a child process, which no stall timeout interrupts.
+        assert sum(log.count(f"runs {name}") for log in read_logs(cluster).values()) == 2
 
 
 def test_hang_costs_one_node_when_the_ingress_primary_fails_before_the_report(start_cluster, capture):
@@ -78,6 +85,13 @@ def test_hang_costs_one_node_when_the_ingress_primary_fails_before_the_report(st
     )
     assert [event["sequence"] for event in read_stream(cluster, path.name) if event["event_type"] == "error"] == [3]
     check_other_stream_and_node_count(cluster, capture, 2)
+
+
+def test_crash_that_its_node_cannot_report_costs_at_most_two_nodes(start_cluster, capture):
+    cluster = start_cluster(format_config(2))
+    events = read_stream(cluster, start_stream(cluster, capture, "quit_begin").name)
+    assert [event["sequence"] for event in events if event["event_type"] == "error"] == [3]
+    assert count_dead_nodes(cluster) <= 2
 
 
 def test_pause_of_a_node_does_not_count_towards_the_limit(start_cluster, capture):
