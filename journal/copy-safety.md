@@ -44,6 +44,9 @@ has it would also be safe with two wiped disks in those 200 ms, but would make a
   every payload first.
 - Raising `history` with the operator's request also ended the history of partitions whose holders were merely restarting. It now
   rises only when a restore may give up entries.
+- The widened simulator failed about 1% of its schedules that lose the survivor, for three reasons. A kept log that had never been written
+  looked wiped, so a restart of the new backup counted as a second lost disk; a new log now gets an empty file. For the same reason a corrupt,
+  uncommitted tail was not cut off. And a backfill that had met a corrupt entry never ended if the role released that entry before the report.
 
 ## Scrubbing and steps
 

@@ -67,12 +67,12 @@ Doubts collect_doubts(const RoleView& view, const PartitionInfo& partition, std:
     if (had_two_copies ? !is_holder || !was_complete(*holder) : !is_holder && !was_holder) {
       continue;
     }
-    const bool has_restarted = was_holder && retired->incarnation != view.nodes[shard.node].incarnation;
     if (position == nullptr) {
       doubts.silent_nodes.insert(shard.node);
-    } else if (position->state == CopyState::kDamaged || (has_restarted && position->state == CopyState::kEmpty)) {
+    } else if (position->state == CopyState::kDamaged || (was_holder && retired->is_erased) ||
+               shard.index >= view.nodes[shard.node].shards.size()) {
       doubts.erased_nodes.insert(shard.node);
-    } else if (has_restarted) {
+    } else if (was_holder && retired->incarnation != view.nodes[shard.node].incarnation) {
       doubts.restarted_nodes.insert(shard.node);
     }
   }

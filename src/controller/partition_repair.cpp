@@ -89,7 +89,7 @@ class Repair {
     for (const CopyPosition& position : report.positions) {
       if (is_current(position.partition, position.map_epoch)) {
         positions_[{position.partition, reporter}] = &position;
-        list_copy(position.partition, reporter);
+        record_copy(reporter, position);
       }
     }
     for (const CorruptCopy& copy : report.corrupt_copies) {
@@ -113,10 +113,15 @@ class Repair {
     }
   }
 
-  /// A node that was down when it was unlisted still has its copy.
-  void list_copy(PartitionId id, ShardId shard) {
-    PartitionInfo& partition = partitions_[id];
-    if (partition.epoch > 0 && partition.state != PartitionState::kActive && !partition.lists_copy(shard)) {
+  void record_copy(ShardId shard, const CopyPosition& position) {
+    PartitionInfo& partition = partitions_[position.partition];
+    const auto retired = std::ranges::find(partition.retired_holders, shard, &RetiredHolder::shard);
+    if (retired != partition.retired_holders.end()) {
+      if (position.state == CopyState::kEmpty && retired->incarnation != view_.nodes[shard.node].incarnation) {
+        is_changed_ |= !std::exchange(retired->is_erased, true);
+      }
+    } else if (partition.epoch > 0 && partition.state != PartitionState::kActive && !partition.lists_copy(shard)) {
+      // A node that was down when it was unlisted still has its copy.
       partition.retired_holders.push_back({shard});
       is_changed_ = true;
     }
@@ -237,8 +242,7 @@ class Repair {
     }
   }
 
-  /// For a partition that is not active and has no survivor. It stays kLost while a node restarts, because a wiped disk
-  /// looks intact after its second start.
+  /// For a partition that is not active and has no survivor. One that is lost stays so until it is active.
   void apply_verdict(PartitionId id, PartitionInfo& partition) {
     using enum CopyVerdict::Action;
     const std::vector<ReportedCopy> copies = list_reported_copies(id);

@@ -16,7 +16,7 @@ namespace eagerpipe {
 enum class CopyState : uint8_t {
   /// A gapless prefix of the partition's history. A partition that never had an entry is usable too.
   kUsable,
-  /// The log was empty or damaged at start, and does not know the partition.
+  /// The log was wiped or damaged at start, and does not know the partition.
   kEmpty,
   /// It has a gap, because a backfill had not ended, or corrupt entries. Other copies may complete it.
   kIncomplete,

@@ -71,6 +71,10 @@ void Primary::run_tick() {
   links_.run_tick();
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
     for (Replica& replica : partitions_[partition].replicas) {
+      // The corrupt entry has been released, so no report will start a new epoch.
+      if (replica.session && replica.session->has_backfill_failed && !store_.get_partition(partition).has_holes()) {
+        end_session(replica.session);
+      }
       if (!replica.session) {
         start_session(partition, replica);
       }

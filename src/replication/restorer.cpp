@@ -36,8 +36,8 @@ void Restorer::apply_assignment(PartitionId partition, const PartitionInfo* assi
   if (restore.epoch != assignment->epoch) {
     restore = {.epoch = assignment->epoch};
     if (assignment->is_loss_accepted) {
-      restore.verifier = std::make_unique<CopyVerifier>(context_.loop, store_, partition,
-                                                        [this, partition, &restore] { advance_restore(partition, restore); });
+      restore.verifier = std::make_unique<CopyVerifier>(
+          context_.loop, store_, partition, [this, partition, &restore] { advance_restore(partition, restore); });
     }
   }
   // A node that was awaited may be down now.
@@ -162,15 +162,14 @@ void Restorer::advance_restore(PartitionId partition, Restore& restore) {
       return;
     }
   }
-  const bool has_all_offers = std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
-    const ClusterMap& map = context_.map.get();
-    return shard == context_.id || restore.offers.contains(shard) ||
-           (accepts_loss(partition) && (!map.nodes[shard.node].is_running() || map.find_endpoint(shard) == nullptr));
-  });
-  if (has_all_offers && accepts_loss(partition)) {
-    accept_loss(partition, restore);
-  } else if (has_all_offers) {
+  const ClusterMap& map = context_.map.get();
+  if (!accepts_loss(partition)) {
     drop_uncommitted_corrupt_tail(partition, restore);
+  } else if (std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
+               return shard == context_.id || restore.offers.contains(shard) || !map.nodes[shard.node].is_running() ||
+                      map.find_endpoint(shard) == nullptr;
+             })) {
+    accept_loss(partition, restore);
   }
 }
 
@@ -255,16 +254,33 @@ void Restorer::drop_released_corrupt_entries(const Manifest& offer) {
   }
 }
 
-/// An entry commits on two listed copies, so one that no other copy has reached is not committed.
+bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, const EntryFields& entry) const {
+  const PartitionInfo& assignment = get_assignment(entry.partition);
+  const auto retired = std::ranges::find(assignment.retired_holders, shard, &RetiredHolder::shard);
+  const bool was_holder = retired != assignment.retired_holders.end() && retired->last_epoch >= entry.epoch;
+  if (!was_holder && std::ranges::count(assignment.holders, shard, &Holder::shard) == 0) {
+    return false;
+  }
+  const auto offer = restore.offers.find(shard);
+  if (offer == restore.offers.end()) {
+    return true;
+  }
+  const Manifest& manifest = offer->second.manifest;
+  const EntryRun* run = find_run(manifest, entry.index);
+  const bool has_restarted =
+      was_holder && retired->incarnation != offer->second.link->get_primary().primary_incarnation;
+  return (run != nullptr && run->epoch == entry.epoch) || entry.index <= manifest.committed_index ||
+         manifest.gap.contains(entry.index) || (has_restarted && (manifest.is_copy_lost || retired->is_erased));
+}
+
+/// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed.
 void Restorer::drop_uncommitted_corrupt_tail(PartitionId partition, const Restore& restore) {
   const PartitionCopy& copy = store_.get_partition(partition);
   const EntryIndex index = copy.get_corrupt_indexes().empty() ? 0 : *copy.get_corrupt_indexes().begin();
-  const auto ends_before_index = [index](const auto& offer) {
-    const Manifest& manifest = offer.second.manifest;
-    return manifest.last_index < index && !manifest.gap.is_unbounded() && !manifest.is_copy_lost;
-  };
-  if (index > copy.header.committed_index && copy.header.gap.last_index < index &&
-      std::ranges::all_of(restore.offers, ends_before_index)) {
+  if (index > std::max(copy.header.committed_index, copy.header.gap.last_index) &&
+      std::ranges::none_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
+        return shard != context_.id && may_have_acknowledged(restore, shard, copy.find_entry(index)->fields);
+      })) {
     CopyHeader header = copy.header;
     header.last_index = index - 1;
     store_.drop_entries(partition, index, UINT64_MAX);

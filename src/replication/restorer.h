@@ -85,6 +85,7 @@ class Restorer {
   bool needs_entry(const Manifest& offer, EntryIndex valid_index, EntryIndex index, uint32_t epoch) const;
   StepQueue::Result finish_merge(PartitionId partition, Restore& restore, int64_t& budget);
   void drop_released_corrupt_entries(const Manifest& offer);
+  bool may_have_acknowledged(const Restore& restore, ShardId shard, const EntryFields& entry) const;
   void drop_uncommitted_corrupt_tail(PartitionId partition, const Restore& restore);
   void accept_loss(PartitionId partition, const Restore& restore);
 

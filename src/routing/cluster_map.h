@@ -87,12 +87,14 @@ struct RetiredHolder {
   uint64_t incarnation = 0;
   /// The last epoch in which it was a holder.
   uint32_t last_epoch = 0;
+  /// A later process has reported a wiped log, which looks intact after the next start.
+  bool is_erased = false;
 
   bool operator==(const RetiredHolder&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(shard, incarnation, last_epoch);
+    archive(shard, incarnation, last_epoch, is_erased);
   }
 };
 

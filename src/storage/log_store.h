@@ -62,7 +62,7 @@ class LogStore {
   uint64_t get_wrap_bytes() const;
   uint64_t get_copied_bytes() const;
   uint64_t get_scrubbed_bytes() const;
-  /// Whether the log was empty or damaged at start, so that it may once have had a partition that it does not know.
+  /// Whether the log was wiped or damaged at start, so that it may once have had a partition that it does not know.
   bool was_lost_at_start() const { return was_lost_at_start_; }
   const SegmentLog& get_segments() const { return segments_; }
   PayloadReader& get_reader() { return reader_; }

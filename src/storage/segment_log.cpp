@@ -51,7 +51,8 @@ void SegmentLog::prepare_files(bool is_preallocated) {
   const auto free_count = static_cast<size_t>(std::max<int64_t>(get_free_segment_count(), 0));
   // A file that is larger than a segment is left from a higher limit.
   std::erase_if(free_files_, [&, kept_count = size_t{0}](FileId file) mutable {
-    const bool is_surplus = kept_count == free_count || disk_.get_file_size(file) > segment_bytes_;
+    const uint64_t size = disk_.get_file_size(file);
+    const bool is_surplus = kept_count == free_count || size > segment_bytes_ || (is_preallocated && size == 0);
     if (is_surplus) {
       disk_.remove_file(file);
     } else {
@@ -61,6 +62,10 @@ void SegmentLog::prepare_files(bool is_preallocated) {
   });
   while (is_preallocated && free_files_.size() < free_count) {
     disk_.create_file(next_file_, segment_bytes_);
+    free_files_.push_back(next_file_++);
+  }
+  if (segments_.empty() && free_files_.empty()) {
+    disk_.create_file(next_file_, 0);
     free_files_.push_back(next_file_++);
   }
 }

@@ -43,7 +43,8 @@ class SegmentLog {
   SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLayout layout, uint64_t limit_bytes,
              std::function<void()> on_progress);
 
-  /// Removes the free files beyond the limit. With `is_preallocated`, writes all others once.
+  /// Removes the free files beyond the limit. With `is_preallocated`, writes all others once. It leaves at least one
+  /// file, which tells a log that was never written from a wiped one.
   void prepare_files(bool is_preallocated);
 
   /// The body is the concatenation of `parts`. Returns the record's position.

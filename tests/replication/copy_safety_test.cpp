@@ -186,6 +186,40 @@ TEST_F(SlowBackfillTest, PartitionIsLostIfBothLaterHoldersLoseTheirDisks) {
   EXPECT_NE(cluster_.get_assignment(0).history, 0U);
 }
 
+TEST_F(CopySafetyTest, RestartedBackupThatNeverWroteIsNotTakenForWiped) {
+  cluster_.set_impaired(1, true);
+  for (const NodeId node : {2, 3}) {
+    cluster_.get_process(node).process.pause();
+  }
+  cluster_.run_controller();
+  simulation_.run_for(100ms);
+  lose_disk(0);
+  cluster_.start_node(0);
+  restart_node(2);
+  restart_node(3);
+  expect_two_complete_copies();
+}
+
+TEST_F(CopySafetyTest, DamagedEntryThatANewBackupNeverGotIsNoLoss) {
+  cluster_.get_process(1).process.pause();
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
+  simulation_.run_for(10ms);
+  ASSERT_TRUE(cluster_.damage_payload(0, kEntryCount + 1));
+  cluster_.stop_node(1, true);
+  cluster_.run_controller();
+  cluster_.start_node(1);
+  expect_two_complete_copies();
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount);
+}
+
+TEST_F(SlowBackfillTest, BackfillEndsIfACorruptEntryIsReleasedBeforeItIsReported) {
+  ASSERT_TRUE(cluster_.damage_payload(0, 1));
+  impair_node(1);
+  ASSERT_TRUE(simulation_.run_until([this] { return !cluster_.get_report(0).corrupt_copies.empty(); }));
+  write_and_commit({.key = 0, .releases = kEarlierEntries});
+  expect_two_complete_copies();
+}
+
 TEST_F(CopySafetyTest, DamagedBackupAndSilentPrimaryLoseNothing) {
   ASSERT_TRUE(cluster_.damage_payload(1, 3));
   cluster_.get_process(0).process.pause();
