@@ -46,7 +46,7 @@ bool ChunkCutter::scan_records() {
     const CaptureFramer::Record record = framer_.measure(prefix);
     if (record.kind == CaptureFramer::Kind::kInvalid) {
       is_damaged_ = true;
-    } else if (boundary_ > start_ && boundary_ - start_ + record.size > chunk_bytes_) {
+    } else if (const size_t size = taken_bytes_ + boundary_ - start_; size > 0 && size + record.size > chunk_bytes_) {
       return true;
     } else if (record.size > end_ - boundary_) {
       break;
@@ -57,7 +57,8 @@ bool ChunkCutter::scan_records() {
   }
   is_damaged_ |= is_finished_;
   if (is_damaged_) {  // What follows is not whole records, so any cut will do.
-    boundary_ = std::max(boundary_, std::min(end_, start_ + chunk_bytes_));
+    boundary_ =
+        std::max(boundary_, std::min(end_, start_ + chunk_bytes_ - std::min<size_t>(taken_bytes_, chunk_bytes_)));
     return boundary_ < end_;
   }
   return false;
@@ -67,6 +68,7 @@ ChunkCutter::Chunk ChunkCutter::cut(bool is_last) {
   const Chunk chunk{ByteView(buffer_).subspan(start_, boundary_ - start_), offset_, is_last};
   offset_ += chunk.bytes.size();
   start_ = boundary_;
+  taken_bytes_ = 0;
   has_returned_last_ = is_last;
   return chunk;
 }
@@ -81,11 +83,17 @@ std::optional<ChunkCutter::Chunk> ChunkCutter::take_chunk() {
   return std::nullopt;
 }
 
-std::optional<ChunkCutter::Chunk> ChunkCutter::flush() {
+std::optional<ChunkCutter::Chunk> ChunkCutter::take_part() {
   if (auto chunk = take_chunk()) {
     return chunk;
   }
-  return boundary_ > start_ ? std::optional(cut(false)) : std::nullopt;
+  if (boundary_ == start_) {
+    return std::nullopt;
+  }
+  const size_t taken_bytes = taken_bytes_ + boundary_ - start_;
+  const Chunk part = cut(false);
+  taken_bytes_ = taken_bytes;
+  return part;
 }
 
 }  // namespace eagerpipe

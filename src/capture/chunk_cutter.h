@@ -12,9 +12,9 @@ inline constexpr uint32_t kDefaultChunkBytes = 4'000'000;
 
 /// Cuts a capture into chunks at record boundaries, as its bytes arrive.
 ///
-/// A chunk is the longest run of whole records of at most `chunk_bytes`; a larger record is a chunk of its own. Unless
-/// flush() is used, the cuts do not depend on how the bytes arrive. Input that is not a capture, or follows a corrupt
-/// record, is cut every `chunk_bytes` and passed on, so that the reassembly stage reports it.
+/// A chunk is the longest run of whole records of at most `chunk_bytes`; a larger record is a chunk of its own. The
+/// cuts do not depend on how the bytes arrive. Input that is not a capture, or follows a corrupt record, is cut every
+/// `chunk_bytes` and passed on, so that the reassembly stage reports it.
 ///
 /// The bytes of a returned chunk are valid until the next call of get_space() or append().
 class ChunkCutter {
@@ -41,8 +41,9 @@ class ChunkCutter {
   /// Returns the next full chunk, if there is one. Call it until it returns nothing.
   std::optional<Chunk> take_chunk();
 
-  /// For a flush timer: returns the next full chunk or else the whole records so far, if there are any.
-  std::optional<Chunk> flush();
+  /// Like take_chunk, but it also returns the whole records of a chunk that is not full yet. Later calls return the
+  /// rest of that chunk, which may be empty, so no part spans a cut.
+  std::optional<Chunk> take_part();
 
   /// Returns the bytes of the chunk that was returned last, without a copy if they fill most of the buffer.
   Bytes extract_bytes(const Chunk& chunk);
@@ -65,6 +66,8 @@ class ChunkCutter {
   size_t start_ = 0;
   size_t boundary_ = 0;
   size_t end_ = 0;
+  /// What take_part has returned of the current chunk.
+  size_t taken_bytes_ = 0;
   uint64_t offset_ = 0;
   bool is_damaged_ = false;
   bool is_finished_ = false;

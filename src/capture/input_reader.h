@@ -1,46 +1,60 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
-#include "eagerpipe/bytes.h"
+#include "base/file_descriptor.h"
+#include "capture/decompressor.h"
 
 namespace eagerpipe {
 
 /// Reads a file or a pipe, and decompresses it if its content starts as gzip or zstd.
+///
+/// Reading throws Error (kBadInput) if it fails or compressed data is corrupt or truncated; every byte before the
+/// damage was returned by then.
 class InputReader {
  public:
+  /// Stores the next bytes of a file and returns their number; 0 at its present end.
+  using RawReader = std::function<size_t(MutableByteView destination)>;
+
   /// `path` "-" is stdin. Throws Error (kBadInput) if it cannot be opened. Reads nothing yet.
   explicit InputReader(const std::string& path);
-  /// Reads a duplicate of `descriptor`. Messages call it `name`.
-  InputReader(std::string name, int descriptor);
-  ~InputReader();
+  /// Messages call the input `name`.
+  InputReader(std::string name, FileDescriptor descriptor);
+  /// Reads a file that may grow, so reading may continue after its end, and truncation is no error.
+  InputReader(std::string name, RawReader read_growing_file);
 
-  /// Waits for at least one byte, and returns the number stored; 0 at the end of the input. Throws Error (kBadInput) if
-  /// reading fails or compressed data is corrupt or truncated; every byte before the damage was returned by then.
+  /// Waits for at least one byte, and returns the number stored; 0 at the end of the input.
   size_t read(MutableByteView destination);
+  /// Like read, but it reads the descriptor at most once, and returns nothing if that gives no output yet.
+  std::optional<size_t> read_once(MutableByteView destination);
 
-  /// Waits at most `timeout_ms` (-1: without limit), and returns whether there is input for read().
-  bool wait_until_readable(int timeout_ms) const;
-
-  bool is_regular_file() const;
-
-  class Decompressor;
+  /// read_once would not read the descriptor.
+  bool has_buffered_input() const { return is_format_known_ && (!unread_.empty() || may_have_output_); }
+  /// The input so far ends inside compressed data.
+  bool is_inside_frame() const { return decompressor_ != nullptr && !decompressor_->is_between_frames; }
+  int get_descriptor() const { return descriptor_.get(); }
+  /// The bytes that were read, before decompression.
+  uint64_t get_raw_bytes() const { return raw_bytes_; }
 
  private:
   size_t read_raw(MutableByteView destination);
-  bool refill();
-  void detect_format();
-  size_t read_compressed(MutableByteView destination);
+  /// Returns false at the end of a growing file that is too short to tell.
+  bool detect_format();
+  std::optional<size_t> read_compressed(MutableByteView destination);
 
-  std::string path_;
-  int descriptor_;
+  std::string name_;
+  FileDescriptor descriptor_;
+  RawReader read_growing_file_;
+  uint64_t raw_bytes_ = 0;
   bool is_format_known_ = false;
   std::unique_ptr<Decompressor> decompressor_;
   Bytes buffer_;
   /// The part of buffer_ that is not yet consumed.
   ByteView unread_;
-  /// The decompressor filled its last destination, so it may have more output without more input.
+  /// The decompressor filled its last destination or failed, so it has more to tell without more input.
   bool may_have_output_ = false;
 };
 

@@ -1,11 +1,9 @@
 #include <atomic>
-#include <cstdlib>
 #include <filesystem>
 #include <set>
 
 #include <fmt/core.h>
 #include <malloc.h>
-#include <xxhash.h>
 
 #include "base/files.h"
 #include "capture/input_reader.h"
@@ -36,18 +34,6 @@ struct SendOptions {
   SendSettings settings;
 };
 
-/// A spool belongs to one cluster, which its path identifies even while it is unreachable.
-fs::path get_default_spool_directory(const fs::path& cluster) {
-  const char* const state_home = std::getenv("XDG_STATE_HOME");
-  const char* const home = std::getenv("HOME");
-  // The XDG specification says to ignore an empty or relative value.
-  const fs::path root = state_home != nullptr && state_home[0] == '/' ? fs::path(state_home)
-                        : home != nullptr                             ? fs::path(home) / ".local/state"
-                                                                      : fs::path(".");
-  const std::string key = fs::canonical(cluster);
-  return root / "eagerpipe/spool" / fmt::format("{:016x}", XXH64(key.data(), key.size(), 0));
-}
-
 Address require_address(const std::string& text) {
   const std::optional<Address> address = parse_host_and_port(text);
   if (!address) {
@@ -67,7 +53,6 @@ SendInput open_path(const std::string& path, bool is_followed) {
   const fs::file_status status = fs::status(path == "-" ? "/dev/stdin" : path, ignored);
   if (fs::is_directory(status)) {
     input.live_input = open_directory_input(path, is_followed);
-    input.is_resumable = is_followed;
   } else if (fs::is_other(status) || (path == "-" && !fs::is_regular_file(status))) {
     input.live_input = open_pipe_input(path);
   } else {
@@ -109,6 +94,7 @@ void assign_stream_names(std::vector<SendInput>& inputs, const std::string& stre
       throw Error(ExitCode::kUsage, fmt::format("--stream names one input, but there are {}", inputs.size()));
     }
     inputs[0].stream_name = stream_name;
+    inputs[0].has_default_name = false;
   }
   std::set<std::string_view> names;
   for (const SendInput& input : inputs) {
@@ -135,15 +121,12 @@ void run_send(const SendOptions& options) {
   settings.flush_interval = std::chrono::milliseconds(options.flush_interval_ms);
   settings.max_bytes_per_s = options.rate_mbit_s * 1e6 / 8;
   settings.timeout = from_seconds(options.timeout_s);
-  if (settings.spool_directory.empty()) {
-    settings.spool_directory = get_default_spool_directory(options.cluster);
-  }
   raise_descriptor_limit();
   // A tap of files only can simply be killed, because a rerun resumes.
-  if (std::ranges::any_of(inputs, [](const SendInput& input) { return input.live_input != nullptr; })) {
+  if (std::ranges::any_of(inputs, [](const SendInput& input) { return input.live_input.has_value(); })) {
     catch_stop_signals();
   }
-  const ExitCode exit_code = SendJob(config, settings, std::move(inputs), get_stop_flag()).run();
+  const ExitCode exit_code = SendJob(options.cluster, config, settings, std::move(inputs), get_stop_flag()).run();
   if (exit_code != ExitCode::kSuccess) {
     throw Error(exit_code, "not every input was sent intact");
   }

@@ -20,6 +20,7 @@ constexpr size_t kMinPacedPieceBytes = 4U << 10;
 constexpr Duration kMinRetryHoldTime = 4ms;
 constexpr Duration kMaxRetryHoldTime = 100ms;
 constexpr int kMaxChunkTimeoutFactor = 16;
+constexpr Duration kNameInUseRetryDelay = 250ms;
 
 }  // namespace
 
@@ -242,6 +243,14 @@ void TapStream::on_reply(MessageType type, ByteView body) {
 }
 
 void TapStream::handle_opened(const StreamOpened& opened) {
+  if (opened.is_in_use) {
+    request_.generation = kLatestGeneration;
+    state_ = State::kOpenRefused;
+    timer_.start_after(kNameInUseRetryDelay);
+    wait_reason_ = "another tap is sending a stream of this name";
+    handler_.on_name_in_use(opened);
+    return;
+  }
   const uint64_t next_sequence = opened.position.next_sequence;
   const bool is_reconnect = std::exchange(request_.is_reconnect, true);
   request_.generation = opened.generation;

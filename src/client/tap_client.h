@@ -43,6 +43,9 @@ class TapStreamHandler {
   /// Once, and once after each open_next_generation; never for a reconnect. Sending starts at `opened.position`,
   /// unless that is closed.
   virtual void on_opened(const StreamOpened& opened) = 0;
+  /// Only with set_exclusive: another tap is sending the name. The stream retries by itself, with the latest
+  /// generation.
+  virtual void on_name_in_use(const StreamOpened& /*opened*/) {}
   /// Starts an attempt to send chunk `sequence`, which follows the previous one or, for a resend, is any that is not
   /// accepted. Every attempt has the same header and bytes. If it returns nothing, the stream waits for wake().
   virtual std::optional<TapChunk> start_chunk(uint64_t sequence) = 0;
@@ -101,6 +104,8 @@ class TapStream final : private SenderHandler {
   TapStream& operator=(const TapStream&) = delete;
   ~TapStream() override;
 
+  /// Before the stream opens: it displaces no running tap, and StreamOpened lists the name's generations.
+  void set_exclusive() { request_.is_exclusive = true; }
   /// Says that the handler has a new chunk, or more bytes of the started one.
   void wake();
   /// After on_opened: leaves the opened generation, which ingress closes, and creates the next.

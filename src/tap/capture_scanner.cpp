@@ -22,6 +22,9 @@ size_t CaptureScanner::scan(ByteView chunk) {
       break;
     }
     rest = rest.subspan(record.size);
+    if (first_packet_end_ == 0 && packet_count_ > 0) [[unlikely]] {
+      first_packet_end_ = valid_bytes_ + chunk.size() - rest.size();
+    }
   }
   append_bytes(damaged_prefix_, rest.first(std::min(rest.size(), kPrefixBytes - damaged_prefix_.size())));
   valid_bytes_ += chunk.size() - rest.size();
@@ -33,6 +36,7 @@ bool CaptureScanner::scan_record(CaptureFramer::Record record, const uint8_t* by
   CapturedPacket packet;
   const Outcome outcome = parser_.parse(record, bytes, packet);
   if (outcome == Outcome::kPacket) [[likely]] {
+    ++packet_count_;
     time_ns_ = packet.time_ns == CapturedPacket::kNoTime ? time_ns_ : packet.time_ns;
   } else if (outcome != Outcome::kMetadata) {
     is_block_corrupt_ = outcome != Outcome::kUnknownInterface;

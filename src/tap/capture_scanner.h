@@ -21,6 +21,11 @@ class CaptureScanner {
   const Bytes& get_preamble() const { return preamble_; }
   /// Of the latest packet; 0 before the first.
   int64_t get_time_ns() const { return time_ns_; }
+  uint64_t get_packet_count() const { return packet_count_; }
+  /// The offset after the first packet; 0 before it.
+  uint64_t get_first_packet_end() const { return first_packet_end_; }
+  /// Some bytes were not whole, valid records.
+  bool has_damage() const { return !damaged_prefix_.empty(); }
 
  private:
   bool scan_record(CaptureFramer::Record record, const uint8_t* bytes);
@@ -28,6 +33,8 @@ class CaptureScanner {
   CaptureParser parser_;
   Bytes preamble_;
   int64_t time_ns_ = 0;
+  uint64_t packet_count_ = 0;
+  uint64_t first_packet_end_ = 0;
   uint64_t valid_bytes_ = 0;
   /// The first bytes after the valid records, up to CaptureFramer::kPrefixBytes.
   Bytes damaged_prefix_;

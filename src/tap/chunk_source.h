@@ -2,26 +2,46 @@
 
 #include <cstdint>
 #include <optional>
-#include <string>
 
 #include "eagerpipe/bytes.h"
 
 namespace eagerpipe {
 
+/// A point between two chunks of an input.
+struct InputPosition {
+  /// Increases with each chunk or fragment of a spool.
+  uint64_t index = 0;
+  uint64_t offset = 0;
+  /// What ChunkHeader::stream_checksum says of all before this point, whichever generations hold it. So a generation's
+  /// position names the input that it came from (I15).
+  uint64_t checksum = 0;
+  /// The packets before this point, with the dropped ones.
+  uint64_t packet_count = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(index, offset, checksum, packet_count);
+  }
+};
+
 /// A chunk as it was cut from an input, before it has a sequence in a stream.
 struct InputChunk {
   Bytes bytes;
-  /// The position in the input, and the stream checksum of all before it. Only a source's first chunk needs the latter.
-  uint64_t offset = 0;
-  uint64_t prior_checksum = 0;
+  InputPosition start;
+  InputPosition end;
   /// The file header and interface descriptions that a stream needs if it starts with this chunk.
   Bytes preamble;
   /// As in ChunkInfo.
-  uint32_t dropped_packet_count = 0;
+  uint64_t dropped_packet_count = 0;
   int64_t time_ns = 0;
   bool is_last = false;
-  /// Identifies the chunk to ChunkSource::release.
-  uint64_t id = 0;
+  /// The input is never read twice, so its checksum is not of its bytes. It counts fragments from a random number.
+  bool is_numbered = false;
+  /// An earlier sender had this chunk.
+  bool may_be_accepted = false;
+  /// The chunk stands for damaged or missing fragments of a spool. It has no bytes, and their packets are dropped.
+  /// `preamble` is that of what follows.
+  bool is_gap = false;
 };
 
 /// The chunks of one stream. Methods throw Error if the source cannot continue.
@@ -31,14 +51,14 @@ class ChunkSource {
 
   /// Returns nothing if a live source has no further chunk yet, or if the source is exhausted.
   virtual std::optional<InputChunk> read_chunk() = 0;
-  /// Reading starts again at the oldest chunk that is not released; for a file, at its start.
+  /// Like read_chunk, but for comparison only, and it ends wherever a chunk of an earlier sender may have ended.
+  virtual std::optional<InputChunk> read_fragment() { return read_chunk(); }
+  /// Reading starts again at the released position; for a file, at its start.
   virtual void rewind() = 0;
-  /// The source may forget this chunk and all before it.
-  virtual void release(uint64_t /*chunk_id*/) {}
+  /// The source may forget all before `position`, which is the start or end of a chunk or fragment.
+  virtual void release(const InputPosition& /*position*/) {}
 
-  /// The chunks were left by a process that was killed, so the first ones may be accepted already.
-  virtual bool is_recovered() const { return false; }
-  /// A recovered source has no further chunk, although none was the last.
+  /// No further chunk comes, although none was the last.
   virtual bool is_exhausted() const { return false; }
   /// No further chunk comes until some are released.
   virtual bool is_full() const { return false; }

@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "capture/chunk_cutter.h"
 #include "capture/input_reader.h"
+#include "client/stream_checksum.h"
 #include "tap/capture_scanner.h"
 
 namespace eagerpipe {
@@ -18,6 +19,7 @@ struct FileSource::OpenFile {
   InputReader reader;
   ChunkCutter cutter;
   CaptureScanner scanner;
+  InputPosition position;
 };
 
 FileSource::FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_scarce)
@@ -39,8 +41,11 @@ std::optional<InputChunk> FileSource::read_chunk() {
     }
     size > 0 ? file_->cutter.commit(size) : file_->cutter.finish();
   }
+  InputChunk chunk{.start = file_->position, .preamble = file_->scanner.get_preamble(), .is_last = cut->is_last};
   file_->scanner.scan(cut->bytes);
-  InputChunk chunk{.bytes = file_->cutter.extract_bytes(*cut), .offset = cut->offset, .is_last = cut->is_last};
+  chunk.end = file_->position = {.offset = cut->offset + cut->bytes.size(),
+                                 .checksum = extend_stream_checksum(chunk.start.checksum, cut->offset, cut->bytes)};
+  chunk.bytes = file_->cutter.extract_bytes(*cut);
   if (chunk.is_last) {
     if (const std::string damage = file_->scanner.describe_damage(); damage_.empty() && !damage.empty()) {
       damage_ = path_ + ": " + damage;

@@ -15,7 +15,7 @@ class InputSender;
 /// Gives the senders turns to read their sources, so that the loop stays responsive and their memory is bounded.
 class ReadScheduler {
  public:
-  explicit ReadScheduler(EventLoop& loop) : task_(loop, [this] { run_turns(); }) {}
+  explicit ReadScheduler(EventLoop& loop) : loop_(loop), task_(loop, [this] { run_turns(); }) {}
 
   struct Counters {
     /// Changes with any progress.
@@ -31,21 +31,44 @@ class ReadScheduler {
 
   void run_turns();
 
+  EventLoop& loop_;
   std::deque<InputSender*> queue_;
   uint64_t buffered_bytes_ = 0;
   Task task_;
 };
 
-/// Sends one source as a stream. It skips what the latest generation has accepted if that is a prefix of the source,
-/// and otherwise creates the next generation. It keeps chunks in memory until they are accepted.
+/// Sends a source up to its next last chunk. It skips what the stream's generations have accepted, and sends the rest
+/// to the latest if that ends there and is open, and otherwise to a new one. It keeps chunks in memory until they are
+/// accepted.
 class InputSender final : private TapStreamHandler {
  public:
-  /// Called once, with the failure if there is one. It must not destroy the sender.
-  using EndHandler = std::function<void(const std::optional<Error>& failure)>;
+  enum class Outcome : uint8_t {
+    kSent,
+    kFailed,
+    /// The generation ended early. Another sender can continue with the source.
+    kInterrupted,
+    /// Another tap keeps sending the name. Another sender can continue with the source, under another name.
+    kNameInUse,
+  };
 
-  /// `max_bytes_per_s` is 0 for no limit.
-  InputSender(TapClient& client, ReadScheduler& scheduler, ChunkSource& source, const StreamInfo& stream,
-              double max_bytes_per_s, EndHandler handle_end);
+  struct Options {
+    StreamInfo stream;
+    /// 0 for no limit.
+    double max_bytes_per_s = 0;
+    /// The source is no regular file.
+    bool is_live = false;
+    /// Permits kNameInUse; otherwise the sender waits for the other tap.
+    bool may_change_name = false;
+    /// As in PrefixVerifier; save_head gets its next value.
+    Bytes known_head;
+    std::function<void(ByteView head)> save_head;
+    /// The sender continues after it.
+    std::function<void(const Error& failure)> report_failure;
+    /// Called once; `failure` is set with kFailed and kInterrupted. It must not destroy the sender.
+    std::function<void(Outcome outcome, const std::optional<Error>& failure)> handle_end;
+  };
+
+  InputSender(TapClient& client, ReadScheduler& scheduler, ChunkSource& source, Options options);
   ~InputSender() override;
 
   /// Says that the source may have a new chunk.
@@ -61,37 +84,60 @@ class InputSender final : private TapStreamHandler {
   struct PendingChunk {
     ChunkHeader header;
     Bytes bytes;
-    uint64_t source_id = 0;
+    InputPosition end;
   };
 
   void on_opened(const StreamOpened& opened) override;
+  void on_name_in_use(const StreamOpened& opened) override;
   std::optional<TapChunk> start_chunk(uint64_t sequence) override;
   size_t read_chunk(MutableByteView destination) override;
   void on_accepted(uint64_t next_sequence) override;
   void on_busy(const Busy& busy) override;
   void on_refused(const StreamRefused& refusal) override;
 
-  /// Returns the number of bytes that it read.
+  /// These return the number of bytes that they read.
   size_t run_turn();
-  void handle_empty_source();
-  void verify_chunk(InputChunk chunk);
-  void start_next_generation();
+  size_t verify_fragment();
+  size_t send_chunk();
+
+  void start_verification(const StreamOpened& opened);
+  void apply_verdict(PrefixVerifier::Verdict verdict, bool is_input_complete);
+  void report_uncertainty();
+  /// Removes what is before resume_offset_. Returns false if nothing is left.
+  bool skip_accepted_bytes(InputChunk& chunk) const;
+  void extend_head(const InputChunk& chunk);
   void enqueue_chunk(InputChunk chunk);
   void release_memory(size_t byte_count);
-  void end(const std::optional<Error>& failure = {});
+  void end(Outcome outcome = Outcome::kSent, const std::optional<Error>& failure = {});
+  std::string describe(std::string_view message) const;
 
   ReadScheduler& scheduler_;
   ChunkSource& source_;
-  std::string name_;
-  double max_bytes_per_s_;
-  EndHandler handle_end_;
+  Options options_;
   State state_ = State::kOpening;
   bool is_queued_ = false;
+  uint32_t generation_ = 0;
+  std::optional<TimePoint> in_use_time_;
+  /// The verification only finds where a sender under another name must start.
+  bool is_leaving_ = false;
 
   std::optional<PrefixVerifier> verifier_;
-  /// The last chunk that the verifier has passed.
-  uint64_t verified_id_ = 0;
-  bool has_released_unverified_ = false;
+  /// The end of the fragments that the verifier has passed, and of those that a full source had to release unverified.
+  InputPosition verified_position_;
+  std::optional<InputPosition> discarded_position_;
+  /// A repetition does not pause within its head, and new input must not wait until it has one.
+  Timer head_timer_;
+  bool is_head_overdue_ = false;
+  Bytes head_;
+  size_t saved_head_bytes_ = 0;
+
+  uint64_t resume_offset_ = 0;
+  /// The opened generation cannot take the rest. The next one is opened only if there is a rest.
+  bool needs_next_generation_ = false;
+  bool is_opening_next_generation_ = false;
+  /// The last chunk was a gap without a preamble.
+  bool needs_preamble_ = false;
+  uint64_t unsent_dropped_count_ = 0;
 
   /// The end of the pending chunks, and the first of them that was never started.
   StreamPosition position_;

@@ -9,24 +9,26 @@
 
 #include "base/error.h"
 #include "tap/live_input.h"
+#include "tap/stream_capture.h"
 
 namespace eagerpipe {
 namespace {
+
+using Clock = std::chrono::steady_clock;
 
 constexpr int kSnapshotBytes = 262'144;
 constexpr int kKernelBufferBytes = 64 << 20;
 /// The kernel hands over a block of packets at the latest after this time.
 constexpr int kBlockTimeoutMs = 10;
-constexpr int kMaxBatchPacketCount = 4096;
 constexpr uint32_t kRawIpLinkType = 101;
 constexpr Duration kStatisticsInterval = 100ms;
 
 template <size_t WordCount>
-void write_record(SpoolWriter& writer, const std::array<uint32_t, WordCount>& header, ByteView body) {
-  const MutableByteView space = writer.get_space(sizeof header + body.size());
+void write_record(StreamCapture& capture, const std::array<uint32_t, WordCount>& header, ByteView body) {
+  const MutableByteView space = capture.get_space(sizeof header + body.size());
   std::memcpy(space.data(), header.data(), sizeof header);
   std::copy_n(body.data(), body.size(), space.data() + sizeof header);
-  writer.commit(space.size());
+  capture.commit(space.size());
 }
 
 class InterfaceCapture {
@@ -53,25 +55,29 @@ class InterfaceCapture {
 
   void run(const LiveContext& context) {
     SpoolWriter& writer = context.writer;
+    StreamCapture capture(writer, StreamCapture::Kind::kInterface);
     const int data_link = pcap_datalink(handle_.get());
     const uint32_t link_type = data_link == DLT_RAW ? kRawIpLinkType : data_link;
-    writer.start_file(false);
     // Nanoseconds, version 2.4.
-    write_record(writer, std::array<uint32_t, 6>{0xa1b23c4d, 0x00040002, 0, 0, kSnapshotBytes, link_type}, {});
-    // After a request to stop, the kernel's last block is still read.
-    for (TimePoint stop_time = TimePoint::max(), next_count_time; std::chrono::steady_clock::now() < stop_time;) {
-      pollfd request{.fd = pcap_get_selectable_fd(handle_.get()), .events = POLLIN};
-      ::poll(&request, 1, writer.run_timers());
-      read_packets(writer);
-      const TimePoint now = std::chrono::steady_clock::now();
-      if (now >= next_count_time) {
+    write_record(capture, std::array<uint32_t, 6>{0xa1b23c4d, 0x00040002, 0, 0, kSnapshotBytes, link_type}, {});
+    for (TimePoint next_count_time; !context.is_stopping;) {
+      if (writer.has_space()) {
+        wait_for_packets(writer.run_timers());
+        if (read_packets(capture, writer.get_read_bytes()) == 0) {
+          capture.handle_idle_input();
+        }
+      } else {
+        writer.wait_for_release();
+      }
+      // While the spool is full, the count would otherwise fill it further.
+      if (const TimePoint now = Clock::now(); now >= next_count_time && writer.has_space()) {
         count_dropped_packets(writer);
         next_count_time = now + kStatisticsInterval;
       }
-      stop_time = context.is_stopping ? std::min(stop_time, now + kStatisticsInterval) : stop_time;
     }
+    read_buffered_packets(capture, writer);
     count_dropped_packets(writer);
-    writer.end_file(true);
+    capture.finish(true);
   }
 
  private:
@@ -86,18 +92,46 @@ class InterfaceCapture {
     }
   }
 
-  void read_packets(SpoolWriter& writer) {
-    for (int count = 0; count < kMaxBatchPacketCount; ++count) {
+  void wait_for_packets(int timeout_ms) const {
+    pollfd request{.fd = pcap_get_selectable_fd(handle_.get()), .events = POLLIN};
+    ::poll(&request, 1, timeout_ms);
+  }
+
+  /// Spools packets until there is none or they have `max_bytes`, and returns their bytes.
+  size_t read_packets(StreamCapture& capture, size_t max_bytes) {
+    size_t size = 0;
+    while (size < max_bytes) {
       pcap_pkthdr* header = nullptr;
       const uint8_t* bytes = nullptr;
       const int status = pcap_next_ex(handle_.get(), &header, &bytes);
-      require(status);
-      if (status == 0) {
-        return;
+      if (status <= 0) {
+        capture.write_records();
+        require(status);
+        return size;
       }
       const std::array<uint32_t, 4> record{static_cast<uint32_t>(header->ts.tv_sec),
                                            static_cast<uint32_t>(header->ts.tv_usec), header->caplen, header->len};
-      write_record(writer, record, {bytes, header->caplen});
+      write_record(capture, record, {bytes, header->caplen});
+      size += sizeof record + header->caplen;
+    }
+    capture.write_records();
+    return size;
+  }
+
+  /// Spools what the kernel had at the request to stop, which libpcap's statistics do not count as dropped. That is at
+  /// most its buffer, so the spool's limit does not apply.
+  void read_buffered_packets(StreamCapture& capture, const SpoolWriter& writer) {
+    const TimePoint last_block_time = Clock::now() + kStatisticsInterval;
+    for (size_t total_bytes = 0; total_bytes < kKernelBufferBytes;) {
+      const bool is_last_block_ready = Clock::now() >= last_block_time;
+      const size_t size = read_packets(capture, writer.get_read_bytes());
+      total_bytes += size;
+      if (size < writer.get_read_bytes()) {
+        if (is_last_block_ready) {
+          return;
+        }
+        wait_for_packets(kBlockTimeoutMs);
+      }
     }
   }
 
@@ -117,9 +151,8 @@ class InterfaceCapture {
 }  // namespace
 
 LiveInput open_interface_input(const std::string& name, const std::string& filter) {
-  return [capture = std::make_shared<InterfaceCapture>(name, filter)](const LiveContext& context) {
-    capture->run(context);
-  };
+  const auto capture = std::make_shared<InterfaceCapture>(name, filter);
+  return {LiveInput::Kind::kUnique, [capture](const LiveContext& context) { capture->run(context); }};
 }
 
 }  // namespace eagerpipe

@@ -1,103 +1,141 @@
 #include "tap/live_input.h"
 
-#include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <list>
 #include <thread>
 
 #include <fmt/core.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
-#include <sys/stat.h>
 
 #include "base/error.h"
 #include "capture/input_reader.h"
 #include "runtime/socket_address.h"
 #include "runtime/socket_options.h"
+#include "tap/stream_capture.h"
 
 namespace eagerpipe {
 namespace {
 
-namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
+using CaptureKind = StreamCapture::Kind;
 
-constexpr size_t kReadBytes = 256U << 10;
 /// The writer of a pipe usually gets the same signal, and then flushes its buffer.
 constexpr Duration kStopGracePeriod = 1s;
-constexpr Duration kPollInterval = 500ms;
+/// More than the kernel buffers of a pipe, or of both ends of a connection, hold.
+constexpr uint64_t kMaxBacklogBytes = 16U << 20;
+constexpr Duration kReconnectInterval = 500ms;
+constexpr size_t kMaxConnectionCount = 256;
 
-enum class FileKind : uint8_t { kOnlyStream, kOneOfStreams, kRegularFile };
+/// Reads pipes or connections, each with one capture, into one stream.
+class StreamSet {
+ public:
+  StreamSet(const LiveContext& context, CaptureKind kind) : context_(context), kind_(kind) {}
 
-/// Spools one capture file. A request to stop interrupts it unless it is a regular file.
-void read_capture(const LiveContext& context, InputReader& reader, const std::string& name, FileKind kind,
-                  FileCursor cursor = {}) {
-  SpoolWriter& writer = context.writer;
-  writer.start_file(kind == FileKind::kOnlyStream, std::move(cursor));
-  std::string read_error;
-  TimePoint stop_time = TimePoint::max();
-  for (bool is_at_end = false; !is_at_end && Clock::now() < stop_time;) {
-    if (kind == FileKind::kRegularFile || reader.wait_until_readable(writer.run_timers())) {
-      size_t size = 0;
-      try {
-        size = reader.read(writer.get_space(kReadBytes));
-      } catch (const Error& error) {
-        read_error = error.what();
-      }
-      writer.commit(size);
-      is_at_end = size == 0;
+  void add_stream(const std::string& name, InputReader reader) {
+    streams_.push_back({name, std::move(reader), StreamCapture(context_.writer, kind_)});
+  }
+
+  size_t get_size() const { return streams_.size(); }
+
+  /// Waits briefly for input or for `listener`, and spools one read of each stream.
+  void read_streams(int listener = -1) {
+    SpoolWriter& writer = context_.writer;
+    if (context_.is_stopping && !stop_time_) {
+      stop_time_ = Clock::now();
     }
-    if (context.is_stopping && kind != FileKind::kRegularFile) {
-      stop_time = std::min(stop_time, Clock::now() + kStopGracePeriod);
+    // A stopping tap takes the backlog, which its writers consider delivered, beyond the spool's limit.
+    if (!stop_time_ && !writer.has_space()) {
+      writer.wait_for_release();
+      return;
     }
+    const bool is_grace_over = stop_time_ && Clock::now() >= *stop_time_ + kStopGracePeriod;
+    int timeout_ms = writer.run_timers();
+    requests_.clear();
+    for (const Stream& stream : streams_) {
+      requests_.push_back({.fd = stream.reader.get_descriptor(), .events = POLLIN});
+      timeout_ms = stream.reader.has_buffered_input() || is_grace_over ? 0 : timeout_ms;
+    }
+    requests_.push_back({.fd = listener, .events = POLLIN});
+    if (::poll(requests_.data(), requests_.size(), timeout_ms) < 0) {
+      return;
+    }
+    auto request = requests_.begin();
+    bool has_partial_record = false;
+    streams_.remove_if([&](Stream& stream) {
+      const bool is_readable = (request++)->revents != 0 || stream.reader.has_buffered_input();
+      const bool has_ended = is_readable ? read_stream(stream) : handle_idle_stream(stream, is_grace_over);
+      has_partial_record |= !has_ended && stream.capture.has_partial_record();
+      return has_ended;
+    });
+    writer.set_partial_packet(has_partial_record);
   }
-  const std::string damage = writer.end_file(stop_time != TimePoint::max());
-  if (!read_error.empty() || !damage.empty()) {
-    context.report_damage(read_error.empty() ? fmt::format("{:?}: {}", name, damage) : read_error);
-  }
-}
 
-void wait_for_poll_interval(const LiveContext& context) {
-  for (const TimePoint end = Clock::now() + kPollInterval; Clock::now() < end && !context.is_stopping;) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(context.writer.run_timers()));
-  }
-}
-
-/// tcpdump numbers its files without leading zeros.
-bool is_before(const FileCursor& left, const FileCursor& right) {
-  return left.modification_time_ns != right.modification_time_ns
-             ? left.modification_time_ns < right.modification_time_ns
-             : ::strverscmp(left.name.c_str(), right.name.c_str()) < 0;
-}
-
-/// Returns the files that have bytes after `cursor`, oldest first, with the offsets of those bytes.
-std::vector<FileCursor> list_unread_files(const fs::path& directory, const FileCursor& cursor) {
-  std::vector<FileCursor> files;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    struct stat status {};
-    FileCursor file{.name = entry.path().filename()};
-    if (!file.name.starts_with('.') && ::stat(entry.path().c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
-      file.modification_time_ns = status.st_mtim.tv_sec * int64_t{1'000'000'000} + status.st_mtim.tv_nsec;
-      file.offset = is_before(cursor, file) ? 0 : is_before(file, cursor) ? FileCursor::kWholeFile : cursor.offset;
-      if (file.offset != FileCursor::kWholeFile) {
-        files.push_back(std::move(file));
-      }
+  void read_to_end() {
+    while (!streams_.empty()) {
+      read_streams();
     }
   }
-  std::ranges::sort(files, is_before);
-  return files;
-}
 
-void read_directory_file(const LiveContext& context, const fs::path& path, const FileCursor& cursor) {
-  std::optional<InputReader> reader;
-  try {
-    reader.emplace(path);
-  } catch (const Error& error) {
-    context.report_damage(error.what());
-    return;
+ private:
+  struct Stream {
+    std::string name;
+    InputReader reader;
+    StreamCapture capture;
+    /// What was read before the request to stop.
+    uint64_t raw_bytes_at_stop = 0;
+  };
+
+  /// These return whether the stream has ended.
+  bool read_stream(Stream& stream) {
+    std::optional<size_t> size;
+    try {
+      size = stream.reader.read_once(stream.capture.get_space(context_.writer.get_read_bytes()));
+    } catch (const Error& error) {
+      stream.capture.finish(stop_time_.has_value());
+      context_.reporter.report_failure(error);
+      return true;
+    }
+    if (size == 0) {
+      return finish_stream(stream);
+    }
+    stream.capture.commit(size.value_or(0));
+    stream.capture.write_records();
+    if (!stop_time_) {
+      stream.raw_bytes_at_stop = stream.reader.get_raw_bytes();
+    } else if (stream.reader.get_raw_bytes() - stream.raw_bytes_at_stop > kMaxBacklogBytes) {
+      Reporter::print_notice(fmt::format("{:?} is still being written; the rest is not read", stream.name));
+      return finish_stream(stream);
+    }
+    return false;
   }
-  read_capture(context, *reader, path, FileKind::kRegularFile, cursor);
-}
+
+  bool handle_idle_stream(Stream& stream, bool is_grace_over) {
+    if (is_grace_over) {
+      return finish_stream(stream);
+    }
+    // Another stream may be behind this one's time.
+    if (streams_.size() == 1 && !stream.reader.is_inside_frame()) {
+      stream.capture.handle_idle_input();
+    }
+    return false;
+  }
+
+  bool finish_stream(Stream& stream) {
+    if (const std::string damage = stream.capture.finish(stop_time_.has_value()); !damage.empty()) {
+      context_.reporter.report_failure({ExitCode::kBadInput, fmt::format("{:?}: {}", stream.name, damage)});
+    }
+    return true;
+  }
+
+  const LiveContext& context_;
+  CaptureKind kind_;
+  std::list<Stream> streams_;
+  std::vector<pollfd> requests_;
+  std::optional<TimePoint> stop_time_;
+};
 
 [[noreturn]] void throw_socket_error(std::string_view action, const Address& address, const char* cause) {
   throw Error(ExitCode::kBadInput, fmt::format("cannot {} {}: {}", action, format_address(address), cause));
@@ -111,13 +149,12 @@ SocketAddress require_address(const Address& address) {
   return resolved;
 }
 
-void read_connection(const LiveContext& context, FileDescriptor socket, const Address& address, bool is_followed) {
+void add_connection(StreamSet& streams, FileDescriptor socket, const Address& address) {
   // Detects a peer that has vanished within about a minute.
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 15);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
-  InputReader reader(format_address(address), socket.get());
-  read_capture(context, reader, format_address(address), is_followed ? FileKind::kOneOfStreams : FileKind::kOnlyStream);
+  streams.add_stream(format_address(address), InputReader(format_address(address), std::move(socket)));
 }
 
 FileDescriptor connect_socket(const Address& address) {
@@ -130,61 +167,74 @@ FileDescriptor connect_socket(const Address& address) {
   return socket;
 }
 
+void follow_connections(const LiveContext& context, const Address& address) {
+  StreamSet streams(context, CaptureKind::kOneOfCaptures);
+  for (std::string last_error; !context.is_stopping;) {
+    try {
+      add_connection(streams, connect_socket(address), address);
+      last_error.clear();
+    } catch (const Error& error) {
+      if (std::exchange(last_error, error.what()) != error.what()) {
+        Reporter::print_notice("waiting: " + last_error);
+      }
+    }
+    streams.read_to_end();
+    for (const TimePoint end = Clock::now() + kReconnectInterval; Clock::now() < end && !context.is_stopping;) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(context.writer.run_timers()));
+    }
+  }
+}
+
+/// The kernel completes a connection before it is accepted, and its sender may then write. So each is read or reported.
+void accept_connections(const LiveContext& context, StreamSet& streams, const FileDescriptor& listener,
+                        const Address& address, size_t max_count) {
+  for (FileDescriptor socket;
+       (socket = FileDescriptor(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC))).is_valid();) {
+    if (streams.get_size() < max_count) {
+      add_connection(streams, std::move(socket), address);
+    } else {
+      context.reporter.report_failure(
+          {ExitCode::kBadInput,
+           fmt::format("a connection to {} was closed unread: the limit is {}{}", format_address(address), max_count,
+                       max_count == 1 ? " without --follow" : "")});
+    }
+  }
+}
+
+void serve_connections(const LiveContext& context, FileDescriptor listener, const Address& address, bool is_followed) {
+  StreamSet streams(context, is_followed ? CaptureKind::kOneOfCaptures : CaptureKind::kOnlyCapture);
+  for (bool is_last_round = false; !is_last_round && (is_followed || streams.get_size() == 0);) {
+    is_last_round = context.is_stopping;
+    streams.read_streams(listener.get());
+    accept_connections(context, streams, listener, address, is_followed ? kMaxConnectionCount : 1);
+  }
+  // The kernel now refuses further senders.
+  listener = FileDescriptor();
+  streams.read_to_end();
+}
+
 }  // namespace
 
 LiveInput open_pipe_input(const std::string& path) {
   // Opening a FIFO waits for its writer, so it is left to the input's thread.
-  return [path](const LiveContext& context) {
-    InputReader reader(path);
-    read_capture(context, reader, path == "-" ? "stdin" : path, FileKind::kOnlyStream);
-  };
-}
-
-LiveInput open_directory_input(const fs::path& directory, bool is_followed) {
-  if (std::error_code error; fs::directory_iterator(directory, error) == fs::directory_iterator() && !is_followed) {
-    throw Error(ExitCode::kBadInput,
-                fmt::format("cannot read {}: {}", directory.string(), error ? error.message() : "it is empty"));
-  }
-  return [directory, is_followed](const LiveContext& context) {
-    FileCursor cursor = context.cursor;
-    if (!cursor.name.empty()) {
-      fmt::print(stderr, "eagerpipe: continuing from {:?}\n", (directory / cursor.name).string());
-    }
-    do {
-      const std::vector<FileCursor> files = list_unread_files(directory, cursor);
-      // The newest file of a followed directory is still being written.
-      for (size_t index = 0; index + (is_followed ? 1 : 0) < files.size() && !context.is_stopping; ++index) {
-        read_directory_file(context, directory / files[index].name, files[index]);
-        cursor = files[index];
-        cursor.offset = FileCursor::kWholeFile;
-      }
-      // Packet time must not advance meanwhile: the newest file has packets that are not sent yet.
-      std::this_thread::sleep_for(is_followed ? kPollInterval : 0s);
-    } while (is_followed && !context.is_stopping);
-  };
+  return {LiveInput::Kind::kRepeatable, [path](const LiveContext& context) {
+            StreamSet streams(context, CaptureKind::kOnlyCapture);
+            streams.add_stream(path == "-" ? "stdin" : path, InputReader(path));
+            streams.read_to_end();
+          }};
 }
 
 LiveInput open_connecting_input(const Address& address, bool is_followed) {
-  if (!is_followed) {
-    return [address, socket = std::make_shared<FileDescriptor>(connect_socket(address))](const LiveContext& context) {
-      read_connection(context, std::move(*socket), address, false);
-    };
+  if (is_followed) {
+    return {LiveInput::Kind::kRepeatable,
+            [address](const LiveContext& context) { follow_connections(context, address); }};
   }
-  return [address](const LiveContext& context) {
-    for (std::string last_error; !context.is_stopping; wait_for_poll_interval(context)) {
-      FileDescriptor socket;
-      try {
-        socket = connect_socket(address);
-      } catch (const Error& error) {
-        if (std::exchange(last_error, error.what()) != error.what()) {
-          fmt::print(stderr, "eagerpipe: waiting: {}\n", last_error);
-        }
-        continue;
-      }
-      last_error.clear();
-      read_connection(context, std::move(socket), address, true);
-    }
-  };
+  const auto socket = std::make_shared<FileDescriptor>(connect_socket(address));
+  return {LiveInput::Kind::kRepeatable, [address, socket](const LiveContext& context) {
+            StreamSet streams(context, CaptureKind::kOnlyCapture);
+            add_connection(streams, std::move(*socket), address);
+            streams.read_to_end();
+          }};
 }
 
 LiveInput open_listening_input(const Address& address, bool is_followed, bool is_remote_allowed) {
@@ -194,22 +244,15 @@ LiveInput open_listening_input(const Address& address, bool is_followed, bool is
                                               "beyond loopback, needs --allow-plaintext",
                                               format_address(address)));
   }
-  const auto listener = std::make_shared<FileDescriptor>(::socket(local.get_family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const auto listener =
+      std::make_shared<FileDescriptor>(::socket(local.get_family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   set_socket_option(*listener, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (::bind(listener->get(), local.get(), local.size) != 0 || ::listen(listener->get(), 1) != 0) {
+  if (::bind(listener->get(), local.get(), local.size) != 0 || ::listen(listener->get(), SOMAXCONN) != 0) {
     throw_socket_error("listen on", address, std::strerror(errno));
   }
-  return [address, listener, is_followed](const LiveContext& context) {
-    for (bool is_done = false; !is_done && !context.is_stopping;) {
-      pollfd request{.fd = listener->get(), .events = POLLIN};
-      const bool is_ready = ::poll(&request, 1, context.writer.run_timers()) > 0;
-      if (FileDescriptor socket(is_ready ? ::accept4(request.fd, nullptr, nullptr, SOCK_CLOEXEC) : -1);
-          socket.is_valid()) {
-        read_connection(context, std::move(socket), address, is_followed);
-        is_done = !is_followed;
-      }
-    }
-  };
+  return {LiveInput::Kind::kRepeatable, [address, listener, is_followed](const LiveContext& context) {
+            serve_connections(context, std::move(*listener), address, is_followed);
+          }};
 }
 
 }  // namespace eagerpipe

@@ -7,30 +7,46 @@
 #include <string>
 
 #include "base/identifiers.h"
+#include "tap/reporter.h"
 #include "tap/spool_writer.h"
 
 namespace eagerpipe {
 
+class FileLedger;
+
 struct LiveContext {
   SpoolWriter& writer;
-  /// Where an earlier process stopped.
-  const FileCursor& cursor;
+  /// Null unless the input is a directory.
+  FileLedger* ledger;
   /// The user has asked the tap to end its streams.
   const std::atomic<bool>& is_stopping;
-  /// Reports damaged input, which does not end the stream.
-  std::function<void(const std::string& message)> report_damage;
+  /// Damaged input is reported here, and does not end the stream.
+  Reporter& reporter;
 };
 
-/// Reads the input to its end, or until it is asked to stop. Throws Error.
-using LiveInput = std::function<void(const LiveContext& context)>;
+struct LiveInput {
+  enum class Kind : uint8_t {
+    /// A rerun may bring the same bytes.
+    kRepeatable,
+    kUnique,
+    kDirectory,
+    kFollowedDirectory,
+  };
+
+  Kind kind = Kind::kRepeatable;
+  /// Reads the input to its end, or until it is asked to stop. Throws Error.
+  std::function<void(const LiveContext& context)> read;
+
+  bool is_directory() const { return kind == Kind::kDirectory || kind == Kind::kFollowedDirectory; }
+};
 
 // These throw Error if the input cannot be used.
 
 /// A FIFO or device; "-" is stdin.
 LiveInput open_pipe_input(const std::string& path);
-/// The files of a directory, oldest first. With `is_followed`, a file is read once a newer one exists, without end.
+/// What the ledger lacks of a directory's files, oldest first. With `is_followed`, also what is added later.
 LiveInput open_directory_input(const std::filesystem::path& directory, bool is_followed);
-/// PCAP-over-IP: one TCP connection, or with `is_followed` one after another.
+/// PCAP-over-IP: one TCP connection, or with `is_followed` any number.
 LiveInput open_connecting_input(const Address& address, bool is_followed);
 LiveInput open_listening_input(const Address& address, bool is_followed, bool is_remote_allowed);
 /// `filter` is a pcap-filter(7) expression, or empty.

@@ -2,43 +2,20 @@
 
 #include <filesystem>
 #include <memory>
-#include <string>
+#include <mutex>
 #include <vector>
 
-#include "capture/chunk_cutter.h"
-#include "client/cluster_connection.h"
 #include "client/stall_monitor.h"
-#include "tap/input_sender.h"
-#include "tap/live_input.h"
+#include "tap/send_stream.h"
 
 namespace eagerpipe {
-
-struct SendSettings {
-  uint32_t chunk_bytes = kDefaultChunkBytes;
-  Duration flush_interval = 1s;
-  /// Per stream; 0 for no limit.
-  double max_bytes_per_s = 0;
-  /// How long the cluster may make no progress once no live input is running; 0 for no limit.
-  Duration timeout = 60s;
-  /// Holds a directory for each live stream, of up to `spool_bytes`.
-  std::filesystem::path spool_directory;
-  uint64_t spool_bytes = 1U << 30;
-};
-
-struct SendInput {
-  std::string stream_name;
-  /// A regular file, unless `live_input` is set.
-  std::string path;
-  LiveInput live_input;
-  /// The live input can continue from a FileCursor.
-  bool is_resumable = false;
-};
 
 /// Sends inputs as concurrent streams. One that fails is reported on stderr, and the others continue.
 class SendJob {
  public:
-  /// The live inputs end their streams once `is_stopping` is set. It must never be destroyed.
-  SendJob(const ClientConfig& config, SendSettings settings, std::vector<SendInput> inputs,
+  /// `config` was read from `client_path`. The live inputs end their streams once `is_stopping` is set. It must never
+  /// be destroyed.
+  SendJob(std::filesystem::path client_path, ClientConfig config, SendSettings settings, std::vector<SendInput> inputs,
           const std::atomic<bool>& is_stopping);
   ~SendJob();
 
@@ -46,28 +23,29 @@ class SendJob {
   ExitCode run();
 
  private:
-  class Stream;
-  class FileStream;
-  class LiveStream;
+  void run_session();
+  /// Keeps the live inputs spooling until the client file has another credential. Returns false if they end first.
+  bool wait_for_credential();
+  void set_session(std::unique_ptr<SendSession> session);
+  void advance_stream(SendStream& stream);
+  void advance_streams();
+  void check_progress(StallMonitor& stall_monitor);
+  bool is_input_running() const;
 
-  std::unique_ptr<InputSender> create_sender(ChunkSource& source, const std::string& name,
-                                             InputSender::EndHandler handle_end);
-  void report_failure(const Error& failure);
-  void end_stream();
-  void check_progress();
-
+  std::filesystem::path client_path_;
+  ClientConfig config_;
   SendSettings settings_;
-  std::string tenant_;
-  ClusterConnection connection_;
-  TapClient client_;
-  ReadScheduler scheduler_;
-  StallMonitor stall_monitor_;
-  std::vector<std::unique_ptr<Stream>> streams_;
+  SpoolLocation location_;
+  SendStream::Context context_;
+  bool has_live_input_;
+  /// 0 until a cluster has answered.
+  uint64_t cluster_id_ = 0;
+  /// Input threads post to the session's loop.
+  std::mutex session_mutex_;
+  std::unique_ptr<SendSession> session_;
+  std::vector<std::unique_ptr<SendStream>> streams_;
   size_t ended_stream_count_ = 0;
-  size_t running_input_count_ = 0;
-  ExitCode exit_code_ = ExitCode::kSuccess;
   ReadScheduler::Counters checked_counters_;
-  Timer progress_timer_;
 };
 
 }  // namespace eagerpipe

@@ -1,282 +1,458 @@
-// A segment is a file RUN-NUMBER.spool of records: a RecordPrefix, the encoded metadata, and the chunk's bytes.
 #include "tap/spool.h"
 
 #include <algorithm>
 #include <cerrno>
-#include <cinttypes>
-#include <cstdio>
+#include <cstring>
+#include <random>
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/uio.h>
 
-#include "base/error.h"
 #include "base/files.h"
 #include "base/hash.h"
-#include "client/stream_checksum.h"
-#include "eagerpipe/serialization.h"
 
 namespace eagerpipe {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kMaxSegmentBytes = 16U << 20;
-/// Holds the last cursor after its run is deleted.
-constexpr std::string_view kCursorFileName = "cursor-v1";
+constexpr std::string_view kProgressFileName = "progress";
 
-struct RecordPrefix {
-  uint32_t format_version = kFormatVersion;
-  uint32_t metadata_bytes = 0;
-  uint32_t chunk_bytes = 0;
-  uint32_t crc = 0;
-};
-
-struct Record {
-  InputChunk chunk;
-  FileCursor cursor;
-  uint64_t size = 0;
-};
-
-template <class Archive, class Chunk, class Cursor>
-void serialize_metadata(Archive&& archive, Chunk& chunk, Cursor& cursor) {
-  archive(chunk.offset, chunk.prior_checksum, chunk.preamble, chunk.dropped_packet_count, chunk.time_ns, chunk.is_last,
-          cursor);
+uint32_t get_boot_hash() {
+  static const uint32_t hash = compute_crc32c(to_bytes(read_file("/proc/sys/kernel/random/boot_id")));
+  return hash;
 }
 
-FileDescriptor open_file(const fs::path& path, int flags) {
-  FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC, 0600));
-  check_file_operation(file.is_valid(), "open", path);
-  return file;
+template <class Progress>
+uint32_t compute_progress_crc(const Progress& progress) {
+  static_assert(sizeof progress == 80 && std::has_unique_object_representations_v<Progress>);
+  return compute_crc32c({reinterpret_cast<const uint8_t*>(&progress), offsetof(Progress, crc)});
 }
 
-FileCursor read_cursor(const fs::path& path) {
-  try {
-    return decode<FileCursor>(to_bytes(read_file(path)));
-  } catch (const FormatError& error) {
-    throw Error(ExitCode::kFailure,
-                fmt::format("{} is corrupt: {}; delete it to send the directory from its first file", path.string(),
-                            error.what()));
+void remove_paths(const std::vector<fs::path>& paths) {
+  for (const fs::path& path : paths) {
+    ::unlink(path.c_str());
   }
-}
-
-/// Returns nothing if the record at `offset` is incomplete or corrupt. The file has `file_bytes`.
-std::optional<Record> read_record(const fs::path& path, uint64_t offset, uint64_t file_bytes) {
-  const FileDescriptor file = open_file(path, O_RDONLY);
-  RecordPrefix prefix;
-  if (::pread(file.get(), &prefix, sizeof prefix, offset) != sizeof prefix || prefix.format_version == 0) {
-    return std::nullopt;
-  }
-  if (prefix.format_version != kFormatVersion && offset == 0) {
-    throw Error(ExitCode::kFailure, fmt::format("{} has the unknown version {}", path.string(), prefix.format_version));
-  }
-  Record record{.size = sizeof prefix + uint64_t{prefix.metadata_bytes} + prefix.chunk_bytes};
-  if (record.size > file_bytes - offset) {
-    return std::nullopt;
-  }
-  Bytes metadata(prefix.metadata_bytes);
-  record.chunk.bytes.resize(prefix.chunk_bytes);
-  const std::array<iovec, 2> parts{
-      {{metadata.data(), metadata.size()}, {record.chunk.bytes.data(), prefix.chunk_bytes}}};
-  check_file_operation(::preadv(file.get(), parts.data(), parts.size(), offset + sizeof prefix) >= 0, "read", path);
-  if (metadata.empty() || compute_crc32c(record.chunk.bytes, compute_crc32c(metadata)) != prefix.crc) {
-    return std::nullopt;
-  }
-  serialize_metadata(ByteReader(metadata), record.chunk, record.cursor);
-  return record;
 }
 
 }  // namespace
 
-Spool::Spool(fs::path directory, uint64_t limit_bytes, bool is_resumable, std::function<void()> notify)
-    : directory_(std::move(directory)), limit_bytes_(limit_bytes), notify_(std::move(notify)) {
-  fs::create_directories(directory_);
-  lock_ = lock_directory(directory_, LockMode::kFailIfLocked);
-  if (!lock_.is_valid()) {
-    check_file_operation(errno == EWOULDBLOCK, "lock", directory_);
-    throw Error(ExitCode::kFailure,
-                fmt::format("another process is sending this stream: the spool {} is locked", directory_.string()));
+void check_spool_operation(bool is_successful, std::string_view action, const fs::path& path) {
+  if (!is_successful && (errno == ENOSPC || errno == EDQUOT)) {
+    throw NoSpaceError(fmt::format("cannot {} {}: {}", action, path.string(), std::strerror(errno)));
   }
-  if (fs::exists(directory_ / kCursorFileName)) {
-    last_cursor_ = read_cursor(directory_ / kCursorFileName);
-  }
-  recover_segments();
-  recover_tail(is_resumable);
-  start_.cursor = is_resumable ? last_cursor_ : FileCursor{};
-  read_run_ = segments_.empty() ? write_run_ : segments_.front().run;
+  check_file_operation(is_successful, action, path);
 }
 
-fs::path Spool::get_path(const Segment& segment) const {
-  return directory_ / fmt::format("{}-{}.spool", segment.run, segment.number);
+Spool::Spool(fs::path directory, Settings settings, const std::optional<Commit>& commit)
+    : directory_(std::move(directory)),
+      settings_(settings),
+      has_ledger_(commit.has_value()),
+      progress_file_(::open((directory_ / kProgressFileName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {
+  check_spool_operation(progress_file_.is_valid(), "open", directory_ / kProgressFileName);
+  const bool has_progress = load_progress();
+  recover_segments();
+  if (!has_progress && !segments_.empty()) {
+    const auto first = SegmentReader(directory_, segments_.front()).find_header(0, segments_.front().size);
+    progress_.released = first ? first->start : InputPosition{};
+  }
+  if (!commit) {
+    recover_end(has_progress);
+  } else if (progress_.released.index > commit->position.index) {
+    throw Error(ExitCode::kFailure, fmt::format("the record of sent files in {} is damaged; delete that directory to "
+                                                "send every file again",
+                                                directory_.string()));
+  } else {
+    progress_.released = has_progress || !segments_.empty() ? progress_.released : commit->position;
+    progress_.written = commit->position;
+    progress_.is_numbered = commit->is_numbered ? 1 : 0;
+    progress_.has_ended = commit->has_ended ? 1 : 0;
+  }
+  appended_ = published_ = progress_.written;
+  for (; !segments_.empty() && segments_.back().first_index >= appended_.index; segments_.pop_back()) {
+    fs::remove(directory_ / segments_.back().get_file_name());
+    used_bytes_ -= segments_.back().size;
+  }
+  for (size_t index = 0; index < segments_.size(); ++index) {
+    segments_[index].end_index = index + 1 < segments_.size() ? segments_[index + 1].first_index : appended_.index;
+  }
+  remove_paths(take_released_segments());
+  read_position_ = progress_.released;
+  sent_index_ = appended_.index;
+  progress_.boot_hash = get_boot_hash();
+  // A spool that has fragments must open on a full file system, because sending them frees it.
+  check_spool_operation(save_progress() || !segments_.empty(), "write", directory_ / kProgressFileName);
+}
+
+bool Spool::load_progress() {
+  Progress stored;
+  if (::pread(progress_file_.get(), &stored, sizeof stored, 0) != sizeof stored ||
+      stored.crc != compute_progress_crc(stored)) {
+    return false;
+  }
+  if (stored.format_version != progress_.format_version) {
+    throw Error(ExitCode::kFailure,
+                fmt::format("the spool {} has the unknown version {}", directory_.string(), stored.format_version));
+  }
+  progress_ = stored;
+  return true;
+}
+
+bool Spool::save_progress() {
+  progress_.crc = compute_progress_crc(progress_);
+  is_progress_dirty_ = true;
+  errno = ENOSPC;  // A short write sets none.
+  return ::pwrite(progress_file_.get(), &progress_, sizeof progress_, 0) == sizeof progress_;
 }
 
 void Spool::recover_segments() {
   for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
-    Segment segment;
-    if (std::sscanf(entry.path().filename().c_str(), "%" SCNu64 "-%" SCNu64, &segment.run, &segment.number) == 2 &&
-        get_path(segment) == entry.path()) {
-      segments_.push_back(segment);
+    if (std::optional<SpoolSegment> segment = SpoolSegment::parse_file_name(entry.path().filename())) {
+      used_bytes_ += segment->size = entry.file_size();
+      segments_.push_back(*segment);
     }
   }
-  std::ranges::sort(segments_, {}, &Segment::number);
-  for (Segment& segment : segments_) {
-    segment.start = write_position_;
-    segment.end = write_position_ += fs::file_size(get_path(segment));
-    next_segment_number_ = segment.number + 1;
+  std::ranges::sort(segments_, {}, &SpoolSegment::first_index);
+}
+
+void Spool::recover_end(bool has_progress) {
+  // After a power loss, the segments may be newer than the progress file.
+  for (auto segment = segments_.rbegin(); segment != segments_.rend(); ++segment) {
+    SegmentReader reader(directory_, *segment);
+    std::optional<FragmentHeader> last;
+    while (const std::optional<FragmentHeader> header = reader.find_header(0, segment->size)) {
+      reader.skip_fragment(*(last = header));
+    }
+    if (last && last->end.index > progress_.written.index) {
+      progress_.written = last->end;
+      progress_.is_numbered = last->is_numbered;
+      progress_.has_ended = last->is_last;
+    }
+    if (last) {
+      break;
+    }
+  }
+  was_interrupted_ = progress_.has_ended == 0 && (progress_.written.index > 0 || !segments_.empty());
+  const bool may_lack_writes = !has_progress || progress_.boot_hash != get_boot_hash();
+  // The number of these packets is unknown, so a gap at the end counts one.
+  if (was_interrupted_ && (std::exchange(progress_.has_partial_packet, 0) != 0 || may_lack_writes)) {
+    ++progress_.written.index;
+    ++progress_.written.packet_count;
+    progress_.written.checksum += progress_.is_numbered;
   }
 }
 
-void Spool::recover_tail(bool is_resumable) {
-  for (; !segments_.empty(); segments_.pop_back()) {
-    Segment& segment = segments_.back();
-    const fs::path path = get_path(segment);
-    std::optional<Record> last;
-    write_position_ = segment.start;
-    while (auto record = read_record(path, write_position_ - segment.start, segment.end - segment.start)) {
-      write_position_ += record->size;
-      last = std::move(record);
-    }
-    if (!last) {
-      fs::remove(path);
-      continue;
-    }
-    segment.end = write_position_;
-    fs::resize_file(path, segment.end - segment.start);
-    write_run_ = first_new_run_ = segment.run + 1;
-    if (const InputChunk& chunk = last->chunk; !last->cursor.name.empty()) {
-      last_cursor_ = last->cursor;
-      if (is_resumable && !chunk.is_last) {
-        write_run_ = segment.run;
-        start_.offset = chunk.offset + chunk.bytes.size();
-        start_.checksum = extend_stream_checksum(chunk.prior_checksum, chunk.offset, chunk.bytes);
-      }
-    }
-    return;
-  }
+void Spool::start_writing(std::function<void()> notify) {
+  const std::scoped_lock lock(mutex_);
+  notify_ = std::move(notify);
+  is_writing_ = true;
 }
 
-void Spool::append(const InputChunk& chunk, const FileCursor& cursor) {
-  Bytes metadata;
-  serialize_metadata(ByteWriter(metadata), chunk, cursor);
-  RecordPrefix prefix{.metadata_bytes = static_cast<uint32_t>(metadata.size()),
-                      .chunk_bytes = static_cast<uint32_t>(chunk.bytes.size()),
-                      .crc = compute_crc32c(chunk.bytes, compute_crc32c(metadata))};
-  const uint64_t size = sizeof prefix + metadata.size() + chunk.bytes.size();
-
+void Spool::append(FragmentHeader header, ByteView preamble, ByteView bytes) {
+  header.preamble_bytes = preamble.size();
+  header.data_bytes = bytes.size();
   std::unique_lock lock(mutex_);
-  while (notify_ && released_position_ < write_position_ &&
-         write_position_ - segments_.front().start + size > limit_bytes_) {
-    is_writer_waiting_ = true;
-    notify_();
-    space_released_.wait(lock);
+  if (is_closed_) {
+    throw SpoolClosedError();
   }
-  if (!notify_) {
-    throw Error(ExitCode::kFailure, "the spool is closed");
+  EAGERPIPE_CHECK(header.start.index == appended_.index && header.end.index == appended_.index + 1);
+  if (!has_ledger_) {
+    progress_.written = header.end;
+    progress_.is_numbered = header.is_numbered;
+    progress_.has_ended = header.is_last;
+    check_spool_operation(save_progress(), "write", directory_);
   }
-  is_writer_waiting_ = false;
-  if (!write_file_.is_valid() ||
-      write_position_ - segments_.back().start >= std::min(kMaxSegmentBytes, limit_bytes_ / 8)) {
-    const Segment segment{write_run_, next_segment_number_++, write_position_, write_position_};
-    write_file_ = open_file(get_path(segment), O_WRONLY | O_CREAT | O_EXCL);
-    segments_.push_back(segment);
+  if (!write_file_.is_valid() || segments_.back().size >= std::min(kMaxSegmentBytes, settings_.limit_bytes / 8)) {
+    start_segment(header.start.index);
   }
-  const fs::path path = get_path(segments_.back());
+  const SpoolSegment segment = segments_.back();
   lock.unlock();
 
-  const std::array<iovec, 3> parts{{{&prefix, sizeof prefix},
-                                    {metadata.data(), metadata.size()},
-                                    {const_cast<uint8_t*>(chunk.bytes.data()), chunk.bytes.size()}}};
-  errno = ENOSPC;  // A short write sets none.
-  const ssize_t written_bytes = ::writev(write_file_.get(), parts.data(), parts.size());
-  check_file_operation(written_bytes == static_cast<ssize_t>(size), "write", path);
+  header.magic = segment.magic;
+  const bool is_written = write_fragment(write_file_, segment.size, header, preamble, bytes);
+  const int error_number = errno;
 
   lock.lock();
-  segments_.back().end = write_position_ += size;
-  last_cursor_ = cursor.name.empty() ? last_cursor_ : cursor;
+  if (!is_written) {
+    std::ignore = ::ftruncate(write_file_.get(), static_cast<off_t>(segment.size));
+    write_file_ = FileDescriptor();
+    if (segment.size == 0) {
+      segments_.pop_back();
+      remove_paths({directory_ / segment.get_file_name()});
+    }
+    errno = error_number;
+    check_spool_operation(false, "write", directory_ / segment.get_file_name());
+  }
+  segments_.back().size += header.get_fragment_bytes();
+  segments_.back().end_index = header.end.index;
+  used_bytes_ += header.get_fragment_bytes();
+  appended_ = header.end;
+  is_writer_waiting_ = false;
+}
+
+void Spool::start_segment(uint64_t first_index) {
+  std::random_device random;
+  const SpoolSegment segment{first_index, first_index, uint64_t{random()} << 32 | random()};
+  const fs::path path = directory_ / segment.get_file_name();
+  write_file_ = FileDescriptor();
+  FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  check_spool_operation(file.is_valid(), "create", path);
+  write_file_ = std::move(file);
+  segments_.push_back(segment);
+  remove_paths(take_released_segments());
+}
+
+void Spool::set_partial_packet(bool has_partial_packet) {
+  const std::scoped_lock lock(mutex_);
+  const uint8_t value = has_partial_packet ? 1 : 0;
+  if (std::exchange(progress_.has_partial_packet, value) != value) {
+    save_progress();
+  }
+}
+
+void Spool::publish() {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(published_, appended_).index != appended_.index && notify_) {
+    notify_();
+  }
+}
+
+void Spool::finish_writing() {
+  const std::scoped_lock lock(mutex_);
+  is_writing_ = false;
+  write_file_ = FileDescriptor();
+  remove_paths(take_released_segments());
   if (notify_) {
     notify_();
   }
 }
 
+bool Spool::has_space(uint64_t size) const {
+  const std::scoped_lock lock(mutex_);
+  return used_bytes_ + size <= settings_.limit_bytes || progress_.released.index == appended_.index;
+}
+
+void Spool::wait_for_release(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  if (is_closed_) {
+    throw SpoolClosedError();
+  }
+  write_file_ = FileDescriptor();
+  if (const std::vector<fs::path> paths = take_released_segments(); !paths.empty()) {
+    remove_paths(paths);
+    return;
+  }
+  is_writer_waiting_ = true;
+  notify_();
+  space_released_.wait_for(lock, timeout);
+}
+
+void Spool::synchronize() {
+  synchronize(true);
+}
+
+void Spool::synchronize_backlog() {
+  std::unique_lock lock(mutex_);
+  // Most fragments are accepted and deleted before the kernel would write them.
+  const bool has_backlog = progress_.released.index < std::exchange(previous_period_index_, appended_.index);
+  lock.unlock();
+  synchronize(has_backlog);
+}
+
+void Spool::synchronize(bool includes_fragments) {
+  std::unique_lock lock(mutex_);
+  std::vector<fs::path> paths;
+  bool has_new_file = !are_parents_synchronized_;
+  for (const SpoolSegment& segment : segments_) {
+    if (includes_fragments && segment.end_index > synchronized_index_) {
+      paths.push_back(directory_ / segment.get_file_name());
+      has_new_file |= segment.first_index >= synchronized_index_;
+    }
+  }
+  const uint64_t end_index = includes_fragments ? appended_.index : synchronized_index_;
+  const bool is_progress_dirty = std::exchange(is_progress_dirty_, false);
+  const bool needs_parents = !std::exchange(are_parents_synchronized_, true);
+  lock.unlock();
+
+  // A ledger has the written position, and an old released position is corrected by the cluster's.
+  if (is_progress_dirty && (!has_ledger_ || needs_parents)) {
+    check_spool_operation(::fdatasync(progress_file_.get()) == 0, "synchronize", directory_ / kProgressFileName);
+  }
+  for (const fs::path& path : paths) {
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    check_file_operation(file.is_valid() ? ::fdatasync(file.get()) == 0 : errno == ENOENT, "synchronize", path);
+  }
+  if (has_new_file) {
+    synchronize_directory(directory_);
+  }
+  if (needs_parents) {
+    synchronize_directory(directory_ / "..");
+    synchronize_directory(directory_ / "../..");
+  }
+  lock.lock();
+  synchronized_index_ = std::max(synchronized_index_, end_index);
+}
+
 void Spool::close() {
   const std::scoped_lock lock(mutex_);
+  is_closed_ = true;
   notify_ = nullptr;
   space_released_.notify_one();
 }
 
-bool Spool::remove_run() {
-  const std::scoped_lock lock(mutex_);
-  if (!last_cursor_.name.empty() && (read_run_ == write_run_ || read_position_ == write_position_)) {
-    write_private_file(directory_ / kCursorFileName, to_text(encode(last_cursor_)));
+std::vector<fs::path> Spool::take_released_segments() {
+  std::vector<fs::path> paths;
+  const size_t kept_count = write_file_.is_valid() ? 1 : 0;
+  for (; segments_.size() > kept_count && segments_.front().end_index <= progress_.released.index;
+       segments_.pop_front()) {
+    paths.push_back(directory_ / segments_.front().get_file_name());
+    used_bytes_ -= segments_.front().size;
   }
-  while (!segments_.empty() && segments_.front().run == read_run_) {
-    remove_oldest_segment();
-  }
-  read_position_ = released_position_;
-  const bool has_next_run = read_run_ < write_run_;
-  read_run_ = segments_.empty() ? write_run_ : segments_.front().run;
-  return has_next_run;
+  return paths;
 }
 
-void Spool::remove_oldest_segment() {
-  fs::remove(get_path(segments_.front()));
-  released_position_ = std::max(released_position_, segments_.front().end);
-  segments_.pop_front();
-  is_writer_waiting_ = false;
-  space_released_.notify_one();
+std::optional<FragmentHeader> Spool::find_header(uint64_t end_index) {
+  for (uint64_t index = read_position_.index; index < end_index;) {
+    std::unique_lock lock(mutex_);
+    const auto next = std::ranges::upper_bound(segments_, index, {}, &SpoolSegment::end_index);
+    if (next == segments_.end()) {
+      break;
+    }
+    const SpoolSegment segment = *next;
+    lock.unlock();
+    if (!reader_ || reader_->get_first_index() != segment.first_index) {
+      reader_.emplace(directory_, segment);
+    }
+    const std::optional<FragmentHeader> header = reader_->find_header(index, segment.size);
+    if (header && header->start.index < std::min(segment.end_index, end_index)) {
+      return header;
+    }
+    index = segment.end_index;
+  }
+  return std::nullopt;
 }
 
-const Spool::Segment* Spool::find_read_segment() const {
-  const auto segment = std::ranges::upper_bound(segments_, read_position_, {}, &Segment::end);
-  return segment == segments_.end() || segment->run != read_run_ ? nullptr : &*segment;
+std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
+  std::unique_lock lock(mutex_);
+  const InputPosition end = published_;
+  const Progress progress = progress_;
+  lock.unlock();
+  if (read_position_.index >= end.index) {
+    return std::nullopt;
+  }
+  InputChunk chunk{
+      .start = read_position_, .end = read_position_, .may_be_accepted = read_position_.index < sent_index_};
+  if (is_whole_chunk) {
+    chunk.bytes.reserve(std::min<uint64_t>(settings_.chunk_bytes, end.offset - read_position_.offset));
+  }
+  const auto make_gap = [this](const InputPosition& gap_end, Bytes preamble, bool is_numbered, bool is_last) {
+    const InputPosition start = std::exchange(read_position_, gap_end);
+    return InputChunk{.start = start,
+                      .end = gap_end,
+                      .preamble = std::move(preamble),
+                      .dropped_packet_count = gap_end.packet_count - start.packet_count,
+                      .is_last = is_last,
+                      .is_numbered = is_numbered,
+                      .may_be_accepted = start.index < sent_index_,
+                      .is_gap = true};
+  };
+  for (Bytes preamble; read_position_.index < end.index;) {
+    const bool is_first = read_position_.index == chunk.start.index;
+    const std::optional<FragmentHeader> header = find_header(end.index);
+    const bool is_next = header && header->start.index == read_position_.index;
+    if (!is_first &&
+        (!is_next || (header->data_bytes > 0 && chunk.bytes.size() + header->data_bytes > settings_.chunk_bytes))) {
+      break;
+    }
+    if (!header) {
+      return make_gap(end, {}, progress.is_numbered != 0,
+                      progress.has_ended != 0 && end.index == progress.written.index);
+    }
+    if (!reader_->read_data(*header, preamble, chunk.bytes)) {
+      continue;
+    }
+    if (!is_next) {
+      return make_gap(header->start, std::move(preamble), header->is_numbered != 0, false);
+    }
+    reader_->skip_fragment(*header);
+    if (is_first) {
+      chunk.start = header->start;
+      chunk.preamble = preamble;
+    }
+    chunk.end = read_position_ = header->end;
+    chunk.dropped_packet_count += header->dropped_packet_count;
+    chunk.time_ns = header->time_ns;
+    chunk.is_last = header->is_last != 0;
+    chunk.is_numbered = header->is_numbered != 0;
+    if (!is_whole_chunk || chunk.is_last || chunk.time_ns != 0) {
+      break;
+    }
+  }
+  return chunk;
 }
 
 std::optional<InputChunk> Spool::read_chunk() {
-  const std::scoped_lock lock(mutex_);
-  const Segment* const segment = find_read_segment();
-  if (segment == nullptr) {
-    return std::nullopt;
-  }
-  const uint64_t offset = read_position_ - segment->start;
-  std::optional<Record> record = read_record(get_path(*segment), offset, segment->end - segment->start);
-  if (!record) {
-    throw Error(ExitCode::kFailure, fmt::format("{} is corrupt at offset {}; truncate it there to send the rest",
-                                                get_path(*segment).string(), offset));
-  }
-  record->chunk.id = read_position_ += record->size;
-  return std::move(record->chunk);
+  std::optional<InputChunk> chunk = read_fragments(true);
+  sent_index_ = std::max(sent_index_, read_position_.index);
+  return chunk;
+}
+
+std::optional<InputChunk> Spool::read_fragment() {
+  return read_fragments(false);
 }
 
 void Spool::rewind() {
   const std::scoped_lock lock(mutex_);
-  read_position_ = released_position_;
+  read_position_ = progress_.released;
+  reader_.reset();
 }
 
-void Spool::release(uint64_t chunk_id) {
-  const std::scoped_lock lock(mutex_);
-  released_position_ = std::max(released_position_, chunk_id);
-  // A run keeps its last record, from which a restarted tap continues.
-  while (segments_.size() > 1 && segments_[0].end <= released_position_ && segments_[1].run == segments_[0].run &&
-         segments_[1].end > segments_[1].start) {
-    remove_oldest_segment();
+void Spool::release(const InputPosition& position) {
+  std::unique_lock lock(mutex_);
+  if (position.index <= progress_.released.index) {
+    return;
   }
+  EAGERPIPE_CHECK(position.index <= published_.index);
+  progress_.released = position;
+  // If this fails, the next sender finds the position in the cluster.
+  save_progress();
+  const std::vector<fs::path> paths = take_released_segments();
+  const bool is_read_segment_removed =
+      reader_ && (segments_.empty() || reader_->get_first_index() < segments_.front().first_index);
+  is_writer_waiting_ = false;
+  lock.unlock();
+  if (is_read_segment_removed) {
+    reader_.reset();
+  }
+  remove_paths(paths);
   space_released_.notify_one();
 }
 
-bool Spool::is_recovered() const {
+bool Spool::has_published_fragments() const {
   const std::scoped_lock lock(mutex_);
-  return read_run_ < first_new_run_;
+  return progress_.released.index < published_.index;
 }
 
 bool Spool::is_exhausted() const {
   const std::scoped_lock lock(mutex_);
-  return read_run_ < write_run_ && find_read_segment() == nullptr;
+  return !is_writing_ && read_position_.index >= published_.index;
 }
 
 bool Spool::is_full() const {
   const std::scoped_lock lock(mutex_);
   return is_writer_waiting_;
+}
+
+bool Spool::is_drained() const {
+  const std::scoped_lock lock(mutex_);
+  return !is_writing_ && progress_.released.index >= published_.index;
+}
+
+void Spool::remove_files() {
+  if (std::error_code ignored; !has_ledger_) {
+    fs::remove_all(directory_, ignored);
+  }
 }
 
 }  // namespace eagerpipe

@@ -6,100 +6,159 @@
 #include <functional>
 #include <mutex>
 
-#include "base/file_descriptor.h"
-#include "tap/chunk_source.h"
+#include "base/error.h"
+#include "base/time.h"
+#include "tap/spool_segment.h"
 
 namespace eagerpipe {
 
-/// How far a directory of capture files has been read. Files are ordered by modification time and then by name.
-struct FileCursor {
-  int64_t modification_time_ns = 0;
-  /// Empty if the input is no such directory.
-  std::string name;
-  /// In the decompressed content; kWholeFile after its end.
-  uint64_t offset = 0;
-
-  static constexpr uint64_t kWholeFile = UINT64_MAX;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(modification_time_ns, name, offset);
-  }
+/// The file system has no space. The operation can be repeated.
+class NoSpaceError : public Error {
+ public:
+  explicit NoSpaceError(const std::string& message) : Error(ExitCode::kFailure, message) {}
 };
 
-/// A bounded queue of chunks on disk, between the thread that reads a live input and the event loop that sends it. It
-/// survives the process: chunks are written before they are visible, but are not synchronized to the device.
-///
-/// The chunks of one process form a run. As a ChunkSource, the spool is its oldest run, so a tap first sends what
-/// earlier processes left. Every method is thread-safe.
-class Spool final : public ChunkSource {
+/// The stream has ended, so its input's thread must too.
+class SpoolClosedError : public std::exception {};
+
+/// As check_file_operation, but it throws NoSpaceError if that is the cause.
+void check_spool_operation(bool is_successful, std::string_view action, const std::filesystem::path& path);
+
+/// What an earlier process left unsent.
+class PendingSource : public ChunkSource {
  public:
-  /// Where the writer starts.
-  struct Start {
-    uint64_t offset = 0;
-    uint64_t checksum = 0;
-    FileCursor cursor;
+  /// Every chunk is released, and no further one comes.
+  virtual bool is_drained() const = 0;
+  /// Deletes what a drained source no longer needs.
+  virtual void remove_files() = 0;
+};
+
+/// A bounded queue on disk, between the thread that reads a live input and the event loop that sends it. The writer
+/// appends each read as a fragment at once, so a crash loses none, and publishes fragments when a chunk is due. The
+/// reader joins published fragments into chunks.
+///
+/// The file `progress` has the released and the written position, and each fragment has its own. So the packets of any
+/// damaged or missing fragments can be counted. One thread may use the writer's methods, one those of ChunkSource, and
+/// any the others. Methods throw Error.
+class Spool final : public PendingSource {
+ public:
+  struct Settings {
+    uint64_t limit_bytes = 0;
+    uint32_t chunk_bytes = 0;
   };
 
-  /// Locks `directory` and recovers its chunks. With `is_resumable`, the writer starts at the last stored cursor, and
-  /// continues that run if it has no last chunk. `notify` is called when there is more to read or the spool is full.
-  /// Throws Error.
-  Spool(std::filesystem::path directory, uint64_t limit_bytes, bool is_resumable, std::function<void()> notify);
+  /// The end of the fragments that a FileLedger has committed.
+  struct Commit {
+    InputPosition position;
+    bool is_numbered = false;
+    /// The last fragment ends a generation, or there is none.
+    bool has_ended = true;
 
-  const Start& get_start() const { return start_; }
-  /// Waits until the chunk fits. `cursor` is stored atomically with it. Throws Error.
-  void append(const InputChunk& chunk, const FileCursor& cursor);
-  /// Ends the notifications, and makes append throw.
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(position, is_numbered, has_ended);
+    }
+  };
+
+  /// Recovers the fragments in `directory`, which the caller has locked. With `commit`, later ones are discarded.
+  Spool(std::filesystem::path directory, Settings settings, const std::optional<Commit>& commit);
+
+  /// The process that wrote the recovered fragments did not end its input.
+  bool was_interrupted() const { return was_interrupted_; }
+
+  // The writer's methods.
+
+  /// `notify` is called when there is more to read, or the spool is full.
+  void start_writing(std::function<void()> notify);
+  /// `header` needs no magic, sizes or checksums. The limit does not apply. Throws NoSpaceError.
+  void append(FragmentHeader header, ByteView preamble, ByteView bytes);
+  /// Records whether the writer holds the start of a packet, which a crash would lose.
+  void set_partial_packet(bool has_partial_packet);
+  void publish();
+  void finish_writing();
+  /// Whether `size` more bytes stay within the limit. They always fit if all is released.
+  bool has_space(uint64_t size) const;
+  /// Waits until something is released. The spool is full meanwhile.
+  void wait_for_release(Duration timeout);
+
+  /// Makes the fragments and the positions durable.
+  void synchronize();
+  /// To be called periodically: synchronizes the positions, and the fragments if some have outlasted a period.
+  void synchronize_backlog();
+  /// Ends the notifications, and makes append and wait_for_release throw.
   void close();
-
-  /// Deletes the oldest run. Returns whether another follows.
-  bool remove_run();
+  bool has_published_fragments() const;
+  const std::filesystem::path& get_directory() const { return directory_; }
+  const Settings& get_settings() const { return settings_; }
 
   std::optional<InputChunk> read_chunk() override;
+  std::optional<InputChunk> read_fragment() override;
   void rewind() override;
-  void release(uint64_t chunk_id) override;
-  bool is_recovered() const override;
+  void release(const InputPosition& position) override;
   bool is_exhausted() const override;
   bool is_full() const override;
+  bool is_drained() const override;
+  void remove_files() override;
 
  private:
-  /// A position in the spool, such as a chunk's id, which is its end, counts bytes from the first recovered segment.
-  struct Segment {
-    uint64_t run = 0;
-    uint64_t number = 0;
-    uint64_t start = 0;
-    uint64_t end = 0;
+  /// Its layout is stored data.
+  struct Progress {
+    InputPosition released;
+    /// It is stored before the fragment that ends here.
+    InputPosition written;
+    /// Identifies the kernel's boot, because all that was written survives a crash within one.
+    uint32_t boot_hash = 0;
+    uint8_t is_numbered = 0;
+    uint8_t has_ended = 0;
+    uint8_t has_partial_packet = 0;
+    uint8_t format_version = 2;
+    uint32_t reserved = 0;
+    uint32_t crc = 0;
   };
 
-  std::filesystem::path get_path(const Segment& segment) const;
+  bool load_progress();
+  /// Needs the mutex.
+  bool save_progress();
   void recover_segments();
-  void recover_tail(bool is_resumable);
-  /// The segment of the oldest run that holds read_position_, or null.
-  const Segment* find_read_segment() const;
-  void remove_oldest_segment();
+  void recover_end(bool has_progress);
+  void start_segment(uint64_t first_index);
+  /// Needs the mutex. Returns the files that the caller must delete.
+  std::vector<std::filesystem::path> take_released_segments();
+  void synchronize(bool includes_fragments);
+
+  /// The next intact header, if it is published.
+  std::optional<FragmentHeader> find_header(uint64_t end_index);
+  std::optional<InputChunk> read_fragments(bool is_whole_chunk);
 
   const std::filesystem::path directory_;
-  const uint64_t limit_bytes_;
-  FileDescriptor lock_;
-  Start start_;
+  const Settings settings_;
+  const bool has_ledger_;
+  FileDescriptor progress_file_;
+  bool was_interrupted_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable space_released_;
-  /// Empty once closed.
   std::function<void()> notify_;
-  std::deque<Segment> segments_;
-  uint64_t read_run_ = 0;
-  uint64_t write_run_ = 0;
-  /// Runs below this have chunks of an earlier process.
-  uint64_t first_new_run_ = 0;
-  uint64_t next_segment_number_ = 0;
-  uint64_t released_position_ = 0;
-  uint64_t read_position_ = 0;
-  uint64_t write_position_ = 0;
-  FileCursor last_cursor_;
+  bool is_writing_ = false;
+  bool is_closed_ = false;
   bool is_writer_waiting_ = false;
-  /// The last segment, if this process started it. Only the writer uses it.
+  Progress progress_;
+  std::deque<SpoolSegment> segments_;
+  uint64_t used_bytes_ = 0;
+  InputPosition appended_;
+  InputPosition published_;
+  /// The last segment, while the writer appends to it.
   FileDescriptor write_file_;
+  bool is_progress_dirty_ = false;
+  uint64_t synchronized_index_ = 0;
+  uint64_t previous_period_index_ = 0;
+  bool are_parents_synchronized_ = false;
+
+  // The reader's state.
+  InputPosition read_position_;
+  std::optional<SegmentReader> reader_;
+  /// A sender has had the fragments below this index.
+  uint64_t sent_index_ = 0;
 };
 
 }  // namespace eagerpipe

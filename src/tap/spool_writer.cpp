@@ -1,115 +1,165 @@
 #include "tap/spool_writer.h"
 
 #include <algorithm>
+#include <array>
+#include <random>
 #include <utility>
 
+#include <fmt/core.h>
+
 #include "client/stream_checksum.h"
+#include "tap/reporter.h"
 
 namespace eagerpipe {
 namespace {
 
-constexpr Duration kQuietInterval = 1s;
+using Clock = std::chrono::steady_clock;
+
 /// Bounds the time until the input notices a request to stop.
 constexpr Duration kMaxWait = 100ms;
-
-TimePoint get_time() {
-  return std::chrono::steady_clock::now();
-}
+constexpr uint64_t kMaxReadBytes = 256U << 10;
+/// A pcap header for Ethernet.
+constexpr std::array<uint8_t, 24> kEmptyCapture{0xd4, 0xc3, 0xb2, 0xa1, 2, 0, 4, 0, 0, 0, 0, 0,
+                                                0,    0,    0,    0,    0, 0, 4, 0, 1, 0, 0, 0};
 
 }  // namespace
 
-SpoolWriter::SpoolWriter(Spool& spool, uint32_t chunk_bytes, Duration flush_interval)
+void SpoolWriter::State::start_numbering() {
+  if (!std::exchange(end.is_numbered, true)) {
+    std::random_device random;
+    end.position.checksum = uint64_t{random()} << 32 | random();
+  }
+}
+
+SpoolWriter::SpoolWriter(Spool& spool, State state, Duration flush_interval)
     : spool_(spool),
-      chunk_bytes_(chunk_bytes),
+      state_(std::move(state)),
       flush_interval_(flush_interval),
-      cutter_(chunk_bytes),
-      cursor_(spool.get_start().cursor),
-      offset_(spool.get_start().offset),
-      checksum_(spool.get_start().checksum),
-      last_input_time_(get_time()),
-      last_chunk_time_(last_input_time_) {}
+      publication_bytes_(get_chunk_bytes()),
+      published_(state_.end.position),
+      publication_time_(Clock::now()) {}
 
-void SpoolWriter::start_file(bool keeps_damage, FileCursor cursor) {
-  cutter_ = ChunkCutter(chunk_bytes_);
-  scanner_ = {};
-  keeps_damage_ = keeps_damage;
-  cursor_ = std::move(cursor);
-  last_chunk_time_ = get_time();
+void SpoolWriter::set_commit(std::function<void(const State&)> commit, uint64_t publication_bytes) {
+  commit_ = std::move(commit);
+  publication_bytes_ = std::max(publication_bytes_, publication_bytes);
 }
 
-void SpoolWriter::commit(size_t size) {
-  cutter_.commit(size);
-  while (const auto cut = cutter_.take_chunk()) {
-    write_cut(*cut);
+size_t SpoolWriter::write_records(CaptureScanner& scanner, ByteView bytes, bool keeps_damage) {
+  Bytes preamble = scanner.get_preamble();
+  const uint64_t prior_packet_count = scanner.get_packet_count();
+  const size_t valid_bytes = scanner.scan(bytes);
+  bytes = keeps_damage ? bytes : bytes.first(valid_bytes);
+  if (bytes.empty()) {
+    return 0;
   }
-  last_input_time_ = get_time();
-}
-
-std::string SpoolWriter::end_file(bool is_interrupted) {
-  keeps_damage_ &= !is_interrupted;
-  cutter_.finish();
-  while (const auto cut = cutter_.take_chunk()) {
-    write_cut(*cut);
+  if (!preamble.empty() && preamble != state_.preamble) {
+    append({}, preamble);
+    state_.preamble = std::move(preamble);
   }
-  if (!keeps_damage_ && scanner_.is_truncated() && !scanner_.get_preamble().empty()) {
-    add_dropped_packets(1);
-  }
-  return is_interrupted && scanner_.is_truncated() ? "" : scanner_.describe_damage();
-}
-
-void SpoolWriter::finish() {
-  if (!is_finished_) {
-    write_chunk({.is_last = true});
-  }
+  append({}, bytes, scanner.get_packet_count() - prior_packet_count);
+  state_.preamble = scanner.get_preamble();
+  return valid_bytes;
 }
 
 void SpoolWriter::add_dropped_packets(uint64_t count) {
-  unreported_dropped_count_ += count;
-  total_dropped_count_ += count;
+  if (count == 0) {
+    return;
+  }
+  // A generation without a file header would be reported as no capture.
+  if (state_.preamble.empty()) {
+    CaptureScanner scanner;
+    write_records(scanner, kEmptyCapture);
+  }
+  append({.dropped_packet_count = count});
+  dropped_packet_count_ += count;
+}
+
+void SpoolWriter::advance_time(int64_t time_ns) {
+  append({.time_ns = time_ns});
+  publish();
+}
+
+void SpoolWriter::finish(bool is_required) {
+  if (is_required || !state_.end.has_ended) {
+    append({.is_last = 1});
+    state_.preamble.clear();
+  }
+  publish();
+}
+
+void SpoolWriter::append(FragmentHeader header, ByteView bytes, uint64_t packet_count) {
+  const InputPosition start = state_.end.position;
+  if (!bytes.empty() && start.offset > published_.offset &&
+      start.offset - published_.offset + bytes.size() > publication_bytes_) {
+    publish();
+  }
+  header.start = start;
+  header.end = {.index = start.index + 1,
+                .offset = start.offset + bytes.size(),
+                .checksum = state_.end.is_numbered ? start.checksum + 1
+                                                   : extend_stream_checksum(start.checksum, start.offset, bytes),
+                .packet_count = start.packet_count + packet_count + header.dropped_packet_count};
+  header.is_numbered = state_.end.is_numbered ? 1 : 0;
+  while (true) {
+    try {
+      spool_.append(header, state_.preamble, bytes);
+      break;
+    } catch (const NoSpaceError& error) {
+      publish();
+      wait_for_file_system(error);
+    }
+  }
+  state_.end.position = header.end;
+  state_.end.has_ended = header.is_last != 0;
+}
+
+void SpoolWriter::publish() {
+  while (commit_) {
+    try {
+      commit_(state_);
+      break;
+    } catch (const NoSpaceError& error) {
+      wait_for_file_system(error);
+    }
+  }
+  spool_.publish();
+  published_ = state_.end.position;
+  publication_time_ = Clock::now();
+}
+
+void SpoolWriter::wait_for_file_system(const NoSpaceError& error) {
+  if (!std::exchange(has_reported_full_file_system_, true)) {
+    Reporter::print_notice(fmt::format("{}; the input is read only as space becomes free", error.what()));
+  }
+  spool_.wait_for_release(kMaxWait);
 }
 
 int SpoolWriter::run_timers() {
-  const TimePoint now = get_time();
-  if (now >= last_chunk_time_ + flush_interval_) {
-    while (const auto cut = cutter_.flush()) {
-      write_cut(*cut);
-    }
+  const TimePoint now = Clock::now();
+  if (state_.end.position.index > published_.index && now >= publication_time_ + flush_interval_) {
+    publish();
   }
-  const Duration quiet_time = now - last_input_time_;
-  if (quiet_time >= kQuietInterval && now >= last_chunk_time_ + std::max(flush_interval_, kQuietInterval) &&
-      scanner_.get_time_ns() > 0) {
-    // Relative to the last packet, because the capture's clock need not be this host's.
-    write_chunk({.preamble = scanner_.get_preamble(), .time_ns = scanner_.get_time_ns() + quiet_time.count()});
-  }
-  const Duration until_flush = last_chunk_time_ + flush_interval_ - now;
-  return std::chrono::ceil<std::chrono::milliseconds>(until_flush > 0s ? std::min(until_flush, kMaxWait) : kMaxWait)
-      .count();
+  const Duration until_flush = publication_time_ + flush_interval_ - now;
+  return static_cast<int>(
+      std::chrono::ceil<std::chrono::milliseconds>(until_flush > 0s ? std::min(until_flush, kMaxWait) : kMaxWait)
+          .count());
 }
 
-void SpoolWriter::write_cut(const ChunkCutter::Chunk& cut) {
-  InputChunk chunk{.preamble = scanner_.get_preamble()};
-  const size_t valid_bytes = scanner_.scan(cut.bytes);
-  ByteView bytes = keeps_damage_ ? cut.bytes : cut.bytes.first(valid_bytes);
-  const uint64_t end_offset = cut.offset + bytes.size();
-  bytes = bytes.last(std::min<uint64_t>(bytes.size(), end_offset - std::min(end_offset, cursor_.offset)));
-  cursor_.offset = cut.is_last ? FileCursor::kWholeFile : std::max(cursor_.offset, end_offset);
-  // A file that keeps its damage is the only one, and ends as a regular file does.
-  chunk.is_last = is_finished_ = cut.is_last && keeps_damage_;
-  if (!bytes.empty() || chunk.is_last) {
-    chunk.bytes.assign(bytes.begin(), bytes.end());
-    write_chunk(std::move(chunk));
-  }
+size_t SpoolWriter::get_read_bytes() const {
+  return std::min(kMaxReadBytes, spool_.get_settings().limit_bytes / 8);
 }
 
-void SpoolWriter::write_chunk(InputChunk chunk) {
-  chunk.offset = offset_;
-  chunk.prior_checksum = checksum_;
-  chunk.dropped_packet_count = std::min<uint64_t>(unreported_dropped_count_, UINT32_MAX);
-  spool_.append(chunk, cursor_);
-  unreported_dropped_count_ -= chunk.dropped_packet_count;
-  checksum_ = extend_stream_checksum(checksum_, offset_, chunk.bytes);
-  offset_ += chunk.bytes.size();
-  last_chunk_time_ = get_time();
+bool SpoolWriter::has_space(uint64_t reserved_bytes) const {
+  const bool is_file_system_full = reserved_bytes > 0 && std::filesystem::space(spool_.get_directory()).available <
+                                                             get_read_bytes() + reserved_bytes;
+  return spool_.has_space(is_file_system_full ? spool_.get_settings().limit_bytes + 1 : get_read_bytes());
+}
+
+void SpoolWriter::wait_for_release() {
+  if (!spool_.has_published_fragments() && !has_space()) {
+    publish();
+  }
+  spool_.wait_for_release(kMaxWait);
 }
 
 }  // namespace eagerpipe

@@ -1,58 +1,77 @@
 #pragma once
 
-#include <string>
+#include <functional>
 
 #include "base/time.h"
-#include "capture/chunk_cutter.h"
 #include "tap/capture_scanner.h"
 #include "tap/spool.h"
 
 namespace eagerpipe {
 
-/// Cuts a live input into the spool: by size, by the flush timer, and with empty chunks that advance packet time while
-/// the input is quiet. The input is a sequence of capture files. It runs on the input's thread and blocks while the
-/// spool is full.
+/// Writes the records of one or more captures to a spool as one stream, and publishes them by size and by the flush
+/// timer. It runs on the input's thread, and waits while the file system is full.
 class SpoolWriter {
  public:
-  SpoolWriter(Spool& spool, uint32_t chunk_bytes, Duration flush_interval);
+  /// All that a later process needs to continue.
+  struct State {
+    Spool::Commit end;
+    /// Of the capture that was written last.
+    Bytes preamble;
 
-  /// Starts a file; the first `cursor.offset` bytes of its content are already spooled. With `keeps_damage`, bytes that
-  /// are not valid records are spooled too, so that the pipeline reports them as `analyze` does. Otherwise they are
-  /// left out, so that they cannot affect the next file.
-  void start_file(bool keeps_damage, FileCursor cursor = {});
-  /// Returns memory for the next bytes; commit then says how many were filled.
-  MutableByteView get_space(size_t size) { return cutter_.get_space(size); }
-  void commit(size_t size);
-  /// Returns why the file is not an intact capture; empty if it is. With `is_interrupted`, an incomplete last record is
-  /// no damage. Either way, one that is left out counts as a dropped packet.
-  std::string end_file(bool is_interrupted);
-  /// Ends the stream, after the last file has ended.
-  void finish();
+    /// Makes the following fragments numbered.
+    void start_numbering();
 
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(end, preamble);
+    }
+  };
+
+  SpoolWriter(Spool& spool, State state, Duration flush_interval);
+
+  /// `commit` is called before each publication, which then happens after `publication_bytes` instead of a chunk's. It
+  /// may throw NoSpaceError.
+  void set_commit(std::function<void(const State& state)> commit, uint64_t publication_bytes);
+
+  /// Scans the next bytes of `scanner`'s capture and writes the valid records, after their preamble if another capture
+  /// was written in between. Returns their size. With `keeps_damage` the other bytes are written too, so that the
+  /// pipeline reports them as `analyze` does. The bytes must not exceed a chunk, unless they are one record.
+  size_t write_records(CaptureScanner& scanner, ByteView bytes, bool keeps_damage = false);
   void add_dropped_packets(uint64_t count);
-  /// Spools what is due, and returns how long the input may wait before the next call.
-  int run_timers();
+  /// Says that the input has no packet before `time_ns` left.
+  void advance_time(int64_t time_ns);
+  void set_partial_packet(bool has_partial_packet) { spool_.set_partial_packet(has_partial_packet); }
+  /// Ends the generation, if one has begun or `is_required`.
+  void finish(bool is_required);
 
-  uint64_t get_dropped_packet_count() const { return total_dropped_count_; }
+  void publish();
+  /// Publishes what is due, and returns how many milliseconds the input may wait before the next call.
+  int run_timers();
+  /// Whether the spool's limit leaves room for another read, of get_read_bytes(), and its file system for
+  /// `reserved_bytes` more.
+  bool has_space(uint64_t reserved_bytes = 0) const;
+  /// Waits briefly for a release. It publishes first if nothing else could be released.
+  void wait_for_release();
+
+  size_t get_read_bytes() const;
+  uint32_t get_chunk_bytes() const { return spool_.get_settings().chunk_bytes; }
+  Duration get_flush_interval() const { return flush_interval_; }
+  uint64_t get_dropped_packet_count() const { return dropped_packet_count_; }
 
  private:
-  void write_cut(const ChunkCutter::Chunk& cut);
-  void write_chunk(InputChunk chunk);
+  /// `header` has what is not derived from the bytes; `packet_count` is of the bytes.
+  void append(FragmentHeader header, ByteView bytes = {}, uint64_t packet_count = 0);
+  void wait_for_file_system(const NoSpaceError& error);
 
   Spool& spool_;
-  uint32_t chunk_bytes_;
+  State state_;
   Duration flush_interval_;
-  ChunkCutter cutter_;
-  CaptureScanner scanner_;
-  bool keeps_damage_ = false;
-  bool is_finished_ = false;
-  FileCursor cursor_;
-  uint64_t offset_;
-  uint64_t checksum_;
-  uint64_t unreported_dropped_count_ = 0;
-  uint64_t total_dropped_count_ = 0;
-  TimePoint last_input_time_;
-  TimePoint last_chunk_time_;
+  std::function<void(const State&)> commit_;
+  uint64_t publication_bytes_;
+  InputPosition published_;
+  TimePoint publication_time_;
+  uint64_t dropped_packet_count_ = 0;
+  bool has_reported_full_file_system_ = false;
 };
 
 }  // namespace eagerpipe

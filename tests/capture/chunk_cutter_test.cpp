@@ -61,18 +61,31 @@ TEST(ChunkCutter, PassesDamagedInputOn) {
   EXPECT_THAT(cut_capture(make_pcap({50, 500}).substr(0, 200), 100), ElementsAre(74, 100, 26));
 }
 
-TEST(ChunkCutter, FlushesOnlyWholeRecords) {
+TEST(ChunkCutter, TakesOnlyWholeRecordsAsPart) {
   const std::string capture = make_pcap({50, 50});
   ChunkCutter cutter(1000);
   cutter.append(to_bytes(capture).first(100));
   EXPECT_FALSE(cutter.take_chunk());
-  EXPECT_EQ(cutter.flush().value().bytes.size(), 74);
-  EXPECT_FALSE(cutter.flush());
+  EXPECT_EQ(cutter.take_part().value().bytes.size(), 74);
+  EXPECT_FALSE(cutter.take_part());
   cutter.append(to_bytes(capture).subspan(100));
-  EXPECT_EQ(to_text(cutter.flush().value().bytes), capture.substr(74));
+  EXPECT_EQ(to_text(cutter.take_part().value().bytes), capture.substr(74));
   cutter.finish();
   EXPECT_TRUE(cutter.take_chunk().value().is_last);
   EXPECT_FALSE(cutter.take_chunk());
+}
+
+TEST(ChunkCutter, PartsEndWhereChunksDo) {
+  const std::string capture = make_pcap({50, 50, 50, 50});
+  ChunkCutter cutter(130);
+  std::vector<size_t> part_sizes;
+  for (const ByteView bytes : {to_bytes(capture).first(74), to_bytes(capture).subspan(74)}) {
+    cutter.append(bytes);
+    while (const auto part = cutter.take_part()) {
+      part_sizes.push_back(part->bytes.size());
+    }
+  }
+  EXPECT_THAT(part_sizes, ElementsAre(74, 50, 100));
 }
 
 }  // namespace

@@ -1,10 +1,11 @@
-// Writes runs of chunks to a spool, damages its files, and reopens it. Recovery may drop or refuse chunks, but must
-// return none that was not written.
+// Writes fragments to a spool, damages its files, and reopens it. It must return no fragment that was not written, and
+// count the packets of each that it lacks, unless the file with its end is damaged too.
 
 #include <fstream>
 
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "base/files.h"
 #include "tap/spool.h"
 #include "tests/base/temporary_directory.h"
 
@@ -13,25 +14,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Gives segments of 8 KiB, and exceeds all that an input writes, so that append never waits.
-constexpr uint64_t kLimitBytes = 64U << 10;
-constexpr size_t kMaxChunkCount = 16;
+/// Gives segments of 8 KiB.
+constexpr Spool::Settings kSettings{.limit_bytes = 64U << 10, .chunk_bytes = 4000};
+constexpr size_t kMaxFragmentCount = 16;
 
-/// Returns the chunks' bytes. A chunk's `offset` is its index there.
-std::vector<Bytes> write_runs(FuzzedDataProvider& input, const fs::path& directory) {
-  std::vector<Bytes> chunks;
-  for (int run_count = input.ConsumeIntegralInRange(1, 2); run_count > 0; --run_count) {
-    Spool spool(directory, kLimitBytes, input.ConsumeBool(), [] {});
-    const FileCursor cursor{.name = input.ConsumeBool() ? "capture.pcap" : ""};
-    for (size_t count = input.ConsumeIntegralInRange<size_t>(0, kMaxChunkCount / 2); count > 0; --count) {
-      chunks.emplace_back(input.ConsumeIntegralInRange(0, 3000), chunks.size());
-      spool.append({.bytes = chunks.back(), .offset = chunks.size() - 1, .is_last = input.ConsumeBool()}, cursor);
-    }
-    if (input.ConsumeBool()) {
-      spool.remove_run();
-    }
+/// Returns the fragments' bytes. Each has one packet.
+std::vector<Bytes> write_fragments(FuzzedDataProvider& input, const fs::path& directory) {
+  std::vector<Bytes> fragments(input.ConsumeIntegralInRange<size_t>(0, kMaxFragmentCount));
+  Spool spool(directory, kSettings, std::nullopt);
+  for (uint64_t index = 0; index < fragments.size(); ++index) {
+    fragments[index].assign(input.ConsumeIntegralInRange(0, 3000), index);
+    spool.append(
+        {.start = {.index = index, .packet_count = index}, .end = {.index = index + 1, .packet_count = index + 1}}, {},
+        fragments[index]);
   }
-  return chunks;
+  return fragments;
 }
 
 void damage_files(FuzzedDataProvider& input, const fs::path& directory) {
@@ -49,24 +46,23 @@ void damage_files(FuzzedDataProvider& input, const fs::path& directory) {
 }
 
 void run_input(FuzzedDataProvider& input) {
-  const TemporaryDirectory directory;
-  const std::vector<Bytes> chunks = write_runs(input, directory.get_path());
-  const bool is_resumable = input.ConsumeBool();
-  const bool is_intact = input.remaining_bytes() == 0;
-  damage_files(input, directory.get_path());
-  try {
-    Spool spool(directory.get_path(), kLimitBytes, is_resumable, [] {});
-    uint64_t min_index = 0;
-    do {
-      while (const std::optional<InputChunk> chunk = spool.read_chunk()) {
-        EAGERPIPE_CHECK(chunk->offset >= min_index && chunk->bytes == chunks.at(chunk->offset));
-        min_index = chunk->offset + 1;
-        spool.release(chunk->id);
-      }
-    } while (spool.remove_run());
-  } catch (const Error&) {
-    EAGERPIPE_CHECK(!is_intact);
+  const TemporaryDirectory temporary_directory;
+  const fs::path directory = temporary_directory.get_path();
+  const std::vector<Bytes> fragments = write_fragments(input, directory);
+  const std::string progress = read_file(directory / "progress");
+  damage_files(input, directory);
+  const bool is_end_known = read_file(directory / "progress") == progress;
+  Spool spool(directory, kSettings, std::nullopt);
+  uint64_t min_index = 0;
+  uint64_t packet_count = 0;
+  while (const std::optional<InputChunk> fragment = spool.read_fragment()) {
+    EAGERPIPE_CHECK(fragment->start.index >= min_index && fragment->end.index > fragment->start.index);
+    EAGERPIPE_CHECK(fragment->is_gap || fragment->bytes == fragments.at(fragment->start.index));
+    min_index = fragment->end.index;
+    packet_count += fragment->is_gap ? fragment->dropped_packet_count : 1;
+    spool.release(fragment->end);
   }
+  EAGERPIPE_CHECK(!is_end_known || packet_count == fragments.size());
 }
 
 }  // namespace

@@ -49,7 +49,9 @@ def test_different_content_is_a_new_generation(start_cluster, capture):
     original = capture.read_bytes()
     changed = original[:-9] + bytes([original[-9] ^ 1]) + original[-8:]
     expected = {}
-    for generation, content in enumerate([original, changed, changed + original]):
+    for generation, content in enumerate(
+        [original, changed, original[:24] + changed[24:].replace(b"example", b"exempla")]
+    ):
         capture.write_bytes(content)
         cluster.run("send", "--chunk-bytes", 300_000, capture)
         expected[capture.name, generation] = remove_positions(analyze(capture))

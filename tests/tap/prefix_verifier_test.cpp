@@ -2,7 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "client/stream_checksum.h"
+#include "capture/chunk_cutter.h"
+#include "tap/capture_scanner.h"
 #include "traffic/traffic_generator.h"
 
 namespace eagerpipe {
@@ -10,7 +11,9 @@ namespace {
 
 using Verdict = PrefixVerifier::Verdict;
 
-Bytes generate_bytes(uint64_t seed) {
+constexpr size_t kHeaderBytes = 24;
+
+Bytes generate_capture(uint64_t seed) {
   Bytes bytes(50'000);
   TrafficGenerator generator(seed, 1e6);
   generator.start_chunk(bytes.size());
@@ -18,54 +21,117 @@ Bytes generate_bytes(uint64_t seed) {
   return bytes;
 }
 
+/// The end of the last whole record within `size` bytes.
+size_t find_record_end(ByteView capture, size_t size) {
+  return CaptureScanner().scan(capture.first(size));
+}
+
+/// A generation that holds `input` from the record at `start` up to `end`.
+GenerationState make_generation(uint32_t generation, ByteView input, size_t start, size_t end, bool is_closed = true) {
+  const size_t preamble_bytes = start > 0 ? kHeaderBytes : 0;
+  return {generation, {1, preamble_bytes + end - start, extend_stream_checksum(0, 0, input.first(end)), is_closed}};
+}
+
 struct Outcome {
-  Verdict verdict;
-  InputChunk deciding_chunk;
+  Verdict verdict = Verdict::kUndecided;
+  PrefixVerifier::Match match;
+  size_t read_bytes = 0;
 };
 
-/// Cuts `input` every 3,000 bytes.
-Outcome verify(ByteView accepted, bool is_closed, ByteView input) {
-  PrefixVerifier verifier({1, accepted.size(), extend_stream_checksum(0, 0, accepted), is_closed});
-  for (size_t offset = 0;; offset += 3000) {
-    const ByteView part = input.subspan(offset, std::min<size_t>(3000, input.size() - offset));
-    InputChunk chunk{.bytes = {part.begin(), part.end()}, .offset = offset, .is_last = offset + 3000 >= input.size()};
-    if (const Verdict verdict = verifier.add_chunk(chunk); verdict != Verdict::kUndecided) {
-      return {verdict, chunk};
+Outcome verify(std::vector<GenerationState> generations, ByteView input, ByteView known_head = {}) {
+  PrefixVerifier verifier(std::move(generations), {known_head.begin(), known_head.end()});
+  ChunkCutter cutter(3000);
+  cutter.append(input);
+  cutter.finish();
+  CaptureScanner scanner;
+  for (InputPosition position;;) {
+    const ChunkCutter::Chunk cut = cutter.take_chunk().value();
+    InputChunk chunk{.bytes = {cut.bytes.begin(), cut.bytes.end()},
+                     .start = position,
+                     .preamble = scanner.get_preamble(),
+                     .is_last = cut.is_last};
+    scanner.scan(cut.bytes);
+    chunk.end =
+        position = {position.index + 1, cut.offset + cut.bytes.size(),
+                    extend_stream_checksum(position.checksum, cut.offset, cut.bytes), scanner.get_packet_count()};
+    if (const Verdict verdict = verifier.add_fragment(chunk); verdict != Verdict::kUndecided) {
+      return {verdict, verifier.get_match(), position.offset};
     }
   }
 }
 
 TEST(PrefixVerifier, ResumesInsideChunk) {
-  const Bytes input = generate_bytes(1);
+  const Bytes input = generate_capture(1);
   for (const size_t accepted_bytes : {0, 24, 4096, 9000, 10'001}) {
-    const Outcome outcome = verify(ByteView(input).first(accepted_bytes), false, input);
-    EXPECT_EQ(outcome.verdict, Verdict::kResume);
-    EXPECT_EQ(outcome.deciding_chunk.offset, accepted_bytes);
-    EXPECT_TRUE(std::ranges::equal(outcome.deciding_chunk.bytes,
-                                   ByteView(input).subspan(accepted_bytes, outcome.deciding_chunk.bytes.size())));
+    const Outcome outcome = verify({make_generation(0, input, 0, accepted_bytes, false)}, input);
+    EXPECT_EQ(outcome.verdict, Verdict::kSendRest);
+    EXPECT_EQ(outcome.match.generation, 0);
+    EXPECT_EQ(outcome.match.offset, accepted_bytes);
   }
 }
 
-TEST(PrefixVerifier, ClosedGenerationMustEqualWholeInput) {
-  const Bytes input = generate_bytes(1);
-  const ByteView prefix = ByteView(input).first(9000);
-  EXPECT_EQ(verify(input, true, input).verdict, Verdict::kComplete);
-  EXPECT_EQ(verify(prefix, true, input).verdict, Verdict::kDifferent);
-  EXPECT_EQ(verify(input, true, prefix).verdict, Verdict::kDifferent);
-  EXPECT_EQ(verify(input, false, prefix).verdict, Verdict::kDifferent);
+TEST(PrefixVerifier, FindsWholeInputInAnEarlierGeneration) {
+  const Bytes input = generate_capture(1);
+  const Bytes other = generate_capture(2);
+  const std::vector generations{make_generation(0, input, 0, input.size()), make_generation(1, other, 0, 9000)};
+  EXPECT_EQ(verify(generations, input).verdict, Verdict::kComplete);
+}
+
+TEST(PrefixVerifier, FollowsInputThroughSeveralGenerations) {
+  const Bytes input = generate_capture(1);
+  const size_t first_end = find_record_end(input, 9000);
+  const size_t second_end = find_record_end(input, 30'000);
+  // Generation 0 ends inside a record, which generation 2 repeats.
+  std::vector generations{make_generation(0, input, 0, first_end + 5), make_generation(1, generate_capture(2), 0, 7000),
+                          make_generation(2, input, first_end, second_end)};
+  const Outcome outcome = verify(generations, input);
+  EXPECT_EQ(outcome.verdict, Verdict::kSendRest);
+  EXPECT_EQ(outcome.match.record_offset, second_end);
+  generations.push_back(make_generation(3, input, second_end, input.size()));
+  EXPECT_EQ(verify(generations, input).verdict, Verdict::kComplete);
+}
+
+TEST(PrefixVerifier, IgnoresClosedGenerationWithOnlyAHeader) {
+  const Bytes input = generate_capture(1);
+  EXPECT_FALSE(verify({make_generation(0, input, 0, kHeaderBytes)}, input).match.generation);
+}
+
+TEST(PrefixVerifier, RecognizesShorterRepetition) {
+  const Bytes input = generate_capture(1);
+  const std::vector generations{make_generation(0, input, 0, input.size())};
+  EXPECT_EQ(verify(generations, ByteView(input).first(9000)).verdict, Verdict::kShorter);
+  const ByteView head = ByteView(input).first(kStreamHeadBytes);
+  EXPECT_EQ(verify(generations, head.first(3000), head).verdict, Verdict::kComplete);
+  EXPECT_EQ(verify(generations, head.first(3000)).verdict, Verdict::kSendRest);
+  EXPECT_EQ(verify(generations, ByteView(generate_capture(2)).first(3000), head).verdict, Verdict::kSendRest);
 }
 
 TEST(PrefixVerifier, FindsOneChangedByte) {
-  const Bytes accepted = generate_bytes(1);
+  const Bytes accepted = generate_capture(1);
   Bytes input = accepted;
   input[40'000] ^= 1;
-  EXPECT_EQ(verify(accepted, true, input).verdict, Verdict::kDifferent);
+  const Outcome outcome = verify({make_generation(0, accepted, 0, accepted.size())}, input);
+  EXPECT_EQ(outcome.verdict, Verdict::kSendRest);
+  EXPECT_FALSE(outcome.match.generation);
 }
 
 TEST(PrefixVerifier, DecidesOnDifferentHeadAtOnce) {
-  const Outcome outcome = verify(generate_bytes(1), true, generate_bytes(2));
-  EXPECT_EQ(outcome.verdict, Verdict::kDifferent);
-  EXPECT_LT(outcome.deciding_chunk.offset, kStreamHeadBytes);
+  const Outcome outcome = verify({make_generation(0, generate_capture(1), 0, 50'000)}, generate_capture(2));
+  EXPECT_EQ(outcome.verdict, Verdict::kSendRest);
+  EXPECT_LT(outcome.read_bytes, kStreamHeadBytes + 3000);
+}
+
+TEST(PrefixVerifier, FindsNumberedFragmentInAnyGeneration) {
+  constexpr uint64_t kBase = UINT64_MAX - 1;
+  PrefixVerifier verifier({{3, {2, 0, kBase + 1, true}}, {4, {9, 0, kBase + 3, true}}, {5, {1, 0, kBase / 2, false}}});
+  for (uint64_t index = 0; index <= 3; ++index) {
+    const InputChunk fragment{.start = {.index = index, .checksum = kBase + index},
+                              .end = {.index = index + 1, .checksum = kBase + index + 1},
+                              .is_numbered = true};
+    EXPECT_EQ(verifier.add_fragment(fragment), index < 3 ? Verdict::kUndecided : Verdict::kSendRest);
+  }
+  EXPECT_EQ(verifier.get_match().generation, 4);
+  EXPECT_EQ(verifier.get_match().position.index, 3);
 }
 
 }  // namespace

@@ -1,15 +1,15 @@
 #include "tap/spool.h"
 
+#include <fstream>
+#include <random>
 #include <thread>
 
 #include <gmock/gmock.h>
 
-#include "base/error.h"
 #include "base/files.h"
-#include "client/stream_checksum.h"
-#include "tap/spool_writer.h"
+#include "base/hash.h"
+#include "tap/file_ledger.h"
 #include "tests/base/temporary_directory.h"
-#include "traffic/traffic_generator.h"
 
 namespace eagerpipe {
 namespace {
@@ -17,113 +17,198 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kLimitBytes = 100'000;
+constexpr size_t kFragmentBytes = 5000;
+constexpr uint64_t kFragmentPacketCount = 10;
+
+InputPosition make_position(uint64_t index) {
+  return {index, index * kFragmentBytes, index, index * kFragmentPacketCount};
+}
 
 class SpoolTest : public testing::Test {
  protected:
-  std::unique_ptr<Spool> open_spool(bool is_resumable = false, uint64_t limit_bytes = kLimitBytes) const {
-    return std::make_unique<Spool>(directory, limit_bytes, is_resumable, [] {});
+  std::unique_ptr<Spool> open_spool(const std::optional<Spool::Commit>& commit = {},
+                                    uint32_t chunk_bytes = kFragmentBytes) const {
+    return std::make_unique<Spool>(directory, Spool::Settings{kLimitBytes, chunk_bytes}, commit);
   }
 
-  static InputChunk make_chunk(uint8_t value) { return {.bytes = Bytes(5000, value), .offset = value * 5000U}; }
+  /// Each byte of a fragment is its index.
+  static void append_fragments(Spool& spool, uint64_t first_index, uint64_t end_index) {
+    for (uint64_t index = first_index; index < end_index; ++index) {
+      spool.append({.start = make_position(index), .end = make_position(index + 1)}, Bytes{1, 2, 3},
+                   Bytes(kFragmentBytes, index));
+    }
+  }
 
-  static Bytes read_run(Spool& spool) {
-    Bytes bytes;
+  struct Content {
+    std::vector<int> indexes;
+    uint64_t dropped_packet_count = 0;
+  };
+
+  static Content read_content(Spool& spool) {
+    Content content;
     while (const auto chunk = spool.read_chunk()) {
-      EXPECT_EQ(chunk->offset, bytes.size());
-      append_bytes(bytes, chunk->bytes);
+      content.dropped_packet_count += chunk->dropped_packet_count;
+      if (!chunk->is_gap) {
+        EXPECT_EQ(chunk->bytes, Bytes(kFragmentBytes, chunk->start.index));
+        content.indexes.push_back(static_cast<int>(chunk->start.index));
+      }
     }
-    return bytes;
+    return content;
   }
 
-  uint64_t get_disk_bytes() const {
-    uint64_t total = 0;
-    for (const auto& entry : fs::directory_iterator(directory)) {
-      total += entry.file_size();
-    }
-    return total;
+  std::vector<fs::path> list_segments() const {
+    std::vector<fs::path> paths(fs::directory_iterator(directory), {});
+    std::erase_if(paths, [](const fs::path& path) { return path.extension() != ".spool"; });
+    std::ranges::sort(paths, {}, [](const fs::path& path) { return std::stoi(path.filename()); });
+    return paths;
+  }
+
+  static void flip_bit(const fs::path& path, uint64_t offset) {
+    const char byte = static_cast<char>(read_file(path)[offset] ^ 1);
+    std::fstream(path, std::ios::in | std::ios::out).seekp(static_cast<std::streamoff>(offset)).put(byte);
   }
 
   TemporaryDirectory temporary_directory;
   fs::path directory = temporary_directory.get_path();
 };
 
-TEST_F(SpoolTest, NamesATruncatedCursorFile) {
-  write_private_file(directory / "cursor-v1", "");
-  EXPECT_THAT([&] { open_spool(true); }, testing::ThrowsMessage<Error>(testing::HasSubstr("cursor-v1 is corrupt")));
-}
-
-TEST_F(SpoolTest, BlocksWriterAtLimitAndKeepsOrder) {
+TEST_F(SpoolTest, WriterWaitsAtLimitAndOrderIsKept) {
   const auto spool = open_spool();
+  spool->start_writing([] {});
   std::jthread writer([&] {
-    for (uint8_t value = 0; value < 200; ++value) {
-      spool->append(make_chunk(value), {});
+    for (uint64_t index = 0; index < 200; ++index) {
+      while (!spool->has_space(2 * kFragmentBytes)) {
+        spool->wait_for_release(1s);
+      }
+      append_fragments(*spool, index, index + 1);
+      spool->publish();
     }
   });
-  for (uint8_t value = 0; value < 200; ++value) {
-    while (value < 150 && !spool->is_full()) {
+  for (uint8_t index = 0; index < 200; ++index) {
+    while (index < 150 && !spool->is_full()) {
       std::this_thread::yield();
     }
     std::optional<InputChunk> chunk;
     while (!(chunk = spool->read_chunk())) {
       std::this_thread::yield();
     }
-    EXPECT_EQ(chunk->bytes, make_chunk(value).bytes);
-    EXPECT_LE(get_disk_bytes(), kLimitBytes);
-    spool->release(chunk->id);
+    EXPECT_EQ(chunk->bytes, Bytes(kFragmentBytes, index));
+    EXPECT_LE(list_segments().size(), 8);
+    spool->release(chunk->end);
   }
 }
 
-TEST_F(SpoolTest, AdmitsChunkLargerThanLimit) {
-  const auto spool = open_spool(false, 1000);
-  for (uint8_t value = 0; value < 3; ++value) {
-    spool->append(make_chunk(value), {});
-    spool->release(spool->read_chunk().value().id);
-  }
-  EXPECT_LT(get_disk_bytes(), 6000);
+TEST_F(SpoolTest, JoinsOnlyPublishedFragmentsIntoChunks) {
+  const auto spool = open_spool({}, 2 * kFragmentBytes + 1);
+  append_fragments(*spool, 0, 3);
+  spool->publish();
+  append_fragments(*spool, 3, 4);
+  EXPECT_EQ(spool->read_chunk().value().bytes.size(), 2 * kFragmentBytes);
+  EXPECT_EQ(spool->read_chunk().value().bytes.size(), kFragmentBytes);
+  EXPECT_FALSE(spool->read_chunk());
 }
 
-TEST_F(SpoolTest, RecoversRunsWithoutTornRecord) {
+TEST_F(SpoolTest, RecoversUnpublishedFragmentsAfterTheReleasedOnes) {
   {
     const auto spool = open_spool();
-    spool->append(make_chunk(0), {});
-    spool->append(make_chunk(1), {});
-    EXPECT_THROW(open_spool(), Error);
+    append_fragments(*spool, 0, 5);
+    spool->publish();
+    spool->release(make_position(4));
+    append_fragments(*spool, 5, 7);
+    spool->set_partial_packet(true);
   }
-  fs::resize_file(directory / "0-0.spool", get_disk_bytes() - 1);
-  const auto spool = open_spool();
-  spool->append({.bytes = {7}, .is_last = true}, {});
-  EXPECT_TRUE(spool->is_recovered());
-  EXPECT_EQ(read_run(*spool), make_chunk(0).bytes);
-  EXPECT_TRUE(spool->is_exhausted());
-  ASSERT_TRUE(spool->remove_run());
-  EXPECT_FALSE(spool->is_recovered());
-  EXPECT_EQ(read_run(*spool), Bytes{7});
-  EXPECT_FALSE(spool->remove_run());
-  EXPECT_EQ(get_disk_bytes(), 0);
+  for (int run = 0; run < 2; ++run) {
+    const auto spool = open_spool();
+    const Content content = read_content(*spool);
+    EXPECT_THAT(content.indexes, testing::ElementsAre(4, 5, 6));
+    EXPECT_EQ(content.dropped_packet_count, 1);
+    EXPECT_TRUE(spool->was_interrupted());
+  }
 }
 
-TEST_F(SpoolTest, WriterContinuesInsideFileAfterCrash) {
-  Bytes file(60'000);
-  TrafficGenerator generator(1, 1e6);
-  generator.start_chunk(file.size());
-  generator.generate(file);
-  for (const size_t read_bytes : {size_t{35'000}, file.size()}) {
-    const auto spool = open_spool(true);
-    SpoolWriter writer(*spool, read_bytes / 7, 1s);
-    writer.start_file(false, {1, "a.pcap", spool->get_start().cursor.offset});
-    std::ranges::copy(ByteView(file).first(read_bytes), writer.get_space(read_bytes).begin());
-    writer.commit(read_bytes);
-    if (read_bytes == file.size()) {
-      EXPECT_EQ(spool->get_start().checksum,
-                extend_stream_checksum(0, 0, ByteView(file).first(spool->get_start().offset)));
-      EXPECT_EQ(writer.end_file(false), "");
-      writer.finish();
-      EXPECT_EQ(read_run(*spool), file);
-      EXPECT_FALSE(spool->remove_run());
+TEST_F(SpoolTest, DamageLosesOnlyTheDamagedFragmentsAndCountsTheirPackets) {
+  constexpr size_t kCount = 12;
+  for (uint32_t seed = 0; seed < 200; ++seed) {
+    fs::remove_all(directory);
+    fs::create_directory(directory);
+    append_fragments(*open_spool(), 0, kCount);
+    std::mt19937 random(seed);
+    const fs::path path = list_segments().at(random() % 4);
+    const uint64_t size = fs::file_size(path);
+    // Half of the offsets are in a header.
+    const uint64_t offset = random() % 3 * (size / 3) + random() % (seed % 2 == 0 ? sizeof(FragmentHeader) : size / 3);
+    size_t lost_count = 1;
+    if (seed % 3 == 0) {
+      fs::resize_file(path, offset);
+      lost_count = 3 - offset / (size / 3);
+    } else if (seed % 30 == 1) {
+      fs::remove(path);
+      lost_count = 3;
+    } else {
+      flip_bit(path, offset);
     }
+    const Content content = read_content(*open_spool());
+    EXPECT_EQ(content.indexes.size(), kCount - lost_count) << "seed " << seed;
+    EXPECT_EQ(content.dropped_packet_count, lost_count * kFragmentPacketCount) << "seed " << seed;
   }
-  const FileCursor cursor = open_spool(true)->get_start().cursor;
-  EXPECT_TRUE(cursor.name == "a.pcap" && cursor.offset == FileCursor::kWholeFile);
+}
+
+TEST_F(SpoolTest, CountsAnUnknownLossAfterAReboot) {
+  append_fragments(*open_spool(), 0, 2);
+  // The boot's hash follows the two positions, and the checksum is last.
+  std::string progress = read_file(directory / "progress");
+  progress[2 * sizeof(InputPosition)] ^= 1;
+  const uint32_t crc = compute_crc32c(to_bytes(progress).first(progress.size() - sizeof crc));
+  std::memcpy(&progress[progress.size() - sizeof crc], &crc, sizeof crc);
+  write_private_file(directory / "progress", progress);
+  const Content content = read_content(*open_spool());
+  EXPECT_THAT(content.indexes, testing::ElementsAre(0, 1));
+  EXPECT_EQ(content.dropped_packet_count, 1);
+}
+
+TEST_F(SpoolTest, DiscardsFragmentsAfterTheCommit) {
+  append_fragments(*open_spool(Spool::Commit{}), 0, 8);
+  const auto spool = open_spool(Spool::Commit{make_position(2)});
+  append_fragments(*spool, 2, 4);
+  spool->publish();
+  const Content content = read_content(*spool);
+  EXPECT_THAT(content.indexes, testing::ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(content.dropped_packet_count, 0);
+  spool->release(make_position(4));
+  EXPECT_THAT([&] { open_spool(Spool::Commit{make_position(2)}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("record of sent files")));
+}
+
+TEST_F(SpoolTest, LedgerDropsAnIncompleteCommitWhole) {
+  for (uint64_t index = 1; index <= 2; ++index) {
+    FileLedger ledger(directory);
+    ledger.add_record({.file_id = index});
+    ledger.commit({.end = {make_position(index)}});
+  }
+  fs::resize_file(directory / "files", fs::file_size(directory / "files") - 1);
+  const FileLedger ledger(directory);
+  EXPECT_EQ(ledger.get_records().size(), 1);
+  EXPECT_EQ(ledger.get_writer_state().end.position.index, 1);
+}
+
+TEST_F(SpoolTest, LedgerStaysBounded) {
+  FileLedger ledger(directory);
+  uint64_t max_bytes = 0;
+  for (int round = 0; round < 12; ++round) {
+    for (size_t count = 0; count < FileLedger::kMaxSettledCount / 2; ++count) {
+      ledger.add_record({.state = FileRecord::State::kSettled});
+    }
+    ledger.commit({});
+    max_bytes = round == 1 ? 3 * fs::file_size(directory / "files") : max_bytes;
+    EXPECT_TRUE(round == 0 || fs::file_size(directory / "files") <= max_bytes);
+  }
+  EXPECT_EQ(FileLedger(directory).get_records().size(), FileLedger::kMaxSettledCount);
+}
+
+TEST_F(SpoolTest, NamesATruncatedReleasedCursorFile) {
+  write_private_file(directory / "cursor-v1", "");
+  EXPECT_THAT([&] { recover_released_cursor(directory); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("cursor-v1 is corrupt")));
 }
 
 }  // namespace

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "capture/chunk_cutter.h"
+#include "capture/input_reader.h"
+#include "tap/capture_scanner.h"
+#include "tap/fingerprint.h"
+
+namespace eagerpipe {
+
+/// Reads a capture file that another process may extend, truncate or overwrite at any time. It returns only bytes of
+/// the content that it started with.
+class CaptureFile {
+ public:
+  /// Reads `descriptor` from its start, `read_bytes` at a time, in blocks of at most `max_block_bytes` or one record.
+  CaptureFile(const std::string& name, FileDescriptor descriptor, size_t read_bytes, uint32_t max_block_bytes);
+  CaptureFile(const CaptureFile&) = delete;
+  CaptureFile& operator=(const CaptureFile&) = delete;
+
+  /// Returns the next bytes, which are whole records unless the file is corrupt, without passing them. Returns none
+  /// after the file's first `size` bytes, after damage, or once it is overwritten.
+  ByteView peek_block(uint64_t size);
+  /// Passes the first `size` bytes of that block. `scan` must give them to the scanner, and return what that does.
+  void pass_bytes(size_t size, const std::function<size_t(CaptureScanner& scanner, ByteView bytes)>& scan);
+  void pass_bytes(size_t size);
+
+  /// Of the valid records that were passed.
+  const Fingerprint& get_fingerprint() const { return fingerprint_; }
+  /// Reads the file to tell whether it no longer has the bytes that were read.
+  bool check_overwritten();
+  bool is_overwritten() const { return is_overwritten_; }
+  const FileDescriptor& get_descriptor() const { return descriptor_; }
+
+  // These apply once peek_block has returned nothing.
+
+  /// Why the file so far is not an intact capture; empty if it is.
+  std::string describe_damage() const;
+  /// Further bytes could repair the damage.
+  bool is_truncated() const;
+  /// A packet, or an unknown number of them, follows the valid records and cannot be read.
+  bool has_unreadable_packet() const { return !scanner_.get_preamble().empty() && !describe_damage().empty(); }
+
+ private:
+  size_t read_raw(MutableByteView destination);
+  bool has_bytes(uint64_t offset, ByteView bytes) const;
+
+  std::string name_;
+  FileDescriptor descriptor_;
+  size_t read_bytes_;
+  InputReader reader_;
+  ChunkCutter cutter_;
+  CaptureScanner scanner_;
+  Fingerprint fingerprint_;
+  ByteView block_;
+  uint64_t size_limit_ = 0;
+  uint64_t raw_offset_ = 0;
+  /// The first and the last bytes that were read. A file that was rewritten differs in them.
+  Bytes raw_head_;
+  Bytes raw_tail_;
+  bool is_overwritten_ = false;
+  std::string read_error_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,436 @@
+#include "tap/directory_index.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include "base/files.h"
+#include "base/hash.h"
+
+namespace eagerpipe {
+namespace {
+
+namespace fs = std::filesystem;
+using State = FileRecord::State;
+
+/// Enough for most first packets.
+constexpr size_t kPeekBytes = 4096;
+/// Files stay open so that following them reads nothing twice.
+constexpr size_t kMaxOpenFileCount = 64;
+/// Above the granularity of timestamps with and without a fraction of a second.
+constexpr Duration kFineTimestampMargin = 50ms;
+constexpr Duration kCoarseTimestampMargin = 3s;
+
+int64_t convert_to_ns(const timespec& time) {
+  return time.tv_sec * int64_t{1'000'000'000} + time.tv_nsec;
+}
+
+FileStatus get_file_status(const struct stat& status) {
+  return {static_cast<uint64_t>(status.st_size), convert_to_ns(status.st_mtim), convert_to_ns(status.st_ctim)};
+}
+
+/// Device numbers change across reboots, so only that of a link to another file system is included.
+uint64_t compute_file_id(const struct stat& status, const struct stat& directory_status) {
+  return status.st_ino ^ (status.st_dev == directory_status.st_dev ? 0 : mix_bits(status.st_dev));
+}
+
+uint64_t compute_series_id(std::string name) {
+  std::erase_if(name, [](char character) { return character >= '0' && character <= '9'; });
+  return std::hash<std::string>()(name);
+}
+
+}  // namespace
+
+DirectoryIndex::DirectoryIndex(const fs::path& directory, bool is_followed, FileLedger& ledger, SpoolWriter& writer,
+                               Reporter& reporter)
+    : directory_(directory), is_followed_(is_followed), ledger_(ledger), writer_(writer), reporter_(reporter) {
+  // Another directory of the same name has not lost the files that this one lacks.
+  const bool is_same_directory = ledger_.get_input_directory() == fs::canonical(directory);
+  if (!is_same_directory) {
+    ledger_.set_input_directory(fs::canonical(directory));
+  }
+  for (const auto& [id, record] : ledger_.get_records()) {
+    if (record.state == State::kGone) {
+      gone_listings_by_id_[id] = 0;
+    } else if (record.state == State::kPresent && is_same_directory) {
+      files_[record.file_id] = {.record_id = id, .series_id = compute_series_id(record.name), .status = record.status};
+    } else if (record.state == State::kPresent) {
+      ledger_.update_record(id, [](FileRecord& other) { other.state = State::kSettled; });
+    }
+  }
+}
+
+std::vector<DirectoryIndex::Entry> DirectoryIndex::list_entries() const {
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(::opendir(directory_.c_str()), ::closedir);
+  struct stat directory_status {};
+  check_file_operation(stream != nullptr && ::fstat(::dirfd(stream.get()), &directory_status) == 0, "list", directory_);
+  // Every name is read before any status, so a file's last bytes are listed no later than its successor.
+  std::vector<Entry> entries;
+  errno = 0;
+  while (const dirent* entry = ::readdir(stream.get())) {
+    if (entry->d_name[0] != '.') {
+      entries.push_back({.name = entry->d_name});
+    }
+  }
+  check_file_operation(errno == 0, "list", directory_);
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  std::erase_if(entries, [&](Entry& entry) {
+    struct stat status {};
+    if (::fstatat(::dirfd(stream.get()), entry.name.c_str(), &status, 0) != 0) {
+      check_file_operation(errno == ENOENT || errno == ELOOP || errno == ESTALE, "examine", directory_ / entry.name);
+    }
+    entry.file_id = compute_file_id(status, directory_status);
+    entry.status = get_file_status(status);
+    entry.is_status_reliable = std::chrono::abs(now - Duration(entry.status.change_time_ns)) >
+                               (status.st_ctim.tv_nsec == 0 ? kCoarseTimestampMargin : kFineTimestampMargin);
+    return !S_ISREG(status.st_mode);
+  });
+  return entries;
+}
+
+std::vector<uint64_t> DirectoryIndex::refresh() {
+  ++listing_number_;
+  is_listing_stale_ = false;
+  SeriesMap series_by_id = find_newest_records();
+  for (const Entry& entry : list_entries()) {
+    File& file = files_[entry.file_id];
+    // Hard links are one file.
+    if (std::exchange(file.listing_number, listing_number_) != listing_number_ && update_file(file, entry)) {
+      ++series_by_id[file.series_id].changed_file_count;
+    }
+  }
+
+  std::vector<std::pair<FileCursor, uint64_t>> pending_files;
+  for (auto entry = files_.begin(); entry != files_.end();) {
+    File& file = entry->second;
+    file.is_unlinked = file.listing_number != listing_number_;
+    if (file.is_unlinked && !update_unlinked_file(file)) {
+      retire_record(file.record_id);
+      entry = files_.erase(entry);
+      continue;
+    }
+    if (file.is_pending) {
+      pending_files.push_back({{file.status.modification_time_ns, get_record(file).name}, entry->first});
+    }
+    ++entry;
+  }
+  detect_overtaken_series(series_by_id);
+  settle_records();
+  close_idle_files();
+  std::ranges::sort(pending_files, &FileCursor::is_before, &std::pair<FileCursor, uint64_t>::first);
+  std::vector<uint64_t> file_ids(pending_files.size());
+  std::ranges::transform(pending_files, file_ids.begin(), &std::pair<FileCursor, uint64_t>::second);
+  return file_ids;
+}
+
+bool DirectoryIndex::update_unlinked_file(File& file) {
+  struct stat status {};
+  if (file.sender == nullptr || ::fstat(file.sender->get_descriptor().get(), &status) != 0) {
+    return false;
+  }
+  file.is_pending |= get_file_status(status).size != file.status.size;
+  file.status = get_file_status(status);
+  if (file.is_pending) {
+    ledger_.update_record(file.record_id, [&](FileRecord& record) {
+      record.is_seen &= record.status.size == file.status.size;
+      record.is_sent = false;
+      record.status = file.status;
+    });
+  }
+  return file.is_pending;
+}
+
+DirectoryIndex::SeriesMap DirectoryIndex::find_newest_records() const {
+  SeriesMap series_by_id;
+  for (const auto& [file_id, file] : files_) {
+    Series& series = series_by_id[file.series_id];
+    const int64_t time_ns = file.status.modification_time_ns;
+    if ((series.newest_record_ids.empty() || time_ns >= series.newest_time_ns) &&
+        get_record(file).seen.get_key() != 0) {
+      if (std::exchange(series.newest_time_ns, time_ns) != time_ns) {
+        series.newest_record_ids.clear();
+      }
+      series.newest_record_ids.push_back(file.record_id);
+    }
+  }
+  return series_by_id;
+}
+
+void DirectoryIndex::detect_overtaken_series(const SeriesMap& series_by_id) {
+  for (const auto& [series_id, series] : series_by_id) {
+    const auto is_gone = [this](uint64_t id) { return gone_listings_by_id_.contains(id); };
+    if (!is_followed_ || series.newest_record_ids.empty() || !std::ranges::all_of(series.newest_record_ids, is_gone)) {
+      continue;
+    }
+    ledger_.update_record(series.newest_record_ids.front(), [&, count = series.changed_file_count](FileRecord& record) {
+      const File* const file = find_file(record.file_id);
+      const bool is_overwritten = file != nullptr && get_record(*file).name == record.name;
+      // A ring has come round. Files that are removed may instead have been complete, and taken by their user.
+      record.is_seen &= !is_overwritten || count < 2;
+      record.may_have_grown = listing_number_ == 1 || count > (is_overwritten ? 1 : 0);
+    });
+  }
+}
+
+bool DirectoryIndex::update_file(File& file, const Entry& entry) {
+  const bool is_new = file.record_id == 0;
+  if (is_new) {
+    file.record_id = ledger_.add_record({.name = entry.name, .file_id = entry.file_id});
+  }
+  const FileRecord& record = get_record(file);
+  if (!is_new && file.is_status_reliable && file.status == entry.status && record.name == entry.name &&
+      record.status == entry.status) {
+    file.is_pending = !record.is_sent;
+    return false;
+  }
+  const uint64_t record_id = file.record_id;
+  const bool has_shrunk = entry.status.size < file.status.size;
+  const bool has_grown = entry.status.size > file.status.size;
+  file.status = entry.status;
+  file.is_status_reliable = entry.is_status_reliable;
+  file.series_id = compute_series_id(entry.name);
+  file.is_pending = true;
+  const std::string old_name = record.name;
+  ledger_.update_record(record_id, [&](FileRecord& changed) { changed.name = entry.name; });
+  if (has_shrunk || (file.sender && file.sender->check_overwritten()) ||
+      (file.counter && file.counter->check_overwritten())) {
+    replace_record(file);
+  }
+  // The first packet identifies the content at once, even if the file is gone before it is read.
+  if (file.sender == nullptr || get_record(file).seen.get_key() == 0) {
+    if (const std::unique_ptr<CaptureFile> reader = open_file(file, kPeekBytes)) {
+      for (ByteView block;
+           reader->get_fingerprint().get_key() == 0 && !(block = reader->peek_block(file.status.size)).empty();) {
+        reader->pass_bytes(block.size());
+      }
+      record_content(file, *reader);
+    }
+  }
+  const bool is_replaced = file.record_id != record_id;
+  if (is_replaced) {
+    ledger_.update_record(record_id, [&](FileRecord& gone) { gone.name = old_name; });
+  }
+  ledger_.update_record(file.record_id, [&](FileRecord& changed) {
+    const bool is_unmodified = changed.status.size == file.status.size &&
+                               changed.status.modification_time_ns == file.status.modification_time_ns;
+    changed.is_seen = file.status.size == 0 || (changed.is_seen && is_unmodified);
+    changed.status = file.status;
+    changed.status.change_time_ns = file.is_status_reliable ? file.status.change_time_ns : 0;
+    changed.is_sent = false;
+  });
+  return is_replaced || has_grown;
+}
+
+DirectoryIndex::File* DirectoryIndex::find_file(uint64_t file_id) {
+  const auto entry = files_.find(file_id);
+  return entry == files_.end() ? nullptr : &entry->second;
+}
+
+std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_bytes) {
+  const FileRecord& record = get_record(file);
+  const fs::path path = directory_ / record.name;
+  FileDescriptor descriptor(file.sender ? ::fcntl(file.sender->get_descriptor().get(), F_DUPFD_CLOEXEC, 0)
+                                        : ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  struct stat status {};
+  struct stat directory_status {};
+  if (!descriptor.is_valid() && errno != ENOENT) {
+    if (!std::exchange(file.is_damage_reported, true)) {
+      reporter_.report_failure(
+          {ExitCode::kBadInput, fmt::format("cannot read {:?}: {}", path.string(), std::strerror(errno))});
+    }
+  } else if (::fstat(descriptor.get(), &status) != 0 || ::stat(directory_.c_str(), &directory_status) != 0 ||
+             compute_file_id(status, directory_status) != record.file_id) {
+    is_listing_stale_ = true;
+  } else {
+    return std::make_unique<CaptureFile>(path, std::move(descriptor), read_bytes, writer_.get_chunk_bytes());
+  }
+  file.is_pending = false;
+  return nullptr;
+}
+
+void DirectoryIndex::record_content(File& file, const CaptureFile& reader) {
+  const Fingerprint& content = reader.get_fingerprint();
+  if (const Fingerprint& seen = get_record(file).seen;
+      seen.get_key() != 0 && content.get_key() != 0 && !seen.is_compatible(content)) {
+    // `reader` has the new content, and stays valid.
+    std::unique_ptr<CaptureFile> counter = file.counter.get() == &reader ? std::move(file.counter) : nullptr;
+    std::unique_ptr<CaptureFile> sender = file.sender.get() == &reader ? std::move(file.sender) : nullptr;
+    replace_record(file);
+    file.counter = std::move(counter);
+    file.sender = std::move(sender);
+  }
+  if (content.offset > get_record(file).seen.offset) {
+    ledger_.update_record(file.record_id, [&](FileRecord& record) {
+      record.seen = content;
+      record.is_seen = false;
+      record.has_unreadable_packet = false;
+      record.damage.clear();
+    });
+  }
+}
+
+bool DirectoryIndex::record_end(File& file, const CaptureFile& reader) {
+  record_content(file, reader);
+  if (reader.is_overwritten() || reader.get_fingerprint().offset < get_record(file).seen.offset) {
+    replace_record(file);
+    file.is_pending = false;
+    is_listing_stale_ = true;
+    return false;
+  }
+  ledger_.update_record(file.record_id, [&](FileRecord& record) {
+    record.is_seen = true;
+    record.damage = reader.describe_damage();
+    record.is_truncated = reader.is_truncated();
+    record.has_unreadable_packet = reader.has_unreadable_packet();
+  });
+  return true;
+}
+
+void DirectoryIndex::replace_record(File& file) {
+  const FileRecord& record = get_record(file);
+  const uint64_t record_id = ledger_.add_record({.name = record.name, .file_id = record.file_id, .is_seen = true});
+  retire_record(std::exchange(file.record_id, record_id));
+  file.sender.reset();
+  file.counter.reset();
+  file.is_damage_reported = false;
+}
+
+void DirectoryIndex::retire_record(uint64_t record_id) {
+  ledger_.update_record(record_id, [](FileRecord& record) { record.state = State::kGone; });
+  gone_listings_by_id_[record_id] = listing_number_;
+}
+
+void DirectoryIndex::finish_file(File& file) {
+  file.is_pending = false;
+  file.counter.reset();
+  ledger_.update_record(file.record_id, [](FileRecord& record) { record.is_sent = true; });
+  const FileRecord& record = get_record(file);
+  if (!record.damage.empty() && !record.is_truncated) {
+    report_damage(file, false);
+  }
+  if (file.is_unlinked) {
+    retire_record(file.record_id);
+    files_.erase(uint64_t{record.file_id});
+  }
+}
+
+void DirectoryIndex::settle_records() {
+  for (auto entry = gone_listings_by_id_.begin(); entry != gone_listings_by_id_.end();) {
+    const auto [id, listing_number] = *entry;
+    const FileRecord& record = ledger_.get_record(id);
+    bool has_pending_copy = false;
+    bool is_seen = record.is_seen;
+    bool may_have_grown = record.may_have_grown;
+    for (const FileRecord* other : ledger_.find_records(record.seen.get_key())) {
+      if (other != &record && other->seen.is_compatible(record.seen)) {
+        has_pending_copy |= other->state == State::kPresent && !other->is_sent;
+        may_have_grown &= other->state != State::kPresent;
+        is_seen |= other->is_seen && !other->is_truncated && other->seen.offset >= record.seen.offset;
+      }
+    }
+    // A listing can miss a file that is renamed or compressed meanwhile, so one more must follow.
+    if (listing_number == listing_number_ || has_pending_copy) {
+      ++entry;
+      continue;
+    }
+    const uint64_t lost_count = has_named_successor(record) ? 0 : count_lost_packets(id, is_seen ? 0 : 1);
+    if (lost_count > 0) {
+      Reporter::print_notice(fmt::format("{:?} was removed or overwritten before it was sent; {}{} packets are dropped",
+                                         (directory_ / record.name).string(), is_seen ? "" : "at least ", lost_count));
+    }
+    if (may_have_grown) {
+      Reporter::print_notice(
+          fmt::format("{:?} was the newest file of its writer when it was last listed, and is gone; "
+                      "packets that came and went meanwhile cannot be counted",
+                      (directory_ / record.name).string()));
+    }
+    // The newest ids are kept longest.
+    if (record.seen.get_key() != 0) {
+      FileRecord settled = record;
+      settled.state = State::kSettled;
+      ledger_.add_record(std::move(settled));
+    }
+    ledger_.remove_record(id);
+    entry = gone_listings_by_id_.erase(entry);
+  }
+}
+
+bool DirectoryIndex::has_named_successor(const FileRecord& record) const {
+  return record.seen.get_key() == 0 && (!record.is_seen || record.has_unreadable_packet) &&
+         std::ranges::any_of(files_, [&](const auto& entry) {
+           const std::string& name = get_record(entry.second).name;
+           return name == record.name ? entry.first != record.file_id : name.starts_with(record.name + '.');
+         });
+}
+
+uint64_t DirectoryIndex::count_lost_packets(uint64_t record_id, uint64_t unseen_count) {
+  const FileRecord& record = ledger_.get_record(record_id);
+  const uint64_t packet_count =
+      record.seen.packet_count + std::max<uint64_t>(unseen_count, record.has_unreadable_packet ? 1 : 0);
+  uint64_t accounted_count = record.counted_packet_count;
+  for (const FileRecord* other : ledger_.find_records(record.seen.get_key())) {
+    if (other->seen.is_compatible(record.seen)) {
+      accounted_count = std::max({accounted_count, other->sent.packet_count, other->counted_packet_count});
+    }
+  }
+  if (packet_count <= accounted_count) {
+    return 0;
+  }
+  // The writer may commit before it appends, so the record changes afterwards.
+  writer_.add_dropped_packets(packet_count - accounted_count);
+  ledger_.update_record(record_id, [&](FileRecord& counted) { counted.counted_packet_count = packet_count; });
+  return packet_count - accounted_count;
+}
+
+void DirectoryIndex::report_damage(File& file, bool is_newest) {
+  const FileRecord& record = get_record(file);
+  if (!is_followed_ || !record.is_truncated) {
+    if (!std::exchange(file.is_damage_reported, true)) {
+      reporter_.report_failure({ExitCode::kBadInput, record.damage});
+    }
+  } else if (record.status.size > 0) {
+    Reporter::print_notice(record.damage + "; the next run continues there");
+  }
+  // The newest file of a followed directory is probably still being written.
+  if (!is_followed_ || !is_newest) {
+    count_lost_packets(file.record_id, 0);
+  }
+}
+
+void DirectoryIndex::finish() {
+  refresh();
+  refresh();
+  int64_t newest_time_ns = 0;
+  for (const auto& [file_id, file] : files_) {
+    newest_time_ns = std::max(newest_time_ns, file.status.modification_time_ns);
+  }
+  for (auto& [file_id, file] : files_) {
+    const FileRecord& record = get_record(file);
+    if (record.is_seen && record.sent.offset > record.seen.offset) {
+      Reporter::print_notice(fmt::format("{:?} is not sent, because it is the start of a file that was",
+                                         (directory_ / record.name).string()));
+    } else if (record.is_seen && record.sent.packet_count == record.seen.packet_count && !record.damage.empty()) {
+      report_damage(file, file.status.modification_time_ns == newest_time_ns);
+    }
+  }
+}
+
+void DirectoryIndex::close_idle_files() {
+  std::vector<File*> idle_files;
+  for (auto& [file_id, file] : files_) {
+    if (file.sender != nullptr && !file.is_pending) {
+      idle_files.push_back(&file);
+    }
+  }
+  std::ranges::sort(idle_files, std::greater(), [](const File* file) { return file->status.change_time_ns; });
+  for (size_t index = kMaxOpenFileCount; index < idle_files.size(); ++index) {
+    idle_files[index]->sender.reset();
+  }
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,318 @@
+#include <algorithm>
+#include <thread>
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "tap/directory_index.h"
+#include "tap/live_input.h"
+
+namespace eagerpipe {
+namespace {
+
+namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+using File = DirectoryIndex::File;
+
+constexpr Duration kMinListingInterval = 100ms;
+constexpr Duration kMaxListingInterval = 2s;
+/// Listing takes at most about this fraction of the time.
+constexpr int kListingIntervalFactor = 50;
+/// The spool leaves this much of its file system free, for the ledger's commits.
+constexpr uint64_t kReservedBytes = 1U << 20;
+/// A fast writer must not keep a stopping tap running.
+constexpr int kMaxFinalPassCount = 3;
+/// A file that has not changed for this long is closed once it is sent.
+constexpr Duration kIdleFileAge = 60s;
+
+/// Spools what the ledger lacks of a directory's files. While the spool is full it counts their packets instead, so
+/// that it knows how many are lost if a ring buffer overwrites them.
+class DirectoryReader {
+ public:
+  DirectoryReader(const fs::path& directory, bool is_followed, const LiveContext& context)
+      : directory_(directory),
+        is_followed_(is_followed),
+        context_(context),
+        writer_(context.writer),
+        ledger_(*context.ledger),
+        index_(directory, is_followed, ledger_, writer_, context.reporter) {}
+
+  void run() {
+    refresh();
+    migrate_cursor();
+    while (is_followed_ && !context_.is_stopping) {
+      if (Clock::now() >= next_listing_time_) {
+        refresh();
+      }
+      if (!run_step()) {
+        const Duration flush_wait = std::chrono::milliseconds(writer_.run_timers());
+        std::this_thread::sleep_for(std::min<Duration>(flush_wait, next_listing_time_ - Clock::now()));
+      }
+    }
+    for (int pass = 0; pass == 0 || (index_.is_listing_stale() && pass < kMaxFinalPassCount); ++pass) {
+      // The writer may have closed its last file just before the signal.
+      if (is_followed_ || pass > 0) {
+        refresh();
+      }
+      while ((is_followed_ || !context_.is_stopping) && run_step()) {
+      }
+      if (find_pending_file(next_index_) != nullptr) {
+        context_.reporter.report_failure(
+            {ExitCode::kFailure, fmt::format("{} files of {:?} are not sent; the next run continues with them",
+                                             queue_.size() - next_index_, directory_.string())});
+        return;
+      }
+    }
+    index_.finish();
+  }
+
+ private:
+  void refresh() {
+    const TimePoint start_time = Clock::now();
+    queue_ = index_.refresh();
+    next_index_ = next_counted_index_ = 0;
+    const TimePoint now = Clock::now();
+    next_listing_time_ = now + std::clamp<Duration>((now - start_time) * kListingIntervalFactor, kMinListingInterval,
+                                                    kMaxListingInterval);
+  }
+
+  /// Records the files before the cursor of version 0.1.0 as sent.
+  void migrate_cursor() {
+    const std::optional<FileCursor> cursor = ledger_.get_released_cursor();
+    if (!cursor) {
+      return;
+    }
+    const auto get_position = [this](uint64_t file_id) {
+      const File& file = *index_.find_file(file_id);
+      return FileCursor{file.status.modification_time_ns, index_.get_record(file).name};
+    };
+    // The queue has the cursor's order.
+    const auto [first, last] = std::ranges::equal_range(queue_, *cursor, &FileCursor::is_before, get_position);
+    // Without --follow that version ignored the cursor, so it may be of another directory with the same name.
+    if (!is_followed_ && first == last) {
+      return;
+    }
+    for (auto file_id = queue_.begin(); file_id != last; ++file_id) {
+      File& file = *index_.find_file(*file_id);
+      if (const auto reader = index_.open_file(file, writer_.get_read_bytes())) {
+        skip_bytes(file, *reader, file_id < first ? FileCursor::kWholeFile : cursor->offset);
+        index_.record_content(file, *reader);
+        if (reader->get_fingerprint().offset > index_.get_record(file).sent.offset) {
+          set_sent(file, reader->get_fingerprint());
+        }
+      }
+    }
+    Reporter::print_notice(
+        fmt::format("continuing from {:?}, where version 0.1.0 stopped; {} older files count as sent",
+                    (directory_ / cursor->name).string(), first - queue_.begin()));
+    ledger_.set_released_cursor(std::nullopt);
+    writer_.publish();
+  }
+
+  /// Returns false if no file is pending.
+  bool run_step() {
+    File* const file = find_pending_file(next_index_);
+    if (file == nullptr) {
+      // Records that changed without a fragment, such as those of a copy, are committed too.
+      if (Clock::now() >= next_commit_time_) {
+        writer_.publish();
+        next_commit_time_ = Clock::now() + writer_.get_flush_interval();
+      }
+      return false;
+    }
+    if (writer_.has_space(kReservedBytes)) {
+      send_block(*file);
+      writer_.run_timers();
+    } else if (!is_followed_ || !count_block()) {
+      writer_.publish();
+      writer_.wait_for_release();
+    }
+    return true;
+  }
+
+  /// Advances `index` in the queue to the first pending file.
+  File* find_pending_file(size_t& index) {
+    for (; index < queue_.size(); ++index) {
+      if (File* const file = index_.find_file(queue_[index]); file != nullptr && file->is_pending) {
+        return file;
+      }
+    }
+    return nullptr;
+  }
+
+  /// Returns false if every pending packet is counted.
+  bool count_block() {
+    File* file = nullptr;
+    while ((file = find_pending_file(next_counted_index_)) != nullptr && index_.get_record(*file).is_seen) {
+      ++next_counted_index_;
+    }
+    if (file == nullptr) {
+      return false;
+    }
+    if (file->counter == nullptr && (file->counter = index_.open_file(*file, writer_.get_read_bytes())) == nullptr) {
+      return true;
+    }
+    if (const ByteView block = file->counter->peek_block(file->status.size); !block.empty()) {
+      file->counter->pass_bytes(block.size());
+      index_.record_content(*file, *file->counter);
+    } else if (index_.record_end(*file, *file->counter) && is_idle(*file)) {
+      file->counter.reset();
+    }
+    return true;
+  }
+
+  void send_block(File& file) {
+    // A copy may have been sent further since this file's last turn.
+    const bool is_resumed = std::exchange(sending_record_id_, file.record_id) != file.record_id;
+    if (file.sender == nullptr || (is_resumed && has_longer_copy(file))) {
+      find_sent_prefix(file);
+      sending_record_id_ = file.record_id;
+      return;
+    }
+    CaptureFile& sender = *file.sender;
+    if (const ByteView block = sender.peek_block(file.status.size); !block.empty()) {
+      sender.pass_bytes(block.size(), [this](CaptureScanner& scanner, ByteView bytes) {
+        return writer_.write_records(scanner, bytes);
+      });
+      index_.record_content(file, sender);
+      set_sent(file, sender.get_fingerprint());
+    } else if (index_.record_end(file, sender)) {
+      if (is_idle(file)) {
+        file.sender.reset();
+      }
+      index_.finish_file(file);
+    }
+  }
+
+  bool is_idle(const File& file) const {
+    const Duration age = std::chrono::system_clock::now().time_since_epoch() - Duration(file.status.change_time_ns);
+    return !is_followed_ || age > kIdleFileAge;
+  }
+
+  bool has_longer_copy(const File& file) const {
+    const FileRecord& record = index_.get_record(file);
+    return std::ranges::any_of(ledger_.find_records(record.seen.get_key()), [&](const FileRecord* other) {
+      return other->sent.offset > record.sent.offset && other->sent.is_compatible(record.seen);
+    });
+  }
+
+  /// Positions the file's sender after the longest prefix that was spooled from any file, or finishes the file.
+  void find_sent_prefix(File& file) {
+    std::unique_ptr<CaptureFile> reader = index_.open_file(file, writer_.get_read_bytes());
+    if (reader == nullptr) {
+      return;
+    }
+    if (index_.get_record(file).seen.get_key() == 0) {
+      finish_empty_file(file, *reader);
+      return;
+    }
+    std::vector<Fingerprint> candidates;
+    for (const FileRecord* record : ledger_.find_records(index_.get_record(file).seen.get_key())) {
+      if (record->sent.is_compatible(index_.get_record(file).seen)) {
+        candidates.push_back(record->sent);
+      }
+    }
+    if (candidates.empty() && index_.get_record(file).sent.get_key() == 0) {
+      file.sender = std::move(reader);
+      return;
+    }
+    const Fingerprint sent = match_candidates(file, *reader, candidates);
+    const uint64_t record_id = file.record_id;
+    index_.record_content(file, *reader);
+    const bool is_at_end = reader->peek_block(file.status.size).empty();
+    if (file.record_id != record_id || (is_at_end && !index_.record_end(file, *reader))) {
+      // The file changed while it was read, or has other content. Its next turn identifies that.
+      return;
+    }
+    // A longer candidate that no checkpoint contradicts has all of this file, which may be a copy in progress.
+    const Fingerprint& covered = candidates.empty() ? sent : candidates.back();
+    if (covered.offset < index_.get_record(file).sent.offset) {
+      index_.replace_record(file);
+      index_.record_content(file, *reader);
+      return;
+    }
+    set_sent(file, covered);
+    if (is_at_end && covered.offset >= reader->get_fingerprint().offset) {
+      file.sender = covered.offset == reader->get_fingerprint().offset && !is_idle(file) ? std::move(reader) : nullptr;
+      index_.finish_file(file);
+      return;
+    }
+    reader = index_.open_file(file, writer_.get_read_bytes());
+    if (reader != nullptr) {
+      skip_bytes(file, *reader, sent.offset);
+      const bool is_unchanged = reader->get_fingerprint().checksum == sent.checksum;
+      file.sender = is_unchanged ? std::move(reader) : nullptr;
+    }
+  }
+
+  /// Without a packet, a file cannot be identified, and has nothing to send.
+  void finish_empty_file(File& file, CaptureFile& reader) {
+    skip_bytes(file, reader, UINT64_MAX);
+    if (reader.get_fingerprint().get_key() != 0) {
+      index_.record_content(file, reader);
+    } else if (index_.record_end(file, reader)) {
+      index_.finish_file(file);
+    }
+  }
+
+  /// Reads until the file ends or no candidate is left, and returns the longest that is a prefix of it. The remaining
+  /// candidates are longer than the file, and sorted by length.
+  static Fingerprint match_candidates(const File& file, CaptureFile& reader, std::vector<Fingerprint>& candidates) {
+    std::ranges::sort(candidates, {}, &Fingerprint::offset);
+    Fingerprint longest;
+    for (ByteView block; !candidates.empty() && !(block = reader.peek_block(file.status.size)).empty();) {
+      const Fingerprint& content = reader.get_fingerprint();
+      for (const Fingerprint& candidate : candidates) {
+        const uint64_t size = candidate.offset - content.offset;
+        if (size <= block.size() && content.compute_checksum(block.first(size)) == candidate.checksum) {
+          longest = candidate;
+        }
+      }
+      reader.pass_bytes(block.size());
+      std::erase_if(candidates, [&](const Fingerprint& candidate) {
+        return candidate.offset <= content.offset || (content.get_key() != 0 && !candidate.is_compatible(content));
+      });
+    }
+    return longest;
+  }
+
+  static void skip_bytes(const File& file, CaptureFile& reader, uint64_t end_offset) {
+    for (ByteView block;
+         reader.get_fingerprint().offset < end_offset && !(block = reader.peek_block(file.status.size)).empty();) {
+      reader.pass_bytes(std::min<uint64_t>(block.size(), end_offset - reader.get_fingerprint().offset));
+    }
+  }
+
+  void set_sent(const File& file, const Fingerprint& sent) {
+    ledger_.update_record(file.record_id, [&](FileRecord& record) { record.sent = sent; });
+  }
+
+  fs::path directory_;
+  bool is_followed_;
+  const LiveContext& context_;
+  SpoolWriter& writer_;
+  FileLedger& ledger_;
+  DirectoryIndex index_;
+  /// The ids of the files that were pending at the last listing, and the first that may still be, or be uncounted.
+  std::vector<uint64_t> queue_;
+  size_t next_index_ = 0;
+  size_t next_counted_index_ = 0;
+  uint64_t sending_record_id_ = 0;
+  TimePoint next_listing_time_;
+  TimePoint next_commit_time_;
+};
+
+}  // namespace
+
+LiveInput open_directory_input(const fs::path& directory, bool is_followed) {
+  if (std::error_code error;
+      fs::directory_iterator(directory, error) == fs::directory_iterator() && (error || !is_followed)) {
+    throw Error(ExitCode::kBadInput,
+                fmt::format("cannot read {}: {}", directory.string(), error ? error.message() : "it is empty"));
+  }
+  return {
+      is_followed ? LiveInput::Kind::kFollowedDirectory : LiveInput::Kind::kDirectory,
+      [directory, is_followed](const LiveContext& context) { DirectoryReader(directory, is_followed, context).run(); }};
+}
+
+}  // namespace eagerpipe

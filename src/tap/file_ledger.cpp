@@ -1,0 +1,194 @@
+// A commit is its payload's size and CRC-32C, and the payload: a version, the Header, and for each changed id its
+// record or none.
+#include "tap/file_ledger.h"
+
+#include <cerrno>
+
+#include <cereal/types/optional.hpp>
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include "base/files.h"
+#include "base/hash.h"
+#include "eagerpipe/serialization.h"
+
+namespace eagerpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kFileName = "files";
+constexpr uint32_t kFormatVersion = 1;
+constexpr uint64_t kMinCompactionBytes = 256U << 10;
+
+}  // namespace
+
+bool FileLedger::exists(const fs::path& spool_directory) {
+  return fs::exists(spool_directory / kFileName);
+}
+
+FileLedger::FileLedger(const fs::path& spool_directory)
+    : path_(spool_directory / kFileName), file_(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)) {
+  check_spool_operation(file_.is_valid(), "open", path_);
+  load();
+}
+
+void FileLedger::load() {
+  const std::string content = read_file(path_);
+  for (ByteView rest = to_bytes(content); rest.size() >= 2 * sizeof(uint32_t);) {
+    ByteReader reader(rest);
+    uint32_t size = 0;
+    uint32_t crc = 0;
+    reader(size, crc);
+    rest = reader.get_remaining();
+    // A crash leaves an incomplete last commit. Spool detects if more than that is missing.
+    if (size == 0 || size > rest.size() || compute_crc32c(rest.first(size)) != crc) {
+      break;
+    }
+    apply_commit(rest.first(size));
+    rest = rest.subspan(size);
+    file_bytes_ = content.size() - rest.size();
+    compacted_bytes_ = compacted_bytes_ == 0 ? file_bytes_ : compacted_bytes_;
+  }
+  // The last commit may be in the page cache only, and its fragments are about to be sent.
+  check_file_operation(::fdatasync(file_.get()) == 0, "synchronize", path_);
+}
+
+void FileLedger::apply_commit(ByteView payload) {
+  ByteReader reader(payload);
+  uint32_t version = 0;
+  reader(version);
+  if (version != kFormatVersion) {
+    throw Error(ExitCode::kFailure, fmt::format("{} has the unknown version {}", path_.string(), version));
+  }
+  reader(header_.writer_state, header_.input_directory, header_.released_cursor);
+  while (!reader.get_remaining().empty()) {
+    uint64_t id = 0;
+    std::optional<FileRecord> record;
+    reader(id, record);
+    if (records_.contains(id)) {
+      extract_record(id);
+    }
+    if (record) {
+      insert_record(id, std::move(*record));
+    }
+    next_id_ = std::max(next_id_, id + 1);
+  }
+}
+
+Bytes FileLedger::encode_commit(const std::set<uint64_t>& ids) const {
+  Bytes payload;
+  ByteWriter writer(payload);
+  writer(kFormatVersion, header_.writer_state, header_.input_directory, header_.released_cursor);
+  for (const uint64_t id : ids) {
+    const auto entry = records_.find(id);
+    writer(id, entry == records_.end() ? std::nullopt : std::optional(entry->second));
+  }
+  Bytes commit = encode(static_cast<uint32_t>(payload.size()), compute_crc32c(payload));
+  append_bytes(commit, payload);
+  return commit;
+}
+
+bool FileLedger::has_changes(const SpoolWriter::State& writer_state) const {
+  return is_header_changed_ || !changed_ids_.empty() ||
+         writer_state.end.position.index != header_.writer_state.end.position.index;
+}
+
+void FileLedger::commit(const SpoolWriter::State& writer_state) {
+  header_.writer_state = writer_state;
+  is_header_changed_ = true;
+  while (settled_ids_.size() > kMaxSettledCount) {
+    remove_record(*settled_ids_.begin());
+  }
+  const Bytes commit = encode_commit(changed_ids_);
+  check_file_operation(::ftruncate(file_.get(), static_cast<off_t>(file_bytes_)) == 0, "truncate", path_);
+  errno = ENOSPC;  // A short write sets none.
+  const ssize_t written_bytes = ::pwrite(file_.get(), commit.data(), commit.size(), file_bytes_);
+  check_spool_operation(written_bytes == static_cast<ssize_t>(commit.size()), "write", path_);
+  check_file_operation(::fdatasync(file_.get()) == 0, "synchronize", path_);
+  file_bytes_ += commit.size();
+  changed_ids_.clear();
+  is_header_changed_ = false;
+  if (file_bytes_ > 2 * compacted_bytes_ + kMinCompactionBytes) {
+    compact();
+  }
+}
+
+void FileLedger::compact() {
+  std::set<uint64_t> ids;
+  for (const auto& [id, record] : records_) {
+    ids.insert(ids.end(), id);
+  }
+  const Bytes snapshot = encode_commit(ids);
+  // On a full file system, a later commit tries again.
+  if (fs::space(path_).available < 2 * snapshot.size()) {
+    return;
+  }
+  write_private_file(path_, to_text(snapshot));
+  file_ = FileDescriptor(::open(path_.c_str(), O_WRONLY | O_CLOEXEC));
+  check_file_operation(file_.is_valid(), "open", path_);
+  file_bytes_ = compacted_bytes_ = snapshot.size();
+}
+
+void FileLedger::set_input_directory(std::string directory) {
+  header_.input_directory = std::move(directory);
+  is_header_changed_ = true;
+}
+
+void FileLedger::set_released_cursor(std::optional<FileCursor> cursor) {
+  header_.released_cursor = std::move(cursor);
+  is_header_changed_ = true;
+}
+
+void FileLedger::insert_record(uint64_t id, FileRecord record) {
+  if (record.seen.get_key() != 0) {
+    ids_by_key_.emplace(record.seen.get_key(), id);
+  }
+  if (record.state == FileRecord::State::kSettled) {
+    settled_ids_.insert(id);
+  }
+  records_.emplace(id, std::move(record));
+}
+
+FileRecord FileLedger::extract_record(uint64_t id) {
+  auto node = records_.extract(id);
+  EAGERPIPE_CHECK(!node.empty());
+  ids_by_key_.erase({node.mapped().seen.get_key(), id});
+  settled_ids_.erase(id);
+  return std::move(node.mapped());
+}
+
+uint64_t FileLedger::add_record(FileRecord record) {
+  insert_record(next_id_, std::move(record));
+  changed_ids_.insert(next_id_);
+  return next_id_++;
+}
+
+void FileLedger::update_record(uint64_t id, const std::function<void(FileRecord&)>& update) {
+  FileRecord& record = records_.at(id);
+  const uint64_t key = record.seen.get_key();
+  update(record);
+  if (record.seen.get_key() != key) {
+    ids_by_key_.erase({key, id});
+    ids_by_key_.emplace(record.seen.get_key(), id);
+  }
+  if (record.state == FileRecord::State::kSettled) {
+    settled_ids_.insert(id);
+  }
+  changed_ids_.insert(id);
+}
+
+void FileLedger::remove_record(uint64_t id) {
+  extract_record(id);
+  changed_ids_.insert(id);
+}
+
+std::vector<const FileRecord*> FileLedger::find_records(uint64_t key) const {
+  std::vector<const FileRecord*> records;
+  for (auto entry = ids_by_key_.lower_bound({key, 0}); entry != ids_by_key_.end() && entry->first == key; ++entry) {
+    records.push_back(&records_.at(entry->second));
+  }
+  return records;
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "eagerpipe/bytes.h"
+
+namespace eagerpipe {
+
+/// Identifies the start of a capture by its content, so that it is recognized after a rename, a copy or compression.
+struct Fingerprint {
+  /// In the decompressed content; the end of a record.
+  uint64_t offset = 0;
+  uint64_t packet_count = 0;
+  /// CRC-64 of all before `offset`.
+  uint64_t checksum = 0;
+  uint64_t first_packet_end = 0;
+  /// The checksum's low half at first_packet_end, and then whenever the offset has grown by a quarter. They compare
+  /// fingerprints of different lengths.
+  std::vector<uint32_t> checkpoints;
+
+  /// `bytes` follow `offset`. The other arguments describe the capture up to their end.
+  void extend(ByteView bytes, uint64_t total_packet_count, uint64_t first_packet_end_offset);
+  /// The checksum that extend would give.
+  uint64_t compute_checksum(ByteView bytes) const;
+
+  /// Equal for captures with the same header and first packet; 0 without a packet.
+  uint64_t get_key() const { return checkpoints.empty() ? 0 : first_packet_end << 32 | checkpoints.front(); }
+  /// Both have a packet, and as far as they can be compared, one is a prefix of the other.
+  bool is_compatible(const Fingerprint& other) const;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(offset, packet_count, checksum, first_packet_end, checkpoints);
+  }
+};
+
+}  // namespace eagerpipe

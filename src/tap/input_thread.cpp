@@ -1,0 +1,97 @@
+#include "tap/input_thread.h"
+
+#include <condition_variable>
+
+#include <fmt/core.h>
+
+namespace eagerpipe {
+namespace {
+
+constexpr Duration kSynchronizationInterval = 1s;
+/// A directory's commit takes two synchronizations.
+constexpr uint64_t kCommitBytes = 16U << 20;
+
+SpoolWriter::State get_initial_state(const InputThread::Options& options) {
+  SpoolWriter::State state = options.ledger ? options.ledger->get_writer_state() : SpoolWriter::State{};
+  // Only a directory's first generation can repeat one that was sent without this ledger.
+  const bool is_first_generation =
+      state.end.position.index == 0 ? options.input.kind == LiveInput::Kind::kDirectory : !state.end.has_ended;
+  if (options.input.kind != LiveInput::Kind::kRepeatable && !is_first_generation) {
+    state.start_numbering();
+  }
+  return state;
+}
+
+void read_input(const InputThread::Options& options) {
+  SpoolWriter writer(*options.spool, get_initial_state(options), options.flush_interval);
+  if (options.ledger) {
+    // The cluster must never have packets that the ledger forgets, so fragments are published only after the commit.
+    writer.set_commit(
+        [&options](const SpoolWriter::State& state) {
+          if (options.ledger->has_changes(state)) {
+            options.spool->synchronize();
+            options.ledger->commit(state);
+          }
+        },
+        kCommitBytes);
+  }
+  try {
+    options.input.read({writer, options.ledger.get(), *options.is_stopping, *options.reporter});
+  } catch (const Error& error) {
+    if (error.get_exit_code() != ExitCode::kBadInput) {
+      throw;
+    }
+    options.reporter->report_failure(error);
+  }
+  writer.finish(options.ledger == nullptr);
+  if (const uint64_t count = writer.get_dropped_packet_count(); count > 0) {
+    Reporter::print_notice(fmt::format("stream {:?}: {} packets were dropped", options.stream_name, count));
+  }
+}
+
+void synchronize_periodically(const std::stop_token& stop_token, Spool& spool) {
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  std::unique_lock lock(mutex);
+  try {
+    while (!stopped.wait_for(lock, stop_token, kSynchronizationInterval, [&] { return stop_token.stop_requested(); })) {
+      spool.synchronize_backlog();
+    }
+    if (!spool.is_drained()) {
+      spool.synchronize();
+    }
+  } catch (const Error& error) {
+    Reporter::print_notice(fmt::format("{}; the spool may not survive a power loss", error.what()));
+  }
+}
+
+}  // namespace
+
+InputThread::InputThread(Options options) : spool_(options.spool) {
+  spool_->start_writing(std::move(options.notify));
+  if (options.ledger == nullptr) {
+    synchronizer_ =
+        std::jthread([spool = spool_](const std::stop_token& token) { synchronize_periodically(token, *spool); });
+  }
+  std::thread([options = std::move(options), is_running = is_running_] {
+    try {
+      read_input(options);
+    } catch (const SpoolClosedError&) {
+      return;
+    } catch (const std::exception& error) {  // What is published is still sent, and the generation stays open.
+      options.reporter->report_failure({ExitCode::kFailure, error.what()});
+    }
+    *is_running = false;
+    options.spool->finish_writing();
+  }).detach();
+}
+
+InputThread::~InputThread() {
+  spool_->close();
+  synchronizer_ = {};
+  if (spool_->is_drained()) {
+    spool_->remove_files();
+  }
+}
+
+}  // namespace eagerpipe

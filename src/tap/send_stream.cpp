@@ -1,0 +1,192 @@
+#include "tap/send_stream.h"
+
+#include <array>
+#include <climits>
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+namespace eagerpipe {
+namespace {
+
+using Outcome = InputSender::Outcome;
+
+/// Ingress may refuse every attempt at once, as for a lost partition.
+constexpr Duration kInterruptionRetryDelay = 200ms;
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  ::gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+}  // namespace
+
+SendSession::SendSession(const ClientConfig& config, Duration timeout)
+    : connection(config, CredentialKind::kTap, timeout),
+      client(connection.get_loop(), connection.get_pool(), connection.get_transport(), connection.get_map()),
+      scheduler(connection.get_loop()) {}
+
+SendStream::SendStream(const Context& context, SendInput input)
+    : context_(context),
+      input_(std::move(input)),
+      store_(context.location, input_.stream_name, {context.settings.spool_bytes, context.settings.chunk_bytes},
+             *context.reporter) {}
+
+void SendStream::start_input() {
+  if (!input_.live_input || thread_ != nullptr) {
+    return;
+  }
+  try {
+    const std::optional<SpoolStore::LedgerSpool> spool =
+        input_.live_input->is_directory() ? store_.open_ledger_spool() : SpoolStore::LedgerSpool{store_.create_spool()};
+    if (spool) {
+      thread_ = std::make_unique<InputThread>(InputThread::Options{.stream_name = input_.stream_name,
+                                                                   .input = *input_.live_input,
+                                                                   .spool = spool->spool,
+                                                                   .ledger = spool->ledger,
+                                                                   .reporter = context_.reporter,
+                                                                   .flush_interval = context_.settings.flush_interval,
+                                                                   .is_stopping = &context_.is_stopping,
+                                                                   .notify = [this] { context_.schedule(*this); }});
+      input_wait_.clear();
+    }
+  } catch (const NoSpaceError& error) {
+    input_wait_ = error.what();
+  }
+}
+
+void SendStream::advance(SendSession& session) {
+  if (has_ended_) {
+    return;
+  }
+  try {
+    const ClusterMap& map = session.connection.get_map().get();
+    if (map.version > 0 && !store_.is_cluster_identified()) {
+      store_.identify_cluster(map.cluster_id);
+    }
+    start_input();
+    const TimePoint now = session.connection.get_loop().get_time();
+    if (sender_end_) {
+      const SenderEnd sender_end = *sender_end_;
+      leave_session();
+      handle_sender_end(sender_end, now);
+    }
+    if (sender_ != nullptr) {
+      sender_->request_turn();
+    } else if (!has_ended_ && map.version > 0 && now >= retry_time_) {
+      start_next_sender(session);
+    }
+  } catch (const Error& error) {
+    if (error.get_exit_code() == ExitCode::kAccessDenied) {
+      throw;
+    }
+    end(error);
+  }
+}
+
+void SendStream::leave_session() {
+  sender_.reset();
+  sender_end_.reset();
+}
+
+void SendStream::start_next_sender(SendSession& session) {
+  if (PendingSource* const source = store_.find_pending_source()) {
+    start_sender(session, *source, true);
+  } else if (!input_.live_input) {
+    const SendSettings& settings = context_.settings;
+    file_ = std::make_unique<FileSource>(input_.path, settings.chunk_bytes, context_.is_memory_scarce);
+    start_sender(session, *file_, false);
+  } else if (thread_ != nullptr && thread_->get_spool().is_drained()) {
+    end();
+  } else if (thread_ != nullptr) {
+    // A directory may have nothing new, and must then create no generation. Other input opens its stream at once.
+    const bool opens_early = !input_.live_input->is_directory() && !std::exchange(has_opened_for_input_, true);
+    if (opens_early || thread_->get_spool().has_published_fragments()) {
+      start_sender(session, thread_->get_spool(), true);
+    }
+  }
+}
+
+void SendStream::start_sender(SendSession& session, ChunkSource& source, bool is_live) {
+  is_sending_file_ = !is_live;
+  InputSender::Options options{
+      .stream = {context_.location.tenant, input_.stream_name},
+      .max_bytes_per_s = context_.settings.max_bytes_per_s,
+      .is_live = is_live,
+      .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },
+      .handle_end =
+          [this](Outcome outcome, const std::optional<Error>& failure) {
+            sender_end_ = {outcome, failure};
+            context_.schedule(*this);
+          }};
+  if (is_live) {
+    const std::string alternate_name = store_.load_alternate_name();
+    options.stream.name = alternate_name.empty() ? input_.stream_name : alternate_name;
+    options.may_change_name = input_.has_default_name && input_.live_input;
+    options.known_head = store_.load_head();
+    options.save_head = [this](ByteView head) { store_.save_head(head); };
+  }
+  sender_ = std::make_unique<InputSender>(session.client, session.scheduler, source, std::move(options));
+}
+
+void SendStream::handle_sender_end(const SenderEnd& sender_end, TimePoint now) {
+  const std::string previous_interruption = std::exchange(interruption_, {});
+  if (sender_end.outcome == Outcome::kNameInUse) {
+    change_name();
+  } else if (sender_end.outcome == Outcome::kInterrupted && input_.live_input) {
+    // The input cannot be repeated, so it continues.
+    const Error& failure = *sender_end.failure;
+    interruption_ = failure.what();
+    retry_time_ = now + kInterruptionRetryDelay;
+    if (failure.get_exit_code() != ExitCode::kUnavailable) {
+      Reporter::print_notice(interruption_ + "; what is not accepted goes to the next generation");
+    } else if (interruption_ != previous_interruption) {
+      context_.reporter->report_failure(
+          {failure.get_exit_code(),
+           interruption_ + "; accepted data is lost, and the rest goes to the next generation"});
+    }
+  } else if (sender_end.failure) {
+    throw *sender_end.failure;
+  } else if (is_sending_file_) {
+    end(file_->get_damage().empty() ? std::nullopt : std::optional(Error(ExitCode::kBadInput, file_->get_damage())));
+  }
+}
+
+void SendStream::change_name() {
+  const std::string suffix = ++name_change_count_ == 1 ? "" : fmt::format("-{}", name_change_count_);
+  const std::string name = fmt::format("{}@{}{}", input_.stream_name, get_host_name(), suffix);
+  store_.save_alternate_name(name);
+  Reporter::print_notice(fmt::format("stream {:?}: another tap has this name, so this one uses {:?} from now on",
+                                     input_.stream_name, name));
+}
+
+void SendStream::end(const std::optional<Error>& failure) {
+  has_ended_ = true;
+  leave_session();
+  file_.reset();
+  if (failure) {
+    context_.reporter->report_failure(*failure);
+  }
+  thread_.reset();
+}
+
+bool SendStream::expects_input() const {
+  const bool is_waiting = !has_ended_ && thread_ == nullptr && input_.live_input;
+  return is_input_running() || (is_waiting && input_.live_input->kind != LiveInput::Kind::kDirectory);
+}
+
+std::string SendStream::describe_wait() const {
+  if (has_ended_) {
+    return {};
+  }
+  if (!store_.is_cluster_identified()) {
+    return "the cluster map is not known";
+  }
+  const bool is_retrying = sender_ == nullptr && !interruption_.empty() && thread_ != nullptr &&
+                           thread_->get_spool().has_published_fragments();
+  const std::string wait = sender_ != nullptr ? sender_->describe_wait() : is_retrying ? interruption_ : input_wait_;
+  return wait.empty() || !is_spool_full() ? wait : wait + "; its spool is full, so its input is not read";
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "capture/chunk_cutter.h"
+#include "client/cluster_connection.h"
+#include "tap/file_source.h"
+#include "tap/input_sender.h"
+#include "tap/input_thread.h"
+#include "tap/spool_store.h"
+
+namespace eagerpipe {
+
+struct SendSettings {
+  uint32_t chunk_bytes = kDefaultChunkBytes;
+  Duration flush_interval = 1s;
+  /// Per stream; 0 for no limit.
+  double max_bytes_per_s = 0;
+  /// How long the cluster may make no progress once no live input is running; 0 for no limit.
+  Duration timeout = 60s;
+  /// Empty for the default.
+  std::filesystem::path spool_directory;
+  uint64_t spool_bytes = 1U << 30;
+};
+
+struct SendInput {
+  std::string stream_name;
+  /// A regular file, unless `live_input` is set.
+  std::string path;
+  std::optional<LiveInput> live_input;
+  /// The user has not chosen the name.
+  bool has_default_name = true;
+};
+
+/// A connection with one credential.
+struct SendSession {
+  SendSession(const ClientConfig& config, Duration timeout);
+
+  ClusterConnection connection;
+  TapClient client;
+  ReadScheduler scheduler;
+};
+
+/// Sends what earlier processes left in the spools of one stream, and then its input. It outlasts sessions.
+class SendStream {
+ public:
+  struct Context {
+    const SendSettings& settings;
+    const SpoolLocation& location;
+    std::shared_ptr<Reporter> reporter;
+    /// It must never be destroyed.
+    const std::atomic<bool>& is_stopping;
+    /// With many inputs, each frees its read buffer after every chunk.
+    bool is_memory_scarce = false;
+    /// Makes the loop call advance. Any thread may call it.
+    std::function<void(SendStream& stream)> schedule;
+  };
+
+  /// Throws Error if the stream's spools cannot be used.
+  SendStream(const Context& context, SendInput input);
+
+  /// Does what is due; it is called periodically too. Throws Error (kAccessDenied) if the session is refused.
+  void advance(SendSession& session);
+  /// Must be called before a session is destroyed.
+  void leave_session();
+
+  bool has_ended() const { return has_ended_; }
+  bool is_input_running() const { return !has_ended_ && thread_ != nullptr && thread_->is_running(); }
+  /// The input is running, or is followed or continuous and waits to start.
+  bool expects_input() const;
+  bool is_spool_full() const { return thread_ != nullptr && thread_->get_spool().is_full(); }
+  /// What the stream waits for; empty if nothing.
+  std::string describe_wait() const;
+
+ private:
+  struct SenderEnd {
+    InputSender::Outcome outcome;
+    std::optional<Error> failure;
+  };
+
+  void start_input();
+  void start_next_sender(SendSession& session);
+  void start_sender(SendSession& session, ChunkSource& source, bool is_live);
+  void handle_sender_end(const SenderEnd& end, TimePoint now);
+  void change_name();
+  void end(const std::optional<Error>& failure = {});
+
+  const Context& context_;
+  SendInput input_;
+  SpoolStore store_;
+  std::unique_ptr<InputThread> thread_;
+  std::unique_ptr<FileSource> file_;
+  std::unique_ptr<InputSender> sender_;
+  std::optional<SenderEnd> sender_end_;
+  uint32_t name_change_count_ = 0;
+  bool is_sending_file_ = false;
+  bool has_opened_for_input_ = false;
+  bool has_ended_ = false;
+  /// Why the input cannot start, and why the last sender was interrupted.
+  std::string input_wait_;
+  std::string interruption_;
+  TimePoint retry_time_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,326 @@
+#include "tap/spool_store.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <fstream>
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include "base/files.h"
+
+namespace eagerpipe {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kSpoolPrefix = "spool-";
+constexpr std::string_view kClusterLabelPrefix = "cluster-";
+constexpr std::string_view kHeadFileName = "head";
+
+std::string format_hash(std::string_view text) {
+  return fmt::format("{:016x}", XXH64(text.data(), text.size(), 0));
+}
+
+fs::path get_default_root() {
+  const char* const state_home = std::getenv("XDG_STATE_HOME");
+  const char* const home = std::getenv("HOME");
+  // The XDG specification says to ignore an empty or relative value.
+  const fs::path root = state_home != nullptr && state_home[0] == '/' ? fs::path(state_home)
+                        : home != nullptr                             ? fs::path(home) / ".local/state"
+                                                                      : fs::path(".");
+  return root / "eagerpipe/spool";
+}
+
+std::string get_seeds_label(const ClientConfig& config) {
+  std::set<std::string> addresses;
+  for (const Endpoint& seed : config.seeds) {
+    addresses.insert(format_address(seed.front()));
+  }
+  return "seeds-" + format_hash(fmt::format("{}", fmt::join(addresses, " ")));
+}
+
+/// Any stream name gives a safe file name, which is still recognizable.
+std::string get_directory_name(const std::string& tenant, const std::string& stream_name) {
+  std::string prefix = stream_name.substr(0, 40);
+  std::ranges::replace_if(
+      prefix, [](unsigned char character) { return std::isalnum(character) == 0; }, '_');
+  return prefix + '-' + format_hash(tenant + '/' + stream_name);
+}
+
+std::vector<fs::path> list_directory(const fs::path& directory) {
+  std::error_code error;
+  std::vector<fs::path> paths(fs::directory_iterator(directory, error), {});
+  errno = error.value();
+  // A tap of files needs no spool directory, and has left nothing in one that it cannot enter.
+  check_file_operation(!error || errno == ENOENT || errno == ENOTDIR || errno == EACCES, "list", directory);
+  return paths;
+}
+
+}  // namespace
+
+SpoolLocation::SpoolLocation(const fs::path& directory, const fs::path& client_path, const ClientConfig& config)
+    : root(directory.empty() ? get_default_root() : directory),
+      tenant(config.tenant),
+      credential_label("credential-" + format_hash(config.get_credential(CredentialKind::kTap))),
+      seeds_label(get_seeds_label(config)) {
+  if (!directory.empty()) {
+    released_roots = {root};
+    return;
+  }
+  const fs::path own_path = fs::canonical(client_path);
+  released_roots = {root / format_hash(own_path.string())};
+  std::set<fs::path> roots;
+  for (const fs::path& path : list_directory(root)) {
+    if (path.filename().string().find('-') == std::string::npos && path != released_roots.front()) {
+      roots.insert(path);
+    }
+  }
+  // The client file that a rotation has replaced is usually beside its successor, and its seeds identify its cluster.
+  std::vector<fs::path> neighbors = roots.empty() ? std::vector<fs::path>() : list_directory(own_path.parent_path());
+  neighbors.insert(neighbors.end(), {own_path.parent_path(), own_path / "client.toml"});
+  for (const fs::path& neighbor : neighbors) {
+    if (const auto match = roots.find(root / format_hash(neighbor.string())); match != roots.end()) {
+      try {
+        if (get_seeds_label(load_client_config(neighbor)) == seeds_label) {
+          released_roots.push_back(*match);
+        }
+        roots.erase(match);
+      } catch (const Error&) {  // Its cluster stays unknown.
+      }
+    }
+  }
+  unidentified_roots.assign(roots.begin(), roots.end());
+}
+
+SpoolStore::SpoolStore(const SpoolLocation& location, const std::string& stream_name, Spool::Settings settings,
+                       Reporter& reporter)
+    : location_(location),
+      stream_name_(stream_name),
+      directory_name_(get_directory_name(location.tenant, stream_name)),
+      directory_(location.root / directory_name_),
+      settings_(settings),
+      reporter_(reporter) {
+  recover_released_spools();
+  for (const Entry& entry : list_entries()) {
+    if (entry.labels.contains(location_.credential_label) ||
+        (!entry.has_cluster_label && entry.labels.contains(location_.seeds_label))) {
+      lock_or_throw(entry.path);
+      adopt(entry.path);
+    }
+  }
+}
+
+void SpoolStore::recover_released_spools() {
+  for (const fs::path& root : location_.released_roots) {
+    const fs::path directory = root / directory_name_;
+    if (ReleasedRun::list_runs(directory).empty() && !has_released_cursor(directory)) {
+      continue;
+    }
+    lock_or_throw(directory);
+    const std::optional<FileCursor> cursor = recover_released_cursor(directory);
+    if (cursor && (!released_cursor_ || released_cursor_->is_before(*cursor))) {
+      released_cursor_ = cursor;
+    }
+    std::ranges::move(ReleasedRun::list_runs(directory), std::back_inserter(pending_sources_));
+  }
+  for (const fs::path& root : location_.unidentified_roots) {
+    if (const fs::path directory = root / directory_name_; !ReleasedRun::list_runs(directory).empty()) {
+      reporter_.report_failure(
+          {ExitCode::kFailure,
+           fmt::format("stream {:?}: the spool {} has unsent packets of an unknown cluster; move it to {} if they are "
+                       "for this one, and otherwise send them with their own --cluster or delete it",
+                       stream_name_, directory.string(),
+                       (location_.released_roots.front() / directory_name_).string())});
+    }
+  }
+}
+
+std::vector<SpoolStore::Entry> SpoolStore::list_entries() const {
+  std::vector<Entry> entries;
+  for (const fs::path& path : list_directory(directory_)) {
+    if (path.filename().string().starts_with(kSpoolPrefix)) {
+      Entry& entry = entries.emplace_back(Entry{path});
+      for (const fs::path& label : list_directory(path)) {
+        entry.labels.insert(label.filename());
+        entry.has_cluster_label |= label.filename().string().starts_with(kClusterLabelPrefix);
+      }
+    }
+  }
+  return entries;
+}
+
+bool SpoolStore::lock(const fs::path& path) {
+  FileDescriptor descriptor = lock_directory(path, LockMode::kFailIfLocked);
+  if (!descriptor.is_valid()) {
+    check_file_operation(errno == EWOULDBLOCK || errno == ENOENT, "lock", path);
+    return false;
+  }
+  locks_.push_back(std::move(descriptor));
+  return true;
+}
+
+void SpoolStore::lock_or_throw(const fs::path& path) {
+  if (!lock(path)) {
+    throw Error(ExitCode::kFailure,
+                fmt::format("another process is sending this stream: the spool {} is locked", path.string()));
+  }
+}
+
+void SpoolStore::adopt(const fs::path& path) {
+  adopted_paths_.insert(path);
+  pending_paths_.insert(path);
+}
+
+void SpoolStore::add_labels(const fs::path& path) const {
+  for (const std::string& label : {location_.seeds_label, location_.credential_label, cluster_label_}) {
+    if (!label.empty()) {
+      const FileDescriptor file(::open((path / label).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+      check_spool_operation(file.is_valid(), "create", path / label);
+    }
+  }
+}
+
+void SpoolStore::identify_cluster(uint64_t cluster_id) {
+  cluster_label_ = fmt::format("{}{:016x}", kClusterLabelPrefix, cluster_id);
+  for (const Entry& entry : list_entries()) {
+    if (adopted_paths_.contains(entry.path)) {
+      continue;
+    }
+    // A spool that a running tap has locked is not pending. Ingress keeps the two taps apart.
+    if (entry.labels.contains(cluster_label_) && lock(entry.path)) {
+      adopt(entry.path);
+    } else if (!entry.has_cluster_label && std::ranges::any_of(entry.labels, [](const std::string& name) {
+                 return SpoolSegment::parse_file_name(name).has_value();
+               })) {
+      reporter_.report_failure(
+          {ExitCode::kFailure,
+           fmt::format("stream {:?}: the spool {} has unsent packets for a cluster with other seeds; "
+                       "create the file {} in it if they are for this one",
+                       stream_name_, entry.path.string(), cluster_label_)});
+    }
+  }
+  for (const fs::path& path : adopted_paths_) {
+    try {
+      add_labels(path);
+    } catch (const NoSpaceError&) {  // The labels that it has still identify it, and sending frees space.
+    }
+  }
+}
+
+fs::path SpoolStore::create_directory() {
+  if (own_path_.empty()) {
+    std::error_code error;
+    fs::create_directories(directory_, error);
+    errno = error.value();
+    check_spool_operation(!error, "create", directory_);
+    uint64_t number = 0;
+    for (const Entry& entry : list_entries()) {
+      number = std::max<uint64_t>(number, std::atoll(entry.path.filename().c_str() + kSpoolPrefix.size()));
+    }
+    // A spool that this process has drained and removed keeps its number.
+    fs::path path;
+    while (adopted_paths_.contains(path = directory_ / fmt::format("{}{:010}", kSpoolPrefix, ++number)) ||
+           ::mkdir(path.c_str(), 0700) != 0) {
+      check_spool_operation(adopted_paths_.contains(path) || errno == EEXIST, "create", path);
+    }
+    lock_or_throw(path);
+    adopted_paths_.insert(own_path_ = path);
+  }
+  add_labels(own_path_);
+  return own_path_;
+}
+
+std::shared_ptr<Spool> SpoolStore::create_spool() {
+  return std::make_shared<Spool>(create_directory(), settings_, std::nullopt);
+}
+
+std::optional<SpoolStore::LedgerSpool> SpoolStore::open_ledger_spool() {
+  if (const auto path = std::ranges::find_if(pending_paths_, FileLedger::exists); path != pending_paths_.end()) {
+    own_path_ = pending_paths_.extract(path).value();
+  }
+  if (own_path_.empty()) {
+    for (const Entry& entry : list_entries()) {
+      if (FileLedger::exists(entry.path) && !is_cluster_identified()) {
+        return std::nullopt;
+      }
+      // Without that ledger, this process would send its files again.
+      if (FileLedger::exists(entry.path) && entry.labels.contains(cluster_label_)) {
+        lock_or_throw(entry.path);
+      }
+    }
+    for (const fs::path& root : released_cursor_ ? std::vector<fs::path>() : location_.unidentified_roots) {
+      const fs::path directory = root / directory_name_;
+      if (has_released_cursor(directory) || !ReleasedRun::list_runs(directory).empty()) {
+        throw Error(
+            ExitCode::kFailure,
+            fmt::format("stream {:?}: the spool {} says which files were sent to an unknown cluster; move it to "
+                        "{} if that is this one, and otherwise use it with its own --cluster first or delete it",
+                        stream_name_, directory.string(),
+                        (location_.released_roots.front() / directory_name_).string()));
+      }
+    }
+    create_directory();
+  }
+  const auto ledger = std::make_shared<FileLedger>(own_path_);
+  const auto spool = std::make_shared<Spool>(own_path_, settings_, ledger->get_writer_state().end);
+  if (released_cursor_) {
+    ledger->set_released_cursor(released_cursor_);
+    spool->synchronize();
+    ledger->commit(ledger->get_writer_state());
+    for (const fs::path& root : location_.released_roots) {
+      remove_released_cursor(root / directory_name_);
+    }
+  }
+  return LedgerSpool{spool, ledger};
+}
+
+PendingSource* SpoolStore::find_pending_source() {
+  while (!pending_sources_.empty() || !pending_paths_.empty()) {
+    if (pending_sources_.empty()) {
+      const fs::path path = pending_paths_.extract(pending_paths_.begin()).value();
+      const auto commit =
+          FileLedger::exists(path) ? std::optional(FileLedger(path).get_writer_state().end) : std::nullopt;
+      auto spool = std::make_unique<Spool>(path, settings_, commit);
+      if (spool->was_interrupted()) {
+        Reporter::print_notice(
+            fmt::format("stream {:?}: the previous tap did not end its input; its spool is sent, but "
+                        "packets that it had not yet read are neither sent nor counted",
+                        stream_name_));
+      }
+      pending_sources_.push_back(std::move(spool));
+    }
+    if (!pending_sources_.front()->is_drained()) {
+      return pending_sources_.front().get();
+    }
+    pending_sources_.front()->remove_files();
+    pending_sources_.pop_front();
+  }
+  return nullptr;
+}
+
+std::string SpoolStore::load_alternate_name() const {
+  const fs::path path = directory_ / ("name-" + cluster_label_);
+  return fs::exists(path) ? read_file(path) : "";
+}
+
+void SpoolStore::save_alternate_name(const std::string& name) const {
+  write_private_file(directory_ / ("name-" + cluster_label_), name);
+}
+
+Bytes SpoolStore::load_head() const {
+  std::ifstream file(directory_ / kHeadFileName, std::ios::binary);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+void SpoolStore::save_head(ByteView head) const {
+  const FileDescriptor file(::open((directory_ / kHeadFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (::write(file.get(), head.data(), head.size()) == static_cast<ssize_t>(head.size())) {
+    std::ignore = ::ftruncate(file.get(), static_cast<off_t>(head.size()));
+  }
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <set>
+
+#include "access/client_config.h"
+#include "tap/file_ledger.h"
+#include "tap/reporter.h"
+
+namespace eagerpipe {
+
+/// Where a tap's spools are, and what it knows of its cluster before that answers.
+struct SpoolLocation {
+  /// `directory` is --spool-directory, or empty for the default. `client_path` is the argument of --cluster.
+  SpoolLocation(const std::filesystem::path& directory, const std::filesystem::path& client_path,
+                const ClientConfig& config);
+
+  std::filesystem::path root;
+  std::string tenant;
+  /// Only one cluster accepts a credential. Equal seeds are weaker evidence: they count until a cluster has answered.
+  std::string credential_label;
+  std::string seeds_label;
+  /// The roots of version 0.1.0, which had one for each client file: those of this cluster, with that of `client_path`
+  /// first, and those whose cluster is unknown.
+  std::vector<std::filesystem::path> released_roots;
+  std::vector<std::filesystem::path> unidentified_roots;
+};
+
+/// The spools of one tenant and stream name. Each is a directory with empty label files that say which cluster it
+/// belongs to, and is locked while a process uses it. Methods throw Error.
+class SpoolStore {
+ public:
+  struct LedgerSpool {
+    std::shared_ptr<Spool> spool;
+    std::shared_ptr<FileLedger> ledger;
+  };
+
+  /// Locks the spools that are known to be this cluster's. It creates nothing.
+  SpoolStore(const SpoolLocation& location, const std::string& stream_name, Spool::Settings settings,
+             Reporter& reporter);
+
+  /// Takes over the spools of this cluster, whichever credential wrote them, and reports those of no known cluster.
+  void identify_cluster(uint64_t cluster_id);
+  bool is_cluster_identified() const { return !cluster_label_.empty(); }
+
+  /// These return the spool for this process's input. They may throw NoSpaceError.
+  std::shared_ptr<Spool> create_spool();
+  /// Returns nothing if the cluster must be identified first, to tell which ledger is its own.
+  std::optional<LedgerSpool> open_ledger_spool();
+
+  /// After identify_cluster: the oldest source that an earlier process left and that is not drained; null if none.
+  PendingSource* find_pending_source();
+
+  /// The name under which this host's live input is sent, if another tap had the stream's own; otherwise empty.
+  std::string load_alternate_name() const;
+  void save_alternate_name(const std::string& name) const;
+  /// As in PrefixVerifier. It is only a hint, so failures are ignored.
+  Bytes load_head() const;
+  void save_head(ByteView head) const;
+
+ private:
+  struct Entry {
+    std::filesystem::path path;
+    std::set<std::string> labels;
+    bool has_cluster_label = false;
+  };
+
+  std::vector<Entry> list_entries() const;
+  /// Returns false if another process has the lock.
+  bool lock(const std::filesystem::path& path);
+  void lock_or_throw(const std::filesystem::path& path);
+  void adopt(const std::filesystem::path& path);
+  void add_labels(const std::filesystem::path& path) const;
+  std::filesystem::path create_directory();
+  void recover_released_spools();
+
+  const SpoolLocation& location_;
+  std::string stream_name_;
+  std::filesystem::path directory_name_;
+  std::filesystem::path directory_;
+  Spool::Settings settings_;
+  Reporter& reporter_;
+  std::string cluster_label_;
+  std::vector<FileDescriptor> locks_;
+  /// This cluster's spools that are not opened yet, oldest first.
+  std::set<std::filesystem::path> pending_paths_;
+  std::set<std::filesystem::path> adopted_paths_;
+  std::deque<std::unique_ptr<PendingSource>> pending_sources_;
+  std::filesystem::path own_path_;
+  std::optional<FileCursor> released_cursor_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+
+#include "capture/chunk_cutter.h"
+#include "tap/spool_writer.h"
+
+namespace eagerpipe {
+
+/// Spools a capture that can be read only once, as its bytes arrive.
+class StreamCapture {
+ public:
+  enum class Kind : uint8_t {
+    /// The stream's only capture. Its damage is spooled too, and its chunks are those of `analyze` unless time cuts
+    /// one.
+    kOnlyCapture,
+    /// Its damage is left out, so that it cannot affect the stream's other captures.
+    kOneOfCaptures,
+    /// Its packets have this host's time, and arrive without delay.
+    kInterface,
+  };
+
+  StreamCapture(SpoolWriter& writer, Kind kind);
+
+  /// Returns memory for the next bytes; commit then says how many were filled.
+  MutableByteView get_space(size_t size) { return cutter_.get_space(size); }
+  void commit(size_t size) { cutter_.commit(size); }
+  /// Spools the whole records so far.
+  void write_records();
+  /// Says that the input has nothing to read now. It advances packet time if that shows that the link is quiet.
+  void handle_idle_input();
+  /// Returns why the capture is not intact; empty if it is. With `is_interrupted`, an incomplete last record is no
+  /// damage. Either way, one that is left out counts as a dropped packet.
+  std::string finish(bool is_interrupted);
+
+  bool has_partial_record() const { return cutter_.get_buffered_bytes() > 0; }
+
+ private:
+  SpoolWriter& writer_;
+  Kind kind_;
+  bool keeps_damage_;
+  ChunkCutter cutter_;
+  CaptureScanner scanner_;
+  /// The last packet arrived when it was captured, so the capture is no replay and has no backlog.
+  bool is_current_ = false;
+  TimePoint packet_arrival_time_;
+  TimePoint next_quiet_time_;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,129 @@
+"""Sends directories whose files change, through real clusters. test_tap_property.py combines such changes at random."""
+
+import gzip
+import os
+import shutil
+import socket
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from conftest import TIMEOUT_S, Cluster, wait_until
+from numbered_packets import build_capture, build_records, check_delivery, make_names, read_delivery, wait_for_query
+from stream_results import SMALL_CLUSTER
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    return start_cluster(SMALL_CLUSTER)
+
+
+@pytest.fixture
+def directory(tmp_path: Path) -> Path:
+    (tmp_path / "captures").mkdir()
+    return tmp_path / "captures"
+
+
+def test_growing_late_and_last_files_are_sent_without_a_newer_one(cluster: Cluster, directory: Path) -> None:
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    with (directory / "growing.pcap").open("wb", buffering=0) as file:
+        file.write(build_capture(["first", "second"])[:-5])
+        wait_for_query(cluster, "first")
+        (directory / "late.pcap").write_bytes(build_capture(["late"]))
+        os.utime(directory / "late.pcap", (1, 1))
+        wait_for_query(cluster, "late")
+        file.write(build_records(["second"])[-5:] + build_records(["last"]))
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_delivery(cluster, ["first", "late", "second", "last"])
+
+
+def test_reruns_send_only_what_is_new(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    names = make_names("a", 100)
+    (directory / "a.pcap").write_bytes(build_capture(names[:70]))
+    cluster.run("send", directory)
+    namesake = tmp_path / "other" / directory.name
+    namesake.mkdir(parents=True)
+    # It starts with the same packet, and is shorter.
+    (namesake / "a.pcap").write_bytes(build_capture(["a-0", "other"]))
+    cluster.run("send", namesake)
+    (directory / "a.pcap").unlink()
+    (directory / "a.pcap.gz").write_bytes(gzip.compress(build_capture(names)))
+    (directory / "b.pcap").write_bytes(build_capture(["b"]))
+    for path in (directory, namesake, directory):
+        cluster.run("send", path)
+    assert read_delivery(cluster).counts == dict.fromkeys([*names, "other", "b"], 1) | {"a-0": 2}
+    assert {event["generation"] for event in cluster.read_results(3)} == {0, 1, 2}
+
+
+def test_rerun_on_another_host_sends_only_what_is_new(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    for index in range(3):
+        (directory / f"{index // 2}.pcap").write_bytes(build_capture(make_names(f"file{index // 2}", 100)))
+        cluster.run("send", "--spool-directory", tmp_path / f"host{index}", directory)
+    check_delivery(cluster, make_names("file0", 100) + make_names("file1", 100))
+
+
+def test_ring_that_came_round_without_a_tap_is_reported(cluster: Cluster, directory: Path) -> None:
+    for lap in (0, 2):
+        for index in range(2):
+            (directory / f"ring{index}").write_bytes(build_capture([f"lap{lap}-{index}"]))
+        tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory, stderr=subprocess.PIPE, text=True)
+        wait_for_query(cluster, f"lap{lap}-1")
+        tap.terminate()
+        stderr = tap.communicate(timeout=TIMEOUT_S)[1]
+    assert "at least 1 packets are dropped" in stderr
+    check_delivery(cluster, ["lap0-0", "lap0-1", "lap2-0", "lap2-1"], dropped_count=1)
+
+
+def test_truncated_last_record_is_counted_once(cluster: Cluster, directory: Path) -> None:
+    (directory / "a.pcap").write_bytes(build_capture(["cut"])[:-1])
+    for _ in range(2):
+        assert "truncated capture" in cluster.run("send", directory, check=False).stderr
+    check_delivery(cluster, [], dropped_count=1)
+
+
+def test_old_files_are_not_read_again(cluster: Cluster, directory: Path) -> None:
+    names = make_names("old", 10_000)
+    for name in names:
+        (directory / f"{name}.pcap").write_bytes(build_capture([name]))
+    cluster.run("send", directory)
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    for name in ("new-0", "new-1"):
+        (directory / f"{name}.pcap").write_bytes(build_capture([name]))
+        wait_for_query(cluster, name)
+    counters = dict(line.split(": ") for line in Path(f"/proc/{tap.pid}/io").read_text().splitlines())
+    assert int(counters["syscr"]) < len(names) / 2
+    check_delivery(cluster, [*names, "new-0", "new-1"])
+
+
+def test_stop_with_a_backlog_sends_every_file(cluster: Cluster, directory: Path) -> None:
+    names = make_names("backlog", 6000)
+    for index in range(0, len(names), 1000):
+        (directory / f"{index}.pcap").write_bytes(build_capture(names[index : index + 1000]))
+    tap = cluster.start("send", "--follow", "--spool-bytes", 65_536, "--rate-mbit-s", 2, directory)
+    wait_for_query(cluster, names[0])
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_delivery(cluster, names)
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("tcpdump"), reason="capturing needs tcpdump and CAP_NET_RAW")
+def test_tcpdump_with_compression(cluster: Cluster, directory: Path) -> None:
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+        command = ["tcpdump", "-i", "lo", "-Z", "root", "-B", "32768", "-c", "600", "-C", "1", "-z", "gzip", "-w"]
+        command += [str(directory / "part"), f"udp and src host 127.0.0.1 and port {receiver.getsockname()[1]}"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as tcpdump:
+            assert tcpdump.stderr is not None and b"listening on lo" in tcpdump.stderr.readline()
+            for _ in range(600):
+                receiver.sendto(os.urandom(6000), receiver.getsockname())
+            assert tcpdump.wait(TIMEOUT_S) == 0
+    wait_until(
+        lambda: sorted(path.suffix for path in directory.iterdir()) == ["", ".gz", ".gz", ".gz"], "gzip has ended"
+    )
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    chunks = [event["chunk"] for event in cluster.read_results(1, "--event-type", "chunk")]
+    assert [sum(chunk[key] for chunk in chunks) for key in ("packet_count", "dropped_packet_count")] == [600, 0]
