@@ -1,0 +1,52 @@
+# Sharing the sink's space
+
+Three faults had one cause, a single limit for everything. Results that every consumer had read stayed for 10 minutes and
+stopped a default cluster after 59 GB. A tenant without a consumer stopped all others, and its routes were replayed all the
+while. Ended streams stayed for a day.
+
+## Read results
+
+| Option | Verdict |
+| --- | --- |
+| Delete when a write fails | Rejected: the full log may be a backup's, and its bytes may belong to other primaries, which never see the failure. |
+| Delete all read results above a threshold | Rejected: quiet partitions would lose results of the last seconds, which `results` is for. |
+| Scale the retention by the fullest holder's usage | Chosen: every primary that feeds a full log shortens its retention, oldest first, with no message. |
+
+## Unread results
+
+Fixed quotas were rejected because one tenant could not use the sink. Dynamic thresholds (a user may have a multiple of the
+free space) need only local counts. Alone, they let each further stopped tenant take most of what is left, so a tenant
+whose results are not being read stops at 80% in any case. The same rule per stream, from 70%, keeps a scan from stopping
+its own tenant's other streams.
+
+A waiting route holds a window at every hop, and the transport closed and replayed such routes. A suspended route discards its
+input and is reset once when there is space. It stays attached, so ingress keeps hearing why.
+
+Two wrong guesses:
+
+- New streams were admitted like results. A burst of one-packet streams into 8 MiB logs then deadlocked at 100%: each log
+  held the entries of 7,000 to 9,000 open streams, and none had room for the result that would end it. Now a tenant's stream
+  entries count as one stream. The same load then kept moving, with 248,000 streams accepted in 30 s.
+- A route was suspended early whenever its tenant had nothing unread, as a sign that nobody would free space. That is also
+  true in the moment after every commit.
+
+## Ended streams
+
+The sink must remember a stream as long as ingress might replay it, and a timeout cannot know that.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter lifetime, or eviction under pressure | Rejected: a paused ingress primary would then duplicate results. |
+| Ingress sends a message when it has committed the end | Rejected: a failover of either side loses it, and streams of older versions never get it. |
+| The sink asks about its idle streams | Chosen. It also removes aborted streams. One epoch per partition then fences all forgotten ones. |
+
+The cost: if an operator accepts a loss in ingress that brings back a finished stream, the sink no longer knows it.
+
+## Measurements
+
+One run each, with the whole cluster on 4 cores of a busy machine. Six streams of four chunks a second ran beside the load.
+
+| Load | Result |
+| --- | --- |
+| 256 MiB sink logs, default retention, `export` at its default interval; 10 GB of mixed traffic and an 80 MB scan, for 50 s | 1.05 GB of results. In samples every 5 s, the logs were at most 52% full. No suspension; the longest gap between two results of the six streams was 0.27 s. |
+| 8 MiB sink logs; one-packet streams faster than the exporter commits, for 30 s | At most 5,613 stored streams per shard. The six streams, of the same tenant, stalled for up to 5.5 s. |
