@@ -169,12 +169,13 @@ bool IngressRoute::is_checkpoint_due() const {
   if ((input_bytes >= log.get_capacity_bytes() / 8 && !was_refused) || age >= 30s) {
     return true;
   }
+  const uint64_t expected_bytes = was_refused ? barrier_bytes_ : checkpoint.byte_count;
   // A checkpoint costs about as much as a small chunk, and less if it shares that chunk's frames.
-  const Duration large_input_interval = input_bytes >= kNegligibleStateRatio * checkpoint.byte_count ? 100ms : 1s;
+  const Duration large_input_interval = input_bytes >= kNegligibleStateRatio * expected_bytes ? 100ms : 1s;
   const Duration interval = input_bytes >= kLargeInputBytes ? large_input_interval : (is_after_chunk_ ? 1500ms : 3s);
   const uint64_t min_ratio =
       input_bytes >= kSlowReplayBytes ? kSlowReplayInputPerCheckpointByte : kInputPerCheckpointByte;
-  if ((age >= interval && input_bytes >= min_ratio * checkpoint.byte_count) ||
+  if ((age >= interval && input_bytes >= min_ratio * expected_bytes) ||
       (age >= 1s && controller_.needs_new_route())) {
     return true;
   }
