@@ -161,6 +161,11 @@ bool IngressRoute::is_checkpoint_due() const {
   if (controller_.is_waiting_for_sink() || !controller_.get_poison_detector().permits_barrier(next_sequence_)) {
     return false;
   }
+  // Without new input, a discarded checkpoint would be the same again, and would only take the log's bandwidth.
+  const bool is_repeat = next_sequence_ == barrier_sequence_;
+  if (is_repeat && !is_worth_storing(barrier_bytes_, position)) {
+    return false;
+  }
   const ReplicatedLog& log = stream_.get_ingress().get_log();
   const uint64_t input_bytes = position.byte_count - checkpoint.position.byte_count;
   const Duration age = stream_.get_context().loop.get_time() - barrier_time_;
@@ -175,16 +180,13 @@ bool IngressRoute::is_checkpoint_due() const {
   const Duration interval = input_bytes >= kLargeInputBytes ? large_input_interval : (is_after_chunk_ ? 1500ms : 3s);
   const uint64_t min_ratio =
       input_bytes >= kSlowReplayBytes ? kSlowReplayInputPerCheckpointByte : kInputPerCheckpointByte;
-  if ((age >= interval && input_bytes >= min_ratio * expected_bytes) ||
-      (age >= 1s && controller_.needs_new_route())) {
+  if ((age >= interval && input_bytes >= min_ratio * expected_bytes) || (age >= 1s && controller_.needs_new_route())) {
     return true;
   }
   const uint64_t log_age_bytes =
       log.get_written_bytes() - stream_log.find_chunk(checkpoint.position.next_sequence)->log_position;
   const uint64_t max_log_age_bytes = log.get_wrap_bytes() / 10 * (is_after_chunk_ ? 4 : 7);
-  // Without new input the checkpoint would be the same again, and repeating it would take the log's bandwidth.
-  const bool is_repeat = next_sequence_ == barrier_sequence_;
-  return age >= (is_repeat ? 1s : 100ms) && (!is_repeat || frees_space(barrier_bytes_, position)) &&
+  return age >= (is_repeat ? 1s : 100ms) &&
          (log_age_bytes > max_log_age_bytes || !log.has_space(get_partition(), get_state_reserve_bytes(log)));
 }
 
@@ -232,10 +234,8 @@ bool IngressRoute::handle_feedback(const ChannelItem& item) {
   } else {
     Checkpoint& checkpoint = barrier_->checkpoint;
     checkpoint.byte_count += item.bytes.size();
-    // Only more input would free a checkpoint that frees little itself, so it may fill only half of the log.
-    const bool is_worth_storing = frees_space(checkpoint.byte_count, checkpoint.position) ||
-                                  log.has_space(partition, log.get_capacity_bytes() / 2);
-    if (barrier_->writer != nullptr && is_worth_storing && barrier_->writer->reserve_space(item.bytes.size())) {
+    if (barrier_->writer != nullptr && is_worth_storing(checkpoint.byte_count, checkpoint.position) &&
+        barrier_->writer->reserve_space(item.bytes.size())) {
       barrier_->writer->append(item.bytes);
     } else {
       barrier_->writer.reset();
@@ -244,11 +244,13 @@ bool IngressRoute::handle_feedback(const ChannelItem& item) {
   return true;
 }
 
-bool IngressRoute::frees_space(uint64_t checkpoint_bytes, const StreamPosition& position) const {
+bool IngressRoute::is_worth_storing(uint64_t checkpoint_bytes, const StreamPosition& position) const {
   const Checkpoint& previous = stream_.get_log().get_checkpoint();
   const uint64_t input_bytes = position.byte_count - previous.position.byte_count;
-  // A move needs its checkpoint, whatever the gain.
-  return checkpoint_bytes <= previous.byte_count + (is_moving() ? input_bytes : input_bytes / 2);
+  const ReplicatedLog& log = stream_.get_ingress().get_log();
+  // A move needs its checkpoint, however little it frees.
+  return checkpoint_bytes <= previous.byte_count + (is_moving() ? input_bytes : input_bytes / 2) ||
+         log.has_space(get_partition(), log.get_capacity_bytes() / 2);
 }
 
 void IngressRoute::log_checkpoint() {

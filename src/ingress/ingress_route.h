@@ -59,8 +59,9 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   void send_data(const Slice& bytes);
   bool is_moving() const;
   bool is_checkpoint_due() const;
-  /// Whether a checkpoint of that size at `position` is clearly smaller than the entries that it releases.
-  bool frees_space(uint64_t checkpoint_bytes, const StreamPosition& position) const;
+  /// Only more input frees a checkpoint, so one that is not clearly smaller than the entries that it releases may fill
+  /// only half of the log.
+  bool is_worth_storing(uint64_t checkpoint_bytes, const StreamPosition& position) const;
   void log_checkpoint();
   void record_progress();
 

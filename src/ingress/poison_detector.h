@@ -40,16 +40,17 @@ class PoisonDetector {
     return was_held ? Action::kQuarantine : Action::kRetry;
   }
 
-  /// Returns true if the stream has lost a hop of that stage before, with no result since. That covers a node that
-  /// could not report its call, as after an OOM kill.
-  bool handle_lost_hop(size_t stage_index) {
+  /// The route had begun `begun_count` chunks. Returns true if the stream has lost a hop of that stage before, and
+  /// still lacks a result of that route's chunks. That covers a node that could not report its call, as in an OOM kill.
+  bool handle_lost_hop(size_t stage_index, uint64_t begun_count) {
+    lost_end_ = std::max(lost_end_, begun_count);
     const StageSet stage = make_stage_set(stage_index);
     return (std::exchange(lost_stages_, lost_stages_ | stage) & stage) != 0;
   }
 
   void handle_results(uint64_t result_count) {
     failed_sequence_ = failed_sequence_ < result_count ? std::nullopt : failed_sequence_;
-    lost_stages_ = 0;
+    lost_stages_ = result_count >= lost_end_ ? 0 : lost_stages_;
   }
 
   void handle_checkpoint() { min_barrier_sequence_ = 0; }
@@ -67,7 +68,9 @@ class PoisonDetector {
 
  private:
   std::optional<uint64_t> failed_sequence_;
+  /// The routes that lost hops of these stages had begun the chunks below `lost_end_`.
   StageSet lost_stages_ = 0;
+  uint64_t lost_end_ = 0;
   uint64_t min_barrier_sequence_ = 0;
 };
 

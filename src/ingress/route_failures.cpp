@@ -82,7 +82,8 @@ Action RouteController::diagnose_reset(const RouteReset& reset) {
   if (state_ == kOpening || stage_index + 1 >= hops_.size()) {
     return Action::kRetry;
   }
-  if (reset.cause == Cause::kHopLost && poison_detector_.handle_lost_hop(stage_index) && stream_.has_pending_chunk()) {
+  if (reset.cause == Cause::kHopLost && poison_detector_.handle_lost_hop(stage_index, route_->get_begun_count()) &&
+      stream_.has_pending_chunk()) {
     isolate_stage(stage_index, route_->get_begun_count());
   }
   if (reset.cause != Cause::kStageFailed) {

@@ -48,13 +48,14 @@ TEST(PoisonDetectorTest, FailingSnapshotDoublesTheDistanceToTheNextBarrier) {
   EXPECT_FALSE(detector.has_failing_snapshot());
 }
 
-TEST(PoisonDetectorTest, SecondLostHopOfOneStageWithoutAResultIsSuspect) {
+TEST(PoisonDetectorTest, SecondLostHopOfOneStageIsSuspectUntilTheChunksInFlightHaveResults) {
   PoisonDetector detector;
-  EXPECT_FALSE(detector.handle_lost_hop(1));
-  EXPECT_FALSE(detector.handle_lost_hop(2));
-  EXPECT_TRUE(detector.handle_lost_hop(1));
-  detector.handle_results(1);
-  EXPECT_FALSE(detector.handle_lost_hop(1));
+  EXPECT_FALSE(detector.handle_lost_hop(1, 4));
+  EXPECT_FALSE(detector.handle_lost_hop(2, 4));
+  detector.handle_results(3);
+  EXPECT_TRUE(detector.handle_lost_hop(1, 4));
+  detector.handle_results(4);
+  EXPECT_FALSE(detector.handle_lost_hop(1, 6));
 }
 
 }  // namespace
