@@ -79,6 +79,9 @@ std::unique_ptr<ExportTarget> open_target(const ExportCommandOptions& options, c
 
 void run_export(const ExportCommandOptions& options) {
   const ClientConfig config = load_client_config(options.cluster);
+  if (options.tenant.is_all_tenants && !has_admin_credential(config)) {
+    throw Error(ExitCode::kAccessDenied, "--all-tenants needs an admin credential");
+  }
   ExportOptions exporter = options.exporter;
   // A tenant's credential can neither see nor use an administrator's consumers.
   exporter.credential_kind = has_admin_credential(config) ? CredentialKind::kAdmin : CredentialKind::kConsumer;

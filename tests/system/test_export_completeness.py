@@ -10,6 +10,7 @@ from stream_results import SMALL_CLUSTER, analyze, generate_capture, get_chunks,
 
 database = pytest.fixture(start_database, name="database")
 
+CHUNK_OPTIONS = ("--chunk-bytes", 10_000)
 TABLES = ("eagerpipe_events", "eagerpipe_exporters", "eagerpipe_cursors")
 DOWNGRADE_TO_RELEASE_0_1_0 = """
     ALTER TABLE eagerpipe_events DROP start_time, DROP end_time;
@@ -34,6 +35,22 @@ def send_stream(cluster: Cluster, name: str) -> list[dict[str, Any]]:
 
 def wait_until_results_are_deleted(cluster: Cluster) -> None:
     wait_until(lambda: cluster.run("results").stdout == "", "the sink has deleted the exported results")
+
+
+def send_until_result_count(cluster: Cluster, path: Path, result_count: int) -> None:
+    """Leaves the stream open, with at least `result_count` results."""
+    tap = cluster.start("send", *CHUNK_OPTIONS, "--rate-mbit-s", 0.4, path)
+    wait_until(lambda: len(get_chunks(parse_lines(cluster.run("results").stdout))) >= result_count, "results exist")
+    tap.kill()
+    tap.wait()
+
+
+def recover_from_loss_of_sink_disks(cluster: Cluster) -> None:
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("sink")), lose_disk=True)
+    cluster.up()
+    wait_until(lambda: "empty, corrupt or old" in cluster.run("status", check=False).stdout, "the loss is known")
+    cluster.run("cluster", "recover", "--accept-data-loss")
+    cluster.wait_until_healthy()
 
 
 def select_destination(request: pytest.FixtureRequest, tmp_path: Path, kind: str) -> tuple[object, Any]:
@@ -110,25 +127,36 @@ def test_deleted_results_fail_only_a_destination_that_should_have_them(start_clu
 def test_open_stream_is_exported_once_across_a_recovery(start_cluster, tmp_path, request, kind):
     cluster = start_cluster(SMALL_CLUSTER)
     destination, read_events = select_destination(request, tmp_path, kind)
-    path, chunk_options = generate_capture(tmp_path / "open", 1_000_000), ("--chunk-bytes", 10_000)
-    tap = cluster.start("send", *chunk_options, "--rate-mbit-s", 0.2, path)
-    wait_until(lambda: len(get_chunks(parse_lines(cluster.run("results").stdout))) >= 3, "three results exist")
-    tap.kill()
+    path = generate_capture(tmp_path / "open", 1_000_000)
+    send_until_result_count(cluster, path, 3)
     export_once(cluster, destination)
     last_exported_sequence = read_events()[-1]["sequence"]
 
     # The killed ingress nodes forget which results the sink had, so they compute some of them again.
     cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")))
-    cluster.kill(*(node["name"] for node in cluster.get_nodes("sink")), lose_disk=True)
-    cluster.up()
-    wait_until(lambda: "empty, corrupt or old" in cluster.run("status", check=False).stdout, "the loss is known")
-    cluster.run("cluster", "recover", "--accept-data-loss")
-    cluster.wait_until_healthy()
-    cluster.run("send", *chunk_options, path)
+    recover_from_loss_of_sink_disks(cluster)
+    cluster.run("send", *CHUNK_OPTIONS, path)
     assert cluster.read_results(1)[0]["sequence"] <= last_exported_sequence
     assert "recovered with data loss" in export_once(cluster, destination)
-    assert read_events() == analyze(path, *chunk_options)
+    assert read_events() == analyze(path, *CHUNK_OPTIONS)
     assert export_once(cluster, destination) == ""
+
+
+def test_lost_results_are_named_unless_they_were_exported(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER)
+    path, destination = generate_capture(tmp_path / "open", 1_000_000), tmp_path / "output"
+    send_until_result_count(cluster, path, 2)
+    export_once(cluster, destination)
+    first_lost = read_exported_files(destination)[-1]["sequence"] + 1
+    send_until_result_count(cluster, path, first_lost + 4)
+    recover_from_loss_of_sink_disks(cluster)
+    cluster.run("send", *CHUNK_OPTIONS, path)
+    result = cluster.run("results", "--wait-streams", 1)
+    last_lost = parse_lines(result.stdout)[0]["sequence"] - 1
+    assert f'chunks 0 to {last_lost} of stream "open"' in result.stderr
+    assert f'chunks {first_lost} to {last_lost} of stream "open"' in export_once(cluster, destination)
+    expected = [event for event in analyze(path, *CHUNK_OPTIONS) if not first_lost <= event["sequence"] <= last_lost]
+    assert read_exported_files(destination) == expected
 
 
 @pytest.mark.parametrize("kind", ["files", "postgresql"])
