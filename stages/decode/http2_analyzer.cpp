@@ -121,13 +121,17 @@ void Http2Analyzer::process(Direction direction, ByteView payload, bool& has_rep
     const bool is_in_order = side.block_stream_id == 0
                                  ? header.type != kContinuationFrame
                                  : header.type == kContinuationFrame && header.stream_id == side.block_stream_id;
-    if (is_in_order && !header.has_block_fragment()) {
+    bool is_readable = is_in_order;
+    if (!header.has_block_fragment()) {
       side.unused_bytes = header.payload_bytes;
     } else if (!is_in_order || header.stream_id == 0 || side.block.size() + header.payload_bytes > kMaxBlockBytes) {
-      stop_side(direction, context);
-    } else if (!fill_frame(kFrameHeaderBytes + header.payload_bytes)) {
+      is_readable = false;
+    } else if (fill_frame(kFrameHeaderBytes + header.payload_bytes)) {
+      is_readable = process_header_frame(direction, has_reported_login, context);
+    } else {
       return;
-    } else if (!process_header_frame(direction, has_reported_login, context)) {
+    }
+    if (!is_readable) {
       stop_side(direction, context);
     }
     side.frame = Bytes();

@@ -263,7 +263,8 @@ bool HttpAnalyzer::begin_request(std::string_view line, AnalyzerContext& context
     return true;
   }
   const std::optional<RequestLine> request_line = parse_request_line(line);
-  if (!request_line || (side.message.preceding_loss != Loss::kNone && !is_unmistakable(*request_line))) {
+  const bool may_be_body = side.message.preceding_loss != Loss::kNone || awaits_continue_;
+  if (!request_line || (may_be_body && !is_unmistakable(*request_line))) {
     return false;
   }
   if (side.message.time_ns == 0) {  // The line began before a snapshot of version 1.
@@ -285,7 +286,10 @@ bool HttpAnalyzer::begin_response(std::string_view line) {
   if (status) {
     Side& side = sides_[kToClient];
     status_ = *status;
-    awaits_continue_ &= status_ != kContinueStatus;
+    // If the client's direction lags in the capture, this can be for a request that is still to come.
+    if (status_ == kContinueStatus && side.message.acknowledgment_number == sides_[kToServer].end_sequence_number) {
+      awaits_continue_ = false;
+    }
     is_upgrade_to_http2_ = false;
     append_field(side.message.fields.bytes, FieldId::kHttpStatus, status_);
     side.phase = Phase::kHeaders;

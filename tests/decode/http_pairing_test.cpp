@@ -91,6 +91,19 @@ TEST(HttpPairing, GivesARequestAfterAGapItsOwnTime) {
     "2023-11-14T22:13:41.008000+0000", "2023-11-14T22:13:48.010000+0000"])"_json);
 }
 
+TEST(HttpPairing, TakesNo100ResponseToALaterRequestForAnEarlierOne) {
+  FlowScript flow(kTcp, 80);
+  const std::string request = make_request("PUT /", "Expect: 100-continue\r\nContent-Length: 1\r\n");
+  flow.send(kToServer, request);
+  flow.send(kToClient, make_response(417));
+  const size_t index = flow.send(kToServer, request);
+  flow.send(kToClient, make_response(100, ""));
+  std::swap(flow.frames[index], flow.frames[index + 1]);
+  flow.send(kToServer, "x");
+  flow.send(kToClient, make_response(201));
+  EXPECT_EQ(list_statuses(flow.close()), "[417, 201]"_json);
+}
+
 TEST(HttpPairing, ForwardsRequestsAfterARefusedExpectation) {
   FlowScript flow(kTcp, 80);
   flow.send(kToServer, make_request("PUT /", "Expect: 100-continue\r\nContent-Length: 5000\r\n"));

@@ -128,7 +128,7 @@ class ConversationGenerator {
       // The host and the content type refer to the table's previous entries.
       const std::string host = stream_id == 1 ? make_hpack_field(1, make_name()) : encode8(0x80 + 62 + stream_id / 2);
       const std::string path = make_hpack_field(4, "/" + make_name());
-      send(flow, kToServer, make_http2_frame(1, 5, stream_id, "\x82" + host + path));
+      send(flow, kToServer, make_http2_frame(1, 5, stream_id, ("\x82" + host).append(path)));
       const std::string type = stream_id % 4 == 1 ? make_hpack_field(31, make_name()) : "\xbe";
       send(flow, kToClient,
            make_http2_frame(1, 4, stream_id, encode8(0x88 + draw_below(7)) + type) +

@@ -1,0 +1,51 @@
+# Flow identity, doubtful segments and wrong timestamps
+
+Costs are callgrind instruction counts of `analyze` on 400 MB of mixed traffic, without link-time optimization. Callgrind
+has no SHA extensions, so SHA-256 is 93% of its count; the rest is the stricter measure.
+
+| | 0.1.0 | With this entry and `http-pairing.md` | Change |
+| --- | --- | --- | --- |
+| All | 10,758.9 M | 10,774.3 M | +0.14% |
+| Without SHA-256 | 729.9 M | 745.3 M | +2.1% |
+
+The changes were not measured one by one.
+
+## Directions with different identifiers
+
+With VLAN and tunnel identifiers in the key, a mirror that tags one direction split every connection. The public
+`tunnel-geneve-ssh.pcap` has that too: one SSH session gave two flows and two half events.
+
+- **Drop the identifiers from the key.** It merges tenants with equal addresses.
+- **Alias keys**, added at the first reply. It needs a second index of unanswered flows, and fails when two tenants'
+  replies are both untagged.
+- **Hash the endpoints, and rank the flows that share them** (chosen), by sequence numbers and then identifiers. The
+  common case is still one lookup. A group holds 16 flows, because DHCP or VRRP on thousands of VLANs would otherwise make
+  each packet walk a long list.
+
+NVGRE's low 8 key bits are entropy, but Linux `gretap` has the same header with keys such as 1 and 2. The bits are
+ignored only for subnet identifiers that RFC 7637 does not reserve.
+
+## Padding and checksums
+
+"The first bytes win" let padding within the IP length, and corrupt segments, replace real data. Discarding either is
+wrong too: six zero bytes can be data, and offloading leaves most checksums of a host's capture wrong. Both now wait in
+the reordering buffer with a lower validity, and TCP decides: a retransmission replaces them, an acknowledgment confirms
+them.
+
+Summing every byte takes about 0.3 instructions per byte, which would be 15% of the instructions outside SHA-256 (an
+estimate; generated traffic has no checksums). Only forwarded segments are verified, so events are right, but the hash of
+an unforwarded body can still include a corrupt segment.
+
+The first version let a truncated valid segment replace captured bytes with a gap. A comparison with the release on
+`tcp-loss-retransmission.pcap` showed 8 lost bytes.
+
+## One timestamp in the future
+
+A real pause and a wrong timestamp look alike until the next packet.
+
+- **Process the packet at once, and advance time later.** Its own flow must then either time out or not, and one of the
+  two cases is wrong.
+- **Hold the packet** (chosen), if it is 10 s or more ahead and flows are open. A live tap's quiet time releases it. The
+  cost is that timeouts can fall one chunk later, and that two wrong timestamps in a row still end every flow.
+
+The packet keeps its timestamp: replacing it would falsify captures that merge two clocks.

@@ -1,0 +1,64 @@
+# Pairing HTTP messages under packet loss
+
+## Problem
+
+Release 0.1.0 paired the n-th response with the n-th request and forgot a response that had no request yet. One lost or
+reordered packet shifted every later status of the connection. `mixed-lan.pcap`, a public capture, has it without any
+help: a script was reported as `image/png`.
+
+The 25 public pcap files with HTTP, 30 seeds each. A packet is dropped with probability p, and delayed by up to 8
+positions with the same probability. A wrong event has a value that the complete capture's event does not.
+
+| p | Requests | 0.1.0: wrong | 0.1.0: with status | Now: wrong | Now: with status |
+| --- | --- | --- | --- | --- | --- |
+| 0.1% | 17,347 | 10 | 16,408 | 0 | 16,523 |
+| 1% | 17,206 | 250 | 15,337 | 0 | 16,073 |
+| 5% | 16,446 | 696 | 11,734 | 0 | 12,738 |
+
+## Options
+
+- **Order the directions in `reassembly`**, holding a segment until what it acknowledges is delivered. Not built: it
+  buffers every protocol's data behind a hole, and `decode` would still have to decide what a gap hid.
+- **Numbers in `PayloadRecord`.** Its 3 spare bytes are too few, and a longer body breaks compiled plugins, which find
+  the payload after the body.
+- **A record of its own before each segment** (chosen). Plugins pass unknown types on. It costs 40 bytes for each
+  forwarded segment. Without it, pairing falls back to order.
+
+The parser of each direction no longer needs the other one, except to know about HEAD. A response whose request is
+unknown looks at its first body bytes instead.
+
+## What the numbers can prove
+
+They prove that a response is *not* a request's: it was sent before the request arrived, or received before the request
+was sent. They cannot prove a pair after a loss. A client that keeps two requests outstanding against a slow server
+acknowledges exactly the bytes before the response to its *previous* request, and that response acknowledges the new
+request. Only the extra response at the end differs. So pairs after a loss are tentative, and their events wait.
+
+Waiting for the flow's end in every case would delay alerts for hours on each connection that began before the tap. The
+compromise is 10 s for a connection without any sign of pipelining, and the flow's end otherwise.
+
+## What the property test found
+
+`packet_loss_test.cpp` has 0 to 10% loss and up to 20% reordering. A third of its connections pipeline, and its server
+always acknowledges everything, which is the worst case. The release has 2,139 wrong or unmatched events in the 120
+default seeds, a number that includes the syntax that it did not read.
+
+| Version | Failing seeds | Cause of the failures |
+| --- | --- | --- |
+| First | 11 of 3,000 | A body's end joined to a method (`aEPOST`); the time of a request that began before detection; the two below |
+| Methods checked after a loss | 5 of 12,000 | A tentative pair decided about HEAD, so the parser skipped the responses that disproved it. A second loss hid the extra response |
+| Tentative pairs revoked by a second loss | 2 of 48,000, then 3 of 48,000 | A loss before a leftover response; body text that parsed as HTTP/0.9 or as a URL with spaces |
+| Only regular request lines after a loss | 1 of 48,000, 1 of 20,000, 1 of 50,000 | Each in the choice between body and request after `Expect` |
+| Final | 0 of 50,000 new seeds | |
+
+Revoking at a second loss lowered the requests with a status from 81% to 79%. It applies only after a lost segment:
+a snapshot length makes a gap in every message, and such captures would have had no status at all.
+
+The wrong guess was that one rule, "the response starts at the request's acknowledgment number", would do. It passes
+every test without pipelining.
+
+## HTTP/2
+
+nghttp2's inflater cannot be serialized, but its dynamic table can be read, and between header blocks that is all its
+state. A snapshot stores a block of literals that rebuilds the table. Rebuilding it for every block would have kept the
+analyzer a plain value, but lets a 10-byte frame cost a 64 KiB replay, so the inflater stays alive.
