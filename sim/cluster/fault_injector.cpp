@@ -167,6 +167,7 @@ void FaultInjector::start_disk_fault(FaultKind kind, SimulatedNode& node, Durati
     if (schedule_.mode != FaultMode::kLasting && draw(2) == 0) {
       simulation_.schedule_at(draw_time_in_fault(), [this, &node, end_time = current_end_time_] {
         current_end_time_ = end_time;
+        current_end_time_ = draw(2) == 0 ? draw_time_in_fault() : end_time;
         stop_node(node, false, DiskState::kKept);
       });
     }

@@ -124,8 +124,11 @@ SimulatedDisk::SimulatedDisk(EventLoop& loop, DiskImage& image, Duration write_l
       read_timer_(loop, [this] { complete_read(); }) {}
 
 std::vector<FileId> SimulatedDisk::list_files() {
-  // The real disk syncs each file, and then evicts it from the page cache.
-  image_.end_write(true);
+  // The real disk syncs each file, writes the newest again, and then evicts all from the page cache.
+  image_.end_write(!image_.are_syncs_failing);
+  if (!image_.are_syncs_failing) {
+    image_.lost_pages_.clear();
+  }
   image_.drop_page_cache();
   std::vector<FileId> files;
   files.reserve(image_.files.size());

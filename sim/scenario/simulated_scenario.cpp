@@ -6,6 +6,7 @@
 #include "bench/load/result_reader.h"
 #include "bench/load/stream_sender.h"
 #include "bench/load/tap_site.h"
+#include "client/result_assembler.h"
 #include "sim/cluster/virtual_time_logger.h"
 #include "sim/scenario/scenario_cluster.h"
 
@@ -133,7 +134,12 @@ class ScenarioRun final : private ConsumerHandler {
            (is_drained || now_s >= progress.last_due_s + scenario_.drain_timeout_s);
   }
 
-  void on_result(const ResultHeader& header, ByteView lines) override {
+  void on_result(const ResultHeader& piece_header, ByteView piece) override {
+    assembler_.add_piece(piece_header, piece,
+                         [this](const ResultHeader& header, ByteView lines) { record_result(header, lines); });
+  }
+
+  void record_result(const ResultHeader& header, ByteView lines) {
     const bench::ResultRecord& result =
         history_.results.emplace_back(bench::create_result_record(workload_, header, lines, cluster_.read_time_s()));
     if (result.stream_index != bench::kUnknownStream) {
@@ -148,6 +154,7 @@ class ScenarioRun final : private ConsumerHandler {
   Simulation& simulation_;
   const bench::Workload& workload_;
   const bench::Scenario& scenario_;
+  ResultAssembler assembler_;
   bench::History& history_;
   bench::DeliveryCounters deliveries_;
   ScenarioCluster cluster_;
