@@ -27,7 +27,7 @@ constexpr auto kFaultTypes = std::to_array<FaultType>({
     {"storm", 6, 4},
     {"power_loss", 0, 6},
     {"lose_tail", 0, 4},
-    {"lose_survivor", 0, 0},
+    {"lose_survivor", 0, 2},
     {"lose_copies", 0, 0},
     {"isolate_node", 2, 4},
     {"partition_pair", 3, 4},
@@ -36,7 +36,7 @@ constexpr auto kFaultTypes = std::to_array<FaultType>({
     {"reset_connections", 0, 4},
     {"slow_disk", 1, 2},
     {"full_disk", 1, 2},
-    {"fail_syncs", 1, 0},
+    {"fail_syncs", 1, 3},
     {"corrupt_cold_data", 1, 3},
     {"store_outage", 1, 2},
     {"store_loss", 1, 0},
@@ -60,16 +60,16 @@ struct ProfileType {
 
 /// In the order of Profile.
 constexpr auto kProfileTypes = std::to_array<ProfileType>({
-    {"general", 600},
-    {"heavy_load", 30},
-    {"survivor_loss", 0},
-    {"recovery", 0},
-    {"oversized_results", 0},
-    {"large_checkpoints", 0},
-    {"tombstones", 0},
-    {"unread_tenant", 0},
-    {"unusable_pipeline", 30},
-    {"defective_stage", 60},
+    {"general", 1200},
+    {"heavy_load", 50},
+    {"survivor_loss", 300},
+    {"recovery", 240},
+    {"oversized_results", 30},
+    {"large_checkpoints", 15},
+    {"tombstones", 1},
+    {"unread_tenant", 20},
+    {"unusable_pipeline", 50},
+    {"defective_stage", 120},
 });
 
 constexpr uint32_t kLogBytes = LogSettings::kMinShardLimitBytes;
@@ -119,7 +119,7 @@ class ScheduleGenerator {
     if (percentile < 35) {
       return FaultMode::kLasting;
     }
-    return percentile < 100 ? FaultMode::kOverlapping : FaultMode::kBeyondBudget;
+    return percentile < 90 ? FaultMode::kOverlapping : FaultMode::kBeyondBudget;
   }
 
   void generate_hardware() {

@@ -19,7 +19,7 @@ TEST(ScheduleTest, FixedSeedsKeepEveryPromiseUnderEveryKindOfFault) {
       kinds.insert(fault.kind);
     }
   }
-  EXPECT_EQ(kinds.size(), static_cast<size_t>(FaultKind::kPauseConsumer) - 1);
+  EXPECT_EQ(kinds.size(), static_cast<size_t>(FaultKind::kPauseConsumer) + 1);
 }
 
 TEST(ScheduleTest, FixedSeedsKeepEveryPromiseWithBusyShards) {
