@@ -46,7 +46,20 @@ TEST(SlowPortsTest, StreamLeavesASlowNodeInEveryStageBeforeItsNextResult) {
   expect_criteria_hold(scenario);
 }
 
+// Short streams open throughout the slow start, so the node gets its whole share of them with any seed.
 TEST(SlowPortsTest, SlowStartGivesANodeNoMoreThanItsPortsCarry) {
+  nlohmann::json scenario = read_scenario("slow_ports_every_role");
+  scenario.merge_patch(nlohmann::json::parse(R"({
+    "duration_s": 30,
+    "stream_classes": [{"name": "brief", "count": 200, "total_mbit_s": 60, "mean_lifetime_s": 3,
+                        "max_chunk_bytes": 400000, "flush_interval_ms": 500}]})"));
+  scenario["faults"][0]["rate_factor"] = 0.02;
+  scenario["faults"][0]["target"]["roles"] = {"decode"};
+  scenario["pass_criteria"].push_back({{"metric", "p99_latency_ms"}, {"max", 100}, {"interval_s", {12, 30}}});
+  expect_criteria_hold(scenario);
+}
+
+TEST(SlowPortsTest, NoStreamStallsAgainWithASlowNodeInEveryStage) {
   nlohmann::json scenario = read_scenario("slow_ports_every_role");
   scenario.merge_patch({{"seed", 3}, {"duration_s", 26}});
   scenario["faults"][0]["rate_factor"] = 0.02;
