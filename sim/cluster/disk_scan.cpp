@@ -137,10 +137,12 @@ std::string describe_copies(Cluster& cluster, std::string_view role) {
   for (size_t partition = 0; const std::vector<StoredCopy>& copies : scan_copies(cluster, role)) {
     for (const auto& [node, copy] : copies) {
       if (copy.header.epoch > 0 || copy.get_entry_count() > 0) {
-        text +=
-            fmt::format("partition {} on the disk of {}: epoch {}, last index {}, committed index {}, {} entries{}\n",
-                        partition, node->get_name(), copy.header.epoch, copy.header.last_index,
-                        copy.header.committed_index, copy.get_entry_count(), copy.has_holes() ? ", holes" : "");
+        text += fmt::format(
+            "partition {} on the disk of {}: epoch {}, last index {}, committed index {}, {} entries, gap {} to {}, "
+            "corrupt [{}]\n",
+            partition, node->get_name(), copy.header.epoch, copy.header.last_index, copy.header.committed_index,
+            copy.get_entry_count(), copy.header.gap.first_index, copy.header.gap.last_index,
+            fmt::join(copy.get_corrupt_indexes(), " "));
       }
     }
     ++partition;
