@@ -116,6 +116,14 @@ bool Cluster::start_other_consumers() {
   });
 }
 
+void Cluster::create_idle_consumer(const std::string& name) {
+  send_request("create_consumer", {{"name", name}, {"tenant", "idle"}}, [this, name](const AdminReply& reply) {
+    if (reply.status == ExitCode::kSuccess) {
+      history_.record_created_consumer(name);
+    }
+  });
+}
+
 std::optional<uint64_t> Cluster::create_consumer(const std::string& name, const std::string& tenant) {
   constexpr int kMaxAttemptCount = 10;
   const auto find_consumer = [&] { return std::ranges::find(store_.get_map().consumers, name, &ConsumerInfo::name); };

@@ -19,6 +19,8 @@ class Cluster {
   bool create_consumer();
   /// Creates a consumer for each tenant but kDefaultTenant, and starts to read. Returns false after a timeout.
   bool start_other_consumers();
+  /// Requests a consumer for a tenant without streams. If the request succeeds, every later map must have it.
+  void create_idle_consumer(const std::string& name);
   std::unique_ptr<ClientProcess> create_client(const std::string& host_name);
   /// Starts the schedule's clients, after create_consumer.
   void start_load();

@@ -183,6 +183,23 @@ void FaultInjector::start_disk_fault(FaultKind kind, SimulatedNode& node, Durati
   schedule_undo([&node] { node.set_disk_faults({}); });
 }
 
+void FaultInjector::lose_store_data() {
+  SimulatedStore& store = cluster_.get_store();
+  if (draw(3) > 0) {
+    store.take_backup();
+  }
+  const TimePoint loss_time = simulation_.get_time() + Duration(draw(Duration(500ms).count()));
+  simulation_.schedule_at(loss_time, [&store] {
+    spdlog::info("etcd loses data");
+    store.restore_backup();
+  });
+  for (int index = 0; index < 20; ++index) {
+    const TimePoint time = simulation_.get_time() + Duration(draw(Duration(1s).count()));
+    simulation_.schedule_at(time, [this, index] { cluster_.create_idle_consumer(fmt::format("idle{}", index)); });
+  }
+  end_time_ = std::max(end_time_, simulation_.get_time() + 1s);
+}
+
 void FaultInjector::drain_node(const SimulatedNode& node) {
   spdlog::info("{} drains", node.get_name());
   cluster_.send_request("drain_node", {{"name", node.get_name()}});
@@ -220,7 +237,7 @@ void FaultInjector::start_control_fault(FaultKind kind) {
     apply_pipeline(static_cast<VersionDefect>(1 + draw(3)));
     schedule_undo([this] { correct_pipeline(); });
   } else if (kind == FaultKind::kStoreLoss) {
-    store.lose_data();
+    lose_store_data();
   } else {
     if (kind == FaultKind::kStoreOutage) {
       store.set_available(false);

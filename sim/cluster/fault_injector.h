@@ -32,6 +32,7 @@ class FaultInjector {
   void start_control_fault(FaultKind kind);
   void start_client_fault(FaultKind kind);
   void start_disk_fault(FaultKind kind, SimulatedNode& node, Duration write_delay = {});
+  void lose_store_data();
   void drain_node(const SimulatedNode& node);
   void apply_pipeline(VersionDefect defect);
   /// From now on, applies a valid version each second in which the current one has a defect.

@@ -41,6 +41,7 @@ class History : public ViolationLog {
   void record_durable_entry(std::string_view role, size_t node_index, const Entry& entry) {
     durability_.record_durable_entry(role, node_index, entry);
   }
+  void record_created_consumer(const std::string& name) { maps_.record_created_consumer(name); }
   void record_stored_map(const ClusterMap& map) { maps_.record_stored_map(map, simulation_.get_time()); }
 
   /// The faults of `role` have exceeded the failure budget. From now on, a partition that a map shows as lost or

@@ -29,6 +29,21 @@ void MapAudit::record_stored_map(const ClusterMap& map, TimePoint now) {
     check_partition(map, kSinkRole, partition, now);
   }
   map_ = map;
+  check_consumers();
+}
+
+void MapAudit::record_created_consumer(const std::string& name) {
+  consumer_names_.push_back(name);
+  check_consumers();
+}
+
+void MapAudit::check_consumers() {
+  for (const std::string& name : consumer_names_) {
+    if (std::ranges::count(map_.consumers, name, &ConsumerInfo::name) == 0) {
+      violations_.report_violation(
+          "I15", fmt::format("map version {} lacks consumer {}, whose creation succeeded", map_.version, name));
+    }
+  }
 }
 
 std::optional<TimePoint> MapAudit::get_loss_time(PartitionId partition) const {

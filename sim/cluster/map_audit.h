@@ -17,6 +17,8 @@ class MapAudit {
 
   /// The faults of `role` have exceeded the failure budget. Until then an announced loss is a violation.
   void permit_loss(std::string_view role) { roles_beyond_budget_.emplace(role); }
+  /// The request was answered with success, and nothing deletes the consumer.
+  void record_created_consumer(const std::string& name);
   void record_stored_map(const ClusterMap& map, TimePoint now);
 
   const ClusterMap& get_map() const { return map_; }
@@ -28,10 +30,12 @@ class MapAudit {
   std::optional<TimePoint> get_loss_time(PartitionId partition) const;
 
  private:
+  void check_consumers();
   void check_partition(const ClusterMap& map, std::string_view role, PartitionId id, TimePoint now);
 
   ViolationLog& violations_;
   ClusterMap map_;
+  std::vector<std::string> consumer_names_;
   std::set<std::string, std::less<>> roles_beyond_budget_;
   /// The roles are kIngressRole and kSinkRole, which are static.
   std::set<std::pair<std::string_view, PartitionId>> lost_partitions_;

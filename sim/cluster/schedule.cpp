@@ -39,7 +39,7 @@ constexpr auto kFaultTypes = std::to_array<FaultType>({
     {"fail_syncs", 1, 3},
     {"corrupt_cold_data", 1, 3},
     {"store_outage", 1, 2},
-    {"store_loss", 1, 0},
+    {"store_loss", 2, 0},
     {"control_outage", 2, 1},
     {"drain_node", 1, 3},
     {"change_pipeline", 0, 2},

@@ -71,6 +71,7 @@ enum class FaultKind : uint8_t {
   /// Bits flip in the log of a running node.
   kCorruptColdData,
   kStoreOutage,
+  /// etcd returns empty or from a backup, while an operator creates consumers.
   kStoreLoss,
   /// Every controller crashes, and so does a stage node.
   kControlOutage,

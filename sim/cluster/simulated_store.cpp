@@ -40,10 +40,10 @@ class SimulatedStore::Client final : public MapStore {
         *result = true;
         ++store.revision_;
         if (update.is_snapshot) {
-          store.updates_.clear();
+          store.contents_.updates.clear();
         }
-        store.updates_.push_back(update.bytes);
-        store.map_ = apply_map_update(*store.map_, update.bytes);
+        store.contents_.updates.push_back(update.bytes);
+        store.map_ = store.contents_.map = apply_map_update(*store.contents_.map, update.bytes);
         store.handle_map_(*store.map_);
       }
     });
@@ -64,7 +64,7 @@ class SimulatedStore::Client final : public MapStore {
       store_.lease_end_time_ = now + kLeaseTime;
       if (!std::exchange(is_leader_, true)) {
         revision_ = store_.revision_;
-        handler_->on_elected(store_.updates_);
+        handler_->on_elected(store_.contents_.updates);
       }
     }
   }
@@ -96,9 +96,9 @@ std::unique_ptr<MapStore> SimulatedStore::connect(EventLoop& loop, uint64_t inca
   return std::make_unique<Client>(*this, loop, incarnation);
 }
 
-void SimulatedStore::lose_data() {
+void SimulatedStore::restore_backup() {
   ++revision_;
-  updates_.clear();
+  contents_ = backup_;
   leader_id_ = 0;
 }
 

@@ -20,12 +20,20 @@ class SimulatedStore {
   /// One controller's client, which runs on that controller's loop.
   std::unique_ptr<MapStore> connect(EventLoop& loop, uint64_t incarnation);
   void set_available(bool is_available) { is_available_ = is_available; }
-  void lose_data();
-  /// The last map that was written, also after lose_data.
+  void take_backup() { backup_ = contents_; }
+  /// The store returns with the latest backup, or empty if there is none.
+  void restore_backup();
+  /// The last map that was written, also after restore_backup.
   const ClusterMap& get_map() const { return *map_; }
 
  private:
   class Client;
+
+  struct Contents {
+    std::vector<Bytes> updates;
+    /// What `updates` amount to.
+    std::shared_ptr<const ClusterMap> map = std::make_shared<ClusterMap>();
+  };
 
   Simulation& simulation_;
   MapHandler handle_map_;
@@ -34,7 +42,8 @@ class SimulatedStore {
   uint64_t leader_id_ = 0;
   TimePoint lease_end_time_;
   uint64_t revision_ = 0;
-  std::vector<Bytes> updates_;
+  Contents contents_;
+  Contents backup_;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
 };
 

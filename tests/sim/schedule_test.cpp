@@ -11,15 +11,24 @@ namespace {
 
 constexpr uint64_t kSeedCount = 250;
 
-TEST(ScheduleTest, FixedSeedsKeepEveryPromiseUnderEveryKindOfFault) {
+// After kSeedCount, only the seeds run that add a kind of fault or a profile.
+TEST(ScheduleTest, FixedSeedsKeepEveryPromiseUnderEveryKindOfFaultAndProfile) {
+  constexpr size_t kKindCount = static_cast<size_t>(FaultKind::kPauseConsumer) + 1;
+  constexpr uint64_t kMaxSeed = 100'000;
   std::set<FaultKind> kinds;
-  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    EXPECT_EQ(run_schedule(seed).violation, "") << "eagerpipe-sim --verbose --seed " << seed;
-    for (const Fault& fault : generate_schedule(seed).faults) {
-      kinds.insert(fault.kind);
+  std::set<Profile> profiles;
+  const size_t profile_count = list_profile_names().size();
+  for (uint64_t seed = 1; seed <= kSeedCount || kinds.size() < kKindCount || profiles.size() < profile_count; ++seed) {
+    ASSERT_LE(seed, kMaxSeed) << "a kind of fault or a profile never occurs";
+    const Schedule schedule = generate_schedule(seed);
+    bool is_new = profiles.insert(schedule.profile).second;
+    for (const Fault& fault : schedule.faults) {
+      is_new |= kinds.insert(fault.kind).second;
+    }
+    if (seed <= kSeedCount || is_new) {
+      EXPECT_EQ(run_schedule(schedule, seed).violation, "") << "eagerpipe-sim --verbose --seed " << seed;
     }
   }
-  EXPECT_EQ(kinds.size(), static_cast<size_t>(FaultKind::kPauseConsumer) + 1);
 }
 
 TEST(ScheduleTest, FixedSeedsKeepEveryPromiseWithBusyShards) {
