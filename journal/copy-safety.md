@@ -30,9 +30,9 @@ would be silent. So the map keeps the incarnation and last epoch of each retired
 wiped log from one that does not know the partition.
 
 Simulator seed 7400035417 with `--busy-shards` lost a partition that never had an entry: one disk was from before the first map, and a
-power loss took the other's first write. Two empty disks cannot tell that from two wiped ones, so the map has to: `min_copy_epoch` is 0
-until a primary reports both disks synchronized. The same field exposes two old disks. Holding back the first commit until the map
-has it would also be safe with two wiped disks in those 200 ms, but would make a new cluster depend on the controller for longer.
+power loss took the other's first write. Two logs without the partition could also be two old ones, so the map has to tell: `min_copy_epoch` is 0
+until a primary reports both disks synchronized. The same field exposes two old disks. Two wiped disks still count as a loss,
+because entries may have committed before that report.
 
 ## Mistakes found on the way
 
@@ -47,6 +47,10 @@ has it would also be safe with two wiped disks in those 200 ms, but would make a
 - The widened simulator failed about 1% of its schedules that lose the survivor, for three reasons. A kept log that had never been written
   looked wiped, so a restart of the new backup counted as a second lost disk; a new log now gets an empty file. For the same reason a corrupt,
   uncommitted tail was not cut off. And a backfill that had met a corrupt entry never ended if the role released that entry before the report.
+- "Damage to a released payload needs no repair" was wrong: the entry can reappear after a restart, as a corrupt one that no other copy has
+  (2 of 4,000 schedules). Every damaged segment is now freed.
+- With one tenant's unread results in the sink, a backfill filled its target and never ended, and the other tenant stalled although the
+  restarted node had the entries. The controller now returns to that retired holder, but only from a full target, so that a flapping node causes no moves.
 
 ## Scrubbing and steps
 

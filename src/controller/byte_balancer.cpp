@@ -128,6 +128,7 @@ class ByteBalancer {
     for (const ShardId shard : layout_.get_eligible_shards()) {
       const bool is_allowed = shard.node != primary && shard.node != backup && is_candidate(shard) &&
                               layout_.get_distance(partition.holders[0].shard, shard) <= kMaxTargetDistance &&
+                              layout_.has_room(partition.holders[1].shard, shard) &&
                               (!view_.is_same_zone(primary, shard.node) || view_.is_same_zone(primary, backup));
       if (is_allowed && direction.bytes_per_s[shard] < lightest_rate && !view_.has_backlog(shard.node)) {
         lightest = shard;

@@ -119,7 +119,7 @@ CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& part
   }
   const CopyVerdict failure{std::ranges::count(copies, nullptr, &ReportedCopy::position) > 0 ? kWait : kDeclareLost};
   if (latest == nullptr || latest->position->epoch < partition.min_copy_epoch ||
-      latest->position->last_index < committed_index || (erased_nodes.size() > 1 && partition.min_copy_epoch > 0)) {
+      latest->position->last_index < committed_index || erased_nodes.size() > 1) {
     return failure;
   }
   const ReportedCopy& base = choose_base(*latest, copies, committed_index);

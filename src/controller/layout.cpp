@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kToleranceDivisor = 25;
 /// In copies. It keeps backups among neighbors also where a shard has few partitions.
 constexpr int kMinDistantCost = 3;
+/// A sink starts to refuse the results of some tenants above this.
+constexpr double kMaxTargetUsedFraction = 0.8;
 
 }  // namespace
 
@@ -56,6 +58,11 @@ void Layout::count(const PartitionInfo& partition, int step) {
 size_t Layout::get_distance(ShardId first, ShardId second) const {
   const auto [low, high] = std::minmax(get_usage(first).ring_index, get_usage(second).ring_index);
   return std::min(high - low, low + eligible_shards_.size() - high);
+}
+
+bool Layout::has_room(ShardId source, ShardId target) const {
+  const double copy_fraction = view_.get_used_fraction(source) / std::max(get_usage(source).copy_count, 1);
+  return view_.get_used_fraction(target) + copy_fraction <= kMaxTargetUsedFraction;
 }
 
 std::optional<ShardId> Layout::choose_primary() const {

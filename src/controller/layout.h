@@ -44,6 +44,9 @@ class Layout {
   /// The number of steps between two shards along the ring.
   size_t get_distance(ShardId first, ShardId second) const;
 
+  /// Whether `target` can take a copy of the mean size on `source`, and keep room for new data.
+  bool has_room(ShardId source, ShardId target) const;
+
   std::optional<ShardId> choose_primary() const;
   /// Returns a lightly used shard on a node that is not among `holders`: in another zone than the first holder if
   /// possible, and its neighbor or follower unless another shard has far fewer copies.

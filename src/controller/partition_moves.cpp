@@ -78,6 +78,9 @@ class CountBalancer {
       return false;
     }
     return try_move(partition, rate, move_limit_, [&](ShardId target) {
+      if (!layout_.has_room(backup, target)) {
+        return false;
+      }
       const bool would_share_zone = view_.is_same_zone(primary.node, target.node);
       return would_share_zone != shares_zone ? shares_zone
                                              : !is_heavy && layout_.get_usage(target).copy_count <= max_target_count &&

@@ -146,12 +146,18 @@ class Repair {
     return copies;
   }
 
+  /// Such a backfill may never end, and every partition of that shard refuses data meanwhile.
+  bool is_backfill_target_full(const Holders& holders) const {
+    return holders.size() > 1 && !was_complete(holders.back()) && view_.get_used_fraction(holders.back().shard) >= 1;
+  }
+
   bool needs_repair(PartitionId id) const {
     const PartitionInfo& partition = partitions_[id];
     const auto is_intact = [&](const Holder& holder) { return view_.is_healthy(holder) && !is_corrupt(id, holder); };
     return partition.epoch > 0 &&
            (partition.state != PartitionState::kActive || !std::ranges::all_of(partition.holders, is_intact) ||
             (is_moving(partition) && is_complete(partition.holders.back())) ||
+            is_backfill_target_full(partition.holders) ||
             (!partition.retired_holders.empty() && has_two_complete_copies(view_.nodes, partition)));
   }
 
@@ -224,11 +230,31 @@ class Repair {
     if (holders.size() > 2 && is_complete(holders.back())) {
       holders.erase(holders.begin() + 1);
     }
+    if (is_backfill_target_full(holders)) {
+      replace_full_target(partition, holders);
+    }
     if (holders.size() == 1 || (holders.size() == 2 && !view_.is_healthy(holders[1]))) {
       add_backup(holders);
     }
     if (holders.size() > 1) {
       partition.holders = std::move(holders);
+    }
+  }
+
+  /// Cancels a move that can wait, or returns to a retired holder, which has most of the entries already.
+  void replace_full_target(const PartitionInfo& partition, Holders& holders) const {
+    if (holders.size() > 2 && view_.is_eligible(holders[1].shard.node)) {
+      holders.pop_back();
+      return;
+    }
+    for (const RetiredHolder& retired : partition.retired_holders) {
+      const ShardId shard = retired.shard;
+      if (view_.is_eligible(shard.node) && shard.index < view_.nodes[shard.node].shards.size() &&
+          view_.get_used_fraction(shard) < 1 &&
+          std::ranges::none_of(holders, [shard](const Holder& holder) { return holder.shard.node == shard.node; })) {
+        holders.back() = view_.make_holder(shard, HolderState::kBackfilling);
+        return;
+      }
     }
   }
 

@@ -77,6 +77,12 @@ struct RoleView {
            });
   }
 
+  /// As LogReport::used_fraction; 0 without a report.
+  double get_used_fraction(ShardId shard) const {
+    const std::span<const LogReport> reports = observations[shard.node].reports;
+    return shard.index < reports.size() ? reports[shard.index].used_fraction : 0;
+  }
+
   bool is_same_zone(NodeId first, NodeId second) const {
     return !nodes[first].zone.empty() && nodes[first].zone == nodes[second].zone;
   }

@@ -140,11 +140,13 @@ struct LogReport {
   ResourceLoad port_load;
   /// The node of all followers that get entries from this shard; kNoNode unless there is exactly one.
   NodeId sole_follower = kNoNode;
+  /// Of ReplicatedLog::get_capacity_bytes. From 1 on, the partitions that list this shard as a holder take no data.
+  double used_fraction = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(positions, synchronized_followers, follower_faults, corrupt_copies, disk_error, role_error, partition_loads,
-            is_saturated, disk_load, port_load, sole_follower);
+            is_saturated, disk_load, port_load, sole_follower, used_fraction);
   }
 };
 

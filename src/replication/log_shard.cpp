@@ -83,6 +83,7 @@ class MappedLogShard final : public LogShard {
     monitor_->add_to_report(report);
     report.disk_error = store_.get_segments().describe_disk_error();
     report.is_saturated = context_->transport.is_saturated();
+    report.used_fraction = static_cast<double>(get_used_bytes()) / static_cast<double>(get_capacity_bytes());
     return report;
   }
 

@@ -18,7 +18,7 @@ class Compactor {
 
   /// Does what is possible without waiting for the disk.
   void run();
-  /// Frees the segments up to `sequence`, in which a record is damaged. The index in memory replaces it.
+  /// Frees the segments up to `sequence`, which is damaged.
   void free_damaged_segment(uint64_t sequence);
   uint64_t get_copied_bytes() const { return copied_bytes_; }
 

@@ -40,7 +40,7 @@ class LogScanner {
     }
     for (PartitionCopy& partition : log_.partitions) {
       partition.logged_header = partition.header;
-      if (has_lost_records_) {
+      if (log_.has_lost_records) {
         partition.header.gap = IndexGap::make_unbounded();
       }
       apply_committed_releases(partition);
@@ -151,6 +151,7 @@ class LogScanner {
 
   void add_fragment(const FragmentRecord& record, LogPosition position, bool is_damaged) {
     const LogPosition payload_position = position + sizeof(RecordPrefix) + sizeof record;
+    log_.damaged_sequence = is_damaged ? get_sequence(position) : log_.damaged_sequence;
     fragments_[{record.payload_id, record.payload_offset}] = {
         {payload_position, record.payload_offset, record.size, record.crc}, is_damaged};
   }
@@ -192,7 +193,7 @@ class LogScanner {
       if (payload_bytes == entry->fields.payload_bytes) {
         continue;
       }
-      if (is_damaged || has_lost_records_ || had_holes_[entry->fields.partition] ||
+      if (is_damaged || log_.has_lost_records || had_holes_[entry->fields.partition] ||
           index > partition.header.committed_index) {
         entry->extents.clear();
         partition.mark_corrupt(*entry);
@@ -226,7 +227,7 @@ class LogScanner {
   }
 
   void record_damaged_segment(uint64_t sequence) {
-    has_lost_records_ = true;
+    log_.has_lost_records = true;
     log_.damaged_sequence = std::max(log_.damaged_sequence, sequence);
   }
 
@@ -237,7 +238,6 @@ class LogScanner {
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, Fragment> fragments_;
   /// PartitionRecord::has_holes of each partition's last record.
   absl::flat_hash_map<PartitionId, bool> had_holes_;
-  bool has_lost_records_ = false;
 };
 
 }  // namespace

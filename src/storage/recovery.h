@@ -26,6 +26,8 @@ struct RecoveredLog {
   std::vector<PartitionCopy> partitions;
   /// The last segment in which synced bytes are damaged, or 0.
   uint64_t damaged_sequence = 0;
+  /// Some of that damage is outside of payloads.
+  bool has_lost_records = false;
 };
 
 /// Rebuilds the index and verifies every checksum. A torn last write ends the log. A damaged payload makes its entry

@@ -53,6 +53,8 @@ void Scrubber::verify_part(ByteView bytes) {
     bytes = bytes.subspan(record->get_size());
     if (!record->is_payload_intact()) {
       mark_payload_corrupt(position_ - record->payload.size());
+      // Even a released entry may reappear after a restart, and would then count as corrupt.
+      store_.compactor_->free_damaged_segment(sequence);
     }
   }
   scrubbed_bytes_ += position_ - first_position;
@@ -65,7 +67,6 @@ void Scrubber::verify_part(ByteView bytes) {
   }
 }
 
-/// Damage to a released payload needs no repair.
 void Scrubber::mark_payload_corrupt(LogPosition position) {
   for (const auto& [partition, index] : segments_.get_segment(get_sequence(position)).entry_ids) {
     const EntryPointer entry = store_.get_partition(partition).find_entry(index);

@@ -5,7 +5,8 @@
 namespace eagerpipe {
 
 /// Reads the log's cold bytes at a low rate, again and again, so that damage is found while another holder still has
-/// the data. A damaged payload makes its entry corrupt. A damaged record is written again from the index in memory.
+/// the data. A damaged payload makes its entry corrupt. A damaged segment is freed, which writes its live records again
+/// from the index in memory.
 class Scrubber {
  public:
   /// The pause between passes. A pass ends at what was durable when the previous one ended, so a log that recycles its

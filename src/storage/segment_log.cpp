@@ -14,6 +14,7 @@ constexpr size_t kRecordBufferBytes = 31U << 10;
 constexpr size_t kBatchRecordBytes = sizeof(RecordPrefix) + sizeof(BatchRecord);
 /// A batch of this size is written while it is in cache, unless the disk is busy.
 constexpr size_t kImmediateBytes = 192U << 10;
+constexpr Duration kIdleDuration = 1s;
 constexpr Duration kWriteRetryDelay = 100ms;
 /// Writes that are slow for this long are reported, until none has been for as long.
 constexpr Duration kSlowDiskDuration = 2s;
@@ -37,7 +38,8 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
           loop, [this] { submit_batch(); }, Task::Phase::kFlush),
       immediate_submit_task_(
           loop, [this] { submit_batch(); }, Task::Phase::kImmediate),
-      retry_timer_(loop, [this] { submit_batch(); }) {
+      retry_timer_(loop, [this] { submit_batch(); }),
+      idle_timer_(loop, [this] { confirm_last_batch(); }) {
   for (const std::optional<FileId> file : layout.files) {
     segments_.push_back({.file = file, .durable_bytes = layout.segment_sizes[segments_.size()]});
     next_file_ = std::max(next_file_, file.value_or(0) + 1);
@@ -228,10 +230,22 @@ void SegmentLog::complete_batch(std::error_code error) {
       free_files_.push_back(*file);
     }
   }
+  write_end_time_ = now;
+  if (batch.size > kBatchRecordBytes && !idle_timer_.is_active()) {
+    idle_timer_.start_after(kIdleDuration);
+  }
   batches_.pop_front();
   // A busy disk must not idle while the handler works.
   submit_batch();
   on_progress_();
+}
+
+void SegmentLog::confirm_last_batch() {
+  if (loop_.get_time() < write_end_time_ + kIdleDuration) {
+    idle_timer_.start_at(write_end_time_ + kIdleDuration);
+  } else if (batches_.empty()) {
+    prepare_batch(0);
+  }
 }
 
 }  // namespace eagerpipe

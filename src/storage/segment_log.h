@@ -98,6 +98,8 @@ class SegmentLog {
   FileId take_free_file();
   void submit_batch();
   void complete_batch(std::error_code error);
+  /// Damage in the last batch passes for a torn write, so an idle log ends with an empty batch.
+  void confirm_last_batch();
 
   EventLoop& loop_;
   BufferPool& pool_;
@@ -123,6 +125,8 @@ class SegmentLog {
   /// The unused rest of the buffer that takes prefixes, bodies and small payloads.
   Slice record_space_;
 
+  /// When the last batch became durable.
+  TimePoint write_end_time_;
   std::vector<ByteView> write_buffers_;
   std::optional<TimePoint> write_start_time_;
   std::error_code write_error_;
@@ -134,6 +138,7 @@ class SegmentLog {
   Task submit_task_;
   Task immediate_submit_task_;
   Timer retry_timer_;
+  Timer idle_timer_;
 };
 
 }  // namespace eagerpipe

@@ -204,6 +204,29 @@ TEST_F(PartitionRepairTest, MovesAnImpairedHolderThatStillReplicates) {
   EXPECT_THAT(list_holders(), ElementsAre(Pair(1, kComplete), Pair(2, kComplete)));
 }
 
+TEST_F(PartitionRepairTest, ReturnsToARetiredHolderIfTheNewBackupIsFull) {
+  stop_node(1);
+  repair();
+  restart_node(1);
+  EXPECT_FALSE(repair());
+  reports[1][0].used_fraction = reports[2][0].used_fraction = 1.1;
+  EXPECT_FALSE(repair());
+  reports[1][0].used_fraction = 0.8;
+  repair();
+  EXPECT_THAT(list_holders(), ElementsAre(Pair(0, kComplete), Pair(1, kBackfilling)));
+  EXPECT_THAT(list_retired_nodes(), ElementsAre(1, 2));
+}
+
+TEST_F(PartitionRepairTest, CancelsAMoveToAFullShardUnlessTheBackupDrains) {
+  start_backup_move(make_view(), partitions[0], {2, 0});
+  reports[2][0].used_fraction = 1.1;
+  nodes[1].state = NodeState::kDraining;
+  EXPECT_FALSE(repair());
+  nodes[1].state = NodeState::kUp;
+  repair();
+  EXPECT_THAT(list_holders(), ElementsAre(Pair(0, kComplete), Pair(1, kComplete)));
+}
+
 TEST_F(PartitionRepairTest, PromotesARetiredHolderIfNothingHasCommittedWithoutIt) {
   impaired_nodes = {0};
   repair();
@@ -247,7 +270,7 @@ TEST_F(PartitionRepairTest, RestartsAPartitionWhoseFirstEpochNeverReachedBothDis
   ASSERT_TRUE(assign_partitions(make_view(), partitions));
   restart_both_holders();
   report_position(0, CopyState::kEmpty, 0, 0, 0);
-  report_position(1, CopyState::kEmpty, 0, 0, 0);
+  report_position(1, CopyState::kUnknown, 0, 0, 0);
   repair();
   EXPECT_EQ(get_state(), PartitionState::kActive);
   EXPECT_EQ(partitions[0].history, 0U);

@@ -342,6 +342,25 @@ TEST_F(CopySafetyTest, ScrubbingRewritesDamagedRecords) {
   expect_two_complete_copies();
 }
 
+TEST_F(CopySafetyTest, ScrubbingFreesTheSegmentOfADamagedReleasedPayload) {
+  write_and_commit({.key = 1, .releases = kEarlierEntries});
+  simulation_.run_for(200ms);
+  ASSERT_TRUE(cluster_.damage_payload(1, kEntryCount));
+  simulation_.run_for(2 * Scrubber::kPassInterval + 3s);
+  SimulatedDisk disk(cluster_.get_process(1).process, cluster_.get_image(1));
+  EXPECT_EQ(recover_log(disk).damaged_sequence, 0U);
+}
+
+TEST_F(CopySafetyTest, DamageInTheLastEntryOfAnIdleLogIsNotTakenForATornWrite) {
+  write_and_commit({.payload_bytes = 100});
+  simulation_.run_for(1500ms);
+  ASSERT_TRUE(cluster_.damage_payload(1, kEntryCount + 1));
+  lose_disk(0);
+  cluster_.start_node(0);
+  restart_node(1);
+  EXPECT_TRUE(wait_until_lost());
+}
+
 TEST_F(CopySafetyTest, ScrubbingIsPaced) {
   const auto get_scrubbed_bytes = [this] {
     return cluster_.get_process(1).log->get_status()["scrubbed_bytes"].get<uint64_t>();

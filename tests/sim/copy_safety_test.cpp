@@ -18,7 +18,7 @@ TEST_F(ClusterCopySafetyTest, OldDiskAndPowerLossBeforeTheFirstSyncLoseNoPartiti
   // The primary's disk is from before the first map, and the power loss takes the backup's first write.
   for (SimulatedNode* node : {&primary, &backup}) {
     node->stop(true);
-    node->get_disk().logs.clear();
+    node->get_disk().logs[0].files = {{0, {}}};
     node->start();
   }
   cluster_->start_load();
