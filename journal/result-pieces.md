@@ -29,6 +29,11 @@ the decision is made when the wait times out. If the line would fit without its 
 instead (sink-space.md). The timeouts differ per route, so the line with the longest grows into the space of the others. That replaces
 the partial-result timeout.
 
+With 30 lines of 8 MB and 40 MB of capacity, the simulator first took 49 s to deliver them all: a suspended route resumed
+at once and took the space that it had freed. It now waits while its tenant has large unfinished pieces, which takes about 13 s. Two
+lines were then still cut, because a primary cannot see that a backup's space is held by other primaries' unfinished pieces. So a
+line is cut only after three attempts.
+
 ## Cursors after a recovery
 
 | Option | Verdict |

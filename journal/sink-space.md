@@ -22,8 +22,11 @@ its own tenant's other streams.
 A waiting route holds a window at every hop, and the transport closed and replayed such routes. A suspended route discards its
 input and is reset once when there is space. It stays attached, so ingress keeps hearing why.
 
-Two wrong guesses:
+Three wrong guesses:
 
+- 80% was taken to leave room in any case. But a failover backfills unread results onto a survivor, up to 113% of its capacity, and
+  in 8 of 300 simulated schedules the other tenant then stopped for good. A limit of 55% would cover one failure among three
+  evenly loaded nodes, and no skew. Instead, tenants that are being read always see 5% as free, and take it from the reserve.
 - New streams were admitted like results. A burst of one-packet streams into 8 MiB logs then deadlocked at 100%: each log
   held the entries of 7,000 to 9,000 open streams, and none had room for the result that would end it. Now a tenant's stream
   entries count as one stream. The same load then kept moving, with 248,000 streams accepted in 30 s.

@@ -236,6 +236,7 @@ void ResultPartition::append_result(SinkStream& stream, EntryWriter& writer, uin
   stream.appended = entry.position.get_next(entry.is_partial());
   stream.prefix = entry.prefix;
   stream.is_ended = entry.is_last;
+  stream.abandoned_piece_count = entry.is_partial() ? stream.abandoned_piece_count : 0;
   stream.retained_bytes += get_log_bytes(byte_count);
   writer.finish({.key = get_tenant_key(stream.info.tenant, Kind::kResult), .metadata = encode_temporary(entry)});
 }

@@ -32,6 +32,8 @@ struct SinkStream : WaitListHook<> {
   /// The position after the newest result entry that this primary has seen. A result beyond it follows lost ones.
   std::optional<ResultPosition> expected;
   bool is_ended = false;
+  /// How often the next result has lost an unfinished piece to a suspension.
+  uint32_t abandoned_piece_count = 0;
   /// The log space of the result entries that are appended and not released.
   uint64_t retained_bytes = 0;
   /// When the stream became idle, or was last offered to ingress as finished.

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
 namespace {
@@ -17,6 +18,13 @@ constexpr double kStreamShare = 0.5;
 /// Above this fraction, a tenant may have kTenantShare times the free space, and only if its results are being read.
 constexpr double kTenantLimitFraction = 0.8;
 constexpr double kTenantShare = 2;
+/// A backfill can fill a holder beyond its capacity with unread results. Tenants that are being read then still see
+/// this fraction as free. They take it from the log's reserve, up to a fraction that leaves room for cursors and trims.
+constexpr double kMinFreeFraction = 0.05;
+constexpr double kMaxUsedFraction = 1.2;
+static_assert(kMaxUsedFraction * static_cast<int>(SpaceLimit::kData) > static_cast<int>(SpaceLimit::kBackfill) &&
+              (kMaxUsedFraction + kMinFreeFraction) * static_cast<int>(SpaceLimit::kData) <
+                  static_cast<int>(SpaceLimit::kRelease));
 /// By SpaceRequest, the fraction that is added to the limits.
 constexpr std::array kExtraFractions{-0.05, 0.0, 0.05, 0.1};
 /// Three of an exporter's default commit intervals.
@@ -24,6 +32,13 @@ constexpr Duration kReadTimeout = 15s;
 
 double compute_used_fraction(const LogUsage& usage) {
   return static_cast<double>(usage.used_bytes) / static_cast<double>(usage.capacity_bytes);
+}
+
+double compute_free_fraction(const LogUsage& usage, double extra_fraction) {
+  const double used_fraction = compute_used_fraction(usage);
+  const double free_fraction =
+      std::max(1 - used_fraction, std::min(kMinFreeFraction, kMaxUsedFraction - used_fraction));
+  return free_fraction > 0 ? free_fraction + std::max(extra_fraction, 0.0) : 0;
 }
 
 }  // namespace
@@ -78,8 +93,7 @@ SpaceShortage find_space_shortage(const LogUsage& usage, const TenantAccount& te
   if (!tenant.is_being_read(now)) {
     return used_fraction < kTenantLimitFraction ? SpaceShortage::kNone : SpaceShortage::kTenant;
   }
-  const double free_bytes =
-      (1 - compute_used_fraction(usage) + std::max(extra_fraction, 0.0)) * static_cast<double>(usage.capacity_bytes);
+  const double free_bytes = compute_free_fraction(usage, extra_fraction) * static_cast<double>(usage.capacity_bytes);
   if (used_fraction >= kTenantLimitFraction &&
       static_cast<double>(tenant.unread_bytes + tenant.unfinished_bytes) >= kTenantShare * free_bytes) {
     return SpaceShortage::kTenant;
@@ -94,6 +108,10 @@ bool is_line_too_large(const LogUsage& usage, const TenantAccount& tenant, uint6
   return tenant.is_being_read(now) &&
          find_space_shortage(remainder, {.consumer_ids = tenant.consumer_ids}, stream_bytes, SpaceRequest::kFinishLine,
                              now) != SpaceShortage::kNone;
+}
+
+SpaceClass choose_space_class(const LogUsage& usage) {
+  return compute_used_fraction(usage) < kTenantLimitFraction ? SpaceClass::kData : SpaceClass::kRelease;
 }
 
 bool is_space_needed(const LogUsage& usage) {

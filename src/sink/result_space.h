@@ -59,6 +59,9 @@ SpaceShortage find_space_shortage(const LogUsage& usage, const TenantAccount& te
 /// It is false for a tenant that must wait for a consumer in any case.
 bool is_line_too_large(const LogUsage& usage, const TenantAccount& tenant, uint64_t stream_bytes, TimePoint now);
 
+/// For a piece that find_space_shortage permits. In a nearly full log, it may use the reserve.
+SpaceClass choose_space_class(const LogUsage& usage);
+
 /// Whether scale_retention shortens a retention.
 bool is_space_needed(const LogUsage& usage);
 /// Shortens the time for which data that nobody needs is kept, down to 0 well before any stream must wait for space.

@@ -13,6 +13,8 @@ namespace {
 
 /// A smaller result may exceed the space limits somewhat, so that it stays one entry.
 constexpr uint64_t kSmallResultDivisor = 512;
+/// The limits are checked again after this size, which bounds the excess over them in a small log.
+constexpr uint64_t kFragmentDivisor = 128;
 /// A piece ends with the line that reaches this size.
 constexpr uint64_t kPieceDivisor = 8;
 /// A piece ends within a line only if the line exceeds the first size and waiting would give it no space, or if the
@@ -21,6 +23,9 @@ constexpr uint64_t kLongLineDivisor = 64;
 constexpr uint64_t kMaxPieceDivisor = 2;
 /// A larger log has pieces of the same sizes, because a consumer holds a piece in memory.
 constexpr uint64_t kMaxCapacityBytes = uint64_t{2} << 30;
+
+/// A line is tried this often before it is cut, because the space may be held by other primaries' unfinished pieces.
+constexpr uint32_t kMinAbandonedPieceCount = 3;
 
 /// The size of the first line of `data` with its line end, or else of all of `data`.
 size_t measure_line(const Slice& data) {
@@ -100,7 +105,7 @@ ResultWriter::Wait ResultWriter::begin_piece() {
   if (!log_.is_writable(partition_.get_id())) {
     return Wait::kWritableLog;
   }
-  piece_.writer = log_.begin_entry(partition_.get_id(), 0, SpaceClass::kData);
+  piece_.writer = log_.begin_entry(partition_.get_id(), 0, choose_space_class(log_.get_usage(partition_.get_id())));
   piece_.entry = {
       .position = {sequence_}, .continues_line = prefix_.ends_within_line, .result_offset = prefix_.get_end_offset()};
   return piece_.writer == nullptr ? Wait::kStreamSpace : Wait::kNone;
@@ -116,7 +121,7 @@ ResultWriter::Wait ResultWriter::continue_piece(Slice& data) {
   // begin_piece has just found space for an empty piece.
   const bool may_grow = piece_.byte_count == 0 ||
                         (piece_.byte_count < capacity_bytes / kPieceDivisor && find_space_wait(request) == Wait::kNone);
-  if (may_grow && append_to_piece(data, data.size()) == Wait::kNone) {
+  if (may_grow && append_to_piece(data, std::min(data.size(), capacity_bytes / kFragmentDivisor)) == Wait::kNone) {
     excess_bytes_ = 0;
     return Wait::kNone;
   }
@@ -124,7 +129,7 @@ ResultWriter::Wait ResultWriter::continue_piece(Slice& data) {
     return Wait::kStreamSpace;
   }
   if (prefix_.ends_within_line && piece_.byte_count < capacity_bytes / kMaxPieceDivisor) {
-    const size_t size = measure_line(data);
+    const size_t size = std::min(measure_line(data), capacity_bytes / kFragmentDivisor);
     Wait wait = find_space_wait(SpaceRequest::kFinishLine);
     wait = wait == Wait::kNone ? append_to_piece(data, size) : wait;
     excess_bytes_ += wait == Wait::kNone ? size : 0;
@@ -171,8 +176,13 @@ void ResultWriter::append_accepted_pieces() {
   }
 }
 
+bool ResultWriter::has_unfinished_competitors() const {
+  return stream_.tenant->unfinished_bytes > get_capacity_bytes() / kPieceDivisor;
+}
+
 bool ResultWriter::cut_oversized_line() {
-  if (excess_bytes_ < get_capacity_bytes() / kLongLineDivisor ||
+  if (stream_.abandoned_piece_count < kMinAbandonedPieceCount ||
+      excess_bytes_ < get_capacity_bytes() / kLongLineDivisor ||
       !is_line_too_large(log_.get_usage(partition_.get_id()), *stream_.tenant, unfinished_bytes_,
                          context_.loop.get_time())) {
     return false;
@@ -186,6 +196,7 @@ uint64_t ResultWriter::get_capacity_bytes() const {
 }
 
 void ResultWriter::stop() {
+  stream_.abandoned_piece_count += piece_.byte_count > 0 ? 1 : 0;
   remove_unfinished_bytes(std::exchange(piece_, {}).byte_count);
   is_writing_ = false;
   is_stopped_ = true;

@@ -35,6 +35,8 @@ class ResultWriter {
   /// Abandons the unfinished piece, and ignores all later results.
   void stop();
   bool is_stopped() const { return is_stopped_; }
+  /// Whether the tenant's unfinished pieces are so large that a replay would take the space that they need to end.
+  bool has_unfinished_competitors() const;
   Wait find_space_wait(SpaceRequest request) const;
 
  private:

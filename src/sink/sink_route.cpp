@@ -54,7 +54,9 @@ bool SinkRoute::process_input() {
   }
   if (writer_->is_stopped()) {
     const Wait wait = writer_->find_space_wait(SpaceRequest::kResumeRoute);
-    if (wait == Wait::kNone && sink_.admit_resumption()) {
+    const bool should_yield =
+        writer_->has_unfinished_competitors() && sink_.get_context().loop.get_time() - input_time_ < kLongSpaceTimeout;
+    if (wait == Wait::kNone && !should_yield && sink_.admit_resumption()) {
       reset_route("the sink has space again", RouteReset::Cause::kSinkHasSpace);
       return false;
     }

@@ -47,7 +47,7 @@ class MemoryLog final : public ReplicatedLog {
 
   std::unique_ptr<EntryWriter> begin_entry(PartitionId /*partition*/, size_t /*payload_bytes*/,
                                            SpaceClass space) override {
-    return space == SpaceClass::kRelease || used_bytes_ < capacity_bytes ? std::make_unique<Writer>(*this) : nullptr;
+    return fits(0, space) ? std::make_unique<Writer>(*this, space) : nullptr;
   }
 
   std::unique_ptr<PendingRead> read(PartitionId /*partition*/, EntryIndex index, uint64_t offset, size_t max_size,
@@ -80,10 +80,10 @@ class MemoryLog final : public ReplicatedLog {
  private:
   class Writer final : public EntryWriter {
    public:
-    explicit Writer(MemoryLog& log) : log_(log) {}
+    Writer(MemoryLog& log, SpaceClass space) : log_(log), space_(space) {}
     ~Writer() override { log_.used_bytes_ -= payload_.size(); }
 
-    bool reserve_space(size_t size) override { return log_.used_bytes_ + size <= log_.capacity_bytes; }
+    bool reserve_space(size_t size) override { return log_.fits(size, space_); }
 
     void append(const Slice& fragment) override {
       append_bytes(payload_, fragment.get_bytes());
@@ -102,6 +102,7 @@ class MemoryLog final : public ReplicatedLog {
 
    private:
     MemoryLog& log_;
+    SpaceClass space_;
     Bytes payload_;
   };
 
@@ -110,6 +111,12 @@ class MemoryLog final : public ReplicatedLog {
 
     Task task;
   };
+
+  bool fits(uint64_t byte_count, SpaceClass space) const {
+    const SpaceLimit limit = space == SpaceClass::kData ? SpaceLimit::kData : SpaceLimit::kRelease;
+    return (used_bytes_ + backup_bytes + byte_count) * static_cast<int>(SpaceLimit::kData) <=
+           capacity_bytes * static_cast<int>(limit);
+  }
 
   void commit() {
     while (committed_index_ < last_index) {

@@ -12,8 +12,10 @@ class PiecesTest : public SinkFixture {
     route.send_result({}, kLargeResult);
     EXPECT_TRUE(wait_until([&] { return route.progress.is_waiting_for_space; }));
     routes_.clear();
-    log_.backup_bytes = log_.capacity_bytes;
+    log_.backup_bytes = log_.capacity_bytes / 10 * 4;
     RecordingReader& reader = start_reader();
+    EXPECT_TRUE(wait_until([&] { return log_.get_used_bytes() < 250'000; }));
+    log_.backup_bytes = log_.capacity_bytes;
     EXPECT_TRUE(wait_until([&] { return log_.get_used_bytes() < 10'000; }));
     log_.backup_bytes = 0;
     reload_partition();
@@ -131,7 +133,8 @@ TEST_F(PiecesTest, LineThatOtherTenantsLeaveNoSpaceForIsCut) {
   RecordingReader& reader = start_reader();
   log_.backup_bytes = log_.capacity_bytes / 10 * 8;
   const std::string line = std::string(300'000, 'x') + "\n";
-  open_route(describe_route(1)).send_result({}, line);
+  open_route(describe_route(1));
+  ASSERT_TRUE(send_through_resets(line, reader));
   EXPECT_TRUE(wait_until([&] { return reader.texts["1"] == line; }));
 }
 
@@ -159,7 +162,7 @@ TEST_F(PiecesTest, StreamEntryOfFirstReleaseHasNoPieces) {
 
 TEST_F(PiecesTest, MalformedInputThatTheTimerReadsClosesOnlyItsRoute) {
   ScriptedRoute& route = open_route(describe_route(1));
-  log_.backup_bytes = log_.capacity_bytes;
+  log_.backup_bytes = 2 * log_.capacity_bytes;
   route.send_result({}, "a\n");
   route.send_result({.sequence = 5}, "b\n");
   ASSERT_TRUE(wait_until([&] { return route.progress.is_waiting_for_space; }));

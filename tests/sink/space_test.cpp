@@ -50,6 +50,16 @@ TEST_F(SpaceTest, TenantWithoutConsumerGetsMostOfTheLogAndStallsNoOther) {
             unread_route.progress.committed_count);
 }
 
+TEST_F(SpaceTest, ReadTenantContinuesWhenABackfillHasOverfilledAHolder) {
+  log_.backup_bytes = log_.capacity_bytes / 100 * 113;
+  EXPECT_EQ(open_route(describe_route(1, "globex")).reset.value().cause, RouteReset::Cause::kSinkFull);
+  RecordingReader& reader = start_reader();
+  ScriptedRoute& route = open_route(describe_route(2));
+  ASSERT_TRUE(route.attached);
+  send_results(route, 5, 100'000);
+  EXPECT_TRUE(wait_until([&] { return reader.texts["2"].size() == 500'000; }));
+}
+
 TEST_F(SpaceTest, HeavyStreamWaitsAloneForItsTenantsConsumer) {
   ScriptedRoute& heavy_route = open_route(describe_route(1));
   send_results(heavy_route, 3000);
