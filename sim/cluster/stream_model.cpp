@@ -33,9 +33,22 @@ bool StreamModel::match_result(uint64_t sequence, ByteView lines) {
 }
 
 bool StreamModel::match_abort_result(uint64_t sequence, ByteView lines) const {
+  if (lines.size() < kTrailerBytes) {
+    return false;
+  }
   State state{.next_sequence = sequence};
-  return lines.size() >= kTrailerBytes &&
-         std::ranges::equal(lines, apply_stages(state, decode<uint32_t>(lines.last(kTrailerBytes)), {}));
+  const Bytes expected = apply_stages(state, decode<uint32_t>(lines.last(kTrailerBytes)), {});
+  if (lines.size() < expected.size() || !std::ranges::equal(lines.last(expected.size()), expected)) {
+    return false;
+  }
+  const ByteView pieces = lines.first(lines.size() - expected.size());
+  if (pieces.empty() || sequence >= content_ids.size()) {
+    return pieces.empty();
+  }
+  // Only a result that starts with its chunk is large enough for pieces in a schedule with aborts.
+  Bytes chunk_prefix(std::min<size_t>(pieces.size(), plan_->chunks[sequence].byte_count));
+  fill_chunk(sequence, 0, chunk_prefix);
+  return std::ranges::equal(pieces.first(chunk_prefix.size()), chunk_prefix);
 }
 
 bool StreamModel::match_from(State state, uint64_t sequence, uint32_t pipeline_version, ByteView lines) {

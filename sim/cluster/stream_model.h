@@ -18,6 +18,7 @@ class StreamModel {
   /// continues from there. That is quick for the next result; for any other it tries each possible order of versions.
   bool match_result(uint64_t sequence, ByteView lines);
   /// Whether `lines` is the result of the empty chunk `sequence` with which ingress ends a stream that it aborts.
+  /// The pieces that the sink had stored of the real result precede it.
   bool match_abort_result(uint64_t sequence, ByteView lines) const;
 
   /// Each determines its chunk's bytes, and is its ChunkHeader::stream_checksum.
