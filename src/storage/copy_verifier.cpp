@@ -24,7 +24,8 @@ void CopyVerifier::start_reads() {
           task_.schedule();
         }
       });
-    } else if (EntryPointer next = store_.get_partition(partition_).find_next_entry(entry_ ? entry_->fields.index : 0)) {
+    } else if (EntryPointer next =
+                   store_.get_partition(partition_).find_next_entry(entry_ ? entry_->fields.index : 0)) {
       entry_ = std::move(next);
       extent_index_ = 0;
     } else if (reads_.empty()) {

@@ -123,7 +123,8 @@ TEST(ManifestComparisonTest, GivesTheSameResultWithAnyBudget) {
       ++step_count;
     }
     EXPECT_EQ(step_count, (7 + step_budget - 1) / step_budget);
-    EXPECT_THAT(comparison.get_dropped_ranges(), ElementsAre(IndexRange{1, 2}, IndexRange{3, 6}, IndexRange{7, UINT64_MAX}));
+    EXPECT_THAT(comparison.get_dropped_ranges(),
+                ElementsAre(IndexRange{1, 2}, IndexRange{3, 6}, IndexRange{7, UINT64_MAX}));
     EXPECT_THAT(comparison.take_missing_ranges(), ElementsAre(IndexRange{4, 6}, IndexRange{8, 11}));
     EXPECT_EQ(comparison.get_header(), (CopyHeader{0, {4, 8, 2}, 8, 8}));
   }
