@@ -1,5 +1,7 @@
 # How the tap resumes, spools and retries
 
+This describes version 0.1.0. tap-input-ledger.md has what changed in reruns, the spool and its synchronization.
+
 ## Telling a rerun from new input
 
 A rerun must duplicate nothing, and different content must become a new generation. For a file, the tap reads the accepted

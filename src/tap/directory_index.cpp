@@ -4,13 +4,8 @@
 #include <cerrno>
 #include <cstring>
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
-
-#include "base/files.h"
-#include "base/hash.h"
 
 namespace eagerpipe {
 namespace {
@@ -22,22 +17,6 @@ using State = FileRecord::State;
 constexpr size_t kPeekBytes = 4096;
 /// Files stay open so that following them reads nothing twice.
 constexpr size_t kMaxOpenFileCount = 64;
-/// Above the granularity of timestamps with and without a fraction of a second.
-constexpr Duration kFineTimestampMargin = 50ms;
-constexpr Duration kCoarseTimestampMargin = 3s;
-
-int64_t convert_to_ns(const timespec& time) {
-  return time.tv_sec * int64_t{1'000'000'000} + time.tv_nsec;
-}
-
-FileStatus get_file_status(const struct stat& status) {
-  return {static_cast<uint64_t>(status.st_size), convert_to_ns(status.st_mtim), convert_to_ns(status.st_ctim)};
-}
-
-/// Device numbers change across reboots, so only that of a link to another file system is included.
-uint64_t compute_file_id(const struct stat& status, const struct stat& directory_status) {
-  return status.st_ino ^ (status.st_dev == directory_status.st_dev ? 0 : mix_bits(status.st_dev));
-}
 
 uint64_t compute_series_id(std::string name) {
   std::erase_if(name, [](char character) { return character >= '0' && character <= '9'; });
@@ -65,39 +44,11 @@ DirectoryIndex::DirectoryIndex(const fs::path& directory, bool is_followed, File
   }
 }
 
-std::vector<DirectoryIndex::Entry> DirectoryIndex::list_entries() const {
-  const std::unique_ptr<DIR, int (*)(DIR*)> stream(::opendir(directory_.c_str()), ::closedir);
-  struct stat directory_status {};
-  check_file_operation(stream != nullptr && ::fstat(::dirfd(stream.get()), &directory_status) == 0, "list", directory_);
-  // Every name is read before any status, so a file's last bytes are listed no later than its successor.
-  std::vector<Entry> entries;
-  errno = 0;
-  while (const dirent* entry = ::readdir(stream.get())) {
-    if (entry->d_name[0] != '.') {
-      entries.push_back({.name = entry->d_name});
-    }
-  }
-  check_file_operation(errno == 0, "list", directory_);
-  const Duration now = std::chrono::system_clock::now().time_since_epoch();
-  std::erase_if(entries, [&](Entry& entry) {
-    struct stat status {};
-    if (::fstatat(::dirfd(stream.get()), entry.name.c_str(), &status, 0) != 0) {
-      check_file_operation(errno == ENOENT || errno == ELOOP || errno == ESTALE, "examine", directory_ / entry.name);
-    }
-    entry.file_id = compute_file_id(status, directory_status);
-    entry.status = get_file_status(status);
-    entry.is_status_reliable = std::chrono::abs(now - Duration(entry.status.change_time_ns)) >
-                               (status.st_ctim.tv_nsec == 0 ? kCoarseTimestampMargin : kFineTimestampMargin);
-    return !S_ISREG(status.st_mode);
-  });
-  return entries;
-}
-
 std::vector<uint64_t> DirectoryIndex::refresh() {
   ++listing_number_;
   is_listing_stale_ = false;
   SeriesMap series_by_id = find_newest_records();
-  for (const Entry& entry : list_entries()) {
+  for (const ListedFile& entry : list_files(directory_)) {
     File& file = files_[entry.file_id];
     // Hard links are one file.
     if (std::exchange(file.listing_number, listing_number_) != listing_number_ && update_file(file, entry)) {
@@ -129,12 +80,12 @@ std::vector<uint64_t> DirectoryIndex::refresh() {
 }
 
 bool DirectoryIndex::update_unlinked_file(File& file) {
-  struct stat status {};
-  if (file.sender == nullptr || ::fstat(file.sender->get_descriptor().get(), &status) != 0) {
+  const std::optional<FileStatus> status = file.sender ? get_file_status(file.sender->get_descriptor()) : std::nullopt;
+  if (!status) {
     return false;
   }
-  file.is_pending |= get_file_status(status).size != file.status.size;
-  file.status = get_file_status(status);
+  file.is_pending |= status->size != file.status.size;
+  file.status = *status;
   if (file.is_pending) {
     ledger_.update_record(file.record_id, [&](FileRecord& record) {
       record.is_seen &= record.status.size == file.status.size;
@@ -177,7 +128,7 @@ void DirectoryIndex::detect_overtaken_series(const SeriesMap& series_by_id) {
   }
 }
 
-bool DirectoryIndex::update_file(File& file, const Entry& entry) {
+bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   const bool is_new = file.record_id == 0;
   if (is_new) {
     file.record_id = ledger_.add_record({.name = entry.name, .file_id = entry.file_id});
@@ -236,15 +187,12 @@ std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_b
   const fs::path path = directory_ / record.name;
   FileDescriptor descriptor(file.sender ? ::fcntl(file.sender->get_descriptor().get(), F_DUPFD_CLOEXEC, 0)
                                         : ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  struct stat status {};
-  struct stat directory_status {};
   if (!descriptor.is_valid() && errno != ENOENT) {
     if (!std::exchange(file.is_damage_reported, true)) {
       reporter_.report_failure(
           {ExitCode::kBadInput, fmt::format("cannot read {:?}: {}", path.string(), std::strerror(errno))});
     }
-  } else if (::fstat(descriptor.get(), &status) != 0 || ::stat(directory_.c_str(), &directory_status) != 0 ||
-             compute_file_id(status, directory_status) != record.file_id) {
+  } else if (!has_file_id(descriptor, directory_, record.file_id)) {
     is_listing_stale_ = true;
   } else {
     return std::make_unique<CaptureFile>(path, std::move(descriptor), read_bytes, writer_.get_chunk_bytes());

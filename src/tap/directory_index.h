@@ -18,8 +18,7 @@ class DirectoryIndex {
     uint64_t record_id = 0;
     /// Equal for names that differ only in digits, as those of one writer do.
     uint64_t series_id = 0;
-    /// Its status at the last listing. A file can change within its timestamps' granularity without changing them, so
-    /// the record has a status only if it was older than that.
+    /// As in the last ListedFile. The record has an unreliable status without its change time.
     FileStatus status;
     bool is_status_reliable = true;
     /// It has bytes that the last listing found, and that are not spooled.
@@ -59,13 +58,6 @@ class DirectoryIndex {
   void finish();
 
  private:
-  struct Entry {
-    uint64_t file_id = 0;
-    std::string name;
-    FileStatus status;
-    bool is_status_reliable = false;
-  };
-
   struct Series {
     /// The files that its writer may have had open at the previous listing.
     std::vector<uint64_t> newest_record_ids;
@@ -74,9 +66,8 @@ class DirectoryIndex {
   };
   using SeriesMap = std::unordered_map<uint64_t, Series>;
 
-  std::vector<Entry> list_entries() const;
   /// Returns whether the file has new bytes.
-  bool update_file(File& file, const Entry& entry);
+  bool update_file(File& file, const ListedFile& entry);
   /// Returns whether the file is still open, and has unsent bytes.
   bool update_unlinked_file(File& file);
   SeriesMap find_newest_records() const;

@@ -149,10 +149,9 @@ class DirectoryReader {
     if (file == nullptr) {
       return false;
     }
-    if (file->counter == nullptr && (file->counter = index_.open_file(*file, writer_.get_read_bytes())) == nullptr) {
-      return true;
-    }
-    if (const ByteView block = file->counter->peek_block(file->status.size); !block.empty()) {
+    if (file->counter == nullptr) {
+      file->counter = index_.open_file(*file, writer_.get_read_bytes());
+    } else if (const ByteView block = file->counter->peek_block(file->status.size); !block.empty()) {
       file->counter->pass_bytes(block.size());
       index_.record_content(*file, *file->counter);
     } else if (index_.record_end(*file, *file->counter) && is_idle(*file)) {

@@ -5,25 +5,12 @@
 #include <optional>
 #include <set>
 
+#include "tap/directory_listing.h"
 #include "tap/fingerprint.h"
 #include "tap/released_spool.h"
 #include "tap/spool_writer.h"
 
 namespace eagerpipe {
-
-/// Changes whenever a file does.
-struct FileStatus {
-  uint64_t size = 0;
-  int64_t modification_time_ns = 0;
-  int64_t change_time_ns = 0;
-
-  bool operator==(const FileStatus&) const = default;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(size, modification_time_ns, change_time_ns);
-  }
-};
 
 /// One content of one file. A file that is overwritten gets a new record.
 struct FileRecord {

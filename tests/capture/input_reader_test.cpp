@@ -72,10 +72,12 @@ TEST(InputReader, ReadsValidCompressedFilesHoweverTheyArrive) {
   const std::string gzip = compress_gzip(content);
   const std::string zstd = compress_zstd(content);
   const std::string skippable_frame("\x5d\x2a\x4d\x18\1\0\0\0x", 9);
-  for (const std::string& file : {content + content, gzip + compress_gzip("") + gzip + std::string(700, 0),
-                                  skippable_frame + zstd + skippable_frame + zstd}) {
+  const std::array files{content + content, gzip + compress_gzip("") + gzip + std::string(700, 0),
+                         skippable_frame + zstd + skippable_frame + zstd};
+  const std::string expected = content + content;
+  for (const std::string& file : files) {
     for (const size_t step_bytes : {1, 7, 4000, 1'000'000}) {
-      EXPECT_EQ(read_growing_file(file, step_bytes), content + content) << "step_bytes " << step_bytes;
+      EXPECT_EQ(read_growing_file(file, step_bytes), expected) << "step_bytes " << step_bytes;
     }
   }
 }

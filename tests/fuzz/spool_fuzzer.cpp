@@ -47,7 +47,7 @@ void damage_files(FuzzedDataProvider& input, const fs::path& directory) {
 
 void run_input(FuzzedDataProvider& input) {
   const TemporaryDirectory temporary_directory;
-  const fs::path directory = temporary_directory.get_path();
+  const fs::path& directory = temporary_directory.get_path();
   const std::vector<Bytes> fragments = write_fragments(input, directory);
   const std::string progress = read_file(directory / "progress");
   damage_files(input, directory);

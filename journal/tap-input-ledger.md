@@ -1,0 +1,75 @@
+# Each input packet once, or counted
+
+## The problem
+
+Use of version 0.1.0 as a customer would showed losses and duplicates with exit status 0: 6,725 packets of 4,725 from
+overlapping uploads, 2,838 of 7,568 lost to a ring buffer, 4,631 left in a spool after a credential rotation, 10,000 of 19,000
+repeated after `stream close`, and 7,358 of 41,400 lost to one flipped bit. There were three causes. A directory's position
+was one modification time. A spool's identity was a file path. A restarted tap knew only the latest generation.
+
+## A file's identity
+
+| Option | Result |
+| --- | --- |
+| Name and offset | Rejected: a ring reuses names, and rotation renames. |
+| Inode and offset | Rejected alone: `tcpdump -z` and rsync make a new inode of old content, and a ring makes new content in an old inode. |
+| A hash of the first packet | Rejected alone: a filtered copy starts with the same packet. |
+| A checksum of the whole sent prefix, found by the first packet | Chosen. The inode and status only tell which files need no reading. |
+
+A copy in progress is shorter than the sent prefix, so that checksum cannot be compared. The fingerprint therefore has
+checkpoints. With doubling offsets, a file of two packets could not be told from one of three with the same first packet, so
+they grow by a quarter.
+
+The ledger is a separate file, not a field of each spool fragment. In a fragment, damage would lose the offset too, and the
+packets would be both counted as dropped and read again. SQLite would give the same atomic commit, but no other part needs it,
+and the commit is one checksummed append.
+
+Following 10,000 old files took 2.9% of a core, against 8.3% before, on a loaded machine (one run each). The gain is only
+that the listing interval grows with the listing's duration. inotify was not tried: it misses other hosts' writes to NFS.
+
+## A ring's losses
+
+Holding every file open would prevent the losses of a ring that deletes, but fills the disk that the ring is meant to bound,
+and does nothing for one that truncates. Instead the tap reads ahead to count while its spool is full. What a ring writes
+and overwrites between two listings cannot be counted by any reader. The sign of it is that the file which was the newest of
+its writer is gone. The first rule used the newest file of the directory, which a second writer hides.
+
+## A spool's position in the cluster
+
+| Option | Result |
+| --- | --- |
+| Store the generation and its offsets in the spool before sending | Rejected: a synchronized write before each generation's first chunk, and a generation number is reused after its tombstone expires. |
+| Ask for every generation's position, and let the checksum name the input | Chosen. It also recognizes reruns of files that share a name, on any host. |
+
+The checksum continues across generations. For input that cannot repeat, it is a counter from a random number, so empty chunks
+with drop counts are found too. A pipe keeps its content checksum, so a tap that dies between the acceptance and the
+acknowledgment of an empty chunk can report its drop count twice.
+
+## Crashes and power loss
+
+Each read is appended at once, and the sender joins fragments into chunks. That closes the window of uncut bytes, and also
+removed a copy and a checksum pass. For 400 MB in four alternating runs on a loaded machine, CPU seconds of `send`:
+
+| Input | 0.1.0, with link-time optimization | Now, without |
+| --- | --- | --- |
+| File | 0.60, 0.56, 0.51, 0.69 | 0.51, 0.67, 0.55, 0.61 |
+| Pipe | 1.44, 1.73, 1.72, 2.65 | 0.92, 1.13, 1.53, 1.49 |
+
+A synchronization per chunk was rejected before (tap-resume.md), and still is for pipes and interfaces. A second thread
+synchronizes only fragments that are unaccepted after a second. A directory synchronizes before it sends, because its ledger
+must never be behind the cluster.
+
+## Quiet time
+
+A pipe that stalls and a link that is quiet look the same. Without quiet time for pipes, `tcpdump | send` would report no flow
+of a quiet link. So it needs evidence of a live capture: a whole last record, with the present time. A live writer that stalls
+exactly between records for longer than a flow's timeout still splits that flow.
+
+## What the property test found
+
+The first version had passed every example test of directories. The first 80 seeds found:
+
+- A file with an incomplete first packet has no fingerprint, so its compressed successor was not recognized, and one packet was
+  counted as dropped.
+- A ring file that was overwritten with an equal size kept its mark of being counted: 842 packets were lost uncounted.
+- A recovered spool did not extend the saved head of a pipe, so a short rerun repeated up to 25 packets.

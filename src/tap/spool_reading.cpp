@@ -1,0 +1,104 @@
+// The methods with which Spool joins fragments into chunks, and replaces damaged ones by gaps.
+#include <algorithm>
+
+#include "tap/spool.h"
+
+namespace eagerpipe {
+
+std::optional<FragmentHeader> Spool::find_header(uint64_t end_index) {
+  for (uint64_t index = read_position_.index; index < end_index;) {
+    std::unique_lock lock(mutex_);
+    const auto next = std::ranges::upper_bound(segments_, index, {}, &SpoolSegment::end_index);
+    if (next == segments_.end()) {
+      break;
+    }
+    const SpoolSegment segment = *next;
+    lock.unlock();
+    if (!reader_ || reader_->get_first_index() != segment.first_index) {
+      reader_.emplace(directory_, segment);
+    }
+    const std::optional<FragmentHeader> header = reader_->find_header(index, segment.size);
+    if (header && header->start.index < std::min(segment.end_index, end_index)) {
+      return header;
+    }
+    index = segment.end_index;
+  }
+  return std::nullopt;
+}
+
+std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
+  std::unique_lock lock(mutex_);
+  const InputPosition end = published_;
+  const Progress progress = progress_;
+  lock.unlock();
+  if (read_position_.index >= end.index) {
+    return std::nullopt;
+  }
+  InputChunk chunk{
+      .start = read_position_, .end = read_position_, .may_be_accepted = read_position_.index < sent_index_};
+  if (is_whole_chunk) {
+    chunk.bytes.reserve(std::min<uint64_t>(settings_.chunk_bytes, end.offset - read_position_.offset));
+  }
+  const auto make_gap = [this](const InputPosition& gap_end, Bytes preamble, bool is_numbered, bool is_last) {
+    const InputPosition start = std::exchange(read_position_, gap_end);
+    return InputChunk{.start = start,
+                      .end = gap_end,
+                      .preamble = std::move(preamble),
+                      .dropped_packet_count = gap_end.packet_count - start.packet_count,
+                      .is_last = is_last,
+                      .is_numbered = is_numbered,
+                      .may_be_accepted = start.index < sent_index_,
+                      .is_gap = true};
+  };
+  for (Bytes preamble; read_position_.index < end.index;) {
+    const bool is_first = read_position_.index == chunk.start.index;
+    const std::optional<FragmentHeader> header = find_header(end.index);
+    const bool is_next = header && header->start.index == read_position_.index;
+    if (!is_first &&
+        (!is_next || (header->data_bytes > 0 && chunk.bytes.size() + header->data_bytes > settings_.chunk_bytes))) {
+      break;
+    }
+    if (!header) {
+      return make_gap(end, {}, progress.is_numbered != 0,
+                      progress.has_ended != 0 && end.index == progress.written.index);
+    }
+    if (!reader_->read_data(*header, preamble, chunk.bytes)) {
+      continue;
+    }
+    if (!is_next) {
+      return make_gap(header->start, std::move(preamble), header->is_numbered != 0, false);
+    }
+    reader_->skip_fragment(*header);
+    if (is_first) {
+      chunk.start = header->start;
+      chunk.preamble = preamble;
+    }
+    chunk.end = read_position_ = header->end;
+    chunk.dropped_packet_count += header->dropped_packet_count;
+    chunk.time_ns = header->time_ns;
+    chunk.is_last = header->is_last != 0;
+    chunk.is_numbered = header->is_numbered != 0;
+    if (!is_whole_chunk || chunk.is_last || chunk.time_ns != 0) {
+      break;
+    }
+  }
+  return chunk;
+}
+
+std::optional<InputChunk> Spool::read_chunk() {
+  std::optional<InputChunk> chunk = read_fragments(true);
+  sent_index_ = std::max(sent_index_, read_position_.index);
+  return chunk;
+}
+
+std::optional<InputChunk> Spool::read_fragment() {
+  return read_fragments(false);
+}
+
+void Spool::rewind() {
+  const std::scoped_lock lock(mutex_);
+  read_position_ = progress_.released;
+  reader_.reset();
+}
+
+}  // namespace eagerpipe
