@@ -78,6 +78,7 @@ bool IngressRoute::begin_section() {
     barrier_ = Barrier{{log.find_chunk(next_sequence_ - 1)->get_end_position(), log.get_pipeline_version()}};
     barrier_time_ = stream_.get_context().loop.get_time();
     barrier_sequence_ = next_sequence_;
+    barrier_offset_ = barrier_->checkpoint.position.byte_count;
     // A new pipeline version starts at a checkpoint beyond which the sink has no result (I9).
     if (!is_moving() && controller_.needs_new_route() && next_sequence_ >= stream_.get_result_count()) {
       controller_.begin_move();
@@ -162,8 +163,7 @@ bool IngressRoute::is_checkpoint_due() const {
     return false;
   }
   // Without new input, a discarded checkpoint would be the same again, and would only take the log's bandwidth.
-  const bool is_repeat = next_sequence_ == barrier_sequence_;
-  if (is_repeat && !is_worth_storing(barrier_bytes_, position)) {
+  if (next_sequence_ == barrier_sequence_ && !is_worth_storing(barrier_bytes_, position)) {
     return false;
   }
   const ReplicatedLog& log = stream_.get_ingress().get_log();
@@ -186,7 +186,9 @@ bool IngressRoute::is_checkpoint_due() const {
   const uint64_t log_age_bytes =
       log.get_written_bytes() - stream_log.find_chunk(checkpoint.position.next_sequence)->log_position;
   const uint64_t max_log_age_bytes = log.get_wrap_bytes() / 10 * (is_after_chunk_ ? 4 : 7);
-  return age >= (is_repeat ? 1s : 100ms) &&
+  // A checkpoint after every chunk would take most of a full log's bandwidth.
+  const uint64_t new_input_bytes = position.byte_count - std::max(barrier_offset_, checkpoint.position.byte_count);
+  return age >= (new_input_bytes > expected_bytes / 2 ? 100ms : 3s) &&
          (log_age_bytes > max_log_age_bytes || !log.has_space(get_partition(), get_state_reserve_bytes(log)));
 }
 

@@ -82,8 +82,9 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   uint64_t marked_count_ = 0;
 
   std::optional<Barrier> barrier_;
-  /// The latest barrier followed this many chunks, gave a checkpoint of this size, and was sent at this time.
+  /// The latest barrier followed this many chunks and bytes, gave a checkpoint of this size, and was sent at this time.
   uint64_t barrier_sequence_ = 0;
+  uint64_t barrier_offset_ = 0;
   uint64_t barrier_bytes_ = 0;
   TimePoint barrier_time_;
   TimePoint progress_time_;
