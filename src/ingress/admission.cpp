@@ -36,7 +36,7 @@ constexpr uint64_t kFreeBytesPerRetainedByte = 32;
 /// Percentages of the log's capacity for chunks. Bursts and failovers can fill it with entries that only more input
 /// frees, so the stream that uses the state reserve may go on into the space for checkpoints, and a tenant without a
 /// backlog may still open streams.
-constexpr uint64_t kMaxReserveUsePercent = 120;
+constexpr uint64_t kMaxReserveUsePercent = 126;
 constexpr uint64_t kMaxNewStreamUsePercent = 115;
 constexpr uint64_t kBackloggedNewStreamUsePercent = 90;
 /// A smaller share of the log's capacity does not count as a backlog.
@@ -47,6 +47,10 @@ constexpr uint64_t kTenantBytesPerFreeByte = 2;
 constexpr Duration kSinkFullTime = 2s;
 
 constexpr std::string_view kStateFullReason = "a stage has no memory for more state; see worker.state_limit_bytes";
+
+uint64_t get_free_bytes(const LogUsage& usage) {
+  return usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
+}
 
 double get_demand(const IngressStream& stream, TimePoint now) {
   return stream.admission.refused_byte_rate.value_or(stream.admission.byte_rate.get_rate(now));
@@ -154,13 +158,16 @@ std::string_view Admission::check_retained_bytes(const IngressStream& stream, ui
     return "a stage cannot write the stream's snapshot, so its chunks stay in the ingress log; see `stream close`";
   }
   const uint64_t retained_bytes = log.get_retained_bytes();
-  if (log_.has_space(log.get_partition(),
-                     std::max(kEntryReservationBytes + get_payload_charge(chunk_bytes),
-                              std::min(kFreeBytesPerRetainedByte * retained_bytes, reserve_bytes)))) {
+  const LogUsage usage = log_.get_usage(log.get_partition());
+  const TenantUsage& tenant = stream.get_tenant_usage();
+  const bool exceeds_tenant_share = tenant.backlog_bytes > usage.capacity_bytes / kCapacityPerNegligibleBacklog &&
+                                    tenant.retained_bytes > kTenantBytesPerFreeByte * get_free_bytes(usage);
+  const uint64_t needed_bytes = std::max(kEntryReservationBytes + get_payload_charge(chunk_bytes),
+                                         std::min(kFreeBytesPerRetainedByte * retained_bytes, reserve_bytes));
+  if (!exceeds_tenant_share && log_.has_space(log.get_partition(), needed_bytes)) {
     release_reserve(log.get_id());
     return {};
   }
-  const LogUsage usage = log_.get_usage(log.get_partition());
   if (stream.get_routes().is_waiting_for_sink() ||
       usage.used_bytes + chunk_bytes > usage.capacity_bytes / 100 * kMaxReserveUsePercent) {
     return kLogFullReason;
@@ -182,20 +189,15 @@ void Admission::release_reserve(uint64_t stream_id) {
 
 std::string_view Admission::check_backlog(const IngressStream& stream) const {
   const LogUsage usage = log_.get_usage(stream.get_log().get_partition());
-  const uint64_t free_bytes = usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
-  const uint64_t negligible_bytes = usage.capacity_bytes / kCapacityPerNegligibleBacklog;
-  if (stream.get_backlog_bytes() > std::max(free_bytes / 2, negligible_bytes)) {
+  if (stream.get_backlog_bytes() >
+      std::max(get_free_bytes(usage) / 2, usage.capacity_bytes / kCapacityPerNegligibleBacklog)) {
     const std::string& problem = stream.get_routes().get_problem();
     return problem.empty() ? std::string_view("the stream's backlog is at its limit") : problem;
   }
-  const TenantUsage& tenant = stream.get_tenant_usage();
   // These chunks stay until a consumer reads, which may be never.
-  if (tenant.sink_full_time > context_.loop.get_time() - kSinkFullTime && usage.used_bytes > usage.capacity_bytes / 4) {
+  if (stream.get_tenant_usage().sink_full_time > context_.loop.get_time() - kSinkFullTime &&
+      usage.used_bytes > usage.capacity_bytes / 4) {
     return kSinkFullReason;
-  }
-  if (tenant.backlog_bytes > negligible_bytes && tenant.retained_bytes > kTenantBytesPerFreeByte * free_bytes &&
-      get_space_class(stream) == SpaceClass::kData) {
-    return "the tenant's backlog is at its limit";
   }
   return stream.admission.refused_byte_rate && !is_starved(stream) ? "the pipeline is overloaded" : "";
 }
