@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(eagerpipe VERSION 0.1.0 LANGUAGES C CXX)
 
 option(EAGERPIPE_FUZZ "Build the libFuzzer targets in tests/fuzz" OFF)
+option(EAGERPIPE_LTO "Use link-time optimization in release builds; OFF shortens incremental builds" ON)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

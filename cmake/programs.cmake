@@ -3,6 +3,8 @@
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_BUILD_TYPE STREQUAL Release
     AND NOT CMAKE_CXX_FLAGS_RELEASE MATCHES sanitize)
   set(EAGERPIPE_IS_OPTIMIZED ON)
+endif()
+if(EAGERPIPE_IS_OPTIMIZED AND EAGERPIPE_LTO)
   add_compile_options(-flto -ffat-lto-objects)
   add_link_options($<IF:$<BOOL:$<TARGET_PROPERTY:EAGERPIPE_USES_LTO>>,-flto=auto,-fno-lto>)
 endif()
