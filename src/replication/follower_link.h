@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "replication/acknowledgment_meter.h"
 #include "replication/entry_channel.h"
 #include "replication/replicated_log.h"
 #include "routing/role.h"
@@ -47,6 +48,7 @@ class FollowerLink final : private LinkHandler {
 
   /// When is_writable last returned true, or the creation time.
   TimePoint get_writable_time() const { return writable_time_; }
+  AcknowledgmentMeter& get_acknowledgment_meter() { return acknowledgment_meter_; }
 
   // The following need an open link.
 
@@ -79,6 +81,7 @@ class FollowerLink final : private LinkHandler {
   bool has_heard_follower_ = false;
   TimePoint reachable_time_;
   TimePoint writable_time_ = reachable_time_;
+  AcknowledgmentMeter acknowledgment_meter_;
 
   std::unique_ptr<Link> link_;
   std::optional<EntryChannel> live_channel_;

@@ -91,6 +91,7 @@ class Primary final : private FollowerLinkHandler {
   void await_sync(PartitionId partition);
   void advance_commit(PartitionId partition);
   void queue_acquisition(PartitionId partition);
+  void measure_followers();
   void probe_replica(PartitionId partition, Replica& replica);
   TimePoint get_grace_period_end_time() const;
   /// Whether the start of the cluster explains a silent or late follower.
