@@ -12,15 +12,6 @@
 
 namespace eagerpipe {
 
-inline constexpr std::string_view kLogFullReason = "the ingress log is full";
-inline constexpr std::string_view kSinkFullReason = "the sink's log is full";
-inline constexpr std::string_view kAbortedReason = "the stream was aborted, and its chunks without a result are lost";
-
-/// The log space that only small streams and one large stream per shard may use, so that this one can finish.
-inline uint64_t get_state_reserve_bytes(const ReplicatedLog& log) {
-  return log.get_capacity_bytes() / 3;
-}
-
 /// Decides which streams and chunks of one shard get a busy reply (P4). A tap cannot pause its traffic, so the log
 /// absorbs failures and bursts; chunks are refused only while a whole stage, or this shard, is overloaded.
 class Admission {
@@ -29,12 +20,8 @@ class Admission {
       : context_(context), log_(log), selector_(selector), is_enabled_(is_enabled) {}
 
   // These return the reason for a busy reply, or nothing.
-  std::string_view check_new_stream(const std::string& tenant, uint64_t tenant_backlog_bytes) const;
-  std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled);
-  /// The space that a chunk of `stream` takes after check_chunk has admitted it.
-  SpaceClass get_space_class(const IngressStream& stream) const;
-  /// The stream has finished or is small again, so another may use the state reserve.
-  void release_reserve(uint64_t stream_id);
+  std::string_view check_new_stream(const std::string& tenant) const;
+  std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled) const;
 
   void record_refused_stream() { retry_end_time_ = context_.loop.get_time() + kMaxRetryTime; }
   /// A stream that opens now may have been refused, and its tap has kept the traffic since.
@@ -43,8 +30,6 @@ class Admission {
   /// The stream has no backlog, and no chunk was admitted for seconds. An overload does not refuse its next one (P3).
   bool is_starved(const IngressStream& stream) const;
 
-  /// Limits the rate of quarantines, so that a broken stage does not discard whole streams at once.
-  bool admit_quarantine();
   void record_reroute() { reroute_time_ = context_.loop.get_time(); }
   void count_delivered_bytes(uint64_t byte_count);
 
@@ -55,17 +40,6 @@ class Admission {
   /// Several retry delays of a busy reply.
   static constexpr Duration kMaxRetryTime = 1s;
 
-  /// The stream that may use the state reserve, until it has sent nothing for a while or another retains more.
-  struct ReserveUser {
-    uint64_t stream_id = 0;
-    uint64_t retained_bytes = 0;
-    TimePoint end_time;
-  };
-
-  /// These two keep every accepted chunk able to finish (I14), so they apply even if admission is disabled.
-  std::string_view check_route(const IngressStream& stream);
-  std::string_view check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes);
-  std::string_view check_backlog(const IngressStream& stream) const;
   /// Zero unless this shard's CPU is the bottleneck. The backlog is then at the taps, where it cannot be measured.
   Duration get_saturation_time() const { return context_.loop.get_time() - unsaturated_time_; }
   void update_byte_rate_limit(bool is_stage_overloaded);
@@ -86,12 +60,9 @@ class Admission {
   std::optional<double> byte_rate_limit_;
   TimePoint overload_time_;
   TimePoint retry_end_time_;
-  TimePoint next_resume_time_;
-  ReserveUser reserve_user_;
   std::optional<TimePoint> reroute_time_;
   TimePoint unsaturated_time_ = context_.loop.get_time();
   bool has_saturated_shard_ = false;
-  RateMeter<10000> quarantine_rate_;
 };
 
 }  // namespace eagerpipe

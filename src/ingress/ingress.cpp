@@ -20,6 +20,7 @@ constexpr size_t kMaxPackCount = 512;
 /// one of kCatchUpTurnInterval turns. See journal/slow-holders.md.
 constexpr Duration kCatchUpTime = 10s;
 constexpr uint64_t kCatchUpTurnInterval = 5;
+constexpr double kMaxQuarantinesPerSecond = 1;
 /// Several heartbeats.
 constexpr Duration kImpairmentReportTime = 1s;
 
@@ -71,6 +72,7 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
       selector_(
           context_, routing, 0, [] {}, [this](const RouteReset& reset) { report_slow_hop(reset); }),
       admission_(context_, log, selector_, settings.is_admission_enabled),
+      log_admission_(context_, log, selector_, settings.is_admission_enabled),
       tombstones_(context.loop, log, is_primary_.size(), settings.tombstone_lifetime),
       tap_links_(context.transport, Service::kTap,
                  {.on_channel =
@@ -102,6 +104,14 @@ Ingress::~Ingress() {
   while (!sessions_.empty()) {
     sessions_.begin()->second->close();
   }
+}
+
+bool Ingress::admit_quarantine() {
+  if (quarantine_rate_.get_rate(context_.loop.get_time()) >= kMaxQuarantinesPerSecond) {
+    return false;
+  }
+  quarantine_rate_.add(1, context_.loop.get_time());
+  return true;
 }
 
 void Ingress::report_unreachable_from_sink() {

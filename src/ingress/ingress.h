@@ -12,6 +12,7 @@
 #include "ingress/admission.h"
 #include "ingress/ingress_role.h"
 #include "ingress/ingress_stream.h"
+#include "ingress/log_admission.h"
 #include "ingress/tap_session.h"
 #include "ingress/tombstone_table.h"
 #include "routing/node_selector.h"
@@ -46,9 +47,12 @@ class Ingress final : public Role, LogHandler {
   const RoutingSettings& get_routing_settings() const { return routing_; }
   NodeSelector& get_selector() { return selector_; }
   Admission& get_admission() { return admission_; }
+  LogAdmission& get_log_admission() { return log_admission_; }
   RecoverySlots& get_recovery_slots() { return recovery_slots_; }
   WaitList<StreamLog>& get_unwritten_records() { return unwritten_records_; }
   IngressCounters& get_counters() { return counters_; }
+  /// Limits the rate of quarantines, so that a broken stage does not discard whole streams at once.
+  bool admit_quarantine();
   /// No reroute avoids the path from a sink primary to this shard, so the partitions have to move.
   void report_unreachable_from_sink();
 
@@ -128,6 +132,8 @@ class Ingress final : public Role, LogHandler {
   std::vector<bool> is_primary_;
   NodeSelector selector_;
   Admission admission_;
+  LogAdmission log_admission_;
+  RateMeter<10000> quarantine_rate_;
   RecoverySlots recovery_slots_;
   TombstoneTable tombstones_;
   AcceptedLinks tap_links_;

@@ -166,7 +166,7 @@ bool IngressStream::begin_chunk(const ChunkHeader& header) {
   prefetch_bytes(routes_.get_route(), sizeof(IngressRoute));
   // The end of a stream frees its space, so it must not need any (I14).
   const bool is_end = header.chunk.is_last && header.chunk.byte_count == 0;
-  if (!log_.begin_chunk(header, is_end ? SpaceClass::kRelease : ingress_.get_admission().get_space_class(*this))) {
+  if (!log_.begin_chunk(header, is_end ? SpaceClass::kRelease : ingress_.get_log_admission().get_space_class(*this))) {
     return false;
   }
   const TimePoint now = get_context().loop.get_time();

@@ -276,7 +276,7 @@ void RouteController::advance() {
     if (log_.append_tombstone()) {
       stream_.get_cache().clear();
       stream_.update_tenant_usage();
-      ingress_.get_admission().release_reserve(log_.get_id());
+      ingress_.get_log_admission().release_reserve(log_.get_id());
       hops_ = {};
       problem_.clear();
       transition(kFinished);

@@ -47,7 +47,7 @@ void RouteController::handle_reset(const RouteReset& reset) {
   ++ingress_.get_counters().reroute_counts.at(static_cast<size_t>(reset.cause));
   ingress_.get_admission().record_reroute();
   spdlog::debug("stream {:x} is rerouted: {}", log_.get_id(), reset.message);
-  if (action == Action::kQuarantine && ingress_.get_admission().admit_quarantine()) {
+  if (action == Action::kQuarantine && ingress_.admit_quarantine()) {
     quarantine_chunk(reset);
     return;
   }

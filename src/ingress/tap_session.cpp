@@ -128,9 +128,9 @@ TapSession::Outcome TapSession::wait_for_partition(PartitionId partition) {
 
 TapSession::Outcome TapSession::create_stream(const OpenStream& request, PartitionId partition,
                                               IngressStream* previous) {
-  if (const std::string_view reason =
-          ingress_.get_admission().check_new_stream(request.tenant, ingress_.get_backlog_bytes(request.tenant));
-      !reason.empty()) {
+  std::string_view reason = ingress_.get_log_admission().check_new_stream(ingress_.get_backlog_bytes(request.tenant));
+  reason = reason.empty() ? ingress_.get_admission().check_new_stream(request.tenant) : reason;
+  if (!reason.empty()) {
     ingress_.get_admission().record_refused_stream();
     return reply_busy(0, reason);
   }
@@ -238,9 +238,9 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header) {
                                       max_bytes, max_bytes < kMaxChunkBytes ? " that log.limit_bytes sets" : ""));
   }
   const bool is_writable = log.is_writable(stream_->get_log().get_partition());
-  if (const std::string_view reason =
-          ingress_.get_admission().check_chunk(*stream_, chunk, !is_writable && is_backup_stalled());
-      !reason.empty()) {
+  std::string_view reason = ingress_.get_admission().check_chunk(*stream_, chunk, !is_writable && is_backup_stalled());
+  reason = reason.empty() ? ingress_.get_log_admission().check_chunk(*stream_, chunk) : reason;
+  if (!reason.empty()) {
     return reply_busy(chunk.sequence, reason);
   }
   if (!is_writable) {

@@ -1,0 +1,136 @@
+#include "ingress/log_admission.h"
+
+#include <algorithm>
+
+#include "storage/log_space.h"
+
+namespace eagerpipe {
+namespace {
+
+/// The state reserve passes to another stream if its user sends nothing for this time.
+constexpr Duration kReserveIdleTimeout = 4s;
+/// Suspended streams resume one at a time, so that load reports show the state of each before the next.
+constexpr Duration kResumeInterval = 500ms;
+/// A stream needs this many times its retained bytes to be free, so that small ones still pass a log that is filling.
+constexpr uint64_t kFreeBytesPerRetainedByte = 32;
+/// Percentages of the log's capacity for chunks. Bursts and failovers can fill it with entries that only more input
+/// frees, so the stream that uses the state reserve may go on into the space for checkpoints, and a tenant without a
+/// backlog may still open streams.
+constexpr uint64_t kMaxReserveUsePercent = 126;
+constexpr uint64_t kMaxNewStreamUsePercent = 115;
+constexpr uint64_t kBackloggedNewStreamUsePercent = 90;
+/// A smaller share of the log's capacity does not count as a backlog.
+constexpr uint64_t kCapacityPerNegligibleBacklog = 32;
+/// A tenant with a backlog may retain this many times the log's free space, so that some remains for the others.
+constexpr uint64_t kTenantBytesPerFreeByte = 2;
+/// A sink repeats within this time that a tenant has no space.
+constexpr Duration kSinkFullTime = 2s;
+
+constexpr std::string_view kStateFullReason = "a stage has no memory for more state; see worker.state_limit_bytes";
+
+uint64_t get_free_bytes(const LogUsage& usage) {
+  return usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
+}
+
+}  // namespace
+
+std::string_view LogAdmission::check_new_stream(uint64_t tenant_backlog_bytes) const {
+  const bool has_backlog = tenant_backlog_bytes > log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
+  if (log_.get_used_bytes() >
+      log_.get_capacity_bytes() / 100 * (has_backlog ? kBackloggedNewStreamUsePercent : kMaxNewStreamUsePercent)) {
+    return kLogFullReason;
+  }
+  if (selector_.is_pipeline_full()) {
+    return kStateFullReason;
+  }
+  return {};
+}
+
+std::string_view LogAdmission::check_chunk(const IngressStream& stream, const ChunkInfo& chunk) {
+  if (stream.needs_sink_position()) {
+    return "the stream's position is not yet compared with the sink's after a recovery";
+  }
+  if (chunk.is_last && chunk.byte_count == 0) {
+    return {};
+  }
+  std::string_view reason = limits_backlog_ ? check_backlog(stream) : "";
+  reason = reason.empty() ? check_route(stream) : reason;
+  return reason.empty() ? check_retained_bytes(stream, chunk.byte_count) : reason;
+}
+
+std::string_view LogAdmission::check_route(const IngressStream& stream) {
+  const RouteController& routes = stream.get_routes();
+  if (routes.is_failing() && stream.has_pending_chunk()) {
+    return routes.get_problem();
+  }
+  if (routes.is_suspended()) {
+    const TimePoint now = context_.loop.get_time();
+    if (selector_.is_pipeline_full() || now < next_resume_time_) {
+      return kStateFullReason;
+    }
+    next_resume_time_ = now + kResumeInterval;
+  }
+  return {};
+}
+
+std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes) {
+  const StreamLog& log = stream.get_log();
+  if (log.count_quarantined_bytes() > log_.get_capacity_bytes() / 4) {
+    return "the stream's quarantined chunks fill a quarter of the ingress log; see `quarantine delete`";
+  }
+  const uint64_t reserve_bytes = get_state_reserve_bytes(log_);
+  if (stream.get_routes().get_poison_detector().has_failing_snapshot() && log.get_retained_bytes() > reserve_bytes) {
+    return "a stage cannot write the stream's snapshot, so its chunks stay in the ingress log; see `stream close`";
+  }
+  const uint64_t retained_bytes = log.get_retained_bytes();
+  const LogUsage usage = log_.get_usage(log.get_partition());
+  const TenantUsage& tenant = stream.get_tenant_usage();
+  const bool exceeds_tenant_share = tenant.backlog_bytes > usage.capacity_bytes / kCapacityPerNegligibleBacklog &&
+                                    tenant.retained_bytes > kTenantBytesPerFreeByte * get_free_bytes(usage);
+  const uint64_t needed_bytes = std::max(kEntryReservationBytes + get_payload_charge(chunk_bytes),
+                                         std::min(kFreeBytesPerRetainedByte * retained_bytes, reserve_bytes));
+  if (!exceeds_tenant_share && log_.has_space(log.get_partition(), needed_bytes)) {
+    release_reserve(log.get_id());
+    return {};
+  }
+  if (stream.get_routes().is_waiting_for_sink() ||
+      usage.used_bytes + chunk_bytes > usage.capacity_bytes / 100 * kMaxReserveUsePercent) {
+    return kLogFullReason;
+  }
+  // What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log
+  // would wait for each other, so the one that retains most gets it alone.
+  const TimePoint now = context_.loop.get_time();
+  if (log.get_id() != reserve_user_.stream_id && retained_bytes <= reserve_user_.retained_bytes &&
+      now < reserve_user_.end_time) {
+    return kLogFullReason;
+  }
+  reserve_user_ = {log.get_id(), retained_bytes + chunk_bytes, now + kReserveIdleTimeout};
+  return {};
+}
+
+void LogAdmission::release_reserve(uint64_t stream_id) {
+  reserve_user_ = reserve_user_.stream_id == stream_id ? ReserveUser{} : reserve_user_;
+}
+
+std::string_view LogAdmission::check_backlog(const IngressStream& stream) const {
+  const LogUsage usage = log_.get_usage(stream.get_log().get_partition());
+  if (stream.get_backlog_bytes() >
+      std::max(get_free_bytes(usage) / 2, usage.capacity_bytes / kCapacityPerNegligibleBacklog)) {
+    const std::string& problem = stream.get_routes().get_problem();
+    return problem.empty() ? std::string_view("the stream's backlog is at its limit") : problem;
+  }
+  // These chunks stay until a consumer reads, which may be never.
+  if (stream.get_tenant_usage().sink_full_time > context_.loop.get_time() - kSinkFullTime &&
+      usage.used_bytes > usage.capacity_bytes / 4) {
+    return kSinkFullReason;
+  }
+  return {};
+}
+
+SpaceClass LogAdmission::get_space_class(const IngressStream& stream) const {
+  return stream.get_log().get_id() == reserve_user_.stream_id && context_.loop.get_time() < reserve_user_.end_time
+             ? SpaceClass::kRelease
+             : SpaceClass::kData;
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string_view>
+
+#include "ingress/ingress_stream.h"
+#include "routing/node_selector.h"
+
+namespace eagerpipe {
+
+inline constexpr std::string_view kLogFullReason = "the ingress log is full";
+inline constexpr std::string_view kSinkFullReason = "the sink's log is full";
+inline constexpr std::string_view kAbortedReason = "the stream was aborted, and its chunks without a result are lost";
+
+/// The log space that only small streams and one large stream per shard may use, so that this one can finish.
+inline uint64_t get_state_reserve_bytes(const ReplicatedLog& log) {
+  return log.get_capacity_bytes() / 3;
+}
+
+/// Refuses the streams and chunks of one shard that could not finish for lack of log space or stage memory (I14).
+class LogAdmission {
+ public:
+  /// If `limits_backlog` is false, the backlog of one stream may fill the log.
+  LogAdmission(const ShardContext& context, const ReplicatedLog& log, const NodeSelector& selector, bool limits_backlog)
+      : context_(context), log_(log), selector_(selector), limits_backlog_(limits_backlog) {}
+
+  // These return the reason for a busy reply, or nothing.
+  std::string_view check_new_stream(uint64_t tenant_backlog_bytes) const;
+  std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk);
+
+  /// The space that a chunk of `stream` takes after check_chunk has admitted it.
+  SpaceClass get_space_class(const IngressStream& stream) const;
+  /// The stream has finished or is small again, so another may use the state reserve.
+  void release_reserve(uint64_t stream_id);
+
+ private:
+  /// The stream that may use the state reserve, until it has sent nothing for a while or another retains more.
+  struct ReserveUser {
+    uint64_t stream_id = 0;
+    uint64_t retained_bytes = 0;
+    TimePoint end_time;
+  };
+
+  std::string_view check_backlog(const IngressStream& stream) const;
+  std::string_view check_route(const IngressStream& stream);
+  std::string_view check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes);
+
+  const ShardContext& context_;
+  const ReplicatedLog& log_;
+  const NodeSelector& selector_;
+  bool limits_backlog_;
+  TimePoint next_resume_time_;
+  ReserveUser reserve_user_;
+};
+
+}  // namespace eagerpipe
