@@ -86,7 +86,8 @@ void FrameSender::send_data_frames(FrameHeader& status) {
       continue;
     }
     for (size_t i = 0; has_checksums_ && i < frame.data_body.size(); ++i) {
-      frame.body_checksum = compute_crc32c(frame.data_body[i].get_bytes(), frame.body_checksum);
+      const Slice& part = frame.data_body[i];
+      frame.body_checksum = combine_crc32c(frame.body_checksum, part.get_checksum(), part.size());
     }
     frame.control_dependency = control_window_.get_next_sequence();
     used_credit_ += frame.get_charge();

@@ -57,29 +57,43 @@ class ChannelSender {
   virtual ~ChannelSender() = default;
 
   /// Data bytes that the stream's credit and the output reserve admit now. If it is positive, the caller may send that
-  /// many, in a bounded number of calls, and a few messages. An excess of up to 64 KiB is queued until it has credit.
+  /// many, in a bounded number of calls, and a few messages. An excess of one received item, or of 64 KiB, is queued
+  /// until it has credit.
   virtual size_t get_writable_bytes() = 0;
-  /// Sends without a copy. The receiver may get the bytes split or merged differently.
+  /// Sends without a copy. The receiver may get the bytes split or merged differently. The bytes must not change while
+  /// any slice refers to them. If `data` carries a checksum, the receiver verifies that one (I17).
   virtual void send_data(const Slice& data) = 0;
   virtual void send_message(MessageType type, ByteView body) = 0;
+  /// Sends `header` and `payload` as one message, whose checksum continues that of `payload`.
+  virtual void send_with_payload(MessageType type, ByteView header, const Slice& payload) {
+    Bytes body(header.begin(), header.end());
+    body.insert(body.end(), payload.data(), payload.data() + payload.size());
+    send_message(type, body);
+  }
   virtual void set_traffic_class(TrafficClass traffic_class) = 0;
 
   template <class Message>
   void send(const Message& message) {
     send_message(Message::kType, encode_temporary(message));
   }
+  template <class Message>
+  void send(const Message& message, const Slice& payload) {
+    send_with_payload(Message::kType, encode_temporary(message), payload);
+  }
 };
 
 class ReceiverHandler {
  public:
   virtual ~ReceiverHandler() = default;
+  /// on_readable will follow after that of a few other channels, so the state that it needs can be prefetched.
+  virtual void prefetch() const {}
   /// New items have arrived. It is not repeated for items that stay queued.
   virtual void on_readable() = 0;
   /// The sender was destroyed or the link was lost; queued items are gone. No call follows.
   virtual void on_receiver_closed(bool is_link_lost) = 0;
 };
 
-/// A whole message, or some data bytes.
+/// A whole message, or some data bytes. A received item carries its verified checksum.
 struct ChannelItem {
   MessageType type = kDataType;
   Slice bytes;
@@ -99,6 +113,13 @@ class ChannelReceiver {
   virtual size_t get_queued_bytes() const = 0;
   /// Sends a control message to this channel's sender.
   virtual void send_reply(MessageType type, ByteView body) = 0;
+
+  /// Like consume, but returns the bytes. They and the rest of the item keep their checksums.
+  virtual Slice take(size_t size) {
+    Slice bytes = Slice(peek()->bytes).take_prefix(size);
+    consume(size);
+    return bytes;
+  }
 
   template <class Message>
   void reply(const Message& message) {
@@ -142,6 +163,8 @@ class LinkHandler {
   virtual void on_message(MessageType /*type*/, ByteView /*body*/) { throw FormatError("unexpected control message"); }
   /// The peer opened a channel. The callee sets its handler, which gets on_readable afterwards.
   virtual void on_channel(std::unique_ptr<ChannelReceiver> /*channel*/) { throw FormatError("unexpected channel"); }
+  /// May return `size` bytes in `reserve` to receive a data frame's body into. Otherwise the pool provides them.
+  virtual Slice allocate_frame(Reserve /*reserve*/, size_t /*size*/) { return {}; }
   /// Called before the channels' handlers. No call follows.
   virtual void on_link_closed(const LinkError& error) = 0;
 };

@@ -142,10 +142,14 @@ Slice PeerLink::on_data_header(Connection& connection, const FrameHeader& header
       close_path(path);
     }
   }
+  if (Slice body = handler_->allocate_frame(input_reserve_.get_reserve(), header.body_bytes); !body.empty()) {
+    EAGERPIPE_CHECK(body.size() == header.body_bytes);
+    return body;
+  }
   return context_.pool.allocate(input_reserve_.get_reserve(), header.body_bytes);
 }
 
-void PeerLink::on_frame(Connection& connection, const FrameHeader& header, const Slice& data, ByteView control) {
+void PeerLink::on_frame(Connection& connection, const FrameHeader& header, DataFrame& data, ByteView control) {
   // The time that a frame waits for this thread says nothing about its path.
   const TimePoint arrival_time = std::min(connection.get_arrival_time(), context_.loop.get_time());
   sender_.apply_status(header, arrival_time);
@@ -174,7 +178,7 @@ void PeerLink::request_acknowledgment(const Connection& connection, bool is_urge
   context_.request_tick();
 }
 
-void PeerLink::receive_data_frame(const FrameHeader& header, const Slice& body, TimePoint arrival_time) {
+void PeerLink::receive_data_frame(const FrameHeader& header, DataFrame& frame, TimePoint arrival_time) {
   credit_.charge(header.get_charge());
   last_data_time_ = std::max(last_data_time_, arrival_time);
   context_.read_delay += (context_.loop.get_time() - arrival_time - context_.read_delay) / 256;
@@ -188,8 +192,8 @@ void PeerLink::receive_data_frame(const FrameHeader& header, const Slice& body, 
       path.connection->skip_partial_data_frame();
     }
   }
-  if (receiver_.accept_data_frame(header.sequence, {body, header.control_dependency, header.record_count})) {
-    inbound_.deliver_frame(body, header.record_count);
+  if (receiver_.accept_data_frame(header.sequence, frame)) {
+    inbound_.deliver_frame(frame);
   }
 }
 
@@ -197,8 +201,8 @@ void PeerLink::deliver_kept_frames() {
   while (const std::optional<Bytes> body = receiver_.take_control_frame()) {
     deliver_control_frame(*body);
   }
-  while (const std::optional<FrameReceiver::DataFrame> frame = receiver_.take_data_frame()) {
-    inbound_.deliver_frame(frame->body, frame->record_count);
+  while (const std::optional<DataFrame> frame = receiver_.take_data_frame()) {
+    inbound_.deliver_frame(*frame);
   }
 }
 

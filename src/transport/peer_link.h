@@ -55,11 +55,11 @@ class PeerLink final : private ConnectionHandler {
   void on_protocol_error(Connection& connection, const std::string& reason) override;
   void on_connection_closed(Connection& connection, const std::string& reason) override;
   Slice on_data_header(Connection& connection, const FrameHeader& header) override;
-  void on_frame(Connection& connection, const FrameHeader& header, const Slice& data, ByteView control) override;
+  void on_frame(Connection& connection, const FrameHeader& header, DataFrame& data, ByteView control) override;
   void on_read_end(Connection& connection) override;
   void on_unblocked() override;
 
-  void receive_data_frame(const FrameHeader& header, const Slice& body, TimePoint arrival_time);
+  void receive_data_frame(const FrameHeader& header, DataFrame& frame, TimePoint arrival_time);
   void deliver_kept_frames();
   void deliver_control_frame(ByteView body);
   void deliver_control_record(const Record& record);
