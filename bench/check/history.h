@@ -196,6 +196,8 @@ struct History {
   double startup_s = 0;
   /// The end of the drain.
   double end_s = 0;
+  /// When the drain timed out with results missing. Those that arrived afterwards are late.
+  double drain_timeout_s = kInfinity;
   std::vector<StreamRecord> streams;
   /// Each stream's results are in order of arrival.
   std::vector<ResultRecord> results;
@@ -215,8 +217,8 @@ struct History {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(scenario_text, load_scale, settings, offered_mbit_s, remote_host_count, clock_error_s, startup_s, end_s,
-            streams, results, nodes, faults, replication_changes, partition_changes, generator_cpu_s, traffic,
-            warmup_traffic, errors);
+            drain_timeout_s, streams, results, nodes, faults, replication_changes, partition_changes, generator_cpu_s,
+            traffic, warmup_traffic, errors);
   }
 };
 

@@ -186,6 +186,14 @@ Report create_report(const History& history) {
     has_passed &= criteria.back()["passed"].get<bool>();
   }
   Report metrics = compute_metrics(run, "");
+  // These fail a run whatever its criteria are.
+  std::vector<std::string> failure_reasons;
+  for (const char* metric : {"lost_chunk_count", "late_chunk_count"}) {
+    if (metrics[metric] > 0) {
+      failure_reasons.push_back(fmt::format("{} is {}", metric, metrics[metric].dump()));
+      has_passed = false;
+    }
+  }
   metrics["generator_core_seconds_per_gb"] = generator["core_seconds_per_gb"];
   for (const std::string& group : run.scenario.list_groups()) {
     metrics["groups"][group] = compute_metrics(run, group);
@@ -193,6 +201,7 @@ Report create_report(const History& history) {
   return {{"name", run.scenario.name},
           {"passed", has_passed},
           {"invalid_reasons", invalid_reasons},
+          {"failure_reasons", failure_reasons},
           {"storage", run.scenario.uses_tmpfs ? "tmpfs" : "disk"},
           {"settings", history.settings},
           {"remote_host_count", history.remote_host_count},

@@ -59,20 +59,54 @@ std::string format_faults(const Report& faults) {
   return format_section(std::move(rows));
 }
 
+std::string format_value(const Report& criterion) {
+  const char* missing_value = criterion["has_samples"].get<bool>() ? "infinite" : "no samples";
+  return criterion["value"].is_null() ? missing_value : format_number(criterion["value"]);
+}
+
 std::string format_criteria(const Report& criteria) {
   std::vector<TableRow> rows = {{"criterion", "group", "interval_s", "min", "max", "value", "result"}};
   for (const Report& criterion : criteria) {
-    const char* missing_value = criterion["has_samples"].get<bool>() ? "infinite" : "no samples";
     rows.push_back({criterion["metric"], criterion.value("group", "-"),
                     format_number(criterion.value("interval_s", Report())),
                     format_number(criterion.value("min", Report())), format_number(criterion.value("max", Report())),
-                    criterion["value"].is_null() ? missing_value : format_number(criterion["value"]),
-                    criterion["passed"].get<bool>() ? "ok" : "FAILED"});
+                    format_value(criterion), criterion["passed"].get<bool>() ? "ok" : "FAILED"});
   }
   return format_section(std::move(rows));
 }
 
+std::string summarize_criterion(const Report& criterion) {
+  std::string text = criterion["metric"];
+  if (criterion.contains("group")) {
+    text += ":" + criterion["group"].get<std::string>();
+  }
+  if (criterion.contains("interval_s")) {
+    text += criterion["interval_s"].dump();
+  }
+  text += " " + format_value(criterion);
+  if (criterion["passed"].get<bool>()) {
+    return text;
+  }
+  const char* limit = criterion.contains("max") ? "max" : "min";
+  return fmt::format("{} ({} {}, FAILED)", text, limit, format_number(criterion[limit]));
+}
+
 }  // namespace
+
+std::string summarize_report(const Report& report) {
+  std::vector<std::string> parts = report["invalid_reasons"];
+  for (const Report& reason : report["failure_reasons"]) {
+    parts.push_back(reason.get<std::string>() + " (FAILED)");
+  }
+  for (const bool has_passed : {false, true}) {
+    for (const Report& criterion : report["criteria"]) {
+      if (criterion["passed"] == has_passed && (!has_passed || criterion["value"] != 0)) {
+        parts.push_back(summarize_criterion(criterion));
+      }
+    }
+  }
+  return escape_for_terminal(fmt::format("{}", fmt::join(parts, "; ")));
+}
 
 std::string format_report(const Report& report) {
   std::string text = format_metrics(report["metrics"]) + format_faults(report["faults"]) +
@@ -83,6 +117,9 @@ std::string format_report(const Report& report) {
                         escape_for_terminal(error.value().get<std::string>()));
   }
   text += '\n' + format_criteria(report["criteria"]);
+  for (const Report& reason : report["failure_reasons"]) {
+    text += fmt::format("failed: {}\n", reason.get<std::string>());
+  }
   for (const Report& reason : report["invalid_reasons"]) {
     text += fmt::format("invalid: {}\n", escape_for_terminal(reason.get<std::string>()));
   }

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "bench/hosts/interruption.h"
+#include "bench/run/drain_tracker.h"
 #include "bench/run/failure_predictor.h"
 #include "bench/run/fault_driver.h"
 #include "bench/run/host_group.h"
@@ -19,8 +20,6 @@ namespace {
 /// For the start request to reach every host, and for their first sample.
 constexpr Duration kStartDelay = 500ms;
 constexpr double kPollIntervalS = 0.1;
-/// The run continues for this long after the last result, in case a duplicate follows.
-constexpr double kLingerS = 0.5;
 
 /// Waits in its destructor for every descendant of this process, orphans included.
 struct DescendantReaper {
@@ -135,15 +134,11 @@ class ScenarioRun {
   /// Returns false if the run was ended early.
   bool wait_until_drained(const RunClock& clock, FaultDriver& faults) {
     FailurePredictor predictor(scenario_);
-    const double min_end_s =
-        std::max(scenario_.duration_s, scenario_.faults.empty() ? 0 : scenario_.faults.back().interval_s.begin);
-    for (double end_s = kInfinity;;) {
+    DrainTracker drain(scenario_);
+    while (true) {
       throw_if_interrupted();
       faults.run_due_steps();
       const double now_s = clock.read_time_s();
-      if (now_s >= end_s) {
-        return true;
-      }
       LoadProgress progress;
       for (const LoadProgress& part : tap_hosts_.call_all(ReadProgress{})) {
         progress.merge(part);
@@ -154,11 +149,10 @@ class ScenarioRun {
         history_.errors.push_back(fmt::format("ended at {:.1f} s, when {} was already missed", now_s, *metric));
         return false;
       }
-      if (now_s >= scenario_.duration_s) {
-        const LoadProgress::Class total = progress.compute_total();
-        const bool is_drained = progress.unsettled_stream_count == 0 && total.delivered_count >= total.accepted_count;
-        const double deadline_s = std::max(min_end_s, progress.last_due_s + scenario_.drain_timeout_s);
-        end_s = std::min(deadline_s, is_drained ? std::min(end_s, std::max(min_end_s, now_s) + kLingerS) : kInfinity);
+      const double end_s = drain.compute_end_s(now_s, progress);
+      history_.drain_timeout_s = drain.get_timeout_s();
+      if (now_s >= end_s) {
+        return true;
       }
       std::this_thread::sleep_until(
           clock.to_time_point(std::min({now_s + kPollIntervalS, faults.get_next_step_s(), end_s})));

@@ -250,6 +250,21 @@ std::vector<std::string> Scenario::list_groups() const {
   return groups;
 }
 
+bool Scenario::is_stage_role(const std::string& role) const {
+  return std::ranges::count(cluster.pipeline.stages, role, &StageSpec::role) > 0;
+}
+
+CostFactors combine_cost_faults(const Scenario& scenario, const std::vector<const Fault*>& faults) {
+  CostFactors factors;
+  for (const Fault* fault : faults) {
+    const bool is_cpu_fault = fault->action == FaultAction::kSlowCpu;
+    factors.cpu *= is_cpu_fault ? fault->factor : 1;
+    // A timer stands for CPU time, but a slow process does not lengthen it.
+    factors.stage *= !is_cpu_fault || scenario.stage_mode == StageMode::kSyntheticTimer ? fault->factor : 1;
+  }
+  return factors;
+}
+
 Scenario parse_scenario(const std::string& text, double load_scale) {
   const json document = json::parse(text);
   ObjectReader reader(document, "");

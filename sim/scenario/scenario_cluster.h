@@ -31,6 +31,7 @@ class ScenarioCluster final : public bench::FaultTarget {
  private:
   void start_node(const std::string& role_name, size_t index);
   void wait_until_ready();
+  void apply_cost_fault(SimulatedNode& node, const bench::Fault& fault, bool is_beginning);
 
   Simulation& simulation_;
   const bench::Workload& workload_;
@@ -41,6 +42,8 @@ class ScenarioCluster final : public bench::FaultTarget {
   std::deque<SimulatedNode> nodes_;
   /// Indexed like `nodes_`.
   std::vector<bench::NodeRecord> records_;
+  /// The `slow_stage` and `slow_cpu` faults in force, by node name.
+  std::map<std::string, std::vector<const bench::Fault*>> cost_faults_;
 };
 
 /// Throws Error (kUsage) if the simulator cannot run `scenario`.
