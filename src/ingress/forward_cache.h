@@ -19,14 +19,9 @@ class ForwardCache {
   /// Removes and returns up to `max_size` bytes at `offset`, after dropping earlier ones. Empty if they are missing.
   Slice take(uint64_t offset, size_t max_size) {
     while (!pieces_.empty() && pieces_.front().offset < offset) {
-      remove_prefix(std::min<uint64_t>(pieces_.front().bytes.size(), offset - pieces_.front().offset));
+      take_prefix(offset - pieces_.front().offset);
     }
-    if (pieces_.empty() || pieces_.front().offset != offset) {
-      return {};
-    }
-    Slice bytes = pieces_.front().bytes.get_subslice(0, std::min(max_size, pieces_.front().bytes.size()));
-    remove_prefix(bytes.size());
-    return bytes;
+    return pieces_.empty() || pieces_.front().offset != offset ? Slice() : take_prefix(max_size);
   }
 
   void drop_newest() {
@@ -43,14 +38,16 @@ class ForwardCache {
     Slice bytes;
   };
 
-  void remove_prefix(size_t size) {
+  /// Both parts of the first piece keep the tap's checksum (I17).
+  Slice take_prefix(uint64_t max_size) {
     Piece& piece = pieces_.front();
-    piece.offset += size;
-    piece.bytes.remove_prefix(size);
-    byte_count_ -= size;
+    Slice prefix = piece.bytes.take_prefix(std::min<uint64_t>(max_size, piece.bytes.size()));
+    piece.offset += prefix.size();
+    byte_count_ -= prefix.size();
     if (piece.bytes.empty()) {
       pieces_.pop_front();
     }
+    return prefix;
   }
 
   RingQueue<Piece> pieces_;

@@ -148,6 +148,11 @@ class MappedLogShard final : public LogShard {
     return primary_->begin_entry(partition, payload_bytes, space);
   }
 
+  EntryIndex append_entry(PartitionId partition, const Slice& payload, const EntryHeader& header,
+                          SpaceClass space) override {
+    return primary_->append_entry(partition, payload, header, space);
+  }
+
   std::unique_ptr<PendingRead> read(PartitionId partition, EntryIndex index, uint64_t offset, size_t max_size,
                                     ReadHandler handler) override {
     return std::make_unique<EntryRead>(store_.get_reader(), store_.get_partition(partition).find_entry(index), offset,

@@ -40,6 +40,7 @@ class Primary final : private FollowerLinkHandler {
   Duration get_link_delay() const;
   bool has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const;
   std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space);
+  EntryIndex append_entry(PartitionId partition, const Slice& payload, const EntryHeader& header, SpaceClass space);
 
  private:
   class Writer;
@@ -88,6 +89,8 @@ class Primary final : private FollowerLinkHandler {
   /// Null if the session has ended.
   Replica* find_replica(PartitionId partition, SessionId session);
   void send_missing_entries(Replica& replica, const MissingEntries& missing);
+  /// Gives the entry the next index, and adds it to this shard's copy.
+  EntryPointer store_entry(PartitionId partition, PayloadWriter& payload, const EntryHeader& header);
   void await_sync(PartitionId partition);
   void advance_commit(PartitionId partition);
   void queue_acquisition(PartitionId partition);

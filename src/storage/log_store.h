@@ -123,8 +123,9 @@ class PayloadWriter {
   /// A fragment failed its checksum when it was copied forward.
   bool is_corrupt() const { return entry_->is_corrupt; }
 
-  /// `data` fits into the unused bytes.
-  void append(Slice data);
+  /// `data` fits into the unused bytes. The log stores the checksum that it carries (I17). With `is_last`, no data
+  /// follows, so a short rest is not gathered.
+  void append(Slice data, bool is_last = false);
   /// Writes the last fragment. The caller then sets the entry's descriptor and calls `finish`, or destroys the writer.
   Entry& close_payload();
   /// Adds the entry to its partition, which has no intact entry with that index. It replaces a corrupt one.
@@ -139,6 +140,7 @@ class PayloadWriter {
   EntryPointer entry_;
   /// Fewer than kMinFragmentBytes that are not yet written.
   absl::InlinedVector<uint8_t, 128> gathered_;
+  uint32_t gathered_crc_ = 0;
   uint64_t reserved_bytes_ = 0;
   /// Into LogStore::writers_.
   size_t writer_index_;

@@ -59,10 +59,10 @@ std::optional<BatchRecord> parse_segment_header(ByteView segment) {
       !parse_batch(segment, header.salt, 0)) {
     return std::nullopt;
   }
-  if (header.version != kSegmentFormatVersion) {
+  if (header.version == 0 || header.version > kSegmentFormatVersion) {
     throw Error(ExitCode::kFailure,
-                fmt::format("a log segment has format version {}, but this program reads version {}", header.version,
-                            kSegmentFormatVersion));
+                fmt::format("a log segment has format version {}, but this program reads versions 1 to {}",
+                            header.version, kSegmentFormatVersion));
   }
   return header;
 }

@@ -16,10 +16,11 @@
 namespace eagerpipe {
 
 inline constexpr uint32_t kSegmentMagic = 0x474c5045;  // "EPLG"
-inline constexpr uint32_t kSegmentFormatVersion = 1;
+/// Version 1 is a subset: it has no padding records, and fragments of at most 64 KiB.
+inline constexpr uint32_t kSegmentFormatVersion = 2;
 inline constexpr size_t kMaxSegmentBytes = 64U << 20;
 /// A fragment is verified as a whole, so this bounds what a small read costs.
-inline constexpr size_t kMaxFragmentBytes = 64U << 10;
+inline constexpr size_t kMaxFragmentBytes = 128U << 10;
 
 /// A segment's sequence number and an offset in it. Positions increase and never repeat.
 using LogPosition = uint64_t;

@@ -369,7 +369,7 @@ TEST_F(LogStoreTest, RefusesAnotherFormatVersion) {
   ++file[sizeof(RecordPrefix) + offsetof(BatchRecord, version)];
   const uint32_t crc = compute_record_crc(ByteView(file).first(sizeof(RecordPrefix) + sizeof(BatchRecord)), salt, 0);
   std::memcpy(file.data(), &crc, sizeof crc);
-  EXPECT_THAT([&] { restart(); }, testing::ThrowsMessage<Error>(HasSubstr("format version 2")));
+  EXPECT_THAT([&] { restart(); }, testing::ThrowsMessage<Error>(HasSubstr("format version 3")));
 }
 
 }  // namespace
