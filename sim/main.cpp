@@ -1,14 +1,16 @@
-// Runs a range of seeds of the cluster simulator's fault schedules, or of a scenario file of eagerpipe-bench.
+// Runs a range of seeds of the cluster simulator's fault schedules, of generated scenarios, or of a scenario file.
 #include <CLI/CLI.hpp>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include "base/error.h"
+#include "base/files.h"
 #include "base/heap.h"
 #include "bench/run/run_command.h"
 #include "bench/scenario/scenario_scaling.h"
 #include "sim/cluster/run.h"
 #include "sim/cluster/schedule.h"
+#include "sim/scenario/scenario_judge.h"
 #include "sim/scenario/simulated_scenario.h"
 #include "sim/seed_runner.h"
 
@@ -23,6 +25,8 @@ struct Options {
   RunOptions run;
   std::filesystem::path scenario_path;
   double byte_scale = 1;
+  bool generates_scenarios = false;
+  std::filesystem::path output_directory;
   std::vector<std::string> settings;
   bench::OutputPaths output_paths;
 };
@@ -51,7 +55,10 @@ int run_scenario_once(const Options& options, const nlohmann::json& document) {
 SeedOutcome run_scenario_quietly(const Options& options, const nlohmann::json& document) {
   const bench::History history = simulate_scenario(document.dump(), options.settings, spdlog::level::off);
   const bench::Report report = bench::create_report(history);
-  return {report["passed"], bench::summarize_report(report), history.results.size(), from_seconds(history.end_s)};
+  const bool has_passed = options.generates_scenarios ? has_kept_promises(report) && has_met_latency_limits(report)
+                                                      : report["passed"].get<bool>();
+  return {has_passed, bench::summarize_report(report), history.results.size(), from_seconds(history.end_s),
+          options.generates_scenarios && !has_passed && has_kept_promises(report)};
 }
 
 int run_scenario_file(Options options) {
@@ -73,7 +80,34 @@ int run_scenario_file(Options options) {
       [&](uint64_t /*seed*/) { return options.scenario_path.stem().string(); });
 }
 
+/// Returns the scenario with its latency limits, and the report of its reference.
+std::pair<nlohmann::json, bench::Report> prepare_generated_scenario(const Options& options, uint64_t seed) {
+  GeneratedScenario generated = generate_scenario(seed);
+  bench::Report reference_report = add_latency_criteria(generated, options.settings);
+  if (!options.output_directory.empty()) {
+    std::filesystem::create_directories(options.output_directory);
+    for (const nlohmann::json& document : {generated.scenario, generated.reference}) {
+      write_private_file(options.output_directory / (document["name"].get<std::string>() + ".json"), document.dump(2));
+    }
+  }
+  return {std::move(generated.scenario), std::move(reference_report)};
+}
+
+int run_generated_scenarios(const Options& options) {
+  const auto run_seed = [&](uint64_t seed) -> SeedOutcome {
+    const auto [document, reference_report] = prepare_generated_scenario(options, seed);
+    if (!has_kept_promises(reference_report)) {
+      return {.summary = "in the reference, " + bench::summarize_report(reference_report)};
+    }
+    return run_scenario_quietly(options, document);
+  };
+  return run_seeds(options.seeds, run_seed, [](uint64_t seed) { return generate_scenario(seed).description; });
+}
+
 int run_program(const Options& options) try {
+  if (options.generates_scenarios) {
+    return run_generated_scenarios(options);
+  }
   return options.scenario_path.empty() ? run_schedules(options) : run_scenario_file(options);
 } catch (const Error& error) {
   fmt::print(stderr, "eagerpipe-sim: {}\n", error.what());
@@ -112,9 +146,19 @@ int main(int argc, char** argv) {
                  "Scales the scenario's rates, ports and chunks, at equal utilization")
       ->check(CLI::Range(1e-3, 1e3))
       ->needs(scenario);
-  app.add_option("--set", options.settings, "Overrides a setting of every node, as KEY=VALUE")->needs(scenario);
+  app.add_option("--set", options.settings, "Overrides a setting of every node, as KEY=VALUE");
+  CLI::Option* generate = app.add_flag("--generate", options.generates_scenarios,
+                                       "Simulates generated scenarios of load and slow nodes instead")
+                              ->excludes(scenario);
+  app.add_option("--write-scenarios", options.output_directory, "Writes the generated scenario files to this directory")
+      ->needs(generate);
   app.add_option("--report", options.output_paths.report, "Writes the scenario's JSON report")->needs(scenario);
   app.add_option("--history", options.output_paths.history, "Writes the scenario's history")->needs(scenario);
+  app.callback([&] {
+    if (!options.settings.empty() && !*scenario && !*generate) {
+      throw CLI::RequiresError("--set", "--scenario or --generate");
+    }
+  });
   CLI11_PARSE(app, argc, argv);
   options.has_seed = app.count("--seed") > 0;
   return eagerpipe::sim::run_program(options);

@@ -21,6 +21,7 @@ struct Progress {
   std::atomic<uint64_t> started_count;
   std::atomic<uint64_t> run_count;
   std::atomic<uint64_t> failure_count;
+  std::atomic<uint64_t> slow_count;
   std::atomic<uint64_t> result_count;
   std::atomic<uint64_t> virtual_time_ms;
   std::array<uint64_t, kMaxJobCount> current_seeds;
@@ -34,6 +35,7 @@ struct SeedRunner {
 
   void report_outcome(uint64_t seed, const SeedOutcome& outcome) const {
     progress.failure_count += outcome.has_passed ? 0 : 1;
+    progress.slow_count += outcome.is_only_slow ? 1 : 0;
     progress.result_count += outcome.result_count;
     progress.virtual_time_ms += outcome.virtual_time / 1ms;
     if (!outcome.has_passed || range.prints_runs) {
@@ -96,6 +98,9 @@ int run_seeds(const SeedRange& range, const std::function<SeedOutcome(uint64_t)>
   }
   fmt::print("{} of {} schedules failed; {} results checked in {} s of virtual time\n", progress.failure_count.load(),
              progress.run_count.load(), progress.result_count.load(), progress.virtual_time_ms / 1000);
+  if (progress.slow_count > 0) {
+    fmt::print("{} of the failures kept every promise and missed only a latency limit\n", progress.slow_count.load());
+  }
   return progress.failure_count == 0 ? 0 : 1;
 }
 

@@ -24,6 +24,8 @@ struct SeedOutcome {
   std::string summary;
   uint64_t result_count = 0;
   Duration virtual_time{};
+  /// It failed, but kept every promise.
+  bool is_only_slow = false;
 };
 
 /// Runs the seeds in child processes, so that a failed check ends only its own seed. Prints their outcomes with the

@@ -83,12 +83,9 @@ std::string summarize_criterion(const Report& criterion) {
   if (criterion.contains("interval_s")) {
     text += criterion["interval_s"].dump();
   }
-  text += " " + format_value(criterion);
-  if (criterion["passed"].get<bool>()) {
-    return text;
-  }
   const char* limit = criterion.contains("max") ? "max" : "min";
-  return fmt::format("{} ({} {}, FAILED)", text, limit, format_number(criterion[limit]));
+  return fmt::format("{} {} ({} {}{})", text, format_value(criterion), limit, format_number(criterion[limit]),
+                     criterion["passed"].get<bool>() ? "" : ", FAILED");
 }
 
 }  // namespace

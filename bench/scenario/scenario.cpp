@@ -20,6 +20,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxNodesPerRole = 4096;
+constexpr size_t kMaxPartitionCount = 32'768;
 constexpr size_t kMaxShardsPerNode = 256;
 constexpr size_t kMaxStreamsPerClass = 10'000'000;
 
@@ -278,6 +279,8 @@ Scenario parse_scenario(const std::string& text, double load_scale) {
   scenario.ramp_s = reader.find_number("ramp_s", 0, 1e6).value_or(0);
   scenario.warmup_s = reader.find_number("warmup_s", 0, scenario.duration_s).value_or(0);
   scenario.drain_timeout_s = reader.find_number("drain_timeout_s", 0, 1e6).value_or(0);
+  scenario.cluster.partition_count =
+      reader.find_integer("partition_count", 1, kMaxPartitionCount).value_or(scenario.cluster.partition_count);
   parse_nodes(reader.get_object("nodes"), scenario);
   if (auto taps = reader.find_object("taps")) {
     scenario.taps = parse_taps(*taps);
