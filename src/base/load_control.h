@@ -29,6 +29,18 @@ struct LoadControl {
   // Placement of partitions.
 
   // Admission, scheduling and checkpoints.
+
+  /// Excess traffic gets this share of a stage that also has a live backlog.
+  uint64_t min_excess_percent = 10;
+  /// A chunk that has waited longer in the ingress log is backlog, of which only the established rate is live traffic.
+  Duration max_log_delay = 50ms;
+  /// A stream whose oldest pending chunk is younger has caught up. A longer backlog at a saturated stage is an
+  /// overload.
+  Duration max_backlog_time = 300ms;
+  /// The time constant with which an established rate falls. It spans a failure and the pauses of a bursty stream.
+  Duration established_rate_lifetime = 30s;
+  /// A stream's weight suffices to replay its input and compute its next result in this time.
+  Duration max_replay_time = 2s;
 };
 
 inline constexpr LoadControl kLoadControl;

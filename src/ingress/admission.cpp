@@ -117,7 +117,6 @@ void Admission::update(const std::function<std::vector<IngressStream*>()>& list_
   const double delivered_byte_rate = std::max(delivered_byte_rate_.get_rate(now), 1.0);
   const double heavy_byte_rate = 4 * delivered_byte_rate / static_cast<double>(streams.size() + 1);
   double live_backlog_bytes = 0;
-  double overdue_backlog_bytes = 0;
   double established_backlog_bytes = 0;
   for (IngressStream* stream : streams) {
     StreamAdmission& state = stream->admission;
@@ -125,7 +124,6 @@ void Admission::update(const std::function<std::vector<IngressStream*>()>& list_
     tenant_demands_[stream->get_log().get_record().info.tenant] += demand;
     const double backlog_bytes = stream->is_recovering() ? 0 : static_cast<double>(stream->get_backlog_bytes());
     live_backlog_bytes += backlog_bytes;
-    overdue_backlog_bytes += stream->is_catch_up_overdue(now) ? backlog_bytes : 0;
     established_backlog_bytes += is_established(*stream) ? backlog_bytes : 0;
     // The slow meter reaches only this share of a steady rate.
     const double warm_up_factor = 1 - std::exp(-to_seconds(now - state.start_time) / 30);
@@ -135,7 +133,7 @@ void Admission::update(const std::function<std::vector<IngressStream*>()>& list_
     }
   }
   // Streams that yield can saturate a stage, but not raise its load above 1.
-  const double excess_bytes = pipeline_load > 1 ? live_backlog_bytes : overdue_backlog_bytes;
+  const double excess_bytes = pipeline_load > 1 ? live_backlog_bytes : 0;
   const double max_backlog_s = reroute_time_ > now - kReplayTime ? kReplayOverloadBacklogS : kOverloadBacklogS;
   update_byte_rate_limit(pipeline_load > kSaturatedLoad && excess_bytes > max_backlog_s * delivered_byte_rate);
   if (byte_rate_limit_) {

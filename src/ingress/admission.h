@@ -23,9 +23,7 @@ class Admission {
   std::string_view check_new_stream(const std::string& tenant) const;
   std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled) const;
 
-  void record_refused_stream() { retry_end_time_ = context_.loop.get_time() + kMaxRetryTime; }
-  /// A stream that opens now may have been refused, and its tap has kept the traffic since.
-  bool has_recently_refused_stream() const { return context_.loop.get_time() < retry_end_time_; }
+  bool is_capacity_short() const { return byte_rate_limit_.has_value(); }
 
   /// The stream has no backlog, and no chunk was admitted for seconds. An overload does not refuse its next one (P3).
   bool is_starved(const IngressStream& stream) const;
@@ -37,9 +35,6 @@ class Admission {
   void update(const std::function<std::vector<IngressStream*>()>& list_streams);
 
  private:
-  /// Several retry delays of a busy reply.
-  static constexpr Duration kMaxRetryTime = 1s;
-
   /// Zero unless this shard's CPU is the bottleneck. The backlog is then at the taps, where it cannot be measured.
   Duration get_saturation_time() const { return context_.loop.get_time() - unsaturated_time_; }
   void update_byte_rate_limit(bool is_stage_overloaded);
@@ -59,7 +54,6 @@ class Admission {
   /// Set from the start of an overload until no stream is refused.
   std::optional<double> byte_rate_limit_;
   TimePoint overload_time_;
-  TimePoint retry_end_time_;
   std::optional<TimePoint> reroute_time_;
   TimePoint unsaturated_time_ = context_.loop.get_time();
   bool has_saturated_shard_ = false;

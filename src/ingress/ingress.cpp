@@ -1,7 +1,6 @@
 #include "ingress/ingress.h"
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 #include <set>
 
@@ -16,10 +15,6 @@ constexpr uint64_t kMaintenanceGroupCount = 40;
 constexpr uint64_t kAdmissionIntervalCount = 10;
 /// A log of version 0.1.0 can have a million finished streams to pack.
 constexpr size_t kMaxPackCount = 512;
-/// After a failover, the backlog of its streams yields for this long to the streams that it has spared (P3), except in
-/// one of kCatchUpTurnInterval turns. See journal/slow-holders.md.
-constexpr Duration kCatchUpTime = 10s;
-constexpr uint64_t kCatchUpTurnInterval = 5;
 constexpr double kMaxQuarantinesPerSecond = 1;
 /// Several heartbeats.
 constexpr Duration kImpairmentReportTime = 1s;
@@ -89,11 +84,7 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
                            }}),
       streams_by_partition_(is_primary_.size()),
       retry_task_(context.loop, [this] { retry_opening_sessions(); }),
-      map_subscription_(context.map,
-                        [this] {
-                          record_failovers();
-                          retry_task_.schedule();
-                        }),
+      map_subscription_(context.map, [this] { retry_task_.schedule(); }),
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
   log.set_handler(*this);
   maintenance_timer_.start_after(kMaintenanceInterval);
@@ -324,28 +315,7 @@ void Ingress::resume_writers(size_t max_retry_count) {
     route.read_feedback();
     return is_writable;
   });
-  std::array lists{&unwritable_sessions_, &catching_up_sessions_};
-  if (++resume_count_ % kCatchUpTurnInterval == 0) {
-    std::ranges::reverse(lists);
-  }
-  for (WaitList<TapSession>* sessions : lists) {
-    sessions->drain_while_ready(max_retry_count, [](TapSession& session) { return session.read_items(); });
-  }
-}
-
-void Ingress::record_failovers() {
-  const TimePoint now = context_.loop.get_time();
-  const std::vector<PartitionInfo>& partitions = context_.map.get().ingress_partitions;
-  if (now >= catch_up_end_time_) {
-    has_failover_.assign(partitions.size(), false);
-  }
-  for (size_t id = 0; id < partitions.size() && routing_.is_recovery_paced; ++id) {
-    // A planned move keeps a complete backup.
-    if (partitions[id].get_primary() == context_.id && !partitions[id].has_complete_backup()) {
-      has_failover_[id] = true;
-      catch_up_end_time_ = now + kCatchUpTime;
-    }
-  }
+  unwritable_sessions_.drain_while_ready(max_retry_count, [](TapSession& session) { return session.read_items(); });
 }
 
 void Ingress::retry_opening_sessions() {

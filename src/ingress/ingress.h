@@ -57,9 +57,6 @@ class Ingress final : public Role, LogHandler {
   void report_unreachable_from_sink();
 
   bool is_primary(PartitionId partition) const { return is_primary_[partition]; }
-  bool has_recent_failover(PartitionId partition) const {
-    return context_.loop.get_time() < catch_up_end_time_ && has_failover_[partition];
-  }
   StreamEpoch create_stream_epoch(PartitionId partition) { return {log_.get_epoch(partition), ++epoch_counter_}; }
   uint64_t get_backlog_bytes(const std::string& tenant) const {
     const auto usage = tenant_usages_.find(tenant);
@@ -73,9 +70,8 @@ class Ingress final : public Role, LogHandler {
   IngressStream* create_stream(PartitionId partition, const StreamRecord& record);
 
   void retry_when_acquired(TapSession& session) { opening_sessions_.push(session); }
-  void retry_when_writable(TapSession& session) {
-    (session.is_catching_up() ? catching_up_sessions_ : unwritable_sessions_).push(session);
-  }
+  void retry_when_writable(TapSession& session) { unwritable_sessions_.push(session); }
+  void charge_log_write(TapSession& session, size_t byte_count) { unwritable_sessions_.charge(session, byte_count); }
   void retry_when_writable(IngressRoute& route) { unwritable_routes_.push(route); }
   void remove_session(uint64_t id) { sessions_.erase(id); }
 
@@ -102,7 +98,6 @@ class Ingress final : public Role, LogHandler {
   void handle_suspect_call(const SuspectCallReport& report, ChannelReceiver& channel);
   void list_finished_streams(FinishedStreamsQuery query, ChannelReceiver& channel);
   void retry_opening_sessions();
-  void record_failovers();
   void resume_writers(size_t max_retry_count);
   void run_maintenance();
   void report_slow_hop(const RouteReset& reset);
@@ -125,10 +120,6 @@ class Ingress final : public Role, LogHandler {
   uint64_t epoch_counter_ = 0;
   uint64_t next_id_ = 0;
   uint64_t maintenance_count_ = 0;
-  uint64_t resume_count_ = 0;
-  /// The partitions that have lost a holder, until catch_up_end_time_.
-  std::vector<bool> has_failover_;
-  TimePoint catch_up_end_time_;
   std::vector<bool> is_primary_;
   NodeSelector selector_;
   Admission admission_;
@@ -140,9 +131,7 @@ class Ingress final : public Role, LogHandler {
   AcceptedLinks feedback_links_;
 
   WaitList<TapSession> opening_sessions_;
-  WaitList<TapSession> unwritable_sessions_;
-  /// Like unwritable_sessions_, to which they yield.
-  WaitList<TapSession> catching_up_sessions_;
+  FairScheduler<TapSession> unwritable_sessions_{kLoadControl.min_excess_percent};
   WaitList<IngressRoute> unwritable_routes_;
   WaitList<StreamLog> unwritten_records_;
   std::map<uint64_t, std::unique_ptr<TapSession>> sessions_;

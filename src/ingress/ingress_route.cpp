@@ -42,8 +42,9 @@ void IngressRoute::attach(std::unique_ptr<ChannelReceiver> feedback) {
   feedback_ = std::move(feedback);
   feedback_->set_handler(*this);
   record_progress();
-  output_->set_traffic_class(stream_.get_traffic_class());
-  output_->send(RestoreBegin{});
+  const RestoreBegin begin = stream_.make_restore_begin();
+  output_->set_share(begin.share);
+  output_->send(begin);
   send_accept_mark();
   send_sections();
 }
@@ -88,7 +89,7 @@ bool IngressRoute::begin_section() {
     return true;
   }
   const ChunkBegin begin = stream_.make_chunk_begin(*chunk);
-  output_->set_traffic_class(stream_.get_traffic_class());
+  output_->set_share(begin.share);
   output_->send(begin);
   section_ = ChunkBegin::kType;
   section_bytes_ = begin.chunk.is_quarantined ? 0 : begin.chunk.byte_count;

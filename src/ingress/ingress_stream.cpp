@@ -9,15 +9,6 @@
 #include "ingress/ingress.h"
 
 namespace eagerpipe {
-namespace {
-
-/// A recovering stream has caught up when it forwards a chunk this young, and none in flight is older than the second.
-constexpr Duration kCaughtUpAge = 50ms;
-constexpr Duration kCaughtUpLatency = 300ms;
-/// A tap's backlog arrives as young chunks, so ingress cannot see its end.
-constexpr Duration kTapCatchUpTime = 5s;
-
-}  // namespace
 
 IngressStream::IngressStream(Ingress& ingress, PartitionId partition, uint64_t id)
     : admission{.start_time = ingress.get_context().loop.get_time(),
@@ -53,6 +44,7 @@ void IngressStream::recover() {
   admission.byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
   // Otherwise the stream would look far above its established rate until its next chunk.
   admission.established_byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
+  rate_.restore_rate(hint.byte_rate, get_context().loop.get_time());
   // After a planned swap the former primary is the backup, and the few moved streams need not yield.
   is_recovering_ = !partition.has_complete_backup();
   tap_wait_time_ = {};
@@ -171,6 +163,7 @@ bool IngressStream::begin_chunk(const ChunkHeader& header) {
   }
   const TimePoint now = get_context().loop.get_time();
   admission.chunk_time = now;
+  rate_.record_arrival(header.chunk.byte_count, now);
   admission.byte_rate.add(header.chunk.byte_count, now);
   admission.established_byte_rate.add(header.chunk.byte_count, now);
   update_tenant_usage();
@@ -230,36 +223,46 @@ void IngressStream::update_tenant_usage() {
   tenant_usage_->retained_bytes += retained_bytes - std::exchange(charged_retained_bytes_, retained_bytes);
 }
 
-void IngressStream::expect_tap_backlog() {
-  tap_catch_up_time_ = get_context().loop.get_time() + kTapCatchUpTime;
-}
-
-bool IngressStream::has_caught_up(const StoredChunk& chunk) const {
-  const TimePoint now = get_context().loop.get_time();
+bool IngressStream::has_caught_up() const {
   const StoredChunk* oldest = log_.find_chunk(result_count_);
   // Until the first result after a reroute, a young chunk waits behind the replay.
-  return !routes_.has_failed_since_result() && now - chunk.arrival_time <= kCaughtUpAge &&
-         (oldest == nullptr || now - oldest->arrival_time <= kCaughtUpLatency);
+  return !routes_.has_failed_since_result() &&
+         (oldest == nullptr || get_context().loop.get_time() - oldest->arrival_time <= kLoadControl.max_backlog_time);
+}
+
+uint64_t IngressStream::get_replay_bytes() const {
+  const Checkpoint& checkpoint = log_.get_checkpoint();
+  return checkpoint.byte_count + log_.get_appended_position().byte_count - checkpoint.position.byte_count -
+         get_backlog_bytes();
+}
+
+uint32_t IngressStream::compute_weight(uint64_t byte_count) const {
+  const double byte_rate = std::max(rate_.get_established_rate(),
+                                    static_cast<double>(byte_count) / to_seconds(kLoadControl.max_replay_time));
+  return ingress_.get_routing_settings().is_recovery_paced && byte_rate < TrafficShare::kMaxWeight
+             ? static_cast<uint32_t>(byte_rate)
+             : TrafficShare::kMaxWeight;
+}
+
+RestoreBegin IngressStream::make_restore_begin() {
+  rate_.begin_replay(get_context().loop.get_time());
+  return {{compute_weight(get_replay_bytes()), is_recovering_ && ingress_.get_routing_settings().is_recovery_paced}};
 }
 
 ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
-  is_recovering_ = is_recovering_ && !has_caught_up(chunk);
-  // Links report only the delay of live traffic, so a backlog that keeps growing must become live.
-  const ReplicatedLog& log = ingress_.get_log();
-  if (is_catch_up_overdue(get_context().loop.get_time()) &&
-      (has_caught_up(chunk) || log.get_used_bytes() > log.get_capacity_bytes() / 2)) {
-    tap_catch_up_time_.reset();
+  const TimePoint now = get_context().loop.get_time();
+  ChunkBegin begin{.chunk = chunk.header.chunk};
+  if (now - chunk.arrival_time <= kLoadControl.max_log_delay && (!is_recovering_ || has_caught_up())) {
+    is_recovering_ = false;
+    rate_.record_prompt_chunk(ingress_.get_admission().is_capacity_short(), now);
+  } else if (ingress_.get_routing_settings().is_recovery_paced) {
+    begin.share.is_excess = !rate_.take_live_bytes(begin.chunk.byte_count, now);
   }
-  ChunkBegin begin{.chunk = chunk.header.chunk, .is_recovery = get_traffic_class() == TrafficClass::kRecovery};
+  begin.share.weight = compute_weight(
+      begin.chunk.byte_count +
+      (routes_.has_failed_since_result() || begin.chunk.sequence < result_count_ ? get_replay_bytes() : 0));
   begin.chunk.is_quarantined = log_.is_quarantined(begin.chunk.sequence);
   return begin;
-}
-
-TrafficClass IngressStream::get_traffic_class() const {
-  // The backlog of a refused stream must not delay the admitted ones.
-  const bool is_yielding = admission.refused_byte_rate || tap_catch_up_time_ ||
-                           (is_recovering_ && ingress_.get_routing_settings().is_recovery_paced);
-  return is_yielding ? TrafficClass::kRecovery : TrafficClass::kLive;
 }
 
 bool IngressStream::is_held(uint64_t sequence) const {

@@ -7,6 +7,7 @@
 #include "ingress/forward_cache.h"
 #include "ingress/route_controller.h"
 #include "ingress/stream_log.h"
+#include "ingress/stream_rate.h"
 
 namespace eagerpipe {
 
@@ -73,8 +74,6 @@ class IngressStream {
   bool begin_chunk(const ChunkHeader& header);
   void append_fragment(const Slice& fragment);
   void abandon_chunk();
-  /// The stream yields to live ones until the traffic that its tap has kept is processed.
-  void expect_tap_backlog();
   void record_tap_wait(TimePoint start_time) { tap_wait_time_ = std::min(tap_wait_time_, start_time); }
 
   // For the route and its controller.
@@ -88,8 +87,8 @@ class IngressStream {
   /// Follows each change of the log or of the result count.
   void update_tenant_usage();
   void begin_recovery() { is_recovering_ = true; }
+  RestoreBegin make_restore_begin();
   ChunkBegin make_chunk_begin(const StoredChunk& chunk);
-  TrafficClass get_traffic_class() const;
   /// The route must not begin chunk `sequence` yet.
   bool is_held(uint64_t sequence) const;
 
@@ -100,8 +99,9 @@ class IngressStream {
   /// The appended bytes without a result.
   uint64_t get_backlog_bytes() const;
   bool is_recovering() const { return is_recovering_; }
-  /// The stream still yields, although its tap should have caught up.
-  bool is_catch_up_overdue(TimePoint now) const { return tap_catch_up_time_ && now >= *tap_catch_up_time_; }
+  double get_byte_rate() const { return rate_.get_recent_rate(get_context().loop.get_time()); }
+  /// The established rate, or more if `byte_count` bytes before the next result would otherwise stall the stream (P3).
+  uint32_t compute_weight(uint64_t byte_count) const;
   /// How long an accepted chunk has waited without any new result.
   Duration get_stall_time() const;
   /// Recovery slots go to the stream for which this is earliest.
@@ -110,8 +110,9 @@ class IngressStream {
   StreamAdmission admission;
 
  private:
-  /// `chunk` is about to be forwarded.
-  bool has_caught_up(const StoredChunk& chunk) const;
+  bool has_caught_up() const;
+  /// The size of the checkpoint and of the later chunks that have a result.
+  uint64_t get_replay_bytes() const;
   void append_last_chunk();
 
   Ingress& ingress_;
@@ -128,8 +129,7 @@ class IngressStream {
   /// When a chunk first waited outside the log since the last result. It is zero for a stream from another primary,
   /// whose tap has waited for an unknown time.
   TimePoint tap_wait_time_ = TimePoint::max();
-  /// Set while the stream yields because of its tap's backlog, which lasts at least until then.
-  std::optional<TimePoint> tap_catch_up_time_;
+  StreamRate rate_;
   std::shared_ptr<TenantUsage> tenant_usage_;
   /// This stream's parts of the sums in tenant_usage_.
   uint64_t charged_backlog_bytes_ = 0;

@@ -38,7 +38,7 @@ TapSession::TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelRec
 void TapSession::on_readable() {
   prefetch_bytes(stream_, sizeof(IngressStream));
   // A waiting session keeps its position in the queue.
-  if (!is_linked()) {
+  if (!is_linked() && !is_queued()) {
     read_items();
   }
 }
@@ -131,7 +131,6 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
   std::string_view reason = ingress_.get_log_admission().check_new_stream(ingress_.get_backlog_bytes(request.tenant));
   reason = reason.empty() ? ingress_.get_admission().check_new_stream(request.tenant) : reason;
   if (!reason.empty()) {
-    ingress_.get_admission().record_refused_stream();
     return reply_busy(0, reason);
   }
   if (!ingress_.get_log().is_writable(partition)) {
@@ -149,9 +148,6 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
     return reply_busy(0, kLogFullReason);
   }
   stream_->set_tap(this);
-  if (ingress_.get_admission().has_recently_refused_stream()) {
-    stream_->expect_tap_backlog();
-  }
   if (previous != nullptr) {
     previous->close();
   }
@@ -207,7 +203,6 @@ void TapSession::handle_commit() {
     reply_opened(log, false);
   } else if (is_opened_ && position.next_sequence > acknowledged_count_) {
     channel_->reply(ChunksAccepted{position.next_sequence});
-    is_catching_up_ = ingress_.has_recent_failover(log.get_partition());
   }
   acknowledged_count_ = position.next_sequence;
 }
@@ -250,6 +245,7 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header) {
     return reply_busy(chunk.sequence, kLogFullReason);
   }
   is_discarding_ = false;
+  set_share({.weight = stream_->compute_weight(chunk.byte_count)});
   ++ingress_.get_counters().chunk_count;
   return Outcome::kHandled;
 }
@@ -265,6 +261,7 @@ TapSession::Outcome TapSession::append_data(const Slice& data) {
     return wait_until_writable();
   }
   stream_->append_fragment(data);
+  ingress_.charge_log_write(*this, data.size());
   ingress_.get_counters().received_bytes += data.size();
   return Outcome::kHandled;
 }

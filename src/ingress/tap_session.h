@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/containers.h"
+#include "base/fair_scheduler.h"
 #include "protocol/tap_messages.h"
 #include "transport/link.h"
 
@@ -15,7 +16,7 @@ class IngressStream;
 class StreamLog;
 
 /// One channel from a tap: validates what it sends, passes it to the stream, and replies.
-class TapSession final : public WaitListHook<>, ReceiverHandler {
+class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler {
  public:
   TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel, std::string permitted_tenant);
 
@@ -23,8 +24,6 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   bool read_items();
   /// Called when an entry of the stream has committed.
   void handle_commit();
-  /// Its partition has recently lost a holder, and a chunk was accepted since, which has ended the stall.
-  bool is_catching_up() const { return is_catching_up_; }
 
   // These destroy this session.
   /// The tap does not retry.
@@ -60,7 +59,6 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   IngressStream* stream_ = nullptr;
   bool is_opened_ = false;
   bool is_exclusive_ = false;
-  bool is_catching_up_ = false;
   /// The other tap that has last asked for this session's stream.
   uint64_t successor_tap_id_ = 0;
   /// From a busy reply until the refused chunk is sent again.

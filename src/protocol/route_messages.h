@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/traffic_share.h"
 #include "eagerpipe/serialization.h"
 #include "eagerpipe/stream.h"
 
@@ -81,8 +82,12 @@ struct RouteOpen {
 struct RestoreBegin {
   static constexpr uint8_t kType = 2;
 
+  TrafficShare share;
+
   template <class Archive>
-  void serialize(Archive& /*archive*/) {}
+  void serialize(Archive& archive) {
+    archive(share);
+  }
 };
 
 /// The data is the chunk, or the previous stage's output for it.
@@ -90,12 +95,12 @@ struct ChunkBegin {
   static constexpr uint8_t kType = 3;
 
   ChunkInfo chunk;
-  /// The stream is catching up after a failure, and yields to others.
-  bool is_recovery = false;
+  /// Each hop schedules the route with it, until the next chunk.
+  TrafficShare share;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(chunk, is_recovery);
+    archive(chunk, share);
   }
 };
 

@@ -16,7 +16,7 @@ EntryChannel::EntryChannel(TransferContext& context, Link& link, TrafficClass tr
       is_backfill_(is_backfill),
       on_closed_(std::move(on_closed)),
       sender_(link.open_channel(context.next_writer++, *this)) {
-  sender_->set_traffic_class(traffic_class);
+  sender_->set_share({.is_excess = traffic_class == TrafficClass::kExcess});
 }
 
 EntryChannel::~EntryChannel() {

@@ -60,7 +60,7 @@ class MappedLogShard final : public LogShard {
     table_ = table;
     store_.ensure_partition_count(get_assignments().size());
     primary_.emplace(context, store_, steps_, get_assignments().size(),
-                     routing.is_recovery_paced ? TrafficClass::kRecovery : TrafficClass::kLive);
+                     routing.is_recovery_paced ? TrafficClass::kExcess : TrafficClass::kLive);
     restorer_.emplace(context, store_, steps_, table);
     restore_source_.emplace(context, store_, steps_);
     follower_.emplace(context, store_, steps_, *restorer_, table);

@@ -25,7 +25,7 @@ class ProbeLink : public LinkHandler, private SenderHandler, private ReceiverHan
     link_ = std::move(link);
     link_->set_handler(*this);
     sender_ = link_->open_channel(0, *this);
-    sender_->set_traffic_class(TrafficClass::kRecovery);
+    sender_->set_share({.is_excess = true});
   }
 
   ChannelSender& get_sender() { return *sender_; }

@@ -44,7 +44,7 @@ class StoringSender final : public ChannelSender, SenderHandler {
 
   size_t get_writable_bytes() override { return queue_.is_full() ? 0 : BufferPool::kMaxBufferBytes; }
   void send_data(const Slice& data) override { queue_.push(kDataType, data); }
-  void set_traffic_class(TrafficClass traffic_class) override { channel_->set_traffic_class(traffic_class); }
+  void set_share(TrafficShare share) override { channel_->set_share(share); }
 
   void send_message(MessageType type, ByteView body) override {
     queue_.push(type, pool_.copy(Reserve::kForward, body));

@@ -15,6 +15,7 @@
 #include "base/buffer_pool.h"
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "base/traffic_share.h"
 #include "eagerpipe/serialization.h"
 
 namespace eagerpipe {
@@ -34,12 +35,6 @@ ByteView encode_temporary(const Message& message) {
   writer(message);
   return bytes;
 }
-
-enum class TrafficClass : uint8_t {
-  kLive,
-  /// Replay and backfill: yields to live traffic, but keeps a minimum share.
-  kRecovery,
-};
 
 class SenderHandler {
  public:
@@ -70,7 +65,8 @@ class ChannelSender {
     body.insert(body.end(), payload.data(), payload.data() + payload.size());
     send_message(type, body);
   }
-  virtual void set_traffic_class(TrafficClass traffic_class) = 0;
+  /// Takes effect at the channel's next turn.
+  virtual void set_share(TrafficShare share) = 0;
 
   template <class Message>
   void send(const Message& message) {

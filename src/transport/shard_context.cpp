@@ -47,7 +47,7 @@ void RecoveryPacer::record_sent(TrafficClass traffic_class, size_t bytes) {
   if (limited_tick_count_ == 0) {
     return;
   }
-  if (traffic_class == TrafficClass::kRecovery) {
+  if (traffic_class == TrafficClass::kExcess) {
     allowance_bytes_ -= static_cast<int64_t>(bytes);
   } else {
     const uint64_t earned_bytes = bytes * settings_.recovery_max_percent / (100 - settings_.recovery_max_percent);

@@ -26,10 +26,6 @@ size_t SectionRunner::run(ChannelReceiver& input, TurnOutput& output, size_t max
       write_deferred_output(output);
     } else if (const ChannelItem* item = input.peek(); item == nullptr) {
       break;
-    } else if (starts_recovery(*item)) {
-      // The scheduler chose this turn for a live stream.
-      chunk_.is_recovery = true;
-      break;
     } else {
       size = handle_item(input, output, max_input_bytes - input_bytes);
     }
@@ -53,11 +49,6 @@ size_t SectionRunner::handle_item(ChannelReceiver& input, TurnOutput& output, si
   return 0;
 }
 
-bool SectionRunner::starts_recovery(const ChannelItem& message) const {
-  return message.type == ChunkBegin::kType && !chunk_.is_recovery &&
-         decode<ChunkBegin>(message.bytes.get_bytes()).is_recovery;
-}
-
 void SectionRunner::begin_section(ChannelReceiver& input, TurnOutput& output) {
   const ChannelItem& message = *input.peek();
   if (section_ != kDataType || has_begun_restore_ == (message.type == RestoreBegin::kType)) {
@@ -68,6 +59,8 @@ void SectionRunner::begin_section(ChannelReceiver& input, TurnOutput& output) {
   if (section_ == ChunkBegin::kType) {
     chunk_ = decode<ChunkBegin>(message.bytes.get_bytes());
     chunk_byte_count_ += chunk_.chunk.byte_count;
+  } else if (section_ == RestoreBegin::kType) {
+    chunk_.share = decode<RestoreBegin>(message.bytes.get_bytes()).share;
   }
   output.add_message(message);
   input.consume(message.bytes.size());

@@ -36,7 +36,6 @@ class SectionRunner {
   size_t call_stage(StageMethod method, ByteView bytes, ChannelReceiver& input, TurnOutput& output);
   size_t complete_call(uint64_t return_value, ChannelReceiver& input, TurnOutput& output);
 
-  bool starts_recovery(const ChannelItem& message) const;
   void begin_section(ChannelReceiver& input, TurnOutput& output);
   void end_section(ChannelReceiver& input, TurnOutput& output);
   void make_last_call(ChannelReceiver& input, TurnOutput& output);

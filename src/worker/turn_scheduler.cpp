@@ -13,16 +13,6 @@ constexpr size_t kMaxTurnBytes = 256U << 10;
 constexpr int kMaxTurnsPerIteration = 256;
 /// A shorter idle cost is carried over to later turns, because a timer would take longer.
 constexpr Duration kMinOccupation = 50us;
-/// While live routes are ready, they get this many times the recovering routes' time.
-constexpr int kLiveWeight = 4;
-/// Streams that catch up become live, so with a fixed share the live routes would outgrow theirs (P3). Once they have
-/// had a backlog for this long, the recovering routes keep only enough to deliver a result every few seconds.
-constexpr Duration kMaxLiveBacklogTime = 100ms;
-constexpr int kBackloggedLiveWeight = 19;
-constexpr Duration kMaxRecoveryDebt = 50ms;
-/// A round gives each recovering route about one chunk, up to this. With equal bytes, a stream with large chunks would
-/// get no result until hundreds of others had drained their backlog (P3).
-constexpr size_t kMaxRoundBytes = 1U << 20;
 
 }  // namespace
 
@@ -36,17 +26,11 @@ TurnScheduler::TurnScheduler(const ShardContext& context)
       }) {}
 
 void TurnScheduler::schedule(WorkerRoute& route) {
-  if (route.is_linked() || &route == current_route_) {
+  if (route.is_queued() || &route == current_route_) {
     return;
   }
   route.ready_time = context_.loop.get_time();
-  if (!route.get_runner().get_chunk().is_recovery) {
-    live_routes_.push(route);
-  } else if (route.round_bytes > 0) {
-    recovering_routes_.push_front(route);
-  } else {
-    recovering_routes_.push(route);
-  }
+  routes_.push(route);
   task_.schedule();
 }
 
@@ -58,22 +42,17 @@ void TurnScheduler::cancel(const WorkerRoute& route) {
 }
 
 WorkerRoute* TurnScheduler::pop_route() {
-  if (live_routes_.empty()) {
+  if (routes_.peek(TrafficClass::kLive) == nullptr) {
     live_saturation_start_.reset();
   } else if (!live_saturation_start_) {
     live_saturation_start_ = context_.loop.get_time();
   }
-  is_recovery_turn_ = !recovering_routes_.empty() && (recovery_debt_ == 0s || live_routes_.empty());
-  if (is_recovery_turn_) {
-    return &recovering_routes_.pop();
+  WorkerRoute* const route = routes_.pop();
+  if (route != nullptr && route->get_turn_class() == TrafficClass::kLive) {
+    wait_time_ += context_.loop.get_time() - route->ready_time;
+    ++wait_count_;
   }
-  if (live_routes_.empty()) {
-    return nullptr;
-  }
-  WorkerRoute& route = live_routes_.pop();
-  wait_time_ += context_.loop.get_time() - route.ready_time;
-  ++wait_count_;
-  return &route;
+  return route;
 }
 
 void TurnScheduler::run_turns() {
@@ -115,16 +94,8 @@ void TurnScheduler::run_turn(WorkerRoute& route) {
   }
   const Duration cost = end - start + idle_cost;
   busy_time_ += cost;
-  const int live_weight = get_live_saturation_time() > kMaxLiveBacklogTime ? kBackloggedLiveWeight : kLiveWeight;
-  // The minimum makes the shares hold when the clock is too coarse to measure a turn.
-  const Duration charge = std::max<Duration>(cost, 1us) * (is_recovery_turn_ ? live_weight : -1);
-  recovery_debt_ = std::clamp<Duration>(recovery_debt_ + charge, 0s, kMaxRecoveryDebt);
+  routes_.charge(route, *input_bytes);
   input_bytes_ += *input_bytes;
-  route.round_bytes += *input_bytes;
-  if (!is_recovery_turn_ || *input_bytes == 0 ||
-      route.round_bytes >= std::min<size_t>(route.get_runner().get_chunk().chunk.byte_count, kMaxRoundBytes)) {
-    route.round_bytes = 0;
-  }
   new_turn_time_ += end - start;
   new_idle_cost_ += idle_cost;
   recent_seconds_ = recent_seconds_ * 0.99 + to_seconds(cost);

@@ -3,13 +3,14 @@
 #include <string>
 #include <vector>
 
-#include "base/containers.h"
+#include "base/fair_scheduler.h"
+#include "base/load_control.h"
 #include "base/rate_meter.h"
 #include "worker/worker_route.h"
 
 namespace eagerpipe {
 
-/// Gives the ready routes short turns on the stage, round robin, and measures the stage's load. It yields to the event
+/// Gives the ready routes short turns on the stage by share, and measures the stage's load. It yields to the event
 /// loop often, so that output leaves while a chunk is still being computed.
 class TurnScheduler {
  public:
@@ -38,7 +39,7 @@ class TurnScheduler {
   Duration take_queue_delay();
   /// For how long some route has been ready without interruption.
   Duration get_saturation_time() const { return get_time_since(saturation_start_); }
-  /// The same for the routes that are not recovering.
+  /// The same for the routes with live traffic.
   Duration get_live_saturation_time() const { return get_time_since(live_saturation_start_); }
 
  private:
@@ -53,11 +54,7 @@ class TurnScheduler {
 
   const ShardContext& context_;
   TurnOutput output_;
-  WaitList<WorkerRoute> live_routes_;
-  WaitList<WorkerRoute> recovering_routes_;
-  bool is_recovery_turn_ = false;
-  /// The time that live routes may use before a recovering route's next turn.
-  Duration recovery_debt_{};
+  FairScheduler<WorkerRoute> routes_{kLoadControl.min_excess_percent};
   /// The route whose output waits for the end of its turn.
   WorkerRoute* current_route_ = nullptr;
 

@@ -111,6 +111,7 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
   try {
     const uint64_t previous_byte_count = runner_->get_chunk_byte_count();
     const size_t input_bytes = runner_->run(*input_, output, max_input_bytes);
+    set_share(runner_->get_chunk().share);
     if (const auto chunk_bytes = static_cast<double>(runner_->get_chunk_byte_count() - previous_byte_count)) {
       byte_rate_.add(chunk_bytes, worker_.get_context().loop.get_time());
       recent_byte_rate_.add(chunk_bytes, worker_.get_context().loop.get_time());
@@ -142,7 +143,7 @@ void WorkerRoute::fail_route(const CallError& error) {
 }
 
 void WorkerRoute::finish_turn(TurnOutput& output) {
-  output_->set_traffic_class(runner_->get_chunk().is_recovery ? TrafficClass::kRecovery : TrafficClass::kLive);
+  output_->set_share(get_share());
   output.send_to(*output_);
   if (runner_->is_ready(*input_)) {
     worker_.schedule(*this);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/containers.h"
+#include "base/fair_scheduler.h"
 #include "base/rate_meter.h"
 #include "worker/section_runner.h"
 
@@ -13,7 +14,7 @@ class Worker;
 
 /// One route's passage through this shard: its two channels and its stage state. It is in the worker's list of routes
 /// that wait for a next hop, or in a run queue, or waits for input or credit.
-class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
+class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandler, SenderHandler {
  public:
   WorkerRoute(Worker& worker, uint64_t id, std::unique_ptr<ChannelReceiver> input);
 
@@ -44,8 +45,7 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   double get_recent_byte_rate(TimePoint now) const { return recent_byte_rate_.get_rate(now); }
   /// The recent rate, or for a recovering stream the rate at which its tap sent when the route opened.
   double get_offered_byte_rate(TimePoint now) const {
-    return runner_ && runner_->get_chunk().is_recovery && open_.byte_rate > 0 ? open_.byte_rate
-                                                                              : get_recent_byte_rate(now);
+    return get_share().is_excess && open_.byte_rate > 0 ? open_.byte_rate : get_recent_byte_rate(now);
   }
   /// Whether the route has just opened, and carries several times the rate for which its hops were chosen.
   bool was_underestimated(TimePoint now) const;
@@ -54,8 +54,6 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
 
   /// When the route last entered a run queue.
   TimePoint ready_time;
-  /// A recovering route's input in the scheduler's current round; 0 once it has had its share.
-  size_t round_bytes = 0;
 
  private:
   void on_readable() override;

@@ -34,7 +34,7 @@ class RecordingSender final : public ChannelSender {
   size_t get_writable_bytes() override { return kTurnBytes; }
   void send_data(const Slice& data) override { text.append(data.data(), data.data() + data.size()); }
   void send_message(MessageType type, ByteView /*body*/) override { text += "<" + std::to_string(type) + ">"; }
-  void set_traffic_class(TrafficClass /*traffic_class*/) override {}
+  void set_share(TrafficShare /*share*/) override {}
 
   std::string text;
 };
@@ -211,17 +211,14 @@ TEST_P(LocalSectionRunnerTest, PublishesCallAndEndsTurnThatTheWatchdogHasSampled
   EXPECT_FALSE(slot.take_sample());
 }
 
-TEST_P(LocalSectionRunnerTest, EndsTurnOnlyWhereLiveChunksChangeToRecovery) {
-  script.begin_chunk = [](const ChunkInfo& chunk, StageOutput& output) {
-    output.write(to_bytes(std::to_string(chunk.sequence)));
-  };
-  add_section(RestoreBegin{});
-  for (uint64_t sequence = 0; sequence < 4; ++sequence) {
-    add_section(ChunkBegin{.chunk = {.sequence = sequence}, .is_recovery = sequence == 2});
-  }
-  EXPECT_EQ(run_turn(), "<2><5><3>0<5><3>1<5>");
-  EXPECT_EQ(run_turn(), "<3>2<5><3>3<5>");
-  EXPECT_FALSE(runner->get_chunk().is_recovery);
+TEST_P(LocalSectionRunnerTest, TakesItsShareFromTheRestoreAndThenFromEachChunk) {
+  add_section(RestoreBegin{{.weight = 5, .is_excess = true}});
+  run_turn();
+  EXPECT_TRUE(runner->get_chunk().share.is_excess);
+  add_section(ChunkBegin{.share = {.weight = 7}});
+  run_turn();
+  EXPECT_FALSE(runner->get_chunk().share.is_excess);
+  EXPECT_EQ(runner->get_chunk().share.weight, 7);
 }
 
 INSTANTIATE_TEST_SUITE_P(InNode, LocalSectionRunnerTest, testing::Values(false));
