@@ -117,6 +117,29 @@ Report describe_roles(const RunAnalysis& run) {
   return roles;
 }
 
+Report describe_machines(const History& history) {
+  Report machines = Report::array();
+  for (const MachineRecord& machine : history.machines) {
+    machines.push_back({{"host", machine.host},
+                        {"tcp_mbit_s", to_json(machine.tcp_mbit_s)},
+                        {"synced_write_mb_s", to_json(machine.synced_write_mb_s)}});
+  }
+  return machines;
+}
+
+/// By node: the mean number of cores that the hypervisor withheld from its machine.
+Report compute_steal_cores(const History& history) {
+  Report cores = Report::object();
+  for (const NodeRecord& node : history.nodes) {
+    if (node.samples.size() > 1) {
+      const NodeSample& first = node.samples.front();
+      const NodeSample& last = node.samples.back();
+      cores[node.name] = to_json((last.steal_s - first.steal_s) / (last.time_s - first.time_s));
+    }
+  }
+  return cores;
+}
+
 Report describe_traffic(const History& history) {
   const auto divide = [&](uint64_t TrafficCounters::*counter, uint64_t TrafficCounters::*base, double unit = 1) {
     return to_json(unit * (history.traffic.*counter - history.warmup_traffic.*counter) /
@@ -203,6 +226,7 @@ Report create_report(const History& history) {
           {"invalid_reasons", invalid_reasons},
           {"failure_reasons", failure_reasons},
           {"storage", run.scenario.uses_tmpfs ? "tmpfs" : "disk"},
+          {"tls", history.is_tls_enabled},
           {"settings", history.settings},
           {"remote_host_count", history.remote_host_count},
           {"clock_error_ms", to_json(history.clock_error_s * 1e3)},
@@ -214,6 +238,8 @@ Report create_report(const History& history) {
           {"stream_errors", list_stream_errors(run)},
           {"cores", compute_cores_by_role(run)},
           {"roles", describe_roles(run)},
+          {"machines", describe_machines(history)},
+          {"steal_cores", compute_steal_cores(history)},
           {"generator", generator},
           {"traffic", describe_traffic(history)},
           {"chunk_timeline", create_chunk_timeline(run)},

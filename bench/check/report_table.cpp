@@ -49,6 +49,27 @@ std::string format_metrics(const Report& metrics) {
   return format_section(std::move(rows));
 }
 
+std::string format_machines(const Report& report) {
+  std::map<std::string, std::vector<Report>> columns;
+  for (const Report& machine : report["machines"]) {
+    for (const char* key : {"tcp_mbit_s", "synced_write_mb_s"}) {
+      columns[key].push_back(machine[key]);
+    }
+  }
+  for (const Report& cores : report["steal_cores"]) {
+    columns["steal_cores"].push_back(cores);
+  }
+  std::vector<TableRow> rows = {{"machines", "min", "median", "max"}};
+  for (auto& [name, values] : columns) {
+    std::sort(values.begin(), values.end());
+    if (values.back() != 0) {
+      rows.push_back({name, format_number(values.front()), format_number(values[values.size() / 2]),
+                      format_number(values.back())});
+    }
+  }
+  return format_section(std::move(rows));
+}
+
 std::string format_faults(const Report& faults) {
   std::vector<TableRow> rows = {{"fault", "at_s", "unaffected streams", "full replication after s", "targets"}};
   for (const Report& fault : faults) {
@@ -106,7 +127,7 @@ std::string summarize_report(const Report& report) {
 }
 
 std::string format_report(const Report& report) {
-  std::string text = format_metrics(report["metrics"]) + format_faults(report["faults"]) +
+  std::string text = format_metrics(report["metrics"]) + format_faults(report["faults"]) + format_machines(report) +
                      format_members("cores", report["cores"]) + format_members("generator", report["generator"]) +
                      format_members("traffic", report["traffic"]);
   for (const auto& error : report["stream_errors"].items()) {

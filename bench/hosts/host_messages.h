@@ -27,6 +27,19 @@ struct Greeting {
   }
 };
 
+struct ProbeMachine {
+  using Reply = MachineRecord;
+
+  uint32_t host_index = 0;
+  /// The IP address of each node host.
+  std::vector<std::string> hosts;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(host_index, hosts);
+  }
+};
+
 /// Starts this host's share of the nodes. The first host waits until the cluster is ready.
 struct PrepareNodes {
   using Reply = ClusterAccess;
@@ -160,7 +173,7 @@ struct TakeHistory {
   }
 };
 
-using HostRequest = std::variant<PrepareNodes, PrepareTaps, PrepareConsumer, ReadClock, StartLoad, ReadProgress,
-                                 SurveyNodes, ApplyFault, ReleaseHost, StopLoad, TakeHistory>;
+using HostRequest = std::variant<ProbeMachine, PrepareNodes, PrepareTaps, PrepareConsumer, ReadClock, StartLoad,
+                                 ReadProgress, SurveyNodes, ApplyFault, ReleaseHost, StopLoad, TakeHistory>;
 
 }  // namespace eagerpipe::bench

@@ -4,6 +4,7 @@
 
 #include "access/credentials.h"
 #include "base/error.h"
+#include "bench/hosts/machine_probe.h"
 #include "bench/load/expected_results.h"
 #include "bench/load/result_reader.h"
 #include "bench/load/tap_host.h"
@@ -20,6 +21,8 @@ class HostService {
  public:
   HostService(const HostOptions& options, const DeliveryCounters& deliveries)
       : options_(options), deliveries_(deliveries) {}
+
+  MachineRecord handle(const ProbeMachine& request) { return probe_machine(request); }
 
   ClusterAccess handle(const PrepareNodes& request) {
     return nodes_.emplace(create_workload(request.load_scale), options_, request).create_access();

@@ -27,6 +27,7 @@ class NodeMonitor {
   pid_t set_paused(const std::string& name, bool is_paused);
   /// The process runs and is not paused.
   bool is_responsive(const std::string& name) const;
+  void signal_if_responsive(const std::string& name, int signal_number) const;
 
   NodeSurvey survey_nodes();
   /// Takes a last sample, and adds the nodes and any errors to `history`.

@@ -43,7 +43,7 @@ class ResultReader::ReaderThread : private ConsumerHandler {
  public:
   ReaderThread(ResultReader& reader, const ClusterAccess& access, ConsumerOptions options)
       : reader_(reader),
-        thread_(access.seeds, access.admin_credential),
+        thread_(access, access.admin_credential),
         client_(thread_.get_loop(), thread_.get_transport(), thread_.get_map(), std::move(options), *this),
         commit_timer_(thread_.get_loop(), [this] { client_.commit_cursors(client_.take_advanced_cursors()); }),
         delivered_counts_(reader.workload_.get_scenario().classes.size()) {
@@ -124,8 +124,9 @@ ResultReader::ResultReader(const Workload& workload, const DeliveryCounters& del
   if (!results_path.empty()) {
     results_file_.open(results_path);
   }
-  const AdminClient admin(
-      {.controller_urls = access.controller_urls, .credentials = {{CredentialKind::kAdmin, access.admin_credential}}});
+  const AdminClient admin({.controller_urls = access.controller_urls,
+                           .credentials = {{CredentialKind::kAdmin, access.admin_credential}},
+                           .ca_file = access.ca_file});
   const Subscribe subscription{.consumer_id = admin.create_consumer("bench", "").id};
   const size_t thread_count = choose_thread_count(workload);
   for (size_t index = 0; index < thread_count; ++index) {

@@ -35,7 +35,7 @@ double estimate_load(const StreamClass& stream_class, const StreamPlan& stream, 
 class TapHost::TapThread {
  public:
   TapThread(const Workload& workload, const DeliveryCounters& deliveries, const ClusterAccess& access)
-      : thread_(access.seeds, access.tap_credentials[0]),
+      : thread_(access, access.tap_credentials[0]),
         context_{thread_.get_loop(), workload, deliveries},
         event_timer_(thread_.get_loop(), [this] { handle_events(); }),
         progress_timer_(thread_.get_loop(), [this] { publish_progress(); }) {

@@ -62,7 +62,8 @@ class ScenarioRun {
         workload_(parse_scenario(options.host.scenario_text, options.load_scale)),
         scenario_(workload_.get_scenario()),
         deliveries_(workload_.get_streams().size()),
-        history_{scenario_.text, options.load_scale, options.host.settings, workload_.get_offered_mbit_s()} {}
+        history_{scenario_.text, options.load_scale, options.host.settings, workload_.get_offered_mbit_s(),
+                 options.host.is_tls_enabled} {}
 
   History execute() {
     MapObserver map(prepare_hosts());
@@ -117,6 +118,9 @@ class ScenarioRun {
     consumer_host_.add_local_host("the consumer", options_.host, deliveries_);
     std::vector<std::string> hosts;
     std::ranges::transform(options_.node_hosts, std::back_inserter(hosts), &Address::host);
+    if (hosts.size() > 1) {
+      history_.machines = node_hosts_.call_each([&](uint32_t index) { return ProbeMachine{index, hosts}; });
+    }
     const TimePoint start_time = std::chrono::steady_clock::now();
     ClusterAccess access =
         node_hosts_.call_each([&](uint32_t index) {

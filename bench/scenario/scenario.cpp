@@ -89,6 +89,10 @@ void parse_stages(ObjectReader reader, Scenario& scenario) {
   scenario.stage_mode = static_cast<StageMode>(reader.get_choice("mode", {"real", "synthetic_cpu", "synthetic_timer"}));
   if (scenario.stage_mode == StageMode::kReal) {
     reader.find_value("costs");
+    if (reader.find_choice("forward_payload", {"decodable", "all"}) == 1) {
+      scenario.cluster.pipeline.stages.front().settings_json = R"({"forward_payload":"all"})";
+    }
+    scenario.has_short_flows = reader.find_choice("traffic", {"mixed", "short_flows"}) == 1;
   } else {
     ObjectReader costs = reader.get_object("costs");
     std::vector<StageSpec>& stages = scenario.cluster.pipeline.stages;

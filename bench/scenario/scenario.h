@@ -160,6 +160,8 @@ struct Scenario {
   LocalClusterSpec cluster;
   TapOptions taps;
   StageMode stage_mode = StageMode::kReal;
+  /// Generated capture traffic has TrafficShape::kShortFlows.
+  bool has_short_flows = false;
   std::vector<StreamClass> classes;
   /// In increasing start time.
   std::vector<Fault> faults;

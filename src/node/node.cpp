@@ -205,7 +205,9 @@ void Node::inject_fault(const std::string& name, const json& arguments) {
   if (name == "port") {
     emulator_->apply_port_fault(arguments);
   } else if (name == "peers") {
-    block_peers(arguments.at("blocked_nodes"));
+    emulator_->set_blocked_addresses(list_peer_addresses(arguments, "blocked_nodes"));
+  } else if (name == "slow_peers") {
+    emulator_->set_slow_addresses(list_peer_addresses(arguments, "nodes"), arguments.at("rate_mbit_s"));
   } else if (name == "reset_connections") {
     emulator_->reset_connections();
   } else if (name == "disk" && config_.has_log()) {
@@ -219,19 +221,20 @@ void Node::inject_fault(const std::string& name, const json& arguments) {
   }
 }
 
-void Node::block_peers(const std::vector<std::string>& names) {
+std::set<Address> Node::list_peer_addresses(const json& arguments, const std::string& key) {
+  const std::vector<std::string> names = arguments.at(key);
   const std::shared_ptr<const ClusterMap> map = get_map();
   std::set<Address> addresses;
   for (const std::string& name : names) {
     const auto node = std::ranges::find(map->nodes.rbegin(), map->nodes.rend(), name, &NodeInfo::name);
     if (node == map->nodes.rend()) {
-      throw Error(ExitCode::kBadInput, fmt::format("blocked_nodes names {:?}, which is not a node", name));
+      throw Error(ExitCode::kBadInput, fmt::format("{} names {:?}, which is not a node", key, name));
     }
     for (const Endpoint& endpoint : node->shards) {
       addresses.insert(endpoint.begin(), endpoint.end());
     }
   }
-  emulator_->set_blocked_addresses(std::move(addresses));
+  return addresses;
 }
 
 void Node::request_drain() {

@@ -52,7 +52,8 @@ class Node {
   void stop_threads();
   /// Runs `function` on every shard's thread at once, and returns the list of its results.
   nlohmann::json call_shards(const std::function<nlohmann::json(ShardThread&)>& function);
-  void block_peers(const std::vector<std::string>& names);
+  /// The addresses of the nodes that `arguments[key]` names.
+  std::set<Address> list_peer_addresses(const nlohmann::json& arguments, const std::string& key);
 
   NodeConfig config_;
   FileDescriptor directory_lock_;

@@ -20,6 +20,7 @@ constexpr size_t kMinRecordBytes = kRecordHeaderBytes + traffic::kMinFrameBytes;
 constexpr size_t kMaxRecordBytes = kRecordHeaderBytes + traffic::kMaxFrameBytes;
 /// 2024-01-01T00:00:00Z.
 constexpr uint32_t kStartTimeS = 1'704'067'200;
+constexpr double kShortFlowFactor = 24;
 constexpr uint64_t kMinimumPacketFlowCount = 1024;
 
 struct FlowClass {
@@ -143,7 +144,8 @@ size_t TrafficGenerator::select_flow_class() {
   const bool is_short = elapsed_us_ >= next_short_step_us_;
   if (is_short) {
     // The backlog is bounded, so that a warm-up that is too fast does not change the mix after it.
-    const double mean_interval_us = 1e6 / (kShortStepsPerS * gbit_s_);
+    const double mean_interval_us =
+        1e6 / (kShortStepsPerS * gbit_s_ * (shape_ == TrafficShape::kShortFlows ? kShortFlowFactor : 1));
     next_short_step_us_ = std::max(next_short_step_us_, elapsed_us_ - 64 * mean_interval_us) +
                           mean_interval_us * static_cast<double>(bits >> 32) * 0x1p-31;
   }

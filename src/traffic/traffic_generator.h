@@ -16,6 +16,8 @@ enum class TrafficShape : uint8_t {
   kMinimumPackets,
   /// Every packet starts a flow.
   kOnePacketFlows,
+  /// The mix with so many more short flows that `reassembly` forwards about 40% of the bytes, as of an office capture.
+  kShortFlows,
 };
 
 /// What a generator has produced. A flow is counted with its first packet.

@@ -180,3 +180,7 @@ def test_exit_status_tells_a_missed_criterion_from_a_wrong_file(tmp_path: Path) 
     result = run_bench("run", write_scenario(tmp_path, duration_s=1.5, pass_criteria=criteria))
     assert "FAILED" in result.stdout
     assert result.returncode == (2 if "scheduling delay is" in result.stdout else 1)
+
+
+def test_tls_on_every_link_with_reconnecting_taps(tmp_path: Path) -> None:
+    assert run_scenario(FAULT_DIRECTORY / "disconnect_taps.json", tmp_path, "--tls")["tls"]
