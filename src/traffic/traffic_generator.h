@@ -16,7 +16,7 @@ enum class TrafficShape : uint8_t {
   kMinimumPackets,
   /// Every packet starts a flow.
   kOnePacketFlows,
-  /// The mix with so many more short flows that `reassembly` forwards about 40% of the bytes, as of an office capture.
+  /// The shortest flows of the mix. `reassembly` forwards about 40% of their bytes, as it does of an office capture.
   kShortFlows,
 };
 
