@@ -211,7 +211,7 @@ struct History {
   double startup_s = 0;
   /// The end of the drain.
   double end_s = 0;
-  /// When the drain timed out with results missing. Those that arrived afterwards are late.
+  /// When the drain timed out with chunks in flight. Results that arrived afterwards are late.
   double drain_timeout_s = kInfinity;
   std::vector<StreamRecord> streams;
   /// Each stream's results are in order of arrival.

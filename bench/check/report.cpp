@@ -214,9 +214,12 @@ Report create_report(const History& history) {
   for (const char* metric : {"lost_chunk_count", "late_chunk_count"}) {
     if (metrics[metric] > 0) {
       failure_reasons.push_back(fmt::format("{} is {}", metric, metrics[metric].dump()));
-      has_passed = false;
     }
   }
+  if (failure_reasons.empty() && history.drain_timeout_s != kInfinity) {
+    failure_reasons.emplace_back("chunks were in flight after drain_timeout_s");
+  }
+  has_passed &= failure_reasons.empty();
   metrics["generator_core_seconds_per_gb"] = generator["core_seconds_per_gb"];
   for (const std::string& group : run.scenario.list_groups()) {
     metrics["groups"][group] = compute_metrics(run, group);

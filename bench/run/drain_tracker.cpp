@@ -23,10 +23,12 @@ double DrainTracker::compute_end_s(double now_s, const LoadProgress& progress) {
   if (now_s < min_end_s) {
     return kInfinity;
   }
-  const bool has_all_results = total.delivered_count >= total.accepted_count;
+  const bool has_all_results = total.delivered_count == total.accepted_count;
   const double deadline_s = std::max(min_end_s, progress.last_due_s + scenario_.drain_timeout_s);
   drained_s_ = has_all_results && progress.unsettled_stream_count == 0 ? std::min(drained_s_, now_s) : kInfinity;
-  if (has_all_results || now_s < deadline_s) {
+  // Chunks that ingress still refuses need no result.
+  const bool is_idle = has_all_results && timeout_s_ == kInfinity && now_s >= last_delivery_s_ + kLingerS;
+  if (now_s < deadline_s || drained_s_ != kInfinity || is_idle) {
     return std::min(deadline_s, drained_s_ + kLingerS);
   }
   timeout_s_ = deadline_s;

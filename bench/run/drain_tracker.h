@@ -5,7 +5,7 @@
 
 namespace eagerpipe::bench {
 
-/// Decides when a run ends. If accepted chunks lack their results at the drain timeout, the run has failed, and goes on
+/// Decides when a run ends. If chunks are still in flight at the drain timeout, the run has failed, and goes on
 /// until results stop arriving, which tells late results from lost ones.
 class DrainTracker {
  public:
@@ -13,7 +13,7 @@ class DrainTracker {
 
   /// Returns when the run ends unless later progress changes that; kInfinity if it is not yet known.
   double compute_end_s(double now_s, const LoadProgress& progress);
-  /// Results after this time are late. It is kInfinity unless the drain has timed out with results missing.
+  /// Results after this time are late. It is kInfinity unless the drain has timed out with chunks in flight.
   double get_timeout_s() const { return timeout_s_; }
 
  private:

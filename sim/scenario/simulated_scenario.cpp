@@ -126,6 +126,7 @@ class ScenarioRun final : private ConsumerHandler {
     for (const auto& [name, site] : sites_) {
       progress.merge(site.get_progress());
     }
+    progress.classes.front().delivered_count = history_.results.size();
     return progress;
   }
 

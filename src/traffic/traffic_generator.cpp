@@ -21,6 +21,7 @@ constexpr size_t kMaxRecordBytes = kRecordHeaderBytes + traffic::kMaxFrameBytes;
 /// 2024-01-01T00:00:00Z.
 constexpr uint32_t kStartTimeS = 1'704'067'200;
 constexpr uint64_t kMinimumPacketFlowCount = 1024;
+constexpr uint32_t kShortSessionStepCount = traffic::kMinSessionStepCount + 1;
 
 struct FlowClass {
   /// Per Gb/s. Bulk classes fill the bytes that the short ones leave, in these proportions.
@@ -184,7 +185,7 @@ void TrafficGenerator::select_step() {
   const uint64_t lane_key = mix_bits(seed_ ^ (class_index << 56 | step_number % lane_count));
   const uint64_t round = step_number / lane_count;
   const uint32_t step_count = shape_ == TrafficShape::kShortFlows
-                                  ? flow_class.min_step_count
+                                  ? kShortSessionStepCount
                                   : scale_to_range(lane_key, flow_class.min_step_count, flow_class.max_step_count);
   const uint64_t id = mix_bits(lane_key + round / step_count);
   const uint8_t burst_length = scale_to_range(id, flow_class.min_burst_length, flow_class.max_burst_length);

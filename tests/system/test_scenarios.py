@@ -38,6 +38,7 @@ def run_scenario(scenario: Path, directory: Path, *arguments: object) -> dict[st
     assert path.stat().st_size > 0, output
     report: dict[str, Any] = json.loads(path.read_text())
     assert all(criterion["passed"] for criterion in report["criteria"]), output
+    assert not report["failure_reasons"], output
     assert all("scheduling delay" in reason for reason in report["invalid_reasons"]), output
     assert result.returncode == (2 if report["invalid_reasons"] else 0)
     return report

@@ -51,7 +51,7 @@ TEST(TrafficGenerator, ReassemblyForwardsTwoFifthsOfShortFlows) {
     auto stream = pipeline.open_stream({"default", "generated"});
     const Bytes chunk = generate_chunk(generator, 16'000'000);
     double forwarded_bytes = 0;
-    pipeline.process_chunk(stream, {.byte_count = static_cast<uint32_t>(chunk.size())}, chunk,
+    pipeline.process_chunk(stream, {.byte_count = static_cast<uint32_t>(chunk.size()), .is_last = true}, chunk,
                            [&](ByteView part) { forwarded_bytes += part.size(); });
     EXPECT_NEAR(forwarded_bytes / chunk.size(), 0.4, 0.03) << bits_per_s;
   }
