@@ -9,6 +9,7 @@
 
 #include "bench/scenario/workload.h"
 #include "eagerpipe/serialization.h"
+#include "tracing/trace_event.h"
 #include "traffic/traffic_generator.h"
 
 namespace eagerpipe {
@@ -84,6 +85,7 @@ struct ResultRecord {
   uint32_t sequence = 0;
   double time_s = 0;
   uint64_t hash = 0;
+  uint64_t trace_key = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -139,13 +141,15 @@ struct NodeRecord {
   std::vector<NodeSample> samples;
   std::vector<double> unplanned_exits_s;
   std::vector<ComputeInterval> compute_intervals;
+  /// With times from the start of the load.
+  std::vector<TraceEvent> trace_events;
 
   /// The sample with a status that is nearest to `time_s`; null if none is within half a second.
   const NodeSample* find_status(double time_s) const;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(name, role, samples, unplanned_exits_s, compute_intervals);
+    archive(name, role, samples, unplanned_exits_s, compute_intervals, trace_events);
   }
 };
 

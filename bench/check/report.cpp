@@ -4,6 +4,7 @@
 
 #include "bench/check/node_metrics.h"
 #include "bench/check/series.h"
+#include "bench/check/tail_report.h"
 #include "bench/load/run_in_parallel.h"
 
 namespace eagerpipe::bench {
@@ -237,6 +238,7 @@ Report create_report(const History& history) {
           {"offered_mbit_s", to_json(history.offered_mbit_s)},
           {"criteria", criteria},
           {"metrics", metrics},
+          {"tails", describe_tails(run)},
           {"faults", describe_faults(run)},
           {"stream_errors", list_stream_errors(run)},
           {"cores", compute_cores_by_role(run)},

@@ -4,6 +4,7 @@
 
 #include "base/table.h"
 #include "bench/check/report.h"
+#include "tracing/tail_analysis.h"
 
 namespace eagerpipe::bench {
 namespace {
@@ -134,7 +135,11 @@ std::string format_report(const Report& report) {
     text += fmt::format("stream {}: {}\n", escape_for_terminal(error.key()),
                         escape_for_terminal(error.value().get<std::string>()));
   }
-  text += '\n' + format_criteria(report["criteria"]);
+  text += '\n';
+  for (const auto& tail : report["tails"].items()) {
+    text += format_tail(escape_for_terminal(tail.key()), tail.value());
+  }
+  text += format_criteria(report["criteria"]);
   for (const Report& reason : report["failure_reasons"]) {
     text += fmt::format("failed: {}\n", reason.get<std::string>());
   }

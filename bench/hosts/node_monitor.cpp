@@ -135,6 +135,7 @@ void NodeMonitor::sample_node(Node& node) {
     if (has_api) {
       read_status(node, sample);
       read_trace(node);
+      read_trace_events(node);
     }
   } catch (const Error& error) {
     spdlog::debug("{} gave no status: {}", node.record.name, error.what());
@@ -180,6 +181,14 @@ void NodeMonitor::read_trace(Node& node) const {
         }
       }
     }
+  }
+}
+
+void NodeMonitor::read_trace_events(Node& node) const {
+  if (node.record.trace_events.size() < kMaxTraceEventCount / nodes_.size()) {
+    const nlohmann::json answers = admin_.post_json(node.admin_url, fmt::format("/shards/{}", kTraceEventsRequest),
+                                                    node.trace_cursor.make_request_arguments());
+    node.trace_cursor.read_answers(answers, -clock_.origin.time_since_epoch(), node.record.trace_events);
   }
 }
 

@@ -36,7 +36,7 @@ ResultRecord create_result_record(const Workload& workload, const ResultHeader& 
   const auto index = workload.find_stream(header.stream.tenant, header.stream.name);
   const bool is_known = index && header.stream.generation == 0 && header.sequence < UINT32_MAX;
   return {is_known ? *index : kUnknownStream, static_cast<uint32_t>(header.sequence), time_s,
-          hash_result(lines, header.is_last)};
+          hash_result(lines, header.is_last), make_trace_key(header.stream_id, header.sequence)};
 }
 
 class ResultReader::ReaderThread : private ConsumerHandler {

@@ -128,6 +128,7 @@ void ScenarioCluster::start_node(const std::string& role_name, size_t index) {
       config.controller.expected_node_count += other.node_count;
     }
   }
+  traces_.emplace_back();
   records_.push_back({config.name, role_name});
   const auto open_disk = [](EventLoop& loop, DiskImage& image) {
     return std::make_unique<SparseDisk>(dynamic_cast<SimulatedProcess&>(loop), image, kDiskLatency);
@@ -158,12 +159,20 @@ void ScenarioCluster::sample_nodes() {
   for (size_t index = 0; index < nodes_.size(); ++index) {
     if (nodes_[index].is_running()) {
       records_[index].samples.push_back(take_sample(nodes_[index], read_time_s()));
+      if (auto& [cursor, events] = traces_[index]; events.size() < bench::kMaxTraceEventCount / nodes_.size()) {
+        cursor.read_answers(
+            nodes_[index].send_role_request(std::string(kTraceEventsRequest), cursor.make_request_arguments()),
+            -clock_.origin.time_since_epoch(), events);
+      }
     }
   }
 }
 
 void ScenarioCluster::add_records(bench::History& history) const {
   history.nodes = records_;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    history.nodes[index].trace_events = traces_[index].events;
+  }
   map_recorder_.add_records(history);
 }
 

@@ -1,11 +1,10 @@
 #include "cluster/cluster_status.h"
 
 #include <algorithm>
-#include <atomic>
-#include <thread>
 
 #include <fmt/format.h>
 
+#include "cluster/parallel_requests.h"
 #include "cluster/unread_results.h"
 
 namespace eagerpipe {
@@ -13,33 +12,11 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxThreadCount = 32;
 constexpr double kLogWarningFraction = 0.7;
 
-struct Answer {
-  json body;
-  std::exception_ptr error;
-};
-
-/// In parallel, so that silent nodes cost one timeout together.
-std::vector<Answer> get_from_all(const AdminClient& client, const std::vector<std::string>& urls,
-                                 const std::string& path) {
-  std::vector<Answer> answers(urls.size());
-  std::atomic<size_t> next_index = 0;
-  std::vector<std::jthread> threads(std::min(urls.size(), kMaxThreadCount));
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (size_t index = 0; (index = next_index++) < urls.size();) {
-        try {
-          answers[index].body = client.get_json(urls[index], path);
-        } catch (const Error&) {
-          answers[index].error = std::current_exception();
-        }
-      }
-    });
-  }
-  threads.clear();
-  return answers;
+std::vector<NodeAnswer> get_from_all(const AdminClient& client, const std::vector<std::string>& urls,
+                                     const std::string& path) {
+  return send_in_parallel(urls.size(), [&](size_t index) { return client.get_json(urls[index], path); });
 }
 
 bool is_running(const json& node) {
@@ -76,7 +53,7 @@ class HealthChecker {
 
   void check_first_map() {
     report(ExitCode::kUnavailable, "no node has joined yet: the first map needs a leader and running nodes");
-    for (const Answer& answer : get_from_all(client_, client_.get_config().controller_urls, "/etcd")) {
+    for (const NodeAnswer& answer : get_from_all(client_, client_.get_config().controller_urls, "/etcd")) {
       if (const std::string problem = answer.error ? "" : answer.body["problem"]; !problem.empty()) {
         report(ExitCode::kUnavailable, "{}", problem);
       }
@@ -196,10 +173,10 @@ double ClusterSnapshot::sum_shards(const std::string& role, const std::string& g
 json fetch_map_summary(const AdminClient& client) {
   // Without it the answer would be a refusal from every node.
   client.get_config().get_credential(CredentialKind::kAdmin);
-  std::exception_ptr error;
+  std::optional<Error> error;
   for (const auto* urls : {&client.get_config().controller_urls, &client.get_config().node_urls}) {
     json newest;
-    for (Answer& answer : get_from_all(client, *urls, "/summary")) {
+    for (NodeAnswer& answer : get_from_all(client, *urls, "/summary")) {
       if (answer.error) {
         error = error ? error : answer.error;
       } else if (newest.is_null() || answer.body["version"] > newest["version"]) {
@@ -213,7 +190,7 @@ json fetch_map_summary(const AdminClient& client) {
   if (!error) {
     throw Error(ExitCode::kBadConfiguration, "the client configuration has no controller_urls");
   }
-  std::rethrow_exception(error);
+  throw Error(*error);
 }
 
 ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client) {
@@ -224,7 +201,7 @@ ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client) {
       urls.push_back(node["admin_url"]);
     }
   }
-  for (Answer& answer : get_from_all(client, urls, "/status")) {
+  for (NodeAnswer& answer : get_from_all(client, urls, "/status")) {
     if (!answer.error) {
       const std::string name = answer.body["name"];
       snapshot.statuses[name] = std::move(answer.body);

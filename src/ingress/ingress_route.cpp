@@ -100,6 +100,10 @@ bool IngressRoute::begin_section() {
 bool IngressRoute::send_section_data() {
   if (sent_bytes_ == section_bytes_) {
     output_->send(SectionEnd{});
+    if (const StreamLog& log = stream_.get_log(); section_ == ChunkBegin::kType) {
+      stream_.get_context().tracer->sample_chunk(log.get_id(), log.find_chunk(next_sequence_)->header.chunk,
+                                                 WaitQueue::kRoute, stream_.get_context().loop.get_time());
+    }
     next_sequence_ = get_begun_count();
     is_after_chunk_ = true;
     section_ = kDataType;

@@ -72,6 +72,7 @@ void StreamLog::handle_commit(const EntryView& entry) {
   if (get_ingress_entry_kind(entry.key) == Kind::kChunk) {
     const StoredChunk* chunk = find_chunk(accepted_.next_sequence);
     EAGERPIPE_CHECK(chunk != nullptr && chunk->index == entry.index);
+    context_.tracer->end_commit_wait(id_, accepted_.next_sequence);
     accepted_ = chunk->get_end_position();
   }
 }
@@ -210,6 +211,7 @@ bool StreamLog::begin_chunk(const ChunkHeader& header, SpaceClass space) {
 
 void StreamLog::start_chunk(std::unique_ptr<EntryWriter> writer, const ChunkHeader& header) {
   EAGERPIPE_CHECK(!is_receiving() && !appended_.is_closed && header.chunk.sequence == appended_.next_sequence);
+  context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kAdmission);
   chunk_writer_ = std::move(writer);
   chunks_.push_back({header, 0, log_.get_written_bytes(), context_.loop.get_time()});
   missing_bytes_ = header.chunk.byte_count;
@@ -230,6 +232,7 @@ void StreamLog::finish_chunk() {
   StoredChunk& chunk = chunks_.back();
   chunk.index = chunk_writer_->finish({.key = get_key(Kind::kChunk), .metadata = encode_temporary(chunk.header)});
   chunk_writer_.reset();
+  context_.tracer->end_wait(id_, appended_.next_sequence, WaitQueue::kLogBuffer);
   appended_ = chunk.get_end_position();
 }
 

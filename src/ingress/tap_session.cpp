@@ -64,10 +64,10 @@ bool TapSession::read_items() {
 
 TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
   if (item.type == kDataType && is_opened_) {
-    return append_data(item.bytes);
+    return append_data(item.bytes, item.arrival_time);
   }
   if (item.type == ChunkHeader::kType && is_opened_) {
-    return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()));
+    return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()), item.arrival_time);
   }
   if (item.type == OpenStream::kType && stream_ == nullptr) {
     return open_stream(decode<OpenStream>(item.bytes.get_bytes()));
@@ -212,8 +212,9 @@ void TapSession::reply_opened(const StreamLog& log, bool is_in_use) {
                                is_exclusive_ ? ingress_.list_generations(log) : std::vector<GenerationState>()});
 }
 
-TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header) {
+TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint arrival_time) {
   const ChunkInfo& chunk = header.chunk;
+  ingress_.get_context().tracer->sample_chunk(stream_->get_log().get_id(), chunk, WaitQueue::kTap, arrival_time);
   stream_->abandon_chunk();
   const StreamPosition& position = stream_->get_log().get_appended_position();
   if (is_discarding_ && chunk.sequence > position.next_sequence) {
@@ -250,7 +251,7 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header) {
   return Outcome::kHandled;
 }
 
-TapSession::Outcome TapSession::append_data(const Slice& data) {
+TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival_time) {
   if (is_discarding_) {
     return Outcome::kHandled;
   }
@@ -259,6 +260,10 @@ TapSession::Outcome TapSession::append_data(const Slice& data) {
   }
   if (!ingress_.get_log().is_writable(stream_->get_log().get_partition())) {
     return wait_until_writable();
+  }
+  if (const StreamLog& log = stream_->get_log(); data.size() == log.get_missing_bytes()) {
+    ingress_.get_context().tracer->end_wait(log.get_id(), log.get_appended_position().next_sequence, WaitQueue::kLink,
+                                            arrival_time);
   }
   stream_->append_fragment(data);
   ingress_.charge_log_write(*this, data.size());

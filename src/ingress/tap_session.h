@@ -43,8 +43,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   Outcome create_stream(const OpenStream& request, PartitionId partition, IngressStream* previous);
   Outcome resume_stream(const OpenStream& request, IngressStream& stream);
   void reply_opened(const StreamLog& log, bool is_in_use);
-  Outcome begin_chunk(const ChunkHeader& header);
-  Outcome append_data(const Slice& data);
+  Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time);
+  Outcome append_data(const Slice& data, TimePoint arrival_time);
   Outcome reply_busy(uint64_t sequence, std::string_view reason);
   Outcome wait_until_writable();
   bool is_backup_stalled() const;

@@ -165,6 +165,8 @@ json Node::get_status() {
                  {"map_version", map->version},
                  {"is_ready", id != kNoNode && map->nodes[id].state == NodeState::kUp},
                  {"has_leader", has_leader}};
+  status["clocks"] = {{"monotonic_ns", Duration(std::chrono::steady_clock::now().time_since_epoch()).count()},
+                      {"wall_ns", Duration(std::chrono::system_clock::now().time_since_epoch()).count()}};
   if (const std::optional<size_t> heap_bytes = get_allocated_heap_bytes()) {
     status["heap"] = {{"allocated_bytes", *heap_bytes}};
   }

@@ -34,6 +34,7 @@ void Primary::apply_assignment(PartitionId partition, const PartitionInfo* assig
 
 void Primary::handle_disk_progress() {
   const LogPosition durable_position = store_.get_segments().get_durable_position();
+  context_.tracer->set_commit_queue(WaitQueue::kLogWrite);
   while (!unsynced_indexes_.empty() && unsynced_indexes_.front().position <= durable_position) {
     const UnsyncedIndex synced = unsynced_indexes_.front();
     unsynced_indexes_.pop_front();
@@ -42,6 +43,7 @@ void Primary::handle_disk_progress() {
       advance_commit(synced.partition);
     }
   }
+  context_.tracer->set_commit_queue(WaitQueue::kBackup);
   if (is_role_awaiting_disk_) {
     resume_task_.schedule();
   }

@@ -16,8 +16,8 @@ class SectionQueue {
   bool is_full() const { return section_count_ >= 2; }
   const ChannelItem* peek() const { return section_count_ > 0 ? &items_.front() : nullptr; }
 
-  void push(MessageType type, const Slice& bytes) {
-    items_.push_back({type, pool_.retain(Reserve::kForward, bytes)});
+  void push(MessageType type, const Slice& bytes, TimePoint arrival_time = {}) {
+    items_.push_back({type, pool_.retain(Reserve::kForward, bytes), arrival_time});
     section_count_ += is_section_end(type) ? 1 : 0;
   }
 
@@ -102,7 +102,7 @@ class StoringReceiver final : public ChannelReceiver, ReceiverHandler {
  private:
   void receive_sections() {
     for (const ChannelItem* item = nullptr; !queue_.is_full() && (item = channel_->peek()) != nullptr;) {
-      queue_.push(item->type, item->bytes);
+      queue_.push(item->type, item->bytes, item->arrival_time);
       channel_->consume(item->bytes.size());
     }
   }

@@ -137,6 +137,9 @@ ResultPartition::Commit ResultPartition::apply(const EntryView& entry) {
   stream.committed = result.position.get_next(result.is_partial());
   EAGERPIPE_CHECK(stream.committed <= stream.appended && stream.retained_bytes > 0);
   add_record(stream, entry, result);
+  if (!result.is_partial()) {
+    context_.tracer->end_commit_wait(stream.id, result.position.sequence);
+  }
   return {.stream = &stream, .is_result = true};
 }
 

@@ -61,6 +61,7 @@ bool ResultWriter::begin_result(const ChunkInfo& chunk) {
     prefix_ = {.variant = variant, .other_variant_bytes = prefix_.get_end_offset()};
   }
   skip_bytes_ = prefix_.byte_count;
+  chunk_byte_count_ = chunk.byte_count;
   is_writing_ = true;
   return true;
 }
@@ -81,13 +82,16 @@ void ResultWriter::skip_stored_bytes(Slice& data) {
   skip_bytes_ -= is_writing_ ? size : 0;
 }
 
-ResultWriter::Wait ResultWriter::finish_result() {
+ResultWriter::Wait ResultWriter::finish_result(TimePoint arrival_time) {
   if (!is_writing_) {
     return Wait::kNone;
   }
+  context_.tracer->sample_chunk(stream_.id, {.sequence = sequence_, .byte_count = chunk_byte_count_}, WaitQueue::kLink,
+                                arrival_time);
   if (const Wait wait = piece_.writer == nullptr ? begin_piece() : Wait::kNone; wait != Wait::kNone) {
     return wait;
   }
+  context_.tracer->end_wait(stream_.id, sequence_, WaitQueue::kSink);
   finish_piece(false);
   is_writing_ = false;
   ++sequence_;
@@ -172,6 +176,9 @@ void ResultWriter::append_accepted_pieces() {
     const Piece piece = unmarked_pieces_.pop_front();
     EAGERPIPE_CHECK(piece.entry.position.sequence == stream_.appended.sequence);
     remove_unfinished_bytes(piece.byte_count);
+    if (!piece.entry.is_partial()) {
+      context_.tracer->end_wait(stream_.id, piece.entry.position.sequence, WaitQueue::kAcceptMark);
+    }
     partition_.append_result(stream_, *piece.writer, piece.byte_count, piece.entry);
   }
 }

@@ -27,7 +27,7 @@ class ResultWriter {
   bool begin_result(const ChunkInfo& chunk);
   /// Removes what it has taken from `data`, which is everything unless it waits.
   Wait append(Slice& data);
-  Wait finish_result();
+  Wait finish_result(TimePoint arrival_time);
   void set_accepted_count(uint64_t accepted_count);
 
   /// Ends a lasting wait for space by finishing the piece within a line, if no wait would make that line fit.
@@ -65,6 +65,8 @@ class ResultWriter {
   const uint32_t pipeline_version_;
   /// The sequence of the result that is being written, or of the next one that the stream lacks.
   uint64_t sequence_;
+  /// The size at ingress of the chunk whose result is being written.
+  uint32_t chunk_byte_count_ = 0;
   uint64_t accepted_count_ = 0;
   bool is_writing_ = false;
   bool is_stopped_ = false;

@@ -214,7 +214,7 @@ bool SinkRoute::pass_result_item(const ChannelItem& item) {
     wait_ = writer_->append(rest);
     size -= rest.size();
   } else if (type == SectionEnd::kType) {
-    wait_ = writer_->finish_result();
+    wait_ = writer_->finish_result(item.arrival_time);
   }
   if (wait_ == Wait::kNone || (type == kDataType && size > 0)) {
     input_->consume(size);

@@ -232,6 +232,9 @@ void Subscription::send_headers(const Transfer& transfer) {
   }
   if (transfer.missing == nullptr || !transfer.missing->advances_cursor()) {
     channel_->send(transfer.header);
+    if (request_.consumer_id != 0 && !transfer.header.is_partial) {
+      sink_.get_context().tracer->end_wait(transfer.header.stream_id, transfer.header.sequence, WaitQueue::kConsumer);
+    }
   }
 }
 

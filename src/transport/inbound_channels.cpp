@@ -68,7 +68,8 @@ class InboundChannels::Channel final : public ChannelReceiver {
     if (items_.empty()) {
       progress_time_ = period_start_time_ = owner_->context_.loop.get_time();
     }
-    items_.push_back({header.type, owner_->context_.pool.retain(owner_->reserve_.get_reserve(), bytes)});
+    items_.push_back({header.type, owner_->context_.pool.retain(owner_->reserve_.get_reserve(), bytes),
+                      owner_->context_.loop.get_time()});
     queued_bytes_ += bytes.size();
     owner_->queued_bytes_ += bytes.size();
     is_sender_limited_ = is_sender_limited_ || header.is_window_low != 0;

@@ -93,6 +93,8 @@ class ReceiverHandler {
 struct ChannelItem {
   MessageType type = kDataType;
   Slice bytes;
+  /// When the item became readable.
+  TimePoint arrival_time;
 };
 
 /// The receiving end of a channel. Items stay charged to the input reserve and the stream's window until consumed. If

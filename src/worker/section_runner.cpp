@@ -95,6 +95,9 @@ void SectionRunner::end_section(ChannelReceiver& input, TurnOutput& output) {
     make_last_call(input, output);
   }
   if (is_section_complete_ && deferred_output_.empty()) {
+    if (section_ == ChunkBegin::kType) {
+      output.get_tracer().sample_stage(processor_.get_call().stream_id, chunk_.chunk, input.peek()->arrival_time);
+    }
     is_section_complete_ = false;
     section_ = kDataType;
     output.add_section_end();

@@ -36,6 +36,7 @@ class TurnOutput final : public StageOutput {
 
   void send_to(ChannelSender& sender);
   void discard();
+  ChunkTracer& get_tracer() const { return *context_.tracer; }
 
  private:
   void replace_space(size_t min_size) override;
