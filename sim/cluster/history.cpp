@@ -186,12 +186,15 @@ bool History::is_in_order(size_t stream, const Content& content, uint64_t sequen
   }
   const auto lost_count = std::distance(state.lost_sequences.lower_bound(content.delivered_count),
                                         state.lost_sequences.lower_bound(sequence));
-  return content.delivered_count + lost_count == sequence || announced_partitions_.contains(get_partition(stream));
+  return content.delivered_count + lost_count == sequence;
 }
 
 std::string History::match_result(size_t stream, Content& content, const ResultHeader& header, ByteView lines) {
   const uint64_t sequence = header.sequence;
-  if (!is_in_order(stream, content, sequence)) {
+  // The sink cannot name a lost result that preceded all retained ones. The notice of the recovery then has to cover
+  // it.
+  const bool has_unnamed_gap = !is_in_order(stream, content, sequence);
+  if (has_unnamed_gap && (sequence < content.delivered_count || !maps_.get_loss_time(get_partition(stream)))) {
     return fmt::format("arrives when result {} is next", content.delivered_count);
   }
   if (header.is_last && may_abort(stream) && content.model.match_abort_result(sequence, lines)) {
@@ -206,6 +209,7 @@ std::string History::match_result(size_t stream, Content& content, const ResultH
     return "differs from the sequential computation";
   }
   check_chunk_copies("I10", stream, content, sequence);
+  content.has_unnamed_gap |= has_unnamed_gap;
   content.delivered_count = sequence + 1;
   content.delivered_sequences.insert(sequence);
   return {};
@@ -256,7 +260,10 @@ std::optional<uint64_t> History::find_missing_result(size_t stream) const {
 }
 
 bool History::is_stream_complete(size_t stream) const {
-  return (streams_[stream].is_refused || is_accepted(stream)) && !find_missing_result(stream);
+  const Stream& state = streams_[stream];
+  const bool awaits_notice = std::ranges::all_of(state.contents, &Content::has_unnamed_gap) &&
+                             !announced_partitions_.contains(get_partition(stream));
+  return (state.is_refused || is_accepted(stream)) && !awaits_notice && !find_missing_result(stream);
 }
 
 bool History::is_complete(bool includes_blocked) const {

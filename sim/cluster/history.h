@@ -78,6 +78,7 @@ class History : public ViolationLog {
     std::set<uint64_t> delivered_sequences;
     /// The consumer has the result with which ingress ends a stream that cannot continue.
     bool is_aborted = false;
+    bool has_unnamed_gap = false;
   };
 
   struct Stream {

@@ -8,8 +8,6 @@ namespace {
 constexpr size_t kToleranceDivisor = 25;
 /// In copies. It keeps backups among neighbors also where a shard has few partitions.
 constexpr int kMinDistantCost = 3;
-/// A sink starts to refuse the results of some tenants above this.
-constexpr double kMaxTargetUsedFraction = 0.8;
 
 }  // namespace
 

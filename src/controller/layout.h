@@ -9,6 +9,9 @@
 
 namespace eagerpipe {
 
+/// The used fraction of a log above which it takes no further copy. A sink starts to refuse some tenants there.
+inline constexpr double kMaxTargetUsedFraction = 0.8;
+
 /// During a planned move a partition has three holders: the primary, the backup that leaves, and its replacement.
 inline bool is_moving(const PartitionInfo& partition) {
   return partition.holders.size() == 3;

@@ -148,7 +148,9 @@ class Repair {
 
   /// Such a backfill may never end, and every partition of that shard refuses data meanwhile.
   bool is_backfill_target_full(const Holders& holders) const {
-    return holders.size() > 1 && !was_complete(holders.back()) && view_.get_used_fraction(holders.back().shard) >= 1;
+    // A planned move starts below kMaxTargetUsedFraction, so it needs a higher limit to be cancelled at.
+    return holders.size() > 1 && !was_complete(holders.back()) &&
+           view_.get_used_fraction(holders.back().shard) >= (holders.size() > 2 ? 1 : kMaxTargetUsedFraction);
   }
 
   bool needs_repair(PartitionId id) const {
@@ -250,7 +252,7 @@ class Repair {
     for (const RetiredHolder& retired : partition.retired_holders) {
       const ShardId shard = retired.shard;
       if (view_.is_eligible(shard.node) && shard.index < view_.nodes[shard.node].shards.size() &&
-          view_.get_used_fraction(shard) < 1 &&
+          view_.get_used_fraction(shard) < std::min(view_.get_used_fraction(holders.back().shard), 1.0) &&
           std::ranges::none_of(holders, [shard](const Holder& holder) { return holder.shard.node == shard.node; })) {
         holders.back() = view_.make_holder(shard, HolderState::kBackfilling);
         return;

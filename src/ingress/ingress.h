@@ -16,6 +16,7 @@
 #include "ingress/tap_session.h"
 #include "ingress/tombstone_table.h"
 #include "routing/node_selector.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
 
@@ -58,9 +59,11 @@ class Ingress final : public Role, LogHandler {
 
   bool is_primary(PartitionId partition) const { return is_primary_[partition]; }
   StreamEpoch create_stream_epoch(PartitionId partition) { return {log_.get_epoch(partition), ++epoch_counter_}; }
+  /// Includes the records of the tenant's streams, which can fill the log before any of them has sent a chunk.
   uint64_t get_backlog_bytes(const std::string& tenant) const {
     const auto usage = tenant_usages_.find(tenant);
-    return usage == tenant_usages_.end() ? 0 : usage->second->backlog_bytes;
+    return usage == tenant_usages_.end() ? 0
+                                         : usage->second->backlog_bytes + usage->second.use_count() * kEntryChargeBytes;
   }
   /// Null if the name has no stream here. A finished stream is restored from its tombstone, until it is packed again.
   IngressStream* find_latest_stream(const std::string& tenant, const std::string& name);

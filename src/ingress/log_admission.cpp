@@ -9,6 +9,8 @@ namespace {
 
 /// The state reserve passes to another stream if its user sends nothing for this time.
 constexpr Duration kReserveIdleTimeout = 4s;
+/// Several retry delays of a busy reply.
+constexpr Duration kMaxReserveStartDelay = 2s;
 /// Suspended streams resume one at a time, so that load reports show the state of each before the next.
 constexpr Duration kResumeInterval = 500ms;
 /// A stream needs this many times its retained bytes to be free, so that small ones still pass a log that is filling.
@@ -100,11 +102,28 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
   // What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log
   // would wait for each other, so the one that retains most gets it alone.
   const TimePoint now = context_.loop.get_time();
-  if (log.get_id() != reserve_user_.stream_id && retained_bytes <= reserve_user_.retained_bytes &&
-      now < reserve_user_.end_time) {
+  ReserveUser& user = reserve_user_;
+  if (now >= user.end_time) {
+    user = {};
+  } else if (log.get_id() != user.stream_id && retained_bytes <= user.retained_bytes) {
     return kLogFullReason;
   }
-  reserve_user_ = {log.get_id(), retained_bytes + chunk_bytes, now + kReserveIdleTimeout};
+  user.stream_id = log.get_id();
+  user.retained_bytes = retained_bytes + chunk_bytes;
+  user.end_time = now + kReserveIdleTimeout;
+  // Other primaries share the holder. If its remaining space suffices for only one stream, this shard starts only after
+  // the holder's log has stopped growing, and the sooner the more its stream retains.
+  if (!user.has_started && usage.used_bytes + reserve_bytes / 2 > usage.capacity_bytes) {
+    if (usage.used_bytes > user.max_used_bytes) {
+      user.max_used_bytes = usage.used_bytes;
+      user.growth_time = now;
+    }
+    const double retained_share = static_cast<double>(retained_bytes) / static_cast<double>(reserve_bytes);
+    if (now - user.growth_time < kMaxReserveStartDelay * (1 - retained_share)) {
+      return kLogFullReason;
+    }
+  }
+  user.has_started = true;
   return {};
 }
 

@@ -38,6 +38,10 @@ class LogAdmission {
     uint64_t stream_id = 0;
     uint64_t retained_bytes = 0;
     TimePoint end_time;
+    bool has_started = false;
+    /// The highest usage of the stream's fullest holder while it waits to start, and when that was reached.
+    uint64_t max_used_bytes = 0;
+    TimePoint growth_time;
   };
 
   std::string_view check_backlog(const IngressStream& stream) const;

@@ -72,7 +72,7 @@ void FollowerLink::run_transfers() {
   live_channel_->run_transfers([](uint64_t /*charge_bytes*/) { return true; });
   if (backfill_channel_) {
     backfill_channel_->run_transfers(
-        [this](uint64_t charge_bytes) { return has_space(charge_bytes, SpaceLimit::kBackfill); });
+        [this](uint64_t charge_bytes) { return has_space(charge_bytes, transfers_.backfill_limit); });
   }
 }
 

@@ -33,7 +33,8 @@ bool ManifestComparison::compare_entries(int64_t& budget) {
   auto first_unkept = entries.upper_bound(kept_index_);
   const bool has_ended = scan_.visit_entries(manifest_, budget, [&](EntryIndex index, uint32_t epoch) {
     const auto own = first_unkept == entries.end() || first_unkept->first == index ? first_unkept : entries.find(index);
-    if (own != entries.end() && own->second->fields.epoch == epoch && !own->second->is_corrupt) {
+    const bool has_entry = own != entries.end() && own->second->fields.epoch == epoch;
+    if (has_entry && !own->second->is_corrupt) {
       if (own != first_unkept) {
         dropped_ranges_.push_back({kept_index_ + 1, index});
       }
@@ -44,7 +45,10 @@ bool ManifestComparison::compare_entries(int64_t& budget) {
     }
     if (index > trusted_index_) {
       missing_span_ = missing_span_.unite({index, index, epoch});
-      gap_ = index <= manifest_.committed_index ? missing_span_ : gap_;
+      // The gap remembers a corrupt entry that this copy may have acknowledged, until it has the entry again.
+      const bool may_be_committed = index <= manifest_.committed_index || has_entry ||
+                                    (copy_.header.gap.contains(index) && !copy_.header.gap.is_unbounded());
+      gap_ = may_be_committed ? missing_span_ : gap_;
     }
     return index > trusted_index_;
   });
@@ -56,7 +60,7 @@ bool ManifestComparison::compare_entries(int64_t& budget) {
 
 CopyHeader ManifestComparison::get_header() const {
   const EntryIndex committed_index = std::max(manifest_.committed_index, trusted_index_);
-  return {copy_.header.epoch, gap_, std::max(committed_index, kept_index_), committed_index};
+  return {copy_.header.epoch, gap_, std::max({committed_index, kept_index_, gap_.last_index}), committed_index};
 }
 
 }  // namespace eagerpipe::replication

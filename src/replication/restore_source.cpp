@@ -4,7 +4,7 @@ namespace eagerpipe::replication {
 
 RestoreSource::RestoreSource(const ShardContext& context, LogStore& store, StepQueue& steps)
     : transfer_task_(context.loop, [this] { links_.run_transfers(); }),
-      transfers_{store, context.pool, steps, [this] { transfer_task_.schedule(); }},
+      transfers_{store, context.pool, steps, [this] { transfer_task_.schedule(); }, SpaceLimit::kFollowerData},
       // The partition's streams stall until the restore ends, so it does not yield like a backfill.
       links_(context, transfers_, *this, TrafficClass::kLive) {}
 

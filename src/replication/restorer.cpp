@@ -258,7 +258,8 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
   const PartitionInfo& assignment = get_assignment(entry.partition);
   const auto retired = std::ranges::find(assignment.retired_holders, shard, &RetiredHolder::shard);
   const bool was_holder = retired != assignment.retired_holders.end() && retired->last_epoch >= entry.epoch;
-  if (!was_holder && std::ranges::count(assignment.holders, shard, &Holder::shard) == 0) {
+  const auto holder = std::ranges::find(assignment.holders, shard, &Holder::shard);
+  if (!was_holder && holder == assignment.holders.end()) {
     return false;
   }
   const auto offer = restore.offers.find(shard);
@@ -269,7 +270,10 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
   const EntryRun* run = find_run(manifest, entry.index);
   const bool has_restarted =
       was_holder && retired->incarnation != offer->second.link->get_primary().primary_incarnation;
-  return (run != nullptr && run->epoch == entry.epoch) || entry.index <= manifest.committed_index ||
+  // A wipe goes unreported if the node restarts again before it registers. A complete holder then lacks entries.
+  const bool has_lost_entries = holder != assignment.holders.end() && holder->state != HolderState::kBackfilling &&
+                                manifest.last_index < store_.get_partition(entry.partition).header.committed_index;
+  return (run != nullptr && run->epoch == entry.epoch) || entry.index <= manifest.committed_index || has_lost_entries ||
          manifest.gap.contains(entry.index) || (has_restarted && (manifest.is_copy_lost || retired->is_erased));
 }
 

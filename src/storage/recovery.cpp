@@ -30,7 +30,12 @@ class LogScanner {
 
   RecoveredLog scan() && {
     for (const FileId file : disk_.list_files()) {
-      const auto header = parse_segment_header(disk_.load_file(file, kHeaderBytes));
+      const Bytes prefix = disk_.load_file(file, kHeaderBytes);
+      auto header = parse_segment_header(prefix);
+      // The newest segment must not pass for a free file, because nothing else would show that it is missing.
+      if (!header && std::ranges::any_of(prefix, [](uint8_t byte) { return byte != 0; })) {
+        header = find_repeated_segment_header(disk_.load_file(file, kMaxFileBytes));
+      }
       if (!header || !segments_.try_emplace(header->sequence, SegmentFile{file, *header}).second) {
         log_.layout.free_files.push_back(file);
       }

@@ -50,13 +50,13 @@ std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, 
   return record;
 }
 
-std::optional<BatchRecord> parse_segment_header(ByteView segment) {
-  if (segment.size() < sizeof(RecordPrefix) + sizeof(BatchRecord)) {
+std::optional<BatchRecord> parse_segment_header(ByteView segment, size_t offset) {
+  if (segment.size() < offset + sizeof(RecordPrefix) + sizeof(BatchRecord)) {
     return std::nullopt;
   }
-  const auto header = read_object<BatchRecord>(segment.subspan(sizeof(RecordPrefix)));
+  const auto header = read_object<BatchRecord>(segment.subspan(offset + sizeof(RecordPrefix)));
   if (header.magic != kSegmentMagic || header.sequence == 0 || header.sequence > get_sequence(INT64_MAX) ||
-      !parse_batch(segment, header.salt, 0)) {
+      !parse_batch(segment, header.salt, offset)) {
     return std::nullopt;
   }
   if (header.version == 0 || header.version > kSegmentFormatVersion) {
@@ -65,6 +65,22 @@ std::optional<BatchRecord> parse_segment_header(ByteView segment) {
                             header.version, kSegmentFormatVersion));
   }
   return header;
+}
+
+std::optional<BatchRecord> find_repeated_segment_header(ByteView segment) {
+  for (size_t offset = 1; offset + sizeof(RecordPrefix) < segment.size(); ++offset) {
+    const ByteView rest = segment.subspan(offset + sizeof(RecordPrefix));
+    const auto* match =
+        static_cast<const uint8_t*>(memmem(rest.data(), rest.size(), &kSegmentMagic, sizeof kSegmentMagic));
+    if (match == nullptr) {
+      break;
+    }
+    offset += match - rest.data();
+    if (const auto header = parse_segment_header(segment, offset)) {
+      return header;
+    }
+  }
+  return std::nullopt;
 }
 
 size_t find_next_batch(ByteView segment, uint64_t salt, size_t offset) {

@@ -128,8 +128,10 @@ std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, 
 inline std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt, size_t offset) {
   return parse_leading_record(segment.subspan(std::min(offset, segment.size())), salt, offset);
 }
-/// Null unless `segment` starts with a valid batch record. Throws Error if that has another version.
-std::optional<BatchRecord> parse_segment_header(ByteView segment);
+/// Null unless `segment` has a valid batch record at `offset`. Throws Error if that has another version.
+std::optional<BatchRecord> parse_segment_header(ByteView segment, size_t offset = 0);
+/// Identifies a segment whose first batch record is damaged by a later one, if there is any.
+std::optional<BatchRecord> find_repeated_segment_header(ByteView segment);
 /// Returns the offset of the first valid batch record after `offset`, or the segment's size.
 size_t find_next_batch(ByteView segment, uint64_t salt, size_t offset);
 

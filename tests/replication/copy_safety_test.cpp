@@ -261,6 +261,29 @@ TEST_F(CopySafetyTest, DamagedEntryThatNeverCommittedIsNoLoss) {
   EXPECT_EQ(list_live_indexes().size(), kEntryCount);
 }
 
+TEST_F(CopySafetyTest, DamagedLastEntryIsALossIfTheOtherHoldersWipeWasNeverReported) {
+  ASSERT_TRUE(cluster_.damage_payload(1, kEntryCount));
+  lose_disk(0);
+  cluster_.start_node(0);
+  simulation_.run_for(100ms);
+  restart_node(0);
+  EXPECT_TRUE(wait_until_lost());
+}
+
+TEST_F(CopySafetyTest, LastEntryThatIsDamagedOnBothHoldersIsALoss) {
+  // The next entry ends the primary's batch, without recording the commit of the damaged one.
+  cluster_.get_process(1).process.pause();
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
+  simulation_.run_for(10ms);
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
+  simulation_.run_for(10ms);
+  cluster_.get_process(1).process.resume();
+  ASSERT_TRUE(cluster_.wait_until_committed());
+  ASSERT_TRUE(cluster_.damage_payload(0, kEntryCount + 1) && cluster_.damage_payload(1, kEntryCount + 1));
+  restart_node(0);
+  EXPECT_TRUE(wait_until_lost());
+}
+
 TEST_F(CopySafetyTest, AcceptedLossKeepsEveryIntactEntryOfEveryCopy) {
   for (const auto& [node, seed] : {std::pair(0, 3), std::pair(0, 4), std::pair(1, 4), std::pair(1, 5)}) {
     ASSERT_TRUE(cluster_.damage_payload(node, seed));

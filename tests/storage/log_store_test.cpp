@@ -315,6 +315,17 @@ TEST_F(LogStoreTest, MissingSegmentIsCorruption) {
   EXPECT_TRUE(store_->get_partition(0).has_holes());
 }
 
+TEST_F(LogStoreTest, DamagedHeaderOfTheNewestSegmentIsCorruption) {
+  write_entry(5000);
+  ASSERT_TRUE(wait_until_durable());
+  const LogPosition position = write_entry(5000)->record_position;
+  ASSERT_TRUE(wait_until_durable());
+  flip_byte(make_position(get_sequence(position), 10));
+  restart();
+  EXPECT_TRUE(store_->get_partition(0).has_holes());
+  EXPECT_THAT(get_indexes(), ElementsAre(2));
+}
+
 TEST_F(LogStoreTest, ReadFindsCorruption) {
   const LogPosition position = write_entry(5000)->extents[0].position;
   ASSERT_TRUE(wait_until_durable());

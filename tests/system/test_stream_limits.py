@@ -110,6 +110,10 @@ def test_streams_whose_state_grows_together_stay_near_the_state_limit(start_clus
     assert {len(events) for events in streams.values()} == {len(expected)}
 
 
+def count_packets(events):
+    return sum(event["chunk"]["packet_count"] for event in events if event["event_type"] == "chunk")
+
+
 def test_abort_ends_a_stream_that_cannot_continue(start_cluster, capture):
     cluster = start_cluster(SMALL_CLUSTER)
     tap = cluster.start("send", "--chunk-bytes", 200_000, "--rate-mbit-s", 2, capture, stderr=subprocess.PIPE)
@@ -132,4 +136,5 @@ def test_abort_ends_a_stream_that_cannot_continue(start_cluster, capture):
     assert events[:-2] == [event for event in expected if event["sequence"] < last_sequence]
     assert "aborted" in events[-2]["error"]["message"] and events[-1]["chunk"]["is_last"]
     cluster.run("send", "--chunk-bytes", 200_000, capture)
-    assert len(group_by_stream(cluster.read_results(2))[capture.name, 1]) == len(expected)
+    # The rerun sends exactly the packets that have no result.
+    assert count_packets(cluster.read_results(2)) == count_packets(expected)
