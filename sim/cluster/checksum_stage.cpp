@@ -12,7 +12,8 @@ namespace eagerpipe::sim {
 namespace {
 
 Bytes create_trailer(uint32_t pipeline_version, uint32_t& crc) {
-  crc = compute_crc32c(encode(pipeline_version), crc);
+  // A CRC is linear, so without this mixing the next stage's CRC of the trailer would cancel differences in the input.
+  crc = static_cast<uint32_t>(mix_bits(uint64_t{pipeline_version} << 32U | crc));
   return encode(pipeline_version, crc);
 }
 

@@ -138,8 +138,12 @@ std::string_view LogAdmission::check_backlog(const IngressStream& stream) const 
     const std::string& problem = stream.get_routes().get_problem();
     return problem.empty() ? std::string_view("the stream's backlog is at its limit") : problem;
   }
-  // These chunks stay until a consumer reads, which may be never.
-  if (stream.get_tenant_usage().sink_full_time > context_.loop.get_time() - kSinkFullTime &&
+  // These chunks stay until a consumer reads, which may be never. But a sink that is full of open streams gets space
+  // only from their last chunks, so the streams that it has taken continue while the tenant has no backlog.
+  const TenantUsage& tenant = stream.get_tenant_usage();
+  if (tenant.sink_full_time > context_.loop.get_time() - kSinkFullTime &&
+      (stream.get_routes().is_waiting_for_sink() ||
+       tenant.backlog_bytes > usage.capacity_bytes / kCapacityPerNegligibleBacklog) &&
       usage.used_bytes > usage.capacity_bytes / 4) {
     return kSinkFullReason;
   }

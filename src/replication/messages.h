@@ -75,14 +75,13 @@ struct Manifest {
   /// All live entries, in index order.
   std::vector<EntryRun> runs;
   bool is_last_part = true;
-  /// The rest of the sender's CopyHeader, and whether its copy is CopyState::kEmpty. Only a restore needs them.
+  /// The rest of the sender's CopyHeader. Only a restore needs it.
   uint32_t copy_epoch = 0;
   IndexGap gap;
-  bool is_copy_lost = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, session, committed_index, last_index, runs, is_last_part, copy_epoch, gap, is_copy_lost);
+    archive(partition, epoch, session, committed_index, last_index, runs, is_last_part, copy_epoch, gap);
   }
 };
 

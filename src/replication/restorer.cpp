@@ -258,8 +258,7 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
   const PartitionInfo& assignment = get_assignment(entry.partition);
   const auto retired = std::ranges::find(assignment.retired_holders, shard, &RetiredHolder::shard);
   const bool was_holder = retired != assignment.retired_holders.end() && retired->last_epoch >= entry.epoch;
-  const auto holder = std::ranges::find(assignment.holders, shard, &Holder::shard);
-  if (!was_holder && holder == assignment.holders.end()) {
+  if (!was_holder && std::ranges::count(assignment.holders, shard, &Holder::shard) == 0) {
     return false;
   }
   const auto offer = restore.offers.find(shard);
@@ -270,11 +269,9 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
   const EntryRun* run = find_run(manifest, entry.index);
   const bool has_restarted =
       was_holder && retired->incarnation != offer->second.link->get_primary().primary_incarnation;
-  // A wipe goes unreported if the node restarts again before it registers. A complete holder then lacks entries.
-  const bool has_lost_entries = holder != assignment.holders.end() && holder->state != HolderState::kBackfilling &&
-                                manifest.last_index < store_.get_partition(entry.partition).header.committed_index;
-  return (run != nullptr && run->epoch == entry.epoch) || entry.index <= manifest.committed_index || has_lost_entries ||
-         manifest.gap.contains(entry.index) || (has_restarted && (manifest.is_copy_lost || retired->is_erased));
+  // A wipe goes unreported if the node restarts again before it registers, so a copy without an epoch proves nothing.
+  return (run != nullptr && run->epoch == entry.epoch) || entry.index <= manifest.committed_index ||
+         manifest.gap.contains(entry.index) || (has_restarted && (manifest.copy_epoch == 0 || retired->is_erased));
 }
 
 /// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed.
