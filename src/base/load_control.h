@@ -25,6 +25,30 @@ struct LoadControl {
   double planning_utilization = 0.65;
   /// The duration of a first ejection, and of the good signal that readmits a peer.
   Duration ejection_time = 1s;
+  /// The relative error of a measured capacity. Smaller differences are ignored, and a known limit is used up to the
+  /// rest.
+  double capacity_margin = 0.2;
+  /// Below this utilization, fixed costs distort a measured capacity, and no move repays its cost.
+  double min_utilization = 0.06;
+  /// A shard sheds streams if its demand exceeds its share by this fraction for `move_delay`, or sooner if it has a
+  /// standing delay. A shorter excess ends before a move could help.
+  double share_tolerance = 0.05;
+  Duration move_delay = 600ms;
+  /// A stream that was asked to move is not asked again for this long.
+  Duration move_cooldown = 2s;
+  /// The most streams that a shard sheds at once. Each move costs a checkpoint and a restore at every stage.
+  size_t max_stream_moves = 200;
+  /// A stream with this fraction of its shard's demand is heavy: it needs a shard whose other streams can make room.
+  double heavy_stream_fraction = 0.2;
+  /// A producer ejects a shard whose standing delay exceeds `min_hop_timeout` plus `outlier_ratio` times the usual
+  /// delay, which is that of the other shards plus that of its own timers.
+  Duration min_hop_timeout = 400ms;
+  double outlier_ratio = 3;
+  /// Ingress resets a route that makes no progress for this long, or twice that after a failure, which stays within P3.
+  /// Hops report failures, so this only covers a lost report.
+  Duration route_stall_timeout = 4s;
+  /// In a large stage, producers use subsets that give each shard at least this many producers.
+  size_t min_producers_per_shard = 4;
 
   // Placement of partitions.
 

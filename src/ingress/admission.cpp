@@ -67,7 +67,8 @@ double Admission::get_load_limit() const {
 }
 
 std::string_view Admission::check_new_stream(const std::string& tenant) const {
-  if (!is_enabled_ || (!byte_rate_limit_ && (pipeline_load_ < kMinLoadLimit || pipeline_load_ < get_load_limit()))) {
+  if (!is_enabled_ ||
+      (!byte_rate_limit_ && (pipeline_load_ < kMinLoadLimit || selector_.get_bottleneck().survivor_utilization < 1))) {
     return {};
   }
   double total_demand = 0;

@@ -64,8 +64,10 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
       settings_(settings),
       routing_(routing),
       is_primary_(context.map.get().ingress_partitions.size()),
-      selector_(
-          context_, routing, 0, [] {}, [this](const RouteReset& reset) { report_slow_hop(reset); }),
+      selector_(context_, routing, 0,
+                {.on_available = [] {},
+                 .on_ejected = [this](const RouteReset& reset) { report_slow_hop(reset); },
+                 .on_link_congested = [this](ShardId shard) { relieve_link(shard); }}),
       admission_(context_, log, selector_, settings.is_admission_enabled),
       log_admission_(context_, log, selector_, settings.is_admission_enabled),
       tombstones_(context.loop, log, is_primary_.size(), settings.tombstone_lifetime),
@@ -378,6 +380,19 @@ void Ingress::report_slow_hop(const RouteReset& reset) {
     if (routes.get_route() != nullptr && routes.get_route()->get_first_hop() == reset.suspect) {
       routes.handle_reset(reset);
     }
+  }
+}
+
+void Ingress::relieve_link(ShardId first_hop) {
+  std::vector<IngressStream*> streams = list_unfinished_streams();
+  std::erase_if(streams, [&](IngressStream* stream) {
+    const IngressRoute* route = stream->get_routes().get_route();
+    return route == nullptr || route->get_first_hop() != first_hop;
+  });
+  if (!streams.empty()) {
+    std::ranges::max(streams, {}, &IngressStream::get_byte_rate)
+        ->get_routes()
+        .handle_move_request({.shard = first_hop});
   }
 }
 

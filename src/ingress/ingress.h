@@ -104,6 +104,8 @@ class Ingress final : public Role, LogHandler {
   void resume_writers(size_t max_retry_count);
   void run_maintenance();
   void report_slow_hop(const RouteReset& reset);
+  /// Moves the heaviest stream off the link to `first_hop`.
+  void relieve_link(ShardId first_hop);
   /// Replaces a finished stream by its tombstone, if nothing needs it. Returns true if it has destroyed `stream`.
   bool pack_stream(IngressStream& stream);
   std::vector<IngressStream*> list_unfinished_streams() const;

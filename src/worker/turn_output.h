@@ -31,6 +31,7 @@ class TurnOutput final : public StageOutput {
   Bytes take_overflow();
 
   void set_cost_factor(double factor) { cost_factor_ = factor; }
+  double get_cost_factor() const { return cost_factor_; }
   /// The time for which the shard must stay idle to complete a turn that took `elapsed`.
   Duration get_idle_cost(Duration elapsed) const;
 

@@ -29,7 +29,6 @@ void TurnScheduler::schedule(WorkerRoute& route) {
   if (route.is_queued() || &route == current_route_) {
     return;
   }
-  route.ready_time = context_.loop.get_time();
   routes_.push(route);
   task_.schedule();
 }
@@ -47,12 +46,7 @@ WorkerRoute* TurnScheduler::pop_route() {
   } else if (!live_saturation_start_) {
     live_saturation_start_ = context_.loop.get_time();
   }
-  WorkerRoute* const route = routes_.pop();
-  if (route != nullptr && route->get_turn_class() == TrafficClass::kLive) {
-    wait_time_ += context_.loop.get_time() - route->ready_time;
-    ++wait_count_;
-  }
-  return route;
+  return routes_.pop();
 }
 
 void TurnScheduler::run_turns() {
@@ -65,7 +59,7 @@ void TurnScheduler::run_turns() {
     WorkerRoute* route = pop_route();
     if (route == nullptr) {
       has_idled_ = true;
-      saturation_start_.reset();
+      backlogged_time_ += get_time_since(std::exchange(saturation_start_, std::nullopt));
       return;
     }
     run_turn(*route);
@@ -96,8 +90,6 @@ void TurnScheduler::run_turn(WorkerRoute& route) {
   busy_time_ += cost;
   routes_.charge(route, *input_bytes);
   input_bytes_ += *input_bytes;
-  new_turn_time_ += end - start;
-  new_idle_cost_ += idle_cost;
   recent_seconds_ = recent_seconds_ * 0.99 + to_seconds(cost);
   recent_bytes_ = recent_bytes_ * 0.99 + static_cast<double>(*input_bytes);
   if (trace_.size() < max_trace_size_ && *input_bytes > 0) {
@@ -121,22 +113,19 @@ void TurnScheduler::finish_turn() {
   }
 }
 
-double TurnScheduler::measure_utilization() {
-  const TimePoint now = context_.loop.get_time();
-  const TimePoint work_time = now - context_.loop.get_idle_time();
-  const Duration cpu_time = context_.loop.get_cpu_time();
-  // Preemption lengthens turns at random, and moving streams would not cure it.
-  const double cpu_share = to_seconds(cpu_time - std::exchange(measured_cpu_time_, cpu_time) + 1ns) /
-                           to_seconds(work_time - std::exchange(measured_work_time_, work_time) + 1ns);
-  const double turn_seconds = to_seconds(std::exchange(new_turn_time_, {})) * std::clamp(cpu_share, 0.0, 1.0);
-  compute_time_.add(turn_seconds + to_seconds(std::exchange(new_idle_cost_, {})), now);
-  // The meter is read just after its step, which is half of an interval's decay too high.
-  return compute_time_.get_rate(now + 50ms);
+Duration TurnScheduler::run_filler() {
+  const TimePoint start = context_.loop.refresh_time();
+  context_.loop.spin_for(kFillerTime);
+  // The `slow_stage` fault stands for a slow processor, so it applies to filler as it does to a turn.
+  return from_seconds(to_seconds(context_.loop.refresh_time() - start) * output_.get_cost_factor());
 }
 
-Duration TurnScheduler::take_queue_delay() {
-  const Duration wait_time = std::exchange(wait_time_, {});
-  return wait_time / std::max<uint64_t>(std::exchange(wait_count_, 0), 1);
+Duration TurnScheduler::take_backlogged_time() {
+  if (saturation_start_) {
+    backlogged_time_ += get_time_since(std::exchange(saturation_start_, context_.loop.get_time()));
+  }
+  // An idle cost below kMinOccupation takes no time, but counts as busy.
+  return std::max(std::exchange(backlogged_time_, {}), busy_time_ - std::exchange(taken_busy_time_, busy_time_));
 }
 
 std::vector<TurnScheduler::TraceInterval> TurnScheduler::restart_trace(size_t max_interval_count) {
