@@ -29,6 +29,7 @@ struct Arguments {
   std::filesystem::path secret_path;
   std::vector<std::string> node_hosts;
   std::vector<std::string> tap_hosts;
+  std::vector<std::string> consumer_hosts;
   std::string listen_address;
   std::optional<double> duration_s;
   std::optional<std::string> storage;
@@ -72,6 +73,8 @@ void read_host_files(Arguments& arguments) {
     document["storage"] = *arguments.storage;
   }
   host.scenario_text = document.dump();
+  host.is_tracing |=
+      std::ranges::count(parse_scenario(host.scenario_text).criteria, "no_compute_fraction", &Criterion::metric) > 0;
   if (!arguments.secret_path.empty()) {
     host.secret = std::string(absl::StripAsciiWhitespace(read_file(arguments.secret_path)));
     if (host.secret.size() < kMinSecretBytes || !std::ranges::all_of(host.secret, absl::ascii_isxdigit)) {
@@ -113,7 +116,8 @@ void add_run_command(CLI::App& app, Arguments& arguments) {
       ->excludes(scale);
   CLI::Option* tls = command.add_flag("--tls", arguments.run.host.is_tls_enabled, "Use TLS on every link");
   for (const auto& [name, hosts] :
-       {std::pair("--node-host", &arguments.node_hosts), std::pair("--tap-host", &arguments.tap_hosts)}) {
+       {std::pair("--node-host", &arguments.node_hosts), std::pair("--tap-host", &arguments.tap_hosts),
+        std::pair("--consumer-host", &arguments.consumer_hosts)}) {
     command.add_option(name, *hosts, "Use the `host` commands at these addresses")
         ->type_name("HOST:PORT,...")
         ->delimiter(',')
@@ -121,11 +125,13 @@ void add_run_command(CLI::App& app, Arguments& arguments) {
         ->excludes(tls)
         ->needs("--secret-file");
   }
+  command.get_option("--results")->excludes("--consumer-host");
   command.callback([&] {
     read_host_files(arguments);
     std::set<Address> used_addresses;
     arguments.run.node_hosts = resolve_hosts(arguments.node_hosts, true, used_addresses);
     arguments.run.tap_hosts = resolve_hosts(arguments.tap_hosts, false, used_addresses);
+    arguments.run.consumer_hosts = resolve_hosts(arguments.consumer_hosts, false, used_addresses);
     install_interruption_handlers();
     arguments.exit_status = arguments.finds_capacity ? find_capacity(arguments.run, arguments.outputs)
                                                      : run_once(arguments.run, arguments.outputs);

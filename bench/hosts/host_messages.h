@@ -11,6 +11,7 @@
 #include "bench/check/history.h"
 #include "bench/load/client_thread.h"
 #include "bench/load/load_progress.h"
+#include "bench/load/result_reader.h"
 
 namespace eagerpipe::bench {
 
@@ -73,11 +74,12 @@ struct PrepareConsumer {
   using Reply = std::monostate;
 
   double load_scale = 1;
+  ConsumerShare share;
   ClusterAccess access;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(load_scale, access);
+    archive(load_scale, share, access);
   }
 };
 

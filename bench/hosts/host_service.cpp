@@ -16,6 +16,12 @@ constexpr uint64_t kMaxRequestBytes = 16U << 20;
 constexpr uint64_t kMaxGreetingBytes = 4096;
 constexpr Duration kGreetingTimeout = 5s;
 
+void check_host_index(uint32_t host_index, uint32_t host_count) {
+  if (host_index >= host_count) {
+    throw Error(ExitCode::kBadInput, "host_index is not below host_count");
+  }
+}
+
 /// Runs nodes, taps or the consumer. A request that comes out of order throws.
 class HostService {
  public:
@@ -29,17 +35,16 @@ class HostService {
   }
 
   std::monostate handle(const PrepareTaps& request) {
-    if (request.host_index >= request.host_count) {
-      throw Error(ExitCode::kBadInput, "host_index is not below host_count");
-    }
+    check_host_index(request.host_index, request.host_count);
     client_ = std::make_unique<TapHost>(create_workload(request.load_scale), deliveries_, request.access,
                                         request.host_index, request.host_count);
     return {};
   }
 
   std::monostate handle(const PrepareConsumer& request) {
+    check_host_index(request.share.host_index, request.share.host_count);
     client_ = std::make_unique<ResultReader>(create_workload(request.load_scale), deliveries_, request.access,
-                                             options_.results_path);
+                                             request.share, options_.results_path);
     return {};
   }
 

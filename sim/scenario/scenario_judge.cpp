@@ -13,7 +13,7 @@ constexpr double kMaxReferenceLatencyMs = 1000;
 
 bench::Range get_latency_window_s(const nlohmann::json& document) {
   const double end_s = document["duration_s"];
-  return {end_s - GeneratedScenario::kLatencyWindowS, end_s};
+  return {std::max(0.0, end_s - GeneratedScenario::kLatencyWindowS), end_s};
 }
 
 }  // namespace
