@@ -59,3 +59,17 @@ the shard with an unbounded gap at the next start.
 
 The budget of an iteration counts entries, not time, so the simulator runs the same steps as production. Acquisitions have the lower
 priority: in one queue, a follower that loads a million entries would answer manifests late, and be reported as slow.
+
+## What 100,000 schedules then found
+
+24 failed, of which 14 had [too many open streams](ingress-log-space.md). Most others had faults beyond the budget, after which
+a partition continued without its last entries instead of being declared lost.
+
+| Cause | Fix |
+| --- | --- |
+| A corrupt last entry passed for uncommitted, because the other holder was wiped and had restarted twice before it registered | A restarted copy without an epoch proves nothing. Comparing its last index with the committed one was tried first, and failed because a manifest raises that index |
+| A follower dropped its own corrupt copy of an entry, and with it the evidence that it had acknowledged it | The entry stays in its gap |
+| A damaged header made the newest segment pass for a free file | A later batch record identifies the segment |
+| A backfill target at 95% never took a 1 MB entry, and never counted as full | It gives way from 80% on |
+
+The checker had a fault too: each stage's CRC of the previous stage's CRC cancelled differences, so two histories gave equal results.

@@ -522,3 +522,11 @@ failed only because their script required a lost node, and none was lost.
 | `NoticesOfAnIdleProducer...` limits stalls and busy replies, and requires 80% only if a stream is unaffected | Stricter in the first two, but **the 80% was never checked**: its seed has no such stream. It now also runs seeds 3 and 4, and requires that check. | A move without a target; the capped mean |
 | `StartupTest` checks both bounds | Stricter: a slow disk's report is now required after 6 to 7 s instead of 4 to 8 | Limits of 21 and 41 s |
 | `HungHopTest` has a third sink node and more cases; `RouteHintTest` is new | Equal or stricter | No empty checkpoint |
+
+## Runs before the first release
+
+| Latest run | Commit | Result |
+| --- | --- | --- |
+| Random faults for 30 minutes, seed 10861, on 4 cores | `8646083` | Passes for 139,715 chunks, with a longest stall of 3.7 s. From the second quarter to the last, no node grew by more than 1.6 MB; etcd grew from 56.1 to 60.2 MB. |
+| Rolling restart, on 4 cores | `8646083` | Passes 3 of 3 times, with longest stalls of 0.21 to 0.26 s. |
+| The other tests, on 4 cores | `8646083` | Pass, with stalls of at most 0.78 s. |

@@ -20,9 +20,11 @@ bool is_restorer(const PartitionInfo& partition, ShardId shard) {
   return partition.is_restoring && partition.holders[0].shard == shard;
 }
 
+/// An empty copy adds no entry, but its offer can show that a corrupt entry of `base` was never committed.
 bool has_merged_all(const ReportedCopy& base, std::span<const ReportedCopy> copies) {
   return std::ranges::all_of(copies, [&](const ReportedCopy& copy) {
-    return &copy == &base || copy.position == nullptr || copy.position->state == CopyState::kEmpty ||
+    return &copy == &base || copy.position == nullptr ||
+           (copy.position->state == CopyState::kEmpty && base.position->corrupt_entry_count == 0) ||
            std::ranges::count(base.position->merged_sources, copy.shard) > 0;
   });
 }
