@@ -90,23 +90,39 @@ bool IngressRoute::begin_section() {
   }
   const ChunkBegin begin = stream_.make_chunk_begin(*chunk);
   output_->set_share(begin.share);
-  output_->send(begin);
   section_ = ChunkBegin::kType;
   section_bytes_ = begin.chunk.is_quarantined ? 0 : begin.chunk.byte_count;
   sent_bytes_ = 0;
+  const bool is_small = WholeChunk::kHeaderBytes + section_bytes_ <= kMaxChannelMessageBytes;
+  const Slice bytes =
+      is_small && section_bytes_ > 0 ? stream_.get_cache().take(begin.chunk.offset, section_bytes_) : Slice();
+  if (bytes.size() == section_bytes_) {
+    output_->send(WholeChunk{begin}, bytes);
+    record_sent_bytes(bytes.size());
+    end_section();
+    return true;
+  }
+  output_->send(begin);
+  if (!bytes.empty()) {
+    send_data(bytes);
+  }
   return true;
+}
+
+void IngressRoute::end_section() {
+  if (const StreamLog& log = stream_.get_log(); section_ == ChunkBegin::kType) {
+    stream_.get_context().tracer->sample_chunk(log.get_id(), log.find_chunk(next_sequence_)->header.chunk,
+                                               WaitQueue::kRoute, stream_.get_context().loop.get_time());
+  }
+  next_sequence_ = get_begun_count();
+  is_after_chunk_ = true;
+  section_ = kDataType;
 }
 
 bool IngressRoute::send_section_data() {
   if (sent_bytes_ == section_bytes_) {
     output_->send(SectionEnd{});
-    if (const StreamLog& log = stream_.get_log(); section_ == ChunkBegin::kType) {
-      stream_.get_context().tracer->sample_chunk(log.get_id(), log.find_chunk(next_sequence_)->header.chunk,
-                                                 WaitQueue::kRoute, stream_.get_context().loop.get_time());
-    }
-    next_sequence_ = get_begun_count();
-    is_after_chunk_ = true;
-    section_ = kDataType;
+    end_section();
     return true;
   }
   const size_t max_size = std::min<uint64_t>(output_->get_writable_bytes(), section_bytes_ - sent_bytes_);
@@ -142,7 +158,11 @@ bool IngressRoute::send_section_data() {
 
 void IngressRoute::send_data(const Slice& bytes) {
   output_->send_data(bytes);
-  sent_bytes_ += bytes.size();
+  record_sent_bytes(bytes.size());
+}
+
+void IngressRoute::record_sent_bytes(size_t byte_count) {
+  sent_bytes_ += byte_count;
   // Sending later chunks proves nothing about the oldest one that lacks a result.
   if (next_sequence_ <= stream_.get_result_count()) {
     record_progress();

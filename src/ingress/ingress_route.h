@@ -57,6 +57,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   bool handle_feedback(const ChannelItem& item);
 
   void send_data(const Slice& bytes);
+  void record_sent_bytes(size_t byte_count);
+  void end_section();
   bool is_moving() const;
   bool is_checkpoint_due() const;
   /// Only more input frees a checkpoint, so one that is not clearly smaller than the entries that it releases may fill

@@ -3,6 +3,7 @@
 // A route is a chain of channels from ingress through every stage to the sink, for one stream epoch. Each carries
 // RouteOpen and then sections. A section is a begin message, data bytes and SectionEnd; the first is the restore
 // section. The sink completes the route with a feedback channel to ingress. Closing any channel closes them all.
+// On a route channel, WholeChunk or WholeBarrier may stand for a section that fits in one message.
 //
 // A checkpoint is, for each stage in order, a 64-bit size and that stage's snapshot.
 #pragma once
@@ -120,6 +121,21 @@ struct SectionEnd {
   template <class Archive>
   void serialize(Archive& /*archive*/) {}
 };
+
+/// A small chunk section in one message: ChunkBegin, followed by all of the data.
+struct WholeChunk : ChunkBegin {
+  static constexpr uint8_t kType = 24;
+  static constexpr size_t kHeaderBytes = 39;
+};
+
+/// A small barrier section in one message, whose body is the data.
+struct WholeBarrier : BarrierBegin {
+  static constexpr uint8_t kType = 25;
+};
+
+inline bool is_whole_section(uint8_t type) {
+  return type == WholeChunk::kType || type == WholeBarrier::kType;
+}
 
 // Replies, which each hop passes upstream.
 

@@ -30,7 +30,9 @@ class SectionQueue {
   }
 
  private:
-  static bool is_section_end(MessageType type) { return type == SectionEnd::kType || type == RouteOpen::kType; }
+  static bool is_section_end(MessageType type) {
+    return type == SectionEnd::kType || type == RouteOpen::kType || is_whole_section(type);
+  }
 
   BufferPool& pool_;
   RingQueue<ChannelItem> items_;
@@ -48,6 +50,11 @@ class StoringSender final : public ChannelSender, SenderHandler {
 
   void send_message(MessageType type, ByteView body) override {
     queue_.push(type, pool_.copy(Reserve::kForward, body));
+    send_sections();
+  }
+
+  void send_with_payload(MessageType type, ByteView header, const Slice& payload) override {
+    queue_.push(type, pool_.concatenate(Reserve::kForward, header, payload));
     send_sections();
   }
 

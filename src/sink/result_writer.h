@@ -23,6 +23,14 @@ class ResultWriter {
   ResultWriter& operator=(const ResultWriter&) = delete;
   ~ResultWriter();
 
+  /// Whether result `sequence` is the next to be written, and its chunk is not accepted yet.
+  bool awaits_accept_mark(uint64_t sequence) const {
+    return !is_stopped_ && sequence == sequence_ && sequence >= accepted_count_;
+  }
+  /// Writes a small result as one entry, without an EntryWriter. Returns false, with no effect, unless it is the next
+  /// result, is accepted, has no stored piece and fits now. The calls below handle every case.
+  bool append_whole_result(const ChunkInfo& chunk, const Slice& data, TimePoint arrival_time);
+
   /// Returns false if the stream has this result already. Throws FormatError if it is not the next.
   bool begin_result(const ChunkInfo& chunk);
   /// Removes what it has taken from `data`, which is everything unless it waits.
@@ -45,6 +53,8 @@ class ResultWriter {
     uint64_t byte_count = 0;
     /// ResultPartition::append_result completes it. Its sequence is set from the start.
     ResultEntry entry;
+    /// The piece's bytes if they are one fragment, which saves reading them back for consumers.
+    Slice cached_payload;
   };
 
   /// The size that the sizes of pieces are fractions of.

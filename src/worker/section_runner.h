@@ -1,5 +1,6 @@
 #pragma once
 
+#include "routing/section_reader.h"
 #include "worker/route_processor.h"
 
 namespace eagerpipe {
@@ -44,6 +45,7 @@ class SectionRunner {
   size_t get_expected_snapshot_size() const;
   void write_deferred_output(TurnOutput& output);
 
+  SectionReader reader_;
   /// The type of the open section's begin message, or kDataType between sections.
   MessageType section_ = kDataType;
   bool has_begun_restore_ = false;
