@@ -55,6 +55,8 @@ class SimulatedDisk : public Disk {
  public:
   SimulatedDisk(EventLoop& loop, DiskImage& image, Duration write_latency = 500us, Duration read_latency = 50us);
 
+  /// Small enough for the smallest log to align its writes.
+  size_t get_block_bytes() const override { return 512; }
   std::vector<FileId> list_files() override;
   uint64_t get_file_size(FileId file) override { return image_.files.at(file).size(); }
   Bytes load_file(FileId file, size_t max_size) override;

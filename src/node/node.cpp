@@ -68,7 +68,7 @@ Node::Node(NodeConfig config)
         shards.push_back(&*owner.shard);
       }
       EventLoop& loop = agent_thread_.get_loop();
-      agent_disk_ = open_file_disk(loop, config_.data_directory / "map");
+      agent_disk_ = open_file_disk(agent_thread_.get_loop(), config_.data_directory / "map", WriteMethod::kBuffered);
       agent_.emplace(loop, agent_thread_.get_network(), *agent_disk_, config_, incarnation_, std::move(shards),
                      std::bind_front(&SandboxValidator::validate_stage, &validator_));
       if (config_.has_stage()) {
@@ -101,7 +101,7 @@ void Node::start_shard(ShardThread& owner, uint16_t index) {
     preallocate_heap(config_.transfer_buffer_limit_bytes / config_.shard_count);
   }
   if (config_.has_log()) {
-    owner.disk = open_file_disk(loop, get_log_directory(config_, index));
+    owner.disk = open_file_disk(owner.thread.get_loop(), get_log_directory(config_, index), config_.log.write_method);
   } else if (config_.role == kControllerRole) {
     owner.store = std::make_unique<EtcdMapStore>(loop, config_.etcd, config_.cluster.id, incarnation_);
   }

@@ -44,8 +44,8 @@ CopyState get_copy_state(const PartitionCopy& copy, bool was_log_lost) {
 /// Gives each partition to the primary, follower or restore logic, as the map says.
 class MappedLogShard final : public LogShard {
  public:
-  MappedLogShard(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, bool is_preallocated)
-      : store_(loop, pool, disk, limit_bytes, is_preallocated),
+  MappedLogShard(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes)
+      : store_(loop, pool, disk, limit_bytes, preallocated_bytes),
         steps_(loop),
         tick_timer_(loop, [this] { run_tick(); }) {}
 
@@ -317,7 +317,10 @@ class MappedLogShard final : public LogShard {
 std::unique_ptr<LogShard> open_log_shard(EventLoop& loop, BufferPool& pool, Disk& disk, const LogSettings& settings,
                                          size_t shard_count) {
   const uint64_t limit_bytes = std::max(settings.limit_bytes / shard_count, LogSettings::kMinShardLimitBytes);
-  return std::make_unique<MappedLogShard>(loop, pool, disk, limit_bytes, settings.is_preallocated);
+  const uint64_t preallocated_bytes =
+      std::min(settings.preallocation_limit_bytes, disk.get_free_bytes() / 2 / shard_count);
+  return std::make_unique<MappedLogShard>(loop, pool, disk, limit_bytes,
+                                          settings.is_preallocated ? preallocated_bytes : 0);
 }
 
 }  // namespace eagerpipe

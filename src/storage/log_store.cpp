@@ -49,9 +49,9 @@ uint64_t fit_limit(uint64_t limit_bytes, uint64_t used_bytes) {
 
 }  // namespace
 
-LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, bool is_preallocated)
+LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes)
     : LogStore(loop, pool, disk, recover_log(disk), limit_bytes) {
-  segments_.prepare_files(is_preallocated);
+  segments_.prepare_files(preallocated_bytes);
 }
 
 LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes)

@@ -24,7 +24,7 @@ class Scrubber;
 class LogStore {
  public:
   /// Recovers the log from `disk`, which blocks. `limit_bytes` is raised if the recovered entries do not fit.
-  LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, bool is_preallocated);
+  LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes);
   ~LogStore();
 
   /// `handler` runs when the durable position has advanced, which is also when is_writable may have become true.

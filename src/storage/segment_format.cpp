@@ -46,6 +46,11 @@ std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, 
       return std::nullopt;
     }
     record.payload = bytes.subspan(size, payload_bytes);
+  } else if (prefix.type == LogRecordType::kPadding && record.body.size() == sizeof(PaddingRecord)) {
+    record.padding_bytes = read_object<PaddingRecord>(record.body).size;
+    if (record.padding_bytes > bytes.size() - size) {
+      return std::nullopt;
+    }
   }
   return record;
 }

@@ -36,7 +36,7 @@ constexpr size_t get_offset(LogPosition position) {
   return position & ((1U << kSegmentOffsetBits) - 1);
 }
 
-enum class LogRecordType : uint16_t { kBatch = 1, kFragment = 2, kEntry = 3, kPartition = 4, kDrop = 5 };
+enum class LogRecordType : uint16_t { kBatch = 1, kFragment = 2, kEntry = 3, kPartition = 4, kDrop = 5, kPadding = 6 };
 
 struct RecordPrefix {
   /// Of the rest of the prefix and the body. It is seeded with the segment's salt and the offset, so bytes that remain
@@ -109,6 +109,11 @@ struct DropRecord {
   uint64_t partition = 0;
 };
 
+/// Aligns what follows to the disk's blocks. `size` bytes without meaning or checksum follow it.
+struct PaddingRecord {
+  uint16_t size = 0;
+};
+
 /// `record` is a prefix and a body.
 uint32_t compute_record_crc(ByteView record, uint64_t salt, size_t offset);
 
@@ -117,8 +122,9 @@ struct ParsedRecord {
   ByteView body;
   /// A fragment's, not yet verified.
   ByteView payload;
+  size_t padding_bytes = 0;
 
-  size_t get_size() const { return sizeof(RecordPrefix) + body.size() + payload.size(); }
+  size_t get_size() const { return sizeof(RecordPrefix) + body.size() + payload.size() + padding_bytes; }
   bool is_payload_intact() const;
 };
 

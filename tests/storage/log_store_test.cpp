@@ -32,7 +32,7 @@ class LogStoreTest : public testing::Test {
   void restart(uint64_t limit_bytes = kLimitBytes, bool is_preallocated = false) {
     stop();
     disk_.emplace(loop_, image_);
-    store_.emplace(loop_, pool_, *disk_, limit_bytes, is_preallocated);
+    store_.emplace(loop_, pool_, *disk_, limit_bytes, is_preallocated ? limit_bytes : 0);
     store_->ensure_partition_count(2);
   }
 
