@@ -50,7 +50,38 @@ struct LoadControl {
   /// In a large stage, producers use subsets that give each shard at least this many producers.
   size_t min_producers_per_shard = 4;
 
-  // Placement of partitions.
+  // Placement of partitions, which docs/control-plane.md describes.
+
+  /// A delay, a gap between heartbeats or a change of a partition's rate is an outlier from this multiple of the usual
+  /// one.
+  double outlier_factor = 3;
+  /// A holder or the leader is down after `outlier_factor` times its longest recent gap between heartbeats.
+  Duration heartbeat_interval = 200ms;
+  /// A shorter standing delay of replication, which includes a synced write, is never a reason to act.
+  Duration holder_target_delay = 20ms;
+  /// A disk, follower or node that has made no progress for this long has failed.
+  Duration holder_stall_delay = 1500ms;
+  /// A slow shard gets this fraction of its measured capacity.
+  double holder_utilization = 0.8;
+  /// A node with a lower weight gets nothing, and a smaller gain of weight is not worth its moves.
+  double min_holder_weight = 0.25;
+  /// The time from a fault to the first probe. It doubles with each recurrence, up to the maximum.
+  Duration min_holder_exclusion = 10s;
+  Duration max_holder_exclusion = 160s;
+  /// The time constant of a partition's expected load. It spans a few flush intervals of the taps.
+  Duration partition_smoothing_time = 8s;
+  /// Below this payload rate per shard, partitions count as equal.
+  double negligible_bytes_per_s = 1e6;
+  /// The range of the fraction of its share by which a shard's load may deviate without moves.
+  double imbalance_tolerance = 0.03;
+  double max_imbalance_tolerance = 0.3;
+  /// Moves start once a shard's accumulated excess equals its share for this long, which is about a move's pause.
+  Duration partition_move_cost = 40ms;
+  /// The period of planned moves, and the fraction of a shard's share that may be in backfills at once. The urgent
+  /// budget is for swaps, drains and congested shards. A partition that exceeds it alone is heavy.
+  Duration move_interval = 250ms;
+  double move_budget = 0.03;
+  double urgent_move_budget = 0.12;
 
   // Admission, scheduling and checkpoints.
 

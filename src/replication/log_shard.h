@@ -47,7 +47,7 @@ class LogShard : public ReplicatedLog {
   virtual void start(const ShardContext& context, PartitionTable table, const RoutingSettings& routing) = 0;
   /// For the next heartbeat. Needs `start`.
   virtual LogReport get_report() const = 0;
-  /// Cancels the previous probe. Needs `start`.
+  /// Needs `start`.
   virtual void start_probe(ProbeRequest request, ProbeHandler handler) = 0;
   /// Space, counters and partition counts. Needs `start`.
   virtual nlohmann::json get_status() const = 0;

@@ -123,6 +123,9 @@ class ReplicatedLog {
   /// forward. Roles release entries well before that, judged by get_written_bytes.
   virtual uint64_t get_wrap_bytes() const = 0;
   virtual uint64_t get_written_bytes() const = 0;
+  /// The delay of this shard's writes, or that of most of its followers if it is longer. It is zero while the log is
+  /// idle.
+  virtual Duration get_standing_delay() const { return {}; }
 };
 
 }  // namespace eagerpipe

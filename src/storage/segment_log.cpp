@@ -23,8 +23,6 @@ constexpr size_t kBatchRecordBytes = sizeof(RecordPrefix) + sizeof(BatchRecord);
 constexpr size_t kImmediateBytes = 192U << 10;
 constexpr Duration kIdleDuration = 1s;
 constexpr Duration kWriteRetryDelay = 100ms;
-/// Writes that are slow for this long are reported, until none has been for as long.
-constexpr Duration kSlowDiskDuration = 2s;
 
 }  // namespace
 
@@ -134,14 +132,7 @@ void SegmentLog::release_oldest_segment() {
 }
 
 std::string SegmentLog::describe_disk_error() const {
-  if (write_error_) {
-    return "a log write failed: " + write_error_.message();
-  }
-  const TimePoint now = loop_.get_time();
-  const bool is_stalled = write_start_time_ && now - *write_start_time_ >= kSlowDiskDuration;
-  const bool is_slow =
-      slow_end_time_ - slow_start_time_ >= kSlowDiskDuration && now - slow_end_time_ < kSlowDiskDuration;
-  return is_stalled || is_slow ? "each log write has taken over 200 ms for at least 2 s" : "";
+  return write_error_ ? "a log write failed: " + write_error_.message() : "";
 }
 
 void SegmentLog::prepare_batch(size_t size) {
@@ -270,12 +261,6 @@ void SegmentLog::submit_batch() {
 void SegmentLog::complete_batch(std::error_code error) {
   const TimePoint start_time = *std::exchange(write_start_time_, std::nullopt);
   const TimePoint now = loop_.get_time();
-  if (now - start_time < kSlowWriteDuration) {
-    slow_start_time_ = slow_end_time_ = {};
-  } else {
-    slow_start_time_ = start_time - slow_end_time_ < kSlowDiskDuration ? slow_start_time_ : start_time;
-    slow_end_time_ = now;
-  }
   if (error && !write_error_) {
     spdlog::error("a log write failed and is retried: {}", error.message());
   }

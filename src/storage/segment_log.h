@@ -33,8 +33,6 @@ struct Segment {
 /// inner blocks are written from the buffer that received it; everything else is copied into aligned buffers.
 class SegmentLog {
  public:
-  static constexpr Duration kSlowWriteDuration = 200ms;
-
   /// Of the successful synced writes.
   struct WriteTotals {
     uint64_t write_count = 0;
@@ -81,7 +79,7 @@ class SegmentLog {
   uint64_t get_sync_count() const { return write_totals_.write_count; }
   const WriteTotals& get_write_totals() const { return write_totals_; }
   bool has_write_failed() const { return !!write_error_; }
-  /// Why writes fail or are persistently slow; empty if they work.
+  /// Why writes fail; empty if they work.
   std::string describe_disk_error() const;
 
  private:
@@ -142,9 +140,6 @@ class SegmentLog {
   std::vector<ByteView> write_buffers_;
   std::optional<TimePoint> write_start_time_;
   std::error_code write_error_;
-  /// The span of the consecutive slow writes that ended last.
-  TimePoint slow_start_time_;
-  TimePoint slow_end_time_;
   uint64_t written_bytes_ = 0;
   WriteTotals write_totals_;
   Task submit_task_;

@@ -347,16 +347,6 @@ TEST_F(LogStoreTest, FullDiskIsReportedAndLosesNothing) {
   EXPECT_TRUE(has_payload(1, 1, 5000));
 }
 
-TEST_F(LogStoreTest, ReportsAPersistentlySlowDisk) {
-  disk_->set_faults({.write_delay = 300ms});
-  for (int write_count = 1; write_count <= 7; ++write_count) {
-    EXPECT_EQ(store_->get_segments().describe_disk_error(), "");
-    write_entry(10);
-    ASSERT_TRUE(wait_until_durable());
-  }
-  EXPECT_THAT(store_->get_segments().describe_disk_error(), HasSubstr("200 ms"));
-}
-
 TEST_F(LogStoreTest, FollowsAChangedLimit) {
   restart(4 * kLimitBytes, true);
   EXPECT_EQ(image_.get_total_bytes(), 4 * kLimitBytes);
