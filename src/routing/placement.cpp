@@ -186,8 +186,8 @@ bool has_move_target(PeerLoads peers, ShardId source, double byte_rate) {
 
 bool is_link_congested(PeerLoads peers, const PeerLoad& peer) {
   const std::optional<double> typical_s = compute_alternative_median(peers, peer, &PeerLoad::get_network_delay_s);
-  // A route has a link and a run queue per stage, so a link gets half of the target.
-  return typical_s && peer.get_network_delay_s() > 2 * *typical_s + to_seconds(kLoadControl.target_delay) / 2;
+  // A link reports a mean delay, and its slowest frames wait about four times as long.
+  return typical_s && peer.get_network_delay_s() > 2 * *typical_s + to_seconds(kLoadControl.target_delay) / 4;
 }
 
 bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration scheduling_delay) {
