@@ -122,7 +122,9 @@ void NodeSelector::control_peer(PeerLoads peers, PeerSet::Peer& peer) {
                             .suspect = peer.shard,
                             .message = "node " + name + " is silent or far slower than the others"});
     }
-  } else if (has_routes && peer.congested_time > kLoadControl.move_delay && peer.link.has_standing_delay()) {
+  } else if (has_routes && peer.congested_time > kLoadControl.move_delay && peer.link.has_standing_delay() &&
+             2 * peer.link.served_rate > peer.report.port_capacity) {
+    // If mostly other producers fill the ports, the shard sheds light streams instead, whose moves cost less.
     peer.congested_time = kLoadControl.interval;
     peer.link.capacity = std::max(peer.link.served_rate, 1.0F);
     peer.link_capacity_expiry_time = context_.loop.get_time() + kLoadControl.estimate_lifetime;

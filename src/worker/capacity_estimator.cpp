@@ -1,6 +1,7 @@
 #include "worker/capacity_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace eagerpipe {
 
@@ -41,18 +42,20 @@ void CapacityEstimator::update_compute_capacity(TimePoint now, const QueueSignal
 void CapacityEstimator::update_port_capacity(TimePoint now, const Sample& sample) {
   ports_.record_served_bytes(sample.input_bytes + sample.filler_bytes);
   const float received_rate = ports_.end_interval(now).served_rate;
+  const Duration elapsed = std::max(now - std::exchange(interval_start_, now), kLoadControl.interval);
+  std::shift_right(interval_rates_.begin(), interval_rates_.end(), 1);
+  interval_rates_.front() =
+      static_cast<float>(static_cast<double>(sample.input_bytes + sample.filler_bytes) / to_seconds(elapsed));
   if (sample.are_ports_congested) {
-    congested_ports_.record_served_bytes(sample.input_bytes + sample.filler_bytes);
-    const float congested_rate = congested_ports_.end_interval(now).served_rate;
     congested_time_ += kLoadControl.interval;
-    // A notice describes the previous interval, so a single one may arrive when its burst has drained.
     if (congested_time_ > kLoadControl.interval) {
-      port_capacity_ = std::max(congested_rate, 1.0F);
+      // The ports were idle for a part of a short congestion, so only a long one may lower the estimate.
+      const float min_capacity = congested_time_ < kLoadControl.move_delay ? port_capacity_ : 0;
+      port_capacity_ = std::max({std::ranges::max(interval_rates_), min_capacity, 1.0F});
       port_expiry_time_ = now + kLoadControl.estimate_lifetime;
     }
     return;
   }
-  congested_ports_ = {};
   congested_time_ = {};
   const TimePoint measurement_time = port_expiry_time_ - kLoadControl.estimate_lifetime;
   if (received_rate * (1 - kLoadControl.capacity_margin) > port_capacity_ &&

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "protocol/load_messages.h"
 
 namespace eagerpipe {
@@ -39,9 +41,10 @@ class CapacityEstimator {
   /// The lowest filler speed since compute_capacity_ was measured.
   double min_filler_speed_ = 1;
 
-  /// The first meter sees all intervals, and the second only those of the current congestion.
   QueueMeter ports_;
-  QueueMeter congested_ports_;
+  TimePoint interval_start_;
+  /// The received rates of the latest intervals, newest first. A notice arrives up to two intervals after its burst.
+  std::array<float, 3> interval_rates_{};
   Duration congested_time_{};
   float port_capacity_ = 0;
   TimePoint port_expiry_time_;

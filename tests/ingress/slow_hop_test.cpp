@@ -55,9 +55,7 @@ class SlowHopTest : public testing::Test {
   int sum_ingress_counter(const std::string& name) {
     int count = 0;
     for (SimulatedNode& node : cluster_->get_nodes()) {
-      count += node.get_role() == kIngressRole
-                   ? node.get_shard_statuses().front()["role"].at(name).get<int>()
-                   : 0;
+      count += node.get_role() == kIngressRole ? node.get_shard_statuses().front()["role"].at(name).get<int>() : 0;
     }
     return count;
   }
