@@ -28,6 +28,9 @@ class DiskImage {
   /// While set, a write reaches the page cache and then fails with EIO. As in Linux, its pages stay readable and count
   /// as clean, so a later sync succeeds without storing them unless they are written again.
   bool are_syncs_failing = false;
+  /// If set, these get the writer's own buffers, so that a test can corrupt its memory.
+  std::function<void(std::span<const ByteView>)> before_write;
+  std::function<void(std::span<const ByteView>)> after_write;
 
  private:
   friend class SimulatedDisk;

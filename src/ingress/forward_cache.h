@@ -18,8 +18,10 @@ class ForwardCache {
 
   /// Removes and returns up to `max_size` bytes at `offset`, after dropping earlier ones. Empty if they are missing.
   Slice take(uint64_t offset, size_t max_size) {
-    while (!pieces_.empty() && pieces_.front().offset < offset) {
-      take_prefix(offset - pieces_.front().offset);
+    // The checksums of a piece's parts prove it intact only together, so one route takes all of them or none (I17).
+    while (!pieces_.empty() &&
+           (pieces_.front().offset < offset || (pieces_.front().offset > offset && pieces_.front().is_split))) {
+      take_prefix(SIZE_MAX);
     }
     return pieces_.empty() || pieces_.front().offset != offset ? Slice() : take_prefix(max_size);
   }
@@ -36,13 +38,14 @@ class ForwardCache {
   struct Piece {
     uint64_t offset;
     Slice bytes;
+    bool is_split = false;
   };
 
-  /// Both parts of the first piece keep the tap's checksum (I17).
   Slice take_prefix(uint64_t max_size) {
     Piece& piece = pieces_.front();
     Slice prefix = piece.bytes.take_prefix(std::min<uint64_t>(max_size, piece.bytes.size()));
     piece.offset += prefix.size();
+    piece.is_split = true;
     byte_count_ -= prefix.size();
     if (piece.bytes.empty()) {
       pieces_.pop_front();

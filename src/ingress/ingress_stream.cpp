@@ -154,11 +154,13 @@ void IngressStream::set_tap(TapSession* tap) {
   is_closing_ = is_closing_ && tap == nullptr;
 }
 
-bool IngressStream::begin_chunk(const ChunkHeader& header) {
+bool IngressStream::begin_chunk(const ChunkHeader& header, const Slice& payload) {
   prefetch_bytes(routes_.get_route(), sizeof(IngressRoute));
   // The end of a stream frees its space, so it must not need any (I14).
   const bool is_end = header.chunk.is_last && header.chunk.byte_count == 0;
-  if (!log_.begin_chunk(header, is_end ? SpaceClass::kRelease : ingress_.get_log_admission().get_space_class(*this))) {
+  const SpaceClass space = is_end ? SpaceClass::kRelease : ingress_.get_log_admission().get_space_class(*this);
+  const bool is_whole = payload.size() == header.chunk.byte_count;
+  if (is_whole ? !log_.append_chunk(header, payload, space) : !log_.begin_chunk(header, space)) {
     return false;
   }
   const TimePoint now = get_context().loop.get_time();
@@ -168,8 +170,8 @@ bool IngressStream::begin_chunk(const ChunkHeader& header) {
   admission.established_byte_rate.add(header.chunk.byte_count, now);
   update_tenant_usage();
   routes_.request_route();
-  if (routes_.get_route() != nullptr && header.chunk.byte_count == 0) {
-    routes_.get_route()->send_sections();
+  if (is_whole) {
+    forward_bytes(header.chunk.offset, payload);
   }
   return true;
 }
@@ -178,8 +180,14 @@ void IngressStream::append_fragment(const Slice& fragment) {
   const ChunkInfo& chunk = log_.find_chunk(log_.get_appended_position().next_sequence)->header.chunk;
   const uint64_t offset = chunk.offset + chunk.byte_count - log_.get_missing_bytes();
   log_.append_fragment(fragment);
+  forward_bytes(offset, fragment);
+}
+
+void IngressStream::forward_bytes(uint64_t offset, const Slice& bytes) {
   BufferPool& pool = get_context().pool;
-  cache_.push(offset, pool.retain(Reserve::kForward, fragment));
+  if (!bytes.empty()) {
+    cache_.push(offset, pool.retain(Reserve::kForward, bytes));
+  }
   if (routes_.get_route() != nullptr) {
     routes_.get_route()->send_sections();
   }

@@ -6,6 +6,7 @@
 #include "base/rate_meter.h"
 #include "ingress/forward_cache.h"
 #include "ingress/route_controller.h"
+#include "ingress/stream_checksum_verifier.h"
 #include "ingress/stream_log.h"
 #include "ingress/stream_rate.h"
 
@@ -70,8 +71,9 @@ class IngressStream {
   void set_tap(TapSession* tap);
   /// The stream is aborted, or will be after its intact chunks.
   bool has_lost_data() const { return log_.get_record().is_aborted || log_.has_missing_chunks(); }
-  /// Returns false if the log has no space.
-  bool begin_chunk(const ChunkHeader& header);
+  StreamChecksumVerifier& get_verifier() { return verifier_; }
+  /// `payload` is all of the chunk's bytes, or empty if they follow. Returns false if the log has no space.
+  bool begin_chunk(const ChunkHeader& header, const Slice& payload = {});
   void append_fragment(const Slice& fragment);
   void abandon_chunk();
   void record_tap_wait(TimePoint start_time) { tap_wait_time_ = std::min(tap_wait_time_, start_time); }
@@ -114,10 +116,12 @@ class IngressStream {
   /// The size of the checkpoint and of the later chunks that have a result.
   uint64_t get_replay_bytes() const;
   void append_last_chunk();
+  void forward_bytes(uint64_t offset, const Slice& bytes);
 
   Ingress& ingress_;
   StreamLog log_;
   ForwardCache cache_;
+  StreamChecksumVerifier verifier_;
   TapSession* tap_ = nullptr;
   TimePoint tap_change_time_;
   bool is_closing_ = false;

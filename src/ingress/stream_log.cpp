@@ -209,6 +209,22 @@ bool StreamLog::begin_chunk(const ChunkHeader& header, SpaceClass space) {
   return true;
 }
 
+bool StreamLog::append_chunk(const ChunkHeader& header, const Slice& payload, SpaceClass space) {
+  EAGERPIPE_CHECK(!is_receiving() && !appended_.is_closed && header.chunk.sequence == appended_.next_sequence &&
+                  payload.size() == header.chunk.byte_count);
+  const uint64_t log_position = log_.get_written_bytes();
+  const EntryIndex index = log_.append_entry(
+      partition_, payload, {.key = get_key(Kind::kChunk), .metadata = encode_temporary(header)}, space);
+  if (index == 0) {
+    return false;
+  }
+  context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kAdmission);
+  context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kLogBuffer);
+  chunks_.push_back({header, index, log_position, context_.loop.get_time()});
+  appended_ = chunks_.back().get_end_position();
+  return true;
+}
+
 void StreamLog::start_chunk(std::unique_ptr<EntryWriter> writer, const ChunkHeader& header) {
   EAGERPIPE_CHECK(!is_receiving() && !appended_.is_closed && header.chunk.sequence == appended_.next_sequence);
   context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kAdmission);

@@ -169,6 +169,8 @@ class StreamLog : public WaitListHook<> {
 
   /// Needs a writable log. Returns false if it has no space.
   bool begin_chunk(const ChunkHeader& header, SpaceClass space);
+  /// Like begin_chunk, for a chunk that has arrived whole.
+  bool append_chunk(const ChunkHeader& header, const Slice& payload, SpaceClass space);
   /// Needs a writable log. The last fragment finishes the chunk's entry.
   void append_fragment(const Slice& fragment);
   /// The bytes that the arriving chunk still lacks.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
+#include <spdlog/spdlog.h>
 
 #include "base/prefetch.h"
 #include "ingress/ingress.h"
@@ -66,6 +67,9 @@ TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
   if (item.type == kDataType && is_opened_) {
     return append_data(item.bytes, item.arrival_time);
   }
+  if (item.type == SmallChunk::kType && is_opened_) {
+    return add_small_chunk(item.bytes, item.arrival_time);
+  }
   if (item.type == ChunkHeader::kType && is_opened_) {
     return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()), item.arrival_time);
   }
@@ -83,6 +87,10 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
   if (request.tap_id == 0) {
     return reject_invalid("tap_id must not be 0");
   }
+  if (request.checksum_kind > StreamChecksumKind::kOpaque) {
+    return reject_invalid(fmt::format("checksum_kind {} is unknown", static_cast<int>(request.checksum_kind)));
+  }
+  checksum_kind_ = request.checksum_kind;
   if (!permitted_tenant_.empty() && permitted_tenant_ != request.tenant) {
     return reject(Cause::kAccessDenied, "the credential does not permit writing to another tenant");
   }
@@ -209,10 +217,20 @@ void TapSession::handle_commit() {
 
 void TapSession::reply_opened(const StreamLog& log, bool is_in_use) {
   channel_->reply(StreamOpened{log.get_record().info.generation, log.get_accepted_position(), is_in_use,
-                               is_exclusive_ ? ingress_.list_generations(log) : std::vector<GenerationState>()});
+                               is_exclusive_ ? ingress_.list_generations(log) : std::vector<GenerationState>(), true});
 }
 
-TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint arrival_time) {
+TapSession::Outcome TapSession::add_small_chunk(Slice message, TimePoint arrival_time) {
+  const auto header = decode<ChunkHeader>(message.get_bytes());
+  message.take_prefix(SmallChunk::kHeaderBytes);
+  if (message.size() != header.chunk.byte_count) {
+    return reject_invalid(
+        fmt::format("a SmallChunk has {} data bytes, but byte_count is {}", message.size(), header.chunk.byte_count));
+  }
+  return begin_chunk(header, arrival_time, message);
+}
+
+TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload) {
   const ChunkInfo& chunk = header.chunk;
   ingress_.get_context().tracer->sample_chunk(stream_->get_log().get_id(), chunk, WaitQueue::kTap, arrival_time);
   stream_->abandon_chunk();
@@ -242,12 +260,18 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   if (!is_writable) {
     return wait_until_writable();
   }
-  if (!stream_->begin_chunk(header)) {
+  stream_->get_verifier().begin_chunk(checksum_kind_, position.stream_checksum, header);
+  if (verify_data(payload) == Outcome::kDestroyed) {
+    return Outcome::kDestroyed;
+  }
+  if (!stream_->begin_chunk(header, payload)) {
     return reply_busy(chunk.sequence, kLogFullReason);
   }
   is_discarding_ = false;
   set_share({.weight = stream_->compute_weight(chunk.byte_count)});
   ++ingress_.get_counters().chunk_count;
+  ingress_.get_counters().received_bytes += payload.size();
+  ingress_.charge_log_write(*this, payload.size());
   return Outcome::kHandled;
 }
 
@@ -265,10 +289,30 @@ TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival
     ingress_.get_context().tracer->end_wait(log.get_id(), log.get_appended_position().next_sequence, WaitQueue::kLink,
                                             arrival_time);
   }
+  if (verify_data(data) == Outcome::kDestroyed) {
+    return Outcome::kDestroyed;
+  }
   stream_->append_fragment(data);
   ingress_.charge_log_write(*this, data.size());
   ingress_.get_counters().received_bytes += data.size();
   return Outcome::kHandled;
+}
+
+TapSession::Outcome TapSession::verify_data(const Slice& data) {
+  using Verdict = StreamChecksumVerifier::Verdict;
+  const Verdict verdict = stream_->get_verifier().add_bytes(data.get_bytes());
+  if (verdict == Verdict::kAccept) {
+    return Outcome::kHandled;
+  }
+  const StreamLog& log = stream_->get_log();
+  const std::string message = fmt::format("chunk {} of stream {:?} does not match its stream_checksum",
+                                          log.get_appended_position().next_sequence, log.get_record().info.name);
+  if (verdict == Verdict::kWrongChecksum) {
+    return reject_invalid(message);
+  }
+  spdlog::warn("{}; the tap will send it again", message);
+  close();
+  return Outcome::kDestroyed;
 }
 
 TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view reason) {

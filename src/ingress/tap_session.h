@@ -43,7 +43,10 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   Outcome create_stream(const OpenStream& request, PartitionId partition, IngressStream* previous);
   Outcome resume_stream(const OpenStream& request, IngressStream& stream);
   void reply_opened(const StreamLog& log, bool is_in_use);
-  Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time);
+  /// `payload` is all of the chunk's bytes, or empty if they follow.
+  Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload = {});
+  Outcome add_small_chunk(Slice message, TimePoint arrival_time);
+  Outcome verify_data(const Slice& data);
   Outcome append_data(const Slice& data, TimePoint arrival_time);
   Outcome reply_busy(uint64_t sequence, std::string_view reason);
   Outcome wait_until_writable();
@@ -59,6 +62,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   IngressStream* stream_ = nullptr;
   bool is_opened_ = false;
   bool is_exclusive_ = false;
+  StreamChecksumKind checksum_kind_ = StreamChecksumKind::kUnspecified;
   /// The other tap that has last asked for this session's stream.
   uint64_t successor_tap_id_ = 0;
   /// From a busy reply until the refused chunk is sent again.
