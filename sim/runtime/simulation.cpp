@@ -121,8 +121,9 @@ void SimulatedProcess::run_once() {
     if (start_time >= batcher_.compute_next_poll_time(*this)) {
       batcher_.record_poll(start_time, std::exchange(read_count_, 0));
     }
-    sleep_end_time_ =
-        get_next_deadline() > time_ ? std::optional(batcher_.compute_next_poll_time(*this)) : std::nullopt;
+    sleep_end_time_ = get_next_deadline() > time_
+                          ? std::optional(batcher_.compute_sleep_end_time(*this, get_next_deadline()))
+                          : std::nullopt;
   }
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
-#include <memory>
 #include <new>
 
 #include <sys/mman.h>
@@ -32,18 +31,6 @@ SizeClass get_size_class(size_t size) {
 
 }  // namespace
 
-ByteView Slice::get_enclosing_pages() const {
-  if (buffer_ == nullptr || buffer_->kind == Buffer::Kind::kInline) {
-    return {};
-  }
-  constexpr size_t kPageBytes = BufferPool::kPageBytes;
-  const size_t leading_bytes = reinterpret_cast<uintptr_t>(data_) % kPageBytes;
-  const size_t total_bytes = (leading_bytes + size_ + kPageBytes - 1) / kPageBytes * kPageBytes;
-  const auto offset = static_cast<size_t>(data_ - buffer_->memory);
-  const bool is_owned = leading_bytes <= offset && offset - leading_bytes + total_bytes <= buffer_->capacity;
-  return is_owned ? ByteView(data_ - leading_bytes, total_bytes) : ByteView();
-}
-
 Slice Slice::take_prefix(size_t size) {
   if (size == size_) {
     return std::exchange(*this, {});
@@ -71,10 +58,6 @@ Slice Slice::get_checked_subslice(size_t offset, size_t size) const {
   }
   return part;
 }
-
-struct BufferPool::WrappedBuffer : Slice::Buffer {
-  ReleaseHandler on_release;
-};
 
 BufferPool::BufferPool(size_t limit_bytes, bool has_log)
     : limit_bytes_(limit_bytes), free_lists_(get_size_class(kMaxBufferBytes).index + 1) {
@@ -117,16 +100,6 @@ Slice BufferPool::allocate(Reserve reserve, size_t size) {
              .kind = is_paged ? Buffer::Kind::kPaged : Buffer::Kind::kInline};
   buffer->memory = static_cast<uint8_t*>(is_paged ? ::operator new(size_class.capacity, kPageAlignment) : buffer + 1);
   return create_slice(*buffer, reserve, size);
-}
-
-Slice BufferPool::wrap(Reserve reserve, MutableByteView memory, ReleaseHandler on_release) {
-  shrink_cache(limit_bytes_ - std::min(limit_bytes_, used_bytes_ + memory.size()));
-  auto* buffer = new WrappedBuffer{{.pool = this,
-                                    .memory = memory.data(),
-                                    .capacity = static_cast<uint32_t>(memory.size()),
-                                    .kind = Slice::Buffer::Kind::kWrapped},
-                                   std::move(on_release)};
-  return create_slice(*buffer, reserve, memory.size());
 }
 
 Slice BufferPool::create_slice(Slice::Buffer& buffer, Reserve reserve, size_t size) {
@@ -178,11 +151,6 @@ void BufferPool::release(Slice::Buffer* buffer, Reserve reserve) {
 
 void BufferPool::recycle(Slice::Buffer* buffer) {
   used_bytes_ -= buffer->capacity;
-  if (buffer->kind == Slice::Buffer::Kind::kWrapped) {
-    const std::unique_ptr<WrappedBuffer> wrapped(static_cast<WrappedBuffer*>(buffer));
-    wrapped->on_release(wrapped->is_exposed);
-    return;
-  }
   if (std::exchange(buffer->is_exposed, false)) {
     // The kernel keeps the old pages unchanged for as long as it needs them, and the next write here gets new ones.
     EAGERPIPE_CHECK(buffer->kind == Slice::Buffer::Kind::kPaged);

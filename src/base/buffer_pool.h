@@ -55,8 +55,6 @@ class Slice {
   /// The size of the buffer that this slice keeps allocated.
   size_t get_footprint() const { return buffer_ == nullptr ? 0 : buffer_->capacity; }
 
-  /// The whole pages that hold the bytes, or nothing if the buffer does not own them.
-  ByteView get_enclosing_pages() const;
   /// The kernel may refer to the buffer's pages after its release, so they must be replaced before it is reused.
   void mark_exposed() const { buffer_->is_exposed = true; }
 
@@ -106,7 +104,7 @@ class Slice {
 
   struct alignas(64) Buffer {
     /// A kInline buffer's memory follows this header in one allocation.
-    enum class Kind : uint8_t { kInline, kPaged, kWrapped };
+    enum class Kind : uint8_t { kInline, kPaged };
 
     BufferPool* pool = nullptr;
     uint8_t* memory = nullptr;
@@ -148,8 +146,6 @@ class BufferPool {
   static constexpr size_t kPageBytes = 4096;
   /// A buffer for at least this many bytes starts on a page boundary and shares no page with another.
   static constexpr size_t kMinPagedBytes = 16U << 10;
-  /// `is_exposed` is as in Slice::mark_exposed. It runs inside a destructor.
-  using ReleaseHandler = std::function<void(bool is_exposed)>;
 
   /// `has_log` selects the shares: without a log, input and output get everything.
   BufferPool(size_t limit_bytes, bool has_log);
@@ -162,8 +158,6 @@ class BufferPool {
   Slice copy(Reserve reserve, ByteView bytes);
   /// Copies `prefix` and then `suffix`, whose checksum the result continues to carry.
   Slice concatenate(Reserve reserve, ByteView prefix, const Slice& suffix);
-  /// Makes a buffer of the caller's `memory`, which is charged like any other until `on_release` is called.
-  Slice wrap(Reserve reserve, MutableByteView memory, ReleaseHandler on_release);
   /// Returns the same bytes charged to `reserve`. Shares the buffer, unless `slice` is under an eighth of it and the
   /// reserve is half full, or under half of it and the reserve is three quarters full. So small slices cannot fill the
   /// reserve with bytes that nobody needs.
@@ -198,8 +192,6 @@ class BufferPool {
     size_t used_bytes = 0;
     std::function<void()> release_handler;
   };
-
-  struct WrappedBuffer;
 
   Slice create_slice(Slice::Buffer& buffer, Reserve reserve, size_t size);
   void recycle(Slice::Buffer* buffer);

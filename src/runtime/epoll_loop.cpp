@@ -93,9 +93,10 @@ void EpollLoop::wait_for_events() {
   const TimePoint start = refresh_time();
   const TimePoint deadline = get_next_deadline();
   const TimePoint next_poll_time = batcher_.compute_next_poll_time(*this);
-  if (deadline > start && next_poll_time > start) {
+  const TimePoint sleep_end_time = batcher_.compute_sleep_end_time(*this, deadline);
+  if (deadline > start && sleep_end_time > start) {
     // Unlike epoll, this sleep is not ended by each packet or timer.
-    std::this_thread::sleep_until(next_poll_time);
+    std::this_thread::sleep_until(sleep_end_time);
     refresh_time();
   }
   // Polling in every iteration of a busy loop would split the next batch into many small ones.

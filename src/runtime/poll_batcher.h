@@ -30,6 +30,11 @@ class PollBatcher {
     return poll_time_ + batch_interval_;
   }
 
+  /// Until when an idle `loop` ignores events. Its input interval does not delay its first timer, at `deadline`.
+  TimePoint compute_sleep_end_time(EventLoop& loop, TimePoint deadline) {
+    return std::max(compute_next_poll_time(loop), std::min(deadline, poll_time_ + loop.get_input_interval()));
+  }
+
  private:
   static constexpr Duration kSampleTime = 250ms;
   static constexpr Duration kMaxEventGap = 1ms;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 
 #include <fmt/format.h>
 
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace eagerpipe::transport {
 namespace {
@@ -74,6 +76,8 @@ void Connection::on_closed(const std::string& reason) {
 }
 
 void Connection::on_readable() {
+  prefetch_bytes(this, sizeof *this);
+  handler_->prefetch();
   try {
     if (read_available() > 0 && !is_closed()) {
       handler_->on_read_end(*this);
@@ -227,23 +231,34 @@ void Connection::queue_copy(ByteView bytes) {
   output_.back().copied_bytes += bytes.size();
 }
 
-void Connection::queue_slice(const Slice& slice) {
-  output_.push_back({.slice = slice});
+void Connection::queue_slice(const Slice& slice, bool is_by_reference) {
+  output_.push_back({.slice = slice, .is_by_reference = is_by_reference});
 }
 
 void Connection::flush() {
   while (!is_blocked_ && !output_.empty()) {
     std::array<ByteView, kMaxWriteSegments> buffers;
-    const size_t buffer_count = std::min(output_.size(), buffers.size());
+    size_t buffer_count = 0;
     size_t total_bytes = 0;
-    for (size_t i = 0, offset = copied_offset_; i < buffer_count; ++i) {
-      const Segment& segment = output_[i];
-      buffers[i] = segment.copied_bytes > 0 ? ByteView(copied_output_).subspan(offset, segment.copied_bytes)
-                                            : segment.slice.get_bytes();
+    // One write treats all of its large buffers alike.
+    std::optional<bool> is_by_reference;
+    for (size_t offset = copied_offset_; buffer_count < std::min(output_.size(), buffers.size()); ++buffer_count) {
+      const Segment& segment = output_[buffer_count];
+      const ByteView bytes = segment.copied_bytes > 0 ? ByteView(copied_output_).subspan(offset, segment.copied_bytes)
+                                                      : segment.slice.get_bytes();
+      if (bytes.size() >= Socket::kMinReferencedBytes) {
+        if (is_by_reference == !segment.is_by_reference) {
+          break;
+        }
+        is_by_reference = segment.is_by_reference;
+      }
+      buffers[buffer_count] = bytes;
       offset += segment.copied_bytes;
-      total_bytes += buffers[i].size();
+      total_bytes += bytes.size();
     }
-    const size_t size = socket_->write(std::span(buffers).first(buffer_count));
+    const auto used_buffers = std::span(buffers).first(buffer_count);
+    const size_t size =
+        is_by_reference.value_or(false) ? socket_->write_by_reference(used_buffers) : socket_->write(used_buffers);
     port_status_.sent_bytes += size;
     is_blocked_ = size < total_bytes;
     remove_written(size);

@@ -31,6 +31,8 @@ class ConnectionHandler {
   /// Some bytes were read, and all complete frames among them were reported.
   virtual void on_read_end(Connection& /*connection*/) {}
   virtual void on_unblocked() {}
+  /// A read follows, during which the handler's state can be loaded.
+  virtual void prefetch() const {}
 };
 
 /// Sends and receives the handshake and the frames of one socket. Data frames are read directly into pool buffers.
@@ -53,7 +55,8 @@ class Connection final : private SocketHandler {
   /// Queues a frame's header. `body_checksum` covers the body, which the caller queues next.
   void queue_header(FrameHeader header, uint32_t body_checksum);
   void queue_copy(ByteView bytes);
-  void queue_slice(const Slice& slice);
+  /// If `is_by_reference`, the caller keeps `slice` until the peer has read it, or else marks it as exposed.
+  void queue_slice(const Slice& slice, bool is_by_reference);
   /// Writes as much as the socket takes.
   void flush();
   /// The socket takes nothing until on_unblocked.
@@ -73,6 +76,7 @@ class Connection final : private SocketHandler {
   struct Segment {
     Slice slice;
     size_t copied_bytes = 0;
+    bool is_by_reference = false;
   };
 
   void on_readable() override;

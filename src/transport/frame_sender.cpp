@@ -8,7 +8,7 @@
 
 namespace eagerpipe::transport {
 
-FrameSender::FrameSender(ShardContext& context, std::span<Path> paths, bool has_checksums, ControlQueue& control,
+FrameSender::FrameSender(ShardContext& context, const std::span<Path>& paths, bool has_checksums, ControlQueue& control,
                          OutboundChannels& channels)
     : context_(context),
       paths_(paths),
@@ -85,10 +85,6 @@ void FrameSender::send_data_frames(FrameHeader& status) {
       ++failure_count;
       continue;
     }
-    for (size_t i = 0; has_checksums_ && i < frame.data_body.size(); ++i) {
-      const Slice& part = frame.data_body[i];
-      frame.body_checksum = combine_crc32c(frame.body_checksum, part.get_checksum(), part.size());
-    }
     frame.control_dependency = control_window_.get_next_sequence();
     used_credit_ += frame.get_charge();
     sent_bytes_ += frame.body_bytes;
@@ -124,9 +120,24 @@ void FrameSender::transmit(Window& window, size_t index, Path& path, FrameHeader
   path.connection->queue_header(header, frame.body_checksum);
   path.connection->queue_copy(frame.control_body);
   for (const Slice& slice : frame.data_body) {
-    path.connection->queue_slice(slice);
+    path.connection->queue_slice(slice, is_referenced(frame, slice));
   }
   ++transmission_count_;
+}
+
+static_assert(Socket::kMinReferencedBytes >= BufferPool::kMinPagedBytes, "the pool must be able to replace the pages");
+
+/// A resend is copied, because an acknowledgment of the first transmission may release the frame at any time.
+bool FrameSender::is_referenced(const OutgoingFrame& frame, const Slice& part) const {
+  return has_references_ && !frame.is_resent && part.size() >= Socket::kMinReferencedBytes;
+}
+
+void FrameSender::abandon_transmission(const OutgoingFrame& frame) const {
+  for (const Slice& part : frame.data_body) {
+    if (is_referenced(frame, part)) {
+      part.mark_exposed();
+    }
+  }
 }
 
 void FrameSender::apply_status(const FrameHeader& header, TimePoint arrival_time) {
@@ -222,8 +233,8 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answ
     }
     estimator.record_delivery(now, delivery.queued_bytes, round_trip - get_base_round_trip());
     network_delay_ += (round_trip - get_base_round_trip() - network_delay_) / 8;
-    const Duration delay = std::max<Duration>(
-        (delivery.is_urgent ? now : answer_time - context_.batch_interval) - delivery.queue_time, 0s);
+    const Duration delay =
+        std::max<Duration>((delivery.is_urgent ? now : answer_time - batch_interval_) - delivery.queue_time, 0s);
     queue_delay_ += (delay - queue_delay_) / 8;
     has_delay_sample_ = true;
     if (delivery.has_live_items) {
@@ -244,6 +255,7 @@ void FrameSender::withdraw_frames(Path& path) {
   for (Window* window : {&control_window_, &data_window_}) {
     for (size_t i = 0; i < window->frames.size(); ++i) {
       if (OutgoingFrame& frame = window->frames[i]; frame.path_index == &path - paths_.data()) {
+        abandon_transmission(frame);
         frame.path_index = OutgoingFrame::kNoPath;
         path.estimator.record_removed(frame.body_bytes);
         ++resend_count_;
@@ -275,6 +287,9 @@ void FrameSender::tick(Duration elapsed) {
 }
 
 void FrameSender::clear() {
+  for (size_t i = 0; i < data_window_.frames.size(); ++i) {
+    abandon_transmission(data_window_.frames[i]);
+  }
   control_window_.frames.clear();
   data_window_.frames.clear();
   resend_count_ = 0;
@@ -288,7 +303,7 @@ double FrameSender::get_burst_rate() const {
 
 Duration FrameSender::get_queue_delay() const {
   const TimePoint now = context_.loop.get_time();
-  Duration delay = std::max(queue_delay_, now - channels_.get_oldest_queue_time() - context_.batch_interval);
+  Duration delay = std::max(queue_delay_, now - channels_.get_oldest_queue_time() - batch_interval_);
   if (!data_window_.frames.empty()) {
     const OutgoingFrame& oldest = data_window_.frames.front();
     delay = std::max(delay, now - oldest.queue_time - (oldest.is_urgent() ? Duration::zero() : kTickInterval));

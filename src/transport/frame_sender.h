@@ -12,8 +12,13 @@ namespace eagerpipe::transport {
 /// Sends a link's frames within its credit, keeps them until they are acknowledged, and resends those of a lost path.
 class FrameSender {
  public:
-  FrameSender(ShardContext& context, std::span<Path> paths, bool has_checksums, ControlQueue& control,
+  FrameSender(ShardContext& context, const std::span<Path>& paths, bool has_checksums, ControlQueue& control,
               OutboundChannels& channels);
+  ~FrameSender() { clear(); }
+
+  /// Lets the kernel refer to large items until their frame is acknowledged. A peer that acknowledged a frame before
+  /// reading it would see the next content of those pages, so the peer must be a node.
+  void enable_references() { has_references_ = true; }
 
   /// Queues on the connections whatever may be sent. `status` has the fields that every header carries.
   /// Returns whether it queued a frame.
@@ -31,6 +36,9 @@ class FrameSender {
   void record_round_trip(Duration round_trip, bool was_link_idle);
   /// The round trip without queues. It is common to the paths, because a path that opens under load never sees its own.
   Duration get_base_round_trip() const { return base_round_trip_.value_or(Duration::zero()); }
+  /// The wait for a batch does not count as queue delay.
+  void set_batch_interval(Duration interval) { batch_interval_ = interval; }
+  void record_peer_path(Path& path) { selector_.record_peer_path(path); }
   Path* select_control_path() { return selector_.select_for_control(); }
   uint64_t get_credit_limit() const { return credit_limit_; }
   uint64_t get_credit_bytes() const { return credit_limit_ - used_credit_; }
@@ -75,6 +83,9 @@ class FrameSender {
   };
   using Deliveries = std::array<Delivery, kMaxPathCount>;
 
+  bool is_referenced(const OutgoingFrame& frame, const Slice& part) const;
+  /// For a transmission that no acknowledgment will prove to have been read.
+  void abandon_transmission(const OutgoingFrame& frame) const;
   bool resend_frames(Window& window, FrameHeader& status);
   void send_control_frames(FrameHeader& status);
   void send_data_frames(FrameHeader& status);
@@ -84,8 +95,9 @@ class FrameSender {
   void record_deliveries(const Deliveries& deliveries, TimePoint answer_time);
 
   ShardContext& context_;
-  std::span<Path> paths_;
+  const std::span<Path>& paths_;
   bool has_checksums_;
+  bool has_references_ = false;
   ControlQueue& control_;
   OutboundChannels& channels_;
   PathSelector selector_;
@@ -100,6 +112,7 @@ class FrameSender {
   bool is_path_limited_ = false;
   Duration path_limited_duration_{};
   bool has_delay_sample_ = false;
+  Duration batch_interval_{};
   Duration queue_delay_{};
   Duration network_delay_{};
   uint64_t acknowledged_bytes_ = 0;

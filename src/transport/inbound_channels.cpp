@@ -165,6 +165,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
   void mark_readable() {
     if (!std::exchange(is_readable_listed_, true)) {
       owner_->readable_ids_.push_back(id_);
+      owner_->context_.batch_policy.record_readable_channel();
       prefetch_bytes(handler_, kHandlerPrefetchBytes);
     }
   }

@@ -161,8 +161,6 @@ class LinkHandler {
   virtual void on_message(MessageType /*type*/, ByteView /*body*/) { throw FormatError("unexpected control message"); }
   /// The peer opened a channel. The callee sets its handler, which gets on_readable afterwards.
   virtual void on_channel(std::unique_ptr<ChannelReceiver> /*channel*/) { throw FormatError("unexpected channel"); }
-  /// May return `size` bytes in `reserve` to receive a data frame's body into. Otherwise the pool provides them.
-  virtual Slice allocate_frame(Reserve /*reserve*/, size_t /*size*/) { return {}; }
   /// Called before the channels' handlers. No call follows.
   virtual void on_link_closed(const LinkError& error) = 0;
 };

@@ -46,14 +46,17 @@ class OutboundChannels::FrameBuilder {
                : std::min(max_body_bytes_ - body_bytes, max_charge_ - charge);
   }
 
-  void append(uint32_t channel_id, const ChannelItem& item, size_t size, bool is_window_low) {
+  /// Moves the first `size` bytes of `item` to the frame, whose checksum is combined from the carried ones (I17).
+  void append(uint32_t channel_id, ChannelItem& item, size_t size, bool is_window_low) {
     Bytes& scratch = context_.frame_scratch;
-    append_bytes(scratch, view_object(RecordHeader{static_cast<uint32_t>(size), channel_id, RecordKind::kItem,
-                                                   item.type, is_window_low}));
+    const RecordHeader header{static_cast<uint32_t>(size), channel_id, RecordKind::kItem, item.type, is_window_low};
+    Slice bytes = item.bytes.take_prefix(size);
+    frame.body_checksum = append_record_checksum(frame.body_checksum, header, bytes.get_checksum());
+    append_bytes(scratch, view_object(header));
     if (size <= kMaxCopiedItemBytes) {
-      append_bytes(scratch, item.bytes.get_bytes().first(size));
+      append_bytes(scratch, bytes.get_bytes());
     } else {
-      references_.emplace_back(scratch.size(), item.bytes.get_subslice(0, size));
+      references_.emplace_back(scratch.size(), std::move(bytes));
     }
     frame.body_bytes += sizeof(RecordHeader) + size;
     ++frame.record_count;
@@ -124,10 +127,12 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     }
   }
 
-  void send_message(MessageType type, ByteView body) override {
-    EAGERPIPE_CHECK(type != kDataType && body.size() <= kMaxChannelMessageBytes);
+  void send_message(MessageType type, ByteView body) override { send_with_payload(type, body, {}); }
+
+  void send_with_payload(MessageType type, ByteView header, const Slice& payload) override {
+    EAGERPIPE_CHECK(type != kDataType && header.size() + payload.size() <= kMaxChannelMessageBytes);
     if (owner_ != nullptr) {
-      push({type, owner_->context_.pool.copy(Reserve::kOutput, body)});
+      push({type, owner_->context_.pool.concatenate(Reserve::kOutput, header, payload)});
     }
   }
 
@@ -167,7 +172,6 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
       builder.append(id_, item, size, get_credit_bytes() < queued_charge_ + get_window_bytes() / 4);
       sent_charge_ += size + kRecordChargeBytes;
       max_bytes -= std::min(max_bytes, size);
-      item.bytes.remove_prefix(size);
       remove_queued_charge(size);
       if (item.bytes.empty()) {
         items_.pop_front();

@@ -22,8 +22,8 @@ struct TransportSettings {
   TransferMode transfer_mode = TransferMode::kEager;
   /// A link closes when its peer is silent for this long while an answer is due.
   Duration link_timeout = 1500ms;
-  /// While a shard is busy, each link sends small output at most once per this interval; see journal/event-batching.md.
-  Duration max_batch_interval = 6ms;
+  /// While a shard is busy, small output waits up to this long for more on its link; see journal/event-batching.md.
+  Duration max_batch_interval = 12ms;
   /// The other policies are baselines that gain nothing: select one only to compare. See journal/multi-port-hashing.md.
   PortPolicy port_policy = PortPolicy::kLoadAdjustedHash;
   /// False is a baseline in which a slow receiver's memory is unbounded. See journal/credit-flow-control.md.

@@ -104,23 +104,8 @@ TEST(Slice, CorruptionShowsAfterASplitOrACopy) {
 TEST(BufferPool, LargeBuffersOwnWholePages) {
   BufferPool pool(BufferPool::kMinLimitBytes, false);
   const Slice slice = pool.allocate(Reserve::kInput, BufferPool::kMinPagedBytes + 1);
-  const ByteView pages = slice.get_subslice(5000, slice.size() - 5000).get_enclosing_pages();
-  EXPECT_EQ(pages.data(), slice.data() + BufferPool::kPageBytes);
-  EXPECT_EQ(pages.size(), BufferPool::kMinPagedBytes);
-  EXPECT_TRUE(pool.allocate(Reserve::kInput, 10'000).get_enclosing_pages().empty());
-}
-
-TEST(BufferPool, ChargesWrappedMemoryUntilItsLastSliceIsDestroyed) {
-  BufferPool pool(BufferPool::kMinLimitBytes, false);
-  Bytes memory(1000);
-  std::vector<bool> releases;
-  Slice part =
-      pool.wrap(Reserve::kInput, memory, [&](bool is_exposed) { releases.push_back(is_exposed); }).get_subslice(1, 1);
-  EXPECT_EQ(pool.get_used_bytes(Reserve::kInput), memory.size());
-  part.mark_exposed();
-  part = {};
-  EXPECT_EQ(releases, std::vector{true});
-  EXPECT_EQ(pool.get_used_bytes(), 0U);
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(slice.data()) % BufferPool::kPageBytes, 0U);
+  EXPECT_EQ(slice.get_footprint(), BufferPool::kMinPagedBytes + BufferPool::kPageBytes);
 }
 
 }  // namespace
