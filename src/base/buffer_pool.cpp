@@ -5,8 +5,6 @@
 #include <cstring>
 #include <new>
 
-#include <sys/mman.h>
-
 #include "base/error.h"
 
 namespace eagerpipe {
@@ -151,11 +149,6 @@ void BufferPool::release(Slice::Buffer* buffer, Reserve reserve) {
 
 void BufferPool::recycle(Slice::Buffer* buffer) {
   used_bytes_ -= buffer->capacity;
-  if (std::exchange(buffer->is_exposed, false)) {
-    // The kernel keeps the old pages unchanged for as long as it needs them, and the next write here gets new ones.
-    EAGERPIPE_CHECK(buffer->kind == Slice::Buffer::Kind::kPaged);
-    EAGERPIPE_CHECK(madvise(buffer->memory, buffer->capacity, MADV_DONTNEED) == 0);
-  }
   cached_bytes_ += buffer->capacity;
   free_lists_[buffer->size_class].push_back(buffer);
 }

@@ -55,9 +55,6 @@ class Slice {
   /// The size of the buffer that this slice keeps allocated.
   size_t get_footprint() const { return buffer_ == nullptr ? 0 : buffer_->capacity; }
 
-  /// The kernel may refer to the buffer's pages after its release, so they must be replaced before it is reused.
-  void mark_exposed() const { buffer_->is_exposed = true; }
-
   bool has_checksum() const { return has_checksum_; }
   /// The carried checksum, or else one that is computed now.
   uint32_t get_checksum() const { return has_checksum_ ? checksum_ : compute_crc32c(get_bytes()); }
@@ -113,7 +110,6 @@ class Slice {
     uint32_t reference_count = 0;
     std::array<uint32_t, kReserveCount> reserve_reference_counts{};
     Kind kind = Kind::kInline;
-    bool is_exposed = false;
   };
 
   Slice(const Slice& other, Reserve reserve);

@@ -74,13 +74,13 @@ struct ReceiveMessage {
 /// Edge-triggered, so that a message costs no epoll_ctl. TCP_INQ makes each read report whether bytes remain.
 class TcpSocket final : public BufferedSocket {
  public:
-  TcpSocket(EpollLoop& loop, SplicePipe& pipe, FileDescriptor descriptor, Address peer)
-      : BufferedSocket(loop), loop_(loop), pipe_(pipe), peer_(std::move(peer)), is_connected_(true) {
+  TcpSocket(EpollLoop& loop, FileDescriptor descriptor, Address peer)
+      : BufferedSocket(loop), loop_(loop), peer_(std::move(peer)), is_connected_(true) {
     start_watching(std::move(descriptor));
   }
 
-  TcpSocket(EpollLoop& loop, SplicePipe& pipe, const SocketAddress& source, Address peer)
-      : BufferedSocket(loop), loop_(loop), pipe_(pipe), peer_(std::move(peer)), is_write_blocked_(true) {
+  TcpSocket(EpollLoop& loop, const SocketAddress& source, Address peer)
+      : BufferedSocket(loop), loop_(loop), peer_(std::move(peer)), is_write_blocked_(true) {
     const SocketAddress destination = parse_address(peer_);
     if (destination.error == nullptr) {
       start_connecting(source, destination);
@@ -114,9 +114,26 @@ class TcpSocket final : public BufferedSocket {
     return size;
   }
 
-  size_t write(std::span<const ByteView> buffers) override { return send_buffers(buffers, false); }
-  size_t write_by_reference(std::span<const ByteView> buffers) override {
-    return send_buffers(buffers, pipe_.is_usable());
+  size_t write(std::span<const ByteView> buffers) override {
+    if (is_write_blocked_ || has_write_failed_) {
+      return 0;
+    }
+    IoVectors vectors = create_io_vectors(buffers);
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t result = sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0 && errno != EAGAIN) {
+      has_write_failed_ = true;
+      end_reason_ = std::strerror(errno);
+      // The reader first gets the bytes that have arrived, and then the end of the stream.
+      shutdown(descriptor_.get(), SHUT_RDWR);
+      return 0;
+    }
+    const size_t size = std::max<ssize_t>(result, 0);
+    is_write_blocked_ = size < get_total_size(buffers.first(vectors.size()));
+    if (!is_write_blocked_ && vectors.size() < buffers.size()) {
+      return size + write(buffers.subspan(vectors.size()));
+    }
+    return size;
   }
 
   TimePoint get_arrival_time() const override { return arrival_time_; }
@@ -148,29 +165,6 @@ class TcpSocket final : public BufferedSocket {
     std::mutex mutex;
     TcpSocket* socket = nullptr;
   };
-
-  size_t send_buffers(std::span<const ByteView> buffers, bool is_by_reference) {
-    if (is_write_blocked_ || has_write_failed_) {
-      return 0;
-    }
-    IoVectors vectors = create_io_vectors(buffers);
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    const ssize_t result = is_by_reference ? pipe_.send(descriptor_, vectors, kMinReferencedBytes)
-                                           : sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL);
-    if (result < 0 && errno != EAGAIN) {
-      has_write_failed_ = true;
-      end_reason_ = std::strerror(errno);
-      // The reader first gets the bytes that have arrived, and then the end of the stream.
-      shutdown(descriptor_.get(), SHUT_RDWR);
-      return 0;
-    }
-    const size_t size = std::max<ssize_t>(result, 0);
-    is_write_blocked_ = size < get_total_size(buffers.first(vectors.size()));
-    if (!is_write_blocked_ && vectors.size() < buffers.size()) {
-      return size + send_buffers(buffers.subspan(vectors.size()), is_by_reference);
-    }
-    return size;
-  }
 
   /// The kernel's timestamps use the wall clock, so one that lies in the future, or is absent, counts as now.
   TimePoint read_arrival_time(ReceiveMessage& message) const {
@@ -262,7 +256,6 @@ class TcpSocket final : public BufferedSocket {
   }
 
   EpollLoop& loop_;
-  SplicePipe& pipe_;
   Address peer_;
   std::shared_ptr<Resolution> resolution_;
   FileDescriptor descriptor_;
@@ -281,9 +274,8 @@ class TcpSocket final : public BufferedSocket {
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(EpollLoop& loop, SplicePipe& pipe, FileDescriptor descriptor, Network::AcceptHandler handler)
+  TcpListener(EpollLoop& loop, FileDescriptor descriptor, Network::AcceptHandler handler)
       : loop_(loop),
-        pipe_(pipe),
         descriptor_(std::move(descriptor)),
         handler_(std::move(handler)),
         retry_timer_(loop, [this] { accept_connection(); }),
@@ -298,7 +290,7 @@ class TcpListener final : public Listener {
     if (descriptor.is_valid()) {
       is_failing_ = false;
       retry_timer_.start_after({});
-      handler_(std::make_unique<TcpSocket>(loop_, pipe_, std::move(descriptor), peer.to_address()));
+      handler_(std::make_unique<TcpSocket>(loop_, std::move(descriptor), peer.to_address()));
     } else if (errno != EAGAIN) {
       // Without file descriptors or memory, connections wait in the backlog.
       if (!std::exchange(is_failing_, true)) {
@@ -309,7 +301,6 @@ class TcpListener final : public Listener {
   }
 
   EpollLoop& loop_;
-  SplicePipe& pipe_;
   FileDescriptor descriptor_;
   Network::AcceptHandler handler_;
   Timer retry_timer_;
@@ -341,11 +332,11 @@ std::unique_ptr<Listener> TcpNetwork::listen(size_t /*port_index*/, const Addres
     const char* reason = std::strerror(errno);
     throw Error(ExitCode::kFailure, fmt::format("cannot listen on {}: {}", format_address(address), reason));
   }
-  return std::make_unique<TcpListener>(loop_, pipe_, std::move(descriptor), std::move(handler));
+  return std::make_unique<TcpListener>(loop_, std::move(descriptor), std::move(handler));
 }
 
 std::unique_ptr<Socket> TcpNetwork::connect(size_t port_index, const Address& address) {
-  return std::make_unique<TcpSocket>(loop_, pipe_, source_addresses_.at(port_index), address);
+  return std::make_unique<TcpSocket>(loop_, source_addresses_.at(port_index), address);
 }
 
 }  // namespace eagerpipe

@@ -5,11 +5,10 @@
 #include "runtime/epoll_loop.h"
 #include "runtime/network.h"
 #include "runtime/socket_address.h"
-#include "runtime/splice_pipe.h"
 
 namespace eagerpipe {
 
-/// Real TCP, with CUBIC and TCP_NODELAY. Its sockets are BufferedSockets, and it outlives them.
+/// Real TCP, with CUBIC and TCP_NODELAY. Its sockets are BufferedSockets.
 class TcpNetwork final : public Network {
  public:
   /// `source_hosts` has, for each port, the local address of its outgoing connections; the kernel chooses for an empty
@@ -23,7 +22,6 @@ class TcpNetwork final : public Network {
 
  private:
   EpollLoop& loop_;
-  SplicePipe pipe_;
   std::vector<SocketAddress> source_addresses_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <optional>
 
 #include <fmt/format.h>
 
@@ -231,34 +230,23 @@ void Connection::queue_copy(ByteView bytes) {
   output_.back().copied_bytes += bytes.size();
 }
 
-void Connection::queue_slice(const Slice& slice, bool is_by_reference) {
-  output_.push_back({.slice = slice, .is_by_reference = is_by_reference});
+void Connection::queue_slice(const Slice& slice) {
+  output_.push_back({.slice = slice});
 }
 
 void Connection::flush() {
   while (!is_blocked_ && !output_.empty()) {
     std::array<ByteView, kMaxWriteSegments> buffers;
-    size_t buffer_count = 0;
+    const size_t buffer_count = std::min(output_.size(), buffers.size());
     size_t total_bytes = 0;
-    // One write treats all of its large buffers alike.
-    std::optional<bool> is_by_reference;
-    for (size_t offset = copied_offset_; buffer_count < std::min(output_.size(), buffers.size()); ++buffer_count) {
-      const Segment& segment = output_[buffer_count];
-      const ByteView bytes = segment.copied_bytes > 0 ? ByteView(copied_output_).subspan(offset, segment.copied_bytes)
-                                                      : segment.slice.get_bytes();
-      if (bytes.size() >= Socket::kMinReferencedBytes) {
-        if (is_by_reference == !segment.is_by_reference) {
-          break;
-        }
-        is_by_reference = segment.is_by_reference;
-      }
-      buffers[buffer_count] = bytes;
+    for (size_t i = 0, offset = copied_offset_; i < buffer_count; ++i) {
+      const Segment& segment = output_[i];
+      buffers[i] = segment.copied_bytes > 0 ? ByteView(copied_output_).subspan(offset, segment.copied_bytes)
+                                            : segment.slice.get_bytes();
       offset += segment.copied_bytes;
-      total_bytes += bytes.size();
+      total_bytes += buffers[i].size();
     }
-    const auto used_buffers = std::span(buffers).first(buffer_count);
-    const size_t size =
-        is_by_reference.value_or(false) ? socket_->write_by_reference(used_buffers) : socket_->write(used_buffers);
+    const size_t size = socket_->write(std::span(buffers).first(buffer_count));
     port_status_.sent_bytes += size;
     is_blocked_ = size < total_bytes;
     remove_written(size);

@@ -55,8 +55,7 @@ class Connection final : private SocketHandler {
   /// Queues a frame's header. `body_checksum` covers the body, which the caller queues next.
   void queue_header(FrameHeader header, uint32_t body_checksum);
   void queue_copy(ByteView bytes);
-  /// If `is_by_reference`, the caller keeps `slice` until the peer has read it, or else marks it as exposed.
-  void queue_slice(const Slice& slice, bool is_by_reference);
+  void queue_slice(const Slice& slice);
   /// Writes as much as the socket takes.
   void flush();
   /// The socket takes nothing until on_unblocked.
@@ -76,7 +75,6 @@ class Connection final : private SocketHandler {
   struct Segment {
     Slice slice;
     size_t copied_bytes = 0;
-    bool is_by_reference = false;
   };
 
   void on_readable() override;

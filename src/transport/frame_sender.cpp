@@ -93,7 +93,7 @@ void FrameSender::send_data_frames(FrameHeader& status) {
     data_window_.frames.push_back(std::move(frame));
     transmit(data_window_, data_window_.frames.size() - 1, *path, status);
     if (is_large) {
-      path->connection->flush();  // The checksum has just loaded it into the cache.
+      path->connection->flush();  // The peer can read it while the next frame is built.
     }
     failure_count = 0;
   }
@@ -120,24 +120,9 @@ void FrameSender::transmit(Window& window, size_t index, Path& path, FrameHeader
   path.connection->queue_header(header, frame.body_checksum);
   path.connection->queue_copy(frame.control_body);
   for (const Slice& slice : frame.data_body) {
-    path.connection->queue_slice(slice, is_referenced(frame, slice));
+    path.connection->queue_slice(slice);
   }
   ++transmission_count_;
-}
-
-static_assert(Socket::kMinReferencedBytes >= BufferPool::kMinPagedBytes, "the pool must be able to replace the pages");
-
-/// A resend is copied, because an acknowledgment of the first transmission may release the frame at any time.
-bool FrameSender::is_referenced(const OutgoingFrame& frame, const Slice& part) const {
-  return has_references_ && !frame.is_resent && part.size() >= Socket::kMinReferencedBytes;
-}
-
-void FrameSender::abandon_transmission(const OutgoingFrame& frame) const {
-  for (const Slice& part : frame.data_body) {
-    if (is_referenced(frame, part)) {
-      part.mark_exposed();
-    }
-  }
 }
 
 void FrameSender::apply_status(const FrameHeader& header, TimePoint arrival_time) {
@@ -255,7 +240,6 @@ void FrameSender::withdraw_frames(Path& path) {
   for (Window* window : {&control_window_, &data_window_}) {
     for (size_t i = 0; i < window->frames.size(); ++i) {
       if (OutgoingFrame& frame = window->frames[i]; frame.path_index == &path - paths_.data()) {
-        abandon_transmission(frame);
         frame.path_index = OutgoingFrame::kNoPath;
         path.estimator.record_removed(frame.body_bytes);
         ++resend_count_;
@@ -287,9 +271,6 @@ void FrameSender::tick(Duration elapsed) {
 }
 
 void FrameSender::clear() {
-  for (size_t i = 0; i < data_window_.frames.size(); ++i) {
-    abandon_transmission(data_window_.frames[i]);
-  }
   control_window_.frames.clear();
   data_window_.frames.clear();
   resend_count_ = 0;

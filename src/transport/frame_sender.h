@@ -14,11 +14,6 @@ class FrameSender {
  public:
   FrameSender(ShardContext& context, const std::span<Path>& paths, bool has_checksums, ControlQueue& control,
               OutboundChannels& channels);
-  ~FrameSender() { clear(); }
-
-  /// Lets the kernel refer to large items until their frame is acknowledged. A peer that acknowledged a frame before
-  /// reading it would see the next content of those pages, so the peer must be a node.
-  void enable_references() { has_references_ = true; }
 
   /// Queues on the connections whatever may be sent. `status` has the fields that every header carries.
   /// Returns whether it queued a frame.
@@ -83,9 +78,6 @@ class FrameSender {
   };
   using Deliveries = std::array<Delivery, kMaxPathCount>;
 
-  bool is_referenced(const OutgoingFrame& frame, const Slice& part) const;
-  /// For a transmission that no acknowledgment will prove to have been read.
-  void abandon_transmission(const OutgoingFrame& frame) const;
   bool resend_frames(Window& window, FrameHeader& status);
   void send_control_frames(FrameHeader& status);
   void send_data_frames(FrameHeader& status);
@@ -97,7 +89,6 @@ class FrameSender {
   ShardContext& context_;
   const std::span<Path>& paths_;
   bool has_checksums_;
-  bool has_references_ = false;
   ControlQueue& control_;
   OutboundChannels& channels_;
   PathSelector selector_;

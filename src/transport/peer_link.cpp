@@ -91,7 +91,6 @@ PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service serv
                create_paths(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount))) {
   handler_ = &handler;
   endpoint_ = endpoint;
-  sender_.enable_references();  // Only nodes listen.
   hello_.path_count = all_paths_.size();
   const size_t direct_count = std::max(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount));
   opener_.emplace(all_paths_, direct_count, context.next_first_path++ % direct_count,
@@ -107,9 +106,6 @@ PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service serv
 PeerLink::PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer)
     : PeerLink(context, hello, std::vector<Path>(hello.path_count)) {
   peer_ = std::move(peer);
-  if (peer_.kind == CredentialKind::kNode) {
-    sender_.enable_references();
-  }
   hello_.link_token = context.loop.generate_random() | 1;
   state_ = State::kOpen;
 }

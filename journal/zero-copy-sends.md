@@ -1,0 +1,47 @@
+# Carried checksums and zero-copy sends
+
+## Problem
+
+Each send read its bytes twice: for the frame's CRC, and to copy them into zeroed socket pages. In `kinsale` at 20 Gb/s, `sendmsg`
+took 1.9 of the 6.9 ingress cores. The CRC came from the sender's own memory, so it protected only the wire.
+
+## Carried checksums: kept
+
+| Option | Outcome |
+| --- | --- |
+| A CRC field in each record | Not built: old taps would need a second format |
+| **The frame's CRC is combined from those of its items** | No wire change. A receiver computes one CRC per item, and verifies them all through the frame's |
+
+When an item is split, the smaller part is read and the other's CRC is derived. Corruption therefore fails in one of the two parts, though
+not always in the corrupt one; both belong to the same chunk. The effect on CPU time was not measured alone.
+
+Hooks to receive into the log's own memory were built and removed: the log writes from the pool's buffers.
+
+## `vmsplice`: not kept
+
+[The patch](../experiments/zero_copy_sends) passes pieces from 24 KiB through one pipe per thread, and copies headers into that pipe.
+
+- Only the peer's acknowledgment frees a page. After a withdrawn frame or a closed link, the pool replaces the pages with `MADV_DONTNEED`.
+- A resend is copied, since the first transmission's acknowledgment may free the buffer.
+- Data for clients is copied. One that acknowledged before reading would see the page's next content.
+
+Core-s/GB of all nodes. Each pair is one binary with a switch, in consecutive 8 s runs on a 32-vCPU VM, with logs on tmpfs.
+
+| Scenario | Copy | `vmsplice` |
+| --- | --- | --- |
+| `kinsale`, 20 Gb/s | 4.48 | 4.68, while profiled |
+| `kinsale`, 32 Gb/s | 4.05 | 4.04 |
+| `passthrough_4m`, 20 Gb/s | 3.70 | 3.71 |
+| `passthrough_64k`, 20 Gb/s | 5.13 | 5.32 |
+
+In `eagerpipe-transport-bench`, on a busy machine and without huge pages, it was worse in four pairs of five. A fifth pair of scenario runs
+favored it, but is left out because the logs were not preallocated, and page allocation overloaded one run.
+
+A prototype had gained 15%, and I expected the same. But the copy and the zeroing were only 0.45 of the ingress cores, and pinning, splicing
+and releasing each 4 KiB page costs about as much. Over loopback the receiver also walks these small fragments, which it would not behind a NIC.
+
+## Not built
+
+- No lookahead copy, and no emulator peek: the prototype gained 2% from each.
+- One copy instead of two for items of up to 4 KiB: all of `memmove` is 1% of the ingress time in `kinsale`.
+- Flat channel tables. Links and channels are prefetched instead.
