@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "ingress/ingress.h"
 #include "routing/store_and_forward.h"
 
@@ -217,7 +218,12 @@ bool IngressRoute::is_checkpoint_due() const {
          (log_age_bytes > max_log_age_bytes || !log.has_space(get_partition(), get_state_reserve_bytes(log)));
 }
 
+void IngressRoute::prefetch() const {
+  prefetch_bytes(&stream_, sizeof stream_);
+}
+
 void IngressRoute::read_feedback() {
+  stream_.get_log().prefetch_chunks();
   try {
     for (const ChannelItem* item = feedback_->peek(); item != nullptr && handle_feedback(*item);
          item = feedback_->peek()) {

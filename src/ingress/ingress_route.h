@@ -48,6 +48,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   void on_writable() override { send_sections(); }
   void on_reply(MessageType type, ByteView body) override;
   void on_sender_closed(bool is_link_lost) override;
+  void prefetch() const override;
   void on_readable() override { read_feedback(); }
   void on_receiver_closed(bool is_link_lost) override;
 

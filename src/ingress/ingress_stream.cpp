@@ -52,10 +52,15 @@ void IngressStream::recover() {
   routes_.recover(std::move(hint.hops));
 }
 
+void IngressStream::prefetch_parts() {
+  log_.prefetch_chunks();
+  prefetch_bytes(routes_.get_route(), sizeof(IngressRoute));
+  prefetch_bytes(tap_, sizeof(TapSession));
+}
+
 void IngressStream::handle_commit(const EntryView& entry) {
   IngressRoute* const route = routes_.get_route();
-  prefetch_bytes(route, sizeof(IngressRoute));
-  prefetch_bytes(tap_, sizeof(TapSession));
+  prefetch_parts();
   const bool was_held = route != nullptr && is_held(route->get_begun_count());
   log_.handle_commit(entry);
   if (route == nullptr) {
@@ -155,7 +160,6 @@ void IngressStream::set_tap(TapSession* tap) {
 }
 
 bool IngressStream::begin_chunk(const ChunkHeader& header, const Slice& payload) {
-  prefetch_bytes(routes_.get_route(), sizeof(IngressRoute));
   // The end of a stream frees its space, so it must not need any (I14).
   const bool is_end = header.chunk.is_last && header.chunk.byte_count == 0;
   const SpaceClass space = is_end ? SpaceClass::kRelease : ingress_.get_log_admission().get_space_class(*this);

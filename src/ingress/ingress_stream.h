@@ -57,6 +57,8 @@ class IngressStream {
 
   /// Starts a stream that was loaded from the log or from its tombstone.
   void recover();
+  /// Starts loading the objects that the stream points to, so that their cache misses overlap.
+  void prefetch_parts();
   void handle_commit(const EntryView& entry);
   void run_maintenance();
   /// Ends the stream with an empty last chunk, and refuses its tap from now on.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -93,6 +94,13 @@ uint64_t StreamLog::count_quarantined_bytes() const {
 const StoredChunk* StreamLog::find_chunk(uint64_t sequence) const {
   const uint64_t index = sequence - checkpoint_.position.next_sequence;
   return index < chunks_.size() ? &chunks_[index] : nullptr;
+}
+
+void StreamLog::prefetch_chunks() const {
+  if (!chunks_.empty()) {
+    prefetch_bytes(&chunks_.front(), sizeof(StoredChunk));
+    prefetch_bytes(&chunks_[chunks_.size() - 1], 2 * sizeof(StoredChunk));
+  }
 }
 
 bool StreamLog::append_record_entry(ByteView metadata, std::initializer_list<Kind> kinds) {

@@ -36,8 +36,15 @@ TapSession::TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelRec
   channel_->set_handler(*this);
 }
 
-void TapSession::on_readable() {
+void TapSession::prefetch() const {
   prefetch_bytes(stream_, sizeof(IngressStream));
+}
+
+void TapSession::on_readable() {
+  if (stream_ != nullptr) {
+    prefetch();
+    stream_->prefetch_parts();
+  }
   // A waiting session keeps its position in the queue.
   if (!is_linked() && !is_queued()) {
     read_items();

@@ -34,6 +34,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
  private:
   enum class Outcome : uint8_t { kHandled, kWaiting, kDestroyed };
 
+  void prefetch() const override;
   void on_readable() override;
   void on_receiver_closed(bool /*is_link_lost*/) override { close(); }
 

@@ -67,6 +67,8 @@ void Primary::run_tick() {
 }
 
 bool Primary::is_writable(PartitionId partition) {
+  // A write usually follows.
+  prefetch_bytes(&store_.get_partition(partition), sizeof(PartitionCopy));
   const auto& replicas = partitions_[partition].replicas;
   if (!store_.is_writable()) {
     is_role_awaiting_disk_ = true;
@@ -88,9 +90,8 @@ void Primary::on_update(const FollowerUpdate& update) {
       send_missing_entries(*replica, missing);
     }
   }
-  for (const Acknowledgment& acknowledgment : update.acknowledgments) {
-    store_.prefetch_commit(acknowledgment.position.partition);
-  }
+  store_.prefetch_commits(update.acknowledgments,
+                          [](const Acknowledgment& acknowledgment) { return acknowledgment.position.partition; });
   for (const auto& [position, is_complete] : update.acknowledgments) {
     if (Replica* replica = find_replica(position.partition, position.session)) {
       replica->session->acknowledged_index = position.index;

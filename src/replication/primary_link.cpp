@@ -142,9 +142,7 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
     hello_ = decode<Hello>(*message);
   } else if (type == PrimaryUpdate::kType) {
     auto update = decode<PrimaryUpdate>(*message);
-    for (const SessionIndex& commit : update.commits) {
-      store_.prefetch_commit(commit.partition);
-    }
+    store_.prefetch_commits(update.commits, std::mem_fn(&SessionIndex::partition));
     for (const SessionIndex& commit : update.commits) {
       handler_.on_commit(*this, commit);
     }

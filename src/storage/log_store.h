@@ -43,11 +43,20 @@ class LogStore {
   void apply_releases(const EntryPointer& entry);
   /// Raises the committed index to `index`, applying each entry's releases and then passing it to `on_committed`.
   void commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed);
-  /// Starts loading what a commit needs. Calling it for a batch of partitions overlaps their cache misses.
-  void prefetch_commit(PartitionId partition) const {
-    if (partition < partitions_.size()) {
-      prefetch_bytes(partitions_[partition].find_newest_recent_entry(), sizeof(Entry));
-    }
+  /// Starts loading what the commits of a `batch` need. Each pass follows one more pointer, so the cache
+  /// misses within a pass overlap.
+  template <class Batch, class Projection>
+  void prefetch_commits(const Batch& batch, const Projection& get_partition) const {
+    const auto visit_copies = [&](const auto& visitor) {
+      for (const auto& element : batch) {
+        if (const PartitionId partition = get_partition(element); partition < partitions_.size()) {
+          visitor(partitions_[partition]);
+        }
+      }
+    };
+    visit_copies([](const PartitionCopy& copy) { prefetch_bytes(&copy, sizeof copy); });
+    visit_copies([](const PartitionCopy& copy) { copy.prefetch_tail(); });
+    visit_copies([](const PartitionCopy& copy) { prefetch_bytes(copy.find_newest_recent_entry(), sizeof(Entry)); });
   }
 
   /// Whether the disk queue takes one more fragment or entry.
