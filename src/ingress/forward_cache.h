@@ -16,14 +16,23 @@ class ForwardCache {
     pieces_.push_back({offset, std::move(bytes)});
   }
 
-  /// Removes and returns up to `max_size` bytes at `offset`, after dropping earlier ones. Empty if they are missing.
+  /// Returns up to `max_size` bytes at `offset`, or none if they are missing. Drops the pieces that end by then.
   Slice take(uint64_t offset, size_t max_size) {
-    // The checksums of a piece's parts prove it intact only together, so one route takes all of them or none (I17).
-    while (!pieces_.empty() &&
-           (pieces_.front().offset < offset || (pieces_.front().offset > offset && pieces_.front().is_split))) {
-      take_prefix(SIZE_MAX);
+    while (!pieces_.empty() && pieces_.front().get_end_offset() <= offset) {
+      drop_oldest();
     }
-    return pieces_.empty() || pieces_.front().offset != offset ? Slice() : take_prefix(max_size);
+    if (pieces_.empty() || pieces_.front().offset > offset) {
+      return {};
+    }
+    // The rest of the piece may be dropped and read from the log, so each part must fail verification by itself if it
+    // is corrupt (I17). Slice::take_prefix would not ensure that.
+    const Piece& piece = pieces_.front();
+    const size_t size = std::min<uint64_t>(max_size, piece.get_end_offset() - offset);
+    Slice bytes = piece.bytes.get_checked_subslice(offset - piece.offset, size);
+    if (offset + size == piece.get_end_offset()) {
+      drop_oldest();
+    }
+    return bytes;
   }
 
   void drop_newest() {
@@ -38,20 +47,11 @@ class ForwardCache {
   struct Piece {
     uint64_t offset;
     Slice bytes;
-    bool is_split = false;
+
+    uint64_t get_end_offset() const { return offset + bytes.size(); }
   };
 
-  Slice take_prefix(uint64_t max_size) {
-    Piece& piece = pieces_.front();
-    Slice prefix = piece.bytes.take_prefix(std::min<uint64_t>(max_size, piece.bytes.size()));
-    piece.offset += prefix.size();
-    piece.is_split = true;
-    byte_count_ -= prefix.size();
-    if (piece.bytes.empty()) {
-      pieces_.pop_front();
-    }
-    return prefix;
-  }
+  void drop_oldest() { byte_count_ -= pieces_.pop_front().bytes.size(); }
 
   RingQueue<Piece> pieces_;
   size_t byte_count_ = 0;

@@ -36,7 +36,7 @@ TEST_P(MemoryCorruptionTest, EveryResultIsCorrect) {
   ASSERT_TRUE(cluster.create_consumer());
 
   // The log writes a large payload from the buffer that received it, which the sends share. Either holder may be hit.
-  int remaining_write_count = 10 + 3 * seed;
+  int remaining_write_count = 10 + 3 * seed % 40;
   const auto corrupt_payload = [&](std::span<const ByteView> buffers) {
     const ByteView largest = std::ranges::max(buffers, {}, &ByteView::size);
     if (largest.size() >= BufferPool::kMinPagedBytes && --remaining_write_count == 0) {
@@ -56,7 +56,7 @@ TEST_P(MemoryCorruptionTest, EveryResultIsCorrect) {
   EXPECT_EQ(history.get_violation(), "");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, MemoryCorruptionTest, testing::Combine(testing::Range(1, 13), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(Seeds, MemoryCorruptionTest, testing::Combine(testing::Range(1, 25), testing::Bool()));
 
 }  // namespace
 }  // namespace eagerpipe::sim
