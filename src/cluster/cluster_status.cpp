@@ -13,6 +13,7 @@ namespace {
 using nlohmann::json;
 
 constexpr double kLogWarningFraction = 0.7;
+constexpr std::chrono::days kCertificateWarningTime{14};
 
 std::vector<NodeAnswer> get_from_all(const AdminClient& client, const std::vector<std::string>& urls,
                                      const std::string& path) {
@@ -36,8 +37,10 @@ class HealthChecker {
     check_partitions();
     check_controllers();
     for (const auto& [name, status] : snapshot_.statuses) {
+      check_machine(name, status);
       check_shards(name, status);
     }
+    check_streams();
     for (const std::string& cause : describe_unread_results(snapshot_, is_sink_log_nearly_full_)) {
       report(ExitCode::kDegraded, "{}", cause);
     }
@@ -49,6 +52,11 @@ class HealthChecker {
   void report(ExitCode status, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     health_.status = std::max(health_.status, status);
     health_.problems.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  std::string find_cause(const json& node) const {
+    const auto error = snapshot_.errors.find(node["admin_url"]);
+    return error == snapshot_.errors.end() ? "" : fmt::format(" ({})", error->second);
   }
 
   void check_first_map() {
@@ -67,15 +75,32 @@ class HealthChecker {
       if (node["state"] == "down") {
         report(ExitCode::kDegraded, "node {} is down", name);
       } else if (node["state"] != "removed" && (status == nullptr || (*status)["node_id"].is_null())) {
-        report(ExitCode::kDegraded, "node {} {}", name, status == nullptr ? "does not answer" : "has not joined");
+        report(ExitCode::kDegraded, "node {} {}", name,
+               status == nullptr ? "does not answer" + find_cause(node) : "has not joined");
       }
     }
     for (const json& role : snapshot_.summary["roles"]) {
-      const auto count =
-          std::ranges::count_if(snapshot_.statuses, [&](const auto& entry) { return entry.second["role"] == role; });
-      if (count < (role == kIngressRole || role == kSinkRole ? 2 : 1)) {
-        report(ExitCode::kUnavailable, "role {} has too few running nodes: {}", role.get<std::string>(), count);
+      check_role(role);
+    }
+  }
+
+  void check_role(const std::string& role) {
+    size_t running_count = 0;
+    size_t draining_count = 0;
+    for (const json& node : snapshot_.summary["nodes"]) {
+      if (node["role"] == role && is_running(node) && snapshot_.find_status(node["name"]) != nullptr) {
+        ++running_count;
+        draining_count += node["state"] == "draining" ? 1 : 0;
       }
+    }
+    const size_t min_count = role == kIngressRole || role == kSinkRole ? 2 : 1;
+    if (running_count < min_count) {
+      report(ExitCode::kUnavailable, "role {} has too few running nodes: {}", role, running_count);
+    } else if (draining_count > 0 && running_count - draining_count <= min_count) {
+      report(ExitCode::kDegraded, "role {} would not continue through a failure while {} of its {} nodes are drained",
+             role, draining_count, running_count);
+    } else if (running_count == min_count) {
+      health_.warnings.push_back(fmt::format("role {} has no spare node, so one failure would stop it", role));
     }
   }
 
@@ -124,6 +149,31 @@ class HealthChecker {
     }
   }
 
+  void check_machine(const std::string& name, const json& status) {
+    for (size_t port = 0; port < status["ports"].size(); ++port) {
+      if (const std::string problem = status["ports"][port].value("problem", ""); !problem.empty()) {
+        report(ExitCode::kDegraded, "port {} of node {} is down: {}", port, name, problem);
+      }
+    }
+    if (!status.contains("certificate")) {
+      return;
+    }
+    if (const std::chrono::seconds remaining(status["certificate"]["remaining_s"].get<int64_t>());
+        remaining < kCertificateWarningTime) {
+      report(ExitCode::kDegraded, "the certificate of node {} expires in {} hours", name, remaining / 1h);
+    }
+  }
+
+  void check_streams() {
+    for (const auto& [field, description] :
+         {std::pair("disconnected_stream_count", "open streams have no tap; see `stream list`"),
+          std::pair("quarantined_chunk_count", "chunks are quarantined; see `quarantine list`")}) {
+      if (const double count = snapshot_.sum_shards(std::string(kIngressRole), "role", field); count > 0) {
+        health_.warnings.push_back(fmt::format("{} {}", count, description));
+      }
+    }
+  }
+
   void check_shards(const std::string& name, const json& status) {
     for (const json& shard : status["shards"]) {
       const json& role = shard["role"];
@@ -133,6 +183,9 @@ class HealthChecker {
                stream["reason"].get<std::string>());
       }
       const json& log = shard["log"];
+      if (const std::string error = log.is_null() ? "" : log["disk_error"]; !error.empty()) {
+        report(ExitCode::kDegraded, "the disk of node {} fails: {}", name, error);
+      }
       const double fraction = log.is_null() ? 0 : log["used_bytes"].get<double>() / log["capacity_bytes"].get<double>();
       if (fraction > kLogWarningFraction) {
         report(ExitCode::kDegraded, "a log of node {} is {:.0f}% full", name, 100 * fraction);
@@ -201,8 +254,10 @@ ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client) {
       urls.push_back(node["admin_url"]);
     }
   }
-  for (NodeAnswer& answer : get_from_all(client, urls, "/status")) {
-    if (!answer.error) {
+  for (size_t index = 0; NodeAnswer & answer : get_from_all(client, urls, "/status")) {
+    if (const std::string& url = urls[index++]; answer.error) {
+      snapshot.errors[url] = answer.error->what();
+    } else {
       const std::string name = answer.body["name"];
       snapshot.statuses[name] = std::move(answer.body);
     }

@@ -301,7 +301,13 @@ void Ingress::on_partition_lost(PartitionId partition) {
 void Ingress::on_committed(PartitionId /*partition*/, const EntryView& entry) {
   if (const auto stream = streams_by_id_.find(entry.key & ~kEntryKindMask); stream != streams_by_id_.end()) {
     prefetch_bytes(stream->second, sizeof(IngressStream));
+    const StreamLog& log = stream->second->get_log();
+    const uint64_t sequence = log.get_accepted_position().next_sequence;
     stream->second->handle_commit(entry);
+    if (const StoredChunk* chunk = log.find_chunk(sequence);
+        chunk != nullptr && log.get_accepted_position().next_sequence > sequence) {
+      counters_.dropped_packet_count += chunk->header.chunk.dropped_packet_count;
+    }
   }
 }
 

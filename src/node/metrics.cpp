@@ -30,6 +30,9 @@ constexpr std::array kCounterNames = {"backpressured_s",
                                       "checkpoint_count",
                                       "chunk_count",
                                       "copied_bytes",
+                                      "dropped_packet_count",
+                                      "scrubbed_bytes",
+                                      "suspension_count",
                                       "input_bytes",
                                       "move_count",
                                       "evicted_tombstone_block_count",
@@ -46,8 +49,9 @@ constexpr std::array kCounterNames = {"backpressured_s",
 
 void add_value(Registry& registry, std::string_view group, const std::string& field, const Labels& labels,
                double value) {
-  const bool is_time = field.ends_with("_s") && !field.ends_with("_per_s");
-  std::string name = fmt::format("eagerpipe_{}_{}{}", group, field, is_time ? "econds" : "");
+  // Prometheus spells units out.
+  const char* const unit_suffix = field.ends_with("_per_s") ? "econd" : (field.ends_with("_s") ? "econds" : "");
+  std::string name = fmt::format("eagerpipe_{}_{}{}", group, field, unit_suffix);
   // Prometheus reserves this suffix for histograms.
   if (name.ends_with("_count")) {
     name.resize(name.rfind('_'));
@@ -95,7 +99,7 @@ void add_cluster_metrics(Registry& registry, const json& map_summary) {
 
 }  // namespace
 
-std::string format_metrics(const json& status, const json& map_summary) {
+std::string format_metrics(const json& status, const json& control_plane) {
   const std::string role = status["role"];
   const std::string_view role_group = role == kIngressRole || role == kSinkRole ? std::string_view(role) : "stage";
   // The shards own the values, so each request fills a new registry.
@@ -104,6 +108,8 @@ std::string format_metrics(const json& status, const json& map_summary) {
     add_fields(registry, "node", {{field, status[field]}}, {{"role", role}});
   }
   add_fields(registry, "buffer", status["buffers"]);
+  const json no_certificate = {{"remaining_s", std::numeric_limits<double>::infinity()}};
+  add_fields(registry, "certificate", status.value("certificate", no_certificate));
   add_fields(registry, "heap", status.value("heap", json::object()));
   for (size_t port = 0; port < status["ports"].size(); ++port) {
     add_fields(registry, "port", status["ports"][port], {{"port", std::to_string(port)}});
@@ -111,15 +117,27 @@ std::string format_metrics(const json& status, const json& map_summary) {
   for (const json& shard : status["shards"]) {
     add_fields(registry, "node", {{"idle_s", shard["idle_s"]}, {"shards", 1}});
     add_fields(registry, "transport", shard["transport"]);
-    add_fields(registry, "log", shard["log"]);
+    if (const json& log = shard["log"]; !log.is_null()) {
+      add_fields(registry, "log", log);
+      add_fields(registry, "log", {{"has_disk_error", !log["disk_error"].get<std::string>().empty()}});
+    }
     add_fields(registry, role_group, shard["role"]);
     add_wait_histograms(registry, role, shard["waits"]);
     for (const json& consumer : shard["role"].contains("consumers") ? shard["role"]["consumers"] : json()) {
       add_fields(registry, "consumer", consumer, {{"consumer", consumer["name"]}});
     }
+    for (const json& tenant : shard["role"].contains("tenants") ? shard["role"]["tenants"] : json()) {
+      add_fields(registry, "tenant", tenant, {{"tenant", tenant["name"]}});
+    }
   }
-  if (status["is_leader"]) {
-    add_cluster_metrics(registry, map_summary);
+  if (control_plane.contains("is_etcd_healthy")) {
+    add_fields(registry, "etcd", {{"is_healthy", control_plane["is_etcd_healthy"]}});
+  }
+  if (control_plane.contains("leader")) {
+    const json& leader = control_plane["leader"];
+    add_fields(registry, "cluster",
+               {{"problems", leader["problems"].size()}, {"impaired_nodes", leader["impaired_nodes"].size()}});
+    add_cluster_metrics(registry, control_plane["summary"]);
   }
   return prometheus::TextSerializer().Serialize(registry.Collect());
 }

@@ -44,10 +44,34 @@ NodeConfig keep_existing_shards(NodeConfig config) {
   return config;
 }
 
+/// A node starts without some of its ports, and uses each once its address appears.
+std::vector<SocketAddress> resolve_port_addresses(const NodeConfig& config) {
+  std::vector<SocketAddress> addresses;
+  for (const Address& address : config.bind_addresses) {
+    if (const std::string problem = find_interface_problem(addresses.emplace_back(resolve_address({address.host, 0})));
+        !problem.empty()) {
+      spdlog::warn("port {} is down: {}", addresses.size() - 1, problem);
+    }
+  }
+  if (std::ranges::none_of(addresses, is_local_address)) {
+    throw Error(ExitCode::kFailure, "cannot listen on network.bind: this machine has none of its addresses");
+  }
+  return addresses;
+}
+
+std::string find_port_problem(const SocketAddress& address, size_t port, const json& shards) {
+  const bool is_silent =
+      std::ranges::any_of(shards, [&](const json& shard) { return shard["ports"][port]["is_silent"].get<bool>(); });
+  const std::string problem = find_interface_problem(address);
+  return problem.empty() && is_silent ? "its connections time out while those of other ports work" : problem;
+}
+
 /// Adds each number of the flat object `addend` to that of the same name in `sum`.
 void add_counters(json& sum, const json& addend) {
   for (const auto& [name, value] : addend.items()) {
-    sum[name] = (sum.contains(name) ? sum[name].get<uint64_t>() : 0) + value.get<uint64_t>();
+    if (value.is_number()) {
+      sum[name] = (sum.contains(name) ? sum[name].get<uint64_t>() : 0) + value.get<uint64_t>();
+    }
   }
 }
 
@@ -55,6 +79,7 @@ void add_counters(json& sum, const json& addend) {
 
 Node::Node(NodeConfig config)
     : config_(keep_existing_shards(std::move(config))),
+      local_addresses_(resolve_port_addresses(config_)),
       directory_lock_(lock_data_directory(config_.data_directory)),
       incarnation_(std::stoull(generate_random_hex(sizeof incarnation_), nullptr, 16)),
       emulator_(config_.emulator.port_rates_mbit_s.empty() ? nullptr
@@ -176,6 +201,13 @@ json Node::get_status() {
     for (size_t port = 0; port < shard["ports"].size(); ++port) {
       add_counters(status["ports"][port], shard["ports"][port]);
     }
+  }
+  for (size_t port = 0; port < local_addresses_.size(); ++port) {
+    const std::string problem = find_port_problem(local_addresses_[port], port, shards);
+    status["ports"][port].update({{"is_up", problem.empty()}, {"problem", problem}});
+  }
+  if (config_.has_tls()) {
+    status["certificate"] = {{"remaining_s", config_.certificate_expiry_time_s - std::time(nullptr)}};
   }
   status["is_leader"] = shards[0].value("is_leader", false);
   status["shards"] = std::move(shards);

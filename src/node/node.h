@@ -5,6 +5,7 @@
 
 #include "controller/etcd_map_store.h"
 #include "node/call_watchdog.h"
+#include "node/environment_checks.h"
 #include "node/loop_thread.h"
 #include "node/node_agent.h"
 #include "sandbox/sandbox_launcher.h"
@@ -56,6 +57,8 @@ class Node {
   std::set<Address> list_peer_addresses(const nlohmann::json& arguments, const std::string& key);
 
   NodeConfig config_;
+  /// Indexed by port.
+  std::vector<SocketAddress> local_addresses_;
   FileDescriptor directory_lock_;
   uint64_t incarnation_;
   std::unique_ptr<LinkEmulator> emulator_;
