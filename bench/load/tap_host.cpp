@@ -5,6 +5,7 @@
 #include <mutex>
 #include <queue>
 
+#include "base/files.h"
 #include "bench/load/stream_sender.h"
 #include "bench/load/tap_site.h"
 
@@ -160,6 +161,8 @@ class TapHost::TapThread {
 
 TapHost::TapHost(const Workload& workload, const DeliveryCounters& deliveries, const ClusterAccess& access,
                  size_t host_index, size_t host_count) {
+  // A forked process does not inherit the size of the descriptor table.
+  raise_descriptor_limit();
   const std::vector<StreamPlan>& streams = workload.get_streams();
   const auto get_load = [&](uint32_t index) { return estimate_load(workload.get_scenario(), streams[index]); };
   std::vector<uint32_t> indexes;
