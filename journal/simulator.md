@@ -162,3 +162,10 @@ Charging the host's real CPU time was rejected, because a seed would no longer d
 - One healthy reference had an elephant p99 of 5.8 s, so that any run would have passed. The limit is now at most 2 s.
 - Three of 100 runs reported incorrect results, and ten lost ones. They had ended with chunks in flight, whose results preceded their
   acknowledgments. A run now drains until progress stops.
+
+| Control logic | Seeds | Passed | Broke P3 | Missed only latency |
+| --- | --- | --- | --- | --- |
+| That of 0.1.0, at `6dd81d1` | 1 to 100 | 27 | 60 | 13 |
+| Streams placed by capacity and delay, with the old holders and admission, at `1fd0951` | 1 to 60 | 20 | 33 | 7 |
+
+Of the first row's runs, 52 left unaffected streams under 80%, and 26 stalled for over 10 s.

@@ -57,6 +57,16 @@ TEST(ScenarioGeneratorTest, SeedDeterminesAValidScenarioAndSeedsCoverTheRanges) 
                                             "slow_disk", "slow_pair"));
 }
 
+TEST(GeneratedScenarioTest, SampleDeliversEveryResultOnceWithinItsBufferLimits) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    const bench::Report metrics = simulate_document(generate_scenario(seed).scenario)["metrics"];
+    for (const char* name : {"lost_chunk_count", "duplicate_result_count", "order_violation_count",
+                             "incorrect_result_count", "unanswered_chunk_count", "buffer_limit_violation_count"}) {
+      EXPECT_EQ(metrics[name], 0) << name << " of seed " << seed;
+    }
+  }
+}
+
 TEST(ScenarioJudgeTest, TellsHighLatencyFromABrokenPromise) {
   GeneratedScenario generated;
   generated.scenario = generated.reference = create_single_path_scenario();
