@@ -80,6 +80,7 @@ void NodeSelector::measure_link(PeerSet::Peer& peer, Duration elapsed, double pr
   const Duration delay = link.get_queue_delay();
   peer.link_meter.record_sojourn(std::min(delay, std::exchange(peer.previous_link_delay, delay)));
   peer.link_meter.record_served_bytes(acknowledged_bytes);
+  peer.is_silent = acknowledged_bytes == 0;
   const float capacity = now < peer.link_capacity_expiry_time ? peer.link.capacity : 0;
   peer.link = peer.link_meter.end_interval(now);
   peer.link.capacity = capacity;

@@ -197,7 +197,11 @@ bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration scheduling_del
                             to_seconds(kLoadControl.min_hop_timeout) +
                                 kLoadControl.outlier_ratio * (*typical_s + to_seconds(scheduling_delay));
   };
-  if (peer.get_delay_s() <= to_seconds(kLoadControl.min_hop_timeout)) {
+  // A silent shard may be in a slow stage call. Its CallWatchdog must report the call first, or the stream would be
+  // replayed without isolation and block a second node.
+  if (peer.get_delay_s() <= to_seconds(kLoadControl.min_hop_timeout) ||
+      (peer.is_silent && peer.link.has_standing_delay() &&
+       peer.link.get_standing_delay() <= 2 * kLoadControl.min_hop_timeout)) {
     return false;
   }
   if (peer.weight * kLoadControl.outlier_ratio < compute_alternative_median(peers, peer, &PeerLoad::weight)) {

@@ -16,6 +16,8 @@ struct PeerLoad {
   LoadReport report;
   /// This producer's link to the shard. Its capacity is known only if it was recently congested.
   QueueSignal link;
+  /// The shard has acknowledged nothing on this link in the latest interval.
+  bool is_silent = false;
   bool is_healthy = true;
   bool is_draining = false;
   /// The demand of the streams that this producer has placed since the report.

@@ -82,6 +82,14 @@ TEST_F(StagePlacementTest, EjectionTimeoutAdaptsToThePeersAndToTheProducersTimer
   EXPECT_FALSE(should_eject(peers_, loads_[0], 0s));
 }
 
+TEST_F(StagePlacementTest, SilentShardHasTimeToReportASlowCall) {
+  loads_[0].is_silent = true;
+  loads_[0].link.standing_delay_s = 0.7;
+  EXPECT_FALSE(should_eject(peers_, loads_[0], 0s));
+  loads_[0].link.standing_delay_s = 0.9;
+  EXPECT_TRUE(should_eject(peers_, loads_[0], 0s));
+}
+
 TEST_F(StagePlacementTest, UnusableNodeCountsAsTheFailureThatAdmissionPlansFor) {
   EXPECT_FLOAT_EQ(summarize_pipeline(peers_, 4, false).survivor_utilization, 2.0F / 3);
   loads_[0].is_healthy = false;
