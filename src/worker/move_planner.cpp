@@ -39,10 +39,12 @@ std::vector<size_t> MovePlanner::select_streams(std::span<const double> fraction
   std::vector<size_t> indexes;
   for (size_t index = 0; index < fractions.size() && indexes.size() < kLoadControl.max_stream_moves; ++index) {
     const double fraction = fractions[index];
-    // The second of two heavy streams may exceed the excess, because its new shard can shed light streams in turn.
-    const bool is_heavy = fraction > kLoadControl.heavy_stream_fraction;
-    const bool fits = is_heavy ? fraction <= notice_.max_stream_fraction && fraction <= (index > 0 ? 2 : 1) * excess
-                               : fraction <= excess;
+    // A heavy stream may exceed the excess, because its new shard can shed light streams in turn. The first one does so
+    // only if it alone is far above this shard's share.
+    const bool may_overshoot = index > 0 || fraction > 2 * (1 - notice_.excess_fraction);
+    const bool fits = fraction > kLoadControl.heavy_stream_fraction
+                          ? fraction <= notice_.max_stream_fraction && fraction <= (may_overshoot ? 2 : 1) * excess
+                          : fraction <= excess;
     if (notice_.excess_fraction >= 1 || (fits && fraction >= min_fraction)) {
       indexes.push_back(index);
       excess -= fraction;

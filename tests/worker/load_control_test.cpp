@@ -49,6 +49,11 @@ TEST(MovePlannerTest, SecondHeavyStreamMovesOnlyIfAnotherShardCanMakeRoom) {
   EXPECT_THAT(run_planner(notice, {0.5, 0.5}, 1s), testing::IsEmpty());
 }
 
+TEST(MovePlannerTest, OnlyStreamLeavesAShardWhoseShareIsFarSmaller) {
+  EXPECT_THAT(run_planner({.excess_fraction = 0.9, .max_stream_fraction = 2}, {1}, 1s), testing::ElementsAre(0));
+  EXPECT_THAT(run_planner({.excess_fraction = 0.3, .max_stream_fraction = 2}, {1}, 1s), testing::IsEmpty());
+}
+
 TEST(StreamRateEstimatorTest, RateOfRareChunksHasNoRippleAndFallsWhenTheyStop) {
   StreamRateEstimator estimator;
   estimator.record_chunk(3000, TimePoint(1s));
