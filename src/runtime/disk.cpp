@@ -99,7 +99,7 @@ class FileDisk final : public Disk {
     }
     is_in_memory_ = file_system.f_type == TMPFS_MAGIC;
     is_write_inline_ = is_in_memory_ && method == WriteMethod::kAutomatic;
-    has_direct_writes_ = !is_write_inline_ && method != WriteMethod::kBuffered;
+    has_direct_writes_ = method == WriteMethod::kDirect;
     try {
       if (has_direct_writes_) {
         ring_.emplace(loop, [this](int result) { complete_direct_write(result); });
