@@ -71,3 +71,6 @@ read its OpenSSL configuration from the path of the build tree.
 
 A write now encrypts a whole frame. 64 KiB of plaintext just exceeded one 64 KiB TCP segment, so each call sent a second, tiny one.
 A record layer of our own would save the remaining copies, but is security-critical, and was not built.
+
+The larger write has shown no gain. In single 8 s runs of `kinsale` at 20 Gb/s with OpenSSL 3.5, the nodes took 7.31 core-s/GB with it, 6.84 without it,
+and 4.62 without TLS. Both TLS runs were overloaded, with 12% busy replies, so they do not rank the two sizes. The plain run missed the elephants' p99.
