@@ -58,7 +58,8 @@ double compute_served_share(const RoleView& view, const std::vector<PartitionInf
 /// What a shard with weight 1 writes, receives and sends.
 double compute_full_bytes_per_s(const RoleView& view, size_t partition_count) {
   const double role_bytes_per_s = view.load->partition_bytes_per_s * static_cast<double>(partition_count);
-  return std::max(2 * role_bytes_per_s / view.sum_weights(), ProbeRequest::kMinBytesPerS);
+  return std::max(2 * role_bytes_per_s / view.sum_weights(),
+                  ProbeRequest::kMinBytesPerS / kLoadControl.min_holder_weight);
 }
 
 double compute_mean(const std::vector<double>& values) {
@@ -94,6 +95,7 @@ bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& part
     review_probes(view, partitions, node, delays.max_delay, start_probe);
   }
   publish(view);
+  normalize_weights(view);
   const auto previous_pairs = std::exchange(slow_pairs_, view.slow_pairs);
   return has_new_impairment_ || !std::ranges::includes(previous_pairs, slow_pairs_);
 }
@@ -144,6 +146,23 @@ void HolderHealth::publish(RoleView& view) const {
         view.nodes[node].is_running() && (record.state == State::kSpare || record.state == State::kImpaired);
     observation.still_replicates = observation.is_impaired && record.still_replicates;
     observation.weights = record.weights;
+  }
+}
+
+/// Weights are relative. In a role near its limit each shard is an outlier in turn, and none may be impaired for that.
+void HolderHealth::normalize_weights(RoleView& view) {
+  double max_weight = 0;
+  for (size_t node = 0; node < view.nodes.size(); ++node) {
+    if (const std::vector<double>& weights = view.observations[node].weights; view.is_eligible(node)) {
+      max_weight = std::max(max_weight, weights.empty() ? 1 : std::ranges::max(weights));
+    }
+  }
+  for (auto& [node, record] : records_) {
+    if (max_weight < 1 && view.is_eligible(node)) {
+      std::ranges::for_each(record.weights, [max_weight](double& weight) { weight /= max_weight; });
+      record.weights.resize(std::ranges::min(record.weights) < 1 ? record.weights.size() : 0);
+      view.observations[node].weights = record.weights;
+    }
   }
 }
 

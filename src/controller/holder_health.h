@@ -62,6 +62,7 @@ class HolderHealth {
   Record& find_or_add_record(const RoleView& view, NodeId node);
   void follow_membership(RoleView& view, NodeId node);
   void publish(RoleView& view) const;
+  void normalize_weights(RoleView& view);
   void review_shard(RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
                     ShardId shard, Duration elapsed);
   void lower_weight(RoleView& view, ShardId shard, double weight, const std::string& reason);

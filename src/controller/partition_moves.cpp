@@ -88,11 +88,11 @@ bool MovePlanner::is_stable(PartitionId id) const {
                              [this](const Holder& holder) { return is_complete(holder) && view_.is_healthy(holder); });
 }
 
-/// A swap copies nothing, so it always has the larger budget.
+/// A swap copies nothing, so it always has the larger budget. The smaller budget admits at least two partitions.
 bool MovePlanner::has_budget(ShardId shard, Direction direction, bool is_urgent) {
   const double share = is_urgent || direction == kTransmit ? kLoadControl.urgent_move_budget : kLoadControl.move_budget;
   return shards_[shard].moved_loads[direction] <
-         std::max(share * layout_.get_full_load(direction), is_urgent ? 8.0 : 2.0);
+         std::max(share * layout_.get_full_load(direction), 2 * share / kLoadControl.move_budget);
 }
 
 bool MovePlanner::may_take_load(ShardId shard, Direction direction, bool is_urgent) {

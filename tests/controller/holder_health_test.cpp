@@ -115,6 +115,17 @@ TEST_F(HolderHealthTest, LowersManyWeightsAtOnceButImpairsFewerThanHalfOfTheNode
   EXPECT_NEAR(view.sum_weights(), 4, 0.1);
 }
 
+TEST_F(HolderHealthTest, ImpairsNoNodeWhenEachIsAnOutlierInTurn) {
+  start_role(3);
+  spare_rates = {{0, 1}, {1, 1}, {2, 1}};
+  for (int turn = 0; turn < 30; ++turn) {
+    set_link_delay(turn % 3, 60ms);
+    ASSERT_THAT(list_impaired_nodes_after(1s), IsEmpty());
+    set_link_delay(turn % 3, 0s);
+  }
+  EXPECT_NEAR(run_for(0s).sum_weights(), 3, 0.01);
+}
+
 TEST_F(HolderHealthTest, BlamesNoNodeForADelayOfTheWholeRole) {
   start_role(6);
   for (NodeId node = 0; node < 6; ++node) {
