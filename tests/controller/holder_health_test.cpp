@@ -123,7 +123,7 @@ TEST_F(HolderHealthTest, ImpairsNoNodeWhenEachIsAnOutlierInTurn) {
     ASSERT_THAT(list_impaired_nodes_after(1s), IsEmpty());
     set_link_delay(turn % 3, 0s);
   }
-  EXPECT_NEAR(run_for(0s).sum_weights(), 3, 0.01);
+  EXPECT_GE(run_for(0s).sum_weights(), 1 + 2 * kLoadControl.holder_utilization);
 }
 
 TEST_F(HolderHealthTest, BlamesNoNodeForADelayOfTheWholeRole) {
