@@ -86,7 +86,7 @@ struct LoadControl {
   // Admission, scheduling and checkpoints.
 
   /// Excess traffic gets this share of a stage that also has a live backlog.
-  uint64_t min_excess_percent = 10;
+  uint64_t min_excess_percent = 5;
   /// A chunk that has waited longer in the ingress log is backlog, of which only the established rate is live traffic.
   Duration max_log_delay = 50ms;
   /// A stream whose oldest pending chunk is younger has caught up. A longer backlog at a saturated stage is an
@@ -96,6 +96,24 @@ struct LoadControl {
   Duration established_rate_lifetime = 30s;
   /// A stream's weight suffices to replay its input and compute its next result in this time.
   Duration max_replay_time = 2s;
+  /// The weight of a stalled tap's log writes until it has caught up, relative to its established rate.
+  double catch_up_weight_factor = 0.25;
+  /// Admission counts a stream's traffic as established up to this multiple of its established rate.
+  double established_rate_tolerance = 1.25;
+  /// A backlog is a stage's shortage only above this utilization. Below it, placement is the remedy.
+  double saturated_utilization = 0.9;
+  /// In a shortage a shard admits this share of its served rate, and the rest drains the queue. Each interval without
+  /// a shortage multiplies the limit by the second factor.
+  double admission_decrease_factor = 0.85;
+  double admission_increase_factor = 1.02;
+  /// The log absorbs a shortage of this length before established traffic is refused, and a refused stream has one
+  /// chunk admitted per this time (P3).
+  Duration max_refusal_time = 4s;
+  /// A busy reply asks for a random delay up to retry_delay. Beyond max_refusal_rate replies per second and shard, that
+  /// grows up to max_retry_delay, so that retries do not take the CPU time of admitted traffic.
+  Duration retry_delay = 250ms;
+  Duration max_retry_delay = 1s;
+  double max_refusal_rate = 500;
 };
 
 inline constexpr LoadControl kLoadControl;

@@ -12,7 +12,7 @@ namespace {
 /// Streams are maintained group by group, so that their barriers are spread. A visit costs several cache misses.
 constexpr Duration kMaintenanceInterval = 10ms;
 constexpr uint64_t kMaintenanceGroupCount = 40;
-constexpr uint64_t kAdmissionIntervalCount = 10;
+constexpr uint64_t kAdmissionIntervalCount = kLoadControl.interval / kMaintenanceInterval;
 /// A log of version 0.1.0 can have a million finished streams to pack.
 constexpr size_t kMaxPackCount = 512;
 constexpr double kMaxQuarantinesPerSecond = 1;
@@ -68,7 +68,7 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
                 {.on_available = [] {},
                  .on_ejected = [this](const RouteReset& reset) { report_slow_hop(reset); },
                  .on_link_congested = [this](ShardId shard) { relieve_link(shard); }}),
-      admission_(context_, log, selector_, settings.is_admission_enabled),
+      admission_(context_, log, selector_, tenant_usages_, settings.is_admission_enabled),
       log_admission_(context_, log, selector_, settings.is_admission_enabled),
       tombstones_(context.loop, log, is_primary_.size(), settings.tombstone_lifetime),
       tap_links_(context.transport, Service::kTap,
@@ -349,8 +349,17 @@ void Ingress::run_maintenance() {
   }
   tombstones_.release_old_blocks();
   if (maintenance_count_ % kAdmissionIntervalCount == 0) {
-    admission_.update([this] { return list_unfinished_streams(); });
+    admission_.update(streams_.size(), [this] { return sum_live_backlog_bytes(); });
   }
+}
+
+uint64_t Ingress::sum_live_backlog_bytes() const {
+  // A replay delays the other streams by no more than the backlog that it causes for its own.
+  int64_t byte_count = 0;
+  for (const auto& [id, stream] : streams_by_id_) {
+    byte_count += static_cast<int64_t>(stream->get_backlog_bytes()) * (stream->is_recovering() ? -1 : 1);
+  }
+  return static_cast<uint64_t>(std::max<int64_t>(byte_count, 0));
 }
 
 bool Ingress::pack_stream(IngressStream& stream) {

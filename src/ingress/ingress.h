@@ -105,6 +105,7 @@ class Ingress final : public Role, LogHandler {
   void retry_opening_sessions();
   void resume_writers(size_t max_retry_count);
   void run_maintenance();
+  uint64_t sum_live_backlog_bytes() const;
   void report_slow_hop(const RouteReset& reset);
   /// Moves the heaviest stream off the link to `first_hop`.
   void relieve_link(ShardId first_hop);
@@ -128,6 +129,7 @@ class Ingress final : public Role, LogHandler {
   uint64_t next_id_ = 0;
   uint64_t maintenance_count_ = 0;
   std::vector<bool> is_primary_;
+  Admission::TenantUsages tenant_usages_;
   NodeSelector selector_;
   Admission admission_;
   LogAdmission log_admission_;
@@ -147,7 +149,6 @@ class Ingress final : public Role, LogHandler {
   std::map<StreamName, std::unique_ptr<IngressStream>> streams_;
   absl::flat_hash_map<uint64_t, IngressStream*> streams_by_id_;
   std::vector<std::vector<IngressStream*>> streams_by_partition_;
-  std::map<std::string, std::shared_ptr<TenantUsage>> tenant_usages_;
   QuarantineRead quarantine_read_;
 
   Task retry_task_;

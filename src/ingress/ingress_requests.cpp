@@ -43,7 +43,7 @@ nlohmann::json describe_stream(const IngressStream& stream) {
     entry["result_count"] = stream.get_result_count();
     entry["checkpoint_count"] = log.get_checkpoint().position.next_sequence;
     entry["pipeline_version"] = log.get_pipeline_version();
-    entry["bytes_per_s"] = stream.admission.byte_rate.get_rate(stream.get_context().loop.get_time());
+    entry["bytes_per_s"] = stream.get_byte_rate();
     entry["problem"] = stream.get_routes().get_problem();
     if (stream.get_routes().get_problem().empty() && is_disconnected(stream)) {
       entry["problem"] = "no tap is connected";

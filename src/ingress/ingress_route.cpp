@@ -292,7 +292,7 @@ void IngressRoute::log_checkpoint() {
   if (barrier_->writer == nullptr) {
     controller_.handle_discarded_checkpoint();
   } else {
-    const double byte_rate = stream_.admission.byte_rate.get_rate(stream_.get_context().loop.get_time());
+    const double byte_rate = stream_.get_byte_rate();
     stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint, {controller_.get_hops(), byte_rate});
     stream_.update_tenant_usage();
     ++stream_.get_ingress().get_counters().checkpoint_count;

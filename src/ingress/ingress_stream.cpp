@@ -11,12 +11,11 @@
 namespace eagerpipe {
 
 IngressStream::IngressStream(Ingress& ingress, PartitionId partition, uint64_t id)
-    : admission{.start_time = ingress.get_context().loop.get_time(),
-                .priority_time = ingress.get_context().loop.get_time()},
-      ingress_(ingress),
+    : ingress_(ingress),
       log_(ingress.get_context(), ingress.get_log(), ingress.get_unwritten_records(), partition, id),
-      tap_change_time_(admission.priority_time),
-      result_time_(admission.priority_time),
+      tap_change_time_(ingress.get_context().loop.get_time()),
+      result_time_(tap_change_time_),
+      rate_(tap_change_time_),
       routes_(*this) {}
 
 IngressStream::~IngressStream() {
@@ -36,14 +35,9 @@ const ShardContext& IngressStream::get_context() const {
 void IngressStream::recover() {
   const PartitionInfo& partition = get_context().map.get().ingress_partitions[log_.get_partition()];
   result_count_ = log_.get_checkpoint().position.next_sequence;
-  admission.priority_time -=
-      std::max<int64_t>(get_context().loop.get_wall_time_s() - log_.get_record().creation_time_s, 0) * 1s;
   is_closing_ = log_.get_record().tap_id == 0;
   is_unverified_ = partition.history != 0 && !log_.is_finished();
   RouteHint hint = log_.take_route_hint();
-  admission.byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
-  // Otherwise the stream would look far above its established rate until its next chunk.
-  admission.established_byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
   rate_.restore_rate(hint.byte_rate, get_context().loop.get_time());
   // After a planned swap the former primary is the backup, and the few moved streams need not yield.
   is_recovering_ = !partition.has_complete_backup();
@@ -168,10 +162,8 @@ bool IngressStream::begin_chunk(const ChunkHeader& header, const Slice& payload)
     return false;
   }
   const TimePoint now = get_context().loop.get_time();
-  admission.chunk_time = now;
+  ingress_.get_admission().count_admitted_bytes(*tenant_usage_, header.chunk.byte_count);
   rate_.record_arrival(header.chunk.byte_count, now);
-  admission.byte_rate.add(header.chunk.byte_count, now);
-  admission.established_byte_rate.add(header.chunk.byte_count, now);
   update_tenant_usage();
   routes_.request_route();
   if (is_whole) {
@@ -248,9 +240,8 @@ uint64_t IngressStream::get_replay_bytes() const {
          get_backlog_bytes();
 }
 
-uint32_t IngressStream::compute_weight(uint64_t byte_count) const {
-  const double byte_rate = std::max(rate_.get_established_rate(),
-                                    static_cast<double>(byte_count) / to_seconds(kLoadControl.max_replay_time));
+uint32_t IngressStream::compute_weight(double byte_rate, uint64_t byte_count) const {
+  byte_rate = std::max(byte_rate, static_cast<double>(byte_count) / to_seconds(kLoadControl.max_replay_time));
   return ingress_.get_routing_settings().is_recovery_paced && byte_rate < TrafficShare::kMaxWeight
              ? static_cast<uint32_t>(byte_rate)
              : TrafficShare::kMaxWeight;
@@ -258,7 +249,8 @@ uint32_t IngressStream::compute_weight(uint64_t byte_count) const {
 
 RestoreBegin IngressStream::make_restore_begin() {
   rate_.begin_replay(get_context().loop.get_time());
-  return {{compute_weight(get_replay_bytes()), is_recovering_ && ingress_.get_routing_settings().is_recovery_paced}};
+  return {{compute_weight(rate_.get_established_rate(), get_replay_bytes()),
+           is_recovering_ && ingress_.get_routing_settings().is_recovery_paced}};
 }
 
 ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
@@ -271,8 +263,9 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
     begin.share.is_excess = !rate_.take_live_bytes(begin.chunk.byte_count, now);
   }
   begin.share.weight = compute_weight(
+      rate_.get_established_rate(),
       begin.chunk.byte_count +
-      (routes_.has_failed_since_result() || begin.chunk.sequence < result_count_ ? get_replay_bytes() : 0));
+          (routes_.has_failed_since_result() || begin.chunk.sequence < result_count_ ? get_replay_bytes() : 0));
   begin.chunk.is_quarantined = log_.is_quarantined(begin.chunk.sequence);
   return begin;
 }

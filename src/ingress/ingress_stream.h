@@ -15,25 +15,13 @@ namespace eagerpipe {
 class Ingress;
 class TapSession;
 
-/// What admission control knows and decides about a stream.
-struct StreamAdmission {
-  RateMeter<2000> byte_rate;
-  RateMeter<30000> established_byte_rate;
-  /// When the meters started.
-  TimePoint start_time;
-  /// When the stream opened, or last exceeded its established rate by far. The latest are refused first.
-  TimePoint priority_time;
-  /// When the last chunk was admitted.
-  TimePoint chunk_time = start_time;
-  /// While chunks are refused: the rate before that.
-  std::optional<double> refused_byte_rate;
-};
-
 /// The streams of one tenant on a shard share this.
 struct TenantUsage {
   /// The sums of IngressStream::get_backlog_bytes and of StreamLog::get_retained_bytes.
   uint64_t backlog_bytes = 0;
   uint64_t retained_bytes = 0;
+  /// The admitted bytes per second.
+  RateMeter<2000> byte_rate;
   /// When a sink last had no space for the tenant.
   std::optional<TimePoint> sink_full_time;
 };
@@ -103,15 +91,14 @@ class IngressStream {
   /// The appended bytes without a result.
   uint64_t get_backlog_bytes() const;
   bool is_recovering() const { return is_recovering_; }
+  const StreamRate& get_rate() const { return rate_; }
   double get_byte_rate() const { return rate_.get_recent_rate(get_context().loop.get_time()); }
-  /// The established rate, or more if `byte_count` bytes before the next result would otherwise stall the stream (P3).
-  uint32_t compute_weight(uint64_t byte_count) const;
+  /// `byte_rate`, or more if `byte_count` bytes before the next result would otherwise stall the stream (P3).
+  uint32_t compute_weight(double byte_rate, uint64_t byte_count) const;
   /// How long an accepted chunk has waited without any new result.
   Duration get_stall_time() const;
   /// Recovery slots go to the stream for which this is earliest.
   TimePoint get_stall_start_time() const;
-
-  StreamAdmission admission;
 
  private:
   bool has_caught_up() const;

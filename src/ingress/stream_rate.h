@@ -12,17 +12,35 @@ namespace eagerpipe {
 /// short. The established rate is the stream's weight in scheduling, and traffic above it is excess.
 class StreamRate {
  public:
-  /// For a stream from another primary.
+  explicit StreamRate(TimePoint now) : arrival_time_(now), covered_time_(now) {}
+
+  /// For a stream from another primary, whose tap may have waited for seconds.
   void restore_rate(double byte_rate, TimePoint now) {
     recent_.set_rate(byte_rate, now);
     established_byte_rate_ = byte_rate;
+    covered_time_ = now - kLoadControl.established_rate_lifetime;
     live_time_ = update_time_ = now;
   }
 
   double get_recent_rate(TimePoint now) const { return recent_.get_rate(now); }
   double get_established_rate() const { return established_byte_rate_; }
 
-  void record_arrival(uint64_t byte_count, TimePoint now) { recent_.add(static_cast<double>(byte_count), now); }
+  /// When the latest chunk was admitted, or the stream opened.
+  TimePoint get_arrival_time() const { return arrival_time_; }
+
+  /// Whether the established rate covers a chunk from the tap. A tap that has stalled may make up for that time.
+  bool covers_arrival(uint64_t byte_count, TimePoint now) const {
+    return to_seconds(now - covered_time_) * get_tolerated_rate() > static_cast<double>(byte_count);
+  }
+
+  void record_arrival(uint64_t byte_count, TimePoint now) {
+    recent_.add(static_cast<double>(byte_count), now);
+    arrival_time_ = now;
+    if (covers_arrival(byte_count, now)) {
+      covered_time_ = std::max(covered_time_ + from_seconds(static_cast<double>(byte_count) / get_tolerated_rate()),
+                               now - kLoadControl.established_rate_lifetime);
+    }
+  }
 
   /// A chunk is forwarded without having waited in the log. A bulk transfer always waits, so it establishes no rate.
   void record_prompt_chunk(bool is_capacity_short, TimePoint now) {
@@ -47,10 +65,14 @@ class StreamRate {
   void begin_replay(TimePoint now) { live_time_ = now; }
 
  private:
+  double get_tolerated_rate() const { return established_byte_rate_ * kLoadControl.established_rate_tolerance; }
+
   RateMeter<2000> recent_;
   double established_byte_rate_ = 0;
   TimePoint update_time_;
-  /// The live traffic so far has used the established rate up to this time.
+  TimePoint arrival_time_;
+  /// The admitted chunks, and those forwarded as live traffic, have used the established rate up to these times.
+  TimePoint covered_time_;
   TimePoint live_time_;
 };
 

@@ -12,8 +12,6 @@ namespace {
 
 using Cause = StreamRefused::Cause;
 
-constexpr uint32_t kMinRetryDelayMs = 50;
-constexpr uint32_t kRetryJitterMs = 200;
 /// A backup that takes nothing for this long has stalled. A starved stream also waits for one that is merely slow.
 constexpr Duration kBackupTimeout = 150ms;
 constexpr Duration kStarvedBackupTimeout = 1s;
@@ -65,6 +63,8 @@ bool TapSession::read_items() {
     }
     channel_->consume(item->bytes.size());
     has_progress = true;
+    has_stalled_ = has_stalled_ || (wait_start_time_ && ingress_.get_context().loop.get_time() - *wait_start_time_ >
+                                                            kLoadControl.max_backlog_time);
     wait_start_time_.reset();
   }
   return true;
@@ -275,7 +275,14 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
     return reply_busy(chunk.sequence, kLogFullReason);
   }
   is_discarding_ = false;
-  set_share({.weight = stream_->compute_weight(chunk.byte_count)});
+  // A tap that catches up after a stall yields to those that were not affected (P3).
+  const bool has_tap_backlog =
+      wait_start_time_ || stream_->get_log().get_accepted_position().next_sequence < chunk.sequence;
+  const bool is_catching_up = has_stalled_ && has_tap_backlog;
+  has_stalled_ = is_catching_up || stream_->is_recovering();
+  const double byte_rate =
+      stream_->get_rate().get_established_rate() * (is_catching_up ? kLoadControl.catch_up_weight_factor : 1);
+  set_share({.weight = stream_->compute_weight(byte_rate, chunk.byte_count)});
   ++ingress_.get_counters().chunk_count;
   ingress_.get_counters().received_bytes += payload.size();
   ingress_.charge_log_write(*this, payload.size());
@@ -323,8 +330,8 @@ TapSession::Outcome TapSession::verify_data(const Slice& data) {
 }
 
 TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view reason) {
-  const auto jitter_ms = static_cast<uint32_t>(ingress_.get_context().loop.generate_random() % kRetryJitterMs);
-  channel_->reply(Busy{sequence, kMinRetryDelayMs + jitter_ms, std::string(reason)});
+  const auto delay_ms = static_cast<uint32_t>(ingress_.get_admission().draw_retry_delay() / 1ms);
+  channel_->reply(Busy{sequence, delay_ms, std::string(reason)});
   ++ingress_.get_counters().busy_reply_count;
   is_discarding_ = true;
   return Outcome::kHandled;

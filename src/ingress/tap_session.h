@@ -63,6 +63,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   IngressStream* stream_ = nullptr;
   bool is_opened_ = false;
   bool is_exclusive_ = false;
+  /// A failure has delayed the tap, and every chunk since has queued behind another.
+  bool has_stalled_ = false;
   StreamChecksumKind checksum_kind_ = StreamChecksumKind::kUnspecified;
   /// The other tap that has last asked for this session's stream.
   uint64_t successor_tap_id_ = 0;
