@@ -10,7 +10,6 @@ build: configure
 
 configure:
 	@scripts/install-packages build
-	@scripts/install-openssl
 	cmake --preset $(PRESET) --log-level=WARNING
 
 # CAPTURE=FILE sends that file instead of generated traffic.

@@ -10,7 +10,7 @@
 #include "runtime/tls_network.h"
 
 namespace httplib {
-class ClientImpl;
+class Client;
 }
 
 namespace eagerpipe {
@@ -34,7 +34,7 @@ class EtcdClient {
  private:
   EtcdConfig config_;
   size_t member_index_ = 0;
-  std::unique_ptr<httplib::ClientImpl> client_;
+  std::unique_ptr<httplib::Client> client_;
 };
 
 }  // namespace eagerpipe

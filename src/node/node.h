@@ -5,7 +5,6 @@
 
 #include "controller/etcd_map_store.h"
 #include "node/call_watchdog.h"
-#include "node/environment_checks.h"
 #include "node/loop_thread.h"
 #include "node/node_agent.h"
 #include "sandbox/sandbox_launcher.h"
@@ -53,12 +52,9 @@ class Node {
   void stop_threads();
   /// Runs `function` on every shard's thread at once, and returns the list of its results.
   nlohmann::json call_shards(const std::function<nlohmann::json(ShardThread&)>& function);
-  /// The addresses of the nodes that `arguments[key]` names.
-  std::set<Address> list_peer_addresses(const nlohmann::json& arguments, const std::string& key);
+  void block_peers(const std::vector<std::string>& names);
 
   NodeConfig config_;
-  /// Indexed by port.
-  std::vector<SocketAddress> local_addresses_;
   FileDescriptor directory_lock_;
   uint64_t incarnation_;
   std::unique_ptr<LinkEmulator> emulator_;

@@ -1,1 +1,0 @@
-eagerpipe_add_test(tracing eagerpipe_tracing eagerpipe_sim)
