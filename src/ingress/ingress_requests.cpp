@@ -99,11 +99,10 @@ nlohmann::json Ingress::abort_stream(const std::string& tenant, const std::strin
     return {{"is_found", false}};
   }
   const StreamLog& log = stream->get_log();
-  nlohmann::json reply = {
-      {"is_found", true},
-      {"is_finished", log.is_finished()},
-      {"generation", log.get_record().info.generation},
-      {"discarded_count", log.get_accepted_position().next_sequence - stream->get_result_count()}};
+  nlohmann::json reply = {{"is_found", true},
+                          {"is_finished", log.is_finished()},
+                          {"generation", log.get_record().info.generation},
+                          {"discarded_count", log.get_accepted_position().next_sequence - stream->get_result_count()}};
   stream->abort();
   return reply;
 }
