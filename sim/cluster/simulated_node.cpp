@@ -94,6 +94,7 @@ void SimulatedNode::schedule_exit(const StageDefect& defect) {
 
 std::vector<SimulatedProcess*> SimulatedNode::list_processes() {
   std::vector<SimulatedProcess*> processes;
+  processes.reserve(shards_.size());
   for (ShardProcess& owner : shards_) {
     processes.push_back(&owner.process);
   }
