@@ -10,6 +10,7 @@ build: configure
 
 configure:
 	@scripts/install-packages build
+	@scripts/install-openssl
 	cmake --preset $(PRESET) --log-level=WARNING
 
 # CAPTURE=FILE sends that file instead of generated traffic.

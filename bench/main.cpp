@@ -29,7 +29,10 @@ struct Arguments {
   std::filesystem::path secret_path;
   std::vector<std::string> node_hosts;
   std::vector<std::string> tap_hosts;
+  std::vector<std::string> consumer_hosts;
   std::string listen_address;
+  std::optional<double> duration_s;
+  std::optional<std::string> storage;
   RunOptions run;
   OutputPaths outputs;
   bool finds_capacity = false;
@@ -62,7 +65,16 @@ std::vector<Address> resolve_hosts(const std::vector<std::string>& texts, bool n
 
 void read_host_files(Arguments& arguments) {
   HostOptions& host = arguments.run.host;
-  host.scenario_text = read_scenario_text(arguments.input_path, arguments.topology_path);
+  auto document = nlohmann::json::parse(read_scenario_text(arguments.input_path, arguments.topology_path));
+  if (arguments.duration_s) {
+    document["duration_s"] = *arguments.duration_s;
+  }
+  if (arguments.storage) {
+    document["storage"] = *arguments.storage;
+  }
+  host.scenario_text = document.dump();
+  host.is_tracing |=
+      std::ranges::count(parse_scenario(host.scenario_text).criteria, "no_compute_fraction", &Criterion::metric) > 0;
   if (!arguments.secret_path.empty()) {
     host.secret = std::string(absl::StripAsciiWhitespace(read_file(arguments.secret_path)));
     if (host.secret.size() < kMinSecretBytes || !std::ranges::all_of(host.secret, absl::ascii_isxdigit)) {
@@ -79,6 +91,9 @@ void add_scenario_options(CLI::App& command, Arguments& arguments) {
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
   command.add_option("--topology", arguments.topology_path, "Replace node and shard counts")->type_name("FILE");
+  command.add_option("--duration", arguments.duration_s, "Replace the scenario's duration_s")->type_name("SECONDS");
+  command.add_option("--storage", arguments.storage, "Replace the scenario's storage")
+      ->check(CLI::IsMember({"tmpfs", "disk"}));
   command.add_option("--logs", host.log_directory, "Keep the nodes' logs here")->type_name("DIR");
   command.add_option("--tmpfs", host.tmpfs_directory, "Where a scenario on tmpfs keeps its logs")
       ->type_name("DIR")
@@ -99,19 +114,24 @@ void add_run_command(CLI::App& app, Arguments& arguments) {
   scale->check(CLI::Range(1e-3, 1024.0));
   command.add_flag("--find-capacity", arguments.finds_capacity, "Search for the highest load that passes")
       ->excludes(scale);
+  CLI::Option* tls = command.add_flag("--tls", arguments.run.host.is_tls_enabled, "Use TLS on every link");
   for (const auto& [name, hosts] :
-       {std::pair("--node-host", &arguments.node_hosts), std::pair("--tap-host", &arguments.tap_hosts)}) {
+       {std::pair("--node-host", &arguments.node_hosts), std::pair("--tap-host", &arguments.tap_hosts),
+        std::pair("--consumer-host", &arguments.consumer_hosts)}) {
     command.add_option(name, *hosts, "Use the `host` commands at these addresses")
         ->type_name("HOST:PORT,...")
         ->delimiter(',')
         ->allow_extra_args(false)
+        ->excludes(tls)
         ->needs("--secret-file");
   }
+  command.get_option("--results")->excludes("--consumer-host");
   command.callback([&] {
     read_host_files(arguments);
     std::set<Address> used_addresses;
     arguments.run.node_hosts = resolve_hosts(arguments.node_hosts, true, used_addresses);
     arguments.run.tap_hosts = resolve_hosts(arguments.tap_hosts, false, used_addresses);
+    arguments.run.consumer_hosts = resolve_hosts(arguments.consumer_hosts, false, used_addresses);
     install_interruption_handlers();
     arguments.exit_status = arguments.finds_capacity ? find_capacity(arguments.run, arguments.outputs)
                                                      : run_once(arguments.run, arguments.outputs);

@@ -12,7 +12,7 @@ target_include_directories(eagerpipe_stage_api
   INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 
 set(package_directory ${CMAKE_INSTALL_DATADIR}/cmake/eagerpipe)
-write_basic_package_version_file(eagerpipe-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(eagerpipe-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS eagerpipe_stage_api EXPORT eagerpipe-config COMPONENT development)
 install(EXPORT eagerpipe-config NAMESPACE eagerpipe:: DESTINATION ${package_directory} COMPONENT development)
 install(FILES ${PROJECT_BINARY_DIR}/eagerpipe-config-version.cmake DESTINATION ${package_directory} COMPONENT development)

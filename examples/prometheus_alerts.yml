@@ -52,3 +52,49 @@ groups:
         for: 5m
         annotations:
           summary: "The stage on {{ $labels.instance }} is over 85% busy"
+      - alert: EagerpipeNoSpareNode
+        expr: eagerpipe_cluster_nodes_up{role=~"ingress|sink|controller"} < 3
+        for: 10m
+        annotations:
+          summary: "Only {{ $value }} {{ $labels.role }} nodes are up, so one failure would stop the role"
+      - alert: EagerpipeNoSpareStageNode
+        expr: eagerpipe_cluster_nodes_up{role!~"ingress|sink|controller"} < 2
+        for: 10m
+        annotations:
+          summary: "Only {{ $value }} {{ $labels.role }} nodes are up, so one failure would stop the role"
+      - alert: EagerpipeLeaderReportsProblems
+        expr: eagerpipe_cluster_problems + eagerpipe_cluster_impaired_nodes > 0
+        for: 5m
+        annotations:
+          summary: "A node is impaired or cannot create its stage; `eagerpipe status` names it"
+      - alert: EagerpipeEtcdUnhealthy
+        expr: eagerpipe_etcd_is_healthy == 0
+        for: 1m
+        annotations:
+          summary: "The etcd member of {{ $labels.instance }} has no quorum, or has an alarm"
+      - alert: EagerpipeDiskFailing
+        expr: eagerpipe_log_has_disk_error > 0
+        for: 30s
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, broken or stalled"
+      - alert: EagerpipePortDown
+        expr: avg_over_time(eagerpipe_port_is_up[2m]) < 0.7
+        annotations:
+          summary: "Port {{ $labels.port }} of {{ $labels.instance }} is down"
+      - alert: EagerpipeCertificateExpiring
+        expr: eagerpipe_certificate_remaining_seconds / 86400 < 30
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanize }} days"
+      - alert: EagerpipeTapGone
+        expr: sum(eagerpipe_ingress_disconnected_stream) > 0
+        for: 5m
+        annotations:
+          summary: "{{ $value }} open streams have no tap; `eagerpipe stream list` names them"
+      - alert: EagerpipePacketsDropped
+        expr: sum(increase(eagerpipe_ingress_dropped_packet_total[10m])) > 0
+        annotations:
+          summary: "Taps have dropped packets; see chunk.dropped_packet_count in the results"
+      - alert: EagerpipeChunksQuarantined
+        expr: sum(eagerpipe_ingress_quarantined_chunk) > 0
+        annotations:
+          summary: "{{ $value }} chunks have made a stage fail; see `eagerpipe quarantine list`"

@@ -48,3 +48,29 @@ The interval is at most 1.5 ms because a path keeps only 4 ms of queue, and both
 
 Fewer checksum passes, `sendfile` for the backup, `io_uring`, ingress and reassembly on one node, and acknowledging several
 sites' chunks in one wake-up. The largest remaining item is the number of sends per chunk.
+
+## A latency budget per link
+
+At 20 Gb/s, `kinsale` made 200,000 socket writes per second for 30,000 chunks. Their cost is mostly cache misses: an ingress node had up to
+279 connections, and the payload evicts their state.
+
+| Writes per second | Count | Change |
+| --- | --- | --- |
+| Taps | 45,000 | None: a link has only 58 chunks per second |
+| Replies to taps | 29,000 | 10,000 were for low credit. When many links shared the reserve, a grant stayed under half the window, so every read caused a frame. Credit is now low relative to the last grant. |
+| Replication; routes from ingress; feedback | 47,000; 23,000; 15,000 | The interval follows the square root of the number of such links, from 6 to 12 ms |
+| Between stages | 39,000 | They were at 25% utilization, where nothing was batched. Batching now also follows the chunk rate, and such a shard reads and sends once per 6 ms. |
+
+Frames also stay on one connection for 2 ms of port time instead of 32 KiB, and a link's state is prefetched during the read.
+
+Consecutive single 8 s runs at 20 Gb/s on a 32-vCPU VM, with preallocated logs of 2 GiB on tmpfs. The last two rows are one binary, which had
+[`vmsplice`](zero-copy-sends.md); the first is older, and lacks some changes to other roles. The three changes of the last row were not measured apart.
+
+| Version | Ingress cores | Stages 2 to 4 | Sink | Core-s/GB | p50 ms | Elephant p99 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before, with carried checksums | 6.70 | 2.41 | 1.45 | 5.59 | 19 | 43 |
+| Credit, prefetching and lower thresholds, with a budget of 6 ms | 6.24 | 2.07 | 1.38 | 5.21 | 21 | 41 |
+| **Also 12 ms, fewer reads and longer runs** (profiled) | 5.86 | 1.48 | 1.18 | 4.68 | 34 | 57 |
+
+So 16% of the CPU time costs 15 ms. A fixed poll interval for the light roles was rejected, since it would delay idle shards and large chunks too.
+Timers do not wait for the longer interval, because the emulator and timed stages depend on them.

@@ -48,3 +48,21 @@ One run each, on a shared 32-vCPU machine, taps and consumer together:
 
 With monotonic clocks 5,000 s ahead and 900 s behind in time namespaces on loopback, `crash_node.json` passed with a
 measured offset uncertainty of 0.04 ms.
+
+## Bursts
+
+The test was `lasting/reconnect_30000` with 20,000 more streams that flush at the same instant. Each row is one run on an idle machine.
+
+| Tap threads | Largest scheduling delay during flushes | During the reconnect | p99 of the run |
+| --- | --- | --- | --- |
+| 4, by mean load | 33 ms | 72 ms | 9.3 ms |
+| 20, by burst size | 6 ms | 37 ms | 26 ms |
+
+More threads made the p99 worse. The delays were about 26 ms wherever connections opened, which suggested the growth of the
+descriptor table: with several threads, the kernel waits for an RCU grace period. Taps and nodes now grow the table at their start.
+
+## What its CPU time is spent on
+
+In one profile of an overloaded `kinsale`, the kernel had 52% of the generator's time, which on loopback includes delivery to
+the nodes. No function had over 6%, and building packets had about a fifth. So replaying stored traffic could not halve the cost, and
+it would make flows repeat. It was not built.

@@ -61,7 +61,7 @@ as large as a segment. Fragments therefore name their payload and offset, and mo
 
 The first version had fragments of up to 256 KiB and read one per call. A replay with 16 KiB of credit then read and
 verified sixteen times what it sent, and a payload that arrived in small frames was replayed one frame per loop
-iteration. Fragments are now at most 64 KiB, and one read takes several. Writing 4 MB entries cost 0.55, 0.50 and 0.53
+iteration. Fragments were then limited to 64 KiB ([now 128](payload-checksums.md)), and one read takes several. Writing 4 MB entries cost 0.55, 0.50 and 0.53
 core-s/GB afterwards, against 0.47, 0.49 and 0.52 before.
 
 ## Small entries
@@ -83,3 +83,24 @@ machine, and reached 5.4 GB/s and 0.41 million.
 Overwriting is two to four times as fast as appending, on tmpfs and on ext4. Files are reused last in, first out, and a
 nearly empty segment is freed early, so a log reaches its working set quickly. `log.preallocate` removes the slow first
 pass too, at the price of the whole limit on disk and a slower start.
+
+It was off at first, and the benchmark runner turned it on. Without it, one run of `kinsale` at 15 Gb/s delivered 9.8, so it is now the
+default, bounded by 8 GiB per shard and half of the free space. Preparing files in the background was not built: it would double the
+disk's writes just when the first load arrives.
+
+## Direct writes
+
+On a disk, a batch cost a copy into the page cache, its writeback, and two wake-ups of the worker thread. It is now one `O_DIRECT`
+write with `RWF_DSYNC` through io_uring, whose completion waits for the loop's next poll. A tenth of `kinsale` (3,004 streams,
+2 Gb/s, three nodes per role, 6 s) on ext4 on a virtual disk, in alternating runs. The kernel's block and journal threads are not counted.
+
+| Variant | Ingress cores | Sink cores | p99 ms |
+| --- | --- | --- | --- |
+| `335842a` | 1.38, 1.42 | 1.14, 1.16 | 11.3, 11.8 |
+| Carried CRCs and one message per small chunk or entry, `log.write_method = "buffered"` | 1.38, 1.40 | 1.01, 1.03 | 10.4, 11.0 |
+| The same with direct writes | 0.94, 0.96 | 0.67, 0.67 | 10.7, 13.0 |
+
+A payload's inner blocks are written from its receive buffer. That needs a file offset that is congruent to the address, and so up to
+4 KiB of padding. A payload is copied instead if its padding would exceed the 1/32 that it is charged for. Two designs were not built.
+Receiving into a mapped segment gains only on tmpfs, where the write's copy is 4.7% of the ingress profile. Receiving into one aligned batch
+buffer would put refused and unverified bytes into the log.

@@ -107,7 +107,7 @@ The simulator gave 1,749 with cross pairs, so it did not show this.
 
 ## On real processes
 
-[The comparison](../docs/load-balancing.md#policies) through a whole cluster agrees with the mesh simulation: `least_queue`
+[The comparison](node-selection.md#policies-of-that-design) through a whole cluster agrees with the mesh simulation: `least_queue`
 has the default's latency and a worse balance, so the default stays.
 
 ## Probing a slow path

@@ -1,5 +1,7 @@
 # Node selection and stream moves
 
+This design was [replaced](stage-load-control.md).
+
 ## Problem
 
 A stream's rate is unknown when it is placed, 40 streams carry 30% of the bytes, and nodes differ in speed. Many producers
@@ -9,7 +11,7 @@ choose at once from reports that are up to 100 ms old.
 
 Bounded load in rendezvous order, with new streams spread by count. The overloaded shard decides which streams leave,
 because it alone knows their rates and can keep many producers from each moving the same excess. `two_choices` and
-`static_hash` remain as `routing.node_policy`; [the comparison](../docs/load-balancing.md#policies) is in the docs.
+`static_hash` remain as `routing.node_policy`; [the comparison](#policies-of-that-design) is below.
 
 ## When to move
 
@@ -80,3 +82,23 @@ classifier. Its eight rounds of moves raised its tolerance, and it stayed at 1.1
 
 One run on real processes then had 1.064. It failed the limit of 100 ms with a chunk of 181 ms, while it used 9 of 11 shared cores.
 The late round of moves remains, in 2 of 9 simulated seeds. The controller's partition moves have the same backoff and no such exemption.
+
+## Policies of that design
+
+`bench/compare-policies` runs `balancing/skew_third` with one setting changed, here at
+`cdeb99e`. A cell is the p99 of small streams in ms / that of elephants / the busiest port over the mean, from 8 to 14 s.
+"Unfinished" means that over 1% of the chunks had no result 2 s after the load ended.
+
+| Setting | Ports at 50% | 75% | 90% |
+| --- | --- | --- | --- |
+| The defaults | 30 / 41 / 1.06 | 55 / 69 / 1.05 | 206 / 4,967 / 1.06 |
+| `transport.port_policy=least_queue` | 30 / 41 / 1.15 | 55 / 66 / 1.10 | 237 / 4,664 / 1.07 |
+| `transport.port_policy=frame_hash` | 38 / 53 / 1.08 | 114 / 3,461 / 1.08 | 380 / unfinished / 1.06 |
+| `transport.port_policy=static_hash` | 99 / 679 / 1.81 | 500 / unfinished / 1.56 | 2,571 / unfinished / 1.38 |
+| `routing.node_policy=two_choices` | 30 / 40 / 1.06 | 56 / 71 / 1.05 | 180 / 3,098 / 1.06 |
+| `routing.node_policy=static_hash` | 32 / 44 / 1.31 | 79 / 148 / 1.27 | 457 / unfinished / 1.19 |
+| `transport.credit_sizing=fixed` | 30 / 39 / 1.08 | 55 / 73 / 1.04 | 212 / 4,066 / 1.05 |
+
+At 90% no policy drains the elephants' backlog within the run, and single runs do not separate the best four. `least_queue`
+balances ports less well than the default. `two_choices` equals the default among four nodes per stage, and fixed credit
+equals it with 256 MiB of buffers; with 8 MiB it is [slower](credit-flow-control.md#fixed-or-demand-driven).

@@ -132,3 +132,40 @@ At `ce85c51`, seeds 3,000,000 to 3,099,999 passed (4.77 million results), and se
 
 At `8646083`, seeds 9,000,000 to 9,099,999 passed (4.79 million results), and the next 20,000 with `--busy-shards`. The planted bugs were
 found at seeds 1, 8, 15 and 19.
+
+## The cost of a scenario
+
+`stragglers` took 8.5 minutes. The guess was that payloads, copies and checksums dominate. They do not: copies are 10% of the
+profile, CRC-32C 8%, and the sparse disk 3%. The rest is flat. A third is the transport's code per frame, probably in cache misses,
+because 73 nodes share one core's cache. Each figure is one run of 20 s on a busy machine, so differences under 20% are noise.
+
+| Change | Whole virtual seconds of load reached in 20 s |
+| --- | --- |
+| None | 4 |
+| Pooled socket blocks, one event per segment instead of two, events without allocation, a tournament tree of wake times, and batched polls | 5 |
+| The same with `--byte-scale 0.1` | 11 |
+
+The first five were not measured separately. So the simulator is hardly faster, and seeds run in parallel instead.
+
+## CPU time
+
+With 10 µs per iteration and nothing else, no holder could be slow in CPU. The constants now come from unit costs that were measured
+on a 32-vCPU VM: 45 µs per sleep and wake-up and 16 µs per small message for both ends, both in the VM's slow state and therefore
+taken at about 70%, and about 2 core-s/GB for the seven transfers of a byte at ingress. They were not fitted to a whole scenario.
+Charging the host's real CPU time was rejected, because a seed would no longer determine the run.
+
+## Generated scenarios
+
+- In the first version, 5 of the first 16 references stalled for over 10 s without a fault, at loads from 57 to 83% with roles
+  of two or three nodes. The design lets admission refuse streams without headroom for a failure, so each role now has that
+  headroom, and the reference runs without admission. None of 100 references failed then.
+- One healthy reference had an elephant p99 of 5.8 s, so that any run would have passed. The limit is now at most 2 s.
+- Three of 100 runs reported incorrect results, and ten lost ones. They had ended with chunks in flight, whose results preceded their
+  acknowledgments. A run now drains until progress stops.
+
+| Control logic | Seeds | Passed | Broke P3 | Missed only latency |
+| --- | --- | --- | --- | --- |
+| That of 0.1.0, at `6dd81d1` | 1 to 100 | 27 | 60 | 13 |
+| Streams placed by capacity and delay, with the old holders and admission, at `1fd0951` | 1 to 60 | 20 | 33 | 7 |
+
+Of the first row's runs, 52 left unaffected streams under 80%, and 26 stalled for over 10 s.

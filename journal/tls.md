@@ -61,3 +61,16 @@ always reported. After that change, 21 nodes started as follows, observed until 
 | 2 | 1 | 0 of 2 | 0 of 2 | 3 to 4 |
 | 2 | 2 | 3 of 3 | 3 of 3 | 17 to 24 |
 | 1 | 1 | 1 of 2 | 2 of 2 | 6 to 18 |
+
+## OpenSSL 3.5
+
+Its AES-GCM uses VAES, and an earlier `eagerpipe-link-bench` comparison gave 0.94 core-s/GB per hop against 1.80 with 3.0. `scripts/install-openssl`
+takes it from conda-forge if `micromamba` exists. Programs are still compiled against the system's 3.0 and find 3.5 through their RPATH, so one build
+serves the tarball, the Debian package and a machine without `micromamba`. The library is relocated to `/usr/lib/ssl`; otherwise a deployed node would
+read its OpenSSL configuration from the path of the build tree.
+
+A write now encrypts a whole frame. 64 KiB of plaintext just exceeded one 64 KiB TCP segment, so each call sent a second, tiny one.
+A record layer of our own would save the remaining copies, but is security-critical, and was not built.
+
+The larger write has shown no gain. In single 8 s runs of `kinsale` at 20 Gb/s with OpenSSL 3.5, the nodes took 7.31 core-s/GB with it, 6.84 without it,
+and 4.62 without TLS. Both TLS runs were overloaded, with 12% busy replies, so they do not rank the two sizes. The plain run missed the elephants' p99.

@@ -8,8 +8,10 @@ endforeach()
 
 install(TARGETS eagerpipe eagerpipe-bench RUNTIME_DEPENDENCY_SET libraries)
 install(FILES eagerpipe.service DESTINATION lib/systemd/system)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION share/doc/eagerpipe)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/eagerpipe)
+# The pages link to these directories.
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples ${PROJECT_SOURCE_DIR}/clients
+  ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/journal
   DESTINATION share/doc/eagerpipe PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/scenarios DESTINATION share/eagerpipe)
 
@@ -18,6 +20,7 @@ install(PROGRAMS ${etcd_program} TYPE BIN COMPONENT bundled EXCLUDE_FROM_ALL)
 install(RUNTIME_DEPENDENCY_SET libraries
   PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|gcc_s|stdc\\+\\+)\\.so"
   DESTINATION lib/eagerpipe COMPONENT bundled EXCLUDE_FROM_ALL)
+install(SCRIPT install_licenses.cmake COMPONENT bundled EXCLUDE_FROM_ALL)
 
 set(CPACK_PACKAGE_CONTACT "eagerpipe maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Distributed exactly-once pipeline for packet-capture streams")
@@ -28,6 +31,8 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS etcd-server)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst)
+# Only controllers and `up` need etcd. A recommended package would be installed and started on every node.
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm postrm)
+list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 include(CPack)

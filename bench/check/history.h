@@ -9,6 +9,7 @@
 
 #include "bench/scenario/workload.h"
 #include "eagerpipe/serialization.h"
+#include "tracing/trace_event.h"
 #include "traffic/traffic_generator.h"
 
 namespace eagerpipe {
@@ -84,6 +85,7 @@ struct ResultRecord {
   uint32_t sequence = 0;
   double time_s = 0;
   uint64_t hash = 0;
+  uint64_t trace_key = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -97,6 +99,8 @@ struct NodeSample {
   int32_t pid = 0;
   /// Of all processes of this node so far.
   double cpu_s = 0;
+  /// Of the machine, since it started.
+  double steal_s = 0;
   uint64_t peak_resident_bytes = 0;
   uint64_t socket_queue_bytes = 0;
   /// The node answered, so the fields below are set.
@@ -111,8 +115,8 @@ struct NodeSample {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(time_s, pid, cpu_s, peak_resident_bytes, socket_queue_bytes, has_status, is_leader, buffer_used_bytes,
-            buffer_peak_bytes, stream_move_count, connection_count, port_bytes);
+    archive(time_s, pid, cpu_s, steal_s, peak_resident_bytes, socket_queue_bytes, has_status, is_leader,
+            buffer_used_bytes, buffer_peak_bytes, stream_move_count, connection_count, port_bytes);
   }
 };
 
@@ -137,13 +141,15 @@ struct NodeRecord {
   std::vector<NodeSample> samples;
   std::vector<double> unplanned_exits_s;
   std::vector<ComputeInterval> compute_intervals;
+  /// With times from the start of the load.
+  std::vector<TraceEvent> trace_events;
 
   /// The sample with a status that is nearest to `time_s`; null if none is within half a second.
   const NodeSample* find_status(double time_s) const;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(name, role, samples, unplanned_exits_s, compute_intervals);
+    archive(name, role, samples, unplanned_exits_s, compute_intervals, trace_events);
   }
 };
 
@@ -182,6 +188,18 @@ struct PartitionChange {
   }
 };
 
+/// What a node host achieved before the nodes started, while all hosts measured at once.
+struct MachineRecord {
+  std::string host;
+  double tcp_mbit_s = 0;
+  double synced_write_mb_s = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(host, tcp_mbit_s, synced_write_mb_s);
+  }
+};
+
 struct History {
   /// The arguments of parse_scenario.
   std::string scenario_text;
@@ -189,6 +207,7 @@ struct History {
   /// The --set assignments.
   std::vector<std::string> settings;
   double offered_mbit_s = 0;
+  bool is_tls_enabled = false;
   uint32_t remote_host_count = 0;
   /// The largest uncertainty in the offset of a remote host's clock.
   double clock_error_s = 0;
@@ -196,10 +215,14 @@ struct History {
   double startup_s = 0;
   /// The end of the drain.
   double end_s = 0;
+  /// When the drain timed out with chunks in flight. Results that arrived afterwards are late.
+  double drain_timeout_s = kInfinity;
   std::vector<StreamRecord> streams;
   /// Each stream's results are in order of arrival.
   std::vector<ResultRecord> results;
   std::vector<NodeRecord> nodes;
+  /// Indexed like the node hosts; empty on one machine.
+  std::vector<MachineRecord> machines;
   /// Indexed like Scenario::faults.
   std::vector<FaultRecord> faults;
   std::vector<ReplicationChange> replication_changes;
@@ -214,9 +237,9 @@ struct History {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(scenario_text, load_scale, settings, offered_mbit_s, remote_host_count, clock_error_s, startup_s, end_s,
-            streams, results, nodes, faults, replication_changes, partition_changes, generator_cpu_s, traffic,
-            warmup_traffic, errors);
+    archive(scenario_text, load_scale, settings, offered_mbit_s, is_tls_enabled, remote_host_count, clock_error_s,
+            startup_s, end_s, drain_timeout_s, streams, results, nodes, machines, faults, replication_changes,
+            partition_changes, generator_cpu_s, traffic, warmup_traffic, errors);
   }
 };
 

@@ -45,6 +45,14 @@ MetricValue count_lost_chunks(const Selection& selection) {
       .get_count();
 }
 
+MetricValue count_late_chunks(const Selection& selection) {
+  const double timeout_s = selection.get_run().history.drain_timeout_s;
+  const auto is_late = [&](const ChunkRecord&, double delivered_s) {
+    return delivered_s > timeout_s && delivered_s != kInfinity;
+  };
+  return count_chunks(selection, is_late).get_count();
+}
+
 MetricValue count_unanswered_chunks(const Selection& selection) {
   return count_chunks(selection, [](const ChunkRecord& chunk, double) { return chunk.is_awaiting_reply; }).get_count();
 }
@@ -127,6 +135,7 @@ struct Metric {
 
 constexpr Metric kMetrics[] = {
     {"lost_chunk_count", true, count_lost_chunks},
+    {"late_chunk_count", true, count_late_chunks},
     {"duplicate_result_count", true, count_defects<Defect::kDuplicate>},
     {"order_violation_count", true, count_defects<Defect::kOutOfOrder>},
     {"incorrect_result_count", true, count_defects<Defect::kIncorrect>},

@@ -4,6 +4,7 @@
 
 #include "bench/check/node_metrics.h"
 #include "bench/check/series.h"
+#include "bench/check/tail_report.h"
 #include "bench/load/run_in_parallel.h"
 
 namespace eagerpipe::bench {
@@ -117,6 +118,29 @@ Report describe_roles(const RunAnalysis& run) {
   return roles;
 }
 
+Report describe_machines(const History& history) {
+  Report machines = Report::array();
+  for (const MachineRecord& machine : history.machines) {
+    machines.push_back({{"host", machine.host},
+                        {"tcp_mbit_s", to_json(machine.tcp_mbit_s)},
+                        {"synced_write_mb_s", to_json(machine.synced_write_mb_s)}});
+  }
+  return machines;
+}
+
+/// By node: the mean number of cores that the hypervisor withheld from its machine.
+Report compute_steal_cores(const History& history) {
+  Report cores = Report::object();
+  for (const NodeRecord& node : history.nodes) {
+    if (node.samples.size() > 1) {
+      const NodeSample& first = node.samples.front();
+      const NodeSample& last = node.samples.back();
+      cores[node.name] = to_json((last.steal_s - first.steal_s) / (last.time_s - first.time_s));
+    }
+  }
+  return cores;
+}
+
 Report describe_traffic(const History& history) {
   const auto divide = [&](uint64_t TrafficCounters::*counter, uint64_t TrafficCounters::*base, double unit = 1) {
     return to_json(unit * (history.traffic.*counter - history.warmup_traffic.*counter) /
@@ -186,6 +210,17 @@ Report create_report(const History& history) {
     has_passed &= criteria.back()["passed"].get<bool>();
   }
   Report metrics = compute_metrics(run, "");
+  // These fail a run whatever its criteria are.
+  std::vector<std::string> failure_reasons;
+  for (const char* metric : {"lost_chunk_count", "late_chunk_count"}) {
+    if (metrics[metric] > 0) {
+      failure_reasons.push_back(fmt::format("{} is {}", metric, metrics[metric].dump()));
+    }
+  }
+  if (failure_reasons.empty() && history.drain_timeout_s != kInfinity) {
+    failure_reasons.emplace_back("chunks were in flight after drain_timeout_s");
+  }
+  has_passed &= failure_reasons.empty();
   metrics["generator_core_seconds_per_gb"] = generator["core_seconds_per_gb"];
   for (const std::string& group : run.scenario.list_groups()) {
     metrics["groups"][group] = compute_metrics(run, group);
@@ -193,7 +228,9 @@ Report create_report(const History& history) {
   return {{"name", run.scenario.name},
           {"passed", has_passed},
           {"invalid_reasons", invalid_reasons},
+          {"failure_reasons", failure_reasons},
           {"storage", run.scenario.uses_tmpfs ? "tmpfs" : "disk"},
+          {"tls", history.is_tls_enabled},
           {"settings", history.settings},
           {"remote_host_count", history.remote_host_count},
           {"clock_error_ms", to_json(history.clock_error_s * 1e3)},
@@ -201,10 +238,13 @@ Report create_report(const History& history) {
           {"offered_mbit_s", to_json(history.offered_mbit_s)},
           {"criteria", criteria},
           {"metrics", metrics},
+          {"tails", describe_tails(run)},
           {"faults", describe_faults(run)},
           {"stream_errors", list_stream_errors(run)},
           {"cores", compute_cores_by_role(run)},
           {"roles", describe_roles(run)},
+          {"machines", describe_machines(history)},
+          {"steal_cores", compute_steal_cores(history)},
           {"generator", generator},
           {"traffic", describe_traffic(history)},
           {"chunk_timeline", create_chunk_timeline(run)},

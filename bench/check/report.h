@@ -19,5 +19,7 @@ int get_exit_status(const Report& report);
 
 /// A table for the terminal.
 std::string format_report(const Report& report);
+/// One line: what failed, then the other criteria whose value is not 0.
+std::string summarize_report(const Report& report);
 
 }  // namespace eagerpipe::bench

@@ -4,6 +4,7 @@
 
 #include "base/table.h"
 #include "bench/check/report.h"
+#include "tracing/tail_analysis.h"
 
 namespace eagerpipe::bench {
 namespace {
@@ -49,6 +50,27 @@ std::string format_metrics(const Report& metrics) {
   return format_section(std::move(rows));
 }
 
+std::string format_machines(const Report& report) {
+  std::map<std::string, std::vector<Report>> columns;
+  for (const Report& machine : report["machines"]) {
+    for (const char* key : {"tcp_mbit_s", "synced_write_mb_s"}) {
+      columns[key].push_back(machine[key]);
+    }
+  }
+  for (const Report& cores : report["steal_cores"]) {
+    columns["steal_cores"].push_back(cores);
+  }
+  std::vector<TableRow> rows = {{"machines", "min", "median", "max"}};
+  for (auto& [name, values] : columns) {
+    std::sort(values.begin(), values.end());
+    if (values.back() != 0) {
+      rows.push_back({name, format_number(values.front()), format_number(values[values.size() / 2]),
+                      format_number(values.back())});
+    }
+  }
+  return format_section(std::move(rows));
+}
+
 std::string format_faults(const Report& faults) {
   std::vector<TableRow> rows = {{"fault", "at_s", "unaffected streams", "full replication after s", "targets"}};
   for (const Report& fault : faults) {
@@ -59,30 +81,68 @@ std::string format_faults(const Report& faults) {
   return format_section(std::move(rows));
 }
 
+std::string format_value(const Report& criterion) {
+  const char* missing_value = criterion["has_samples"].get<bool>() ? "infinite" : "no samples";
+  return criterion["value"].is_null() ? missing_value : format_number(criterion["value"]);
+}
+
 std::string format_criteria(const Report& criteria) {
   std::vector<TableRow> rows = {{"criterion", "group", "interval_s", "min", "max", "value", "result"}};
   for (const Report& criterion : criteria) {
-    const char* missing_value = criterion["has_samples"].get<bool>() ? "infinite" : "no samples";
     rows.push_back({criterion["metric"], criterion.value("group", "-"),
                     format_number(criterion.value("interval_s", Report())),
                     format_number(criterion.value("min", Report())), format_number(criterion.value("max", Report())),
-                    criterion["value"].is_null() ? missing_value : format_number(criterion["value"]),
-                    criterion["passed"].get<bool>() ? "ok" : "FAILED"});
+                    format_value(criterion), criterion["passed"].get<bool>() ? "ok" : "FAILED"});
   }
   return format_section(std::move(rows));
 }
 
+std::string summarize_criterion(const Report& criterion) {
+  std::string text = criterion["metric"];
+  if (criterion.contains("group")) {
+    text += ":" + criterion["group"].get<std::string>();
+  }
+  if (criterion.contains("interval_s")) {
+    text += criterion["interval_s"].dump();
+  }
+  const char* limit = criterion.contains("max") ? "max" : "min";
+  return fmt::format("{} {} ({} {}{})", text, format_value(criterion), limit, format_number(criterion[limit]),
+                     criterion["passed"].get<bool>() ? "" : ", FAILED");
+}
+
 }  // namespace
 
+std::string summarize_report(const Report& report) {
+  std::vector<std::string> parts = report["invalid_reasons"];
+  for (const Report& reason : report["failure_reasons"]) {
+    parts.push_back(reason.get<std::string>() + " (FAILED)");
+  }
+  for (const bool has_passed : {false, true}) {
+    for (const Report& criterion : report["criteria"]) {
+      if (criterion["passed"] == has_passed && (!has_passed || criterion["value"] != 0)) {
+        parts.push_back(summarize_criterion(criterion));
+      }
+    }
+  }
+  return escape_for_terminal(fmt::format("{}", fmt::join(parts, "; ")));
+}
+
 std::string format_report(const Report& report) {
-  std::string text = format_metrics(report["metrics"]) + format_faults(report["faults"]) +
+  std::string text = format_metrics(report["metrics"]) + format_faults(report["faults"]) + format_machines(report) +
                      format_members("cores", report["cores"]) + format_members("generator", report["generator"]) +
                      format_members("traffic", report["traffic"]);
   for (const auto& error : report["stream_errors"].items()) {
     text += fmt::format("stream {}: {}\n", escape_for_terminal(error.key()),
                         escape_for_terminal(error.value().get<std::string>()));
   }
-  text += '\n' + format_criteria(report["criteria"]);
+  text += '\n';
+  for (const auto& tail : report["tails"].items()) {
+    text += format_tail(escape_for_terminal(tail.key()), tail.value());
+  }
+  text += format_criteria(report["criteria"]);
+  for (const Report& reason : report["failure_reasons"]) {
+    text += fmt::format("failed: {}\n", reason.get<std::string>());
+  }
   for (const Report& reason : report["invalid_reasons"]) {
     text += fmt::format("invalid: {}\n", escape_for_terminal(reason.get<std::string>()));
   }

@@ -13,17 +13,21 @@ Report create_chunk_series(const Selection& selection, size_t second_count) {
   std::vector<double> delivered_mbit(second_count);
   std::vector<size_t> refused_counts(second_count);
   std::vector<std::vector<double>> latencies_ms(second_count);
+  std::vector<double> scheduling_delays_ms(second_count);
   selection.visit_chunks([&](const ChunkRecord& chunk, double delivered_s) {
     const size_t second = std::min<size_t>(chunk.due_s, second_count - 1);
     offered_mbit[second] += chunk.byte_count * 8e-6;
     refused_counts[second] += chunk.is_refused ? 1 : 0;
+    scheduling_delays_ms[second] = std::max(scheduling_delays_ms[second], chunk.scheduling_delay_10us / 1e2);
     latencies_ms[second].push_back((delivered_s - chunk.due_s) * 1e3);
     if (delivered_s >= 0 && delivered_s < second_count) {
       delivered_mbit[delivered_s] += chunk.byte_count * 8e-6;
     }
   });
-  Report series = {
-      {"offered_mbit_s", offered_mbit}, {"delivered_mbit_s", delivered_mbit}, {"refused_count", refused_counts}};
+  Report series = {{"offered_mbit_s", offered_mbit},
+                   {"delivered_mbit_s", delivered_mbit},
+                   {"refused_count", refused_counts},
+                   {"max_scheduling_delay_ms", scheduling_delays_ms}};
   for (std::vector<double>& values : latencies_ms) {
     series["p50_latency_ms"].push_back(to_json(compute_percentile(values, 0.5)));
     series["p99_latency_ms"].push_back(to_json(compute_percentile(values, 0.99)));

@@ -11,6 +11,7 @@
 #include "bench/check/history.h"
 #include "bench/load/client_thread.h"
 #include "bench/load/load_progress.h"
+#include "bench/load/result_reader.h"
 
 namespace eagerpipe::bench {
 
@@ -24,6 +25,19 @@ struct Greeting {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(credential, fingerprint);
+  }
+};
+
+struct ProbeMachine {
+  using Reply = MachineRecord;
+
+  uint32_t host_index = 0;
+  /// The IP address of each node host.
+  std::vector<std::string> hosts;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(host_index, hosts);
   }
 };
 
@@ -60,11 +74,12 @@ struct PrepareConsumer {
   using Reply = std::monostate;
 
   double load_scale = 1;
+  ConsumerShare share;
   ClusterAccess access;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(load_scale, access);
+    archive(load_scale, share, access);
   }
 };
 
@@ -160,7 +175,7 @@ struct TakeHistory {
   }
 };
 
-using HostRequest = std::variant<PrepareNodes, PrepareTaps, PrepareConsumer, ReadClock, StartLoad, ReadProgress,
-                                 SurveyNodes, ApplyFault, ReleaseHost, StopLoad, TakeHistory>;
+using HostRequest = std::variant<ProbeMachine, PrepareNodes, PrepareTaps, PrepareConsumer, ReadClock, StartLoad,
+                                 ReadProgress, SurveyNodes, ApplyFault, ReleaseHost, StopLoad, TakeHistory>;
 
 }  // namespace eagerpipe::bench

@@ -4,6 +4,7 @@
 
 #include "access/credentials.h"
 #include "base/error.h"
+#include "bench/hosts/machine_probe.h"
 #include "bench/load/expected_results.h"
 #include "bench/load/result_reader.h"
 #include "bench/load/tap_host.h"
@@ -15,28 +16,35 @@ constexpr uint64_t kMaxRequestBytes = 16U << 20;
 constexpr uint64_t kMaxGreetingBytes = 4096;
 constexpr Duration kGreetingTimeout = 5s;
 
+void check_host_index(uint32_t host_index, uint32_t host_count) {
+  if (host_index >= host_count) {
+    throw Error(ExitCode::kBadInput, "host_index is not below host_count");
+  }
+}
+
 /// Runs nodes, taps or the consumer. A request that comes out of order throws.
 class HostService {
  public:
   HostService(const HostOptions& options, const DeliveryCounters& deliveries)
       : options_(options), deliveries_(deliveries) {}
 
+  MachineRecord handle(const ProbeMachine& request) { return probe_machine(request); }
+
   ClusterAccess handle(const PrepareNodes& request) {
     return nodes_.emplace(create_workload(request.load_scale), options_, request).create_access();
   }
 
   std::monostate handle(const PrepareTaps& request) {
-    if (request.host_index >= request.host_count) {
-      throw Error(ExitCode::kBadInput, "host_index is not below host_count");
-    }
+    check_host_index(request.host_index, request.host_count);
     client_ = std::make_unique<TapHost>(create_workload(request.load_scale), deliveries_, request.access,
                                         request.host_index, request.host_count);
     return {};
   }
 
   std::monostate handle(const PrepareConsumer& request) {
+    check_host_index(request.share.host_index, request.share.host_count);
     client_ = std::make_unique<ResultReader>(create_workload(request.load_scale), deliveries_, request.access,
-                                             options_.results_path);
+                                             request.share, options_.results_path);
     return {};
   }
 

@@ -38,7 +38,7 @@ LocalCluster create_cluster(const fs::path& directory, const Scenario& scenario,
   LocalClusterSpec spec = scenario.cluster;
   spec.hosts = request.hosts;
   spec.secret = options.secret;
-  spec.settings = {"sink.retention_s=0", "log.preallocate=true", "node.preallocate_memory=true"};
+  spec.is_tls_enabled = options.is_tls_enabled;
   if (options.is_plaintext_allowed) {
     spec.settings.insert(spec.settings.end(), {"network.allow_plaintext=true", "admin.allow_plaintext=true"});
   }
@@ -98,6 +98,9 @@ NodeHost::NodeHost(const Workload& workload, const HostOptions& options, const P
 NodeHost::~NodeHost() {
   end_promise_.set_value();
   restart_threads_.clear();
+  for (auto& [name, node] : nodes_) {
+    node.throttle.reset();
+  }
   monitor_.reset();
   // All at once, so that none reacts to the end of the others.
   for (const LocalProcess& process : cluster_.get_processes()) {
@@ -111,6 +114,7 @@ NodeHost::~NodeHost() {
 ClusterAccess NodeHost::create_access() const {
   const ClientConfig& config = cluster_.get_client_config();
   ClusterAccess access{config.seeds, config.controller_urls, config.get_credential(CredentialKind::kAdmin)};
+  access.ca_file = config.ca_file;
   for (const StreamClass& stream_class : scenario_.classes) {
     access.tap_credentials.push_back(cluster_.issue_credential(CredentialKind::kTap, stream_class.tenant));
   }
@@ -194,6 +198,7 @@ void NodeHost::restart_process(Node& node, const Fault& fault) {
     set_paused(node, false);
   }
   node.faults.clear();
+  node.throttle.reset();
   restart_threads_.emplace_back([this, &node, &fault, disk_copy = node.disk_copy] {
     const std::string& name = node.process.name;
     try {
@@ -242,27 +247,24 @@ std::vector<const Fault*> NodeHost::list_active_faults(const Node& node,
 }
 
 /// Posts the combined effect of the faults in force that change the same thing as `fault`.
-void NodeHost::post_fault_state(const Node& node, const Fault& fault) try {
+void NodeHost::post_fault_state(Node& node, const Fault& fault) try {
   const std::string& url = node.process.admin_url;
   if (!monitor_->is_responsive(node.process.name)) {
     return;
   }
   if (fault.action == FaultAction::kResetSinkConnections) {
     admin_.post_json(url, "/faults/reset_connections");
-  } else if (fault.action == FaultAction::kSlowStage) {
-    double factor = 1;
-    for (const Fault* active : list_active_faults(node, {FaultAction::kSlowStage})) {
-      factor *= active->factor;
-    }
-    admin_.post_json(url, "/faults/cost_factor", {{"factor", factor}});
+  } else if (fault.action == FaultAction::kSlowStage || fault.action == FaultAction::kSlowCpu) {
+    apply_cost_state(node);
   } else if (fault.action == FaultAction::kPartitionPair) {
-    std::set<std::string> peers;
-    for (const Fault* active : list_active_faults(node, {FaultAction::kPartitionPair})) {
-      const std::vector<std::string>& pair = fault_targets_.at(active - scenario_.faults.data());
-      peers.insert(pair.begin(), pair.end());
+    admin_.post_json(url, "/faults/peers", {{"blocked_nodes", list_peers(node, fault.action)}});
+  } else if (fault.action == FaultAction::kSlowPair) {
+    double rate_mbit_s = 0;
+    for (const Fault* active : list_active_faults(node, {fault.action})) {
+      rate_mbit_s += active->pair_rate_mbit_s;
     }
-    peers.erase(node.process.name);
-    admin_.post_json(url, "/faults/peers", {{"blocked_nodes", peers}});
+    admin_.post_json(url, "/faults/slow_peers",
+                     {{"nodes", list_peers(node, fault.action)}, {"rate_mbit_s", rate_mbit_s}});
   } else if (fault.action == FaultAction::kSlowDisk || fault.action == FaultAction::kFillDisk) {
     double delay_ms = 0;
     for (const Fault* active : list_active_faults(node, {FaultAction::kSlowDisk})) {
@@ -280,6 +282,30 @@ void NodeHost::post_fault_state(const Node& node, const Fault& fault) try {
   }
 } catch (const std::exception& error) {
   record_error(node.process.name, error);
+}
+
+std::set<std::string> NodeHost::list_peers(const Node& node, FaultAction action) const {
+  std::set<std::string> peers;
+  for (const Fault* active : list_active_faults(node, {action})) {
+    const std::vector<std::string>& pair = fault_targets_.at(active - scenario_.faults.data());
+    peers.insert(pair.begin(), pair.end());
+  }
+  peers.erase(node.process.name);
+  return peers;
+}
+
+void NodeHost::apply_cost_state(Node& node) {
+  const CostFactors factors =
+      combine_cost_faults(scenario_, list_active_faults(node, {FaultAction::kSlowStage, FaultAction::kSlowCpu}));
+  node.throttle.reset();
+  if (scenario_.is_stage_role(node.process.role)) {
+    admin_.post_json(node.process.admin_url, "/faults/cost_factor", {{"factor", factors.stage}});
+  }
+  if (factors.cpu > 1) {
+    node.throttle.emplace(factors.cpu, [this, &node](int signal_number) {
+      monitor_->signal_if_responsive(node.process.name, signal_number);
+    });
+  }
 }
 
 void NodeHost::post_port_state(const Node& node, size_t port_index) const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "bench/hosts/cpu_throttle.h"
 #include "bench/hosts/node_monitor.h"
 #include "bench/hosts/scratch_directory.h"
 
@@ -21,6 +22,8 @@ struct HostOptions {
   /// Receives the consumer's JSON Lines, unless it is empty.
   std::filesystem::path results_path;
   bool is_tracing = false;
+  /// Encrypts every link. All hosts must be local.
+  bool is_tls_enabled = false;
   /// Shared by the runner and its remote hosts, and the secret of their cluster; empty if all hosts are local.
   std::string secret;
   /// The operator waives TLS for nodes that listen beyond loopback.
@@ -53,6 +56,7 @@ class NodeHost {
     std::map<uint32_t, bool> faults;
     int pause_count = 0;
     std::shared_future<void> disk_copy;
+    std::optional<CpuThrottle> throttle;
   };
 
   void stop_process(Node& node, const Fault& fault);
@@ -62,7 +66,10 @@ class NodeHost {
   void replace_disk(const Node& node, const Fault& fault, const std::shared_future<void>& disk_copy) const;
   void set_paused(Node& node, bool is_paused);
   std::vector<const Fault*> list_active_faults(const Node& node, std::initializer_list<FaultAction> actions) const;
-  void post_fault_state(const Node& node, const Fault& fault);
+  /// The other targets of the faults of `action` that are in force on `node`.
+  std::set<std::string> list_peers(const Node& node, FaultAction action) const;
+  void post_fault_state(Node& node, const Fault& fault);
+  void apply_cost_state(Node& node);
   void post_port_state(const Node& node, size_t port_index) const;
   std::filesystem::path get_old_disk_path(const Node& node) const;
   void record_error(const std::string& name, const std::exception& error);

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <csignal>
 
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "bench/hosts/machine_probe.h"
 #include "bench/load/run_in_parallel.h"
 
 namespace eagerpipe::bench {
@@ -52,6 +54,13 @@ pid_t NodeMonitor::set_paused(const std::string& name, bool is_paused) {
   Node& node = nodes_.at(find_index(name));
   node.is_paused = is_paused;
   return node.pid;
+}
+
+void NodeMonitor::signal_if_responsive(const std::string& name, int signal_number) const {
+  const std::lock_guard lock(state_mutex_);
+  if (const Node& node = nodes_[find_index(name)]; node.pid != 0 && !node.is_paused) {
+    kill(node.pid, signal_number);
+  }
 }
 
 bool NodeMonitor::is_responsive(const std::string& name) const {
@@ -120,11 +129,13 @@ void NodeMonitor::sample_node(Node& node) {
     node.earlier_cpu_s = samples.back().cpu_s;
   }
   sample.cpu_s = node.earlier_cpu_s + statistics->cpu_s;
+  sample.steal_s = read_steal_s();
   sample.peak_resident_bytes = statistics->peak_resident_bytes;
   try {
     if (has_api) {
       read_status(node, sample);
       read_trace(node);
+      read_trace_events(node);
     }
   } catch (const Error& error) {
     spdlog::debug("{} gave no status: {}", node.record.name, error.what());
@@ -170,6 +181,14 @@ void NodeMonitor::read_trace(Node& node) const {
         }
       }
     }
+  }
+}
+
+void NodeMonitor::read_trace_events(Node& node) const {
+  if (node.record.trace_events.size() < kMaxTraceEventCount / nodes_.size()) {
+    const nlohmann::json answers = admin_.post_json(node.admin_url, fmt::format("/shards/{}", kTraceEventsRequest),
+                                                    node.trace_cursor.make_request_arguments());
+    node.trace_cursor.read_answers(answers, -clock_.origin.time_since_epoch(), node.record.trace_events);
   }
 }
 

@@ -12,6 +12,9 @@
 
 namespace eagerpipe::bench {
 
+/// A run stops collecting trace events at this many in all, which bounds the memory of a long one.
+inline constexpr size_t kMaxTraceEventCount = 20'000'000;
+
 /// `streams` is an ingress shard's answer to the request "streams".
 void append_routes(const Workload& workload, const nlohmann::json& streams, std::vector<StreamRoute>& routes);
 
@@ -27,6 +30,7 @@ class NodeMonitor {
   pid_t set_paused(const std::string& name, bool is_paused);
   /// The process runs and is not paused.
   bool is_responsive(const std::string& name) const;
+  void signal_if_responsive(const std::string& name, int signal_number) const;
 
   NodeSurvey survey_nodes();
   /// Takes a last sample, and adds the nodes and any errors to `history`.
@@ -39,6 +43,7 @@ class NodeMonitor {
     pid_t pid = 0;
     bool is_paused = false;
     double earlier_cpu_s = 0;
+    TraceCursor trace_cursor;
   };
 
   size_t find_index(const std::string& name) const;
@@ -48,6 +53,7 @@ class NodeMonitor {
   std::vector<pid_t> list_pids() const;
   void read_status(const Node& node, NodeSample& sample) const;
   void read_trace(Node& node) const;
+  void read_trace_events(Node& node) const;
   std::vector<StreamRoute> read_routes(const Node& node) const;
 
   const Workload& workload_;

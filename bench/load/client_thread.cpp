@@ -23,10 +23,16 @@ double read_thread_cpu_s() {
 
 }  // namespace
 
-ClientThread::ClientThread(const std::vector<Endpoint>& seeds, const std::string& credential)
-    : pool_(kPoolBytes, false),
-      transport_(loop_, network_, pool_, {}, credential),
-      map_client_(loop_, transport_, map_, seeds, [this](const LinkError& error) { map_error_ = error.message; }) {}
+ClientThread::ClientThread(const ClusterAccess& access, const std::string& credential)
+    : ca_file_(access.ca_file),
+      pool_(kPoolBytes, false),
+      transport_(loop_, add_tls(network_), pool_, {}, credential),
+      map_client_(loop_, transport_, map_, access.seeds,
+                  [this](const LinkError& error) { map_error_ = error.message; }) {}
+
+Network& ClientThread::add_tls(Network& inner) {
+  return ca_file_.empty() ? inner : tls_networks_.emplace_back(loop_, inner, TlsFiles{.authority = ca_file_});
+}
 
 void ClientThread::start(size_t preallocated_bytes) {
   thread_ = std::thread([this, preallocated_bytes] {

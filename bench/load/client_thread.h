@@ -10,6 +10,7 @@
 #include "bench/scenario/scenario.h"
 #include "routing/map_client.h"
 #include "runtime/tcp_network.h"
+#include "runtime/tls_network.h"
 
 namespace eagerpipe::bench {
 
@@ -20,10 +21,12 @@ struct ClusterAccess {
   std::string admin_credential;
   /// Indexed like Scenario::classes.
   std::vector<std::string> tap_credentials;
+  /// Empty without TLS.
+  std::string ca_file;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(seeds, controller_urls, admin_credential, tap_credentials);
+    archive(seeds, controller_urls, admin_credential, tap_credentials, ca_file);
   }
 };
 
@@ -35,7 +38,7 @@ class ClientThread {
   /// Real clients have machines of their own, so these get priority over the nodes if the user may grant it.
   static constexpr int kNiceValue = -10;
 
-  ClientThread(const std::vector<Endpoint>& seeds, const std::string& credential);
+  ClientThread(const ClusterAccess& access, const std::string& credential);
   ~ClientThread() { stop(); }
 
   /// Starts the thread and waits for the first map. Throws Error if none arrives.
@@ -51,7 +54,10 @@ class ClientThread {
   double get_cpu_s() const { return cpu_s_; }
 
   EpollLoop& get_loop() { return loop_; }
+  /// Without TLS.
   Network& get_network() { return network_; }
+  /// Returns `inner` with the cluster's TLS, if it has any. The thread owns the wrapper.
+  Network& add_tls(Network& inner);
   BufferPool& get_pool() { return pool_; }
   Transport& get_transport() { return transport_; }
   MapView& get_map() { return map_; }
@@ -59,6 +65,8 @@ class ClientThread {
  private:
   EpollLoop loop_;
   TcpNetwork network_{loop_};
+  std::string ca_file_;
+  std::list<TlsNetwork> tls_networks_;
   BufferPool pool_;
   Transport transport_;
   MapView map_;

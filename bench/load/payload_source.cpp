@@ -105,7 +105,8 @@ class TrafficPayload : public PayloadSource {
   static constexpr double kFastFractionOfWarmup = 0.9;
 
   TrafficPayload(const Scenario& scenario, const StreamPlan& stream)
-      : generator_(stream.seed, std::max(stream.bytes_per_s * 8, 1.0)),
+      : generator_(stream.seed, std::max(stream.bytes_per_s * 8, 1.0),
+                   scenario.has_short_flows ? TrafficShape::kShortFlows : TrafficShape::kMixed),
         start_states_{generator_},
         fast_end_s_(scenario.warmup_s * kFastFractionOfWarmup),
         time_factor_(std::max(1.0, kSteadyStateS / std::max(1.0, fast_end_s_ - stream.interval_s.begin))) {}

@@ -5,7 +5,6 @@
 
 #include <fmt/core.h>
 
-#include "access/admin_client.h"
 #include "base/error.h"
 #include "client/consumer_client.h"
 #include "client/result_assembler.h"
@@ -14,11 +13,13 @@ namespace eagerpipe::bench {
 namespace {
 
 constexpr Duration kCommitInterval = 250ms;
+constexpr double kMaxThreadCount = 16;
 constexpr double kChunksPerSecondPerThread = 150'000;
 /// The real stages turn about a fiftieth of their input into results.
 constexpr double kRealMbitPerSecondPerThread = 20'000;
 
-size_t choose_thread_count(const Workload& workload) {
+/// It is equal on all hosts, which divide the partitions by it.
+size_t choose_thread_count(const Workload& workload, size_t host_count) {
   const Scenario& scenario = workload.get_scenario();
   double load =
       scenario.stage_mode == StageMode::kReal ? workload.get_offered_mbit_s() / kRealMbitPerSecondPerThread : 0;
@@ -27,7 +28,7 @@ size_t choose_thread_count(const Workload& workload) {
                      stream_class.count / stream_class.flush_interval_s) /
             kChunksPerSecondPerThread;
   }
-  return std::clamp<double>(std::ceil(load), 1, std::max(1U, std::thread::hardware_concurrency()));
+  return std::clamp<double>(std::ceil(load / host_count), 1, kMaxThreadCount);
 }
 
 }  // namespace
@@ -36,14 +37,14 @@ ResultRecord create_result_record(const Workload& workload, const ResultHeader& 
   const auto index = workload.find_stream(header.stream.tenant, header.stream.name);
   const bool is_known = index && header.stream.generation == 0 && header.sequence < UINT32_MAX;
   return {is_known ? *index : kUnknownStream, static_cast<uint32_t>(header.sequence), time_s,
-          hash_result(lines, header.is_last)};
+          hash_result(lines, header.is_last), make_trace_key(header.stream_id, header.sequence)};
 }
 
 class ResultReader::ReaderThread : private ConsumerHandler {
  public:
   ReaderThread(ResultReader& reader, const ClusterAccess& access, ConsumerOptions options)
       : reader_(reader),
-        thread_(access.seeds, access.admin_credential),
+        thread_(access, access.admin_credential),
         client_(thread_.get_loop(), thread_.get_transport(), thread_.get_map(), std::move(options), *this),
         commit_timer_(thread_.get_loop(), [this] { client_.commit_cursors(client_.take_advanced_cursors()); }),
         delivered_counts_(reader.workload_.get_scenario().classes.size()) {
@@ -119,18 +120,17 @@ class ResultReader::ReaderThread : private ConsumerHandler {
 };
 
 ResultReader::ResultReader(const Workload& workload, const DeliveryCounters& deliveries, const ClusterAccess& access,
-                           const std::filesystem::path& results_path)
+                           const ConsumerShare& share, const std::filesystem::path& results_path)
     : workload_(workload), deliveries_(deliveries), results_path_(results_path) {
   if (!results_path.empty()) {
     results_file_.open(results_path);
   }
-  const AdminClient admin(
-      {.controller_urls = access.controller_urls, .credentials = {{CredentialKind::kAdmin, access.admin_credential}}});
-  const Subscribe subscription{.consumer_id = admin.create_consumer("bench", "").id};
-  const size_t thread_count = choose_thread_count(workload);
+  const Subscribe subscription{.consumer_id = share.consumer_id};
+  const size_t thread_count = choose_thread_count(workload, share.host_count);
   for (size_t index = 0; index < thread_count; ++index) {
-    threads_.push_back(
-        std::make_unique<ReaderThread>(*this, access, ConsumerOptions{subscription, index, thread_count}));
+    threads_.push_back(std::make_unique<ReaderThread>(
+        *this, access,
+        ConsumerOptions{subscription, share.host_index * thread_count + index, share.host_count * thread_count}));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <queue>
 
+#include "base/files.h"
 #include "bench/load/stream_sender.h"
 #include "bench/load/tap_site.h"
 
@@ -19,14 +20,41 @@ constexpr double kBytesPerSecondPerThread = 6e8;
 constexpr double kChunksPerSecondPerThread = 80'000;
 constexpr double kPreallocatedBytesPerThread = 128U << 20;
 
+/// One thread serves this many streams that flush or reconnect at once, or their bytes, in about 2 ms.
+constexpr double kBurstStreamsPerThread = 2500;
+constexpr double kBurstBytesPerThread = 8e6;
+
+/// The threads that `stream` needs to stay on schedule when it flushes or reconnects together with many others.
+double estimate_burst_load(const Scenario& scenario, const StreamPlan& stream) {
+  const StreamClass& stream_class = scenario.classes[stream.class_index];
+  if (stream_class.is_phase_aligned) {
+    const double chunk_bytes =
+        std::min<double>(stream_class.max_chunk_bytes, stream.bytes_per_s * stream_class.flush_interval_s);
+    return 1 / kBurstStreamsPerThread + chunk_bytes / kBurstBytesPerThread;
+  }
+  double reconnect_probability = 0;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.is_tap_action() && fault.sites[stream.site]) {
+      reconnect_probability = 1;
+    } else if (std::ranges::count(fault.roles, kIngressRole) > 0) {
+      const double node_count = scenario.cluster.roles.at(std::string(kIngressRole)).node_count;
+      reconnect_probability = std::max(reconnect_probability, fault.nodes_per_role / node_count);
+    }
+  }
+  return reconnect_probability / kBurstStreamsPerThread;
+}
+
 /// In threads.
-double estimate_load(const StreamClass& stream_class, const StreamPlan& stream, double duration_s) {
+double estimate_load(const Scenario& scenario, const StreamPlan& stream) {
+  const StreamClass& stream_class = scenario.classes[stream.class_index];
+  const double duration_s = scenario.duration_s;
   double bytes_per_s = stream.bytes_per_s;
   for (const PromotionPeriod& promotion : stream.promotions) {
     bytes_per_s += promotion.bytes_per_s * std::min(1.0, promotion.interval_s.get_length() / duration_s);
   }
   const double chunks_per_s = std::max(bytes_per_s / stream_class.max_chunk_bytes, 1 / stream_class.flush_interval_s);
-  const double load = bytes_per_s / kBytesPerSecondPerThread + chunks_per_s / kChunksPerSecondPerThread;
+  const double load = std::max(bytes_per_s / kBytesPerSecondPerThread + chunks_per_s / kChunksPerSecondPerThread,
+                               estimate_burst_load(scenario, stream));
   return stream_class.mean_lifetime_s ? load * stream.interval_s.get_length() / duration_s : load;
 }
 
@@ -35,7 +63,7 @@ double estimate_load(const StreamClass& stream_class, const StreamPlan& stream, 
 class TapHost::TapThread {
  public:
   TapThread(const Workload& workload, const DeliveryCounters& deliveries, const ClusterAccess& access)
-      : thread_(access.seeds, access.tap_credentials[0]),
+      : thread_(access, access.tap_credentials[0]),
         context_{thread_.get_loop(), workload, deliveries},
         event_timer_(thread_.get_loop(), [this] { handle_events(); }),
         progress_timer_(thread_.get_loop(), [this] { publish_progress(); }) {
@@ -133,10 +161,10 @@ class TapHost::TapThread {
 
 TapHost::TapHost(const Workload& workload, const DeliveryCounters& deliveries, const ClusterAccess& access,
                  size_t host_index, size_t host_count) {
+  // A forked process does not inherit the size of the descriptor table.
+  raise_descriptor_limit();
   const std::vector<StreamPlan>& streams = workload.get_streams();
-  const auto get_load = [&](uint32_t index) {
-    return estimate_load(workload.get_class(streams[index]), streams[index], workload.get_scenario().duration_s);
-  };
+  const auto get_load = [&](uint32_t index) { return estimate_load(workload.get_scenario(), streams[index]); };
   std::vector<uint32_t> indexes;
   double total_load = 1e-9;
   for (uint32_t index = 0; index < streams.size(); ++index) {

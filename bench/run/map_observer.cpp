@@ -46,7 +46,7 @@ void MapRecorder::add_records(History& history) const {
 }
 
 MapObserver::MapObserver(const ClusterAccess& access)
-    : thread_(access.seeds, access.admin_credential), subscription_(thread_.get_map(), [this] { record_map(); }) {
+    : thread_(access, access.admin_credential), subscription_(thread_.get_map(), [this] { record_map(); }) {
   thread_.start();
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "bench/hosts/interruption.h"
+#include "bench/run/drain_tracker.h"
 #include "bench/run/failure_predictor.h"
 #include "bench/run/fault_driver.h"
 #include "bench/run/host_group.h"
@@ -19,8 +20,6 @@ namespace {
 /// For the start request to reach every host, and for their first sample.
 constexpr Duration kStartDelay = 500ms;
 constexpr double kPollIntervalS = 0.1;
-/// The run continues for this long after the last result, in case a duplicate follows.
-constexpr double kLingerS = 0.5;
 
 /// Waits in its destructor for every descendant of this process, orphans included.
 struct DescendantReaper {
@@ -63,15 +62,17 @@ class ScenarioRun {
         workload_(parse_scenario(options.host.scenario_text, options.load_scale)),
         scenario_(workload_.get_scenario()),
         deliveries_(workload_.get_streams().size()),
-        history_{scenario_.text, options.load_scale, options.host.settings, workload_.get_offered_mbit_s()} {}
+        history_{scenario_.text, options.load_scale, options.host.settings, workload_.get_offered_mbit_s(),
+                 options.host.is_tls_enabled} {}
 
   History execute() {
     MapObserver map(prepare_hosts());
     node_hosts_.synchronize_clocks();
     tap_hosts_.synchronize_clocks();
+    consumer_hosts_.synchronize_clocks();
     const RunClock clock{std::chrono::steady_clock::now() + kStartDelay};
     map.start(clock);
-    const std::array groups = {&consumer_host_, &tap_hosts_, &node_hosts_};
+    const std::array groups = {&consumer_hosts_, &tap_hosts_, &node_hosts_};
     for (HostGroup* group : groups) {
       group->start_load(clock);
     }
@@ -85,7 +86,7 @@ class ScenarioRun {
     for (HostGroup* group : groups) {
       group->call_all(StopLoad{});
     }
-    consumer_host_.merge_histories({.needs_expected_results = false}, history_);
+    consumer_hosts_.merge_histories({.needs_expected_results = false}, history_);
     node_hosts_.merge_histories({.needs_expected_results = false}, history_);
     if (is_complete) {
       spdlog::info("checking {} results against a sequential run", history_.results.size());
@@ -110,14 +111,17 @@ class ScenarioRun {
     if (scenario_.uses_virtual_machines && options_.node_hosts.empty()) {
       throw Error(ExitCode::kUsage, "environment virtual_machines needs --node-host");
     }
-    if (scenario_.taps.max_undelivered_chunks && !options_.tap_hosts.empty()) {
-      throw Error(ExitCode::kUsage, "taps.max_undelivered_chunks needs the taps on this machine, without --tap-host");
+    if (scenario_.taps.max_undelivered_chunks && !(options_.tap_hosts.empty() && options_.consumer_hosts.empty())) {
+      throw Error(ExitCode::kUsage, "taps.max_undelivered_chunks excludes --tap-host and --consumer-host");
     }
     add_hosts(node_hosts_, "node", options_.node_hosts, 1);
     add_hosts(tap_hosts_, "tap", options_.tap_hosts, scenario_.taps.host_count);
-    consumer_host_.add_local_host("the consumer", options_.host, deliveries_);
+    add_hosts(consumer_hosts_, "consumer", options_.consumer_hosts, 1);
     std::vector<std::string> hosts;
     std::ranges::transform(options_.node_hosts, std::back_inserter(hosts), &Address::host);
+    if (hosts.size() > 1) {
+      history_.machines = node_hosts_.call_each([&](uint32_t index) { return ProbeMachine{index, hosts}; });
+    }
     const TimePoint start_time = std::chrono::steady_clock::now();
     ClusterAccess access =
         node_hosts_.call_each([&](uint32_t index) {
@@ -128,37 +132,40 @@ class ScenarioRun {
     tap_hosts_.call_each([&](uint32_t index) {
       return PrepareTaps{options_.load_scale, index, static_cast<uint32_t>(tap_hosts_.get_host_count()), access};
     });
-    consumer_host_.call_all(PrepareConsumer{options_.load_scale, access});
+    const AdminClient admin({.controller_urls = access.controller_urls,
+                             .credentials = {{CredentialKind::kAdmin, access.admin_credential}},
+                             .ca_file = access.ca_file});
+    const uint64_t consumer_id = admin.create_consumer("bench", "").id;
+    consumer_hosts_.call_each([&](uint32_t index) {
+      return PrepareConsumer{
+          options_.load_scale, {consumer_id, index, static_cast<uint32_t>(consumer_hosts_.get_host_count())}, access};
+    });
     return access;
   }
 
   /// Returns false if the run was ended early.
   bool wait_until_drained(const RunClock& clock, FaultDriver& faults) {
     FailurePredictor predictor(scenario_);
-    const double min_end_s =
-        std::max(scenario_.duration_s, scenario_.faults.empty() ? 0 : scenario_.faults.back().interval_s.begin);
-    for (double end_s = kInfinity;;) {
+    DrainTracker drain(scenario_);
+    while (true) {
       throw_if_interrupted();
       faults.run_due_steps();
       const double now_s = clock.read_time_s();
-      if (now_s >= end_s) {
-        return true;
-      }
       LoadProgress progress;
-      for (const LoadProgress& part : tap_hosts_.call_all(ReadProgress{})) {
-        progress.merge(part);
+      for (HostGroup* group : {&tap_hosts_, &consumer_hosts_}) {
+        for (const LoadProgress& part : group->call_all(ReadProgress{})) {
+          progress.merge(part);
+        }
       }
-      progress.merge(consumer_host_.call_all(ReadProgress{}).front());
       print_progress(now_s, progress.compute_total());
       if (const auto metric = options_.ends_early ? predictor.find_missed_metric(now_s, progress) : std::nullopt) {
         history_.errors.push_back(fmt::format("ended at {:.1f} s, when {} was already missed", now_s, *metric));
         return false;
       }
-      if (now_s >= scenario_.duration_s) {
-        const LoadProgress::Class total = progress.compute_total();
-        const bool is_drained = progress.unsettled_stream_count == 0 && total.delivered_count >= total.accepted_count;
-        const double deadline_s = std::max(min_end_s, progress.last_due_s + scenario_.drain_timeout_s);
-        end_s = std::min(deadline_s, is_drained ? std::min(end_s, std::max(min_end_s, now_s) + kLingerS) : kInfinity);
+      const double end_s = drain.compute_end_s(now_s, progress);
+      history_.drain_timeout_s = drain.get_timeout_s();
+      if (now_s >= end_s) {
+        return true;
       }
       std::this_thread::sleep_until(
           clock.to_time_point(std::min({now_s + kPollIntervalS, faults.get_next_step_s(), end_s})));
@@ -184,7 +191,7 @@ class ScenarioRun {
   DescendantReaper reaper_;
   HostGroup node_hosts_;
   HostGroup tap_hosts_;
-  HostGroup consumer_host_;
+  HostGroup consumer_hosts_;
   double next_print_s_ = 0;
 };
 

@@ -7,9 +7,10 @@ namespace eagerpipe::bench {
 
 struct RunOptions {
   HostOptions host;
-  /// Numeric addresses of `eagerpipe-bench host` commands. Without any, the nodes or taps run on this machine.
+  /// Numeric addresses of `eagerpipe-bench host` commands. Without any, that part runs on this machine.
   std::vector<Address> node_hosts;
   std::vector<Address> tap_hosts;
+  std::vector<Address> consumer_hosts;
   double load_scale = 1;
   /// Ends the run, as invalid, as soon as it has clearly missed a criterion.
   bool ends_early = false;

@@ -16,10 +16,12 @@ const std::vector<std::string_view> kActionNames = {"crash_node",
                                                     "lose_machine",
                                                     "pause_node",
                                                     "slow_stage",
+                                                    "slow_cpu",
                                                     "set_port_rate",
                                                     "drop_port_traffic",
                                                     "flap_port",
                                                     "partition_pair",
+                                                    "slow_pair",
                                                     "slow_disk",
                                                     "fill_disk",
                                                     "reset_sink_connections",
@@ -89,11 +91,17 @@ void parse_node_action(ObjectReader& reader, const Scenario& scenario, Fault& fa
     case FaultAction::kSlowStage:
       fault.factor = reader.get_number("cost_factor", 1e-3, 1e6);
       break;
+    case FaultAction::kSlowCpu:
+      fault.factor = reader.get_number("cost_factor", 1, 1e3);
+      break;
     case FaultAction::kSetPortRate:
     case FaultAction::kDropPortTraffic:
     case FaultAction::kFlapPort:
       parse_port(reader, scenario, fault);
       break;
+    case FaultAction::kSlowPair:
+      fault.pair_rate_mbit_s = reader.get_number("rate_mbit_s", 1e-3, 1e6);
+      [[fallthrough]];
     case FaultAction::kPartitionPair:
       if (fault.roles.size() * fault.nodes_per_role != 2) {
         reader.fail("target", "must pick exactly two nodes");

@@ -20,6 +20,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxNodesPerRole = 4096;
+constexpr size_t kMaxPartitionCount = 32'768;
 constexpr size_t kMaxShardsPerNode = 256;
 constexpr size_t kMaxStreamsPerClass = 10'000'000;
 
@@ -88,6 +89,10 @@ void parse_stages(ObjectReader reader, Scenario& scenario) {
   scenario.stage_mode = static_cast<StageMode>(reader.get_choice("mode", {"real", "synthetic_cpu", "synthetic_timer"}));
   if (scenario.stage_mode == StageMode::kReal) {
     reader.find_value("costs");
+    if (reader.find_choice("forward_payload", {"decodable", "all"}) == 1) {
+      scenario.cluster.pipeline.stages.front().settings_json = R"({"forward_payload":"all"})";
+    }
+    scenario.has_short_flows = reader.find_choice("traffic", {"mixed", "short_flows"}) == 1;
   } else {
     ObjectReader costs = reader.get_object("costs");
     std::vector<StageSpec>& stages = scenario.cluster.pipeline.stages;
@@ -250,6 +255,21 @@ std::vector<std::string> Scenario::list_groups() const {
   return groups;
 }
 
+bool Scenario::is_stage_role(const std::string& role) const {
+  return std::ranges::count(cluster.pipeline.stages, role, &StageSpec::role) > 0;
+}
+
+CostFactors combine_cost_faults(const Scenario& scenario, const std::vector<const Fault*>& faults) {
+  CostFactors factors;
+  for (const Fault* fault : faults) {
+    const bool is_cpu_fault = fault->action == FaultAction::kSlowCpu;
+    factors.cpu *= is_cpu_fault ? fault->factor : 1;
+    // A timer stands for CPU time, but a slow process does not lengthen it.
+    factors.stage *= !is_cpu_fault || scenario.stage_mode == StageMode::kSyntheticTimer ? fault->factor : 1;
+  }
+  return factors;
+}
+
 Scenario parse_scenario(const std::string& text, double load_scale) {
   const json document = json::parse(text);
   ObjectReader reader(document, "");
@@ -263,6 +283,8 @@ Scenario parse_scenario(const std::string& text, double load_scale) {
   scenario.ramp_s = reader.find_number("ramp_s", 0, 1e6).value_or(0);
   scenario.warmup_s = reader.find_number("warmup_s", 0, scenario.duration_s).value_or(0);
   scenario.drain_timeout_s = reader.find_number("drain_timeout_s", 0, 1e6).value_or(0);
+  scenario.cluster.partition_count =
+      reader.find_integer("partition_count", 1, kMaxPartitionCount).value_or(scenario.cluster.partition_count);
   parse_nodes(reader.get_object("nodes"), scenario);
   if (auto taps = reader.find_object("taps")) {
     scenario.taps = parse_taps(*taps);

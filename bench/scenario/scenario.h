@@ -68,10 +68,12 @@ enum class FaultAction : uint8_t {
   kLoseMachine,
   kPauseNode,
   kSlowStage,
+  kSlowCpu,
   kSetPortRate,
   kDropPortTraffic,
   kFlapPort,
   kPartitionPair,
+  kSlowPair,
   kSlowDisk,
   kFillDisk,
   kResetSinkConnections,
@@ -103,6 +105,7 @@ struct Fault {
   double down_s = 0;
   double up_s = 0;
   double disk_delay_ms = 0;
+  double pair_rate_mbit_s = 0;
 
   /// Indexed by site; empty unless this is a tap action.
   std::vector<bool> sites;
@@ -157,6 +160,8 @@ struct Scenario {
   LocalClusterSpec cluster;
   TapOptions taps;
   StageMode stage_mode = StageMode::kReal;
+  /// Generated capture traffic has TrafficShape::kShortFlows.
+  bool has_short_flows = false;
   std::vector<StreamClass> classes;
   /// In increasing start time.
   std::vector<Fault> faults;
@@ -166,7 +171,17 @@ struct Scenario {
 
   /// Every value that a criterion's `group` may have.
   std::vector<std::string> list_groups() const;
+  bool is_stage_role(const std::string& role) const;
 };
+
+/// By how much faults slow a node's process, and its stage's declared cost on top of that.
+struct CostFactors {
+  double cpu = 1;
+  double stage = 1;
+};
+
+/// `faults` are the `slow_stage` and `slow_cpu` faults in force on one node.
+CostFactors combine_cost_faults(const Scenario& scenario, const std::vector<const Fault*>& faults);
 
 /// Throws Error (kUsage), naming the key, if `text` is not a valid scenario.
 Scenario parse_scenario(const std::string& text, double load_scale = 1);

@@ -3,6 +3,9 @@ project(first_contact LANGUAGES CXX)
 
 if(PROJECT_IS_TOP_LEVEL)
   find_package(eagerpipe 0.1 REQUIRED)
+  if(NOT CMAKE_BUILD_TYPE)
+    set(CMAKE_BUILD_TYPE RelWithDebInfo)
+  endif()
 endif()
 
 add_library(first_contact MODULE first_contact_stage.cpp)

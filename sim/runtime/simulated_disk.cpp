@@ -163,7 +163,13 @@ void SimulatedDisk::write(FileId file, uint64_t offset, std::span<const ByteView
     return;
   }
   write_error_ = image_.are_syncs_failing ? std::make_error_code(std::errc::io_error) : std::error_code{};
+  if (image_.before_write) {
+    image_.before_write(buffers);
+  }
   image_.begin_write(file, offset, buffers);
+  if (image_.after_write) {
+    image_.after_write(buffers);
+  }
 }
 
 void SimulatedDisk::read(std::span<const DiskRead> reads, std::function<void()> handler) {

@@ -28,6 +28,9 @@ class DiskImage {
   /// While set, a write reaches the page cache and then fails with EIO. As in Linux, its pages stay readable and count
   /// as clean, so a later sync succeeds without storing them unless they are written again.
   bool are_syncs_failing = false;
+  /// If set, these get the writer's own buffers, so that a test can corrupt its memory.
+  std::function<void(std::span<const ByteView>)> before_write;
+  std::function<void(std::span<const ByteView>)> after_write;
 
  private:
   friend class SimulatedDisk;
@@ -55,6 +58,8 @@ class SimulatedDisk : public Disk {
  public:
   SimulatedDisk(EventLoop& loop, DiskImage& image, Duration write_latency = 500us, Duration read_latency = 50us);
 
+  /// Small enough for the smallest log to align its writes.
+  size_t get_block_bytes() const override { return 512; }
   std::vector<FileId> list_files() override;
   uint64_t get_file_size(FileId file) override { return image_.files.at(file).size(); }
   Bytes load_file(FileId file, size_t max_size) override;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <utility>
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include "base/error.h"
@@ -27,11 +28,10 @@ Duration get_serialization_time(const SimulatedHost::Port& port, size_t size) {
 class SimulatedFabric::Connection : public std::enable_shared_from_this<Connection> {
  public:
   struct End {
+    /// What this end has written and the peer has not read.
+    BlockQueue bytes;
     Attachment attachment;
     SimulatedSocket* socket = nullptr;
-    /// Each of this end's writes that the peer has not read in full. The first starts at `block_position`.
-    std::deque<Bytes> blocks;
-    uint64_t block_position = 1;
     /// In increasing order: read by the peer, delivered, arrived but perhaps dropped, transmitted, written.
     uint64_t read_position = 1;
     uint64_t delivered_position = 0;
@@ -41,9 +41,10 @@ class SimulatedFabric::Connection : public std::enable_shared_from_this<Connecti
     /// Set by closing: the reason that the peer gets.
     const char* close_reason = nullptr;
     /// Each earlier delivered_position that is not yet read, and its time.
-    std::deque<std::pair<uint64_t, TimePoint>> deliveries;
+    absl::InlinedVector<std::pair<uint64_t, TimePoint>, 2> deliveries;
     TimePoint last_arrival_time;
-    bool is_transmitting = false;
+    TimePoint segment_end_time;
+    bool is_transmit_scheduled = false;
     bool is_write_blocked = false;
 
     uint64_t get_end_position() const { return written_position + (close_reason != nullptr ? 1 : 0); }
@@ -51,23 +52,12 @@ class SimulatedFabric::Connection : public std::enable_shared_from_this<Connecti
     size_t get_unread_bytes() const {
       return std::max(std::min(delivered_position, written_position), read_position) - read_position;
     }
-
-    void take_bytes(MutableByteView destination) {
-      while (!destination.empty()) {
-        const ByteView rest = ByteView(blocks.front()).subspan(read_position - block_position);
-        const size_t size = std::min(rest.size(), destination.size());
-        std::copy_n(rest.data(), size, destination.data());
-        destination = destination.subspan(size);
-        read_position += size;
-        if (size == rest.size()) {
-          block_position = read_position;
-          blocks.pop_front();
-        }
-      }
-    }
   };
 
-  Connection(SimulatedFabric& fabric, Address address) : fabric_(fabric), address_(std::move(address)) {}
+  Connection(SimulatedFabric& fabric, Address address)
+      : ends{End{BlockQueue(fabric.block_pool_)}, End{BlockQueue(fabric.block_pool_)}},
+        fabric_(fabric),
+        address_(std::move(address)) {}
 
   void open(size_t side) {
     ends[side].written_position = 1;
@@ -77,17 +67,22 @@ class SimulatedFabric::Connection : public std::enable_shared_from_this<Connecti
   void transmit(size_t side);
   void deliver(size_t side);
   void reset();
-  bool is_finished() const { return ends[0].socket == nullptr && ends[1].socket == nullptr; }
+  bool is_finished() const {
+    return ends[0].socket == nullptr && ends[1].socket == nullptr && pending_event_count_ == 0;
+  }
 
   std::array<End, 2> ends;
 
  private:
   void accept();
+  void schedule_transmit(size_t side);
   bool is_blocked(const End& end) const {
     return end.attachment.loop != nullptr && end.attachment.loop->get_block_end_time() > fabric_.simulation_.get_time();
   }
 
   SimulatedFabric& fabric_;
+  /// Scheduled events refer to this connection, so the fabric keeps it until they have run.
+  size_t pending_event_count_ = 0;
   Address address_;
 };
 
@@ -109,12 +104,14 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
     size_t remaining_size = size;
     for (size_t index = 0; remaining_size > 0; ++index) {
       const size_t part_size = std::min(buffers[index].size(), remaining_size);
-      remote_.take_bytes(buffers[index].first(part_size));
+      remote_.bytes.take_bytes(buffers[index].first(part_size));
       remaining_size -= part_size;
     }
-    while (!remote_.deliveries.empty() && remote_.deliveries.front().first <= remote_.read_position) {
-      remote_.deliveries.pop_front();
-    }
+    remote_.read_position += size;
+    remote_.deliveries.erase(
+        remote_.deliveries.begin(),
+        std::ranges::upper_bound(remote_.deliveries, std::pair(remote_.read_position, TimePoint::max())));
+    local_.attachment.loop->charge_read(size);
     if (remote_.socket != nullptr) {
       remote_.socket->update_writable();
     }
@@ -125,14 +122,12 @@ class SimulatedFabric::SimulatedSocket final : public BufferedSocket {
   size_t write(std::span<const ByteView> buffers) override {
     const size_t total_size = get_total_size(buffers);
     const size_t size = fabric_.shorten_transfer(std::min(total_size, get_free_bytes()));
-    if (size > 0) {
-      Bytes& block = local_.blocks.emplace_back();
-      block.reserve(size);
-      for (size_t index = 0; block.size() < size; ++index) {
-        const ByteView part = buffers[index].first(std::min(buffers[index].size(), size - block.size()));
-        block.insert(block.end(), part.begin(), part.end());
-      }
+    for (size_t index = 0, remaining_size = size; remaining_size > 0; ++index) {
+      const size_t part_size = std::min(buffers[index].size(), remaining_size);
+      local_.bytes.append_bytes(buffers[index].first(part_size));
+      remaining_size -= part_size;
     }
+    local_.attachment.loop->charge_transfer(size);
     local_.written_position += size;
     local_.is_write_blocked |= size < total_size;
     update_writable();
@@ -244,39 +239,59 @@ void SimulatedFabric::Connection::close(size_t side, const char* reason) {
 
 void SimulatedFabric::Connection::transmit(size_t side) {
   End& end = ends[side];
-  if (end.is_transmitting || end.transmitted_position == end.get_end_position() || is_blocked(end) ||
+  if (end.is_transmit_scheduled || end.transmitted_position == end.get_end_position() || is_blocked(end) ||
       !fabric_.is_reachable(end.attachment, ends[1 - side].attachment)) {
     return;
   }
   Simulation& simulation = fabric_.simulation_;
+  if (simulation.get_time() < end.segment_end_time) {
+    schedule_transmit(side);
+    return;
+  }
   SimulatedHost::Port& source = end.attachment.get_port();
   SimulatedHost::Port& destination = ends[1 - side].attachment.get_port();
   const size_t size = std::min(end.get_end_position() - end.transmitted_position, fabric_.options_.max_segment_bytes);
   const TimePoint now = end.attachment.loop == nullptr
                             ? simulation.get_time()
-                            : std::max(simulation.get_time(), end.attachment.loop->get_time());
+                            : std::max(simulation.get_time(), end.attachment.loop->get_charged_time());
   source.transmit_end_time = std::max(source.transmit_end_time, now) + get_serialization_time(source, size);
   destination.receive_end_time =
       std::max(destination.receive_end_time, now) + get_serialization_time(destination, size);
   source.sent_bytes += size;
   destination.received_bytes += size;
   end.transmitted_position += size;
-  end.is_transmitting = true;
 
-  const TimePoint end_time = std::max(source.transmit_end_time, destination.receive_end_time);
+  end.segment_end_time = std::max(source.transmit_end_time, destination.receive_end_time);
+  if (const auto pair = fabric_.slow_pairs_.find({end.attachment.host, ends[1 - side].attachment.host});
+      pair != fabric_.slow_pairs_.end()) {
+    TimePoint& pair_end_time = pair->second.transmit_end_time;
+    pair_end_time = std::max(pair_end_time, now) + get_serialization_time(pair->second, size);
+    end.segment_end_time = std::max(end.segment_end_time, pair_end_time);
+  }
   const Duration jitter(simulation.generate_random(fabric_.options_.jitter.count() + 1));
-  end.last_arrival_time =
-      std::max(end.last_arrival_time, end_time + source.settings.delay + destination.settings.delay + jitter);
-  simulation.schedule_event(end_time, [self = shared_from_this(), side] {
-    self->ends[side].is_transmitting = false;
-    self->transmit(side);
+  end.last_arrival_time = std::max(end.last_arrival_time,
+                                   end.segment_end_time + source.settings.delay + destination.settings.delay + jitter);
+  if (end.transmitted_position < end.get_end_position()) {
+    schedule_transmit(side);
+  }
+  ++pending_event_count_;
+  // A closure of two words needs no allocation.
+  simulation.schedule_event(end.last_arrival_time, [this, position_and_side = end.transmitted_position * 2 + side] {
+    End& sender = ends[position_and_side % 2];
+    sender.arrived_position = std::min(position_and_side / 2, sender.transmitted_position);
+    deliver(position_and_side % 2);
+    --pending_event_count_;
   });
-  simulation.schedule_event(end.last_arrival_time,
-                            [self = shared_from_this(), side, position = end.transmitted_position] {
-                              End& sender = self->ends[side];
-                              sender.arrived_position = std::min(position, sender.transmitted_position);
-                              self->deliver(side);
-                            });
+}
+
+void SimulatedFabric::Connection::schedule_transmit(size_t side) {
+  ends[side].is_transmit_scheduled = true;
+  ++pending_event_count_;
+  fabric_.simulation_.schedule_event(ends[side].segment_end_time, [this, side] {
+    ends[side].is_transmit_scheduled = false;
+    transmit(side);
+    --pending_event_count_;
+  });
 }
 
 void SimulatedFabric::Connection::deliver(size_t side) {
@@ -326,6 +341,12 @@ Endpoint SimulatedHost::get_endpoint(uint16_t tcp_port) const {
 void SimulatedFabric::set_port(const std::string& host_name, size_t port_index, const SimulatedPort& settings) {
   hosts_.at(host_name).ports.at(port_index).settings = settings;
   resume_connections();
+}
+
+void SimulatedFabric::set_pair_rate(const std::string& first_name, const std::string& second_name, double rate_mbit_s) {
+  const SimulatedHost* first = &get_host(first_name);
+  const SimulatedHost* second = &get_host(second_name);
+  slow_pairs_[{first, second}].settings.rate_mbit_s = slow_pairs_[{second, first}].settings.rate_mbit_s = rate_mbit_s;
 }
 
 void SimulatedFabric::set_blocked(const std::string& source_name, const std::string& destination_name,

@@ -9,6 +9,7 @@
 
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "sim/runtime/block_queue.h"
 
 namespace eagerpipe {
 
@@ -40,6 +41,17 @@ struct SimulatedPort {
   bool drops_receive = false;
 };
 
+/// The CPU time that a host's processes pay for their I/O, on top of SimulatedNetworkOptions::iteration_time.
+struct SimulatedCpu {
+  /// One sleep and wake-up. If it is positive, the loops batch their polls as the real one does.
+  Duration wake_time{};
+  /// One call that reads or writes a socket or a disk, and each byte of it.
+  Duration transfer_time{};
+  double ns_per_byte = 0;
+  /// Multiplies all CPU time, that of stages included.
+  double cost_factor = 1;
+};
+
 struct SimulatedHost {
   struct Port {
     SimulatedPort settings;
@@ -52,6 +64,7 @@ struct SimulatedHost {
   std::string name;
   std::vector<Port> ports;
   bool is_powered = true;
+  SimulatedCpu cpu;
 
   /// Port i has the host name "NAME.i".
   Endpoint get_endpoint(uint16_t tcp_port) const;
@@ -75,6 +88,9 @@ class SimulatedFabric {
   const SimulatedNetworkOptions& get_options() const { return options_; }
   const SimulatedHost& get_host(const std::string& name) const { return hosts_.at(name); }
   void set_port(const std::string& host_name, size_t port_index, const SimulatedPort& settings);
+  void set_cpu(const std::string& host_name, const SimulatedCpu& cpu) { hosts_.at(host_name).cpu = cpu; }
+  /// Limits each direction between two hosts, across all their ports. A `rate_mbit_s` of 0 removes the limit.
+  void set_pair_rate(const std::string& first_name, const std::string& second_name, double rate_mbit_s);
   /// Drops what one host sends to another, or stops dropping it.
   void set_blocked(const std::string& source_name, const std::string& destination_name, bool is_blocked);
   /// The same in both directions.
@@ -107,7 +123,10 @@ class SimulatedFabric {
   std::map<std::string, SimulatedHost> hosts_;
   std::map<std::string, Attachment> ports_by_host_name_;
   std::set<std::pair<const SimulatedHost*, const SimulatedHost*>> blocked_pairs_;
+  /// By source and destination. Only the rate and the transmit side are used.
+  std::map<std::pair<const SimulatedHost*, const SimulatedHost*>, SimulatedHost::Port> slow_pairs_;
   std::map<Address, SimulatedListener*> listeners_;
+  BlockQueue::Pool block_pool_;
   std::list<std::shared_ptr<Connection>> connections_;
 };
 

@@ -1,6 +1,7 @@
 #include "sim/runtime/simulation.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace eagerpipe {
@@ -47,8 +48,22 @@ void SimulatedProcess::invalidate_wake_time() {
   }
 }
 
+void SimulatedProcess::charge_transfer(size_t size) {
+  const SimulatedCpu& cpu = host_.cpu;
+  if (size > 0) {
+    pending_cpu_time_ +=
+        std::chrono::round<Duration>((cpu.transfer_time + cpu.ns_per_byte * size * 1ns) * cpu.cost_factor);
+  }
+}
+
+void SimulatedProcess::charge_read(size_t size) {
+  charge_transfer(size);
+  read_count_ += size > 0 ? 1 : 0;
+}
+
 TimePoint SimulatedProcess::refresh_time() {
-  return time_ = std::max(time_, simulation_.get_time());
+  busy_time_ += pending_cpu_time_;
+  return time_ = std::max(time_ + std::exchange(pending_cpu_time_, {}), simulation_.get_time());
 }
 
 int64_t SimulatedProcess::get_wall_time_s() const {
@@ -66,6 +81,7 @@ void SimulatedProcess::post(std::function<void()> function) {
 }
 
 void SimulatedProcess::spin_for(Duration duration) {
+  duration = std::chrono::round<Duration>(duration * host_.cpu.cost_factor);
   time_ = refresh_time() + duration;
   busy_time_ += duration;
 }
@@ -85,17 +101,29 @@ std::unique_ptr<Socket> SimulatedProcess::connect(size_t port_index, const Addre
 }
 
 TimePoint SimulatedProcess::get_wake_time() const {
-  return is_paused_ || !is_alive_ ? TimePoint::max() : std::max({get_next_deadline(), time_, block_end_time_});
+  return is_paused_ || !is_alive_
+             ? TimePoint::max()
+             : std::max({get_next_deadline(), time_, block_end_time_, sleep_end_time_.value_or(time_)});
 }
 
 void SimulatedProcess::run_once() {
-  refresh_time();
+  const bool has_slept = sleep_end_time_ && time_ < simulation_.get_time();
+  const TimePoint start_time = refresh_time();
   run_iteration();
   invalidate_wake_time();
   const SimulatedNetworkOptions& options = simulation_.get_fabric().get_options();
   spin_for(options.iteration_time);
   if (options.max_preemption > 0s && simulation_.generate_random(kIterationsPerPreemption) == 0) {
     spin_for(Duration(simulation_.generate_random(options.max_preemption.count())));
+  }
+  if (host_.cpu.wake_time > 0s) {
+    spin_for(has_slept ? host_.cpu.wake_time : 0s);
+    if (start_time >= batcher_.compute_next_poll_time(*this)) {
+      batcher_.record_poll(start_time, std::exchange(read_count_, 0));
+    }
+    sleep_end_time_ = get_next_deadline() > time_
+                          ? std::optional(batcher_.compute_sleep_end_time(*this, get_next_deadline()))
+                          : std::nullopt;
   }
 }
 
@@ -115,7 +143,6 @@ Simulation::~Simulation() {
 SimulatedProcess& Simulation::add_process(const std::string& host_name, size_t port_count, const SimulatedPort& port) {
   SimulatedHost& host = fabric_.add_host(host_name, port_count, port);
   fabric_.set_powered(host, true);
-  wake_queue_.emplace(TimePoint::max(), processes_.size());
   processes_.push_back(std::make_unique<SimulatedProcess>(*this, host, processes_.size()));
   return *processes_.back();
 }
@@ -160,12 +187,17 @@ void Simulation::invalidate_wake_times() {
 }
 
 void Simulation::update_wake_queue() {
+  if (wake_queue_.size() < 2 * processes_.size()) {
+    wake_queue_.assign(std::bit_ceil(2 * processes_.size()), {TimePoint::max(), 0});
+    invalidate_wake_times();
+  }
   for (SimulatedProcess* process : stale_processes_) {
     process->is_wake_time_stale_ = false;
-    if (const TimePoint wake_time = process->get_wake_time(); wake_time != process->queued_wake_time_) {
-      auto node = wake_queue_.extract({process->queued_wake_time_, process->index_});
-      node.value().first = process->queued_wake_time_ = wake_time;
-      wake_queue_.insert(std::move(node));
+    size_t index = wake_queue_.size() / 2 + process->index_;
+    for (std::pair entry(process->get_wake_time(), process->index_); index > 0 && wake_queue_[index] != entry;
+         index /= 2) {
+      wake_queue_[index] = entry;
+      entry = std::min(entry, wake_queue_[index ^ 1]);
     }
   }
   stale_processes_.clear();
@@ -175,9 +207,9 @@ bool Simulation::run_step(TimePoint deadline) {
   update_wake_queue();
   TimePoint next_time = events_.empty() ? TimePoint::max() : events_.front().time;
   SimulatedProcess* next_process = nullptr;
-  if (!wake_queue_.empty() && wake_queue_.begin()->first < next_time) {
-    next_time = wake_queue_.begin()->first;
-    next_process = processes_[wake_queue_.begin()->second].get();
+  if (!wake_queue_.empty() && wake_queue_[1].first < next_time) {
+    next_time = wake_queue_[1].first;
+    next_process = processes_[wake_queue_[1].second].get();
   }
   if (next_time > deadline) {
     return false;

@@ -3,12 +3,12 @@
 #include <functional>
 #include <memory>
 #include <random>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "runtime/poll_batcher.h"
 #include "sim/runtime/simulated_fabric.h"
 
 namespace eagerpipe {
@@ -43,6 +43,12 @@ class SimulatedProcess final : public EventLoop, public Network {
   void crash();
   /// Whoever schedules work on this loop from another process calls this, so that the Simulation need not poll it.
   void invalidate_wake_time();
+  /// Spends the host's CPU time for a call that transfers `size` bytes. As on a real loop, get_time shows it only
+  /// after refresh_time.
+  void charge_transfer(size_t size);
+  /// The same for a socket read, which is also an event for the batching of polls.
+  void charge_read(size_t size);
+  TimePoint get_charged_time() const { return time_ + pending_cpu_time_; }
 
   TimePoint refresh_time() override;
   int64_t get_wall_time_s() const override;
@@ -65,12 +71,15 @@ class SimulatedProcess final : public EventLoop, public Network {
   Simulation& simulation_;
   SimulatedHost& host_;
   size_t index_;
-  /// Its key in Simulation::wake_queue_.
-  TimePoint queued_wake_time_ = TimePoint::max();
   bool is_wake_time_stale_ = false;
   TimePoint start_time_;
   TimePoint block_end_time_;
   Duration busy_time_{};
+  Duration pending_cpu_time_{};
+  PollBatcher batcher_;
+  size_t read_count_ = 0;
+  /// Set if the last iteration left no work.
+  std::optional<TimePoint> sleep_end_time_;
   std::vector<std::function<void()>> posted_functions_;
   Task posted_task_;
   bool is_alive_ = true;
@@ -128,8 +137,9 @@ class Simulation {
   std::mt19937_64 random_;
   SimulatedFabric fabric_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
-  /// The wake time and index of every process.
-  std::set<std::pair<TimePoint, size_t>> wake_queue_;
+  /// A tournament tree: the second half has the wake time and index of every process, and element i is the minimum of
+  /// elements 2i and 2i + 1.
+  std::vector<std::pair<TimePoint, size_t>> wake_queue_;
   std::vector<SimulatedProcess*> stale_processes_;
   /// A heap with the earliest event first.
   std::vector<Event> events_;

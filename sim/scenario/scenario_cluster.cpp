@@ -14,6 +14,8 @@ using bench::FaultAction;
 
 /// A synced write takes between half and twice this, whatever its size.
 constexpr Duration kDiskLatency = 1ms;
+/// Measured on real processes; see journal/simulator.md.
+constexpr SimulatedCpu kNodeCpu{.wake_time = 30us, .transfer_time = 6us, .ns_per_byte = 0.3};
 constexpr size_t kClientPoolBytes = 128U << 20;
 constexpr Duration kStartTimeout = 60s;
 /// For the first map to reach every node, and for the links between them to connect.
@@ -115,6 +117,7 @@ void ScenarioCluster::start_node(const std::string& role_name, size_t index) {
   const RoleSpec& controllers = scenario_.cluster.roles.at(std::string(kControllerRole));
   NodeConfig config = create_node_config(role_name, index, role.port_rates_mbit_s.size(), controllers.node_count,
                                          controllers.port_rates_mbit_s.size());
+  config.sink = {};
   config.shard_count = role.shard_count;
   config.transfer_buffer_limit_bytes = role.transfer_buffer_limit_bytes;
   config.log.limit_bytes = role.log_limit_bytes;
@@ -125,13 +128,15 @@ void ScenarioCluster::start_node(const std::string& role_name, size_t index) {
       config.controller.expected_node_count += other.node_count;
     }
   }
+  traces_.emplace_back();
   records_.push_back({config.name, role_name});
   const auto open_disk = [](EventLoop& loop, DiskImage& image) {
-    return std::make_unique<SparseDisk>(loop, image, kDiskLatency);
+    return std::make_unique<SparseDisk>(dynamic_cast<SimulatedProcess&>(loop), image, kDiskLatency);
   };
   nodes_
       .emplace_back(simulation_, store_, std::move(config), NodeEnvironment{create_port(role), open_disk, create_stage})
       .start();
+  simulation_.get_fabric().set_cpu(records_.back().name, kNodeCpu);
 }
 
 void ScenarioCluster::wait_until_ready() {
@@ -154,12 +159,20 @@ void ScenarioCluster::sample_nodes() {
   for (size_t index = 0; index < nodes_.size(); ++index) {
     if (nodes_[index].is_running()) {
       records_[index].samples.push_back(take_sample(nodes_[index], read_time_s()));
+      if (auto& [cursor, events] = traces_[index]; events.size() < bench::kMaxTraceEventCount / nodes_.size()) {
+        cursor.read_answers(
+            nodes_[index].send_role_request(std::string(kTraceEventsRequest), cursor.make_request_arguments()),
+            -clock_.origin.time_since_epoch(), events);
+      }
     }
   }
 }
 
 void ScenarioCluster::add_records(bench::History& history) const {
   history.nodes = records_;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    history.nodes[index].trace_events = traces_[index].events;
+  }
   map_recorder_.add_records(history);
 }
 
@@ -176,12 +189,32 @@ std::vector<bench::NodeSurvey> ScenarioCluster::survey_nodes() {
   return {survey};
 }
 
+void ScenarioCluster::apply_cost_fault(SimulatedNode& node, const bench::Fault& fault, bool is_beginning) {
+  std::vector<const bench::Fault*>& faults = cost_faults_[node.get_name()];
+  std::erase(faults, &fault);
+  if (is_beginning) {
+    faults.push_back(&fault);
+  }
+  const bench::CostFactors factors = bench::combine_cost_faults(scenario_, faults);
+  SimulatedCpu cpu = kNodeCpu;
+  cpu.cost_factor = factors.cpu;
+  simulation_.get_fabric().set_cpu(node.get_name(), cpu);
+  if (scenario_.is_stage_role(node.get_role())) {
+    node.send_role_request("set_cost_factor", {{"factor", factors.stage}});
+  }
+}
+
 void ScenarioCluster::apply_fault(const bench::ApplyFault& request) {
   const bench::Fault& fault = scenario_.faults[request.fault_index];
   const bool is_beginning = request.step == bench::ApplyFault::Step::kBegin;
   SimulatedFabric& fabric = simulation_.get_fabric();
   if (fault.action == FaultAction::kPartitionPair) {
     fabric.set_partitioned(request.target_nodes.at(0), request.target_nodes.at(1), is_beginning);
+    return;
+  }
+  if (fault.action == FaultAction::kSlowPair) {
+    fabric.set_pair_rate(request.target_nodes.at(0), request.target_nodes.at(1),
+                         is_beginning ? fault.pair_rate_mbit_s : 0);
     return;
   }
   for (const std::string& name : request.target_nodes) {
@@ -200,7 +233,8 @@ void ScenarioCluster::apply_fault(const bench::ApplyFault& request) {
         node.set_paused(is_beginning);
         break;
       case FaultAction::kSlowStage:
-        node.send_role_request("set_cost_factor", {{"factor", is_beginning ? fault.factor : 1}});
+      case FaultAction::kSlowCpu:
+        apply_cost_fault(node, fault, is_beginning);
         break;
       case FaultAction::kSlowDisk:
         node.set_disk_faults({.write_delay = from_seconds(is_beginning ? fault.disk_delay_ms / 1e3 : 0)});

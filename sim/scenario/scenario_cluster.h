@@ -29,8 +29,14 @@ class ScenarioCluster final : public bench::FaultTarget {
   void apply_fault(const bench::ApplyFault& request) override;
 
  private:
+  struct NodeTrace {
+    TraceCursor cursor;
+    std::vector<TraceEvent> events;
+  };
+
   void start_node(const std::string& role_name, size_t index);
   void wait_until_ready();
+  void apply_cost_fault(SimulatedNode& node, const bench::Fault& fault, bool is_beginning);
 
   Simulation& simulation_;
   const bench::Workload& workload_;
@@ -41,6 +47,9 @@ class ScenarioCluster final : public bench::FaultTarget {
   std::deque<SimulatedNode> nodes_;
   /// Indexed like `nodes_`.
   std::vector<bench::NodeRecord> records_;
+  std::vector<NodeTrace> traces_;
+  /// The `slow_stage` and `slow_cpu` faults in force, by node name.
+  std::map<std::string, std::vector<const bench::Fault*>> cost_faults_;
 };
 
 /// Throws Error (kUsage) if the simulator cannot run `scenario`.

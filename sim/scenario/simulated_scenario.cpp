@@ -6,6 +6,7 @@
 #include "bench/load/result_reader.h"
 #include "bench/load/stream_sender.h"
 #include "bench/load/tap_site.h"
+#include "bench/run/drain_tracker.h"
 #include "client/result_assembler.h"
 #include "sim/cluster/virtual_time_logger.h"
 #include "sim/scenario/scenario_cluster.h"
@@ -16,7 +17,7 @@ namespace {
 /// Segments as large as those of TCP segmentation offload, and iterations as long as a few system calls.
 constexpr SimulatedNetworkOptions kNetworkOptions{.socket_buffer_bytes = 2U << 20,
                                                   .short_transfer_percent = 0,
-                                                  .iteration_time = 10us,
+                                                  .iteration_time = 2us,
                                                   .max_segment_bytes = 64U << 10};
 constexpr Duration kCommitInterval = 250ms;
 constexpr double kStepS = 0.1;
@@ -85,7 +86,9 @@ class ScenarioRun final : private ConsumerHandler {
 
   void execute() {
     bench::FaultDriver faults(workload_, cluster_);
-    for (double sample_s = 0; !is_finished();) {
+    bench::DrainTracker drain(scenario_);
+    for (double sample_s = 0;
+         cluster_.read_time_s() < drain.compute_end_s(cluster_.read_time_s(), collect_progress());) {
       if (cluster_.read_time_s() >= sample_s) {
         cluster_.sample_nodes();
         const bench::LoadProgress::Class total = collect_progress().compute_total();
@@ -99,6 +102,7 @@ class ScenarioRun final : private ConsumerHandler {
     cluster_.sample_nodes();
     cluster_.add_records(history_);
     history_.end_s = cluster_.read_time_s();
+    history_.drain_timeout_s = drain.get_timeout_s();
     history_.faults = faults.get_records();
     history_.streams.resize(workload_.get_streams().size());
     for (auto& [name, site] : sites_) {
@@ -122,16 +126,8 @@ class ScenarioRun final : private ConsumerHandler {
     for (const auto& [name, site] : sites_) {
       progress.merge(site.get_progress());
     }
+    progress.classes.front().delivered_count = history_.results.size();
     return progress;
-  }
-
-  bool is_finished() const {
-    const bench::LoadProgress progress = collect_progress();
-    const double now_s = cluster_.read_time_s();
-    const bool is_drained =
-        progress.unsettled_stream_count == 0 && history_.results.size() >= progress.compute_total().accepted_count;
-    return now_s >= scenario_.duration_s + kStepS &&
-           (is_drained || now_s >= progress.last_due_s + scenario_.drain_timeout_s);
   }
 
   void on_result(const ResultHeader& piece_header, ByteView piece) override {
@@ -166,7 +162,8 @@ class ScenarioRun final : private ConsumerHandler {
 
 }  // namespace
 
-bench::History simulate_scenario(const std::string& scenario_text, const std::vector<std::string>& settings) {
+bench::History simulate_scenario(const std::string& scenario_text, const std::vector<std::string>& settings,
+                                 spdlog::level::level_enum log_level) {
   bench::Scenario scenario = bench::parse_scenario(scenario_text);
   check_simulated_scenario(scenario);
   scenario.cluster.settings = settings;
@@ -176,7 +173,7 @@ bench::History simulate_scenario(const std::string& scenario_text, const std::ve
       .scenario_text = scenario_text, .settings = settings, .offered_mbit_s = workload.get_offered_mbit_s()};
   {
     Simulation simulation(workload.get_scenario().seed, kNetworkOptions);
-    const VirtualTimeLogger logger(simulation, spdlog::level::info);
+    const VirtualTimeLogger logger(simulation, log_level);
     ScenarioRun(simulation, workload, history).execute();
   }
   bench::compute_expected_results(workload, history);

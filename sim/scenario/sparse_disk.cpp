@@ -7,10 +7,12 @@ namespace eagerpipe::sim {
 
 void SparseDisk::write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
                        std::function<void(std::error_code)> handler) {
+  const uint64_t first_offset = offset;
   for (const ByteView buffer : buffers) {
     store_bytes(files_[file], offset, buffer);
     offset += buffer.size();
   }
+  process_.charge_transfer(offset - first_offset);
   SimulatedDisk::write(file, 0, {}, std::move(handler));
 }
 

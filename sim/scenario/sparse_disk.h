@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 
 #include "sim/runtime/simulated_disk.h"
+#include "sim/runtime/simulation.h"
 
 namespace eagerpipe::sim {
 
@@ -12,7 +13,8 @@ namespace eagerpipe::sim {
 /// fiftieth of their size. Its contents end with the process: `image` stays empty.
 class SparseDisk final : public SimulatedDisk {
  public:
-  using SimulatedDisk::SimulatedDisk;
+  SparseDisk(SimulatedProcess& process, DiskImage& image, Duration write_latency = 500us)
+      : SimulatedDisk(process, image, write_latency), process_(process) {}
 
   std::vector<FileId> list_files() override { return {}; }
   void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
@@ -28,6 +30,7 @@ class SparseDisk final : public SimulatedDisk {
   static void store_bytes(File& file, uint64_t offset, ByteView bytes);
   static void load_bytes(const File& file, uint64_t offset, MutableByteView destination);
 
+  SimulatedProcess& process_;
   std::map<FileId, File> files_;
 };
 

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <httplib.h>
 
+#include "access/http_client.h"
 #include "base/error.h"
 #include "base/sigpipe_blocker.h"
 #include "routing/consumer_access.h"
@@ -52,20 +53,18 @@ nlohmann::json AdminClient::post_json(const std::string& admin_url, const std::s
 nlohmann::json AdminClient::send_request(const std::string& admin_url, const std::string& path,
                                          const nlohmann::json& arguments) const {
   const SigpipeBlocker sigpipe_blocker;
-  httplib::Client client(admin_url);
-  client.set_connection_timeout(timeout_);
-  client.set_read_timeout(timeout_);
-  client.set_write_timeout(timeout_);
-  client.set_tcp_nodelay(true);
-  client.set_ca_cert_path(config_.ca_file);
+  const auto client = create_http_client(admin_url, {.authority = config_.ca_file});
+  client->set_connection_timeout(timeout_);
+  client->set_read_timeout(timeout_);
+  client->set_write_timeout(timeout_);
   const bool has_admin_credential = config_.credentials.contains(CredentialKind::kAdmin);
-  client.set_bearer_token_auth(
+  client->set_bearer_token_auth(
       config_.get_credential(has_admin_credential ? CredentialKind::kAdmin : CredentialKind::kConsumer));
   const httplib::Result response =
-      arguments.is_null() ? client.Get(path) : client.Post(path, arguments.dump(), "application/json");
+      arguments.is_null() ? client->Get(path) : client->Post(path, arguments.dump(), "application/json");
   if (!response) {
     throw Error(ExitCode::kUnreachable,
-                fmt::format("no answer from {}: {} failure", admin_url, httplib::to_string(response.error())));
+                fmt::format("no answer from {}: {}", admin_url, describe_http_error(*client, response.error())));
   }
   auto body = nlohmann::json::parse(response->body, nullptr, false);
   if (response->status != 200 || body.is_discarded()) {

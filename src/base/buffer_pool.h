@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/hash.h"
 #include "eagerpipe/bytes.h"
 
 namespace eagerpipe {
@@ -31,6 +32,9 @@ class BufferPool;
 
 /// A reference to a range of a pooled buffer. While any slice of a reserve refers to a buffer, the whole buffer is
 /// charged to that reserve. Slices stay on their pool's thread; other threads may only read or fill the bytes.
+///
+/// A slice may carry the CRC-32C that its bytes had where they were created. Whoever stores or sends them uses that
+/// value and does not read them, so corruption in this process's memory shows at the next verification (I17).
 class Slice {
  public:
   Slice() = default;
@@ -51,6 +55,17 @@ class Slice {
   /// The size of the buffer that this slice keeps allocated.
   size_t get_footprint() const { return buffer_ == nullptr ? 0 : buffer_->capacity; }
 
+  bool has_checksum() const { return has_checksum_; }
+  /// The carried checksum, or else one that is computed now.
+  uint32_t get_checksum() const { return has_checksum_ ? checksum_ : compute_crc32c(get_bytes()); }
+  void set_checksum(uint32_t checksum) {
+    checksum_ = checksum;
+    has_checksum_ = true;
+  }
+  /// Reads the bytes. True if no checksum is carried.
+  bool matches_checksum() const { return !has_checksum_ || compute_crc32c(get_bytes()) == checksum_; }
+
+  /// These drop the checksum if they change the range.
   Slice get_subslice(size_t offset, size_t size) const {
     Slice part = *this;
     part.remove_prefix(offset);
@@ -59,26 +74,42 @@ class Slice {
   }
   void remove_prefix(size_t size) {
     data_ += size;
-    size_ -= size;
+    truncate(size_ - size);
   }
-  void truncate(size_t size) { size_ = size; }
-  /// Extends this slice by `next` if that directly follows it in the same buffer.
+  void truncate(size_t size) {
+    has_checksum_ = has_checksum_ && size == size_;
+    size_ = size;
+  }
+
+  /// Removes and returns the first `size` bytes. If a checksum is carried, the smaller part is read and the other's
+  /// checksum is derived, so one of the two fails verification if any byte was corrupt.
+  Slice take_prefix(size_t size);
+  /// Like get_subslice, but derives the checksum by reading the bytes outside the range.
+  Slice get_checked_subslice(size_t offset, size_t size) const;
+  /// Extends this slice by `next` if that directly follows it in the same buffer, and both or neither carry a checksum.
   bool try_merge(const Slice& next) {
-    const bool is_adjacent = buffer_ == next.buffer_ && data_ + size_ == next.data_;
-    size_ += is_adjacent ? next.size_ : 0;
-    return is_adjacent;
+    if (buffer_ != next.buffer_ || data_ + size_ != next.data_ || has_checksum_ != next.has_checksum_) {
+      return false;
+    }
+    checksum_ = has_checksum_ ? combine_crc32c(checksum_, next.checksum_, next.size_) : 0;
+    size_ += next.size_;
+    return true;
   }
 
  private:
   friend class BufferPool;
 
-  /// Precedes the bytes in one allocation.
   struct alignas(64) Buffer {
-    BufferPool* pool;
-    uint32_t capacity;
-    uint32_t size_class;
-    uint32_t reference_count;
-    std::array<uint32_t, kReserveCount> reserve_reference_counts;
+    /// A kInline buffer's memory follows this header in one allocation.
+    enum class Kind : uint8_t { kInline, kPaged };
+
+    BufferPool* pool = nullptr;
+    uint8_t* memory = nullptr;
+    uint32_t capacity = 0;
+    uint32_t size_class = 0;
+    uint32_t reference_count = 0;
+    std::array<uint32_t, kReserveCount> reserve_reference_counts{};
+    Kind kind = Kind::kInline;
   };
 
   Slice(const Slice& other, Reserve reserve);
@@ -87,13 +118,17 @@ class Slice {
     std::swap(buffer_, other.buffer_);
     std::swap(data_, other.data_);
     std::swap(size_, other.size_);
+    std::swap(checksum_, other.checksum_);
+    std::swap(has_checksum_, other.has_checksum_);
     std::swap(reserve_, other.reserve_);
   }
 
   Buffer* buffer_ = nullptr;
   uint8_t* data_ = nullptr;
   uint32_t size_ = 0;
+  uint32_t checksum_ = 0;
   Reserve reserve_ = Reserve::kInput;
+  bool has_checksum_ = false;
 };
 
 /// One shard's transfer memory (I1). Buffers are recycled most recently used first, so they are likely to be in cache.
@@ -104,6 +139,9 @@ class BufferPool {
  public:
   static constexpr size_t kMaxBufferBytes = 320U << 10;
   static constexpr size_t kMinLimitBytes = 8U << 20;
+  static constexpr size_t kPageBytes = 4096;
+  /// A buffer for at least this many bytes starts on a page boundary and shares no page with another.
+  static constexpr size_t kMinPagedBytes = 16U << 10;
 
   /// `has_log` selects the shares: without a log, input and output get everything.
   BufferPool(size_t limit_bytes, bool has_log);
@@ -114,6 +152,8 @@ class BufferPool {
   /// Returns `size` <= kMaxBufferBytes uninitialized bytes, in a buffer that is at most a quarter and 128 bytes larger.
   Slice allocate(Reserve reserve, size_t size);
   Slice copy(Reserve reserve, ByteView bytes);
+  /// Copies `prefix` and then `suffix`, whose checksum the result continues to carry.
+  Slice concatenate(Reserve reserve, ByteView prefix, const Slice& suffix);
   /// Returns the same bytes charged to `reserve`. Shares the buffer, unless `slice` is under an eighth of it and the
   /// reserve is half full, or under half of it and the reserve is three quarters full. So small slices cannot fill the
   /// reserve with bytes that nobody needs.
@@ -149,6 +189,8 @@ class BufferPool {
     std::function<void()> release_handler;
   };
 
+  Slice create_slice(Slice::Buffer& buffer, Reserve reserve, size_t size);
+  void recycle(Slice::Buffer* buffer);
   Account& get_account(Reserve reserve) { return accounts_[static_cast<size_t>(reserve)]; }
   const Account& get_account(Reserve reserve) const { return accounts_[static_cast<size_t>(reserve)]; }
   void release(Slice::Buffer* buffer, Reserve reserve);
@@ -163,7 +205,12 @@ class BufferPool {
 };
 
 inline Slice::Slice(const Slice& other, Reserve reserve)
-    : buffer_(other.buffer_), data_(other.data_), size_(other.size_), reserve_(reserve) {
+    : buffer_(other.buffer_),
+      data_(other.data_),
+      size_(other.size_),
+      checksum_(other.checksum_),
+      reserve_(reserve),
+      has_checksum_(other.has_checksum_) {
   if (buffer_ != nullptr) {
     acquire();
   }

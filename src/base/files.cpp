@@ -77,6 +77,11 @@ void raise_descriptor_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Once there are several threads, each growth of the table makes those that open a socket wait for an RCU grace
+  // period, which takes tens of milliseconds.
+  constexpr rlim_t kTableSize = 1U << 16;
+  const FileDescriptor highest(
+      fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(std::min(kTableSize, limit.rlim_cur)) - 1));
 }
 
 }  // namespace eagerpipe

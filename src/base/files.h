@@ -28,7 +28,7 @@ enum class LockMode : uint8_t { kWait, kFailIfLocked };
 /// descriptor is invalid and errno has the cause: EWOULDBLOCK if the directory is locked.
 FileDescriptor lock_directory(const std::filesystem::path& directory, LockMode mode);
 
-/// Raises this process's soft limit of open files to its hard limit.
+/// Raises this process's soft limit of open files to its hard limit, and grows its descriptor table in advance.
 void raise_descriptor_limit();
 
 }  // namespace eagerpipe

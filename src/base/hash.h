@@ -9,6 +9,13 @@ namespace eagerpipe {
 /// CRC-32C (Castagnoli). Pass the previous result as `crc` to continue a checksum.
 uint32_t compute_crc32c(ByteView bytes, uint32_t crc = 0);
 
+/// Given two of the CRC-32Cs of a prefix, a suffix and their concatenation, these derive the third without the bytes.
+uint32_t combine_crc32c(uint32_t prefix_crc, uint32_t suffix_crc, size_t suffix_size);
+uint32_t remove_crc32c_suffix(uint32_t crc, uint32_t suffix_crc, size_t suffix_size);
+inline uint32_t remove_crc32c_prefix(uint32_t crc, uint32_t prefix_crc, size_t suffix_size) {
+  return crc ^ combine_crc32c(prefix_crc, 0, suffix_size);
+}
+
 /// The SplitMix64 finalizer: a bijection in which every input bit affects every output bit.
 constexpr uint64_t mix_bits(uint64_t value) {
   value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;

@@ -1,6 +1,7 @@
 #include <thread>
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "cli/commands.h"
 #include "cli/common_options.h"
@@ -26,6 +27,21 @@ NodeConfig load_node_config(const NodeOptions& options) {
   }
   ConfigReader reader(std::move(document), options.config_path);
   return read_node_config(reader);
+}
+
+/// A node that starts with its machine may precede the name service or the right time of day.
+NodeConfig wait_for_node_config(const NodeOptions& options) {
+  while (true) {
+    try {
+      return load_node_config(options);
+    } catch (const Error& error) {
+      if (error.get_exit_code() != ExitCode::kUnavailable) {
+        throw;
+      }
+      spdlog::warn("{}; trying again", error.what());
+      std::this_thread::sleep_for(2s);
+    }
+  }
 }
 
 bool is_drained(const AdminClient& client, const std::string& admin_url) {
@@ -62,7 +78,7 @@ const CommandRegistration kRegistration([](CLI::App& app) {
   run->add_option("--config", options->config_path, "The node's TOML file")->required();
   run->add_option("--set", options->settings, "KEY=VALUE: overrides a setting of the file");
   run->footer("Example: eagerpipe node run --config /etc/eagerpipe/node.toml");
-  run->callback([options] { run_node(load_node_config(*options)); });
+  run->callback([options] { run_node(wait_for_node_config(*options)); });
 
   CLI::App* const drain = node->add_subcommand("drain", "Move all work off a node, and wait until that is done");
   add_cluster_option(*drain, options->cluster);

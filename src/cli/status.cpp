@@ -64,12 +64,16 @@ void print_table(const ClusterSnapshot& snapshot, const ClusterHealth& health) {
   for (const std::string& problem : health.problems) {
     fmt::print("  {}\n", escape_for_terminal(problem));
   }
+  for (const std::string& warning : health.warnings) {
+    fmt::print("warning: {}\n", warning);
+  }
 }
 
 void print_json(const ClusterSnapshot& snapshot, const ClusterHealth& health) {
   json report = snapshot.summary;
   report["health"] = get_health_name(health.status);
   report["problems"] = health.problems;
+  report["warnings"] = health.warnings;
   for (json& node : report["nodes"]) {
     const json* status = node["state"] == "removed" ? nullptr : snapshot.find_status(node["name"]);
     node["status"] = status == nullptr ? json() : *status;

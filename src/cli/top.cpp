@@ -8,7 +8,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/standard_output.h"
-#include "cluster/cluster_status.h"
+#include "cluster/tail_monitor.h"
 
 namespace eagerpipe {
 namespace {
@@ -123,13 +123,15 @@ void run_top(const TopOptions& options) {
   const AdminClient client(load_client_config(options.cluster), 1s);
   TimePoint before_time = Clock::now();
   ClusterSnapshot before = fetch_cluster_snapshot(client);
+  TailMonitor tail_monitor(before.summary);
+  const std::string tail_subject = fmt::format("chunks in the last {} s", TailMonitor::kWindow.count());
   for (size_t index = 0; options.count == 0 || index < options.count; ++index) {
     std::this_thread::sleep_until(before_time + from_seconds(options.interval_s));
     const TimePoint after_time = Clock::now();
     ClusterSnapshot after = fetch_cluster_snapshot(client);
     const char* const clear_screen = isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[2J" : "";
-    fmt::print("{}{}\n{}\n", clear_screen, format_roles(before, after, to_seconds(after_time - before_time)),
-               format_heaviest_streams(after));
+    fmt::print("{}{}\n{}{}\n", clear_screen, format_roles(before, after, to_seconds(after_time - before_time)),
+               format_tail(tail_subject, tail_monitor.fetch_tail(client, after)), format_heaviest_streams(after));
     flush_stdout();
     before = std::move(after);
     before_time = after_time;
@@ -138,7 +140,8 @@ void run_top(const TopOptions& options) {
 
 const CommandRegistration kRegistration([](CLI::App& app) {
   const auto options = std::make_shared<TopOptions>();
-  CLI::App* const command = app.add_subcommand("top", "Show live load per role and port, and the heaviest streams");
+  CLI::App* const command = app.add_subcommand(
+      "top", "Show live load per role and port, where the slowest chunks wait, and the heaviest streams");
   add_cluster_option(*command, options->cluster);
   command->add_option("--interval-s", options->interval_s, "Time between updates")
       ->check(CLI::Range(0.1, 3600.0))

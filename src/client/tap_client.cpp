@@ -85,7 +85,10 @@ TapStream::TapStream(TapClient& client, std::string tenant, std::string name, Ta
     : client_(client),
       handler_(handler),
       position_(client.streams_.insert(client.streams_.end(), this)),
-      request_{.tenant = std::move(tenant), .name = std::move(name), .tap_id = client.loop_.generate_random() | 1},
+      request_{.tenant = std::move(tenant),
+               .name = std::move(name),
+               .tap_id = client.loop_.generate_random() | 1,
+               .checksum_kind = StreamChecksumKind::kOpaque},
       reconnect_delay_(client.settings_.initial_reconnect_delay),
       chunk_timeout_(client.settings_.reply_timeout),
       timer_(client.loop_, [this] { on_timer(); }),
@@ -254,6 +257,7 @@ void TapStream::handle_opened(const StreamOpened& opened) {
   const uint64_t next_sequence = opened.position.next_sequence;
   const bool is_reconnect = std::exchange(request_.is_reconnect, true);
   request_.generation = opened.generation;
+  may_send_small_chunks_ = opened.accepts_small_chunks;
   state_ = State::kSending;
   send_sequence_ = next_sequence;
   resend_end_offset_ = max_send_offset_ = is_reconnect ? max_send_offset_ : 0;
@@ -332,13 +336,20 @@ void TapStream::restart_reply_timeout() {
 }
 
 void TapStream::send_chunks() {
-  while (state_ == State::kSending && (unsent_bytes_ || send_header())) {
-    if (*unsent_bytes_ > 0 && !send_bytes()) {
+  while (state_ == State::kSending) {
+    const std::optional<ChunkHeader> header = unsent_bytes_ ? std::nullopt : start_chunk();
+    if (!unsent_bytes_) {
       return;
     }
+    const size_t size = *unsent_bytes_ > 0 ? plan_piece() : 0;
+    const Slice piece = size > 0 ? read_piece(size) : Slice();
+    send_piece(header, piece);
     if (*unsent_bytes_ > 0) {
       // Lets this piece leave, while it is in cache, before the next one is produced.
-      return wake();
+      if (size > 0 && piece.size() == size) {
+        wake();
+      }
+      return;
     }
     unsent_bytes_.reset();
     ++send_sequence_;
@@ -349,28 +360,27 @@ void TapStream::send_chunks() {
   }
 }
 
-bool TapStream::send_header() {
+std::optional<ChunkHeader> TapStream::start_chunk() {
   is_window_full_ = send_sequence_ - accepted_sequence_ >= client_.settings_.max_unaccepted_chunk_count;
   if (is_window_full_ || (last_sequence_ && send_sequence_ > *last_sequence_) || channel_->get_writable_bytes() == 0) {
-    return false;
+    return std::nullopt;
   }
   const std::optional<TapChunk> chunk = handler_.start_chunk(send_sequence_);
   if (!chunk) {
-    return false;
+    return std::nullopt;
   }
   if (chunk->header.chunk.is_last) {
     last_sequence_ = send_sequence_;
     last_checksum_ = chunk->header.stream_checksum;
   }
-  channel_->send(chunk->header);
   started_sequence_ = std::max(started_sequence_, send_sequence_ + 1);
   unsent_bytes_ = chunk->header.chunk.byte_count;
   send_offset_ = chunk->header.chunk.offset;
   max_bytes_per_s_ = chunk->max_bytes_per_s;
-  return true;
+  return chunk->header;
 }
 
-bool TapStream::send_bytes() {
+size_t TapStream::plan_piece() {
   size_t size = std::min<size_t>(*unsent_bytes_, kMaxPieceBytes);
   const TimePoint now = client_.loop_.get_time();
   // Pacing these bytes again would add up to a chunk's whole sending time to the stall of a failover or a move.
@@ -378,7 +388,7 @@ bool TapStream::send_bytes() {
   const bool is_paced = max_bytes_per_s_ > 0 && !is_resend;
   if (now < next_send_time_ && (is_paced || retry_hold_time_ > 0s)) {
     pacing_timer_.start_at(next_send_time_);
-    return false;
+    return 0;
   }
   if (is_resend) {
     size = std::min<size_t>(size, resend_end_offset_ - send_offset_);
@@ -386,23 +396,37 @@ bool TapStream::send_bytes() {
     size = std::min(size,
                     std::max(kMinPacedPieceBytes, static_cast<size_t>(max_bytes_per_s_ * to_seconds(kPacingInterval))));
   }
-  size = std::min(size, channel_->get_writable_bytes());
-  if (size == 0) {
-    return false;
-  }
-  Slice piece = client_.pool_.allocate(Reserve::kOutput, size);
+  return std::min(size, channel_->get_writable_bytes());
+}
+
+Slice TapStream::read_piece(size_t max_size) {
+  Slice piece = client_.pool_.allocate(Reserve::kOutput, max_size);
   piece.truncate(handler_.read_chunk(piece.get_mutable_bytes()));
+  // Every holder and the first stage verify the bytes against this checksum (I17).
+  piece.set_checksum(compute_crc32c(piece.get_bytes()));
+  if (max_bytes_per_s_ > 0 && send_offset_ >= resend_end_offset_) {
+    // A late timer may be made up for, but idle time is not.
+    next_send_time_ = std::max(next_send_time_, client_.loop_.get_time() - kPacingInterval) +
+                      from_seconds(piece.size() / max_bytes_per_s_);
+  }
+  *unsent_bytes_ -= piece.size();
+  send_offset_ += piece.size();
+  max_send_offset_ = std::max(max_send_offset_, send_offset_);
+  return piece;
+}
+
+void TapStream::send_piece(const std::optional<ChunkHeader>& header, const Slice& piece) {
+  if (header && may_send_small_chunks_ && piece.size() == header->chunk.byte_count &&
+      SmallChunk::kHeaderBytes + piece.size() <= kMaxChannelMessageBytes) {
+    channel_->send(SmallChunk{*header}, piece);
+    return;
+  }
+  if (header) {
+    channel_->send(*header);
+  }
   if (!piece.empty()) {
     channel_->send_data(piece);
-    *unsent_bytes_ -= piece.size();
-    send_offset_ += piece.size();
-    max_send_offset_ = std::max(max_send_offset_, send_offset_);
   }
-  if (is_paced) {
-    // A late timer may be made up for, but idle time is not.
-    next_send_time_ = std::max(next_send_time_, now - kPacingInterval) + from_seconds(piece.size() / max_bytes_per_s_);
-  }
-  return piece.size() == size;
 }
 
 }  // namespace eagerpipe

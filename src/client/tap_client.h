@@ -140,8 +140,13 @@ class TapStream final : private SenderHandler {
   void restart_reply_timeout();
 
   void send_chunks();
-  bool send_header();
-  bool send_bytes();
+  /// Returns the next chunk's header, or nothing if the stream must wait.
+  std::optional<ChunkHeader> start_chunk();
+  /// The bytes of the started chunk that pacing and credit admit now. If it is 0, a later call is arranged.
+  size_t plan_piece();
+  Slice read_piece(size_t max_size);
+  /// `header` is set unless it has been sent.
+  void send_piece(const std::optional<ChunkHeader>& header, const Slice& piece);
 
   TapClient& client_;
   TapStreamHandler& handler_;
@@ -169,6 +174,7 @@ class TapStream final : private SenderHandler {
   std::optional<uint64_t> last_sequence_;
   uint64_t last_checksum_ = 0;
   bool is_window_full_ = false;
+  bool may_send_small_chunks_ = false;
   double max_bytes_per_s_ = 0;
   /// The stream offset of the next byte to send, the highest that it has been, and that at the last reconnect.
   uint64_t send_offset_ = 0;

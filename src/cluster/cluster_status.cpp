@@ -1,11 +1,10 @@
 #include "cluster/cluster_status.h"
 
 #include <algorithm>
-#include <atomic>
-#include <thread>
 
 #include <fmt/format.h>
 
+#include "cluster/parallel_requests.h"
 #include "cluster/unread_results.h"
 
 namespace eagerpipe {
@@ -13,33 +12,12 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxThreadCount = 32;
 constexpr double kLogWarningFraction = 0.7;
+constexpr std::chrono::days kCertificateWarningTime{14};
 
-struct Answer {
-  json body;
-  std::exception_ptr error;
-};
-
-/// In parallel, so that silent nodes cost one timeout together.
-std::vector<Answer> get_from_all(const AdminClient& client, const std::vector<std::string>& urls,
-                                 const std::string& path) {
-  std::vector<Answer> answers(urls.size());
-  std::atomic<size_t> next_index = 0;
-  std::vector<std::jthread> threads(std::min(urls.size(), kMaxThreadCount));
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (size_t index = 0; (index = next_index++) < urls.size();) {
-        try {
-          answers[index].body = client.get_json(urls[index], path);
-        } catch (const Error&) {
-          answers[index].error = std::current_exception();
-        }
-      }
-    });
-  }
-  threads.clear();
-  return answers;
+std::vector<NodeAnswer> get_from_all(const AdminClient& client, const std::vector<std::string>& urls,
+                                     const std::string& path) {
+  return send_in_parallel(urls.size(), [&](size_t index) { return client.get_json(urls[index], path); });
 }
 
 bool is_running(const json& node) {
@@ -59,8 +37,10 @@ class HealthChecker {
     check_partitions();
     check_controllers();
     for (const auto& [name, status] : snapshot_.statuses) {
+      check_machine(name, status);
       check_shards(name, status);
     }
+    check_streams();
     for (const std::string& cause : describe_unread_results(snapshot_, is_sink_log_nearly_full_)) {
       report(ExitCode::kDegraded, "{}", cause);
     }
@@ -74,9 +54,14 @@ class HealthChecker {
     health_.problems.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  std::string find_cause(const json& node) const {
+    const auto error = snapshot_.errors.find(node["admin_url"]);
+    return error == snapshot_.errors.end() ? "" : fmt::format(" ({})", error->second);
+  }
+
   void check_first_map() {
     report(ExitCode::kUnavailable, "no node has joined yet: the first map needs a leader and running nodes");
-    for (const Answer& answer : get_from_all(client_, client_.get_config().controller_urls, "/etcd")) {
+    for (const NodeAnswer& answer : get_from_all(client_, client_.get_config().controller_urls, "/etcd")) {
       if (const std::string problem = answer.error ? "" : answer.body["problem"]; !problem.empty()) {
         report(ExitCode::kUnavailable, "{}", problem);
       }
@@ -90,15 +75,32 @@ class HealthChecker {
       if (node["state"] == "down") {
         report(ExitCode::kDegraded, "node {} is down", name);
       } else if (node["state"] != "removed" && (status == nullptr || (*status)["node_id"].is_null())) {
-        report(ExitCode::kDegraded, "node {} {}", name, status == nullptr ? "does not answer" : "has not joined");
+        report(ExitCode::kDegraded, "node {} {}", name,
+               status == nullptr ? "does not answer" + find_cause(node) : "has not joined");
       }
     }
     for (const json& role : snapshot_.summary["roles"]) {
-      const auto count =
-          std::ranges::count_if(snapshot_.statuses, [&](const auto& entry) { return entry.second["role"] == role; });
-      if (count < (role == kIngressRole || role == kSinkRole ? 2 : 1)) {
-        report(ExitCode::kUnavailable, "role {} has too few running nodes: {}", role.get<std::string>(), count);
+      check_role(role);
+    }
+  }
+
+  void check_role(const std::string& role) {
+    size_t running_count = 0;
+    size_t draining_count = 0;
+    for (const json& node : snapshot_.summary["nodes"]) {
+      if (node["role"] == role && is_running(node) && snapshot_.find_status(node["name"]) != nullptr) {
+        ++running_count;
+        draining_count += node["state"] == "draining" ? 1 : 0;
       }
+    }
+    const size_t min_count = role == kIngressRole || role == kSinkRole ? 2 : 1;
+    if (running_count < min_count) {
+      report(ExitCode::kUnavailable, "role {} has too few running nodes: {}", role, running_count);
+    } else if (draining_count > 0 && running_count - draining_count <= min_count) {
+      report(ExitCode::kDegraded, "role {} would not continue through a failure while {} of its {} nodes are drained",
+             role, draining_count, running_count);
+    } else if (running_count == min_count) {
+      health_.warnings.push_back(fmt::format("role {} has no spare node, so one failure would stop it", role));
     }
   }
 
@@ -147,6 +149,31 @@ class HealthChecker {
     }
   }
 
+  void check_machine(const std::string& name, const json& status) {
+    for (size_t port = 0; port < status["ports"].size(); ++port) {
+      if (const std::string problem = status["ports"][port].value("problem", ""); !problem.empty()) {
+        report(ExitCode::kDegraded, "port {} of node {} is down: {}", port, name, problem);
+      }
+    }
+    if (!status.contains("certificate")) {
+      return;
+    }
+    if (const std::chrono::seconds remaining(status["certificate"]["remaining_s"].get<int64_t>());
+        remaining < kCertificateWarningTime) {
+      report(ExitCode::kDegraded, "the certificate of node {} expires in {} hours", name, remaining / 1h);
+    }
+  }
+
+  void check_streams() {
+    for (const auto& [field, description] :
+         {std::pair("disconnected_stream_count", "open streams have no tap; see `stream list`"),
+          std::pair("quarantined_chunk_count", "chunks are quarantined; see `quarantine list`")}) {
+      if (const double count = snapshot_.sum_shards(std::string(kIngressRole), "role", field); count > 0) {
+        health_.warnings.push_back(fmt::format("{} {}", count, description));
+      }
+    }
+  }
+
   void check_shards(const std::string& name, const json& status) {
     for (const json& shard : status["shards"]) {
       const json& role = shard["role"];
@@ -156,6 +183,9 @@ class HealthChecker {
                stream["reason"].get<std::string>());
       }
       const json& log = shard["log"];
+      if (const std::string error = log.is_null() ? "" : log["disk_error"]; !error.empty()) {
+        report(ExitCode::kDegraded, "the disk of node {} fails: {}", name, error);
+      }
       const double fraction = log.is_null() ? 0 : log["used_bytes"].get<double>() / log["capacity_bytes"].get<double>();
       if (fraction > kLogWarningFraction) {
         report(ExitCode::kDegraded, "a log of node {} is {:.0f}% full", name, 100 * fraction);
@@ -196,10 +226,10 @@ double ClusterSnapshot::sum_shards(const std::string& role, const std::string& g
 json fetch_map_summary(const AdminClient& client) {
   // Without it the answer would be a refusal from every node.
   client.get_config().get_credential(CredentialKind::kAdmin);
-  std::exception_ptr error;
+  std::optional<Error> error;
   for (const auto* urls : {&client.get_config().controller_urls, &client.get_config().node_urls}) {
     json newest;
-    for (Answer& answer : get_from_all(client, *urls, "/summary")) {
+    for (NodeAnswer& answer : get_from_all(client, *urls, "/summary")) {
       if (answer.error) {
         error = error ? error : answer.error;
       } else if (newest.is_null() || answer.body["version"] > newest["version"]) {
@@ -213,7 +243,7 @@ json fetch_map_summary(const AdminClient& client) {
   if (!error) {
     throw Error(ExitCode::kBadConfiguration, "the client configuration has no controller_urls");
   }
-  std::rethrow_exception(error);
+  throw Error(*error);
 }
 
 ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client) {
@@ -224,8 +254,10 @@ ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client) {
       urls.push_back(node["admin_url"]);
     }
   }
-  for (Answer& answer : get_from_all(client, urls, "/status")) {
-    if (!answer.error) {
+  for (size_t index = 0; NodeAnswer & answer : get_from_all(client, urls, "/status")) {
+    if (const std::string& url = urls[index++]; answer.error) {
+      snapshot.errors[url] = answer.error->what();
+    } else {
       const std::string name = answer.body["name"];
       snapshot.statuses[name] = std::move(answer.body);
     }

@@ -15,6 +15,8 @@ struct ClusterSnapshot {
   nlohmann::json summary;
   /// `GET /status` by node name, of the nodes that are listed as running and have answered.
   std::map<std::string, nlohmann::json> statuses;
+  /// By admin URL, why the other running nodes have not answered.
+  std::map<std::string, std::string> errors;
 
   const nlohmann::json* find_status(const std::string& name) const;
   /// The sum of `shards[].GROUP.FIELD` over the nodes of `role`.
@@ -38,6 +40,8 @@ struct ClusterHealth {
   /// kSuccess, kDegraded or kUnavailable.
   ExitCode status = ExitCode::kSuccess;
   std::vector<std::string> problems;
+  /// What an operator should know, although the cluster works as it was set up. They do not change `status`.
+  std::vector<std::string> warnings;
 };
 
 /// Also asks the controllers about etcd and impaired nodes.

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "base/time.h"
+#include "base/load_control.h"
 #include "replication/log_report.h"
 #include "replication/probe_request.h"
 #include "routing/cluster_map.h"
@@ -13,7 +13,7 @@
 
 namespace eagerpipe {
 
-inline constexpr Duration kHeartbeatInterval = 200ms;
+inline constexpr Duration kHeartbeatInterval = kLoadControl.heartbeat_interval;
 
 /// Of all messages between nodes. Raise it, and say so in the changelog, when a node of the previous release would
 /// misread one. Clients depend only on the transport's version.
@@ -60,30 +60,30 @@ inline constexpr MessageType kLeaderIsAliveType = 4;
 /// From a leader whose store has lost the map. It has no fields. The node answers with a snapshot (kMapUpdateType).
 inline constexpr MessageType kRequestMapType = 5;
 
-/// From the leader, to an impaired node.
+/// From the leader, to an ingress or sink node.
 struct StartProbe {
   static constexpr uint8_t kType = 6;
 
   uint32_t id = 0;
+  uint16_t shard_index = 0;
   ProbeRequest request;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(id, request);
+    archive(id, shard_index, request);
   }
 };
 
-/// One shard's answer to StartProbe.
-struct ProbeResult {
+/// The answer to StartProbe.
+struct ProbeAnswer {
   static constexpr uint8_t kType = 7;
 
   uint32_t id = 0;
-  /// Empty if the shard has passed.
-  std::string error;
+  ProbeResult result;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(id, error);
+    archive(id, result);
   }
 };
 

@@ -5,19 +5,17 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/map_history.h"
-#include "controller/partition_moves.h"
 #include "controller/partition_repair.h"
 
 namespace eagerpipe {
 namespace {
 
-constexpr Duration kMoveInterval = 250ms;
 /// Nodes use a map while they save it, so a restored one skips the epochs that may have been used since.
 constexpr uint32_t kEpochMargin = 1000;
 /// Bounds the number of deltas that a new leader applies to a map with a large model.
 constexpr size_t kMaxDeltaBudgetBytes = 32U << 10;
 /// A leader ignores an attachment of another format. Stored data of version 0.1.0 may have none.
-constexpr uint8_t kAttachmentFormatVersion = 1;
+constexpr uint8_t kAttachmentFormatVersion = 2;
 
 bool has_failed(const NodeInfo& before, const NodeInfo& after) {
   return before.is_running() && (!after.is_running() || after.incarnation != before.incarnation);
@@ -60,17 +58,20 @@ void Controller::reset_roles() {
             LogRole{.name = kSinkRole, .partitions = &ClusterMap::sink_partitions}};
   for (LogRole& role : roles_) {
     role.failure_version = draft_.version;
+    if (has_holders(draft_)) {
+      role.balancer.distrust_loads();
+    }
   }
 }
 
 Bytes Controller::encode_attachment() const {
-  return encode(kAttachmentFormatVersion, get_exclusion_time(), roles_[0].impairments, roles_[1].impairments);
+  return encode(kAttachmentFormatVersion, get_exclusion_time(), roles_[0].health, roles_[1].health);
 }
 
 void Controller::restore_attachment(ByteView attachment) {
   if (!attachment.empty() && attachment.front() == kAttachmentFormatVersion) {
     Duration write_time{};
-    ByteReader{attachment.subspan(1)}(write_time, roles_[0].impairments, roles_[1].impairments);
+    ByteReader{attachment.subspan(1)}(write_time, roles_[0].health, roles_[1].health);
     exclusion_time_offset_ = write_time - membership_.get_time();
   }
 }
@@ -99,7 +100,7 @@ void Controller::tick() {
   }
   const bool is_move_round = membership_.get_time() >= next_move_time_;
   if (is_move_round) {
-    next_move_time_ = membership_.get_time() + kMoveInterval;
+    next_move_time_ = membership_.get_time() + kLoadControl.move_interval;
   }
   bool is_changed = membership_.update_nodes(draft_);
   for (LogRole& role : roles_) {
@@ -191,12 +192,11 @@ void Controller::end_restore() {
   }
 }
 
-RoleView Controller::observe(LogRole& role) {
-  RoleView view{role.name, draft_.nodes, std::vector<NodeObservation>(draft_.nodes.size())};
+RoleView Controller::update_role_view(LogRole& role) {
+  RoleView view{role.name, draft_.nodes, std::vector<NodeObservation>(draft_.nodes.size()), &role.estimator.get_load()};
   for (size_t id = 0; id < stored_map_->nodes.size(); ++id) {
     if (draft_.nodes[id].role == role.name && has_failed(stored_map_->nodes[id], draft_.nodes[id])) {
-      // Catching up distorts the rates, and a move would delay streams that the failure has spared.
-      role.balance_time = membership_.get_time() + 6s;
+      role.balancer.distrust_loads();
       role.failure_version = draft_.version + 1;
     }
   }
@@ -206,8 +206,7 @@ RoleView Controller::observe(LogRole& role) {
     if (member != nullptr) {
       view.observations[id] = {.reports = member->heartbeat.reports,
                                .is_confirmed = member->heartbeat.map_version >= role.failure_version,
-                               .is_intermittent = membership_.is_intermittent(*member),
-                               .probe_errors = member->probe_errors};
+                               .heartbeat_delay = membership_.get_heartbeat_delay(*member)};
     }
     view.observations[id].has_no_copies = (draft_.*role.partitions).front().epoch > 0;
   }
@@ -216,7 +215,8 @@ RoleView Controller::observe(LogRole& role) {
       view.observations[holder.shard.node].has_no_copies = false;
     }
   }
-  if (role.impairments.update(view, get_exclusion_time())) {
+  if (role.health.update(view, draft_.*role.partitions, get_exclusion_time(),
+                         std::bind_front(&Controller::start_probe, this))) {
     // Its copies may be the only ones, if a failure of their other holder is not yet detected.
     role.failure_version = draft_.version + 1;
     for (NodeObservation& observation : view.observations) {
@@ -226,21 +226,22 @@ RoleView Controller::observe(LogRole& role) {
   return view;
 }
 
-void Controller::start_probes(LogRole& role, const RoleView& view) {
-  for (auto& [node, request] : role.impairments.take_due_probes(view)) {
+PendingProbe Controller::start_probe(ShardId shard, ProbeRequest request) {
+  if (request.peers.empty()) {
     for (size_t id = 0; id < draft_.nodes.size(); ++id) {
       const auto* peer_role = std::ranges::find(roles_, draft_.nodes[id].role, &LogRole::name);
-      if (peer_role != roles_.end() && draft_.nodes[id].state == NodeState::kUp &&
-          peer_role->impairments.find_impairment(id) == nullptr) {
+      if (id != shard.node && peer_role != roles_.end() && draft_.nodes[id].state == NodeState::kUp &&
+          peer_role->health.describe_impairment(id).empty()) {
         request.peers.push_back(id);
       }
     }
-    membership_.start_probe(draft_.nodes[node], request);
+    request.required_peer_count = request.peers.size();
   }
+  return membership_.start_probe(draft_.nodes[shard.node], shard.index, std::move(request));
 }
 
 bool Controller::plan_role(LogRole& role, bool is_move_round) {
-  const RoleView view = observe(role);
+  RoleView view = update_role_view(role);
   std::vector<PartitionInfo>& partitions = draft_.*role.partitions;
   if (partitions.front().epoch == 0) {
     role.failure_version = draft_.version + 1;
@@ -248,14 +249,12 @@ bool Controller::plan_role(LogRole& role, bool is_move_round) {
   }
   // The nodes confirm that they are alive by reporting `failure_version`, so that version must be published.
   bool is_changed = repair_partitions(view, partitions) || role.failure_version > draft_.version;
-  start_probes(role, view);
   if (is_move_round) {
-    RoleLoad load = role.load.update(view, partitions, membership_.get_time());
-    if (routing_.node_policy != RoutingSettings::NodePolicy::kStaticHash &&
-        membership_.get_time() >= role.balance_time) {
-      is_changed |= balance_partition_bytes(view, load, partitions);
+    role.estimator.update(view, partitions);
+    if (routing_.node_policy == RoutingSettings::NodePolicy::kStaticHash) {
+      view.load = &kUniformLoad;
     }
-    is_changed |= balance_partition_counts(view, load, partitions);
+    is_changed |= role.balancer.run_round(view, partitions);
   }
   for (size_t id = 0; is_changed && id < partitions.size(); ++id) {
     check_copies_retained(draft_.nodes, ((*stored_map_).*role.partitions)[id], partitions[id]);

@@ -9,10 +9,11 @@
 
 #include "base/error.h"
 #include "base/settings.h"
-#include "controller/impairment_tracker.h"
-#include "controller/load_tracker.h"
+#include "controller/holder_health.h"
+#include "controller/load_estimator.h"
 #include "controller/map_store.h"
 #include "controller/membership.h"
+#include "controller/partition_balancer.h"
 #include "controller/pipeline_versions.h"
 #include "routing/routing_settings.h"
 
@@ -63,12 +64,11 @@ class Controller : private MapStoreHandler {
   struct LogRole {
     std::string_view name;
     std::vector<PartitionInfo> ClusterMap::*partitions;
-    ImpairmentTracker impairments;
-    LoadTracker load;
+    HolderHealth health;
+    LoadEstimator estimator;
+    PartitionBalancer balancer;
     /// The first map version that showed its assignment, or the latest failure, restart or impairment of a node.
     uint64_t failure_version = 0;
-    /// Bytes are not balanced before this time.
-    Duration balance_time{};
   };
 
   struct PendingReply {
@@ -97,15 +97,15 @@ class Controller : private MapStoreHandler {
   void send_replies();
   void fail_replies();
   void reset_roles();
-  /// The ImpairmentTrackers' clock. It continues from the previous leader's last write, so it never runs ahead.
+  /// The clock of HolderHealth. It continues from the previous leader's last write, so it never runs ahead.
   Duration get_exclusion_time() const { return membership_.get_time() + exclusion_time_offset_; }
-  Bytes encode_exclusions() const { return encode(roles_[0].impairments, roles_[1].impairments); }
+  Bytes encode_exclusions() const { return encode(roles_[0].health, roles_[1].health); }
   /// The exclusions and their clock are stored with every update of the map, and are not sent to the nodes.
   Bytes encode_attachment() const;
   void restore_attachment(ByteView attachment);
   bool plan_role(LogRole& role, bool is_move_round);
-  RoleView observe(LogRole& role);
-  void start_probes(LogRole& role, const RoleView& view);
+  RoleView update_role_view(LogRole& role);
+  PendingProbe start_probe(ShardId shard, ProbeRequest request);
   void store_draft();
   StoredUpdate encode_draft();
   /// Throws, or else calls `reply` or keeps it.

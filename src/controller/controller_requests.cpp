@@ -115,7 +115,7 @@ nlohmann::json Controller::force_recovery() {
     end_restore();
   } else if (draft_.version > 0) {
     for (LogRole& role : roles_) {
-      for (const AcceptedLoss& loss : accept_partition_losses(observe(role), draft_.*role.partitions)) {
+      for (const AcceptedLoss& loss : accept_partition_losses(update_role_view(role), draft_.*role.partitions)) {
         losses.push_back({{"role", role.name}, {"partition", loss.partition}, {"copies", loss.description}});
       }
     }
@@ -126,13 +126,21 @@ nlohmann::json Controller::force_recovery() {
 
 nlohmann::json Controller::get_status() const {
   nlohmann::json impaired_nodes = nlohmann::json::object();
+  nlohmann::json shard_weights = nlohmann::json::object();
+  nlohmann::json slow_pairs = nlohmann::json::array();
   size_t recovering_count = 0;
   for (const LogRole& role : roles_) {
     recovering_count += std::ranges::count_if((*stored_map_).*role.partitions, &PartitionInfo::is_loss_accepted);
     for (size_t id = 0; id < draft_.nodes.size(); ++id) {
-      if (const auto* impairment = role.impairments.find_impairment(id)) {
-        impaired_nodes[draft_.nodes[id].name] = impairment->reason;
+      if (const std::string reason = role.health.describe_impairment(id); !reason.empty()) {
+        impaired_nodes[draft_.nodes[id].name] = reason;
+      } else if (const auto weights = role.health.get_weights(id); !weights.empty()) {
+        shard_weights[draft_.nodes[id].name] = weights;
       }
+    }
+    for (const auto& [pair, state] : role.health.get_slow_pairs()) {
+      slow_pairs.push_back(
+          nlohmann::json::array({draft_.nodes.at(pair.first).name, draft_.nodes.at(pair.second).name}));
     }
   }
   std::vector<uint32_t> pipeline_versions(stored_map_->pipelines.size());
@@ -143,7 +151,9 @@ nlohmann::json Controller::get_status() const {
           {"connected_node_count", membership_.get_member_count()},
           {"is_recovering_map", phase_ != Phase::kLeading},
           {"recovering_partition_count", recovering_count},
-          {"impaired_nodes", impaired_nodes}};
+          {"impaired_nodes", impaired_nodes},
+          {"shard_weights", shard_weights},
+          {"slow_pairs", slow_pairs}};
 }
 
 std::vector<std::string> Controller::list_problems() const {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <httplib.h>
 
+#include "access/http_client.h"
 #include "base/error.h"
 #include "base/sigpipe_blocker.h"
 
@@ -20,10 +21,8 @@ nlohmann::json EtcdClient::call(const std::string& path, const nlohmann::json& r
   const SigpipeBlocker sigpipe_blocker;
   const std::string& url = config_.urls.at(member_index_);
   if (client_ == nullptr) {
-    client_ = std::make_unique<httplib::Client>(url, config_.tls.certificate, config_.tls.private_key);
-    client_->set_ca_cert_path(config_.tls.authority);
+    client_ = create_http_client(url, config_.tls);
     client_->set_keep_alive(true);
-    client_->set_tcp_nodelay(true);
     // A member without a leader then fails at once instead of blocking.
     client_->set_default_headers({{"Grpc-Metadata-Hasleader", "true"}});
   }
@@ -37,10 +36,10 @@ nlohmann::json EtcdClient::call(const std::string& path, const nlohmann::json& r
       return body;
     }
   }
+  const std::string cause = response ? response->body : describe_http_error(*client_, response.error());
   client_.reset();
   member_index_ = (member_index_ + 1) % config_.urls.size();
-  throw Error(ExitCode::kUnavailable, fmt::format("etcd request {} to {} failed: {}", path, url,
-                                                  response ? response->body : httplib::to_string(response.error())));
+  throw Error(ExitCode::kUnavailable, fmt::format("etcd request {} to {} failed: {}", path, url, cause));
 }
 
 }  // namespace eagerpipe

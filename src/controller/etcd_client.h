@@ -10,7 +10,7 @@
 #include "runtime/tls_network.h"
 
 namespace httplib {
-class Client;
+class ClientImpl;
 }
 
 namespace eagerpipe {
@@ -34,7 +34,7 @@ class EtcdClient {
  private:
   EtcdConfig config_;
   size_t member_index_ = 0;
-  std::unique_ptr<httplib::Client> client_;
+  std::unique_ptr<httplib::ClientImpl> client_;
 };
 
 }  // namespace eagerpipe

@@ -2,17 +2,18 @@
 
 #include <algorithm>
 
+#include "base/load_control.h"
+
 namespace eagerpipe {
 namespace {
 
-constexpr size_t kToleranceDivisor = 25;
 /// In copies. It keeps backups among neighbors also where a shard has few partitions.
 constexpr int kMinDistantCost = 3;
 
 }  // namespace
 
 Layout::Layout(const RoleView& view, const std::vector<PartitionInfo>& partitions)
-    : view_(view), usages_(view.nodes.size()) {
+    : view_(view), usages_(view.nodes.size()), full_load_(static_cast<double>(partitions.size()) / view.sum_weights()) {
   for (size_t node = 0; node < view.nodes.size(); ++node) {
     for (size_t index = 0; view.is_eligible(node) && index < view.nodes[node].shards.size(); ++index) {
       eligible_shards_.push_back({static_cast<NodeId>(node), static_cast<uint16_t>(index)});
@@ -23,10 +24,8 @@ Layout::Layout(const RoleView& view, const std::vector<PartitionInfo>& partition
   for (size_t index = 0; index < eligible_shards_.size(); ++index) {
     find_or_add_usage(eligible_shards_[index]).ring_index = index;
   }
-  const size_t mean_copy_count = 2 * partitions.size() / std::max<size_t>(eligible_shards_.size(), 1);
-  tolerance_ = std::max<int>(1, mean_copy_count / kToleranceDivisor);
-  for (const PartitionInfo& partition : partitions) {
-    add(partition);
+  for (size_t id = 0; id < partitions.size(); ++id) {
+    add(partitions[id], view.load->get_expected(id));
   }
 }
 
@@ -36,20 +35,23 @@ Layout::Usage& Layout::find_or_add_usage(ShardId shard) {
   return usages[shard.index];
 }
 
-void Layout::count(const PartitionInfo& partition, int step) {
+void Layout::count(const PartitionInfo& partition, double load, int step) {
   if (partition.holders.empty()) {
     return;
   }
   const ShardId backup = partition.holders.back().shard;
   Usage& primary = find_or_add_usage(partition.holders.front().shard);
-  primary.primary_count += step;
+  primary.loads[kTransmit] += step * load;
+  primary.loads[kReceive] += step * load;
   primary.copy_count += step;
   if (partition.holders.size() > 1) {
     primary.follower_counts[backup] += step;
     if (primary.follower_counts[backup] == 0) {
       primary.follower_counts.erase(backup);
     }
-    find_or_add_usage(backup).copy_count += step;
+    Usage& usage = find_or_add_usage(backup);
+    usage.loads[kReceive] += step * load;
+    usage.copy_count += step;
   }
 }
 
@@ -65,22 +67,26 @@ bool Layout::has_room(ShardId source, ShardId target) const {
 
 std::optional<ShardId> Layout::choose_primary() const {
   const auto shard =
-      std::ranges::min_element(eligible_shards_, {}, [this](ShardId id) { return get_usage(id).primary_count; });
+      std::ranges::min_element(eligible_shards_, {}, [this](ShardId id) { return get_level(id, kTransmit); });
   return shard == eligible_shards_.end() ? std::nullopt : std::optional(*shard);
 }
 
-std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders) const {
+std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders, double load,
+                                             absl::FunctionRef<bool(ShardId)> is_allowed) const {
   const ShardId primary = holders.front().shard;
   const auto& follower_counts = get_usage(primary).follower_counts;
   int max_shared_count = 0;
   for (const auto& [follower, count] : follower_counts) {
     max_shared_count = std::max(max_shared_count, count);
   }
-  const int distant_cost = 2 * max_shared_count + tolerance_ + kMinDistantCost;
+  const int tolerance = std::max(1, static_cast<int>(kLoadControl.imbalance_tolerance * get_full_load(kReceive)));
+  const int distant_cost = 2 * max_shared_count + tolerance + kMinDistantCost;
   std::optional<ShardId> best;
-  std::tuple<bool, int, size_t> best_cost;
+  std::tuple<PairState, bool, double, size_t> best_cost;
   for (const ShardId shard : eligible_shards_) {
-    if (std::ranges::any_of(holders, [shard](const Holder& holder) { return holder.shard.node == shard.node; })) {
+    const PairState pair_state = view_.get_pair_state(primary.node, shard.node);
+    if (pair_state == PairState::kStalled || !is_allowed(shard) ||
+        std::ranges::any_of(holders, [shard](const Holder& holder) { return holder.shard.node == shard.node; })) {
       continue;
     }
     const auto follower = follower_counts.find(shard);
@@ -88,8 +94,8 @@ std::optional<ShardId> Layout::choose_backup(std::span<const Holder> holders) co
     // Followers take equal parts, because each inherits its part when the primary fails.
     const size_t distance = get_distance(primary, shard);
     const int spread_cost = distance <= kFollowerDistance ? 2 * shared_count : distant_cost - (shared_count > 0);
-    const std::tuple cost(view_.is_same_zone(primary.node, shard.node), get_usage(shard).copy_count + spread_cost,
-                          distance);
+    const std::tuple cost(pair_state, view_.is_same_zone(primary.node, shard.node),
+                          (get_usage(shard).loads[kReceive] + load) / view_.get_weight(shard) + spread_cost, distance);
     if (!best || cost < best_cost) {
       best = shard;
       best_cost = cost;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "controller/role_view.h"
 
@@ -17,7 +19,10 @@ inline bool is_moving(const PartitionInfo& partition) {
   return partition.holders.size() == 3;
 }
 
-/// Counts one role's partitions per shard, as they will be when the moves in progress have ended, and chooses shards.
+/// A shard transmits the bytes of its primaries twice, and receives and writes those of all its copies.
+enum Direction : uint8_t { kTransmit, kReceive };
+
+/// Sums one role's partitions per shard, as they will be when the moves in progress have ended, and chooses shards.
 class Layout {
  public:
   /// A shard replicates to this many neighbors on each side. More would spread a failure further, but each link costs
@@ -25,7 +30,8 @@ class Layout {
   static constexpr size_t kFollowerDistance = 4;
 
   struct Usage {
-    int primary_count = 0;
+    /// By Direction, in the unit of RoleLoad.
+    std::array<double, 2> loads{};
     int copy_count = 0;
     /// Into get_eligible_shards(), if the shard is eligible.
     size_t ring_index = 0;
@@ -35,15 +41,22 @@ class Layout {
 
   Layout(const RoleView& view, const std::vector<PartitionInfo>& partitions);
 
-  void add(const PartitionInfo& partition) { count(partition, 1); }
-  void remove(const PartitionInfo& partition) { count(partition, -1); }
+  void add(const PartitionInfo& partition, double load) { count(partition, load, 1); }
+  void remove(const PartitionInfo& partition, double load) { count(partition, load, -1); }
 
   /// The shards that may get more partitions. They form a ring, in which neighbors are on different nodes where
   /// possible. A partition that stays among neighbors keeps its peers in the other roles, so it needs no new links.
   const std::vector<ShardId>& get_eligible_shards() const { return eligible_shards_; }
   const Usage& get_usage(ShardId shard) const { return usages_[shard.node][shard.index]; }
-  /// Differences in `copy_count` up to this are not worth a move.
-  int get_tolerance() const { return tolerance_; }
+  /// The share of a shard with weight 1.
+  double get_full_load(Direction direction) const { return direction == kReceive ? 2 * full_load_ : full_load_; }
+  /// A level is a load in multiples of the shard's share.
+  double compute_level(ShardId shard, Direction direction, double load) const {
+    return load / view_.get_weight(shard) / get_full_load(direction);
+  }
+  double get_level(ShardId shard, Direction direction) const {
+    return compute_level(shard, direction, get_usage(shard).loads[direction]);
+  }
   /// The number of steps between two shards along the ring.
   size_t get_distance(ShardId first, ShardId second) const;
 
@@ -52,17 +65,19 @@ class Layout {
 
   std::optional<ShardId> choose_primary() const;
   /// Returns a lightly used shard on a node that is not among `holders`: in another zone than the first holder if
-  /// possible, and its neighbor or follower unless another shard has far fewer copies.
-  std::optional<ShardId> choose_backup(std::span<const Holder> holders) const;
+  /// possible, and its neighbor or follower unless another shard has far less load.
+  std::optional<ShardId> choose_backup(
+      std::span<const Holder> holders, double load,
+      absl::FunctionRef<bool(ShardId)> is_allowed = [](ShardId /*shard*/) { return true; }) const;
 
  private:
-  void count(const PartitionInfo& partition, int step);
+  void count(const PartitionInfo& partition, double load, int step);
   Usage& find_or_add_usage(ShardId shard);
 
   const RoleView& view_;
   std::vector<ShardId> eligible_shards_;
   std::vector<std::vector<Usage>> usages_;
-  int tolerance_ = 1;
+  double full_load_;
 };
 
 }  // namespace eagerpipe

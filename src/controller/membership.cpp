@@ -11,8 +11,9 @@
 namespace eagerpipe {
 namespace {
 
-/// Nodes that fail together pass kFailureTimeout up to a heartbeat interval apart, but all have passed this by then.
+/// A node that was heard within this time was reachable when its link closed.
 constexpr Duration kSuspicionTimeout = Membership::kFailureTimeout / 2;
+/// Nodes that fail together time out up to a heartbeat interval apart, but all have passed this by then.
 constexpr Duration kLateHeartbeatSilence = 2 * kHeartbeatInterval;
 /// After this long, the silence of most nodes is believed.
 constexpr Duration kMassFailureTimeout = 30s;
@@ -98,9 +99,10 @@ class Membership::Session : public LinkHandler {
       if (auto result = decode<StageValidationResult>(body); result.id == validation_id_) {
         member_->validation = std::move(result);
       }
-    } else if (type == ProbeResult::kType) {
-      if (auto result = decode<ProbeResult>(body); result.id == member_->probe_id) {
-        member_->probe_errors.push_back(std::move(result.error));
+    } else if (type == ProbeAnswer::kType) {
+      auto answer = decode<ProbeAnswer>(body);
+      if (const PendingProbe probe = owner_.probes_[answer.id].lock()) {
+        *probe = std::move(answer.result);
       }
     } else if (type != Heartbeat::kType && type != kMapUpdateType) {
       LinkHandler::on_message(type, body);
@@ -133,9 +135,9 @@ class Membership::Session : public LinkHandler {
     map_version_ = std::max(map_version_, heartbeat.map_version);
     const bool confirms_first_map = is_first_map_in_flight() && heartbeat.map_version > 0;
     member_->heartbeat = std::move(heartbeat);
-    if (owner_.get_silence(member_->node) >= kLateHeartbeatSilence) {
-      member_->late_time = owner_.observed_time_;
-    }
+    Duration& peak_delay = member_->peak_heartbeat_delay;
+    peak_delay -= peak_delay / (kLoadControl.min_holder_exclusion / kHeartbeatInterval);
+    peak_delay = std::clamp(owner_.get_heartbeat_delay(*member_), peak_delay, kFailureTimeout);
     member_->last_heard_time = owner_.observed_time_;
     if (owner_.is_leader_) {
       link_->send_message(kLeaderIsAliveType, {});
@@ -192,6 +194,10 @@ Membership::~Membership() = default;
 void Membership::advance_time() {
   observed_time_ += std::min(loop_.get_time() - last_tick_time_, 2 * kTickInterval);
   last_tick_time_ = loop_.get_time();
+  const size_t late_count = std::ranges::count_if(members_, [this](const auto& entry) {
+    return entry.second.session != nullptr && observed_time_ - entry.second.last_heard_time >= kLateHeartbeatSilence;
+  });
+  are_most_nodes_late_ = 2 * late_count > sessions_.size();
   send_first_maps();
 }
 
@@ -258,15 +264,26 @@ bool Membership::is_mass_failure(const std::string& role, const ClusterMap& map)
   for (const NodeInfo& node : map.nodes) {
     if (node.role == role && node.is_running()) {
       ++running_count;
-      suspect_count += get_silence(node) > kSuspicionTimeout ? 1 : 0;
+      suspect_count += get_silence(node) >= kLateHeartbeatSilence ? 1 : 0;
     }
   }
   return suspect_count > 1 && 2 * suspect_count > running_count;
 }
 
-bool Membership::is_intermittent(const Member& member) const {
-  return get_silence(member.node) >= kLateHeartbeatSilence ||
-         (member.late_time && observed_time_ - *member.late_time < kFailureTimeout);
+/// Observed time advances in ticks, so one tick is no delay.
+Duration Membership::get_heartbeat_delay(const Member& member) const {
+  return std::max<Duration>(observed_time_ - member.last_heard_time - kHeartbeatInterval - kTickInterval, 0s);
+}
+
+/// Streams wait for the controllers only if a holder or the leader fails, so a stage node gains nothing from a short
+/// timeout.
+Duration Membership::get_failure_timeout(const Member* member) const {
+  if (member == nullptr || are_most_nodes_late_ ||
+      (member->heartbeat.reports.empty() && member->node.role != kControllerRole)) {
+    return kFailureTimeout;
+  }
+  const double peak_silence_s = to_seconds(kHeartbeatInterval + member->peak_heartbeat_delay);
+  return std::min(from_seconds(kLoadControl.outlier_factor * peak_silence_s) + kTickInterval, kFailureTimeout);
 }
 
 bool Membership::is_isolated() const {
@@ -280,7 +297,8 @@ bool Membership::is_isolated() const {
 std::vector<uint64_t> Membership::list_failed_controllers() const {
   std::vector<uint64_t> incarnations;
   for (const auto& [name, member] : members_) {
-    if (member.node.role == kControllerRole && (member.has_exited || get_silence(member.node) > kFailureTimeout)) {
+    if (member.node.role == kControllerRole &&
+        (member.has_exited || get_silence(member.node) > get_failure_timeout(&member))) {
       incarnations.push_back(member.node.incarnation);
     }
   }
@@ -292,7 +310,7 @@ bool Membership::update_node_state(NodeInfo& node, const ClusterMap& map) const 
   const Member* member = entry == members_.end() ? nullptr : &entry->second;
   const bool has_exited = member != nullptr && member->has_exited;
   const Duration silence = get_silence(node);
-  if (has_exited || silence > kFailureTimeout) {
+  if (has_exited || silence > get_failure_timeout(member)) {
     if (!node.is_running() || (!has_exited && silence < kMassFailureTimeout && is_mass_failure(node.role, map))) {
       return false;
     }
@@ -340,15 +358,15 @@ bool Membership::update_nodes(ClusterMap& map) const {
   return is_changed || !joining_nodes.empty();
 }
 
-void Membership::start_probe(const NodeInfo& node, const ProbeRequest& request) {
-  if (const auto entry = members_.find(node.name); entry != members_.end()) {
-    Member& member = entry->second;
-    member.probe_errors.clear();
-    ++member.probe_id;
-    if (member.session != nullptr && member.session->is_connected()) {
-      member.session->send({member.probe_id, request});
-    }
+PendingProbe Membership::start_probe(const NodeInfo& node, uint16_t shard_index, ProbeRequest request) {
+  std::erase_if(probes_, [](const auto& entry) { return entry.second.expired(); });
+  auto probe = std::make_shared<std::optional<ProbeResult>>();
+  if (const Member* member = find_member(node);
+      member != nullptr && member->session != nullptr && member->session->is_connected()) {
+    probes_[++next_probe_id_] = probe;
+    member->session->send({next_probe_id_, shard_index, std::move(request)});
   }
+  return probe;
 }
 
 void Membership::request_validation(const NodeInfo& node, uint64_t id, ByteView request) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "controller/control_messages.h"
+#include "controller/exclusion.h"
 #include "routing/map_transfer.h"
 #include "routing/map_view.h"
 #include "transport/transport.h"
@@ -20,7 +21,8 @@ namespace eagerpipe {
 class Membership {
  public:
   static constexpr Duration kTickInterval = 50ms;
-  static constexpr Duration kFailureTimeout = 1500ms;
+  /// The upper bound of get_failure_timeout.
+  static constexpr Duration kFailureTimeout = kLoadControl.holder_stall_delay;
   /// If no node has joined for this long, probably all that run have.
   static constexpr Duration kSettlingTime = 3s;
 
@@ -30,9 +32,6 @@ class Membership {
   struct Member {
     NodeInfo node;
     Heartbeat heartbeat;
-    /// Of the latest probe: ProbeResult::error of each shard that has answered.
-    std::vector<std::string> probe_errors;
-    uint32_t probe_id = 0;
     /// The latest answer to request_validation.
     StageValidationResult validation;
     /// Its answer to the latest query_map_versions.
@@ -40,8 +39,8 @@ class Membership {
     /// Of its latest MapSaved.
     uint64_t saved_map_version = 0;
     Duration last_heard_time{};
-    /// When the last heartbeat that was late arrived.
-    std::optional<Duration> late_time;
+    /// The decaying maximum of its heartbeats' delays. It starts high, because a process that starts is busy.
+    Duration peak_heartbeat_delay = kHeartbeatInterval * 2;
     /// Its link closed and a new connection failed, so the process is gone.
     bool has_exited = false;
     /// Null without a link.
@@ -61,8 +60,8 @@ class Membership {
   bool update_nodes(ClusterMap& map) const;
   /// Null unless this incarnation of `node` has connected.
   const Member* find_member(const NodeInfo& node) const;
-  /// A heartbeat is late, or recently was.
-  bool is_intermittent(const Member& member) const;
+  /// For how long the next heartbeat has been overdue.
+  Duration get_heartbeat_delay(const Member& member) const;
   /// Most nodes went silent together, so probably this controller is cut off.
   bool is_isolated() const;
   /// Their incarnations.
@@ -71,8 +70,8 @@ class Membership {
   /// Time since a name was last heard of for the first time.
   Duration get_time_since_join() const { return observed_time_ - last_join_time_; }
 
-  /// The answers replace Member::probe_errors. None comes without a link.
-  void start_probe(const NodeInfo& node, const ProbeRequest& request);
+  /// No answer comes without a link.
+  PendingProbe start_probe(const NodeInfo& node, uint16_t shard_index, ProbeRequest request);
   /// Sends `request`, an encoded ValidateStage with that `id`, unless the node has no link or got it on this link.
   void request_validation(const NodeInfo& node, uint64_t id, ByteView request);
   /// Starts to send `map` to the nodes as their leader, or stops if it is null.
@@ -92,6 +91,7 @@ class Membership {
   /// To the nodes that have no map.
   void send_first_maps();
   Duration get_silence(const NodeInfo& node) const;
+  Duration get_failure_timeout(const Member* member) const;
   bool update_node_state(NodeInfo& node, const ClusterMap& map) const;
   bool is_mass_failure(const std::string& role, const ClusterMap& map) const;
 
@@ -105,6 +105,10 @@ class Membership {
   Duration last_join_time_{};
   std::map<std::string, Member> members_;
   std::list<Session> sessions_;
+  std::map<uint32_t, PendingProbe::weak_type> probes_;
+  uint32_t next_probe_id_ = 0;
+  /// As of the last tick.
+  bool are_most_nodes_late_ = false;
   bool is_leader_ = false;
   MapSender sender_{kNodeAudience};
   std::shared_ptr<const ClusterMap> fetched_map_;

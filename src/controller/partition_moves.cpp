@@ -1,182 +1,286 @@
 #include "controller/partition_moves.h"
 
 #include <algorithm>
+#include <numeric>
+#include <set>
 
-#include "base/hash.h"
-#include "controller/layout.h"
+#include "base/load_control.h"
 
 namespace eagerpipe {
 namespace {
 
-/// A shard takes part in this fraction of a fair share of moves per round, and in more while a node drains.
-constexpr int kRoundsPerShare = 32;
-constexpr int kMinMovesPerRound = 2;
-constexpr int kDrainSpeedup = 4;
-/// Bounds the time of a round in a large cluster whose zones do not allow a balance.
-constexpr int kMaxFailedSearchCount = 256;
+/// A move costs an epoch and the streams' reconnections whatever its load is, so it counts as at least this much of a
+/// mean partition, and one with less does not repay that cost.
+constexpr double kMinMoveLoad = 0.5;
 
-/// Counts are balanced only towards shards that stay below this multiple of the mean bytes. Otherwise they would undo
-/// the moves for bytes whenever noise lowers a rate.
-constexpr double kMaxFillRatio = 0.95;
-
-class CountBalancer {
- public:
-  CountBalancer(const RoleView& view, const RoleLoad& load, const std::vector<PartitionInfo>& partitions)
-      : view_(view), layout_(view, partitions), rates_(view, load, partitions) {
-    const auto& shards = layout_.get_eligible_shards();
-    mean_copy_count_ = 2 * partitions.size() / std::max<size_t>(shards.size(), 1);
-    move_limit_ = std::max(kMinMovesPerRound, mean_copy_count_ / kRoundsPerShare);
-    for (const ShardId shard : shards) {
-      if (layout_.get_usage(shard).copy_count < min_copy_count_) {
-        min_copy_count_ = layout_.get_usage(shard).copy_count;
-        emptiest_shard_ = shard;
-      }
-    }
-    for (const PartitionInfo& partition : partitions) {
-      for (size_t index = 1; index < partition.holders.size(); ++index) {
-        if (partition.holders[index].state == HolderState::kBackfilling || is_moving(partition)) {
-          ++move_counts_[partition.holders[index].shard];
-        }
-      }
+bool has_several_zones(const RoleView& view) {
+  std::set<std::string_view> zones;
+  for (size_t node = 0; node < view.nodes.size(); ++node) {
+    if (view.is_eligible(node)) {
+      zones.insert(view.nodes[node].zone);
     }
   }
-
-  /// Lower goes first. A shard that lacks copies takes them from its neighbors, so that they need few new links.
-  size_t get_rank(const PartitionInfo& partition) const {
-    const ShardId primary = partition.holders[0].shard;
-    const ShardId backup = partition.holders[1].shard;
-    const bool must_move = !view_.is_eligible(primary.node) || !view_.is_eligible(backup.node) ||
-                           view_.is_same_zone(primary.node, backup.node);
-    const bool has_deficit = min_copy_count_ < mean_copy_count_ - layout_.get_tolerance();
-    if (!has_deficit || must_move) {
-      return 0;
-    }
-    // A search for a partition that the emptiest node already holds would fail.
-    return primary.node == emptiest_shard_.node ? SIZE_MAX : layout_.get_distance(primary, emptiest_shard_);
-  }
-
-  bool balance(PartitionInfo& partition, double rate, bool is_heavy) {
-    const bool is_primary_draining = !view_.is_eligible(partition.holders[0].shard.node);
-    const bool is_backup_draining = !view_.is_eligible(partition.holders[1].shard.node);
-    if (is_backup_draining) {
-      return try_move(partition, rate, kDrainSpeedup * move_limit_, [](ShardId /*target*/) { return true; });
-    }
-    if (is_primary_draining) {
-      return try_swap(partition, rate, kDrainSpeedup * move_limit_);
-    }
-    const ShardId primary = partition.holders[0].shard;
-    const ShardId backup = partition.holders[1].shard;
-    const int primary_excess = layout_.get_usage(primary).primary_count - layout_.get_usage(backup).primary_count;
-    if (!is_heavy && primary_excess > std::max(1, layout_.get_tolerance() / 2) &&
-        can_take(rates_.transmit, backup, rate) && try_swap(partition, rate, move_limit_)) {
-      return true;
-    }
-    const bool shares_zone = view_.is_same_zone(primary.node, backup.node);
-    const int backup_count = layout_.get_usage(backup).copy_count;
-    const int max_target_count = backup_count - layout_.get_tolerance() - 1;
-    if (!shares_zone && (is_heavy || min_copy_count_ > max_target_count || backup_count < mean_copy_count_)) {
-      return false;
-    }
-    return try_move(partition, rate, move_limit_, [&](ShardId target) {
-      if (!layout_.has_room(backup, target)) {
-        return false;
-      }
-      const bool would_share_zone = view_.is_same_zone(primary.node, target.node);
-      return would_share_zone != shares_zone ? shares_zone
-                                             : !is_heavy && layout_.get_usage(target).copy_count <= max_target_count &&
-                                                   can_take(rates_.receive, target, rate);
-    });
-  }
-
- private:
-  static bool can_take(ShardRates::Direction& direction, ShardId shard, double rate) {
-    return rate == 0 || direction.bytes_per_s[shard] + rate <= kMaxFillRatio * direction.mean_bytes_per_s;
-  }
-
-  bool try_swap(PartitionInfo& partition, double rate, int limit) {
-    if (swap_counts_[partition.holders[0].shard] >= limit || swap_counts_[partition.holders[1].shard] >= limit) {
-      return false;
-    }
-    ++swap_counts_[partition.holders[0].shard];
-    ++swap_counts_[partition.holders[1].shard];
-    rates_.transmit.shift(partition.holders[0].shard, partition.holders[1].shard, rate);
-    layout_.remove(partition);
-    swap_holders(partition);
-    layout_.add(partition);
-    return true;
-  }
-
-  template <class Predicate>
-  bool try_move(PartitionInfo& partition, double rate, int limit, Predicate is_improvement) {
-    const ShardId source = partition.holders[1].shard;
-    if (move_counts_[source] >= limit || failed_search_count_ >= kMaxFailedSearchCount) {
-      return false;
-    }
-    const std::optional<ShardId> target = layout_.choose_backup(partition.holders);
-    if (!target || move_counts_[*target] >= limit || !is_improvement(*target)) {
-      ++failed_search_count_;
-      return false;
-    }
-    ++move_counts_[source];
-    ++move_counts_[*target];
-    rates_.receive.shift(source, *target, rate);
-    layout_.remove(partition);
-    start_backup_move(view_, partition, *target);
-    layout_.add(partition);
-    return true;
-  }
-
-  const RoleView& view_;
-  Layout layout_;
-  ShardRates rates_;
-  int move_limit_ = 0;
-  int mean_copy_count_ = 0;
-  int min_copy_count_ = INT32_MAX;
-  ShardId emptiest_shard_;
-  int failed_search_count_ = 0;
-  absl::flat_hash_map<ShardId, int> move_counts_;
-  absl::flat_hash_map<ShardId, int> swap_counts_;
-};
+  return zones.size() > 1;
+}
 
 }  // namespace
-
-bool is_stable(const RoleView& view, const PartitionInfo& partition) {
-  return partition.state == PartitionState::kActive && !is_moving(partition) &&
-         std::ranges::all_of(partition.holders, [&](const Holder& holder) {
-           return holder.state == HolderState::kComplete && view.is_healthy(holder);
-         });
-}
-
-void swap_holders(PartitionInfo& partition) {
-  std::swap(partition.holders[0], partition.holders[1]);
-  ++partition.epoch;
-}
 
 void start_backup_move(const RoleView& view, PartitionInfo& partition, ShardId target) {
   partition.holders.push_back(view.make_holder(target, HolderState::kBackfilling));
   ++partition.epoch;
 }
 
-bool balance_partition_counts(const RoleView& view, const RoleLoad& load, std::vector<PartitionInfo>& partitions) {
-  CountBalancer balancer(view, load, partitions);
-  // Start at another partition after each change, so that the search limit does not always hide the same ones.
-  uint64_t epoch_sum = 0;
-  for (const PartitionInfo& partition : partitions) {
-    epoch_sum += partition.epoch;
-  }
-  const size_t first_id = mix_bits(epoch_sum) % partitions.size();
-  std::vector<std::pair<size_t, PartitionId>> ranked_ids;
-  for (size_t offset = 0; offset < partitions.size(); ++offset) {
-    if (const size_t id = (first_id + offset) % partitions.size(); is_stable(view, partitions[id])) {
-      ranked_ids.emplace_back(balancer.get_rank(partitions[id]), id);
+MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& partitions)
+    : view_(view), partitions_(partitions), layout_(view, partitions) {
+  std::vector<PartitionId> ids(partitions.size());
+  std::iota(ids.begin(), ids.end(), 0);
+  std::ranges::stable_sort(ids, std::greater{}, [this](PartitionId id) { return get_load(id); });
+  for (const PartitionId id : ids) {
+    const Holders& holders = partitions[id].holders;
+    Shard& primary = shards_[holders.front().shard];
+    Shard& backup = shards_[holders.back().shard];
+    for (double* max_load :
+         {&primary.max_loads[kTransmit], &primary.max_loads[kReceive], &backup.max_loads[kReceive]}) {
+      *max_load = std::max(*max_load, get_load(id));
+    }
+    if (is_heavy(id)) {
+      primary.heavy_loads[kTransmit] += get_load(id);
+      primary.heavy_loads[kReceive] += get_load(id);
+      backup.heavy_loads[kReceive] += get_load(id);
+    }
+    if (is_stable(id)) {
+      primary.partitions[kTransmit].push_back(id);
+      backup.partitions[kReceive].push_back(id);
+    } else if (partitions[id].state == PartitionState::kActive) {
+      for (const Holder& holder : holders) {
+        Shard& shard = shards_[holder.shard];
+        shard.moved_loads[kReceive] += &shard == &primary ? 0 : std::max(get_load(id), kMinMoveLoad);
+        shard.is_moving = true;
+        shard.is_moving_heavy_partition |= is_heavy(id);
+      }
     }
   }
-  std::ranges::stable_sort(ranked_ids, {}, [](const auto& entry) { return entry.first; });
-  bool is_changed = false;
-  for (const auto& [rank, id] : ranked_ids) {
-    is_changed |= balancer.balance(partitions[id], load.bytes_per_s[id], load.is_heavy(id));
+}
+
+double MovePlanner::compute_reachable_level(Direction direction) {
+  const auto get_min_level = [&](ShardId shard) {
+    return layout_.compute_level(shard, direction, shards_[shard].max_loads[direction]);
+  };
+  std::vector<ShardId> shards = layout_.get_eligible_shards();
+  std::ranges::stable_sort(shards, std::greater{}, get_min_level);
+  double level = 1;
+  double weight_sum = view_.sum_weights();
+  for (size_t index = 0; index + 1 < shards.size() && get_min_level(shards[index]) > level; ++index) {
+    weight_sum -= view_.get_weight(shards[index]);
+    level -= (get_min_level(shards[index]) - level) * view_.get_weight(shards[index]) / weight_sum;
   }
-  return is_changed;
+  return level;
+}
+
+bool MovePlanner::is_heavy(PartitionId id) const {
+  return get_load(id) > kLoadControl.urgent_move_budget * layout_.get_full_load(kTransmit);
+}
+
+bool MovePlanner::is_stable(PartitionId id) const {
+  const PartitionInfo& partition = partitions_[id];
+  return partition.state == PartitionState::kActive && partition.holders.size() == 2 &&
+         std::ranges::all_of(partition.holders,
+                             [this](const Holder& holder) { return is_complete(holder) && view_.is_healthy(holder); });
+}
+
+/// A swap copies nothing, so it always has the larger budget. The smaller budget admits at least two partitions.
+bool MovePlanner::has_budget(ShardId shard, Direction direction, bool is_urgent) {
+  const double share = is_urgent || direction == kTransmit ? kLoadControl.urgent_move_budget : kLoadControl.move_budget;
+  return shards_[shard].moved_loads[direction] <
+         std::max(share * layout_.get_full_load(direction), 2 * share / kLoadControl.move_budget);
+}
+
+bool MovePlanner::may_take_load(ShardId shard, Direction direction, bool is_urgent) {
+  return view_.is_eligible(shard.node) && !view_.congested_shards.contains(shard) &&
+         has_budget(shard, direction, is_urgent);
+}
+
+bool MovePlanner::may_become_backup(PartitionId id, ShardId target, bool is_urgent) {
+  const ShardId primary = partitions_[id].holders[0].shard;
+  const ShardId backup = partitions_[id].holders[1].shard;
+  return target.node != primary.node && target.node != backup.node && may_take_load(target, kReceive, is_urgent) &&
+         view_.get_pair_state(primary.node, target.node) == PairState::kHealthy && layout_.has_room(backup, target) &&
+         (!view_.is_same_zone(primary.node, target.node) || view_.is_same_zone(primary.node, backup.node));
+}
+
+/// A more distant holder would need new links to its peers in every role.
+bool MovePlanner::is_near(ShardId primary, ShardId target) const {
+  const auto& followers = layout_.get_usage(primary).follower_counts;
+  const size_t max_distance = Layout::kFollowerDistance * (followers.size() < 2 * Layout::kFollowerDistance ? 2 : 1);
+  return layout_.get_distance(primary, target) <= max_distance || followers.contains(target);
+}
+
+/// The margin keeps an error in the partition's load from moving it back. No such move undoes a separation of heavy
+/// partitions.
+bool MovePlanner::lowers_maximum(PartitionId id, Direction direction, ShardId source, ShardId target) {
+  const double increase = layout_.compute_level(target, direction, get_load(id));
+  const double margin = std::min(increase, kLoadControl.imbalance_tolerance);
+  return get_load(id) >= kMinMoveLoad * view_.get_weight(source) &&
+         layout_.get_level(target, direction) + increase + margin < layout_.get_level(source, direction) &&
+         (!is_heavy(id) ||
+          layout_.compute_level(target, direction, shards_[target].heavy_loads[direction]) + increase <= 1 ||
+          separates_heavy_partitions(id, direction, source, target));
+}
+
+bool MovePlanner::separates_heavy_partitions(PartitionId id, Direction direction, ShardId source, ShardId target) {
+  return layout_.compute_level(target, direction, shards_[target].heavy_loads[direction] + get_load(id)) +
+             kLoadControl.imbalance_tolerance <
+         layout_.compute_level(source, direction, shards_[source].heavy_loads[direction]);
+}
+
+void MovePlanner::move_misplaced_partitions() {
+  const bool separates_zones = has_several_zones(view_);
+  for (size_t id = 0; id < partitions_.size(); ++id) {
+    if (!is_stable(id)) {
+      continue;
+    }
+    const ShardId primary = partitions_[id].holders[0].shard;
+    const ShardId backup = partitions_[id].holders[1].shard;
+    const bool is_draining = !view_.is_eligible(backup.node);
+    const bool is_urgent = is_draining || view_.get_pair_state(primary.node, backup.node) != PairState::kHealthy;
+    if (!is_draining && !view_.is_eligible(primary.node)) {
+      if (has_budget(primary, kTransmit, true) || has_budget(backup, kTransmit, true)) {
+        swap_holders(id);
+      }
+    } else if ((is_urgent || (separates_zones && view_.is_same_zone(primary.node, backup.node))) &&
+               has_budget(backup, kReceive, is_urgent)) {
+      const auto target = layout_.choose_backup(partitions_[id].holders, get_load(id), [&](ShardId shard) {
+        return is_draining ? has_budget(shard, kReceive, true)
+                           : (is_urgent || !view_.is_same_zone(primary.node, shard.node)) &&
+                                 may_become_backup(id, shard, is_urgent);
+      });
+      if (target) {
+        move_backup(id, *target);
+      }
+    }
+  }
+}
+
+/// The target may exceed `level` afterwards, until it has shed light partitions in its turn.
+void MovePlanner::separate_heavy_partitions(ShardId source, Direction direction, double level) {
+  const Shard& state = shards_[source];
+  for (const PartitionId id : state.partitions[direction]) {
+    if (!is_heavy(id) || state.is_moving_heavy_partition ||
+        layout_.compute_level(source, direction, state.heavy_loads[direction]) <= level) {
+      return;
+    }
+    if (!is_stable(id)) {
+      continue;
+    }
+    const ShardId primary = partitions_[id].holders[0].shard;
+    const ShardId backup = partitions_[id].holders[1].shard;
+    if (direction == kTransmit && separates_heavy_partitions(id, direction, source, backup)) {
+      if (may_take_load(backup, direction, true)) {
+        swap_holders(id);
+      }
+      continue;
+    }
+    // For kTransmit, a later round swaps with the new backup.
+    std::optional<std::pair<double, ShardId>> best;
+    for (const ShardId shard : layout_.get_eligible_shards()) {
+      if (is_near(primary, shard) && !shards_[shard].is_moving_heavy_partition && may_become_backup(id, shard, true) &&
+          separates_heavy_partitions(id, direction, source, shard)) {
+        const std::pair candidate(
+            layout_.compute_level(shard, kReceive, shards_[shard].heavy_loads[kReceive] + get_load(id)), shard);
+        best = std::min(best.value_or(candidate), candidate);
+      }
+    }
+    if (best) {
+      move_backup(id, best->second);
+    }
+  }
+}
+
+void MovePlanner::shed_load(ShardId source, Direction direction, double level) {
+  separate_heavy_partitions(source, direction, std::max(level, 1.0));
+  const bool is_urgent = view_.congested_shards.contains(source);
+  std::vector<PartitionId> ids = shards_[source].partitions[direction];
+  if (view_.get_weight(source) == 1 && !is_urgent) {
+    // A heavy partition would only pass most of the excess on, and gains nothing from leaving a healthy shard.
+    std::ranges::stable_partition(ids, [this](PartitionId id) { return !is_heavy(id); });
+  }
+  for (const PartitionId id : ids) {
+    if (layout_.get_level(source, direction) <= level || !has_budget(source, direction, is_urgent)) {
+      return;
+    }
+    if (!is_stable(id)) {
+      continue;
+    }
+    const ShardId primary = partitions_[id].holders[0].shard;
+    const ShardId backup = partitions_[id].holders[1].shard;
+    if (direction == kTransmit) {
+      if (may_take_load(backup, direction, is_urgent) && lowers_maximum(id, direction, source, backup)) {
+        swap_holders(id);
+      }
+    } else if (const auto target = layout_.choose_backup(partitions_[id].holders, get_load(id), [&](ShardId shard) {
+                 return is_near(primary, shard) && lowers_maximum(id, direction, source, shard) &&
+                        may_become_backup(id, shard, false);
+               })) {
+      move_backup(id, *target);
+    }
+  }
+}
+
+void MovePlanner::attract_load(ShardId target, Direction direction, double level) {
+  // A primary can swap only with its backup. A copy comes from the nearest primaries, so that it needs few new links.
+  std::vector<PartitionId> ids =
+      direction == kTransmit ? shards_[target].partitions[kReceive] : std::vector<PartitionId>();
+  for (const ShardId shard : layout_.get_eligible_shards()) {
+    if (direction == kReceive && is_near(shard, target)) {
+      std::ranges::copy(shards_[shard].partitions[kTransmit], std::back_inserter(ids));
+    }
+  }
+  const auto get_source = [&](PartitionId id) { return partitions_[id].holders[direction == kTransmit ? 0 : 1].shard; };
+  while (layout_.get_level(target, direction) < level && may_take_load(target, direction, false)) {
+    std::erase_if(ids, [&](PartitionId id) {
+      return !is_stable(id) || !lowers_maximum(id, direction, get_source(id), target) ||
+             !has_budget(get_source(id), direction, false) ||
+             (direction == kReceive && !may_become_backup(id, target, false));
+    });
+    if (ids.empty()) {
+      return;
+    }
+    const PartitionId id = std::ranges::max(ids, {}, [&](PartitionId candidate) {
+      return std::pair(!is_heavy(candidate), layout_.get_level(get_source(candidate), direction));
+    });
+    direction == kTransmit ? swap_holders(id) : move_backup(id, target);
+  }
+}
+
+void MovePlanner::swap_holders(PartitionId id) {
+  PartitionInfo& partition = partitions_[id];
+  record_move(id, kTransmit, partition.holders[0].shard, partition.holders[1].shard);
+  layout_.remove(partition, get_load(id));
+  std::swap(partition.holders[0], partition.holders[1]);
+  ++partition.epoch;
+  layout_.add(partition, get_load(id));
+}
+
+void MovePlanner::move_backup(PartitionId id, ShardId target) {
+  PartitionInfo& partition = partitions_[id];
+  record_move(id, kReceive, partition.holders[1].shard, target);
+  Shard& primary = shards_[partition.holders[0].shard];
+  primary.is_moving |= is_heavy(id);
+  primary.is_moving_heavy_partition |= is_heavy(id);
+  layout_.remove(partition, get_load(id));
+  start_backup_move(view_, partition, target);
+  layout_.add(partition, get_load(id));
+}
+
+void MovePlanner::record_move(PartitionId id, Direction direction, ShardId source, ShardId target) {
+  for (const auto& [shard, sign] : {std::pair(source, -1), std::pair(target, 1)}) {
+    Shard& state = shards_[shard];
+    state.moved_loads[direction] += std::max(get_load(id), kMinMoveLoad);
+    state.heavy_loads[direction] += is_heavy(id) ? sign * get_load(id) : 0;
+    state.is_moving = true;
+    state.is_moving_heavy_partition |= is_heavy(id) && direction == kReceive;
+  }
+  has_moved_ = true;
 }
 
 }  // namespace eagerpipe

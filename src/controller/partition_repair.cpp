@@ -155,7 +155,9 @@ class Repair {
 
   bool needs_repair(PartitionId id) const {
     const PartitionInfo& partition = partitions_[id];
-    const auto is_intact = [&](const Holder& holder) { return view_.is_healthy(holder) && !is_corrupt(id, holder); };
+    const auto is_intact = [&](const Holder& holder) {
+      return view_.can_follow(holder, partition.holders[0]) && !is_corrupt(id, holder);
+    };
     return partition.epoch > 0 &&
            (partition.state != PartitionState::kActive || !std::ranges::all_of(partition.holders, is_intact) ||
             (is_moving(partition) && is_complete(partition.holders.back())) ||
@@ -164,6 +166,7 @@ class Repair {
   }
 
   PartitionInfo repair(PartitionId id) {
+    load_ = view_.load->get_expected(id);
     PartitionInfo partition = partitions_[id];
     const std::optional<size_t> survivor = find_survivor(id);
     if (survivor && !view_.observations[partition.holders[*survivor].shard.node].is_confirmed) {
@@ -224,8 +227,9 @@ class Repair {
   void replace_followers(PartitionInfo& partition) {
     Holders holders = {partition.holders.front()};
     for (const Holder& holder : std::span(partition.holders).subspan(1)) {
-      if (view_.is_healthy(holder) || (holders.size() == 1 && is_complete(holder) && view_.is_live(holder) &&
-                                       view_.observations[holder.shard.node].still_replicates)) {
+      if (view_.can_follow(holder, holders[0]) ||
+          (holders.size() == 1 && is_complete(holder) && view_.is_live(holder) &&
+           view_.observations[holder.shard.node].still_replicates)) {
         holders.push_back(holder);
       }
     }
@@ -262,9 +266,9 @@ class Repair {
 
   void add_backup(Holders& holders) {
     const PartitionInfo without_backup{.holders = holders};
-    get_layout().add(without_backup);
-    const std::optional<ShardId> shard = get_layout().choose_backup(holders);
-    get_layout().remove(without_backup);
+    get_layout().add(without_backup, load_);
+    const std::optional<ShardId> shard = get_layout().choose_backup(holders, load_);
+    get_layout().remove(without_backup, load_);
     if (shard) {
       holders.push_back(view_.make_holder(*shard, HolderState::kBackfilling));
     }
@@ -321,8 +325,8 @@ class Repair {
     check_copies_retained(view_.nodes, current, partition);
     partition.epoch += needs_new_epoch(current, partition) ? 1 : 0;
     if (layout_) {
-      layout_->remove(current);
-      layout_->add(partition);
+      layout_->remove(current, view_.load->get_expected(id));
+      layout_->add(partition, view_.load->get_expected(id));
     }
     current = std::move(partition);
     is_changed_ = true;
@@ -336,6 +340,8 @@ class Repair {
   absl::flat_hash_map<CopyKey, const CopyPosition*> positions_;
   absl::flat_hash_set<CopyKey> corrupt_copies_;
   std::optional<Layout> layout_;
+  /// Of the partition that is being repaired.
+  double load_ = 1;
   bool is_changed_ = false;
 };
 
@@ -375,14 +381,14 @@ bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
                              .state = PartitionState::kActive,
                              .holders = {view.make_holder(shards[turn % shards.size()], HolderState::kComplete)},
                              .min_copy_epoch = 0};
-    layout.add(partitions[ids[turn]]);
+    layout.add(partitions[ids[turn]], 1);
   }
   for (const PartitionId id : ids) {
     PartitionInfo& partition = partitions[id];
-    const ShardId backup = layout.choose_backup(partition.holders).value();
-    layout.remove(partition);
+    const ShardId backup = layout.choose_backup(partition.holders, 1).value();
+    layout.remove(partition, 1);
     partition.holders.push_back(view.make_holder(backup, HolderState::kComplete));
-    layout.add(partition);
+    layout.add(partition, 1);
   }
   return true;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -17,15 +19,12 @@ struct NodeObservation {
   bool is_confirmed = false;
   /// It runs, but its disk fails or its peers cannot replicate to it, or it has yet to show otherwise.
   bool is_impaired = false;
-  /// It has returned from a failure, and may be flapping.
-  bool is_held_down = false;
   /// The partitions are assigned, and none lists it.
   bool has_no_copies = false;
-  /// As Membership::is_intermittent. It counts as a backlog of the ports, of which the reports show only the better
-  /// times.
-  bool is_intermittent = false;
-  /// As Membership::Member::probe_errors.
-  std::span<const std::string> probe_errors;
+  /// For how long its next heartbeat has been overdue.
+  Duration heartbeat_delay{};
+  /// One per shard, above 0 and at most 1; empty if all are 1.
+  std::vector<double> weights;
   /// It is impaired only because its role cannot serve there, so it may follow until its copies have moved.
   bool still_replicates = false;
 };
@@ -38,25 +37,65 @@ inline bool was_complete(const Holder& holder) {
   return holder.state != HolderState::kBackfilling;
 }
 
+/// The loads of a role's partitions, in multiples of their mean. All are 1 while the vectors are empty.
+struct RoleLoad {
+  double get_expected(size_t partition) const { return expected.empty() ? 1 : expected[partition]; }
+  double get_recent(size_t partition) const { return recent.empty() ? 1 : recent[partition]; }
+
+  /// What placement plans with.
+  std::vector<double> expected;
+  /// What the primaries have served in about the last second.
+  std::vector<double> recent;
+  /// The payload rate of a load of 1.
+  double partition_bytes_per_s = 0;
+};
+
+inline const RoleLoad kUniformLoad;
+
+/// The lower identifier is first.
+using NodePair = std::pair<NodeId, NodeId>;
+
+/// Of the path between two nodes. The partitions of a slow pair get other backups by planned moves; a stalled pair
+/// could not commit during those, so its followers are retired.
+enum class PairState : uint8_t { kHealthy, kSlow, kStalled };
+
 /// The input of placement decisions for ingress or sink.
 struct RoleView {
   std::string_view role;
   const std::vector<NodeInfo>& nodes;
   /// Indexed by NodeId.
   std::vector<NodeObservation> observations;
+  const RoleLoad* load = &kUniformLoad;
+  /// Those whose delay is an outlier at present. They get no further load.
+  std::set<ShardId> congested_shards;
+  std::map<NodePair, PairState> slow_pairs;
+  /// Even the better shards have a standing delay.
+  bool is_overloaded = false;
 
   /// Whether `node` may get more partitions.
   bool is_eligible(NodeId node) const {
-    return nodes[node].role == role && nodes[node].state == NodeState::kUp && !observations[node].is_impaired &&
-           !observations[node].is_held_down;
+    return nodes[node].role == role && nodes[node].state == NodeState::kUp && !observations[node].is_impaired;
   }
 
-  size_t count_eligible_shards() const {
-    size_t count = 0;
+  double get_weight(ShardId shard) const {
+    const std::vector<double>& weights = observations[shard.node].weights;
+    return shard.index < weights.size() ? weights[shard.index] : 1;
+  }
+
+  /// Over the eligible shards; 1 if there is none, because it is a divisor.
+  double sum_weights() const {
+    double sum = 0;
     for (size_t node = 0; node < nodes.size(); ++node) {
-      count += is_eligible(node) ? nodes[node].shards.size() : 0;
+      for (size_t index = 0; index < nodes[node].shards.size() && is_eligible(node); ++index) {
+        sum += get_weight({static_cast<NodeId>(node), static_cast<uint16_t>(index)});
+      }
     }
-    return count;
+    return sum > 0 ? sum : 1;
+  }
+
+  PairState get_pair_state(NodeId first, NodeId second) const {
+    const auto pair = slow_pairs.find(std::minmax(first, second));
+    return pair == slow_pairs.end() ? PairState::kHealthy : pair->second;
   }
 
   /// Whether the process that the map lists as `holder` runs.
@@ -69,12 +108,8 @@ struct RoleView {
     return is_live(holder) && !observations[holder.shard.node].is_impaired;
   }
 
-  /// Whether the log of `node` waits for its disk or ports.
-  bool has_backlog(NodeId node) const {
-    return observations[node].is_intermittent ||
-           std::ranges::any_of(observations[node].reports, [](const LogReport& report) {
-             return report.disk_load.has_backlog || report.port_load.has_backlog;
-           });
+  bool can_follow(const Holder& follower, const Holder& primary) const {
+    return is_healthy(follower) && get_pair_state(primary.shard.node, follower.shard.node) != PairState::kStalled;
   }
 
   /// As LogReport::used_fraction; 0 without a report.

@@ -1,68 +1,76 @@
 #pragma once
 
 #include <map>
-#include <optional>
-#include <span>
+#include <memory>
 #include <string>
 #include <string_view>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/rate_meter.h"
+#include "ingress/admission_limiter.h"
 #include "ingress/ingress_stream.h"
 #include "routing/node_selector.h"
 
 namespace eagerpipe {
 
-/// Decides which streams and chunks of one shard get a busy reply (P4). A tap cannot pause its traffic, so the log
-/// absorbs failures and bursts; chunks are refused only while a whole stage, or this shard, is overloaded.
+/// Decides which streams and chunks of one shard get a busy reply because of load (P4). It reads the queue signals of
+/// the stages, the log and this shard, and gives each request its priority for the AdmissionLimiter. A tap cannot pause
+/// its traffic, so the log absorbs failures and bursts.
 class Admission {
  public:
-  Admission(const ShardContext& context, const ReplicatedLog& log, const NodeSelector& selector, bool is_enabled)
-      : context_(context), log_(log), selector_(selector), is_enabled_(is_enabled) {}
+  using TenantUsages = std::map<std::string, std::shared_ptr<TenantUsage>>;
+
+  Admission(const ShardContext& context, const ReplicatedLog& log, const NodeSelector& selector,
+            const TenantUsages& tenants, bool is_enabled)
+      : context_(context), log_(log), selector_(selector), tenants_(tenants), is_enabled_(is_enabled) {}
 
   // These return the reason for a busy reply, or nothing.
-  std::string_view check_new_stream(const std::string& tenant) const;
-  std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled) const;
+  std::string_view check_new_stream(const std::string& tenant);
+  std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled);
+  /// Counts a busy reply of any cause, and returns its retry delay.
+  Duration draw_retry_delay();
 
-  void record_refused_stream() { retry_end_time_ = context_.loop.get_time() + kMaxRetryTime; }
-  /// A stream that opens now may have been refused, and its tap has kept the traffic since.
-  bool has_recently_refused_stream() const { return context_.loop.get_time() < retry_end_time_; }
-
+  bool is_capacity_short() const { return has_shortage_ || limiter_.is_limiting(); }
   /// The stream has no backlog, and no chunk was admitted for seconds. An overload does not refuse its next one (P3).
   bool is_starved(const IngressStream& stream) const;
 
-  void record_reroute() { reroute_time_ = context_.loop.get_time(); }
+  void count_admitted_bytes(TenantUsage& tenant, uint64_t byte_count);
   void count_delivered_bytes(uint64_t byte_count);
 
-  /// `list_streams` is called only if the load is high.
-  void update(const std::function<std::vector<IngressStream*>()>& list_streams);
+  /// Called every LoadControl::interval. `sum_backlog_bytes` leaves out the backlog that a failure explains, and is
+  /// called only while a stage is saturated.
+  void update(size_t stream_count, absl::FunctionRef<uint64_t()> sum_backlog_bytes);
 
  private:
-  /// Several retry delays of a busy reply.
-  static constexpr Duration kMaxRetryTime = 1s;
-
-  /// Zero unless this shard's CPU is the bottleneck. The backlog is then at the taps, where it cannot be measured.
-  Duration get_saturation_time() const { return context_.loop.get_time() - unsaturated_time_; }
-  void update_byte_rate_limit(bool is_stage_overloaded);
-  /// Refuses the streams that do not fit byte_rate_limit_, and returns their number.
-  size_t select_refused_streams(std::span<IngressStream* const> streams, bool spares_established);
-  double get_load_limit() const;
-  bool is_established(const IngressStream& stream) const;
+  /// Covers this shard's CPU, ports and disk, and the majority of its backups.
+  std::optional<AdmissionLimiter::Shortage> measure_ingress_shortage();
+  void update_fair_share();
 
   const ShardContext& context_;
   const ReplicatedLog& log_;
   const NodeSelector& selector_;
+  const TenantUsages& tenants_;
   bool is_enabled_;
-  double pipeline_load_ = 0;
-  /// Bytes per second, refused streams included.
-  std::map<std::string, double> tenant_demands_;
-  RateMeter<500> delivered_byte_rate_;
-  /// Set from the start of an overload until no stream is refused.
-  std::optional<double> byte_rate_limit_;
-  TimePoint overload_time_;
-  TimePoint retry_end_time_;
-  std::optional<TimePoint> reroute_time_;
-  TimePoint unsaturated_time_ = context_.loop.get_time();
-  bool has_saturated_shard_ = false;
+
+  AdmissionLimiter limiter_;
+  bool has_shortage_ = false;
+  /// A wall time, like the creation time that a stream keeps across primaries.
+  int64_t overload_start_time_s_ = 0;
+  RateMeter<500> admitted_rate_;
+  RateMeter<500> delivered_rate_;
+  RateMeter<500> refusal_rate_;
+  size_t stream_count_ = 0;
+  /// A tenant that sends fewer bytes per second is refused after the others.
+  double fair_share_ = 0;
+
+  /// The log's delay without a queue, as from a slow disk or a distant backup.
+  std::optional<Duration> base_log_delay_;
+  /// When a stream within its established rate last sent a chunk that did not queue behind one of its own.
+  std::optional<TimePoint> paced_chunk_time_;
+  /// The stream of the latest chunk, and when that last changed.
+  uint64_t last_stream_id_ = 0;
+  std::optional<TimePoint> contention_time_;
 };
 
 }  // namespace eagerpipe

@@ -16,16 +16,22 @@ class ForwardCache {
     pieces_.push_back({offset, std::move(bytes)});
   }
 
-  /// Removes and returns up to `max_size` bytes at `offset`, after dropping earlier ones. Empty if they are missing.
+  /// Returns up to `max_size` bytes at `offset`, or none if they are missing. Drops the pieces that end by then.
   Slice take(uint64_t offset, size_t max_size) {
-    while (!pieces_.empty() && pieces_.front().offset < offset) {
-      remove_prefix(std::min<uint64_t>(pieces_.front().bytes.size(), offset - pieces_.front().offset));
+    while (!pieces_.empty() && pieces_.front().get_end_offset() <= offset) {
+      drop_oldest();
     }
-    if (pieces_.empty() || pieces_.front().offset != offset) {
+    if (pieces_.empty() || pieces_.front().offset > offset) {
       return {};
     }
-    Slice bytes = pieces_.front().bytes.get_subslice(0, std::min(max_size, pieces_.front().bytes.size()));
-    remove_prefix(bytes.size());
+    // The rest of the piece may be dropped and read from the log, so each part must fail verification by itself if it
+    // is corrupt (I17). Slice::take_prefix would not ensure that.
+    const Piece& piece = pieces_.front();
+    const size_t size = std::min<uint64_t>(max_size, piece.get_end_offset() - offset);
+    Slice bytes = piece.bytes.get_checked_subslice(offset - piece.offset, size);
+    if (offset + size == piece.get_end_offset()) {
+      drop_oldest();
+    }
     return bytes;
   }
 
@@ -41,17 +47,11 @@ class ForwardCache {
   struct Piece {
     uint64_t offset;
     Slice bytes;
+
+    uint64_t get_end_offset() const { return offset + bytes.size(); }
   };
 
-  void remove_prefix(size_t size) {
-    Piece& piece = pieces_.front();
-    piece.offset += size;
-    piece.bytes.remove_prefix(size);
-    byte_count_ -= size;
-    if (piece.bytes.empty()) {
-      pieces_.pop_front();
-    }
-  }
+  void drop_oldest() { byte_count_ -= pieces_.pop_front().bytes.size(); }
 
   RingQueue<Piece> pieces_;
   size_t byte_count_ = 0;

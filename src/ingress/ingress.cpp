@@ -1,7 +1,6 @@
 #include "ingress/ingress.h"
 
 #include <algorithm>
-#include <array>
 #include <ranges>
 #include <set>
 
@@ -13,13 +12,9 @@ namespace {
 /// Streams are maintained group by group, so that their barriers are spread. A visit costs several cache misses.
 constexpr Duration kMaintenanceInterval = 10ms;
 constexpr uint64_t kMaintenanceGroupCount = 40;
-constexpr uint64_t kAdmissionIntervalCount = 10;
+constexpr uint64_t kAdmissionIntervalCount = kLoadControl.interval / kMaintenanceInterval;
 /// A log of version 0.1.0 can have a million finished streams to pack.
 constexpr size_t kMaxPackCount = 512;
-/// After a failover, the backlog of its streams yields for this long to the streams that it has spared (P3), except in
-/// one of kCatchUpTurnInterval turns. See journal/slow-holders.md.
-constexpr Duration kCatchUpTime = 10s;
-constexpr uint64_t kCatchUpTurnInterval = 5;
 constexpr double kMaxQuarantinesPerSecond = 1;
 /// Several heartbeats.
 constexpr Duration kImpairmentReportTime = 1s;
@@ -69,9 +64,11 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
       settings_(settings),
       routing_(routing),
       is_primary_(context.map.get().ingress_partitions.size()),
-      selector_(
-          context_, routing, 0, [] {}, [this](const RouteReset& reset) { report_slow_hop(reset); }),
-      admission_(context_, log, selector_, settings.is_admission_enabled),
+      selector_(context_, routing, 0,
+                {.on_available = [] {},
+                 .on_ejected = [this](const RouteReset& reset) { report_slow_hop(reset); },
+                 .on_link_congested = [this](ShardId shard) { relieve_link(shard); }}),
+      admission_(context_, log, selector_, tenant_usages_, settings.is_admission_enabled),
       log_admission_(context_, log, selector_, settings.is_admission_enabled),
       tombstones_(context.loop, log, is_primary_.size(), settings.tombstone_lifetime),
       tap_links_(context.transport, Service::kTap,
@@ -89,11 +86,7 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
                            }}),
       streams_by_partition_(is_primary_.size()),
       retry_task_(context.loop, [this] { retry_opening_sessions(); }),
-      map_subscription_(context.map,
-                        [this] {
-                          record_failovers();
-                          retry_task_.schedule();
-                        }),
+      map_subscription_(context.map, [this] { retry_task_.schedule(); }),
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
   log.set_handler(*this);
   maintenance_timer_.start_after(kMaintenanceInterval);
@@ -308,7 +301,13 @@ void Ingress::on_partition_lost(PartitionId partition) {
 void Ingress::on_committed(PartitionId /*partition*/, const EntryView& entry) {
   if (const auto stream = streams_by_id_.find(entry.key & ~kEntryKindMask); stream != streams_by_id_.end()) {
     prefetch_bytes(stream->second, sizeof(IngressStream));
+    const StreamLog& log = stream->second->get_log();
+    const uint64_t sequence = log.get_accepted_position().next_sequence;
     stream->second->handle_commit(entry);
+    if (const StoredChunk* chunk = log.find_chunk(sequence);
+        chunk != nullptr && log.get_accepted_position().next_sequence > sequence) {
+      counters_.dropped_packet_count += chunk->header.chunk.dropped_packet_count;
+    }
   }
 }
 
@@ -324,28 +323,7 @@ void Ingress::resume_writers(size_t max_retry_count) {
     route.read_feedback();
     return is_writable;
   });
-  std::array lists{&unwritable_sessions_, &catching_up_sessions_};
-  if (++resume_count_ % kCatchUpTurnInterval == 0) {
-    std::ranges::reverse(lists);
-  }
-  for (WaitList<TapSession>* sessions : lists) {
-    sessions->drain_while_ready(max_retry_count, [](TapSession& session) { return session.read_items(); });
-  }
-}
-
-void Ingress::record_failovers() {
-  const TimePoint now = context_.loop.get_time();
-  const std::vector<PartitionInfo>& partitions = context_.map.get().ingress_partitions;
-  if (now >= catch_up_end_time_) {
-    has_failover_.assign(partitions.size(), false);
-  }
-  for (size_t id = 0; id < partitions.size() && routing_.is_recovery_paced; ++id) {
-    // A planned move keeps a complete backup.
-    if (partitions[id].get_primary() == context_.id && !partitions[id].has_complete_backup()) {
-      has_failover_[id] = true;
-      catch_up_end_time_ = now + kCatchUpTime;
-    }
-  }
+  unwritable_sessions_.drain_while_ready(max_retry_count, [](TapSession& session) { return session.read_items(); });
 }
 
 void Ingress::retry_opening_sessions() {
@@ -371,8 +349,17 @@ void Ingress::run_maintenance() {
   }
   tombstones_.release_old_blocks();
   if (maintenance_count_ % kAdmissionIntervalCount == 0) {
-    admission_.update([this] { return list_unfinished_streams(); });
+    admission_.update(streams_.size(), [this] { return sum_live_backlog_bytes(); });
   }
+}
+
+uint64_t Ingress::sum_live_backlog_bytes() const {
+  // A replay delays the other streams by no more than the backlog that it causes for its own.
+  int64_t byte_count = 0;
+  for (const auto& [id, stream] : streams_by_id_) {
+    byte_count += static_cast<int64_t>(stream->get_backlog_bytes()) * (stream->is_recovering() ? -1 : 1);
+  }
+  return static_cast<uint64_t>(std::max<int64_t>(byte_count, 0));
 }
 
 bool Ingress::pack_stream(IngressStream& stream) {
@@ -408,6 +395,19 @@ void Ingress::report_slow_hop(const RouteReset& reset) {
     if (routes.get_route() != nullptr && routes.get_route()->get_first_hop() == reset.suspect) {
       routes.handle_reset(reset);
     }
+  }
+}
+
+void Ingress::relieve_link(ShardId first_hop) {
+  std::vector<IngressStream*> streams = list_unfinished_streams();
+  std::erase_if(streams, [&](IngressStream* stream) {
+    const IngressRoute* route = stream->get_routes().get_route();
+    return route == nullptr || route->get_first_hop() != first_hop;
+  });
+  if (!streams.empty()) {
+    std::ranges::max(streams, {}, &IngressStream::get_byte_rate)
+        ->get_routes()
+        .handle_move_request({.shard = first_hop});
   }
 }
 

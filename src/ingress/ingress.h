@@ -23,6 +23,8 @@ namespace eagerpipe {
 struct IngressCounters {
   uint64_t chunk_count = 0;
   uint64_t received_bytes = 0;
+  /// As the taps declare them in their chunk headers.
+  uint64_t dropped_packet_count = 0;
   uint64_t busy_reply_count = 0;
   uint64_t checkpoint_count = 0;
   uint64_t checkpoint_bytes = 0;
@@ -58,9 +60,6 @@ class Ingress final : public Role, LogHandler {
   void report_unreachable_from_sink();
 
   bool is_primary(PartitionId partition) const { return is_primary_[partition]; }
-  bool has_recent_failover(PartitionId partition) const {
-    return context_.loop.get_time() < catch_up_end_time_ && has_failover_[partition];
-  }
   StreamEpoch create_stream_epoch(PartitionId partition) { return {log_.get_epoch(partition), ++epoch_counter_}; }
   /// Includes the records of the tenant's streams, which can fill the log before any of them has sent a chunk.
   uint64_t get_backlog_bytes(const std::string& tenant) const {
@@ -76,9 +75,8 @@ class Ingress final : public Role, LogHandler {
   IngressStream* create_stream(PartitionId partition, const StreamRecord& record);
 
   void retry_when_acquired(TapSession& session) { opening_sessions_.push(session); }
-  void retry_when_writable(TapSession& session) {
-    (session.is_catching_up() ? catching_up_sessions_ : unwritable_sessions_).push(session);
-  }
+  void retry_when_writable(TapSession& session) { unwritable_sessions_.push(session); }
+  void charge_log_write(TapSession& session, size_t byte_count) { unwritable_sessions_.charge(session, byte_count); }
   void retry_when_writable(IngressRoute& route) { unwritable_routes_.push(route); }
   void remove_session(uint64_t id) { sessions_.erase(id); }
 
@@ -105,10 +103,12 @@ class Ingress final : public Role, LogHandler {
   void handle_suspect_call(const SuspectCallReport& report, ChannelReceiver& channel);
   void list_finished_streams(FinishedStreamsQuery query, ChannelReceiver& channel);
   void retry_opening_sessions();
-  void record_failovers();
   void resume_writers(size_t max_retry_count);
   void run_maintenance();
+  uint64_t sum_live_backlog_bytes() const;
   void report_slow_hop(const RouteReset& reset);
+  /// Moves the heaviest stream off the link to `first_hop`.
+  void relieve_link(ShardId first_hop);
   /// Replaces a finished stream by its tombstone, if nothing needs it. Returns true if it has destroyed `stream`.
   bool pack_stream(IngressStream& stream);
   std::vector<IngressStream*> list_unfinished_streams() const;
@@ -128,11 +128,8 @@ class Ingress final : public Role, LogHandler {
   uint64_t epoch_counter_ = 0;
   uint64_t next_id_ = 0;
   uint64_t maintenance_count_ = 0;
-  uint64_t resume_count_ = 0;
-  /// The partitions that have lost a holder, until catch_up_end_time_.
-  std::vector<bool> has_failover_;
-  TimePoint catch_up_end_time_;
   std::vector<bool> is_primary_;
+  Admission::TenantUsages tenant_usages_;
   NodeSelector selector_;
   Admission admission_;
   LogAdmission log_admission_;
@@ -143,9 +140,7 @@ class Ingress final : public Role, LogHandler {
   AcceptedLinks feedback_links_;
 
   WaitList<TapSession> opening_sessions_;
-  WaitList<TapSession> unwritable_sessions_;
-  /// Like unwritable_sessions_, to which they yield.
-  WaitList<TapSession> catching_up_sessions_;
+  FairScheduler<TapSession> unwritable_sessions_{kLoadControl.min_excess_percent};
   WaitList<IngressRoute> unwritable_routes_;
   WaitList<StreamLog> unwritten_records_;
   std::map<uint64_t, std::unique_ptr<TapSession>> sessions_;
@@ -154,7 +149,6 @@ class Ingress final : public Role, LogHandler {
   std::map<StreamName, std::unique_ptr<IngressStream>> streams_;
   absl::flat_hash_map<uint64_t, IngressStream*> streams_by_id_;
   std::vector<std::vector<IngressStream*>> streams_by_partition_;
-  std::map<std::string, std::shared_ptr<TenantUsage>> tenant_usages_;
   QuarantineRead quarantine_read_;
 
   Task retry_task_;

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kStallReportTime = 3s;
 constexpr size_t kMaxListedStallCount = 20;
 
+bool is_disconnected(const IngressStream& stream) {
+  return stream.get_tap() == nullptr && !stream.get_log().get_appended_position().is_closed;
+}
+
 nlohmann::json describe_identity(const StreamInfo& info) {
   return {{"tenant", info.tenant}, {"name", info.name}, {"generation", info.generation}};
 }
@@ -39,8 +43,11 @@ nlohmann::json describe_stream(const IngressStream& stream) {
     entry["result_count"] = stream.get_result_count();
     entry["checkpoint_count"] = log.get_checkpoint().position.next_sequence;
     entry["pipeline_version"] = log.get_pipeline_version();
-    entry["bytes_per_s"] = stream.admission.byte_rate.get_rate(stream.get_context().loop.get_time());
+    entry["bytes_per_s"] = stream.get_byte_rate();
     entry["problem"] = stream.get_routes().get_problem();
+    if (stream.get_routes().get_problem().empty() && is_disconnected(stream)) {
+      entry["problem"] = "no tap is connected";
+    }
     entry["route_state"] = get_name(stream.get_routes().get_state());
     for (const ShardId hop : stream.get_routes().get_hops()) {
       entry["route"].push_back(hop.node);
@@ -111,9 +118,13 @@ nlohmann::json Ingress::get_status() const {
   nlohmann::json stalled_streams = nlohmann::json::array();
   uint64_t stream_count = 0;
   uint64_t stalled_count = 0;
+  uint64_t disconnected_count = 0;
+  uint64_t quarantined_count = 0;
   uint64_t backlog_bytes = 0;
   for (const auto& [name, stream] : streams_) {
     stream_count += stream->get_log().is_finished() ? 0 : 1;
+    disconnected_count += is_disconnected(*stream) ? 1 : 0;
+    quarantined_count += stream->get_log().get_quarantines().size();
     backlog_bytes += stream->get_backlog_bytes();
     if (stream->get_stall_time() > kStallReportTime && ++stalled_count <= kMaxListedStallCount) {
       nlohmann::json& entry = stalled_streams.emplace_back(describe_identity(stream->get_log().get_record().info));
@@ -129,6 +140,9 @@ nlohmann::json Ingress::get_status() const {
     reroute_count += counters_.reroute_counts.at(cause);
   }
   return {{"stream_count", stream_count},
+          {"disconnected_stream_count", disconnected_count},
+          {"quarantined_chunk_count", quarantined_count},
+          {"dropped_packet_count", counters_.dropped_packet_count},
           {"chunk_count", counters_.chunk_count},
           {"received_bytes", counters_.received_bytes},
           {"backlog_bytes", backlog_bytes},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "ingress/ingress.h"
 #include "routing/store_and_forward.h"
 
@@ -42,8 +43,9 @@ void IngressRoute::attach(std::unique_ptr<ChannelReceiver> feedback) {
   feedback_ = std::move(feedback);
   feedback_->set_handler(*this);
   record_progress();
-  output_->set_traffic_class(stream_.get_traffic_class());
-  output_->send(RestoreBegin{});
+  const RestoreBegin begin = stream_.make_restore_begin();
+  output_->set_share(begin.share);
+  output_->send(begin);
   send_accept_mark();
   send_sections();
 }
@@ -88,20 +90,40 @@ bool IngressRoute::begin_section() {
     return true;
   }
   const ChunkBegin begin = stream_.make_chunk_begin(*chunk);
-  output_->set_traffic_class(stream_.get_traffic_class());
-  output_->send(begin);
+  output_->set_share(begin.share);
   section_ = ChunkBegin::kType;
   section_bytes_ = begin.chunk.is_quarantined ? 0 : begin.chunk.byte_count;
   sent_bytes_ = 0;
+  const bool is_small = WholeChunk::kHeaderBytes + section_bytes_ <= kMaxChannelMessageBytes;
+  const Slice bytes =
+      is_small && section_bytes_ > 0 ? stream_.get_cache().take(begin.chunk.offset, section_bytes_) : Slice();
+  if (bytes.size() == section_bytes_) {
+    output_->send(WholeChunk{begin}, bytes);
+    record_sent_bytes(bytes.size());
+    end_section();
+    return true;
+  }
+  output_->send(begin);
+  if (!bytes.empty()) {
+    send_data(bytes);
+  }
   return true;
+}
+
+void IngressRoute::end_section() {
+  if (const StreamLog& log = stream_.get_log(); section_ == ChunkBegin::kType) {
+    stream_.get_context().tracer->sample_chunk(log.get_id(), log.find_chunk(next_sequence_)->header.chunk,
+                                               WaitQueue::kRoute, stream_.get_context().loop.get_time());
+  }
+  next_sequence_ = get_begun_count();
+  is_after_chunk_ = true;
+  section_ = kDataType;
 }
 
 bool IngressRoute::send_section_data() {
   if (sent_bytes_ == section_bytes_) {
     output_->send(SectionEnd{});
-    next_sequence_ = get_begun_count();
-    is_after_chunk_ = true;
-    section_ = kDataType;
+    end_section();
     return true;
   }
   const size_t max_size = std::min<uint64_t>(output_->get_writable_bytes(), section_bytes_ - sent_bytes_);
@@ -137,7 +159,11 @@ bool IngressRoute::send_section_data() {
 
 void IngressRoute::send_data(const Slice& bytes) {
   output_->send_data(bytes);
-  sent_bytes_ += bytes.size();
+  record_sent_bytes(bytes.size());
+}
+
+void IngressRoute::record_sent_bytes(size_t byte_count) {
+  sent_bytes_ += byte_count;
   // Sending later chunks proves nothing about the oldest one that lacks a result.
   if (next_sequence_ <= stream_.get_result_count()) {
     record_progress();
@@ -192,7 +218,12 @@ bool IngressRoute::is_checkpoint_due() const {
          (log_age_bytes > max_log_age_bytes || !log.has_space(get_partition(), get_state_reserve_bytes(log)));
 }
 
+void IngressRoute::prefetch() const {
+  prefetch_bytes(&stream_, sizeof stream_);
+}
+
 void IngressRoute::read_feedback() {
+  stream_.get_log().prefetch_chunks();
   try {
     for (const ChannelItem* item = feedback_->peek(); item != nullptr && handle_feedback(*item);
          item = feedback_->peek()) {
@@ -261,7 +292,7 @@ void IngressRoute::log_checkpoint() {
   if (barrier_->writer == nullptr) {
     controller_.handle_discarded_checkpoint();
   } else {
-    const double byte_rate = stream_.admission.byte_rate.get_rate(stream_.get_context().loop.get_time());
+    const double byte_rate = stream_.get_byte_rate();
     stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint, {controller_.get_hops(), byte_rate});
     stream_.update_tenant_usage();
     ++stream_.get_ingress().get_counters().checkpoint_count;

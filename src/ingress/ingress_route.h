@@ -48,6 +48,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   void on_writable() override { send_sections(); }
   void on_reply(MessageType type, ByteView body) override;
   void on_sender_closed(bool is_link_lost) override;
+  void prefetch() const override;
   void on_readable() override { read_feedback(); }
   void on_receiver_closed(bool is_link_lost) override;
 
@@ -57,6 +58,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   bool handle_feedback(const ChannelItem& item);
 
   void send_data(const Slice& bytes);
+  void record_sent_bytes(size_t byte_count);
+  void end_section();
   bool is_moving() const;
   bool is_checkpoint_due() const;
   /// Only more input frees a checkpoint, so one that is not clearly smaller than the entries that it releases may fill

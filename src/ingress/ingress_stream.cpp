@@ -9,23 +9,13 @@
 #include "ingress/ingress.h"
 
 namespace eagerpipe {
-namespace {
-
-/// A recovering stream has caught up when it forwards a chunk this young, and none in flight is older than the second.
-constexpr Duration kCaughtUpAge = 50ms;
-constexpr Duration kCaughtUpLatency = 300ms;
-/// A tap's backlog arrives as young chunks, so ingress cannot see its end.
-constexpr Duration kTapCatchUpTime = 5s;
-
-}  // namespace
 
 IngressStream::IngressStream(Ingress& ingress, PartitionId partition, uint64_t id)
-    : admission{.start_time = ingress.get_context().loop.get_time(),
-                .priority_time = ingress.get_context().loop.get_time()},
-      ingress_(ingress),
+    : ingress_(ingress),
       log_(ingress.get_context(), ingress.get_log(), ingress.get_unwritten_records(), partition, id),
-      tap_change_time_(admission.priority_time),
-      result_time_(admission.priority_time),
+      tap_change_time_(ingress.get_context().loop.get_time()),
+      result_time_(tap_change_time_),
+      rate_(tap_change_time_),
       routes_(*this) {}
 
 IngressStream::~IngressStream() {
@@ -45,14 +35,10 @@ const ShardContext& IngressStream::get_context() const {
 void IngressStream::recover() {
   const PartitionInfo& partition = get_context().map.get().ingress_partitions[log_.get_partition()];
   result_count_ = log_.get_checkpoint().position.next_sequence;
-  admission.priority_time -=
-      std::max<int64_t>(get_context().loop.get_wall_time_s() - log_.get_record().creation_time_s, 0) * 1s;
   is_closing_ = log_.get_record().tap_id == 0;
   is_unverified_ = partition.history != 0 && !log_.is_finished();
   RouteHint hint = log_.take_route_hint();
-  admission.byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
-  // Otherwise the stream would look far above its established rate until its next chunk.
-  admission.established_byte_rate.set_rate(hint.byte_rate, get_context().loop.get_time());
+  rate_.restore_rate(hint.byte_rate, get_context().loop.get_time());
   // After a planned swap the former primary is the backup, and the few moved streams need not yield.
   is_recovering_ = !partition.has_complete_backup();
   tap_wait_time_ = {};
@@ -60,10 +46,15 @@ void IngressStream::recover() {
   routes_.recover(std::move(hint.hops));
 }
 
+void IngressStream::prefetch_parts() {
+  log_.prefetch_chunks();
+  prefetch_bytes(routes_.get_route(), sizeof(IngressRoute));
+  prefetch_bytes(tap_, sizeof(TapSession));
+}
+
 void IngressStream::handle_commit(const EntryView& entry) {
   IngressRoute* const route = routes_.get_route();
-  prefetch_bytes(route, sizeof(IngressRoute));
-  prefetch_bytes(tap_, sizeof(TapSession));
+  prefetch_parts();
   const bool was_held = route != nullptr && is_held(route->get_begun_count());
   log_.handle_commit(entry);
   if (route == nullptr) {
@@ -162,21 +153,21 @@ void IngressStream::set_tap(TapSession* tap) {
   is_closing_ = is_closing_ && tap == nullptr;
 }
 
-bool IngressStream::begin_chunk(const ChunkHeader& header) {
-  prefetch_bytes(routes_.get_route(), sizeof(IngressRoute));
+bool IngressStream::begin_chunk(const ChunkHeader& header, const Slice& payload) {
   // The end of a stream frees its space, so it must not need any (I14).
   const bool is_end = header.chunk.is_last && header.chunk.byte_count == 0;
-  if (!log_.begin_chunk(header, is_end ? SpaceClass::kRelease : ingress_.get_log_admission().get_space_class(*this))) {
+  const SpaceClass space = is_end ? SpaceClass::kRelease : ingress_.get_log_admission().get_space_class(*this);
+  const bool is_whole = payload.size() == header.chunk.byte_count;
+  if (is_whole ? !log_.append_chunk(header, payload, space) : !log_.begin_chunk(header, space)) {
     return false;
   }
   const TimePoint now = get_context().loop.get_time();
-  admission.chunk_time = now;
-  admission.byte_rate.add(header.chunk.byte_count, now);
-  admission.established_byte_rate.add(header.chunk.byte_count, now);
+  ingress_.get_admission().count_admitted_bytes(*tenant_usage_, header.chunk.byte_count);
+  rate_.record_arrival(header.chunk.byte_count, now);
   update_tenant_usage();
   routes_.request_route();
-  if (routes_.get_route() != nullptr && header.chunk.byte_count == 0) {
-    routes_.get_route()->send_sections();
+  if (is_whole) {
+    forward_bytes(header.chunk.offset, payload);
   }
   return true;
 }
@@ -185,8 +176,14 @@ void IngressStream::append_fragment(const Slice& fragment) {
   const ChunkInfo& chunk = log_.find_chunk(log_.get_appended_position().next_sequence)->header.chunk;
   const uint64_t offset = chunk.offset + chunk.byte_count - log_.get_missing_bytes();
   log_.append_fragment(fragment);
+  forward_bytes(offset, fragment);
+}
+
+void IngressStream::forward_bytes(uint64_t offset, const Slice& bytes) {
   BufferPool& pool = get_context().pool;
-  cache_.push(offset, pool.retain(Reserve::kForward, fragment));
+  if (!bytes.empty()) {
+    cache_.push(offset, pool.retain(Reserve::kForward, bytes));
+  }
   if (routes_.get_route() != nullptr) {
     routes_.get_route()->send_sections();
   }
@@ -230,36 +227,47 @@ void IngressStream::update_tenant_usage() {
   tenant_usage_->retained_bytes += retained_bytes - std::exchange(charged_retained_bytes_, retained_bytes);
 }
 
-void IngressStream::expect_tap_backlog() {
-  tap_catch_up_time_ = get_context().loop.get_time() + kTapCatchUpTime;
-}
-
-bool IngressStream::has_caught_up(const StoredChunk& chunk) const {
-  const TimePoint now = get_context().loop.get_time();
+bool IngressStream::has_caught_up() const {
   const StoredChunk* oldest = log_.find_chunk(result_count_);
   // Until the first result after a reroute, a young chunk waits behind the replay.
-  return !routes_.has_failed_since_result() && now - chunk.arrival_time <= kCaughtUpAge &&
-         (oldest == nullptr || now - oldest->arrival_time <= kCaughtUpLatency);
+  return !routes_.has_failed_since_result() &&
+         (oldest == nullptr || get_context().loop.get_time() - oldest->arrival_time <= kLoadControl.max_backlog_time);
+}
+
+uint64_t IngressStream::get_replay_bytes() const {
+  const Checkpoint& checkpoint = log_.get_checkpoint();
+  return checkpoint.byte_count + log_.get_appended_position().byte_count - checkpoint.position.byte_count -
+         get_backlog_bytes();
+}
+
+uint32_t IngressStream::compute_weight(double byte_rate, uint64_t byte_count) const {
+  byte_rate = std::max(byte_rate, static_cast<double>(byte_count) / to_seconds(kLoadControl.max_replay_time));
+  return ingress_.get_routing_settings().is_recovery_paced && byte_rate < TrafficShare::kMaxWeight
+             ? static_cast<uint32_t>(byte_rate)
+             : TrafficShare::kMaxWeight;
+}
+
+RestoreBegin IngressStream::make_restore_begin() {
+  rate_.begin_replay(get_context().loop.get_time());
+  return {{compute_weight(rate_.get_established_rate(), get_replay_bytes()),
+           is_recovering_ && ingress_.get_routing_settings().is_recovery_paced}};
 }
 
 ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
-  is_recovering_ = is_recovering_ && !has_caught_up(chunk);
-  // Links report only the delay of live traffic, so a backlog that keeps growing must become live.
-  const ReplicatedLog& log = ingress_.get_log();
-  if (is_catch_up_overdue(get_context().loop.get_time()) &&
-      (has_caught_up(chunk) || log.get_used_bytes() > log.get_capacity_bytes() / 2)) {
-    tap_catch_up_time_.reset();
+  const TimePoint now = get_context().loop.get_time();
+  ChunkBegin begin{.chunk = chunk.header.chunk};
+  if (now - chunk.arrival_time <= kLoadControl.max_log_delay && (!is_recovering_ || has_caught_up())) {
+    is_recovering_ = false;
+    rate_.record_prompt_chunk(ingress_.get_admission().is_capacity_short(), now);
+  } else if (ingress_.get_routing_settings().is_recovery_paced) {
+    begin.share.is_excess = !rate_.take_live_bytes(begin.chunk.byte_count, now);
   }
-  ChunkBegin begin{.chunk = chunk.header.chunk, .is_recovery = get_traffic_class() == TrafficClass::kRecovery};
+  begin.share.weight = compute_weight(
+      rate_.get_established_rate(),
+      begin.chunk.byte_count +
+          (routes_.has_failed_since_result() || begin.chunk.sequence < result_count_ ? get_replay_bytes() : 0));
   begin.chunk.is_quarantined = log_.is_quarantined(begin.chunk.sequence);
   return begin;
-}
-
-TrafficClass IngressStream::get_traffic_class() const {
-  // The backlog of a refused stream must not delay the admitted ones.
-  const bool is_yielding = admission.refused_byte_rate || tap_catch_up_time_ ||
-                           (is_recovering_ && ingress_.get_routing_settings().is_recovery_paced);
-  return is_yielding ? TrafficClass::kRecovery : TrafficClass::kLive;
 }
 
 bool IngressStream::is_held(uint64_t sequence) const {

@@ -6,32 +6,22 @@
 #include "base/rate_meter.h"
 #include "ingress/forward_cache.h"
 #include "ingress/route_controller.h"
+#include "ingress/stream_checksum_verifier.h"
 #include "ingress/stream_log.h"
+#include "ingress/stream_rate.h"
 
 namespace eagerpipe {
 
 class Ingress;
 class TapSession;
 
-/// What admission control knows and decides about a stream.
-struct StreamAdmission {
-  RateMeter<2000> byte_rate;
-  RateMeter<30000> established_byte_rate;
-  /// When the meters started.
-  TimePoint start_time;
-  /// When the stream opened, or last exceeded its established rate by far. The latest are refused first.
-  TimePoint priority_time;
-  /// When the last chunk was admitted.
-  TimePoint chunk_time = start_time;
-  /// While chunks are refused: the rate before that.
-  std::optional<double> refused_byte_rate;
-};
-
 /// The streams of one tenant on a shard share this.
 struct TenantUsage {
   /// The sums of IngressStream::get_backlog_bytes and of StreamLog::get_retained_bytes.
   uint64_t backlog_bytes = 0;
   uint64_t retained_bytes = 0;
+  /// The admitted bytes per second.
+  RateMeter<2000> byte_rate;
   /// When a sink last had no space for the tenant.
   std::optional<TimePoint> sink_full_time;
 };
@@ -55,6 +45,8 @@ class IngressStream {
 
   /// Starts a stream that was loaded from the log or from its tombstone.
   void recover();
+  /// Starts loading the objects that the stream points to, so that their cache misses overlap.
+  void prefetch_parts();
   void handle_commit(const EntryView& entry);
   void run_maintenance();
   /// Ends the stream with an empty last chunk, and refuses its tap from now on.
@@ -69,12 +61,11 @@ class IngressStream {
   void set_tap(TapSession* tap);
   /// The stream is aborted, or will be after its intact chunks.
   bool has_lost_data() const { return log_.get_record().is_aborted || log_.has_missing_chunks(); }
-  /// Returns false if the log has no space.
-  bool begin_chunk(const ChunkHeader& header);
+  StreamChecksumVerifier& get_verifier() { return verifier_; }
+  /// `payload` is all of the chunk's bytes, or empty if they follow. Returns false if the log has no space.
+  bool begin_chunk(const ChunkHeader& header, const Slice& payload = {});
   void append_fragment(const Slice& fragment);
   void abandon_chunk();
-  /// The stream yields to live ones until the traffic that its tap has kept is processed.
-  void expect_tap_backlog();
   void record_tap_wait(TimePoint start_time) { tap_wait_time_ = std::min(tap_wait_time_, start_time); }
 
   // For the route and its controller.
@@ -88,8 +79,8 @@ class IngressStream {
   /// Follows each change of the log or of the result count.
   void update_tenant_usage();
   void begin_recovery() { is_recovering_ = true; }
+  RestoreBegin make_restore_begin();
   ChunkBegin make_chunk_begin(const StoredChunk& chunk);
-  TrafficClass get_traffic_class() const;
   /// The route must not begin chunk `sequence` yet.
   bool is_held(uint64_t sequence) const;
 
@@ -100,23 +91,26 @@ class IngressStream {
   /// The appended bytes without a result.
   uint64_t get_backlog_bytes() const;
   bool is_recovering() const { return is_recovering_; }
-  /// The stream still yields, although its tap should have caught up.
-  bool is_catch_up_overdue(TimePoint now) const { return tap_catch_up_time_ && now >= *tap_catch_up_time_; }
+  const StreamRate& get_rate() const { return rate_; }
+  double get_byte_rate() const { return rate_.get_recent_rate(get_context().loop.get_time()); }
+  /// `byte_rate`, or more if `byte_count` bytes before the next result would otherwise stall the stream (P3).
+  uint32_t compute_weight(double byte_rate, uint64_t byte_count) const;
   /// How long an accepted chunk has waited without any new result.
   Duration get_stall_time() const;
   /// Recovery slots go to the stream for which this is earliest.
   TimePoint get_stall_start_time() const;
 
-  StreamAdmission admission;
-
  private:
-  /// `chunk` is about to be forwarded.
-  bool has_caught_up(const StoredChunk& chunk) const;
+  bool has_caught_up() const;
+  /// The size of the checkpoint and of the later chunks that have a result.
+  uint64_t get_replay_bytes() const;
   void append_last_chunk();
+  void forward_bytes(uint64_t offset, const Slice& bytes);
 
   Ingress& ingress_;
   StreamLog log_;
   ForwardCache cache_;
+  StreamChecksumVerifier verifier_;
   TapSession* tap_ = nullptr;
   TimePoint tap_change_time_;
   bool is_closing_ = false;
@@ -128,8 +122,7 @@ class IngressStream {
   /// When a chunk first waited outside the log since the last result. It is zero for a stream from another primary,
   /// whose tap has waited for an unknown time.
   TimePoint tap_wait_time_ = TimePoint::max();
-  /// Set while the stream yields because of its tap's backlog, which lasts at least until then.
-  std::optional<TimePoint> tap_catch_up_time_;
+  StreamRate rate_;
   std::shared_ptr<TenantUsage> tenant_usage_;
   /// This stream's parts of the sums in tenant_usage_.
   uint64_t charged_backlog_bytes_ = 0;

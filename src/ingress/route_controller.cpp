@@ -14,8 +14,6 @@ namespace {
 
 using enum RouteState;
 
-/// Hops report failures, so this only covers a lost report. It doubles after a failure, which stays within P3.
-constexpr Duration kStallTimeout = 4s;
 /// A route that makes no progress for this long gives up its recovery slot and its cached input.
 constexpr Duration kSlowRouteTime = 200ms;
 constexpr Duration kRouteRetryInterval = 100ms;
@@ -123,7 +121,8 @@ void RouteController::open_route() {
                  .ingress = context.id,
                  .pipeline_version = log_.get_pipeline_version(),
                  .map_version = map.version,
-                 .byte_rate = stream_.admission.byte_rate.get_rate(context.loop.get_time()),
+                 .byte_rate = move_request_.byte_rate > 0 ? move_request_.byte_rate : stream_.get_byte_rate(),
+                 .replay_bytes = log_.get_appended_position().byte_count - log_.get_checkpoint().position.byte_count,
                  .hops = hops_,
                  .suspects = excluded_shards_,
                  .isolated_stages = log_.get_record().isolated_stages,
@@ -134,6 +133,7 @@ void RouteController::open_route() {
     wait_for_route(fmt::format("no {} node is reachable", map.pipelines.back().stages.front().role));
     return;
   }
+  move_request_ = {};
   open.hops.front() = choice->shard;
   route_ = std::make_unique<IngressRoute>(stream_, *choice->link, open);
   transition(kOpening);
@@ -236,7 +236,7 @@ void RouteController::run_maintenance() {
     recovery_slot_.release();
     stream_.get_cache().clear();
   }
-  if (stall_time > kStallTimeout * (failure_count_ == 0 ? 1 : 2)) {
+  if (stall_time > kLoadControl.route_stall_timeout * (failure_count_ == 0 ? 1 : 2)) {
     if (!hops_.empty()) {
       std::for_each(hops_.begin(), hops_.end() - 1, [this](ShardId hop) { add_suspect(hop); });
     }
@@ -257,10 +257,8 @@ void RouteController::handle_move_request(const MoveRequest& request) {
   NodeSelector& selector = ingress_.get_selector();
   if (request.is_state_full && selector.is_pipeline_full()) {
     is_suspended_ = true;
-  } else if (request.is_state_full ||
-             selector.has_move_target(request.shard,
-                                      stream_.admission.byte_rate.get_rate(ingress_.get_context().loop.get_time()))) {
-    overloaded_hop_ = request.shard;
+  } else if (request.is_state_full || selector.has_move_target(request.shard, stream_.get_byte_rate())) {
+    move_request_ = request;
     begin_move();
     advance();
   }
@@ -303,7 +301,7 @@ void RouteController::finish_move() {
     hops_ = {};
   }
   is_lazy_ = false;
-  add_suspect(std::exchange(overloaded_hop_, {}));
+  add_suspect(move_request_.shard);
   ++ingress_.get_counters().move_count;
   transition(kQueued);
   open_route();

@@ -114,8 +114,8 @@ class RouteController {
   std::vector<ShardId> excluded_shards_;
   /// The nodes that the stream has left as slow since its last result.
   std::vector<NodeId> slow_nodes_;
-  /// The hop that a planned move leaves.
-  ShardId overloaded_hop_;
+  /// The cause of the planned move that is in progress.
+  MoveRequest move_request_;
   std::string problem_;
   /// Both count since the last result.
   uint32_t failure_count_ = 0;

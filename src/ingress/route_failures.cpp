@@ -45,7 +45,6 @@ void RouteController::handle_reset(const RouteReset& reset) {
   is_lazy_ = true;
   stream_.begin_recovery();
   ++ingress_.get_counters().reroute_counts.at(static_cast<size_t>(reset.cause));
-  ingress_.get_admission().record_reroute();
   spdlog::debug("stream {:x} is rerouted: {}", log_.get_id(), reset.message);
   if (action == Action::kQuarantine && ingress_.admit_quarantine()) {
     quarantine_chunk(reset);

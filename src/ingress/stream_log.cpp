@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -72,6 +73,7 @@ void StreamLog::handle_commit(const EntryView& entry) {
   if (get_ingress_entry_kind(entry.key) == Kind::kChunk) {
     const StoredChunk* chunk = find_chunk(accepted_.next_sequence);
     EAGERPIPE_CHECK(chunk != nullptr && chunk->index == entry.index);
+    context_.tracer->end_commit_wait(id_, accepted_.next_sequence);
     accepted_ = chunk->get_end_position();
   }
 }
@@ -92,6 +94,13 @@ uint64_t StreamLog::count_quarantined_bytes() const {
 const StoredChunk* StreamLog::find_chunk(uint64_t sequence) const {
   const uint64_t index = sequence - checkpoint_.position.next_sequence;
   return index < chunks_.size() ? &chunks_[index] : nullptr;
+}
+
+void StreamLog::prefetch_chunks() const {
+  if (!chunks_.empty()) {
+    prefetch_bytes(&chunks_.front(), sizeof(StoredChunk));
+    prefetch_bytes(&chunks_[chunks_.size() - 1], 2 * sizeof(StoredChunk));
+  }
 }
 
 bool StreamLog::append_record_entry(ByteView metadata, std::initializer_list<Kind> kinds) {
@@ -208,8 +217,25 @@ bool StreamLog::begin_chunk(const ChunkHeader& header, SpaceClass space) {
   return true;
 }
 
+bool StreamLog::append_chunk(const ChunkHeader& header, const Slice& payload, SpaceClass space) {
+  EAGERPIPE_CHECK(!is_receiving() && !appended_.is_closed && header.chunk.sequence == appended_.next_sequence &&
+                  payload.size() == header.chunk.byte_count);
+  const uint64_t log_position = log_.get_written_bytes();
+  const EntryIndex index = log_.append_entry(
+      partition_, payload, {.key = get_key(Kind::kChunk), .metadata = encode_temporary(header)}, space);
+  if (index == 0) {
+    return false;
+  }
+  context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kAdmission);
+  context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kLogBuffer);
+  chunks_.push_back({header, index, log_position, context_.loop.get_time()});
+  appended_ = chunks_.back().get_end_position();
+  return true;
+}
+
 void StreamLog::start_chunk(std::unique_ptr<EntryWriter> writer, const ChunkHeader& header) {
   EAGERPIPE_CHECK(!is_receiving() && !appended_.is_closed && header.chunk.sequence == appended_.next_sequence);
+  context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kAdmission);
   chunk_writer_ = std::move(writer);
   chunks_.push_back({header, 0, log_.get_written_bytes(), context_.loop.get_time()});
   missing_bytes_ = header.chunk.byte_count;
@@ -230,6 +256,7 @@ void StreamLog::finish_chunk() {
   StoredChunk& chunk = chunks_.back();
   chunk.index = chunk_writer_->finish({.key = get_key(Kind::kChunk), .metadata = encode_temporary(chunk.header)});
   chunk_writer_.reset();
+  context_.tracer->end_wait(id_, appended_.next_sequence, WaitQueue::kLogBuffer);
   appended_ = chunk.get_end_position();
 }
 

@@ -149,6 +149,8 @@ class StreamLog : public WaitListHook<> {
   bool awaits_truncation() const;
   /// Null if the chunk is before the checkpoint or has not begun.
   const StoredChunk* find_chunk(uint64_t sequence) const;
+  /// Starts loading the oldest chunk, the newest, and the slot after it.
+  void prefetch_chunks() const;
   bool is_receiving() const { return chunk_writer_ != nullptr; }
 
   /// Changes the record at once, and writes it as soon as the log takes it.
@@ -169,6 +171,8 @@ class StreamLog : public WaitListHook<> {
 
   /// Needs a writable log. Returns false if it has no space.
   bool begin_chunk(const ChunkHeader& header, SpaceClass space);
+  /// Like begin_chunk, for a chunk that has arrived whole.
+  bool append_chunk(const ChunkHeader& header, const Slice& payload, SpaceClass space);
   /// Needs a writable log. The last fragment finishes the chunk's entry.
   void append_fragment(const Slice& fragment);
   /// The bytes that the arriving chunk still lacks.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
+#include <spdlog/spdlog.h>
 
 #include "base/prefetch.h"
 #include "ingress/ingress.h"
@@ -11,8 +12,6 @@ namespace {
 
 using Cause = StreamRefused::Cause;
 
-constexpr uint32_t kMinRetryDelayMs = 50;
-constexpr uint32_t kRetryJitterMs = 200;
 /// A backup that takes nothing for this long has stalled. A starved stream also waits for one that is merely slow.
 constexpr Duration kBackupTimeout = 150ms;
 constexpr Duration kStarvedBackupTimeout = 1s;
@@ -35,10 +34,17 @@ TapSession::TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelRec
   channel_->set_handler(*this);
 }
 
-void TapSession::on_readable() {
+void TapSession::prefetch() const {
   prefetch_bytes(stream_, sizeof(IngressStream));
+}
+
+void TapSession::on_readable() {
+  if (stream_ != nullptr) {
+    prefetch();
+    stream_->prefetch_parts();
+  }
   // A waiting session keeps its position in the queue.
-  if (!is_linked()) {
+  if (!is_linked() && !is_queued()) {
     read_items();
   }
 }
@@ -57,6 +63,8 @@ bool TapSession::read_items() {
     }
     channel_->consume(item->bytes.size());
     has_progress = true;
+    has_stalled_ = has_stalled_ || (wait_start_time_ && ingress_.get_context().loop.get_time() - *wait_start_time_ >
+                                                            kLoadControl.max_backlog_time);
     wait_start_time_.reset();
   }
   return true;
@@ -64,10 +72,13 @@ bool TapSession::read_items() {
 
 TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
   if (item.type == kDataType && is_opened_) {
-    return append_data(item.bytes);
+    return append_data(item.bytes, item.arrival_time);
+  }
+  if (item.type == SmallChunk::kType && is_opened_) {
+    return add_small_chunk(item.bytes, item.arrival_time);
   }
   if (item.type == ChunkHeader::kType && is_opened_) {
-    return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()));
+    return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()), item.arrival_time);
   }
   if (item.type == OpenStream::kType && stream_ == nullptr) {
     return open_stream(decode<OpenStream>(item.bytes.get_bytes()));
@@ -83,6 +94,10 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
   if (request.tap_id == 0) {
     return reject_invalid("tap_id must not be 0");
   }
+  if (request.checksum_kind > StreamChecksumKind::kOpaque) {
+    return reject_invalid(fmt::format("checksum_kind {} is unknown", static_cast<int>(request.checksum_kind)));
+  }
+  checksum_kind_ = request.checksum_kind;
   if (!permitted_tenant_.empty() && permitted_tenant_ != request.tenant) {
     return reject(Cause::kAccessDenied, "the credential does not permit writing to another tenant");
   }
@@ -131,7 +146,6 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
   std::string_view reason = ingress_.get_log_admission().check_new_stream(ingress_.get_backlog_bytes(request.tenant));
   reason = reason.empty() ? ingress_.get_admission().check_new_stream(request.tenant) : reason;
   if (!reason.empty()) {
-    ingress_.get_admission().record_refused_stream();
     return reply_busy(0, reason);
   }
   if (!ingress_.get_log().is_writable(partition)) {
@@ -149,9 +163,6 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
     return reply_busy(0, kLogFullReason);
   }
   stream_->set_tap(this);
-  if (ingress_.get_admission().has_recently_refused_stream()) {
-    stream_->expect_tap_backlog();
-  }
   if (previous != nullptr) {
     previous->close();
   }
@@ -207,18 +218,28 @@ void TapSession::handle_commit() {
     reply_opened(log, false);
   } else if (is_opened_ && position.next_sequence > acknowledged_count_) {
     channel_->reply(ChunksAccepted{position.next_sequence});
-    is_catching_up_ = ingress_.has_recent_failover(log.get_partition());
   }
   acknowledged_count_ = position.next_sequence;
 }
 
 void TapSession::reply_opened(const StreamLog& log, bool is_in_use) {
   channel_->reply(StreamOpened{log.get_record().info.generation, log.get_accepted_position(), is_in_use,
-                               is_exclusive_ ? ingress_.list_generations(log) : std::vector<GenerationState>()});
+                               is_exclusive_ ? ingress_.list_generations(log) : std::vector<GenerationState>(), true});
 }
 
-TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header) {
+TapSession::Outcome TapSession::add_small_chunk(Slice message, TimePoint arrival_time) {
+  const auto header = decode<ChunkHeader>(message.get_bytes());
+  message.take_prefix(SmallChunk::kHeaderBytes);
+  if (message.size() != header.chunk.byte_count) {
+    return reject_invalid(
+        fmt::format("a SmallChunk has {} data bytes, but byte_count is {}", message.size(), header.chunk.byte_count));
+  }
+  return begin_chunk(header, arrival_time, message);
+}
+
+TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload) {
   const ChunkInfo& chunk = header.chunk;
+  ingress_.get_context().tracer->sample_chunk(stream_->get_log().get_id(), chunk, WaitQueue::kTap, arrival_time);
   stream_->abandon_chunk();
   const StreamPosition& position = stream_->get_log().get_appended_position();
   if (is_discarding_ && chunk.sequence > position.next_sequence) {
@@ -246,15 +267,29 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header) {
   if (!is_writable) {
     return wait_until_writable();
   }
-  if (!stream_->begin_chunk(header)) {
+  stream_->get_verifier().begin_chunk(checksum_kind_, position.stream_checksum, header);
+  if (verify_data(payload) == Outcome::kDestroyed) {
+    return Outcome::kDestroyed;
+  }
+  if (!stream_->begin_chunk(header, payload)) {
     return reply_busy(chunk.sequence, kLogFullReason);
   }
   is_discarding_ = false;
+  // A tap that catches up after a stall yields to those that were not affected (P3).
+  const bool has_tap_backlog =
+      wait_start_time_ || stream_->get_log().get_accepted_position().next_sequence < chunk.sequence;
+  const bool is_catching_up = has_stalled_ && has_tap_backlog;
+  has_stalled_ = is_catching_up || stream_->is_recovering();
+  const double byte_rate =
+      stream_->get_rate().get_established_rate() * (is_catching_up ? kLoadControl.catch_up_weight_factor : 1);
+  set_share({.weight = stream_->compute_weight(byte_rate, chunk.byte_count)});
   ++ingress_.get_counters().chunk_count;
+  ingress_.get_counters().received_bytes += payload.size();
+  ingress_.charge_log_write(*this, payload.size());
   return Outcome::kHandled;
 }
 
-TapSession::Outcome TapSession::append_data(const Slice& data) {
+TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival_time) {
   if (is_discarding_) {
     return Outcome::kHandled;
   }
@@ -264,14 +299,39 @@ TapSession::Outcome TapSession::append_data(const Slice& data) {
   if (!ingress_.get_log().is_writable(stream_->get_log().get_partition())) {
     return wait_until_writable();
   }
+  if (const StreamLog& log = stream_->get_log(); data.size() == log.get_missing_bytes()) {
+    ingress_.get_context().tracer->end_wait(log.get_id(), log.get_appended_position().next_sequence, WaitQueue::kLink,
+                                            arrival_time);
+  }
+  if (verify_data(data) == Outcome::kDestroyed) {
+    return Outcome::kDestroyed;
+  }
   stream_->append_fragment(data);
+  ingress_.charge_log_write(*this, data.size());
   ingress_.get_counters().received_bytes += data.size();
   return Outcome::kHandled;
 }
 
+TapSession::Outcome TapSession::verify_data(const Slice& data) {
+  using Verdict = StreamChecksumVerifier::Verdict;
+  const Verdict verdict = stream_->get_verifier().add_bytes(data.get_bytes());
+  if (verdict == Verdict::kAccept) {
+    return Outcome::kHandled;
+  }
+  const StreamLog& log = stream_->get_log();
+  const std::string message = fmt::format("chunk {} of stream {:?} does not match its stream_checksum",
+                                          log.get_appended_position().next_sequence, log.get_record().info.name);
+  if (verdict == Verdict::kWrongChecksum) {
+    return reject_invalid(message);
+  }
+  spdlog::warn("{}; the tap will send it again", message);
+  close();
+  return Outcome::kDestroyed;
+}
+
 TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view reason) {
-  const auto jitter_ms = static_cast<uint32_t>(ingress_.get_context().loop.generate_random() % kRetryJitterMs);
-  channel_->reply(Busy{sequence, kMinRetryDelayMs + jitter_ms, std::string(reason)});
+  const auto delay_ms = static_cast<uint32_t>(ingress_.get_admission().draw_retry_delay() / 1ms);
+  channel_->reply(Busy{sequence, delay_ms, std::string(reason)});
   ++ingress_.get_counters().busy_reply_count;
   is_discarding_ = true;
   return Outcome::kHandled;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/containers.h"
+#include "base/fair_scheduler.h"
 #include "protocol/tap_messages.h"
 #include "transport/link.h"
 
@@ -15,7 +16,7 @@ class IngressStream;
 class StreamLog;
 
 /// One channel from a tap: validates what it sends, passes it to the stream, and replies.
-class TapSession final : public WaitListHook<>, ReceiverHandler {
+class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler {
  public:
   TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel, std::string permitted_tenant);
 
@@ -23,8 +24,6 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   bool read_items();
   /// Called when an entry of the stream has committed.
   void handle_commit();
-  /// Its partition has recently lost a holder, and a chunk was accepted since, which has ended the stall.
-  bool is_catching_up() const { return is_catching_up_; }
 
   // These destroy this session.
   /// The tap does not retry.
@@ -35,6 +34,7 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
  private:
   enum class Outcome : uint8_t { kHandled, kWaiting, kDestroyed };
 
+  void prefetch() const override;
   void on_readable() override;
   void on_receiver_closed(bool /*is_link_lost*/) override { close(); }
 
@@ -44,8 +44,11 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   Outcome create_stream(const OpenStream& request, PartitionId partition, IngressStream* previous);
   Outcome resume_stream(const OpenStream& request, IngressStream& stream);
   void reply_opened(const StreamLog& log, bool is_in_use);
-  Outcome begin_chunk(const ChunkHeader& header);
-  Outcome append_data(const Slice& data);
+  /// `payload` is all of the chunk's bytes, or empty if they follow.
+  Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload = {});
+  Outcome add_small_chunk(Slice message, TimePoint arrival_time);
+  Outcome verify_data(const Slice& data);
+  Outcome append_data(const Slice& data, TimePoint arrival_time);
   Outcome reply_busy(uint64_t sequence, std::string_view reason);
   Outcome wait_until_writable();
   bool is_backup_stalled() const;
@@ -60,7 +63,9 @@ class TapSession final : public WaitListHook<>, ReceiverHandler {
   IngressStream* stream_ = nullptr;
   bool is_opened_ = false;
   bool is_exclusive_ = false;
-  bool is_catching_up_ = false;
+  /// A failure has delayed the tap, and every chunk since has queued behind another.
+  bool has_stalled_ = false;
+  StreamChecksumKind checksum_kind_ = StreamChecksumKind::kUnspecified;
   /// The other tap that has last asked for this session's stream.
   uint64_t successor_tap_id_ = 0;
   /// From a busy reply until the refused chunk is sent again.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <httplib.h>
+#include <spdlog/spdlog.h>
 
 #include "controller/map_edits.h"
 #include "node/map_description.h"
@@ -56,6 +57,7 @@ std::unique_ptr<httplib::Server> create_server(const NodeConfig& config) {
   server->set_socket_options([](int socket) {
     const int is_enabled = 1;
     setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
+    setsockopt(socket, IPPROTO_IP, IP_FREEBIND, &is_enabled, sizeof is_enabled);
   });
   // An open connection occupies a thread.
   server->set_keep_alive_max_count(1);
@@ -67,14 +69,32 @@ std::unique_ptr<httplib::Server> create_server(const NodeConfig& config) {
   return server;
 }
 
-/// Empty if the controller's own etcd member, the first of its list, takes part in a quorum.
+/// Empty if the controller's own etcd member, the first of its list, takes part in a quorum and accepts writes.
 std::string find_etcd_error(const EtcdConfig& config) {
   try {
-    EtcdClient(config).call("kv/range", {{"key", "AA=="}});
-    return "";
+    EtcdClient client(config);
+    client.call("kv/range", {{"key", "AA=="}});
+    // Under an alarm, etcd still answers reads and renews leases.
+    const json errors = client.call("maintenance/status", json::object()).value("errors", json::array());
+    return errors.empty() ? "" : fmt::format("etcd at {} cannot store the map: {}", config.urls.front(), errors.dump());
   } catch (const Error& error) {
     return error.what();
   }
+}
+
+json describe_control_plane(Node& node) {
+  json control_plane = json::object();
+  if (node.get_config().role == kControllerRole) {
+    control_plane["is_etcd_healthy"] = find_etcd_error(node.get_config().etcd).empty();
+    try {
+      control_plane["leader"] = node.call_controller("status", json::object(), {.kind = CredentialKind::kAdmin});
+      control_plane["summary"] = summarize_map(*node.get_map());
+    } catch (const Error&) {
+      // This controller does not lead.
+      control_plane.erase("leader");
+    }
+  }
+  return control_plane;
 }
 
 }  // namespace
@@ -84,6 +104,9 @@ AdminServer::AdminServer(Node& node)
   add_public_routes();
   add_admin_routes();
   const Address& address = node.get_config().admin_bind_address;
+  if (!is_local_address(resolve_address({address.host, 0}))) {
+    spdlog::warn("no interface has the address {} of admin.bind", address.host);
+  }
   if (!server_->bind_to_port(address.host, address.tcp_port)) {
     throw Error(ExitCode::kFailure, fmt::format("cannot listen on admin.bind {}", format_address(address)));
   }
@@ -110,14 +133,19 @@ void AdminServer::add_public_routes() {
     set_json(response, {{"is_alive", true}});
   });
   server_->Get("/readyz", [this](const Request& /*request*/, Response& response) {
-    if (!node_.get_status()["is_ready"]) {
+    const json status = node_.get_status();
+    if (!status["is_ready"]) {
       throw Error(ExitCode::kUnavailable, "the cluster map does not list this process as up");
+    }
+    for (const json& shard : status["shards"]) {
+      if (const std::string error = shard["log"].is_null() ? "" : shard["log"]["disk_error"]; !error.empty()) {
+        throw Error(ExitCode::kUnavailable, error);
+      }
     }
     set_json(response, {{"is_ready", true}});
   });
   server_->Get("/metrics", [this](const Request& /*request*/, Response& response) {
-    const json status = node_.get_status();
-    response.set_content(format_metrics(status, status["is_leader"] ? summarize_map(*node_.get_map()) : json()),
+    response.set_content(format_metrics(node_.get_status(), describe_control_plane(node_)),
                          "text/plain; version=0.0.4");
   });
 }

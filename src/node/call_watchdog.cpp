@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "access/credentials.h"
+#include "base/load_control.h"
 #include "worker/route_processor.h"
 
 namespace eagerpipe {
@@ -16,6 +17,8 @@ namespace {
 /// only a reroute, so time without a CPU counts here.
 constexpr size_t kSamplesPerLinkTimeout = 15;
 constexpr size_t kSlowCallSampleCount = 5;
+static_assert((kSlowCallSampleCount + 1) * CallClock::kSampleInterval < 2 * kLoadControl.min_hop_timeout,
+              "a slow call must be reported before the producers eject its silent shard");
 
 }  // namespace
 

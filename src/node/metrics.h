@@ -6,8 +6,8 @@
 
 namespace eagerpipe {
 
-/// Renders a node's status and map summary in Prometheus's text format. Every number that a shard reports becomes a
-/// metric, summed over the shards, so the number of series does not grow with streams, peers or shards.
-std::string format_metrics(const nlohmann::json& status, const nlohmann::json& map_summary);
+/// Prometheus text for the answer to `GET /status`. On a controller, `control_plane` has `is_etcd_healthy`. On the
+/// leader it also has `leader` and `summary`, the answers to `POST /controller/status` and `GET /summary`.
+std::string format_metrics(const nlohmann::json& status, const nlohmann::json& control_plane);
 
 }  // namespace eagerpipe

@@ -44,10 +44,34 @@ NodeConfig keep_existing_shards(NodeConfig config) {
   return config;
 }
 
+/// A node starts without some of its ports, and uses each once its address appears.
+std::vector<SocketAddress> resolve_port_addresses(const NodeConfig& config) {
+  std::vector<SocketAddress> addresses;
+  for (const Address& address : config.bind_addresses) {
+    if (const std::string problem = find_interface_problem(addresses.emplace_back(resolve_address({address.host, 0})));
+        !problem.empty()) {
+      spdlog::warn("port {} is down: {}", addresses.size() - 1, problem);
+    }
+  }
+  if (std::ranges::none_of(addresses, is_local_address)) {
+    throw Error(ExitCode::kFailure, "cannot listen on network.bind: this machine has none of its addresses");
+  }
+  return addresses;
+}
+
+std::string find_port_problem(const SocketAddress& address, size_t port, const json& shards) {
+  const bool is_silent =
+      std::ranges::any_of(shards, [&](const json& shard) { return shard["ports"][port]["is_silent"].get<bool>(); });
+  const std::string problem = find_interface_problem(address);
+  return problem.empty() && is_silent ? "its connections time out while those of other ports work" : problem;
+}
+
 /// Adds each number of the flat object `addend` to that of the same name in `sum`.
 void add_counters(json& sum, const json& addend) {
   for (const auto& [name, value] : addend.items()) {
-    sum[name] = (sum.contains(name) ? sum[name].get<uint64_t>() : 0) + value.get<uint64_t>();
+    if (value.is_number()) {
+      sum[name] = (sum.contains(name) ? sum[name].get<uint64_t>() : 0) + value.get<uint64_t>();
+    }
   }
 }
 
@@ -55,6 +79,7 @@ void add_counters(json& sum, const json& addend) {
 
 Node::Node(NodeConfig config)
     : config_(keep_existing_shards(std::move(config))),
+      local_addresses_(resolve_port_addresses(config_)),
       directory_lock_(lock_data_directory(config_.data_directory)),
       incarnation_(std::stoull(generate_random_hex(sizeof incarnation_), nullptr, 16)),
       emulator_(config_.emulator.port_rates_mbit_s.empty() ? nullptr
@@ -68,7 +93,7 @@ Node::Node(NodeConfig config)
         shards.push_back(&*owner.shard);
       }
       EventLoop& loop = agent_thread_.get_loop();
-      agent_disk_ = open_file_disk(loop, config_.data_directory / "map");
+      agent_disk_ = open_file_disk(agent_thread_.get_loop(), config_.data_directory / "map", WriteMethod::kBuffered);
       agent_.emplace(loop, agent_thread_.get_network(), *agent_disk_, config_, incarnation_, std::move(shards),
                      std::bind_front(&SandboxValidator::validate_stage, &validator_));
       if (config_.has_stage()) {
@@ -101,7 +126,7 @@ void Node::start_shard(ShardThread& owner, uint16_t index) {
     preallocate_heap(config_.transfer_buffer_limit_bytes / config_.shard_count);
   }
   if (config_.has_log()) {
-    owner.disk = open_file_disk(loop, get_log_directory(config_, index));
+    owner.disk = open_file_disk(owner.thread.get_loop(), get_log_directory(config_, index), config_.log.write_method);
   } else if (config_.role == kControllerRole) {
     owner.store = std::make_unique<EtcdMapStore>(loop, config_.etcd, config_.cluster.id, incarnation_);
   }
@@ -165,6 +190,8 @@ json Node::get_status() {
                  {"map_version", map->version},
                  {"is_ready", id != kNoNode && map->nodes[id].state == NodeState::kUp},
                  {"has_leader", has_leader}};
+  status["clocks"] = {{"monotonic_ns", Duration(std::chrono::steady_clock::now().time_since_epoch()).count()},
+                      {"wall_ns", Duration(std::chrono::system_clock::now().time_since_epoch()).count()}};
   if (const std::optional<size_t> heap_bytes = get_allocated_heap_bytes()) {
     status["heap"] = {{"allocated_bytes", *heap_bytes}};
   }
@@ -174,6 +201,13 @@ json Node::get_status() {
     for (size_t port = 0; port < shard["ports"].size(); ++port) {
       add_counters(status["ports"][port], shard["ports"][port]);
     }
+  }
+  for (size_t port = 0; port < local_addresses_.size(); ++port) {
+    const std::string problem = find_port_problem(local_addresses_[port], port, shards);
+    status["ports"][port].update({{"is_up", problem.empty()}, {"problem", problem}});
+  }
+  if (config_.has_tls()) {
+    status["certificate"] = {{"remaining_s", config_.certificate_expiry_time_s - std::time(nullptr)}};
   }
   status["is_leader"] = shards[0].value("is_leader", false);
   status["shards"] = std::move(shards);
@@ -205,7 +239,9 @@ void Node::inject_fault(const std::string& name, const json& arguments) {
   if (name == "port") {
     emulator_->apply_port_fault(arguments);
   } else if (name == "peers") {
-    block_peers(arguments.at("blocked_nodes"));
+    emulator_->set_blocked_addresses(list_peer_addresses(arguments, "blocked_nodes"));
+  } else if (name == "slow_peers") {
+    emulator_->set_slow_addresses(list_peer_addresses(arguments, "nodes"), arguments.at("rate_mbit_s"));
   } else if (name == "reset_connections") {
     emulator_->reset_connections();
   } else if (name == "disk" && config_.has_log()) {
@@ -219,19 +255,20 @@ void Node::inject_fault(const std::string& name, const json& arguments) {
   }
 }
 
-void Node::block_peers(const std::vector<std::string>& names) {
+std::set<Address> Node::list_peer_addresses(const json& arguments, const std::string& key) {
+  const std::vector<std::string> names = arguments.at(key);
   const std::shared_ptr<const ClusterMap> map = get_map();
   std::set<Address> addresses;
   for (const std::string& name : names) {
     const auto node = std::ranges::find(map->nodes.rbegin(), map->nodes.rend(), name, &NodeInfo::name);
     if (node == map->nodes.rend()) {
-      throw Error(ExitCode::kBadInput, fmt::format("blocked_nodes names {:?}, which is not a node", name));
+      throw Error(ExitCode::kBadInput, fmt::format("{} names {:?}, which is not a node", key, name));
     }
     for (const Endpoint& endpoint : node->shards) {
       addresses.insert(endpoint.begin(), endpoint.end());
     }
   }
-  emulator_->set_blocked_addresses(std::move(addresses));
+  return addresses;
 }
 
 void Node::request_drain() {

@@ -5,6 +5,7 @@
 
 #include "controller/etcd_map_store.h"
 #include "node/call_watchdog.h"
+#include "node/environment_checks.h"
 #include "node/loop_thread.h"
 #include "node/node_agent.h"
 #include "sandbox/sandbox_launcher.h"
@@ -52,9 +53,12 @@ class Node {
   void stop_threads();
   /// Runs `function` on every shard's thread at once, and returns the list of its results.
   nlohmann::json call_shards(const std::function<nlohmann::json(ShardThread&)>& function);
-  void block_peers(const std::vector<std::string>& names);
+  /// The addresses of the nodes that `arguments[key]` names.
+  std::set<Address> list_peer_addresses(const nlohmann::json& arguments, const std::string& key);
 
   NodeConfig config_;
+  /// Indexed by port.
+  std::vector<SocketAddress> local_addresses_;
   FileDescriptor directory_lock_;
   uint64_t incarnation_;
   std::unique_ptr<LinkEmulator> emulator_;

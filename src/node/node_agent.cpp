@@ -80,14 +80,15 @@ class NodeAgent::ControllerLink : public LinkHandler {
   }
 
   void start_probe(const StartProbe& message) {
-    const ProbeHandler send_result = [this, id = message.id](std::string error) {
-      agent_.loop_.post([this, result = ProbeResult{id, std::move(error)}] {
+    const ProbeHandler send_result = [this, id = message.id](ProbeResult result) {
+      agent_.loop_.post([this, answer = ProbeAnswer{id, std::move(result)}] {
         if (is_connected_) {
-          link_->send(result);
+          link_->send(answer);
         }
       });
     };
-    for (Shard* shard : agent_.shards_) {
+    if (message.shard_index < agent_.shards_.size()) {
+      Shard* shard = agent_.shards_[message.shard_index];
       shard->get_loop().post([shard, message, send_result] { shard->start_probe(message.request, send_result); });
     }
   }

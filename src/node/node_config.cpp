@@ -2,11 +2,14 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include <fmt/format.h>
 
 #include "access/credentials.h"
+#include "access/http_client.h"
 #include "base/files.h"
+#include "node/environment_checks.h"
 #include "routing/map_transfer.h"
 #include "runtime/socket_address.h"
 
@@ -45,6 +48,10 @@ void check_listener(ConfigReader& reader, const std::string& table, const Endpoi
   reader.visit(table + ".allow_plaintext", is_plaintext_allowed);
   for (const Address& address : bound) {
     const SocketAddress resolved = resolve_address(address);
+    if (resolved.is_error_temporary) {
+      throw Error(ExitCode::kUnavailable,
+                  fmt::format("cannot resolve {} of {}.bind: {}", address.host, table, resolved.error));
+    }
     if (resolved.error != nullptr) {
       reader.reject(table + ".bind", fmt::format("a local address, but {}: {}", address.host, resolved.error));
     }
@@ -64,6 +71,19 @@ void check_listener(ConfigReader& reader, const std::string& table, const Endpoi
   }
 }
 
+void check_distinct_listeners(ConfigReader& reader, const NodeConfig& config) {
+  std::set<Address> addresses{config.admin_bind_address};
+  for (size_t shard_index = 0; shard_index < config.shard_count; ++shard_index) {
+    for (const Address& address : config.get_bind_endpoint(shard_index)) {
+      if (!addresses.insert(address).second) {
+        reader.reject("network.bind",
+                      fmt::format("distinct addresses for each port, each shard and admin.bind, but {} is used twice",
+                                  format_address(address)));
+      }
+    }
+  }
+}
+
 void read_listeners(ConfigReader& reader, NodeConfig& config) {
   if (reader.get_document().contains("tls")) {
     config.tls = {read_required_path(reader, "tls.ca_file"), read_required_path(reader, "tls.certificate_file"),
@@ -71,6 +91,7 @@ void read_listeners(ConfigReader& reader, NodeConfig& config) {
     for (const auto& path : {config.tls.authority, config.tls.certificate, config.tls.private_key}) {
       read_file(path);
     }
+    config.certificate_expiry_time_s = verify_certificate(config.tls);
   }
   reader.visit("network.bind", config.bind_addresses);
   const auto has_room = [&](const Address& address) { return address.tcp_port + config.shard_count <= 1U << 16; };
@@ -87,6 +108,7 @@ void read_listeners(ConfigReader& reader, NodeConfig& config) {
   config.admin_advertised_address = config.admin_bind_address;
   reader.visit("admin.advertise", config.admin_advertised_address);
   check_listener(reader, "admin", {config.admin_bind_address}, {config.admin_advertised_address}, config);
+  check_distinct_listeners(reader, config);
 
   config.emulator.visit_settings(reader);
   if (reader.get_document().contains("emulator") &&
@@ -101,10 +123,10 @@ void read_controller(ConfigReader& reader, NodeConfig& config) {
   }
   reader.visit("etcd.urls", config.etcd.urls);
   const auto is_url = [&](const std::string& url) {
-    return url.starts_with("http://") || (url.starts_with("https://") && config.has_tls());
+    return parse_server_url(url) && (url.starts_with("http://") || config.has_tls());
   };
   if (config.etcd.urls.empty() || !std::ranges::all_of(config.etcd.urls, is_url)) {
-    reader.reject("etcd.urls", "a list of http:// URLs, or of https:// URLs if [tls] is configured");
+    reader.reject("etcd.urls", "a list of http:// URLs, or of https:// URLs if [tls] is configured, without a path");
   }
   config.etcd.tls = config.tls;
   const std::string content = read_file(read_required_path(reader, "controller.initial_map_file"));

@@ -53,6 +53,8 @@ struct NodeConfig {
   Address admin_bind_address;
   Address admin_advertised_address;
   TlsFiles tls;
+  /// Seconds since 1970; 0 without TLS.
+  int64_t certificate_expiry_time_s = 0;
 
   /// For a controller. The map has version 0.
   ClusterMap initial_map;

@@ -57,7 +57,7 @@ void run_node(NodeConfig config) {
   const AdminServer admin_server(node);
   spdlog::info("node {} runs as {}; shard count {}", node.get_config().name, node.get_config().role,
                node.get_config().shard_count);
-  if (signals.wait() == SIGTERM) {
+  if (signals.wait() != SIGINT) {
     drain(node, signals);
   }
   spdlog::info("stopping");

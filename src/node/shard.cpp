@@ -94,7 +94,9 @@ void Shard::start_probe(const ProbeRequest& request, ProbeHandler handler) {
 nlohmann::json Shard::get_status() {
   nlohmann::json ports = nlohmann::json::array();
   for (const PortStatus& port : transport_.get_port_statuses()) {
-    ports.push_back({{"sent_bytes", port.sent_bytes}, {"received_bytes", port.received_bytes}});
+    ports.push_back({{"sent_bytes", port.sent_bytes},
+                     {"received_bytes", port.received_bytes},
+                     {"is_silent", port.is_silent(get_loop().get_time())}});
   }
   return {{"buffers",
            {{"limit_bytes", pool_.get_limit_bytes()},
@@ -106,10 +108,14 @@ nlohmann::json Shard::get_status() {
           {"idle_s", to_seconds(get_loop().get_idle_time())},
           {"transport", describe_transport(transport_.get_status())},
           {"log", log_ != nullptr && context_ ? log_->get_status() : nullptr},
+          {"waits", context_ ? context_->tracer->describe_histograms() : nlohmann::json::object()},
           {"role", handle_request("status", nlohmann::json::object())}};
 }
 
 nlohmann::json Shard::handle_request(std::string_view name, const nlohmann::json& arguments) {
+  if (name == kTraceEventsRequest && context_) {
+    return context_->tracer->list_events(arguments, incarnation_, index_);
+  }
   return role_ == nullptr ? nullptr : role_->handle_request(name, arguments);
 }
 

@@ -3,6 +3,7 @@
 // A route is a chain of channels from ingress through every stage to the sink, for one stream epoch. Each carries
 // RouteOpen and then sections. A section is a begin message, data bytes and SectionEnd; the first is the restore
 // section. The sink completes the route with a feedback channel to ingress. Closing any channel closes them all.
+// On a route channel, WholeChunk or WholeBarrier may stand for a section that fits in one message.
 //
 // A checkpoint is, for each stage in order, a 64-bit size and that stage's snapshot.
 #pragma once
@@ -14,6 +15,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "base/traffic_share.h"
 #include "eagerpipe/serialization.h"
 #include "eagerpipe/stream.h"
 
@@ -59,6 +61,8 @@ struct RouteOpen {
   uint64_t map_version = 0;
   /// Bytes per second at ingress; 0 for a new stream.
   double byte_rate = 0;
+  /// The bytes of the chunks after the checkpoint, which the route sends as fast as it can.
+  uint64_t replay_bytes = 0;
   /// One shard per stage: the chosen one up to the receiver, and after it the previous route's, which is kept if
   /// usable.
   std::vector<ShardId> hops;
@@ -72,8 +76,8 @@ struct RouteOpen {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects,
-            isolated_stages, result_count);
+    archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, replay_bytes, hops,
+            suspects, isolated_stages, result_count);
   }
 };
 
@@ -81,8 +85,12 @@ struct RouteOpen {
 struct RestoreBegin {
   static constexpr uint8_t kType = 2;
 
+  TrafficShare share;
+
   template <class Archive>
-  void serialize(Archive& /*archive*/) {}
+  void serialize(Archive& archive) {
+    archive(share);
+  }
 };
 
 /// The data is the chunk, or the previous stage's output for it.
@@ -90,12 +98,12 @@ struct ChunkBegin {
   static constexpr uint8_t kType = 3;
 
   ChunkInfo chunk;
-  /// The stream is catching up after a failure, and yields to others.
-  bool is_recovery = false;
+  /// Each hop schedules the route with it, until the next chunk.
+  TrafficShare share;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(chunk, is_recovery);
+    archive(chunk, share);
   }
 };
 
@@ -113,6 +121,21 @@ struct SectionEnd {
   template <class Archive>
   void serialize(Archive& /*archive*/) {}
 };
+
+/// A small chunk section in one message: ChunkBegin, followed by all of the data.
+struct WholeChunk : ChunkBegin {
+  static constexpr uint8_t kType = 24;
+  static constexpr size_t kHeaderBytes = 39;
+};
+
+/// A small barrier section in one message, whose body is the data.
+struct WholeBarrier : BarrierBegin {
+  static constexpr uint8_t kType = 25;
+};
+
+inline bool is_whole_section(uint8_t type) {
+  return type == WholeChunk::kType || type == WholeBarrier::kType;
+}
 
 // Replies, which each hop passes upstream.
 
@@ -165,10 +188,12 @@ struct MoveRequest {
   /// The shard's stage state exceeds its limit. Every hop passes this request on, with or without a move target. If no
   /// shard has room, ingress finishes the accepted chunks, closes the route and refuses the stream until one has.
   bool is_state_full = false;
+  /// The stream's bytes per second at ingress as the shard has measured them, or 0.
+  float byte_rate = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(shard, is_state_full);
+    archive(shard, is_state_full, byte_rate);
   }
 };
 
@@ -286,50 +311,6 @@ struct FinishedStreams {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(epoch, stream_ids);
-  }
-};
-
-// Control messages of a route link.
-
-/// From a stage shard to its producers.
-struct LoadReport {
-  static constexpr uint8_t kType = 11;
-  /// The share of a change that `load` does not show yet shrinks by this factor every 100 ms.
-  static constexpr double kDecayPerInterval = 0.85;
-
-  /// The share of time that the stage computes, plus a penalty for queueing. Above 1, the shard is overloaded. While
-  /// recovering streams take all spare time, it is the share that will remain after they have caught up.
-  float load = 0;
-  /// The load that one byte per second at ingress adds.
-  float load_per_byte_rate = 0;
-  uint32_t stream_count = 0;
-  /// The highest mean load of any later stage.
-  float downstream_load = 0;
-  /// The shard's stage state is at its limit.
-  bool is_full = false;
-  /// NodeSelector::is_pipeline_full of this shard: no route from it finds room for state in every later stage.
-  bool is_downstream_full = false;
-
-  bool has_room_for_state() const { return !is_full && !is_downstream_full; }
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(load, load_per_byte_rate, stream_count, downstream_load, is_full, is_downstream_full);
-  }
-};
-
-/// From a producer to a stage shard whose load, as the producer sees it, is above the mean of its alternatives.
-struct OverloadNotice {
-  static constexpr uint8_t kType = 12;
-
-  float load = 0;
-  float mean_load = 0;
-  /// The fraction of `mean_load` by which `load` may exceed it.
-  float tolerance = 0;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(load, mean_load, tolerance);
   }
 };
 

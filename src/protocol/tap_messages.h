@@ -1,5 +1,5 @@
 // Service::kTap. A tap opens one channel per stream to the primary of the stream's ingress partition and sends
-// OpenStream. After StreamOpened it sends, per chunk, ChunkHeader and then `byte_count` data bytes.
+// OpenStream. After StreamOpened it sends, per chunk, ChunkHeader and then `byte_count` data bytes, or one SmallChunk.
 #pragma once
 
 #include <cstdint>
@@ -12,6 +12,16 @@
 namespace eagerpipe {
 
 inline constexpr uint32_t kLatestGeneration = 0xffffffff;
+
+/// How a tap computes ChunkHeader::stream_checksum.
+enum class StreamChecksumKind : uint8_t {
+  /// Ingress verifies the checksums that have the form of kCrc32Pair.
+  kUnspecified,
+  /// As extend_stream_checksum does. Ingress verifies every chunk.
+  kCrc32Pair,
+  /// Ingress only stores it. This is for a tap whose frame checksums protect its payloads.
+  kOpaque,
+};
 
 struct OpenStream {
   static constexpr uint8_t kType = 1;
@@ -29,11 +39,14 @@ struct OpenStream {
   bool is_reconnect = false;
   /// Optional. The tap does not displace another that is connected, and gets the optional fields of StreamOpened.
   bool is_exclusive = false;
+  /// Optional.
+  StreamChecksumKind checksum_kind = StreamChecksumKind::kUnspecified;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(tenant, name, generation, tap_id, session, is_reconnect);
     serialize_appended(archive, is_exclusive);
+    serialize_appended(archive, checksum_kind);
   }
 };
 
@@ -42,13 +55,20 @@ struct ChunkHeader {
   static constexpr uint8_t kType = 2;
 
   ChunkInfo chunk;
-  /// The tap's checksum of the stream up to the end of this chunk. Ingress only stores it.
+  /// The tap's checksum of the stream up to the end of this chunk.
   uint64_t stream_checksum = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(chunk, stream_checksum);
   }
+};
+
+/// A ChunkHeader whose data bytes follow in the same message.
+struct SmallChunk : ChunkHeader {
+  static constexpr uint8_t kType = 7;
+  /// The size of the encoded header.
+  static constexpr size_t kHeaderBytes = 42;
 };
 
 /// The end of a stream's accepted chunks.
@@ -91,11 +111,14 @@ struct StreamOpened {
   bool is_in_use = false;
   /// The newest generations that ingress remembers, oldest first and ending with `generation`.
   std::vector<GenerationState> generations;
+  /// Ingress understands SmallChunk.
+  bool accepts_small_chunks = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(generation, position);
     serialize_appended(archive, is_in_use, generations);
+    serialize_appended(archive, accepts_small_chunks);
   }
 };
 

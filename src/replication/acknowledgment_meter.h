@@ -4,9 +4,25 @@
 #include <memory>
 #include <optional>
 
+#include "base/queue_meter.h"
 #include "replication/entry_channel.h"
 
 namespace eagerpipe::replication {
+
+/// The latest sample of a delay. It holds until the next report, and then expires, so one sample never looks like a
+/// lasting delay.
+class RecentDelay {
+ public:
+  void update(std::optional<Duration> sample, Duration elapsed) {
+    age_ = sample ? Duration::zero() : age_ + elapsed;
+    delay_ = sample || age_ > kLoadControl.heartbeat_interval ? sample : delay_;
+  }
+  std::optional<Duration> get() const { return delay_; }
+
+ private:
+  std::optional<Duration> delay_;
+  Duration age_{};
+};
 
 /// Times one entry at a time on a link, from its end until the follower acknowledges it. That delay includes every
 /// queue of both shards' ports and threads, and the follower's disk.
@@ -24,15 +40,23 @@ class AcknowledgmentMeter {
   void record_acknowledgments(TimePoint now) {
     if (is_timing() && session_->acknowledged_index >= index_) {
       session_.reset();
-      min_delay_ = std::min(min_delay_.value_or(Duration::max()), now - start_time_);
+      meter_.record_sojourn(now - start_time_);
+      has_sample_ = true;
     }
   }
 
-  /// Returns the standing delay since the previous call: the shortest completed sample, or else the age of the pending
-  /// one. Returns null if the link was idle.
-  std::optional<Duration> take_standing_delay(TimePoint now) {
-    return !min_delay_ && is_timing() ? now - start_time_ : std::exchange(min_delay_, std::nullopt);
+  /// The interval's standing delay is its shortest sample. If no sample has ended, it is the age of the pending one, or
+  /// `other_delay`, which the caller knows of otherwise.
+  void end_interval(TimePoint now, Duration interval, std::optional<Duration> other_delay) {
+    const Duration pending_age = is_timing() ? std::max(now - start_time_, delay_.get().value_or(0s)) : 0s;
+    const QueueSignal& signal = meter_.end_interval(now, std::max(pending_age, other_delay.value_or(0s)));
+    const bool is_in_use = has_sample_ || is_timing() || other_delay;
+    delay_.update(is_in_use ? std::optional(signal.get_standing_delay()) : std::nullopt, interval);
+    has_sample_ = false;
   }
+
+  /// Null while the link is idle.
+  std::optional<Duration> get_standing_delay() const { return delay_.get(); }
 
  private:
   bool is_timing() const { return session_ && !session_->has_ended; }
@@ -40,7 +64,9 @@ class AcknowledgmentMeter {
   std::shared_ptr<Session> session_;
   EntryIndex index_ = 0;
   TimePoint start_time_;
-  std::optional<Duration> min_delay_;
+  bool has_sample_ = false;
+  QueueMeter meter_;
+  RecentDelay delay_;
 };
 
 }  // namespace eagerpipe::replication

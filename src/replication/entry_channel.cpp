@@ -16,7 +16,7 @@ EntryChannel::EntryChannel(TransferContext& context, Link& link, TrafficClass tr
       is_backfill_(is_backfill),
       on_closed_(std::move(on_closed)),
       sender_(link.open_channel(context.next_writer++, *this)) {
-  sender_->set_traffic_class(traffic_class);
+  sender_->set_share({.is_excess = traffic_class == TrafficClass::kExcess});
 }
 
 EntryChannel::~EntryChannel() {
@@ -51,6 +51,21 @@ void EntryChannel::send_entry(const std::shared_ptr<Session>& session, EntryPoin
   context_.on_progress();
 }
 
+void EntryChannel::send_whole_entry(const std::shared_ptr<Session>& session, const EntryPointer& entry,
+                                    const Slice& payload, bool may_use_reserve) {
+  const WholeEntry message{session->id, static_cast<uint32_t>(sizeof entry->fields + entry->tail.size()),
+                           may_use_reserve ? 1U : 0U};
+  if (session->queued_count == 0 &&
+      sizeof message + message.descriptor_bytes + payload.size() <= kMaxChannelMessageBytes) {
+    sender_->send_with_payload(WholeEntry::kType, encode_entry(view_object(message), *entry), payload);
+    sent_charge_bytes_ += get_reservation_charge(payload.size());
+    return;
+  }
+  const WriterId writer = open_writer(payload.size(), may_use_reserve);
+  send_data(writer, payload);
+  send_entry(session, entry, writer);
+}
+
 void EntryChannel::send_backfill(const std::shared_ptr<Session>& session, std::span<const IndexRange> ranges) {
   backfills_.push_back({session, {ranges.begin(), ranges.end()}});
   context_.on_progress();
@@ -66,7 +81,7 @@ void EntryChannel::run_transfers(absl::FunctionRef<bool(uint64_t)> may_start) {
          context_.in_flight_bytes <= shared_limit_bytes) {
     Transfer& transfer = transfers_[requested_count_];
     if (transfer.entry && !transfer.is_obsolete() && transfer.requested_bytes == 0 &&
-        !may_start(kEntryReservationBytes + get_payload_charge(transfer.entry->fields.payload_bytes))) {
+        !may_start(get_reservation_charge(transfer.entry->fields.payload_bytes))) {
       break;
     }
     if (transfer.needs_read()) {
@@ -109,12 +124,17 @@ void EntryChannel::select_writer(const SelectWriter& message) {
   sent_charge_bytes_ += get_charge(message);
 }
 
-void EntryChannel::send_finish(const Session& session, const Entry& entry, WriterId writer, bool is_corrupt) {
+ByteView EntryChannel::encode_entry(ByteView header, const Entry& entry) {
   message_.clear();
-  append_bytes(message_, view_object(FinishEntry{writer, session.id, is_corrupt ? 1U : 0U}));
+  append_bytes(message_, header);
   append_bytes(message_, view_object(entry.fields));
   append_bytes(message_, entry.tail);
-  sender_->send_message(FinishEntry::kType, message_);
+  return message_;
+}
+
+void EntryChannel::send_finish(const Session& session, const Entry& entry, WriterId writer, bool is_corrupt) {
+  const FinishEntry message{writer, session.id, is_corrupt ? 1U : 0U};
+  sender_->send_message(FinishEntry::kType, encode_entry(view_object(message), entry));
 }
 
 void EntryChannel::start_read(Transfer& transfer) {

@@ -74,6 +74,9 @@ class EntryChannel final : private SenderHandler {
   void abandon_writer(WriterId writer) { sender_->send(AbandonWriter{writer}); }
   /// Sends `entry` after the session's earlier transfers. `writer` has sent its payload, or is 0 to read it from disk.
   void send_entry(const std::shared_ptr<Session>& session, EntryPointer entry, WriterId writer);
+  /// Like send_entry, for an entry whose payload is at hand.
+  void send_whole_entry(const std::shared_ptr<Session>& session, const EntryPointer& entry, const Slice& payload,
+                        bool may_use_reserve);
   /// Sends the live entries in `ranges`, and then BackfillEnd. Each is looked up only when the channel can take it.
   void send_backfill(const std::shared_ptr<Session>& session, std::span<const IndexRange> ranges);
 
@@ -111,6 +114,8 @@ class EntryChannel final : private SenderHandler {
   void on_sender_closed(bool /*is_link_lost*/) override { on_closed_(); }
 
   void select_writer(const SelectWriter& message);
+  /// Returns `header` and the descriptor of `entry`, in `message_`.
+  ByteView encode_entry(ByteView header, const Entry& entry);
   void send_finish(const Session& session, const Entry& entry, WriterId writer, bool is_corrupt = false);
   /// Adds the next transfer of the oldest backfill. Returns false if there is no backfill.
   bool plan_transfer();

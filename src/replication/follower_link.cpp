@@ -20,7 +20,7 @@ FollowerLink::FollowerLink(const ShardContext& context, TransferContext& transfe
       shard_(follower.shard),
       incarnation_(follower.incarnation),
       backfill_class_(backfill_class),
-      reachable_time_(context.loop.get_time()),
+      writable_time_(context.loop.get_time()),
       update_task_(context.loop, [this] { send_update(); }) {}
 
 void FollowerLink::connect() {
@@ -54,10 +54,6 @@ bool FollowerLink::is_writable() {
   }
   writable_time_ = context_.loop.get_time();
   return true;
-}
-
-Duration FollowerLink::get_congestion_delay() const {
-  return link_->get_network_delay() >= kMinCongestedNetworkDelay ? link_->get_queue_delay() : Duration::zero();
 }
 
 EntryChannel& FollowerLink::get_backfill_channel() {
@@ -142,14 +138,12 @@ void FollowerLink::on_message(MessageType type, ByteView body) {
       throw FormatError("unexpected message type " + std::to_string(type) + " from a follower");
     }
     const auto update = decode<FollowerUpdate>(*message);
-    has_heard_follower_ = true;
     space_ = update.space;
     handler_.on_update(update);
   }
 }
 
 void FollowerLink::close() {
-  reachable_time_ = get_reachable_time();
   backfill_channel_.reset();
   live_channel_.reset();
   link_.reset();

@@ -33,10 +33,6 @@ class FollowerLink final : private LinkHandler {
 
   void connect();
   bool is_open() const { return link_ != nullptr; }
-  /// On any connection so far.
-  bool has_heard_follower() const { return has_heard_follower_; }
-  /// The last time at which an open link had heard from the follower, or the creation time.
-  TimePoint get_reachable_time() const { return is_open() && space_ ? context_.loop.get_time() : reachable_time_; }
   /// Whether `writer` was opened on the current connection.
   bool has_writer(WriterId writer) const { return is_open() && writer >= first_writer_; }
 
@@ -54,8 +50,7 @@ class FollowerLink final : private LinkHandler {
 
   /// Whether the live channel takes one more fragment.
   bool is_writable();
-  /// The link's queue delay if the network is congested, and zero if it waits for the follower's disk or CPU.
-  Duration get_congestion_delay() const;
+  Duration get_queue_delay() const { return link_->get_queue_delay(); }
   EntryChannel& get_live_channel() { return *live_channel_; }
   EntryChannel& get_backfill_channel();
   void run_transfers();
@@ -78,9 +73,7 @@ class FollowerLink final : private LinkHandler {
   const ShardId shard_;
   const uint64_t incarnation_;
   const TrafficClass backfill_class_;
-  bool has_heard_follower_ = false;
-  TimePoint reachable_time_;
-  TimePoint writable_time_ = reachable_time_;
+  TimePoint writable_time_;
   AcknowledgmentMeter acknowledgment_meter_;
 
   std::unique_ptr<Link> link_;

@@ -6,8 +6,11 @@
 #include <string>
 #include <vector>
 
+#include <cereal/cereal.hpp>
+#include <cereal/types/chrono.hpp>
+
 #include "base/identifiers.h"
-#include "base/time.h"
+#include "base/load_control.h"
 #include "eagerpipe/serialization.h"
 #include "storage/index_gap.h"
 
@@ -63,23 +66,16 @@ struct SynchronizedFollower {
   }
 };
 
-struct FollowerFault {
-  enum class Cause : uint8_t {
-    /// No link for a second.
-    kUnreachable,
-    /// Has not acknowledged an entry for two seconds.
-    kSlow,
-    /// Its disk fails, or its log cannot take entries that this primary has accepted.
-    kOutOfDisk,
-  };
-
+/// The standing delay of a follower's acknowledgments. It keeps growing while the follower owes one, whether it is
+/// unreachable, slow or out of disk.
+struct FollowerDelay {
   ShardId shard;
   uint64_t incarnation = 0;
-  Cause cause = Cause::kUnreachable;
+  Duration delay{};
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(shard, incarnation, cause);
+    archive(shard, incarnation, delay);
   }
 };
 
@@ -97,7 +93,7 @@ struct CorruptCopy {
 
 struct PartitionLoad {
   /// Of the exponential average `bytes_per_s`, which starts at zero when a shard becomes the primary.
-  static constexpr Duration kTimeConstant = 1s;
+  static constexpr Duration kTimeConstant = kLoadControl.averaging_time;
 
   PartitionId partition = 0;
   uint64_t bytes_per_s = 0;
@@ -108,45 +104,30 @@ struct PartitionLoad {
   }
 };
 
-/// A shard's use of the disk, or of the mean port in its busier direction, in about the last second.
-struct ResourceLoad {
-  uint64_t bytes_per_s = 0;
-  /// The rate while a write, or a fast frame, was in progress. It exceeds `bytes_per_s` at a light load.
-  uint64_t transfer_bytes_per_s = 0;
-  /// For most of the time the log has waited for it, and not for the CPU.
-  bool has_backlog = false;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(bytes_per_s, transfer_bytes_per_s, has_backlog);
-  }
-};
-
 struct LogReport {
   /// For each partition that is not active and that lists this shard or has entries here.
   std::vector<CopyPosition> positions;
   std::vector<SynchronizedFollower> synchronized_followers;
-  std::vector<FollowerFault> follower_faults;
+  /// For each link that is not idle.
+  std::vector<FollowerDelay> follower_delays;
   std::vector<CorruptCopy> corrupt_copies;
-  /// Why this shard's writes fail or have stalled for two seconds; empty if they work.
+  /// Why this shard's writes fail or have stalled; empty if they work.
   std::string disk_error;
   /// Why the role cannot serve its partitions on this node, apart from the disk; usually empty.
   std::string role_error;
   /// The payload rates that are not zero, of the partitions of which this shard is the primary.
   std::vector<PartitionLoad> partition_loads;
-  /// As Transport::is_saturated.
-  bool is_saturated = false;
-  ResourceLoad disk_load;
-  ResourceLoad port_load;
-  /// The node of all followers that get entries from this shard; kNoNode unless there is exactly one.
-  NodeId sole_follower = kNoNode;
+  /// How long the log's writes take at present; zero while it is idle.
+  Duration write_delay{};
+  /// The same, held while the log is idle.
+  Duration last_write_duration{};
   /// Of ReplicatedLog::get_capacity_bytes. From 1 on, the partitions that list this shard as a holder take no data.
   double used_fraction = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(positions, synchronized_followers, follower_faults, corrupt_copies, disk_error, role_error, partition_loads,
-            is_saturated, disk_load, port_load, sole_follower, used_fraction);
+    archive(positions, synchronized_followers, follower_delays, corrupt_copies, disk_error, role_error, partition_loads,
+            write_delay, last_write_duration, used_fraction);
   }
 };
 

@@ -8,8 +8,8 @@
 #include "replication/follower.h"
 #include "replication/primary.h"
 #include "replication/probe.h"
-#include "replication/resource_monitor.h"
 #include "replication/restore_source.h"
+#include "replication/write_delay_meter.h"
 
 namespace eagerpipe {
 namespace {
@@ -44,8 +44,8 @@ CopyState get_copy_state(const PartitionCopy& copy, bool was_log_lost) {
 /// Gives each partition to the primary, follower or restore logic, as the map says.
 class MappedLogShard final : public LogShard {
  public:
-  MappedLogShard(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, bool is_preallocated)
-      : store_(loop, pool, disk, limit_bytes, is_preallocated),
+  MappedLogShard(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes)
+      : store_(loop, pool, disk, limit_bytes, preallocated_bytes),
         steps_(loop),
         tick_timer_(loop, [this] { run_tick(); }) {}
 
@@ -60,7 +60,7 @@ class MappedLogShard final : public LogShard {
     table_ = table;
     store_.ensure_partition_count(get_assignments().size());
     primary_.emplace(context, store_, steps_, get_assignments().size(),
-                     routing.is_recovery_paced ? TrafficClass::kRecovery : TrafficClass::kLive);
+                     routing.is_recovery_paced ? TrafficClass::kExcess : TrafficClass::kLive);
     restorer_.emplace(context, store_, steps_, table);
     restore_source_.emplace(context, store_, steps_);
     follower_.emplace(context, store_, steps_, *restorer_, table);
@@ -69,7 +69,6 @@ class MappedLogShard final : public LogShard {
                                        [this](std::unique_ptr<Link> link) { follower_->accept_link(std::move(link)); });
     probe_responder_.emplace(context.transport);
     subscription_.emplace(context.map, [this] { apply_map(); });
-    monitor_.emplace(context, store_.get_segments(), replication::Primary::kTickInterval);
     tick_timer_.start_periodic(replication::Primary::kTickInterval);
     apply_map();
   }
@@ -80,15 +79,16 @@ class MappedLogShard final : public LogShard {
       add_copy_to_report(static_cast<PartitionId>(i), report);
     }
     primary_->add_to_report(report);
-    monitor_->add_to_report(report);
-    report.disk_error = store_.get_segments().describe_disk_error();
-    report.is_saturated = context_->transport.is_saturated();
+    report.write_delay = write_meter_.get_delay();
+    report.last_write_duration = write_meter_.get_last_duration();
+    report.disk_error = describe_disk_error();
     report.used_fraction = static_cast<double>(get_used_bytes()) / static_cast<double>(get_capacity_bytes());
     return report;
   }
 
   void start_probe(ProbeRequest request, ProbeHandler handler) override {
-    probe_.emplace(*context_, store_, std::move(request), std::move(handler));
+    probes_.remove_if([](const replication::Probe& probe) { return probe.is_done(); });
+    probes_.emplace_back(*context_, store_, std::move(request), std::move(handler));
   }
 
   nlohmann::json get_status() const override {
@@ -116,7 +116,7 @@ class MappedLogShard final : public LogShard {
             {"partition_count", copy_count},
             {"primary_partition_count", acquired_count},
             {"incomplete_partition_count", incomplete_count},
-            {"disk_error", segments.describe_disk_error()}};
+            {"disk_error", describe_disk_error()}};
   }
 
   void set_handler(LogHandler& handler) override { primary_->set_handler(handler); }
@@ -148,6 +148,11 @@ class MappedLogShard final : public LogShard {
     return primary_->begin_entry(partition, payload_bytes, space);
   }
 
+  EntryIndex append_entry(PartitionId partition, const Slice& payload, const EntryHeader& header,
+                          SpaceClass space) override {
+    return primary_->append_entry(partition, payload, header, space);
+  }
+
   std::unique_ptr<PendingRead> read(PartitionId partition, EntryIndex index, uint64_t offset, size_t max_size,
                                     ReadHandler handler) override {
     return std::make_unique<EntryRead>(store_.get_reader(), store_.get_partition(partition).find_entry(index), offset,
@@ -159,8 +164,18 @@ class MappedLogShard final : public LogShard {
   uint64_t get_used_bytes() const override { return store_.get_used_bytes(); }
   uint64_t get_wrap_bytes() const override { return store_.get_wrap_bytes(); }
   uint64_t get_written_bytes() const override { return store_.get_segments().get_written_bytes(); }
+  Duration get_standing_delay() const override {
+    return std::max(write_meter_.get_delay(), primary_->get_follower_delay());
+  }
 
  private:
+  std::string describe_disk_error() const {
+    const SegmentLog& segments = store_.get_segments();
+    return write_meter_.get_delay() >= kLoadControl.holder_stall_delay && !segments.has_write_failed()
+               ? "a log write does not complete"
+               : segments.describe_disk_error();
+  }
+
   const std::vector<PartitionInfo>& get_assignments() const { return context_->map.get().*table_; }
 
   /// Null unless the map lists this shard, under any incarnation.
@@ -254,9 +269,7 @@ class MappedLogShard final : public LogShard {
       primary_->handle_disk_progress();
     }
     steps_.handle_disk_progress();
-    if (probe_) {
-      probe_->handle_disk_progress();
-    }
+    std::ranges::for_each(probes_, &replication::Probe::handle_disk_progress);
   }
 
   void run_tick() {
@@ -264,7 +277,7 @@ class MappedLogShard final : public LogShard {
     follower_->run_tick();
     restorer_->run_tick();
     restore_source_->run_tick();
-    monitor_->sample(primary_->get_link_delay());
+    write_meter_.sample(store_.get_segments(), replication::Primary::kTickInterval);
   }
 
   void add_copy_to_report(PartitionId partition, LogReport& report) const {
@@ -289,6 +302,7 @@ class MappedLogShard final : public LogShard {
 
   LogStore store_;
   StepQueue steps_;
+  replication::WriteDelayMeter write_meter_;
   bool is_map_step_queued_ = false;
   /// Those with a queued drop_copy.
   std::set<PartitionId> dropped_partitions_;
@@ -299,11 +313,10 @@ class MappedLogShard final : public LogShard {
   std::optional<replication::Restorer> restorer_;
   std::optional<replication::RestoreSource> restore_source_;
   std::optional<replication::Follower> follower_;
-  std::optional<replication::ResourceMonitor> monitor_;
   std::optional<replication::ProbeResponder> probe_responder_;
   std::optional<MapView::Subscription> subscription_;
 
-  std::optional<replication::Probe> probe_;
+  std::list<replication::Probe> probes_;
   Timer tick_timer_;
 };
 
@@ -312,7 +325,10 @@ class MappedLogShard final : public LogShard {
 std::unique_ptr<LogShard> open_log_shard(EventLoop& loop, BufferPool& pool, Disk& disk, const LogSettings& settings,
                                          size_t shard_count) {
   const uint64_t limit_bytes = std::max(settings.limit_bytes / shard_count, LogSettings::kMinShardLimitBytes);
-  return std::make_unique<MappedLogShard>(loop, pool, disk, limit_bytes, settings.is_preallocated);
+  const uint64_t preallocated_bytes =
+      std::min(settings.preallocation_limit_bytes, disk.get_free_bytes() / 2 / shard_count);
+  return std::make_unique<MappedLogShard>(loop, pool, disk, limit_bytes,
+                                          settings.is_preallocated ? preallocated_bytes : 0);
 }
 
 }  // namespace eagerpipe

@@ -21,14 +21,19 @@ struct LogSettings {
 
   /// Disk space of the node's log, divided equally among its shards.
   uint64_t limit_bytes = 1ULL << 30;
-  /// Writes all segments once at start, so that the first pass through the log is as fast as later ones and cannot run
-  /// out of disk. Off because an idle node then takes `limit_bytes` of disk and starts slowly; turn it on for
-  /// benchmarks and dedicated disks. See journal/log-storage.md.
-  bool is_preallocated = false;
+  /// Writes the segment files once at start, so that the first pass through the log is as fast as later ones. That
+  /// takes at most half of the free space, and `preallocation_limit_bytes` per shard, which bounds the time to start.
+  bool is_preallocated = true;
+  uint64_t preallocation_limit_bytes = 8ULL << 30;
+  /// kDirect gives tmpfs the path of a disk, for benchmarks. kBuffered costs more CPU time, but a replay then reads the
+  /// page cache; choose it for a disk with slow random reads. See journal/log-storage.md.
+  WriteMethod write_method = WriteMethod::kAutomatic;
 
   void visit_settings(SettingVisitor& visitor) {
     visitor.visit("log.limit_bytes", limit_bytes, kMinShardLimitBytes, 1ULL << 40);
     visitor.visit("log.preallocate", is_preallocated);
+    visitor.visit("log.preallocation_limit_bytes", preallocation_limit_bytes, 0, 1ULL << 40);
+    visitor.visit_enum("log.write_method", write_method, {"automatic", "direct", "buffered"});
   }
 };
 
@@ -42,7 +47,7 @@ class LogShard : public ReplicatedLog {
   virtual void start(const ShardContext& context, PartitionTable table, const RoutingSettings& routing) = 0;
   /// For the next heartbeat. Needs `start`.
   virtual LogReport get_report() const = 0;
-  /// Cancels the previous probe. Needs `start`.
+  /// Needs `start`.
   virtual void start_probe(ProbeRequest request, ProbeHandler handler) = 0;
   /// Space, counters and partition counts. Needs `start`.
   virtual nlohmann::json get_status() const = 0;

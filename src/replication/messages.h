@@ -137,6 +137,15 @@ struct FinishEntry {
   uint64_t is_corrupt = 0;
 };
 
+/// Stands for SelectWriter, data and FinishEntry. The descriptor and the payload follow in the same message.
+struct WholeEntry {
+  static constexpr uint8_t kType = 9;
+
+  SessionId session = 0;
+  uint32_t descriptor_bytes = 0;
+  uint32_t may_use_reserve = 0;
+};
+
 struct AbandonWriter {
   static constexpr uint8_t kType = 5;
 

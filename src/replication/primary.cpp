@@ -34,6 +34,7 @@ void Primary::apply_assignment(PartitionId partition, const PartitionInfo* assig
 
 void Primary::handle_disk_progress() {
   const LogPosition durable_position = store_.get_segments().get_durable_position();
+  context_.tracer->set_commit_queue(WaitQueue::kLogWrite);
   while (!unsynced_indexes_.empty() && unsynced_indexes_.front().position <= durable_position) {
     const UnsyncedIndex synced = unsynced_indexes_.front();
     unsynced_indexes_.pop_front();
@@ -42,6 +43,7 @@ void Primary::handle_disk_progress() {
       advance_commit(synced.partition);
     }
   }
+  context_.tracer->set_commit_queue(WaitQueue::kBackup);
   if (is_role_awaiting_disk_) {
     resume_task_.schedule();
   }
@@ -65,6 +67,8 @@ void Primary::run_tick() {
 }
 
 bool Primary::is_writable(PartitionId partition) {
+  // A write usually follows.
+  prefetch_bytes(&store_.get_partition(partition), sizeof(PartitionCopy));
   const auto& replicas = partitions_[partition].replicas;
   if (!store_.is_writable()) {
     is_role_awaiting_disk_ = true;
@@ -86,9 +90,8 @@ void Primary::on_update(const FollowerUpdate& update) {
       send_missing_entries(*replica, missing);
     }
   }
-  for (const Acknowledgment& acknowledgment : update.acknowledgments) {
-    store_.prefetch_commit(acknowledgment.position.partition);
-  }
+  store_.prefetch_commits(update.acknowledgments,
+                          [](const Acknowledgment& acknowledgment) { return acknowledgment.position.partition; });
   for (const auto& [position, is_complete] : update.acknowledgments) {
     if (Replica* replica = find_replica(position.partition, position.session)) {
       replica->session->acknowledged_index = position.index;

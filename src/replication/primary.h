@@ -36,10 +36,11 @@ class Primary final : private FollowerLinkHandler {
   bool is_writable(PartitionId partition);
   LogUsage get_usage(PartitionId partition) const;
   bool is_follower_stalled(PartitionId partition, Duration min_duration);
-  /// The congestion delay that more than half of the links in use reach. One slow follower of several cannot raise it.
-  Duration get_link_delay() const;
+  /// The standing delay that more than half of the links in use reach. One slow follower of several cannot raise it.
+  Duration get_follower_delay() const;
   bool has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const;
   std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space);
+  EntryIndex append_entry(PartitionId partition, const Slice& payload, const EntryHeader& header, SpaceClass space);
 
  private:
   class Writer;
@@ -88,25 +89,17 @@ class Primary final : private FollowerLinkHandler {
   /// Null if the session has ended.
   Replica* find_replica(PartitionId partition, SessionId session);
   void send_missing_entries(Replica& replica, const MissingEntries& missing);
+  /// Gives the entry the next index, and adds it to this shard's copy.
+  EntryPointer store_entry(PartitionId partition, PayloadWriter& payload, const EntryHeader& header);
   void await_sync(PartitionId partition);
   void advance_commit(PartitionId partition);
   void queue_acquisition(PartitionId partition);
   void measure_followers();
   void probe_replica(PartitionId partition, Replica& replica);
-  TimePoint get_grace_period_end_time() const;
-  /// Whether the start of the cluster explains a silent or late follower.
-  bool is_in_startup_grace_period(const FollowerLink& link) const;
-  std::optional<FollowerFault::Cause> find_fault(const Replica& replica) const;
-  /// The open links that have recently taken entries, or still send them.
-  std::vector<const FollowerLink*> list_used_links() const;
   /// Continues transfers, and then wakes the role.
   void resume_work();
 
   const ShardContext context_;
-  const TimePoint start_time_ = context_.loop.get_time();
-  TimePoint tick_time_ = start_time_;
-  /// Of the last tick that was late while this shard started.
-  std::optional<TimePoint> startup_lag_time_;
   LogStore& store_;
   LogHandler* handler_ = nullptr;
   Task resume_task_;

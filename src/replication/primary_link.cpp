@@ -34,6 +34,9 @@ class PrimaryLink::Channel final : private ReceiverHandler {
       case kDataType:
         append(item.bytes);
         break;
+      case WholeEntry::kType:
+        link_.add_whole_entry(item.bytes);
+        break;
       case SelectWriter::kType: {
         const auto message = decode<SelectWriter>(body);
         link_.select_writer(message);
@@ -139,9 +142,7 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
     hello_ = decode<Hello>(*message);
   } else if (type == PrimaryUpdate::kType) {
     auto update = decode<PrimaryUpdate>(*message);
-    for (const SessionIndex& commit : update.commits) {
-      store_.prefetch_commit(commit.partition);
-    }
+    store_.prefetch_commits(update.commits, std::mem_fn(&SessionIndex::partition));
     for (const SessionIndex& commit : update.commits) {
       handler_.on_commit(*this, commit);
     }
@@ -195,7 +196,7 @@ void PrimaryLink::select_writer(const SelectWriter& message) {
   if (writer == writers_.end()) {
     return;
   }
-  if (!store_.has_space(charge_bytes, message.may_use_reserve ? SpaceLimit::kPhysical : SpaceLimit::kFollowerData)) {
+  if (!has_space(charge_bytes, message.may_use_reserve)) {
     writers_.erase(writer);
     return;
   }
@@ -206,6 +207,27 @@ void PrimaryLink::select_writer(const SelectWriter& message) {
     throw FormatError("a replicated payload exceeds 4 GiB");
   }
   writer->second->reserve_space(message.reserve_bytes);
+}
+
+bool PrimaryLink::has_space(uint64_t charge_bytes, bool may_use_reserve) const {
+  return store_.has_space(charge_bytes, may_use_reserve ? SpaceLimit::kPhysical : SpaceLimit::kFollowerData);
+}
+
+void PrimaryLink::add_whole_entry(Slice message) {
+  const auto header = read_object<WholeEntry>(message.get_bytes());
+  if (header.descriptor_bytes > message.size() - sizeof header) {
+    throw FormatError("the descriptor of a replicated entry exceeds its message");
+  }
+  const Slice head = message.take_prefix(sizeof header + header.descriptor_bytes);
+  const uint64_t charge_bytes = get_reservation_charge(message.size());
+  received_charge_bytes_ += charge_bytes;
+  std::optional<PayloadWriter> writer;
+  if (has_space(charge_bytes, header.may_use_reserve != 0)) {
+    writer.emplace(store_).reserve_space(message.size());
+    writer->append(std::move(message), true);
+  }
+  handler_.on_entry(*this, {.session = header.session}, head.get_bytes().subspan(sizeof header),
+                    writer ? &*writer : nullptr);
 }
 
 void PrimaryLink::finish_entry(ByteView message) {

@@ -52,7 +52,9 @@ class PrimaryLink final : private LinkHandler {
   void resume_channels();
   void add_manifest_part(Manifest part);
   void select_writer(const SelectWriter& message);
+  bool has_space(uint64_t charge_bytes, bool may_use_reserve) const;
   void finish_entry(ByteView message);
+  void add_whole_entry(Slice message);
 
   LogStore& store_;
   PrimaryLinkHandler& handler_;

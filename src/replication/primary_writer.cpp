@@ -43,19 +43,14 @@ class Primary::Writer final : public EntryWriter {
   }
 
   EntryIndex finish(const EntryHeader& header) override {
-    Partition& state = get_state();
-    EAGERPIPE_CHECK(state.is_acquired);
-    const EntryIndex index = primary_.store_.get_partition(partition_).header.last_index + 1;
-    payload_.close_payload().set_header(partition_, index, state.epoch, header);
-    const EntryPointer entry = payload_.finish();
-    primary_.await_sync(partition_);
-    for (const Replica& replica : state.replicas) {
+    const EntryPointer entry = primary_.store_entry(partition_, payload_, header);
+    for (const Replica& replica : get_state().replicas) {
       if (replica.is_streaming()) {
         replica.link->get_live_channel().send_entry(replica.session, entry, take_remote_writer(*replica.link));
         replica.link->piggyback_commits();
       }
     }
-    return index;
+    return entry->fields.index;
   }
 
  private:
@@ -104,11 +99,40 @@ class Primary::Writer final : public EntryWriter {
 };
 
 std::unique_ptr<EntryWriter> Primary::begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) {
-  if (payload_bytes > UINT32_MAX ||
-      !has_space(partition, kEntryReservationBytes + get_payload_charge(payload_bytes), space)) {
+  if (payload_bytes > UINT32_MAX || !has_space(partition, get_reservation_charge(payload_bytes), space)) {
     return nullptr;
   }
   return std::make_unique<Writer>(*this, partition, payload_bytes, space);
+}
+
+EntryIndex Primary::append_entry(PartitionId partition, const Slice& payload, const EntryHeader& header,
+                                 SpaceClass space) {
+  if (!has_space(partition, get_reservation_charge(payload.size()), space)) {
+    return 0;
+  }
+  Partition& state = partitions_[partition];
+  state.byte_rate.add(static_cast<double>(payload.size()), context_.loop.get_time());
+  store_.get_partition(partition).prefetch_tail();
+  PayloadWriter writer(store_);
+  writer.reserve_space(payload.size());
+  writer.append(payload, true);
+  const EntryPointer entry = store_entry(partition, writer, header);
+  for (const Replica& replica : state.replicas) {
+    if (replica.is_streaming()) {
+      replica.link->get_live_channel().send_whole_entry(replica.session, entry, payload, space == SpaceClass::kRelease);
+      replica.link->piggyback_commits();
+    }
+  }
+  return entry->fields.index;
+}
+
+EntryPointer Primary::store_entry(PartitionId partition, PayloadWriter& payload, const EntryHeader& header) {
+  EAGERPIPE_CHECK(is_acquired(partition));
+  const EntryIndex index = store_.get_partition(partition).header.last_index + 1;
+  payload.close_payload().set_header(partition, index, get_epoch(partition), header);
+  EntryPointer entry = payload.finish();
+  await_sync(partition);
+  return entry;
 }
 
 }  // namespace eagerpipe::replication

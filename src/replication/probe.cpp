@@ -7,8 +7,8 @@
 namespace eagerpipe::replication {
 namespace {
 
-/// A step moves one second's worth of its rate.
-constexpr Duration kTransferTimeout = 1s;
+/// A step ends after this many windows, or this many times `max_delay`.
+constexpr int kRoundCount = 10;
 constexpr size_t kFillerBytes = 64U << 10;
 constexpr size_t kInitialWindowBytes = 8U << 10;
 
@@ -25,7 +25,7 @@ class ProbeLink : public LinkHandler, private SenderHandler, private ReceiverHan
     link_ = std::move(link);
     link_->set_handler(*this);
     sender_ = link_->open_channel(0, *this);
-    sender_->set_traffic_class(TrafficClass::kRecovery);
+    sender_->set_share({.is_excess = true});
   }
 
   ChannelSender& get_sender() { return *sender_; }
@@ -70,18 +70,19 @@ class Probe::Peer final : public ProbeLink {
     attach(context.transport.connect(node.shards[context.id.index % node.shards.size()], Service::kProbe, *this));
   }
 
-  /// The window doubles with each round trip, so that a slow port is not flooded until heartbeats fail. Returns the
-  /// number of bytes that came back.
-  size_t exchange_filler() {
+  /// The window doubles with each round trip up to `max_window_bytes`, so that a slow port is not flooded until
+  /// heartbeats fail. Returns the number of bytes that came back.
+  size_t exchange_filler(size_t max_window_bytes) {
     size_t byte_count = 0;
     while (const size_t size = take_received(SIZE_MAX).size()) {
       byte_count += size;
     }
-    window_bytes_ += 2 * byte_count;
-    while (const size_t size = std::min(window_bytes_, get_sender().get_writable_bytes())) {
+    in_flight_bytes_ -= std::min(in_flight_bytes_, byte_count);
+    window_bytes_ = std::min(window_bytes_ + byte_count, max_window_bytes);
+    while (const size_t size = std::min(window_bytes_ - in_flight_bytes_, get_sender().get_writable_bytes())) {
       const Slice filler = allocate_filler(probe_.context_.pool, Reserve::kOutput, size);
       get_sender().send_data(filler);
-      window_bytes_ -= filler.size();
+      in_flight_bytes_ += filler.size();
     }
     return byte_count;
   }
@@ -93,12 +94,15 @@ class Probe::Peer final : public ProbeLink {
   }
   void on_ready() override { probe_.task_.schedule(); }
   void on_link_closed(const LinkError& error) override {
-    probe_.finish(fmt::format("it cannot reach {}: {}", name_, error.message));
+    if (++probe_.failed_count_ + probe_.request_.required_peer_count > probe_.request_.peers.size()) {
+      probe_.finish({0, fmt::format("it cannot reach {}: {}", name_, error.message)});
+    }
   }
 
   Probe& probe_;
   const std::string name_;
   size_t window_bytes_ = kInitialWindowBytes;
+  size_t in_flight_bytes_ = 0;
 };
 
 Probe::Probe(const ShardContext& context, LogStore& store, ProbeRequest request, ProbeHandler handler)
@@ -106,14 +110,19 @@ Probe::Probe(const ShardContext& context, LogStore& store, ProbeRequest request,
       store_(store),
       request_(std::move(request)),
       handler_(std::move(handler)),
+      window_bytes_(static_cast<uint64_t>(request_.get_required_bytes_per_s() * to_seconds(request_.max_delay))),
       task_(context.loop, [this] { run(); }),
-      timeout_timer_(context.loop, [this] { finish(describe_timeout()); }) {
+      timeout_timer_(context.loop, [this] {
+        start_next_step();
+        run();
+      }) {
   const std::vector<NodeInfo>& nodes = context.map.get().nodes;
-  const size_t stride = std::min(nodes[context.id.node].shards.size(), request_.peers.size());
-  for (size_t index = 0; index < request_.peers.size(); ++index) {
-    // The request can overtake the map that adds a node.
-    if (index % stride == context.id.index % stride && request_.peers[index] < nodes.size()) {
-      peers_.emplace_back(*this, nodes[request_.peers[index]]);
+  for (const NodeId peer : request_.peers) {
+    // The request can overtake the map that adds a node, which then counts as reached.
+    if (peer < nodes.size()) {
+      peers_.emplace_back(*this, nodes[peer]);
+    } else {
+      ++connected_count_;
     }
   }
   task_.schedule();
@@ -128,68 +137,63 @@ void Probe::run() {
 }
 
 bool Probe::continue_step() {
-  switch (step_) {
-    case Step::kConnect:
-      return connected_count_ == peers_.size();
-    case Step::kSmallWrite:
-    case Step::kBulkWrite:
-      return write_filler();
-    case Step::kEcho:
-      for (Peer& peer : peers_) {
-        done_bytes_ += done_bytes_ < required_bytes_ ? peer.exchange_filler() : 0;
-      }
-      return done_bytes_ >= required_bytes_;
-    default:
-      return false;
+  if (step_ == Step::kConnect || step_ == Step::kDone) {
+    return step_ == Step::kConnect && connected_count_ >= request_.required_peer_count;
   }
+  step_ == Step::kWrite ? write_filler() : exchange_filler();
+  return done_bytes_ >= kRoundCount * window_bytes_;
 }
 
 void Probe::start_next_step() {
-  const auto start_step = [this](Step step, uint64_t byte_count, Duration timeout) {
-    step_ = step;
-    required_bytes_ = byte_count;
-    done_bytes_ = 0;
-    timeout_timer_.start_after(timeout);
-  };
-  switch (step_) {
-    case Step::kConnect:
-      return start_step(Step::kSmallWrite, kMinFragmentBytes, SegmentLog::kSlowWriteDuration);
-    case Step::kSmallWrite:
-      return start_step(Step::kBulkWrite, request_.disk_bytes_per_s, kTransferTimeout);
-    case Step::kBulkWrite:
-      return start_step(Step::kEcho, request_.port_bytes_per_s * context_.transport.get_port_statuses().size(),
-                        kTransferTimeout);
-    default:
-      return finish({});
+  const TimePoint now = context_.loop.refresh_time();
+  const Duration elapsed = std::max<Duration>(now - std::exchange(start_time_, now), 1us);
+  // Only an unreachable peer gives a rate of 0.
+  const double bytes_per_s = static_cast<double>(std::exchange(done_bytes_, 0) + 1) / to_seconds(elapsed);
+  if (step_ == Step::kEcho) {
+    const double lower_bytes_per_s = std::min(bytes_per_s, disk_bytes_per_s_);
+    return finish({lower_bytes_per_s, fmt::format("its {} {:.2f} MB/s per shard within {} ms",
+                                                  bytes_per_s < disk_bytes_per_s_ ? "ports carry" : "disk writes",
+                                                  lower_bytes_per_s / 1e6, request_.max_delay / 1ms)});
   }
+  disk_bytes_per_s_ = bytes_per_s;
+  step_ = step_ == Step::kConnect ? Step::kWrite : Step::kEcho;
+  timeout_timer_.start_after(kRoundCount * request_.max_delay);
 }
 
 /// The fragments belong to no entry, like those of an abandoned chunk, so they are garbage at once.
-bool Probe::write_filler() {
-  while (done_bytes_ < required_bytes_ && store_.is_writable()) {
-    const Slice filler = allocate_filler(context_.pool, Reserve::kLogWrite, required_bytes_ - done_bytes_);
+void Probe::write_filler() {
+  if (store_.get_segments().get_durable_position() >= end_position_) {
+    done_bytes_ += std::exchange(unsynced_bytes_, 0);
+  }
+  while (unsynced_bytes_ < window_bytes_ && store_.is_writable()) {
+    // A writer keeps a smaller fragment in memory.
+    const Slice filler = allocate_filler(context_.pool, Reserve::kLogWrite,
+                                         std::max<size_t>(window_bytes_ - unsynced_bytes_, kMinFragmentBytes));
     PayloadWriter writer(store_);
     writer.reserve_space(filler.size());
     writer.append(filler);
-    done_bytes_ += filler.size();
+    unsynced_bytes_ = std::min(unsynced_bytes_ + filler.size(), window_bytes_);
     end_position_ = store_.get_segments().get_end_position();
   }
-  return done_bytes_ >= required_bytes_ && store_.get_segments().get_durable_position() >= end_position_;
 }
 
-std::string Probe::describe_timeout() const {
-  if (step_ == Step::kSmallWrite) {
-    return fmt::format("its disk completes no write in {} s", to_seconds(SegmentLog::kSlowWriteDuration));
+void Probe::exchange_filler() {
+  for (Peer& peer : peers_) {
+    done_bytes_ += peer.exchange_filler(window_bytes_ / peers_.size() + 1);
   }
-  return fmt::format("its {} less than {:.1f} MB/s per shard", step_ == Step::kEcho ? "ports carry" : "disk writes",
-                     static_cast<double>(required_bytes_) / 1e6);
+  if (is_window_growing_ && done_bytes_ >= window_bytes_) {
+    is_window_growing_ = false;
+    done_bytes_ = 0;
+    start_time_ = context_.loop.get_time();
+    timeout_timer_.start_after(kRoundCount * request_.max_delay);
+  }
 }
 
-void Probe::finish(std::string error) {
+void Probe::finish(ProbeResult result) {
   step_ = Step::kDone;
   timeout_timer_.cancel();
   peers_.clear();
-  handler_(std::move(error));
+  handler_(std::move(result));
 }
 
 class ProbeResponder::Echo final : public ProbeLink {

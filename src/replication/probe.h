@@ -8,8 +8,7 @@
 
 namespace eagerpipe::replication {
 
-/// Tests a shard with filler bytes, so that no stream has to. The cheap steps come first, so a fault that lasts costs
-/// the peers little. See journal/slow-holders.md.
+/// Measures the spare capacity of a shard's disk and then of its ports with filler bytes, so that no stream has to.
 class Probe {
  public:
   /// Calls `handler` once, from the event loop, unless it is destroyed before.
@@ -17,19 +16,20 @@ class Probe {
   ~Probe();
 
   void handle_disk_progress() { task_.schedule(); }
+  bool is_done() const { return step_ == Step::kDone; }
 
  private:
   class Peer;
 
-  enum class Step : uint8_t { kConnect, kSmallWrite, kBulkWrite, kEcho, kDone };
+  enum class Step : uint8_t { kConnect, kWrite, kEcho, kDone };
 
   void run();
   /// Returns whether the step is complete.
   bool continue_step();
   void start_next_step();
-  bool write_filler();
-  std::string describe_timeout() const;
-  void finish(std::string error);
+  void write_filler();
+  void exchange_filler();
+  void finish(ProbeResult result);
 
   const ShardContext context_;
   LogStore& store_;
@@ -37,11 +37,18 @@ class Probe {
   const ProbeHandler handler_;
   std::list<Peer> peers_;
   size_t connected_count_ = 0;
+  size_t failed_count_ = 0;
   Step step_ = Step::kConnect;
-  /// The bytes that the step must write or get back, and how many it has appended or got.
-  uint64_t required_bytes_ = 0;
+  const uint64_t window_bytes_;
+  /// The bytes that have become durable or have come back since `start_time_`.
   uint64_t done_bytes_ = 0;
+  TimePoint start_time_;
+  /// The echo's windows are still growing, so the measurement starts again when they are open.
+  bool is_window_growing_ = true;
+  /// The filler that is not known to be durable, which ends at `end_position_`.
+  uint64_t unsynced_bytes_ = 0;
   LogPosition end_position_ = 0;
+  double disk_bytes_per_s_ = 0;
   Task task_;
   Timer timeout_timer_;
 };

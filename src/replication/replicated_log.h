@@ -35,7 +35,8 @@ class EntryWriter {
 
   /// Reserves log space for `size` more payload bytes. False if a holder is too full.
   virtual bool reserve_space(size_t size) = 0;
-  /// Needs reserved space, and ReplicatedLog::is_writable.
+  /// Needs reserved space, and ReplicatedLog::is_writable. Every holder stores the checksum that `fragment` carries,
+  /// and reads return it (I17).
   virtual void append(const Slice& fragment) = 0;
   /// Gives the entry the next index. Always possible.
   virtual EntryIndex finish(const EntryHeader& header) = 0;
@@ -98,6 +99,10 @@ class ReplicatedLog {
   virtual bool has_space(PartitionId partition, uint64_t byte_count) const = 0;
   /// Reserves log space for the entry and `payload_bytes`. Null if a holder is too full.
   virtual std::unique_ptr<EntryWriter> begin_entry(PartitionId partition, size_t payload_bytes, SpaceClass space) = 0;
+  /// Writes an entry whose payload is at hand, which costs less than a writer. Needs is_writable. Returns the entry's
+  /// index, or 0 if a holder is too full.
+  virtual EntryIndex append_entry(PartitionId partition, const Slice& payload, const EntryHeader& header,
+                                  SpaceClass space) = 0;
   /// The usage of the partition's holder whose log is fullest.
   virtual LogUsage get_usage(PartitionId partition) const = 0;
   /// For an entry without a payload that may free space. Null if the log cannot take it now.
@@ -118,6 +123,9 @@ class ReplicatedLog {
   /// forward. Roles release entries well before that, judged by get_written_bytes.
   virtual uint64_t get_wrap_bytes() const = 0;
   virtual uint64_t get_written_bytes() const = 0;
+  /// The delay of this shard's writes, or that of most of its followers if it is longer. It is zero while the log is
+  /// idle.
+  virtual Duration get_standing_delay() const { return {}; }
 };
 
 }  // namespace eagerpipe

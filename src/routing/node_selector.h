@@ -1,24 +1,16 @@
 #pragma once
 
+#include <functional>
 #include <optional>
-#include <string>
-#include <vector>
 
-#include "protocol/route_messages.h"
-#include "routing/link_cache.h"
-#include "routing/link_monitor.h"
-#include "routing/routing_settings.h"
-#include "routing/slow_start.h"
+#include "routing/peer_set.h"
 
 namespace eagerpipe {
 
-/// The load that a queueing delay adds. It separates shards that are all fully busy, and reveals saturated ports.
-double get_queueing_penalty(Duration queue_delay);
-
 RouteReset make_hop_lost_reset(const ClusterMap& map, ShardId hop);
 
-/// Chooses the shard of the next stage for a producer's streams, by live load. It keeps a link to each candidate, so a
-/// route needs no handshake and a dead shard is never chosen.
+/// A producer's control loop for the next stage: it measures the links of a PeerSet, and carries out the decisions of
+/// placement.h. See docs/load-balancing.md.
 class NodeSelector {
  public:
   struct Choice {
@@ -26,97 +18,48 @@ class NodeSelector {
     Link* link = nullptr;
   };
 
-  /// `stage_index` is the stage to choose from. `on_available` runs when a candidate becomes usable. `on_slow`
-  /// runs when one is so much slower than the others that its streams should leave without waiting for a checkpoint.
-  NodeSelector(const ShardContext& context, const RoutingSettings& settings, size_t stage_index,
-               std::function<void()> on_available, std::function<void(const RouteReset&)> on_slow);
+  struct Handlers {
+    /// A shard has become usable.
+    std::function<void()> on_available;
+    /// The reset's suspect was ejected, so its streams should leave without waiting for a checkpoint.
+    std::function<void(const RouteReset&)> on_ejected;
+    /// This producer's link to the shard stays congested, so the heaviest stream on it should move.
+    std::function<void(ShardId)> on_link_congested;
+  };
 
-  /// Empty if no candidate is connected.
+  /// `stage_index` is the stage to choose from.
+  NodeSelector(const ShardContext& context, const RoutingSettings& settings, size_t stage_index, Handlers handlers);
+
+  /// Returns nothing if no shard is connected.
   std::optional<Choice> choose_shard(const RouteOpen& route);
-  /// Whether a planned move of a stream with `byte_rate` from `source` would find a shard that can take it. Other
-  /// producers' notices may have caused the request, and an idle producer does not know that a shard is slow.
+  /// Returns false if `source` is in this stage, and no other shard of it can take a stream with `byte_rate`.
   bool has_move_target(ShardId source, double byte_rate);
 
-  /// The highest mean load of this stage or a later one.
-  double get_pipeline_load() const { return pipeline_load_; }
-  /// Whether no connected candidate has room for more stage state, in itself and in the stages after it.
+  /// Returns the maximum of each field over this stage and the later ones.
+  const StageSummary& get_bottleneck() const { return bottleneck_; }
+  double get_pipeline_load() const { return bottleneck_.utilization; }
+  /// Returns whether no connected shard has room for more stage state, in itself and in the stages after it.
   bool is_pipeline_full() const { return is_pipeline_full_; }
-  size_t get_candidate_count() const { return candidates_.size(); }
+  /// Returns the lowest standing delay of the links to the shards that get load.
+  float get_output_delay_s() const { return output_delay_s_; }
+  nlohmann::json describe_peers() const;
 
  private:
-  struct Candidate {
-    ShardId shard;
-    uint64_t incarnation = 0;
-    bool is_draining = false;
-    /// At the last update.
-    bool was_connected = false;
-    LoadReport report;
-    /// What this producer has added, and the report does not show yet.
-    double assigned_load = 0;
-    uint32_t assigned_count = 0;
-    /// How much more its load counts. The report covers only compute time, so this learns that the ports are slower.
-    double congestion_factor = 1;
-    /// The share of recent updates in which its link was congested.
-    double congested_share = 0;
-    /// The average, over about 3 s, of its link's delay minus the median link's.
-    Duration excess_delay{};
-    LinkMonitor link_monitor;
-    /// Grows while is_slow holds, and shrinks otherwise.
-    Duration slow_time{};
-    /// Its streams were once rerouted, so its link has had a backlog and shown its capacity.
-    bool was_slow = false;
-  };
-
-  struct Option {
-    Candidate* candidate;
-    Link* link;
-    Duration queue_delay;
-    /// For comparing shards.
-    double load;
-    /// From slow_start_. `load` is divided by it.
-    double weight;
-
-    bool has_room_for_state() const { return candidate->report.has_room_for_state(); }
-    double get_load_per_byte_rate() const {
-      return candidate->report.load_per_byte_rate * candidate->congestion_factor / weight;
-    }
-    /// A shard in its slow start is often the least loaded, but one elephant would be many times its share.
-    bool is_share_too_small(double byte_rate, double mean_load) const {
-      return weight < 1 && byte_rate * get_load_per_byte_rate() > mean_load;
-    }
-  };
-
-  void update_candidates();
-  void handle_report(ShardId shard, ByteView body);
-  void update_loads();
-  void update_pipeline_load(const std::vector<Option>& options);
-  void detect_lost_shards();
-  void advance_slow_start(const std::vector<Option>& options);
-  /// Whether frames to `restricted` wait far longer than those to most other nodes, although it has less load.
-  static bool has_slower_ports(const Option& restricted, const std::vector<Option>& options);
-  void detect_slow_shards(const std::vector<Option>& options);
-  /// Whether `option` has a backlog, and most shards of other nodes are several times faster.
-  bool is_slow(const Option& option, const std::vector<Option>& options) const;
-  /// Whether the link to `candidate` drains about as fast as any has. Its streams would then have the same backlog on a
-  /// link that is idle now.
-  bool has_usual_rate(const Candidate& candidate) const;
-  static double compute_mean_load(const std::vector<Option>& options);
-  void update_congestion_factors(const std::vector<Option>& options);
-  static void notify_overloaded_shards(const std::vector<Option>& options);
-  std::vector<Option> get_options();
-  const Option& choose_option(std::vector<Option>& options, const RouteOpen& route) const;
+  void end_interval();
+  void measure_link(PeerSet::Peer& peer, Duration elapsed, double probe_rate);
+  void control_peer(PeerLoads peers, PeerSet::Peer& peer);
 
   const ShardContext& context_;
   RoutingSettings settings_;
   size_t stage_index_;
-  std::function<void(const RouteReset&)> on_slow_;
-  std::vector<Candidate> candidates_;
-  SlowStart slow_start_;
-  double pipeline_load_ = 0;
+  Handlers handlers_;
+  PeerSet peers_;
+  StageSummary bottleneck_;
   bool is_pipeline_full_ = false;
-  Duration median_delay_{};
-  LinkCache links_;
-  MapView::Subscription map_subscription_;
+  float output_delay_s_ = 0;
+  TimePoint interval_start_;
+  /// A decaying maximum of this shard's timer delays. If its machine is short of CPU, the peers' may be too.
+  Duration scheduling_delay_{};
   Timer timer_;
 };
 

@@ -7,6 +7,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "routing/map_view.h"
+#include "tracing/chunk_tracer.h"
 #include "transport/transport.h"
 
 namespace eagerpipe {
@@ -20,6 +21,8 @@ struct ShardContext {
   MapView& map;
   ShardId id;
   uint64_t incarnation;
+  /// Copies of the context share it.
+  std::shared_ptr<ChunkTracer> tracer = std::make_shared<ChunkTracer>(loop);
 };
 
 /// The pipeline versions that the streams of some ingress partitions can still need, now or after any failover.

@@ -16,8 +16,8 @@ class SectionQueue {
   bool is_full() const { return section_count_ >= 2; }
   const ChannelItem* peek() const { return section_count_ > 0 ? &items_.front() : nullptr; }
 
-  void push(MessageType type, const Slice& bytes) {
-    items_.push_back({type, pool_.retain(Reserve::kForward, bytes)});
+  void push(MessageType type, const Slice& bytes, TimePoint arrival_time = {}) {
+    items_.push_back({type, pool_.retain(Reserve::kForward, bytes), arrival_time});
     section_count_ += is_section_end(type) ? 1 : 0;
   }
 
@@ -30,7 +30,9 @@ class SectionQueue {
   }
 
  private:
-  static bool is_section_end(MessageType type) { return type == SectionEnd::kType || type == RouteOpen::kType; }
+  static bool is_section_end(MessageType type) {
+    return type == SectionEnd::kType || type == RouteOpen::kType || is_whole_section(type);
+  }
 
   BufferPool& pool_;
   RingQueue<ChannelItem> items_;
@@ -44,10 +46,15 @@ class StoringSender final : public ChannelSender, SenderHandler {
 
   size_t get_writable_bytes() override { return queue_.is_full() ? 0 : BufferPool::kMaxBufferBytes; }
   void send_data(const Slice& data) override { queue_.push(kDataType, data); }
-  void set_traffic_class(TrafficClass traffic_class) override { channel_->set_traffic_class(traffic_class); }
+  void set_share(TrafficShare share) override { channel_->set_share(share); }
 
   void send_message(MessageType type, ByteView body) override {
     queue_.push(type, pool_.copy(Reserve::kForward, body));
+    send_sections();
+  }
+
+  void send_with_payload(MessageType type, ByteView header, const Slice& payload) override {
+    queue_.push(type, pool_.concatenate(Reserve::kForward, header, payload));
     send_sections();
   }
 
@@ -102,7 +109,7 @@ class StoringReceiver final : public ChannelReceiver, ReceiverHandler {
  private:
   void receive_sections() {
     for (const ChannelItem* item = nullptr; !queue_.is_full() && (item = channel_->peek()) != nullptr;) {
-      queue_.push(item->type, item->bytes);
+      queue_.push(item->type, item->bytes, item->arrival_time);
       channel_->consume(item->bytes.size());
     }
   }

@@ -1,1 +1,1 @@
-eagerpipe_add_library(runtime eagerpipe_base nlohmann_json::nlohmann_json OpenSSL::SSL)
+eagerpipe_add_library(runtime eagerpipe_base nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::uring)

@@ -3,11 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <climits>
-#include <condition_variable>
 #include <map>
-#include <mutex>
 #include <optional>
-#include <thread>
 #include <utility>
 
 #include <absl/strings/numbers.h>
@@ -15,6 +12,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/statfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -22,7 +21,9 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/files.h"
-#include "runtime/event_loop.h"
+#include "base/object_bytes.h"
+#include "runtime/blocking_worker.h"
+#include "runtime/write_ring.h"
 
 namespace eagerpipe {
 namespace {
@@ -74,66 +75,16 @@ void read_or_zero(int descriptor, MutableByteView destination, uint64_t offset) 
   }
 }
 
-/// Runs one blocking job at a time on its own thread, and then `on_done` on the loop.
-class BlockingWorker {
- public:
-  BlockingWorker(EventLoop& loop, std::function<void()> job, std::function<void()> on_done)
-      : loop_(loop),
-        job_(std::move(job)),
-        on_done_(std::make_shared<std::function<void()>>(std::move(on_done))),
-        thread_([this] { run_jobs(); }) {}
+bool is_block_aligned(const iovec& vector) {
+  return (reinterpret_cast<uintptr_t>(vector.iov_base) | vector.iov_len) % kPageBytes == 0;
+}
 
-  /// Waits for a job that has started, and drops `on_done`.
-  ~BlockingWorker() {
-    set_state(State::kStopping);
-    thread_.join();
-  }
-
-  void start_job() { set_state(State::kRequested); }
-
- private:
-  enum class State : uint8_t { kWaiting, kRequested, kStopping };
-
-  void set_state(State state) {
-    {
-      const std::lock_guard lock(mutex_);
-      state_ = state;
-    }
-    condition_.notify_one();
-  }
-
-  bool wait_for_job() {
-    std::unique_lock lock(mutex_);
-    condition_.wait(lock, [this] { return state_ != State::kWaiting; });
-    return std::exchange(state_, State::kWaiting) == State::kRequested;
-  }
-
-  void run_jobs() {
-    while (wait_for_job()) {
-      job_();
-      loop_.post([weak_handler = std::weak_ptr(on_done_)] {
-        if (const auto handler = weak_handler.lock()) {
-          (*handler)();
-        }
-      });
-    }
-  }
-
-  EventLoop& loop_;
-  const std::function<void()> job_;
-  const std::shared_ptr<std::function<void()>> on_done_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  State state_ = State::kWaiting;
-  std::thread thread_;
-};
-
-/// What can wait for a device runs on a worker thread, which costs two wake-ups. Reads that hit the page cache, and all
-/// operations on tmpfs, cannot, so they run inline, while the bytes are in this core's cache. See
-/// journal/log-storage.md.
+/// A write of whole blocks goes from the caller's memory to the device, through io_uring. Whatever else can wait for a
+/// device runs on a worker thread, which costs two wake-ups. Reads that hit the page cache, and all operations on
+/// tmpfs, cannot wait, so they run inline, while the bytes are in this core's cache. See journal/log-storage.md.
 class FileDisk final : public Disk {
  public:
-  FileDisk(EventLoop& loop, std::filesystem::path directory)
+  FileDisk(EpollLoop& loop, std::filesystem::path directory, WriteMethod method)
       : loop_(loop),
         directory_(std::move(directory)),
         write_task_(
@@ -147,7 +98,19 @@ class FileDisk final : public Disk {
       throw_if_failed(get_last_error(), "open", directory_);
     }
     is_in_memory_ = file_system.f_type == TMPFS_MAGIC;
+    is_write_inline_ = is_in_memory_ && method == WriteMethod::kAutomatic;
+    has_direct_writes_ = method == WriteMethod::kDirect;
+    try {
+      if (has_direct_writes_) {
+        ring_.emplace(loop, [this](int result) { complete_direct_write(result); });
+      }
+    } catch (const std::system_error& error) {
+      spdlog::info("a thread writes to {}, because io_uring is unavailable: {}", directory_.string(), error.what());
+    }
   }
+
+  size_t get_block_bytes() const override { return has_direct_writes_ ? kPageBytes : 1; }
+  uint64_t get_free_bytes() const override { return std::filesystem::space(directory_).available; }
 
   std::vector<FileId> list_files() override {
     std::vector<FileId> files;
@@ -155,6 +118,7 @@ class FileDisk final : public Disk {
       FileId file = 0;
       const std::string name = item.path().filename();
       if (absl::SimpleAtoi(absl::StripPrefix(name, kFilePrefix), &file) && item.path() == get_path(file)) {
+        wait_for_direct_writes(file);
         // A killed process can leave bytes in the page cache that are not yet durable.
         throw_if_failed(write_and_sync(file, descriptors_[file], {}, 0), "open", item.path());
         files.push_back(file);
@@ -191,10 +155,13 @@ class FileDisk final : public Disk {
       vectors.push_back({zeros.data(), size % zeros.size()});
       throw_if_failed(write_and_sync(file, descriptors_[file], vectors, 0), "write", get_path(file));
     }
+    // A direct write to cached pages would have to wait for their removal.
+    posix_fadvise(descriptors_[file].get(), 0, 0, POSIX_FADV_DONTNEED);
   }
 
   void remove_file(FileId file) override {
     descriptors_.erase(file);
+    direct_file_ = {std::nullopt, FileDescriptor()};
     std::error_code error;
     std::filesystem::remove(get_path(file), error);
     throw_if_failed(error, "remove", get_path(file));
@@ -205,6 +172,7 @@ class FileDisk final : public Disk {
     write_.file = file;
     write_.descriptor = &descriptors_[file];
     write_.offset = offset;
+    write_.size = get_total_size(buffers);
     write_.handler = std::move(handler);
     write_.vectors.clear();
     for (const ByteView buffer : buffers) {
@@ -239,6 +207,9 @@ class FileDisk final : public Disk {
   }
 
   void cancel_operations() override {
+    if (ring_) {
+      ring_->cancel_write();
+    }
     writer_.reset();
     reader_.reset();
     write_task_.cancel();
@@ -253,9 +224,16 @@ class FileDisk final : public Disk {
     FileId file = 0;
     FileDescriptor* descriptor = nullptr;
     uint64_t offset = 0;
+    size_t size = 0;
     std::vector<iovec> vectors;
     std::error_code error;
     std::function<void(std::error_code)> handler;
+  };
+
+  /// The file of the latest write of whole blocks. Its descriptor is invalid if the file system has no O_DIRECT.
+  struct DirectFile {
+    std::optional<FileId> file;
+    FileDescriptor descriptor;
   };
 
   static void throw_if_failed(std::error_code error, std::string_view action, const std::filesystem::path& path) {
@@ -301,22 +279,68 @@ class FileDisk final : public Disk {
     if (faults_.is_full) {
       write_.error = std::make_error_code(std::errc::no_space_on_device);
       write_task_.schedule();
-    } else if (is_in_memory_) {
+    } else if (is_write_inline_) {
       perform_write();
       write_task_.schedule();
+    } else if (ring_ && direct_file_.file == write_.file && direct_file_.descriptor.is_valid() &&
+               can_write_directly() && write_.vectors.size() <= IOV_MAX) {
+      ring_->submit_write(direct_file_.descriptor.get(), write_.vectors, write_.offset);
     } else {
-      if (!writer_) {
-        writer_.emplace(
-            loop_, [this] { perform_write(); }, [this] { complete_write(); });
-      }
-      writer_->start_job();
+      start_blocking_write();
     }
   }
 
-  void perform_write() {
-    write_.error = write_and_sync(write_.file, *write_.descriptor, write_.vectors, write_.offset);
+  bool can_write_directly() const {
+    return has_direct_writes_ && write_.offset % kPageBytes == 0 &&
+           std::ranges::all_of(write_.vectors, is_block_aligned);
   }
-  void complete_write() { std::exchange(write_.handler, nullptr)(write_.error); }
+
+  void complete_direct_write(int result) {
+    if (result >= 0 && static_cast<size_t>(result) < write_.size) {
+      start_blocking_write();
+      return;
+    }
+    write_.error = {std::max(-result, 0), std::generic_category()};
+    complete_write();
+  }
+
+  void start_blocking_write() {
+    if (!writer_) {
+      writer_.emplace(
+          loop_, [this] { perform_write(); }, [this] { complete_write(); });
+    }
+    writer_->start_job();
+  }
+
+  void perform_write() {
+    FileDescriptor* descriptor = write_.descriptor;
+    if (descriptor->is_valid() && can_write_directly() && open_direct_file(write_.file)) {
+      descriptor = &direct_file_.descriptor;
+    }
+    write_.error = write_and_sync(write_.file, *descriptor, write_.vectors, write_.offset);
+  }
+
+  bool open_direct_file(FileId file) {
+    if (direct_file_.file != file) {
+      FileDescriptor opened(open(get_path(file).c_str(), O_RDWR | O_DIRECT | O_CLOEXEC));
+      direct_file_ = {file, flock(opened.get(), LOCK_SH | LOCK_NB) == 0 ? std::move(opened) : FileDescriptor()};
+    }
+    return direct_file_.descriptor.is_valid();
+  }
+
+  /// An io_uring write can outlive a killed process, and must not change a file after its scan. It keeps the lock of
+  /// open_direct_file until it ends.
+  void wait_for_direct_writes(FileId file) const {
+    const FileDescriptor opened(open(get_path(file).c_str(), O_RDWR | O_CLOEXEC));
+    while (direct_file_.file != file && flock(opened.get(), LOCK_EX) != 0 && errno == EINTR) {
+    }
+  }
+
+  void complete_write() {
+    // A device with larger blocks refuses every direct write, so the caller's retry uses the page cache.
+    has_direct_writes_ = has_direct_writes_ && write_.error != std::errc::invalid_argument;
+    std::exchange(write_.handler, nullptr)(write_.error);
+  }
 
   void perform_reads() {
     for (const auto& [descriptor, read] : uncached_reads_) {
@@ -333,23 +357,27 @@ class FileDisk final : public Disk {
   const std::filesystem::path directory_;
   FileDescriptor directory_descriptor_;
   bool is_in_memory_ = false;
+  bool is_write_inline_ = false;
+  bool has_direct_writes_ = false;
   std::map<FileId, FileDescriptor> descriptors_;
   DiskFaults faults_;
-  /// These two belong to their worker while its job runs.
+  /// These three belong to their worker while its job runs.
   Write write_;
+  DirectFile direct_file_;
   std::vector<std::pair<int, DiskRead>> uncached_reads_;
   std::function<void()> read_handler_;
   Task write_task_;
   Task read_task_;
   Timer delay_timer_;
+  std::optional<WriteRing> ring_;
   std::optional<BlockingWorker> writer_;
   std::optional<BlockingWorker> reader_;
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> open_file_disk(EventLoop& loop, const std::filesystem::path& directory) {
-  return std::make_unique<FileDisk>(loop, directory);
+std::unique_ptr<Disk> open_file_disk(EpollLoop& loop, const std::filesystem::path& directory, WriteMethod method) {
+  return std::make_unique<FileDisk>(loop, directory, method);
 }
 
 }  // namespace eagerpipe

@@ -13,7 +13,7 @@
 
 namespace eagerpipe {
 
-class EventLoop;
+class EpollLoop;
 
 using FileId = uint32_t;
 
@@ -41,6 +41,11 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
+  /// A write bypasses the page cache if its offset, and each buffer's address and size, are multiples of this.
+  virtual size_t get_block_bytes() const { return 1; }
+  /// Of the file system, or 0 if that is not known.
+  virtual uint64_t get_free_bytes() const { return 0; }
+
   // These five block, so they are for start-up only. They throw Error.
 
   /// In increasing order. What the files contain is durable when this returns.
@@ -63,7 +68,17 @@ class Disk {
   virtual void set_faults(const DiskFaults& faults) = 0;
 };
 
+enum class WriteMethod : uint8_t {
+  /// kDirect, except that tmpfs is written inline.
+  kAutomatic,
+  /// O_DIRECT through io_uring, as far as the kernel and the file system have them.
+  kDirect,
+  /// Through the page cache, on a worker thread.
+  kBuffered,
+};
+
 /// Creates `directory` if need be, or throws Error. `loop` outlives the disk.
-std::unique_ptr<Disk> open_file_disk(EventLoop& loop, const std::filesystem::path& directory);
+std::unique_ptr<Disk> open_file_disk(EpollLoop& loop, const std::filesystem::path& directory,
+                                     WriteMethod method = WriteMethod::kAutomatic);
 
 }  // namespace eagerpipe

@@ -156,6 +156,10 @@ class EmulatedNetwork::Connection final : private SocketHandler {
     if (destination_.has_value() && network_.state_.blocked_addresses.contains(*destination_)) {
       port_.drops_transmit = port_.drops_receive = true;
     }
+    is_slow_ = destination_.has_value() && network_.state_.slow_addresses.contains(*destination_);
+    if (is_slow_) {
+      port_.rate_mbit_s = network_.state_.slow_rate_mbit_s;
+    }
     if (was_dropping) {
       receive_end_time_ = std::max(receive_end_time_, loop_.get_time());
     }
@@ -252,7 +256,8 @@ class EmulatedNetwork::Connection final : private SocketHandler {
       }
       const TimePoint ready_time = std::max({arrivals_.front().time, receive_end_time_, now - kMaxCatchUp});
       reserved_bytes_ = take_arrived_quantum(ready_time);
-      receive_end_time_ = reserve_wire(wire, ready_time, ready_time, get_serialization_time(port_, reserved_bytes_));
+      receive_end_time_ = reserve_wire(is_slow_ ? network_.emulator_.slow_receive_wire_ : wire, ready_time, ready_time,
+                                       get_serialization_time(port_, reserved_bytes_));
     }
     if (reserved_bytes_ > 0) {
       receive_timer_.start_at(receive_end_time_);
@@ -293,8 +298,9 @@ class EmulatedNetwork::Connection final : private SocketHandler {
     while (credit_bytes_ < size && !credit_timer_.is_active()) {
       const size_t part_size = std::min(size - credit_bytes_, get_quantum_bytes(port_));
       const Duration duration = get_serialization_time(port_, part_size);
-      transmit_end_time_ = reserve_wire(network_.emulator_.transmit_wires_[port_index_], floor_time,
-                                        std::max(transmit_end_time_, floor_time), duration);
+      LinkEmulator& emulator = network_.emulator_;
+      transmit_end_time_ = reserve_wire(is_slow_ ? emulator.slow_transmit_wire_ : emulator.transmit_wires_[port_index_],
+                                        floor_time, std::max(transmit_end_time_, floor_time), duration);
       credit_time_ = transmit_end_time_ - duration;
       if (credit_time_ <= now + kReservationSlack) {
         credit_bytes_ += part_size;
@@ -378,6 +384,7 @@ class EmulatedNetwork::Connection final : private SocketHandler {
   std::optional<Address> destination_;
   /// The port's settings, and the drops of a blocked destination.
   EmulatedPort port_;
+  bool is_slow_ = false;
 
   /// The bytes in the inner socket that were seen: readable, then reserved, then `arrivals_`.
   size_t known_bytes_ = 0;

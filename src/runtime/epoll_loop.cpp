@@ -13,12 +13,6 @@
 namespace eagerpipe {
 namespace {
 
-constexpr Duration kSampleTime = 250ms;
-constexpr Duration kMaxEventGap = 1ms;
-constexpr Duration kMaxEventWork = 400us;
-/// Each credit round trip of a large chunk takes up to twice this.
-constexpr Duration kMaxBatchInterval = 1500us;
-
 int check_result(int result, const char* call_name) {
   if (result < 0) {
     throw Error(ExitCode::kFailure, fmt::format("{} failed: {}", call_name, std::strerror(errno)));
@@ -97,12 +91,12 @@ void EpollLoop::spin_for(Duration duration) {
 
 void EpollLoop::wait_for_events() {
   const TimePoint start = refresh_time();
-  update_batching();
   const TimePoint deadline = get_next_deadline();
-  const TimePoint next_poll_time = poll_time_ + batch_interval_;
-  if (deadline > start && next_poll_time > start) {
+  const TimePoint next_poll_time = batcher_.compute_next_poll_time(*this);
+  const TimePoint sleep_end_time = batcher_.compute_sleep_end_time(*this, deadline);
+  if (deadline > start && sleep_end_time > start) {
     // Unlike epoll, this sleep is not ended by each packet or timer.
-    std::this_thread::sleep_until(next_poll_time);
+    std::this_thread::sleep_until(sleep_end_time);
     refresh_time();
   }
   // Polling in every iteration of a busy loop would split the next batch into many small ones.
@@ -121,29 +115,13 @@ void EpollLoop::poll_events(TimePoint deadline) {
   const int event_count = epoll_pwait2(epoll_.get(), events.data(), events.size(),
                                        deadline == TimePoint::max() ? nullptr : &timeout, nullptr);
   check_result(event_count < 0 && errno == EINTR ? 0 : event_count, "epoll_pwait2");
-  poll_time_ = refresh_time();
-  sample_event_count_ += std::max(event_count, 0);
+  batcher_.record_poll(refresh_time(), std::max(event_count, 0));
   // No handler runs here, so no watch in `events` can have been destroyed.
   for (int index = 0; index < event_count; ++index) {
     auto& watch = *static_cast<Watch*>(events[index].data.ptr);
     watch.ready_events_ = events[index].events;
     watch.task_.schedule();
   }
-}
-
-void EpollLoop::update_batching() {
-  const Duration elapsed = time_ - sample_start_time_;
-  if (elapsed < kSampleTime) {
-    return;
-  }
-  const double utilization = measure_utilization();
-  const bool has_many_small_events =
-      elapsed < sample_event_count_ * kMaxEventGap && elapsed * utilization < sample_event_count_ * kMaxEventWork;
-  // The busier the loop, the more its CPU time is worth, and the less a delay adds to its queueing.
-  const double weight = std::min(2 * utilization, 1.0);
-  batch_interval_ = has_many_small_events ? from_seconds(to_seconds(kMaxBatchInterval) * weight) : 0s;
-  sample_event_count_ = 0;
-  sample_start_time_ = time_;
 }
 
 void EpollLoop::run_posted_functions() {

@@ -5,6 +5,7 @@
 
 #include "base/file_descriptor.h"
 #include "runtime/event_loop.h"
+#include "runtime/poll_batcher.h"
 
 namespace eagerpipe {
 
@@ -46,7 +47,6 @@ class EpollLoop final : public EventLoop {
  private:
   void wait_for_events();
   void poll_events(TimePoint deadline);
-  void update_batching();
   void run_posted_functions();
 
   FileDescriptor epoll_;
@@ -57,12 +57,7 @@ class EpollLoop final : public EventLoop {
   std::mt19937_64 random_;
   Duration idle_time_{};
   bool is_stopping_ = false;
-
-  /// While it is set, the loop polls at most once per this interval; see journal/event-batching.md.
-  Duration batch_interval_{};
-  TimePoint poll_time_;
-  TimePoint sample_start_time_;
-  size_t sample_event_count_ = 0;
+  PollBatcher batcher_;
 };
 
 }  // namespace eagerpipe

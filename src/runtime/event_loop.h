@@ -117,6 +117,10 @@ class EventLoop {
   virtual Duration get_cpu_time() const = 0;
   /// Burns CPU for `duration`. The simulator advances this loop's clock instead.
   virtual void spin_for(Duration duration) = 0;
+  /// Lets a real loop leave input waiting for up to `interval`, so that one wake-up serves more of it.
+  void set_input_interval(Duration interval) { input_interval_ = interval; }
+  Duration get_input_interval() const { return input_interval_; }
+  bool has_scheduled_tasks(Task::Phase phase) const { return task_lists_[static_cast<size_t>(phase)].is_linked(); }
 
  protected:
   /// TimePoint::min() if a task is scheduled, else the first timer's deadline, or TimePoint::max() without one.
@@ -155,6 +159,7 @@ class EventLoop {
   uint64_t next_timer_sequence_ = 0;
   /// Null once the owner of the running function is destroyed.
   const std::function<void()>* running_function_ = nullptr;
+  Duration input_interval_{};
   double utilization_ = 0;
   /// The time of the last measurement, if there was one, and the idle time then.
   std::optional<TimePoint> utilization_time_;

@@ -87,6 +87,14 @@ void LinkEmulator::set_blocked_addresses(std::set<Address> addresses) {
   change_state([&](State& state) { state.blocked_addresses = std::move(addresses); });
 }
 
+void LinkEmulator::set_slow_addresses(std::set<Address> addresses, double rate_mbit_s) {
+  parse_number("rate_mbit_s", rate_mbit_s, kMinRateMbitS, kMaxRateMbitS);
+  change_state([&](State& state) {
+    state.slow_addresses = std::move(addresses);
+    state.slow_rate_mbit_s = rate_mbit_s;
+  });
+}
+
 void LinkEmulator::reset_connections() {
   change_state([](State& state) { ++state.reset_count; });
 }

@@ -51,6 +51,8 @@ class LinkEmulator {
   struct State {
     std::vector<EmulatedPort> ports;
     std::set<Address> blocked_addresses;
+    std::set<Address> slow_addresses;
+    double slow_rate_mbit_s = 0;
     uint64_t reset_count = 0;
   };
 
@@ -63,6 +65,9 @@ class LinkEmulator {
   /// Drops both directions of the connections that this side opens to `addresses`; replaces the previous set. An
   /// accepted connection does not show its peer's node, so a partition needs this on both nodes.
   void set_blocked_addresses(std::set<Address> addresses);
+  /// Makes the connections that this side opens to `addresses` share one path of `rate_mbit_s` in each direction,
+  /// instead of their ports; replaces the previous set.
+  void set_slow_addresses(std::set<Address> addresses, double rate_mbit_s);
   /// Closes every connection once.
   void reset_connections();
 
@@ -76,6 +81,8 @@ class LinkEmulator {
 
   std::vector<Wire> transmit_wires_;
   std::vector<Wire> receive_wires_;
+  Wire slow_transmit_wire_;
+  Wire slow_receive_wire_;
   mutable std::mutex mutex_;
   State state_;
   std::list<std::function<void(const State&)>> subscribers_;

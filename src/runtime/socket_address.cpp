@@ -13,7 +13,7 @@ SocketAddress look_up_address(const Address& address, int flags) {
   addrinfo* entries = nullptr;
   const int status = getaddrinfo(address.host.c_str(), std::to_string(address.tcp_port).c_str(), &hints, &entries);
   if (status != 0) {
-    return {.error = gai_strerror(status)};
+    return {.error = gai_strerror(status), .is_error_temporary = status == EAI_AGAIN};
   }
   SocketAddress result;
   for (const addrinfo* entry = entries; entry != nullptr && result.get_family() != AF_INET; entry = entry->ai_next) {

@@ -13,6 +13,8 @@ struct SocketAddress {
   sockaddr_storage storage{};
   socklen_t size = 0;
   const char* error = nullptr;
+  /// The name service did not answer, so a later attempt may succeed.
+  bool is_error_temporary = false;
 
   int get_family() const { return storage.ss_family; }
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }

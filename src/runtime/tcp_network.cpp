@@ -311,7 +311,8 @@ class TcpListener final : public Listener {
 SocketAddress resolve_local_address(const Address& address) {
   SocketAddress resolved = resolve_address(address);
   if (resolved.error != nullptr) {
-    throw Error(ExitCode::kBadConfiguration, fmt::format("cannot resolve {}: {}", address.host, resolved.error));
+    throw Error(resolved.is_error_temporary ? ExitCode::kUnavailable : ExitCode::kBadConfiguration,
+                fmt::format("cannot resolve {}: {}", address.host, resolved.error));
   }
   return resolved;
 }
@@ -327,6 +328,8 @@ TcpNetwork::TcpNetwork(EpollLoop& loop, const std::vector<std::string>& source_h
 std::unique_ptr<Listener> TcpNetwork::listen(size_t /*port_index*/, const Address& address, AcceptHandler handler) {
   const SocketAddress local = resolve_local_address(address);
   FileDescriptor descriptor = create_socket(local.get_family());
+  // An interface without carrier may get its address later.
+  set_socket_option(descriptor, IPPROTO_IP, IP_FREEBIND);
   if (!descriptor.is_valid() || bind(descriptor.get(), local.get(), local.size) != 0 ||
       ::listen(descriptor.get(), SOMAXCONN) != 0) {
     const char* reason = std::strerror(errno);

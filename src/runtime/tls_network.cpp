@@ -16,8 +16,10 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-/// Ciphertext per system call. A connection holds this much at most in each direction, and nothing while it is idle.
-constexpr size_t kBatchBytes = 64U << 10;
+/// Bytes per system call. A connection holds this much at most, and nothing while it is idle. A write takes a whole
+/// frame, because each call ends with a short TCP segment, which costs almost as much as a full one.
+constexpr size_t kReadBytes = 64U << 10;
+constexpr size_t kBatchBytes = 17 * kRecordBytes;
 
 class TlsSocket final : public BasicSocket, private SocketHandler {
  public:
@@ -210,7 +212,7 @@ TlsNetwork::TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files)
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context, 1);
-  SSL_CTX_set_default_read_buffer_len(context, kBatchBytes);
+  SSL_CTX_set_default_read_buffer_len(context, kReadBytes);
   load_file(files.authority, [&](const char* path) { return SSL_CTX_load_verify_file(context, path); });
   if (!files.certificate.empty()) {
     load_file(files.certificate, [&](const char* path) { return SSL_CTX_use_certificate_chain_file(context, path); });

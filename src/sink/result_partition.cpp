@@ -133,26 +133,36 @@ ResultPartition::Commit ResultPartition::apply(const EntryView& entry) {
     return {};
   }
   const auto result = decode<ResultEntry>(entry.metadata);
-  SinkStream& stream = streams_.at(result.stream_id);
+  EAGERPIPE_CHECK(!uncommitted_results_.empty() && uncommitted_results_.front().stream->id == result.stream_id);
+  UncommittedResult uncommitted = uncommitted_results_.pop_front();
+  SinkStream& stream = *uncommitted.stream;
   stream.committed = result.position.get_next(result.is_partial());
   EAGERPIPE_CHECK(stream.committed <= stream.appended && stream.retained_bytes > 0);
-  add_record(stream, entry, result);
-  return {.stream = &stream, .is_result = true};
+  const ResultRecord& record = add_record(stream, entry, result);
+  if (!result.is_partial()) {
+    context_.tracer->end_commit_wait(stream.id, result.position.sequence);
+  }
+  return {.stream = &stream, .result = &record, .cached_payload = std::move(uncommitted.cached_payload)};
 }
 
-void ResultPartition::add_record(SinkStream& stream, const EntryView& entry, const ResultEntry& result) {
-  if (recovery_index_ != 0 && stream.expected && *stream.expected < result.position) {
+const ResultRecord& ResultPartition::add_record(SinkStream& stream, const EntryView& entry, const ResultEntry& result) {
+  const bool follows_lost_results = recovery_index_ != 0 && stream.expected && *stream.expected < result.position;
+  if (follows_lost_results) {
     first_lost_sequences_[entry.index] = stream.expected->sequence;
   }
   stream.expected = result.position.get_next(result.is_partial());
-  TenantResults& results = results_[stream.info.tenant];
-  results.account = stream.tenant;
+  if (stream.results == nullptr) {
+    stream.results = &results_[stream.info.tenant];
+    stream.results->account = stream.tenant;
+  }
+  TenantResults& results = *stream.results;
   Records& records = results.records;
-  const uint64_t offset = records.empty() ? 0 : records.back().tenant_offset + records.back().byte_count;
+  const uint64_t offset = std::exchange(results.end_offset, results.end_offset + entry.payload_bytes);
   records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset,
                      static_cast<uint32_t>(entry.payload_bytes), result.wall_time_s, result.position.piece_index,
-                     result.is_last, result.is_partial(), result.continues_line});
+                     result.is_last, result.is_partial(), result.continues_line, follows_lost_results});
   set_unread_bytes(results, results.unread_bytes + get_log_bytes(entry.payload_bytes));
+  return records.back();
 }
 
 void ResultPartition::close() {
@@ -162,6 +172,7 @@ void ResultPartition::close() {
   for (const auto& [tenant, byte_count] : stream_entry_bytes_) {
     accounts_.get_account(tenant).stream_entry_bytes -= byte_count;
   }
+  uncommitted_results_.clear();
   unlink();
 }
 
@@ -229,16 +240,42 @@ EntryIndex ResultPartition::append_stream_entry(SinkStream& stream) {
   return index;
 }
 
-void ResultPartition::append_result(SinkStream& stream, EntryWriter& writer, uint64_t byte_count, ResultEntry entry) {
+EntryHeader ResultPartition::make_result_header(const SinkStream& stream, ResultEntry& entry) const {
   entry.stream_id = stream.id;
   entry.position = stream.appended;
   entry.wall_time_s = static_cast<uint32_t>(context_.loop.get_wall_time_s());
+  return {.key = get_tenant_key(stream.info.tenant, Kind::kResult), .metadata = encode_temporary(entry)};
+}
+
+void ResultPartition::record_appended(SinkStream& stream, const ResultEntry& entry, uint64_t byte_count,
+                                      Slice cached_payload) {
   stream.appended = entry.position.get_next(entry.is_partial());
   stream.prefix = entry.prefix;
   stream.is_ended = entry.is_last;
   stream.abandoned_piece_count = entry.is_partial() ? stream.abandoned_piece_count : 0;
   stream.retained_bytes += get_log_bytes(byte_count);
-  writer.finish({.key = get_tenant_key(stream.info.tenant, Kind::kResult), .metadata = encode_temporary(entry)});
+  uncommitted_results_.push_back({&stream, std::move(cached_payload)});
+}
+
+void ResultPartition::append_result(SinkStream& stream, EntryWriter& writer, uint64_t byte_count, ResultEntry entry,
+                                    const Slice& cached_payload) {
+  writer.finish(make_result_header(stream, entry));
+  record_appended(stream, entry, byte_count, cached_payload);
+}
+
+bool ResultPartition::append_whole_result(SinkStream& stream, const Slice& payload, bool is_last) {
+  ResultEntry entry{.is_last = is_last};
+  if (log_.append_entry(id_, payload, make_result_header(stream, entry), choose_space_class(log_.get_usage(id_))) ==
+      0) {
+    return false;
+  }
+  record_appended(stream, entry, payload.size(), cache_payload(payload));
+  return true;
+}
+
+Slice ResultPartition::cache_payload(const Slice& payload) const {
+  BufferPool& pool = context_.pool;
+  return pool.get_available_bytes(Reserve::kForward) > 0 ? pool.retain(Reserve::kForward, payload) : Slice();
 }
 
 ResultPartition::Records::const_iterator ResultPartition::find_after(const Records& records, EntryIndex index) {
@@ -340,9 +377,9 @@ size_t ResultPartition::release_results(Duration retention, size_t max_count) {
   for (auto& [tenant, results] : results_) {
     count += trim_results(tenant, results, retention, max_count - count);
   }
-  std::erase_if(results_, [](const auto& entry) {
+  std::erase_if(results_, [this](const auto& entry) {
     EAGERPIPE_CHECK(!entry.second.records.empty() || entry.second.unread_bytes == 0);
-    return entry.second.records.empty();
+    return entry.second.records.empty() && stream_entry_bytes_.at(entry.first) == 0;
   });
 
   const ClusterMap& map = context_.map.get();

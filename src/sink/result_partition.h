@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/containers.h"
+#include "base/ring_queue.h"
 #include "protocol/consumer_messages.h"
 #include "routing/role.h"
 #include "sink/result_space.h"
@@ -15,12 +16,15 @@ namespace eagerpipe {
 
 class ResultPartition;
 class SinkRoute;
+struct TenantResults;
 
 /// A stream is idle, and in its partition's list of those, while it has neither a route nor a retained result.
 struct SinkStream : WaitListHook<> {
   uint64_t id = 0;
   StreamInfo info;
   TenantAccount* tenant = nullptr;
+  /// Null until the stream's first result.
+  TenantResults* results = nullptr;
   /// Routes of older epochs are refused.
   StreamEpoch epoch;
   /// The position after the entries in the log, committed or not, and the stored prefix of the result there.
@@ -54,6 +58,17 @@ struct ResultRecord {
   bool is_last;
   bool is_partial;
   bool continues_line;
+  bool follows_lost_results;
+};
+
+/// One tenant's committed results in one partition. It exists at least as long as the tenant has streams there.
+struct TenantResults {
+  TenantAccount* account = nullptr;
+  std::deque<ResultRecord> records;
+  /// The next record's tenant_offset.
+  uint64_t end_offset = 0;
+  /// This partition's part of TenantAccount::unread_bytes.
+  uint64_t unread_bytes = 0;
 };
 
 /// The state of a sink partition on its primary, which is a function of its live entries (sink_entries.h). Apart from
@@ -63,9 +78,15 @@ class ResultPartition : public WaitListHook<> {
   /// What a committed entry has changed.
   struct Commit {
     SinkStream* stream = nullptr;
-    bool is_result = false;
+    /// Null for other entries. It is valid until the next release.
+    const ResultRecord* result = nullptr;
+    /// The result's bytes, or empty if they must be read from the log.
+    Slice cached_payload;
     uint64_t consumer_id = 0;
   };
+
+  /// The members that appending a result uses are within this many bytes.
+  static constexpr size_t kHotBytes = 64;
 
   /// Loads the live entries.
   ResultPartition(const ShardContext& context, ReplicatedLog& log, TenantAccounts& accounts, PartitionId id);
@@ -88,7 +109,12 @@ class ResultPartition : public WaitListHook<> {
   /// Returns 0 if the log cannot take the entry now.
   EntryIndex append_stream_entry(SinkStream& stream);
   /// Finishes `writer`, which has `byte_count` bytes. It sets the stream, position and time of `entry`.
-  void append_result(SinkStream& stream, EntryWriter& writer, uint64_t byte_count, ResultEntry entry);
+  void append_result(SinkStream& stream, EntryWriter& writer, uint64_t byte_count, ResultEntry entry,
+                     const Slice& cached_payload);
+  /// Appends the stream's next result. Returns false if a holder is too full.
+  bool append_whole_result(SinkStream& stream, const Slice& payload, bool is_last);
+  /// Returns `payload` in Reserve::kForward, or nothing if that is full.
+  Slice cache_payload(const Slice& payload) const;
 
   // Reading. An empty `tenant` stands for all tenants.
 
@@ -117,18 +143,19 @@ class ResultPartition : public WaitListHook<> {
   void release_streams(const FinishedStreams& finished);
 
  private:
-  struct TenantResults {
-    TenantAccount* account = nullptr;
-    std::deque<ResultRecord> records;
-    /// This partition's part of TenantAccount::unread_bytes.
-    uint64_t unread_bytes = 0;
+  struct UncommittedResult {
+    SinkStream* stream = nullptr;
+    Slice cached_payload;
   };
   using Records = std::deque<ResultRecord>;
 
   void load_entry(const EntryView& entry);
   void load_result(const EntryView& entry);
   void bound_old_trims();
-  void add_record(SinkStream& stream, const EntryView& entry, const ResultEntry& result);
+  /// Completes `entry`. The header's metadata is valid until this thread's next call.
+  EntryHeader make_result_header(const SinkStream& stream, ResultEntry& entry) const;
+  void record_appended(SinkStream& stream, const ResultEntry& entry, uint64_t byte_count, Slice cached_payload);
+  const ResultRecord& add_record(SinkStream& stream, const EntryView& entry, const ResultEntry& result);
   /// The index up to which all of the tenant's consumers have committed; 0 if it has none.
   EntryIndex get_read_index(const TenantAccount& account) const;
   void set_unread_bytes(TenantResults& results, uint64_t unread_bytes);
@@ -143,6 +170,8 @@ class ResultPartition : public WaitListHook<> {
   ReplicatedLog& log_;
   TenantAccounts& accounts_;
   PartitionId id_;
+  /// In index order.
+  RingQueue<UncommittedResult, 8> uncommitted_results_;
   EntryIndex committed_index_ = 0;
   /// The index at which the latest recovery has started a new history; 0 if there was none.
   EntryIndex recovery_index_ = 0;

@@ -47,6 +47,19 @@ ResultWriter::~ResultWriter() {
   remove_unfinished_bytes(unfinished_bytes_);
 }
 
+bool ResultWriter::append_whole_result(const ChunkInfo& chunk, const Slice& data, TimePoint arrival_time) {
+  if (is_stopped_ || chunk.sequence != sequence_ || sequence_ >= accepted_count_ ||
+      stream_.appended != ResultPosition{sequence_} || data.size() > get_capacity_bytes() / kFragmentDivisor ||
+      find_space_wait(SpaceRequest::kBeginPiece) != Wait::kNone || !log_.is_writable(partition_.get_id()) ||
+      !partition_.append_whole_result(stream_, data, chunk.is_last)) {
+    return false;
+  }
+  context_.tracer->sample_chunk(stream_.id, chunk, WaitQueue::kLink, arrival_time);
+  context_.tracer->end_wait(stream_.id, sequence_, WaitQueue::kAcceptMark);
+  ++sequence_;
+  return true;
+}
+
 bool ResultWriter::begin_result(const ChunkInfo& chunk) {
   if (is_stopped_ || chunk.sequence < sequence_) {
     return false;
@@ -61,6 +74,7 @@ bool ResultWriter::begin_result(const ChunkInfo& chunk) {
     prefix_ = {.variant = variant, .other_variant_bytes = prefix_.get_end_offset()};
   }
   skip_bytes_ = prefix_.byte_count;
+  chunk_byte_count_ = chunk.byte_count;
   is_writing_ = true;
   return true;
 }
@@ -81,13 +95,16 @@ void ResultWriter::skip_stored_bytes(Slice& data) {
   skip_bytes_ -= is_writing_ ? size : 0;
 }
 
-ResultWriter::Wait ResultWriter::finish_result() {
+ResultWriter::Wait ResultWriter::finish_result(TimePoint arrival_time) {
   if (!is_writing_) {
     return Wait::kNone;
   }
+  context_.tracer->sample_chunk(stream_.id, {.sequence = sequence_, .byte_count = chunk_byte_count_}, WaitQueue::kLink,
+                                arrival_time);
   if (const Wait wait = piece_.writer == nullptr ? begin_piece() : Wait::kNone; wait != Wait::kNone) {
     return wait;
   }
+  context_.tracer->end_wait(stream_.id, sequence_, WaitQueue::kSink);
   finish_piece(false);
   is_writing_ = false;
   ++sequence_;
@@ -143,13 +160,14 @@ ResultWriter::Wait ResultWriter::append_to_piece(Slice& data, size_t size) {
   if (!piece_.writer->reserve_space(size)) {
     return Wait::kStreamSpace;
   }
-  piece_.writer->append(size == data.size() ? data : data.get_subslice(0, size));
+  const Slice fragment = data.take_prefix(size);
+  piece_.writer->append(fragment);
+  piece_.cached_payload = piece_.byte_count == 0 ? partition_.cache_payload(fragment) : Slice();
   piece_.byte_count += size;
   prefix_.byte_count += size;
-  prefix_.ends_within_line = data.data()[size - 1] != '\n';
+  prefix_.ends_within_line = fragment.data()[size - 1] != '\n';
   unfinished_bytes_ += size;
   stream_.tenant->unfinished_bytes += size;
-  data.remove_prefix(size);
   return Wait::kNone;
 }
 
@@ -172,7 +190,10 @@ void ResultWriter::append_accepted_pieces() {
     const Piece piece = unmarked_pieces_.pop_front();
     EAGERPIPE_CHECK(piece.entry.position.sequence == stream_.appended.sequence);
     remove_unfinished_bytes(piece.byte_count);
-    partition_.append_result(stream_, *piece.writer, piece.byte_count, piece.entry);
+    if (!piece.entry.is_partial()) {
+      context_.tracer->end_wait(stream_.id, piece.entry.position.sequence, WaitQueue::kAcceptMark);
+    }
+    partition_.append_result(stream_, *piece.writer, piece.byte_count, piece.entry, piece.cached_payload);
   }
 }
 

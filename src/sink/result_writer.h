@@ -23,11 +23,19 @@ class ResultWriter {
   ResultWriter& operator=(const ResultWriter&) = delete;
   ~ResultWriter();
 
+  /// Whether result `sequence` is the next to be written, and its chunk is not accepted yet.
+  bool awaits_accept_mark(uint64_t sequence) const {
+    return !is_stopped_ && sequence == sequence_ && sequence >= accepted_count_;
+  }
+  /// Writes a small result as one entry, without an EntryWriter. Returns false, with no effect, unless it is the next
+  /// result, is accepted, has no stored piece and fits now. The calls below handle every case.
+  bool append_whole_result(const ChunkInfo& chunk, const Slice& data, TimePoint arrival_time);
+
   /// Returns false if the stream has this result already. Throws FormatError if it is not the next.
   bool begin_result(const ChunkInfo& chunk);
   /// Removes what it has taken from `data`, which is everything unless it waits.
   Wait append(Slice& data);
-  Wait finish_result();
+  Wait finish_result(TimePoint arrival_time);
   void set_accepted_count(uint64_t accepted_count);
 
   /// Ends a lasting wait for space by finishing the piece within a line, if no wait would make that line fit.
@@ -45,6 +53,8 @@ class ResultWriter {
     uint64_t byte_count = 0;
     /// ResultPartition::append_result completes it. Its sequence is set from the start.
     ResultEntry entry;
+    /// The piece's bytes if they are one fragment, which saves reading them back for consumers.
+    Slice cached_payload;
   };
 
   /// The size that the sizes of pieces are fractions of.
@@ -65,6 +75,8 @@ class ResultWriter {
   const uint32_t pipeline_version_;
   /// The sequence of the result that is being written, or of the next one that the stream lacks.
   uint64_t sequence_;
+  /// The size at ingress of the chunk whose result is being written.
+  uint32_t chunk_byte_count_ = 0;
   uint64_t accepted_count_ = 0;
   bool is_writing_ = false;
   bool is_stopped_ = false;

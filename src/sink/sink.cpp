@@ -122,13 +122,13 @@ void Sink::destroy_lost_partitions() {
 
 void Sink::on_committed(PartitionId id, const EntryView& entry) {
   const ResultPartition::Commit commit = partitions_[id]->apply(entry);
-  if (commit.is_result) {
+  if (commit.result != nullptr) {
     result_count_ += commit.stream->committed.piece_index == 0 ? 1 : 0;
     result_bytes_ += entry.payload_bytes;
   }
   for (const auto& [subscription_id, subscription] : subscriptions_) {
-    if (commit.is_result) {
-      subscription->handle_new_result(id);
+    if (commit.result != nullptr) {
+      subscription->handle_new_result(id, *commit.result, commit.cached_payload);
     } else if (commit.consumer_id != 0) {
       subscription->handle_cursor_commit(id, commit.consumer_id);
     }

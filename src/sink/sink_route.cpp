@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/prefetch.h"
 #include "sink/sink.h"
 
 namespace eagerpipe {
@@ -31,6 +32,11 @@ SinkRoute::~SinkRoute() {
   }
 }
 
+void SinkRoute::prefetch() const {
+  prefetch_bytes(stream_, sizeof *stream_);
+  prefetch_bytes(partition_, ResultPartition::kHotBytes);
+}
+
 bool SinkRoute::advance() {
   try {
     return process_input();
@@ -50,7 +56,8 @@ bool SinkRoute::process_input() {
   has_new_progress_ |= is_waiting_for_space();
   wait_ = Wait::kNone;
   has_consumed_input_ = false;
-  for (const ChannelItem* item = input_->peek(); item != nullptr && handle_item(*item); item = input_->peek()) {
+  is_result_held_ = false;
+  for (const ChannelItem* item = nullptr; (item = reader_.peek(*input_)) != nullptr && handle_item(*item);) {
   }
   if (writer_->is_stopped()) {
     const Wait wait = writer_->find_space_wait(SpaceRequest::kResumeRoute);
@@ -195,6 +202,18 @@ bool SinkRoute::handle_item(const ChannelItem& item) {
   if (is_begin != (section_ == kDataType)) {
     throw FormatError("route item of type " + std::to_string(type) + " is out of order");
   }
+  if (reader_.is_at_whole_chunk()) {
+    const ChunkInfo chunk = decode<ChunkBegin>(item.bytes.get_bytes()).chunk;
+    is_result_held_ = writer_->awaits_accept_mark(chunk.sequence);
+    if (is_result_held_) {
+      return false;
+    }
+    if (writer_->append_whole_result(chunk, reader_.get_whole_data(*input_), item.arrival_time)) {
+      reader_.consume_whole_section(*input_);
+      record_arrival(true);
+      return true;
+    }
+  }
   const MessageType section = is_begin ? type : section_;
   if (!(section == BarrierBegin::kType ? pass_checkpoint_item(item) : pass_result_item(item))) {
     return false;
@@ -214,10 +233,10 @@ bool SinkRoute::pass_result_item(const ChannelItem& item) {
     wait_ = writer_->append(rest);
     size -= rest.size();
   } else if (type == SectionEnd::kType) {
-    wait_ = writer_->finish_result();
+    wait_ = writer_->finish_result(item.arrival_time);
   }
   if (wait_ == Wait::kNone || (type == kDataType && size > 0)) {
-    input_->consume(size);
+    reader_.consume(*input_, size);
     record_arrival(type != kDataType && type != SectionEnd::kType);
   }
   return wait_ == Wait::kNone;
@@ -244,7 +263,7 @@ bool SinkRoute::pass_checkpoint_item(const ChannelItem& item) {
     size = item.bytes.size();
     feedback_->send_message(item.type, item.bytes.get_bytes());
   }
-  input_->consume(size);
+  reader_.consume(*input_, size);
   return true;
 }
 
@@ -267,8 +286,9 @@ void SinkRoute::send_progress() {
 }
 
 void SinkRoute::on_reply(MessageType /*type*/, ByteView body) {
+  prefetch();
   writer_->set_accepted_count(decode<AcceptMark>(body).accepted_count);
-  if (wait_ == Wait::kAcceptMark) {
+  if (is_result_held_ || wait_ == Wait::kAcceptMark) {
     advance();
   }
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/containers.h"
+#include "routing/section_reader.h"
 #include "sink/result_writer.h"
 
 namespace eagerpipe {
@@ -33,6 +34,7 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   using Wait = ResultWriter::Wait;
 
   void on_readable() override { process_input(); }
+  void prefetch() const override;
   void on_receiver_closed(bool is_link_lost) override;
   void on_writable() override { advance(); }
   void on_reply(MessageType type, ByteView body) override;
@@ -75,11 +77,14 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   std::optional<ResultWriter> writer_;
   EntryIndex fence_index_ = 0;
 
+  SectionReader reader_;
   /// The type of the open section's begin message, or kDataType between sections.
   MessageType section_ = kDataType;
   Wait wait_ = Wait::kNone;
   /// When the open section began, or last counted as progress.
   TimePoint partial_progress_time_;
+  /// The next item is a whole result, which stays in the channel until its chunk is accepted.
+  bool is_result_held_ = false;
   bool has_consumed_input_ = false;
   bool has_new_progress_ = false;
 };

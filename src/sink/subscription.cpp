@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
 #include "routing/consumer_access.h"
 #include "sink/sink.h"
 
@@ -16,6 +17,12 @@ constexpr size_t kHeaderBytes = 128;
 /// Bounds the results that a stream filter skips in one iteration.
 constexpr size_t kMaxStepCount = 4096;
 constexpr size_t kMaxListSize = 1024;
+
+ResultHeader make_result_header(PartitionId partition, const ResultRecord& result) {
+  return {{partition, result.index}, result.stream->info, result.sequence,   result.is_last,
+          result.byte_count,         result.piece_index,  result.is_partial, result.continues_line,
+          result.stream->id,         result.result_offset};
+}
 
 }  // namespace
 
@@ -113,7 +120,7 @@ void Subscription::start_reading(const PartitionCursor& cursor) {
       request_.ignores_committed_cursors ? 0 : partition->get_cursor(request_.consumer_id);
   reader.position = std::max({reader.position, cursor.index, committed_index});
   reader.catch_up_index = partition->get_committed_index();
-  handle_new_result(cursor.partition);
+  queue_reader(cursor.partition, reader);
 }
 
 void Subscription::commit_cursor(const PartitionCursor& cursor) {
@@ -148,16 +155,52 @@ void Subscription::handle_cursor_commit(PartitionId partition, uint64_t consumer
   }
 }
 
-void Subscription::handle_new_result(PartitionId partition) {
-  if (const auto reader = readers_.find(partition); reader != readers_.end() && !reader->second.is_queued) {
-    reader->second.is_queued = true;
-    ready_partitions_.push_back(partition);
-    if (sink_.get_context().loop.get_time() >= next_result_time_) {
-      task_.schedule();
-    } else if (!result_timer_.is_active()) {
-      result_timer_.start_at(next_result_time_);
-    }
+void Subscription::handle_new_result(PartitionId partition, const ResultRecord& result, const Slice& cached_payload) {
+  const auto reader = readers_.find(partition);
+  if (reader == readers_.end() || reader->second.is_queued ||
+      (!request_.tenant.empty() && request_.tenant != result.stream->info.tenant)) {
+    return;
   }
+  // New results leave half of the credit to the partitions that have a backlog.
+  if (cached_payload.size() != result.byte_count || result.follows_lost_results || !request_.stream_name.empty() ||
+      !caught_up_partitions_.empty() || !unavailable_partitions_.empty() ||
+      get_transfer_room_bytes() <= result.byte_count + (ready_partitions_.empty() ? 0 : get_transfer_charge())) {
+    queue_reader(partition, reader->second);
+    return;
+  }
+  // A reader that is not queued has passed every earlier result and gap.
+  EAGERPIPE_CHECK(reader->second.position < result.index && !reader->second.catch_up_index);
+  reader->second.position = result.index;
+  auto transfer = std::make_unique<Transfer>(make_result_header(partition, result));
+  transfer->read_offset = result.byte_count;
+  transfer->bytes = sink_.get_context().pool.retain(Reserve::kOutput, cached_payload);
+  transfer_bytes_ += result.byte_count;
+  transfers_.push_back(std::move(transfer));
+  schedule_results();
+}
+
+void Subscription::queue_reader(PartitionId partition, Reader& reader) {
+  if (!std::exchange(reader.is_queued, true)) {
+    ready_partitions_.push_back(partition);
+    schedule_results();
+  }
+}
+
+void Subscription::schedule_results() {
+  if (sink_.get_context().loop.get_time() >= next_result_time_) {
+    task_.schedule();
+  } else if (!result_timer_.is_active()) {
+    result_timer_.start_at(next_result_time_);
+  }
+}
+
+size_t Subscription::get_transfer_charge() const {
+  return transfer_bytes_ + transfers_.size() * kHeaderBytes;
+}
+
+size_t Subscription::get_transfer_room_bytes() {
+  const size_t budget_bytes = std::min(channel_->get_writable_bytes(), kMaxReadAheadBytes);
+  return budget_bytes - std::min(budget_bytes, get_transfer_charge());
 }
 
 void Subscription::drop_partition(PartitionId partition) {
@@ -182,6 +225,9 @@ void Subscription::send_output() {
     const auto first = cursors.end() - static_cast<ptrdiff_t>(std::min(cursors.size(), kMaxListSize));
     link_->send(CursorsCommitted{{first, cursors.end()}});
     cursors.erase(first, cursors.end());
+  }
+  if (!transfers_.empty() || !ready_partitions_.empty()) {
+    next_result_time_ = sink_.get_context().loop.get_time() + sink_.get_result_interval();
   }
   send_transfers();
   // Notices may not overtake or interrupt a result, so reading pauses until they are sent.
@@ -232,18 +278,16 @@ void Subscription::send_headers(const Transfer& transfer) {
   }
   if (transfer.missing == nullptr || !transfer.missing->advances_cursor()) {
     channel_->send(transfer.header);
+    if (request_.consumer_id != 0 && !transfer.header.is_partial) {
+      sink_.get_context().tracer->end_wait(transfer.header.stream_id, transfer.header.sequence, WaitQueue::kConsumer);
+    }
   }
 }
 
 void Subscription::start_transfers() {
-  if (ready_partitions_.empty()) {
-    return;
-  }
-  next_result_time_ = sink_.get_context().loop.get_time() + sink_.get_result_interval();
-  const size_t budget_bytes = std::min(channel_->get_writable_bytes(), kMaxReadAheadBytes);
   for (size_t step = 0; !ready_partitions_.empty(); ++step) {
-    const size_t used_bytes = transfer_bytes_ + transfers_.size() * kHeaderBytes;
-    if (used_bytes >= budget_bytes) {
+    const size_t room_bytes = get_transfer_room_bytes();
+    if (room_bytes == 0) {
       return;
     }
     if (step == kMaxStepCount) {
@@ -256,7 +300,7 @@ void Subscription::start_transfers() {
       if (std::unique_ptr<Transfer> transfer = advance_reader(*sink_.find_partition(partition), reader->second)) {
         transfer_bytes_ += transfer->header.byte_count;
         transfers_.push_back(std::move(transfer));
-        start_read(*transfers_.back(), budget_bytes - used_bytes);
+        start_read(*transfers_.back(), room_bytes);
       }
     }
   }
@@ -287,9 +331,7 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const Resul
   }
   auto transfer = std::make_unique<Transfer>(ResultHeader{.cursor = {id, index}});
   if (is_result) {
-    transfer->header = {{id, index},        result->stream->info, result->sequence,   result->is_last,
-                        result->byte_count, result->piece_index,  result->is_partial, result->continues_line,
-                        result->stream->id, result->result_offset};
+    transfer->header = make_result_header(id, *result);
     missing = request_.accepts_missing_results ? partition.find_lost_results(*result) : std::nullopt;
   }
   if (missing) {

@@ -21,7 +21,8 @@ class Subscription final : LinkHandler, SenderHandler {
  public:
   Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link);
 
-  void handle_new_result(PartitionId partition);
+  /// A reader that has caught up gets `cached_payload`, if that is the whole result, without a read of the log.
+  void handle_new_result(PartitionId partition, const ResultRecord& result, const Slice& cached_payload);
   void handle_cursor_commit(PartitionId partition, uint64_t consumer_id);
   /// Stops reading `partition`, and tells the consumer if it was reading or committing it.
   void drop_partition(PartitionId partition);
@@ -70,6 +71,12 @@ class Subscription final : LinkHandler, SenderHandler {
   void commit_cursor(const PartitionCursor& cursor);
   void append_cursor(PartitionId partition, PendingCursor& cursor);
 
+  void queue_reader(PartitionId partition, Reader& reader);
+  void schedule_results();
+  /// The credit that transfers_ will take.
+  size_t get_transfer_charge() const;
+  /// The bytes of further transfers that the channel's credit admits.
+  size_t get_transfer_room_bytes();
   void send_output();
   void send_transfers();
   void send_headers(const Transfer& transfer);

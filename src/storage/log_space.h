@@ -36,4 +36,9 @@ constexpr uint64_t get_payload_charge(uint64_t payload_bytes) {
   return payload_bytes + payload_bytes / 32;
 }
 
+/// The charge of an unfinished entry.
+constexpr uint64_t get_reservation_charge(uint64_t payload_bytes) {
+  return kEntryReservationBytes + get_payload_charge(payload_bytes);
+}
+
 }  // namespace eagerpipe

@@ -49,9 +49,9 @@ uint64_t fit_limit(uint64_t limit_bytes, uint64_t used_bytes) {
 
 }  // namespace
 
-LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, bool is_preallocated)
+LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes)
     : LogStore(loop, pool, disk, recover_log(disk), limit_bytes) {
-  segments_.prepare_files(is_preallocated);
+  segments_.prepare_files(preallocated_bytes);
 }
 
 LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes)
@@ -283,17 +283,18 @@ void PayloadWriter::reserve_space(uint64_t size) {
   reserved_bytes_ += size;
 }
 
-void PayloadWriter::append(Slice data) {
+void PayloadWriter::append(Slice data, bool is_last) {
   EAGERPIPE_CHECK(data.size() <= get_unused_bytes());
   const size_t max_size = std::min(kMaxFragmentBytes, store_.segments_.get_segment_bytes() / kMinFragmentsPerSegment);
-  while (gathered_.size() + data.size() >= kMinFragmentBytes) {
-    const size_t size = std::min(data.size(), max_size - gathered_.size());
-    write_fragment(data.get_subslice(0, size));
-    data.remove_prefix(size);
+  while (gathered_.size() + data.size() >= (is_last ? 1 : kMinFragmentBytes)) {
+    write_fragment(data.take_prefix(std::min(data.size(), max_size - gathered_.size())));
   }
-  const size_t gathered_bytes = gathered_.size();
-  gathered_.resize(gathered_bytes + data.size());
-  std::copy_n(data.data(), data.size(), gathered_.data() + gathered_bytes);
+  if (!data.empty()) {
+    const size_t gathered_bytes = gathered_.size();
+    gathered_crc_ = combine_crc32c(gathered_crc_, data.get_checksum(), data.size());
+    gathered_.resize(gathered_bytes + data.size());
+    std::copy_n(data.data(), data.size(), gathered_.data() + gathered_bytes);
+  }
 }
 
 Entry& PayloadWriter::close_payload() {
@@ -316,12 +317,13 @@ void PayloadWriter::write_fragment(const Slice& data) {
     if (entry.extents.empty()) {
       entry.payload_id = store_.segments_.get_end_position();
     }
-    const uint32_t crc = compute_crc32c(data.get_bytes(), gathered_.empty() ? 0 : compute_crc32c(gathered_));
+    const uint32_t crc = combine_crc32c(gathered_crc_, data.get_checksum(), data.size());
     const FragmentRecord record{entry.payload_id, entry.fields.payload_bytes, size, crc};
     entry.extents.push_back(store_.write_fragment(entry, record, gathered_, data));
   }
   entry.fields.payload_bytes += size;
   gathered_.clear();
+  gathered_crc_ = 0;
 }
 
 }  // namespace eagerpipe

@@ -24,7 +24,7 @@ class Scrubber;
 class LogStore {
  public:
   /// Recovers the log from `disk`, which blocks. `limit_bytes` is raised if the recovered entries do not fit.
-  LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, bool is_preallocated);
+  LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes);
   ~LogStore();
 
   /// `handler` runs when the durable position has advanced, which is also when is_writable may have become true.
@@ -43,11 +43,20 @@ class LogStore {
   void apply_releases(const EntryPointer& entry);
   /// Raises the committed index to `index`, applying each entry's releases and then passing it to `on_committed`.
   void commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed);
-  /// Starts loading what a commit needs. Calling it for a batch of partitions overlaps their cache misses.
-  void prefetch_commit(PartitionId partition) const {
-    if (partition < partitions_.size()) {
-      prefetch_bytes(partitions_[partition].find_newest_recent_entry(), sizeof(Entry));
-    }
+  /// Starts loading what the commits of a `batch` need. Each pass follows one more pointer, so the cache
+  /// misses within a pass overlap.
+  template <class Batch, class Projection>
+  void prefetch_commits(const Batch& batch, const Projection& get_partition) const {
+    const auto visit_copies = [&](const auto& visitor) {
+      for (const auto& element : batch) {
+        if (const PartitionId partition = get_partition(element); partition < partitions_.size()) {
+          visitor(partitions_[partition]);
+        }
+      }
+    };
+    visit_copies([](const PartitionCopy& copy) { prefetch_bytes(&copy, sizeof copy); });
+    visit_copies([](const PartitionCopy& copy) { copy.prefetch_tail(); });
+    visit_copies([](const PartitionCopy& copy) { prefetch_bytes(copy.find_newest_recent_entry(), sizeof(Entry)); });
   }
 
   /// Whether the disk queue takes one more fragment or entry.
@@ -123,8 +132,9 @@ class PayloadWriter {
   /// A fragment failed its checksum when it was copied forward.
   bool is_corrupt() const { return entry_->is_corrupt; }
 
-  /// `data` fits into the unused bytes.
-  void append(Slice data);
+  /// `data` fits into the unused bytes. The log stores the checksum that it carries (I17). With `is_last`, no data
+  /// follows, so a short rest is not gathered.
+  void append(Slice data, bool is_last = false);
   /// Writes the last fragment. The caller then sets the entry's descriptor and calls `finish`, or destroys the writer.
   Entry& close_payload();
   /// Adds the entry to its partition, which has no intact entry with that index. It replaces a corrupt one.
@@ -139,6 +149,7 @@ class PayloadWriter {
   EntryPointer entry_;
   /// Fewer than kMinFragmentBytes that are not yet written.
   absl::InlinedVector<uint8_t, 128> gathered_;
+  uint32_t gathered_crc_ = 0;
   uint64_t reserved_bytes_ = 0;
   /// Into LogStore::writers_.
   size_t writer_index_;

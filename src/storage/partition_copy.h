@@ -7,6 +7,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
+#include "base/prefetch.h"
 #include "storage/entry.h"
 #include "storage/index_gap.h"
 
@@ -49,6 +50,12 @@ class PartitionCopy {
   const absl::btree_set<EntryIndex>& get_corrupt_indexes() const { return corrupt_indexes_; }
   /// Whether a live entry may be missing or is corrupt.
   bool has_holes() const { return !header.gap.is_empty() || !corrupt_indexes_.empty(); }
+  /// Starts loading what the next insertion or commit changes.
+  void prefetch_tail() const {
+    if (!recent_entries_.empty()) {
+      prefetch_bytes(&recent_entries_.back(), 2 * sizeof(RecentEntry));
+    }
+  }
   const Entry* find_newest_recent_entry() const {
     return recent_entries_.empty() ? nullptr : recent_entries_.back().entry.get();
   }

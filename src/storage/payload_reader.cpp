@@ -18,6 +18,16 @@ bool has_valid_checksums(std::span<const Extent> extents, ByteView bytes) {
   });
 }
 
+/// The bytes leave the log with the checksum with which they came (I17).
+Slice attach_checksum(Slice bytes, std::span<const Extent> extents) {
+  uint32_t crc = 0;
+  for (const Extent& extent : extents) {
+    crc = combine_crc32c(crc, extent.crc, extent.size);
+  }
+  bytes.set_checksum(crc);
+  return bytes;
+}
+
 }  // namespace
 
 PayloadRead::PayloadRead(PayloadReader& reader, EntryPointer entry, uint64_t offset, size_t max_size, Handler handler)
@@ -158,9 +168,9 @@ void PayloadReader::complete_read(PayloadRead& request, ActiveRead& read) {
   const Extent* first = request.find_extent();
   Slice result;
   if (first != nullptr && has_valid_checksums({first, read.extent_count}, read.buffer.get_bytes())) {
-    result = std::move(read.buffer);
-    result.remove_prefix(request.offset_ - first->payload_offset);
-    result.truncate(std::min(result.size(), request.max_size_));
+    const size_t offset = request.offset_ - first->payload_offset;
+    const Slice extents = attach_checksum(std::move(read.buffer), {first, read.extent_count});
+    result = extents.get_checked_subslice(offset, std::min(extents.size() - offset, request.max_size_));
   } else if (first != nullptr && segments_.get_head_sequence() != head_sequence_) {
     // An extent may have been copied forward, and its file reused, during the read.
     enqueue(queue_, request);

@@ -121,6 +121,7 @@ class LogScanner {
   void apply_record(const ParsedRecord& record, LogPosition position, bool is_payload_damaged) {
     switch (record.type) {
       case LogRecordType::kBatch:
+      case LogRecordType::kPadding:
         break;
       case LogRecordType::kFragment:
         add_fragment(read_object<FragmentRecord>(record.body), position, is_payload_damaged);

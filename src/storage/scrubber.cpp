@@ -9,8 +9,8 @@
 namespace eagerpipe {
 namespace {
 
-/// Several times the largest record. With kPartInterval, the rate is about 4 MiB/s.
-constexpr size_t kPartBytes = 256U << 10;
+/// More than the largest record. With kPartInterval, the rate is about 4 MiB/s.
+constexpr size_t kPartBytes = 272U << 10;
 constexpr Duration kPartInterval = 60ms;
 
 }  // namespace

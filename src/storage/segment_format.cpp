@@ -46,6 +46,11 @@ std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, 
       return std::nullopt;
     }
     record.payload = bytes.subspan(size, payload_bytes);
+  } else if (prefix.type == LogRecordType::kPadding && record.body.size() == sizeof(PaddingRecord)) {
+    record.padding_bytes = read_object<PaddingRecord>(record.body).size;
+    if (record.padding_bytes > bytes.size() - size) {
+      return std::nullopt;
+    }
   }
   return record;
 }
@@ -59,10 +64,10 @@ std::optional<BatchRecord> parse_segment_header(ByteView segment, size_t offset)
       !parse_batch(segment, header.salt, offset)) {
     return std::nullopt;
   }
-  if (header.version != kSegmentFormatVersion) {
+  if (header.version == 0 || header.version > kSegmentFormatVersion) {
     throw Error(ExitCode::kFailure,
-                fmt::format("a log segment has format version {}, but this program reads version {}", header.version,
-                            kSegmentFormatVersion));
+                fmt::format("a log segment has format version {}, but this program reads versions 1 to {}",
+                            header.version, kSegmentFormatVersion));
   }
   return header;
 }

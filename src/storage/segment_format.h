@@ -16,10 +16,11 @@
 namespace eagerpipe {
 
 inline constexpr uint32_t kSegmentMagic = 0x474c5045;  // "EPLG"
-inline constexpr uint32_t kSegmentFormatVersion = 1;
+/// Version 1 is a subset: it has no padding records, and fragments of at most 64 KiB.
+inline constexpr uint32_t kSegmentFormatVersion = 2;
 inline constexpr size_t kMaxSegmentBytes = 64U << 20;
 /// A fragment is verified as a whole, so this bounds what a small read costs.
-inline constexpr size_t kMaxFragmentBytes = 64U << 10;
+inline constexpr size_t kMaxFragmentBytes = 128U << 10;
 
 /// A segment's sequence number and an offset in it. Positions increase and never repeat.
 using LogPosition = uint64_t;
@@ -35,7 +36,7 @@ constexpr size_t get_offset(LogPosition position) {
   return position & ((1U << kSegmentOffsetBits) - 1);
 }
 
-enum class LogRecordType : uint16_t { kBatch = 1, kFragment = 2, kEntry = 3, kPartition = 4, kDrop = 5 };
+enum class LogRecordType : uint16_t { kBatch = 1, kFragment = 2, kEntry = 3, kPartition = 4, kDrop = 5, kPadding = 6 };
 
 struct RecordPrefix {
   /// Of the rest of the prefix and the body. It is seeded with the segment's salt and the offset, so bytes that remain
@@ -108,6 +109,11 @@ struct DropRecord {
   uint64_t partition = 0;
 };
 
+/// Aligns what follows to the disk's blocks. `size` bytes without meaning or checksum follow it.
+struct PaddingRecord {
+  uint16_t size = 0;
+};
+
 /// `record` is a prefix and a body.
 uint32_t compute_record_crc(ByteView record, uint64_t salt, size_t offset);
 
@@ -116,8 +122,9 @@ struct ParsedRecord {
   ByteView body;
   /// A fragment's, not yet verified.
   ByteView payload;
+  size_t padding_bytes = 0;
 
-  size_t get_size() const { return sizeof(RecordPrefix) + body.size() + payload.size(); }
+  size_t get_size() const { return sizeof(RecordPrefix) + body.size() + payload.size() + padding_bytes; }
   bool is_payload_intact() const;
 };
 

@@ -1,23 +1,28 @@
 #include "storage/segment_log.h"
 
 #include <algorithm>
+#include <array>
 
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
 namespace {
 
 constexpr size_t kMinSegmentCount = 64;
-constexpr size_t kRecordBufferBytes = 31U << 10;
+constexpr size_t kRecordBufferBytes = 64U << 10;
+/// In a segment of fewer blocks, padding would take space that the log's limits count on.
+constexpr size_t kMinBlocksPerSegment = 256;
+constexpr size_t kMinPaddingBytes = sizeof(RecordPrefix) + sizeof(PaddingRecord);
+/// Covers an entry record with the most releases and metadata.
+constexpr size_t kMaxRecordBytes = kEntryReservationBytes;
 constexpr size_t kBatchRecordBytes = sizeof(RecordPrefix) + sizeof(BatchRecord);
 /// A batch of this size is written while it is in cache, unless the disk is busy.
 constexpr size_t kImmediateBytes = 192U << 10;
 constexpr Duration kIdleDuration = 1s;
 constexpr Duration kWriteRetryDelay = 100ms;
-/// Writes that are slow for this long are reported, until none has been for as long.
-constexpr Duration kSlowDiskDuration = 2s;
 
 }  // namespace
 
@@ -26,7 +31,10 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
     : loop_(loop),
       pool_(pool),
       disk_(disk),
-      segment_bytes_(std::min<uint64_t>(limit_bytes / kMinSegmentCount, kMaxSegmentBytes)),
+      block_bytes_(
+          limit_bytes / kMinSegmentCount >= kMinBlocksPerSegment * disk.get_block_bytes() ? disk.get_block_bytes() : 1),
+      segment_bytes_(std::min<uint64_t>(limit_bytes / kMinSegmentCount, kMaxSegmentBytes) / block_bytes_ *
+                     block_bytes_),
       max_segment_count_(limit_bytes / segment_bytes_),
       on_progress_(std::move(on_progress)),
       head_sequence_(layout.head_sequence),
@@ -49,12 +57,12 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
   }
 }
 
-void SegmentLog::prepare_files(bool is_preallocated) {
+void SegmentLog::prepare_files(uint64_t preallocated_bytes) {
   const auto free_count = static_cast<size_t>(std::max<int64_t>(get_free_segment_count(), 0));
   // A file that is larger than a segment is left from a higher limit.
   std::erase_if(free_files_, [&, kept_count = size_t{0}](FileId file) mutable {
     const uint64_t size = disk_.get_file_size(file);
-    const bool is_surplus = kept_count == free_count || size > segment_bytes_ || (is_preallocated && size == 0);
+    const bool is_surplus = kept_count == free_count || size > segment_bytes_ || (preallocated_bytes > 0 && size == 0);
     if (is_surplus) {
       disk_.remove_file(file);
     } else {
@@ -62,9 +70,15 @@ void SegmentLog::prepare_files(bool is_preallocated) {
     }
     return is_surplus;
   });
-  while (is_preallocated && free_files_.size() < free_count) {
-    disk_.create_file(next_file_, segment_bytes_);
-    free_files_.push_back(next_file_++);
+  try {
+    while (free_files_.size() < free_count &&
+           segments_.size() + free_files_.size() < preallocated_bytes / segment_bytes_) {
+      disk_.create_file(next_file_, segment_bytes_);
+      free_files_.push_back(next_file_++);
+    }
+  } catch (const Error& error) {
+    spdlog::warn("the log is only partly preallocated: {}", error.what());
+    disk_.remove_file(next_file_);
   }
   if (segments_.empty() && free_files_.empty()) {
     disk_.create_file(next_file_, 0);
@@ -79,11 +93,26 @@ LogPosition SegmentLog::append_record(LogRecordType type, std::initializer_list<
 
 LogPosition SegmentLog::append_fragment(const FragmentRecord& record, ByteView prefix, const Slice& data) {
   constexpr size_t kHeadBytes = sizeof(RecordPrefix) + sizeof record;
-  prepare_batch(kHeadBytes + record.size);
-  const LogPosition position = write_record(LogRecordType::kFragment, {view_object(record)}, prefix);
-  if (!data.empty()) {
-    add_buffer(pool_.retain(Reserve::kLogWrite, data));
+  // The payload's charge covers this much padding, so copying a segment forward never needs more space than it frees.
+  const size_t max_padding_bytes = block_bytes_ > 1 ? get_payload_charge(data.size()) - data.size() : 0;
+  prepare_batch(max_padding_bytes + kHeadBytes + record.size);
+  const auto address = reinterpret_cast<uintptr_t>(data.data());
+  const size_t padding_bytes = get_padding_bytes(address - prefix.size() - kHeadBytes);
+  const size_t leading_bytes = std::min(-address & (block_bytes_ - 1), data.size());
+  size_t shared_bytes = (data.size() - leading_bytes) & -block_bytes_;
+  if (padding_bytes > max_padding_bytes ||
+      shared_bytes < (block_bytes_ > 1 ? BufferPool::kMinPagedBytes : kMinFragmentBytes)) {
+    shared_bytes = 0;
+  } else {
+    write_padding(padding_bytes);
   }
+  const LogPosition position = write_record(LogRecordType::kFragment, {view_object(record)});
+  copy_bytes(prefix);
+  copy_bytes(data.get_bytes().first(leading_bytes));
+  if (shared_bytes > 0) {
+    add_buffer(pool_.retain(Reserve::kLogWrite, data.get_subslice(leading_bytes, shared_bytes)));
+  }
+  copy_bytes(data.get_bytes().subspan(leading_bytes + shared_bytes));
   return position + kHeadBytes;
 }
 
@@ -103,26 +132,29 @@ void SegmentLog::release_oldest_segment() {
 }
 
 std::string SegmentLog::describe_disk_error() const {
-  if (write_error_) {
-    return "a log write failed: " + write_error_.message();
-  }
-  const TimePoint now = loop_.get_time();
-  const bool is_stalled = write_start_time_ && now - *write_start_time_ >= kSlowDiskDuration;
-  const bool is_slow =
-      slow_end_time_ - slow_start_time_ >= kSlowDiskDuration && now - slow_end_time_ < kSlowDiskDuration;
-  return is_stalled || is_slow ? "each log write has taken over 200 ms for at least 2 s" : "";
+  return write_error_ ? "a log write failed: " + write_error_.message() : "";
 }
 
 void SegmentLog::prepare_batch(size_t size) {
-  if (header_.sequence == 0 || get_offset(end_position_) + kBatchRecordBytes + size > segment_bytes_) {
+  // Both the open batch and a new one may end with padding.
+  const size_t padding_bytes = block_bytes_ > 1 ? 2 * (block_bytes_ + kMinPaddingBytes) : 0;
+  if (header_.sequence == 0 || get_offset(end_position_) + kBatchRecordBytes + size + padding_bytes > segment_bytes_) {
     start_segment();
   } else if (!is_last_batch_open_ || batches_.back().size >= pool_.get_share_bytes(Reserve::kLogWrite) / 2) {
     // With half of the reserve in each batch, one fills while the other is written.
     start_batch();
   }
+  batches_.back().has_records |= size > 0;
+}
+
+void SegmentLog::close_batch() {
+  if (std::exchange(is_last_batch_open_, false)) {
+    write_padding(get_padding_bytes(0));
+  }
 }
 
 void SegmentLog::start_segment() {
+  close_batch();
   header_.salt = loop_.generate_random();
   header_.sequence = head_sequence_ + segments_.size();
   header_.previous_segment_bytes = get_offset(end_position_);
@@ -132,6 +164,7 @@ void SegmentLog::start_segment() {
 }
 
 void SegmentLog::start_batch() {
+  close_batch();
   header_.head_sequence = head_sequence_;
   batches_.push_back({.position = end_position_, .head_sequence = head_sequence_});
   is_last_batch_open_ = true;
@@ -139,26 +172,47 @@ void SegmentLog::start_batch() {
   submit_task_.schedule();
 }
 
-LogPosition SegmentLog::write_record(LogRecordType type, std::initializer_list<ByteView> parts, ByteView trailer) {
+LogPosition SegmentLog::write_record(LogRecordType type, std::initializer_list<ByteView> parts) {
   RecordPrefix prefix{.type = type, .body_bytes = static_cast<uint16_t>(get_total_size(parts))};
   const size_t record_bytes = sizeof prefix + prefix.body_bytes;
-  const size_t size = record_bytes + trailer.size();
-  if (record_space_.size() < size) {
-    record_space_ = pool_.allocate(Reserve::kLogWrite, kRecordBufferBytes);
-  }
-  uint8_t* const record = record_space_.get_mutable_bytes().data();
-  uint8_t* end = std::ranges::copy(view_object(prefix), record).out;
+  EAGERPIPE_CHECK(record_bytes <= kMaxRecordBytes);
+  std::array<uint8_t, kMaxRecordBytes> record;
+  uint8_t* end = std::ranges::copy(view_object(prefix), record.data()).out;
   for (const ByteView part : parts) {
     end = std::copy_n(part.data(), part.size(), end);
   }
-  std::copy_n(trailer.data(), trailer.size(), end);
-  prefix.crc = compute_record_crc({record, record_bytes}, header_.salt, get_offset(end_position_));
-  std::memcpy(record, &prefix.crc, sizeof prefix.crc);
+  prefix.crc = compute_record_crc({record.data(), record_bytes}, header_.salt, get_offset(end_position_));
+  std::memcpy(record.data(), &prefix.crc, sizeof prefix.crc);
 
   const LogPosition position = end_position_;
-  add_buffer(record_space_.get_subslice(0, size));
-  record_space_.remove_prefix(size);
+  copy_bytes({record.data(), record_bytes});
   return position;
+}
+
+size_t SegmentLog::get_padding_bytes(uint64_t offset) const {
+  const size_t size = (offset - end_position_) & (block_bytes_ - 1);
+  return size > 0 && size < kMinPaddingBytes ? size + block_bytes_ : size;
+}
+
+void SegmentLog::write_padding(size_t size) {
+  static constexpr std::array<uint8_t, BufferPool::kPageBytes> kZeros{};
+  if (size > 0) {
+    const PaddingRecord record{static_cast<uint16_t>(size - kMinPaddingBytes)};
+    write_record(LogRecordType::kPadding, {view_object(record)});
+    copy_bytes(ByteView(kZeros).first(record.size));
+  }
+}
+
+void SegmentLog::copy_bytes(ByteView bytes) {
+  while (!bytes.empty()) {
+    if (record_space_.empty()) {
+      record_space_ = pool_.allocate(Reserve::kLogWrite, kRecordBufferBytes);
+    }
+    Slice copy = record_space_.take_prefix(std::min(bytes.size(), record_space_.size()));
+    std::memcpy(copy.get_mutable_bytes().data(), bytes.data(), copy.size());
+    bytes = bytes.subspan(copy.size());
+    add_buffer(std::move(copy));
+  }
 }
 
 void SegmentLog::add_buffer(Slice buffer) {
@@ -187,8 +241,10 @@ void SegmentLog::submit_batch() {
   if (batches_.empty() || write_start_time_ || retry_timer_.is_active()) {
     return;
   }
+  if (batches_.size() == 1) {
+    close_batch();
+  }
   const Batch& batch = batches_.front();
-  is_last_batch_open_ = is_last_batch_open_ && batches_.size() > 1;
   std::optional<FileId>& file = get_segment(get_sequence(batch.position)).file;
   if (!file) {
     file = take_free_file();
@@ -205,12 +261,6 @@ void SegmentLog::submit_batch() {
 void SegmentLog::complete_batch(std::error_code error) {
   const TimePoint start_time = *std::exchange(write_start_time_, std::nullopt);
   const TimePoint now = loop_.get_time();
-  if (now - start_time < kSlowWriteDuration) {
-    slow_start_time_ = slow_end_time_ = {};
-  } else {
-    slow_start_time_ = start_time - slow_end_time_ < kSlowDiskDuration ? slow_start_time_ : start_time;
-    slow_end_time_ = now;
-  }
   if (error && !write_error_) {
     spdlog::error("a log write failed and is retried: {}", error.message());
   }
@@ -231,7 +281,7 @@ void SegmentLog::complete_batch(std::error_code error) {
     }
   }
   write_end_time_ = now;
-  if (batch.size > kBatchRecordBytes && !idle_timer_.is_active()) {
+  if (batch.has_records && !idle_timer_.is_active()) {
     idle_timer_.start_after(kIdleDuration);
   }
   batches_.pop_front();

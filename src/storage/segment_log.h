@@ -28,10 +28,11 @@ struct Segment {
 
 /// Appends records to a sequence of recycled segment files, with group commit. One batch is written at a time, so the
 /// durable records are always a prefix. A batch that fails stays in memory and is written again until it succeeds.
+///
+/// For a disk with direct writes, a batch is whole blocks at aligned addresses. A large payload is placed so that its
+/// inner blocks are written from the buffer that received it; everything else is copied into aligned buffers.
 class SegmentLog {
  public:
-  static constexpr Duration kSlowWriteDuration = 200ms;
-
   /// Of the successful synced writes.
   struct WriteTotals {
     uint64_t write_count = 0;
@@ -43,13 +44,13 @@ class SegmentLog {
   SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLayout layout, uint64_t limit_bytes,
              std::function<void()> on_progress);
 
-  /// Removes the free files beyond the limit. With `is_preallocated`, writes all others once. It leaves at least one
-  /// file, which tells a log that was never written from a wiped one.
-  void prepare_files(bool is_preallocated);
+  /// Removes the free files beyond the limit. Creates files until the log has `preallocated_bytes`. It leaves at least
+  /// one file, which tells a log that was never written from a wiped one.
+  void prepare_files(uint64_t preallocated_bytes);
 
   /// The body is the concatenation of `parts`. Returns the record's position.
   LogPosition append_record(LogRecordType type, std::initializer_list<ByteView> parts);
-  /// The payload is `prefix`, which is copied, and `data`, which is not. Returns the payload's position.
+  /// The payload is `prefix` and then `data`. Returns the payload's position.
   LogPosition append_fragment(const FragmentRecord& record, ByteView prefix, const Slice& data);
   /// Appends nothing more to the segments up to `sequence`.
   void seal_segments(uint64_t sequence);
@@ -78,7 +79,7 @@ class SegmentLog {
   uint64_t get_sync_count() const { return write_totals_.write_count; }
   const WriteTotals& get_write_totals() const { return write_totals_; }
   bool has_write_failed() const { return !!write_error_; }
-  /// Why writes fail or are persistently slow; empty if they work.
+  /// Why writes fail; empty if they work.
   std::string describe_disk_error() const;
 
  private:
@@ -86,14 +87,21 @@ class SegmentLog {
     LogPosition position = 0;
     size_t size = 0;
     uint64_t head_sequence = 0;
+    bool has_records = false;
     std::vector<Slice> buffers;
   };
 
   /// Makes the last batch take `size` more bytes, by starting a batch or a segment if need be.
   void prepare_batch(size_t size);
+  /// Pads the open batch, if there is one, to whole blocks.
+  void close_batch();
   void start_batch();
   void start_segment();
-  LogPosition write_record(LogRecordType type, std::initializer_list<ByteView> parts, ByteView trailer = {});
+  LogPosition write_record(LogRecordType type, std::initializer_list<ByteView> parts);
+  /// The padding after which the log's end is congruent to `offset` modulo the block size.
+  size_t get_padding_bytes(uint64_t offset) const;
+  void write_padding(size_t size);
+  void copy_bytes(ByteView bytes);
   void add_buffer(Slice buffer);
   FileId take_free_file();
   void submit_batch();
@@ -104,6 +112,8 @@ class SegmentLog {
   EventLoop& loop_;
   BufferPool& pool_;
   Disk& disk_;
+  /// A power of two; 1 unless writes are aligned.
+  const size_t block_bytes_;
   const size_t segment_bytes_;
   const size_t max_segment_count_;
   const std::function<void()> on_progress_;
@@ -122,7 +132,7 @@ class SegmentLog {
   LogPosition durable_position_;
   std::deque<Batch> batches_;
   bool is_last_batch_open_ = false;
-  /// The unused rest of the buffer that takes prefixes, bodies and small payloads.
+  /// The unused rest of the buffer that takes copied bytes. Its address is congruent to the log's end.
   Slice record_space_;
 
   /// When the last batch became durable.
@@ -130,9 +140,6 @@ class SegmentLog {
   std::vector<ByteView> write_buffers_;
   std::optional<TimePoint> write_start_time_;
   std::error_code write_error_;
-  /// The span of the consecutive slow writes that ended last.
-  TimePoint slow_start_time_;
-  TimePoint slow_end_time_;
   uint64_t written_bytes_ = 0;
   WriteTotals write_totals_;
   Task submit_task_;

@@ -21,6 +21,7 @@ constexpr size_t kMaxRecordBytes = kRecordHeaderBytes + traffic::kMaxFrameBytes;
 /// 2024-01-01T00:00:00Z.
 constexpr uint32_t kStartTimeS = 1'704'067'200;
 constexpr uint64_t kMinimumPacketFlowCount = 1024;
+constexpr uint32_t kShortSessionStepCount = traffic::kMinSessionStepCount + 1;
 
 struct FlowClass {
   /// Per Gb/s. Bulk classes fill the bytes that the short ones leave, in these proportions.
@@ -140,7 +141,7 @@ uint64_t TrafficGenerator::generate_random() {
 
 size_t TrafficGenerator::select_flow_class() {
   const uint64_t bits = generate_random();
-  const bool is_short = elapsed_us_ >= next_short_step_us_;
+  const bool is_short = elapsed_us_ >= next_short_step_us_ || shape_ == TrafficShape::kShortFlows;
   if (is_short) {
     // The backlog is bounded, so that a warm-up that is too fast does not change the mix after it.
     const double mean_interval_us = 1e6 / (kShortStepsPerS * gbit_s_);
@@ -183,7 +184,9 @@ void TrafficGenerator::select_step() {
   const uint64_t step_number = step_counts_[class_index]++;
   const uint64_t lane_key = mix_bits(seed_ ^ (class_index << 56 | step_number % lane_count));
   const uint64_t round = step_number / lane_count;
-  const uint32_t step_count = scale_to_range(lane_key, flow_class.min_step_count, flow_class.max_step_count);
+  const uint32_t step_count = shape_ == TrafficShape::kShortFlows
+                                  ? kShortSessionStepCount
+                                  : scale_to_range(lane_key, flow_class.min_step_count, flow_class.max_step_count);
   const uint64_t id = mix_bits(lane_key + round / step_count);
   const uint8_t burst_length = scale_to_range(id, flow_class.min_burst_length, flow_class.max_burst_length);
   flow_ = traffic::make_session(id, step_count, burst_length, client_count_);

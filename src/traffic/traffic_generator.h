@@ -16,6 +16,8 @@ enum class TrafficShape : uint8_t {
   kMinimumPackets,
   /// Every packet starts a flow.
   kOnePacketFlows,
+  /// The shortest flows of the mix. `reassembly` forwards about 40% of their bytes, as it does of an office capture.
+  kShortFlows,
 };
 
 /// What a generator has produced. A flow is counted with its first packet.

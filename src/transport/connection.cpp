@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace eagerpipe::transport {
 namespace {
@@ -74,6 +75,8 @@ void Connection::on_closed(const std::string& reason) {
 }
 
 void Connection::on_readable() {
+  prefetch_bytes(this, sizeof *this);
+  handler_->prefetch();
   try {
     if (read_available() > 0 && !is_closed()) {
       handler_->on_read_end(*this);
@@ -121,9 +124,6 @@ void Connection::parse_lookahead(ByteView bytes) {
 }
 
 void Connection::advance_input(size_t size) {
-  if (stage_ == Stage::kBody && has_checksums_) {
-    body_checksum_ = compute_crc32c(target_.first(size), body_checksum_);
-  }
   target_ = target_.subspan(size);
   while (target_.empty() && stage_ != Stage::kSkip) {
     complete_stage();
@@ -160,7 +160,6 @@ void Connection::start_body() {
   if (const size_t max_bytes = get_max_body_bytes(header_.kind); header_.body_bytes > max_bytes) {
     throw FormatError(fmt::format("a frame of {} bytes exceeds the limit of {}", header_.body_bytes, max_bytes));
   }
-  body_checksum_ = 0;
   if (header_.kind != FrameKind::kData) {
     return expect_heap_body(Stage::kBody, header_.body_bytes);
   }
@@ -180,10 +179,12 @@ void Connection::start_body() {
 }
 
 void Connection::complete_frame() {
-  if (has_checksums_ && compute_frame_checksum(header_, body_checksum_) != header_.checksum) {
+  DataFrame data{.body = std::move(data_body_), .control_dependency = header_.control_dependency};
+  const uint32_t body_checksum =
+      header_.kind == FrameKind::kData ? data.parse_items(header_.record_count) : compute_crc32c(heap_body_);
+  if (has_checksums_ && compute_frame_checksum(header_, body_checksum) != header_.checksum) {
     throw FormatError("a frame has a wrong checksum");
   }
-  const Slice data = std::move(data_body_);
   expect_header();
   handler_->on_frame(*this, header_, data, heap_body_);
   clear_buffer(heap_body_);

@@ -6,6 +6,7 @@
 #include "base/buffer_pool.h"
 #include "base/ring_queue.h"
 #include "runtime/network.h"
+#include "transport/data_frame.h"
 #include "transport/transport.h"
 #include "transport/wire_format.h"
 
@@ -25,11 +26,13 @@ class ConnectionHandler {
   /// Returns the buffer for a data frame's body, or an empty slice to skip the frame.
   virtual Slice on_data_header(Connection& /*connection*/, const FrameHeader& /*header*/) { return {}; }
   /// A data frame's body is in `data`, a control frame's in `control`.
-  virtual void on_frame(Connection& /*connection*/, const FrameHeader& /*header*/, const Slice& /*data*/,
+  virtual void on_frame(Connection& /*connection*/, const FrameHeader& /*header*/, DataFrame& /*data*/,
                         ByteView /*control*/) {}
   /// Some bytes were read, and all complete frames among them were reported.
   virtual void on_read_end(Connection& /*connection*/) {}
   virtual void on_unblocked() {}
+  /// A read follows, during which the handler's state can be loaded.
+  virtual void prefetch() const {}
 };
 
 /// Sends and receives the handshake and the frames of one socket. Data frames are read directly into pool buffers.
@@ -104,7 +107,6 @@ class Connection final : private SocketHandler {
   size_t skip_bytes_ = 0;
   Preamble preamble_;
   FrameHeader header_;
-  uint32_t body_checksum_ = 0;
   Slice data_body_;
   Bytes heap_body_;
 

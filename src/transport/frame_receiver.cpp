@@ -2,13 +2,13 @@
 
 namespace eagerpipe::transport {
 
-bool FrameReceiver::accept_data_frame(uint64_t sequence, const DataFrame& frame) {
+bool FrameReceiver::accept_data_frame(uint64_t sequence, DataFrame& frame) {
   if (sequence == data_count_ && frame.control_dependency <= control_count_) {
     ++data_count_;
     return true;
   }
-  early_data_.emplace(sequence, frame);
   early_data_bytes_ += frame.body.size();
+  early_data_.emplace(sequence, std::move(frame));
   return false;
 }
 
@@ -26,7 +26,7 @@ bool FrameReceiver::accept_control_frame(uint64_t sequence, ByteView body) {
   return false;
 }
 
-std::optional<FrameReceiver::DataFrame> FrameReceiver::take_data_frame() {
+std::optional<DataFrame> FrameReceiver::take_data_frame() {
   const auto first = early_data_.begin();
   if (first == early_data_.end() || first->first != data_count_ || first->second.control_dependency > control_count_) {
     return std::nullopt;

@@ -4,22 +4,16 @@
 
 #include <absl/container/btree_map.h>
 
-#include "transport/wire_format.h"
+#include "transport/data_frame.h"
 
 namespace eagerpipe::transport {
 
 /// Puts the frames of a link's connections in order, and says which of them it has.
 class FrameReceiver {
  public:
-  struct DataFrame {
-    Slice body;
-    uint64_t control_dependency = 0;
-    uint16_t record_count = 0;
-  };
-
   bool has_data_frame(uint64_t sequence) const { return sequence < data_count_ || early_data_.contains(sequence); }
-  /// Returns true if the caller should deliver the frame now; otherwise keeps it, unless it is a duplicate.
-  bool accept_data_frame(uint64_t sequence, const DataFrame& frame);
+  /// Returns true if the caller should deliver the frame now; otherwise takes it, unless it is a duplicate.
+  bool accept_data_frame(uint64_t sequence, DataFrame& frame);
   /// Like accept_data_frame. Throws FormatError if the peer exceeds the control window.
   bool accept_control_frame(uint64_t sequence, ByteView body);
   /// These return a kept frame whose turn has come.

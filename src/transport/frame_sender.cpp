@@ -8,7 +8,7 @@
 
 namespace eagerpipe::transport {
 
-FrameSender::FrameSender(ShardContext& context, std::span<Path> paths, bool has_checksums, ControlQueue& control,
+FrameSender::FrameSender(ShardContext& context, const std::span<Path>& paths, bool has_checksums, ControlQueue& control,
                          OutboundChannels& channels)
     : context_(context),
       paths_(paths),
@@ -85,9 +85,6 @@ void FrameSender::send_data_frames(FrameHeader& status) {
       ++failure_count;
       continue;
     }
-    for (size_t i = 0; has_checksums_ && i < frame.data_body.size(); ++i) {
-      frame.body_checksum = compute_crc32c(frame.data_body[i].get_bytes(), frame.body_checksum);
-    }
     frame.control_dependency = control_window_.get_next_sequence();
     used_credit_ += frame.get_charge();
     sent_bytes_ += frame.body_bytes;
@@ -96,7 +93,7 @@ void FrameSender::send_data_frames(FrameHeader& status) {
     data_window_.frames.push_back(std::move(frame));
     transmit(data_window_, data_window_.frames.size() - 1, *path, status);
     if (is_large) {
-      path->connection->flush();  // The checksum has just loaded it into the cache.
+      path->connection->flush();  // The peer can read it while the next frame is built.
     }
     failure_count = 0;
   }
@@ -221,8 +218,8 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answ
     }
     estimator.record_delivery(now, delivery.queued_bytes, round_trip - get_base_round_trip());
     network_delay_ += (round_trip - get_base_round_trip() - network_delay_) / 8;
-    const Duration delay = std::max<Duration>(
-        (delivery.is_urgent ? now : answer_time - context_.batch_interval) - delivery.queue_time, 0s);
+    const Duration delay =
+        std::max<Duration>((delivery.is_urgent ? now : answer_time - batch_interval_) - delivery.queue_time, 0s);
     queue_delay_ += (delay - queue_delay_) / 8;
     has_delay_sample_ = true;
     if (delivery.has_live_items) {
@@ -287,7 +284,7 @@ double FrameSender::get_burst_rate() const {
 
 Duration FrameSender::get_queue_delay() const {
   const TimePoint now = context_.loop.get_time();
-  Duration delay = std::max(queue_delay_, now - channels_.get_oldest_queue_time() - context_.batch_interval);
+  Duration delay = std::max(queue_delay_, now - channels_.get_oldest_queue_time() - batch_interval_);
   if (!data_window_.frames.empty()) {
     const OutgoingFrame& oldest = data_window_.frames.front();
     delay = std::max(delay, now - oldest.queue_time - (oldest.is_urgent() ? Duration::zero() : kTickInterval));

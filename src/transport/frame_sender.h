@@ -12,7 +12,7 @@ namespace eagerpipe::transport {
 /// Sends a link's frames within its credit, keeps them until they are acknowledged, and resends those of a lost path.
 class FrameSender {
  public:
-  FrameSender(ShardContext& context, std::span<Path> paths, bool has_checksums, ControlQueue& control,
+  FrameSender(ShardContext& context, const std::span<Path>& paths, bool has_checksums, ControlQueue& control,
               OutboundChannels& channels);
 
   /// Queues on the connections whatever may be sent. `status` has the fields that every header carries.
@@ -31,6 +31,9 @@ class FrameSender {
   void record_round_trip(Duration round_trip, bool was_link_idle);
   /// The round trip without queues. It is common to the paths, because a path that opens under load never sees its own.
   Duration get_base_round_trip() const { return base_round_trip_.value_or(Duration::zero()); }
+  /// The wait for a batch does not count as queue delay.
+  void set_batch_interval(Duration interval) { batch_interval_ = interval; }
+  void record_peer_path(Path& path) { selector_.record_peer_path(path); }
   Path* select_control_path() { return selector_.select_for_control(); }
   uint64_t get_credit_limit() const { return credit_limit_; }
   uint64_t get_credit_bytes() const { return credit_limit_ - used_credit_; }
@@ -84,7 +87,7 @@ class FrameSender {
   void record_deliveries(const Deliveries& deliveries, TimePoint answer_time);
 
   ShardContext& context_;
-  std::span<Path> paths_;
+  const std::span<Path>& paths_;
   bool has_checksums_;
   ControlQueue& control_;
   OutboundChannels& channels_;
@@ -100,6 +103,7 @@ class FrameSender {
   bool is_path_limited_ = false;
   Duration path_limited_duration_{};
   bool has_delay_sample_ = false;
+  Duration batch_interval_{};
   Duration queue_delay_{};
   Duration network_delay_{};
   uint64_t acknowledged_bytes_ = 0;

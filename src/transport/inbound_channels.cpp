@@ -14,17 +14,8 @@ constexpr Duration kMaxQueueDuration = 20ms;
 /// Covers a route of a stage or of the sink.
 constexpr size_t kHandlerPrefetchBytes = 448;
 
-Record take_item(ByteView& bytes) {
-  const Record record = take_record(bytes);
-  const RecordHeader& header = record.header;
-  if (header.kind != RecordKind::kItem) {
-    throw FormatError(fmt::format("a data frame has a record of kind {}", static_cast<int>(header.kind)));
-  }
-  if (header.type == kDataType ? record.body.empty() : record.body.size() > kMaxChannelMessageBytes) {
-    throw FormatError(fmt::format("a channel item of type {} has {} bytes", header.type, record.body.size()));
-  }
-  return record;
-}
+/// How many channels before its own on_readable a handler is asked to prefetch.
+constexpr size_t kPrefetchDistance = 4;
 
 }  // namespace
 
@@ -51,22 +42,17 @@ class InboundChannels::Channel final : public ChannelReceiver {
   size_t get_queued_bytes() const override { return queued_bytes_; }
 
   void consume(size_t size) override {
-    if (items_.empty()) {
-      return;
+    if (!items_.empty()) {
+      size = get_consumed_size(size);
+      items_.front().bytes.remove_prefix(size);
+      record_consumed(size);
     }
-    ChannelItem& item = items_.front();
-    EAGERPIPE_CHECK(size <= item.bytes.size());
-    size = item.type == kDataType ? size : item.bytes.size();
-    item.bytes.remove_prefix(size);
-    queued_bytes_ -= size;
-    owner_->queued_bytes_ -= size;
-    consumed_charge_ += size;
-    if (item.bytes.empty()) {
-      items_.pop_front();
-      consumed_charge_ += kRecordChargeBytes;
-    }
-    progress_time_ = owner_->context_.loop.get_time();
-    review_report();
+  }
+
+  Slice take(size_t size) override {
+    Slice bytes = items_.front().bytes.take_prefix(get_consumed_size(size));
+    record_consumed(bytes.size());
+    return bytes;
   }
 
   void send_reply(MessageType type, ByteView body) override {
@@ -82,11 +68,18 @@ class InboundChannels::Channel final : public ChannelReceiver {
     if (items_.empty()) {
       progress_time_ = period_start_time_ = owner_->context_.loop.get_time();
     }
-    items_.push_back({header.type, owner_->context_.pool.retain(owner_->reserve_.get_reserve(), bytes)});
+    items_.push_back({header.type, owner_->context_.pool.retain(owner_->reserve_.get_reserve(), bytes),
+                      owner_->context_.loop.get_time()});
     queued_bytes_ += bytes.size();
     owner_->queued_bytes_ += bytes.size();
     is_sender_limited_ = is_sender_limited_ || header.is_window_low != 0;
     mark_readable();
+  }
+
+  void prefetch_handler() const {
+    if (handler_ != nullptr) {
+      handler_->prefetch();
+    }
   }
 
   void notify_readable() {
@@ -151,9 +144,28 @@ class InboundChannels::Channel final : public ChannelReceiver {
  private:
   uint64_t get_window_bytes() const { return owner_->reserve_.get_stream_window_bytes() * window_factor_; }
 
+  size_t get_consumed_size(size_t size) const {
+    const ChannelItem& item = items_.front();
+    EAGERPIPE_CHECK(size <= item.bytes.size());
+    return item.type == kDataType ? size : item.bytes.size();
+  }
+
+  void record_consumed(size_t size) {
+    queued_bytes_ -= size;
+    owner_->queued_bytes_ -= size;
+    consumed_charge_ += size;
+    if (items_.front().bytes.empty()) {
+      items_.pop_front();
+      consumed_charge_ += kRecordChargeBytes;
+    }
+    progress_time_ = owner_->context_.loop.get_time();
+    review_report();
+  }
+
   void mark_readable() {
     if (!std::exchange(is_readable_listed_, true)) {
       owner_->readable_ids_.push_back(id_);
+      owner_->context_.batch_policy.record_readable_channel();
       prefetch_bytes(handler_, kHandlerPrefetchBytes);
     }
   }
@@ -203,23 +215,19 @@ std::unique_ptr<ChannelReceiver> InboundChannels::open(uint32_t id) {
   return channel;
 }
 
-void InboundChannels::deliver_frame(const Slice& body, size_t record_count) {
+void InboundChannels::deliver_frame(const DataFrame& frame) {
   // A separate pass finds the channels, so that their cache misses overlap.
-  absl::InlinedVector<std::pair<Record, Channel*>, 64> items;
-  ByteView remaining = body.get_bytes();
-  for (size_t i = 0; i < record_count; ++i) {
-    const Record record = take_item(remaining);
-    const bool is_same_channel = i > 0 && items.back().first.header.channel_id == record.header.channel_id;
-    items.emplace_back(record, is_same_channel ? items.back().second : channels_.find(record.header.channel_id));
-    prefetch_bytes(items.back().second, sizeof(Channel));
+  absl::InlinedVector<Channel*, 256> channels;
+  for (size_t i = 0; i < frame.items.size(); ++i) {
+    const uint32_t id = frame.items[i].header.channel_id;
+    const bool is_same_channel = i > 0 && frame.items[i - 1].header.channel_id == id;
+    channels.push_back(is_same_channel ? channels.back() : channels_.find(id));
+    prefetch_bytes(channels.back(), sizeof(Channel));
   }
-  if (!remaining.empty()) {
-    throw FormatError(fmt::format("a data frame has {} bytes after its {} records", remaining.size(), record_count));
-  }
-  for (const auto& [record, channel] : items) {
+  for (size_t i = 0; i < frame.items.size(); ++i) {
     // An unknown channel was closed while the item was in flight.
-    if (channel != nullptr) {
-      channel->push(record.header, body.get_subslice(record.body.data() - body.data(), record.body.size()));
+    if (channels[i] != nullptr) {
+      channels[i]->push(frame.items[i].header, frame.get_item_bytes(frame.items[i]));
     }
   }
 }
@@ -242,7 +250,13 @@ void InboundChannels::notify_handlers() {
   while (!evicted_ids_.empty()) {
     close(evicted_ids_.pop_front(), false);
   }
-  for (size_t count = readable_ids_.size(); count > 0; --count) {
+  size_t prefetched_count = 1;
+  for (size_t count = readable_ids_.size(); count > 0; --count, --prefetched_count) {
+    for (; prefetched_count < std::min(count, kPrefetchDistance + 1); ++prefetched_count) {
+      if (const Channel* channel = channels_.find(readable_ids_[prefetched_count])) {
+        channel->prefetch_handler();
+      }
+    }
     if (Channel* channel = channels_.find(readable_ids_.pop_front())) {
       channel->notify_readable();
     }

@@ -19,9 +19,9 @@ class InboundChannels {
                   Task& notify_task);
   ~InboundChannels();
 
-  /// These throw FormatError.
+  /// Throws FormatError.
   std::unique_ptr<ChannelReceiver> open(uint32_t id);
-  void deliver_frame(const Slice& body, size_t record_count);
+  void deliver_frame(const DataFrame& frame);
   /// Calls the channel's handler.
   void close(uint32_t id, bool is_link_lost);
   void close_all();

@@ -16,7 +16,7 @@ constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 40;
 
 // How full, in eighths, each kind of grant may make the reserve. The last eighth is for links whose items are all
 // consumed, so links that are blocked cannot stop the link that they wait for (I2).
-constexpr size_t kSpeculativeEighths = 4;
+constexpr size_t kSpeculativeEighths = 5;
 constexpr size_t kLongQueueEighths = 6;
 constexpr size_t kShortQueueEighths = 7;
 constexpr size_t kEmptyQueueEighths = 8;
@@ -140,6 +140,7 @@ bool InputCredit::grant(size_t queued_bytes, bool has_priority) {
   }
   limit_ += bytes;
   reserve_.promised_bytes_ += bytes;
+  granted_bytes_ = get_promised_bytes();
   set_waiting(request_ > limit_ && get_promised_bytes() < kMinGrantBytes);
   is_idle_ = is_idle_ && bytes == 0;
   return bytes > 0;

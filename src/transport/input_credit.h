@@ -67,7 +67,9 @@ class InputCredit {
   void accept_return(uint64_t bytes);
 
   /// The peer is out of credit, or soon will be.
-  bool is_low() const { return request_ > limit_ || get_promised_bytes() < window_bytes_ / 2; }
+  bool is_low() const {
+    return request_ > limit_ || get_promised_bytes() < std::min(window_bytes_, granted_bytes_) / 2;
+  }
   /// The peer needs credit, and the reserve has none for it.
   bool is_waiting() const { return is_waiting_; }
   /// Raises the limit as far as the window and the reserve allow; returns whether it changed. `queued_bytes` are the
@@ -92,6 +94,8 @@ class InputCredit {
   uint64_t request_ = 0;
   /// The credit that the peer should have.
   uint64_t window_bytes_ = 0;
+  /// What it had after the last attempt to grant. That is less while many links share the reserve.
+  uint64_t granted_bytes_ = UINT64_MAX;
   /// Received bytes, halved at each tick.
   uint64_t recent_bytes_ = 0;
   std::optional<Duration> reclaim_age_;

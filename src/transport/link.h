@@ -15,6 +15,7 @@
 #include "base/buffer_pool.h"
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "base/traffic_share.h"
 #include "eagerpipe/serialization.h"
 
 namespace eagerpipe {
@@ -35,12 +36,6 @@ ByteView encode_temporary(const Message& message) {
   return bytes;
 }
 
-enum class TrafficClass : uint8_t {
-  kLive,
-  /// Replay and backfill: yields to live traffic, but keeps a minimum share.
-  kRecovery,
-};
-
 class SenderHandler {
  public:
   virtual ~SenderHandler() = default;
@@ -57,32 +52,49 @@ class ChannelSender {
   virtual ~ChannelSender() = default;
 
   /// Data bytes that the stream's credit and the output reserve admit now. If it is positive, the caller may send that
-  /// many, in a bounded number of calls, and a few messages. An excess of up to 64 KiB is queued until it has credit.
+  /// many, in a bounded number of calls, and a few messages. An excess of one received item, or of 64 KiB, is queued
+  /// until it has credit.
   virtual size_t get_writable_bytes() = 0;
-  /// Sends without a copy. The receiver may get the bytes split or merged differently.
+  /// Sends without a copy. The receiver may get the bytes split or merged differently. The bytes must not change while
+  /// any slice refers to them. If `data` carries a checksum, the receiver verifies that one (I17).
   virtual void send_data(const Slice& data) = 0;
   virtual void send_message(MessageType type, ByteView body) = 0;
-  virtual void set_traffic_class(TrafficClass traffic_class) = 0;
+  /// Sends `header` and `payload` as one message, whose checksum continues that of `payload`.
+  virtual void send_with_payload(MessageType type, ByteView header, const Slice& payload) {
+    Bytes body(header.begin(), header.end());
+    body.insert(body.end(), payload.data(), payload.data() + payload.size());
+    send_message(type, body);
+  }
+  /// Takes effect at the channel's next turn.
+  virtual void set_share(TrafficShare share) = 0;
 
   template <class Message>
   void send(const Message& message) {
     send_message(Message::kType, encode_temporary(message));
+  }
+  template <class Message>
+  void send(const Message& message, const Slice& payload) {
+    send_with_payload(Message::kType, encode_temporary(message), payload);
   }
 };
 
 class ReceiverHandler {
  public:
   virtual ~ReceiverHandler() = default;
+  /// on_readable will follow after that of a few other channels, so the state that it needs can be prefetched.
+  virtual void prefetch() const {}
   /// New items have arrived. It is not repeated for items that stay queued.
   virtual void on_readable() = 0;
   /// The sender was destroyed or the link was lost; queued items are gone. No call follows.
   virtual void on_receiver_closed(bool is_link_lost) = 0;
 };
 
-/// A whole message, or some data bytes.
+/// A whole message, or some data bytes. A received item carries its verified checksum.
 struct ChannelItem {
   MessageType type = kDataType;
   Slice bytes;
+  /// When the item became readable.
+  TimePoint arrival_time;
 };
 
 /// The receiving end of a channel. Items stay charged to the input reserve and the stream's window until consumed. If
@@ -99,6 +111,13 @@ class ChannelReceiver {
   virtual size_t get_queued_bytes() const = 0;
   /// Sends a control message to this channel's sender.
   virtual void send_reply(MessageType type, ByteView body) = 0;
+
+  /// Like consume, but returns the bytes. They and the rest of the item keep their checksums.
+  virtual Slice take(size_t size) {
+    Slice bytes = Slice(peek()->bytes).take_prefix(size);
+    consume(size);
+    return bytes;
+  }
 
   template <class Message>
   void reply(const Message& message) {

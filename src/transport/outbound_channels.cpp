@@ -46,14 +46,17 @@ class OutboundChannels::FrameBuilder {
                : std::min(max_body_bytes_ - body_bytes, max_charge_ - charge);
   }
 
-  void append(uint32_t channel_id, const ChannelItem& item, size_t size, bool is_window_low) {
+  /// Moves the first `size` bytes of `item` to the frame, whose checksum is combined from the carried ones (I17).
+  void append(uint32_t channel_id, ChannelItem& item, size_t size, bool is_window_low) {
     Bytes& scratch = context_.frame_scratch;
-    append_bytes(scratch, view_object(RecordHeader{static_cast<uint32_t>(size), channel_id, RecordKind::kItem,
-                                                   item.type, is_window_low}));
+    const RecordHeader header{static_cast<uint32_t>(size), channel_id, RecordKind::kItem, item.type, is_window_low};
+    Slice bytes = item.bytes.take_prefix(size);
+    frame.body_checksum = append_record_checksum(frame.body_checksum, header, bytes.get_checksum());
+    append_bytes(scratch, view_object(header));
     if (size <= kMaxCopiedItemBytes) {
-      append_bytes(scratch, item.bytes.get_bytes().first(size));
+      append_bytes(scratch, bytes.get_bytes());
     } else {
-      references_.emplace_back(scratch.size(), item.bytes.get_subslice(0, size));
+      references_.emplace_back(scratch.size(), std::move(bytes));
     }
     frame.body_bytes += sizeof(RecordHeader) + size;
     ++frame.record_count;
@@ -86,7 +89,7 @@ class OutboundChannels::FrameBuilder {
   absl::InlinedVector<std::pair<size_t, Slice>, 16> references_;
 };
 
-class OutboundChannels::Channel final : public ChannelSender {
+class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
  public:
   Channel(OutboundChannels& owner, uint32_t id, uint64_t key, SenderHandler& handler)
       : owner_(&owner), handler_(handler), key_(key), id_(id) {}
@@ -102,11 +105,11 @@ class OutboundChannels::Channel final : public ChannelSender {
     if (owner_ == nullptr) {
       return 0;
     }
-    const size_t bytes = std::min(get_queue_room_bytes(), owner_->get_room_bytes(traffic_class_));
+    const size_t bytes = std::min(get_queue_room_bytes(), owner_->get_room_bytes(get_share().get_class()));
     if (bytes == 0) {
       is_notification_due_ = true;
       review_notification();
-      if (has_turn_ && !std::exchange(owner_->has_waiting_producer_, true)) {
+      if (is_queued() && !std::exchange(owner_->has_waiting_producer_, true)) {
         owner_->flush_task_.schedule();
       }
     }
@@ -124,21 +127,21 @@ class OutboundChannels::Channel final : public ChannelSender {
     }
   }
 
-  void send_message(MessageType type, ByteView body) override {
-    EAGERPIPE_CHECK(type != kDataType && body.size() <= kMaxChannelMessageBytes);
+  void send_message(MessageType type, ByteView body) override { send_with_payload(type, body, {}); }
+
+  void send_with_payload(MessageType type, ByteView header, const Slice& payload) override {
+    EAGERPIPE_CHECK(type != kDataType && header.size() + payload.size() <= kMaxChannelMessageBytes);
     if (owner_ != nullptr) {
-      push({type, owner_->context_.pool.copy(Reserve::kOutput, body)});
+      push({type, owner_->context_.pool.concatenate(Reserve::kOutput, header, payload)});
     }
   }
 
-  /// It takes effect at the channel's next turn.
-  void set_traffic_class(TrafficClass traffic_class) override { traffic_class_ = traffic_class; }
+  void set_share(TrafficShare share) override { FairFlow::set_share(share); }
 
   uint64_t get_key() const { return key_; }
   TimePoint get_queue_time() const { return queue_time_; }
-  TrafficClass get_turn_class() const { return turn_class_; }
   SenderHandler& get_handler() const { return handler_; }
-  bool is_blocked() const { return (is_notification_due_ && !is_waiting_) || (!items_.empty() && !has_turn_); }
+  bool is_blocked() const { return (is_notification_due_ && !is_waiting_) || (!items_.empty() && !is_queued()); }
 
   void apply_credit(const StreamCredit& credit) {
     if (credit.consumed_charge > sent_charge_ || credit.window_factor == 0 || credit.window_factor > kMaxWindowFactor) {
@@ -169,7 +172,6 @@ class OutboundChannels::Channel final : public ChannelSender {
       builder.append(id_, item, size, get_credit_bytes() < queued_charge_ + get_window_bytes() / 4);
       sent_charge_ += size + kRecordChargeBytes;
       max_bytes -= std::min(max_bytes, size);
-      item.bytes.remove_prefix(size);
       remove_queued_charge(size);
       if (item.bytes.empty()) {
         items_.pop_front();
@@ -183,8 +185,8 @@ class OutboundChannels::Channel final : public ChannelSender {
   }
 
   void end_turn() {
-    has_turn_ = false;
-    resume();
+    owner_->ready_count_ -= is_queued() ? 1 : 0;
+    dequeue();
   }
 
   void notify_writable() {
@@ -196,6 +198,7 @@ class OutboundChannels::Channel final : public ChannelSender {
   }
 
   void detach() {
+    end_turn();
     items_.clear();
     remove_queued_charge(queued_charge_);
     owner_->review_waiting_channels();
@@ -228,7 +231,7 @@ class OutboundChannels::Channel final : public ChannelSender {
     if (owner_->queued_charge_ >= kImmediateBytes && owner_->context_.is_lagging()) {
       owner_->immediate_flush_task_.schedule();
     }
-    if (has_turn_) {
+    if (is_queued()) {
       owner_->flush_task_.schedule();
     }
   }
@@ -239,11 +242,10 @@ class OutboundChannels::Channel final : public ChannelSender {
   }
 
   void request_turn() {
-    if (!has_turn_ && !items_.empty() && get_credit_bytes() > 0) {
-      has_turn_ = true;
-      turn_class_ = traffic_class_;
+    if (!is_queued() && !items_.empty() && get_credit_bytes() > 0) {
       queue_time_ = owner_->context_.loop.get_time();
-      owner_->get_turns(turn_class_).push_back(id_);
+      owner_->turns_.push(*this);
+      ++owner_->ready_count_;
       if (!owner_->is_building_frame_) {
         owner_->flush_task_.schedule();
       }
@@ -253,7 +255,7 @@ class OutboundChannels::Channel final : public ChannelSender {
   void review_notification() {
     if (is_notification_due_ && !is_waiting_ && get_queue_room_bytes() > 0) {
       is_waiting_ = true;
-      owner_->waiting_ids_[static_cast<size_t>(traffic_class_)].push_back(id_);
+      owner_->waiting_ids_[static_cast<size_t>(get_share().get_class())].push_back(id_);
       owner_->review_waiting_channels();
     }
   }
@@ -269,9 +271,6 @@ class OutboundChannels::Channel final : public ChannelSender {
   uint64_t window_factor_ = 1;
   TimePoint queue_time_;
   uint32_t id_;
-  TrafficClass traffic_class_ = TrafficClass::kLive;
-  TrafficClass turn_class_ = TrafficClass::kLive;
-  bool has_turn_ = false;
   bool is_notification_due_ = false;
   bool is_waiting_ = false;
 };
@@ -282,7 +281,8 @@ OutboundChannels::OutboundChannels(ShardContext& context, ControlQueue& control,
       control_(control),
       flush_task_(flush_task),
       immediate_flush_task_(immediate_flush_task),
-      notify_task_(notify_task) {}
+      notify_task_(notify_task),
+      turns_(context.settings.recovery_min_percent) {}
 
 OutboundChannels::~OutboundChannels() {
   for (const uint32_t id : channels_.get_ids()) {
@@ -333,32 +333,32 @@ void OutboundChannels::set_stream_window(uint64_t window_bytes) {
   }
 }
 
-/// A link may hold half of what is free, so a dead peer's link leaves two thirds of it to the others (I3). Recovery
-/// stops at half of that, which leaves room for live channels.
+/// A link may hold half of what is free, so a dead peer's link leaves two thirds of it to the others (I3). Excess
+/// traffic stops at half of that, which leaves room for live channels.
 size_t OutboundChannels::get_room_bytes(TrafficClass traffic_class) const {
   const size_t limit =
       context_.pool.get_available_bytes(Reserve::kOutput) / (traffic_class == TrafficClass::kLive ? 2 : 4);
   const size_t room_bytes = compute_room(limit, queued_charge_ + frame_bytes_);
-  // A live backlog must not keep recovery from its minimum share.
-  const bool is_recovery_starved = traffic_class == TrafficClass::kRecovery && recovery_deficit_bytes_ > 0 &&
-                                   turns_[static_cast<size_t>(traffic_class)].empty();
-  return is_recovery_starved ? get_room_bytes(TrafficClass::kLive) : room_bytes;
+  // A live backlog must not keep excess traffic from its minimum share.
+  const bool is_excess_starved =
+      traffic_class == TrafficClass::kExcess && turns_.is_excess_due() && turns_.peek(traffic_class) == nullptr;
+  return is_excess_starved ? get_room_bytes(TrafficClass::kLive) : room_bytes;
 }
 
 /// The channels with a backlog share a part of the link's room, so that a newly active channel finds some.
 size_t OutboundChannels::get_channel_queue_limit() const {
   const size_t share_bytes = context_.pool.get_share_bytes(Reserve::kOutput) / 8;
-  return std::clamp(share_bytes / (1 + turns_[0].size() + turns_[1].size()), kMinChannelQueueBytes,
+  return std::clamp(share_bytes / (1 + ready_count_), kMinChannelQueueBytes,
                     static_cast<size_t>(kMaxChannelQueueBytes * context_.get_lag_factor()));
 }
 
 bool OutboundChannels::is_memory_low() const {
-  return get_room_bytes(TrafficClass::kRecovery) < frame_bytes_ ||
+  return get_room_bytes(TrafficClass::kExcess) < frame_bytes_ ||
          context_.pool.get_available_bytes(Reserve::kOutput) < context_.pool.get_share_bytes(Reserve::kOutput) / 3 * 2;
 }
 
 void OutboundChannels::review_waiting_channels() {
-  for (const TrafficClass traffic_class : {TrafficClass::kLive, TrafficClass::kRecovery}) {
+  for (const TrafficClass traffic_class : {TrafficClass::kLive, TrafficClass::kExcess}) {
     if (waiting_ids_[static_cast<size_t>(traffic_class)].empty()) {
       continue;
     }
@@ -371,8 +371,8 @@ void OutboundChannels::review_waiting_channels() {
 }
 
 void OutboundChannels::notify_handlers() {
-  // Recovery first: it has room only while the live channels have much.
-  for (const TrafficClass traffic_class : {TrafficClass::kRecovery, TrafficClass::kLive}) {
+  // Excess first: it has room only while the live channels have much.
+  for (const TrafficClass traffic_class : {TrafficClass::kExcess, TrafficClass::kLive}) {
     auto& ids = waiting_ids_[static_cast<size_t>(traffic_class)];
     size_t count = std::min(ids.size(), get_room_bytes(traffic_class) / kWakeBytes + 1);
     for (; count > 0 && get_room_bytes(traffic_class) > 0; --count) {
@@ -384,20 +384,9 @@ void OutboundChannels::notify_handlers() {
   review_waiting_channels();
 }
 
-OutboundChannels::Channel* OutboundChannels::find_front_channel(TrafficClass traffic_class) {
-  for (auto& turns = get_turns(traffic_class); !turns.empty(); turns.pop_front()) {
-    if (Channel* channel = channels_.find(turns.front())) {
-      return channel;
-    }
-  }
-  return nullptr;
-}
-
-OutboundChannels::Channel* OutboundChannels::find_next_channel() {
-  Channel* live = find_front_channel(TrafficClass::kLive);
-  Channel* recovery = find_front_channel(TrafficClass::kRecovery);
-  const bool is_recovery_turn = live == nullptr ? context_.recovery_pacer.can_send() : recovery_deficit_bytes_ > 0;
-  return recovery != nullptr && is_recovery_turn ? recovery : live;
+OutboundChannels::Channel* OutboundChannels::find_next_channel() const {
+  // This link's spare capacity may be a port's that another link's live traffic needs.
+  return context_.recovery_pacer.can_send() || turns_.peek(TrafficClass::kLive) != nullptr ? turns_.peek() : nullptr;
 }
 
 std::optional<uint64_t> OutboundChannels::find_next_key() {
@@ -405,46 +394,40 @@ std::optional<uint64_t> OutboundChannels::find_next_key() {
   return channel == nullptr ? std::nullopt : std::optional(channel->get_key());
 }
 
-void OutboundChannels::record_turn(TrafficClass traffic_class, size_t bytes) {
-  context_.recovery_pacer.record_sent(traffic_class, bytes);
-  const uint64_t percent = context_.settings.recovery_min_percent;
-  const int64_t change = traffic_class == TrafficClass::kLive ? static_cast<int64_t>(bytes * percent / (100 - percent))
-                                                              : -static_cast<int64_t>(bytes);
-  constexpr auto kBound = static_cast<int64_t>(kMaxDataFrameBytes);
-  recovery_deficit_bytes_ = std::clamp(recovery_deficit_bytes_ + change, -kBound, kBound);
-}
-
 OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_charge, KeyFilter filter) {
   FrameBuilder builder(context_, max_body_bytes, max_charge);
   OutgoingFrame& frame = builder.frame;
   is_building_frame_ = true;
   has_waiting_producer_ = false;
-  size_t skipped_count = 0;
+  absl::InlinedVector<Channel*, 8> skipped_channels;
   for (bool has_room = true; has_room && builder.get_room_bytes() > 0;) {
     Channel* channel = find_next_channel();
     if (channel == nullptr) {
       break;
     }
     const TrafficClass traffic_class = channel->get_turn_class();
-    auto& turns = get_turns(traffic_class);
     if (!filter(channel->get_key())) {
-      turns.push_back(turns.pop_front());
-      has_room = ++skipped_count < turns.size();
+      channel->dequeue();
+      skipped_channels.push_back(channel);
       continue;
     }
     const size_t previous_bytes = frame.body_bytes;
-    has_room = channel->fill(builder, turns.size() > 1 ? kQuantumBytes : max_body_bytes);
+    has_room = channel->fill(builder, ready_count_ > 1 ? kQuantumBytes : max_body_bytes);
     const size_t bytes = frame.body_bytes - previous_bytes;
     if (bytes > 0 && traffic_class == TrafficClass::kLive) {
       frame.has_live_items = true;
       frame.queue_time = std::min(frame.queue_time, channel->get_queue_time());
     }
+    turns_.charge(*channel, bytes);
+    context_.recovery_pacer.record_sent(traffic_class, bytes);
     // A channel that got only the end of the frame also starts the next one.
     if (has_room || previous_bytes == 0) {
-      turns.pop_front();
       channel->end_turn();
+      channel->resume();
     }
-    record_turn(traffic_class, bytes);
+  }
+  for (Channel* channel : skipped_channels) {
+    turns_.push(*channel);
   }
   is_building_frame_ = false;
   frame_bytes_ += frame.body_bytes;
@@ -452,7 +435,7 @@ OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_ch
 }
 
 size_t OutboundChannels::get_backlog_charge() const {
-  return turns_[0].empty() && turns_[1].empty() ? 0 : queued_charge_ + kFrameChargeBytes + 1;
+  return ready_count_ == 0 ? 0 : queued_charge_ + kFrameChargeBytes + 1;
 }
 
 bool OutboundChannels::has_full_batch() const {
@@ -460,8 +443,7 @@ bool OutboundChannels::has_full_batch() const {
 }
 
 TimePoint OutboundChannels::get_oldest_queue_time() const {
-  const auto& turns = turns_[static_cast<size_t>(TrafficClass::kLive)];
-  const Channel* channel = turns.empty() ? nullptr : channels_.find(turns.front());
+  const Channel* channel = turns_.peek(TrafficClass::kLive);
   return channel == nullptr ? context_.loop.get_time() : channel->get_queue_time();
 }
 

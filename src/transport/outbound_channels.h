@@ -5,6 +5,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/fair_scheduler.h"
 #include "transport/channel_table.h"
 #include "transport/control_queue.h"
 #include "transport/outgoing_frame.h"
@@ -13,7 +14,7 @@
 namespace eagerpipe::transport {
 
 /// The sending ends of a link's channels: admits their items to the output reserve, and builds data frames from them in
-/// round-robin order.
+/// the order of their shares.
 class OutboundChannels {
  public:
   using KeyFilter = absl::FunctionRef<bool(uint64_t key)>;
@@ -59,10 +60,7 @@ class OutboundChannels {
 
   size_t get_room_bytes(TrafficClass traffic_class) const;
   size_t get_channel_queue_limit() const;
-  RingQueue<uint32_t>& get_turns(TrafficClass traffic_class) { return turns_[static_cast<size_t>(traffic_class)]; }
-  Channel* find_next_channel();
-  Channel* find_front_channel(TrafficClass traffic_class);
-  void record_turn(TrafficClass traffic_class, size_t bytes);
+  Channel* find_next_channel() const;
 
   ShardContext& context_;
   ControlQueue& control_;
@@ -72,17 +70,17 @@ class OutboundChannels {
   ChannelTable<Channel> channels_;
   uint32_t next_id_ = 0;
   uint64_t stream_window_bytes_ = kMinStreamWindowBytes;
-  /// Per traffic class, the channels that have items and stream credit.
-  std::array<RingQueue<uint32_t>, 2> turns_;
+  /// The number of channels in turns_.
+  size_t ready_count_ = 0;
   /// Per traffic class, the channels that have stream credit and are owed on_writable.
   std::array<RingQueue<uint32_t>, 2> waiting_ids_;
-  /// What recovery channels may send before live ones: their minimum share.
-  int64_t recovery_deficit_bytes_ = 0;
   size_t queued_charge_ = 0;
   size_t frame_bytes_ = 0;
   bool is_building_frame_ = false;
   /// A channel was not writable since the last frame.
   bool has_waiting_producer_ = false;
+  /// The channels that have items and stream credit.
+  FairScheduler<Channel> turns_;
 };
 
 }  // namespace eagerpipe::transport

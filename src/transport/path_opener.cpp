@@ -6,8 +6,10 @@ namespace eagerpipe::transport {
 namespace {
 
 constexpr Duration kPeriod = 1s;
-/// A link is heavy from this many bytes in a period.
-constexpr size_t kHeavyBytes = 512U << 10;
+/// A link is heavy if it uses this share of a port, but not below kMinHeavyBytes in a period.
+constexpr double kHeavyUtilization = 0.01;
+/// So many bytes between two ticks are a large chunk, which should use every port.
+constexpr size_t kHeavyBurstBytes = 2U << 20;
 constexpr Duration kSlowQueueDelay = 100ms;
 /// How long extra paths stay open after they were last needed.
 constexpr Duration kHoldDuration = 30s;
@@ -37,12 +39,14 @@ PathOpener::PathOpener(std::span<Path> paths, size_t direct_count, size_t first_
 
 bool PathOpener::record_bytes(size_t bytes) {
   period_bytes_ += bytes;
-  return (period_bytes_ >= kHeavyBytes || is_always_heavy_) && !std::exchange(is_heavy_, true);
+  tick_bytes_ += bytes;
+  is_period_heavy_ = is_period_heavy_ || period_bytes_ >= heavy_bytes_ || tick_bytes_ >= kHeavyBurstBytes;
+  return (is_period_heavy_ || is_always_heavy_) && !std::exchange(is_heavy_, true);
 }
 
 void PathOpener::record_queue_delay(Duration delay) {
   if (delay > kSlowQueueDelay) {
-    record_bytes(kHeavyBytes);
+    record_bytes(heavy_bytes_);
   }
 }
 
@@ -68,9 +72,12 @@ std::span<Path> PathOpener::review_cross_paths(TimePoint now, bool is_unbalanced
   return {};
 }
 
-void PathOpener::tick(TimePoint now) {
+void PathOpener::tick(TimePoint now, double best_rate) {
+  heavy_bytes_ = std::max(kMinHeavyBytes, static_cast<size_t>(best_rate * to_seconds(kPeriod) * kHeavyUtilization));
+  tick_bytes_ = 0;
   if (now >= period_end_) {
-    if (std::exchange(period_bytes_, 0) >= kHeavyBytes) {
+    period_bytes_ = 0;
+    if (std::exchange(is_period_heavy_, false)) {
       heavy_until_ = now + kHoldDuration;
     }
     is_heavy_ = now < heavy_until_ || (is_heavy_ && is_always_heavy_);

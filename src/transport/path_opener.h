@@ -30,9 +30,12 @@ class PathOpener {
   Path* find_path_to_open(TimePoint now, bool is_link_established);
   /// A path that the link no longer needs, or null.
   Path* find_path_to_close(TimePoint now);
-  void tick(TimePoint now);
+  /// `best_rate` is that of the link's fastest path, in bytes per second.
+  void tick(TimePoint now, double best_rate);
 
  private:
+  static constexpr size_t kMinHeavyBytes = 512U << 10;
+
   size_t get_needed_count(TimePoint now) const;
 
   std::span<Path> paths_;
@@ -40,7 +43,10 @@ class PathOpener {
   size_t first_index_;
   bool is_always_heavy_;
   bool is_heavy_ = false;
+  bool is_period_heavy_ = false;
+  size_t heavy_bytes_ = kMinHeavyBytes;
   size_t period_bytes_ = 0;
+  size_t tick_bytes_ = 0;
   TimePoint period_end_;
   TimePoint heavy_until_;
   TimePoint cross_until_;

@@ -10,7 +10,12 @@ namespace {
 
 using PortPolicy = TransportSettings::PortPolicy;
 
-constexpr size_t kSmallFrameRunBytes = 32U << 10;
+/// Frames are hashed again after this many bytes on one path, or sooner if they queue there.
+size_t get_run_bytes(const Path& path) {
+  constexpr size_t kMinRunBytes = 32U << 10;
+  constexpr double kRunSeconds = 2e-3;
+  return std::max(kMinRunBytes, static_cast<size_t>(path.estimator.get_rate() * kRunSeconds));
+}
 
 /// The latest finish that is not clearly later than `earliest_seconds`.
 double add_tolerance(double earliest_seconds) {
@@ -79,7 +84,7 @@ Path* PathSelector::select_load_adjusted(uint64_t frame_key, size_t backlog_byte
   const auto is_eligible = [&](const Path& path) {
     return path.can_take_data() && predict_finish_seconds(path, backlog_bytes) <= limit_seconds;
   };
-  if (recent_path_ != nullptr && recent_path_bytes_ + backlog_bytes < kSmallFrameRunBytes &&
+  if (recent_path_ != nullptr && recent_path_bytes_ + backlog_bytes < get_run_bytes(*recent_path_) &&
       is_eligible(*recent_path_)) {
     return recent_path_;
   }
@@ -140,7 +145,7 @@ bool PathSelector::may_carry(const Path& path, uint64_t key) const {
 }
 
 void PathSelector::record_data_frame(Path& path, size_t bytes) {
-  const bool is_same_run = &path == recent_path_ && recent_path_bytes_ + bytes < kSmallFrameRunBytes;
+  const bool is_same_run = &path == recent_path_ && recent_path_bytes_ + bytes < get_run_bytes(path);
   recent_path_bytes_ = (is_same_run ? recent_path_bytes_ : 0) + bytes;
   recent_path_ = &path;
   path.period_bytes += bytes;

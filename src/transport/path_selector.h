@@ -11,7 +11,7 @@ namespace eagerpipe::transport {
 /// Chooses the path of each frame of one link by `transport.port_policy`. See journal/multi-port-hashing.md.
 class PathSelector {
  public:
-  PathSelector(const ShardContext& context, std::span<Path> paths) : context_(context), paths_(paths) {}
+  PathSelector(const ShardContext& context, const std::span<Path>& paths) : context_(context), paths_(paths) {}
 
   void set_remote_loads(const PortLoads& loads) { remote_loads_ = loads; }
   /// The path for a frame of stream `key` when `backlog_bytes` are queued, or null if the frame should wait.
@@ -23,6 +23,8 @@ class PathSelector {
   /// Whether the items of stream `key` may be in a frame on `path`.
   bool may_carry(const Path& path, uint64_t key) const;
   void record_data_frame(Path& path, size_t bytes);
+  /// A side that sends no data answers on the connection of the peer's latest data frame, whose state is in cache.
+  void record_peer_path(Path& path) { recent_path_ = frame_count_ == 0 ? &path : recent_path_; }
 
  private:
   /// Rendezvous hashing over the paths with a positive weight.
@@ -34,10 +36,10 @@ class PathSelector {
   double predict_finish_seconds(const Path& path, size_t bytes) const;
 
   const ShardContext& context_;
-  std::span<Path> paths_;
+  const std::span<Path>& paths_;
   PortLoads remote_loads_{};
   uint64_t frame_count_ = 0;
-  /// Small frames stay on one path for a while, so that they share writes and arrive in order.
+  /// Frames stay on one path for a while, so that they share writes, find its socket in cache and arrive in order.
   Path* recent_path_ = nullptr;
   size_t recent_path_bytes_ = 0;
   size_t next_static_index_ = 0;

@@ -2,13 +2,18 @@
 
 #include <fmt/format.h>
 
+#include "base/prefetch.h"
+
 namespace eagerpipe::transport {
 namespace {
 
 /// About 16 MiB. A peer that lets more control messages queue up loses its link.
 constexpr size_t kMaxQueuedControlFrames = 256;
 constexpr size_t kMaxCloseReasonBytes = 1024;
-constexpr int kTapReplyIntervalFactor = 5;
+/// Batch times are multiples of this, so that links share wake-ups.
+constexpr Duration kBatchGranularity = 1ms;
+/// A frame whose items have at least this mean size is part of a large chunk.
+constexpr size_t kBulkItemBytes = 64U << 10;
 
 Hello create_hello(ShardContext& context, Service service) {
   return {.link_id = context.loop.generate_random(), .service = service, .credential = context.credential};
@@ -71,7 +76,7 @@ PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths)
           context.loop, [this] { flush(); }, Task::Phase::kImmediate),
       batch_timer_(context.loop, [this] { flush_task_.schedule(); }),
       notify_task_(context.loop, [this] { notify_handlers(); }),
-      paths_(std::move(paths)),
+      all_paths_(std::move(paths)),
       control_(flush_task_),
       outbound_(context, control_, flush_task_, immediate_flush_task_, notify_task_),
       inbound_(context, input_reserve_, control_, flush_task_, notify_task_),
@@ -86,9 +91,9 @@ PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service serv
                create_paths(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount))) {
   handler_ = &handler;
   endpoint_ = endpoint;
-  hello_.path_count = paths_.size();
+  hello_.path_count = all_paths_.size();
   const size_t direct_count = std::max(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount));
-  opener_.emplace(paths_, direct_count, context.next_first_path++ % direct_count,
+  opener_.emplace(all_paths_, direct_count, context.next_first_path++ % direct_count,
                   context.settings.port_policy == TransportSettings::PortPolicy::kStaticHash);
   if (endpoint.empty()) {
     abort({.message = "the peer has no address"});
@@ -119,6 +124,11 @@ void PeerLink::add_status(TransportStatus& status) const {
   status.connection_count += std::ranges::count_if(paths_, [](const Path& path) { return path.connection != nullptr; });
 }
 
+void PeerLink::prefetch() const {
+  prefetch_bytes(this, sizeof *this);
+  prefetch_bytes(paths_.data(), paths_.size_bytes());
+}
+
 // Receiving.
 
 Slice PeerLink::on_data_header(Connection& connection, const FrameHeader& header) {
@@ -145,7 +155,7 @@ Slice PeerLink::on_data_header(Connection& connection, const FrameHeader& header
   return context_.pool.allocate(input_reserve_.get_reserve(), header.body_bytes);
 }
 
-void PeerLink::on_frame(Connection& connection, const FrameHeader& header, const Slice& data, ByteView control) {
+void PeerLink::on_frame(Connection& connection, const FrameHeader& header, DataFrame& data, ByteView control) {
   // The time that a frame waits for this thread says nothing about its path.
   const TimePoint arrival_time = std::min(connection.get_arrival_time(), context_.loop.get_time());
   sender_.apply_status(header, arrival_time);
@@ -160,6 +170,7 @@ void PeerLink::on_frame(Connection& connection, const FrameHeader& header, const
   }
   request_acknowledgment(connection, (header.flags & kAcknowledgeNow) != 0);
   if (header.kind == FrameKind::kData) {
+    sender_.record_peer_path(paths_[connection.get_path_index()]);
     receive_data_frame(header, data, arrival_time);
   } else if (receiver_.accept_control_frame(header.sequence, control)) {
     deliver_control_frame(control);
@@ -174,10 +185,16 @@ void PeerLink::request_acknowledgment(const Connection& connection, bool is_urge
   context_.request_tick();
 }
 
-void PeerLink::receive_data_frame(const FrameHeader& header, const Slice& body, TimePoint arrival_time) {
+void PeerLink::receive_data_frame(const FrameHeader& header, DataFrame& frame, TimePoint arrival_time) {
   credit_.charge(header.get_charge());
   last_data_time_ = std::max(last_data_time_, arrival_time);
-  context_.read_delay += (context_.loop.get_time() - arrival_time - context_.read_delay) / 256;
+  const Duration read_delay =
+      std::max<Duration>(context_.loop.get_time() - arrival_time - context_.loop.get_input_interval(), 0s);
+  context_.read_delay += (read_delay - context_.read_delay) / 256;
+  context_.batch_policy.record_received_bytes(header.body_bytes);
+  if ((header.flags & kAcknowledgeNow) != 0 || header.body_bytes >= kBulkItemBytes * header.record_count) {
+    context_.batch_policy.expedite_input();
+  }
   if ((header.flags & kAcknowledgeNow) != 0) {
     first_request_time_ = std::min(first_request_time_, arrival_time);
   }
@@ -188,8 +205,8 @@ void PeerLink::receive_data_frame(const FrameHeader& header, const Slice& body, 
       path.connection->skip_partial_data_frame();
     }
   }
-  if (receiver_.accept_data_frame(header.sequence, {body, header.control_dependency, header.record_count})) {
-    inbound_.deliver_frame(body, header.record_count);
+  if (receiver_.accept_data_frame(header.sequence, frame)) {
+    inbound_.deliver_frame(frame);
   }
 }
 
@@ -197,8 +214,8 @@ void PeerLink::deliver_kept_frames() {
   while (const std::optional<Bytes> body = receiver_.take_control_frame()) {
     deliver_control_frame(*body);
   }
-  while (const std::optional<FrameReceiver::DataFrame> frame = receiver_.take_data_frame()) {
-    inbound_.deliver_frame(frame->body, frame->record_count);
+  while (const std::optional<DataFrame> frame = receiver_.take_data_frame()) {
+    inbound_.deliver_frame(*frame);
   }
 }
 
@@ -322,18 +339,45 @@ bool PeerLink::has_urgent_output() const {
          std::ranges::any_of(paths_, [](const Path& path) { return path.due_flags != 0; });
 }
 
-void PeerLink::flush_or_delay() {
-  if (context_.batch_interval > 0s && !has_urgent_output()) {
-    if (context_.loop.get_time() < batch_time_) {
-      if (!batch_timer_.is_active()) {
-        batch_timer_.start_at(batch_time_);
-      }
-      return;
-    }
-    // A tap's replies delay no result, and each of its many links has few.
-    const bool is_reply = is_accepted() && hello_.service == Service::kTap;
-    batch_time_ = context_.compute_batch_time(is_reply ? kTapReplyIntervalFactor : 1);
+Duration PeerLink::get_batch_interval() const {
+  // A tap's replies delay no result, and each of its many links has few, so they may wait for the acknowledgment.
+  if (is_accepted() && hello_.service == Service::kTap) {
+    return from_seconds(to_seconds(kTickInterval) * context_.batch_policy.get_pressure());
   }
+  return context_.batch_policy.get_send_interval(get_group());
+}
+
+bool PeerLink::delay_flush(Duration interval) {
+  const TimePoint now = context_.loop.get_time();
+  const Duration slack = context_.loop.get_input_interval() / 2;
+  if (now < batch_time_ - slack) {
+    if (!batch_timer_.is_active()) {
+      batch_timer_.start_at(batch_time_);
+    }
+    return true;
+  }
+  // The rest of this wake-up's output should share the write.
+  if (now < batch_time_ + slack && context_.loop.has_scheduled_tasks(Task::Phase::kCompute)) {
+    flush_task_.schedule();
+    return true;
+  }
+  batch_time_ = now + interval + kBatchGranularity / 2;
+  batch_time_ -= batch_time_.time_since_epoch() % kBatchGranularity;
+  return false;
+}
+
+void PeerLink::flush_or_delay() {
+  prefetch();
+  const Duration interval = get_batch_interval();
+  sender_.set_batch_interval(interval);
+  if (interval > 0s && !has_urgent_output() && delay_flush(interval)) {
+    return;
+  }
+  // A frame that the peer needed anyway has taken the batch along.
+  if (is_status_urgent_ || credit_.is_low()) {
+    batch_time_ = context_.loop.get_time() + interval;
+  }
+  has_flushed_since_tick_ = true;
   batch_timer_.cancel();
   flush();
 }
@@ -365,6 +409,9 @@ void PeerLink::flush() {
     if (path.connection) {
       path.connection->flush();
     }
+  }
+  if (sender_.has_backlog()) {
+    context_.batch_policy.expedite_input();
   }
   if (is_status_due_ || is_awaiting_answer() || sender_.has_backlog()) {
     context_.request_tick();
@@ -435,6 +482,9 @@ bool PeerLink::tick(Duration elapsed) {
     return false;
   }
   sender_.tick(elapsed);
+  if (std::exchange(has_flushed_since_tick_, false)) {
+    context_.batch_policy.record_active_link(get_group());
+  }
   is_status_urgent_ = is_status_due_;
   if (is_status_due_ || sender_.has_backlog()) {
     flush_task_.schedule();

@@ -55,11 +55,12 @@ class PeerLink final : private ConnectionHandler {
   void on_protocol_error(Connection& connection, const std::string& reason) override;
   void on_connection_closed(Connection& connection, const std::string& reason) override;
   Slice on_data_header(Connection& connection, const FrameHeader& header) override;
-  void on_frame(Connection& connection, const FrameHeader& header, const Slice& data, ByteView control) override;
+  void on_frame(Connection& connection, const FrameHeader& header, DataFrame& data, ByteView control) override;
   void on_read_end(Connection& connection) override;
   void on_unblocked() override;
+  void prefetch() const override;
 
-  void receive_data_frame(const FrameHeader& header, const Slice& body, TimePoint arrival_time);
+  void receive_data_frame(const FrameHeader& header, DataFrame& frame, TimePoint arrival_time);
   void deliver_kept_frames();
   void deliver_control_frame(ByteView body);
   void deliver_control_record(const Record& record);
@@ -68,6 +69,10 @@ class PeerLink final : private ConnectionHandler {
   void grant_credit(bool has_priority);
   FrameHeader create_status();
   bool has_urgent_output() const;
+  BatchPolicy::LinkGroup get_group() const { return {hello_.service, is_accepted()}; }
+  Duration get_batch_interval() const;
+  /// Returns false if small output should be sent now; otherwise schedules the flush.
+  bool delay_flush(Duration interval);
   /// Sends small output at most once per batch interval.
   void flush_or_delay();
   void send_status_frames(FrameHeader& status);
@@ -77,6 +82,7 @@ class PeerLink final : private ConnectionHandler {
   /// Closes the link without telling the peer.
   void abort(LinkError error);
 
+  void include_path(size_t index);
   void open_paths();
   void establish_path(Path& path);
   void close_path(Path& path);
@@ -108,8 +114,11 @@ class PeerLink final : private ConnectionHandler {
   Task immediate_flush_task_;
   Timer batch_timer_;
   TimePoint batch_time_;
+  bool has_flushed_since_tick_ = false;
   Task notify_task_;
-  std::vector<Path> paths_;
+  std::vector<Path> all_paths_;
+  /// Up to the last one that ever had a connection, so that a message does not cost a cache miss per unused cross pair.
+  std::span<Path> paths_;
   std::optional<PathOpener> opener_;
   ControlQueue control_;
   OutboundChannels outbound_;

@@ -26,8 +26,13 @@ bool PeerLink::is_awaiting_answer() const {
   return std::ranges::any_of(paths_, &Path::is_awaiting_answer);
 }
 
+void PeerLink::include_path(size_t index) {
+  paths_ = std::span(all_paths_).first(std::max(paths_.size(), index + 1));
+}
+
 void PeerLink::open_paths() {
   while (Path* path = opener_->find_path_to_open(context_.loop.get_time(), state_ == State::kOpen)) {
+    include_path(path - all_paths_.data());
     ConnectionHandler& handler = *this;
     path->connection =
         std::make_unique<Connection>(context_.network.connect(path->local_port, endpoint_[path->remote_port]), false,
@@ -79,10 +84,11 @@ bool PeerLink::accepts(const Hello& hello) const {
   return state_ == State::kOpen && (hello.link_token == 0 || hello.link_token == hello_.link_token) &&
          hello.service == hello_.service && hello.credential == hello_.credential &&
          hello.has_checksums == hello_.has_checksums && hello.path_count == hello_.path_count &&
-         hello.connection_number > paths_[hello.path_index].connection_number;
+         hello.connection_number > all_paths_[hello.path_index].connection_number;
 }
 
 void PeerLink::add_connection(std::unique_ptr<Connection> connection, size_t local_port, const Hello& hello) {
+  include_path(hello.path_index);
   Path& path = paths_[hello.path_index];
   close_path(path);
   if (peer_name_.empty()) {
@@ -179,6 +185,9 @@ void PeerLink::tick_path(Path& path, Duration elapsed) {
   const bool has_progress = std::exchange(path.has_progress, false);
   path.wait_duration = has_progress || !path.is_awaiting_answer() ? Duration::zero() : path.wait_duration + elapsed;
   if (!path.is_healthy()) {
+    if (path.wait_duration > context_.settings.link_timeout && has_healthy_path()) {
+      context_.port_statuses[path.local_port].record_stall(context_.loop.get_time());
+    }
     if (path.wait_duration > 2 * context_.settings.link_timeout && has_healthy_path()) {
       close_path(path);
     }
@@ -208,7 +217,7 @@ void PeerLink::tick_paths(Duration elapsed) {
   review_path_balance();
   if (opener_ && state_ < State::kClosing) {
     opener_->record_queue_delay(sender_.get_queue_delay());
-    opener_->tick(context_.loop.get_time());
+    opener_->tick(context_.loop.get_time(), best_rate);
     open_paths();
     if (Path* path = opener_->find_path_to_close(context_.loop.get_time())) {
       close_path(*path);

@@ -13,10 +13,6 @@ constexpr Duration kMinLinkTimeout = 5 * kTickInterval;
 /// Live data that takes longer than this beyond the round trip counts as delayed.
 constexpr Duration kLiveDelayLimit = 10ms;
 constexpr int kLimitedTickCount = 3;
-/// The batch interval grows from 0 to its maximum between these. Below, CPU time is worth less than latency.
-constexpr double kMinBatchUtilization = 0.3;
-constexpr double kFullBatchUtilization = 0.6;
-constexpr Duration kBatchGranularity = 1ms;
 /// The longest that a loop which is not short of CPU time sleeps between polls.
 constexpr Duration kNormalReadDelay = 1500us;
 constexpr double kMaxLagFactor = 4;
@@ -47,7 +43,7 @@ void RecoveryPacer::record_sent(TrafficClass traffic_class, size_t bytes) {
   if (limited_tick_count_ == 0) {
     return;
   }
-  if (traffic_class == TrafficClass::kRecovery) {
+  if (traffic_class == TrafficClass::kExcess) {
     allowance_bytes_ -= static_cast<int64_t>(bytes);
   } else {
     const uint64_t earned_bytes = bytes * settings_.recovery_max_percent / (100 - settings_.recovery_max_percent);
@@ -105,17 +101,6 @@ void ShardContext::request_tick(Duration interval) {
     next_tick_time = now + interval - now.time_since_epoch() % interval;
     tick_timer.start_at(next_tick_time);
   }
-}
-
-void ShardContext::update_batch_interval() {
-  const double pressure =
-      (loop.measure_utilization() - kMinBatchUtilization) / (kFullBatchUtilization - kMinBatchUtilization);
-  batch_interval = from_seconds(to_seconds(settings.max_batch_interval) * std::clamp(pressure, 0.0, 1.0));
-}
-
-TimePoint ShardContext::compute_batch_time(int interval_count) const {
-  const TimePoint time = loop.get_time() + batch_interval * interval_count + kBatchGranularity / 2;
-  return time - time.time_since_epoch() % kBatchGranularity;
 }
 
 double ShardContext::get_lag_factor() const {

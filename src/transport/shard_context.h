@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "transport/batch_policy.h"
 #include "transport/connection.h"
 #include "transport/input_credit.h"
 #include "transport/transport.h"
@@ -63,10 +64,6 @@ struct ShardContext {
   }
   /// Makes the next tick come within `interval`. Ticks fall on multiples of their interval.
   void request_tick(Duration interval = kTickInterval);
-  /// Adapts `batch_interval` to the loop's utilization.
-  void update_batch_interval();
-  /// About `interval_count` batch intervals from now, rounded so that links share wake-ups.
-  TimePoint compute_batch_time(int interval_count) const;
   /// From 1 to 4. A shard that is short of CPU time sees acknowledgments late, so its queues must be this much longer.
   /// Otherwise input waits, leaves the cache and costs still more time; see journal/data-path-cost.md.
   double get_lag_factor() const;
@@ -97,8 +94,7 @@ struct ShardContext {
   /// Where a data frame's record headers and small items are collected.
   Bytes frame_scratch;
 
-  /// A link sends small output at most once per this interval; see journal/event-batching.md.
-  Duration batch_interval{};
+  BatchPolicy batch_policy{loop, settings.max_batch_interval};
   /// How long recent data frames have waited in their sockets.
   Duration read_delay{};
 

@@ -108,7 +108,7 @@ class Transport::Implementation {
       context.replication_reserve->update_stream_window();
     }
     context.recovery_pacer.tick();
-    context.update_batch_interval();
+    context.batch_policy.update();
     handshakes.tick(elapsed);
     bool is_busy = handshakes.get_connection_count() > 0;
     for (const auto& link : links) {

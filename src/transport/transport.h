@@ -22,8 +22,8 @@ struct TransportSettings {
   TransferMode transfer_mode = TransferMode::kEager;
   /// A link closes when its peer is silent for this long while an answer is due.
   Duration link_timeout = 1500ms;
-  /// While a shard is busy, each link sends small output at most once per this interval; see journal/event-batching.md.
-  Duration max_batch_interval = 6ms;
+  /// While a shard is busy, small output waits up to this long for more on its link; see journal/event-batching.md.
+  Duration max_batch_interval = 12ms;
   /// The other policies are baselines that gain nothing: select one only to compare. See journal/multi-port-hashing.md.
   PortPolicy port_policy = PortPolicy::kLoadAdjustedHash;
   /// False is a baseline in which a slow receiver's memory is unbounded. See journal/credit-flow-control.md.
@@ -42,8 +42,24 @@ struct TransportSettings {
 };
 
 struct PortStatus {
+  /// A connection of this port gets no answer, while another of the same link is healthy.
+  void record_stall(TimePoint now) {
+    if (std::exchange(received_bytes_at_stall, received_bytes) != received_bytes) {
+      first_stall_time = now;
+    }
+    last_stall_time = now;
+  }
+  /// Connections keep stalling, and nothing arrives meanwhile. It serves reports only, not port selection.
+  bool is_silent(TimePoint now) const {
+    return received_bytes == received_bytes_at_stall && last_stall_time - first_stall_time >= 1s &&
+           now - last_stall_time < 10s;
+  }
+
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
+  uint64_t received_bytes_at_stall = UINT64_MAX;
+  TimePoint first_stall_time;
+  TimePoint last_stall_time;
 };
 
 struct TransportStatus {

@@ -15,7 +15,6 @@ inline constexpr uint16_t kProtocolVersion = 1;
 inline constexpr size_t kMaxHandshakeBytes = 2048;
 inline constexpr size_t kMaxPortCount = 8;
 inline constexpr size_t kMaxPathCount = 16;
-/// With the pool's buffer header, a full data frame takes exactly 256 KiB.
 inline constexpr size_t kMaxDataFrameBytes = (256U << 10) - 64;
 inline constexpr size_t kMaxControlFrameBytes = 64U << 10;
 /// The charge of the control frames that a sender may have unacknowledged.
@@ -153,6 +152,11 @@ struct Record {
   RecordHeader header;
   ByteView body;
 };
+
+/// Continues `checksum` over a record whose body has `body_checksum`.
+inline uint32_t append_record_checksum(uint32_t checksum, const RecordHeader& header, uint32_t body_checksum) {
+  return combine_crc32c(compute_crc32c(view_object(header), checksum), body_checksum, header.body_bytes);
+}
 
 /// Removes the first record from `bytes`. Throws FormatError.
 inline Record take_record(ByteView& bytes) {

@@ -24,11 +24,7 @@ size_t SectionRunner::run(ChannelReceiver& input, TurnOutput& output, size_t max
       size = complete_call(processor_.take_result(output, deferred_output_), input, output);
     } else if (!deferred_output_.empty()) {
       write_deferred_output(output);
-    } else if (const ChannelItem* item = input.peek(); item == nullptr) {
-      break;
-    } else if (starts_recovery(*item)) {
-      // The scheduler chose this turn for a live stream.
-      chunk_.is_recovery = true;
+    } else if (const ChannelItem* item = reader_.peek(input); item == nullptr) {
       break;
     } else {
       size = handle_item(input, output, max_input_bytes - input_bytes);
@@ -40,8 +36,12 @@ size_t SectionRunner::run(ChannelReceiver& input, TurnOutput& output, size_t max
 }
 
 size_t SectionRunner::handle_item(ChannelReceiver& input, TurnOutput& output, size_t max_size) {
-  const ChannelItem& item = *input.peek();
+  const ChannelItem& item = *reader_.peek(input);
   if (item.type == kDataType) {
+    // An item loses its checksum when a part is consumed, so it is verified once (I17).
+    if (processor_.get_call().stage_index == 0 && !item.bytes.matches_checksum()) {
+      throw FormatError(fmt::format("{} input bytes do not match their checksum", item.bytes.size()));
+    }
     const size_t size = std::min({item.bytes.size(), max_size, std::max<size_t>(output.get_remaining_budget(), 4096)});
     return handle_data(item.bytes.get_subslice(0, size), input, output);
   }
@@ -53,13 +53,8 @@ size_t SectionRunner::handle_item(ChannelReceiver& input, TurnOutput& output, si
   return 0;
 }
 
-bool SectionRunner::starts_recovery(const ChannelItem& message) const {
-  return message.type == ChunkBegin::kType && !chunk_.is_recovery &&
-         decode<ChunkBegin>(message.bytes.get_bytes()).is_recovery;
-}
-
 void SectionRunner::begin_section(ChannelReceiver& input, TurnOutput& output) {
-  const ChannelItem& message = *input.peek();
+  const ChannelItem& message = *reader_.peek(input);
   if (section_ != kDataType || has_begun_restore_ == (message.type == RestoreBegin::kType)) {
     throw FormatError(fmt::format("route message of type {} is out of order", message.type));
   }
@@ -68,9 +63,11 @@ void SectionRunner::begin_section(ChannelReceiver& input, TurnOutput& output) {
   if (section_ == ChunkBegin::kType) {
     chunk_ = decode<ChunkBegin>(message.bytes.get_bytes());
     chunk_byte_count_ += chunk_.chunk.byte_count;
+  } else if (section_ == RestoreBegin::kType) {
+    chunk_.share = decode<RestoreBegin>(message.bytes.get_bytes()).share;
   }
   output.add_message(message);
-  input.consume(message.bytes.size());
+  reader_.consume(input, message.bytes.size());
   if (section_ == ChunkBegin::kType) {
     call_stage(StageMethod::kBeginChunk, {}, input, output);
   }
@@ -80,9 +77,9 @@ size_t SectionRunner::handle_data(const Slice& data, ChannelReceiver& input, Tur
   size_t size = data.size();
   switch (section_) {
     case ChunkBegin::kType:
-      output.set_input(&data);
+      output.begin_input(data);
       size = call_stage(StageMethod::kProcess, data.get_bytes(), input, output);
-      output.set_input(nullptr);
+      output.end_input();
       return size;
     case RestoreBegin::kType:
       size = read_snapshot(data, output);
@@ -93,7 +90,7 @@ size_t SectionRunner::handle_data(const Slice& data, ChannelReceiver& input, Tur
     default:
       throw FormatError("route data is outside a section");
   }
-  input.consume(size);
+  reader_.consume(input, size);
   return size;
 }
 
@@ -102,10 +99,14 @@ void SectionRunner::end_section(ChannelReceiver& input, TurnOutput& output) {
     make_last_call(input, output);
   }
   if (is_section_complete_ && deferred_output_.empty()) {
+    if (section_ == ChunkBegin::kType) {
+      output.get_tracer().sample_stage(processor_.get_call().stream_id, chunk_.chunk,
+                                       reader_.peek(input)->arrival_time);
+    }
     is_section_complete_ = false;
     section_ = kDataType;
     output.add_section_end();
-    input.consume(input.peek()->bytes.size());
+    reader_.consume(input, reader_.peek(input)->bytes.size());
   }
 }
 
@@ -136,10 +137,10 @@ size_t SectionRunner::complete_call(uint64_t return_value, ChannelReceiver& inpu
   switch (processor_.get_call().method) {
     case StageMethod::kProcess:
       // Only a child process with corrupted memory could exceed the input.
-      if (return_value > input.peek()->bytes.size()) {
+      if (return_value > reader_.peek(input)->bytes.size()) {
         throw CallError(CallStatus::kStageFailed, "process returned more than the size of its input");
       }
-      input.consume(return_value);
+      reader_.consume(input, return_value);
       return return_value;
     case StageMethod::kFinishChunk:
       is_section_complete_ = return_value != 0;

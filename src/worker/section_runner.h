@@ -1,5 +1,6 @@
 #pragma once
 
+#include "routing/section_reader.h"
 #include "worker/route_processor.h"
 
 namespace eagerpipe {
@@ -36,7 +37,6 @@ class SectionRunner {
   size_t call_stage(StageMethod method, ByteView bytes, ChannelReceiver& input, TurnOutput& output);
   size_t complete_call(uint64_t return_value, ChannelReceiver& input, TurnOutput& output);
 
-  bool starts_recovery(const ChannelItem& message) const;
   void begin_section(ChannelReceiver& input, TurnOutput& output);
   void end_section(ChannelReceiver& input, TurnOutput& output);
   void make_last_call(ChannelReceiver& input, TurnOutput& output);
@@ -45,6 +45,7 @@ class SectionRunner {
   size_t get_expected_snapshot_size() const;
   void write_deferred_output(TurnOutput& output);
 
+  SectionReader reader_;
   /// The type of the open section's begin message, or kDataType between sections.
   MessageType section_ = kDataType;
   bool has_begun_restore_ = false;

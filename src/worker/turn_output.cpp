@@ -1,6 +1,7 @@
 #include "worker/turn_output.h"
 
 #include <algorithm>
+#include <array>
 
 #include "protocol/route_messages.h"
 #include "sandbox/stage_call.h"
@@ -69,6 +70,14 @@ Bytes TurnOutput::take_overflow() {
   return std::exchange(overflow_, Bytes());
 }
 
+void TurnOutput::end_input() {
+  const Slice& input = *std::exchange(input_, nullptr);
+  // Input that is forwarded whole keeps its checksum, so sending it does not read it again (I17).
+  if (!items_.empty() && items_.back().bytes.data() == input.data() && items_.back().bytes.size() == input.size()) {
+    items_.back().bytes = input;
+  }
+}
+
 void TurnOutput::add_data(const Slice& data) {
   seal_written_bytes();
   push_data(data);
@@ -105,9 +114,36 @@ Duration TurnOutput::get_idle_cost(Duration elapsed) const {
   return has_declared_cost_ ? declared_idle_cost_ : from_seconds(to_seconds(elapsed) * std::max(cost_factor_ - 1, 0.0));
 }
 
+size_t TurnOutput::send_whole_section(std::span<const ChannelItem> items, ChannelSender& sender) {
+  const MessageType type = items.front().type;
+  if (type != ChunkBegin::kType && type != BarrierBegin::kType) {
+    return 0;
+  }
+  size_t count = 0;
+  size_t size = 0;
+  for (; count < items.size() && items[count].type != SectionEnd::kType; ++count) {
+    size += items[count].bytes.size();
+  }
+  if (count == items.size() || size > kMaxChannelMessageBytes) {
+    return 0;
+  }
+  std::array<uint8_t, kMaxChannelMessageBytes> body;
+  uint8_t* end = body.data();
+  for (const ChannelItem& item : items.first(count)) {
+    end = std::copy_n(item.bytes.data(), item.bytes.size(), end);
+  }
+  sender.send_message(type == ChunkBegin::kType ? WholeChunk::kType : WholeBarrier::kType, {body.data(), size});
+  return count + 1;
+}
+
 void TurnOutput::send_to(ChannelSender& sender) {
   seal_written_bytes();
-  for (const ChannelItem& item : items_) {
+  for (size_t index = 0; index < items_.size();) {
+    if (const size_t count = send_whole_section(std::span(items_).subspan(index), sender); count > 0) {
+      index += count;
+      continue;
+    }
+    const ChannelItem& item = items_[index++];
     if (item.type == kDataType) {
       sender.send_data(item.bytes);
     } else {

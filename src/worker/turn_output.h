@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "eagerpipe/stage.h"
@@ -17,8 +18,9 @@ class TurnOutput final : public StageOutput {
   void begin_turn(size_t budget_bytes);
   size_t get_remaining_budget();
 
-  /// `forward` shares `input`'s buffer. Null outside StreamProcessor::process.
-  void set_input(const Slice* input) { input_ = input; }
+  /// These enclose StreamProcessor::process, during which `forward` shares `input`'s buffer.
+  void begin_input(const Slice& input) { input_ = &input; }
+  void end_input();
   void add_data(const Slice& data);
   void add_message(const ChannelItem& message);
   void add_section_end();
@@ -31,17 +33,21 @@ class TurnOutput final : public StageOutput {
   Bytes take_overflow();
 
   void set_cost_factor(double factor) { cost_factor_ = factor; }
+  double get_cost_factor() const { return cost_factor_; }
   /// The time for which the shard must stay idle to complete a turn that took `elapsed`.
   Duration get_idle_cost(Duration elapsed) const;
 
   void send_to(ChannelSender& sender);
   void discard();
+  ChunkTracer& get_tracer() const { return *context_.tracer; }
 
  private:
   void replace_space(size_t min_size) override;
   /// Turns the bytes that the stage has written into an item.
   void seal_written_bytes();
   void push_data(Slice data);
+  /// If a complete, small chunk or barrier starts at `items[0]`, sends it as one message. Returns its item count, or 0.
+  static size_t send_whole_section(std::span<const ChannelItem> items, ChannelSender& sender);
 
   const ShardContext& context_;
   std::vector<ChannelItem> items_;

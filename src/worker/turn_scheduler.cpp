@@ -13,16 +13,6 @@ constexpr size_t kMaxTurnBytes = 256U << 10;
 constexpr int kMaxTurnsPerIteration = 256;
 /// A shorter idle cost is carried over to later turns, because a timer would take longer.
 constexpr Duration kMinOccupation = 50us;
-/// While live routes are ready, they get this many times the recovering routes' time.
-constexpr int kLiveWeight = 4;
-/// Streams that catch up become live, so with a fixed share the live routes would outgrow theirs (P3). Once they have
-/// had a backlog for this long, the recovering routes keep only enough to deliver a result every few seconds.
-constexpr Duration kMaxLiveBacklogTime = 100ms;
-constexpr int kBackloggedLiveWeight = 19;
-constexpr Duration kMaxRecoveryDebt = 50ms;
-/// A round gives each recovering route about one chunk, up to this. With equal bytes, a stream with large chunks would
-/// get no result until hundreds of others had drained their backlog (P3).
-constexpr size_t kMaxRoundBytes = 1U << 20;
 
 }  // namespace
 
@@ -36,17 +26,10 @@ TurnScheduler::TurnScheduler(const ShardContext& context)
       }) {}
 
 void TurnScheduler::schedule(WorkerRoute& route) {
-  if (route.is_linked() || &route == current_route_) {
+  if (route.is_queued() || &route == current_route_) {
     return;
   }
-  route.ready_time = context_.loop.get_time();
-  if (!route.get_runner().get_chunk().is_recovery) {
-    live_routes_.push(route);
-  } else if (route.round_bytes > 0) {
-    recovering_routes_.push_front(route);
-  } else {
-    recovering_routes_.push(route);
-  }
+  routes_.push(route);
   task_.schedule();
 }
 
@@ -58,22 +41,12 @@ void TurnScheduler::cancel(const WorkerRoute& route) {
 }
 
 WorkerRoute* TurnScheduler::pop_route() {
-  if (live_routes_.empty()) {
+  if (routes_.peek(TrafficClass::kLive) == nullptr) {
     live_saturation_start_.reset();
   } else if (!live_saturation_start_) {
     live_saturation_start_ = context_.loop.get_time();
   }
-  is_recovery_turn_ = !recovering_routes_.empty() && (recovery_debt_ == 0s || live_routes_.empty());
-  if (is_recovery_turn_) {
-    return &recovering_routes_.pop();
-  }
-  if (live_routes_.empty()) {
-    return nullptr;
-  }
-  WorkerRoute& route = live_routes_.pop();
-  wait_time_ += context_.loop.get_time() - route.ready_time;
-  ++wait_count_;
-  return &route;
+  return routes_.pop();
 }
 
 void TurnScheduler::run_turns() {
@@ -86,7 +59,7 @@ void TurnScheduler::run_turns() {
     WorkerRoute* route = pop_route();
     if (route == nullptr) {
       has_idled_ = true;
-      saturation_start_.reset();
+      backlogged_time_ += get_time_since(std::exchange(saturation_start_, std::nullopt));
       return;
     }
     run_turn(*route);
@@ -115,18 +88,8 @@ void TurnScheduler::run_turn(WorkerRoute& route) {
   }
   const Duration cost = end - start + idle_cost;
   busy_time_ += cost;
-  const int live_weight = get_live_saturation_time() > kMaxLiveBacklogTime ? kBackloggedLiveWeight : kLiveWeight;
-  // The minimum makes the shares hold when the clock is too coarse to measure a turn.
-  const Duration charge = std::max<Duration>(cost, 1us) * (is_recovery_turn_ ? live_weight : -1);
-  recovery_debt_ = std::clamp<Duration>(recovery_debt_ + charge, 0s, kMaxRecoveryDebt);
+  routes_.charge(route, *input_bytes);
   input_bytes_ += *input_bytes;
-  route.round_bytes += *input_bytes;
-  if (!is_recovery_turn_ || *input_bytes == 0 ||
-      route.round_bytes >= std::min<size_t>(route.get_runner().get_chunk().chunk.byte_count, kMaxRoundBytes)) {
-    route.round_bytes = 0;
-  }
-  new_turn_time_ += end - start;
-  new_idle_cost_ += idle_cost;
   recent_seconds_ = recent_seconds_ * 0.99 + to_seconds(cost);
   recent_bytes_ = recent_bytes_ * 0.99 + static_cast<double>(*input_bytes);
   if (trace_.size() < max_trace_size_ && *input_bytes > 0) {
@@ -150,22 +113,19 @@ void TurnScheduler::finish_turn() {
   }
 }
 
-double TurnScheduler::measure_utilization() {
-  const TimePoint now = context_.loop.get_time();
-  const TimePoint work_time = now - context_.loop.get_idle_time();
-  const Duration cpu_time = context_.loop.get_cpu_time();
-  // Preemption lengthens turns at random, and moving streams would not cure it.
-  const double cpu_share = to_seconds(cpu_time - std::exchange(measured_cpu_time_, cpu_time) + 1ns) /
-                           to_seconds(work_time - std::exchange(measured_work_time_, work_time) + 1ns);
-  const double turn_seconds = to_seconds(std::exchange(new_turn_time_, {})) * std::clamp(cpu_share, 0.0, 1.0);
-  compute_time_.add(turn_seconds + to_seconds(std::exchange(new_idle_cost_, {})), now);
-  // The meter is read just after its step, which is half of an interval's decay too high.
-  return compute_time_.get_rate(now + 50ms);
+Duration TurnScheduler::run_filler() {
+  const TimePoint start = context_.loop.refresh_time();
+  context_.loop.spin_for(kFillerTime);
+  // The `slow_stage` fault stands for a slow processor, so it applies to filler as it does to a turn.
+  return from_seconds(to_seconds(context_.loop.refresh_time() - start) * output_.get_cost_factor());
 }
 
-Duration TurnScheduler::take_queue_delay() {
-  const Duration wait_time = std::exchange(wait_time_, {});
-  return wait_time / std::max<uint64_t>(std::exchange(wait_count_, 0), 1);
+Duration TurnScheduler::take_backlogged_time() {
+  if (saturation_start_) {
+    backlogged_time_ += get_time_since(std::exchange(saturation_start_, context_.loop.get_time()));
+  }
+  // An idle cost below kMinOccupation takes no time, but counts as busy.
+  return std::max(std::exchange(backlogged_time_, {}), busy_time_ - std::exchange(taken_busy_time_, busy_time_));
 }
 
 std::vector<TurnScheduler::TraceInterval> TurnScheduler::restart_trace(size_t max_interval_count) {

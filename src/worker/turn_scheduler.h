@@ -3,13 +3,13 @@
 #include <string>
 #include <vector>
 
-#include "base/containers.h"
-#include "base/rate_meter.h"
+#include "base/fair_scheduler.h"
+#include "base/load_control.h"
 #include "worker/worker_route.h"
 
 namespace eagerpipe {
 
-/// Gives the ready routes short turns on the stage, round robin, and measures the stage's load. It yields to the event
+/// Gives the ready routes short turns on the stage by share, and measures the stage's load. It yields to the event
 /// loop often, so that output leaves while a chunk is still being computed.
 class TurnScheduler {
  public:
@@ -19,6 +19,8 @@ class TurnScheduler {
     TimePoint start;
     TimePoint end;
   };
+
+  static constexpr Duration kFillerTime = 50us;
 
   explicit TurnScheduler(const ShardContext& context);
 
@@ -30,15 +32,13 @@ class TurnScheduler {
   /// Returns the recorded turns, and records the next `max_interval_count`.
   std::vector<TraceInterval> restart_trace(size_t max_interval_count);
 
-  /// The recent share of time in which the stage computed. Called at regular intervals.
-  double measure_utilization();
+  /// Computes for nominally kFillerTime, and returns how long that takes a stage on this shard.
+  Duration run_filler();
+  /// Returns the time since the last call for which some route was ready, including I/O and preemption.
+  Duration take_backlogged_time();
   Duration get_busy_time() const { return busy_time_; }
   uint64_t get_input_bytes() const { return input_bytes_; }
-  /// The mean time for which routes waited for a turn since the last call.
-  Duration take_queue_delay();
-  /// For how long some route has been ready without interruption.
-  Duration get_saturation_time() const { return get_time_since(saturation_start_); }
-  /// The same for the routes that are not recovering.
+  /// For how long some route with live traffic has been ready without interruption.
   Duration get_live_saturation_time() const { return get_time_since(live_saturation_start_); }
 
  private:
@@ -53,11 +53,7 @@ class TurnScheduler {
 
   const ShardContext& context_;
   TurnOutput output_;
-  WaitList<WorkerRoute> live_routes_;
-  WaitList<WorkerRoute> recovering_routes_;
-  bool is_recovery_turn_ = false;
-  /// The time that live routes may use before a recovering route's next turn.
-  Duration recovery_debt_{};
+  FairScheduler<WorkerRoute> routes_{kLoadControl.min_excess_percent};
   /// The route whose output waits for the end of its turn.
   WorkerRoute* current_route_ = nullptr;
 
@@ -69,13 +65,9 @@ class TurnScheduler {
   std::optional<TimePoint> saturation_start_;
   std::optional<TimePoint> live_saturation_start_;
 
-  RateMeter<600> compute_time_;
-  /// Since the last measure_utilization.
-  Duration new_turn_time_{};
-  Duration new_idle_cost_{};
-  /// The loop's times at the last measure_utilization.
-  TimePoint measured_work_time_;
-  Duration measured_cpu_time_{};
+  Duration backlogged_time_{};
+  /// The value of busy_time_ at the last take_backlogged_time.
+  Duration taken_busy_time_{};
   /// Recent sums, whose ratio sizes a turn.
   double recent_seconds_ = 0;
   double recent_bytes_ = 0;

@@ -12,22 +12,8 @@
 namespace eagerpipe {
 namespace {
 
-constexpr Duration kMaintenanceInterval = 100ms;
-/// Per decision. A move costs a checkpoint and a restore at every stage.
-constexpr size_t kMaxMoveCount = 40;
-constexpr size_t kMaxDrainMoveCount = 250;
-/// A stream with this share of the shard's bytes is an elephant.
-constexpr double kHeavyShare = 0.05;
 /// With less input waiting, the shard does not count as backpressured.
 constexpr size_t kMinBlockedBytes = 1U << 20;
-constexpr double kMaxSaturationPenalty = 0.3;
-/// A run queue that empties sooner has held only a burst.
-constexpr Duration kMinCatchUpTime = 300ms;
-/// After this, the recovering streams' backlog counts as load, so that no new streams open until it has drained.
-constexpr Duration kMaxCatchUpTime = 30s;
-/// An overload makes ingress refuse chunks, which is needless while live streams keep up. Beyond this, the shard is
-/// slow.
-constexpr double kMaxCatchUpLoad = 2;
 
 size_t find_stage_index(const ShardContext& context) {
   const ClusterMap& map = context.map.get();
@@ -50,18 +36,20 @@ Worker::Worker(const ShardContext& context, const WorkerSettings& settings, cons
                       {.on_channel = [this](auto channel, const auto& /*peer*/) { accept_route(std::move(channel)); },
                        .on_accepted = [this](Link& link) { link.send(report_); },
                        .on_message = [this](MessageType /*type*/,
-                                            ByteView body) { shedder_.add_notice(decode<OverloadNotice>(body)); }}),
+                                            ByteView body) { notices_.push_back(decode<OverloadNotice>(body)); }}),
       scheduler_(context_),
-      map_subscription_(context.map, [this] { handle_map(); }),
+      map_subscription_(context.map, [this] { connect_task_.schedule(); }),
       maintenance_timer_(context.loop, [this] { run_maintenance(); }) {
   const auto on_available = [this] { connect_task_.schedule(); };
   if (get_stage_index() + 1 < context.map.get().pipelines.back().stages.size()) {
-    selector_.emplace(context_, routing, get_stage_index() + 1, on_available,
-                      [this](const RouteReset& reset) { report_slow_hop(reset); });
+    selector_.emplace(context_, routing, get_stage_index() + 1,
+                      NodeSelector::Handlers{.on_available = on_available,
+                                             .on_ejected = [this](const RouteReset& reset) { report_slow_hop(reset); },
+                                             .on_link_congested = [this](ShardId shard) { relieve_link(shard); }});
   } else {
     sink_links_.emplace(context_, Service::kRoute, on_available);
   }
-  maintenance_timer_.start_periodic(kMaintenanceInterval);
+  maintenance_timer_.start_periodic(kLoadControl.interval);
 }
 
 void Worker::accept_route(std::unique_ptr<ChannelReceiver> channel) {
@@ -92,7 +80,7 @@ void Worker::remove(WorkerRoute& route) {
 void Worker::log_stage_failure(const RouteOpen& route, const RouteReset& reset) {
   ++stage_failure_count_;
   if (context_.loop.get_time() >= next_failure_log_time_) {
-    next_failure_log_time_ = context_.loop.get_time() + kMaintenanceInterval;
+    next_failure_log_time_ = context_.loop.get_time() + kLoadControl.interval;
     spdlog::error("stream {:?} of tenant {:?}, chunk {}, pipeline version {}{}: {:?}", route.stream.name,
                   route.stream.tenant, reset.sequence, route.pipeline_version, reset.is_isolated ? ", isolated" : "",
                   reset.message);
@@ -108,10 +96,9 @@ std::string Worker::describe_impairment() const {
 void Worker::run_maintenance() {
   connect_routes();
   stages_.drop_unused_versions(context_.map.get().pipelines.back().version);
-  inspect_routes();
+  measure_backpressure();
   shed_state();
-  report_load();
-  shed_load();
+  control_load();
 }
 
 void Worker::shed_state() {
@@ -128,144 +115,20 @@ void Worker::shed_state() {
   }
 }
 
-void Worker::inspect_routes() {
-  if (context_.pool.get_used_bytes(Reserve::kInput) < kMinBlockedBytes) {
-    return;
+void Worker::measure_backpressure() {
+  if (context_.pool.get_used_bytes(Reserve::kInput) >= kMinBlockedBytes &&
+      std::ranges::any_of(routes_, [](const auto& entry) { return entry.second->get_blocked_bytes() > 0; })) {
+    backpressured_time_ += kLoadControl.interval;
   }
-  std::map<ShardId, size_t> blocked_bytes;
-  for (const auto& [id, route] : routes_) {
-    if (const size_t size = route->get_blocked_bytes(); size > 0) {
-      blocked_bytes[route->get_next_hop()] += size;
-    }
-  }
-  if (!blocked_bytes.empty()) {
-    backpressured_time_ += kMaintenanceInterval;
-    reset_blocked_routes(blocked_bytes);
-  }
-}
-
-void Worker::reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes) {
-  size_t total_bytes = 0;
-  for (const auto& [hop, size] : blocked_bytes) {
-    total_bytes += size;
-  }
-  const auto [hop, hop_bytes] =
-      *std::ranges::max_element(blocked_bytes, {}, [](const auto& entry) { return entry.second; });
-  const bool has_alternative = !selector_ || selector_->get_candidate_count() > 1;
-  const size_t limit_bytes = context_.pool.get_share_bytes(Reserve::kInput) / 2;
-  if (!has_alternative || hop_bytes < limit_bytes || hop_bytes < total_bytes / 4 * 3) {
-    return;
-  }
-  const RouteReset reset{.suspect = hop, .message = "node " + context_.map.get().nodes[hop.node].name + " is too slow"};
-  size_t remaining_bytes = hop_bytes;
-  for (WorkerRoute* route : sort_routes_by_rate()) {
-    if (remaining_bytes > limit_bytes / 2 && route->get_next_hop() == hop && route->get_blocked_bytes() > 0) {
-      remaining_bytes -= route->get_blocked_bytes();
-      route->reset_route(reset);
-    }
-  }
-}
-
-void Worker::report_slow_hop(const RouteReset& reset) {
-  for (const auto& [id, route] : routes_) {
-    if (route->get_next_hop() == reset.suspect) {
-      route->report_upstream(reset);
-    }
-  }
-}
-
-double Worker::measure_load(double utilization) {
-  // Turns are fair, so a backlog of a few heavy streams causes no long wait for a turn.
-  const double saturation_penalty =
-      std::min(get_queueing_penalty(scheduler_.get_live_saturation_time() / 2), kMaxSaturationPenalty);
-  const double load = utilization + std::max(get_queueing_penalty(scheduler_.take_queue_delay()), saturation_penalty);
-  if (scheduler_.get_saturation_time() < kMinCatchUpTime || scheduler_.get_live_saturation_time() >= kMinCatchUpTime) {
-    return load;
-  }
-  if (scheduler_.get_saturation_time() > kMaxCatchUpTime) {
-    return std::max(load, 1.0);
-  }
-  // Recovering streams take all spare time, so the load is what will remain once they have caught up.
-  double offered_byte_rate = 0;
-  for (const auto& [id, route] : routes_) {
-    offered_byte_rate += route->get_offered_byte_rate(context_.loop.get_time());
-  }
-  const double byte_rate = std::max(chunk_byte_rate_.get_rate(context_.loop.get_time()), 1.0);
-  const double offered_load = offered_byte_rate / byte_rate;
-  return offered_load > kMaxCatchUpLoad ? 1 + kMaxSaturationPenalty : std::min(offered_load, 1.0);
-}
-
-void Worker::report_load() {
-  const double utilization = scheduler_.measure_utilization();
-  const double byte_rate = chunk_byte_rate_.get_rate(context_.loop.get_time());
-  const LoadReport report{.load = static_cast<float>(measure_load(utilization)),
-                          .load_per_byte_rate = utilization > 0.002 && byte_rate > 1
-                                                    ? static_cast<float>(utilization / byte_rate)
-                                                    : report_.load_per_byte_rate,
-                          .stream_count = static_cast<uint32_t>(routes_.size()),
-                          .downstream_load = selector_ ? static_cast<float>(selector_->get_pipeline_load()) : 0,
-                          .is_full = is_state_full_,
-                          .is_downstream_full = selector_ && selector_->is_pipeline_full()};
-  constexpr double kMinChange = 0.002;
-  if (std::abs(report.load - report_.load) > kMinChange ||
-      std::abs(report.downstream_load - report_.downstream_load) > 5 * kMinChange ||
-      report.stream_count != report_.stream_count || report.is_full != report_.is_full ||
-      report.is_downstream_full != report_.is_downstream_full) {
-    report_ = report;
-    producer_links_.visit_links([&](Link& link) { link.send(report); });
-  }
-}
-
-void Worker::handle_map() {
-  const std::vector<NodeInfo>& nodes = context_.map.get().nodes;
-  shedder_.set_node_count(std::ranges::count_if(nodes, [&](const NodeInfo& node) {
-    return node.state == NodeState::kUp && node.role == nodes[context_.id.node].role;
-  }));
-  connect_task_.schedule();
-}
-
-void Worker::shed_load() {
-  const bool is_draining = context_.map.get().nodes[context_.id.node].state == NodeState::kDraining;
-  const double shed_fraction = shedder_.end_interval(producer_links_.get_link_count(), kMaintenanceInterval);
-  if (!is_draining && shed_fraction == 0) {
-    return;
-  }
-  const TimePoint now = context_.loop.get_time();
-  const double total_byte_rate = std::max(chunk_byte_rate_.get_rate(now), 1.0);
-  double excess_byte_rate = is_draining ? INFINITY : total_byte_rate * shed_fraction;
-  const std::vector<WorkerRoute*> routes = sort_routes_by_rate();
-  const auto is_new_elephant = [&](const WorkerRoute* route) {
-    return route->was_underestimated(now) && route->get_recent_byte_rate(now) > kHeavyShare * total_byte_rate;
-  };
-  if (std::ranges::any_of(routes, is_new_elephant)) {
-    shedder_.exempt_round();
-  }
-  size_t move_count = 0;
-  for (WorkerRoute* route : routes) {
-    // The average understates a new elephant, which would then overload the next shard instead of this one.
-    const double recent_byte_rate = route->get_recent_byte_rate(now);
-    const double byte_rate =
-        recent_byte_rate > kHeavyShare * total_byte_rate ? recent_byte_rate : route->get_byte_rate(now);
-    const bool is_worth_moving = is_draining || (byte_rate <= excess_byte_rate && byte_rate > excess_byte_rate / 200);
-    if (move_count < (is_draining ? kMaxDrainMoveCount : kMaxMoveCount) && is_worth_moving &&
-        route->request_move(false)) {
-      excess_byte_rate -= byte_rate;
-      shedder_.record_move(byte_rate / total_byte_rate);
-      ++move_count;
-      // The rest is within the measurement's error.
-      if (excess_byte_rate < total_byte_rate * 0.005) {
-        break;
-      }
-    }
-  }
-  move_request_count_ += move_count;
 }
 
 std::vector<WorkerRoute*> Worker::sort_routes_by_rate() const {
   std::vector<std::pair<double, WorkerRoute*>> entries;
   entries.reserve(routes_.size());
   for (const auto& [id, route] : routes_) {
-    entries.emplace_back(route->get_byte_rate(context_.loop.get_time()), route.get());
+    if (route->has_stream()) {
+      entries.emplace_back(route->get_byte_rate(context_.loop.get_time()), route.get());
+    }
   }
   std::ranges::stable_sort(entries, std::greater(), [](const auto& entry) { return entry.first; });
   std::vector<WorkerRoute*> routes(entries.size());
@@ -282,17 +145,21 @@ nlohmann::json Worker::get_status() const {
                         {"name", route->get_stream().name},
                         {"bytes_per_s", route->get_byte_rate(context_.loop.get_time())}});
   }
-  return {{"stream_count", routes_.size()},
-          {"input_bytes", scheduler_.get_input_bytes()},
-          {"state_bytes", state_bytes_},
-          {"isolated_route_count", stages_.get_sandbox_count()},
-          {"pipeline_version_count", stages_.get_version_count()},
-          {"stage_failure_count", stage_failure_count_},
-          {"busy_s", to_seconds(scheduler_.get_busy_time())},
-          {"backpressured_s", to_seconds(backpressured_time_)},
-          {"load", report_.load},
-          {"move_request_count", move_request_count_},
-          {"heaviest_streams", heaviest}};
+  return {
+      {"stream_count", std::ranges::count_if(routes_, [](const auto& entry) { return entry.second->has_stream(); })},
+      {"input_bytes", scheduler_.get_input_bytes()},
+      {"state_bytes", state_bytes_},
+      {"isolated_route_count", stages_.get_sandbox_count()},
+      {"pipeline_version_count", stages_.get_version_count()},
+      {"stage_failure_count", stage_failure_count_},
+      {"busy_s", to_seconds(scheduler_.get_busy_time())},
+      {"backpressured_s", to_seconds(backpressured_time_)},
+      {"load", report_.run_queue.capacity > 0 ? report_.demand / report_.run_queue.capacity : 0},
+      {"standing_delay_s", report_.run_queue.standing_delay_s},
+      {"capacity_bytes_per_s", report_.run_queue.capacity},
+      {"next_hops", selector_ ? selector_->describe_peers() : nlohmann::json::array()},
+      {"move_request_count", move_request_count_},
+      {"heaviest_streams", heaviest}};
 }
 
 nlohmann::json Worker::handle_request(std::string_view name, const nlohmann::json& arguments) {

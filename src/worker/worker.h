@@ -1,13 +1,13 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 
 #include <absl/container/btree_map.h>
 
 #include "routing/node_selector.h"
-#include "worker/load_shedder.h"
+#include "worker/capacity_estimator.h"
+#include "worker/move_planner.h"
 #include "worker/turn_scheduler.h"
 #include "worker/worker_role.h"
 
@@ -32,7 +32,9 @@ class Worker final : public Role {
   }
   void wait_for_next_hop(WorkerRoute& route) { unconnected_routes_.push(route); }
   void schedule(WorkerRoute& route) { scheduler_.schedule(route); }
-  void count_chunk_bytes(double byte_count) { chunk_byte_rate_.add(byte_count, context_.loop.get_time()); }
+  /// A chunk that had `ingress_bytes` at ingress has given this stage `input_bytes`.
+  void record_chunk(uint64_t ingress_bytes, uint64_t input_bytes);
+  void record_filler(uint64_t byte_count) { filler_bytes_ += byte_count; }
   void change_state_bytes(size_t old_size, size_t new_size) { state_bytes_ += new_size - old_size; }
   /// Logs at most one failure per maintenance interval, because one fault may fail every stream.
   void log_stage_failure(const RouteOpen& route, const RouteReset& reset);
@@ -44,15 +46,16 @@ class Worker final : public Role {
   void connect_routes();
   void run_maintenance();
   void report_slow_hop(const RouteReset& reset);
-  double measure_load(double utilization);
+  /// Moves the heaviest stream off the link to `next_hop`.
+  void relieve_link(ShardId next_hop);
+  void control_load();
+  void measure_demand();
+  void measure_capacity(bool are_ports_congested);
   void report_load();
-  void handle_map();
   void shed_load();
   /// Asks the newest streams to leave while the state exceeds its limit.
   void shed_state();
-  void inspect_routes();
-  /// Resets the routes that wait for one next hop, if they fill the input reserve while other hops work (I3).
-  void reset_blocked_routes(const std::map<ShardId, size_t>& blocked_bytes);
+  void measure_backpressure();
   std::vector<WorkerRoute*> sort_routes_by_rate() const;
   nlohmann::json get_status() const;
 
@@ -71,8 +74,17 @@ class Worker final : public Role {
   absl::btree_map<uint64_t, std::unique_ptr<WorkerRoute>> routes_;
 
   LoadReport report_;
-  RateMeter<600> chunk_byte_rate_;
-  LoadShedder shedder_;
+  LoadReport sent_report_;
+  CapacityEstimator capacity_estimator_;
+  MovePlanner move_planner_;
+  /// The notices and filler of the current interval.
+  std::vector<OverloadNotice> notices_;
+  uint64_t filler_bytes_ = 0;
+  uint64_t measured_input_bytes_ = 0;
+  size_t route_visit_budget_ = 0;
+  /// Decayed sums of the arguments of record_chunk.
+  double recent_ingress_bytes_ = 0;
+  double recent_input_bytes_ = 0;
   /// The sum over all routes.
   uint64_t state_bytes_ = 0;
   bool is_state_full_ = false;

@@ -10,11 +10,8 @@ namespace eagerpipe {
 namespace {
 
 constexpr Duration kNextHopTimeout = 1s;
-constexpr Duration kMoveInterval = 2s;
 constexpr Duration kPendingCallInterval = 1s;
 constexpr size_t kMaxErrorBytes = 1000;
-constexpr Duration kMaxNewRouteAge = 4s;
-constexpr double kUnderestimateRatio = 4;
 constexpr size_t kMaxTurnOutputBytes = 256U << 10;
 constexpr size_t kPrefetchBytes = 192;
 
@@ -32,7 +29,7 @@ WorkerRoute::WorkerRoute(Worker& worker, uint64_t id, std::unique_ptr<ChannelRec
       id_(id),
       input_(std::move(input)),
       open_time_(worker.get_context().loop.get_time()),
-      next_move_time_(open_time_ + kMoveInterval / 2) {
+      next_move_time_(open_time_ + kLoadControl.move_cooldown / 2) {
   input_->set_handler(*this);
 }
 
@@ -48,6 +45,11 @@ void WorkerRoute::on_readable() {
 
 void WorkerRoute::read_route_open() {
   const ChannelItem* item = input_->peek();
+  for (; item != nullptr && item->type == kDataType; item = input_->peek()) {
+    // It is the filler of a LinkProbe.
+    worker_.record_filler(item->bytes.size());
+    input_->consume(item->bytes.size());
+  }
   if (item == nullptr) {
     return;
   }
@@ -60,7 +62,7 @@ void WorkerRoute::read_route_open() {
   input_->consume(item->bytes.size());
   open_ = std::move(open);
   open_.hops[worker_.get_stage_index()] = worker_.get_context().id;
-  byte_rate_.set_rate(open_.byte_rate, open_time_);
+  byte_rate_ = {open_.byte_rate, open_.replay_bytes, open_time_};
   connect_next_hop();
 }
 
@@ -111,11 +113,12 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
   try {
     const uint64_t previous_byte_count = runner_->get_chunk_byte_count();
     const size_t input_bytes = runner_->run(*input_, output, max_input_bytes);
-    if (const auto chunk_bytes = static_cast<double>(runner_->get_chunk_byte_count() - previous_byte_count)) {
-      byte_rate_.add(chunk_bytes, worker_.get_context().loop.get_time());
-      recent_byte_rate_.add(chunk_bytes, worker_.get_context().loop.get_time());
-      worker_.count_chunk_bytes(chunk_bytes);
+    set_share(runner_->get_chunk().share);
+    if (const uint64_t chunk_bytes = runner_->get_chunk_byte_count() - previous_byte_count) {
+      byte_rate_.record_chunk(chunk_bytes, worker_.get_context().loop.get_time());
+      worker_.record_chunk(std::exchange(chunk_bytes_, chunk_bytes), std::exchange(chunk_input_bytes_, 0));
     }
+    chunk_input_bytes_ += input_bytes;
     const size_t state_bytes = runner_->get_state_bytes();
     worker_.change_state_bytes(std::exchange(state_bytes_, state_bytes), state_bytes);
     return input_bytes;
@@ -142,24 +145,21 @@ void WorkerRoute::fail_route(const CallError& error) {
 }
 
 void WorkerRoute::finish_turn(TurnOutput& output) {
-  output_->set_traffic_class(runner_->get_chunk().is_recovery ? TrafficClass::kRecovery : TrafficClass::kLive);
+  output_->set_share(get_share());
   output.send_to(*output_);
   if (runner_->is_ready(*input_)) {
     worker_.schedule(*this);
   }
 }
 
-bool WorkerRoute::was_underestimated(TimePoint now) const {
-  return now - open_time_ < kMaxNewRouteAge && get_recent_byte_rate(now) > kUnderestimateRatio * open_.byte_rate;
-}
-
 bool WorkerRoute::request_move(bool is_state_full) {
   const TimePoint now = worker_.get_context().loop.get_time();
-  if (output_ == nullptr || now < next_move_time_) {
+  if (!may_move(now)) {
     return false;
   }
-  next_move_time_ = now + kMoveInterval;
-  input_->reply(MoveRequest{worker_.get_context().id, is_state_full});
+  next_move_time_ = now + kLoadControl.move_cooldown;
+  has_requested_move_ = true;
+  input_->reply(MoveRequest{worker_.get_context().id, is_state_full, static_cast<float>(get_byte_rate(now))});
   return true;
 }
 

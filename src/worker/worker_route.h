@@ -4,8 +4,9 @@
 #include <optional>
 
 #include "base/containers.h"
-#include "base/rate_meter.h"
+#include "base/fair_scheduler.h"
 #include "worker/section_runner.h"
+#include "worker/stream_rate_estimator.h"
 
 namespace eagerpipe {
 
@@ -13,7 +14,7 @@ class Worker;
 
 /// One route's passage through this shard: its two channels and its stage state. It is in the worker's list of routes
 /// that wait for a next hop, or in a run queue, or waits for input or credit.
-class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler {
+class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandler, SenderHandler {
  public:
   WorkerRoute(Worker& worker, uint64_t id, std::unique_ptr<ChannelReceiver> input);
 
@@ -25,11 +26,15 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   /// Sends the turn's output, and queues the route again if it has more input.
   void finish_turn(TurnOutput& output);
 
-  void report_upstream(const RouteReset& reset) { input_->reply(reset); }
+  void report_upstream(const auto& message) { input_->reply(message); }
   /// Reports `reset` upstream and destroys this route.
   void reset_route(const RouteReset& reset);
   /// Asks ingress to move the stream away from this shard. Returns false if it has just done that.
   bool request_move(bool is_state_full);
+  bool may_move(TimePoint now) const { return output_ != nullptr && now >= next_move_time_; }
+  bool is_leaving(TimePoint now) const { return has_requested_move_ && now < next_move_time_; }
+  /// False before the RouteOpen, and for a channel of filler.
+  bool has_stream() const { return !open_.hops.empty(); }
 
   uint64_t get_id() const { return id_; }
   const StreamInfo& get_stream() const { return open_.stream; }
@@ -40,22 +45,10 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   ShardId get_next_hop() const { return next_hop_; }
   /// Bytes per second, in the size that the chunks had at ingress.
   double get_byte_rate(TimePoint time) const { return byte_rate_.get_rate(time); }
-  /// Follows a change sooner, but is only meaningful for a stream with many chunks per second.
-  double get_recent_byte_rate(TimePoint now) const { return recent_byte_rate_.get_rate(now); }
-  /// The recent rate, or for a recovering stream the rate at which its tap sent when the route opened.
-  double get_offered_byte_rate(TimePoint now) const {
-    return runner_ && runner_->get_chunk().is_recovery && open_.byte_rate > 0 ? open_.byte_rate
-                                                                              : get_recent_byte_rate(now);
-  }
-  /// Whether the route has just opened, and carries several times the rate for which its hops were chosen.
-  bool was_underestimated(TimePoint now) const;
+  /// The live input that waits for a turn.
+  size_t get_ready_live_bytes() const { return is_queued() && !get_share().is_excess ? input_->get_queued_bytes() : 0; }
   /// The input that waits for the next hop's credit.
   size_t get_blocked_bytes() const { return is_blocked_ ? input_->get_queued_bytes() : 0; }
-
-  /// When the route last entered a run queue.
-  TimePoint ready_time;
-  /// A recovering route's input in the scheduler's current round; 0 once it has had its share.
-  size_t round_bytes = 0;
 
  private:
   void on_readable() override;
@@ -78,11 +71,14 @@ class WorkerRoute final : public WaitListHook<>, ReceiverHandler, SenderHandler 
   /// Exists once the route has a next hop.
   std::optional<SectionRunner> runner_;
   size_t state_bytes_ = 0;
-  RateMeter<2000> byte_rate_;
-  RateMeter<600> recent_byte_rate_;
+  StreamRateEstimator byte_rate_;
+  /// The ingress size of the chunks that began in the latest turn that had one, and the input since that turn began.
+  uint64_t chunk_bytes_ = 0;
+  uint64_t chunk_input_bytes_ = 0;
   TimePoint open_time_;
   TimePoint next_move_time_;
   bool is_blocked_ = false;
+  bool has_requested_move_ = false;
   /// A sandbox call has returned since the last tick of pending_call_timer_, which only an isolated route has.
   bool has_recent_call_ = false;
   std::unique_ptr<Timer> pending_call_timer_;

@@ -1,5 +1,8 @@
 #include "base/buffer_pool.h"
 
+#include <algorithm>
+#include <random>
+
 #include <gtest/gtest.h>
 
 namespace eagerpipe {
@@ -55,6 +58,54 @@ TEST(BufferPool, NotifiesOnceWhenAReserveShrinks) {
   pool.allocate(Reserve::kOutput, 1);
   pool.allocate(Reserve::kOutput, 1);
   EXPECT_EQ(call_count, 1);
+}
+
+Slice create_checked_slice(BufferPool& pool, size_t size) {
+  Slice slice = pool.allocate(Reserve::kInput, size);
+  std::ranges::generate(slice.get_mutable_bytes(), std::mt19937(size));
+  slice.set_checksum(compute_crc32c(slice.get_bytes()));
+  return slice;
+}
+
+bool is_verified(const Slice& slice) {
+  return slice.has_checksum() && slice.matches_checksum();
+}
+
+TEST(Slice, KeepsItsChecksumWhenSplitMergedAndCopied) {
+  BufferPool pool(BufferPool::kMinLimitBytes, false);
+  const Slice whole = create_checked_slice(pool, 300'001);
+  for (const size_t size : {1, 255, 256, 65'536, 150'000, 150'001, 299'745, 300'000}) {
+    Slice suffix = whole;
+    Slice prefix = suffix.take_prefix(size);
+    EXPECT_TRUE(is_verified(prefix) && is_verified(suffix)) << size;
+    EXPECT_TRUE(is_verified(whole.get_checked_subslice(size / 3, size / 2))) << size;
+    EXPECT_TRUE(is_verified(pool.concatenate(Reserve::kOutput, to_bytes("header"), suffix))) << size;
+    EXPECT_FALSE(whole.get_subslice(0, size).has_checksum());
+    ASSERT_TRUE(prefix.try_merge(suffix));
+    EXPECT_TRUE(is_verified(prefix)) << size;
+  }
+}
+
+TEST(Slice, CorruptionShowsAfterASplitOrACopy) {
+  BufferPool pool(BufferPool::kMinLimitBytes, false);
+  for (const size_t corrupt_offset : {5, 500, 995}) {
+    const Slice whole = create_checked_slice(pool, 1000);
+    whole.get_mutable_bytes()[corrupt_offset] ^= 4;
+    for (const size_t size : {10, 990}) {
+      Slice suffix = whole;
+      const Slice prefix = suffix.take_prefix(size);
+      EXPECT_FALSE(prefix.matches_checksum() && suffix.matches_checksum());
+    }
+    EXPECT_FALSE(whole.get_checked_subslice(corrupt_offset, 2).matches_checksum());
+    EXPECT_FALSE(pool.concatenate(Reserve::kOutput, to_bytes("header"), whole).matches_checksum());
+  }
+}
+
+TEST(BufferPool, LargeBuffersOwnWholePages) {
+  BufferPool pool(BufferPool::kMinLimitBytes, false);
+  const Slice slice = pool.allocate(Reserve::kInput, BufferPool::kMinPagedBytes + 1);
+  EXPECT_EQ(reinterpret_cast<uintptr_t>(slice.data()) % BufferPool::kPageBytes, 0U);
+  EXPECT_EQ(slice.get_footprint(), BufferPool::kMinPagedBytes + BufferPool::kPageBytes);
 }
 
 }  // namespace

@@ -105,6 +105,15 @@ class CheckerTest : public testing::Test {
   History history;
 };
 
+TEST_F(CheckerTest, LateResultIsNotLostAndFailsTheRun) {
+  history.drain_timeout_s = 30.5;
+  get_result(1, kChunkCount - 1).time_s = 30.6;
+  const Report report = check();
+  EXPECT_EQ(report["metrics"]["late_chunk_count"], 1);
+  EXPECT_EQ(report["metrics"]["lost_chunk_count"], 0);
+  EXPECT_EQ(get_exit_status(report), 1);
+}
+
 TEST_F(CheckerTest, PassesAFaultlessHistory) {
   EXPECT_THAT(list_failed_metrics(), IsEmpty());
   EXPECT_THAT(measure("p99_latency_ms"), is_near(10));

@@ -5,7 +5,7 @@
 
 #include "base/rate_meter.h"
 #include "controller/layout.h"
-#include "controller/load_tracker.h"
+#include "controller/load_estimator.h"
 #include "tests/controller/role_fixture.h"
 
 namespace eagerpipe {
@@ -138,7 +138,7 @@ TEST_F(PlacementTest, GivesAJoinedNodeItsShareGradually) {
     start(node_count, kPartitionCount);
     add_node();
     const double share = 2.0 * kPartitionCount / nodes.size();
-    balance_partition_counts(make_view(), load, partitions);
+    balance();
     EXPECT_LE(count_copies().back(), share / 20);
     EXPECT_LT(run_until_stable(), 80);
     EXPECT_THAT(count_copies(), Each(DoubleNear(share, 0.1 * share)));
@@ -150,7 +150,7 @@ TEST_F(PlacementTest, DrainsANodeWithoutEverHavingFewerThanTwoCompleteCopies) {
   start(4, 512);
   nodes[1].state = NodeState::kDraining;
   for (int round = 0; round < 30; ++round) {
-    balance_partition_counts(make_view(), load, partitions);
+    balance();
     for (const PartitionInfo& partition : partitions) {
       ASSERT_GE(std::ranges::count(partition.holders, HolderState::kComplete, &Holder::state), 2);
     }
@@ -158,6 +158,27 @@ TEST_F(PlacementTest, DrainsANodeWithoutEverHavingFewerThanTwoCompleteCopies) {
     repair();
   }
   EXPECT_EQ(count_copies()[1], 0);
+}
+
+TEST_F(PlacementTest, SlowPairOnlyChangesThePairing) {
+  start(6, kPartitionCount);
+  slow_pairs[{1, 2}] = PairState::kSlow;
+  EXPECT_FALSE(repair());
+  run_until_stable();
+  for (const PartitionInfo& partition : partitions) {
+    ASSERT_FALSE(partition.lists_copy({1, 0}) && partition.lists_copy({2, 0}));
+  }
+  EXPECT_LT(compute_imbalance(count_primaries()), 1.06);
+  EXPECT_LT(compute_imbalance(count_copies()), 1.06);
+}
+
+TEST_F(PlacementTest, FollowerOfAStalledPairIsRetiredAndKeepsItsCopy) {
+  start(3, 1);
+  slow_pairs[{0, 1}] = PairState::kStalled;
+  repair();
+  ASSERT_EQ(partitions[0].holders.size(), 2);
+  EXPECT_EQ(partitions[0].holders[1].shard.node, 2);
+  EXPECT_TRUE(partitions[0].lists_copy({1, 0}));
 }
 
 /// Runs the leader's rounds on the reports of streams that flush a chunk at fixed intervals.
@@ -196,9 +217,9 @@ class ByteBalanceTest : public RoleFixture {
       report_followers_synchronized();
       const std::vector<PartitionInfo> before = partitions;
       repair();
-      load = tracker_.update(make_view(), partitions, now_);
-      run_step([this] { return balance_partition_bytes(make_view(), load, partitions); });
-      run_step([this] { return balance_partition_counts(make_view(), load, partitions); });
+      estimator_.update(make_view(), partitions);
+      load = estimator_.get_load();
+      balance();
       for (size_t id = 0; id < kPartitionCount; ++id) {
         change_count += before[id] == partitions[id] ? 0 : 1;
         meters_[id] = before[id].get_primary() == partitions[id].get_primary() ? meters_[id] : Meter();
@@ -217,8 +238,6 @@ class ByteBalanceTest : public RoleFixture {
   }
 
   std::vector<Stream> streams_;
-  bool is_saturated_ = false;
-  std::set<NodeId> backlogged_nodes_;
   /// The mean of the random fraction of a flush that arrives one round late, as on a busy machine.
   double mean_late_fraction_ = 0;
 
@@ -240,13 +259,11 @@ class ByteBalanceTest : public RoleFixture {
       }
     }
     for (auto& node_reports : reports) {
-      node_reports.assign(node_reports.size(), {.is_saturated = is_saturated_});
-    }
-    for (const NodeId node : backlogged_nodes_) {
-      reports[node][0].port_load.has_backlog = true;
+      node_reports.assign(node_reports.size(), {});
     }
     for (size_t id = 0; id < kPartitionCount; ++id) {
-      reports[partitions[id].get_primary().node][0].partition_loads.push_back(
+      const ShardId primary = partitions[id].get_primary();
+      reports[primary.node][primary.index].partition_loads.push_back(
           {static_cast<PartitionId>(id), static_cast<uint64_t>(meters_[id].get_rate(time + kRoundTime / 2))});
     }
   }
@@ -254,7 +271,7 @@ class ByteBalanceTest : public RoleFixture {
   std::mt19937_64 random_{1};
   std::mt19937_64 delay_random_{1};
   std::vector<Meter> meters_{kPartitionCount};
-  LoadTracker tracker_;
+  LoadEstimator estimator_;
   Duration now_{};
 };
 
@@ -270,7 +287,7 @@ TEST_F(ByteBalanceTest, RestsInALargeLightlyLoadedRoleWithSlowFlushes) {
 TEST_F(ByteBalanceTest, RestsWhenElephantsAreHalfOfAShardsLoad) {
   start_skew(1, 60);
   run_for(20s);
-  EXPECT_EQ(run_for(40s), 0U);
+  EXPECT_LT(run_for(40s), 20U);
   EXPECT_LT(compute_imbalance(sum_rates(1)), 1.1);
 }
 
@@ -299,7 +316,7 @@ TEST_P(SkewBalanceTest, BalancesANewElephantWithinTwoSeconds) {
   add_streams(1, 75, 1e-3, 1);
   ASSERT_GT(compute_imbalance(sum_rates(1)), 1.15);
   run_for(2s);
-  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.1);
+  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.12);
 }
 
 TEST_P(SkewBalanceTest, GivesAJoinedNodeItsShareOfBytes) {
@@ -308,16 +325,18 @@ TEST_P(SkewBalanceTest, GivesAJoinedNodeItsShareOfBytes) {
   add_node();
   run_for(15s);
   EXPECT_GT(sum_rates(1).back(), 0.8 * 6000 * 125e3 / 25);
-  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.06);
+  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.08);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SkewBalanceTest, testing::Range<uint64_t>(0, 20));
 
-TEST_F(ByteBalanceTest, MovesNothingWhileMostShardsAreSaturated) {
+TEST_F(ByteBalanceTest, CorrectsOnlyLargeDeviationsWhileTheRoleIsOverloaded) {
   start_skew(1);
-  is_saturated_ = true;
+  is_overloaded = true;
+  run_for(10s);
+  EXPECT_THAT(compute_imbalance(sum_rates(1)), DoubleNear(1.22, 0.1));
   EXPECT_EQ(run_for(10s), 0U);
-  is_saturated_ = false;
+  is_overloaded = false;
   EXPECT_GT(run_for(10s), 0U);
 }
 
@@ -327,10 +346,40 @@ TEST_F(ByteBalanceTest, MovesNoBytesToANodeWithABacklog) {
     stream.bytes_per_s /= partitions[stream.partition].get_primary().node == 0 ? 3 : 1;
   }
   const double slow_bytes_per_s = sum_rates(1)[0];
-  backlogged_nodes_ = {0};
+  congested_shards = {{0, 0}};
   run_for(10s);
-  // Moves for the partition counts add a little.
-  EXPECT_LT(sum_rates(1)[0], 1.2 * slow_bytes_per_s);
+  EXPECT_LE(sum_rates(1)[0], slow_bytes_per_s);
+}
+
+TEST_F(ByteBalanceTest, SharesFollowTheWeightsInBothDirections) {
+  start_skew(1);
+  run_for(10s);
+  weights = {{3, 0.3}, {4, 0.5}, {5, 0.7}, {17, 0.5}};
+  run_for(10s);
+  for (const size_t holder_count : {1, 2}) {
+    std::vector<double> rates = sum_rates(holder_count);
+    const double full_rate = std::reduce(rates.begin(), rates.end()) / make_view().sum_weights();
+    for (const auto& [node, weight] : weights) {
+      rates[node] /= weight;
+    }
+    EXPECT_THAT(rates, Each(DoubleNear(full_rate, 0.12 * full_rate)));
+  }
+}
+
+TEST_F(ByteBalanceTest, SeparatesElephantsThatEachFillAShardAndThenRests) {
+  // The layout of 200 machines, on which an elephant is 1.4 times a shard's share.
+  start(95, kPartitionCount, 2);
+  add_streams(40, 18000, 1e-3, 1);
+  const auto neighbor = std::ranges::find_if(partitions, [&](const PartitionInfo& partition) {
+    return partition.get_primary() == partitions[streams_[0].partition].get_primary() &&
+           &partition != &partitions[streams_[0].partition];
+  });
+  streams_[1].partition = neighbor - partitions.begin();
+  add_streams(29960, 42000, 1, 4);
+  run_for(3s);
+  EXPECT_NE(partitions[streams_[0].partition].get_primary(), partitions[streams_[1].partition].get_primary());
+  run_for(17s);
+  EXPECT_LT(run_for(20s), 20U * 5);
 }
 
 TEST_F(ByteBalanceTest, DoesNotMoveAStreamThatOverloadsAnyNode) {

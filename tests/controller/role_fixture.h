@@ -6,7 +6,7 @@
 
 #include <gtest/gtest.h>
 
-#include "controller/partition_moves.h"
+#include "controller/partition_balancer.h"
 #include "controller/partition_repair.h"
 
 namespace eagerpipe {
@@ -30,16 +30,19 @@ class RoleFixture : public testing::Test {
       add_node(shard_count);
     }
     partitions.resize(partition_count);
-    load.bytes_per_s.resize(partition_count);
     ASSERT_TRUE(assign_partitions(make_view(), partitions));
   }
 
   RoleView make_view() const {
-    RoleView view{"ingress", nodes, std::vector<NodeObservation>(nodes.size())};
+    RoleView view{"ingress",  nodes,        std::vector<NodeObservation>(nodes.size()), &load, congested_shards,
+                  slow_pairs, is_overloaded};
     for (size_t node = 0; node < nodes.size(); ++node) {
       if (nodes[node].is_running()) {
         view.observations[node] = {reports[node], !unconfirmed_nodes.contains(node), impaired_nodes.contains(node)};
         view.observations[node].still_replicates = replicating_nodes.contains(node);
+        if (weights.contains(node)) {
+          view.observations[node].weights.assign(nodes[node].shards.size(), weights.at(node));
+        }
       }
     }
     return view;
@@ -75,6 +78,10 @@ class RoleFixture : public testing::Test {
     return run_step([this] { return repair_partitions(make_view(), partitions); });
   }
 
+  bool balance() {
+    return run_step([this] { return balancer.run_round(make_view(), partitions); });
+  }
+
   void report_followers_synchronized() {
     for (size_t id = 0; id < partitions.size(); ++id) {
       const ShardId primary = partitions[id].get_primary();
@@ -87,18 +94,20 @@ class RoleFixture : public testing::Test {
     }
   }
 
-  /// Runs the leader's rounds, with instant backfill, until one changes nothing. Returns their number.
+  /// Runs the leader's rounds, with instant backfill, until 20 in a row change nothing. Returns the number before
+  /// those.
   size_t run_until_stable() {
-    for (size_t round_count = 0; round_count < 1000; ++round_count) {
+    size_t active_round_count = 0;
+    for (size_t round_count = 1; round_count < 1000; ++round_count) {
       report_followers_synchronized();
       bool is_changed = repair();
-      is_changed |= run_step([this] { return balance_partition_bytes(make_view(), load, partitions); });
-      is_changed |= run_step([this] { return balance_partition_counts(make_view(), load, partitions); });
+      is_changed |= balance();
       for (auto& node_reports : reports) {
         node_reports.assign(node_reports.size(), {});
       }
-      if (!is_changed) {
-        return round_count;
+      active_round_count = is_changed ? round_count : active_round_count;
+      if (round_count == active_round_count + 20) {
+        return active_round_count;
       }
     }
     ADD_FAILURE() << "the moves do not stop";
@@ -129,6 +138,11 @@ class RoleFixture : public testing::Test {
   std::vector<PartitionInfo> partitions;
   std::vector<std::vector<LogReport>> reports;
   RoleLoad load;
+  PartitionBalancer balancer;
+  std::map<NodeId, double> weights;
+  std::set<ShardId> congested_shards;
+  std::map<NodePair, PairState> slow_pairs;
+  bool is_overloaded = false;
   std::set<NodeId> unconfirmed_nodes;
   std::set<NodeId> impaired_nodes;
   std::set<NodeId> replicating_nodes;

@@ -50,12 +50,12 @@ class SlowHopTest : public testing::Test {
 
   SimulatedNode& get_hop() { return *list_nodes(1).at(0); }
 
-  int count_reroutes() {
+  int count_reroutes() { return sum_ingress_counter("reroute_count"); }
+
+  int sum_ingress_counter(const std::string& name) {
     int count = 0;
     for (SimulatedNode& node : cluster_->get_nodes()) {
-      count += node.get_role() == kIngressRole
-                   ? node.get_shard_statuses().front()["role"].at("reroute_count").get<int>()
-                   : 0;
+      count += node.get_role() == kIngressRole ? node.get_shard_statuses().front()["role"].at(name).get<int>() : 0;
     }
     return count;
   }
@@ -87,17 +87,18 @@ TEST_F(SlowHopTest, BulkStreamOnEquallySlowNodesIsReroutedAtMostOnce) {
 }
 
 TEST_F(SlowHopTest, StreamWithLittleLoadLeavesASecondSlowNode) {
-  // 16 Mb/s is under three times what a slow node carries, so only the frames' round trips show a higher capacity.
   start_stream(kFastRateMbitS, 40, 500ms);
-  simulation_.run_for(2s);
-  const std::string first_node_name = get_hop().get_name();
-  set_port_rate(first_node_name, kSlowRateMbitS);
-  simulation_.run_for(8s);
-  EXPECT_EQ(count_reroutes(), 1);
-  set_port_rate(first_node_name, kFastRateMbitS);
-  set_port_rate(get_hop().get_name(), kSlowRateMbitS);
+  for (int fault_index = 0; fault_index < 2; ++fault_index) {
+    simulation_.run_for(2s);
+    const std::string node_name = get_hop().get_name();
+    set_port_rate(node_name, kSlowRateMbitS);
+    simulation_.run_for(6s);
+    EXPECT_NE(get_hop().get_name(), node_name);
+    EXPECT_EQ(count_reroutes() + sum_ingress_counter("move_count"), fault_index + 1);
+    set_port_rate(node_name, kFastRateMbitS);
+  }
   wait_for_results();
-  EXPECT_EQ(count_reroutes(), 2);
+  EXPECT_EQ(count_reroutes() + sum_ingress_counter("move_count"), 2);
 }
 
 TEST_F(SlowHopTest, ChunkThatIsSlowOnEveryHopIsNotRestartedForever) {

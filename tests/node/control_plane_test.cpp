@@ -19,6 +19,20 @@ TEST_F(ControlPlaneTest, ReplacesASilentNodeAfterTheTimeout) {
   EXPECT_TRUE(simulation.run_until([this] { return is_first_ingress_replaced(); }, 600ms));
 }
 
+TEST_F(ControlPlaneTest, TimeoutFollowsTheRecentGapsBetweenHeartbeats) {
+  simulation.run_for(30s);
+  const uint64_t version = get_map().version;
+  for (const Duration pause : {350ms, 700ms, 1100ms}) {
+    get_process("ingress-1").pause();
+    simulation.run_for(pause);
+    get_process("ingress-1").resume();
+    simulation.run_for(1s);
+  }
+  EXPECT_EQ(get_map().version, version);
+  get_process("ingress-0").crash();
+  EXPECT_TRUE(simulation.run_until([this] { return is_first_ingress_replaced(); }, 900ms));
+}
+
 TEST_F(ControlPlaneTest, ChangesNothingAfterAConnectionResetOrItsOwnPause) {
   const uint64_t version = get_map().version;
   simulation.get_fabric().reset_connections("controller");

@@ -10,14 +10,14 @@ using testing::HasSubstr;
 
 class ProbeTest : public ControlPlaneTest {
  protected:
-  std::string run_probe(uint64_t disk_bytes_per_s, uint64_t port_bytes_per_s) {
-    std::vector<std::string> errors;
+  ProbeResult run_probe(double bytes_per_s, uint32_t required_peer_count = 2) {
+    std::vector<ProbeResult> results;
     nodes.at("ingress-0")
-        .shard.start_probe({{2, 3}, disk_bytes_per_s, port_bytes_per_s},
-                           [&](const std::string& error) { errors.push_back(error); });
+        .shard.start_probe({{2, 3}, required_peer_count, bytes_per_s, 20ms},
+                           [&](const ProbeResult& result) { results.push_back(result); });
     simulation.run_for(5s);
-    EXPECT_EQ(errors.size(), 1);
-    return errors.at(0);
+    EXPECT_EQ(results.size(), 1);
+    return results.at(0);
   }
 
   void set_disk_faults(const DiskFaults& faults) { nodes.at("ingress-0").log_disk.set_faults(faults); }
@@ -39,29 +39,34 @@ class ProbeTest : public ControlPlaneTest {
   }
 };
 
-TEST_F(ProbeTest, PassesOnlyBelowThePortRateAndReturnsItsBuffers) {
+TEST_F(ProbeTest, MeasuresThePortRateAndReturnsItsBuffers) {
   const size_t used_bytes = nodes.at("ingress-1").shard.get_pool().get_used_bytes();
-  for (size_t index = 0; index < nodes.at("ingress-0").config.bind_addresses.size(); ++index) {
+  const size_t port_count = nodes.at("ingress-0").config.bind_addresses.size();
+  for (size_t index = 0; index < port_count; ++index) {
     simulation.get_fabric().set_port("ingress-0", index, {.rate_mbit_s = 80});
   }
-  EXPECT_THAT(run_probe(0, 10'500'000), HasSubstr("its ports carry less than"));
-  EXPECT_EQ(run_probe(0, 8'500'000), "");
+  const double capacity = 10e6 * static_cast<double>(port_count);
+  const ProbeResult result = run_probe(2 * capacity);
+  EXPECT_THAT(result.limit, HasSubstr("its ports carry"));
+  EXPECT_NEAR(result.bytes_per_s / capacity, 0.95, 0.1);
   EXPECT_LE(nodes.at("ingress-1").shard.get_pool().get_used_bytes(), used_bytes + BufferPool::kMaxBufferBytes);
 }
 
 TEST_F(ProbeTest, WritesMoreThanTheLogHoldsAndFindsASlowDisk) {
-  EXPECT_EQ(run_probe(5 * LogSettings::kMinShardLimitBytes, 0), "");
+  EXPECT_GT(run_probe(25 * LogSettings::kMinShardLimitBytes).bytes_per_s, 10 * LogSettings::kMinShardLimitBytes);
   EXPECT_LE(disks["ingress-0"].log.get_total_bytes(), LogSettings::kMinShardLimitBytes);
   set_disk_faults({50ms});
-  EXPECT_EQ(run_probe(100'000, 0), "");
-  EXPECT_THAT(run_probe(100'000'000, 0), HasSubstr("its disk writes less than 100.0 MB/s"));
+  const ProbeResult result = run_probe(1e6);
+  EXPECT_THAT(result.limit, HasSubstr("its disk writes"));
+  EXPECT_NEAR(result.bytes_per_s, 0.3e6, 0.11e6);
   set_disk_faults({300ms});
-  EXPECT_THAT(run_probe(0, 0), HasSubstr("its disk completes no write in 0.2 s"));
+  EXPECT_LT(run_probe(0).bytes_per_s, 100);
 }
 
 TEST_F(ProbeTest, NamesAnUnreachablePeer) {
   simulation.get_fabric().set_partitioned("ingress-0", "ingress-2", true);
-  EXPECT_THAT(run_probe(0, 0), HasSubstr("it cannot reach ingress-2"));
+  EXPECT_THAT(run_probe(0).limit, HasSubstr("it cannot reach ingress-2"));
+  EXPECT_GT(run_probe(1e6, 1).bytes_per_s, 1e6);
 }
 
 TEST_F(ProbeTest, NodeGetsNoPartitionsFromAnyLeaderUntilItsDiskWorks) {
@@ -115,7 +120,7 @@ TEST_F(ProbeTest, NewLeaderDoesNotCountAnExpiredFailure) {
   for (int round = 0; round < 2; ++round) {
     pause_first_ingress();
     EXPECT_TRUE(wait_for_partitions(12s));
-    simulation.run_for(kMaxExclusionDuration + 1s);
+    simulation.run_for(kLoadControl.max_holder_exclusion + 1s);
     restart_controller();
     simulation.run_for(1s);
   }
@@ -130,6 +135,22 @@ TEST_F(ProbeTest, NewLeaderProbesNodeWithoutPartitionsIfTheAttachmentHasAnotherF
   EXPECT_FALSE(wait_for_partitions(30s));
   set_disk_faults({});
   EXPECT_TRUE(wait_for_partitions(6s));
+}
+
+TEST_F(ProbeTest, PairThatIsCutOffSharesNoPartitionUntilItPassesAProbe) {
+  const auto is_paired = [this] {
+    return std::ranges::any_of(get_map().ingress_partitions, [](const PartitionInfo& partition) {
+      return partition.lists_copy({1, 0}) && partition.lists_copy({2, 0});
+    });
+  };
+  simulation.get_fabric().set_partitioned("ingress-0", "ingress-1", true);
+  ASSERT_TRUE(simulation.run_until(std::not_fn(is_paired), 7s));
+  EXPECT_FALSE(is_first_ingress_replaced());
+  EXPECT_TRUE(execute_request("status").body["impaired_nodes"].empty());
+  restart_controller();
+  EXPECT_FALSE(simulation.run_until(is_paired, 200s));
+  simulation.get_fabric().heal();
+  EXPECT_TRUE(simulation.run_until(is_paired, 8s));
 }
 
 TEST_F(ProbeTest, OnlyARepeatedRestartIsHeldDown) {

@@ -13,9 +13,12 @@ LogClient::LogClient(EventLoop& loop, BufferPool& pool, ReplicatedLog& log, LogM
 }
 
 bool LogClient::write_entry(PartitionId partition, const EntryPlan& plan) {
-  const SpaceClass space = plan.releases == EntryPlan::Releases::kNothing ? SpaceClass::kData : SpaceClass::kRelease;
+  if (plan.payload_bytes < std::min<size_t>(plan.pause_offset, 64U << 10) && model_.next_seed % 2 == 0 &&
+      log_.is_writable(partition)) {
+    return finish_entry({partition, plan, model_.next_seed++});
+  }
   const size_t initial_bytes = loop_.generate_random() % 2 == 0 ? plan.payload_bytes : plan.payload_bytes / 3;
-  auto writer = log_.begin_entry(partition, initial_bytes, space);
+  auto writer = log_.begin_entry(partition, initial_bytes, plan.get_space_class());
   if (!writer || !writer->reserve_space(plan.payload_bytes - initial_bytes)) {
     ++model_.busy_count;
     return false;
@@ -111,6 +114,11 @@ bool LogClient::continue_writer(Writer& writer) {
     writer.writer->append(pool_.copy(Reserve::kForward, generate_payload(writer.seed, writer.offset, size)));
     writer.offset += size;
   }
+  return finish_entry(writer);
+}
+
+bool LogClient::finish_entry(const Writer& writer) {
+  const EntryPlan& plan = writer.plan;
   const EntryIndex index = log_.get_next_index(writer.partition);
   const Bytes metadata = encode(writer.seed);
   EntryHeader header{.key = plan.key, .metadata = metadata};
@@ -119,7 +127,17 @@ bool LogClient::continue_writer(Writer& writer) {
     end_index = plan.releases == EntryPlan::Releases::kEarlierEntries ? index : index + 1;
     header.releases.push_back({plan.key, end_index});
   }
-  EXPECT_EQ(writer.writer->finish(header), index);
+  const EntryIndex assigned_index =
+      writer.writer
+          ? writer.writer->finish(header)
+          : log_.append_entry(writer.partition,
+                              pool_.copy(Reserve::kForward, generate_payload(writer.seed, 0, plan.payload_bytes)),
+                              header, plan.get_space_class());
+  if (assigned_index == 0) {
+    ++model_.busy_count;
+    return false;
+  }
+  EXPECT_EQ(assigned_index, index);
   model_.finished_attempts[writer.seed] = {writer.partition, index, plan.key, plan.payload_bytes, end_index};
   return true;
 }

@@ -45,6 +45,10 @@ struct EntryPlan {
   Releases releases = Releases::kNothing;
   /// The writer stops here until resume_writers.
   size_t pause_offset = SIZE_MAX;
+
+  SpaceClass get_space_class() const {
+    return releases == Releases::kNothing ? SpaceClass::kData : SpaceClass::kRelease;
+  }
 };
 
 /// A role that writes planned entries, checks every commit and every acquired partition against the model, and reads
@@ -69,6 +73,7 @@ class LogClient final : private LogHandler {
     EntryPlan plan;
     uint64_t seed = 0;
     size_t offset = 0;
+    /// Null for an entry that is appended whole.
     std::unique_ptr<EntryWriter> writer;
   };
 
@@ -87,6 +92,8 @@ class LogClient final : private LogHandler {
 
   /// Returns whether the entry is finished.
   bool continue_writer(Writer& writer);
+  /// Returns false if the log is too full.
+  bool finish_entry(const Writer& writer);
   void continue_read(std::list<Read>::iterator read);
   const LogModel::Attempt& record_commit(PartitionId partition, const EntryView& entry);
   bool is_released_by_tail(PartitionId partition, EntryIndex index) const;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>
 
+#include "base/load_control.h"
 #include "tests/replication/log_cluster.h"
 
 namespace eagerpipe {
@@ -40,8 +41,14 @@ class ReplicationTest : public testing::Test {
     simulation_.run_for(10ms);
   }
 
-  static auto is_fault(NodeId node, FollowerFault::Cause cause) {
-    return AllOf(Field(&FollowerFault::shard, ShardId{node, 0}), Field(&FollowerFault::cause, cause));
+  std::vector<NodeId> list_stalled_followers(NodeId primary) {
+    std::vector<NodeId> nodes;
+    for (const FollowerDelay& follower : cluster_.get_report(primary).follower_delays) {
+      if (follower.delay >= kLoadControl.holder_stall_delay) {
+        nodes.push_back(follower.shard.node);
+      }
+    }
+    return nodes;
   }
 
   LogCluster cluster_{1, 3, 3};
@@ -89,89 +96,38 @@ TEST_F(ReplicationTest, PausedBackupBlocksOnlyItsPartitions) {
   EXPECT_EQ(model_.partitions[0].committed_index, 0U);
   EXPECT_EQ(model_.partitions[1].committed_index, 1U);
   simulation_.run_for(3s);
-  EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kUnreachable)));
+  EXPECT_THAT(list_stalled_followers(0), ElementsAre(1));
   cluster_.get_process(1).process.resume();
   EXPECT_TRUE(cluster_.wait_until_committed());
-  EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
+  simulation_.run_for(100ms);
+  EXPECT_THAT(list_stalled_followers(0), IsEmpty());
 }
 
-/// Node 0 has just started, and its follower does not answer.
-class StartupTest : public ReplicationTest {
- protected:
-  void SetUp() override {
-    cluster_.stop_node(0, false);
-    cluster_.start_node(0);
-    cluster_.get_process(1).process.pause();
-    cluster_.assign(0, {cluster_.make_holder(0), cluster_.make_holder(1)});
-    cluster_.publish_map();
+TEST_F(ReplicationTest, ReportsTheDelayOfASlowDiskAtBothEndsUntilTheLogIsIdle) {
+  cluster_.get_process(1).disk.set_faults({.write_delay = 80ms});
+  for (int count = 0; count < 10; ++count) {
+    write_and_commit(0, 0, {.payload_bytes = 100});
   }
-
-  void run_with_late_ticks(Duration duration) {
-    for (Duration elapsed = 0s; elapsed < duration; elapsed += 1s) {
-      simulation_.run_for(600ms);
-      cluster_.get_process(0).process.pause();
-      simulation_.run_for(300ms);
-      cluster_.get_process(0).process.resume();
-      simulation_.run_for(100ms);
-    }
-  }
-
-  /// Pauses the follower. The link timeout and the report then take 2.5 s.
-  void expect_no_grace_period() {
-    cluster_.get_process(1).process.pause();
-    ASSERT_TRUE(cluster_.get_client(0).write_entry(0, {.payload_bytes = 100}));
-    simulation_.run_for(3s);
-    EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kUnreachable)));
-  }
-
-  void expect_first_report_after(Duration delay) {
-    simulation_.run_for(delay - 500ms);
-    EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
-    simulation_.run_for(1s);
-    EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kUnreachable)));
-  }
-};
-
-TEST_F(StartupTest, FollowerHasAGracePeriodForItsFirstAnswer) {
-  expect_first_report_after(5s);
-}
-
-TEST_F(StartupTest, FirstAnswerEndsTheGracePeriod) {
-  cluster_.get_process(1).process.resume();
-  simulation_.run_for(1s);
-  expect_no_grace_period();
-}
-
-TEST_F(StartupTest, LackOfCpuDoesNotRenewAnExpiredGracePeriod) {
-  cluster_.get_process(1).process.resume();
+  EXPECT_THAT(cluster_.get_report(0).follower_delays,
+              ElementsAre(Field(&FollowerDelay::delay, AllOf(testing::Ge(80ms), testing::Le(200ms)))));
+  EXPECT_LT(cluster_.get_report(0).write_delay, 20ms);
+  EXPECT_GE(cluster_.get_report(1).write_delay, 80ms);
   simulation_.run_for(5s);
-  run_with_late_ticks(1s);
-  expect_no_grace_period();
+  EXPECT_THAT(cluster_.get_report(0).follower_delays, IsEmpty());
+  EXPECT_EQ(cluster_.get_report(1).write_delay, 0s);
+  EXPECT_GE(cluster_.get_report(1).last_write_duration, 80ms);
 }
 
-TEST_F(StartupTest, LackOfCpuDoesNotDelayTheReportOfALastingFault) {
-  run_with_late_ticks(4s);
-  expect_first_report_after(1s);
-}
-
-TEST_F(StartupTest, LackOfCpuDoesNotDelayTheReportOfALastingSlowDisk) {
-  cluster_.get_process(1).process.resume();
-  run_with_late_ticks(6s);
-  cluster_.get_process(1).disk.set_faults({.write_delay = 20s});
-  ASSERT_TRUE(cluster_.get_client(0).write_entry(0, {.payload_bytes = 100}));
-  // The 5 s are counted in ticks, of which 8 run per second.
-  run_with_late_ticks(6s);
-  EXPECT_THAT(cluster_.get_report(0).follower_faults, IsEmpty());
-  run_with_late_ticks(1s);
-  EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kSlow)));
-}
-
-TEST_F(StartupTest, LackOfCpuRenewsTheGracePeriodOnlyInTheFirst30Seconds) {
-  cluster_.get_process(1).process.resume();
-  run_with_late_ticks(30s);
+TEST_F(ReplicationTest, ReportsAFollowerThatHasNeverAnswered) {
+  cluster_.stop_node(0, false);
+  cluster_.start_node(0);
   cluster_.get_process(1).process.pause();
-  run_with_late_ticks(2s);
-  expect_first_report_after(3s);
+  cluster_.assign(0, {cluster_.make_holder(0), cluster_.make_holder(1)});
+  cluster_.publish_map();
+  simulation_.run_for(1s);
+  EXPECT_THAT(list_stalled_followers(0), IsEmpty());
+  simulation_.run_for(1s);
+  EXPECT_THAT(list_stalled_followers(0), ElementsAre(1));
 }
 
 TEST_F(ReplicationTest, ReplacedPrimaryCommitsNothing) {
@@ -275,8 +231,9 @@ TEST_F(ReplicationTest, ReportsABackupWithAFullOrStalledDisk) {
   cluster_.get_process(1).disk.set_faults({.is_full = true});
   cluster_.get_client(0).write_entry(0, {.payload_bytes = 100});
   simulation_.run_for(500ms);
-  EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kOutOfDisk)));
   EXPECT_THAT(cluster_.get_report(1).disk_error, Not(IsEmpty()));
+  simulation_.run_for(1200ms);
+  EXPECT_THAT(list_stalled_followers(0), ElementsAre(1));
   EXPECT_FALSE(cluster_.get_client(0).write_entry(0, {.payload_bytes = 100}));
 
   cluster_.get_process(1).disk.set_faults({});
@@ -284,7 +241,7 @@ TEST_F(ReplicationTest, ReportsABackupWithAFullOrStalledDisk) {
   cluster_.get_process(1).disk.set_faults({.write_delay = 10s});
   cluster_.get_client(0).write_entry(0, {.payload_bytes = 100});
   simulation_.run_for(2500ms);
-  EXPECT_THAT(cluster_.get_report(0).follower_faults, ElementsAre(is_fault(1, FollowerFault::Cause::kSlow)));
+  EXPECT_THAT(list_stalled_followers(0), ElementsAre(1));
 }
 
 TEST_F(ReplicationTest, FullBackupRefusesDataButTakesReleases) {
@@ -306,8 +263,7 @@ TEST_F(ReplicationTest, PrimariesThatCountOnTheSameSpaceDoNotDeadlock) {
   simulation_.run_for(3s);
   ASSERT_EQ(model_.committed_count, 1U);
   const NodeId first_node = model_.partitions[0].committed_index == 1 ? 0 : 2;
-  EXPECT_THAT(cluster_.get_report(2 - first_node).follower_faults,
-              ElementsAre(is_fault(1, FollowerFault::Cause::kOutOfDisk)));
+  EXPECT_THAT(list_stalled_followers(2 - first_node), ElementsAre(1));
   write_and_commit(first_node, first_node, {.releases = kEarlierEntries});
   EXPECT_EQ(model_.committed_bytes, 8'000'000U);
 }
@@ -317,7 +273,7 @@ TEST_F(ReplicationTest, ReportsRates) {
   simulation_.run_for(PartitionLoad::kTimeConstant);
   const std::vector<PartitionLoad> loads = cluster_.get_report(0).partition_loads;
   ASSERT_EQ(loads.size(), 1U);
-  EXPECT_NEAR(loads[0].bytes_per_s, 1e6 / std::numbers::e, 2e4);
+  EXPECT_NEAR(loads[0].bytes_per_s, 1e6 / to_seconds(PartitionLoad::kTimeConstant) / std::numbers::e, 2e4);
   EXPECT_TRUE(cluster_.get_report(1).partition_loads.empty());
 }
 

@@ -66,6 +66,26 @@ TEST_P(FileDiskTest, WritesMoreBuffersThanOneSystemCallTakes) {
   EXPECT_EQ(read(3, 10'000, 2), std::string(2, '\0'));
 }
 
+TEST_P(FileDiskTest, ReadsSeeEachDirectWrite) {
+  disk_ = open_file_disk(loop_, root_ / "log" / "0", WriteMethod::kDirect);
+  alignas(4096) std::array<uint8_t, 4096> block{};
+  ASSERT_EQ(disk_->get_block_bytes(), block.size());
+  // The first two writes create and open the file, and the last exceeds IOV_MAX.
+  for (char letter = 'a'; const size_t block_count : {2, 2, 2, 3, 1500}) {
+    block.fill(++letter);
+    ASSERT_FALSE(write(0, block.size(), std::vector<ByteView>(block_count, block)));
+    EXPECT_EQ(read(0, block_count * block.size() - 1, 2), std::string(2, letter));
+  }
+  const std::vector<ByteView> buffers = {block};
+  disk_->write(0, 0, buffers, [](std::error_code) { FAIL(); });
+  disk_->cancel_operations();
+  block.fill('z');
+  ASSERT_FALSE(write(0, 0, buffers));
+  disk_ = open_file_disk(loop_, root_ / "log" / "0");
+  EXPECT_THAT(disk_->list_files(), ElementsAre(0));
+  EXPECT_EQ(to_text(disk_->load_file(0, 2)), "zz");
+}
+
 TEST_P(FileDiskTest, FindsOnlyItsFilesAgain) {
   disk_->create_file(7, 100'000);
   disk_->create_file(2, 1);

@@ -2,7 +2,6 @@
 
 #include "bench/check/report.h"
 #include "sim/scenario/simulated_scenario.h"
-#include "worker/load_shedder.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -70,54 +69,6 @@ TEST(BalancingTest, MovesForSuccessiveElephantsDoNotRaiseTheTolerance) {
   }
   const bench::Report report = bench::create_report(simulate_scenario(scenario.dump()));
   EXPECT_TRUE(report["passed"]) << bench::format_report(report);
-}
-
-/// Sends a notice from `notice_count` of 5 producers per interval. Returns the first decision to shed, and its time.
-std::pair<double, Duration> run_shedder(LoadShedder& shedder, float load, size_t notice_count = 5) {
-  for (Duration time = 100ms; time < 60s; time += 100ms) {
-    for (size_t index = 0; index < notice_count; ++index) {
-      shedder.add_notice({.load = load, .mean_load = 0.5, .tolerance = ImbalanceDetector::kTolerance});
-    }
-    if (const double fraction = shedder.end_interval(5, 100ms); fraction > 0) {
-      return {fraction, time};
-    }
-  }
-  return {0, 60s};
-}
-
-TEST(LoadShedderTest, ShedsALargeExcessSoonerThanASmallOneAndAMarginalOneNever) {
-  LoadShedder shedder;
-  EXPECT_EQ(run_shedder(shedder, 1), std::pair(0.33, Duration(500ms)));
-  const auto [fraction, time] = run_shedder(shedder, 0.53);
-  EXPECT_NEAR(fraction, 0.045, 0.005);
-  EXPECT_GT(time, 2s);
-  EXPECT_LT(time, 3s);
-  EXPECT_EQ(run_shedder(shedder, 0.52).first, 0);
-}
-
-TEST(LoadShedderTest, BacksOffFromAnExcessThatMovesDoNotRemoveUntilANodeJoins) {
-  LoadShedder shedder;
-  size_t round_count = 0;
-  for (Duration time{}; time < 60s; ++round_count) {
-    time += run_shedder(shedder, 0.55).second;
-    shedder.record_move(0);
-  }
-  EXPECT_LT(round_count, 12U);
-  EXPECT_GT(run_shedder(shedder, 1).first, 0);
-  shedder.set_node_count(7);
-  EXPECT_LT(run_shedder(shedder, 0.55).second, 2s);
-}
-
-TEST(LoadShedderTest, IgnoresAMinorityOfProducers) {
-  LoadShedder shedder;
-  EXPECT_EQ(run_shedder(shedder, 1, 1).first, 0);
-}
-
-TEST(LoadShedderTest, WaitsForTheLoadToShowItsMoves) {
-  LoadShedder shedder;
-  const auto [fraction, time] = run_shedder(shedder, 0.6);
-  shedder.record_move(fraction);
-  EXPECT_GE(run_shedder(shedder, 0.6).second, time + 300ms);
 }
 
 }  // namespace

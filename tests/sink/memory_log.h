@@ -50,6 +50,17 @@ class MemoryLog final : public ReplicatedLog {
     return fits(0, space) ? std::make_unique<Writer>(*this, space) : nullptr;
   }
 
+  EntryIndex append_entry(PartitionId partition, const Slice& payload, const EntryHeader& header,
+                          SpaceClass space) override {
+    const std::unique_ptr<EntryWriter> writer = begin_entry(partition, payload.size(), space);
+    if (writer == nullptr) {
+      return 0;
+    }
+    if (!payload.empty()) {
+      writer->append(payload);
+    }
+    return writer->finish(header);
+  }
   std::unique_ptr<PendingRead> read(PartitionId /*partition*/, EntryIndex index, uint64_t offset, size_t max_size,
                                     ReadHandler handler) override {
     return std::make_unique<Read>(loop_, [=, this] {

@@ -35,12 +35,17 @@ class ScriptedRoute final : SenderHandler, ReceiverHandler {
 
   /// Queues a result, and marks its chunk accepted unless `is_accepted` is false.
   void send_result(const ChunkInfo& chunk, std::string_view text, bool is_accepted = true) {
-    items_.push_back({ChunkBegin::kType, encode(ChunkBegin{chunk})});
-    for (size_t offset = 0; offset < text.size(); offset += kFragmentBytes) {
-      const ByteView fragment = to_bytes(text.substr(offset, kFragmentBytes));
-      items_.push_back({kDataType, {fragment.begin(), fragment.end()}});
+    if (WholeChunk::kHeaderBytes + text.size() <= kMaxChannelMessageBytes) {
+      items_.push_back({WholeChunk::kType, encode(WholeChunk{{chunk}})});
+      append_bytes(items_.back().body, to_bytes(text));
+    } else {
+      items_.push_back({ChunkBegin::kType, encode(ChunkBegin{chunk})});
+      for (size_t offset = 0; offset < text.size(); offset += kFragmentBytes) {
+        const ByteView fragment = to_bytes(text.substr(offset, kFragmentBytes));
+        items_.push_back({kDataType, {fragment.begin(), fragment.end()}});
+      }
+      items_.push_back({SectionEnd::kType});
     }
-    items_.push_back({SectionEnd::kType});
     if (is_accepted) {
       accept_chunks(chunk.sequence + 1);
     }

@@ -32,7 +32,7 @@ class LogStoreTest : public testing::Test {
   void restart(uint64_t limit_bytes = kLimitBytes, bool is_preallocated = false) {
     stop();
     disk_.emplace(loop_, image_);
-    store_.emplace(loop_, pool_, *disk_, limit_bytes, is_preallocated);
+    store_.emplace(loop_, pool_, *disk_, limit_bytes, is_preallocated ? limit_bytes : 0);
     store_->ensure_partition_count(2);
   }
 
@@ -347,16 +347,6 @@ TEST_F(LogStoreTest, FullDiskIsReportedAndLosesNothing) {
   EXPECT_TRUE(has_payload(1, 1, 5000));
 }
 
-TEST_F(LogStoreTest, ReportsAPersistentlySlowDisk) {
-  disk_->set_faults({.write_delay = 300ms});
-  for (int write_count = 1; write_count <= 7; ++write_count) {
-    EXPECT_EQ(store_->get_segments().describe_disk_error(), "");
-    write_entry(10);
-    ASSERT_TRUE(wait_until_durable());
-  }
-  EXPECT_THAT(store_->get_segments().describe_disk_error(), HasSubstr("200 ms"));
-}
-
 TEST_F(LogStoreTest, FollowsAChangedLimit) {
   restart(4 * kLimitBytes, true);
   EXPECT_EQ(image_.get_total_bytes(), 4 * kLimitBytes);
@@ -380,7 +370,7 @@ TEST_F(LogStoreTest, RefusesAnotherFormatVersion) {
   ++file[sizeof(RecordPrefix) + offsetof(BatchRecord, version)];
   const uint32_t crc = compute_record_crc(ByteView(file).first(sizeof(RecordPrefix) + sizeof(BatchRecord)), salt, 0);
   std::memcpy(file.data(), &crc, sizeof crc);
-  EXPECT_THAT([&] { restart(); }, testing::ThrowsMessage<Error>(HasSubstr("format version 2")));
+  EXPECT_THAT([&] { restart(); }, testing::ThrowsMessage<Error>(HasSubstr("format version 3")));
 }
 
 }  // namespace

@@ -38,6 +38,7 @@ def run_scenario(scenario: Path, directory: Path, *arguments: object) -> dict[st
     assert path.stat().st_size > 0, output
     report: dict[str, Any] = json.loads(path.read_text())
     assert all(criterion["passed"] for criterion in report["criteria"]), output
+    assert not report["failure_reasons"], output
     assert all("scheduling delay" in reason for reason in report["invalid_reasons"]), output
     assert result.returncode == (2 if report["invalid_reasons"] else 0)
     return report
@@ -140,20 +141,23 @@ def test_lose_machine_is_valid_only_if_the_host_stops_answering(is_lost: bool, t
     assert any("still answers" in reason for reason in report["invalid_reasons"]) != is_lost
 
 
-def test_nodes_and_taps_on_remote_hosts(tmp_path: Path) -> None:
+def test_nodes_taps_and_consumers_on_remote_hosts(tmp_path: Path) -> None:
     fault = json.loads((FAULT_DIRECTORY / "kill_node_empty.json").read_text())["faults"]
     scenario = write_scenario(tmp_path, environment="virtual_machines", duration_s=4, faults=fault)
     secret, wrong_secret = tmp_path / "secret", tmp_path / "wrong"
     for path in (secret, wrong_secret):
         path.write_text(secrets.token_hex(32) + "\n")
-    addresses = choose_host_addresses(3)
+    addresses = choose_host_addresses(5)
     hosts = [start_bench("host", scenario, "--secret-file", secret, "--listen", address) for address in addresses]
-    arguments = ["--node-host", ",".join(addresses[:2]), "--tap-host", addresses[2], "--secret-file"]
-    with hosts[0], hosts[1], hosts[2]:
+    arguments = ["--node-host", ",".join(addresses[:2]), "--tap-host", addresses[2]]
+    arguments += ["--consumer-host", ",".join(addresses[3:]), "--secret-file"]
+    with hosts[0], hosts[1], hosts[2], hosts[3], hosts[4]:
         for wrong_arguments, cause in (([wrong_secret], "credential"), ([secret, "--set", "a.b=1"], "--set")):
             result = run_bench("run", scenario, *arguments, *wrong_arguments)
             assert (result.returncode, cause in result.stderr) == (2, True), result.stderr
-        assert run_scenario(scenario, tmp_path, *arguments, secret)["remote_host_count"] == 3
+        report = run_scenario(scenario, tmp_path, *arguments, secret)
+    assert report["remote_host_count"] == 5
+    assert [machine["tcp_mbit_s"] > 0 for machine in report["machines"]] == [True, True]
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
@@ -180,3 +184,7 @@ def test_exit_status_tells_a_missed_criterion_from_a_wrong_file(tmp_path: Path) 
     result = run_bench("run", write_scenario(tmp_path, duration_s=1.5, pass_criteria=criteria))
     assert "FAILED" in result.stdout
     assert result.returncode == (2 if "scheduling delay is" in result.stdout else 1)
+
+
+def test_tls_on_every_link_with_reconnecting_taps(tmp_path: Path) -> None:
+    assert run_scenario(FAULT_DIRECTORY / "disconnect_taps.json", tmp_path, "--tls")["tls"]

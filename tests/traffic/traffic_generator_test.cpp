@@ -42,6 +42,21 @@ std::map<std::string, uint64_t> analyze(TrafficGenerator& generator, uint32_t ch
   return counts;
 }
 
+TEST(TrafficGenerator, ReassemblyForwardsTwoFifthsOfShortFlows) {
+  PipelineSpec spec = make_default_pipeline();
+  spec.stages.resize(1);
+  LocalPipeline pipeline(spec);
+  for (const double bits_per_s : {3e5, 1e8}) {
+    TrafficGenerator generator(1, bits_per_s, TrafficShape::kShortFlows);
+    auto stream = pipeline.open_stream({"default", "generated"});
+    const Bytes chunk = generate_chunk(generator, 16'000'000);
+    double forwarded_bytes = 0;
+    pipeline.process_chunk(stream, {.byte_count = static_cast<uint32_t>(chunk.size()), .is_last = true}, chunk,
+                           [&](ByteView part) { forwarded_bytes += part.size(); });
+    EXPECT_NEAR(forwarded_bytes / chunk.size(), 0.4, 0.03) << bits_per_s;
+  }
+}
+
 TEST(TrafficGenerator, CopyReproducesChunkForAnyDivision) {
   std::mt19937 random(1);
   TrafficGenerator generator(7, 1e8);

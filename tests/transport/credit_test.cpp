@@ -166,7 +166,7 @@ TEST_F(CreditTest, RecoveryYieldsToLiveTrafficButKeepsAShare) {
   TestNode& receiver = add_node();
   TestLink& link = add_node({.port = {.rate_mbit_s = 250}}).connect(receiver);
   for (uint64_t key = 1; key <= 10; ++key) {
-    link.open(key).channel->set_traffic_class(TrafficClass::kRecovery);
+    link.open(key).channel->set_share({.is_excess = true});
     link.senders.back().send(kEndless);
   }
   const auto count_recovery_bytes = [&] { return receiver.received_bytes - receiver.get_received_bytes(0); };
@@ -188,7 +188,7 @@ TEST_P(RecoveryShareTest, RecoveryOnOneLinkYieldsToLiveTrafficOnAnother) {
   TestNode& recovery_receiver = add_node();
   for (uint64_t key = 0; key < 4; ++key) {
     TestSender& recovery = sender.connect(recovery_receiver).open(key);
-    recovery.channel->set_traffic_class(TrafficClass::kRecovery);
+    recovery.channel->set_share({.is_excess = true});
     recovery.send(kEndless);
   }
   sender.connect(live_receiver).open(0, kEndless);

@@ -28,15 +28,25 @@ class QueuedInput final : public ChannelReceiver {
   std::deque<ChannelItem> items;
 };
 
-/// Records a message as its type in angle brackets.
+/// Records a message as its type in angle brackets, and a whole section as its parts.
 class RecordingSender final : public ChannelSender {
  public:
   size_t get_writable_bytes() override { return kTurnBytes; }
   void send_data(const Slice& data) override { text.append(data.data(), data.data() + data.size()); }
-  void send_message(MessageType type, ByteView /*body*/) override { text += "<" + std::to_string(type) + ">"; }
-  void set_traffic_class(TrafficClass /*traffic_class*/) override {}
+  void send_message(MessageType type, ByteView body) override {
+    types.push_back(type);
+    if (type == WholeChunk::kType) {
+      text += "<3>" + std::string(to_text(body.subspan(WholeChunk::kHeaderBytes))) + "<5>";
+    } else if (type == WholeBarrier::kType) {
+      text += "<4>" + std::string(to_text(body)) + "<5>";
+    } else {
+      text += "<" + std::to_string(type) + ">";
+    }
+  }
+  void set_share(TrafficShare /*share*/) override {}
 
   std::string text;
+  std::vector<MessageType> types;
 };
 
 /// What the stage's calls do. By default it forwards its input, and its snapshot is the one that it was restored from.
@@ -94,6 +104,13 @@ class SectionRunnerTest : public testing::TestWithParam<bool> {
     input.items.push_back({type, bytes.empty() ? Slice() : node.pool.copy(Reserve::kInput, bytes)});
   }
 
+  template <class Whole>
+  void add_whole_section(const Whole& header, std::string_view data) {
+    Bytes body = encode(header);
+    append_bytes(body, to_bytes(data));
+    add_item(Whole::kType, body);
+  }
+
   static std::string prefix_size(const std::string& snapshot) {
     const Bytes size = encode(uint64_t{snapshot.size()});
     return std::string(size.begin(), size.end()) + snapshot;
@@ -104,6 +121,7 @@ class SectionRunnerTest : public testing::TestWithParam<bool> {
     output.begin_turn(kTurnBytes);
     runner->run(input, output, kTurnBytes);
     output.send_to(sender);
+    last_turn_types = sender.types;
     max_turn_bytes = std::max(max_turn_bytes, sender.text.size());
     return sender.text;
   }
@@ -126,6 +144,7 @@ class SectionRunnerTest : public testing::TestWithParam<bool> {
   Script script;
   CallSlot slot;
   size_t max_turn_bytes = 0;
+  std::vector<MessageType> last_turn_types;
   StageHost host{
       node.process, 0, 1, [this](const StageSpec&) { return std::make_unique<ScriptedStage>(script); }, {&slot}};
   PipelineSpec pipeline{.version = 1, .stages = {{.role = "scripted"}}};
@@ -180,6 +199,28 @@ TEST_P(SectionRunnerTest, FailsCallThatThrowsAnyType) {
   EXPECT_THAT([this] { run_all_turns(); }, ThrowsMessage<CallError>(HasSubstr("process failed")));
 }
 
+TEST_P(SectionRunnerTest, ResumesWholeSectionsAfterTheOutputWasFull) {
+  script.process = [](ByteView input, StageOutput& output) {
+    output.write(Bytes(kTurnBytes + 1, input.front()));
+    return size_t{1};
+  };
+  add_section(RestoreBegin{});
+  add_whole_section(WholeChunk{}, "ab");
+  add_whole_section(WholeChunk{}, "");
+  add_whole_section(WholeBarrier{}, "earlier");
+  EXPECT_TRUE(run_all_turns() == "<2><5><3>" + std::string(kTurnBytes + 1, 'a') + std::string(kTurnBytes + 1, 'b') +
+                                     "<5><3><5><4>earlier" + prefix_size("") + "<5>");
+}
+
+TEST_P(SectionRunnerTest, FirstStageRefusesPayloadThatChangedAfterItsReceipt) {
+  add_section(RestoreBegin{});
+  add_whole_section(WholeChunk{}, "data");
+  Slice& body = input.items.back().bytes;
+  body.set_checksum(body.get_checksum());
+  body.get_mutable_bytes().back() ^= 1;
+  EXPECT_THAT([this] { run_all_turns(); }, ThrowsMessage<FormatError>(HasSubstr("checksum")));
+}
+
 TEST_P(SectionRunnerTest, RefusesTruncatedSnapshot) {
   add_section(RestoreBegin{}, prefix_size("state").substr(0, 10));
   EXPECT_THROW(run_all_turns(), FormatError);
@@ -211,17 +252,24 @@ TEST_P(LocalSectionRunnerTest, PublishesCallAndEndsTurnThatTheWatchdogHasSampled
   EXPECT_FALSE(slot.take_sample());
 }
 
-TEST_P(LocalSectionRunnerTest, EndsTurnOnlyWhereLiveChunksChangeToRecovery) {
-  script.begin_chunk = [](const ChunkInfo& chunk, StageOutput& output) {
-    output.write(to_bytes(std::to_string(chunk.sequence)));
-  };
+TEST_P(LocalSectionRunnerTest, TakesItsShareFromTheRestoreAndThenFromEachChunk) {
+  add_section(RestoreBegin{{.weight = 5, .is_excess = true}});
+  run_turn();
+  EXPECT_TRUE(runner->get_chunk().share.is_excess);
+  add_section(ChunkBegin{.share = {.weight = 7}});
+  run_turn();
+  EXPECT_FALSE(runner->get_chunk().share.is_excess);
+  EXPECT_EQ(runner->get_chunk().share.weight, 7);
+}
+
+TEST_P(LocalSectionRunnerTest, SendsChunkAsOneMessageIfItFits) {
+  const std::string data(kMaxChannelMessageBytes - encode(ChunkBegin{}).size(), 'd');
   add_section(RestoreBegin{});
-  for (uint64_t sequence = 0; sequence < 4; ++sequence) {
-    add_section(ChunkBegin{.chunk = {.sequence = sequence}, .is_recovery = sequence == 2});
-  }
-  EXPECT_EQ(run_turn(), "<2><5><3>0<5><3>1<5>");
-  EXPECT_EQ(run_turn(), "<3>2<5><3>3<5>");
-  EXPECT_FALSE(runner->get_chunk().is_recovery);
+  run_turn();
+  add_section(ChunkBegin{}, data);
+  add_section(ChunkBegin{}, data + "e");
+  EXPECT_EQ(run_turn(), "<3>" + data + "<5><3>" + data + "e<5>");
+  EXPECT_THAT(last_turn_types, testing::ElementsAre(WholeChunk::kType, ChunkBegin::kType, SectionEnd::kType));
 }
 
 INSTANTIATE_TEST_SUITE_P(InNode, LocalSectionRunnerTest, testing::Values(false));

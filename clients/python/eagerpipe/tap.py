@@ -15,6 +15,7 @@ from .transport import DATA_TYPE, Link, Service
 _OPEN_STREAM, _CHUNK_HEADER, _STREAM_OPENED, _CHUNKS_ACCEPTED, _BUSY, _STREAM_REFUSED = range(1, 7)
 _LATEST_GENERATION = 0xFFFFFFFF
 _HEAD_BYTES = 4096
+_CRC32_PAIR = 1
 _REPLY_TIMEOUT_S = 4.0
 
 
@@ -110,7 +111,7 @@ class Tap:
     def _open(self, link: Link) -> bool:
         """Returns False after a busy reply."""
         self._session += 1
-        numbers = pack("IQI?", self.generation, self._tap_id, self._session, self._is_opened)
+        numbers = pack("IQI??B", self.generation, self._tap_id, self._session, self._is_opened, False, _CRC32_PAIR)
         link.send_item(_OPEN_STREAM, pack_string(self._cluster.tenant) + pack_string(self._name) + numbers)
         if opened := _wait_for_reply(link):
             self.generation = opened.read_number("I")

@@ -1,0 +1,68 @@
+#include "bench/check/tail_report.h"
+
+#include <fmt/format.h>
+
+#include "routing/cluster_map.h"
+#include "tracing/tail_analysis.h"
+
+namespace eagerpipe::bench {
+namespace {
+
+struct TracedChunk {
+  const StreamRecord* stream;
+  const ChunkRecord* chunk;
+  CriticalPath path;
+};
+
+TraceSet collect_traces(const RunAnalysis& run) {
+  std::vector<std::string> roles{std::string(kIngressRole)};
+  std::ranges::transform(run.scenario.cluster.pipeline.stages, std::back_inserter(roles), &StageSpec::role);
+  roles.emplace_back(kSinkRole);
+  TraceSet traces(std::move(roles));
+  for (const NodeRecord& node : run.history.nodes) {
+    traces.add_events(node.name, node.role, node.trace_events);
+  }
+  return traces;
+}
+
+std::vector<TracedChunk> list_traced_chunks(const RunAnalysis& run, const TraceSet& traces) {
+  std::vector<TracedChunk> chunks;
+  for (const ResultRecord& result : run.history.results) {
+    auto path = traces.find_critical_path(result.trace_key);
+    if (const ChunkRecord* chunk = path ? run.find_chunk(result.stream_index, result.sequence) : nullptr) {
+      path->extend(from_seconds(chunk->due_s).count(), from_seconds(result.time_s).count());
+      chunks.push_back({&run.history.streams[result.stream_index], chunk, *std::move(path)});
+    }
+  }
+  return chunks;
+}
+
+}  // namespace
+
+Report describe_tails(const RunAnalysis& run) {
+  const TraceSet traces = collect_traces(run);
+  const std::vector<TracedChunk> chunks = list_traced_chunks(run, traces);
+  const auto describe_selection = [&](const Selection& selection) {
+    std::vector<CriticalPath> paths;
+    for (const TracedChunk& traced : chunks) {
+      if (selection.contains_stream(*traced.stream) && selection.contains_chunk(*traced.chunk)) {
+        paths.push_back(traced.path);
+      }
+    }
+    return Report(traces.describe_tail(std::move(paths)));
+  };
+  Report tails = Report::object();
+  for (const StreamClass& stream_class : run.scenario.classes) {
+    tails[stream_class.name] = describe_selection(Selection(run, stream_class.name, {}).exclude_warmup());
+  }
+  for (const Criterion& criterion : run.scenario.criteria) {
+    if (criterion.metric.ends_with("_latency_ms") && criterion.interval_s) {
+      tails[fmt::format("{} from {} to {} s", criterion.group.empty() ? "all" : criterion.group,
+                        criterion.interval_s->begin, criterion.interval_s->end)] =
+          describe_selection(Selection(run, criterion.group, criterion.interval_s));
+    }
+  }
+  return tails;
+}
+
+}  // namespace eagerpipe::bench

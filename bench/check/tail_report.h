@@ -1,0 +1,12 @@
+#pragma once
+
+#include "bench/check/report.h"
+#include "bench/check/run_analysis.h"
+
+namespace eagerpipe::bench {
+
+/// Where the slowest 1% of chunks waited: for each class after the warm-up, and for each latency criterion that has an
+/// interval. The keys name those selections, and the values are those of TraceSet::describe_tail.
+Report describe_tails(const RunAnalysis& run);
+
+}  // namespace eagerpipe::bench

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace eagerpipe {
+
+/// Every tuning value of the control logic, which docs/load-balancing.md describes. None of them affects a result or
+/// the safety of stored data (I13).
+struct LoadControl {
+  // Signal, stage placement and failure detection.
+
+  /// The period of every measurement, load report and decision.
+  Duration interval = 100ms;
+  /// A queue whose minimum sojourn time in an interval exceeds this has a standing delay that is worth removing.
+  Duration target_delay = 20ms;
+  /// The time constant of served rates and capacities.
+  Duration averaging_time = 600ms;
+  /// A capacity that no traffic has confirmed for this long is unknown again, and an ejection this old is forgotten.
+  Duration estimate_lifetime = 30s;
+  /// Weights are computed for at least this utilization, so that noise in the capacities cannot concentrate a light
+  /// load. A peer with less than the remaining fraction of the typical capacity gets nothing until it is needed.
+  double planning_utilization = 0.65;
+  /// The duration of a first ejection, and of the good signal that readmits a peer.
+  Duration ejection_time = 1s;
+  /// The relative error of a measured capacity. Smaller differences are ignored, and a known limit is used up to the
+  /// rest.
+  double capacity_margin = 0.2;
+  /// Below this utilization, fixed costs distort a measured capacity, and no move repays its cost.
+  double min_utilization = 0.06;
+  /// A shard sheds streams if its demand exceeds its share by this fraction for `move_delay`, or sooner if it has a
+  /// standing delay. A shorter excess ends before a move could help.
+  double share_tolerance = 0.05;
+  Duration move_delay = 600ms;
+  /// A stream that was asked to move is not asked again for this long.
+  Duration move_cooldown = 2s;
+  /// The most streams that a shard sheds at once. Each move costs a checkpoint and a restore at every stage.
+  size_t max_stream_moves = 200;
+  /// A stream with this fraction of its shard's demand is heavy: it needs a shard whose other streams can make room.
+  double heavy_stream_fraction = 0.2;
+  /// A producer ejects a shard whose standing delay exceeds `min_hop_timeout` plus `outlier_ratio` times the usual
+  /// delay, which is that of the other shards plus that of its own timers.
+  Duration min_hop_timeout = 400ms;
+  double outlier_ratio = 3;
+  /// Ingress resets a route that makes no progress for this long, or twice that after a failure, which stays within P3.
+  /// Hops report failures, so this only covers a lost report.
+  Duration route_stall_timeout = 4s;
+  /// In a large stage, producers use subsets that give each shard at least this many producers.
+  size_t min_producers_per_shard = 4;
+
+  // Placement of partitions, which docs/control-plane.md describes.
+
+  /// A delay, a gap between heartbeats or a change of a partition's rate is an outlier from this multiple of the usual
+  /// one.
+  double outlier_factor = 3;
+  /// A holder or the leader is down after `outlier_factor` times its longest recent gap between heartbeats.
+  Duration heartbeat_interval = 200ms;
+  /// A shorter standing delay of replication, which includes a synced write, is never a reason to act.
+  Duration holder_target_delay = 20ms;
+  /// A disk, follower or node that has made no progress for this long has failed.
+  Duration holder_stall_delay = 1500ms;
+  /// A slow shard gets this fraction of its measured capacity.
+  double holder_utilization = 0.8;
+  /// A node with a lower weight gets nothing, and a smaller gain of weight is not worth its moves.
+  double min_holder_weight = 0.25;
+  /// The time from a fault to the first probe. It doubles with each recurrence, up to the maximum.
+  Duration min_holder_exclusion = 10s;
+  Duration max_holder_exclusion = 160s;
+  /// The time constant of a partition's expected load. It spans a few flush intervals of the taps.
+  Duration partition_smoothing_time = 8s;
+  /// Below this payload rate per shard, partitions count as equal.
+  double negligible_bytes_per_s = 1e6;
+  /// The range of the fraction of its share by which a shard's load may deviate without moves.
+  double imbalance_tolerance = 0.03;
+  double max_imbalance_tolerance = 0.3;
+  /// Moves start once a shard's accumulated excess equals its share for this long, which is about a move's pause.
+  Duration partition_move_cost = 40ms;
+  /// The period of planned moves, and the fraction of a shard's share that may be in backfills at once. The urgent
+  /// budget is for swaps, drains and congested shards. A partition that exceeds it alone is heavy.
+  Duration move_interval = 250ms;
+  double move_budget = 0.03;
+  double urgent_move_budget = 0.12;
+
+  // Admission, scheduling and checkpoints.
+
+  /// Excess traffic gets this share of a stage that also has a live backlog.
+  uint64_t min_excess_percent = 5;
+  /// A chunk that has waited longer in the ingress log is backlog, of which only the established rate is live traffic.
+  Duration max_log_delay = 50ms;
+  /// A stream whose oldest pending chunk is younger has caught up. A longer backlog at a saturated stage is an
+  /// overload.
+  Duration max_backlog_time = 300ms;
+  /// The time constant with which an established rate falls. It spans a failure and the pauses of a bursty stream.
+  Duration established_rate_lifetime = 30s;
+  /// A stream's weight suffices to replay its input and compute its next result in this time.
+  Duration max_replay_time = 2s;
+  /// The weight of a stalled tap's log writes until it has caught up, relative to its established rate.
+  double catch_up_weight_factor = 0.25;
+  /// Admission counts a stream's traffic as established up to this multiple of its established rate.
+  double established_rate_tolerance = 1.25;
+  /// A backlog is a stage's shortage only above this utilization. Below it, placement is the remedy.
+  double saturated_utilization = 0.9;
+  /// In a shortage a shard admits this share of its served rate, and the rest drains the queue. Each interval without
+  /// a shortage multiplies the limit by the second factor.
+  double admission_decrease_factor = 0.85;
+  double admission_increase_factor = 1.02;
+  /// The log absorbs a shortage of this length before established traffic is refused, and a refused stream has one
+  /// chunk admitted per this time (P3).
+  Duration max_refusal_time = 4s;
+  /// A busy reply asks for a random delay up to retry_delay. Beyond max_refusal_rate replies per second and shard, that
+  /// grows up to max_retry_delay, so that retries do not take the CPU time of admitted traffic.
+  Duration retry_delay = 250ms;
+  Duration max_retry_delay = 1s;
+  double max_refusal_rate = 500;
+};
+
+inline constexpr LoadControl kLoadControl;
+
+}  // namespace eagerpipe

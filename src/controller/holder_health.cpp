@@ -1,0 +1,332 @@
+#include "controller/holder_health.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+namespace eagerpipe {
+namespace {
+
+/// A weight is a divisor. A shard with this one gets almost nothing.
+constexpr double kMinWeight = 0.01;
+
+/// How many more of the role's running nodes are healthy than impaired.
+int compute_healthy_majority(const RoleView& view) {
+  int majority = 0;
+  for (size_t node = 0; node < view.nodes.size(); ++node) {
+    if (view.nodes[node].role == view.role && view.nodes[node].is_running()) {
+      majority += view.observations[node].is_impaired ? -1 : 1;
+    }
+  }
+  return majority;
+}
+
+bool are_all_others_eligible(const RoleView& view, NodeId node) {
+  for (size_t id = 0; id < view.nodes.size(); ++id) {
+    if (id != node && view.nodes[id].role == view.role && view.nodes[id].state != NodeState::kRemoved &&
+        !view.is_eligible(id)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+/// The longest delay that `node` causes any primary.
+Duration find_max_follower_delay(const RoleView& view, NodeId node) {
+  Duration delay{};
+  view.visit_reports([&](ShardId /*primary*/, const LogReport& report) {
+    for (const FollowerDelay& follower : report.follower_delays) {
+      delay = follower.shard.node == node ? std::max(delay, follower.delay) : delay;
+    }
+  });
+  return delay;
+}
+
+/// What `shard` has recently served in its busier direction, where 1 is the share of a shard with weight 1.
+double compute_served_share(const RoleView& view, const std::vector<PartitionInfo>& partitions, ShardId shard) {
+  double primary_load = 0;
+  double copy_load = 0;
+  for (size_t id = 0; id < partitions.size(); ++id) {
+    primary_load += partitions[id].get_primary() == shard ? view.load->get_recent(id) : 0;
+    copy_load += std::ranges::count(partitions[id].holders, shard, &Holder::shard) > 0 ? view.load->get_recent(id) : 0;
+  }
+  return std::max(primary_load, copy_load / 2) * view.sum_weights() / static_cast<double>(partitions.size());
+}
+
+/// What a shard with weight 1 writes, receives and sends.
+double compute_full_bytes_per_s(const RoleView& view, size_t partition_count) {
+  const double role_bytes_per_s = view.load->partition_bytes_per_s * static_cast<double>(partition_count);
+  return std::max(2 * role_bytes_per_s / view.sum_weights(),
+                  ProbeRequest::kMinBytesPerS / kLoadControl.min_holder_weight);
+}
+
+double compute_mean(const std::vector<double>& values) {
+  return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
+}
+
+}  // namespace
+
+bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& partitions, Duration now,
+                          const ProbeStarter& start_probe) {
+  const Duration elapsed = std::clamp<Duration>(now - std::exchange(now_, now), 0s, kLoadControl.move_interval);
+  has_new_impairment_ = has_unreplaced_failure_ = false;
+  publish(view);
+  for (size_t node = 0; node < view.nodes.size(); ++node) {
+    if (view.nodes[node].role == view.role) {
+      follow_membership(view, node);
+    }
+  }
+  is_first_update_ = false;
+  publish(view);
+
+  const RoleDelays delays = attribute_delays(view);
+  view.is_overloaded = delays.usual_delay > kLoadControl.target_delay;
+  for (const auto& [shard, delay] : delays.shards) {
+    review_shard(view, partitions, delays, shard, elapsed);
+  }
+  if (const auto end = pair_health_.update(view, partitions, delays, now, elapsed, start_probe)) {
+    // It carries the link's load, and `achieved_fraction` of as much again.
+    const double factor = end->achieved_fraction == 0 ? 0 : (1 + end->achieved_fraction) / 2;
+    lower_weight(view, end->shard, view.get_weight(end->shard) * factor, "a probe shows that it delays replication");
+  }
+  for (const auto& [node, record] : records_) {
+    review_probes(view, partitions, node, delays.max_delay, start_probe);
+  }
+  publish(view);
+  normalize_weights(view);
+  const auto previous_pairs = std::exchange(slow_pairs_, view.slow_pairs);
+  return has_new_impairment_ || !std::ranges::includes(previous_pairs, slow_pairs_);
+}
+
+HolderHealth::Record& HolderHealth::find_or_add_record(const RoleView& view, NodeId node) {
+  return records_.try_emplace(node, Record{.incarnation = view.nodes[node].incarnation}).first->second;
+}
+
+void HolderHealth::follow_membership(RoleView& view, NodeId node) {
+  const NodeInfo& info = view.nodes[node];
+  NodeObservation& observation = view.observations[node];
+  if (!records_.contains(node) && info.state != NodeState::kDown) {
+    // A leader whose state is lost may have impaired this node.
+    if (is_first_update_ && view.is_eligible(node) && observation.has_no_copies && compute_healthy_majority(view) > 2) {
+      find_or_add_record(view, node).state = State::kImpaired;
+      observation.is_impaired = true;
+    }
+    return;
+  }
+  Record& record = find_or_add_record(view, node);
+  const bool has_restarted = std::exchange(record.incarnation, info.incarnation) != info.incarnation;
+  if (info.state == NodeState::kDown && record.state != State::kDown) {
+    // Being down again is a recurrence even during an exclusion, unless this same fault has begun that.
+    record.exclusion.end_time =
+        record.down_count > 0 && record.state != State::kImpaired ? now_ : record.exclusion.end_time;
+    record.state = State::kDown;
+    record.down_count = std::min(record.down_count + 1, 2);
+    record.exclusion.record_fault(now_);
+  } else if (info.is_running() && (record.state == State::kDown || has_restarted)) {
+    // One restart is routine. A process that was silent has the same machine and network as before.
+    const bool may_flap = record.state == State::kDown && (!has_restarted || record.down_count > 1);
+    record.state = may_flap && observation.has_no_copies ? State::kSpare : State::kServing;
+    record.exclusion.restart(now_);
+    record.weights.clear();
+    record.probes.clear();
+  }
+  if (info.state == NodeState::kRemoved ||
+      (record.state == State::kServing && record.weights.empty() && record.exclusion.is_expired(now_))) {
+    records_.erase(node);
+    observation.weights.clear();
+  }
+}
+
+void HolderHealth::publish(RoleView& view) const {
+  for (const auto& [node, record] : records_) {
+    NodeObservation& observation = view.observations[node];
+    observation.is_impaired =
+        view.nodes[node].is_running() && (record.state == State::kSpare || record.state == State::kImpaired);
+    observation.still_replicates = observation.is_impaired && record.still_replicates;
+    observation.weights = record.weights;
+  }
+}
+
+/// Weights are relative. In a role near its limit each shard is an outlier in turn, and none may be impaired for that.
+void HolderHealth::normalize_weights(RoleView& view) {
+  double max_weight = 0;
+  for (size_t node = 0; node < view.nodes.size(); ++node) {
+    if (const std::vector<double>& weights = view.observations[node].weights; view.is_eligible(node)) {
+      max_weight = std::max(max_weight, weights.empty() ? 1 : std::ranges::max(weights));
+    }
+  }
+  for (auto& [node, record] : records_) {
+    if (max_weight < 1 && view.is_eligible(node)) {
+      std::ranges::for_each(record.weights, [max_weight](double& weight) { weight /= max_weight; });
+      record.weights.resize(std::ranges::min(record.weights) < 1 ? record.weights.size() : 0);
+      view.observations[node].weights = record.weights;
+    }
+  }
+}
+
+void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
+                                ShardId shard, Duration elapsed) {
+  const NodeObservation& observation = view.observations[shard.node];
+  const auto [delay, write_delay] = delays.shards.at(shard);
+  const bool is_slow = delay > delays.max_delay;
+  Duration& slow_time = slow_times_[shard];
+  slow_time = std::clamp<Duration>(slow_time + (is_slow ? elapsed : -elapsed), 0s, kLoadControl.ejection_time);
+  if (is_slow) {
+    view.congested_shards.insert(shard);
+  }
+  if (observation.is_impaired || !observation.is_confirmed) {
+    return;
+  }
+  const LogReport& report = observation.reports[shard.index];
+  const auto describe_delay = [delay = delay] { return fmt::format("it delays replication by {} ms", delay / 1ms); };
+  if (!report.disk_error.empty()) {
+    lower_weight(view, shard, 0, "its disk fails: " + report.disk_error);
+  } else if (delay >= delays.stall_delay && observation.heartbeat_delay < delay) {
+    lower_weight(view, shard, 0, describe_delay());
+  } else if (!report.role_error.empty()) {
+    const bool is_impaired = try_impair(view, shard.node, report.role_error);
+    has_unreplaced_failure_ |= !is_impaired;
+    if (is_impaired) {
+      records_.at(shard.node).still_replicates = true;
+    }
+  } else if (slow_time == kLoadControl.ejection_time) {
+    const double served_share = compute_served_share(view, partitions, shard);
+    // A shard that serves more than a full share is not slow, and the balancer takes its excess.
+    if (served_share <= 1 + kLoadControl.imbalance_tolerance) {
+      // Less load shortens a queue, but not a write, so a long write leaves less capacity within `max_delay`.
+      const double factor =
+          std::min({kLoadControl.holder_utilization, 1 - to_seconds(delay) / to_seconds(delays.stall_delay),
+                    to_seconds(delays.max_delay) / to_seconds(std::max(write_delay, delays.max_delay))});
+      const double weight = factor * std::min(served_share, view.get_weight(shard));
+      lower_weight(view, shard, std::max(weight, kMinWeight), describe_delay());
+      slow_time = 0s;
+    }
+  }
+}
+
+/// A `weight` of 0 says that the shard makes no progress, so no planned move could take its partitions.
+void HolderHealth::lower_weight(RoleView& view, ShardId shard, double weight, const std::string& reason) {
+  const NodeInfo& node = view.nodes[shard.node];
+  if (!node.is_running() || view.observations[shard.node].is_impaired || shard.index >= node.shards.size()) {
+    return;
+  }
+  Record& record = find_or_add_record(view, shard.node);
+  record.weights.resize(node.shards.size(), 1);
+  if (std::max(weight, kMinWeight) < record.weights[shard.index]) {
+    record.weights[shard.index] = std::max(weight, kMinWeight);
+    record.exclusion.record_fault(now_);
+    record.probes.clear();
+    spdlog::info("shard {} of node {} has weight {:.2f}: {}", shard.index, node.name, weight, reason);
+  }
+  if (weight == 0 || compute_mean(record.weights) < kLoadControl.min_holder_weight) {
+    has_unreplaced_failure_ |= !try_impair(view, shard.node, reason) && weight == 0;
+  }
+}
+
+bool HolderHealth::try_impair(RoleView& view, NodeId node, const std::string& reason) {
+  // The other nodes' reports may be effects of the same fault, so they count again once they have the new map.
+  if (has_new_impairment_ || compute_healthy_majority(view) <= 2) {
+    return false;
+  }
+  Record& record = find_or_add_record(view, node);
+  record.state = State::kImpaired;
+  record.reason = reason;
+  record.still_replicates = false;
+  record.probes.clear();
+  record.exclusion.record_fault(now_);
+  view.observations[node].is_impaired = has_new_impairment_ = true;
+  spdlog::warn("node {} holds no partitions for at least {} s: {}", view.nodes[node].name,
+               to_seconds(record.exclusion.duration), reason);
+  return true;
+}
+
+void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
+                                 Duration max_delay, const ProbeStarter& start_probe) {
+  Record& record = records_.at(node);
+  Exclusion& exclusion = record.exclusion;
+  const bool is_impaired = view.observations[node].is_impaired;
+  if (!view.nodes[node].is_running() || (!is_impaired && record.weights.empty())) {
+    record.required_bytes_per_s = 0;
+    return;
+  }
+  record.required_bytes_per_s =
+      std::max(compute_full_bytes_per_s(view, partitions.size()),
+               now_ < exclusion.end_time + kLoadControl.estimate_lifetime ? record.required_bytes_per_s : 0);
+  record.still_replicates = record.still_replicates && find_max_follower_delay(view, node) < kLoadControl.ejection_time;
+  // The other node's failure may be why this one fails its probes. The exclusion bounds how often the two alternate.
+  const bool must_yield = has_unreplaced_failure_ && !has_new_impairment_ && now_ >= exclusion.end_time;
+  const bool is_spare_needed =
+      record.state == State::kSpare && (has_unreplaced_failure_ || !are_all_others_eligible(view, node));
+  exclusion.end_time = is_spare_needed ? std::min(exclusion.end_time, now_) : exclusion.end_time;
+  if (is_impaired && (compute_healthy_majority(view) <= 0 || must_yield)) {
+    readmit(view, node, "its role has too few other nodes");
+  } else if (!record.probes.empty() && std::ranges::all_of(record.probes, &std::optional<ProbeResult>::has_value)) {
+    apply_probes(view, partitions, node);
+  } else if (exclusion.is_probe_due(now_)) {
+    exclusion.record_probe(now_);
+    // The filler in flight adds to the delay of the streams that a node still serves, so it gets less then.
+    const double share = kLoadControl.min_holder_weight * (is_impaired ? 2 : 1);
+    const ProbeRequest request{.bytes_per_s = share * record.required_bytes_per_s, .max_delay = max_delay};
+    record.probes.resize(view.nodes[node].shards.size());
+    for (size_t index = 0; index < record.probes.size(); ++index) {
+      record.probes[index] = start_probe({node, static_cast<uint16_t>(index)}, request);
+    }
+  }
+}
+
+void HolderHealth::apply_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node) {
+  Record& record = records_.at(node);
+  const NodeObservation& observation = view.observations[node];
+  record.state = observation.is_impaired ? State::kImpaired : record.state;
+  std::vector<double> weights;
+  for (const PendingProbe& probe : std::exchange(record.probes, {})) {
+    const ProbeResult& result = probe->value();
+    const ShardId shard{node, static_cast<uint16_t>(weights.size())};
+    record.reason = "a probe shows that " + result.limit;
+    if (result.bytes_per_s == 0 ||
+        !std::ranges::all_of(observation.reports, &std::string::empty, &LogReport::disk_error)) {
+      return;
+    }
+    const double spare_share = result.bytes_per_s / record.required_bytes_per_s;
+    const double served_share = compute_served_share(view, partitions, shard) *
+                                compute_full_bytes_per_s(view, partitions.size()) / record.required_bytes_per_s;
+    const double weight = observation.is_impaired ? kMinWeight : view.get_weight(shard);
+    const double proven_weight = kLoadControl.holder_utilization * (std::min(weight, served_share) + spare_share);
+    // A smaller gain does not repay its moves, and may be an error of the measurement.
+    const bool is_gain = proven_weight >= std::min(1.0, weight + kLoadControl.min_holder_weight);
+    weights.push_back(is_gain && !view.congested_shards.contains(shard) ? std::min(proven_weight, 1.0) : weight);
+  }
+  // A node that is barely worth having would soon be impaired again, so only an overloaded role takes it back.
+  if (observation.is_impaired &&
+      compute_mean(weights) < kLoadControl.min_holder_weight * (view.is_overloaded ? 1 : 2)) {
+    return;
+  }
+  if (weights != record.weights) {
+    spdlog::info("node {} has a mean weight of {:.2f}: {}", view.nodes[node].name, compute_mean(weights),
+                 record.reason);
+  }
+  record.weights = std::ranges::min(weights) < 1 ? std::move(weights) : std::vector<double>();
+  if (observation.is_impaired) {
+    readmit(view, node, "it has passed a probe");
+  }
+}
+
+void HolderHealth::readmit(RoleView& view, NodeId node, std::string_view reason) {
+  records_.at(node).state = State::kServing;
+  view.observations[node].is_impaired = false;
+  spdlog::info("node {} gets partitions again: {}", view.nodes[node].name, reason);
+}
+
+std::string HolderHealth::describe_impairment(NodeId node) const {
+  const auto entry = records_.find(node);
+  return entry != records_.end() && entry->second.state == State::kImpaired ? entry->second.reason : "";
+}
+
+std::span<const double> HolderHealth::get_weights(NodeId node) const {
+  const auto entry = records_.find(node);
+  return entry != records_.end() ? entry->second.weights : std::span<const double>();
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include <cereal/types/map.hpp>
+#include <cereal/types/utility.hpp>
+
+#include "controller/exclusion.h"
+#include "controller/role_delays.h"
+
+namespace eagerpipe {
+
+/// Examines the slow links of one role that no shard's delay explains. It probes both ends against other nodes: if one
+/// end is slow there too, that shard is the cause; if neither is, the path is, and only the pairing changes.
+class PairHealth {
+ public:
+  /// The end of a link that has failed a probe which the other end has passed.
+  struct SlowEnd {
+    ShardId shard;
+    /// Of the rate that was required.
+    double achieved_fraction = 0;
+  };
+
+  /// Sets `view.slow_pairs`. `elapsed` is the time since the previous call.
+  std::optional<SlowEnd> update(RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
+                                Duration now, Duration elapsed, const ProbeStarter& start_probe);
+
+  /// The state that the next leader continues with. It changes only at events, not with time alone.
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(pairs_);
+  }
+
+ private:
+  struct Pair {
+    /// The pair is probed in the direction of the link that was slow.
+    ShardId primary;
+    NodeId follower = kNoNode;
+    double required_bytes_per_s = 0;
+    PairState state = PairState::kHealthy;
+    Exclusion exclusion;
+    PendingProbe probe;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(primary, follower, required_bytes_per_s, state, exclusion);
+    }
+  };
+
+  struct Examination {
+    RoleDelays::Link link;
+    double required_bytes_per_s = 0;
+    Duration deadline{};
+    /// Of the primary and of the follower.
+    std::array<PendingProbe, 2> probes;
+  };
+
+  using LinkId = std::pair<ShardId, ShardId>;
+
+  /// Returns the slowest link whose delay has lasted.
+  const RoleDelays::Link* update_slow_times(const RoleView& view, const RoleDelays& delays, Duration elapsed);
+  void start_examination(const RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
+                         const RoleDelays::Link& link, Duration now, const ProbeStarter& start_probe);
+  std::optional<SlowEnd> finish_examination(Duration now);
+  void review_pairs(RoleView& view, const RoleDelays& delays, Duration now, const ProbeStarter& start_probe);
+
+  std::map<NodePair, Pair> pairs_;
+  /// The time above `max_delay` less the time below it. It is negative for a while after an examination.
+  std::map<LinkId, Duration> slow_times_;
+  /// It grows while examinations end no delay, as with a stream that saturates any pair.
+  Duration retry_delay_{};
+  /// A slow link lowers the present rate, which either end could then reach.
+  double peak_partition_bytes_per_s_ = 0;
+  /// One at a time bounds the filler.
+  std::optional<Examination> examination_;
+};
+
+}  // namespace eagerpipe

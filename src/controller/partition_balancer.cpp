@@ -1,0 +1,78 @@
+#include "controller/partition_balancer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/load_control.h"
+
+namespace eagerpipe {
+
+void PartitionBalancer::distrust_loads() {
+  remaining_catch_up_time_ = kLoadControl.partition_smoothing_time / 2;
+}
+
+bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInfo>& partitions) {
+  remaining_catch_up_time_ -= std::min(remaining_catch_up_time_, kLoadControl.move_interval);
+  MovePlanner planner(view, partitions);
+  planner.move_misplaced_partitions();
+  const Layout& layout = planner.get_layout();
+  std::vector<ShardId> shards = layout.get_eligible_shards();
+  if (shard_count_ != shards.size()) {
+    shard_count_ = shards.size();
+    triggers_ = {};
+  }
+  for (const Direction direction : {kTransmit, kReceive}) {
+    const auto get_level = [&](ShardId shard) { return layout.get_level(shard, direction); };
+    std::ranges::stable_sort(shards, std::greater{}, get_level);
+    const double level = planner.compute_reachable_level(direction);
+    for (const ShardId shard : shards) {
+      Trigger& trigger = triggers_[direction][shard];
+      const double deviation = get_level(shard) - level;
+      update_trigger(trigger, view, shard, deviation, layout.compute_level(shard, direction, 1));
+      if (!trigger.is_active) {
+        continue;
+      }
+      const double margin = kLoadControl.imbalance_tolerance / 4;
+      deviation > 0 ? planner.shed_load(shard, direction, level + margin)
+                    : planner.attract_load(shard, direction, level - margin);
+      trigger.moved_level += get_level(shard) - level - deviation;
+      if (std::abs(get_level(shard) - level) <= margin || !planner.is_moving(shard)) {
+        const bool is_reversal = trigger.moved_level * trigger.previous_moved_level < 0;
+        const double growth = is_reversal ? kLoadControl.imbalance_tolerance / 2 : 0;
+        trigger.previous_moved_level = trigger.moved_level != 0 ? trigger.moved_level : trigger.previous_moved_level;
+        trigger.tolerance = std::min(trigger.tolerance + growth, kLoadControl.max_imbalance_tolerance);
+        // A load that is still rising starts the next moves at once.
+        trigger.excess_s = to_seconds(kLoadControl.partition_move_cost);
+        trigger.is_active = false;
+        trigger.moved_level = 0;
+      }
+    }
+  }
+  return planner.has_moved();
+}
+
+void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, ShardId shard, double deviation,
+                                       double granularity) const {
+  const double interval_s = to_seconds(kLoadControl.move_interval);
+  if (trigger.weight != view.get_weight(shard)) {
+    trigger.weight = view.get_weight(shard);
+    trigger.tolerance = kLoadControl.imbalance_tolerance;
+  }
+  if (std::abs(deviation) < kLoadControl.imbalance_tolerance) {
+    trigger.tolerance = std::lerp(trigger.tolerance, kLoadControl.imbalance_tolerance,
+                                  interval_s / to_seconds(kLoadControl.max_holder_exclusion));
+  }
+  // In an overload the loads are what the shards could take, and a backfill would only add to their work.
+  const bool is_distorted = trigger.weight == 1 && (view.is_overloaded || remaining_catch_up_time_ > 0s);
+  const bool is_congested = view.congested_shards.contains(shard);
+  const double tolerance = is_distorted ? kLoadControl.max_imbalance_tolerance : is_congested ? 0 : trigger.tolerance;
+  // A shard with too little load delays nothing itself, so its deviation counts half.
+  const double excess = std::max(deviation, -deviation / 2) -
+                        std::clamp(2 * granularity, tolerance, kLoadControl.max_imbalance_tolerance);
+  trigger.excess_s = std::max(
+      0.0, trigger.excess_s +
+               (excess - trigger.excess_s / to_seconds(kLoadControl.partition_smoothing_time / 2)) * interval_s);
+  trigger.is_active |= excess > 0 && trigger.excess_s >= to_seconds(kLoadControl.partition_move_cost);
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "controller/partition_moves.h"
+
+namespace eagerpipe {
+
+/// Decides which shards of one role shed or attract load, so that each one's share follows its weight. A shard starts
+/// once its deviation from the common level has cost more than the moves will, and stops when no move helps. See
+/// journal/holder-control.md.
+class PartitionBalancer {
+ public:
+  /// Call it once per `kLoadControl.move_interval`. Returns whether it changed `partitions`.
+  bool run_round(const RoleView& view, std::vector<PartitionInfo>& partitions);
+  /// Counts only large deviations for a while: streams catch up after a failure, and a new leader has no averages.
+  void distrust_loads();
+
+ private:
+  /// Of one shard and direction.
+  struct Trigger {
+    double weight = 0;
+    /// It grows each time that moves reverse the previous ones, and decays, so that it settles above the load's noise.
+    double tolerance = 0;
+    /// The decaying integral over time of the deviation beyond the tolerance.
+    double excess_s = 0;
+    bool is_active = false;
+    double moved_level = 0;
+    double previous_moved_level = 0;
+  };
+
+  /// `granularity` is the level of one mean partition.
+  void update_trigger(Trigger& trigger, const RoleView& view, ShardId shard, double deviation,
+                      double granularity) const;
+
+  std::array<std::map<ShardId, Trigger>, 2> triggers_;
+  size_t shard_count_ = 0;
+  Duration remaining_catch_up_time_{};
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,71 @@
+#include "controller/role_delays.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/load_control.h"
+#include "base/median.h"
+
+namespace eagerpipe {
+namespace {
+
+/// The delays of one shard's links in one direction.
+class LinkDelays {
+ public:
+  void add(NodeId peer, Duration delay) {
+    const auto [entry, is_new] = delays_.try_emplace(peer, delay);
+    entry->second = std::min(entry->second, delay);
+  }
+
+  /// With a single peer node, either end can cause the delay.
+  Duration compute_common_delay() const {
+    std::vector<Duration> delays(delays_.size());
+    std::ranges::transform(delays_, delays.begin(), [](const auto& entry) { return entry.second; });
+    return delays.size() > 1 ? compute_lower_median(std::move(delays)) : Duration::zero();
+  }
+
+ private:
+  std::map<NodeId, Duration> delays_;
+};
+
+}  // namespace
+
+RoleDelays attribute_delays(const RoleView& view) {
+  RoleDelays delays;
+  std::map<ShardId, std::array<LinkDelays, 2>> links_by_shard;
+  view.visit_reports([&](ShardId shard, const LogReport& report) {
+    const NodeObservation& observation = view.observations[shard.node];
+    if (observation.is_impaired) {
+      return;
+    }
+    delays.shards[shard] = {std::max(report.write_delay, observation.heartbeat_delay), report.write_delay};
+    for (const FollowerDelay& follower : report.follower_delays) {
+      // A follower that lacks the map refuses links, which is no fault.
+      if (follower.shard.node < view.nodes.size() && view.is_healthy({follower.shard, follower.incarnation}) &&
+          observation.is_confirmed && view.observations[follower.shard.node].is_confirmed &&
+          follower.shard.index < view.observations[follower.shard.node].reports.size()) {
+        delays.links.push_back({shard, follower.shard, std::max(follower.delay, report.write_delay)});
+        links_by_shard[shard][0].add(follower.shard.node, follower.delay);
+        links_by_shard[follower.shard][1].add(shard.node, follower.delay);
+      }
+    }
+  });
+  std::vector<Duration> shard_delays;
+  for (auto& [shard, entry] : delays.shards) {
+    for (const LinkDelays& direction : links_by_shard[shard]) {
+      entry.delay = std::max(entry.delay, direction.compute_common_delay());
+    }
+    // An idle shard has no delay, but would have that of its last write.
+    const LogReport& report = view.observations[shard.node].reports[shard.index];
+    shard_delays.push_back(std::max(entry.delay, report.last_write_duration));
+  }
+  // The lower quartile stays that of a healthy shard even if most shards are slow.
+  std::ranges::sort(shard_delays);
+  delays.usual_delay = shard_delays.empty() ? Duration::zero() : shard_delays[shard_delays.size() / 4];
+  delays.max_delay =
+      std::max(kLoadControl.target_delay, from_seconds(kLoadControl.outlier_factor * to_seconds(delays.usual_delay)));
+  delays.stall_delay = std::max(kLoadControl.holder_stall_delay, delays.max_delay);
+  return delays;
+}
+
+}  // namespace eagerpipe

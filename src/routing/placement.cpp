@@ -1,0 +1,282 @@
+#include "routing/placement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/median.h"
+
+namespace eagerpipe {
+namespace {
+
+using Peers = std::vector<PeerLoad*>;
+
+/// Keeps the peers that satisfy `predicate`, unless none does.
+void prefer_peers(Peers& peers, auto predicate) {
+  if (std::ranges::any_of(peers, [&](const PeerLoad* peer) { return predicate(*peer); })) {
+    std::erase_if(peers, [&](const PeerLoad* peer) { return !predicate(*peer); });
+  }
+}
+
+double compute_sum(PeerLoads peers, auto get_value) {
+  double sum = 0;
+  for (const PeerLoad* peer : peers) {
+    sum += get_value(*peer);
+  }
+  return sum;
+}
+
+/// Returns the lower median of the positive values, or `default_value` if there is none.
+double compute_median(PeerLoads peers, auto get_value, double default_value = 0) {
+  std::vector<double> values;
+  for (const PeerLoad* peer : peers) {
+    if (const double value = get_value(*peer); value > 0) {
+      values.push_back(value);
+    }
+  }
+  return values.empty() ? default_value : compute_lower_median(std::move(values));
+}
+
+/// Returns the lower median over the shards of other nodes that get load, which are the alternatives to `peer`.
+std::optional<double> compute_alternative_median(PeerLoads peers, const PeerLoad& peer, auto get_value) {
+  std::vector<double> values;
+  for (const PeerLoad* other : peers) {
+    if (other->shard.node != peer.shard.node && other->weight > 0) {
+      values.push_back(std::invoke(get_value, *other));
+    }
+  }
+  return values.empty() ? std::nullopt : std::optional(compute_lower_median(std::move(values)));
+}
+
+double get_demand(const PeerLoad& peer) {
+  return peer.report.demand;
+}
+
+double convert_to_input_rate(PeerLoads peers, double ingress_rate) {
+  const auto get_input_ratio = [](const PeerLoad& peer) { return peer.report.input_ratio; };
+  return ingress_rate * compute_median(peers, get_input_ratio, 1);
+}
+
+/// Maps a ratio within the measurement error to 1, and is continuous. Beyond twice the error it changes nothing.
+double suppress_noise(double ratio) {
+  const double deviation = std::log(ratio);
+  return std::exp(deviation * std::clamp(std::abs(deviation) / kLoadControl.capacity_margin - 1, 0.0, 1.0));
+}
+
+bool fits_link(const PeerLoad& peer, double rate) {
+  return peer.link.capacity == 0 ||
+         peer.link.served_rate + peer.assigned_demand + rate < peer.link.capacity * (1 - kLoadControl.capacity_margin);
+}
+
+bool is_overloaded(const PeerLoad& peer) {
+  const QueueSignal& run_queue = peer.report.run_queue;
+  return peer.get_delay_s() > to_seconds(kLoadControl.target_delay) ||
+         (run_queue.capacity > 0 && peer.report.demand > run_queue.capacity);
+}
+
+/// Returns the first of `options` whose load per weight would be within the tolerance of the lowest. Producers decide
+/// at the same time from the same reports, so they must not all take the lowest.
+PeerLoad& choose_by_load(const Peers& options, double rate, double mean_stream_rate) {
+  const auto compute_load = [&](const PeerLoad* peer) {
+    // The other producers have probably assigned as much as this one.
+    const double demand = peer->report.demand + peer->report.new_stream_count * mean_stream_rate +
+                          peer->assigned_demand * peer->report.producer_count;
+    return (demand + rate) / (peer->weight > 0 ? peer->weight : 1);
+  };
+  const double max_load =
+      compute_load(std::ranges::min(options, {}, compute_load)) * (1 + kLoadControl.share_tolerance / 2);
+  return **std::ranges::find_if(options, [&](const PeerLoad* peer) { return !(compute_load(peer) > max_load); });
+}
+
+}  // namespace
+
+void assign_weights(PeerLoads peers) {
+  Peers usable(peers.begin(), peers.end());
+  prefer_peers(usable, [](const PeerLoad& peer) { return !peer.is_draining; });
+  prefer_peers(usable, [](const PeerLoad& peer) { return peer.is_healthy; });
+  const auto get_full_speed_capacity = [](const PeerLoad& peer) {
+    return peer.report.run_queue.capacity / peer.report.filler_speed;
+  };
+  const double total_demand = compute_sum(peers, get_demand);
+  const double typical_capacity = compute_median(peers, get_full_speed_capacity, total_demand + 1);
+  // Ports without a backlog show no capacity. They are only known to carry their present load.
+  const auto get_unlimited_demand = [](const PeerLoad& peer) {
+    return peer.report.port_capacity > 0 ? 0 : peer.report.demand;
+  };
+  const double mean_demand = total_demand / static_cast<double>(usable.size());
+  const double typical_port_capacity =
+      std::max({compute_median(usable, get_unlimited_demand), mean_demand, 1.0}) / (1 - kLoadControl.capacity_margin);
+
+  std::vector<QueueSignal> signals;
+  double total_capacity = 0;
+  for (const PeerLoad* peer : usable) {
+    const LoadReport& report = peer->report;
+    double speed = suppress_noise(report.run_queue.capacity > 0 ? report.run_queue.capacity / typical_capacity
+                                                                : report.filler_speed);
+    // A capacity holds from the time when the streams left, which may be before its average had fallen all the way.
+    if (report.filler_speed * kLoadControl.outlier_ratio < 1) {
+      speed = std::min<double>(speed, report.filler_speed);
+    }
+    if (report.port_capacity > 0) {
+      speed = std::min(speed, report.port_capacity / typical_port_capacity);
+    }
+    signals.push_back({.capacity = static_cast<float>(speed * typical_capacity)});
+    total_capacity += speed * typical_capacity;
+  }
+  // Even in an overload, a shard that adds less than the error of the others' capacity is not worth its streams'
+  // stalls.
+  signals.front().served_rate =
+      static_cast<float>(std::min(total_demand, total_capacity * (1 - kLoadControl.capacity_margin)));
+  for (PeerLoad* peer : peers) {
+    peer->weight = 0;
+  }
+  const std::vector<double> weights = compute_weights(signals);
+  for (size_t index = 0; index < usable.size(); ++index) {
+    usable[index]->weight = weights[index];
+  }
+}
+
+PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_index,
+                       RoutingSettings::NodePolicy policy) {
+  using enum RoutingSettings::NodePolicy;
+  EAGERPIPE_CHECK(!peers.empty());
+  const double total_demand = compute_sum(peers, get_demand);
+  const double measured_count =
+      compute_sum(peers, [](const PeerLoad& peer) { return peer.report.stream_count - peer.report.new_stream_count; });
+  const double mean_stream_rate = (total_demand + 1) / (measured_count + 1);
+  const double rate = route.byte_rate > 0 ? convert_to_input_rate(peers, route.byte_rate) : mean_stream_rate;
+
+  Peers options(peers.begin(), peers.end());
+  prefer_peers(options, [](const PeerLoad& peer) { return !peer.is_draining; });
+  prefer_peers(options, [&](const PeerLoad& peer) { return std::ranges::count(route.suspects, peer.shard) == 0; });
+  prefer_peers(options, [](const PeerLoad& peer) { return peer.is_healthy; });
+  if (policy != kStaticHash) {
+    prefer_peers(options, [](const PeerLoad& peer) { return peer.weight > 0; });
+    prefer_peers(options, [&](const PeerLoad& peer) { return fits_link(peer, rate); });
+  }
+  if (const auto previous = std::ranges::find(options, route.hops[stage_index], &PeerLoad::shard);
+      previous != options.end()) {
+    return **previous;
+  }
+  prefer_peers(options, [](const PeerLoad& peer) { return peer.report.has_room_for_state; });
+  std::ranges::sort(options, {}, [&](const PeerLoad* peer) {
+    return hash_to_unit_interval(route.stream_id, peer->shard.to_number());
+  });
+  if (policy != kBoundedLoad) {
+    options.resize(std::min<size_t>(options.size(), policy == kTwoChoices ? 2 : 1));
+  }
+  // Light streams can make room for a heavy one, but another heavy one cannot.
+  if (rate > kLoadControl.heavy_stream_fraction * total_demand / static_cast<double>(peers.size())) {
+    prefer_peers(options, [&](const PeerLoad& peer) {
+      return peer.report.heavy_demand == 0 || peer.report.heavy_demand + rate <= peer.weight * total_demand;
+    });
+  }
+  PeerLoad& choice = choose_by_load(options, rate, mean_stream_rate);
+  choice.assigned_demand += rate;
+  return choice;
+}
+
+bool has_move_target(PeerLoads peers, ShardId source, double byte_rate) {
+  const double rate = convert_to_input_rate(peers, byte_rate);
+  return std::ranges::any_of(
+      peers, [&](const PeerLoad* peer) { return peer->shard != source && peer->weight > 0 && fits_link(*peer, rate); });
+}
+
+bool is_link_congested(PeerLoads peers, const PeerLoad& peer) {
+  const std::optional<double> typical_s = compute_alternative_median(peers, peer, &PeerLoad::get_network_delay_s);
+  // A link reports a mean delay, and its slowest frames wait about four times as long.
+  return typical_s && peer.get_network_delay_s() > 2 * *typical_s + to_seconds(kLoadControl.target_delay) / 4;
+}
+
+bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration scheduling_delay) {
+  const auto exceeds_timeout = [&](auto get_delay_s) {
+    const std::optional<double> typical_s = compute_alternative_median(peers, peer, get_delay_s);
+    return typical_s && std::invoke(get_delay_s, peer) >
+                            to_seconds(kLoadControl.min_hop_timeout) +
+                                kLoadControl.outlier_ratio * (*typical_s + to_seconds(scheduling_delay));
+  };
+  // A silent shard may be in a slow stage call. Its CallWatchdog must report the call first, or the stream would be
+  // replayed without isolation and block a second node.
+  if (peer.get_delay_s() <= to_seconds(kLoadControl.min_hop_timeout) ||
+      (peer.is_silent && peer.link.has_standing_delay() &&
+       peer.link.get_standing_delay() <= 2 * kLoadControl.min_hop_timeout)) {
+    return false;
+  }
+  if (peer.weight * kLoadControl.outlier_ratio < compute_alternative_median(peers, peer, &PeerLoad::weight)) {
+    return exceeds_timeout(&PeerLoad::get_delay_s);
+  }
+  // A stream that saturates any link gains nothing from a reroute.
+  const double other_capacity = compute_median(peers, [&](const PeerLoad& other) {
+    const double capacity = other.link.capacity > 0 ? other.link.capacity : INFINITY;
+    return other.shard.node == peer.shard.node ? 0 : capacity;
+  });
+  return other_capacity > kLoadControl.outlier_ratio * peer.link.capacity &&
+         exceeds_timeout([](const PeerLoad& other) { return other.link.standing_delay_s; });
+}
+
+OverloadNotice compute_excess(PeerLoads peers, const PeerLoad& peer) {
+  const double total_demand = compute_sum(peers, get_demand);
+  const double demand = peer.report.demand;
+  const double share = peer.weight * total_demand;
+  const bool has_queueing = is_overloaded(peer) || peer.report.port_capacity > 0 || peer.report.run_queue.capacity > 0;
+  if (!has_queueing || demand <= share * (1 + kLoadControl.share_tolerance)) {
+    return {};
+  }
+  double max_stream_rate = 0;
+  for (const PeerLoad* other : peers) {
+    if (other != &peer) {
+      max_stream_rate = std::max(max_stream_rate, other->weight * total_demand - other->report.heavy_demand);
+    }
+  }
+  return {.excess_fraction = static_cast<float>(1 - share / demand),
+          .max_stream_fraction = static_cast<float>(max_stream_rate / demand),
+          .is_urgent = (is_overloaded(peer) || peer.weight == 0) &&
+                       compute_alternative_median(peers, peer, is_overloaded).value_or(0) == 0};
+}
+
+StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_lost_node) {
+  Peers used(peers.begin(), peers.end());
+  std::erase_if(used, [](const PeerLoad* peer) { return peer->weight == 0; });
+  const double typical_capacity =
+      compute_median(used, [](const PeerLoad& peer) { return peer.report.run_queue.capacity; });
+  std::map<NodeId, double> node_capacities;
+  double total_capacity = 0;
+  double largest_capacity = 0;
+  for (const PeerLoad* peer : used) {
+    // A shard that reports no capacity is below the utilization at which it would measure one.
+    const double capacity = peer->report.run_queue.capacity > 0
+                                ? peer->report.run_queue.capacity
+                                : std::max(typical_capacity, peer->report.demand / kLoadControl.min_utilization);
+    total_capacity += capacity;
+    largest_capacity = std::max(largest_capacity, node_capacities[peer->shard.node] += capacity);
+  }
+  const double utilization = typical_capacity > 0 ? compute_sum(peers, get_demand) / total_capacity : 0;
+  double survivor_utilization = utilization;
+  if (utilization > 0 && !has_lost_node && used.size() == peers.size() && node_capacities.size() > 1) {
+    const double visible_fraction =
+        static_cast<double>(node_capacities.size()) / static_cast<double>(std::max(node_count, node_capacities.size()));
+    survivor_utilization /= 1 - visible_fraction * largest_capacity / total_capacity;
+  }
+  // The peers' summaries are views of the same stages, so their median ignores a peer with slow ports.
+  const auto combine = [&](double value, float StageSummary::*field) {
+    std::vector<float> values;
+    for (const PeerLoad* peer : used) {
+      values.push_back(peer->report.downstream.*field);
+    }
+    return std::max(static_cast<float>(value), compute_lower_median(std::move(values)));
+  };
+  if (used.empty()) {
+    return {};
+  }
+  std::vector<double> delays_s;
+  for (const PeerLoad* peer : used) {
+    delays_s.push_back(peer->link.standing_delay_s + peer->report.run_queue.standing_delay_s);
+  }
+  return {combine(utilization, &StageSummary::utilization),
+          combine(survivor_utilization, &StageSummary::survivor_utilization),
+          combine(compute_lower_median(std::move(delays_s)), &StageSummary::standing_delay_s)};
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,58 @@
+// The decisions of stage placement, as pure functions of what one producer knows about the next stage's shards.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "protocol/load_messages.h"
+#include "protocol/route_messages.h"
+#include "routing/routing_settings.h"
+
+namespace eagerpipe {
+
+/// One connected shard of the next stage.
+struct PeerLoad {
+  ShardId shard;
+  LoadReport report;
+  /// This producer's link to the shard. Its capacity is known only if it was recently congested.
+  QueueSignal link;
+  /// The shard has acknowledged nothing on this link in the latest interval.
+  bool is_silent = false;
+  bool is_healthy = true;
+  bool is_draining = false;
+  /// The demand of the streams that this producer has placed since the report.
+  double assigned_demand = 0;
+  /// The fraction of the stage's demand that the shard should get.
+  double weight = 0;
+
+  double get_network_delay_s() const { return link.standing_delay_s + report.output_delay_s; }
+  double get_delay_s() const { return get_network_delay_s() + report.run_queue.standing_delay_s; }
+};
+
+using PeerLoads = std::span<PeerLoad* const>;
+
+/// Sets each weight from the shard's compute and port capacity. An unhealthy or draining shard gets 0, unless all are.
+void assign_weights(PeerLoads peers);
+
+/// Chooses the shard for stage `stage_index` of `route`, and adds the stream to its assigned demand. `peers` is not
+/// empty.
+PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_index, RoutingSettings::NodePolicy policy);
+
+/// Returns whether a shard other than `source` can take a stream with `byte_rate` at ingress.
+bool has_move_target(PeerLoads peers, ShardId source, double byte_rate);
+
+/// Returns whether the network delay to `peer` is far above that to other nodes. A common delay is the producer's own.
+bool is_link_congested(PeerLoads peers, const PeerLoad& peer);
+
+/// Returns whether `peer` is dead or so slow that its streams should leave without waiting for a checkpoint.
+/// `scheduling_delay` is how late the producer's own timers have recently been.
+bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration scheduling_delay);
+
+/// Returns a notice with the excess of `peer`, or a default notice if no move from it would repay its cost.
+OverloadNotice compute_excess(PeerLoads peers, const PeerLoad& peer);
+
+/// `node_count` is the number of the stage's nodes, of which `peers` may be a subset. `has_lost_node` says that one of
+/// them is down.
+StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_lost_node);
+
+}  // namespace eagerpipe

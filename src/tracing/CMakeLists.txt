@@ -1,0 +1,1 @@
+eagerpipe_add_library(tracing eagerpipe_base nlohmann_json::nlohmann_json)

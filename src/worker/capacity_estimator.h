@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+
+#include "protocol/load_messages.h"
+
+namespace eagerpipe {
+
+/// Estimates the compute and port capacity of a stage shard. An estimate holds while the shard has too little load to
+/// measure it, so a slow shard that was relieved still looks slow.
+class CapacityEstimator {
+ public:
+  /// What happened in one interval.
+  struct Sample {
+    uint64_t input_bytes = 0;
+    uint64_t filler_bytes = 0;
+    /// The time for which a route was ready to run.
+    Duration backlogged_time{};
+    /// The input of the ready live routes, if some were ready throughout the interval; otherwise 0.
+    uint64_t standing_bytes = 0;
+    /// Most producers' links to the shard are congested.
+    bool are_ports_congested = false;
+  };
+
+  /// Sets the run queue's signal, the port capacity and the filler speed in `report`.
+  void end_interval(TimePoint now, const Sample& sample, LoadReport& report);
+
+  /// An idle shard with no sign of being slow runs no filler.
+  bool needs_filler() const { return compute_capacity_ > 0 || filler_speed_ < 1 - kLoadControl.share_tolerance; }
+  /// Filler work with the `nominal` duration took `measured`. Called at most once per interval.
+  void record_filler(Duration nominal, Duration measured);
+
+ private:
+  void update_compute_capacity(TimePoint now, const QueueSignal& signal);
+  void update_port_capacity(TimePoint now, const Sample& sample);
+
+  QueueMeter run_queue_;
+  float compute_capacity_ = 0;
+  TimePoint compute_expiry_time_;
+  double filler_speed_ = 1;
+  /// The lowest filler speed since compute_capacity_ was measured.
+  double min_filler_speed_ = 1;
+
+  QueueMeter ports_;
+  TimePoint interval_start_;
+  /// The received rates of the latest intervals, newest first. A notice arrives up to two intervals after its burst.
+  std::array<float, 3> interval_rates_{};
+  Duration congested_time_{};
+  float port_capacity_ = 0;
+  TimePoint port_expiry_time_;
+};
+
+}  // namespace eagerpipe

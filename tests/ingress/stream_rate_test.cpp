@@ -1,0 +1,57 @@
+#include "ingress/stream_rate.h"
+
+#include <gtest/gtest.h>
+
+namespace eagerpipe {
+namespace {
+
+class StreamRateTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kChunkBytes = 1000;
+
+  /// Returns the number of chunks that the established rate covered.
+  int send_chunks(int chunk_count, Duration interval, bool is_capacity_short) {
+    int covered_count = 0;
+    for (int i = 0; i < chunk_count; ++i) {
+      now += interval;
+      covered_count += rate.covers_arrival(kChunkBytes, now) ? 1 : 0;
+      rate.record_arrival(kChunkBytes, now);
+      rate.record_prompt_chunk(is_capacity_short, now);
+    }
+    return covered_count;
+  }
+
+  TimePoint now = TimePoint() + 1h;
+  StreamRate rate{now};
+};
+
+TEST_F(StreamRateTest, SteadyStreamStaysEstablishedThroughAShortageAndAStall) {
+  send_chunks(50, 100ms, false);
+  EXPECT_EQ(send_chunks(1000, 100ms, true), 1000);
+  now += 3s;
+  EXPECT_EQ(send_chunks(30, 1ms, true), 30);
+}
+
+TEST_F(StreamRateTest, StreamThatStartsInAShortageEstablishesNothing) {
+  EXPECT_EQ(send_chunks(100, 100ms, true), 0);
+}
+
+TEST_F(StreamRateTest, SurgeInAShortageIsExcess) {
+  send_chunks(100, 100ms, false);
+  EXPECT_NEAR(send_chunks(1000, 10ms, true), 130, 20);
+  EXPECT_NEAR(rate.get_established_rate(), 10'000, 500);
+}
+
+TEST_F(StreamRateTest, ReplayIsLiveOnlyAtTheEstablishedRate) {
+  send_chunks(100, 100ms, false);
+  now += 2s;
+  rate.begin_replay(now);
+  int live_count = 0;
+  for (int i = 0; i < 1000; ++i, now += 1ms) {
+    live_count += rate.take_live_bytes(kChunkBytes, now) ? 1 : 0;
+  }
+  EXPECT_NEAR(live_count, 10, 1);
+}
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,103 @@
+#include "routing/placement.h"
+
+#include <deque>
+
+#include <gtest/gtest.h>
+
+namespace eagerpipe {
+namespace {
+
+/// Four shards on different nodes, each with half of its capacity in use by 50 streams.
+class StagePlacementTest : public testing::Test {
+ protected:
+  StagePlacementTest() {
+    for (NodeId node = 0; node < 4; ++node) {
+      loads_.push_back(
+          {.shard = {node, 0}, .report = {.run_queue = {.capacity = 1000}, .demand = 500, .stream_count = 50}});
+      peers_.push_back(&loads_.back());
+    }
+    assign_weights(peers_);
+  }
+
+  NodeId place_stream(double byte_rate, ShardId previous_hop = {}) {
+    const RouteOpen route{.stream_id = ++stream_id_, .byte_rate = byte_rate, .hops = {previous_hop}};
+    return choose_shard(peers_, route, 0, RoutingSettings::NodePolicy::kBoundedLoad).shard.node;
+  }
+
+  std::deque<PeerLoad> loads_;
+  std::vector<PeerLoad*> peers_;
+  uint64_t stream_id_ = 0;
+};
+
+TEST_F(StagePlacementTest, WeightsIgnoreNoiseAndFollowComputeAndPortCapacity) {
+  loads_[1].report.run_queue.capacity = 1100;
+  loads_[2].report.port_capacity = 400;
+  assign_weights(peers_);
+  EXPECT_DOUBLE_EQ(loads_[0].weight, loads_[1].weight);
+  EXPECT_GT(loads_[2].weight, 0);
+  EXPECT_LT(loads_[2].weight * 2000, 400 * 0.8);
+}
+
+TEST_F(StagePlacementTest, VerySlowMajorityGetsNoStreamEvenAsThePreviousHop) {
+  for (const size_t index : {1, 2, 3}) {
+    loads_[index].report = {.run_queue = {.capacity = 10}, .demand = 10};
+  }
+  assign_weights(peers_);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_EQ(place_stream(0, loads_[1].shard), 0);
+  }
+  EXPECT_EQ(compute_excess(peers_, loads_[1]).excess_fraction, 1);
+}
+
+TEST_F(StagePlacementTest, IdleShardIsJudgedByItsFiller) {
+  loads_[0].report = {.filler_speed = 0.01};
+  assign_weights(peers_);
+  EXPECT_EQ(loads_[0].weight, 0);
+  loads_[0].report.filler_speed = 1;
+  assign_weights(peers_);
+  EXPECT_NEAR(loads_[0].weight, 0.25, 1e-6);
+}
+
+TEST_F(StagePlacementTest, HeavyStreamAvoidsASlowLinkAndOtherHeavyStreams) {
+  loads_[0].link.capacity = 300;
+  loads_[1].report.heavy_demand = loads_[2].report.heavy_demand = 400;
+  loads_[3].report.demand = 600;
+  EXPECT_EQ(place_stream(400), 3);
+}
+
+TEST_F(StagePlacementTest, ProducerFillsOnlyItsPartOfAnEmptyShard) {
+  loads_[0].report = {.producer_count = 10};
+  int count = 0;
+  while (place_stream(10) == 0) {
+    ++count;
+  }
+  EXPECT_NEAR(count, 5, 1);
+}
+
+TEST_F(StagePlacementTest, EjectionTimeoutAdaptsToThePeersAndToTheProducersTimers) {
+  loads_[0].link.standing_delay_s = 0.6;
+  EXPECT_TRUE(should_eject(peers_, loads_[0], 0s));
+  EXPECT_FALSE(should_eject(peers_, loads_[0], 100ms));
+  loads_[1].link.standing_delay_s = loads_[2].link.standing_delay_s = 0.1;
+  EXPECT_FALSE(should_eject(peers_, loads_[0], 0s));
+}
+
+TEST_F(StagePlacementTest, SilentShardHasTimeToReportASlowCall) {
+  loads_[0].is_silent = true;
+  loads_[0].link.standing_delay_s = 0.7;
+  EXPECT_FALSE(should_eject(peers_, loads_[0], 0s));
+  loads_[0].link.standing_delay_s = 0.9;
+  EXPECT_TRUE(should_eject(peers_, loads_[0], 0s));
+}
+
+TEST_F(StagePlacementTest, UnusableNodeCountsAsTheFailureThatAdmissionPlansFor) {
+  EXPECT_FLOAT_EQ(summarize_pipeline(peers_, 4, false).survivor_utilization, 2.0F / 3);
+  loads_[0].is_healthy = false;
+  assign_weights(peers_);
+  const StageSummary summary = summarize_pipeline(peers_, 4, false);
+  EXPECT_FLOAT_EQ(summary.utilization, 2.0F / 3);
+  EXPECT_FLOAT_EQ(summary.survivor_utilization, 2.0F / 3);
+}
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,1 @@
+eagerpipe_add_test(tracing eagerpipe_tracing eagerpipe_sim)
