@@ -46,3 +46,4 @@ Reroutes were not counted. The adaptive timeout stays because it is never shorte
   the minimum share of replay.
 - With the real stages at 10 Gb/s, a silent failure of one node per role stalled streams for 4.7 s, and the others kept 0.33
   (real processes, one run).
+- `slow_of_three` passed 9 and then 5 of seeds 11 to 20, with unaffected shares down to 0.36. The decline was not bisected. In two seeds a producer also ejected healthy, busy survivors.
