@@ -1,7 +1,7 @@
 """A real Prometheus scrapes a cluster and evaluates the example alert rules."""
 
 import json
-import socket
+import re
 import subprocess
 import urllib.parse
 import urllib.request
@@ -9,7 +9,6 @@ import urllib.request
 from conftest import SOURCE_DIRECTORY, wait_until
 from stream_results import SMALL_CLUSTER
 
-# From `scripts/unpack-package prometheus`.
 PROGRAM_DIRECTORY = SOURCE_DIRECTORY / "build/prometheus/usr/bin"
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -25,6 +24,7 @@ def write_config(directory, addresses):
 
 
 def test_prometheus_scrapes_every_node_and_alerts_on_a_dead_one(start_cluster, capture, tmp_path):
+    subprocess.run([SOURCE_DIRECTORY / "scripts/unpack-package", "prometheus"], check=True)
     cluster = start_cluster(SMALL_CLUSTER)
     cluster.run("consumer", "create", "reader")
     cluster.run("send", capture)
@@ -35,8 +35,7 @@ def test_prometheus_scrapes_every_node_and_alerts_on_a_dead_one(start_cluster, c
         check = subprocess.run(command, input=metrics, capture_output=True, text=True)
         assert check.returncode == 0, check.stderr
 
-    with socket.create_server(("127.0.0.1", 0)) as reservation:
-        address = f"127.0.0.1:{reservation.getsockname()[1]}"
+    log_path = tmp_path / "prometheus.log"
     config = write_config(tmp_path, [node["admin_url"].removeprefix("http://") for node in nodes])
 
     def request(path):
@@ -49,9 +48,12 @@ def test_prometheus_scrapes_every_node_and_alerts_on_a_dead_one(start_cluster, c
     def query(expression):
         return request("query?" + urllib.parse.urlencode({"query": expression}))["result"]
 
-    options = [f"--config.file={config}", f"--storage.tsdb.path={tmp_path}/tsdb", f"--web.listen-address={address}"]
-    with subprocess.Popen([PROGRAM_DIRECTORY / "prometheus", *options]) as prometheus:
+    options = [f"--config.file={config}", f"--storage.tsdb.path={tmp_path}/tsdb", "--web.listen-address=127.0.0.1:0"]
+    command = [PROGRAM_DIRECTORY / "prometheus", *options]
+    with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as prometheus:
         try:
+            pattern = r'"Listening on" address=(\S+)\n'
+            address = wait_until(lambda: re.search(pattern, log_path.read_text()), "prometheus listens")[1]
             wait_until(lambda: len(query("up == 1")) == len(nodes), "every node is scraped")
             rules = request("rules")["groups"][0]["rules"]
             for rule in rules:
