@@ -59,11 +59,9 @@ std::vector<SocketAddress> resolve_port_addresses(const NodeConfig& config) {
   return addresses;
 }
 
-std::string find_port_problem(const SocketAddress& address, size_t port, const json& shards) {
-  const bool is_silent =
-      std::ranges::any_of(shards, [&](const json& shard) { return shard["ports"][port]["is_silent"].get<bool>(); });
+std::string find_port_problem(const SocketAddress& address, bool fails_probes) {
   const std::string problem = find_interface_problem(address);
-  return problem.empty() && is_silent ? "its connections time out while those of other ports work" : problem;
+  return problem.empty() && fails_probes ? "it cannot connect to peers that other ports reach" : problem;
 }
 
 /// Adds each number of the flat object `addend` to that of the same name in `sum`.
@@ -96,6 +94,7 @@ Node::Node(NodeConfig config)
       agent_disk_ = open_file_disk(agent_thread_.get_loop(), config_.data_directory / "map", WriteMethod::kBuffered);
       agent_.emplace(loop, agent_thread_.get_network(), *agent_disk_, config_, incarnation_, std::move(shards),
                      std::bind_front(&SandboxValidator::validate_stage, &validator_));
+      port_monitor_.emplace(loop, agent_thread_.get_network(), config_, [this] { return agent_->get_map(); });
       if (config_.has_stage()) {
         start_watchdog();
       }
@@ -180,8 +179,8 @@ std::shared_ptr<const ClusterMap> Node::get_map() {
 }
 
 json Node::get_status() {
-  const auto [map, has_leader] =
-      wait_for_result(agent_thread_.submit([this] { return std::pair(agent_->get_map(), agent_->has_leader()); }));
+  const auto [map, has_leader, down_ports] = wait_for_result(agent_thread_.submit(
+      [this] { return std::tuple(agent_->get_map(), agent_->has_leader(), port_monitor_->list_down_ports()); }));
   const NodeId id = map->find_incarnation(incarnation_);
   json status = {{"name", config_.name},
                  {"role", config_.role},
@@ -203,7 +202,7 @@ json Node::get_status() {
     }
   }
   for (size_t port = 0; port < local_addresses_.size(); ++port) {
-    const std::string problem = find_port_problem(local_addresses_[port], port, shards);
+    const std::string problem = find_port_problem(local_addresses_[port], down_ports[port]);
     status["ports"][port].update({{"is_up", problem.empty()}, {"problem", problem}});
   }
   if (config_.has_tls()) {

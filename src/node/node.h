@@ -8,6 +8,7 @@
 #include "node/environment_checks.h"
 #include "node/loop_thread.h"
 #include "node/node_agent.h"
+#include "node/port_monitor.h"
 #include "sandbox/sandbox_launcher.h"
 #include "sandbox/sandbox_validator.h"
 
@@ -68,6 +69,7 @@ class Node {
   SandboxValidator validator_{agent_sandboxes_.get_factory()};
   std::unique_ptr<Disk> agent_disk_;
   std::optional<NodeAgent> agent_;
+  std::optional<PortMonitor> port_monitor_;
   std::optional<CallWatchdog> watchdog_;
 };
 

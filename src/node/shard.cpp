@@ -94,9 +94,7 @@ void Shard::start_probe(const ProbeRequest& request, ProbeHandler handler) {
 nlohmann::json Shard::get_status() {
   nlohmann::json ports = nlohmann::json::array();
   for (const PortStatus& port : transport_.get_port_statuses()) {
-    ports.push_back({{"sent_bytes", port.sent_bytes},
-                     {"received_bytes", port.received_bytes},
-                     {"is_silent", port.is_silent(get_loop().get_time())}});
+    ports.push_back({{"sent_bytes", port.sent_bytes}, {"received_bytes", port.received_bytes}});
   }
   return {{"buffers",
            {{"limit_bytes", pool_.get_limit_bytes()},

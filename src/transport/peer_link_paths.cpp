@@ -185,9 +185,6 @@ void PeerLink::tick_path(Path& path, Duration elapsed) {
   const bool has_progress = std::exchange(path.has_progress, false);
   path.wait_duration = has_progress || !path.is_awaiting_answer() ? Duration::zero() : path.wait_duration + elapsed;
   if (!path.is_healthy()) {
-    if (path.wait_duration > context_.settings.link_timeout && has_healthy_path()) {
-      context_.port_statuses[path.local_port].record_stall(context_.loop.get_time());
-    }
     if (path.wait_duration > 2 * context_.settings.link_timeout && has_healthy_path()) {
       close_path(path);
     }

@@ -42,24 +42,8 @@ struct TransportSettings {
 };
 
 struct PortStatus {
-  /// A connection of this port gets no answer, while another of the same link is healthy.
-  void record_stall(TimePoint now) {
-    if (std::exchange(received_bytes_at_stall, received_bytes) != received_bytes) {
-      first_stall_time = now;
-    }
-    last_stall_time = now;
-  }
-  /// Connections keep stalling, and nothing arrives meanwhile. It serves reports only, not port selection.
-  bool is_silent(TimePoint now) const {
-    return received_bytes == received_bytes_at_stall && last_stall_time - first_stall_time >= 1s &&
-           now - last_stall_time < 10s;
-  }
-
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
-  uint64_t received_bytes_at_stall = UINT64_MAX;
-  TimePoint first_stall_time;
-  TimePoint last_stall_time;
 };
 
 struct TransportStatus {

@@ -82,6 +82,13 @@ def test_dead_port_is_a_problem(start_cluster, tmp_path):
     cluster.wait_until_healthy()
 
 
+def test_dead_port_of_an_idle_node_is_attributed_to_that_node_only(start_cluster):
+    cluster = start_cluster(EMULATED_CLUSTER)
+    cluster.request("decode-0", "/faults/port", {"port_index": 1, "drop_transmit": True})
+    wait_for_problem(cluster, "port 1 of node decode-0 is down")
+    assert len(cluster.get_status()["problems"]) == 1
+
+
 def test_killed_tap_is_reported_until_its_stream_is_closed(start_cluster, capture):
     cluster = start_cluster(SMALL_CLUSTER)
     tap = cluster.start("send", "--rate-mbit-s", 0.1, "--chunk-bytes", 2000, capture)
