@@ -104,3 +104,16 @@ A payload's inner blocks are written from its receive buffer. That needs a file 
 4 KiB of padding. A payload is copied instead if its padding would exceed the 1/32 that it is charged for. Two designs were not built.
 Receiving into a mapped segment gains only on tmpfs, where the write's copy is 4.7% of the ingress profile. Receiving into one aligned batch
 buffer would put refused and unverified bytes into the log.
+
+### Writes that never completed
+
+With `IORING_SETUP_DEFER_TASKRUN` and an edge-triggered eventfd, a log on ext4 sometimes stopped for ever: at least six times in 38 system
+tests. The first guess was the `EEXIST` that reaping returned. That was a second defect: at shutdown the main thread waited for the
+outstanding write, which `IORING_SETUP_SINGLE_ISSUER` forbids, and a check ended the process.
+
+A timer that fired 3 s after a submission showed the cause. The eventfd's counter included the signal of the last write, and
+`io_uring_get_events` had run after that signal and found nothing. A second call returned the completion at once. So on Linux 7.3
+the signal can precede the deferred work, and no other follows. A single-threaded program did not reproduce it in 6,000 writes.
+
+The ring now has no flags, and its own descriptor is watched level-triggered, so no notification can be lost. The price is that a
+completion interrupts a sleeping shard.

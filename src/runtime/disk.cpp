@@ -99,7 +99,7 @@ class FileDisk final : public Disk {
     }
     is_in_memory_ = file_system.f_type == TMPFS_MAGIC;
     is_write_inline_ = is_in_memory_ && method == WriteMethod::kAutomatic;
-    has_direct_writes_ = method == WriteMethod::kDirect;
+    has_direct_writes_ = !is_write_inline_ && method != WriteMethod::kBuffered;
     try {
       if (has_direct_writes_) {
         ring_.emplace(loop, [this](int result) { complete_direct_write(result); });
@@ -296,11 +296,12 @@ class FileDisk final : public Disk {
   }
 
   void complete_direct_write(int result) {
-    if (result >= 0 && static_cast<size_t>(result) < write_.size) {
+    // The failure may be the ring's own, such as a kernel thread that cannot start, so the worker thread decides.
+    if (std::cmp_not_equal(result, write_.size)) {
       start_blocking_write();
       return;
     }
-    write_.error = {std::max(-result, 0), std::generic_category()};
+    write_.error = {};
     complete_write();
   }
 

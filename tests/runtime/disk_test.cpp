@@ -1,9 +1,14 @@
 #include "runtime/disk.h"
 
 #include <fstream>
+#include <thread>
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include "tests/base/temporary_directory.h"
 #include "tests/runtime/real_loop.h"
@@ -13,6 +18,17 @@ namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
+
+/// Makes the system call `number` fail with EPERM on the calling thread, as a container's filter does.
+void forbid_system_call(uint32_t number) {
+  std::array<sock_filter, 4> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+}
 
 /// The parameter is a parent directory: tmpfs is used inline, and a device through worker threads.
 class FileDiskTest : public testing::TestWithParam<std::string> {
@@ -84,6 +100,34 @@ TEST_P(FileDiskTest, ReadsSeeEachDirectWrite) {
   disk_ = open_file_disk(loop_, root_ / "log" / "0");
   EXPECT_THAT(disk_->list_files(), ElementsAre(0));
   EXPECT_EQ(to_text(disk_->load_file(0, 2)), "zz");
+}
+
+TEST_P(FileDiskTest, AnotherThreadCancelsADirectWrite) {
+  alignas(4096) std::array<uint8_t, 4096> block{};
+  const std::vector<ByteView> buffers = {block};
+  std::thread([&] {
+    disk_ = open_file_disk(loop_, root_ / "log" / "0", WriteMethod::kDirect);
+    ASSERT_FALSE(write(0, 0, buffers));
+    ASSERT_FALSE(write(0, 0, buffers));
+    disk_->write(0, 0, buffers, [](std::error_code) { FAIL(); });
+  }).join();
+  disk_->cancel_operations();
+}
+
+TEST_P(FileDiskTest, WritesDirectlyWhereIoUringIsForbidden) {
+  alignas(4096) std::array<uint8_t, 4096> block{};
+  char letter = 'a';
+  for (const uint32_t number : {SYS_io_uring_setup, SYS_io_uring_enter}) {
+    std::thread([&] {
+      forbid_system_call(number);
+      disk_ = open_file_disk(loop_, root_ / "log" / "0", WriteMethod::kDirect);
+      for (int write_index = 0; write_index < 3; ++write_index) {
+        block.fill(++letter);
+        ASSERT_FALSE(write(0, 0, {block}));
+        EXPECT_EQ(read(0, 0, 2), std::string(2, letter));
+      }
+    }).join();
+  }
 }
 
 TEST_P(FileDiskTest, FindsOnlyItsFilesAgain) {
