@@ -7,8 +7,6 @@ namespace {
 
 /// A follower needs commits only to free space, so they are sent in batches.
 constexpr Duration kCommitInterval = 5ms;
-/// Half of the queue that the transport keeps on a saturated path.
-constexpr Duration kMinCongestedNetworkDelay = 2ms;
 
 }  // namespace
 
