@@ -64,7 +64,8 @@ class SimulatedFabric::Connection : public std::enable_shared_from_this<Connecti
     transmit(side);
   }
   void close(size_t side, const char* reason);
-  void transmit(size_t side);
+  /// `has_waited` says that the bytes were written in an earlier iteration of their loop.
+  void transmit(size_t side, bool has_waited = false);
   void deliver(size_t side);
   void reset();
   bool is_finished() const {
@@ -237,13 +238,20 @@ void SimulatedFabric::Connection::close(size_t side, const char* reason) {
   }
 }
 
-void SimulatedFabric::Connection::transmit(size_t side) {
+void SimulatedFabric::Connection::transmit(size_t side, bool has_waited) {
   End& end = ends[side];
   if (end.is_transmit_scheduled || end.transmitted_position == end.get_end_position() || is_blocked(end) ||
       !fabric_.is_reachable(end.attachment, ends[1 - side].attachment)) {
     return;
   }
   Simulation& simulation = fabric_.simulation_;
+  TimePoint now = end.attachment.loop == nullptr
+                      ? simulation.get_time()
+                      : std::max(simulation.get_time(), end.attachment.loop->get_charged_time());
+  if (now - simulation.get_time() > fabric_.options_.max_reservation_lead) {
+    end.segment_end_time = has_waited ? end.segment_end_time : std::max(end.segment_end_time, now);
+    now = simulation.get_time();
+  }
   if (simulation.get_time() < end.segment_end_time) {
     schedule_transmit(side);
     return;
@@ -251,9 +259,6 @@ void SimulatedFabric::Connection::transmit(size_t side) {
   SimulatedHost::Port& source = end.attachment.get_port();
   SimulatedHost::Port& destination = ends[1 - side].attachment.get_port();
   const size_t size = std::min(end.get_end_position() - end.transmitted_position, fabric_.options_.max_segment_bytes);
-  const TimePoint now = end.attachment.loop == nullptr
-                            ? simulation.get_time()
-                            : std::max(simulation.get_time(), end.attachment.loop->get_charged_time());
   source.transmit_end_time = std::max(source.transmit_end_time, now) + get_serialization_time(source, size);
   destination.receive_end_time =
       std::max(destination.receive_end_time, now) + get_serialization_time(destination, size);
@@ -289,7 +294,7 @@ void SimulatedFabric::Connection::schedule_transmit(size_t side) {
   ++pending_event_count_;
   fabric_.simulation_.schedule_event(ends[side].segment_end_time, [this, side] {
     ends[side].is_transmit_scheduled = false;
-    transmit(side);
+    transmit(side, true);
     --pending_event_count_;
   });
 }

@@ -29,6 +29,9 @@ struct SimulatedNetworkOptions {
   Duration iteration_time = 1us;
   /// Connections that share a port take turns after each segment.
   size_t max_segment_bytes = 16U << 10;
+  /// A segment may reserve the ports this long before its process has written it, which saves an event. Other
+  /// connections wait for that reservation, so a slow process with a long lead stalls its peers' ports.
+  Duration max_reservation_lead = Duration::max();
 };
 
 struct SimulatedPort {

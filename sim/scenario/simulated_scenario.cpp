@@ -18,7 +18,8 @@ namespace {
 constexpr SimulatedNetworkOptions kNetworkOptions{.socket_buffer_bytes = 2U << 20,
                                                   .short_transfer_percent = 0,
                                                   .iteration_time = 2us,
-                                                  .max_segment_bytes = 64U << 10};
+                                                  .max_segment_bytes = 64U << 10,
+                                                  .max_reservation_lead = 1ms};
 constexpr Duration kCommitInterval = 250ms;
 constexpr double kStepS = 0.1;
 
