@@ -58,6 +58,13 @@ void parse_nodes(ObjectReader reader, Scenario& scenario) {
   reader.finish();
 }
 
+MachineLimits parse_machine_limits(ObjectReader reader) {
+  const MachineLimits limits{reader.find_range("pair_rate_mbit_s").value_or(Range{}),
+                             reader.find_number("disk_mb_s").value_or(0)};
+  reader.finish();
+  return limits;
+}
+
 TapOptions parse_taps(ObjectReader reader) {
   TapOptions taps;
   taps.host_count = reader.find_integer("host_count", 1, 1024).value_or(1);
@@ -286,6 +293,9 @@ Scenario parse_scenario(const std::string& text, double load_scale) {
   scenario.cluster.partition_count =
       reader.find_integer("partition_count", 1, kMaxPartitionCount).value_or(scenario.cluster.partition_count);
   parse_nodes(reader.get_object("nodes"), scenario);
+  if (auto limits = reader.find_object("simulated_machines")) {
+    scenario.machine_limits = parse_machine_limits(*limits);
+  }
   if (auto taps = reader.find_object("taps")) {
     scenario.taps = parse_taps(*taps);
   }

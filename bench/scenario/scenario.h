@@ -140,6 +140,14 @@ struct TapOptions {
   std::optional<size_t> max_undelivered_chunks;
 };
 
+/// Limits of real machines, which only the simulator applies. 0 is unlimited.
+struct MachineLimits {
+  /// Each pair of hosts draws its rate from this range.
+  Range pair_rate_mbit_s;
+  /// Of the synced writes of all shards of a node.
+  double disk_mb_s = 0;
+};
+
 struct Scenario {
   /// The JSON that this was parsed from, with the topology applied.
   std::string text;
@@ -158,6 +166,7 @@ struct Scenario {
   double drain_timeout_s = 0;
   /// Has every role. The coordinators are listed as kControllerRole.
   LocalClusterSpec cluster;
+  MachineLimits machine_limits;
   TapOptions taps;
   StageMode stage_mode = StageMode::kReal;
   /// Generated capture traffic has TrafficShape::kShortFlows.

@@ -22,6 +22,9 @@ void scale_scenario_bytes(nlohmann::json& document, double factor) {
       scale_numbers(role.value()["port_rates_mbit_s"], factor);
     }
   }
+  for (nlohmann::json& limit : document["simulated_machines"]) {
+    scale_numbers(limit, factor);
+  }
   for (nlohmann::json& cost : document["stages"]["costs"]) {
     scale_numbers(cost["ns_per_byte"], 1 / factor);
   }

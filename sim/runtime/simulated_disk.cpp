@@ -155,9 +155,14 @@ void SimulatedDisk::remove_file(FileId file) {
 
 void SimulatedDisk::write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
                           std::function<void(std::error_code)> handler) {
+  start_write(file, offset, buffers, 0s, std::move(handler));
+}
+
+void SimulatedDisk::start_write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
+                                Duration transfer_duration, std::function<void(std::error_code)> handler) {
   EAGERPIPE_CHECK(!write_handler_);
   write_handler_ = std::move(handler);
-  write_timer_.start_after(draw_duration(write_latency_) + faults_.write_delay);
+  write_timer_.start_after(draw_duration(write_latency_) + transfer_duration + faults_.write_delay);
   if (faults_.is_full) {
     write_error_ = std::make_error_code(std::errc::no_space_on_device);
     return;

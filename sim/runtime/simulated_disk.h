@@ -72,6 +72,11 @@ class SimulatedDisk : public Disk {
   void cancel_operations() override;
   void set_faults(const DiskFaults& faults) override { faults_ = faults; }
 
+ protected:
+  /// As `write`, but it takes `transfer_duration` longer.
+  void start_write(FileId file, uint64_t offset, std::span<const ByteView> buffers, Duration transfer_duration,
+                   std::function<void(std::error_code)> handler);
+
  private:
   Duration draw_duration(Duration latency);
   void complete_write();

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/hosts/node_monitor.h"
+#include "bench/scenario/random.h"
 #include "pipeline/stage_registry.h"
-#include "sim/scenario/sparse_disk.h"
 
 namespace eagerpipe::sim {
 namespace {
@@ -130,13 +130,29 @@ void ScenarioCluster::start_node(const std::string& role_name, size_t index) {
   }
   traces_.emplace_back();
   records_.push_back({config.name, role_name});
-  const auto open_disk = [](EventLoop& loop, DiskImage& image) {
-    return std::make_unique<SparseDisk>(dynamic_cast<SimulatedProcess&>(loop), image, kDiskLatency);
+  DiskDevice* device = &disk_devices_.emplace_back(DiskDevice{scenario_.machine_limits.disk_mb_s * 1e6});
+  const auto open_disk = [device](EventLoop& loop, DiskImage& image) {
+    return std::make_unique<SparseDisk>(dynamic_cast<SimulatedProcess&>(loop), image, kDiskLatency, device);
   };
   nodes_
       .emplace_back(simulation_, store_, std::move(config), NodeEnvironment{create_port(role), open_disk, create_stage})
       .start();
   simulation_.get_fabric().set_cpu(records_.back().name, kNodeCpu);
+  limit_pair_rates(records_.back().name);
+}
+
+double ScenarioCluster::draw_pair_rate_mbit_s(const std::string& first_name, const std::string& second_name) const {
+  const std::string purpose =
+      fmt::format("pair {} {}", std::min(first_name, second_name), std::max(first_name, second_name));
+  return bench::Random(scenario_.seed, purpose).draw_uniform(scenario_.machine_limits.pair_rate_mbit_s);
+}
+
+void ScenarioCluster::limit_pair_rates(const std::string& host_name) {
+  for (const bench::NodeRecord& node : records_) {
+    if (node.name != host_name && scenario_.machine_limits.pair_rate_mbit_s.end > 0) {
+      simulation_.get_fabric().set_pair_rate(host_name, node.name, draw_pair_rate_mbit_s(host_name, node.name));
+    }
+  }
 }
 
 void ScenarioCluster::wait_until_ready() {
@@ -151,7 +167,9 @@ void ScenarioCluster::wait_until_ready() {
 }
 
 std::unique_ptr<ClientProcess> ScenarioCluster::create_client(const std::string& host_name, Duration delay) {
-  return std::make_unique<ClientProcess>(simulation_.add_process(host_name, 1, {0, delay}), get_admin_credential(),
+  SimulatedProcess& process = simulation_.add_process(host_name, 1, {0, delay});
+  limit_pair_rates(host_name);
+  return std::make_unique<ClientProcess>(process, get_admin_credential(),
                                          std::vector<Endpoint>{nodes_.front().get_endpoint()}, kClientPoolBytes);
 }
 
@@ -213,8 +231,10 @@ void ScenarioCluster::apply_fault(const bench::ApplyFault& request) {
     return;
   }
   if (fault.action == FaultAction::kSlowPair) {
-    fabric.set_pair_rate(request.target_nodes.at(0), request.target_nodes.at(1),
-                         is_beginning ? fault.pair_rate_mbit_s : 0);
+    const std::string& first_name = request.target_nodes.at(0);
+    const std::string& second_name = request.target_nodes.at(1);
+    fabric.set_pair_rate(first_name, second_name,
+                         is_beginning ? fault.pair_rate_mbit_s : draw_pair_rate_mbit_s(first_name, second_name));
     return;
   }
   for (const std::string& name : request.target_nodes) {

@@ -6,6 +6,7 @@
 #include "bench/run/map_observer.h"
 #include "sim/cluster/simulated_clients.h"
 #include "sim/cluster/simulated_node.h"
+#include "sim/scenario/sparse_disk.h"
 
 namespace eagerpipe::sim {
 
@@ -35,6 +36,10 @@ class ScenarioCluster final : public bench::FaultTarget {
   };
 
   void start_node(const std::string& role_name, size_t index);
+  /// The same for both orders of the names, and in every call. 0 is unlimited.
+  double draw_pair_rate_mbit_s(const std::string& first_name, const std::string& second_name) const;
+  /// Between a new host and each node.
+  void limit_pair_rates(const std::string& host_name);
   void wait_until_ready();
   void apply_cost_fault(SimulatedNode& node, const bench::Fault& fault, bool is_beginning);
 
@@ -44,6 +49,7 @@ class ScenarioCluster final : public bench::FaultTarget {
   bench::RunClock clock_;
   bench::MapRecorder map_recorder_;
   SimulatedStore store_;
+  std::deque<DiskDevice> disk_devices_;
   std::deque<SimulatedNode> nodes_;
   /// Indexed like `nodes_`.
   std::vector<bench::NodeRecord> records_;

@@ -13,7 +13,14 @@ void SparseDisk::write(FileId file, uint64_t offset, std::span<const ByteView> b
     offset += buffer.size();
   }
   process_.charge_transfer(offset - first_offset);
-  SimulatedDisk::write(file, 0, {}, std::move(handler));
+  Duration transfer_duration{};
+  if (device_ != nullptr && device_->bytes_per_s > 0) {
+    const TimePoint now = process_.get_time();
+    device_->transfer_end_time = std::max(device_->transfer_end_time, now) +
+                                 from_seconds(static_cast<double>(offset - first_offset) / device_->bytes_per_s);
+    transfer_duration = device_->transfer_end_time - now;
+  }
+  start_write(file, 0, {}, transfer_duration, std::move(handler));
 }
 
 void SparseDisk::read(std::span<const DiskRead> reads, std::function<void()> handler) {

@@ -9,12 +9,19 @@
 
 namespace eagerpipe::sim {
 
+/// The throughput that the disks of one node's shards share.
+struct DiskDevice {
+  /// 0 is unlimited.
+  double bytes_per_s = 0;
+  TimePoint transfer_end_time;
+};
+
 /// A simulated disk that stores only the 64-byte lines that are not zero, so that logs of sparse payloads take about a
 /// fiftieth of their size. Its contents end with the process: `image` stays empty.
 class SparseDisk final : public SimulatedDisk {
  public:
-  SparseDisk(SimulatedProcess& process, DiskImage& image, Duration write_latency = 500us)
-      : SimulatedDisk(process, image, write_latency), process_(process) {}
+  SparseDisk(SimulatedProcess& process, DiskImage& image, Duration write_latency = 500us, DiskDevice* device = nullptr)
+      : SimulatedDisk(process, image, write_latency), process_(process), device_(device) {}
 
   std::vector<FileId> list_files() override { return {}; }
   void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
@@ -31,6 +38,7 @@ class SparseDisk final : public SimulatedDisk {
   static void load_bytes(const File& file, uint64_t offset, MutableByteView destination);
 
   SimulatedProcess& process_;
+  DiskDevice* device_;
   std::map<FileId, File> files_;
 };
 
