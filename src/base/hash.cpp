@@ -1,6 +1,7 @@
 #include "base/hash.h"
 
 #include <array>
+#include <cstring>
 
 #include <isa-l/crc.h>
 
@@ -55,6 +56,20 @@ __attribute__((target("pclmul,sse4.2"))) uint32_t multiply_in_hardware(uint32_t 
   const uint64_t product = static_cast<uint64_t>(_mm_cvtsi128_si64(wide)) << 1;
   return _mm_crc32_u32(0, static_cast<uint32_t>(product)) ^ static_cast<uint32_t>(product >> 32);
 }
+
+/// ISA-L takes at least 22 ns per call, which is five times as long as this takes for a record header.
+constexpr size_t kMaxShortBytes = 128;
+
+__attribute__((target("sse4.2"))) uint32_t extend_short_crc(uint64_t state, ByteView bytes) {
+  for (uint64_t word = 0; bytes.size() >= sizeof word; bytes = bytes.subspan(sizeof word)) {
+    std::memcpy(&word, bytes.data(), sizeof word);
+    state = _mm_crc32_u64(state, word);
+  }
+  for (const uint8_t byte : bytes) {
+    state = _mm_crc32_u8(state, byte);
+  }
+  return state;
+}
 #endif
 
 uint32_t multiply(uint32_t left, uint32_t right) {
@@ -76,6 +91,11 @@ uint32_t shift_crc(uint32_t crc, size_t byte_count, const PowerTable& table) {
 }  // namespace
 
 uint32_t compute_crc32c(ByteView bytes, uint32_t crc) {
+#if defined(__x86_64__)
+  if (bytes.size() <= kMaxShortBytes && __builtin_cpu_supports("sse4.2")) {
+    return ~extend_short_crc(~crc, bytes);
+  }
+#endif
   return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~crc);
 }
 
