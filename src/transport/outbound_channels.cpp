@@ -63,8 +63,8 @@ class OutboundChannels::FrameBuilder {
   }
 
   OutgoingFrame finish() {
-    if (frame.record_count == 0) {
-      return {};
+    if (context_.frame_scratch.empty()) {
+      return std::move(frame);
     }
     const Slice copied = context_.pool.copy(Reserve::kOutput, context_.frame_scratch);
     size_t offset = 0;
@@ -109,7 +109,8 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     if (bytes == 0) {
       is_notification_due_ = true;
       review_notification();
-      if (is_queued() && !std::exchange(owner_->has_waiting_producer_, true)) {
+      const bool has_unsent_items = is_queued() || batch_end_ > owner_->batch_.get_removed_count();
+      if (has_unsent_items && !std::exchange(owner_->has_waiting_producer_, true)) {
         owner_->flush_task_.schedule();
       }
     }
@@ -120,7 +121,9 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     if (owner_ == nullptr || data.empty()) {
       return;
     }
-    if (!items_.empty() && items_.back().type == kDataType && items_.back().bytes.try_merge(data)) {
+    if (can_batch(data.size())) {
+      append_to_batch(kDataType, {}, data);
+    } else if (!items_.empty() && items_.back().type == kDataType && items_.back().bytes.try_merge(data)) {
       add_queued_charge(data.size());
     } else {
       push({kDataType, owner_->context_.pool.retain(Reserve::kOutput, data)});
@@ -131,7 +134,12 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
 
   void send_with_payload(MessageType type, ByteView header, const Slice& payload) override {
     EAGERPIPE_CHECK(type != kDataType && header.size() + payload.size() <= kMaxChannelMessageBytes);
-    if (owner_ != nullptr) {
+    if (owner_ == nullptr) {
+      return;
+    }
+    if (can_batch(header.size() + payload.size())) {
+      append_to_batch(type, header, payload);
+    } else {
       push({type, owner_->context_.pool.concatenate(Reserve::kOutput, header, payload)});
     }
   }
@@ -218,6 +226,25 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     return compute_room(end, sent_charge_ + queued_charge_);
   }
 
+  bool can_batch(size_t size) const {
+    // `static_hash` chooses a path for each channel.
+    return size <= kMaxCopiedItemBytes && items_.empty() && !get_share().is_excess && !owner_->has_backlog_ &&
+           sent_charge_ + size < get_window_end() && owner_->batch_.get_charge() < kMaxDataFrameBytes &&
+           owner_->context_.settings.port_policy != TransportSettings::PortPolicy::kStaticHash;
+  }
+
+  void append_to_batch(MessageType type, ByteView prefix, const Slice& payload) {
+    const size_t size = prefix.size() + payload.size();
+    const bool is_window_low = get_window_end() < sent_charge_ + size + kItemChargeBytes + get_window_bytes() / 4;
+    owner_->batch_.append({static_cast<uint32_t>(size), id_, RecordKind::kItem, type, is_window_low}, prefix, payload,
+                          key_, owner_->context_.loop.get_time());
+    batch_end_ = owner_->batch_.get_appended_count();
+    sent_charge_ += size + kRecordChargeBytes;
+    owner_->context_.recovery_pacer.record_sent(TrafficClass::kLive, sizeof(RecordHeader) + size);
+    owner_->review_immediate_flush();
+    owner_->flush_task_.schedule();
+  }
+
   void push(ChannelItem item) {
     add_queued_charge(item.bytes.size() + kItemChargeBytes);
     items_.push_back(std::move(item));
@@ -228,9 +255,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     admitted_end_ = std::max(queued_charge_ > 0 ? admitted_end_ : 0, get_window_end());
     queued_charge_ += charge;
     owner_->queued_charge_ += charge;
-    if (owner_->queued_charge_ >= kImmediateBytes && owner_->context_.is_lagging()) {
-      owner_->immediate_flush_task_.schedule();
-    }
+    owner_->review_immediate_flush();
     if (is_queued()) {
       owner_->flush_task_.schedule();
     }
@@ -269,6 +294,8 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   uint64_t consumed_charge_ = 0;
   uint64_t admitted_end_ = 0;
   uint64_t window_factor_ = 1;
+  /// RecordBatch::get_appended_count after this channel's last record.
+  uint64_t batch_end_ = 0;
   TimePoint queue_time_;
   uint32_t id_;
   bool is_notification_due_ = false;
@@ -282,6 +309,7 @@ OutboundChannels::OutboundChannels(ShardContext& context, ControlQueue& control,
       flush_task_(flush_task),
       immediate_flush_task_(immediate_flush_task),
       notify_task_(notify_task),
+      batch_(context.pool),
       turns_(context.settings.recovery_min_percent) {}
 
 OutboundChannels::~OutboundChannels() {
@@ -313,6 +341,7 @@ void OutboundChannels::close(uint32_t id, bool is_link_lost) {
 }
 
 void OutboundChannels::close_all() {
+  batch_.clear();
   for (const uint32_t id : channels_.get_ids()) {
     close(id, true);
   }
@@ -338,7 +367,7 @@ void OutboundChannels::set_stream_window(uint64_t window_bytes) {
 size_t OutboundChannels::get_room_bytes(TrafficClass traffic_class) const {
   const size_t limit =
       context_.pool.get_available_bytes(Reserve::kOutput) / (traffic_class == TrafficClass::kLive ? 2 : 4);
-  const size_t room_bytes = compute_room(limit, queued_charge_ + frame_bytes_);
+  const size_t room_bytes = compute_room(limit, get_queued_charge() + frame_bytes_);
   // A live backlog must not keep excess traffic from its minimum share.
   const bool is_excess_starved =
       traffic_class == TrafficClass::kExcess && turns_.is_excess_due() && turns_.peek(traffic_class) == nullptr;
@@ -389,7 +418,16 @@ OutboundChannels::Channel* OutboundChannels::find_next_channel() const {
   return context_.recovery_pacer.can_send() || turns_.peek(TrafficClass::kLive) != nullptr ? turns_.peek() : nullptr;
 }
 
+void OutboundChannels::review_immediate_flush() {
+  if (get_queued_charge() >= kImmediateBytes && context_.is_lagging()) {
+    immediate_flush_task_.schedule();
+  }
+}
+
 std::optional<uint64_t> OutboundChannels::find_next_key() {
+  if (!batch_.empty()) {
+    return batch_.get_key();
+  }
   const Channel* channel = find_next_channel();
   return channel == nullptr ? std::nullopt : std::optional(channel->get_key());
 }
@@ -400,7 +438,8 @@ OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_ch
   is_building_frame_ = true;
   has_waiting_producer_ = false;
   absl::InlinedVector<Channel*, 8> skipped_channels;
-  for (bool has_room = true; has_room && builder.get_room_bytes() > 0;) {
+  batch_.fill_frame(frame, max_body_bytes, max_charge);
+  for (bool has_room = batch_.empty(); has_room && builder.get_room_bytes() > 0;) {
     Channel* channel = find_next_channel();
     if (channel == nullptr) {
       break;
@@ -430,12 +469,14 @@ OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_ch
     turns_.push(*channel);
   }
   is_building_frame_ = false;
+  has_backlog_ = ready_count_ > 0 || !batch_.empty();
   frame_bytes_ += frame.body_bytes;
   return builder.finish();
 }
 
 size_t OutboundChannels::get_backlog_charge() const {
-  return ready_count_ == 0 ? 0 : queued_charge_ + kFrameChargeBytes + 1;
+  const size_t charge = ready_count_ == 0 ? batch_.get_charge() : get_queued_charge();
+  return charge == 0 ? 0 : charge + kFrameChargeBytes + 1;
 }
 
 bool OutboundChannels::has_full_batch() const {
@@ -443,6 +484,9 @@ bool OutboundChannels::has_full_batch() const {
 }
 
 TimePoint OutboundChannels::get_oldest_queue_time() const {
+  if (!batch_.empty()) {
+    return batch_.get_queue_time();
+  }
   const Channel* channel = turns_.peek(TrafficClass::kLive);
   return channel == nullptr ? context_.loop.get_time() : channel->get_queue_time();
 }

@@ -9,12 +9,13 @@
 #include "transport/channel_table.h"
 #include "transport/control_queue.h"
 #include "transport/outgoing_frame.h"
+#include "transport/record_batch.h"
 #include "transport/shard_context.h"
 
 namespace eagerpipe::transport {
 
 /// The sending ends of a link's channels: admits their items to the output reserve, and builds data frames from them in
-/// the order of their shares.
+/// the order of their shares. While the link has no backlog, that order does not matter, and small items skip it.
 class OutboundChannels {
  public:
   using KeyFilter = absl::FunctionRef<bool(uint64_t key)>;
@@ -61,6 +62,8 @@ class OutboundChannels {
   size_t get_room_bytes(TrafficClass traffic_class) const;
   size_t get_channel_queue_limit() const;
   Channel* find_next_channel() const;
+  size_t get_queued_charge() const { return queued_charge_ + batch_.get_charge(); }
+  void review_immediate_flush();
 
   ShardContext& context_;
   ControlQueue& control_;
@@ -74,11 +77,16 @@ class OutboundChannels {
   size_t ready_count_ = 0;
   /// Per traffic class, the channels that have stream credit and are owed on_writable.
   std::array<RingQueue<uint32_t>, 2> waiting_ids_;
+  /// Of the items in the channels' queues.
   size_t queued_charge_ = 0;
   size_t frame_bytes_ = 0;
   bool is_building_frame_ = false;
   /// A channel was not writable since the last frame.
   bool has_waiting_producer_ = false;
+  /// The last frame has left records, or items that have stream credit.
+  bool has_backlog_ = false;
+  /// It precedes the channels' queues.
+  RecordBatch batch_;
   /// The channels that have items and stream credit.
   FairScheduler<Channel> turns_;
 };

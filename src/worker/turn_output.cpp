@@ -127,12 +127,14 @@ size_t TurnOutput::send_whole_section(std::span<const ChannelItem> items, Channe
   if (count == items.size() || size > kMaxChannelMessageBytes) {
     return 0;
   }
-  std::array<uint8_t, kMaxChannelMessageBytes> body;
-  uint8_t* end = body.data();
-  for (const ChannelItem& item : items.first(count)) {
+  // The last part is not gathered, so that it keeps its checksum (I17).
+  std::array<uint8_t, kMaxChannelMessageBytes> prefix;
+  uint8_t* end = prefix.data();
+  for (const ChannelItem& item : items.first(count - 1)) {
     end = std::copy_n(item.bytes.data(), item.bytes.size(), end);
   }
-  sender.send_message(type == ChunkBegin::kType ? WholeChunk::kType : WholeBarrier::kType, {body.data(), size});
+  sender.send_with_payload(type == ChunkBegin::kType ? WholeChunk::kType : WholeBarrier::kType, {prefix.data(), end},
+                           items[count - 1].bytes);
   return count + 1;
 }
 
