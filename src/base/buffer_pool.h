@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/prefetch.h"
 #include "eagerpipe/bytes.h"
 
 namespace eagerpipe {
@@ -55,6 +56,12 @@ class Slice {
   /// The size of the buffer that this slice keeps allocated.
   size_t get_footprint() const { return buffer_ == nullptr ? 0 : buffer_->capacity; }
 
+  /// Starts loading the reference counts and the first bytes. The processor's own prefetcher continues from there.
+  void prefetch() const {
+    prefetch_object(buffer_);
+    prefetch_bytes(data_, std::min<size_t>(size_, kMaxPrefetchBytes));
+  }
+
   bool has_checksum() const { return has_checksum_; }
   /// The carried checksum, or else one that is computed now.
   uint32_t get_checksum() const { return has_checksum_ ? checksum_ : compute_crc32c(get_bytes()); }
@@ -98,6 +105,8 @@ class Slice {
 
  private:
   friend class BufferPool;
+
+  static constexpr size_t kMaxPrefetchBytes = 512;
 
   struct alignas(64) Buffer {
     /// A kInline buffer's memory follows this header in one allocation.

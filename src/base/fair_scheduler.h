@@ -99,6 +99,18 @@ class FairScheduler {
     return flow;
   }
 
+  /// For prefetching: calls `visit` for up to `max_count` flows that will probably have the next turns.
+  template <class Visit>
+  void visit_next_flows(size_t max_count, const Visit& visit) const {
+    if (const Flow* const first = peek()) {
+      const auto index = static_cast<size_t>(first->turn_class_);
+      const List& flows = calendars_[index][clocks_[index].round % kRoundCount];
+      for (auto flow = flows.begin(); flow != flows.end() && max_count > 0; ++flow, --max_count) {
+        visit(static_cast<const Flow&>(*flow));
+      }
+    }
+  }
+
   /// For live flows that wait for different resources, such as the backups of a log. Pops each flow in the order of the
   /// turns and calls `serve`, which may push or destroy it, until that has returned false, for no progress,
   /// `max_retry_count` times in a row. The round does not pass that of a blocked flow.

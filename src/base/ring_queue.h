@@ -4,6 +4,8 @@
 #include <memory>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace eagerpipe {
 
 /// A FIFO queue that, unlike std::deque, allocates nothing until it is used and stays small while it is empty.
@@ -18,6 +20,9 @@ class RingQueue {
   T& front() { return items_[head_]; }
   const T& front() const { return items_[head_]; }
   T& back() { return (*this)[size_ - 1]; }
+
+  /// Starts loading the slot at `index`, which may be the free one after the last item.
+  void prefetch_slot(size_t index) const { prefetch_object(capacity_ == 0 ? nullptr : &(*this)[index]); }
 
   void push_back(T item) {
     if (size_ == capacity_) {

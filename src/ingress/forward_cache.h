@@ -35,6 +35,8 @@ class ForwardCache {
     return bytes;
   }
 
+  void prefetch_for_push() const { pieces_.prefetch_slot(pieces_.size()); }
+
   void drop_newest() {
     byte_count_ -= pieces_.back().bytes.size();
     pieces_.pop_back();

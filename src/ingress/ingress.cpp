@@ -298,9 +298,21 @@ void Ingress::on_partition_lost(PartitionId partition) {
   retry_task_.schedule();
 }
 
+void Ingress::prefetch_for_commit(PartitionId /*partition*/, uint64_t key, size_t depth) const {
+  const uint64_t id = key & ~kEntryKindMask;
+  if (depth == 0) {
+    streams_by_id_.prefetch(id);
+  } else if (const auto stream = streams_by_id_.find(id); stream == streams_by_id_.end()) {
+    return;
+  } else if (depth == 1) {
+    prefetch_object(stream->second);
+  } else {
+    stream->second->prefetch_for_commit(depth - 2);
+  }
+}
+
 void Ingress::on_committed(PartitionId /*partition*/, const EntryView& entry) {
   if (const auto stream = streams_by_id_.find(entry.key & ~kEntryKindMask); stream != streams_by_id_.end()) {
-    prefetch_bytes(stream->second, sizeof(IngressStream));
     const StreamLog& log = stream->second->get_log();
     const uint64_t sequence = log.get_accepted_position().next_sequence;
     stream->second->handle_commit(entry);

@@ -218,12 +218,15 @@ bool IngressRoute::is_checkpoint_due() const {
          (log_age_bytes > max_log_age_bytes || !log.has_space(get_partition(), get_state_reserve_bytes(log)));
 }
 
-void IngressRoute::prefetch() const {
-  prefetch_bytes(&stream_, sizeof stream_);
+void IngressRoute::prefetch_for_input(size_t depth) const {
+  if (depth == 0) {
+    prefetch_object(&stream_);
+  } else {
+    stream_.prefetch_for_progress(depth - 1);
+  }
 }
 
 void IngressRoute::read_feedback() {
-  stream_.get_log().prefetch_chunks();
   try {
     for (const ChannelItem* item = feedback_->peek(); item != nullptr && handle_feedback(*item);
          item = feedback_->peek()) {

@@ -33,6 +33,9 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   /// Handles the feedback channel's items. May destroy this route.
   void read_feedback();
 
+  void prefetch_output() const { prefetch_channel(output_.get()); }
+  void prefetch_feedback() const { prefetch_channel(feedback_.get()); }
+
   /// How long the route has had work outstanding without progress.
   Duration get_stall_time();
 
@@ -48,7 +51,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   void on_writable() override { send_sections(); }
   void on_reply(MessageType type, ByteView body) override;
   void on_sender_closed(bool is_link_lost) override;
-  void prefetch() const override;
+  void prefetch_for_input(size_t depth) const override;
   void on_readable() override { read_feedback(); }
   void on_receiver_closed(bool is_link_lost) override;
 

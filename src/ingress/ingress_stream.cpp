@@ -46,15 +46,42 @@ void IngressStream::recover() {
   routes_.recover(std::move(hint.hops));
 }
 
-void IngressStream::prefetch_parts() {
-  log_.prefetch_chunks();
-  prefetch_bytes(routes_.get_route(), sizeof(IngressRoute));
-  prefetch_bytes(tap_, sizeof(TapSession));
+void IngressStream::prefetch_for_chunk(size_t depth) const {
+  const IngressRoute* const route = routes_.get_route();
+  ingress_.get_log().prefetch_for_append(log_.get_partition(), depth);
+  if (depth == 0) {
+    log_.prefetch_chunks();
+    cache_.prefetch_for_push();
+    prefetch_object(route);
+  } else if (depth == 1 && route != nullptr) {
+    route->prefetch_output();
+  }
+}
+
+void IngressStream::prefetch_for_commit(size_t depth) const {
+  const IngressRoute* const route = routes_.get_route();
+  if (depth == 0) {
+    log_.prefetch_chunks();
+    prefetch_object(route);
+    prefetch_object(tap_);
+  }
+  if (depth == 1 && route != nullptr) {
+    route->prefetch_feedback();
+  }
+  if (depth == 1 && tap_ != nullptr) {
+    tap_->prefetch_for_commit();
+  }
+}
+
+void IngressStream::prefetch_for_progress(size_t depth) const {
+  if (depth == 0) {
+    log_.prefetch_chunks();
+    ingress_.get_log().prefetch_for_append(log_.get_partition(), depth);
+  }
 }
 
 void IngressStream::handle_commit(const EntryView& entry) {
   IngressRoute* const route = routes_.get_route();
-  prefetch_parts();
   const bool was_held = route != nullptr && is_held(route->get_begun_count());
   log_.handle_commit(entry);
   if (route == nullptr) {

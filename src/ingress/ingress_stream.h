@@ -45,8 +45,10 @@ class IngressStream {
 
   /// Starts a stream that was loaded from the log or from its tombstone.
   void recover();
-  /// Starts loading the objects that the stream points to, so that their cache misses overlap.
-  void prefetch_parts();
+  /// These load the state that each event of a chunk needs; see base/prefetch.h.
+  void prefetch_for_chunk(size_t depth) const;
+  void prefetch_for_commit(size_t depth) const;
+  void prefetch_for_progress(size_t depth) const;
   void handle_commit(const EntryView& entry);
   void run_maintenance();
   /// Ends the stream with an empty last chunk, and refuses its tap from now on.

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "base/prefetch.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -98,9 +97,11 @@ const StoredChunk* StreamLog::find_chunk(uint64_t sequence) const {
 
 void StreamLog::prefetch_chunks() const {
   if (!chunks_.empty()) {
-    prefetch_bytes(&chunks_.front(), sizeof(StoredChunk));
-    prefetch_bytes(&chunks_[chunks_.size() - 1], 2 * sizeof(StoredChunk));
+    chunks_.prefetch_slot(0);
+    chunks_.prefetch_slot(chunks_.size() - 2);
+    chunks_.prefetch_slot(chunks_.size() - 1);
   }
+  chunks_.prefetch_slot(chunks_.size());
 }
 
 bool StreamLog::append_record_entry(ByteView metadata, std::initializer_list<Kind> kinds) {

@@ -149,7 +149,7 @@ class StreamLog : public WaitListHook<> {
   bool awaits_truncation() const;
   /// Null if the chunk is before the checkpoint or has not begun.
   const StoredChunk* find_chunk(uint64_t sequence) const;
-  /// Starts loading the oldest chunk, the newest, and the slot after it.
+  /// Starts loading the oldest chunk, the newest two, and the slot after them.
   void prefetch_chunks() const;
   bool is_receiving() const { return chunk_writer_ != nullptr; }
 

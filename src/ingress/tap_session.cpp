@@ -34,15 +34,15 @@ TapSession::TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelRec
   channel_->set_handler(*this);
 }
 
-void TapSession::prefetch() const {
-  prefetch_bytes(stream_, sizeof(IngressStream));
+void TapSession::prefetch_for_input(size_t depth) const {
+  if (depth == 0) {
+    prefetch_object(stream_);
+  } else if (stream_ != nullptr) {
+    stream_->prefetch_for_chunk(depth - 1);
+  }
 }
 
 void TapSession::on_readable() {
-  if (stream_ != nullptr) {
-    prefetch();
-    stream_->prefetch_parts();
-  }
   // A waiting session keeps its position in the queue.
   if (!is_linked() && !is_queued()) {
     read_items();

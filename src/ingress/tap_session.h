@@ -24,6 +24,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   bool read_items();
   /// Called when an entry of the stream has committed.
   void handle_commit();
+  void prefetch_for_commit() const { prefetch_channel(channel_.get()); }
 
   // These destroy this session.
   /// The tap does not retry.
@@ -34,7 +35,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
  private:
   enum class Outcome : uint8_t { kHandled, kWaiting, kDestroyed };
 
-  void prefetch() const override;
+  void prefetch_for_input(size_t depth) const override;
   void on_readable() override;
   void on_receiver_closed(bool /*is_link_lost*/) override { close(); }
 

@@ -63,6 +63,11 @@ void Follower::report_space() {
   std::ranges::for_each(links_, &PrimaryLink::send_update);
 }
 
+void Follower::prefetch_partition(PartitionId partition, size_t depth) const {
+  store_.prefetch_partition(partition, depth);
+  prefetch_object(depth == 0 && partition < partitions_.size() ? &partitions_[partition] : nullptr);
+}
+
 void Follower::on_manifest(PrimaryLink& link, Manifest manifest) {
   const PartitionInfo& assignment = get_assignment(manifest.partition);
   const Partition& state = partitions_[manifest.partition];

@@ -56,6 +56,7 @@ class Follower final : private PrimaryLinkHandler {
     Manifest manifest;
   };
 
+  void prefetch_partition(PartitionId partition, size_t depth) const override;
   void on_manifest(PrimaryLink& link, Manifest manifest) override;
   void on_commit(PrimaryLink& link, const SessionIndex& position) override;
   void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) override;

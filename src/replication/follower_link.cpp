@@ -108,6 +108,13 @@ void FollowerLink::queue_commit(const std::shared_ptr<Session>& session) {
 }
 
 void FollowerLink::send_update() {
+  prefetch_group(committed_sessions_, 2, [this](const std::shared_ptr<Session>& session, size_t depth) {
+    if (depth == 0) {
+      prefetch_object(session.get());
+    } else {
+      prefetch_object(&transfers_.store.get_partition(session->partition).header);
+    }
+  });
   for (const auto& session : committed_sessions_) {
     session->is_commit_queued = false;
     if (!session->has_ended) {

@@ -134,6 +134,9 @@ class MappedLogShard final : public LogShard {
     }
   }
 
+  void prefetch_for_append(PartitionId partition, size_t depth) const override {
+    primary_->prefetch_partition(partition, depth);
+  }
   bool is_writable(PartitionId partition) override { return primary_->is_writable(partition); }
 
   bool is_follower_stalled(PartitionId partition, Duration min_duration) override {

@@ -66,9 +66,46 @@ void Primary::run_tick() {
   resume_task_.schedule();
 }
 
+void Primary::prefetch_partition(PartitionId partition, size_t depth) const {
+  store_.prefetch_partition(partition, depth);
+  if (partition < partitions_.size() && depth == 0) {
+    prefetch_object(&partitions_[partition]);
+  } else if (partition < partitions_.size() && depth == 1) {
+    for (const Replica& replica : partitions_[partition].replicas) {
+      prefetch_object(replica.session.get());
+    }
+  }
+}
+
+void Primary::prefetch_commits(std::span<const Acknowledgment> acknowledgments) const {
+  prefetch_group(acknowledgments, 2, [this](const Acknowledgment& acknowledgment, size_t depth) {
+    prefetch_partition(acknowledgment.position.partition, depth);
+  });
+  absl::InlinedVector<std::pair<PartitionId, uint64_t>, kPrefetchGroupSize> keys;
+  for (const auto& [position, is_complete] : acknowledgments) {
+    if (position.partition < partitions_.size() && is_acquired(position.partition)) {
+      if (const std::optional<uint64_t> key = store_.get_partition(position.partition).prefetch_entry(position.index)) {
+        keys.emplace_back(position.partition, *key);
+      }
+    }
+  }
+  prefetch_group(keys, kCommitPrefetchDepthCount, [this](const auto& key, size_t depth) {
+    handler_->prefetch_for_commit(key.first, key.second, depth);
+  });
+}
+
+void Primary::apply_acknowledgment(const Acknowledgment& acknowledgment) {
+  const SessionIndex& position = acknowledgment.position;
+  if (Replica* replica = find_replica(position.partition, position.session)) {
+    replica->session->acknowledged_index = position.index;
+    replica->session->is_complete = acknowledgment.is_complete;
+    replica->was_rejected = false;
+    replica->link->get_acknowledgment_meter().record_acknowledgments(context_.loop.get_time());
+    advance_commit(position.partition);
+  }
+}
+
 bool Primary::is_writable(PartitionId partition) {
-  // A write usually follows.
-  prefetch_bytes(&store_.get_partition(partition), sizeof(PartitionCopy));
   const auto& replicas = partitions_[partition].replicas;
   if (!store_.is_writable()) {
     is_role_awaiting_disk_ = true;
@@ -90,15 +127,11 @@ void Primary::on_update(const FollowerUpdate& update) {
       send_missing_entries(*replica, missing);
     }
   }
-  store_.prefetch_commits(update.acknowledgments,
-                          [](const Acknowledgment& acknowledgment) { return acknowledgment.position.partition; });
-  for (const auto& [position, is_complete] : update.acknowledgments) {
-    if (Replica* replica = find_replica(position.partition, position.session)) {
-      replica->session->acknowledged_index = position.index;
-      replica->session->is_complete = is_complete;
-      replica->was_rejected = false;
-      replica->link->get_acknowledgment_meter().record_acknowledgments(context_.loop.get_time());
-      advance_commit(position.partition);
+  for (std::span rest(update.acknowledgments); !rest.empty();) {
+    const std::span group = take_prefetch_group(rest);
+    prefetch_commits(group);
+    for (const Acknowledgment& acknowledgment : group) {
+      apply_acknowledgment(acknowledgment);
     }
   }
   for (const SessionIndex& rejection : update.rejections) {

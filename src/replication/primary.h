@@ -33,6 +33,8 @@ class Primary final : private FollowerLinkHandler {
 
   bool is_acquired(PartitionId partition) const { return partitions_[partition].is_acquired; }
   uint32_t get_epoch(PartitionId partition) const { return partitions_[partition].epoch; }
+  /// Loads what an entry or a commit needs, at depths 0 and 1. `partition` may be unknown.
+  void prefetch_partition(PartitionId partition, size_t depth) const;
   bool is_writable(PartitionId partition);
   LogUsage get_usage(PartitionId partition) const;
   bool is_follower_stalled(PartitionId partition, Duration min_duration);
@@ -84,6 +86,8 @@ class Primary final : private FollowerLinkHandler {
   void on_update(const FollowerUpdate& update) override;
   void on_link_lost(FollowerLink& link) override;
 
+  void prefetch_commits(std::span<const Acknowledgment> acknowledgments) const;
+  void apply_acknowledgment(const Acknowledgment& acknowledgment);
   void start_epoch(PartitionId partition, const PartitionInfo& assignment);
   void start_session(PartitionId partition, Replica& replica);
   /// Null if the session has ended.

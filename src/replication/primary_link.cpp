@@ -15,10 +15,13 @@ class PrimaryLink::Channel final : private ReceiverHandler {
 
   void on_readable() override {
     is_waiting_ = false;
-    while (const ChannelItem* item = receiver_->peek()) {
+    for (size_t index = 0; const ChannelItem* item = receiver_->peek(); ++index) {
       if (!link_.store_.is_writable()) {
         is_waiting_ = true;
         return;
+      }
+      if (index % kPrefetchGroupSize == 0) {
+        prefetch_partitions();
       }
       handle_item(*item);
       receiver_->consume(item->bytes.size());
@@ -27,6 +30,22 @@ class PrimaryLink::Channel final : private ReceiverHandler {
 
  private:
   void on_receiver_closed(bool /*is_link_lost*/) override { link_.handler_.on_link_lost(link_); }
+
+  /// Loads the state of the partitions whose entries end within the next group of items.
+  void prefetch_partitions() const {
+    absl::InlinedVector<PartitionId, kPrefetchGroupSize> partitions;
+    const ChannelItem* item = nullptr;
+    for (size_t i = 0; i < kPrefetchGroupSize && (item = receiver_->peek_ahead(i)) != nullptr; ++i) {
+      const size_t offset = item->type == WholeEntry::kType ? sizeof(WholeEntry) : sizeof(FinishEntry);
+      if ((item->type == WholeEntry::kType || item->type == FinishEntry::kType) &&
+          item->bytes.size() >= offset + sizeof(EntryFields)) {
+        partitions.push_back(read_object<EntryFields>(item->bytes.get_bytes().subspan(offset)).partition);
+      }
+    }
+    prefetch_group(partitions, 2, [this](PartitionId partition, size_t depth) {
+      link_.handler_.prefetch_partition(partition, depth);
+    });
+  }
 
   void handle_item(const ChannelItem& item) {
     const ByteView body = item.bytes.get_bytes();
@@ -142,15 +161,27 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
     hello_ = decode<Hello>(*message);
   } else if (type == PrimaryUpdate::kType) {
     auto update = decode<PrimaryUpdate>(*message);
-    store_.prefetch_commits(update.commits, std::mem_fn(&SessionIndex::partition));
-    for (const SessionIndex& commit : update.commits) {
-      handler_.on_commit(*this, commit);
-    }
+    apply_commits(update.commits);
     for (Manifest& manifest : update.manifests) {
       add_manifest_part(std::move(manifest));
     }
   } else {
     throw FormatError("unexpected message type " + std::to_string(type) + " from a primary");
+  }
+}
+
+void PrimaryLink::apply_commits(std::span<const SessionIndex> commits) {
+  while (!commits.empty()) {
+    const std::span group = take_prefetch_group(commits);
+    prefetch_group(group, 3, [this](const SessionIndex& commit, size_t depth) {
+      handler_.prefetch_partition(commit.partition, depth);
+      if (depth == 2 && commit.partition < store_.get_partition_count()) {
+        store_.get_partition(commit.partition).prefetch_entry(commit.index);
+      }
+    });
+    for (const SessionIndex& commit : group) {
+      handler_.on_commit(*this, commit);
+    }
   }
 }
 

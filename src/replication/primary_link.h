@@ -16,6 +16,8 @@ class PrimaryLink;
 class PrimaryLinkHandler {
  public:
   virtual ~PrimaryLinkHandler() = default;
+  /// Loads what an entry or a commit needs, at depths 0 and 1. `partition` may be unknown.
+  virtual void prefetch_partition(PartitionId /*partition*/, size_t /*depth*/) const {}
   virtual void on_manifest(PrimaryLink& link, Manifest manifest) = 0;
   virtual void on_commit(PrimaryLink& link, const SessionIndex& position) = 0;
   /// `writer` has the whole payload, or is null if that did not fit.
@@ -50,6 +52,7 @@ class PrimaryLink final : private LinkHandler {
   void on_link_closed(const LinkError& /*error*/) override { handler_.on_link_lost(*this); }
 
   void resume_channels();
+  void apply_commits(std::span<const SessionIndex> commits);
   void add_manifest_part(Manifest part);
   void select_writer(const SelectWriter& message);
   bool has_space(uint64_t charge_bytes, bool may_use_reserve) const;

@@ -112,7 +112,6 @@ EntryIndex Primary::append_entry(PartitionId partition, const Slice& payload, co
   }
   Partition& state = partitions_[partition];
   state.byte_rate.add(static_cast<double>(payload.size()), context_.loop.get_time());
-  store_.get_partition(partition).prefetch_tail();
   PayloadWriter writer(store_);
   writer.reserve_space(payload.size());
   writer.append(payload, true);

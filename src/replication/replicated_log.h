@@ -58,6 +58,9 @@ class PendingRead {
 /// on_log_writable stops retrying them after this many in a row still had to wait.
 inline constexpr size_t kMaxFutileWriteCount = 16;
 
+/// The number of depths at which LogHandler::prefetch_for_commit is called.
+inline constexpr size_t kCommitPrefetchDepthCount = 5;
+
 class LogHandler {
  public:
   virtual ~LogHandler() = default;
@@ -67,6 +70,8 @@ class LogHandler {
   virtual void on_partition_acquired(PartitionId partition) = 0;
   /// The callee destroys its writers and reads of the partition. Not called if only the backups change.
   virtual void on_partition_lost(PartitionId partition) = 0;
+  /// Loads the state that on_committed needs for an entry with `key`; see base/prefetch.h.
+  virtual void prefetch_for_commit(PartitionId /*partition*/, uint64_t /*key*/, size_t /*depth*/) const {}
   /// In index order, for each entry that was finished since on_partition_acquired. Its releases are already applied.
   virtual void on_committed(PartitionId partition, const EntryView& entry) = 0;
   /// Some partition for which is_writable returned false may now be writable.
@@ -90,6 +95,8 @@ class ReplicatedLog {
   virtual EntryIndex get_next_index(PartitionId partition) const = 0;
   /// Visits the live committed entries in index order.
   virtual void visit_entries(PartitionId partition, const std::function<void(const EntryView&)>& visitor) const = 0;
+  /// Loads the state that writing an entry needs, at depths 0 and 1; see base/prefetch.h.
+  virtual void prefetch_for_append(PartitionId /*partition*/, size_t /*depth*/) const {}
   /// Whether the disk queue and the partition's other holders take one more fragment or entry now. A slow holder of
   /// other partitions does not matter (I3).
   virtual bool is_writable(PartitionId partition) = 0;

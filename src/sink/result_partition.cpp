@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "sink/sink_route.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -108,6 +109,32 @@ void ResultPartition::bound_old_trims() {
   for (auto& [key, trim] : trims_) {
     for (auto cursor = cursors_.begin(); trim.tenant.empty() && cursor != cursors_.end(); ++cursor) {
       trim.last_index = std::min(trim.last_index, cursor->second);
+    }
+  }
+}
+
+void ResultPartition::prefetch_for_commit(size_t depth) const {
+  // A group of commits seldom has more results of one partition.
+  constexpr size_t kMaxResultCount = 2;
+  for (size_t i = 0; i < std::min(uncommitted_results_.size(), kMaxResultCount); ++i) {
+    if (depth == 0) {
+      uncommitted_results_.prefetch_slot(i);
+      continue;
+    }
+    const auto& [stream, payload] = uncommitted_results_[i];
+    if (depth == 1) {
+      prefetch_object(stream);
+      payload.prefetch();
+    } else if (depth == 2) {
+      prefetch_object(stream->results);
+      prefetch_object(stream->route);
+    } else {
+      if (stream->results != nullptr && !stream->results->records.empty()) {
+        prefetch_bytes(&stream->results->records.back(), 2 * sizeof(ResultRecord));
+      }
+      if (stream->route != nullptr) {
+        stream->route->prefetch_for_commit();
+      }
     }
   }
 }

@@ -85,13 +85,15 @@ class ResultPartition : public WaitListHook<> {
     uint64_t consumer_id = 0;
   };
 
-  /// The members that appending a result uses are within this many bytes.
-  static constexpr size_t kHotBytes = 64;
+  /// The members that appending and committing a result use are within this many bytes.
+  static constexpr size_t kHotBytes = 96;
 
   /// Loads the live entries.
   ResultPartition(const ShardContext& context, ReplicatedLog& log, TenantAccounts& accounts, PartitionId id);
 
   PartitionId get_id() const { return id_; }
+  /// Loads what the commit of the oldest uncommitted results needs; see base/prefetch.h.
+  void prefetch_for_commit(size_t depth) const;
   Commit apply(const EntryView& entry);
   EntryIndex get_committed_index() const { return committed_index_; }
   /// Takes the partition out of its tenants' accounts. Only the destructor may follow.
@@ -100,6 +102,7 @@ class ResultPartition : public WaitListHook<> {
 
   // Writing.
 
+  void prefetch_for_append() const { uncommitted_results_.prefetch_slot(uncommitted_results_.size()); }
   SinkStream* find_stream(uint64_t stream_id);
   SinkStream& get_stream(uint64_t stream_id, const StreamInfo& info);
   size_t get_stream_count() const { return streams_.size(); }

@@ -120,6 +120,17 @@ void Sink::destroy_lost_partitions() {
   }
 }
 
+void Sink::prefetch_for_commit(PartitionId id, uint64_t key, size_t depth) const {
+  if (depth == 0) {
+    prefetch_bytes(partitions_[id].get(), ResultPartition::kHotBytes);
+    for (const auto& [subscription_id, subscription] : subscriptions_) {
+      subscription->prefetch_reader(id);
+    }
+  } else if (get_sink_entry_kind(key) == SinkEntryKind::kResult) {
+    partitions_[id]->prefetch_for_commit(depth - 1);
+  }
+}
+
 void Sink::on_committed(PartitionId id, const EntryView& entry) {
   const ResultPartition::Commit commit = partitions_[id]->apply(entry);
   if (commit.result != nullptr) {

@@ -44,6 +44,7 @@ class Sink final : public Role, LogHandler {
  private:
   void on_partition_acquired(PartitionId id) override;
   void on_partition_lost(PartitionId id) override;
+  void prefetch_for_commit(PartitionId id, uint64_t key, size_t depth) const override;
   void on_committed(PartitionId id, const EntryView& entry) override;
   void on_log_writable() override;
 

@@ -32,9 +32,29 @@ SinkRoute::~SinkRoute() {
   }
 }
 
-void SinkRoute::prefetch() const {
-  prefetch_bytes(stream_, sizeof *stream_);
-  prefetch_bytes(partition_, ResultPartition::kHotBytes);
+void SinkRoute::prefetch_for_input(size_t depth) const {
+  if (feedback_ == nullptr) {
+    return;
+  }
+  sink_.get_log().prefetch_for_append(partition_id_, depth);
+  if (depth == 0) {
+    prefetch_object(stream_);
+    prefetch_bytes(partition_, ResultPartition::kHotBytes);
+  } else if (depth == 1) {
+    partition_->prefetch_for_append();
+  }
+}
+
+void SinkRoute::prefetch_for_reply(size_t depth) const {
+  if (!is_result_held_) {
+    return;
+  }
+  prefetch_for_input(depth);
+  if (depth == 0) {
+    prefetch_channel(input_.get());
+  } else if (const ChannelItem* item = depth == 1 ? input_->peek_ahead(0) : nullptr) {
+    item->bytes.prefetch();
+  }
 }
 
 bool SinkRoute::advance() {
@@ -286,7 +306,6 @@ void SinkRoute::send_progress() {
 }
 
 void SinkRoute::on_reply(MessageType /*type*/, ByteView body) {
-  prefetch();
   writer_->set_accepted_count(decode<AcceptMark>(body).accepted_count);
   if (is_result_held_ || wait_ == Wait::kAcceptMark) {
     advance();

@@ -29,12 +29,14 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   bool advance();
   /// Called when an entry of the stream has committed.
   void handle_commit();
+  void prefetch_for_commit() const { prefetch_channel(feedback_.get()); }
 
  private:
   using Wait = ResultWriter::Wait;
 
   void on_readable() override { process_input(); }
-  void prefetch() const override;
+  void prefetch_for_input(size_t depth) const override;
+  void prefetch_for_reply(size_t depth) const override;
   void on_receiver_closed(bool is_link_lost) override;
   void on_writable() override { advance(); }
   void on_reply(MessageType type, ByteView body) override;

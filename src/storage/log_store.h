@@ -31,6 +31,7 @@ class LogStore {
   void set_progress_handler(std::function<void()> handler) { progress_handler_ = std::move(handler); }
   /// Makes the partitions below `count` known. It invalidates references to partitions.
   void ensure_partition_count(size_t count) { partitions_.resize(std::max(count, partitions_.size())); }
+  size_t get_partition_count() const { return partitions_.size(); }
   const PartitionCopy& get_partition(PartitionId partition) const { return partitions_[partition]; }
 
   /// Replaces the partition's header and logs it.
@@ -43,20 +44,13 @@ class LogStore {
   void apply_releases(const EntryPointer& entry);
   /// Raises the committed index to `index`, applying each entry's releases and then passing it to `on_committed`.
   void commit(PartitionId partition, EntryIndex index, absl::FunctionRef<void(const Entry&)> on_committed);
-  /// Starts loading what the commits of a `batch` need. Each pass follows one more pointer, so the cache
-  /// misses within a pass overlap.
-  template <class Batch, class Projection>
-  void prefetch_commits(const Batch& batch, const Projection& get_partition) const {
-    const auto visit_copies = [&](const auto& visitor) {
-      for (const auto& element : batch) {
-        if (const PartitionId partition = get_partition(element); partition < partitions_.size()) {
-          visitor(partitions_[partition]);
-        }
-      }
-    };
-    visit_copies([](const PartitionCopy& copy) { prefetch_bytes(&copy, sizeof copy); });
-    visit_copies([](const PartitionCopy& copy) { copy.prefetch_tail(); });
-    visit_copies([](const PartitionCopy& copy) { prefetch_bytes(copy.find_newest_recent_entry(), sizeof(Entry)); });
+  /// Loads what an insertion or a commit needs, at depths 0 and 1 (base/prefetch.h). `partition` may be unknown.
+  void prefetch_partition(PartitionId partition, size_t depth) const {
+    if (partition < partitions_.size() && depth == 0) {
+      prefetch_object(&partitions_[partition]);
+    } else if (partition < partitions_.size() && depth == 1) {
+      partitions_[partition].prefetch_tail();
+    }
   }
 
   /// Whether the disk queue takes one more fragment or entry.

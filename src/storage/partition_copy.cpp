@@ -38,6 +38,17 @@ std::vector<PartitionCopy::RecentEntry>::const_iterator PartitionCopy::find_rece
       .base();
 }
 
+std::optional<uint64_t> PartitionCopy::prefetch_entry(EntryIndex index) const {
+  const auto recent = find_recent_after(index - 1);
+  if (recent == recent_entries_.end() || recent->index != index) {
+    return std::nullopt;
+  }
+  // The reference counts precede the entry.
+  __builtin_prefetch(reinterpret_cast<const char*>(recent->entry.get()) - sizeof(uint64_t));
+  prefetch_object(recent->entry.get());
+  return recent->key;
+}
+
 EntryPointer PartitionCopy::find_entry(EntryIndex index) const {
   if (index <= max_tree_index_) {
     const auto entry = entries_.find(index);

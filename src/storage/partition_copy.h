@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -53,12 +54,12 @@ class PartitionCopy {
   /// Starts loading what the next insertion or commit changes.
   void prefetch_tail() const {
     if (!recent_entries_.empty()) {
-      prefetch_bytes(&recent_entries_.back(), 2 * sizeof(RecentEntry));
+      const size_t count = std::min<size_t>(recent_entries_.size(), 3);
+      prefetch_bytes(&*(recent_entries_.end() - static_cast<ptrdiff_t>(count)), (count + 1) * sizeof(RecentEntry));
     }
   }
-  const Entry* find_newest_recent_entry() const {
-    return recent_entries_.empty() ? nullptr : recent_entries_.back().entry.get();
-  }
+  /// Starts loading the entry at `index` and returns its key, if it is one of the newest.
+  std::optional<uint64_t> prefetch_entry(EntryIndex index) const;
 
   /// No live entry has that index.
   void insert(EntryPointer entry);

@@ -16,6 +16,8 @@ class ChannelTable {
   bool insert(uint32_t id, Channel& channel) { return channels_.emplace(id, &channel).second; }
   void erase(uint32_t id) { channels_.erase(id); }
 
+  void prefetch(uint32_t id) const { channels_.prefetch(id); }
+
   Channel* find(uint32_t id) const {
     const auto entry = channels_.find(id);
     return entry == channels_.end() ? nullptr : entry->second;

@@ -4,18 +4,13 @@
 #include <fmt/format.h>
 
 #include "base/prefetch.h"
+#include "transport/item_queue.h"
 
 namespace eagerpipe::transport {
 namespace {
 
 /// A window shrinks while its queue takes longer than this to consume.
 constexpr Duration kMaxQueueDuration = 20ms;
-
-/// Covers a route of a stage or of the sink.
-constexpr size_t kHandlerPrefetchBytes = 448;
-
-/// How many channels before its own on_readable a handler is asked to prefetch.
-constexpr size_t kPrefetchDistance = 4;
 
 }  // namespace
 
@@ -39,6 +34,9 @@ class InboundChannels::Channel final : public ChannelReceiver {
   }
 
   const ChannelItem* peek() override { return items_.empty() ? nullptr : &items_.front(); }
+  const ChannelItem* peek_ahead(size_t count) const override {
+    return count < items_.size() ? &items_[count] : nullptr;
+  }
   size_t get_queued_bytes() const override { return queued_bytes_; }
 
   void consume(size_t size) override {
@@ -76,11 +74,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
     mark_readable();
   }
 
-  void prefetch_handler() const {
-    if (handler_ != nullptr) {
-      handler_->prefetch();
-    }
-  }
+  const ReceiverHandler* get_handler() const { return handler_; }
 
   void notify_readable() {
     is_readable_listed_ = false;
@@ -145,7 +139,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
   uint64_t get_window_bytes() const { return owner_->reserve_.get_stream_window_bytes() * window_factor_; }
 
   size_t get_consumed_size(size_t size) const {
-    const ChannelItem& item = items_.front();
+    const ChannelItem& item = items_[0];
     EAGERPIPE_CHECK(size <= item.bytes.size());
     return item.type == kDataType ? size : item.bytes.size();
   }
@@ -166,7 +160,6 @@ class InboundChannels::Channel final : public ChannelReceiver {
     if (!std::exchange(is_readable_listed_, true)) {
       owner_->readable_ids_.push_back(id_);
       owner_->context_.batch_policy.record_readable_channel();
-      prefetch_bytes(handler_, kHandlerPrefetchBytes);
     }
   }
 
@@ -177,7 +170,7 @@ class InboundChannels::Channel final : public ChannelReceiver {
 
   InboundChannels* owner_;
   ReceiverHandler* handler_ = nullptr;
-  RingQueue<ChannelItem, 0> items_;
+  ItemQueue items_;
   size_t queued_bytes_ = 0;
   uint64_t consumed_charge_ = 0;
   uint64_t reported_charge_ = 0;
@@ -216,18 +209,22 @@ std::unique_ptr<ChannelReceiver> InboundChannels::open(uint32_t id) {
 }
 
 void InboundChannels::deliver_frame(const DataFrame& frame) {
-  // A separate pass finds the channels, so that their cache misses overlap.
-  absl::InlinedVector<Channel*, 256> channels;
-  for (size_t i = 0; i < frame.items.size(); ++i) {
-    const uint32_t id = frame.items[i].header.channel_id;
-    const bool is_same_channel = i > 0 && frame.items[i - 1].header.channel_id == id;
-    channels.push_back(is_same_channel ? channels.back() : channels_.find(id));
-    prefetch_bytes(channels.back(), sizeof(Channel));
-  }
-  for (size_t i = 0; i < frame.items.size(); ++i) {
-    // An unknown channel was closed while the item was in flight.
-    if (channels[i] != nullptr) {
-      channels[i]->push(frame.items[i].header, frame.get_item_bytes(frame.items[i]));
+  static_assert(sizeof(Channel) <= kChannelBytes);
+  for (std::span rest(frame.items); !rest.empty();) {
+    const std::span items = take_prefetch_group(rest);
+    for (const DataFrame::Item& item : items) {
+      channels_.prefetch(item.header.channel_id);
+    }
+    std::array<Channel*, kPrefetchGroupSize> channels;
+    for (size_t i = 0; i < items.size(); ++i) {
+      channels[i] = channels_.find(items[i].header.channel_id);
+      prefetch_object(channels[i]);
+    }
+    for (size_t i = 0; i < items.size(); ++i) {
+      // An unknown channel was closed while the item was in flight.
+      if (channels[i] != nullptr) {
+        channels[i]->push(items[i].header, frame.get_item_bytes(items[i]));
+      }
     }
   }
 }
@@ -250,17 +247,26 @@ void InboundChannels::notify_handlers() {
   while (!evicted_ids_.empty()) {
     close(evicted_ids_.pop_front(), false);
   }
-  size_t prefetched_count = 1;
-  for (size_t count = readable_ids_.size(); count > 0; --count, --prefetched_count) {
-    for (; prefetched_count < std::min(count, kPrefetchDistance + 1); ++prefetched_count) {
-      if (const Channel* channel = channels_.find(readable_ids_[prefetched_count])) {
-        channel->prefetch_handler();
-      }
+  for (size_t index = 0, count = readable_ids_.size(); index < count; ++index) {
+    if (index % kPrefetchGroupSize == 0) {
+      prefetch_handlers(std::min(count - index, kPrefetchGroupSize));
     }
     if (Channel* channel = channels_.find(readable_ids_.pop_front())) {
       channel->notify_readable();
     }
   }
+}
+
+void InboundChannels::prefetch_handlers(size_t count) const {
+  absl::InlinedVector<const ReceiverHandler*, kPrefetchGroupSize> handlers;
+  for (size_t i = 0; i < count; ++i) {
+    if (const Channel* channel = channels_.find(readable_ids_[i]);
+        channel != nullptr && channel->get_handler() != nullptr) {
+      prefetch_bytes(handlers.emplace_back(channel->get_handler()), kHandlerPrefetchBytes);
+    }
+  }
+  prefetch_group(handlers, kHandlerPrefetchDepthCount,
+                 [](const ReceiverHandler* handler, size_t depth) { handler->prefetch_for_input(depth); });
 }
 
 void InboundChannels::write_reports() {

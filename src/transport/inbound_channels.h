@@ -40,6 +40,9 @@ class InboundChannels {
  private:
   class Channel;
 
+  /// Loads the state of the first `count` readable channels' handlers.
+  void prefetch_handlers(size_t count) const;
+
   ShardContext& context_;
   InputReserve& reserve_;
   ControlQueue& control_;

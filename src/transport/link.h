@@ -14,6 +14,7 @@
 
 #include "base/buffer_pool.h"
 #include "base/identifiers.h"
+#include "base/prefetch.h"
 #include "base/time.h"
 #include "base/traffic_share.h"
 #include "eagerpipe/serialization.h"
@@ -25,6 +26,12 @@ using MessageType = uint8_t;
 inline constexpr MessageType kDataType = 0;
 inline constexpr size_t kMaxChannelMessageBytes = 4U << 10;
 inline constexpr size_t kMaxControlMessageBytes = 60U << 10;
+
+/// The transport loads this much of a handler before it calls a `prefetch` method at each of these depths.
+inline constexpr size_t kHandlerPrefetchBytes = 512;
+inline constexpr size_t kHandlerPrefetchDepthCount = 3;
+/// At least the size of either end of a channel.
+inline constexpr size_t kChannelBytes = 192;
 
 /// Encodes `message` into a buffer that is valid until this thread's next call.
 template <class Message>
@@ -39,6 +46,8 @@ ByteView encode_temporary(const Message& message) {
 class SenderHandler {
  public:
   virtual ~SenderHandler() = default;
+  /// Loads the state that on_reply needs; see base/prefetch.h.
+  virtual void prefetch_for_reply(size_t /*depth*/) const {}
   /// Once after get_writable_bytes returned 0.
   virtual void on_writable() = 0;
   virtual void on_reply(MessageType type, ByteView body) = 0;
@@ -81,8 +90,8 @@ class ChannelSender {
 class ReceiverHandler {
  public:
   virtual ~ReceiverHandler() = default;
-  /// on_readable will follow after that of a few other channels, so the state that it needs can be prefetched.
-  virtual void prefetch() const {}
+  /// Loads the state that on_readable needs; see base/prefetch.h.
+  virtual void prefetch_for_input(size_t /*depth*/) const {}
   /// New items have arrived. It is not repeated for items that stay queued.
   virtual void on_readable() = 0;
   /// The sender was destroyed or the link was lost; queued items are gone. No call follows.
@@ -106,6 +115,8 @@ class ChannelReceiver {
   virtual void set_handler(ReceiverHandler& handler) = 0;
   /// The oldest item, or null. It is valid until the next consume or return to the event loop.
   virtual const ChannelItem* peek() = 0;
+  /// For prefetching: the item after `count` older ones. It may be null even if that exists.
+  virtual const ChannelItem* peek_ahead(size_t /*count*/) const { return nullptr; }
   /// Removes the first `size` bytes of the oldest item, and the item when none remain. A message is consumed whole.
   virtual void consume(size_t size) = 0;
   virtual size_t get_queued_bytes() const = 0;
@@ -124,6 +135,14 @@ class ChannelReceiver {
     send_reply(Message::kType, encode_temporary(message));
   }
 };
+
+inline void prefetch_channel(const ChannelSender* channel) {
+  prefetch_bytes(channel, kChannelBytes);
+}
+
+inline void prefetch_channel(const ChannelReceiver* channel) {
+  prefetch_bytes(channel, kChannelBytes);
+}
 
 /// What a link is for. The connecting side names it in the handshake.
 enum class Service : uint8_t {

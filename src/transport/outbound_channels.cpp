@@ -327,6 +327,32 @@ std::unique_ptr<ChannelSender> OutboundChannels::open(uint64_t key, SenderHandle
   return channel;
 }
 
+void OutboundChannels::prefetch_for_records(std::span<const Record> records) const {
+  static_assert(sizeof(Channel) <= kChannelBytes);
+  absl::InlinedVector<const Channel*, kPrefetchGroupSize> replied_channels;
+  prefetch_group(records, 2, [&](const Record& record, size_t depth) {
+    const RecordHeader& header = record.header;
+    if (header.kind != RecordKind::kReply && header.kind != RecordKind::kStreamCredit) {
+      return;
+    }
+    if (depth == 0) {
+      channels_.prefetch(header.channel_id);
+    } else if (const Channel* channel = channels_.find(header.channel_id)) {
+      prefetch_object(channel);
+      if (header.kind == RecordKind::kReply) {
+        replied_channels.push_back(channel);
+      }
+    }
+  });
+  prefetch_group(replied_channels, 1 + kHandlerPrefetchDepthCount, [](const Channel* channel, size_t depth) {
+    if (depth == 0) {
+      prefetch_bytes(&channel->get_handler(), kHandlerPrefetchBytes);
+    } else {
+      channel->get_handler().prefetch_for_reply(depth - 1);
+    }
+  });
+}
+
 void OutboundChannels::deliver_reply(uint32_t id, MessageType type, ByteView body) {
   if (Channel* channel = channels_.find(id)) {
     channel->get_handler().on_reply(type, body);

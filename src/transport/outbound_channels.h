@@ -26,6 +26,8 @@ class OutboundChannels {
 
   std::unique_ptr<ChannelSender> open(uint64_t key, SenderHandler& handler);
   size_t get_channel_count() const { return channels_.size(); }
+  /// Loads the state that the replies and the stream credit among `records` need.
+  void prefetch_for_records(std::span<const Record> records) const;
   /// These call the channel's handler.
   void deliver_reply(uint32_t id, MessageType type, ByteView body);
   void close(uint32_t id, bool is_link_lost);

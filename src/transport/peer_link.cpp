@@ -221,7 +221,14 @@ void PeerLink::deliver_kept_frames() {
 
 void PeerLink::deliver_control_frame(ByteView body) {
   while (!body.empty() && state_ == State::kOpen) {
-    deliver_control_record(take_record(body));
+    absl::InlinedVector<Record, kPrefetchGroupSize> records;
+    while (!body.empty() && records.size() < kPrefetchGroupSize) {
+      records.push_back(take_record(body));
+    }
+    outbound_.prefetch_for_records(records);
+    for (size_t i = 0; i < records.size() && state_ == State::kOpen; ++i) {
+      deliver_control_record(records[i]);
+    }
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/container/inlined_vector.h>
+
 namespace eagerpipe {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr Duration kTurnTime = 200us;
 constexpr size_t kMinTurnBytes = 16U << 10;
 constexpr size_t kMaxTurnBytes = 256U << 10;
 /// Bounds an iteration when the clock is too coarse to do so.
-constexpr int kMaxTurnsPerIteration = 256;
+constexpr size_t kMaxTurnsPerIteration = 256;
 /// A shorter idle cost is carried over to later turns, because a timer would take longer.
 constexpr Duration kMinOccupation = 50us;
 
@@ -49,13 +51,24 @@ WorkerRoute* TurnScheduler::pop_route() {
   return routes_.pop();
 }
 
+void TurnScheduler::prefetch_turns() const {
+  absl::InlinedVector<const WorkerRoute*, kPrefetchGroupSize> routes;
+  routes_.visit_next_flows(kPrefetchGroupSize, [&](const WorkerRoute& route) {
+    prefetch_bytes(routes.emplace_back(&route), WorkerRoute::kHotBytes);
+  });
+  prefetch_group(routes, 2, [](const WorkerRoute* route, size_t depth) { route->prefetch_for_turn(depth); });
+}
+
 void TurnScheduler::run_turns() {
   if (occupation_timer_.is_active()) {
     return;
   }
   const TimePoint start = context_.loop.refresh_time();
   saturation_start_ = saturation_start_.value_or(start);
-  for (int i = 0; i < kMaxTurnsPerIteration && context_.loop.get_time() - start < kTurnTime; ++i) {
+  for (size_t i = 0; i < kMaxTurnsPerIteration && context_.loop.get_time() - start < kTurnTime; ++i) {
+    if (i % kPrefetchGroupSize == 0) {
+      prefetch_turns();
+    }
     WorkerRoute* route = pop_route();
     if (route == nullptr) {
       has_idled_ = true;

@@ -46,6 +46,7 @@ class TurnScheduler {
     return start ? context_.loop.get_time() - *start : 0s;
   }
   void run_turns();
+  void prefetch_turns() const;
   WorkerRoute* pop_route();
   void run_turn(WorkerRoute& route);
   void finish_turn();

@@ -13,7 +13,7 @@ constexpr Duration kNextHopTimeout = 1s;
 constexpr Duration kPendingCallInterval = 1s;
 constexpr size_t kMaxErrorBytes = 1000;
 constexpr size_t kMaxTurnOutputBytes = 256U << 10;
-constexpr size_t kPrefetchBytes = 192;
+constexpr size_t kProcessorPrefetchBytes = 256;
 
 RouteReset::Cause get_reset_cause(CallStatus status) {
   if (status == CallStatus::kStageFailed) {
@@ -26,20 +26,28 @@ RouteReset::Cause get_reset_cause(CallStatus status) {
 
 WorkerRoute::WorkerRoute(Worker& worker, uint64_t id, std::unique_ptr<ChannelReceiver> input)
     : worker_(worker),
-      id_(id),
       input_(std::move(input)),
+      id_(id),
       open_time_(worker.get_context().loop.get_time()),
       next_move_time_(open_time_ + kLoadControl.move_cooldown / 2) {
   input_->set_handler(*this);
 }
 
 void WorkerRoute::on_readable() {
-  if (open_.hops.empty()) {
+  if (output_ == nullptr && !has_stream()) {
     read_route_open();
   } else if (output_ != nullptr && !is_blocked_) {
-    prefetch_bytes(output_.get(), kPrefetchBytes);
-    prefetch_bytes(runner_->get_processor().get_local_processor(), kPrefetchBytes);
     worker_.schedule(*this);
+  }
+}
+
+void WorkerRoute::prefetch_for_turn(size_t depth) const {
+  if (depth == 0) {
+    prefetch_channel(input_.get());
+    prefetch_channel(output_.get());
+    prefetch_bytes(runner_->get_processor().get_local_processor(), kProcessorPrefetchBytes);
+  } else if (const ChannelItem* item = input_->peek_ahead(0)) {
+    item->bytes.prefetch();
   }
 }
 

@@ -16,11 +16,17 @@ class Worker;
 /// that wait for a next hop, or in a run queue, or waits for input or credit.
 class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandler, SenderHandler {
  public:
+  /// The members that a turn uses are within this many bytes.
+  static constexpr size_t kHotBytes = 576;
+
   WorkerRoute(Worker& worker, uint64_t id, std::unique_ptr<ChannelReceiver> input);
+  ~WorkerRoute() override { runner_.reset(); }
 
   /// Opens the output channel, or waits for another attempt, or resets the route after a timeout.
   void connect_next_hop();
 
+  /// Loads what run_turn needs, at depths 0 and 1; see base/prefetch.h.
+  void prefetch_for_turn(size_t depth) const;
   /// Runs the stage. Returns the input byte count, or nothing if the route is blocked or was reset.
   std::optional<size_t> run_turn(TurnOutput& output, size_t max_input_bytes);
   /// Sends the turn's output, and queues the route again if it has more input.
@@ -63,21 +69,22 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   void report_pending_call();
 
   Worker& worker_;
-  uint64_t id_;
   std::unique_ptr<ChannelReceiver> input_;
   std::unique_ptr<ChannelSender> output_;
-  RouteOpen open_;
-  ShardId next_hop_;
-  /// Exists once the route has a next hop.
-  std::optional<SectionRunner> runner_;
+  bool is_blocked_ = false;
   size_t state_bytes_ = 0;
   StreamRateEstimator byte_rate_;
   /// The ingress size of the chunks that began in the latest turn that had one, and the input since that turn began.
   uint64_t chunk_bytes_ = 0;
   uint64_t chunk_input_bytes_ = 0;
+  /// Exists once the route has a next hop. It refers to open_, so the destructor ends it first.
+  std::optional<SectionRunner> runner_;
+
+  uint64_t id_;
+  RouteOpen open_;
+  ShardId next_hop_;
   TimePoint open_time_;
   TimePoint next_move_time_;
-  bool is_blocked_ = false;
   bool has_requested_move_ = false;
   /// A sandbox call has returned since the last tick of pending_call_timer_, which only an isolated route has.
   bool has_recent_call_ = false;
