@@ -74,8 +74,6 @@ class TurnScheduler {
   double recent_bytes_ = 0;
   Duration busy_time_{};
   uint64_t input_bytes_ = 0;
-  Duration wait_time_{};
-  uint64_t wait_count_ = 0;
   std::vector<TraceInterval> trace_;
   size_t max_trace_size_ = 0;
 
