@@ -53,9 +53,9 @@ struct EventInterval {
   std::string_view end;
 };
 
-/// A flow's `timestamp` is when it was reported, which can be long after its last packet.
+/// The `timestamp` of a flow, and of an alert that it raised, can be long after its last packet.
 inline EventInterval find_event_interval(std::string_view line, std::string_view event_type) {
-  if (event_type == "flow" || event_type == "flow_update") {
+  if (event_type == "flow" || event_type == "flow_update" || event_type == "alert") {
     const EventInterval interval{find_string_field(line, R"("start":")"), find_string_field(line, R"("end":")")};
     if (!interval.start.empty() && !interval.end.empty()) {
       return interval;

@@ -139,7 +139,7 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     write_field_object(name, fields, begin_flow_line(event.time_ns, name, event.identity));
     end_line(output);
     const RuleInput input{.identity = event.identity, .app_protocol = event.app_protocol, .fields = fields};
-    write_alerts(event.event_type, input, event.time_ns, output);
+    write_alerts(event.event_type, input, event.time_ns, nullptr, output);
   }
 
   void write_flow(const FlowFeaturesRecord& record, StageOutput& output) {
@@ -152,14 +152,20 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     end_line(output);
     input.label = classification.label;
     input.score = classification.score;
-    write_alerts(EventType::kFlow, input, summary.time_ns, output);
+    write_alerts(EventType::kFlow, input, summary.time_ns, &summary.counters, output);
   }
 
-  void write_alerts(EventType event_type, const RuleInput& input, int64_t time_ns, StageOutput& output) {
+  /// `flow_counters` is null unless `event_type` is kFlow.
+  void write_alerts(EventType event_type, const RuleInput& input, int64_t time_ns, const FlowCounters* flow_counters,
+                    StageOutput& output) {
     const uint32_t now_s = to_table_seconds(time_ns);
     for (const AlertRule& rule : classifier_.rules.get_alert_rules(event_type)) {
       if (matches_all(rule.conditions, input) && count_match(rule, input, now_s) == 1) {
-        write_alert_members(rule, input, begin_flow_line(time_ns, "alert", input.identity));
+        JsonWriter& json = begin_flow_line(time_ns, "alert", input.identity);
+        if (flow_counters != nullptr) {
+          write_flow_times(*flow_counters, json);
+        }
+        write_alert_members(rule, input, json);
         end_line(output);
       }
     }

@@ -147,6 +147,13 @@ bool is_valid_custom_event(std::string_view event_type, std::string_view json_ob
          nlohmann::json::accept(json_object);
 }
 
+void write_flow_times(const FlowCounters& counters, JsonWriter& json) {
+  json.write_key("flow").begin_object();
+  json.write_key("start").write_timestamp(counters.start_ns);
+  json.write_key("end").write_timestamp(counters.end_ns);
+  json.end_object();
+}
+
 void write_alert_members(const AlertRule& rule, const RuleInput& input, JsonWriter& json) {
   write_app_protocol(input.app_protocol, json);
   json.write_key("alert").begin_object();

@@ -21,6 +21,9 @@ void write_field_object(std::string_view event_type, ByteView fields, JsonWriter
 /// Whether a plugin's event gives a valid line that cannot be taken for a built-in event.
 bool is_valid_custom_event(std::string_view event_type, std::string_view json_object);
 
+/// Writes the `flow` object of an alert that a flow raised, by which a search finds it at the times of its packets.
+void write_flow_times(const FlowCounters& counters, JsonWriter& json);
+
 void write_alert_members(const AlertRule& rule, const RuleInput& input, JsonWriter& json);
 
 void write_chunk_object(const ChunkInfo& chunk, const ChunkSummaryRecord& summary, uint32_t pipeline_version,

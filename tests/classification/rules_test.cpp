@@ -334,5 +334,13 @@ TEST(UrlRedaction, ReplacesOnlySecrets) {
   }
 }
 
+TEST(Alerts, HaveTheTimesOfTheFlowThatRaisedThem) {
+  const Events events = run_with_rules(make_alert_rule("flow", "dest_port = 80"), make_login_script());
+  const nlohmann::json flow = select_events(events, "flow").at(0).at("flow");
+  const nlohmann::json expected = {{"start", flow.at("start")}, {"end", flow.at("end")}};
+  // The first alert is that of the request.
+  EXPECT_EQ(collect_values(events, "alert", "/flow"), nlohmann::json::array({nullptr, expected}));
+}
+
 }  // namespace
 }  // namespace eagerpipe

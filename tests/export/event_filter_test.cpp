@@ -46,6 +46,15 @@ TEST(EventFilter, SelectsFlowsThatOverlapTheTimeRange) {
   EXPECT_FALSE(matches_flow("13:21", "13:30"));
 }
 
+TEST(EventFilter, SelectsAnAlertOfAFlowByTheTimesOfThatFlow) {
+  const std::string head = R"({"timestamp":"2024-05-01T13:25:00.000000+0000","event_type":"alert",)";
+  const std::string times = R"("flow":{"start":"2024-05-01T13:10:00.0+0000","end":"2024-05-01T13:20:00.0+0000"},)";
+  const std::string tail = R"("alert":{}})";
+  EXPECT_TRUE(EventFilter({.until = "2024-05-01T13:11"}).matches(head + times + tail));
+  EXPECT_FALSE(EventFilter({.since = "2024-05-01T13:21"}).matches(head + times + tail));
+  EXPECT_TRUE(EventFilter({.since = "2024-05-01T13:21"}).matches(head + tail));
+}
+
 TEST(EventFilter, KnowsAPluginsTypeOnceALineHasHadIt) {
   EventFilter filter({.event_types = {"alert", "mine"}, .hosts = {"10.0.0.1"}});
   EXPECT_TRUE(filter.describe_unknown_event_types().starts_with(R"(--event-type "mine" is unknown)"));
