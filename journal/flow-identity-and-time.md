@@ -45,7 +45,12 @@ A real pause and a wrong timestamp look alike until the next packet.
 
 - **Process the packet at once, and advance time later.** Its own flow must then either time out or not, and one of the
   two cases is wrong.
-- **Hold the packet** (chosen), if it is 10 s or more ahead and flows are open. A live tap's quiet time releases it. The
-  cost is that timeouts can fall one chunk later, and that two wrong timestamps in a row still end every flow.
+- **Hold the packet** until the next one, if it is 10 s or more ahead and flows are open. Two wrong timestamps in a row
+  still ended every flow, and a timestamp in the past after a real pause made that pause an outlier.
+- **Hold the run** (chosen), until a timestamp returns or the run is too long to be wrong: 1,024 packets, or 32 that span
+  10 s. The second bound keeps a slow live stream's delay near 10 s; the tap's quiet time releases a run too. A span alone
+  would not do, because two arbitrary timestamps span any time. A longer run cannot be told from a step of the clock.
+  The first version held every run. A directory has no quiet time, so a small file with later timestamps got no events until
+  more files came. Jumps at a file's start, and those below the timeouts, therefore still wait for one packet only.
 
 The packet keeps its timestamp: replacing it would falsify captures that merge two clocks.

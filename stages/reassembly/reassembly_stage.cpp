@@ -1,37 +1,19 @@
 #include "stages/reassembly/reassembly_stage.h"
 
 #include <algorithm>
-#include <numeric>
 
-#include <cereal/types/memory.hpp>
 #include <fmt/core.h>
 
 #include "stages/reassembly/capture_parser.h"
 #include "stages/reassembly/flow_tracker.h"
 #include "stages/reassembly/fragment_table.h"
+#include "stages/reassembly/time_jump_buffer.h"
 
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 2;
+constexpr uint8_t kSnapshotVersion = 3;
 constexpr size_t kPrefixBytes = CaptureFramer::kPrefixBytes;
-
-/// A packet that is this far ahead of packet time may have a wrong timestamp, which would end the open flows.
-constexpr int64_t kTimeJumpNs = 10 * kSecondNs;
-
-/// A packet that waits for the next timestamp to show whether time has really advanced to its own.
-struct HeldPacket {
-  Bytes bytes;
-  uint32_t wire_bytes = 0;
-  uint16_t link_type = 0;
-  int64_t time_ns = 0;
-  uint64_t offset = 0;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(bytes, wire_bytes, link_type, time_ns, offset);
-  }
-};
 
 Anomaly get_anomaly(DecodeStatus status) {
   switch (status) {
@@ -87,8 +69,8 @@ class ReassemblyProcessor final : public StreamProcessor {
   bool finish_chunk(const ChunkInfo& chunk, StageOutput& output) override {
     context_.begin_call({}, output);
     if (context_.drain_backlog() && !has_finished_chunk_) {
-      if (held_packet_ && (chunk.time_ns > 0 || chunk.is_last)) {
-        release_held_packet(chunk.time_ns > 0 ? chunk.time_ns : kMaxTimeNs);
+      if (chunk.time_ns > 0 || chunk.is_last) {
+        release_held_packets(chunk.time_ns > 0 ? chunk.time_ns : kMaxTimeNs);
       }
       if (std::min(chunk.time_ns, kMaxTimeNs) > context_.get_time_ns()) {
         advance_time(std::min(chunk.time_ns, kMaxTimeNs));
@@ -110,12 +92,13 @@ class ReassemblyProcessor final : public StreamProcessor {
     fragments_.save(writer);
     flows_.save(writer);
     parser_.save_drop_counters(writer);
-    writer(held_packet_);
+    held_packets_.save(writer);
+    writer(file_packet_count_);
   }
 
   size_t get_state_bytes() const override {
     return sizeof *this + partial_.size() + parser_.get_state_bytes() + fragments_.get_state_bytes() +
-           flows_.get_state_bytes() + (held_packet_ ? held_packet_->bytes.size() : 0);
+           flows_.get_state_bytes() + held_packets_.get_state_bytes();
   }
 
  private:
@@ -130,11 +113,10 @@ class ReassemblyProcessor final : public StreamProcessor {
     flows_.load(reader, version);
     if (version >= 2) {
       parser_.load_drop_counters(reader);
-      reader(held_packet_);
     }
-    if (held_packet_ && (held_packet_->time_ns < 0 || held_packet_->time_ns > kMaxTimeNs ||
-                         held_packet_->wire_bytes < held_packet_->bytes.size())) {
-      throw FormatError("reassembly snapshot holds a packet whose time or size is out of range");
+    held_packets_.load(reader, version);
+    if (version >= 3) {
+      reader(file_packet_count_);
     }
     if (partial_.size() >= get_required_bytes(partial_)) {
       throw FormatError("reassembly snapshot holds a whole capture record as a partial one");
@@ -186,6 +168,9 @@ class ReassemblyProcessor final : public StreamProcessor {
       handle_packet(packet);
     } else {
       handle_other_record(outcome);
+      if (record.kind == CaptureFramer::Kind::kPcapHeader || record.kind == CaptureFramer::Kind::kPcapngSection) {
+        file_packet_count_ = 0;
+      }
     }
     offset_ += record.size;
     return record.size;
@@ -215,35 +200,47 @@ class ReassemblyProcessor final : public StreamProcessor {
 
   void handle_packet(CapturedPacket packet) {
     ++packet_count_;
-    if (held_packet_) [[unlikely]] {
-      release_held_packet(packet.time_ns == CapturedPacket::kNoTime ? kMaxTimeNs : packet.time_ns);
+    // A jump is expected between files, and the next file may be long in coming, so its second packet decides.
+    if (file_packet_count_ < 2 && ++file_packet_count_ == 2) [[unlikely]] {
+      release_held_packets(packet.time_ns == CapturedPacket::kNoTime ? kMaxTimeNs : packet.time_ns);
     }
-    if (packet.time_ns == CapturedPacket::kNoTime) {
-      packet.time_ns = context_.get_time_ns();
-    }
-    if (packet.time_ns - context_.get_time_ns() < kTimeJumpNs) [[likely]] {
-      advance_time(packet.time_ns);
-    } else if (flows_.has_flows()) {
-      held_packet_ =
-          std::make_unique<HeldPacket>(HeldPacket{Bytes(packet.bytes.begin(), packet.bytes.end()), packet.wire_bytes,
-                                                  packet.link_type, packet.time_ns, offset_});
+    if (!held_packets_.is_empty() || is_time_jump(packet.time_ns)) [[unlikely]] {
+      held_packets_.add_packet(packet, offset_);
+      release_held_packets(std::nullopt);
       return;
-    } else {
-      advance_time(packet.time_ns);
-      context_.mark_time_unconfirmed();
     }
+    packet.time_ns = packet.time_ns == CapturedPacket::kNoTime ? context_.get_time_ns() : packet.time_ns;
+    advance_time(packet.time_ns);
     decode_and_track(packet, offset_);
   }
 
-  /// Time advances to the held packet's if `next_time_ns` is nearer to that than to the time before it.
-  void release_held_packet(int64_t next_time_ns) {
-    const std::unique_ptr<HeldPacket> held = std::move(held_packet_);
-    if (next_time_ns > std::midpoint(context_.get_time_ns(), held->time_ns)) {
-      advance_time(held->time_ns);
-    } else {
-      context_.count_anomaly(Anomaly::kTimeOutlier);
+  bool is_time_jump(int64_t time_ns) const { return time_ns - context_.get_time_ns() >= TimeJumpBuffer::kMinJumpNs; }
+
+  /// Processes the held packets up to the first jump that is undecided. With `final_time_ns`, none is.
+  [[gnu::noinline]] void release_held_packets(std::optional<int64_t> final_time_ns) {
+    using Verdict = TimeJumpBuffer::Verdict;
+    while (!held_packets_.is_empty()) {
+      const int64_t first_time_ns = held_packets_.get_first_time_ns();
+      const int64_t time_ns = first_time_ns == CapturedPacket::kNoTime ? context_.get_time_ns() : first_time_ns;
+      const bool is_jump = is_time_jump(time_ns);
+      const bool has_flows = flows_.has_flows();
+      const Verdict verdict = is_jump && has_flows ? held_packets_.judge_jump(context_.get_time_ns(), final_time_ns,
+                                                                              context_.get_settings())
+                                                   : Verdict::kPause;
+      if (verdict == Verdict::kUndecided) {
+        return;
+      }
+      if (verdict == Verdict::kOutlier) {
+        context_.count_anomaly(Anomaly::kTimeOutlier);
+      } else {
+        advance_time(time_ns);
+      }
+      if (is_jump && !has_flows) {
+        context_.mark_time_unconfirmed();
+      }
+      const TimeJumpBuffer::Packet packet = held_packets_.take_first_packet();
+      decode_and_track({packet.bytes, packet.wire_bytes, packet.link_type, time_ns}, packet.offset);
     }
-    decode_and_track({held->bytes, held->wire_bytes, held->link_type, held->time_ns}, held->offset);
   }
 
   [[gnu::always_inline]] void decode_and_track(const CapturedPacket& captured, uint64_t offset) {
@@ -313,9 +310,11 @@ class ReassemblyProcessor final : public StreamProcessor {
   /// After damage, until the next file header.
   bool is_skipping_ = false;
   bool has_finished_chunk_ = false;
+  /// The packets since the last file header, up to 2.
+  uint8_t file_packet_count_ = 2;
   /// The start of the current record, if it did not arrive whole.
   Bytes partial_;
-  std::unique_ptr<HeldPacket> held_packet_;
+  TimeJumpBuffer held_packets_;
   CaptureParser parser_;
   StreamContext context_;
   FlowTracker flows_;

@@ -19,6 +19,8 @@ struct ReassemblySettings {
   uint64_t get_max_flow_bytes() const { return max_state_bytes / 16 * 12; }
   uint64_t get_max_out_of_order_bytes() const { return max_state_bytes / 16 * 3; }
   uint64_t get_max_fragment_bytes() const { return max_state_bytes / 16; }
+  /// For the packets that wait after a jump of the timestamps. It is in addition to the shares above.
+  uint64_t get_max_held_bytes() const { return max_state_bytes / 64; }
 };
 
 /// Throws std::invalid_argument, naming the setting, if one is unknown or wrong.

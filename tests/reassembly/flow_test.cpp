@@ -1,3 +1,5 @@
+#include <random>
+
 #include <gmock/gmock.h>
 
 #include "tests/reassembly/reassembly_report.h"
@@ -99,6 +101,49 @@ TEST(Flow, OneTimestampInFutureEndsNoFlow) {
     EXPECT_THAT(report.anomaly_counts,
                 ElementsAre(Pair(future_index == 0 ? "capture.time_reset" : "capture.time_outlier", 1)));
   }
+}
+
+// Four flows have packets all the time, except during one real pause, after which each must be a new flow.
+TEST(Flow, RandomRunsOfFutureTimestampsEndNoFlow) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(seed);
+    PcapBuilder pcap;
+    int64_t time_s = kStartSeconds;
+    uint64_t outlier_count = 0;
+    const auto add_packets = [&](uint64_t count) {
+      for (uint64_t index = 0; index < count; ++index) {
+        pcap.seconds = time_s += index % 10 == 9 ? 1 : 0;
+        pcap.add(make_udp_frame("x", 2000 + index % 4));
+      }
+    };
+    for (int run_index = 0; run_index < 6; ++run_index) {
+      time_s += run_index == 3 ? 1000 : 0;
+      add_packets(run_index == 3 ? 150 : 4 + random() % 40);
+      // A long run has one offset, as from a clock that is wrong. The timestamps of a short one may be arbitrary.
+      const bool is_long = random() % 3 == 0;
+      for (uint64_t count = 1 + random() % (is_long ? 1000 : 31); count > 0; --count, ++outlier_count) {
+        pcap.seconds = time_s + 3600 + (is_long ? 0 : static_cast<int64_t>(random() % 100'000'000));
+        pcap.add(make_udp_frame("x", 2000 + random() % 4));
+      }
+    }
+    add_packets(4);
+    const auto report = reassemble(pcap.bytes);
+    EXPECT_EQ(report.flows.size(), 8) << seed;
+    EXPECT_THAT(report.anomaly_counts, ElementsAre(Pair("capture.time_outlier", outlier_count))) << seed;
+  }
+}
+
+TEST(Flow, PacketsOfALaterFileDoNotWaitForMoreInput) {
+  const std::string frame = make_udp_frame("x");
+  const std::string files = PcapBuilder().add(frame).bytes + PcapBuilder().advance(5000).add(frame).add(frame).bytes;
+  const auto report = reassemble({{{}, files}, {{.sequence = 1, .is_last = true}, ""}});
+  EXPECT_EQ(report.flows.at(0).end_sequence, 0);
+}
+
+TEST(Flow, TimesOutAfterAPauseThatAPastTimestampFollows) {
+  PcapBuilder pcap;
+  pcap.add(make_udp_frame("x")).advance(100).add(make_udp_frame("x")).advance(-5000).add(make_udp_frame("x", 2001));
+  EXPECT_EQ(reassemble(pcap.bytes).flows.size(), 3);
 }
 
 TEST(Flow, HasTheTimeOfItsTimeoutAfterALongPause) {

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "eagerpipe/serialization.h"
+#include "stages/reassembly/capture_parser.h"
+#include "stages/reassembly/settings.h"
+
+namespace eagerpipe {
+
+/// Holds the packets from a jump of the timestamps on, until later ones show whether time has really advanced. A pause
+/// of the traffic and a run of wrong timestamps look alike at first, and the latter must not end the open flows.
+class TimeJumpBuffer {
+ public:
+  /// A packet that is this far ahead of packet time is a jump.
+  static constexpr int64_t kMinJumpNs = 10'000'000'000;
+
+  enum class Verdict : uint8_t { kUndecided, kPause, kOutlier };
+
+  struct Packet {
+    Bytes bytes;
+    uint32_t wire_bytes = 0;
+    uint16_t link_type = 0;
+    int64_t time_ns = 0;
+    uint64_t offset = 0;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(bytes, wire_bytes, link_type, time_ns, offset);
+    }
+  };
+
+  bool is_empty() const { return packets_.empty(); }
+  int64_t get_first_time_ns() const { return packets_.front().time_ns; }
+  size_t get_state_bytes() const { return state_bytes_; }
+
+  void add_packet(const CapturedPacket& packet, uint64_t offset);
+  Packet take_first_packet();
+
+  /// Judges the jump from `time_ns` to the first packet. `final_time_ns` follows the held packets and forces a verdict.
+  Verdict judge_jump(int64_t time_ns, std::optional<int64_t> final_time_ns, const ReassemblySettings& settings);
+
+  void save(ByteWriter& writer) const;
+  void load(ByteReader& reader, uint8_t version);
+
+ private:
+  /// Unlike a deque, an empty list allocates nothing.
+  std::list<Packet> packets_;
+  uint32_t state_bytes_ = 0;
+  /// So many leading packets are known not to contradict the first one, which keeps the work per packet constant.
+  uint32_t checked_count_ = 0;
+};
+
+}  // namespace eagerpipe
