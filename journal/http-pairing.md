@@ -35,7 +35,8 @@ acknowledges exactly the bytes before the response to its *previous* request, an
 request. Only the extra response at the end differs. So pairs after a loss are tentative, and their events wait.
 
 Waiting for the flow's end in every case would delay alerts for hours on each connection that began before the tap. The
-compromise is 10 s for a connection without any sign of pipelining, and the flow's end otherwise.
+compromise is 10 s for a connection without any sign of pipelining, and the flow's end otherwise. Those 10 s first
+confirmed a pair; now they only bound the wait (see below).
 
 ## What the property test found
 
@@ -56,6 +57,40 @@ a snapshot length makes a gap in every message, and such captures would have had
 
 The wrong guess was that one rule, "the response starts at the request's acknowledgment number", would do. It passes
 every test without pipelining.
+
+## Late starts and HTTP in bodies
+
+The property test had neither, and the manual listed both as caveats. Two generators were added: a capture that starts
+late and may end early, with pipelines of up to 30 requests to a server that takes up to 3 s; and bodies that are
+batches of HTTP messages, which often start a segment.
+
+| Version | Late start | HTTP in bodies |
+| --- | --- | --- |
+| Before | 24,828 wrong events, in 875 of 1,000 seeds | 457, in 184 of 1,000 |
+| A pause or the close confirms a pair; requests are judged by acknowledgments | 7, in 3 of 3,000 | 3 in 3,000 |
+| A request without a response waits for the text after it; no pause before a direction's first bytes | 3, in 1 of 10,000 | 3 in 10,000 |
+| Bytes that are lost after a last response head count as a response | 0 in 10,000 new seeds | 0 in 10,000 new seeds, but the 3 above remain |
+
+The original generator has no wrong event in 8,000 seeds. On its first 1,000, the requests with an event fell from 95.1%
+to 94.3%, and those with a status from 77.0% to 75.2%. The public captures keep every request, and lose 7 statuses in 4
+flows that began before the capture and were still busy at its end. `analyze` takes 0.05% more instructions, together with the
+longer hold after a timestamp jump.
+
+**Ten seconds without a sign of pipelining prove nothing**: in the middle of a pipeline to a slow server, each request
+acknowledges exactly the bytes before the next response. Only silence differs, because a server that owes a response
+does not stay silent for long. `decode` cannot measure it, since bodies are not forwarded, so `reassembly` puts it into
+the position record. A close by RST proves nothing either.
+
+**What stays undecidable.**
+
+- A server that is silent for four times its usual response time, while a pipelining client happens to pause as long.
+- A gap that hides a response and a request's head, or the start of the capture, followed by a segment that starts with
+  a request line, and then by no other text before the next gap. A lost exchange before a real request has the same
+  bytes and numbers, and is the usual result of a burst of losses. Dropping those would also drop the first request of
+  every flow that began before the capture.
+
+The late start also found that the middle of a DNS answer could pass for a query and exchange client and server. Only a
+whole message now gives a direction.
 
 ## HTTP/2
 

@@ -141,7 +141,8 @@ struct TcpPositionRecord {
   uint8_t has_syn = 0;
   /// 1 if a whole segment of the direction is missing so far. Gaps from truncation and filtering do not count.
   uint8_t has_lost_segment = 0;
-  std::array<uint8_t, 2> reserved{};
+  /// How long the connection had no packet before this segment, saturated. 0 if the capture may lack such packets.
+  uint16_t idle_ms = 0;
 };
 
 /// A packet's size is its original length on the wire, link layer and tunnels included.

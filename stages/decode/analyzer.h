@@ -85,6 +85,8 @@ struct AnalyzerContext {
   /// The TCP sequence number after the current payload or gap, and the acknowledgment number of its segment.
   int64_t end_sequence_number = TcpPositionRecord::kUnknown;
   int64_t acknowledgment_number = TcpPositionRecord::kUnknown;
+  /// That of the TcpPositionRecord, for its first payload.
+  uint16_t idle_ms = 0;
   /// Set while the flow ends.
   const FlowSummary* final_summary = nullptr;
   /// An analyzer that stops can leave the rest of the payload here, for the protocol that it starts.
@@ -136,8 +138,9 @@ struct AnalyzerContext {
 struct AnalyzerDefaults {
   bool process(Direction /*direction*/, ByteView /*payload*/, AnalyzerContext& /*context*/) { return true; }
   bool skip(Direction /*direction*/, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) { return false; }
-  /// Precedes the direction's first payload if that may not be the start of its data.
-  void lose_start(Direction /*direction*/, Loss /*loss*/) {}
+  /// Precedes the direction's first payload if that may not be the start of its data. The acknowledgment number is that
+  /// of the last segment that was passed over, if any.
+  void lose_start(Direction /*direction*/, Loss /*loss*/, int64_t /*acknowledgment_number*/) {}
   /// Emits what is still pending.
   void finish(AnalyzerContext& /*context*/) {}
   /// Whether a TLS ClientHello may come next, as after STARTTLS or CONNECT.

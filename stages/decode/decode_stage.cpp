@@ -7,7 +7,7 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 2;
+constexpr uint8_t kSnapshotVersion = 3;
 /// Far above the flow count of `reassembly`. It bounds the table for damaged input.
 constexpr uint32_t kMaxFlowIndex = 1U << 23;
 
@@ -23,7 +23,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
  public:
   DecodeProcessor(const DecodeSettings& settings, DecodeScratch& scratch, ByteView snapshot)
       : settings_(settings), scratch_(scratch) {
-    const uint8_t version = !snapshot.empty() && snapshot[0] == 1 ? 1 : kSnapshotVersion;
+    const uint8_t version = snapshot.empty() ? kSnapshotVersion : std::clamp<uint8_t>(snapshot[0], 1, kSnapshotVersion);
     read_snapshot(snapshot, version, [&](ByteReader& reader) {
       uint32_t index_count = 0;
       reader(last_payload_ns_, mirror_filter_, index_count);
@@ -140,6 +140,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     position_->sequence_number = static_cast<int64_t>(position_->sequence_number + payload_bytes);
     context.end_sequence_number = position_->sequence_number;
     context.acknowledgment_number = position_->acknowledgment_number;
+    context.idle_ms = payload_bytes > 0 ? std::exchange(position_->idle_ms, 0) : 0;
     if (position_->has_lost_segment != 0 || (position_->has_syn == 0 && context.flow.identity.is_midstream == 0)) {
       context.flow.flags |= FlowDescription::kHasLostSegment;
     }

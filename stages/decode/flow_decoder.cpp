@@ -43,8 +43,9 @@ void FlowDecoder::process_payload(Direction direction, ByteView payload, bool ha
     if (description_.phase == Phase::kDetecting && !has_analyzer()) {
       set_analyzer<PendingDetection>();
     }
-    visit_analyzer(
-        [&](auto& analyzer) { analyzer.lose_start(description_.convert_direction(direction), Loss::kPossible); });
+    visit_analyzer([&](auto& analyzer) {
+      analyzer.lose_start(description_.convert_direction(direction), Loss::kPossible, TcpPositionRecord::kUnknown);
+    });
   }
   if (is_first || !is_tcp) {
     payload = skip_proxy_header(payload);
@@ -163,7 +164,11 @@ void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext&
     start_analyzer(detection, direction);
     for (const Direction sender : {kToServer, kToClient}) {
       if (const Loss loss = pending.losses[sender]; loss != Loss::kNone) {
-        visit_analyzer([&](auto& analyzer) { analyzer.lose_start(description_.convert_direction(sender), loss); });
+        const int64_t acknowledgment_number =
+            pending.is_past_start[sender] ? pending.prefix_acknowledgments[sender] : TcpPositionRecord::kUnknown;
+        visit_analyzer([&](auto& analyzer) {
+          analyzer.lose_start(description_.convert_direction(sender), loss, acknowledgment_number);
+        });
       }
     }
     const auto analyze_prefix = [&](Direction sender, ByteView bytes, int64_t end_sequence_number) {
@@ -172,6 +177,7 @@ void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext&
           pending.prefix_times_ns[sender] == 0 ? context.time_ns : pending.prefix_times_ns[sender];
       earlier_context.end_sequence_number = end_sequence_number;
       earlier_context.acknowledgment_number = pending.prefix_acknowledgments[sender];
+      earlier_context.idle_ms = 0;
       analyze(sender, bytes, earlier_context);
     };
     if (has_prefix || !pending.prefixes[other_direction].empty()) {
@@ -185,6 +191,7 @@ void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext&
   } else if (identity.protocol == kTcp) {
     if (!is_at_start || (start.size() > PendingDetection::kMaxPrefixBytes && !is_in_proxy_header)) {
       pending.leave_start(direction);
+      pending.prefix_acknowledgments[direction] = context.acknowledgment_number;
     } else if (!has_prefix || start.size() < prefix.size()) {
       prefix = Bytes(start.begin(), start.end());
       pending.prefix_times_ns[direction] = context.time_ns;

@@ -55,12 +55,44 @@ void HttpAnalyzer::Side::mark_start(std::string_view input, const AnalyzerContex
   message.time_ns = context.time_ns;
   message.sequence_number = context.get_sequence_number(input.size());
   message.acknowledgment_number = context.acknowledgment_number;
+  message.start = input.size() == payload_bytes ? payload_start : RequestStart::kElsewhere;
+  message.idle_ms = input.size() == payload_bytes ? context.idle_ms : 0;
+}
+
+void HttpAnalyzer::lose_start(Direction direction, Loss loss, int64_t acknowledgment_number) {
+  sides_[direction].note_loss(loss, kUnknown);
+  if (direction == kToServer) {
+    client_acknowledgment_number_ = acknowledgment_number;
+    is_before_first_segment_ = loss == Loss::kPossible && acknowledgment_number == kUnknown;
+  }
+}
+
+void HttpAnalyzer::begin_client_segment(AnalyzerContext& context) {
+  const bool has_reply =
+      std::exchange(client_acknowledgment_number_, context.acknowledgment_number) < context.acknowledgment_number;
+  if (has_reply) {
+    matcher_.end_unverified_requests(context);
+  }
+  sides_[kToServer].payload_start = std::exchange(is_before_first_segment_, false) ? RequestStart::kFirstSegment
+                                    : has_reply                                    ? RequestStart::kAfterReply
+                                                                                   : RequestStart::kElsewhere;
+}
+
+void HttpAnalyzer::skip_unparsed_text(Direction direction, int64_t sequence_number, AnalyzerContext& context) {
+  sides_[direction].note_loss(Loss::kPossible, sequence_number);
+  if (direction == kToServer) {
+    matcher_.refute_unverified_requests(context);
+  }
 }
 
 bool HttpAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext& context) {
   Side& side = sides_[direction];
   side.stream_bytes += payload.size();
   side.end_sequence_number = context.end_sequence_number;
+  side.payload_bytes = payload.size();
+  if (direction == kToServer) {
+    begin_client_segment(context);
+  }
   std::string_view input = to_text(payload);
   if (side.phase == Phase::kStartLine) {
     // What was kept of unparsed bytes must not become the start of this segment's method.
@@ -103,6 +135,10 @@ bool HttpAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContext
   if (unparsed_bytes > 0 && side.phase != Phase::kUpgraded) {
     const bool has_message_start = side.phase == Phase::kStartLine && side.message.preceding_loss == Loss::kNone;
     abandon_message(direction, context);
+    if (direction == kToServer) {
+      matcher_.end_unverified_requests(context);
+      is_before_first_segment_ = false;
+    }
     side.note_loss(has_message_start ? Loss::kCertain : Loss::kPossible, context.get_sequence_number(unparsed_bytes));
   }
   return true;
@@ -112,9 +148,16 @@ void HttpAnalyzer::finish(AnalyzerContext& context) {
   const Side& client = sides_[kToServer];
   HttpMatcher::Ending ending;
   if (const FlowSummary* const summary = context.final_summary) {
-    ending.is_idle = summary->state == FlowState::kClosed || summary->reason == FlowEndReason::kTimeout;
+    // A reset discards the responses that are outstanding.
+    const auto& directions = summary->counters.directions;
+    if (((directions[kToServer].tcp_flags | directions[kToClient].tcp_flags) & kRst) == 0) {
+      ending.is_complete = summary->state == FlowState::kClosed || summary->reason == FlowEndReason::kTimeout;
+      ending.idle_ns = get_elapsed_ns(summary->counters.end_ns, summary->time_ns);
+    }
     ending.response_loss = get_trailing_response_loss(*summary, context.flow);
   }
+  // No request is pipelined behind one that changes the protocol.
+  ending.is_complete |= has_connect_request_ || status_ == kSwitchingProtocolsStatus;
   if (client.message.preceding_loss == Loss::kNone && client.lines.get_partial_line().empty()) {
     ending.request_end_sequence_number = client.end_sequence_number;
   }
@@ -128,13 +171,16 @@ void HttpAnalyzer::finish(AnalyzerContext& context) {
 
 Loss HttpAnalyzer::get_trailing_response_loss(const FlowSummary& summary, const FlowDescription& flow) const {
   const Side& server = sides_[kToClient];
+  const DirectionCounters& sent = summary.counters.directions[flow.convert_direction(kToClient)];
+  const uint64_t sent_bytes = sent.payload_bytes + sent.gap_bytes;
+  if (server.phase == Phase::kPossibleBody && sent_bytes > server.stream_bytes) {
+    return Loss::kCertain;  // After a HEAD request, the lost bytes are another response.
+  }
   if (server.message.preceding_loss != Loss::kNone ||
       (server.phase != Phase::kStartLine && server.phase != Phase::kBody)) {
     return std::max(server.message.preceding_loss, Loss::kPossible);
   }
-  const DirectionCounters& sent = summary.counters.directions[flow.convert_direction(kToClient)];
   const uint64_t parsed_bytes = server.stream_bytes + (server.phase == Phase::kBody ? server.remaining_bytes : 0);
-  const uint64_t sent_bytes = sent.payload_bytes + sent.gap_bytes;
   return sent_bytes == parsed_bytes                        ? Loss::kNone
          : sent_bytes > parsed_bytes && sent.gap_bytes > 0 ? Loss::kCertain
                                                            : Loss::kPossible;
@@ -168,14 +214,14 @@ bool HttpAnalyzer::read_start_line(Direction direction, std::string_view& input,
     const std::string_view partial_line = side.lines.get_partial_line();
     if (partial_line != "\r" && !(side.can_start_message && can_become_start_line(direction, partial_line))) {
       side.lines.clear();
-      side.note_loss(Loss::kPossible, side.message.sequence_number);
+      skip_unparsed_text(direction, side.message.sequence_number, context);
     }
   } else if (line->empty()) {
     side.can_start_message = true;
   } else if (!side.can_start_message ||
              !(direction == kToServer ? begin_request(*line, context) : begin_response(*line))) {
     side.can_start_message = false;
-    side.note_loss(Loss::kPossible, side.message.sequence_number);
+    skip_unparsed_text(direction, side.message.sequence_number, context);
   }
   return true;
 }
@@ -199,6 +245,13 @@ void HttpAnalyzer::read_possible_body(Direction direction, std::string_view& inp
       (direction == kToServer ? starts_with_unmistakable_request(text) : text.size() >= kHttp1VersionPrefix.size())) {
     side.phase = Phase::kStartLine;
     side.can_start_message = true;
+    // The body may itself be an HTTP message, unless the other direction has already shown that none follows.
+    const bool is_refused =
+        is_final_status(status_) && sides_[kToClient].message.acknowledgment_number == side.message.sequence_number;
+    if (context.acknowledgment_number != kUnknown &&
+        (direction == kToServer ? !is_refused : matcher_.has_waiting_response())) {
+      side.note_loss(Loss::kPossible, side.message.sequence_number);
+    }
   } else if (may_be_start_line && !starts_with_http_request(text) && text.size() < kMaxUndecidedBytes &&
              text.find('\n') == std::string::npos) {
     side.lines.take_line(input, context.scratch.line);
@@ -218,6 +271,10 @@ void HttpAnalyzer::read_header_line(Direction direction, std::string_view& input
   const auto line = side.lines.take_line(input, context.scratch.line);
   if (!line) {
     return;
+  }
+  if (matcher_.has_unverified_requests() && direction == kToServer && !line->empty() && !starts_with_blank(*line) &&
+      line->find(':') == std::string_view::npos) [[unlikely]] {
+    side.message.is_refuted = true;
   }
   if (!side.open_field.empty()) [[unlikely]] {
     if (starts_with_blank(*line)) {
@@ -252,7 +309,7 @@ void HttpAnalyzer::read_chunk_line(Direction direction, std::string_view& input,
   } else {
     context.report_anomaly("http.invalid_chunk_size");
     abandon_message(direction, context);
-    side.note_loss(Loss::kPossible, context.get_sequence_number(input.size()));
+    skip_unparsed_text(direction, context.get_sequence_number(input.size()), context);
   }
 }
 
@@ -269,6 +326,9 @@ bool HttpAnalyzer::begin_request(std::string_view line, AnalyzerContext& context
   }
   if (side.message.time_ns == 0) {  // The line began before a snapshot of version 1.
     side.message.time_ns = context.time_ns;
+  }
+  if (side.message.preceding_loss != Loss::kNone) {
+    matcher_.begin_unverified_requests(side.message.sequence_number);
   }
   side.message.fields.add_request_line(*request_line);
   side.phase = Phase::kHeaders;

@@ -17,7 +17,7 @@ class HttpAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
-  void lose_start(Direction direction, Loss loss) { sides_[direction].note_loss(loss, TcpPositionRecord::kUnknown); }
+  void lose_start(Direction direction, Loss loss, int64_t acknowledgment_number);
   void finish(AnalyzerContext& context);
   bool accepts_tls() const { return sides_[kToServer].phase == Phase::kStartLine; }
   size_t get_buffered_bytes() const;
@@ -34,8 +34,13 @@ class HttpAnalyzer : public AnalyzerDefaults {
       archive(side.lines, side.open_field, side.message, side.remaining_bytes, side.stream_bytes,
               side.end_sequence_number, side.phase, side.framing, side.can_start_message);
     }
-    archive(matcher_, http2_, interim_sequence_number_, status_, awaits_continue_, has_connect_request_,
-            is_upgrade_to_http2_, has_reported_login_);
+    matcher_.serialize(archive, version);
+    archive(http2_, interim_sequence_number_, status_, awaits_continue_, has_connect_request_, is_upgrade_to_http2_,
+            has_reported_login_);
+    if (version >= 3) {
+      archive(client_acknowledgment_number_, is_before_first_segment_);
+      sides_[kToServer].message.serialize_version3(archive);
+    }
   }
 
  private:
@@ -74,6 +79,10 @@ class HttpAnalyzer : public AnalyzerDefaults {
     /// The current line follows a message or an empty line, or starts a segment.
     bool can_start_message = true;
 
+    /// Of the current payload, so no part of a snapshot.
+    RequestStart payload_start = RequestStart::kElsewhere;
+    size_t payload_bytes = 0;
+
     bool is_in_body() const { return phase == Phase::kBody || phase == Phase::kChunkData; }
     void begin_body();
     /// Passes up to `size` bytes of the body or chunk, and returns how many.
@@ -88,6 +97,11 @@ class HttpAnalyzer : public AnalyzerDefaults {
   void read_possible_body(Direction direction, std::string_view& input, const AnalyzerContext& context);
   void read_header_line(Direction direction, std::string_view& input, AnalyzerContext& context);
   void read_chunk_line(Direction direction, std::string_view& input, AnalyzerContext& context);
+
+  /// Records what precedes the client's current segment, which applies to a request that starts it.
+  void begin_client_segment(AnalyzerContext& context);
+  /// Notes bytes that are no part of a message.
+  void skip_unparsed_text(Direction direction, int64_t sequence_number, AnalyzerContext& context);
 
   /// Both return whether `line` is a start line.
   bool begin_request(std::string_view line, AnalyzerContext& context);
@@ -109,10 +123,14 @@ class HttpAnalyzer : public AnalyzerDefaults {
   std::unique_ptr<Http2Analyzer> http2_;
   /// Where the first interim response since the last final one starts.
   int64_t interim_sequence_number_ = TcpPositionRecord::kUnknown;
+  /// Of the client's last segment.
+  int64_t client_acknowledgment_number_ = TcpPositionRecord::kUnknown;
   /// Of the current or last response.
   uint16_t status_ = 0;
   /// The last request has `Expect: 100-continue`, and no 100 response has come.
   bool awaits_continue_ = false;
+  /// The client's direction began before the capture, and none of its bytes has come yet.
+  bool is_before_first_segment_ = false;
   bool has_connect_request_ = false;
   bool is_upgrade_to_http2_ = false;
   bool has_reported_login_ = false;

@@ -1,5 +1,7 @@
 #include "stages/decode/http_matcher.h"
 
+#include <functional>
+
 #include "stages/events/text.h"
 
 namespace eagerpipe {
@@ -7,18 +9,20 @@ namespace {
 
 /// Limits each queue.
 constexpr size_t kMaxWaitingCount = 256;
-/// A tentative pair stands if the connection shows no pipelining for this long. It bounds the delay of a busy
-/// connection's events.
-constexpr uint64_t kConfirmationNs = 10'000'000'000;
+/// Bounds the delay of a busy connection's tentative events, which then lose their response fields.
+constexpr int64_t kMaxEventDelayNs = 10'000'000'000;
+/// A pause is conclusive if it is this long, and also this many times as long as the server took to respond.
+constexpr int64_t kMinPauseNs = 1'000'000'000;
+constexpr int64_t kPauseFactor = 4;
 
 /// False if either number is unknown.
 bool is_at_most(int64_t left, int64_t right) {
   return left != TcpPositionRecord::kUnknown && left <= right;
 }
 
-bool is_confirmed(int64_t pair_time_ns, int64_t time_ns) {
-  return time_ns > pair_time_ns &&
-         static_cast<uint64_t>(time_ns) - static_cast<uint64_t>(pair_time_ns) >= kConfirmationNs;
+/// Whether the client, when it sent `request`, had received bytes that were lost before `response`.
+bool has_received_lost_response(const HttpMessage& request, const HttpMessage& response) {
+  return response.preceding_loss != Loss::kNone && response.loss_sequence_number < request.acknowledgment_number;
 }
 
 bool is_sent_before(const HttpMessage& response, const HttpMessage& request) {
@@ -47,7 +51,7 @@ void HttpMatcher::add_request(HttpMessage request, AnalyzerContext& context) {
       lose_alignment(context);
     }
     skipped_response_count_ += state_ == State::kUnaligned ? 0 : 1;
-    complete_oldest_request({}, context);
+    complete_oldest_request(judge_oldest_request(), {}, context);
   }
   const int64_t previous_acknowledgment =
       requests_.empty() ? last_request_acknowledgment_ : requests_.back().acknowledgment_number;
@@ -74,28 +78,98 @@ HttpMatcher::RequestKind HttpMatcher::add_response(HttpMessage response, Analyze
   return match_messages(context);
 }
 
+void HttpMatcher::end_unverified_requests(AnalyzerContext& context) {
+  if (has_unverified_requests()) {
+    unverified_sequence_number_ = TcpPositionRecord::kUnknown;
+    emit_settled_events(context);
+  }
+}
+
+void HttpMatcher::refute_unverified_requests(AnalyzerContext& context) {
+  if (!has_unverified_requests()) {
+    return;
+  }
+  for (HttpMessage& request : requests_) {
+    request.is_refuted |= is_unverified(request.sequence_number);
+  }
+  const auto is_refuted = [&](const DelayedEvent& event) { return is_unverified(event.sequence_number); };
+  if (std::erase_if(delayed_events_, is_refuted) > 0) {
+    context.report_anomaly("http.ambiguous_request");
+  }
+  end_unverified_requests(context);
+}
+
 HttpMatcher::RequestKind HttpMatcher::match_messages(AnalyzerContext& context) {
   RequestKind kind = RequestKind::kUnknown;
   while (!requests_.empty() && !responses_.empty()) {
-    if (can_hide_response(responses_.front().preceding_loss, context)) {
-      emit_delayed_events(delayed_events_.size(), false, context);
+    const HttpMessage& request = requests_.front();
+    HttpMessage& response = responses_.front();
+    if (can_hide_response(response.preceding_loss, context)) {
+      revoke_tentative_pairs(context);
     }
-    if (is_sent_before(responses_.front(), requests_.front())) {
-      // Unless its request is lost, the response is one too many for the tentative pairs.
-      has_pipelining_ |= state_ == State::kTentative && requests_.front().preceding_loss == Loss::kNone;
-      has_unmatched_response_ = true;
-      lose_alignment(context);
-      responses_.erase(responses_.begin());
-    } else if (check_oldest_pair(context)) {
-      // A wrong guess about HEAD would make the parser skip the responses that disprove it.
-      kind = state_ == State::kAligned ? get_request_kind(requests_.front()) : RequestKind::kUnknown;
-      complete_oldest_request(std::move(responses_.front().fields.bytes), context);
-      responses_.erase(responses_.begin());
-    } else {
-      complete_oldest_request({}, context);
+    if (is_sent_before(response, request)) {
+      discard_oldest_response(context);
+      continue;
     }
+    const Evidence evidence = judge_oldest_request();
+    if (evidence == Evidence::kRefuted || !check_oldest_pair(context)) {
+      complete_oldest_request(evidence, {}, context);
+      continue;
+    }
+    const int64_t previous_delay_ns =
+        std::exchange(response_delay_ns_, get_elapsed_ns(request.time_ns, response.time_ns));
+    const int64_t idle_ns = request.idle_ms * int64_t{1'000'000};
+    if (state_ == State::kTentative && !has_pipelining_ && evidence != Evidence::kDoubtful &&
+        is_conclusive_pause(idle_ns) && idle_ns / kPauseFactor >= previous_delay_ns) {
+      resolve_doubtful_events(context);
+      emit_delayed_events(delayed_events_.size(), true, context);
+      state_ = State::kAligned;
+    }
+    // A wrong guess about HEAD would make the parser skip the responses that disprove it.
+    kind = state_ == State::kAligned ? get_request_kind(request) : RequestKind::kUnknown;
+    complete_oldest_request(evidence, std::move(response.fields.bytes), context);
+    answered_sequence_number_ = response.acknowledgment_number;
+    responses_.erase(responses_.begin());
   }
   return kind;
+}
+
+void HttpMatcher::discard_oldest_response(AnalyzerContext& context) {
+  const HttpMessage& request = requests_.front();
+  answered_sequence_number_ = responses_.front().acknowledgment_number;
+  // Unless its request is lost, the response is one too many for the tentative pairs.
+  has_pipelining_ |= state_ == State::kTentative && request.preceding_loss == Loss::kNone;
+  has_unmatched_response_ = true;
+  // The response to a request in a later gap says nothing about the doubtful ones.
+  if (request.preceding_loss == Loss::kNone || !has_doubtful_event_ ||
+      is_at_most(answered_sequence_number_, request.loss_sequence_number)) {
+    ++surplus_response_count_;
+  }
+  lose_alignment(context);
+  responses_.erase(responses_.begin());
+}
+
+HttpMatcher::Evidence HttpMatcher::judge_oldest_request() const {
+  const HttpMessage& request = requests_.front();
+  const bool is_after_reply = request.start == RequestStart::kAfterReply;
+  if (request.acknowledgment_number == TcpPositionRecord::kUnknown ||
+      (is_after_reply && request.sequence_number == answered_sequence_number_)) {
+    return Evidence::kProven;
+  }
+  if (request.is_refuted) {
+    return Evidence::kRefuted;
+  }
+  if (request.preceding_loss == Loss::kNone) {
+    return has_doubtful_event_ ? Evidence::kDoubtful : Evidence::kPlausible;
+  }
+  if (responses_.empty() && last_response_acknowledgment_ == TcpPositionRecord::kUnknown) {
+    return Evidence::kPlausible;  // The capture has only the client's direction.
+  }
+  // The response that would prove the request is missing.
+  const bool lacks_response = responses_.empty() ? answered_sequence_number_ == TcpPositionRecord::kUnknown
+                                                 : has_received_lost_response(request, responses_.front());
+  return request.start == RequestStart::kFirstSegment || (is_after_reply && lacks_response) ? Evidence::kPlausible
+                                                                                            : Evidence::kDoubtful;
 }
 
 bool HttpMatcher::check_oldest_pair(AnalyzerContext& context) {
@@ -105,19 +179,14 @@ bool HttpMatcher::check_oldest_pair(AnalyzerContext& context) {
                            request.acknowledgment_number != TcpPositionRecord::kUnknown;
   if (state_ != State::kUnaligned && request.preceding_loss == Loss::kNone && response.preceding_loss == Loss::kNone) {
     has_pipelining_ |= !is_adjacent && request.acknowledgment_number != TcpPositionRecord::kUnknown;
-    if (state_ == State::kTentative && !has_pipelining_ && is_confirmed(anchor_time_ns_, request.time_ns)) {
-      emit_delayed_events(delayed_events_.size(), true, context);
-      state_ = State::kAligned;
-    }
     return true;
   }
   // A lost request was answered before this one was sent if the client had received a response for it, captured or not.
-  const bool has_received_lost_response =
-      response.preceding_loss != Loss::kNone && response.loss_sequence_number < request.acknowledgment_number;
+  const bool has_lost_response = has_received_lost_response(request, response);
   const bool follows_unanswered_request =
       is_at_most(request.acknowledgment_number, last_request_acknowledgment_) ||
-      (request.preceding_loss == Loss::kCertain && !has_unmatched_response_ && !has_received_lost_response);
-  const bool is_surplus_response_lost = state_ == State::kTentative && has_received_lost_response &&
+      (request.preceding_loss == Loss::kCertain && !has_unmatched_response_ && !has_lost_response);
+  const bool is_surplus_response_lost = state_ == State::kTentative && has_lost_response &&
                                         response.preceding_loss == Loss::kCertain &&
                                         request.preceding_loss == Loss::kNone;
   has_pipelining_ |= follows_unanswered_request || is_surplus_response_lost;
@@ -126,38 +195,96 @@ bool HttpMatcher::check_oldest_pair(AnalyzerContext& context) {
     return false;
   }
   state_ = State::kTentative;
-  anchor_time_ns_ = request.time_ns;
   return true;
+}
+
+bool HttpMatcher::is_conclusive_pause(int64_t idle_ns) const {
+  return idle_ns >= kMinPauseNs && idle_ns / kPauseFactor >= response_delay_ns_;
 }
 
 void HttpMatcher::lose_alignment(AnalyzerContext& context) {
   state_ = State::kUnaligned;
   skipped_response_count_ = 0;
   if (has_pipelining_) {
-    emit_delayed_events(delayed_events_.size(), false, context);
+    revoke_tentative_pairs(context);
   }
 }
 
-void HttpMatcher::complete_oldest_request(Bytes response_fields, AnalyzerContext& context) {
+void HttpMatcher::complete_oldest_request(Evidence evidence, Bytes response_fields, AnalyzerContext& context) {
   HttpMessage& request = requests_.front();
+  if (evidence == Evidence::kRefuted) [[unlikely]] {
+    context.report_anomaly("http.ambiguous_request");
+    requests_.erase(requests_.begin());
+    return;
+  }
+  const bool is_doubtful = evidence == Evidence::kDoubtful;
+  if (has_doubtful_event_ && (!is_doubtful || request.preceding_loss != Loss::kNone || surplus_response_count_ > 0))
+      [[unlikely]] {
+    resolve_doubtful_events(context);
+  }
+  if (!has_doubtful_event_) {
+    // Responses to requests that were lost earlier must not vouch for a later doubtful one.
+    surplus_response_count_ =
+        response_fields.empty() || is_doubtful ? std::min<int64_t>(surplus_response_count_, 0) : 0;
+  }
+  surplus_response_count_ -= response_fields.empty() ? 1 : 0;
+  has_doubtful_event_ = is_doubtful;
+
   const int64_t time_ns = request.time_ns;
-  if (delayed_events_.empty() && state_ != State::kTentative) [[likely]] {
+  const int64_t sequence_number = evidence == Evidence::kProven ? TcpPositionRecord::kUnknown : request.sequence_number;
+  const bool must_wait =
+      state_ == State::kTentative || is_doubtful || (state_ == State::kUnaligned && is_unverified(sequence_number));
+  if (delayed_events_.empty() && !must_wait) [[likely]] {
     append_bytes(request.fields.bytes, response_fields);
     context.emit_event(EventType::kHttp, request.fields.bytes, time_ns);
   } else {
-    delayed_events_.push_back({time_ns, std::move(request.fields.bytes), std::move(response_fields)});
+    delayed_events_.push_back(
+        {time_ns, std::move(request.fields.bytes), std::move(response_fields), sequence_number, is_doubtful});
     while (delayed_events_.size() > kMaxWaitingCount ||
-           (!has_pipelining_ && is_confirmed(delayed_events_.front().time_ns, time_ns))) {
-      emit_delayed_events(1, !has_pipelining_, context);
+           (!has_pipelining_ && get_elapsed_ns(delayed_events_.front().time_ns, time_ns) >= kMaxEventDelayNs)) {
+      emit_delayed_events(1, false, context);
     }
   }
   last_request_acknowledgment_ = request.acknowledgment_number;
+  answered_sequence_number_ = TcpPositionRecord::kUnknown;
   has_unmatched_response_ = false;
   requests_.erase(requests_.begin());
 }
 
+void HttpMatcher::resolve_doubtful_events(AnalyzerContext& context) {
+  if (!std::exchange(has_doubtful_event_, false)) {
+    return;
+  }
+  if (surplus_response_count_ > 0) {
+    for (DelayedEvent& event : delayed_events_) {
+      event.is_doubtful = false;
+    }
+  } else if (std::erase_if(delayed_events_, std::mem_fn(&DelayedEvent::is_doubtful)) > 0) {
+    context.report_anomaly("http.ambiguous_request");
+  }
+  emit_settled_events(context);
+}
+
+void HttpMatcher::revoke_tentative_pairs(AnalyzerContext& context) {
+  for (DelayedEvent& event : delayed_events_) {
+    event.response_fields = Bytes();
+  }
+  emit_settled_events(context);
+}
+
+void HttpMatcher::emit_settled_events(AnalyzerContext& context) {
+  const auto is_waiting = [this](const DelayedEvent& event) {
+    return event.is_doubtful || is_unverified(event.sequence_number) || !event.response_fields.empty();
+  };
+  emit_delayed_events(std::ranges::find_if(delayed_events_, is_waiting) - delayed_events_.begin(), false, context);
+}
+
 void HttpMatcher::emit_delayed_events(size_t count, bool keeps_responses, AnalyzerContext& context) {
   for (DelayedEvent& event : std::span(delayed_events_).first(count)) {
+    if (event.is_doubtful) {
+      context.report_anomaly("http.ambiguous_request");
+      continue;
+    }
     append_bytes(event.request_fields, keeps_responses ? event.response_fields : ByteView());
     context.emit_event(EventType::kHttp, event.request_fields, event.time_ns);
   }
@@ -168,19 +295,28 @@ void HttpMatcher::finish(const Ending& ending, AnalyzerContext& context) {
   Loss response_loss = ending.response_loss;
   for (const HttpMessage& response : responses_) {
     response_loss = std::max(response_loss, response.preceding_loss);
+    surplus_response_count_ += is_at_most(response.acknowledgment_number, ending.request_end_sequence_number) ? 1 : 0;
   }
-  const bool is_balanced =
-      ending.is_idle && ending.response_loss == Loss::kNone && requests_.empty() && responses_.empty();
+  const bool is_balanced = ending.is_complete && ending.response_loss == Loss::kNone && responses_.empty();
   const bool has_surplus_response =
-      responses_.empty() ? requests_.empty() && ending.response_loss == Loss::kCertain
+      responses_.empty() ? ending.response_loss == Loss::kCertain
                          : is_at_most(responses_.front().acknowledgment_number, ending.request_end_sequence_number);
-  emit_delayed_events(
-      delayed_events_.size(),
-      has_pipelining_ ? is_balanced : !has_surplus_response && !can_hide_response(response_loss, context), context);
+  const bool is_drained = (ending.is_complete || is_conclusive_pause(ending.idle_ns)) && !has_surplus_response &&
+                          !can_hide_response(response_loss, context);
+  // A pause before the first unanswered request is as good as one at the end.
+  const bool keeps_responses =
+      requests_.empty() ? (has_pipelining_ ? is_balanced : is_drained)
+                        : !has_pipelining_ && is_conclusive_pause(requests_.front().idle_ms * int64_t{1'000'000}) &&
+                              !can_hide_response(response_loss, context);
+  if (!keeps_responses) {
+    revoke_tentative_pairs(context);
+  }
   state_ = State::kUnaligned;
   while (!requests_.empty()) {
-    complete_oldest_request({}, context);
+    complete_oldest_request(judge_oldest_request(), {}, context);
   }
+  resolve_doubtful_events(context);
+  emit_delayed_events(delayed_events_.size(), true, context);
 }
 
 size_t HttpMatcher::get_buffered_bytes() const {

@@ -6,6 +6,21 @@
 
 namespace eagerpipe {
 
+/// 0 if `end_ns` is not later.
+inline int64_t get_elapsed_ns(int64_t start_ns, int64_t end_ns) {
+  const uint64_t elapsed_ns = static_cast<uint64_t>(end_ns) - static_cast<uint64_t>(start_ns);
+  return end_ns > start_ns ? static_cast<int64_t>(std::min<uint64_t>(elapsed_ns, INT64_MAX)) : 0;
+}
+
+/// Where a request starts, which tells after a loss whether it can be text in a body. Snapshots store these values.
+enum class RequestStart : uint8_t {
+  /// At the start of a segment whose sender has received more since its previous one.
+  kAfterReply,
+  /// At the first byte of a direction that began before the capture.
+  kFirstSegment,
+  kElsewhere,
+};
+
 /// The head of an HTTP/1 request or final response.
 struct HttpMessage {
   /// The first byte's packet. The sequence number of a response is that of its first interim response, if any.
@@ -16,10 +31,19 @@ struct HttpMessage {
   Loss preceding_loss = Loss::kNone;
   int64_t loss_sequence_number = TcpPositionRecord::kUnknown;
   HttpFields fields;
+  /// Of a request: how long the connection was idle before it, and whether text that is not HTTP follows it.
+  uint16_t idle_ms = 0;
+  RequestStart start = RequestStart::kAfterReply;
+  bool is_refuted = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(time_ns, sequence_number, acknowledgment_number, preceding_loss, loss_sequence_number, fields);
+  }
+
+  template <class Archive>
+  void serialize_version3(Archive& archive) {
+    archive(idle_ms, start, is_refuted);
   }
 };
 
@@ -29,8 +53,11 @@ struct HttpMessage {
 /// While no message is missing, the n-th response answers the n-th request. After a loss, pairing resumes at an anchor:
 /// a request whose segment acknowledges exactly the bytes before a response. A client that pipelines can produce the
 /// same numbers with the response to an earlier request, so the pairs from an anchor on are tentative. Their events
-/// wait, and lose their response fields if the connection turns out to pipeline and its messages do not add up, or if
-/// another loss hides whether they do.
+/// wait, and keep their response fields only if a pause or the close shows that no response is outstanding.
+///
+/// After a loss, a request line may also be text in a body. It counts if it starts where a response's acknowledgment
+/// ends, or where no response can tell. Otherwise it is doubtful, and counts only if the responses outnumber the
+/// requests, which shows that the lost request was another one.
 class HttpMatcher {
  public:
   enum class RequestKind : uint8_t { kUnknown, kHead, kConnect, kOther };
@@ -38,7 +65,9 @@ class HttpMatcher {
   /// What the parser knows when the connection's last bytes have been read.
   struct Ending {
     /// No response is still to come.
-    bool is_idle = false;
+    bool is_complete = false;
+    /// Otherwise, how long the connection has been idle.
+    int64_t idle_ns = 0;
     /// Whether responses are missing after the last one.
     Loss response_loss = Loss::kNone;
     /// Where the last request ends, if that is known.
@@ -48,6 +77,15 @@ class HttpMatcher {
   void add_request(HttpMessage request, AnalyzerContext& context);
   /// Returns the kind of the request that `response` answers, if that is known yet.
   RequestKind add_response(HttpMessage response, AnalyzerContext& context);
+  /// Parsing has resumed at `sequence_number` after a loss. The requests from there on are unverified until the client
+  /// receives more or a gap comes. Text that is not HTTP before then refutes them, because a body has such text.
+  void begin_unverified_requests(int64_t sequence_number) {
+    unverified_sequence_number_ = has_unverified_requests() ? unverified_sequence_number_ : sequence_number;
+  }
+  void end_unverified_requests(AnalyzerContext& context);
+  void refute_unverified_requests(AnalyzerContext& context);
+  bool has_unverified_requests() const { return unverified_sequence_number_ != TcpPositionRecord::kUnknown; }
+
   void finish(const Ending& ending, AnalyzerContext& context);
 
   bool has_waiting_response() const { return !responses_.empty(); }
@@ -60,9 +98,20 @@ class HttpMatcher {
   }
 
   template <class Archive>
-  void serialize(Archive& archive) {
+  void serialize(Archive& archive, uint8_t version) {
     archive(requests_, responses_, delayed_events_, last_request_acknowledgment_, last_response_acknowledgment_,
-            anchor_time_ns_, skipped_response_count_, state_, has_pipelining_, has_unmatched_response_);
+            response_delay_ns_, skipped_response_count_, state_, has_pipelining_, has_unmatched_response_);
+    if (version < 3) {
+      response_delay_ns_ = 0;  // Version 2 had a time here.
+      return;
+    }
+    archive(unverified_sequence_number_, answered_sequence_number_, surplus_response_count_, has_doubtful_event_);
+    for (HttpMessage& request : requests_) {
+      request.serialize_version3(archive);
+    }
+    for (DelayedEvent& event : delayed_events_) {
+      archive(event.sequence_number, event.is_doubtful);
+    }
   }
 
  private:
@@ -74,11 +123,17 @@ class HttpMatcher {
     kUnaligned,
   };
 
-  /// A tentative event, or one that keeps its order behind such an event.
+  /// Whether a request is one, or text in a body.
+  enum class Evidence : uint8_t { kProven, kPlausible, kDoubtful, kRefuted };
+
+  /// A tentative or doubtful event, or one that keeps its order behind such an event.
   struct DelayedEvent {
     int64_t time_ns = 0;
     Bytes request_fields;
     Bytes response_fields;
+    /// Unknown if the request is proven.
+    int64_t sequence_number = TcpPositionRecord::kUnknown;
+    bool is_doubtful = false;
 
     template <class Archive>
     void serialize(Archive& archive) {
@@ -88,11 +143,25 @@ class HttpMatcher {
 
   /// Decides on waiting messages until either kind runs out. Returns the kind of the last response's request.
   RequestKind match_messages(AnalyzerContext& context);
+  bool is_unverified(int64_t sequence_number) const {
+    return has_unverified_requests() && sequence_number >= unverified_sequence_number_;
+  }
+  void discard_oldest_response(AnalyzerContext& context);
+  /// Judges the oldest request. The oldest response, if any, was not sent before it.
+  Evidence judge_oldest_request() const;
   /// Updates state_, and returns whether the oldest response answers the oldest request.
   bool check_oldest_pair(AnalyzerContext& context);
+  /// Whether a server that has been silent for `idle_ns` owes no response.
+  bool is_conclusive_pause(int64_t idle_ns) const;
   void lose_alignment(AnalyzerContext& context);
   /// `response_fields` is empty if the response is unknown.
-  void complete_oldest_request(Bytes response_fields, AnalyzerContext& context);
+  void complete_oldest_request(Evidence evidence, Bytes response_fields, AnalyzerContext& context);
+  /// Keeps the doubtful events if the responses outnumber them, and otherwise removes them.
+  void resolve_doubtful_events(AnalyzerContext& context);
+  void revoke_tentative_pairs(AnalyzerContext& context);
+  /// Emits the leading events that wait for nothing.
+  void emit_settled_events(AnalyzerContext& context);
+  /// Emits the first `count` events, except doubtful ones.
   void emit_delayed_events(size_t count, bool keeps_responses, AnalyzerContext& context);
 
   /// Oldest first. Between calls, one of the first two is empty.
@@ -102,7 +171,13 @@ class HttpMatcher {
   /// Of the last request that was completed, and of the last response that was added.
   int64_t last_request_acknowledgment_ = TcpPositionRecord::kUnknown;
   int64_t last_response_acknowledgment_ = TcpPositionRecord::kUnknown;
-  int64_t anchor_time_ns_ = 0;
+  int64_t unverified_sequence_number_ = TcpPositionRecord::kUnknown;
+  /// From the last paired request to its response.
+  int64_t response_delay_ns_ = 0;
+  /// What the last response that left responses_ acknowledges. Unknown if a request has gone unanswered since.
+  int64_t answered_sequence_number_ = TcpPositionRecord::kUnknown;
+  /// The unmatched responses less the unanswered requests since the last pair.
+  int64_t surplus_response_count_ = 0;
   /// Responses still to come for requests that were completed early because requests_ was full.
   uint32_t skipped_response_count_ = 0;
   State state_ = State::kAligned;
@@ -110,6 +185,7 @@ class HttpMatcher {
   bool has_pipelining_ = false;
   /// A response to a lost request has come since the last completed request.
   bool has_unmatched_response_ = false;
+  bool has_doubtful_event_ = false;
 };
 
 }  // namespace eagerpipe

@@ -222,8 +222,12 @@ Detection detect_protocol_at_segment(const FlowIdentity& flow, ByteView segment)
   const uint32_t size = reader.read_integer(2);
   ByteView rest = reader.get_remaining();
   const ByteView message = take_prefix(rest, size);
-  if (has_port(flow, kDnsPort) ? starts_as_dns_message(message) : message.size() == size && is_dns_message(message)) {
+  if (message.size() == size && is_dns_message(message)) {
     return {kDns, get_dns_direction(message)};
+  }
+  // The middle of a message can start like another one, which must not exchange client and server.
+  if (has_port(flow, kDnsPort) && starts_as_dns_message(message)) {
+    return {kDns};
   }
   return {};
 }

@@ -28,13 +28,16 @@ struct PendingDetection : AnalyzerDefaults {
   /// Every byte of a direction so far, unless is_past_start.
   std::array<Bytes, 2> prefixes;
   /// The time and the acknowledgment number of each prefix's first segment. The time is 0 after a version 1 snapshot.
+  /// If is_past_start, the number is that of the last segment.
   std::array<int64_t, 2> prefix_times_ns{};
   std::array<int64_t, 2> prefix_acknowledgments{TcpPositionRecord::kUnknown, TcpPositionRecord::kUnknown};
   std::array<bool, 2> is_past_start{};
   /// What precedes each direction's prefix, or its next payload if is_past_start.
   std::array<Loss, 2> losses{};
 
-  void lose_start(Direction direction, Loss loss) { losses[direction] = std::max(losses[direction], loss); }
+  void lose_start(Direction direction, Loss loss, int64_t /*acknowledgment_number*/ = TcpPositionRecord::kUnknown) {
+    losses[direction] = std::max(losses[direction], loss);
+  }
 
   void leave_start(Direction direction) {
     prefixes[direction] = Bytes();

@@ -66,6 +66,7 @@ inline constexpr auto kLoginMechanisms =
 /// The values of `anomaly.event` that belong to a flow, and so arrive as an EventRecord.
 inline constexpr auto kFlowAnomalyNames = std::to_array<std::string_view>({
     "dns.malformed_message",
+    "http.ambiguous_request",
     "http.invalid_chunk_size",
     "http.truncated_request_line",
     "http2.unreadable_headers",

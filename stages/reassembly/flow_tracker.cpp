@@ -59,10 +59,13 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
 
   const Direction direction = flow.get_direction(source_index);
   flow.networks[source_index] = key.network;
+  // The clock bounds what a wrong timestamp can claim.
+  const int64_t idle_ns = std::min(time_ns - flow.counters.end_ns,
+                                   static_cast<int64_t>(context_.get_clock_ns() - flow.last_packet_clock_ns));
   flow.last_packet_clock_ns = context_.get_clock_ns();
   flow.count_packet(direction, packet, origin, time_ns);
   if (packet.protocol == kTcp) {
-    tcp_.add_segment(flow, direction, packet, time_ns);
+    tcp_.add_segment(flow, direction, packet, time_ns, idle_ns);
     tcp_.skip_lost_bytes(flow);
   } else {
     add_datagram(flow, direction, packet.payload, time_ns);

@@ -72,6 +72,17 @@ int64_t extend_acknowledgment(const Flow& flow, Direction sender, const DecodedP
                               get_distance(flow, direction, packet.acknowledgment_number));
 }
 
+/// For TcpPositionRecord. The silence may be the capture's if the segment acknowledges bytes that were not captured,
+/// or if a direction has had no bytes to compare its numbers with.
+uint16_t get_idle_ms(const Flow& flow, Direction sender, const Arrival& arrival, int64_t idle_ns) {
+  const Direction receiver = get_opposite(sender);
+  const uint64_t offset = flow.get_next_offset(receiver);
+  const bool is_whole =
+      offset > 0 && flow.get_next_offset(sender) > 0 && !flow.out_of_order[receiver] &&
+      arrival.acknowledgment_number == static_cast<int64_t>(flow.tcp[receiver].base_sequence + offset);
+  return is_whole ? std::clamp<int64_t>(idle_ns / 1'000'000, 0, UINT16_MAX) : 0;
+}
+
 /// `offset` is that of the payload, which is not empty. Only bytes that may be forwarded have their checksum verified:
 /// the rest is most of the traffic, and no event depends on it.
 Validity get_validity(const TcpDirection& tcp, uint64_t offset, const DecodedPacket& packet) {
@@ -144,7 +155,8 @@ bool TcpReassembler::is_new_connection(const Flow& flow, Direction direction, co
 }
 
 template <class GetArrival>
-void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes, GetArrival get_arrival) {
+void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes, int64_t idle_ns,
+                             GetArrival get_arrival) {
   if (!bytes.get_captured().empty()) {
     TcpDirection& tcp = flow.tcp[direction];
     const uint64_t offset = flow.get_next_offset(direction);
@@ -158,7 +170,8 @@ void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes,
       const int64_t time_ns = arrival.time_ns < 0 ? flow.counters.end_ns : arrival.time_ns;
       const uint8_t has_syn = (flow.counters.directions[direction].tcp_flags & kSyn) != 0 ? 1 : 0;
       context_.emit(TcpPositionRecord{time_ns, static_cast<int64_t>(tcp.base_sequence + selected_offset),
-                                      arrival.acknowledgment_number, flow.index, has_syn, tcp.has_lost_segment});
+                                      arrival.acknowledgment_number, flow.index, has_syn, tcp.has_lost_segment,
+                                      get_idle_ms(flow, direction, arrival, idle_ns)});
       if (selected_offset > tcp.forwarded_offset) {
         context_.emit(GapRecord{selected_offset - tcp.forwarded_offset, flow.index, direction});
       }
@@ -170,7 +183,8 @@ void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes,
   flow.counters.directions[direction].gap_bytes += bytes.get_missing_bytes();
 }
 
-void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns) {
+void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns,
+                                 int64_t idle_ns) {
   if ((packet.tcp_flags & kRst) != 0) {  // Its payload is a diagnostic, and its numbers may be arbitrary.
     return;
   }
@@ -202,7 +216,7 @@ void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedP
     return Arrival{context_.get_clock_ns(), time_ns, extend_acknowledgment(flow, direction, packet), validity};
   };
   if (distance == 0 && !flow.out_of_order[direction] && validity == Validity::kValid) [[likely]] {
-    deliver(flow, direction, packet.payload, get_arrival);
+    deliver(flow, direction, packet.payload, idle_ns, get_arrival);
     return;
   }
   // A keep-alive repeats the byte before the next one, even before offset 0.
@@ -228,11 +242,11 @@ bool TcpReassembler::add_padded_segment(Flow& flow, Direction direction, const D
   }
   DecodedPacket part = packet;
   part.payload = packet.payload.resize(data_bytes);
-  add_segment(flow, direction, part, time_ns);
+  add_segment(flow, direction, part, time_ns, 0);
   part.payload = packet.payload.skip(data_bytes);
   part.sequence_number = get_data_sequence(packet) + data_bytes;
   part.tcp_flags &= kAck;
-  add_segment(flow, direction, part, time_ns);
+  add_segment(flow, direction, part, time_ns, 0);
   return true;
 }
 
@@ -298,7 +312,7 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
       flow.tcp[direction].has_lost_segment = 1;
     }
     const SegmentBuffer::Segment segment = take_first_segment(*buffer);
-    deliver(flow, direction, segment.get_bytes(), [&] { return segment.arrival; });
+    deliver(flow, direction, segment.get_bytes(), 0, [&] { return segment.arrival; });
   }
   buffer.reset();
 }

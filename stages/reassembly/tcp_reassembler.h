@@ -17,8 +17,8 @@ class TcpReassembler {
   /// a SYN contradicts them.
   static uint64_t get_sequence_distance(const Flow& flow, Direction direction, const DecodedPacket& packet);
 
-  /// Call it after Flow::count_packet.
-  void add_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns);
+  /// Call it after Flow::count_packet. `idle_ns` is the time since the flow's previous packet.
+  void add_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns, int64_t idle_ns);
 
   /// Skips the holes that the receiver acknowledged and that the capture has not filled in time.
   void skip_lost_bytes(Flow& flow) {
@@ -50,7 +50,7 @@ class TcpReassembler {
 
   /// Delivers the direction's next bytes. `get_arrival()` is called only if some of them are forwarded.
   template <class GetArrival>
-  void deliver(Flow& flow, Direction direction, PacketBytes bytes, GetArrival get_arrival);
+  void deliver(Flow& flow, Direction direction, PacketBytes bytes, int64_t idle_ns, GetArrival get_arrival);
 
   StreamContext& context_;
   size_t buffered_bytes_ = 0;

@@ -29,12 +29,13 @@ nlohmann::json list_statuses(const Frames& frames) {
   return collect_values(analyze_capture(encode_pcap(frames)), "http", "/http/status");
 }
 
+// A pair is confirmed by the close, or by a pause that has no loss before it. Its event waits for that for 10 s.
 TEST(HttpPairing, ResumesAfterALostRequestOrResponse) {
   for (const int64_t interval_us : {0, 400'000, 20'000'000}) {
     EXPECT_EQ(list_statuses(make_connection({"q1", "r1", "Q2", "r2", "q3", "r3", "q4", "r4"}, interval_us)),
               "[401, 403, 404]"_json);
     EXPECT_EQ(list_statuses(make_connection({"q1", "R1", "q2", "r2", "Q3", "r3", "q4", "r4"}, interval_us)),
-              "[null, 402, 404]"_json);
+              interval_us < 10'000'000 ? "[null, 402, 404]"_json : "[null, null, 404]"_json);
     EXPECT_EQ(list_statuses(make_connection({"q1", "r1", "Q2", "R2", "q3", "r3"}, interval_us)), "[401, 403]"_json);
     EXPECT_EQ(list_statuses(make_connection({"Q1", "r1", "q2", "r2"}, interval_us)), "[402]"_json);
   }
@@ -65,6 +66,39 @@ TEST(HttpPairing, RevokesStatusesWhenAPipelineShowsLate) {
   EXPECT_EQ(list_statuses(make_connection({"Q1", "Q2", "r1", "q3", "r2", "R3", "q4", "r4"})), "[null, 404]"_json);
   EXPECT_EQ(list_statuses(make_connection({"q1", "q2", "r1", "Q3", "r2", "q4", "r3", "q5", "r4", "r5"})),
             "[401, 402, null, null]"_json);
+}
+
+// The numbers in the middle of this pipeline are those of a client that sends a request after each response.
+TEST(HttpPairing, OmitsStatusesOfAPipelineWhoseStartAndEndAreNotCaptured) {
+  FlowScript flow(kTcp, 80);
+  flow.send(kToServer, make_request("GET /400"));
+  for (int status = 400; status < 420; ++status) {
+    flow.send(kToServer, make_request("GET /" + std::to_string(status + 1)));
+    flow.time_us += 2'000'000;
+    flow.send(kToClient, make_response(status));
+  }
+  flow.frames.erase(flow.frames.begin(), flow.frames.begin() + 6);
+  EXPECT_EQ(list_statuses(flow.frames), nlohmann::json(std::vector<std::nullptr_t>(19)));
+  flow.send(kToServer, "", kRst);
+  EXPECT_EQ(list_statuses(flow.frames), nlohmann::json(std::vector<std::nullptr_t>(19)));
+}
+
+TEST(HttpPairing, TakesNoBodyAfterALostHeadForARequest) {
+  for (const std::string trailer : {"", "--boundary--\r\n"}) {
+    FlowScript flow(kTcp, 80);
+    flow.send(kToServer, make_request("GET /401"));
+    flow.send(kToClient, make_response(401));
+    const std::string body = make_request("GET /body") + trailer;
+    flow.send(kToServer, make_request("POST /402", "Content-Length: " + std::to_string(body.size()) + "\r\n"));
+    flow.frames.pop_back();
+    flow.send(kToServer, body);
+    flow.send(kToClient, make_response(402));
+    flow.send(kToServer, make_request("GET /403"));
+    flow.send(kToClient, make_response(403));
+    const Events events = analyze_capture(encode_pcap(flow.close()));
+    EXPECT_EQ(list_exchanges(events), R"([["/401", 401], ["/403", 403]])"_json);
+    EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/event"), R"(["http.ambiguous_request"])"_json);
+  }
 }
 
 TEST(HttpPairing, ResumesInACaptureThatStartsMidstreamOrTruncatesEachHead) {

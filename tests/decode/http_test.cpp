@@ -167,8 +167,8 @@ TEST(Http, CountsAGapOffTheBody) {
 TEST(Http, AssignsNoStatusAcrossLostResponses) {
   const Events events =
       decode_flow(make_identity(kTcp, 80), {{kToServer, make_request("GET /1") + make_request("GET /2")},
-                                            {kToClient, make_response(404) + "end of a body", 100},
                                             {kToServer, "end of a body", 100},
+                                            {kToClient, make_response(404) + "end of a body", 100},
                                             {kToServer, make_request("GET /3")},
                                             {kToClient, make_response(200)}});
   EXPECT_EQ(list_exchanges(events), R"([["/1",null], ["/2",null], ["/3",200]])"_json);

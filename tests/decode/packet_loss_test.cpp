@@ -21,7 +21,14 @@ using namespace nlohmann::literals;
 /// Writes connections in which every message has values of its own.
 class ConversationGenerator {
  public:
-  explicit ConversationGenerator(uint64_t seed) : random_(seed) {}
+  struct Options {
+    /// Half of the bodies are batches of HTTP messages, which often start a segment.
+    bool has_http_in_bodies = false;
+    /// Most connections pipeline up to 30 requests to a server that takes up to 3 s for each.
+    bool has_long_pipelines = false;
+  };
+
+  ConversationGenerator(uint64_t seed, Options options) : random_(seed), options_(options) {}
 
   Frames generate() {
     Frames frames;
@@ -39,6 +46,8 @@ class ConversationGenerator {
   }
 
  private:
+  static constexpr std::string_view kPartHead = "--batch\r\nContent-Type: application/http\r\n\r\n";
+
   struct Exchange {
     std::string request_head;
     std::string request_body;
@@ -50,7 +59,10 @@ class ConversationGenerator {
 
   void send(FlowScript& flow, Direction direction, const std::string& bytes) {
     for (size_t offset = 0; offset < bytes.size();) {
-      const size_t size = draw_below(8) == 0 ? 1 + draw_below(segment_bytes_) : segment_bytes_;
+      size_t size = draw_below(8) == 0 ? 1 + draw_below(segment_bytes_) : segment_bytes_;
+      if (const size_t part_offset = bytes.find(kPartHead, offset); part_offset != bytes.npos && draw_below(2) == 0) {
+        size = std::min(size, part_offset + kPartHead.size() - offset);
+      }
       flow.send(direction, bytes.substr(offset, size));
       offset += size;
       if (sends_acknowledgments_) {
@@ -59,10 +71,24 @@ class ConversationGenerator {
     }
   }
 
+  std::string make_batch() {
+    const bool has_requests = draw_below(3) > 0;
+    std::string batch;
+    for (uint32_t count = 1 + draw_below(3); count > 0; --count) {
+      batch += kPartHead;
+      batch += has_requests ? make_request("GET /" + make_name()) : make_response(418);
+      batch += "\r\n";
+    }
+    return batch + "--batch--\r\n";
+  }
+
   /// Returns the framing field and the encoded body.
   std::pair<std::string, std::string> make_body() {
     std::string body(draw_below(2) == 0 ? draw_below(50) : draw_below(3000), '\0');
     std::ranges::generate(body, [&] { return "abcdefgh GET/\r\n"[draw_below(15)]; });
+    if (options_.has_http_in_bodies && draw_below(2) == 0) {
+      body = make_batch();
+    }
     if (body.empty() || draw_below(3) > 0) {
       return {"Content-Length: " + std::to_string(body.size()) + "\r\n", body};
     }
@@ -86,7 +112,7 @@ class ConversationGenerator {
   }
 
   void write_http(FlowScript& flow) {
-    const bool can_pipeline = draw_below(3) == 0;
+    const bool can_pipeline = (draw_below(3) == 0) != options_.has_long_pipelines;
     const uint32_t max_interval_us = std::array{1, 500'000, 8'000'000}[draw_below(3)];
     for (uint32_t round = 1 + draw_below(8); round > 0; --round) {
       flow.time_us += draw_below(max_interval_us);
@@ -99,7 +125,8 @@ class ConversationGenerator {
         }
         send(flow, kToClient, exchange.response);
       } else {
-        write_pipeline(flow, can_pipeline ? 1 + draw_below(5) : 1, 2 + draw_below(4));
+        write_pipeline(flow, can_pipeline ? 1 + draw_below(options_.has_long_pipelines ? 30 : 5) : 1,
+                       2 + draw_below(4));
       }
     }
   }
@@ -117,6 +144,7 @@ class ConversationGenerator {
         }
       }
       send(flow, kToServer, requests);
+      flow.time_us += options_.has_long_pipelines ? draw_below(3'000'000) : 0;
       send(flow, kToClient, exchanges[answered_count].response);
     }
   }
@@ -154,6 +182,7 @@ class ConversationGenerator {
   }
 
   std::mt19937_64 random_;
+  Options options_;
   uint32_t segment_bytes_ = 0;
   bool sends_acknowledgments_ = false;
   uint32_t name_count_ = 0;
@@ -191,6 +220,15 @@ Frames disturb_frames(const Frames& frames, uint64_t seed) {
     disturbed.push_back(*frame);
   }
   return disturbed;
+}
+
+/// Starts the capture in its first half, ends it early for every second seed, and disturbs every second pair of seeds.
+Frames cut_frames(const Frames& frames, uint64_t seed) {
+  std::mt19937_64 random(seed ^ 0x5555);
+  const size_t start = random() % (frames.size() / 2);
+  const size_t end = frames.size() - (seed % 2 == 0 ? 0 : random() % (frames.size() / 4));
+  const Frames part(frames.begin() + static_cast<ptrdiff_t>(start), frames.begin() + static_cast<ptrdiff_t>(end));
+  return seed % 4 < 2 ? part : disturb_frames(part, seed / 4);
 }
 
 /// Whether each value of `event` is in `complete_event`. A DNS answer that says it is incomplete has a prefix.
@@ -232,7 +270,9 @@ uint64_t read_variable(const char* name, uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-void check_seeds(const std::function<Frames(uint64_t)>& generate, uint64_t default_seed_count) {
+void check_seeds(const std::function<Frames(uint64_t)>& generate, uint64_t default_seed_count,
+                 const std::function<Frames(const Frames&, uint64_t)>& disturb = disturb_frames,
+                 double min_share = 0.6) {
   const uint64_t first_seed = read_variable("EAGERPIPE_LOSS_FIRST_SEED", 0);
   const uint64_t seed_count = read_variable("EAGERPIPE_LOSS_SEED_COUNT", default_seed_count);
   Counts complete_counts;
@@ -241,7 +281,7 @@ void check_seeds(const std::function<Frames(uint64_t)>& generate, uint64_t defau
     const Frames frames = generate(seed);
     Events unmatched = select_protocol_events(analyze_capture_once(encode_pcap(frames)), complete_counts);
     for (const nlohmann::json& event :
-         select_protocol_events(analyze_capture_once(encode_pcap(disturb_frames(frames, seed))), counts)) {
+         select_protocol_events(analyze_capture_once(encode_pcap(disturb(frames, seed))), counts)) {
       const auto match = std::ranges::find_if(unmatched, [&](const auto& other) { return is_part_of(event, other); });
       if (match == unmatched.end()) {
         ADD_FAILURE() << "seed " << seed << ": the complete capture has no such event: " << event;
@@ -253,12 +293,25 @@ void check_seeds(const std::function<Frames(uint64_t)>& generate, uint64_t defau
   // Omitting everything would satisfy the property too.
   for (const auto& [name, complete_count] : complete_counts) {
     std::cout << name << ": " << counts[name] << " of " << complete_count << '\n';
-    EXPECT_GT(counts[name], complete_count * 0.6) << name;
+    // A late start misses most of the short DNS and TLS connections.
+    EXPECT_GE(counts[name], complete_count * (min_share < 0.6 && (name == "dns" || name == "tls") ? 0 : min_share))
+        << name;
   }
 }
 
 TEST(PacketLoss, ConversationsReportNoWrongValue) {
-  check_seeds([](uint64_t seed) { return ConversationGenerator(seed).generate(); }, 120);
+  check_seeds([](uint64_t seed) { return ConversationGenerator(seed, {}).generate(); }, 120);
+}
+
+TEST(PacketLoss, HttpInBodiesGivesNoEvent) {
+  check_seeds([](uint64_t seed) { return ConversationGenerator(seed, {.has_http_in_bodies = true}).generate(); }, 120);
+}
+
+TEST(PacketLoss, LateStartReportsNoWrongValue) {
+  const auto generate = [](uint64_t seed) {
+    return ConversationGenerator(seed, {.has_long_pipelines = true}).generate();
+  };
+  check_seeds(generate, 60, cut_frames, 0.1);
 }
 
 TEST(PacketLoss, MixedTrafficReportsNoWrongValue) {
@@ -267,7 +320,7 @@ TEST(PacketLoss, MixedTrafficReportsNoWrongValue) {
 
 TEST(PacketLoss, CompleteConversationsHaveEveryStatusAndDisturbedOnesSurviveSnapshots) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
-    const Frames frames = ConversationGenerator(seed).generate();
+    const Frames frames = ConversationGenerator(seed, {.has_http_in_bodies = seed % 2 == 1}).generate();
     for (const nlohmann::json& http : collect_values(analyze_capture_once(encode_pcap(frames)), "http", "/http")) {
       if (http.at("protocol") != "HTTP/2") {
         EXPECT_EQ(http.value("http_content_type", ""), "text" + http.at("url").get<std::string>()) << seed;
