@@ -380,3 +380,13 @@ In the baseline's first turn, the vCPUs waited 355 s for the host, against at mo
 and the former ended in an overload, with 483 chunks counted as lost and 74 results as incorrect. Both passthrough scenarios passed 16 Gb/s 3 of 3 times.
 
 The `baseline` tag was not in the published repository, which broke `bench/compare-with-baseline`. It now names the commit.
+
+## Other VMs, and a failed run on the faster one
+
+`kinsale` had the same capacity on four more VMs, where 20 Gb/s passed 4 of 14 runs. On [the last](capacity.md#after-the-changes-for-poison-chunks), the baseline
+passed 11 Gb/s in both of its valid rounds.
+On [a slower one](capacity.md#after-the-changes-to-recovery-at-a-stage), 17.5 Gb/s passed 2 of 3 runs, the baseline's 11 Gb/s none, and
+`passthrough_64k` failed its one run at 16 Gb/s.
+
+On the faster VM, one of four runs at 30 Gb/s failed. The failed run was 40 minutes before the others. For two seconds of it every process took up to 40% more CPU time, probably because
+of the host's other tenants. The warm-up needs about a third more CPU time than the steady state, so it reaches the limit first.

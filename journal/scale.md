@@ -199,3 +199,19 @@ All at 18b17c8; `docs/scaling.md` has the figures. They took 80 core-hours.
 
 The gain from 4.8 to 7.2 Gb/s is not attributed: moves, the batching threshold and the data path all changed, and so did the
 machines. Only the summaries of the 200-node runs were kept.
+
+## Notes on the figures in the manual
+
+The capacity table and the loss of machines among 200: the build is `18b17c8`, whose links batch their writes only from 45% utilization of a shard. With the threshold of 30%,
+older code passed 4.8 Gb/s on 200 such machines, and 7.2 Gb/s with `transport.max_batch_interval_ms=0`.
+
+`failover_storm_200` ran at `17f07ca`. The sections on 1,000 machines, adding nodes and idle streams are from the first two
+rounds. Of the two runs of `small_machines_1000`:
+
+In the first run, a quarter of one tap site's streams stalled for up to 52 s, and were still catching up at the drain timeout.
+The likely cause is an old cluster map at that tap: it tried its map sources in order, and so could wait for each of 197
+sinks. That defect is reproduced in a small simulation and fixed. The run's records do not prove that it was the cause, nor
+that the 803 results would have arrived, and they do not explain the 22.5 s.
+
+In the second run, 61 nodes were declared down during the start. Two defects that do this when the leader's port is
+congested are reproduced in a simulation of 204 nodes, and fixed. No fix was run on 1,000 machines.
