@@ -66,3 +66,20 @@ cancels a drain every 400 versions. One run each; resident MB of the median memb
 So the guess was right: memory grew until the log was full. Deltas alone still grew by a quarter, which the check would
 refuse. `GOGC=20` was not run without deltas. A single cumulative delta beside the snapshot was rejected on paper, because its
 mean size is half of its limit.
+
+## Failover times of release 0.1.0
+
+Its failure timeout was always 1.5 s. Local clusters without stream load, on a 32-core machine that other work kept at a load average of about 50. The time runs
+from the signal until a surviving ingress node has a map in which the failed one holds nothing.
+
+| Failure, 3 nodes per role | Time | Runs |
+| --- | --- | --- |
+| SIGKILL of an ingress node | 0.10 to 0.12 s | 3 |
+| With the leader and its etcd member | 0.16 to 0.88 s | 5 |
+| SIGSTOP of an ingress node | 1.42 to 1.47 s | 3 |
+| With the leader and its etcd member | 1.56 to 1.66 s | 5 |
+
+| Nodes (one run each) | `up` | Leader's CPU at rest | SIGKILL of an ingress, a stage and a sink node, the leader and its etcd member |
+| --- | --- | --- | --- |
+| 200 | 2.5 s | 0.10 cores | 0.97 s |
+| 1,000 | 21.5 s | 0.35 cores | 2.4 s |
