@@ -238,3 +238,7 @@ The [probable cause](gray-failures.md#a-partition-swap-just-after-a-silent-failu
 [Performance](../docs/performance.md#faults) has the storms. `overload`, `skew`, `eager_overrun` and `eager_latency` passed once each on the same VM.
 The storms' stalls are 0.3 to 0.9 s above those at `ce85c51`. The host took up to 0.8 cores, and I did not alternate the builds, so I cannot tell
 whether the additional chunks in the sandbox are the cause.
+
+## Ingress ports near their limit
+
+With the surviving ingress ports at 80%, unaffected streams kept 80 to 94% of their throughput while the others caught up.
