@@ -9,16 +9,17 @@ endforeach()
 install(TARGETS eagerpipe eagerpipe-bench RUNTIME_DEPENDENCY_SET libraries)
 install(FILES eagerpipe.service DESTINATION lib/systemd/system)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/eagerpipe)
-# The pages link to these directories.
+# The pages link to these directories and to load_control.h.
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples ${PROJECT_SOURCE_DIR}/clients
-  ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/journal
+  ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/journal ${PROJECT_SOURCE_DIR}/experiments
   DESTINATION share/doc/eagerpipe PATTERN __pycache__ EXCLUDE)
+install(FILES ${PROJECT_SOURCE_DIR}/src/base/load_control.h DESTINATION share/doc/eagerpipe/src/base)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/scenarios DESTINATION share/eagerpipe)
 
 find_program(etcd_program etcd REQUIRED)
 install(PROGRAMS ${etcd_program} TYPE BIN COMPONENT bundled EXCLUDE_FROM_ALL)
 install(RUNTIME_DEPENDENCY_SET libraries
-  PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|gcc_s|stdc\\+\\+)\\.so"
+  PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|dl|pthread|resolv|rt|gcc_s|stdc\\+\\+)\\.so"
   DESTINATION lib/eagerpipe COMPONENT bundled EXCLUDE_FROM_ALL)
 install(SCRIPT install_licenses.cmake COMPONENT bundled EXCLUDE_FROM_ALL)
 

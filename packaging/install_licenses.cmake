@@ -1,4 +1,5 @@
 # Runs after the component `bundled` is installed, and adds the copyright file of each Debian package that it comes from.
+cmake_policy(SET CMP0007 NEW)
 set(destination ${CMAKE_INSTALL_PREFIX}/share/doc/eagerpipe/licenses)
 file(GLOB patterns RELATIVE $ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/lib/eagerpipe $ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/lib/eagerpipe/*)
 list(TRANSFORM patterns PREPEND "*/")
