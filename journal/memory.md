@@ -80,3 +80,19 @@ on, but 18 later ones were missing. All four live readers had them. The export's
 retention time of 120 s during that read, so the sink deleted results ahead of the reader, which is documented. Pausing `results` with
 a retention time of 6 s reproduces such a gap. The check allowed only a missing prefix. It now allows any expired result to be
 missing, and still requires all others, and the order and content of all that are read.
+
+## Preallocation by default
+
+When the benchmark runner stopped turning `node.preallocate_memory` on, the main job's capacity fell below that of `335842a`. I suspected
+the new data path, but the profile had page faults at its top. The warm-up grows every heap, the faults stop shards, and admission and
+placement take that for overload, so the backlog outlives its cause.
+
+Two fifths of `kinsale` (12,000 streams, 12 Gb/s, 11 s) on 14 cores of a busy VM:
+
+| Version | Busy fraction | p99 ms | Core-s/GB | Partition moves |
+| --- | --- | --- | --- | --- |
+| `335842a`, whose runner preallocates | 0 | 27 | 5.3 | |
+| Without preallocation | 0.35, 0.34 | 8,700, 8,300 | 7.4, 5.9 | 2,012 in the second run |
+| With it | 0, 0 | 36, 40 | 4.9, 5.0 | 35 in the first run |
+
+A node is sized for its buffer limit anyway, so preallocation is now the default. `up` turns it off, as it does for the log.

@@ -25,8 +25,8 @@ struct UpOptions {
 LocalClusterSpec make_spec(const UpOptions& options) {
   LocalClusterSpec spec =
       options.config_path.empty() ? LocalClusterSpec{} : read_local_cluster_spec(options.config_path);
-  // A local cluster is for trying things out, so its logs take only the space that they need.
-  spec.settings.insert(spec.settings.begin(), "log.preallocate=false");
+  // A local cluster is for trying things out, so its nodes take only the disk space and memory that they need.
+  spec.settings.insert(spec.settings.begin(), {"log.preallocate=false", "node.preallocate_memory=false"});
   spec.settings.insert(spec.settings.end(), options.settings.begin(), options.settings.end());
   for (const std::string& name : spec.list_roles()) {
     if (options.nodes_per_role > 0 && name != kControllerRole) {

@@ -42,9 +42,9 @@ struct NodeConfig {
   std::filesystem::path data_directory;
   uint64_t shard_count = 1;
   uint64_t transfer_buffer_limit_bytes = 256U << 20;
-  /// Spares a load surge the page faults, which took up to 15% of the CPU time. Off, because an idle node then occupies
-  /// its whole buffer limit: turn it on for a dedicated machine. See journal/data-path-cost.md.
-  bool is_memory_preallocated = false;
+  /// Spares a load surge the page faults, which stop shards for so long that admission refuses chunks. An idle node then
+  /// occupies its whole buffer limit. See journal/memory.md.
+  bool is_memory_preallocated = true;
   Duration drain_timeout = 30s;
 
   /// Of shard 0, one per network port. Shard N adds N to the TCP ports.
