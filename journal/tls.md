@@ -70,7 +70,29 @@ serves the tarball, the Debian package and a machine without `micromamba`. The l
 read its OpenSSL configuration from the path of the build tree.
 
 A write now encrypts a whole frame. 64 KiB of plaintext just exceeded one 64 KiB TCP segment, so each call sent a second, tiny one.
-A record layer of our own would save the remaining copies, but is security-critical, and was not built.
 
 The larger write has shown no gain. In single 8 s runs of `kinsale` at 20 Gb/s with OpenSSL 3.5, the nodes took 7.31 core-s/GB with it, 6.84 without it,
 and 4.62 without TLS. Both TLS runs were overloaded, with 12% busy replies, so they do not rank the two sizes. The plain run missed the elephants' p99.
+
+## A record layer over EVP
+
+`SSL_write` copies a record before it encrypts it, and the BIO copied it again. `SSL_read` copies after decrypting. Both allocate their
+buffers per call, and walk several cold objects. In ingress that was `memmove` 0.37, the allocator 0.14 and about 0.4 cores of other OpenSSL
+code, against 0.52 for the cipher. OpenSSL now performs only the handshake, and hands over the traffic secrets through its key log callback,
+as users of kTLS do. `TlsRecordLayer` encrypts from the frame's slices and decrypts into the pool's buffer.
+
+Two fifths of `kinsale` (12,000 streams, 8 Gb/s, 11 s) on 14 cores of a busy VM, with OpenSSL 3.5:
+
+| Version | Ingress cores | Core-s/GB | Elephant p99 ms |
+| --- | --- | --- | --- |
+| `SSL_read` and `SSL_write` | 4.24, 4.25 | 9.5, 8.7 | 473, 5,364 |
+| **The record layer** | 3.33, 3.52 | 7.6, 8.3 | 106, 95 |
+| No TLS | 2.46 | 6.3 | 61 |
+
+The runner marked all four TLS runs as invalid, because the generator's p99 scheduling delay exceeded 10 ms, probably during its handshakes.
+The cipher itself now costs 0.16 to 0.2 core-s/GB per pass, three times its cost in cache, because a batch's bytes have left the cache when
+they are sent.
+
+This code is security-critical, so it is small, and contains no cryptography: nonces, framing, padding, alerts and key updates. Its tests
+have OpenSSL's record layer as the peer, for all three cipher suites. It sends no alerts; a failed connection is just closed. Unlike OpenSSL,
+it replaces its key after 2^23 records, which a 10 Gb/s connection sends in two minutes. No test reaches that count; they request the update.
