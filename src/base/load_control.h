@@ -16,6 +16,8 @@ struct LoadControl {
   Duration interval = 100ms;
   /// A queue whose minimum sojourn time in an interval exceeds this has a standing delay that is worth removing.
   Duration target_delay = 20ms;
+  /// A shorter delay in the network is never congestion. It is a mean, and the slowest frames wait four times as long.
+  Duration min_network_delay = 5ms;
   /// The time constant of served rates and capacities.
   Duration averaging_time = 600ms;
   /// A capacity that no traffic has confirmed for this long is unknown again, and an ejection this old is forgotten.

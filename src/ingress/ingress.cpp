@@ -67,7 +67,7 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
       selector_(context_, routing, 0,
                 {.on_available = [] {},
                  .on_ejected = [this](const RouteReset& reset) { report_slow_hop(reset); },
-                 .on_link_congested = [this](ShardId shard) { relieve_link(shard); }}),
+                 .list_streams = [this](ShardId shard) { return list_streams(shard); }}),
       admission_(context_, log, selector_, tenant_usages_, settings.is_admission_enabled),
       log_admission_(context_, log, selector_, settings.is_admission_enabled),
       tombstones_(context.loop, log, is_primary_.size(), settings.tombstone_lifetime),
@@ -410,17 +410,15 @@ void Ingress::report_slow_hop(const RouteReset& reset) {
   }
 }
 
-void Ingress::relieve_link(ShardId first_hop) {
-  std::vector<IngressStream*> streams = list_unfinished_streams();
-  std::erase_if(streams, [&](IngressStream* stream) {
-    const IngressRoute* route = stream->get_routes().get_route();
-    return route == nullptr || route->get_first_hop() != first_hop;
-  });
-  if (!streams.empty()) {
-    std::ranges::max(streams, {}, &IngressStream::get_byte_rate)
-        ->get_routes()
-        .handle_move_request({.shard = first_hop});
+std::vector<NodeSelector::RoutedStream> Ingress::list_streams(ShardId first_hop) {
+  std::vector<NodeSelector::RoutedStream> streams;
+  for (IngressStream* stream : list_unfinished_streams()) {
+    RouteController& routes = stream->get_routes();
+    if (routes.get_route() != nullptr && routes.get_route()->get_first_hop() == first_hop) {
+      streams.push_back({stream->get_demand(), [&routes, first_hop] { routes.handle_move_request({first_hop}); }});
+    }
   }
+  return streams;
 }
 
 std::unique_ptr<Role> create_ingress_role(const ShardContext& context, ReplicatedLog& log,

@@ -108,8 +108,7 @@ class Ingress final : public Role, LogHandler {
   void run_maintenance();
   uint64_t sum_live_backlog_bytes() const;
   void report_slow_hop(const RouteReset& reset);
-  /// Moves the heaviest stream off the link to `first_hop`.
-  void relieve_link(ShardId first_hop);
+  std::vector<NodeSelector::RoutedStream> list_streams(ShardId first_hop);
   /// Replaces a finished stream by its tombstone, if nothing needs it. Returns true if it has destroyed `stream`.
   bool pack_stream(IngressStream& stream);
   std::vector<IngressStream*> list_unfinished_streams() const;

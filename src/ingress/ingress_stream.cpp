@@ -39,6 +39,7 @@ void IngressStream::recover() {
   is_unverified_ = partition.history != 0 && !log_.is_finished();
   RouteHint hint = log_.take_route_hint();
   rate_.restore_rate(hint.byte_rate, get_context().loop.get_time());
+  demand_ = {hint.byte_rate, get_context().loop.get_time()};
   // After a planned swap the former primary is the backup, and the few moved streams need not yield.
   is_recovering_ = !partition.has_complete_backup();
   tap_wait_time_ = {};
@@ -191,6 +192,7 @@ bool IngressStream::begin_chunk(const ChunkHeader& header, const Slice& payload)
   const TimePoint now = get_context().loop.get_time();
   ingress_.get_admission().count_admitted_bytes(*tenant_usage_, header.chunk.byte_count);
   rate_.record_arrival(header.chunk.byte_count, now);
+  demand_.record_chunk(header.chunk.byte_count, now);
   update_tenant_usage();
   routes_.request_route();
   if (is_whole) {
@@ -282,7 +284,7 @@ RestoreBegin IngressStream::make_restore_begin() {
 
 ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
   const TimePoint now = get_context().loop.get_time();
-  ChunkBegin begin{.chunk = chunk.header.chunk};
+  ChunkBegin begin{.chunk = chunk.header.chunk, .byte_rate = static_cast<float>(demand_.get_rate(now))};
   if (now - chunk.arrival_time <= kLoadControl.max_log_delay && (!is_recovering_ || has_caught_up())) {
     is_recovering_ = false;
     rate_.record_prompt_chunk(ingress_.get_admission().is_capacity_short(), now);

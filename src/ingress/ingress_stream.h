@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/rate_meter.h"
+#include "ingress/demand_estimator.h"
 #include "ingress/forward_cache.h"
 #include "ingress/route_controller.h"
 #include "ingress/stream_checksum_verifier.h"
@@ -95,6 +96,8 @@ class IngressStream {
   bool is_recovering() const { return is_recovering_; }
   const StreamRate& get_rate() const { return rate_; }
   double get_byte_rate() const { return rate_.get_recent_rate(get_context().loop.get_time()); }
+  /// The bytes per second for which stages plan, or 0 if they are not known yet.
+  double get_demand() const { return demand_.get_rate(get_context().loop.get_time()); }
   /// `byte_rate`, or more if `byte_count` bytes before the next result would otherwise stall the stream (P3).
   uint32_t compute_weight(double byte_rate, uint64_t byte_count) const;
   /// How long an accepted chunk has waited without any new result.
@@ -125,6 +128,7 @@ class IngressStream {
   /// whose tap has waited for an unknown time.
   TimePoint tap_wait_time_ = TimePoint::max();
   StreamRate rate_;
+  DemandEstimator demand_;
   std::shared_ptr<TenantUsage> tenant_usage_;
   /// This stream's parts of the sums in tenant_usage_.
   uint64_t charged_backlog_bytes_ = 0;

@@ -121,8 +121,7 @@ void RouteController::open_route() {
                  .ingress = context.id,
                  .pipeline_version = log_.get_pipeline_version(),
                  .map_version = map.version,
-                 .byte_rate = move_request_.byte_rate > 0 ? move_request_.byte_rate : stream_.get_byte_rate(),
-                 .replay_bytes = log_.get_appended_position().byte_count - log_.get_checkpoint().position.byte_count,
+                 .byte_rate = stream_.get_demand(),
                  .hops = hops_,
                  .suspects = excluded_shards_,
                  .isolated_stages = log_.get_record().isolated_stages,
@@ -257,7 +256,7 @@ void RouteController::handle_move_request(const MoveRequest& request) {
   NodeSelector& selector = ingress_.get_selector();
   if (request.is_state_full && selector.is_pipeline_full()) {
     is_suspended_ = true;
-  } else if (request.is_state_full || selector.has_move_target(request.shard, stream_.get_byte_rate())) {
+  } else if (request.is_state_full || selector.has_move_target(request.shard, stream_.get_demand())) {
     move_request_ = request;
     begin_move();
     advance();

@@ -30,6 +30,7 @@ void RouteController::await_reset() {
 
 void RouteController::handle_reset(const RouteReset& reset) {
   if (reset.cause == Cause::kHopSlow && !record_slow_hop(reset.suspect)) {
+    handle_move_request({.shard = reset.suspect});
     return;
   }
   if (reset.cause == Cause::kSinkHasSpace || reset.cause == Cause::kSinkFull) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "base/identifiers.h"
 #include "base/queue_meter.h"
 
 namespace eagerpipe {
@@ -26,6 +27,8 @@ struct LoadReport {
   QueueSignal run_queue;
   /// The rate at which the links of many producers had a standing delay. 0 means that no such limit is known.
   float port_capacity = 0;
+  /// The network delay that the links from at least two nodes have, which is therefore due to this shard's ports.
+  float input_delay_s = 0;
   /// The delay that all links to the next stage have in common, which is therefore due to this shard's ports.
   float output_delay_s = 0;
   /// The nominal duration of filler work divided by its measured duration.
@@ -45,8 +48,8 @@ struct LoadReport {
   bool has_room_for_state = true;
 
   void serialize(auto& archive) {
-    archive(run_queue, port_capacity, output_delay_s, filler_speed, demand, heavy_demand, input_ratio, stream_count,
-            new_stream_count, producer_count, downstream, has_room_for_state);
+    archive(run_queue, port_capacity, input_delay_s, output_delay_s, filler_speed, demand, heavy_demand, input_ratio,
+            stream_count, new_stream_count, producer_count, downstream, has_room_for_state);
   }
 };
 
@@ -60,9 +63,15 @@ struct OverloadNotice {
   float max_stream_fraction = 0;
   /// The shard has a standing delay or a growing backlog, and the median shard does not.
   bool is_urgent = false;
-  bool is_link_congested = false;
+  /// The producer's node, the rate and the network delay of its link, and the usual delay of its other links.
+  NodeId node = 0;
+  float link_rate = 0;
+  float network_delay_s = 0;
+  float usual_network_delay_s = 0;
 
-  void serialize(auto& archive) { archive(excess_fraction, max_stream_fraction, is_urgent, is_link_congested); }
+  void serialize(auto& archive) {
+    archive(excess_fraction, max_stream_fraction, is_urgent, node, link_rate, network_delay_s, usual_network_delay_s);
+  }
 };
 
 }  // namespace eagerpipe

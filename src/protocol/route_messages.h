@@ -61,8 +61,6 @@ struct RouteOpen {
   uint64_t map_version = 0;
   /// Bytes per second at ingress; 0 for a new stream.
   double byte_rate = 0;
-  /// The bytes of the chunks after the checkpoint, which the route sends as fast as it can.
-  uint64_t replay_bytes = 0;
   /// One shard per stage: the chosen one up to the receiver, and after it the previous route's, which is kept if
   /// usable.
   std::vector<ShardId> hops;
@@ -76,8 +74,8 @@ struct RouteOpen {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, replay_bytes, hops,
-            suspects, isolated_stages, result_count);
+    archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects,
+            isolated_stages, result_count);
   }
 };
 
@@ -100,10 +98,12 @@ struct ChunkBegin {
   ChunkInfo chunk;
   /// Each hop schedules the route with it, until the next chunk.
   TrafficShare share;
+  /// Replaces RouteOpen::byte_rate.
+  float byte_rate = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(chunk, share);
+    archive(chunk, share, byte_rate);
   }
 };
 
@@ -125,7 +125,7 @@ struct SectionEnd {
 /// A small chunk section in one message: ChunkBegin, followed by all of the data.
 struct WholeChunk : ChunkBegin {
   static constexpr uint8_t kType = 24;
-  static constexpr size_t kHeaderBytes = 39;
+  static constexpr size_t kHeaderBytes = 43;
 };
 
 /// A small barrier section in one message, whose body is the data.
@@ -188,12 +188,10 @@ struct MoveRequest {
   /// The shard's stage state exceeds its limit. Every hop passes this request on, with or without a move target. If no
   /// shard has room, ingress finishes the accepted chunks, closes the route and refuses the stream until one has.
   bool is_state_full = false;
-  /// The stream's bytes per second at ingress as the shard has measured them, or 0.
-  float byte_rate = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(shard, is_state_full, byte_rate);
+    archive(shard, is_state_full);
   }
 };
 

@@ -72,6 +72,10 @@ void NodeSelector::end_interval() {
   }
 }
 
+bool NodeSelector::has_routes(const PeerSet::Peer& peer) {
+  return peers_.get_link(peer.shard).get_sender_count() > (peer.probe == nullptr ? 0 : 1);
+}
+
 void NodeSelector::measure_link(PeerSet::Peer& peer, Duration elapsed, double probe_rate) {
   const TimePoint now = context_.loop.get_time();
   Link& link = peers_.get_link(peer.shard);
@@ -80,22 +84,30 @@ void NodeSelector::measure_link(PeerSet::Peer& peer, Duration elapsed, double pr
   const Duration delay = link.get_queue_delay();
   peer.link_meter.record_sojourn(std::min(delay, std::exchange(peer.previous_link_delay, delay)));
   peer.link_meter.record_served_bytes(acknowledged_bytes);
-  peer.is_silent = acknowledged_bytes == 0;
+  peer.silent_time = acknowledged_bytes == 0 ? peer.silent_time + elapsed : 0s;
   const float capacity = now < peer.link_capacity_expiry_time ? peer.link.capacity : 0;
   peer.link = peer.link_meter.end_interval(now);
   peer.link.capacity = capacity;
-  if (peer.congested_time > 0s && peer.link.get_standing_delay() > elapsed) {
-    peer.link.capacity = static_cast<float>(static_cast<double>(acknowledged_bytes + 1) / to_seconds(elapsed));
-    peer.link_capacity_expiry_time = now + kLoadControl.estimate_lifetime;
+  if (peer.link.get_standing_delay() > elapsed) {
+    peer.backlogged_time += elapsed;
+    peer.backlogged_bytes += acknowledged_bytes;
+  } else if (!peer.is_silent()) {
+    peer.backlogged_time = {};
+    peer.backlogged_bytes = 0;
   }
+  peer.network_delay_s = to_seconds(link.get_network_delay()) + peer.report.output_delay_s;
+  peer.backlogged_rate =
+      peer.backlogged_time > 0s ? static_cast<double>(peer.backlogged_bytes + 1) / to_seconds(peer.backlogged_time) : 0;
 
   const bool has_unused_ports = peer.is_healthy && peer.weight == 0 && peer.report.port_capacity > 0;
-  if (peer.health.get_state() != PeerHealth::State::kProbing && !has_unused_ports) {
+  // Filler would starve the streams that have not left yet.
+  if (has_routes(peer) || (peer.health.get_state() != PeerHealth::State::kProbing && !has_unused_ports)) {
     peer.probe.reset();
   } else if (peer.probe == nullptr || peer.probe->is_closed()) {
     peer.probe = std::make_unique<LinkProbe>(context_.pool, link);
   }
-  peer.health.update(now, peer.probe != nullptr && peer.probe->end_interval(acknowledged_bytes, probe_rate));
+  peer.health.update(now, peer.probe != nullptr ? peer.probe->end_interval(acknowledged_bytes, probe_rate)
+                                                : !peer.link.has_standing_delay());
   if (peer.health.is_healthy() && !peer.is_healthy) {
     peer.link.capacity = 0;
   }
@@ -104,13 +116,20 @@ void NodeSelector::measure_link(PeerSet::Peer& peer, Duration elapsed, double pr
 void NodeSelector::control_peer(PeerLoads peers, PeerSet::Peer& peer) {
   // An ejection may concern only this pair of shards, so it must not make the other producers' streams move.
   OverloadNotice notice = peer.is_healthy ? compute_excess(peers, peer) : OverloadNotice{};
-  notice.is_link_congested = is_link_congested(peers, peer);
-  if (notice.excess_fraction > 0 || notice.is_link_congested) {
+  const std::optional<double> usual_delay_s = compute_usual_network_delay_s(peers, peer);
+  const bool has_link_sample =
+      usual_delay_s && (!peer.is_silent() || peer.link.has_standing_delay()) &&
+      from_seconds(std::max(peer.network_delay_s, *usual_delay_s)) > kLoadControl.min_network_delay;
+  if (has_link_sample) {
+    notice.node = context_.id.node;
+    notice.link_rate = peer.link.served_rate;
+    notice.network_delay_s = static_cast<float>(peer.network_delay_s);
+    notice.usual_network_delay_s = static_cast<float>(*usual_delay_s);
+  }
+  if (notice.excess_fraction > 0 || has_link_sample) {
     peers_.get_link(peer.shard).send(notice);
   }
-  peer.congested_time = notice.is_link_congested ? peer.congested_time + kLoadControl.interval : 0s;
 
-  const bool has_routes = peers_.get_link(peer.shard).get_sender_count() > (peer.probe == nullptr ? 0 : 1);
   if (should_eject(peers, peer, scheduling_delay_)) {
     const std::string& name = context_.map.get().nodes[peer.shard.node].name;
     if (peer.is_healthy) {
@@ -118,18 +137,38 @@ void NodeSelector::control_peer(PeerLoads peers, PeerSet::Peer& peer) {
                    peer.shard.index, name, peer.get_delay_s(), peer.link.standing_delay_s);
     }
     peer.health.eject(context_.loop.get_time());
-    if (has_routes) {
+    if (has_routes(peer)) {
       handlers_.on_ejected({.cause = RouteReset::Cause::kHopSlow,
                             .suspect = peer.shard,
                             .message = "node " + name + " is silent or far slower than the others"});
     }
-  } else if (has_routes && peer.congested_time > kLoadControl.move_delay && peer.link.has_standing_delay() &&
-             2 * peer.link.served_rate > peer.report.port_capacity) {
-    // If mostly other producers fill the ports, the shard sheds light streams instead, whose moves cost less.
-    peer.congested_time = kLoadControl.interval;
-    peer.link.capacity = std::max(peer.link.served_rate, 1.0F);
-    peer.link_capacity_expiry_time = context_.loop.get_time() + kLoadControl.estimate_lifetime;
-    handlers_.on_link_congested(peer.shard);
+  } else if (has_routes(peer) && peer.backlogged_time > kLoadControl.move_delay) {
+    relieve_link(peers, peer);
+    peer.backlogged_time = {};
+    peer.backlogged_bytes = 0;
+  }
+}
+
+void NodeSelector::relieve_link(PeerLoads peers, PeerSet::Peer& peer) {
+  std::vector<RoutedStream> streams = handlers_.list_streams(peer.shard);
+  const double input_ratio = convert_to_input_rate(peers, 1);
+  double demand = 0;
+  for (const RoutedStream& stream : streams) {
+    demand += stream.byte_rate * input_ratio;
+  }
+  if (!is_link_slow(peers, peer, demand)) {
+    return;
+  }
+  peer.link.capacity = static_cast<float>(peer.backlogged_rate);
+  peer.link_capacity_expiry_time = context_.loop.get_time() + kLoadControl.estimate_lifetime;
+  std::ranges::stable_sort(streams, std::greater(), &RoutedStream::byte_rate);
+  streams.resize(std::min(streams.size(), kLoadControl.max_stream_moves));
+  for (const RoutedStream& stream : streams) {
+    if (demand < peer.link.capacity * (1 - kLoadControl.planning_utilization)) {
+      break;
+    }
+    demand -= stream.byte_rate * input_ratio;
+    stream.request_move();
   }
 }
 

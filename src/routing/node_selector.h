@@ -18,13 +18,20 @@ class NodeSelector {
     Link* link = nullptr;
   };
 
+  /// A stream whose next hop this producer has chosen.
+  struct RoutedStream {
+    /// At ingress.
+    double byte_rate = 0;
+    /// Asks for a planned move to another shard.
+    std::function<void()> request_move;
+  };
+
   struct Handlers {
     /// A shard has become usable.
     std::function<void()> on_available;
     /// The reset's suspect was ejected, so its streams should leave without waiting for a checkpoint.
     std::function<void(const RouteReset&)> on_ejected;
-    /// This producer's link to the shard stays congested, so the heaviest stream on it should move.
-    std::function<void(ShardId)> on_link_congested;
+    std::function<std::vector<RoutedStream>(ShardId next_hop)> list_streams;
   };
 
   /// `stage_index` is the stage to choose from.
@@ -46,8 +53,11 @@ class NodeSelector {
 
  private:
   void end_interval();
+  bool has_routes(const PeerSet::Peer& peer);
   void measure_link(PeerSet::Peer& peer, Duration elapsed, double probe_rate);
   void control_peer(PeerLoads peers, PeerSet::Peer& peer);
+  /// Moves streams off a link with a lasting backlog, if the link itself is too slow.
+  void relieve_link(PeerLoads peers, PeerSet::Peer& peer);
 
   const ShardContext& context_;
   RoutingSettings settings_;

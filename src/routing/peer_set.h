@@ -22,8 +22,10 @@ class PeerSet {
     TimePoint link_capacity_expiry_time;
     /// The link's delay at the end of the previous interval.
     Duration previous_link_delay{};
-    /// For how long the link has been congested without a break.
-    Duration congested_time{};
+    /// The length and the acknowledged bytes of the intervals with a backlog, since the link last delivered without
+    /// one.
+    Duration backlogged_time{};
+    uint64_t backlogged_bytes = 0;
     std::unique_ptr<LinkProbe> probe;
   };
 

@@ -54,9 +54,50 @@ double get_demand(const PeerLoad& peer) {
   return peer.report.demand;
 }
 
-double convert_to_input_rate(PeerLoads peers, double ingress_rate) {
-  const auto get_input_ratio = [](const PeerLoad& peer) { return peer.report.input_ratio; };
-  return ingress_rate * compute_median(peers, get_input_ratio, 1);
+/// Returns the mean rate of this producer's links to the shards of other nodes that get load.
+double compute_usual_link_rate(PeerLoads peers, const PeerLoad& peer) {
+  const auto is_alternative = [&](const PeerLoad& other) {
+    return other.shard.node != peer.shard.node && other.weight > 0;
+  };
+  return compute_sum(peers, [&](const PeerLoad& other) { return is_alternative(other) ? other.link.served_rate : 0; }) /
+         std::max(compute_sum(peers, is_alternative), 1.0);
+}
+
+/// The shards of a node share its ports, so their estimates differ only by noise. Returns 0 unless half have one.
+double compute_port_capacity(PeerLoads peers, NodeId node) {
+  double sum = 0;
+  int known_count = 0;
+  int count = 0;
+  for (const PeerLoad* peer : peers) {
+    if (peer->shard.node == node) {
+      sum += peer->report.port_capacity;
+      known_count += peer->report.port_capacity > 0 ? 1 : 0;
+      ++count;
+    }
+  }
+  return 2 * known_count >= count ? sum / known_count : 0;
+}
+
+/// A heavy stream may exceed its shard's share. The node's other shards make room for it in the ports that they share.
+void charge_heavy_streams_to_nodes(PeerLoads peers, double total_demand) {
+  struct NodeWeights {
+    double overshoot = 0;
+    double adjustable = 0;
+  };
+  const auto get_overshoot = [&](const PeerLoad& peer) {
+    return peer.weight > 0 ? peer.report.heavy_demand / (total_demand + 1) - peer.weight : 0;
+  };
+  std::map<NodeId, NodeWeights> nodes;
+  for (const PeerLoad* peer : peers) {
+    NodeWeights& node = nodes[peer->shard.node];
+    node.overshoot += std::max(get_overshoot(*peer), 0.0);
+    node.adjustable += get_overshoot(*peer) > 0 ? 0 : peer->weight;
+  }
+  for (PeerLoad* peer : peers) {
+    if (const NodeWeights& node = nodes[peer->shard.node]; get_overshoot(*peer) < 0) {
+      peer->weight *= std::max(1 - node.overshoot / node.adjustable, kLoadControl.capacity_margin);
+    }
+  }
 }
 
 /// Maps a ratio within the measurement error to 1, and is continuous. Beyond twice the error it changes nothing.
@@ -66,8 +107,17 @@ double suppress_noise(double ratio) {
 }
 
 bool fits_link(const PeerLoad& peer, double rate) {
-  return peer.link.capacity == 0 ||
-         peer.link.served_rate + peer.assigned_demand + rate < peer.link.capacity * (1 - kLoadControl.capacity_margin);
+  return peer.link.capacity == 0 || peer.link.served_rate + peer.assigned_demand + rate <
+                                        peer.link.capacity * (1 - kLoadControl.planning_utilization);
+}
+
+/// The shard may have just failed, which an ejection needs longer to decide.
+bool is_stalling(PeerLoads peers, const PeerLoad& peer) {
+  const double interval_s = to_seconds(kLoadControl.interval);
+  return peer.get_delay_s() > interval_s &&
+         peer.get_delay_s() >
+             interval_s + kLoadControl.outlier_ratio *
+                              compute_alternative_median(peers, peer, &PeerLoad::get_delay_s).value_or(0);
 }
 
 bool is_overloaded(const PeerLoad& peer) {
@@ -92,6 +142,11 @@ PeerLoad& choose_by_load(const Peers& options, double rate, double mean_stream_r
 
 }  // namespace
 
+double convert_to_input_rate(PeerLoads peers, double ingress_rate) {
+  const auto get_input_ratio = [](const PeerLoad& peer) { return peer.report.input_ratio; };
+  return ingress_rate * compute_median(peers, get_input_ratio, 1);
+}
+
 void assign_weights(PeerLoads peers) {
   Peers usable(peers.begin(), peers.end());
   prefer_peers(usable, [](const PeerLoad& peer) { return !peer.is_draining; });
@@ -100,27 +155,36 @@ void assign_weights(PeerLoads peers) {
     return peer.report.run_queue.capacity / peer.report.filler_speed;
   };
   const double total_demand = compute_sum(peers, get_demand);
-  const double typical_capacity = compute_median(peers, get_full_speed_capacity, total_demand + 1);
+  const double typical_compute_capacity = compute_median(peers, get_full_speed_capacity, total_demand + 1);
   // Ports without a backlog show no capacity. They are only known to carry their present load.
   const auto get_unlimited_demand = [](const PeerLoad& peer) {
     return peer.report.port_capacity > 0 ? 0 : peer.report.demand;
   };
   const double mean_demand = total_demand / static_cast<double>(usable.size());
-  const double typical_port_capacity =
-      std::max({compute_median(usable, get_unlimited_demand), mean_demand, 1.0}) / (1 - kLoadControl.capacity_margin);
+  const double port_load = std::max({compute_median(usable, get_unlimited_demand), mean_demand, 1.0});
+  const bool is_compute_known =
+      std::ranges::any_of(peers, [](const PeerLoad* peer) { return peer->report.run_queue.capacity > 0; });
+  const double typical_port_capacity = std::min<double>(port_load / (1 - kLoadControl.capacity_margin),
+                                                        is_compute_known ? typical_compute_capacity : INFINITY);
 
+  double typical_capacity = typical_compute_capacity;
+  // Where ports are a limit, compute capacity far beyond it does not make a shard any better.
+  if (std::ranges::any_of(usable, [](const PeerLoad* peer) { return peer->report.port_capacity > 0; })) {
+    typical_capacity = std::min(typical_capacity, kLoadControl.outlier_ratio * typical_port_capacity);
+  }
   std::vector<QueueSignal> signals;
   double total_capacity = 0;
   for (const PeerLoad* peer : usable) {
     const LoadReport& report = peer->report;
-    double speed = suppress_noise(report.run_queue.capacity > 0 ? report.run_queue.capacity / typical_capacity
+    double speed = suppress_noise(report.run_queue.capacity > 0 ? report.run_queue.capacity / typical_compute_capacity
                                                                 : report.filler_speed);
     // A capacity holds from the time when the streams left, which may be before its average had fallen all the way.
     if (report.filler_speed * kLoadControl.outlier_ratio < 1) {
       speed = std::min<double>(speed, report.filler_speed);
     }
-    if (report.port_capacity > 0) {
-      speed = std::min(speed, report.port_capacity / typical_port_capacity);
+    speed = std::min(speed * typical_compute_capacity / typical_capacity, std::max(speed, 1.0));
+    if (const double port_capacity = compute_port_capacity(peers, peer->shard.node); port_capacity > 0) {
+      speed = std::min(speed, port_capacity / typical_port_capacity);
     }
     signals.push_back({.capacity = static_cast<float>(speed * typical_capacity)});
     total_capacity += speed * typical_capacity;
@@ -136,6 +200,7 @@ void assign_weights(PeerLoads peers) {
   for (size_t index = 0; index < usable.size(); ++index) {
     usable[index]->weight = weights[index];
   }
+  charge_heavy_streams_to_nodes(usable, total_demand);
 }
 
 PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_index,
@@ -150,11 +215,12 @@ PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_ind
 
   Peers options(peers.begin(), peers.end());
   prefer_peers(options, [](const PeerLoad& peer) { return !peer.is_draining; });
-  prefer_peers(options, [&](const PeerLoad& peer) { return std::ranges::count(route.suspects, peer.shard) == 0; });
+  // A suspect may only have asked for a move, or have been blamed by a producer with slow ports.
   prefer_peers(options, [](const PeerLoad& peer) { return peer.is_healthy; });
+  prefer_peers(options, [&](const PeerLoad& peer) { return std::ranges::count(route.suspects, peer.shard) == 0; });
   if (policy != kStaticHash) {
     prefer_peers(options, [](const PeerLoad& peer) { return peer.weight > 0; });
-    prefer_peers(options, [&](const PeerLoad& peer) { return fits_link(peer, rate); });
+    prefer_peers(options, [&](const PeerLoad& peer) { return fits_link(peer, rate) && !is_stalling(peers, peer); });
   }
   if (const auto previous = std::ranges::find(options, route.hops[stage_index], &PeerLoad::shard);
       previous != options.end()) {
@@ -180,14 +246,20 @@ PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_ind
 
 bool has_move_target(PeerLoads peers, ShardId source, double byte_rate) {
   const double rate = convert_to_input_rate(peers, byte_rate);
-  return std::ranges::any_of(
-      peers, [&](const PeerLoad* peer) { return peer->shard != source && peer->weight > 0 && fits_link(*peer, rate); });
+  return std::ranges::any_of(peers, [&](const PeerLoad* peer) {
+    return peer->shard != source && peer->weight > 0 && fits_link(*peer, rate) && !is_stalling(peers, *peer);
+  });
 }
 
-bool is_link_congested(PeerLoads peers, const PeerLoad& peer) {
-  const std::optional<double> typical_s = compute_alternative_median(peers, peer, &PeerLoad::get_network_delay_s);
-  // A link reports a mean delay, and its slowest frames wait about four times as long.
-  return typical_s && peer.get_network_delay_s() > 2 * *typical_s + to_seconds(kLoadControl.target_delay) / 4;
+std::optional<double> compute_usual_network_delay_s(PeerLoads peers, const PeerLoad& peer) {
+  return compute_alternative_median(peers, peer, &PeerLoad::network_delay_s);
+}
+
+bool is_link_slow(PeerLoads peers, const PeerLoad& peer, double demand) {
+  const std::optional<double> usual_s = compute_usual_network_delay_s(peers, peer);
+  return usual_s &&
+         peer.network_delay_s > kLoadControl.outlier_ratio * std::max<double>(*usual_s, peer.report.input_delay_s) &&
+         peer.backlogged_rate < std::max(demand, compute_usual_link_rate(peers, peer));
 }
 
 bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration scheduling_delay) {
@@ -200,19 +272,17 @@ bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration scheduling_del
   // A silent shard may be in a slow stage call. Its CallWatchdog must report the call first, or the stream would be
   // replayed without isolation and block a second node.
   if (peer.get_delay_s() <= to_seconds(kLoadControl.min_hop_timeout) ||
-      (peer.is_silent && peer.link.has_standing_delay() &&
+      (peer.is_silent() && peer.link.has_standing_delay() &&
        peer.link.get_standing_delay() <= 2 * kLoadControl.min_hop_timeout)) {
     return false;
   }
   if (peer.weight * kLoadControl.outlier_ratio < compute_alternative_median(peers, peer, &PeerLoad::weight)) {
     return exceeds_timeout(&PeerLoad::get_delay_s);
   }
-  // A stream that saturates any link gains nothing from a reroute.
-  const double other_capacity = compute_median(peers, [&](const PeerLoad& other) {
-    const double capacity = other.link.capacity > 0 ? other.link.capacity : INFINITY;
-    return other.shard.node == peer.shard.node ? 0 : capacity;
-  });
-  return other_capacity > kLoadControl.outlier_ratio * peer.link.capacity &&
+  // A busy link has a long queue too, and a replay would only add to the load.
+  const bool is_slow = peer.backlogged_rate * kLoadControl.outlier_ratio < compute_usual_link_rate(peers, peer) &&
+                       peer.network_delay_s / kLoadControl.outlier_ratio > compute_usual_network_delay_s(peers, peer);
+  return (is_slow || peer.silent_time > kLoadControl.min_hop_timeout) &&
          exceeds_timeout([](const PeerLoad& other) { return other.link.standing_delay_s; });
 }
 
@@ -221,7 +291,12 @@ OverloadNotice compute_excess(PeerLoads peers, const PeerLoad& peer) {
   const double demand = peer.report.demand;
   const double share = peer.weight * total_demand;
   const bool has_queueing = is_overloaded(peer) || peer.report.port_capacity > 0 || peer.report.run_queue.capacity > 0;
-  if (!has_queueing || demand <= share * (1 + kLoadControl.share_tolerance)) {
+  // In a large stage, the others stay within the tolerance even if one shard is nearly idle.
+  const bool has_underused_peer = std::ranges::any_of(peers, [&](const PeerLoad* other) {
+    return other->report.demand < other->weight * total_demand * (1 - kLoadControl.capacity_margin);
+  });
+  const double tolerance = is_overloaded(peer) && has_underused_peer ? 0 : kLoadControl.share_tolerance;
+  if (!has_queueing || demand <= share * (1 + tolerance)) {
     return {};
   }
   double max_stream_rate = 0;
@@ -244,20 +319,28 @@ StageSummary summarize_pipeline(PeerLoads peers, size_t node_count, bool has_los
   std::map<NodeId, double> node_capacities;
   double total_capacity = 0;
   double largest_capacity = 0;
+  double slowness_loss = 0;
+  double max_capacity = 0;
+  for (const PeerLoad* peer : used) {
+    max_capacity = std::max<double>(max_capacity, peer->report.run_queue.capacity);
+  }
   for (const PeerLoad* peer : used) {
     // A shard that reports no capacity is below the utilization at which it would measure one.
     const double capacity = peer->report.run_queue.capacity > 0
                                 ? peer->report.run_queue.capacity
                                 : std::max(typical_capacity, peer->report.demand / kLoadControl.min_utilization);
     total_capacity += capacity;
-    largest_capacity = std::max(largest_capacity, node_capacities[peer->shard.node] += capacity);
+    const double full_speed_capacity = std::min(capacity / peer->report.filler_speed, std::max(capacity, max_capacity));
+    slowness_loss += full_speed_capacity - capacity;
+    largest_capacity = std::max(largest_capacity, node_capacities[peer->shard.node] += full_speed_capacity);
   }
   const double utilization = typical_capacity > 0 ? compute_sum(peers, get_demand) / total_capacity : 0;
   double survivor_utilization = utilization;
   if (utilization > 0 && !has_lost_node && used.size() == peers.size() && node_capacities.size() > 1) {
     const double visible_fraction =
         static_cast<double>(node_capacities.size()) / static_cast<double>(std::max(node_count, node_capacities.size()));
-    survivor_utilization /= 1 - visible_fraction * largest_capacity / total_capacity;
+    // What slow nodes have lost is a part of the failure for which the headroom is meant.
+    survivor_utilization /= 1 - std::max(0.0, visible_fraction * largest_capacity - slowness_loss) / total_capacity;
   }
   // The peers' summaries are views of the same stages, so their median ignores a peer with slow ports.
   const auto combine = [&](double value, float StageSummary::*field) {

@@ -14,10 +14,15 @@ namespace eagerpipe {
 struct PeerLoad {
   ShardId shard;
   LoadReport report;
-  /// This producer's link to the shard. Its capacity is known only if it was recently congested.
+  /// This producer's link to the shard. Its capacity is known only if it was recently too slow.
   QueueSignal link;
-  /// The shard has acknowledged nothing on this link in the latest interval.
-  bool is_silent = false;
+  /// How long its frames have recently waited in ports and paths. Unlike the link's own queue, all links of a port
+  /// share it.
+  double network_delay_s = 0;
+  /// The rate of the link during its present backlog, or 0 without one.
+  double backlogged_rate = 0;
+  /// For how long the shard has acknowledged nothing on this link.
+  Duration silent_time{};
   bool is_healthy = true;
   bool is_draining = false;
   /// The demand of the streams that this producer has placed since the report.
@@ -25,8 +30,10 @@ struct PeerLoad {
   /// The fraction of the stage's demand that the shard should get.
   double weight = 0;
 
-  double get_network_delay_s() const { return link.standing_delay_s + report.output_delay_s; }
-  double get_delay_s() const { return get_network_delay_s() + report.run_queue.standing_delay_s; }
+  bool is_silent() const { return silent_time > 0s; }
+  double get_delay_s() const {
+    return link.standing_delay_s + report.output_delay_s + report.run_queue.standing_delay_s;
+  }
 };
 
 using PeerLoads = std::span<PeerLoad* const>;
@@ -41,8 +48,15 @@ PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_ind
 /// Returns whether a shard other than `source` can take a stream with `byte_rate` at ingress.
 bool has_move_target(PeerLoads peers, ShardId source, double byte_rate);
 
-/// Returns whether the network delay to `peer` is far above that to other nodes. A common delay is the producer's own.
-bool is_link_congested(PeerLoads peers, const PeerLoad& peer);
+/// Returns the median network delay to the shards of other nodes, which includes that of the producer's own ports.
+std::optional<double> compute_usual_network_delay_s(PeerLoads peers, const PeerLoad& peer);
+
+/// Returns whether the link to `peer`, which has a backlog, delivers less than `demand` or than the usual link's load,
+/// while the shard's other producers have no such problem. A heavy stream or a replay fills a healthy link too.
+bool is_link_slow(PeerLoads peers, const PeerLoad& peer, double demand);
+
+/// Converts bytes per second at ingress to those of the stage's input.
+double convert_to_input_rate(PeerLoads peers, double ingress_rate);
 
 /// Returns whether `peer` is dead or so slow that its streams should leave without waiting for a checkpoint.
 /// `scheduling_delay` is how late the producer's own timers have recently been.

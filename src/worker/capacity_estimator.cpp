@@ -1,9 +1,59 @@
 #include "worker/capacity_estimator.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <utility>
 
 namespace eagerpipe {
+namespace {
+
+/// Returns whether the links of at least `min_node_count` nodes satisfy `predicate`, and are half of the shard's links
+/// or carry half of its `received_rate`.
+bool is_majority(const CapacityEstimator::Sample& sample, double received_rate, size_t min_node_count, auto predicate) {
+  std::set<NodeId> nodes;
+  size_t link_count = 0;
+  double rate = 0;
+  for (const OverloadNotice& notice : sample.notices) {
+    if (predicate(notice)) {
+      nodes.insert(notice.node);
+      ++link_count;
+      rate += notice.link_rate;
+    }
+  }
+  return nodes.size() >= min_node_count && (2 * link_count >= sample.producer_count || 2 * rate >= received_rate);
+}
+
+/// Returns whether most links have twice the usual network delay plus `margin`.
+bool are_ports_congested(const CapacityEstimator::Sample& sample, double received_rate, Duration margin) {
+  // The delay of one node's links may be due to the pair. With two producers, that is half of the shard's input.
+  return is_majority(sample, received_rate, sample.producer_count > 2 ? 2 : 1, [&](const OverloadNotice& notice) {
+    return notice.network_delay_s > 2 * notice.usual_network_delay_s + to_seconds(margin);
+  });
+}
+
+/// The other shards have a queue, and this one has no longer one.
+bool is_limit_too_low(const OverloadNotice& notice) {
+  return from_seconds(notice.usual_network_delay_s) > kLoadControl.target_delay &&
+         notice.network_delay_s < notice.usual_network_delay_s * (1 + kLoadControl.capacity_margin);
+}
+
+/// Returns the second highest of the nodes' network delays.
+double compute_shared_delay_s(std::span<const OverloadNotice> notices) {
+  std::map<NodeId, float> node_delays_s;
+  for (const OverloadNotice& notice : notices) {
+    node_delays_s[notice.node] = std::max(node_delays_s[notice.node], notice.network_delay_s);
+  }
+  float highest_s = 0;
+  float second_s = 0;
+  for (const auto& [node, delay_s] : node_delays_s) {
+    second_s = std::max(second_s, std::min(highest_s, delay_s));
+    highest_s = std::max(highest_s, delay_s);
+  }
+  return second_s;
+}
+
+}  // namespace
 
 void CapacityEstimator::end_interval(TimePoint now, const Sample& sample, LoadReport& report) {
   run_queue_.record_served_bytes(sample.input_bytes);
@@ -18,6 +68,10 @@ void CapacityEstimator::end_interval(TimePoint now, const Sample& sample, LoadRe
   report.run_queue = {.standing_delay_s = static_cast<float>(standing_delay_s),
                       .served_rate = signal.served_rate,
                       .capacity = compute_capacity_};
+  input_delay_s_ =
+      std::max(compute_shared_delay_s(sample.notices),
+               input_delay_s_ * (1 - to_seconds(kLoadControl.interval) / to_seconds(kLoadControl.averaging_time)));
+  report.input_delay_s = static_cast<float>(input_delay_s_);
   report.port_capacity = port_capacity_;
   report.filler_speed = static_cast<float>(filler_speed_);
 }
@@ -43,25 +97,31 @@ void CapacityEstimator::update_port_capacity(TimePoint now, const Sample& sample
   ports_.record_served_bytes(sample.input_bytes + sample.filler_bytes);
   const float received_rate = ports_.end_interval(now).served_rate;
   const Duration elapsed = std::max(now - std::exchange(interval_start_, now), kLoadControl.interval);
-  std::shift_right(interval_rates_.begin(), interval_rates_.end(), 1);
-  interval_rates_.front() =
-      static_cast<float>(static_cast<double>(sample.input_bytes + sample.filler_bytes) / to_seconds(elapsed));
-  if (sample.are_ports_congested) {
-    congested_time_ += kLoadControl.interval;
+  peak_rate_ = std::max<double>(peak_rate_ * (1 - to_seconds(elapsed) / to_seconds(kLoadControl.estimate_lifetime)),
+                                received_rate);
+  if (are_ports_congested(sample, received_rate, kLoadControl.min_network_delay)) {
+    congested_time_ += elapsed;
+    congested_bytes_ += sample.input_bytes + sample.filler_bytes;
     if (congested_time_ > kLoadControl.interval) {
-      // The ports were idle for a part of a short congestion, so only a long one may lower the estimate.
-      const float min_capacity = congested_time_ < kLoadControl.move_delay ? port_capacity_ : 0;
-      port_capacity_ = std::max({std::ranges::max(interval_rates_), min_capacity, 1.0F});
+      const double rate = static_cast<double>(std::max<uint64_t>(congested_bytes_, 1)) / to_seconds(congested_time_);
+      // The ports were idle for a part of a short congestion, so only a long one or a long queue disproves the earlier
+      // rates.
+      if (congested_time_ >= kLoadControl.move_delay ||
+          are_ports_congested(sample, received_rate, kLoadControl.interval)) {
+        peak_rate_ = rate;
+      }
+      port_capacity_ = static_cast<float>(std::max(rate, peak_rate_));
       port_expiry_time_ = now + kLoadControl.estimate_lifetime;
     }
     return;
   }
   congested_time_ = {};
+  congested_bytes_ = 0;
   const TimePoint measurement_time = port_expiry_time_ - kLoadControl.estimate_lifetime;
   if (received_rate * (1 - kLoadControl.capacity_margin) > port_capacity_ &&
       now - measurement_time > kLoadControl.move_cooldown) {
     port_capacity_ = 0;
-  } else if (now >= port_expiry_time_) {
+  } else if (now >= port_expiry_time_ || is_majority(sample, received_rate, 1, is_limit_too_low)) {
     // Filler would delay the shard's streams, so the limit rises gradually until it congests again or is irrelevant.
     port_capacity_ *= static_cast<float>(1 + kLoadControl.share_tolerance * to_seconds(kLoadControl.interval) /
                                                  to_seconds(kLoadControl.move_delay));

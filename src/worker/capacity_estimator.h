@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <span>
 
 #include "protocol/load_messages.h"
 
@@ -18,11 +18,11 @@ class CapacityEstimator {
     Duration backlogged_time{};
     /// The input of the ready live routes, if some were ready throughout the interval; otherwise 0.
     uint64_t standing_bytes = 0;
-    /// Most producers' links to the shard are congested.
-    bool are_ports_congested = false;
+    std::span<const OverloadNotice> notices;
+    size_t producer_count = 1;
   };
 
-  /// Sets the run queue's signal, the port capacity and the filler speed in `report`.
+  /// Sets the run queue's signal, the port capacity, the input delay and the filler speed in `report`.
   void end_interval(TimePoint now, const Sample& sample, LoadReport& report);
 
   /// An idle shard with no sign of being slow runs no filler.
@@ -43,9 +43,12 @@ class CapacityEstimator {
 
   QueueMeter ports_;
   TimePoint interval_start_;
-  /// The received rates of the latest intervals, newest first. A notice arrives up to two intervals after its burst.
-  std::array<float, 3> interval_rates_{};
+  /// A slowly decaying maximum of the received rate.
+  double peak_rate_ = 0;
+  /// The length and the received bytes of the present congestion.
   Duration congested_time_{};
+  uint64_t congested_bytes_ = 0;
+  double input_delay_s_ = 0;
   float port_capacity_ = 0;
   TimePoint port_expiry_time_;
 };

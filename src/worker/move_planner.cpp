@@ -15,7 +15,7 @@ OverloadNotice combine_notices(std::span<const OverloadNotice> notices, size_t p
     return sorted[quorum - 1].*field;
   };
   return {find_agreed_value(&OverloadNotice::excess_fraction), find_agreed_value(&OverloadNotice::max_stream_fraction),
-          find_agreed_value(&OverloadNotice::is_urgent), find_agreed_value(&OverloadNotice::is_link_congested)};
+          find_agreed_value(&OverloadNotice::is_urgent)};
 }
 
 bool MovePlanner::end_interval(const OverloadNotice& notice) {

@@ -129,8 +129,9 @@ void TurnScheduler::finish_turn() {
 Duration TurnScheduler::run_filler() {
   const TimePoint start = context_.loop.refresh_time();
   context_.loop.spin_for(kFillerTime);
-  // The `slow_stage` fault stands for a slow processor, so it applies to filler as it does to a turn.
-  return from_seconds(to_seconds(context_.loop.refresh_time() - start) * output_.get_cost_factor());
+  // The cost factor stands for a slow processor, which the measured time may show as well.
+  return std::max(context_.loop.refresh_time() - start,
+                  from_seconds(to_seconds(kFillerTime) * output_.get_cost_factor()));
 }
 
 Duration TurnScheduler::take_backlogged_time() {

@@ -45,7 +45,7 @@ Worker::Worker(const ShardContext& context, const WorkerSettings& settings, cons
     selector_.emplace(context_, routing, get_stage_index() + 1,
                       NodeSelector::Handlers{.on_available = on_available,
                                              .on_ejected = [this](const RouteReset& reset) { report_slow_hop(reset); },
-                                             .on_link_congested = [this](ShardId shard) { relieve_link(shard); }});
+                                             .list_streams = [this](ShardId shard) { return list_streams(shard); }});
   } else {
     sink_links_.emplace(context_, Service::kRoute, on_available);
   }

@@ -46,11 +46,10 @@ class Worker final : public Role {
   void connect_routes();
   void run_maintenance();
   void report_slow_hop(const RouteReset& reset);
-  /// Moves the heaviest stream off the link to `next_hop`.
-  void relieve_link(ShardId next_hop);
+  std::vector<NodeSelector::RoutedStream> list_streams(ShardId next_hop) const;
   void control_load();
   void measure_demand();
-  void measure_capacity(bool are_ports_congested);
+  void measure_capacity();
   void report_load();
   void shed_load();
   /// Asks the newest streams to leave while the state exceeds its limit.

@@ -27,16 +27,17 @@ bool has_changed(const LoadReport& previous, const LoadReport& current) {
          differs(previous.downstream.utilization, current.downstream.utilization, 1) ||
          differs(previous.downstream.survivor_utilization, current.downstream.survivor_utilization, 1) ||
          previous.stream_count != current.stream_count || previous.new_stream_count != current.new_stream_count ||
-         previous.has_room_for_state != current.has_room_for_state;
+         previous.has_room_for_state != current.has_room_for_state ||
+         differs(previous.input_delay_s, current.input_delay_s, target_s);
 }
 
 }  // namespace
 
 void Worker::control_load() {
   const OverloadNotice notice = combine_notices(notices_, producer_links_.get_link_count());
-  notices_.clear();
   measure_demand();
-  measure_capacity(notice.is_link_congested);
+  measure_capacity();
+  notices_.clear();
   report_load();
   const bool is_draining = context_.map.get().nodes[context_.id.node].state == NodeState::kDraining;
   if (move_planner_.end_interval(is_draining ? OverloadNotice{.excess_fraction = 1, .is_urgent = true} : notice)) {
@@ -73,12 +74,13 @@ void Worker::measure_demand() {
   }
 }
 
-void Worker::measure_capacity(bool are_ports_congested) {
+void Worker::measure_capacity() {
   const uint64_t input_bytes = scheduler_.get_input_bytes();
   CapacityEstimator::Sample sample{.input_bytes = input_bytes - std::exchange(measured_input_bytes_, input_bytes),
                                    .filler_bytes = std::exchange(filler_bytes_, 0),
                                    .backlogged_time = scheduler_.take_backlogged_time(),
-                                   .are_ports_congested = are_ports_congested};
+                                   .notices = notices_,
+                                   .producer_count = producer_links_.get_link_count()};
   if (scheduler_.get_live_saturation_time() >= kLoadControl.interval) {
     for (const auto& [id, route] : routes_) {
       sample.standing_bytes += route->get_ready_live_bytes();
@@ -132,13 +134,15 @@ void Worker::report_slow_hop(const RouteReset& reset) {
   }
 }
 
-void Worker::relieve_link(ShardId next_hop) {
-  for (WorkerRoute* route : sort_routes_by_rate()) {
+std::vector<NodeSelector::RoutedStream> Worker::list_streams(ShardId next_hop) const {
+  std::vector<NodeSelector::RoutedStream> streams;
+  for (const auto& [id, route] : routes_) {
     if (route->get_next_hop() == next_hop) {
-      route->report_upstream(MoveRequest{.shard = next_hop});
-      return;
+      streams.push_back({route->get_byte_rate(context_.loop.get_time()),
+                         [route = route.get(), next_hop] { route->report_upstream(MoveRequest{.shard = next_hop}); }});
     }
   }
+  return streams;
 }
 
 }  // namespace eagerpipe

@@ -70,7 +70,8 @@ void WorkerRoute::read_route_open() {
   input_->consume(item->bytes.size());
   open_ = std::move(open);
   open_.hops[worker_.get_stage_index()] = worker_.get_context().id;
-  byte_rate_ = {open_.byte_rate, open_.replay_bytes, open_time_};
+  chunk_time_ = open_time_;
+  byte_rate_ = open_.byte_rate;
   connect_next_hop();
 }
 
@@ -123,7 +124,8 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
     const size_t input_bytes = runner_->run(*input_, output, max_input_bytes);
     set_share(runner_->get_chunk().share);
     if (const uint64_t chunk_bytes = runner_->get_chunk_byte_count() - previous_byte_count) {
-      byte_rate_.record_chunk(chunk_bytes, worker_.get_context().loop.get_time());
+      byte_rate_ = runner_->get_chunk().byte_rate;
+      chunk_time_ = worker_.get_context().loop.get_time();
       worker_.record_chunk(std::exchange(chunk_bytes_, chunk_bytes), std::exchange(chunk_input_bytes_, 0));
     }
     chunk_input_bytes_ += input_bytes;
@@ -160,6 +162,13 @@ void WorkerRoute::finish_turn(TurnOutput& output) {
   }
 }
 
+double WorkerRoute::get_byte_rate(TimePoint time) const {
+  // Only chunks update the rate, so it fades when they are overdue.
+  const double gap_s = byte_rate_ > 0 ? static_cast<double>(chunk_bytes_) / byte_rate_ : 0;
+  const double overdue_s = to_seconds(time - chunk_time_) - std::max(2 * gap_s, to_seconds(kLoadControl.move_cooldown));
+  return byte_rate_ / (1 + std::max(overdue_s, 0.0) / to_seconds(kLoadControl.averaging_time));
+}
+
 bool WorkerRoute::request_move(bool is_state_full) {
   const TimePoint now = worker_.get_context().loop.get_time();
   if (!may_move(now)) {
@@ -167,7 +176,7 @@ bool WorkerRoute::request_move(bool is_state_full) {
   }
   next_move_time_ = now + kLoadControl.move_cooldown;
   has_requested_move_ = true;
-  input_->reply(MoveRequest{worker_.get_context().id, is_state_full, static_cast<float>(get_byte_rate(now))});
+  input_->reply(MoveRequest{worker_.get_context().id, is_state_full});
   return true;
 }
 

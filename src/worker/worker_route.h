@@ -5,8 +5,8 @@
 
 #include "base/containers.h"
 #include "base/fair_scheduler.h"
+#include "base/load_control.h"
 #include "worker/section_runner.h"
-#include "worker/stream_rate_estimator.h"
 
 namespace eagerpipe {
 
@@ -50,7 +50,7 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   size_t get_state_bytes() const { return state_bytes_; }
   ShardId get_next_hop() const { return next_hop_; }
   /// Bytes per second, in the size that the chunks had at ingress.
-  double get_byte_rate(TimePoint time) const { return byte_rate_.get_rate(time); }
+  double get_byte_rate(TimePoint time) const;
   /// The live input that waits for a turn.
   size_t get_ready_live_bytes() const { return is_queued() && !get_share().is_excess ? input_->get_queued_bytes() : 0; }
   /// The input that waits for the next hop's credit.
@@ -73,10 +73,12 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   std::unique_ptr<ChannelSender> output_;
   bool is_blocked_ = false;
   size_t state_bytes_ = 0;
-  StreamRateEstimator byte_rate_;
   /// The ingress size of the chunks that began in the latest turn that had one, and the input since that turn began.
   uint64_t chunk_bytes_ = 0;
   uint64_t chunk_input_bytes_ = 0;
+  /// When that turn ran or the route opened, and the stream's rate at that time.
+  TimePoint chunk_time_;
+  double byte_rate_ = 0;
   /// Exists once the route has a next hop. It refers to open_, so the destructor ends it first.
   std::optional<SectionRunner> runner_;
 

@@ -24,6 +24,16 @@ class StagePlacementTest : public testing::Test {
     return choose_shard(peers_, route, 0, RoutingSettings::NodePolicy::kBoundedLoad).shard.node;
   }
 
+  /// The link delivers a tenth of the others' load, and its frames wait a hundred times as long.
+  void make_link_slow(PeerLoad& peer) {
+    for (PeerLoad& other : loads_) {
+      other.link.served_rate = 100;
+      other.network_delay_s = 0.002;
+    }
+    peer.backlogged_rate = 10;
+    peer.network_delay_s = 0.2;
+  }
+
   std::deque<PeerLoad> loads_;
   std::vector<PeerLoad*> peers_;
   uint64_t stream_id_ = 0;
@@ -75,6 +85,7 @@ TEST_F(StagePlacementTest, ProducerFillsOnlyItsPartOfAnEmptyShard) {
 }
 
 TEST_F(StagePlacementTest, EjectionTimeoutAdaptsToThePeersAndToTheProducersTimers) {
+  make_link_slow(loads_[0]);
   loads_[0].link.standing_delay_s = 0.6;
   EXPECT_TRUE(should_eject(peers_, loads_[0], 0s));
   EXPECT_FALSE(should_eject(peers_, loads_[0], 100ms));
@@ -82,8 +93,49 @@ TEST_F(StagePlacementTest, EjectionTimeoutAdaptsToThePeersAndToTheProducersTimer
   EXPECT_FALSE(should_eject(peers_, loads_[0], 0s));
 }
 
+TEST_F(StagePlacementTest, BusyLinkWithALongQueueIsNeitherSlowNorEjected) {
+  make_link_slow(loads_[0]);
+  loads_[0].link.standing_delay_s = 2;
+  loads_[0].backlogged_rate = 200;
+  EXPECT_FALSE(should_eject(peers_, loads_[0], 0s));
+  EXPECT_FALSE(is_link_slow(peers_, loads_[0], 150));
+  EXPECT_TRUE(is_link_slow(peers_, loads_[0], 250));
+}
+
+TEST_F(StagePlacementTest, DelayThatOtherProducersShareIsNotDueToTheLink) {
+  make_link_slow(loads_[0]);
+  EXPECT_TRUE(is_link_slow(peers_, loads_[0], 50));
+  loads_[0].report.input_delay_s = 0.1;
+  EXPECT_FALSE(is_link_slow(peers_, loads_[0], 50));
+}
+
+TEST_F(StagePlacementTest, SlowCpuKeepsItsShareWherePortsAreTheLimit) {
+  for (PeerLoad& peer : loads_) {
+    peer.report.run_queue.capacity = 10'000;
+  }
+  loads_[0].report.run_queue.capacity = 5000;
+  loads_[1].report.port_capacity = 400;
+  assign_weights(peers_);
+  EXPECT_DOUBLE_EQ(loads_[0].weight, loads_[2].weight);
+}
+
+TEST_F(StagePlacementTest, OtherShardsOfANodeMakeRoomForAStreamAboveTheShare) {
+  loads_[1].shard = {0, 1};
+  loads_[0].report.demand = loads_[0].report.heavy_demand = 900;
+  assign_weights(peers_);
+  EXPECT_NEAR(loads_[1].weight * 2400, 300, 1);
+  EXPECT_NEAR(loads_[2].weight * 2400, 600, 1);
+}
+
+TEST_F(StagePlacementTest, CapacityLostToASlowCpuCountsAgainstTheHeadroomForAFailure) {
+  loads_[0].report.run_queue.capacity = 500;
+  loads_[0].report.filler_speed = 0.5;
+  assign_weights(peers_);
+  EXPECT_FLOAT_EQ(summarize_pipeline(peers_, 4, false).survivor_utilization, 2.0F / 3);
+}
+
 TEST_F(StagePlacementTest, SilentShardHasTimeToReportASlowCall) {
-  loads_[0].is_silent = true;
+  loads_[0].silent_time = 700ms;
   loads_[0].link.standing_delay_s = 0.7;
   EXPECT_FALSE(should_eject(peers_, loads_[0], 0s));
   loads_[0].link.standing_delay_s = 0.9;

@@ -1,8 +1,9 @@
+#include <array>
+
 #include <gmock/gmock.h>
 
 #include "worker/capacity_estimator.h"
 #include "worker/move_planner.h"
-#include "worker/stream_rate_estimator.h"
 
 namespace eagerpipe {
 namespace {
@@ -54,22 +55,8 @@ TEST(MovePlannerTest, OnlyStreamLeavesAShardWhoseShareIsFarSmaller) {
   EXPECT_THAT(run_planner({.excess_fraction = 0.3, .max_stream_fraction = 2}, {1}, 1s), testing::IsEmpty());
 }
 
-TEST(StreamRateEstimatorTest, RateOfRareChunksHasNoRippleAndFallsWhenTheyStop) {
-  StreamRateEstimator estimator;
-  estimator.record_chunk(3000, TimePoint(1s));
-  estimator.record_chunk(3000, TimePoint(4s));
-  EXPECT_DOUBLE_EQ(estimator.get_rate(TimePoint(4s)), 1000);
-  EXPECT_DOUBLE_EQ(estimator.get_rate(TimePoint(7s)), 1000);
-  EXPECT_LT(estimator.get_rate(TimePoint(20s)), 100);
-}
-
-TEST(StreamRateEstimatorTest, ReplayIsNoDemand) {
-  StreamRateEstimator estimator(1000, 10'000, {});
-  for (int index = 1; index <= 10; ++index) {
-    estimator.record_chunk(1000, TimePoint(index * 10ms));
-  }
-  EXPECT_NEAR(estimator.get_rate(TimePoint(100ms)), 1000, 1);
-}
+constexpr std::array kCongestedLinks{OverloadNotice{.node = 1, .link_rate = 900, .network_delay_s = 0.2},
+                                     OverloadNotice{.node = 2, .link_rate = 100, .network_delay_s = 0.1}};
 
 class CapacityEstimatorTest : public testing::Test {
  protected:
@@ -100,13 +87,28 @@ TEST_F(CapacityEstimatorTest, IdleShardLooksSlowUntilItsFillerIsFast) {
 }
 
 TEST_F(CapacityEstimatorTest, PortCapacityNeedsLastingCongestionAndEndsWhenFillerExceedsIt) {
-  run_for(100ms, {.input_bytes = 100, .are_ports_congested = true});
+  run_for(100ms, {.input_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
   EXPECT_EQ(report_.port_capacity, 0);
-  run_for(1s, {.input_bytes = 100, .are_ports_congested = true});
+  run_for(1s, {.input_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
   run_for(10s, {.filler_bytes = 100});
   EXPECT_FLOAT_EQ(report_.port_capacity, 1000);
   run_for(1s, {.filler_bytes = 300});
   EXPECT_EQ(report_.port_capacity, 0);
+}
+
+TEST_F(CapacityEstimatorTest, OnlyADelayFromTwoNodesIsDueToThePorts) {
+  run_for(1s, {.input_bytes = 100, .notices = std::span(kCongestedLinks).first(1), .producer_count = 3});
+  EXPECT_EQ(report_.port_capacity, 0);
+  EXPECT_EQ(report_.input_delay_s, 0);
+  run_for(1s, {.input_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
+  EXPECT_FLOAT_EQ(report_.input_delay_s, 0.1);
+}
+
+TEST_F(CapacityEstimatorTest, PortCapacityRisesWhileOtherShardsHaveLongerDelays) {
+  run_for(1s, {.input_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
+  const OverloadNotice notice{.link_rate = 500, .network_delay_s = 0.01, .usual_network_delay_s = 0.1};
+  run_for(5s, {.input_bytes = 50, .notices = {&notice, 1}, .producer_count = 2});
+  EXPECT_GT(report_.port_capacity, 1400);
 }
 
 }  // namespace

@@ -7,28 +7,29 @@
 
 namespace eagerpipe {
 
-/// Estimates the rate at which a stream's tap sends, from the chunks that reach a stage. It divides bytes by the gaps
-/// between chunks, so a periodic stream has a constant estimate however rare its chunks are. A time-decayed average
-/// would ripple, and the ripple would look like imbalance.
-class StreamRateEstimator {
+/// Estimates the rate at which a stream's tap sends, for stage placement. Ingress measures it, because a stage would
+/// see replay as more demand, and a stream that lags as less. It divides bytes by the gaps between chunks, so a
+/// periodic stream has a constant estimate however rare its chunks are. A time-decayed average would ripple like an
+/// imbalance.
+class DemandEstimator {
  public:
-  StreamRateEstimator() = default;
-  /// `byte_rate` is 0 for a new stream. The first `backlog_bytes` above that rate are replay, and do not count.
-  StreamRateEstimator(double byte_rate, uint64_t backlog_bytes, TimePoint now)
+  DemandEstimator() = default;
+  /// For a stream from another primary. Its tap's backlog from the failover does not count.
+  DemandEstimator(double byte_rate, TimePoint now)
       : recent_bytes_(byte_rate * get_averaging_time_s()),
         recent_time_s_(byte_rate > 0 ? get_averaging_time_s() : 0),
-        backlog_bytes_(byte_rate > 0 ? static_cast<double>(backlog_bytes) : 0),
+        backlog_bytes_(byte_rate * to_seconds(kLoadControl.max_replay_time)),
         chunk_time_(now) {}
 
   void record_chunk(uint64_t byte_count, TimePoint now) {
     const double gap_s = to_seconds(now - chunk_time_);
-    // The time before the route's first chunk is only a part of a gap.
+    // The time before the first chunk is only a part of a gap.
     if (chunk_bytes_ > 0) {
       const double expected_bytes = recent_time_s_ > 0 ? recent_bytes_ / recent_time_s_ * gap_s : 0;
-      const double replay_bytes = std::clamp(chunk_bytes_ - expected_bytes, 0.0, backlog_bytes_);
+      const double excess_bytes = std::clamp(chunk_bytes_ - expected_bytes, 0.0, backlog_bytes_);
       const double decay = get_averaging_time_s() / (get_averaging_time_s() + gap_s);
-      backlog_bytes_ -= replay_bytes;
-      recent_bytes_ = recent_bytes_ * decay + chunk_bytes_ - replay_bytes;
+      backlog_bytes_ -= excess_bytes;
+      recent_bytes_ = recent_bytes_ * decay + chunk_bytes_ - excess_bytes;
       recent_time_s_ = recent_time_s_ * decay + gap_s;
     }
     chunk_bytes_ = static_cast<double>(byte_count);
