@@ -111,32 +111,14 @@ class FairScheduler {
     }
   }
 
-  /// For live flows that wait for different resources, such as the backups of a log. Pops each flow in the order of the
+  /// For flows that wait for different resources, such as the backups of a log. Pops each flow in the order of the
   /// turns and calls `serve`, which may push or destroy it, until that has returned false, for no progress,
-  /// `max_retry_count` times in a row. The round does not pass that of a blocked flow.
+  /// `max_retry_count` times in a row in its class. The round does not pass that of a blocked flow.
   template <class Serve>
   void drain_while_ready(size_t max_retry_count, Serve serve) {
-    if (peek(TrafficClass::kLive) == nullptr) {
-      return;
-    }
-    const uint64_t first_round = clocks_[0].round;
-    size_t retry_count = 0;
-    for (uint64_t i = 0; i < kRoundCount && retry_count < max_retry_count; ++i) {
-      List& flows = calendars_[0][(first_round + i) % kRoundCount];
-      List unreached;
-      List unserved;
-      List served;
-      for (unreached.swap(flows); !unreached.empty() && retry_count < max_retry_count;) {
-        auto& flow = static_cast<Flow&>(unreached.front());
-        flow.dequeue();
-        retry_count = serve(flow) ? 0 : retry_count + 1;
-        List& target = retry_count == 0 ? served : unserved;
-        target.splice(target.end(), flows);
-      }
-      for (List* list : {&unreached, &unserved, &served}) {
-        flows.splice(flows.end(), *list);
-      }
-    }
+    const bool is_excess_first = is_excess_due();
+    drain_class(is_excess_first ? TrafficClass::kExcess : TrafficClass::kLive, max_retry_count, serve);
+    drain_class(is_excess_first ? TrafficClass::kLive : TrafficClass::kExcess, max_retry_count, serve);
   }
 
   /// Accounts for a turn of `flow`, which determines its round at the next push.
@@ -168,6 +150,32 @@ class FairScheduler {
     /// A bit for each slot of the calendar that may have flows. peek clears those of empty slots.
     uint32_t used_slots = 0;
   };
+
+  template <class Serve>
+  void drain_class(TrafficClass traffic_class, size_t max_retry_count, Serve& serve) {
+    if (peek(traffic_class) == nullptr) {
+      return;
+    }
+    const auto index = static_cast<size_t>(traffic_class);
+    const uint64_t first_round = clocks_[index].round;
+    size_t retry_count = 0;
+    for (uint64_t i = 0; i < kRoundCount && retry_count < max_retry_count; ++i) {
+      List& flows = calendars_[index][(first_round + i) % kRoundCount];
+      List unreached;
+      List unserved;
+      List served;
+      for (unreached.swap(flows); !unreached.empty() && retry_count < max_retry_count;) {
+        auto& flow = static_cast<Flow&>(unreached.front());
+        flow.dequeue();
+        retry_count = serve(flow) ? 0 : retry_count + 1;
+        List& target = retry_count == 0 ? served : unserved;
+        target.splice(target.end(), flows);
+      }
+      for (List* list : {&unreached, &unserved, &served}) {
+        flows.splice(flows.end(), *list);
+      }
+    }
+  }
 
   int64_t min_excess_percent_;
   /// What excess flows may send before live ones, in hundredths of a byte.

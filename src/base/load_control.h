@@ -89,6 +89,8 @@ struct LoadControl {
 
   /// Excess traffic gets this share of a stage that also has a live backlog.
   uint64_t min_excess_percent = 5;
+  /// The same for ingress log writes. It is higher, because the chunks that wait for it are not yet safe.
+  uint64_t min_excess_write_percent = 20;
   /// A chunk that has waited longer in the ingress log is backlog, of which only the established rate is live traffic.
   Duration max_log_delay = 50ms;
   /// A stream whose oldest pending chunk is younger has caught up. A longer backlog at a saturated stage is an
@@ -98,9 +100,7 @@ struct LoadControl {
   Duration established_rate_lifetime = 30s;
   /// A stream's weight suffices to replay its input and compute its next result in this time.
   Duration max_replay_time = 2s;
-  /// The weight of a stalled tap's log writes until it has caught up, relative to its established rate.
-  double catch_up_weight_factor = 0.25;
-  /// Admission counts a stream's traffic as established up to this multiple of its established rate.
+  /// A stream's traffic counts as established up to this multiple of its established rate.
   double established_rate_tolerance = 1.25;
   /// A backlog is a stage's shortage only above this utilization. Below it, placement is the remedy.
   double saturated_utilization = 0.9;

@@ -140,7 +140,7 @@ class Ingress final : public Role, LogHandler {
   AcceptedLinks feedback_links_;
 
   WaitList<TapSession> opening_sessions_;
-  FairScheduler<TapSession> unwritable_sessions_{kLoadControl.min_excess_percent};
+  FairScheduler<TapSession> unwritable_sessions_{kLoadControl.min_excess_write_percent};
   WaitList<IngressRoute> unwritable_routes_;
   WaitList<StreamLog> unwritten_records_;
   std::map<uint64_t, std::unique_ptr<TapSession>> sessions_;

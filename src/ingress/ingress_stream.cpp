@@ -277,7 +277,6 @@ uint32_t IngressStream::compute_weight(double byte_rate, uint64_t byte_count) co
 }
 
 RestoreBegin IngressStream::make_restore_begin() {
-  rate_.begin_replay(get_context().loop.get_time());
   return {{compute_weight(rate_.get_established_rate(), get_replay_bytes()),
            is_recovering_ && ingress_.get_routing_settings().is_recovery_paced}};
 }
@@ -285,11 +284,14 @@ RestoreBegin IngressStream::make_restore_begin() {
 ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
   const TimePoint now = get_context().loop.get_time();
   ChunkBegin begin{.chunk = chunk.header.chunk, .byte_rate = static_cast<float>(demand_.get_rate(now))};
-  if (now - chunk.arrival_time <= kLoadControl.max_log_delay && (!is_recovering_ || has_caught_up())) {
-    is_recovering_ = false;
+  const bool is_prompt = now - chunk.arrival_time <= kLoadControl.max_log_delay;
+  is_recovering_ = is_recovering_ && !(is_prompt && has_caught_up());
+  if (is_prompt && !is_recovering_ && !is_tap_catching_up_) {
     rate_.record_prompt_chunk(ingress_.get_admission().is_capacity_short(), now);
   } else if (ingress_.get_routing_settings().is_recovery_paced) {
-    begin.share.is_excess = !rate_.take_live_bytes(begin.chunk.byte_count, now);
+    // All of a failure's backlog yields. If a part of it were live, the rest would starve and block its stream.
+    begin.share.is_excess =
+        is_recovering_ || is_tap_catching_up_ || !rate_.take_live_bytes(begin.chunk.byte_count, now);
   }
   begin.share.weight = compute_weight(
       rate_.get_established_rate(),

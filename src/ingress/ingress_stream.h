@@ -69,6 +69,8 @@ class IngressStream {
   bool begin_chunk(const ChunkHeader& header, const Slice& payload = {});
   void append_fragment(const Slice& fragment);
   void abandon_chunk();
+  /// The tap sends a backlog that a failure has caused, so the next chunks are excess traffic.
+  void set_tap_catching_up(bool is_catching_up) { is_tap_catching_up_ = is_catching_up; }
   void record_tap_wait(TimePoint start_time) { tap_wait_time_ = std::min(tap_wait_time_, start_time); }
 
   // For the route and its controller.
@@ -121,6 +123,7 @@ class IngressStream {
   bool is_closing_ = false;
   bool is_unverified_ = false;
   bool is_recovering_ = false;
+  bool is_tap_catching_up_ = false;
 
   uint64_t result_count_ = 0;
   TimePoint result_time_;

@@ -18,8 +18,8 @@ class StreamRate {
   void restore_rate(double byte_rate, TimePoint now) {
     recent_.set_rate(byte_rate, now);
     established_byte_rate_ = byte_rate;
-    covered_time_ = now - kLoadControl.established_rate_lifetime;
-    live_time_ = update_time_ = now;
+    covered_time_ = live_time_ = now - kLoadControl.established_rate_lifetime;
+    update_time_ = now;
   }
 
   double get_recent_rate(TimePoint now) const { return recent_.get_rate(now); }
@@ -51,18 +51,16 @@ class StreamRate {
     live_time_ = update_time_ = now;
   }
 
-  /// Returns true if the established rate covers forwarding `byte_count` bytes of backlog as live traffic.
+  /// Returns true if the established rate since the last prompt chunk covers `byte_count` more bytes. A stream that was
+  /// merely delayed thus stays live. One excess chunk would block its later ones for as long as a failure's backlog
+  /// lasts.
   bool take_live_bytes(uint64_t byte_count, TimePoint now) {
-    if (to_seconds(now - live_time_) * established_byte_rate_ <= static_cast<double>(byte_count)) {
+    if (to_seconds(now - live_time_) * get_tolerated_rate() <= static_cast<double>(byte_count)) {
       return false;
     }
-    const Duration cost = from_seconds(static_cast<double>(byte_count) / established_byte_rate_);
-    live_time_ = std::max(live_time_ + cost, now - cost);
+    live_time_ += from_seconds(static_cast<double>(byte_count) / get_tolerated_rate());
     return true;
   }
-
-  /// Thousands of routes restart together after a failure, so none of them may start with a burst of live traffic.
-  void begin_replay(TimePoint now) { live_time_ = now; }
 
  private:
   double get_tolerated_rate() const { return established_byte_rate_ * kLoadControl.established_rate_tolerance; }

@@ -63,8 +63,7 @@ bool TapSession::read_items() {
     }
     channel_->consume(item->bytes.size());
     has_progress = true;
-    has_stalled_ = has_stalled_ || (wait_start_time_ && ingress_.get_context().loop.get_time() - *wait_start_time_ >
-                                                            kLoadControl.max_backlog_time);
+    has_stalled_ = has_stalled_ || has_waited_for_failover();
     wait_start_time_.reset();
   }
   return true;
@@ -206,6 +205,7 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
     return reply_busy(0, kLogFullReason);
   }
   stream_ = &stream;
+  has_stalled_ = stream.is_recovering();
   stream.set_tap(this);
   return Outcome::kHandled;
 }
@@ -271,18 +271,17 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   if (verify_data(payload) == Outcome::kDestroyed) {
     return Outcome::kDestroyed;
   }
+  // A tap that catches up after a stall yields to those that were not affected (P3).
+  const bool has_tap_backlog =
+      wait_start_time_ || stream_->get_log().get_accepted_position().next_sequence < chunk.sequence;
+  const bool is_catching_up = has_stalled_ && has_tap_backlog && ingress_.get_routing_settings().is_recovery_paced;
+  has_stalled_ = has_stalled_ && (has_tap_backlog || stream_->is_recovering());
+  stream_->set_tap_catching_up(is_catching_up);
   if (!stream_->begin_chunk(header, payload)) {
     return reply_busy(chunk.sequence, kLogFullReason);
   }
   is_discarding_ = false;
-  // A tap that catches up after a stall yields to those that were not affected (P3).
-  const bool has_tap_backlog =
-      wait_start_time_ || stream_->get_log().get_accepted_position().next_sequence < chunk.sequence;
-  const bool is_catching_up = has_stalled_ && has_tap_backlog;
-  has_stalled_ = is_catching_up || stream_->is_recovering();
-  const double byte_rate =
-      stream_->get_rate().get_established_rate() * (is_catching_up ? kLoadControl.catch_up_weight_factor : 1);
-  set_share({.weight = stream_->compute_weight(byte_rate, chunk.byte_count)});
+  set_share({stream_->compute_weight(stream_->get_rate().get_established_rate(), chunk.byte_count), is_catching_up});
   ++ingress_.get_counters().chunk_count;
   ingress_.get_counters().received_bytes += payload.size();
   ingress_.charge_log_write(*this, payload.size());
@@ -335,6 +334,13 @@ TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view r
   ++ingress_.get_counters().busy_reply_count;
   is_discarding_ = true;
   return Outcome::kHandled;
+}
+
+bool TapSession::has_waited_for_failover() const {
+  const ShardContext& context = ingress_.get_context();
+  return wait_start_time_ && stream_ != nullptr &&
+         context.loop.get_time() - *wait_start_time_ > kLoadControl.max_backlog_time &&
+         !context.map.get().ingress_partitions[stream_->get_log().get_partition()].has_complete_backup();
 }
 
 bool TapSession::is_backup_stalled() const {

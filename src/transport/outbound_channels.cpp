@@ -149,7 +149,9 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   uint64_t get_key() const { return key_; }
   TimePoint get_queue_time() const { return queue_time_; }
   SenderHandler& get_handler() const { return handler_; }
-  bool is_blocked() const { return (is_notification_due_ && !is_waiting_) || (!items_.empty() && !is_queued()); }
+  bool is_blocked() const {
+    return (is_notification_due_ && !is_waiting_for_room()) || (!items_.empty() && !is_queued());
+  }
 
   void apply_credit(const StreamCredit& credit) {
     if (credit.consumed_charge > sent_charge_ || credit.window_factor == 0 || credit.window_factor > kMaxWindowFactor) {
@@ -198,7 +200,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   }
 
   void notify_writable() {
-    is_waiting_ = false;
+    room_request_->dequeue();
     if (get_queue_room_bytes() > 0) {
       is_notification_due_ = false;
       handler_.on_writable();
@@ -207,6 +209,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
 
   void detach() {
     end_turn();
+    room_request_.reset();
     items_.clear();
     remove_queued_charge(queued_charge_);
     owner_->review_waiting_channels();
@@ -214,6 +217,8 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   }
 
  private:
+  bool is_waiting_for_room() const { return room_request_ != nullptr && room_request_->is_queued(); }
+
   uint64_t get_window_bytes() const { return owner_->stream_window_bytes_ * window_factor_; }
 
   uint64_t get_window_end() const { return consumed_charge_ + get_window_bytes(); }
@@ -256,6 +261,9 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     queued_charge_ += charge;
     owner_->queued_charge_ += charge;
     owner_->review_immediate_flush();
+    if (room_request_ != nullptr) {
+      owner_->room_requests_.charge(*room_request_, charge);
+    }
     if (is_queued()) {
       owner_->flush_task_.schedule();
     }
@@ -278,9 +286,12 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   }
 
   void review_notification() {
-    if (is_notification_due_ && !is_waiting_ && get_queue_room_bytes() > 0) {
-      is_waiting_ = true;
-      owner_->waiting_ids_[static_cast<size_t>(get_share().get_class())].push_back(id_);
+    if (is_notification_due_ && !is_waiting_for_room() && get_queue_room_bytes() > 0) {
+      if (room_request_ == nullptr) {
+        room_request_ = std::make_unique<RoomRequest>(*this);
+      }
+      room_request_->set_share(get_share());
+      owner_->room_requests_.push(*room_request_);
       owner_->review_waiting_channels();
     }
   }
@@ -297,9 +308,10 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   /// RecordBatch::get_appended_count after this channel's last record.
   uint64_t batch_end_ = 0;
   TimePoint queue_time_;
+  /// Null until the channel first waits, which most never do.
+  std::unique_ptr<RoomRequest> room_request_;
   uint32_t id_;
   bool is_notification_due_ = false;
-  bool is_waiting_ = false;
 };
 
 OutboundChannels::OutboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task,
@@ -309,6 +321,7 @@ OutboundChannels::OutboundChannels(ShardContext& context, ControlQueue& control,
       flush_task_(flush_task),
       immediate_flush_task_(immediate_flush_task),
       notify_task_(notify_task),
+      room_requests_(context.settings.recovery_min_percent),
       batch_(context.pool),
       turns_(context.settings.recovery_min_percent) {}
 
@@ -414,7 +427,7 @@ bool OutboundChannels::is_memory_low() const {
 
 void OutboundChannels::review_waiting_channels() {
   for (const TrafficClass traffic_class : {TrafficClass::kLive, TrafficClass::kExcess}) {
-    if (waiting_ids_[static_cast<size_t>(traffic_class)].empty()) {
+    if (room_requests_.peek(traffic_class) == nullptr) {
       continue;
     }
     if (get_room_bytes(traffic_class) > 0) {
@@ -428,12 +441,12 @@ void OutboundChannels::review_waiting_channels() {
 void OutboundChannels::notify_handlers() {
   // Excess first: it has room only while the live channels have much.
   for (const TrafficClass traffic_class : {TrafficClass::kExcess, TrafficClass::kLive}) {
-    auto& ids = waiting_ids_[static_cast<size_t>(traffic_class)];
-    size_t count = std::min(ids.size(), get_room_bytes(traffic_class) / kWakeBytes + 1);
-    for (; count > 0 && get_room_bytes(traffic_class) > 0; --count) {
-      if (Channel* channel = channels_.find(ids.pop_front())) {
-        channel->notify_writable();
+    for (size_t count = get_room_bytes(traffic_class) / kWakeBytes + 1; count > 0; --count) {
+      const RoomRequest* request = room_requests_.peek(traffic_class);
+      if (request == nullptr || get_room_bytes(traffic_class) == 0) {
+        break;
       }
+      request->channel.notify_writable();
     }
   }
   review_waiting_channels();

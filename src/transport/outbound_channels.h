@@ -60,6 +60,10 @@ class OutboundChannels {
  private:
   class Channel;
   class FrameBuilder;
+  struct RoomRequest : FairFlow {
+    explicit RoomRequest(Channel& channel) : channel(channel) {}
+    Channel& channel;
+  };
 
   size_t get_room_bytes(TrafficClass traffic_class) const;
   size_t get_channel_queue_limit() const;
@@ -77,8 +81,8 @@ class OutboundChannels {
   uint64_t stream_window_bytes_ = kMinStreamWindowBytes;
   /// The number of channels in turns_.
   size_t ready_count_ = 0;
-  /// Per traffic class, the channels that have stream credit and are owed on_writable.
-  std::array<RingQueue<uint32_t>, 2> waiting_ids_;
+  /// The channels that have stream credit and are owed on_writable. Scarce room is shared by weight, as the link is.
+  FairScheduler<RoomRequest> room_requests_;
   /// Of the items in the channels' queues.
   size_t queued_charge_ = 0;
   size_t frame_bytes_ = 0;

@@ -31,8 +31,28 @@ size_t SectionRunner::run(ChannelReceiver& input, TurnOutput& output, size_t max
     }
     input_bytes += size;
     cost_bytes += std::max(size, kMessageCostBytes);
+    // Excess work must not use a live turn. A light stream would also wait for seconds after a turn of many chunks.
+    if (section_ == kDataType && (chunk_.share.is_excess || peek_share(input).is_excess)) {
+      break;
+    }
   }
   return input_bytes;
+}
+
+TrafficShare SectionRunner::peek_share(ChannelReceiver& input) const {
+  const ChannelItem* item = section_ == kDataType ? input.peek() : nullptr;
+  if (item == nullptr) {
+    return chunk_.share;
+  }
+  try {
+    if (item->type == ChunkBegin::kType || item->type == WholeChunk::kType) {
+      return decode<ChunkBegin>(item->bytes.get_bytes()).share;
+    }
+    return item->type == RestoreBegin::kType ? decode<RestoreBegin>(item->bytes.get_bytes()).share : chunk_.share;
+  } catch (const FormatError&) {
+    // `run` reports the malformed message.
+    return chunk_.share;
+  }
 }
 
 size_t SectionRunner::handle_item(ChannelReceiver& input, TurnOutput& output, size_t max_size) {

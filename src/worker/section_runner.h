@@ -12,14 +12,17 @@ class SectionRunner {
   SectionRunner(StageHost& host, const RouteOpen& route, const PipelineSpec& pipeline, std::function<void()> on_result)
       : processor_(host, route, pipeline, std::move(on_result)) {}
 
-  /// Consumes items until `input` is empty, `output` is full, `max_input_bytes` of data are read, or a call continues
-  /// in the sandbox, and returns that byte count. Throws CallError, or FormatError if `input` is no valid route.
+  /// Consumes items until `input` is empty, `output` is full, `max_input_bytes` of data are read, a call continues in
+  /// the sandbox, or an excess section ends or is next. Returns that byte count. Throws CallError, or FormatError if
+  /// `input` is no valid route.
   size_t run(ChannelReceiver& input, TurnOutput& output, size_t max_input_bytes);
   /// Whether `run` would make progress with an output that has room.
   bool is_ready(ChannelReceiver& input) const {
     return !processor_.is_waiting() &&
            (processor_.has_result() || !deferred_output_.empty() || input.peek() != nullptr);
   }
+  /// The share of the section that `run` would continue or begin.
+  TrafficShare peek_share(ChannelReceiver& input) const;
 
   /// The current or last chunk.
   const ChunkBegin& get_chunk() const { return chunk_; }

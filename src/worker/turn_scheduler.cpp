@@ -31,6 +31,7 @@ void TurnScheduler::schedule(WorkerRoute& route) {
   if (route.is_queued() || &route == current_route_) {
     return;
   }
+  route.update_share();
   routes_.push(route);
   task_.schedule();
 }

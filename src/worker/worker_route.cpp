@@ -113,6 +113,7 @@ void WorkerRoute::report_pending_call() {
 }
 
 std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input_bytes) {
+  output_->set_share(get_share());
   const size_t writable_bytes = output_->get_writable_bytes();
   if (writable_bytes == 0) {
     is_blocked_ = true;
@@ -122,7 +123,6 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
   try {
     const uint64_t previous_byte_count = runner_->get_chunk_byte_count();
     const size_t input_bytes = runner_->run(*input_, output, max_input_bytes);
-    set_share(runner_->get_chunk().share);
     if (const uint64_t chunk_bytes = runner_->get_chunk_byte_count() - previous_byte_count) {
       byte_rate_ = runner_->get_chunk().byte_rate;
       chunk_time_ = worker_.get_context().loop.get_time();
@@ -155,7 +155,6 @@ void WorkerRoute::fail_route(const CallError& error) {
 }
 
 void WorkerRoute::finish_turn(TurnOutput& output) {
-  output_->set_share(get_share());
   output.send_to(*output_);
   if (runner_->is_ready(*input_)) {
     worker_.schedule(*this);

@@ -27,6 +27,8 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
 
   /// Loads what run_turn needs, at depths 0 and 1; see base/prefetch.h.
   void prefetch_for_turn(size_t depth) const;
+  /// Takes the share of the next section, before the route is queued for a turn.
+  void update_share() { set_share(runner_->peek_share(*input_)); }
   /// Runs the stage. Returns the input byte count, or nothing if the route is blocked or was reset.
   std::optional<size_t> run_turn(TurnOutput& output, size_t max_input_bytes);
   /// Sends the turn's output, and queues the route again if it has more input.

@@ -74,6 +74,22 @@ TEST_F(FairSchedulerTest, ExcessGetsItsMinimumShareAndAllSpareCapacity) {
   EXPECT_NEAR(excess.served_bytes, 3000 * kTurnBytes, 20 * kTurnBytes);
 }
 
+TEST_F(FairSchedulerTest, DrainServesLiveFlowsFirstAndGivesExcessItsMinimumShare) {
+  const TestFlow& excess = add_backlogged_flow({.is_excess = true});
+  add_backlogged_flow({});
+  for (int i = 0; i < 1000; ++i) {
+    bool has_room = true;
+    scheduler.drain_while_ready(1, [&](TestFlow& flow) {
+      const uint64_t byte_count = std::exchange(has_room, false) ? kTurnBytes : 0;
+      flow.served_bytes += byte_count;
+      scheduler.charge(flow, byte_count);
+      scheduler.push(flow);
+      return byte_count > 0;
+    });
+  }
+  EXPECT_NEAR(excess.served_bytes, 200 * kTurnBytes, 2 * kTurnBytes);
+}
+
 TEST_F(FairSchedulerTest, FlowOfZeroWeightIsNotStarved) {
   add_backlogged_flow({.weight = 100 * kTurnBytes});
   const TestFlow& flow = add_backlogged_flow({.weight = 0});

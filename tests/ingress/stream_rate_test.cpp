@@ -42,15 +42,14 @@ TEST_F(StreamRateTest, SurgeInAShortageIsExcess) {
   EXPECT_NEAR(rate.get_established_rate(), 10'000, 500);
 }
 
-TEST_F(StreamRateTest, ReplayIsLiveOnlyAtTheEstablishedRate) {
+TEST_F(StreamRateTest, BacklogIsLiveAsFarAsItArrivedAtTheEstablishedRate) {
   send_chunks(100, 100ms, false);
   now += 2s;
-  rate.begin_replay(now);
   int live_count = 0;
-  for (int i = 0; i < 1000; ++i, now += 1ms) {
+  for (int i = 0; i < 1000; ++i) {
     live_count += rate.take_live_bytes(kChunkBytes, now) ? 1 : 0;
   }
-  EXPECT_NEAR(live_count, 10, 1);
+  EXPECT_NEAR(live_count, 20 * kLoadControl.established_rate_tolerance, 1);
 }
 
 }  // namespace

@@ -262,6 +262,19 @@ TEST_P(LocalSectionRunnerTest, TakesItsShareFromTheRestoreAndThenFromEachChunk) 
   EXPECT_EQ(runner->get_chunk().share.weight, 7);
 }
 
+TEST_P(LocalSectionRunnerTest, ExcessSectionHasTurnsOfItsOwn) {
+  add_section(RestoreBegin{});
+  add_section(ChunkBegin{}, "live");
+  add_whole_section(WholeChunk{{.share = {.is_excess = true}}}, "first");
+  add_section(ChunkBegin{.share = {.is_excess = true}}, "second");
+  add_section(ChunkBegin{}, "last");
+  for (const auto& [text, is_excess] :
+       {std::pair{"<2><5><3>live<5>", false}, {"<3>first<5>", true}, {"<3>second<5>", true}, {"<3>last<5>", false}}) {
+    EXPECT_EQ(runner->peek_share(input).is_excess, is_excess) << text;
+    EXPECT_EQ(run_turn(), text);
+  }
+}
+
 TEST_P(LocalSectionRunnerTest, SendsChunkAsOneMessageIfItFits) {
   const std::string data(kMaxChannelMessageBytes - encode(ChunkBegin{}).size(), 'd');
   add_section(RestoreBegin{});
