@@ -25,6 +25,8 @@ class FairFlow {
   TrafficShare get_share() const { return share_; }
   /// A queued flow keeps its position and class until its next push.
   void set_share(TrafficShare share) { share_ = share; }
+  /// For a flow that is served without having been queued.
+  void begin_turn() { turn_class_ = share_.get_class(); }
   /// The class in which the flow was last queued.
   TrafficClass get_turn_class() const { return turn_class_; }
 

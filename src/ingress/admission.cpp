@@ -64,6 +64,10 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
   return limiter_.try_admit(priority, now) ? "" : kOverloadReason;
 }
 
+bool Admission::is_replication_congested(PartitionId partition) const {
+  return log_.get_replication_delay(partition) > 2 * base_log_delay_.value_or(0s) + kLoadControl.target_delay;
+}
+
 Duration Admission::draw_retry_delay() {
   const TimePoint now = context_.loop.get_time();
   refusal_rate_.add(1, now);
@@ -124,8 +128,10 @@ std::optional<AdmissionLimiter::Shortage> Admission::measure_ingress_shortage() 
   const TimePoint now = context_.loop.get_time();
   const bool is_cpu_short = context_.transport.is_saturated();
   // Bulk transfers always keep the log's queue full, which is a shortage only if it delays a paced stream.
-  if (!is_cpu_short &&
-      (queue_delay <= kLoadControl.target_delay || paced_chunk_time_ < now - kLoadControl.max_refusal_time)) {
+  // So do taps that catch up after a failure, which yield without a busy reply.
+  const bool has_catch_up = catch_up_time_ > now - kLoadControl.max_retry_delay;
+  const Duration max_delay = has_catch_up ? kLoadControl.max_backlog_time : kLoadControl.target_delay;
+  if (!is_cpu_short && (queue_delay <= max_delay || paced_chunk_time_ < now - kLoadControl.max_refusal_time)) {
     return std::nullopt;
   }
   // Credit slows the taps, so what the shard admits is what it can serve. A queue that stays short is not growing.

@@ -31,6 +31,10 @@ class Admission {
   /// Counts a busy reply of any cause, and returns its retry delay.
   Duration draw_retry_delay();
 
+  /// Excess chunks must wait, because they would lengthen a replication queue that live chunks pass too.
+  bool is_replication_congested(PartitionId partition) const;
+  void record_catch_up() { catch_up_time_ = context_.loop.get_time(); }
+
   bool is_capacity_short() const { return has_shortage_ || limiter_.is_limiting(); }
   /// The stream has no backlog, and no chunk was admitted for seconds. An overload does not refuse its next one (P3).
   bool is_starved(const IngressStream& stream) const;
@@ -68,6 +72,8 @@ class Admission {
   std::optional<Duration> base_log_delay_;
   /// When a stream within its established rate last sent a chunk that did not queue behind one of its own.
   std::optional<TimePoint> paced_chunk_time_;
+  /// When a tap last sent backlog that a failure has caused.
+  std::optional<TimePoint> catch_up_time_;
   /// The stream of the latest chunk, and when that last changed.
   uint64_t last_stream_id_ = 0;
   std::optional<TimePoint> contention_time_;

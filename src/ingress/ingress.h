@@ -76,7 +76,15 @@ class Ingress final : public Role, LogHandler {
 
   void retry_when_acquired(TapSession& session) { opening_sessions_.push(session); }
   void retry_when_writable(TapSession& session) { unwritable_sessions_.push(session); }
-  void charge_log_write(TapSession& session, size_t byte_count) { unwritable_sessions_.charge(session, byte_count); }
+  /// Whether the log takes a session's next write now. An excess one may have to wait although the log is writable.
+  bool may_write(const TapSession& session, PartitionId partition) {
+    return log_.is_writable(partition) && (!session.get_share().is_excess || unwritable_sessions_.is_excess_due() ||
+                                           !admission_.is_replication_congested(partition));
+  }
+  void charge_log_write(TapSession& session, size_t byte_count) {
+    session.begin_turn();
+    unwritable_sessions_.charge(session, byte_count);
+  }
   void retry_when_writable(IngressRoute& route) { unwritable_routes_.push(route); }
   void remove_session(uint64_t id) { sessions_.erase(id); }
 

@@ -264,7 +264,7 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   if (!reason.empty()) {
     return reply_busy(chunk.sequence, reason);
   }
-  if (!is_writable) {
+  if (!ingress_.may_write(*this, stream_->get_log().get_partition())) {
     return wait_until_writable();
   }
   stream_->get_verifier().begin_chunk(checksum_kind_, position.stream_checksum, header);
@@ -277,6 +277,9 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   const bool is_catching_up = has_stalled_ && has_tap_backlog && ingress_.get_routing_settings().is_recovery_paced;
   has_stalled_ = has_stalled_ && (has_tap_backlog || stream_->is_recovering());
   stream_->set_tap_catching_up(is_catching_up);
+  if (is_catching_up) {
+    ingress_.get_admission().record_catch_up();
+  }
   if (!stream_->begin_chunk(header, payload)) {
     return reply_busy(chunk.sequence, kLogFullReason);
   }
@@ -295,7 +298,7 @@ TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival
   if (data.size() > stream_->get_log().get_missing_bytes()) {
     return reject_invalid("the data exceeds the byte_count of its chunk header");
   }
-  if (!ingress_.get_log().is_writable(stream_->get_log().get_partition())) {
+  if (!ingress_.may_write(*this, stream_->get_log().get_partition())) {
     return wait_until_writable();
   }
   if (const StreamLog& log = stream_->get_log(); data.size() == log.get_missing_bytes()) {

@@ -40,7 +40,8 @@ class AcknowledgmentMeter {
   void record_acknowledgments(TimePoint now) {
     if (is_timing() && session_->acknowledged_index >= index_) {
       session_.reset();
-      meter_.record_sojourn(now - start_time_);
+      last_sample_ = now - start_time_;
+      meter_.record_sojourn(last_sample_);
       has_sample_ = true;
     }
   }
@@ -57,6 +58,10 @@ class AcknowledgmentMeter {
 
   /// Null while the link is idle.
   std::optional<Duration> get_standing_delay() const { return delay_.get(); }
+  /// Follows the link's queue within one round trip. It is zero while no entry is pending.
+  Duration get_current_delay(TimePoint now) const {
+    return is_timing() ? std::max(last_sample_, now - start_time_) : Duration::zero();
+  }
 
  private:
   bool is_timing() const { return session_ && !session_->has_ended; }
@@ -64,6 +69,7 @@ class AcknowledgmentMeter {
   std::shared_ptr<Session> session_;
   EntryIndex index_ = 0;
   TimePoint start_time_;
+  Duration last_sample_{};
   bool has_sample_ = false;
   QueueMeter meter_;
   RecentDelay delay_;

@@ -139,6 +139,9 @@ class MappedLogShard final : public LogShard {
   }
   bool is_writable(PartitionId partition) override { return primary_->is_writable(partition); }
 
+  Duration get_replication_delay(PartitionId partition) const override {
+    return primary_->get_replication_delay(partition);
+  }
   bool is_follower_stalled(PartitionId partition, Duration min_duration) override {
     return primary_->is_follower_stalled(partition, min_duration);
   }

@@ -114,6 +114,14 @@ bool Primary::is_writable(PartitionId partition) {
   return !replicas.empty() && std::ranges::all_of(replicas, &Replica::is_writable);
 }
 
+Duration Primary::get_replication_delay(PartitionId partition) const {
+  Duration delay{};
+  for (const Replica& replica : partitions_[partition].replicas) {
+    delay = std::max(delay, replica.link->get_acknowledgment_meter().get_current_delay(context_.loop.get_time()));
+  }
+  return delay;
+}
+
 bool Primary::is_follower_stalled(PartitionId partition, Duration min_duration) {
   const auto& replicas = partitions_[partition].replicas;
   return replicas.empty() || std::ranges::any_of(replicas, [&](const Replica& replica) {

@@ -102,6 +102,8 @@ class ReplicatedLog {
   virtual bool is_writable(PartitionId partition) = 0;
   /// Whether another holder of the partition has taken nothing from this shard for `min_duration`, and still does not.
   virtual bool is_follower_stalled(PartitionId partition, Duration min_duration) = 0;
+  /// How long the partition's slowest other holder currently takes to acknowledge an entry.
+  virtual Duration get_replication_delay(PartitionId /*partition*/) const { return {}; }
   /// Whether every holder of the partition has room for `byte_count` more bytes of SpaceClass::kData.
   virtual bool has_space(PartitionId partition, uint64_t byte_count) const = 0;
   /// Reserves log space for the entry and `payload_bytes`. Null if a holder is too full.
