@@ -73,3 +73,16 @@ a partition continued without its last entries instead of being declared lost.
 | A backfill target at 95% never took a 1 MB entry, and never counted as full | It gives way from 80% on |
 
 The checker had a fault too: each stage's CRC of the previous stage's CRC cancelled differences, so two histories gave equal results.
+
+## The last three of 100,000
+
+| Cause | Fix |
+| --- | --- |
+| The rule above, that a restarted copy without an epoch proves nothing, lost a partition within the budget: a new backup had crashed before it got the corrupt, uncommitted entry | The rule guessed at a wipe because the evidence lasted for one process only. A marker file now keeps it, and the rule is gone |
+| A backup at 76% could not fetch one corrupt entry again, so its partition never became movable, and all its partitions refused data for good | A backfill target that refuses data gives way to any shard with room |
+| The simulator ended a corruption fault because a third copy existed during a planned move. The move then removed that copy, and a disk loss followed while the damage was still unread | The budget was wrong: two disks were damaged at once. A fault now lasts while a current copy has damage |
+
+Storing the log's first incarnation was considered instead of the marker, but incarnations are random, so they cannot say which is earlier.
+
+A segment with a damaged header took its salt from any later batch record, which a captured payload can imitate. Such a record is now read
+only if the damaged header still shows the same salt; otherwise it counts as evidence of a loss.

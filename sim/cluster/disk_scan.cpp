@@ -66,14 +66,18 @@ bool has_needed_holes(PartitionCopy& copy) {
   return copy.has_holes();
 }
 
+/// A current copy with damage keeps the fault in effect even beside two intact ones: until a read finds the damage, a
+/// planned move may remove one of those.
 bool is_replicated(std::vector<StoredCopy>& copies) {
   const auto get_rank = [](const StoredCopy& stored) {
     return std::pair(stored.copy.header.epoch, stored.copy.header.last_index);
   };
   std::set<const SimulatedNode*> nodes;
   for (StoredCopy& stored : copies) {
-    if (stored.copy.header.epoch > 0 && get_rank(stored) == get_rank(*std::ranges::max_element(copies, {}, get_rank)) &&
-        (!stored.copy.has_holes() || !has_needed_holes(stored.copy))) {
+    if (stored.copy.header.epoch > 0 && get_rank(stored) == get_rank(*std::ranges::max_element(copies, {}, get_rank))) {
+      if (stored.copy.has_holes() && has_needed_holes(stored.copy)) {
+        return false;
+      }
       nodes.insert(stored.node);
     }
   }

@@ -247,8 +247,9 @@ class Repair {
     }
   }
 
-  /// Cancels a move that can wait, or returns to a retired holder, which has most of the entries already.
-  void replace_full_target(const PartitionInfo& partition, Holders& holders) const {
+  /// Cancels a move that can wait, or returns to a retired holder, which has most of the entries already. Any other
+  /// shard starts from nothing, so it replaces only a target that refuses data.
+  void replace_full_target(const PartitionInfo& partition, Holders& holders) {
     if (holders.size() > 2 && view_.is_eligible(holders[1].shard.node)) {
       holders.pop_back();
       return;
@@ -260,6 +261,12 @@ class Repair {
           std::ranges::none_of(holders, [shard](const Holder& holder) { return holder.shard.node == shard.node; })) {
         holders.back() = view_.make_holder(shard, HolderState::kBackfilling);
         return;
+      }
+    }
+    if (view_.get_used_fraction(holders.back().shard) >= 1) {
+      const auto has_room = [this](ShardId shard) { return view_.get_used_fraction(shard) < kMaxTargetUsedFraction; };
+      if (const std::optional<ShardId> shard = get_layout().choose_backup(holders, load_, has_room)) {
+        holders.back() = view_.make_holder(*shard, HolderState::kBackfilling);
       }
     }
   }

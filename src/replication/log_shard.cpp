@@ -190,7 +190,28 @@ class MappedLogShard final : public LogShard {
     return holder == assignment.holders.end() ? nullptr : &*holder;
   }
 
+  /// The marker is needed while the map lists an earlier process of this shard, and takes its copy for intact.
+  void update_loss_marker() {
+    if (!store_.get_loss_marker().is_set()) {
+      return;
+    }
+    const auto is_earlier_process = [this](const auto& holder) {
+      return holder.shard == context_->id && holder.incarnation != context_->incarnation;
+    };
+    for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
+      const PartitionInfo& assignment = get_assignments()[partition];
+      if (std::ranges::any_of(assignment.holders, is_earlier_process) ||
+          std::ranges::any_of(assignment.retired_holders, [&](const RetiredHolder& retired) {
+            return is_earlier_process(retired) && !retired.is_erased;
+          })) {
+        return;
+      }
+    }
+    store_.clear_loss_marker();
+  }
+
   void apply_map() {
+    update_loss_marker();
     int64_t budget = StepQueue::kIterationBudget;
     if (apply_assignments(budget) != StepQueue::Result::kDone && !std::exchange(is_map_step_queued_, true)) {
       steps_.add_step([this](int64_t& step_budget) {
@@ -298,9 +319,12 @@ class MappedLogShard final : public LogShard {
     } else if ((assignment.lists_copy(context_->id) || copy.get_entry_count() > 0) &&
                !primary_->is_acquired(partition) && copy.end_position <= store_.get_segments().get_durable_position()) {
       const CopyHeader& header = copy.header;
+      // A new log looks wiped too, and the first holders of a partition may all have crashed before their first map.
+      const bool was_log_lost = store_.get_loss_marker().is_set() &&
+                                (!store_.get_loss_marker().is_inherited() || assignment.min_copy_epoch > 0);
       const size_t corrupt_count = copy.get_corrupt_indexes().size();
-      report.positions.push_back({partition, assignment.epoch, get_copy_state(copy, store_.was_lost_at_start()),
-                                  header.epoch, header.last_index, header.committed_index, header.gap,
+      report.positions.push_back({partition, assignment.epoch, get_copy_state(copy, was_log_lost), header.epoch,
+                                  header.last_index, header.committed_index, header.gap,
                                   copy.get_entry_count() - corrupt_count, corrupt_count,
                                   restorer_->list_merged_sources(partition)});
     }

@@ -78,10 +78,12 @@ struct Manifest {
   /// The rest of the sender's CopyHeader. Only a restore needs it.
   uint32_t copy_epoch = 0;
   IndexGap gap;
+  /// The sender has lost its log and has not been synchronized since, so it may have acknowledged any entry.
+  bool is_erased = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, session, committed_index, last_index, runs, is_last_part, copy_epoch, gap);
+    archive(partition, epoch, session, committed_index, last_index, runs, is_last_part, copy_epoch, gap, is_erased);
   }
 };
 

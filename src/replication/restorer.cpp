@@ -75,7 +75,7 @@ void Restorer::add_offer(PrimaryLink& link, Manifest manifest) {
     return;
   }
   if (manifest.copy_epoch < get_assignment(partition).history_epoch && !accepts_loss(partition)) {
-    manifest = {.partition = partition, .session = manifest.session};
+    manifest = {.partition = partition, .session = manifest.session, .is_erased = manifest.is_erased};
   }
   const ShardId source = link.get_primary().primary;
   std::optional<Merge>& merge = restore->second.merge;
@@ -269,9 +269,8 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
   const EntryRun* run = find_run(manifest, entry.index);
   const bool has_restarted =
       was_holder && retired->incarnation != offer->second.link->get_primary().primary_incarnation;
-  // A wipe goes unreported if the node restarts again before it registers, so a copy without an epoch proves nothing.
   return (run != nullptr && run->epoch == entry.epoch) || entry.index <= manifest.committed_index ||
-         manifest.gap.contains(entry.index) || (has_restarted && (manifest.copy_epoch == 0 || retired->is_erased));
+         manifest.gap.contains(entry.index) || (has_restarted && (manifest.is_erased || retired->is_erased));
 }
 
 /// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed.

@@ -56,7 +56,7 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit
 
 LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes)
     : disk_(disk),
-      was_lost_at_start_((log.layout.files.empty() && log.layout.free_files.empty()) || log.has_lost_records),
+      loss_marker_(disk, log),
       partitions_(std::move(log.partitions)),
       used_bytes_(sum_charges(partitions_)),
       limit_bytes_(fit_limit(limit_bytes, used_bytes_)),

@@ -8,6 +8,7 @@
 
 #include "base/prefetch.h"
 #include "storage/log_space.h"
+#include "storage/loss_marker.h"
 #include "storage/partition_copy.h"
 #include "storage/payload_reader.h"
 #include "storage/segment_log.h"
@@ -65,8 +66,8 @@ class LogStore {
   uint64_t get_wrap_bytes() const;
   uint64_t get_copied_bytes() const;
   uint64_t get_scrubbed_bytes() const;
-  /// Whether the log was wiped or damaged at start, so that it may once have had a partition that it does not know.
-  bool was_lost_at_start() const { return was_lost_at_start_; }
+  const LossMarker& get_loss_marker() const { return loss_marker_; }
+  void clear_loss_marker() { loss_marker_.clear(); }
   const SegmentLog& get_segments() const { return segments_; }
   PayloadReader& get_reader() { return reader_; }
 
@@ -95,7 +96,7 @@ class LogStore {
   void mark_corrupt(Entry& entry);
 
   Disk& disk_;
-  const bool was_lost_at_start_;
+  LossMarker loss_marker_;
   std::vector<PartitionCopy> partitions_;
   uint64_t used_bytes_;
   const uint64_t limit_bytes_;

@@ -30,18 +30,19 @@ class LogScanner {
 
   RecoveredLog scan() && {
     for (const FileId file : disk_.list_files()) {
-      const Bytes prefix = disk_.load_file(file, kHeaderBytes);
-      auto header = parse_segment_header(prefix);
-      // The newest segment must not pass for a free file, because nothing else would show that it is missing.
-      if (!header && std::ranges::any_of(prefix, [](uint8_t byte) { return byte != 0; })) {
-        header = find_repeated_segment_header(disk_.load_file(file, kMaxFileBytes));
-      }
-      if (!header || !segments_.try_emplace(header->sequence, SegmentFile{file, *header}).second) {
+      if (file == kLossMarkerFile) {
+        log_.has_loss_marker = true;
+      } else if (const auto header = identify_segment(file);
+                 !header || !segments_.try_emplace(header->sequence, SegmentFile{file, *header}).second) {
         log_.layout.free_files.push_back(file);
       }
     }
     if (!segments_.empty()) {
       scan_segments();
+    }
+    if (const uint64_t last_sequence = segments_.empty() ? 0 : segments_.rbegin()->first;
+        max_unverified_sequence_ > last_sequence) {
+      record_damaged_segment(last_sequence);
     }
     for (PartitionCopy& partition : log_.partitions) {
       partition.logged_header = partition.header;
@@ -55,6 +56,18 @@ class LogScanner {
   }
 
  private:
+  /// The newest segment must not pass for a free file, because nothing else would show that it is missing.
+  std::optional<BatchRecord> identify_segment(FileId file) {
+    const Bytes prefix = disk_.load_file(file, kHeaderBytes);
+    const auto header = parse_segment_header(prefix);
+    if (header || std::ranges::all_of(prefix, [](uint8_t byte) { return byte == 0; })) {
+      return header;
+    }
+    const RepeatedHeader repeated = find_repeated_segment_header(disk_.load_file(file, kMaxFileBytes));
+    max_unverified_sequence_ = std::max(max_unverified_sequence_, repeated.max_unverified_sequence);
+    return repeated.header;
+  }
+
   void scan_segments() {
     const auto& [last_sequence, last] = *segments_.rbegin();
     const Bytes last_bytes = disk_.load_file(last.file, kMaxFileBytes);
@@ -240,6 +253,7 @@ class LogScanner {
   Disk& disk_;
   RecoveredLog log_;
   std::map<uint64_t, SegmentFile> segments_;
+  uint64_t max_unverified_sequence_ = 0;
   /// By payload identifier and offset.
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, Fragment> fragments_;
   /// PartitionRecord::has_holes of each partition's last record.

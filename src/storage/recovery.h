@@ -9,6 +9,9 @@
 
 namespace eagerpipe {
 
+/// The file of the LossMarker, which is no segment.
+inline constexpr FileId kLossMarkerFile = UINT32_MAX;
+
 /// Which files hold the log.
 struct SegmentLayout {
   /// The sequence number of `files[0]`.
@@ -28,6 +31,7 @@ struct RecoveredLog {
   uint64_t damaged_sequence = 0;
   /// Some of that damage is outside of payloads.
   bool has_lost_records = false;
+  bool has_loss_marker = false;
 };
 
 /// Rebuilds the index and verifies every checksum. A torn last write ends the log. A damaged payload makes its entry

@@ -1,5 +1,6 @@
 #include "storage/segment_format.h"
 
+#include <bit>
 #include <cstddef>
 
 #include <fmt/format.h>
@@ -16,6 +17,18 @@ std::optional<ParsedRecord> parse_batch(ByteView segment, uint64_t salt, size_t 
   const auto record = parse_record(segment, salt, offset);
   const bool is_batch = record && record->type == LogRecordType::kBatch && record->body.size() >= sizeof(BatchRecord);
   return is_batch ? record : std::nullopt;
+}
+
+std::optional<BatchRecord> parse_header_of_any_version(ByteView segment, size_t offset) {
+  if (segment.size() < offset + sizeof(RecordPrefix) + sizeof(BatchRecord)) {
+    return std::nullopt;
+  }
+  const auto header = read_object<BatchRecord>(segment.subspan(offset + sizeof(RecordPrefix)));
+  if (header.magic != kSegmentMagic || header.sequence == 0 || header.sequence > get_sequence(INT64_MAX) ||
+      !parse_batch(segment, header.salt, offset)) {
+    return std::nullopt;
+  }
+  return header;
 }
 
 }  // namespace
@@ -56,23 +69,19 @@ std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, 
 }
 
 std::optional<BatchRecord> parse_segment_header(ByteView segment, size_t offset) {
-  if (segment.size() < offset + sizeof(RecordPrefix) + sizeof(BatchRecord)) {
-    return std::nullopt;
-  }
-  const auto header = read_object<BatchRecord>(segment.subspan(offset + sizeof(RecordPrefix)));
-  if (header.magic != kSegmentMagic || header.sequence == 0 || header.sequence > get_sequence(INT64_MAX) ||
-      !parse_batch(segment, header.salt, offset)) {
-    return std::nullopt;
-  }
-  if (header.version == 0 || header.version > kSegmentFormatVersion) {
+  const auto header = parse_header_of_any_version(segment, offset);
+  if (header && (header->version == 0 || header->version > kSegmentFormatVersion)) {
     throw Error(ExitCode::kFailure,
                 fmt::format("a log segment has format version {}, but this program reads versions 1 to {}",
-                            header.version, kSegmentFormatVersion));
+                            header->version, kSegmentFormatVersion));
   }
   return header;
 }
 
-std::optional<BatchRecord> find_repeated_segment_header(ByteView segment) {
+RepeatedHeader find_repeated_segment_header(ByteView segment) {
+  // A guessed salt comes this close with a probability of 3e-10.
+  constexpr int kMaxDamagedSaltBits = 8;
+  RepeatedHeader repeated;
   for (size_t offset = 1; offset + sizeof(RecordPrefix) < segment.size(); ++offset) {
     const ByteView rest = segment.subspan(offset + sizeof(RecordPrefix));
     const auto* match =
@@ -81,11 +90,16 @@ std::optional<BatchRecord> find_repeated_segment_header(ByteView segment) {
       break;
     }
     offset += match - rest.data();
-    if (const auto header = parse_segment_header(segment, offset)) {
-      return header;
+    const auto header = parse_header_of_any_version(segment, offset);
+    if (!header) {
+      continue;
     }
+    if (std::popcount(header->salt ^ read_object<uint64_t>(segment.subspan(kSaltOffset))) <= kMaxDamagedSaltBits) {
+      return {parse_segment_header(segment, offset)};
+    }
+    repeated.max_unverified_sequence = std::max(repeated.max_unverified_sequence, header->sequence);
   }
-  return std::nullopt;
+  return repeated;
 }
 
 size_t find_next_batch(ByteView segment, uint64_t salt, size_t offset) {

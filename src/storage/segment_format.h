@@ -136,8 +136,16 @@ inline std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt,
 }
 /// Null unless `segment` has a valid batch record at `offset`. Throws Error if that has another version.
 std::optional<BatchRecord> parse_segment_header(ByteView segment, size_t offset = 0);
-/// Identifies a segment whose first batch record is damaged by a later one, if there is any.
-std::optional<BatchRecord> find_repeated_segment_header(ByteView segment);
+
+/// What the later batch records say about a segment whose first one is damaged.
+struct RepeatedHeader {
+  /// Set only if the first record still shows the same salt, because a captured payload can imitate a batch record.
+  std::optional<BatchRecord> header;
+  /// Without `header`, the highest sequence number that any record claims. It is evidence of a loss, and nothing more.
+  uint64_t max_unverified_sequence = 0;
+};
+
+RepeatedHeader find_repeated_segment_header(ByteView segment);
 /// Returns the offset of the first valid batch record after `offset`, or the segment's size.
 size_t find_next_batch(ByteView segment, uint64_t salt, size_t offset);
 

@@ -217,6 +217,41 @@ TEST_F(PartitionRepairTest, ReturnsToARetiredHolderIfTheNewBackupIsFull) {
   EXPECT_THAT(list_retired_nodes(), ElementsAre(1, 2));
 }
 
+TEST_F(PartitionRepairTest, ReturnsToARetiredHolderBeforeTheNewBackupRefusesData) {
+  stop_node(1);
+  repair();
+  restart_node(1);
+  reports[2][0].used_fraction = 0.95;
+  repair();
+  EXPECT_THAT(list_holders(), ElementsAre(Pair(0, kComplete), Pair(1, kBackfilling)));
+}
+
+TEST_F(PartitionRepairTest, AwaitsTheOfferOfAnEmptyCopyBeforeACorruptEntryCountsAsLost) {
+  restart_node(0);
+  restart_node(1);
+  report_position(0, CopyState::kIncomplete, 1, 9, 8);
+  reports[0][0].positions[0].gap = {};
+  reports[0][0].positions[0].corrupt_entry_count = 1;
+  report_position(1, CopyState::kEmpty, 0, 0, 0);
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kWaiting);
+  report_merged_sources(0, {{1, 0}});
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kLost);
+}
+
+TEST_F(PartitionRepairTest, ReplacesAFullBackupThatRepairsItselfByAShardWithRoom) {
+  reports[1][0].corrupt_copies = {{0, partitions[0].epoch}};
+  reports[1][0].used_fraction = 1.2;
+  reports[2][0].used_fraction = 0.9;
+  repair();
+  EXPECT_THAT(list_holders(), ElementsAre(Pair(0, kComplete), Pair(1, kBackfilling)));
+  reports[2][0].used_fraction = 0.5;
+  repair();
+  EXPECT_THAT(list_holders(), ElementsAre(Pair(0, kComplete), Pair(2, kBackfilling)));
+  EXPECT_THAT(list_retired_nodes(), ElementsAre(1));
+}
+
 TEST_F(PartitionRepairTest, CancelsAMoveToAFullShardUnlessTheBackupDrains) {
   start_backup_move(make_view(), partitions[0], {2, 0});
   reports[2][0].used_fraction = 1.1;

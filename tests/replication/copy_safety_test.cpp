@@ -186,6 +186,40 @@ TEST_F(SlowBackfillTest, PartitionIsLostIfBothLaterHoldersLoseTheirDisks) {
   EXPECT_NE(cluster_.get_assignment(0).history, 0U);
 }
 
+TEST_F(SlowBackfillTest, PartitionIsLostIfAWipedHolderRestartsBeforeItReports) {
+  impair_node(1);
+  write_and_commit({.payload_bytes = 777});
+  const NodeId backup = cluster_.get_assignment(0).holders[1].shard.node;
+  for (const NodeId node : {NodeId{0}, backup}) {
+    lose_disk(node);
+    cluster_.start_node(node);
+    simulation_.run_for(10ms);
+  }
+  restart_node(backup);
+  EXPECT_TRUE(wait_until_lost());
+}
+
+TEST_F(CopySafetyTest, DamagedEntryThatARestartedBackupNeverGotIsNoLoss) {
+  cluster_.get_process(1).process.pause();
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
+  simulation_.run_for(10ms);
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
+  simulation_.run_for(10ms);
+  ASSERT_TRUE(cluster_.damage_payload(0, kEntryCount + 1));
+  cluster_.stop_node(1, true);
+  for (const NodeId node : {2, 3}) {
+    cluster_.get_process(node).process.pause();
+  }
+  cluster_.run_controller();
+  simulation_.run_for(100ms);
+  for (const NodeId node : {0, 2, 3}) {
+    restart_node(node);
+  }
+  cluster_.start_node(1);
+  expect_two_complete_copies();
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount);
+}
+
 TEST_F(CopySafetyTest, RestartedBackupThatNeverWroteIsNotTakenForWiped) {
   cluster_.set_impaired(1, true);
   for (const NodeId node : {2, 3}) {

@@ -252,6 +252,7 @@ TEST_F(LogStoreTest, IgnoresStaleRecordsOfARecycledFile) {
   store_->set_header(1, {.epoch = 1});
   write_entry(100);
   ASSERT_TRUE(wait_until_durable());
+  store_->clear_loss_marker();
   restart();
   ASSERT_EQ(image_.files.size(), 1U);
   EXPECT_THAT(get_indexes(), ElementsAre(1));
@@ -324,6 +325,27 @@ TEST_F(LogStoreTest, DamagedHeaderOfTheNewestSegmentIsCorruption) {
   restart();
   EXPECT_TRUE(store_->get_partition(0).has_holes());
   EXPECT_THAT(get_indexes(), ElementsAre(2));
+}
+
+TEST_F(LogStoreTest, BatchRecordWithAnotherSaltShowsALossButIsNotRead) {
+  write_entry(5000);
+  ASSERT_TRUE(wait_until_durable());
+  const LogPosition position = write_entry(5000)->record_position;
+  ASSERT_TRUE(wait_until_durable());
+  store_->clear_loss_marker();
+  std::fill_n(get_file(position).begin(), sizeof(RecordPrefix) + sizeof(BatchRecord), 0xff);
+  restart();
+  EXPECT_THAT(get_indexes(), ElementsAre());
+  EXPECT_TRUE(store_->get_loss_marker().is_set());
+}
+
+TEST_F(LogStoreTest, LossMarkerOutlastsRestartsUntilItIsCleared) {
+  EXPECT_TRUE(store_->get_loss_marker().is_set() && !store_->get_loss_marker().is_inherited());
+  restart(kLimitBytes, true);
+  EXPECT_TRUE(store_->get_loss_marker().is_set() && store_->get_loss_marker().is_inherited());
+  store_->clear_loss_marker();
+  restart();
+  EXPECT_FALSE(store_->get_loss_marker().is_set());
 }
 
 TEST_F(LogStoreTest, ReadFindsCorruption) {

@@ -1,0 +1,28 @@
+#include "storage/loss_marker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+
+LossMarker::LossMarker(Disk& disk, const RecoveredLog& log) : disk_(disk) {
+  const bool is_lost = (log.layout.files.empty() && log.layout.free_files.empty()) || log.has_lost_records;
+  is_set_ = is_lost || log.has_loss_marker;
+  is_inherited_ = is_set_ && !is_lost;
+  if (is_lost) {
+    disk_.create_file(kLossMarkerFile, 0);
+  }
+}
+
+void LossMarker::clear() {
+  is_set_ = is_inherited_ = false;
+  try {
+    disk_.remove_file(kLossMarkerFile);
+  } catch (const Error& error) {
+    // A marker that stays only makes the next process more cautious.
+    spdlog::warn("the log's loss marker stays: {}", error.what());
+  }
+}
+
+}  // namespace eagerpipe
