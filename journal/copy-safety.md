@@ -81,6 +81,7 @@ The checker had a fault too: each stage's CRC of the previous stage's CRC cancel
 | The rule above, that a restarted copy without an epoch proves nothing, lost a partition within the budget: a new backup had crashed before it got the corrupt, uncommitted entry | The rule guessed at a wipe because the evidence lasted for one process only. A marker file now keeps it, and the rule is gone |
 | A backup at 76% could not fetch one corrupt entry again, so its partition never became movable, and all its partitions refused data for good | A backfill target that refuses data gives way to any shard with room |
 | The simulator ended a corruption fault because a third copy existed during a planned move. The move then removed that copy, and a disk loss followed while the damage was still unread | The budget was wrong: two disks were damaged at once. A fault now lasts while a current copy has damage |
+| In 6,000 further schedules, a restore never ended: one tenant's unread results filled the only shard that could restore. Raising its limit from 68% to 71% had only made that rarer | The shard's other copies move away |
 
 Storing the log's first incarnation was considered instead of the marker, but incarnations are random, so they cannot say which is earlier.
 

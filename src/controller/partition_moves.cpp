@@ -161,6 +161,33 @@ void MovePlanner::move_misplaced_partitions() {
   }
 }
 
+void MovePlanner::free_space_for_restores() {
+  std::set<ShardId> full_shards;
+  for (const PartitionInfo& partition : partitions_) {
+    if (partition.is_restoring && view_.get_used_fraction(partition.holders[0].shard) >= kMaxTargetUsedFraction) {
+      full_shards.insert(partition.holders[0].shard);
+    }
+  }
+  for (const ShardId source : full_shards) {
+    for (const Direction direction : {kReceive, kTransmit}) {
+      for (const PartitionId id : shards_[source].partitions[direction]) {
+        if (!is_stable(id) || !has_budget(source, kReceive, true)) {
+          continue;
+        }
+        const auto target = layout_.choose_backup(partitions_[id].holders, get_load(id), [&](ShardId shard) {
+          return layout_.has_room(source, shard) && has_budget(shard, kReceive, true);
+        });
+        if (target && direction == kTransmit) {
+          swap_holders(id);
+        }
+        if (target) {
+          move_backup(id, *target);
+        }
+      }
+    }
+  }
+}
+
 /// The target may exceed `level` afterwards, until it has shed light partitions in its turn.
 void MovePlanner::separate_heavy_partitions(ShardId source, Direction direction, double level) {
   const Shard& state = shards_[source];
