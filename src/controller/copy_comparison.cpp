@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "controller/layout.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -92,6 +94,23 @@ const ReportedCopy& choose_base(const ReportedCopy& latest, std::span<const Repo
   return latest.position->state == CopyState::kUsable || usable == copies.end() ? latest : *usable;
 }
 
+/// If `base` may lack the space for its gap, returns an earlier copy with more room that covers the gap. It adopts the
+/// history of `base` when it restores, and is then the latest copy itself.
+const ReportedCopy* find_prefix_with_room(const RoleView& view, const PartitionInfo& partition,
+                                          std::span<const ReportedCopy> copies, const ReportedCopy& base) {
+  const double used_fraction = view.get_used_fraction(base.shard);
+  if (used_fraction < kMaxTargetUsedFraction || base.position->gap.is_empty()) {
+    return nullptr;
+  }
+  const auto prefix = std::ranges::find_if(copies, [&](const ReportedCopy& copy) {
+    return copy.position != nullptr && copy.position->state == CopyState::kUsable &&
+           copy.position->epoch >= partition.history_epoch &&
+           copy.position->last_index >= base.position->gap.last_index &&
+           view.get_used_fraction(copy.shard) < used_fraction;
+  });
+  return prefix == copies.end() ? nullptr : &*prefix;
+}
+
 CopyVerdict compare_accepting_loss(const PartitionInfo& partition, std::span<const ReportedCopy> copies) {
   const ReportedCopy* latest = find_latest_copy(partition, copies, true);
   if (latest == nullptr) {
@@ -130,7 +149,8 @@ CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& part
     return {kActivate, base.shard};
   }
   if (!is_restorer(partition, base.shard) || !has_merged_all(base, copies)) {
-    return {kRestore, base.shard};
+    const ReportedCopy* prefix = find_prefix_with_room(view, partition, copies, base);
+    return {kRestore, prefix != nullptr ? prefix->shard : base.shard};
   }
   return has_holes ? failure : CopyVerdict{kActivate, base.shard};
 }

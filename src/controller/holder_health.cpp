@@ -193,12 +193,12 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
     }
   } else if (slow_time == kLoadControl.ejection_time) {
     const double served_share = compute_served_share(view, partitions, shard);
-    // A shard that serves more than a full share is not slow, and the balancer takes its excess.
-    if (served_share <= 1 + kLoadControl.imbalance_tolerance) {
-      // Less load shortens a queue, but not a write, so a long write leaves less capacity within `max_delay`.
-      const double factor =
-          std::min({kLoadControl.holder_utilization, 1 - to_seconds(delay) / to_seconds(delays.stall_delay),
-                    to_seconds(delays.max_delay) / to_seconds(std::max(write_delay, delays.max_delay))});
+    // Less load shortens a queue, but not a write, so a long write leaves less capacity within `max_delay`.
+    const double write_factor = to_seconds(delays.max_delay) / to_seconds(std::max(write_delay, delays.max_delay));
+    // A shard with the capacity for more than a full share is not slow, and the balancer takes its excess.
+    if (served_share * write_factor <= 1 + kLoadControl.imbalance_tolerance) {
+      const double factor = std::min(
+          {kLoadControl.holder_utilization, 1 - to_seconds(delay) / to_seconds(delays.stall_delay), write_factor});
       const double weight = factor * std::min(served_share, view.get_weight(shard));
       lower_weight(view, shard, std::max(weight, kMinWeight), describe_delay());
       slow_time = 0s;

@@ -14,7 +14,7 @@ void PartitionBalancer::distrust_loads() {
 bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInfo>& partitions) {
   remaining_catch_up_time_ -= std::min(remaining_catch_up_time_, kLoadControl.move_interval);
   MovePlanner planner(view, partitions);
-  planner.free_space_for_restores();
+  planner.relieve_full_shards();
   planner.move_misplaced_partitions();
   const Layout& layout = planner.get_layout();
   std::vector<ShardId> shards = layout.get_eligible_shards();

@@ -161,28 +161,32 @@ void MovePlanner::move_misplaced_partitions() {
   }
 }
 
-void MovePlanner::free_space_for_restores() {
-  std::set<ShardId> full_shards;
-  for (const PartitionInfo& partition : partitions_) {
-    if (partition.is_restoring && view_.get_used_fraction(partition.holders[0].shard) >= kMaxTargetUsedFraction) {
-      full_shards.insert(partition.holders[0].shard);
+void MovePlanner::relieve_full_shards() {
+  std::map<ShardId, double> added_fractions;
+  for (const ShardId source : layout_.get_eligible_shards()) {
+    double excess = view_.get_used_fraction(source) - 1;
+    const double copy_fraction = layout_.estimate_copy_fraction(source);
+    if (excess < 0 || shards_[source].is_moving) {
+      continue;
     }
-  }
-  for (const ShardId source : full_shards) {
     for (const Direction direction : {kReceive, kTransmit}) {
       for (const PartitionId id : shards_[source].partitions[direction]) {
-        if (!is_stable(id) || !has_budget(source, kReceive, true)) {
+        if (excess < 0 || !is_stable(id) || !has_budget(source, kReceive, true)) {
           continue;
         }
         const auto target = layout_.choose_backup(partitions_[id].holders, get_load(id), [&](ShardId shard) {
-          return layout_.has_room(source, shard) && has_budget(shard, kReceive, true);
+          return view_.get_used_fraction(shard) + added_fractions[shard] + copy_fraction < 1 &&
+                 has_budget(shard, kReceive, true);
         });
-        if (target && direction == kTransmit) {
+        if (!target) {
+          continue;
+        }
+        if (partitions_[id].holders[0].shard == source) {
           swap_holders(id);
         }
-        if (target) {
-          move_backup(id, *target);
-        }
+        move_backup(id, *target);
+        added_fractions[*target] += copy_fraction;
+        excess -= copy_fraction;
       }
     }
   }

@@ -26,8 +26,8 @@ class MovePlanner {
 
   /// Moves copies off draining nodes, out of slow pairs, and into separate zones.
   void move_misplaced_partitions();
-  /// Moves other copies off a shard that is too full to restore a partition, because no other shard can restore it.
-  void free_space_for_restores();
+  /// Moves copies off shards that refuse data, as far as others have room. Often only more data would free their space.
+  void relieve_full_shards();
   /// These stop when the shard has reached `level`.
   void shed_load(ShardId source, Direction direction, double level);
   void attract_load(ShardId target, Direction direction, double level);

@@ -296,7 +296,7 @@ void IngressRoute::log_checkpoint() {
     controller_.handle_discarded_checkpoint();
   } else {
     const double byte_rate = stream_.get_byte_rate();
-    stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint, {controller_.get_hops(), byte_rate});
+    stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint, {.byte_rate = byte_rate});
     stream_.update_tenant_usage();
     ++stream_.get_ingress().get_counters().checkpoint_count;
     stream_.get_ingress().get_counters().checkpoint_bytes += checkpoint.byte_count;

@@ -37,14 +37,14 @@ void IngressStream::recover() {
   result_count_ = log_.get_checkpoint().position.next_sequence;
   is_closing_ = log_.get_record().tap_id == 0;
   is_unverified_ = partition.history != 0 && !log_.is_finished();
-  RouteHint hint = log_.take_route_hint();
+  const RouteHint hint = log_.take_route_hint();
   rate_.restore_rate(hint.byte_rate, get_context().loop.get_time());
   demand_ = {hint.byte_rate, get_context().loop.get_time()};
   // After a planned swap the former primary is the backup, and the few moved streams need not yield.
   is_recovering_ = !partition.has_complete_backup();
   tap_wait_time_ = {};
   update_tenant_usage();
-  routes_.recover(std::move(hint.hops));
+  routes_.recover(log_.get_record().hops.empty() ? hint.hops : log_.get_record().hops);
 }
 
 void IngressStream::prefetch_for_chunk(size_t depth) const {

@@ -153,7 +153,9 @@ void RouteController::attach_route(const RouteAttached& attached, std::unique_pt
   if (!reconcile_with_sink(attached)) {
     return;
   }
-  log_.append_initial_route_hint({.hops = hops_});
+  if (hops_ != log_.get_record().hops) {
+    log_.update_record([this](StreamRecord& record) { record.hops = hops_; });
+  }
   transition(kReplaying);
   if (stream_.get_backlog_bytes() == 0) {
     transition(kStreaming);
@@ -318,7 +320,10 @@ bool RouteController::is_at_checkpoint() const {
 
 void RouteController::adopt_current_pipeline() {
   const uint32_t version = ingress_.get_context().map.get().pipelines.back().version;
-  log_.update_record([&](StreamRecord& record) { record.min_pipeline_version = version; });
+  log_.update_record([&](StreamRecord& record) {
+    record.min_pipeline_version = version;
+    record.min_pipeline_sequence = log_.get_checkpoint().position.next_sequence;
+  });
   stage_failure_count_ = 0;
 }
 

@@ -50,6 +50,12 @@ bool StreamLog::finish_loading() {
     checkpoint_ = {.position = record_.final_position};
     chunks_ = {};
   }
+  if (!is_finished() && (!record_.is_aborted || awaits_truncation()) &&
+      checkpoint_.position.next_sequence < record_.min_pipeline_sequence) {
+    // A recovery has lost the checkpoint at which the version changed.
+    has_missing_chunks_ = true;
+    chunks_ = {};
+  }
   appended_ = checkpoint_.position;
   for (RingQueue<StoredChunk> loaded = std::exchange(chunks_, {}); !loaded.empty(); loaded.pop_front()) {
     const uint64_t sequence = loaded.front().header.chunk.sequence;
@@ -185,6 +191,7 @@ bool StreamLog::append_tombstone() {
   StreamRecord tombstone = record_;
   tombstone.finish_time_s = std::max<int64_t>(context_.loop.get_wall_time_s(), 1);
   tombstone.final_position = accepted_;
+  tombstone.hops = {};
   if (!append_record(tombstone)) {
     return false;
   }
@@ -278,17 +285,6 @@ void StreamLog::append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, co
   checkpoint_ = checkpoint;
   for (uint64_t i = 0; i < covered_count; ++i) {
     chunks_.pop_front();
-  }
-}
-
-void StreamLog::append_initial_route_hint(const RouteHint& hint) {
-  if (checkpoint_.position.next_sequence > 0 || !log_.is_writable(partition_)) {
-    return;
-  }
-  if (const auto writer = log_.begin_entry(partition_, 0, SpaceClass::kData)) {
-    writer->finish({.key = get_key(Kind::kCheckpoint),
-                    .metadata = encode(Checkpoint{checkpoint_.position, get_pipeline_version()}, hint),
-                    .releases = {{get_key(Kind::kCheckpoint), log_.get_next_index(partition_)}}});
   }
 }
 

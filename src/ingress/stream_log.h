@@ -43,12 +43,18 @@ struct StreamRecord {
   StageSet isolated_stages = 0;
   uint64_t isolation_end = 0;
   bool is_aborted = false;
+  /// The sequence of the checkpoint at which `min_pipeline_version` rose. Earlier chunks cannot be replayed with it.
+  uint64_t min_pipeline_sequence = 0;
+  /// Of the latest route. A new primary keeps them, so that a stream cannot hang a second node before the first
+  /// reports.
+  std::vector<ShardId> hops;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(info, tap_id, session, min_pipeline_version, creation_time_s, finish_time_s, final_position);
     // A record of version 0.1.0 ends here.
     serialize_appended(archive, isolated_stages, isolation_end, is_aborted);
+    serialize_appended(archive, min_pipeline_sequence, hops);
   }
 };
 
@@ -67,9 +73,9 @@ struct Checkpoint {
   }
 };
 
-/// Follows a Checkpoint in its metadata. With it, a partition that moves does not redistribute its
-/// streams over the stages.
+/// Follows a Checkpoint in its metadata.
 struct RouteHint {
+  /// Set only by version 0.1.0, whose StreamRecord has none.
   std::vector<ShardId> hops;
   double byte_rate = 0;
 
@@ -181,9 +187,6 @@ class StreamLog : public WaitListHook<> {
 
   /// `writer` has the payload.
   void append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, const RouteHint& hint);
-  /// Before the first checkpoint, stores `hint` in an empty one at the start of the stream. Does nothing after it, or
-  /// if the log cannot take the entry now.
-  void append_initial_route_hint(const RouteHint& hint);
   /// Returns the hint that was stored with the loaded checkpoint.
   RouteHint take_route_hint() { return std::move(route_hint_); }
   void append_quarantine(EntryWriter& writer, Quarantine quarantine);

@@ -78,7 +78,7 @@ struct Manifest {
   /// The rest of the sender's CopyHeader. Only a restore needs it.
   uint32_t copy_epoch = 0;
   IndexGap gap;
-  /// The sender has lost its log and has not been synchronized since, so it may have acknowledged any entry.
+  /// The sender has lost records of its log, so an earlier process of it may have acknowledged any entry.
   bool is_erased = false;
 
   template <class Archive>

@@ -156,6 +156,9 @@ void Restorer::advance_restore(PartitionId partition, Restore& restore) {
   }
   for (const auto& [source, offer] : restore.offers) {
     if (!offer.is_merged) {
+      if (adopt_later_history(offer.manifest)) {
+        restore.repeat_merges();
+      }
       const IndexGap& gap = store_.get_partition(partition).header.gap;
       restore.merge = Merge{next_merge_id_++, source, compute_valid_index(gap, offer.manifest)};
       add_merge_step(partition, *restore.merge, &Restorer::request_entries);
@@ -164,6 +167,7 @@ void Restorer::advance_restore(PartitionId partition, Restore& restore) {
   }
   const ClusterMap& map = context_.map.get();
   if (!accepts_loss(partition)) {
+    drop_corrupt_entries_that_tail_releases(partition, restore);
     drop_uncommitted_corrupt_tail(partition, restore);
   } else if (std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
                return shard == context_.id || restore.offers.contains(shard) || !map.nodes[shard.node].is_running() ||
@@ -171,6 +175,43 @@ void Restorer::advance_restore(PartitionId partition, Restore& restore) {
              })) {
     accept_loss(partition, restore);
   }
+}
+
+/// The copy keeps the entries that belong to the offer's history, and all later ones become its gap.
+bool Restorer::adopt_later_history(const Manifest& offer) {
+  const PartitionId partition = offer.partition;
+  const PartitionCopy& copy = store_.get_partition(partition);
+  const CopyHeader old = copy.header;
+  if (accepts_loss(partition) || copy.has_holes() ||
+      old.epoch < std::max(get_assignment(partition).history_epoch, 1U) || offer.gap.is_empty() ||
+      offer.gap.is_unbounded() || continues_tail(old, offer) ||
+      std::pair(offer.copy_epoch, offer.last_index) <= std::pair(old.epoch, old.last_index)) {
+    return false;
+  }
+  EntryIndex shared_index = old.committed_index;
+  for (EntryPointer entry = copy.find_next_entry(shared_index); entry;
+       entry = copy.find_next_entry(entry->fields.index)) {
+    const EntryFields& fields = entry->fields;
+    const EntryRun* run = find_run(offer, fields.index);
+    if (run != nullptr ? run->epoch == fields.epoch
+                       : fields.index == offer.gap.last_index && fields.epoch == offer.gap.last_epoch) {
+      shared_index = fields.index;
+    }
+  }
+  IndexGap end = offer.gap;
+  if (!offer.runs.empty()) {
+    const EntryRun& run = offer.runs.back();
+    end = end.unite({1, run.get_end_index() - 1, run.epoch});
+  }
+  const IndexGap gap = IndexGap{1, end.last_index, end.last_epoch}.intersect({shared_index + 1, UINT64_MAX});
+  // In this order no crash leaves a copy that conceals a missing entry, or has a foreign one in its new history.
+  if (old.last_index > shared_index) {
+    store_.set_header(partition, {old.epoch, {shared_index + 1, old.last_index}, old.last_index, old.committed_index});
+    store_.drop_entries(partition, shared_index + 1, UINT64_MAX);
+  }
+  store_.set_header(partition, {offer.copy_epoch, gap, std::max(offer.last_index, shared_index),
+                                std::max(offer.committed_index, old.committed_index)});
+  return true;
 }
 
 void Restorer::add_merge_step(PartitionId partition, const Merge& merge, MergeStep step) {
@@ -271,6 +312,30 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
       was_holder && retired->incarnation != offer->second.link->get_primary().primary_incarnation;
   return (run != nullptr && run->epoch == entry.epoch) || entry.index <= manifest.committed_index ||
          manifest.gap.contains(entry.index) || (has_restarted && (manifest.is_erased || retired->is_erased));
+}
+
+/// The intact part of the tail commits before the role reads anything. No other copy can be activated without it,
+/// because all have offered their entries and none has the corrupt one intact.
+void Restorer::drop_corrupt_entries_that_tail_releases(PartitionId partition, const Restore& restore) {
+  const PartitionCopy& copy = store_.get_partition(partition);
+  if (!copy.header.gap.is_empty() || !std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
+        return shard == context_.id || restore.offers.contains(shard);
+      })) {
+    return;
+  }
+  for (EntryPointer entry = copy.find_next_entry(copy.header.committed_index);
+       entry && !entry->is_corrupt && !copy.get_corrupt_indexes().empty();
+       entry = copy.find_next_entry(entry->fields.index)) {
+    for (const EntryIndex index : absl::btree_set<EntryIndex>(copy.get_corrupt_indexes())) {
+      for (size_t i = 0; i < entry->fields.release_count && index <= copy.header.committed_index; ++i) {
+        if (const Release release = entry->get_release(i);
+            index < release.end_index && release.key == copy.find_entry(index)->fields.key) {
+          store_.drop_entries(partition, index, index + 1);
+          break;
+        }
+      }
+    }
+  }
 }
 
 /// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed.

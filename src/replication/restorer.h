@@ -13,7 +13,7 @@
 namespace eagerpipe::replication {
 
 /// Completes this shard's copy of a partition that is not active from the other copies, entry by entry (I13). The
-/// controller has chosen this copy because no other has a later history.
+/// controller has chosen this copy because no other has a later history, or because the one that has is too full.
 ///
 /// Each other copy sends its manifest as an offer. The offers are merged one at a time: the entries are fetched, and
 /// the gap then shrinks to what the offer does not cover either.
@@ -80,12 +80,15 @@ class Restorer {
   bool has_new_corruption(PartitionId partition, const Restore& restore) const;
   /// Starts the next merge, or concludes if there is none.
   void advance_restore(PartitionId partition, Restore& restore);
+  /// Returns false unless this is an intact prefix, and the offer a later copy with a gap.
+  bool adopt_later_history(const Manifest& offer);
   void add_merge_step(PartitionId partition, const Merge& merge, MergeStep step);
   StepQueue::Result request_entries(PartitionId partition, Restore& restore, int64_t& budget);
   bool needs_entry(const Manifest& offer, EntryIndex valid_index, EntryIndex index, uint32_t epoch) const;
   StepQueue::Result finish_merge(PartitionId partition, Restore& restore, int64_t& budget);
   void drop_released_corrupt_entries(const Manifest& offer);
   bool may_have_acknowledged(const Restore& restore, ShardId shard, const EntryFields& entry) const;
+  void drop_corrupt_entries_that_tail_releases(PartitionId partition, const Restore& restore);
   void drop_uncommitted_corrupt_tail(PartitionId partition, const Restore& restore);
   void accept_loss(PartitionId partition, const Restore& restore);
 

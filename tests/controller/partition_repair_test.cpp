@@ -240,17 +240,17 @@ TEST_F(PartitionRepairTest, AwaitsTheOfferOfAnEmptyCopyBeforeACorruptEntryCounts
   EXPECT_EQ(get_state(), PartitionState::kLost);
 }
 
-TEST_F(PartitionRepairTest, MovesOtherCopiesOffAShardThatIsTooFullToRestore) {
+TEST_F(PartitionRepairTest, MovesCopiesOffAFullShardAsFarAsAnotherHasRoom) {
   partitions.assign(3, partitions[0]);
-  std::swap(partitions[2].holders[0], partitions[2].holders[1]);
-  partitions[0].state = PartitionState::kWaiting;
-  partitions[0].is_restoring = true;
-  reports[0][0].used_fraction = 1.15;
+  reports[0][0].used_fraction = 1.2;
+  reports[2][0].used_fraction = 0.7;
   const RoleView view = make_view();
-  MovePlanner(view, partitions).free_space_for_restores();
-  for (const PartitionId id : {1, 2}) {
-    EXPECT_THAT(partitions[id].list_copies(), ElementsAre(ShardId{1, 0}, ShardId{0, 0}, ShardId{2, 0}));
-  }
+  MovePlanner(view, partitions).relieve_full_shards();
+  EXPECT_THAT(partitions[0].list_copies(), ElementsAre(ShardId{0, 0}, ShardId{1, 0}));
+  reports[2][0].used_fraction = 0.5;
+  MovePlanner(view, partitions).relieve_full_shards();
+  EXPECT_THAT(partitions[0].list_copies(), ElementsAre(ShardId{1, 0}, ShardId{0, 0}, ShardId{2, 0}));
+  EXPECT_THAT(partitions[1].list_copies(), ElementsAre(ShardId{0, 0}, ShardId{1, 0}));
 }
 
 TEST_F(PartitionRepairTest, ReplacesAFullBackupThatRepairsItselfByAShardWithRoom) {

@@ -119,6 +119,32 @@ TEST_F(SlowBackfillTest, RetiredBackupsPrefixAndNewBackupsSuffixAreACompleteCopy
   EXPECT_EQ(cluster_.get_assignment(0).history, 0U);
 }
 
+TEST_F(SlowBackfillTest, PrefixRestoresItselfIfTheHolderOfTheSuffixIsTooFull) {
+  impair_node(1);
+  write_and_commit({.key = 0, .releases = kEarlierEntries});
+  write_and_commit({.payload_bytes = 100});
+  const NodeId backup = cluster_.get_assignment(0).holders[1].shard.node;
+  lose_disk(0);
+  LogProcess& full = cluster_.get_process(backup);
+  cluster_.set_added_used_fraction(backup, 1);
+  ASSERT_TRUE(cluster_.run_controller_until([this] { return is_acquired() && get_primary() != 0; }));
+  EXPECT_EQ(get_primary(), 1);
+  EXPECT_LT(full.log->get_used_bytes(), 1'000'000U);
+  cluster_.set_added_used_fraction(backup, 0);
+  expect_two_complete_copies();
+  EXPECT_THAT(list_live_indexes(), ElementsAre(2, 4, 6, 8, 10, 11, 12));
+}
+
+TEST_F(CopySafetyTest, DamagedEntryThatTheLastEntryReleasesIsNoLoss) {
+  ASSERT_TRUE(cluster_.damage_payload(1, 3));
+  write_and_commit({.key = 0, .releases = kEarlierEntries});
+  lose_disk(0);
+  restart_node(1);
+  cluster_.start_node(0);
+  expect_two_complete_copies();
+  EXPECT_THAT(list_live_indexes(), ElementsAre(2, 4, 6, 8, 10, 11));
+}
+
 TEST_F(SlowBackfillTest, RestoreAppliesTheSuffixsReleasesToThePrefix) {
   impair_node(1);
   write_and_commit({.key = 0, .releases = kEarlierEntries});

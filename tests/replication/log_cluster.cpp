@@ -109,6 +109,7 @@ RoleView LogCluster::observe_nodes() {
     map_.nodes[id].state = is_running(id) && !node.is_silent ? NodeState::kUp : NodeState::kDown;
     if (map_.nodes[id].is_running()) {
       node.report = get_report(id);
+      node.report.used_fraction += node.added_used_fraction;
       view.observations[id] = {.reports = {&node.report, 1}, .is_confirmed = true, .is_impaired = node.is_impaired};
     }
   }

@@ -58,6 +58,8 @@ class LogCluster {
   /// The controller takes the node for impaired, or for down, whatever it does.
   void set_impaired(NodeId node, bool is_impaired) { nodes_[node].is_impaired = is_impaired; }
   void set_silent(NodeId node, bool is_silent) { nodes_[node].is_silent = is_silent; }
+  /// The controller takes the node's log for this much fuller than it is.
+  void set_added_used_fraction(NodeId node, double fraction) { nodes_[node].added_used_fraction = fraction; }
 
   /// Runs the production repair rules once.
   void run_controller();
@@ -80,6 +82,7 @@ class LogCluster {
     LogReport report;
     bool is_impaired = false;
     bool is_silent = false;
+    double added_used_fraction = 0;
   };
 
   bool is_acting(const Holder& holder) const;
