@@ -81,9 +81,22 @@ The checker had a fault too: each stage's CRC of the previous stage's CRC cancel
 | The rule above, that a restarted copy without an epoch proves nothing, lost a partition within the budget: a new backup had crashed before it got the corrupt, uncommitted entry | The rule guessed at a wipe because the evidence lasted for one process only. A marker file now keeps it, and the rule is gone |
 | A backup at 76% could not fetch one corrupt entry again, so its partition never became movable, and all its partitions refused data for good | A backfill target that refuses data gives way to any shard with room |
 | The simulator ended a corruption fault because a third copy existed during a planned move. The move then removed that copy, and a disk loss followed while the damage was still unread | The budget was wrong: two disks were damaged at once. A fault now lasts while a current copy has damage |
-| In 6,000 further schedules, a restore never ended: one tenant's unread results filled the only shard that could restore. Raising its limit from 68% to 71% had only made that rarer | The shard's other copies move away |
+| In 6,000 further schedules, a restore never ended: one tenant's unread results filled the only shard that could restore. Raising its limit from 68% to 71% had only made that rarer | Moving the shard's other copies away was not enough, because they may fit nowhere. The earlier copy now adopts the latest history, which was the option rejected above |
 
 Storing the log's first incarnation was considered instead of the marker, but incarnations are random, so they cannot say which is earlier.
 
 A segment with a damaged header took its salt from any later batch record, which a captured payload can imitate. Such a record is now read
 only if the damaged header still shows the same salt; otherwise it counts as evidence of a loss.
+
+## The next 100,000, with the new load control
+
+Ten failed.
+
+| Count | Cause | Fix |
+| --- | --- | --- |
+| 3 | A disk with writes of 850 ms was never judged slow, because its shard served more than a full share | The share is discounted by the write time |
+| 2 | A stream hung a second node: a drain or a new pipeline version rerouted it in the 0.5 s before the first node's report. The stored hops were those of the last checkpoint, and a silent hop was avoided | The stream's record has the current hops, and a silent previous hop is kept until it is ejected |
+| 2 | A shard above its capacity never got space again, although the role had room | Full shards shed copies, and restores go either way |
+| 1 | The only copy had a corrupt entry that its last entry released, but that commit was not on disk yet | The restore applies the releases of the intact tail to corrupt entries |
+| 1 | A manifest replaced the unbounded gap of a damaged log, which then seemed not to have acknowledged an entry | The offer carries the loss marker |
+| 1 | `cluster recover` lost a checkpoint, but kept the record of the version change after it. Earlier chunks were replayed with the new version, which changed later results | The record has the sequence of the change, and such a stream is aborted |
