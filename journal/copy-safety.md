@@ -100,3 +100,7 @@ Ten failed.
 | 1 | The only copy had a corrupt entry that its last entry released, but that commit was not on disk yet | The restore applies the releases of the intact tail to corrupt entries |
 | 1 | A manifest replaced the unbounded gap of a damaged log, which then seemed not to have acknowledged an entry | The offer carries the loss marker |
 | 1 | `cluster recover` lost a checkpoint, but kept the record of the version change after it. Earlier chunks were replayed with the new version, which changed later results | The record has the sequence of the change, and such a stream is aborted |
+
+With those fixes, 1 of 100,800 failed (a crash in the new code), and 2 of about 40,000 of single profiles. A stuck backfill kept its
+target from shedding other copies. And a follower had dropped a corrupt entry that its primary never synced, so the gap outlived the entry:
+an uncommitted gap is now cut off like an uncommitted corrupt entry.

@@ -163,20 +163,28 @@ void MovePlanner::move_misplaced_partitions() {
 
 void MovePlanner::relieve_full_shards() {
   std::map<ShardId, double> added_fractions;
+  const auto get_fraction = [&](ShardId shard) { return view_.get_used_fraction(shard) + added_fractions[shard]; };
+  const auto count_move = [&](const PartitionInfo& partition) {
+    const double copy_fraction = layout_.estimate_copy_fraction(partition.holders[1].shard);
+    added_fractions[partition.holders[1].shard] -= copy_fraction;
+    added_fractions[partition.holders[2].shard] += copy_fraction;
+  };
+  for (const PartitionInfo& partition : partitions_) {
+    if (partition.holders.size() > 2 && view_.is_eligible(partition.holders[1].shard.node)) {
+      count_move(partition);
+    }
+  }
   for (const ShardId source : layout_.get_eligible_shards()) {
-    double excess = view_.get_used_fraction(source) - 1;
-    const double copy_fraction = layout_.estimate_copy_fraction(source);
-    if (excess < 0 || shards_[source].is_moving) {
+    if (view_.get_used_fraction(source) < 1) {
       continue;
     }
     for (const Direction direction : {kReceive, kTransmit}) {
       for (const PartitionId id : shards_[source].partitions[direction]) {
-        if (excess < 0 || !is_stable(id) || !has_budget(source, kReceive, true)) {
+        if (get_fraction(source) < 1 || !is_stable(id) || !has_budget(source, kReceive, true)) {
           continue;
         }
         const auto target = layout_.choose_backup(partitions_[id].holders, get_load(id), [&](ShardId shard) {
-          return view_.get_used_fraction(shard) + added_fractions[shard] + copy_fraction < 1 &&
-                 has_budget(shard, kReceive, true);
+          return get_fraction(shard) + layout_.estimate_copy_fraction(source) < 1 && has_budget(shard, kReceive, true);
         });
         if (!target) {
           continue;
@@ -185,8 +193,7 @@ void MovePlanner::relieve_full_shards() {
           swap_holders(id);
         }
         move_backup(id, *target);
-        added_fractions[*target] += copy_fraction;
-        excess -= copy_fraction;
+        count_move(partitions_[id]);
       }
     }
   }

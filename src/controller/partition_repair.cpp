@@ -265,18 +265,23 @@ class Repair {
     }
     if (view_.get_used_fraction(holders.back().shard) >= 1) {
       const auto has_room = [this](ShardId shard) { return view_.get_used_fraction(shard) < kMaxTargetUsedFraction; };
-      if (const std::optional<ShardId> shard = get_layout().choose_backup(holders, load_, has_room)) {
+      if (const std::optional<ShardId> shard = choose_backup(holders, has_room)) {
         holders.back() = view_.make_holder(*shard, HolderState::kBackfilling);
       }
     }
   }
 
-  void add_backup(Holders& holders) {
+  /// The layout does not know `holders` yet.
+  std::optional<ShardId> choose_backup(const Holders& holders, absl::FunctionRef<bool(ShardId)> is_allowed) {
     const PartitionInfo without_backup{.holders = holders};
     get_layout().add(without_backup, load_);
-    const std::optional<ShardId> shard = get_layout().choose_backup(holders, load_);
+    const std::optional<ShardId> shard = get_layout().choose_backup(holders, load_, is_allowed);
     get_layout().remove(without_backup, load_);
-    if (shard) {
+    return shard;
+  }
+
+  void add_backup(Holders& holders) {
+    if (const std::optional<ShardId> shard = choose_backup(holders, [](ShardId /*shard*/) { return true; })) {
       holders.push_back(view_.make_holder(*shard, HolderState::kBackfilling));
     }
   }

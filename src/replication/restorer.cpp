@@ -1,6 +1,7 @@
 #include "replication/restorer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include <spdlog/spdlog.h>
 
@@ -13,10 +14,14 @@ const EntryRun* find_run(const Manifest& manifest, EntryIndex index) {
   return run != manifest.runs.end() && run->first_index <= index ? &*run : nullptr;
 }
 
-/// A committed index always names the same entry. Above it, two copies that share an entry share all earlier ones.
+/// A committed index always names the same entry. Above it, all entries of one epoch belong to one history.
 EntryIndex compute_valid_index(const IndexGap& gap, const Manifest& offer) {
-  const EntryRun* run = find_run(offer, gap.last_index);
-  return std::max(offer.committed_index, run != nullptr && run->epoch == gap.last_epoch ? gap.last_index : 0);
+  const auto runs = offer.runs | std::views::reverse;
+  const auto run = std::ranges::find_if(runs, [&](const EntryRun& candidate) {
+    return candidate.get_end_index() <= offer.committed_index + 1 ||
+           (candidate.epoch == gap.last_epoch && candidate.first_index <= gap.last_index);
+  });
+  return std::max(offer.committed_index, run == runs.end() ? 0 : std::min(run->get_end_index() - 1, gap.last_index));
 }
 
 /// Whether the offer's entries above `header.last_index` continue the copy, and none of them is released.
@@ -168,7 +173,7 @@ void Restorer::advance_restore(PartitionId partition, Restore& restore) {
   const ClusterMap& map = context_.map.get();
   if (!accepts_loss(partition)) {
     drop_corrupt_entries_that_tail_releases(partition, restore);
-    drop_uncommitted_corrupt_tail(partition, restore);
+    drop_uncommitted_damaged_tail(partition, restore);
   } else if (std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
                return shard == context_.id || restore.offers.contains(shard) || !map.nodes[shard.node].is_running() ||
                       map.find_endpoint(shard) == nullptr;
@@ -310,8 +315,9 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
   const EntryRun* run = find_run(manifest, entry.index);
   const bool has_restarted =
       was_holder && retired->incarnation != offer->second.link->get_primary().primary_incarnation;
-  return (run != nullptr && run->epoch == entry.epoch) || entry.index <= manifest.committed_index ||
-         manifest.gap.contains(entry.index) || (has_restarted && (manifest.is_erased || retired->is_erased));
+  return (run != nullptr && (entry.epoch == 0 || run->epoch == entry.epoch)) ||
+         entry.index <= manifest.committed_index || manifest.gap.contains(entry.index) ||
+         (has_restarted && (manifest.is_erased || retired->is_erased));
 }
 
 /// The intact part of the tail commits before the role reads anything. No other copy can be activated without it,
@@ -338,17 +344,26 @@ void Restorer::drop_corrupt_entries_that_tail_releases(PartitionId partition, co
   }
 }
 
-/// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed.
-void Restorer::drop_uncommitted_corrupt_tail(PartitionId partition, const Restore& restore) {
+/// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed. Only damage
+/// leaves a hole above the committed index, so another holder's old disk would be a second failure.
+void Restorer::drop_uncommitted_damaged_tail(PartitionId partition, const Restore& restore) {
   const PartitionCopy& copy = store_.get_partition(partition);
-  const EntryIndex index = copy.get_corrupt_indexes().empty() ? 0 : *copy.get_corrupt_indexes().begin();
-  if (index > std::max(copy.header.committed_index, copy.header.gap.last_index) &&
+  CopyHeader header = copy.header;
+  if (!copy.has_holes() || header.gap.is_unbounded()) {
+    return;
+  }
+  // The epoch of a missing entry is not known.
+  EntryFields first_hole{.index = header.gap.is_empty() ? UINT64_MAX : header.gap.first_index, .partition = partition};
+  if (!copy.get_corrupt_indexes().empty() && *copy.get_corrupt_indexes().begin() < first_hole.index) {
+    first_hole = copy.find_entry(*copy.get_corrupt_indexes().begin())->fields;
+  }
+  if (first_hole.index > header.committed_index &&
       std::ranges::none_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
-        return shard != context_.id && may_have_acknowledged(restore, shard, copy.find_entry(index)->fields);
+        return shard != context_.id && may_have_acknowledged(restore, shard, first_hole);
       })) {
-    CopyHeader header = copy.header;
-    header.last_index = index - 1;
-    store_.drop_entries(partition, index, UINT64_MAX);
+    header.last_index = first_hole.index - 1;
+    header.gap = {};
+    store_.drop_entries(partition, first_hole.index, UINT64_MAX);
     store_.set_header(partition, header);
   }
 }

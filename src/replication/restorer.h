@@ -89,7 +89,7 @@ class Restorer {
   void drop_released_corrupt_entries(const Manifest& offer);
   bool may_have_acknowledged(const Restore& restore, ShardId shard, const EntryFields& entry) const;
   void drop_corrupt_entries_that_tail_releases(PartitionId partition, const Restore& restore);
-  void drop_uncommitted_corrupt_tail(PartitionId partition, const Restore& restore);
+  void drop_uncommitted_damaged_tail(PartitionId partition, const Restore& restore);
   void accept_loss(PartitionId partition, const Restore& restore);
 
   const ShardContext context_;

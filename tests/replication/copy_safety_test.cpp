@@ -135,6 +135,22 @@ TEST_F(SlowBackfillTest, PrefixRestoresItselfIfTheHolderOfTheSuffixIsTooFull) {
   EXPECT_THAT(list_live_indexes(), ElementsAre(2, 4, 6, 8, 10, 11, 12));
 }
 
+TEST_F(CopySafetyTest, DamagedEntryThatThePrimaryNeverSyncedIsNoLoss) {
+  cluster_.get_process(0).disk.set_faults({.is_full = true});
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
+  simulation_.run_for(2s);
+  ASSERT_TRUE(cluster_.damage_payload(1, kEntryCount) && cluster_.damage_payload(1, kEntryCount + 1));
+  restart_node(1);
+  set_port_rates(1, 0.1);
+  cluster_.run_controller();
+  ASSERT_TRUE(simulation_.run_until([this] { return cluster_.get_process(1).log->get_status()["entry_count"] == 9; }));
+  simulation_.get_fabric().set_blocked("node0", "node1", true);
+  restart_node(0);
+  simulation_.get_fabric().set_blocked("node0", "node1", false);
+  expect_two_complete_copies();
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount);
+}
+
 TEST_F(CopySafetyTest, DamagedEntryThatTheLastEntryReleasesIsNoLoss) {
   ASSERT_TRUE(cluster_.damage_payload(1, 3));
   write_and_commit({.key = 0, .releases = kEarlierEntries});
