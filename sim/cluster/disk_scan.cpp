@@ -13,6 +13,7 @@ class DurableDiskView final : public Disk {
 
   std::vector<FileId> list_files() override {
     std::vector<FileId> files;
+    files.reserve(image_.files.size());
     for (const auto& [file, bytes] : image_.files) {
       files.push_back(file);
     }

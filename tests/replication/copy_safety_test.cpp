@@ -382,7 +382,7 @@ TEST_F(CopySafetyTest, AcceptedLossCoversDamageThatNoReadHasFound) {
   lose_disk(0);
   cluster_.start_node(0);
   ASSERT_TRUE(wait_until_lost());
-  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+  for (size_t node = 0; node < cluster_.get_node_count(); ++node) {
     cluster_.damage_payload(node, 7);
   }
   model_.partitions[0].live_indexes.erase(3);
