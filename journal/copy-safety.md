@@ -104,3 +104,18 @@ Ten failed.
 With those fixes, 1 of 100,800 failed (a crash in the new code), and 2 of about 40,000 of single profiles. A stuck backfill kept its
 target from shedding other copies. And a follower had dropped a corrupt entry that its primary never synced, so the gap outlived the entry:
 an uncommitted gap is now cut off like an uncommitted corrupt entry.
+
+## What an independent review found in these fixes
+
+A model that had not written them reproduced four faults within the budget, which 100,000 schedules had not.
+
+| Fault | Fix |
+| --- | --- |
+| The earlier copy adopted the first offer, and dropped committed entries that lay in that offer's gap | It adopts only an offer whose whole gap it covers |
+| Three rules used the mean size of a copy, or none. One chose the restorer that did not fit, one moved a partition for ever, and one filled every shard in turn | Reports carry the real sizes of blocked partitions |
+
+Beyond the budget, a corrupt entry was dropped for a tail with unread damage; the tail is now read first. Two silent losses beyond the budget remain.
+An old disk cannot be told from one that never got a damaged last entry. And before a partition's first synchronization report, an inherited
+marker cannot be told from that of a new log whose process crashed before its first map.
+
+Two of the simulator's exemptions after `cluster recover` were wider than their reasons, and are narrowed.

@@ -7,8 +7,11 @@ namespace eagerpipe::sim {
 void DurabilityAudit::record_durable_entry(std::string_view role, size_t node_index, const Entry& entry) {
   const EntryView view = entry.get_view();
   if (role == kSinkRole) {
-    if (view.index >> kHistoryIndexShift != 0) {
-      recovered_partitions_.insert(entry.fields.partition);
+    // After a recovery, a stream's entry records the results that were given up as committed.
+    if (const auto result = parse_last_recorded_result(view); result && view.index >> kHistoryIndexShift != 0) {
+      for (uint64_t sequence = 0; sequence <= result->sequence; ++sequence) {
+        result_holders_[{result->stream_id, sequence}].insert(node_index);
+      }
     }
     if (const auto piece = parse_result_piece(view)) {
       sink_entry_holders_[{entry.fields.partition, view.index}].insert(node_index);
@@ -18,8 +21,7 @@ void DurabilityAudit::record_durable_entry(std::string_view role, size_t node_in
     }
   } else if (const auto content_id = parse_chunk_checksum(view)) {
     chunk_holders_[*content_id].insert(node_index);
-  } else if (const auto chunk = parse_last_released_chunk(view);
-             chunk && result_holders_[*chunk].size() < 2 && !recovered_partitions_.contains(entry.fields.partition)) {
+  } else if (const auto chunk = parse_last_released_chunk(view); chunk && result_holders_[*chunk].size() < 2) {
     violations_.report_violation(
         "I11", fmt::format("{} chunks are released before two disks have their results", chunk->sequence + 1));
   }

@@ -28,8 +28,6 @@ class DurabilityAudit {
   std::map<uint64_t, NodeSet> chunk_holders_;
   std::map<std::pair<PartitionId, EntryIndex>, NodeSet> sink_entry_holders_;
   std::map<ResultKey, NodeSet> result_holders_;
-  /// The operator has given up results of these sink partitions, so their chunks may be released without a result.
-  std::set<PartitionId> recovered_partitions_;
 };
 
 }  // namespace eagerpipe::sim

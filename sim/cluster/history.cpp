@@ -194,11 +194,16 @@ std::string History::match_result(size_t stream, Content& content, const ResultH
   // The sink cannot name a lost result that preceded all retained ones. The notice of the recovery then has to cover
   // it.
   const bool has_unnamed_gap = !is_in_order(stream, content, sequence);
-  if (has_unnamed_gap && (sequence < content.delivered_count || !maps_.get_loss_time(get_partition(stream)))) {
+  const PartitionId partition = get_partition(stream);
+  const bool is_first_retained =
+      maps_.has_loss(kSinkRole, partition) &&
+      (streams_[stream].result_time <= *maps_.get_loss_time(partition) || streams_[stream].permits_repetition);
+  if (has_unnamed_gap && (sequence < content.delivered_count || !is_first_retained)) {
     return fmt::format("arrives when result {} is next", content.delivered_count);
   }
   if (header.is_last && may_abort(stream) && content.model.match_abort_result(sequence, lines)) {
     content.is_aborted = true;
+    content.has_unnamed_gap |= has_unnamed_gap;
     return {};
   }
   if (sequence >= content.attempt_times.size()) {

@@ -42,6 +42,12 @@ std::optional<ResultPiece> parse_result_piece(const EntryView& entry) {
   return ResultPiece{{piece.stream_id, piece.position.sequence}, piece.position.piece_index, piece.is_partial()};
 }
 
+std::optional<ResultKey> parse_last_recorded_result(const EntryView& entry) {
+  const uint64_t count =
+      has_kind(entry, SinkEntryKind::kStream) ? decode<StreamEntry>(entry.metadata).position.sequence : 0;
+  return count == 0 ? std::nullopt : std::optional(ResultKey{entry.key & ~kEntryKindMask, count - 1});
+}
+
 std::optional<StreamInfo> parse_sink_stream(const EntryView& entry) {
   if (!has_kind(entry, SinkEntryKind::kStream)) {
     return std::nullopt;

@@ -30,6 +30,8 @@ std::optional<uint64_t> parse_chunk_checksum(const EntryView& entry);
 std::optional<ResultKey> parse_last_released_chunk(const EntryView& entry);
 /// The result, or the piece of one, that a sink entry holds.
 std::optional<ResultPiece> parse_result_piece(const EntryView& entry);
+/// The last result that a sink's stream entry records as committed.
+std::optional<ResultKey> parse_last_recorded_result(const EntryView& entry);
 /// The stream that a sink entry describes. The entry's key is its identifier.
 std::optional<StreamInfo> parse_sink_stream(const EntryView& entry);
 

@@ -5,7 +5,7 @@
 
 #include <fmt/format.h>
 
-#include "controller/layout.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
 namespace {
@@ -94,21 +94,21 @@ const ReportedCopy& choose_base(const ReportedCopy& latest, std::span<const Repo
   return latest.position->state == CopyState::kUsable || usable == copies.end() ? latest : *usable;
 }
 
-/// If `base` may lack the space for its gap, returns an earlier copy with more room that covers the gap. It adopts the
-/// history of `base` when it restores, and is then the latest copy itself.
+/// If `base` may lack the space for its gap, returns an earlier copy that covers the gap and has the space for all of
+/// `base`. That one adopts the history of `base` when it restores, and is then the latest copy itself.
 const ReportedCopy* find_prefix_with_room(const RoleView& view, const PartitionInfo& partition,
                                           std::span<const ReportedCopy> copies, const ReportedCopy& base) {
-  const double used_fraction = view.get_used_fraction(base.shard);
-  if (used_fraction < kMaxTargetUsedFraction || base.position->gap.is_empty()) {
-    return nullptr;
-  }
+  const auto has_room = [&view](const ReportedCopy& target, const ReportedCopy& source) {
+    return view.predict_used_fraction(target.shard, static_cast<int64_t>(source.position->used_bytes)) <=
+           static_cast<double>(SpaceLimit::kBackfill) / static_cast<double>(SpaceLimit::kData);
+  };
+  const IndexGap& gap = base.position->gap;
   const auto prefix = std::ranges::find_if(copies, [&](const ReportedCopy& copy) {
     return copy.position != nullptr && copy.position->state == CopyState::kUsable &&
-           copy.position->epoch >= partition.history_epoch &&
-           copy.position->last_index >= base.position->gap.last_index &&
-           view.get_used_fraction(copy.shard) < used_fraction;
+           copy.position->epoch >= std::max(partition.history_epoch, gap.last_epoch) &&
+           copy.position->last_index >= gap.last_index && has_room(copy, base) && !has_room(base, copy);
   });
-  return prefix == copies.end() ? nullptr : &*prefix;
+  return gap.is_empty() || prefix == copies.end() ? nullptr : &*prefix;
 }
 
 CopyVerdict compare_accepting_loss(const PartitionInfo& partition, std::span<const ReportedCopy> copies) {

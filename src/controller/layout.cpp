@@ -60,12 +60,9 @@ size_t Layout::get_distance(ShardId first, ShardId second) const {
   return std::min(high - low, low + eligible_shards_.size() - high);
 }
 
-double Layout::estimate_copy_fraction(ShardId shard) const {
-  return view_.get_used_fraction(shard) / std::max(get_usage(shard).copy_count, 1);
-}
-
 bool Layout::has_room(ShardId source, ShardId target) const {
-  return view_.get_used_fraction(target) + estimate_copy_fraction(source) <= kMaxTargetUsedFraction;
+  const double copy_fraction = view_.get_used_fraction(source) / std::max(get_usage(source).copy_count, 1);
+  return view_.get_used_fraction(target) + copy_fraction <= kMaxTargetUsedFraction;
 }
 
 std::optional<ShardId> Layout::choose_primary() const {

@@ -62,8 +62,6 @@ class Layout {
 
   /// Whether `target` can take a copy of the mean size on `source`, and keep room for new data.
   bool has_room(ShardId source, ShardId target) const;
-  /// The part of the log of `shard` that its mean copy uses.
-  double estimate_copy_fraction(ShardId shard) const;
 
   std::optional<ShardId> choose_primary() const;
   /// Returns a lightly used shard on a node that is not among `holders`: in another zone than the first holder if

@@ -162,39 +162,38 @@ void MovePlanner::move_misplaced_partitions() {
 }
 
 void MovePlanner::relieve_full_shards() {
-  std::map<ShardId, double> added_fractions;
-  const auto get_fraction = [&](ShardId shard) { return view_.get_used_fraction(shard) + added_fractions[shard]; };
-  const auto count_move = [&](const PartitionInfo& partition) {
-    const double copy_fraction = layout_.estimate_copy_fraction(partition.holders[1].shard);
-    added_fractions[partition.holders[1].shard] -= copy_fraction;
-    added_fractions[partition.holders[2].shard] += copy_fraction;
+  const std::map<PartitionId, int64_t> sizes = view_.collect_blocked_sizes();
+  std::map<ShardId, int64_t> added_bytes;
+  const auto is_full = [&](ShardId shard) {
+    return view_.get_used_fraction(shard) >= 1 && view_.predict_used_fraction(shard, added_bytes[shard]) >= 1;
   };
-  for (const PartitionInfo& partition : partitions_) {
-    if (partition.holders.size() > 2 && view_.is_eligible(partition.holders[1].shard.node)) {
-      count_move(partition);
+  const auto count_move = [&](const Holders& holders, int64_t size) {
+    added_bytes[holders[1].shard] -= size;
+    added_bytes[holders[2].shard] += size;
+  };
+  for (const auto& [id, size] : sizes) {
+    if (id < partitions_.size() && partitions_[id].holders.size() > 2) {
+      count_move(partitions_[id].holders, size);
     }
   }
-  for (const ShardId source : layout_.get_eligible_shards()) {
-    if (view_.get_used_fraction(source) < 1) {
+  for (const auto& [id, size] : sizes) {
+    if (id >= partitions_.size() || size == 0 || !is_stable(id)) {
       continue;
     }
-    for (const Direction direction : {kReceive, kTransmit}) {
-      for (const PartitionId id : shards_[source].partitions[direction]) {
-        if (get_fraction(source) < 1 || !is_stable(id) || !has_budget(source, kReceive, true)) {
-          continue;
-        }
-        const auto target = layout_.choose_backup(partitions_[id].holders, get_load(id), [&](ShardId shard) {
-          return get_fraction(shard) + layout_.estimate_copy_fraction(source) < 1 && has_budget(shard, kReceive, true);
-        });
-        if (!target) {
-          continue;
-        }
-        if (partitions_[id].holders[0].shard == source) {
-          swap_holders(id);
-        }
-        move_backup(id, *target);
-        count_move(partitions_[id]);
+    const Holders& holders = partitions_[id].holders;
+    const ShardId source = holders[is_full(holders[1].shard) ? 1 : 0].shard;
+    if (!is_full(source) || !has_budget(source, kReceive, true)) {
+      continue;
+    }
+    const auto target = layout_.choose_backup(holders, get_load(id), [&, size = size](ShardId shard) {
+      return view_.predict_used_fraction(shard, added_bytes[shard] + size) < 1 && has_budget(shard, kReceive, true);
+    });
+    if (target) {
+      if (holders[0].shard == source) {
+        swap_holders(id);
       }
+      move_backup(id, *target);
+      count_move(holders, size);
     }
   }
 }

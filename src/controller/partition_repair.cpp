@@ -179,7 +179,7 @@ class Repair {
       adopt_restart(holder);
     }
     if (survivor) {
-      activate(partition, *survivor);
+      activate(id, partition, *survivor);
     } else if (partition.state == PartitionState::kActive) {
       partition.state = PartitionState::kWaiting;
     } else if (partition.holders == partitions_[id].holders) {
@@ -212,19 +212,19 @@ class Repair {
     }
   }
 
-  void activate(PartitionInfo& partition, size_t primary_index) {
+  void activate(PartitionId id, PartitionInfo& partition, size_t primary_index) {
     move_to_front(partition, primary_index);
     partition.state = PartitionState::kActive;
     if (partition.is_giving_up_entries()) {
       partition.history_epoch = partition.min_copy_epoch = partition.epoch;
     }
     partition.is_restoring = partition.is_loss_accepted = false;
-    replace_followers(partition);
+    replace_followers(id, partition);
   }
 
   /// A failed follower stays if nothing can replace it; no entry commits without it then. A complete one that still
   /// replicates leaves as in a planned move.
-  void replace_followers(PartitionInfo& partition) {
+  void replace_followers(PartitionId id, PartitionInfo& partition) {
     Holders holders = {partition.holders.front()};
     for (const Holder& holder : std::span(partition.holders).subspan(1)) {
       if (view_.can_follow(holder, holders[0]) ||
@@ -237,7 +237,7 @@ class Repair {
       holders.erase(holders.begin() + 1);
     }
     if (is_backfill_target_full(holders)) {
-      replace_full_target(partition, holders);
+      replace_full_target(id, partition, holders);
     }
     if (holders.size() == 1 || (holders.size() == 2 && !view_.is_healthy(holders[1]))) {
       add_backup(holders);
@@ -248,8 +248,8 @@ class Repair {
   }
 
   /// Cancels a move that can wait, or returns to a retired holder, which has most of the entries already. Any other
-  /// shard starts from nothing, so it replaces only a target that refuses data.
-  void replace_full_target(const PartitionInfo& partition, Holders& holders) {
+  /// shard starts from nothing, so it replaces only a target that refuses data, and only if the whole copy fits.
+  void replace_full_target(PartitionId id, const PartitionInfo& partition, Holders& holders) {
     if (holders.size() > 2 && view_.is_eligible(holders[1].shard.node)) {
       holders.pop_back();
       return;
@@ -263,10 +263,14 @@ class Repair {
         return;
       }
     }
-    if (view_.get_used_fraction(holders.back().shard) >= 1) {
-      const auto has_room = [this](ShardId shard) { return view_.get_used_fraction(shard) < kMaxTargetUsedFraction; };
+    if (const auto size = blocked_sizes_.find(id);
+        size != blocked_sizes_.end() && view_.get_used_fraction(holders.back().shard) >= 1) {
+      const auto has_room = [&](ShardId shard) {
+        return view_.predict_used_fraction(shard, added_bytes_[shard] + size->second) < 1;
+      };
       if (const std::optional<ShardId> shard = choose_backup(holders, has_room)) {
         holders.back() = view_.make_holder(*shard, HolderState::kBackfilling);
+        added_bytes_[*shard] += size->second;
       }
     }
   }
@@ -310,7 +314,7 @@ class Repair {
         holder.state = may_be_complete ? HolderState::kUnverified : HolderState::kBackfilling;
       }
       partition.holders[winner].state = HolderState::kComplete;
-      activate(partition, winner);
+      activate(id, partition, winner);
     }
   }
 
@@ -351,6 +355,9 @@ class Repair {
   std::vector<PartitionInfo>& partitions_;
   absl::flat_hash_map<CopyKey, const CopyPosition*> positions_;
   absl::flat_hash_set<CopyKey> corrupt_copies_;
+  const std::map<PartitionId, int64_t> blocked_sizes_ = view_.collect_blocked_sizes();
+  /// Of the copies that this pass has assigned in place of full targets.
+  std::map<ShardId, int64_t> added_bytes_;
   std::optional<Layout> layout_;
   /// Of the partition that is being repaired.
   double load_ = 1;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <set>
 #include <span>
@@ -116,6 +117,27 @@ struct RoleView {
   double get_used_fraction(ShardId shard) const {
     const std::span<const LogReport> reports = observations[shard.node].reports;
     return shard.index < reports.size() ? reports[shard.index].used_fraction : 0;
+  }
+
+  /// The same after `added_bytes` more; infinite without a report.
+  double predict_used_fraction(ShardId shard, int64_t added_bytes) const {
+    const std::span<const LogReport> reports = observations[shard.node].reports;
+    if (shard.index >= reports.size() || reports[shard.index].capacity_bytes == 0) {
+      return std::numeric_limits<double>::infinity();
+    }
+    const LogReport& report = reports[shard.index];
+    return report.used_fraction + static_cast<double>(added_bytes) / static_cast<double>(report.capacity_bytes);
+  }
+
+  /// The sizes of the partitions that have a full holder.
+  std::map<PartitionId, int64_t> collect_blocked_sizes() const {
+    std::map<PartitionId, int64_t> sizes;
+    visit_reports([&](ShardId /*primary*/, const LogReport& report) {
+      for (const PartitionSize& size : report.blocked_partitions) {
+        sizes[size.partition] = static_cast<int64_t>(size.used_bytes);
+      }
+    });
+    return sizes;
   }
 
   bool is_same_zone(NodeId first, NodeId second) const {

@@ -45,11 +45,12 @@ struct CopyPosition {
   uint64_t corrupt_entry_count = 0;
   /// If this shard restores the partition, the shards whose copies add nothing more to this one.
   std::vector<ShardId> merged_sources;
+  uint64_t used_bytes = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, map_epoch, state, epoch, last_index, committed_index, gap, intact_entry_count,
-            corrupt_entry_count, merged_sources);
+            corrupt_entry_count, merged_sources, used_bytes);
   }
 };
 
@@ -104,6 +105,16 @@ struct PartitionLoad {
   }
 };
 
+struct PartitionSize {
+  PartitionId partition = 0;
+  uint64_t used_bytes = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, used_bytes);
+  }
+};
+
 struct LogReport {
   /// For each partition that is not active and that lists this shard or has entries here.
   std::vector<CopyPosition> positions;
@@ -123,11 +134,14 @@ struct LogReport {
   Duration last_write_duration{};
   /// Of ReplicatedLog::get_capacity_bytes. From 1 on, the partitions that list this shard as a holder take no data.
   double used_fraction = 0;
+  uint64_t capacity_bytes = 0;
+  /// Those of which this shard is the primary, and some holder is full.
+  std::vector<PartitionSize> blocked_partitions;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(positions, synchronized_followers, follower_delays, corrupt_copies, disk_error, role_error, partition_loads,
-            write_delay, last_write_duration, used_fraction);
+            write_delay, last_write_duration, used_fraction, capacity_bytes, blocked_partitions);
   }
 };
 

@@ -82,6 +82,7 @@ class MappedLogShard final : public LogShard {
     report.write_delay = write_meter_.get_delay();
     report.last_write_duration = write_meter_.get_last_duration();
     report.disk_error = describe_disk_error();
+    report.capacity_bytes = get_capacity_bytes();
     report.used_fraction = static_cast<double>(get_used_bytes()) / static_cast<double>(get_capacity_bytes());
     return report;
   }
@@ -326,7 +327,7 @@ class MappedLogShard final : public LogShard {
       report.positions.push_back({partition, assignment.epoch, get_copy_state(copy, was_log_lost), header.epoch,
                                   header.last_index, header.committed_index, header.gap,
                                   copy.get_entry_count() - corrupt_count, corrupt_count,
-                                  restorer_->list_merged_sources(partition)});
+                                  restorer_->list_merged_sources(partition), copy.used_bytes});
     }
   }
 

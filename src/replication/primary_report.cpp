@@ -60,6 +60,10 @@ void Primary::add_to_report(LogReport& report) const {
     if (const auto bytes_per_s = state.epoch == 0 ? 0 : static_cast<uint64_t>(state.byte_rate.get_rate(now))) {
       report.partition_loads.push_back({static_cast<PartitionId>(partition), bytes_per_s});
     }
+    if (const LogUsage usage = get_usage(partition); state.epoch != 0 && usage.used_bytes >= usage.capacity_bytes) {
+      report.blocked_partitions.push_back(
+          {static_cast<PartitionId>(partition), store_.get_partition(partition).used_bytes});
+    }
     for (const Replica& replica : state.replicas) {
       if (replica.needs_report && state.durable_index && replica.session && replica.session->is_complete) {
         report.synchronized_followers.push_back(

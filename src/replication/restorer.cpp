@@ -41,8 +41,7 @@ void Restorer::apply_assignment(PartitionId partition, const PartitionInfo* assi
   if (restore.epoch != assignment->epoch) {
     restore = {.epoch = assignment->epoch};
     if (assignment->is_loss_accepted) {
-      restore.verifier = std::make_unique<CopyVerifier>(
-          context_.loop, store_, partition, [this, partition, &restore] { advance_restore(partition, restore); });
+      start_verifier(partition, restore);
     }
   }
   // A node that was awaited may be down now.
@@ -65,7 +64,7 @@ uint32_t Restorer::get_epoch(PartitionId partition) const {
 std::vector<ShardId> Restorer::list_merged_sources(PartitionId partition) const {
   std::vector<ShardId> sources;
   const auto restore = restores_.find(partition);
-  if (restore != restores_.end() && !restore->second.merge && !has_new_corruption(partition, restore->second)) {
+  if (restore != restores_.end() && !restore->second.is_busy() && !has_new_corruption(partition, restore->second)) {
     for (const auto& [source, offer] : restore->second.offers) {
       sources.push_back(source);
     }
@@ -152,7 +151,7 @@ bool Restorer::has_new_corruption(PartitionId partition, const Restore& restore)
 }
 
 void Restorer::advance_restore(PartitionId partition, Restore& restore) {
-  if (restore.merge || (restore.verifier && !restore.verifier->is_done())) {
+  if (restore.is_busy()) {
     return;
   }
   if (has_new_corruption(partition, restore)) {
@@ -172,7 +171,14 @@ void Restorer::advance_restore(PartitionId partition, Restore& restore) {
   }
   const ClusterMap& map = context_.map.get();
   if (!accepts_loss(partition)) {
-    drop_corrupt_entries_that_tail_releases(partition, restore);
+    const std::set<EntryIndex> released_indexes = list_corrupt_entries_that_tail_releases(partition, restore);
+    if (!released_indexes.empty() && restore.verifier == nullptr) {
+      // A tail with unread damage could still be cut off.
+      return start_verifier(partition, restore);
+    }
+    for (const EntryIndex index : released_indexes) {
+      store_.drop_entries(partition, index, index + 1);
+    }
     drop_uncommitted_damaged_tail(partition, restore);
   } else if (std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
                return shard == context_.id || restore.offers.contains(shard) || !map.nodes[shard.node].is_running() ||
@@ -202,6 +208,10 @@ bool Restorer::adopt_later_history(const Manifest& offer) {
                        : fields.index == offer.gap.last_index && fields.epoch == offer.gap.last_epoch) {
       shared_index = fields.index;
     }
+  }
+  // The offer cannot tell whether an entry in its gap is abandoned, and this may be that entry's only copy.
+  if (shared_index < offer.gap.last_index) {
+    return false;
   }
   IndexGap end = offer.gap;
   if (!offer.runs.empty()) {
@@ -322,26 +332,32 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
 
 /// The intact part of the tail commits before the role reads anything. No other copy can be activated without it,
 /// because all have offered their entries and none has the corrupt one intact.
-void Restorer::drop_corrupt_entries_that_tail_releases(PartitionId partition, const Restore& restore) {
+std::set<EntryIndex> Restorer::list_corrupt_entries_that_tail_releases(PartitionId partition,
+                                                                       const Restore& restore) const {
   const PartitionCopy& copy = store_.get_partition(partition);
+  std::set<EntryIndex> indexes;
   if (!copy.header.gap.is_empty() || !std::ranges::all_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
         return shard == context_.id || restore.offers.contains(shard);
       })) {
-    return;
+    return indexes;
   }
-  for (EntryPointer entry = copy.find_next_entry(copy.header.committed_index);
-       entry && !entry->is_corrupt && !copy.get_corrupt_indexes().empty();
+  for (EntryPointer entry = copy.find_next_entry(copy.header.committed_index); entry && !entry->is_corrupt;
        entry = copy.find_next_entry(entry->fields.index)) {
-    for (const EntryIndex index : absl::btree_set<EntryIndex>(copy.get_corrupt_indexes())) {
+    for (const EntryIndex index : copy.get_corrupt_indexes()) {
       for (size_t i = 0; i < entry->fields.release_count && index <= copy.header.committed_index; ++i) {
         if (const Release release = entry->get_release(i);
             index < release.end_index && release.key == copy.find_entry(index)->fields.key) {
-          store_.drop_entries(partition, index, index + 1);
-          break;
+          indexes.insert(index);
         }
       }
     }
   }
+  return indexes;
+}
+
+void Restorer::start_verifier(PartitionId partition, Restore& restore) {
+  restore.verifier = std::make_unique<CopyVerifier>(
+      context_.loop, store_, partition, [this, partition, &restore] { advance_restore(partition, restore); });
 }
 
 /// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed. Only damage

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "replication/log_shard.h"
 #include "replication/manifest_comparison.h"
@@ -62,9 +63,10 @@ class Restorer {
     std::optional<Merge> merge;
     /// The corrupt entries that the merged offers have been asked for.
     absl::btree_set<EntryIndex> requested_indexes;
-    /// Before a loss is accepted, all damage must be known. Otherwise the partition would be lost again.
+    /// All damage must be known before an entry is given up.
     std::unique_ptr<CopyVerifier> verifier;
 
+    bool is_busy() const { return merge || (verifier && !verifier->is_done()); }
     void repeat_merges() {
       for (auto& [source, offer] : offers) {
         offer.is_merged = false;
@@ -88,7 +90,8 @@ class Restorer {
   StepQueue::Result finish_merge(PartitionId partition, Restore& restore, int64_t& budget);
   void drop_released_corrupt_entries(const Manifest& offer);
   bool may_have_acknowledged(const Restore& restore, ShardId shard, const EntryFields& entry) const;
-  void drop_corrupt_entries_that_tail_releases(PartitionId partition, const Restore& restore);
+  std::set<EntryIndex> list_corrupt_entries_that_tail_releases(PartitionId partition, const Restore& restore) const;
+  void start_verifier(PartitionId partition, Restore& restore);
   void drop_uncommitted_damaged_tail(PartitionId partition, const Restore& restore);
   void accept_loss(PartitionId partition, const Restore& restore);
 

@@ -220,7 +220,7 @@ PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_ind
   prefer_peers(options, [&](const PeerLoad& peer) { return std::ranges::count(route.suspects, peer.shard) == 0; });
   // A previous hop that has fallen silent may hang in a call of this stream, which must not reach a second node.
   prefer_peers(options, [&](const PeerLoad& peer) {
-    return peer.shard == route.hops[stage_index] && peer.is_silent && peer.link.has_standing_delay();
+    return peer.shard == route.hops[stage_index] && peer.is_silent() && peer.link.has_standing_delay();
   });
   if (policy != kStaticHash) {
     prefer_peers(options, [](const PeerLoad& peer) { return peer.weight > 0; });

@@ -75,8 +75,9 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
     spdlog::error("the log is corrupt in segment {}; its partitions are restored from their other holders",
                   log.damaged_sequence);
   }
-  for (const PartitionCopy& partition : partitions_) {
+  for (PartitionCopy& partition : partitions_) {
     for (const auto& [index, entry] : partition.get_entries()) {
+      partition.used_bytes += get_charge(*entry);
       add_live_bytes(entry->record_position, get_record_bytes(*entry));
       register_entry(*entry, entry->record_position);
       for (const Extent& extent : entry->extents) {
@@ -196,6 +197,7 @@ void LogStore::insert_entry(EntryPointer entry) {
   }
   write_entry_record(*entry);
   used_bytes_ += get_charge(*entry);
+  copy.used_bytes += get_charge(*entry);
   copy.header.last_index = std::max(copy.header.last_index, entry->fields.index);
   copy.end_position = segments_.get_end_position();
   if (entry->is_corrupt) {
@@ -231,6 +233,7 @@ void LogStore::discard_entry(EntryPointer entry) {
   discard_extents(*entry);
   remove_live_bytes(entry->record_position, get_record_bytes(*entry));
   used_bytes_ -= get_charge(*entry);
+  partitions_[entry->fields.partition].used_bytes -= get_charge(*entry);
   entry->is_live = false;
   if (entry.use_count() == 1 && spare_entries_.size() < kMaxSpareEntryCount) {
     spare_entries_.push_back(std::move(entry));

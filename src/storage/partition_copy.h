@@ -39,6 +39,8 @@ class PartitionCopy {
   /// Of the last partition record, and after the last record of any type.
   LogPosition record_position = 0;
   LogPosition end_position = 0;
+  /// The charges of the live entries. The LogStore maintains it.
+  uint64_t used_bytes = 0;
 
   /// For scans. An entry that is inserted later may be missing from the result.
   const Entries& get_entries() const;

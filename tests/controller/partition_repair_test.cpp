@@ -240,23 +240,24 @@ TEST_F(PartitionRepairTest, AwaitsTheOfferOfAnEmptyCopyBeforeACorruptEntryCounts
   EXPECT_EQ(get_state(), PartitionState::kLost);
 }
 
-TEST_F(PartitionRepairTest, MovesCopiesOffAFullShardAsFarAsAnotherHasRoom) {
+TEST_F(PartitionRepairTest, MovesCopiesOffAFullShardIfTheyFitElsewhere) {
   partitions.assign(3, partitions[0]);
-  reports[0][0].used_fraction = 1.2;
-  reports[2][0].used_fraction = 0.7;
+  reports[0][0] = {.used_fraction = 1.2, .capacity_bytes = 100, .blocked_partitions = {{0, 60}, {1, 30}, {2, 30}}};
+  reports[2][0] = {.used_fraction = 0.5, .capacity_bytes = 100};
   const RoleView view = make_view();
-  MovePlanner(view, partitions).relieve_full_shards();
-  EXPECT_THAT(partitions[0].list_copies(), ElementsAre(ShardId{0, 0}, ShardId{1, 0}));
-  reports[2][0].used_fraction = 0.5;
-  MovePlanner(view, partitions).relieve_full_shards();
-  EXPECT_THAT(partitions[0].list_copies(), ElementsAre(ShardId{1, 0}, ShardId{0, 0}, ShardId{2, 0}));
-  EXPECT_THAT(partitions[1].list_copies(), ElementsAre(ShardId{0, 0}, ShardId{1, 0}));
+  for (int round = 0; round < 2; ++round) {
+    MovePlanner(view, partitions).relieve_full_shards();
+    EXPECT_THAT(partitions[0].list_copies(), ElementsAre(ShardId{0, 0}, ShardId{1, 0}));
+    EXPECT_THAT(partitions[1].list_copies(), ElementsAre(ShardId{1, 0}, ShardId{0, 0}, ShardId{2, 0}));
+    EXPECT_THAT(partitions[2].list_copies(), ElementsAre(ShardId{0, 0}, ShardId{1, 0}));
+  }
 }
 
-TEST_F(PartitionRepairTest, ReplacesAFullBackupThatRepairsItselfByAShardWithRoom) {
+TEST_F(PartitionRepairTest, ReplacesAFullBackupThatRepairsItselfIfTheCopyFitsElsewhere) {
+  reports[0][0].blocked_partitions = {{0, 40}};
   reports[1][0].corrupt_copies = {{0, partitions[0].epoch}};
   reports[1][0].used_fraction = 1.2;
-  reports[2][0].used_fraction = 0.9;
+  reports[2][0] = {.used_fraction = 0.7, .capacity_bytes = 100};
   repair();
   EXPECT_THAT(list_holders(), ElementsAre(Pair(0, kComplete), Pair(1, kBackfilling)));
   reports[2][0].used_fraction = 0.5;

@@ -51,6 +51,9 @@ class LogCluster {
   Holder make_holder(NodeId node, HolderState state = HolderState::kComplete) const;
   /// Starts a new epoch, which the nodes learn of with publish_map.
   void assign(PartitionId partition, Holders holders, PartitionState state = PartitionState::kActive);
+  void add_retired_holder(PartitionId partition, const RetiredHolder& holder) {
+    map_.ingress_partitions[partition].retired_holders.push_back(holder);
+  }
   /// Each running node gets the map after its own random delay.
   void publish_map(Duration max_delay = 1ms);
   void deliver_map(NodeId node);

@@ -110,8 +110,8 @@ def test_streams_whose_state_grows_together_stay_near_the_state_limit(start_clus
     assert {len(events) for events in streams.values()} == {len(expected)}
 
 
-def count_packets(events):
-    return sum(event["chunk"]["packet_count"] for event in events if event["event_type"] == "chunk")
+def list_packet_counts(events):
+    return [event["chunk"]["packet_count"] for event in events if event["event_type"] == "chunk"]
 
 
 def test_abort_ends_a_stream_that_cannot_continue(start_cluster, capture):
@@ -137,4 +137,6 @@ def test_abort_ends_a_stream_that_cannot_continue(start_cluster, capture):
     assert "aborted" in events[-2]["error"]["message"] and events[-1]["chunk"]["is_last"]
     cluster.run("send", "--chunk-bytes", 200_000, capture)
     # The rerun sends exactly the packets that have no result.
-    assert count_packets(cluster.read_results(2)) == count_packets(expected)
+    rerun = [event for event in cluster.read_results(2) if event["generation"] == 1]
+    # Its first chunk has only the file header.
+    assert list_packet_counts(rerun) == [0, *list_packet_counts(expected)[last_sequence:]]
