@@ -119,3 +119,7 @@ An old disk cannot be told from one that never got a damaged last entry. And bef
 marker cannot be told from that of a new log whose process crashed before its first map.
 
 Two of the simulator's exemptions after `cluster recover` were wider than their reasons, and are narrowed.
+
+The next 100,800 schedules had one failure, in the checker: it took a quarantined last chunk for an abort, and then missed its result.
+Three of 42,000 of single profiles failed. Two equally full targets replaced each other at every tick. A lone partition was moved for the
+space of its own unfinished entries. And a new primary avoided a draining hop that hung in the stream's call, so a takeover now keeps every healthy hop.

@@ -202,7 +202,9 @@ std::string History::match_result(size_t stream, Content& content, const ResultH
     return fmt::format("arrives when result {} is next", content.delivered_count);
   }
   if (header.is_last && may_abort(stream) && content.model.match_abort_result(sequence, lines)) {
+    // The result of a quarantined last chunk looks the same.
     content.is_aborted = true;
+    content.delivered_sequences.insert(sequence);
     content.has_unnamed_gap |= has_unnamed_gap;
     return {};
   }

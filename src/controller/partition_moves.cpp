@@ -182,7 +182,8 @@ void MovePlanner::relieve_full_shards() {
     }
     const Holders& holders = partitions_[id].holders;
     const ShardId source = holders[is_full(holders[1].shard) ? 1 : 0].shard;
-    if (!is_full(source) || !has_budget(source, kReceive, true)) {
+    // A shard that is full of this partition alone would only pass that on.
+    if (!is_full(source) || layout_.get_usage(source).copy_count < 2 || !has_budget(source, kReceive, true)) {
       continue;
     }
     const auto target = layout_.choose_backup(holders, get_load(id), [&, size = size](ShardId shard) {

@@ -11,6 +11,9 @@
 namespace eagerpipe {
 namespace {
 
+/// Two backfill targets with the same entries differ by less, and must not replace each other in turn.
+constexpr double kMinSpaceGain = 0.05;
+
 void move_to_front(PartitionInfo& partition, size_t holder_index) {
   const auto holder = partition.holders.begin() + holder_index;
   std::rotate(partition.holders.begin(), holder, holder + 1);
@@ -257,7 +260,8 @@ class Repair {
     for (const RetiredHolder& retired : partition.retired_holders) {
       const ShardId shard = retired.shard;
       if (view_.is_eligible(shard.node) && shard.index < view_.nodes[shard.node].shards.size() &&
-          view_.get_used_fraction(shard) < std::min(view_.get_used_fraction(holders.back().shard), 1.0) &&
+          view_.get_used_fraction(shard) <
+              std::min(view_.get_used_fraction(holders.back().shard) - kMinSpaceGain, 1.0) &&
           std::ranges::none_of(holders, [shard](const Holder& holder) { return holder.shard.node == shard.node; })) {
         holders.back() = view_.make_holder(shard, HolderState::kBackfilling);
         return;

@@ -62,6 +62,7 @@ void RouteController::handle_deadline() {
 void RouteController::recover(std::vector<ShardId> hops) {
   hops_ = std::move(hops);
   is_lazy_ = true;
+  is_takeover_ = stream_.has_pending_chunk();
   if (log_.is_finished()) {
     transition(kFinished);
   } else {
@@ -125,7 +126,8 @@ void RouteController::open_route() {
                  .hops = hops_,
                  .suspects = excluded_shards_,
                  .isolated_stages = log_.get_record().isolated_stages,
-                 .result_count = stream_.get_result_count()};
+                 .result_count = stream_.get_result_count(),
+                 .is_takeover = std::exchange(is_takeover_, false)};
   open.hops.resize(map.pipelines.back().stages.size());
   const std::optional<NodeSelector::Choice> choice = ingress_.get_selector().choose_shard(open);
   if (!choice) {

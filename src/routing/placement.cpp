@@ -214,14 +214,16 @@ PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_ind
   const double rate = route.byte_rate > 0 ? convert_to_input_rate(peers, route.byte_rate) : mean_stream_rate;
 
   Peers options(peers.begin(), peers.end());
+  // The previous hop may hang in a call of this stream, which must not reach a second node before the first reports it.
+  prefer_peers(options, [&](const PeerLoad& peer) {
+    return peer.shard == route.hops[stage_index] && peer.is_healthy &&
+           std::ranges::count(route.suspects, peer.shard) == 0 &&
+           (route.is_takeover || (peer.is_silent() && peer.link.has_standing_delay()));
+  });
   prefer_peers(options, [](const PeerLoad& peer) { return !peer.is_draining; });
   // A suspect may only have asked for a move, or have been blamed by a producer with slow ports.
   prefer_peers(options, [](const PeerLoad& peer) { return peer.is_healthy; });
   prefer_peers(options, [&](const PeerLoad& peer) { return std::ranges::count(route.suspects, peer.shard) == 0; });
-  // A previous hop that has fallen silent may hang in a call of this stream, which must not reach a second node.
-  prefer_peers(options, [&](const PeerLoad& peer) {
-    return peer.shard == route.hops[stage_index] && peer.is_silent() && peer.link.has_standing_delay();
-  });
   if (policy != kStaticHash) {
     prefer_peers(options, [](const PeerLoad& peer) { return peer.weight > 0; });
     prefer_peers(options, [&](const PeerLoad& peer) { return fits_link(peer, rate) && !is_stalling(peers, peer); });

@@ -221,7 +221,10 @@ TEST_F(PartitionRepairTest, ReturnsToARetiredHolderBeforeTheNewBackupRefusesData
   stop_node(1);
   repair();
   restart_node(1);
+  reports[1][0].used_fraction = 0.949;
   reports[2][0].used_fraction = 0.95;
+  EXPECT_FALSE(repair());
+  reports[1][0].used_fraction = 0.8;
   repair();
   EXPECT_THAT(list_holders(), ElementsAre(Pair(0, kComplete), Pair(1, kBackfilling)));
 }
