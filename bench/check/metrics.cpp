@@ -146,6 +146,7 @@ constexpr Metric kMetrics[] = {
     {"max_stall_s", true, compute_max_stall_s},
     {"degraded_stream_fraction", false, compute_degraded_stream_fraction},
     {"min_unaffected_throughput_ratio", false, compute_min_unaffected_throughput_ratio},
+    {"min_spared_throughput_ratio", false, compute_min_spared_throughput_ratio},
     {"degraded_unaffected_fraction", false, compute_degraded_unaffected_fraction},
     {"p50_latency_ms", false, compute_latency_ms<500>},
     {"p90_latency_ms", false, compute_latency_ms<900>},

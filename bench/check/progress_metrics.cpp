@@ -12,6 +12,8 @@ namespace {
 /// A window's bytes count as delivered if their results arrive this long after its end.
 constexpr double kGracePeriodS = 0.5;
 constexpr double kDegradedWindowS = 5;
+/// P3 lets a fault stall the streams that it hits for this long.
+constexpr double kMaxStallS = 10;
 
 /// When the tap stops waiting for the acceptance of `chunk`.
 double get_backlog_end_s(const RunAnalysis& run, const StreamRecord& stream, const ChunkRecord& chunk) {
@@ -66,10 +68,11 @@ struct WindowTotals {
   uint64_t delivered_bytes = 0;
 };
 
-/// Adds the selected chunks of `stream` to `totals`, which is indexed like `windows`.
+/// Adds the selected chunks of `stream` to `totals`, which is indexed like `windows`. It skips the windows that begin
+/// before `min_begin_s`.
 void add_to_windows(const Selection& selection, const StreamRecord& stream, const std::vector<Range>& windows,
-                    std::vector<WindowTotals>& totals) {
-  size_t first_index = 0;
+                    std::vector<WindowTotals>& totals, double min_begin_s = 0) {
+  size_t first_index = std::ranges::lower_bound(windows, min_begin_s, {}, &Range::begin) - windows.begin();
   selection.visit_chunks(stream, [&](const ChunkRecord& chunk, double delivered_s) {
     while (first_index < windows.size() && windows[first_index].end <= chunk.due_s) {
       ++first_index;
@@ -148,6 +151,37 @@ std::vector<FaultPeriod> list_fault_periods(const RunAnalysis& run) {
   return periods;
 }
 
+/// The start of the last fault before `end_s` that has affected the stream; minus infinity without one.
+double find_last_hit_s(const RunAnalysis& run, uint32_t stream_index, double end_s) {
+  double hit_s = -kInfinity;
+  for (size_t index = 0; index < run.history.faults.size(); ++index) {
+    const double begin_s = run.scenario.faults[index].interval_s.begin;
+    if (begin_s < end_s && !std::ranges::binary_search(run.history.faults[index].unaffected_streams, stream_index)) {
+      hit_s = begin_s;
+    }
+  }
+  return hit_s;
+}
+
+/// A stream that an earlier fault has affected counts from `recovery_s` after that fault.
+MetricValue compute_min_throughput_ratio(const Selection& selection, double recovery_s) {
+  MetricValue minimum;
+  for (const FaultPeriod& period : list_fault_periods(selection.get_run())) {
+    const std::vector<Range> windows = period.list_selected_windows(selection, 1);
+    std::vector<WindowTotals> totals(windows.size());
+    for (const uint32_t stream_index : period.unaffected_streams) {
+      add_to_windows(selection, selection.get_run().history.streams[stream_index], windows, totals,
+                     find_last_hit_s(selection.get_run(), stream_index, period.interval_s.begin) + recovery_s);
+    }
+    for (const WindowTotals& window : totals) {
+      if (window.due_bytes > 0) {
+        minimum = std::min(minimum.value_or(1), static_cast<double>(window.delivered_bytes) / window.due_bytes);
+      }
+    }
+  }
+  return minimum;
+}
+
 }  // namespace
 
 MetricValue compute_max_stall_s(const Selection& selection) {
@@ -211,20 +245,11 @@ MetricValue compute_degraded_unaffected_fraction(const Selection& selection) {
 }
 
 MetricValue compute_min_unaffected_throughput_ratio(const Selection& selection) {
-  MetricValue minimum;
-  for (const FaultPeriod& period : list_fault_periods(selection.get_run())) {
-    const std::vector<Range> windows = period.list_selected_windows(selection, 1);
-    std::vector<WindowTotals> totals(windows.size());
-    for (const uint32_t stream_index : period.unaffected_streams) {
-      add_to_windows(selection, selection.get_run().history.streams[stream_index], windows, totals);
-    }
-    for (const WindowTotals& window : totals) {
-      if (window.due_bytes > 0) {
-        minimum = std::min(minimum.value_or(1), static_cast<double>(window.delivered_bytes) / window.due_bytes);
-      }
-    }
-  }
-  return minimum;
+  return compute_min_throughput_ratio(selection, 0);
+}
+
+MetricValue compute_min_spared_throughput_ratio(const Selection& selection) {
+  return compute_min_throughput_ratio(selection, kMaxStallS);
 }
 
 }  // namespace eagerpipe::bench

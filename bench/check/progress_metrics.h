@@ -10,5 +10,6 @@ MetricValue compute_max_tap_backlog_s(const Selection& selection);
 MetricValue compute_degraded_stream_fraction(const Selection& selection);
 MetricValue compute_degraded_unaffected_fraction(const Selection& selection);
 MetricValue compute_min_unaffected_throughput_ratio(const Selection& selection);
+MetricValue compute_min_spared_throughput_ratio(const Selection& selection);
 
 }  // namespace eagerpipe::bench

@@ -312,7 +312,7 @@ class ScenarioGenerator {
     }
     criteria.push_back({{"metric", "max_stall_s"}, {"max", 10}});
     if (!is_reference && !faults_.empty()) {
-      criteria.push_back({{"metric", "min_unaffected_throughput_ratio"}, {"min", 0.8}});
+      criteria.push_back({{"metric", "min_spared_throughput_ratio"}, {"min", 0.8}});
     }
     return document;
   }

@@ -42,7 +42,8 @@ bool has_kept_promises(const bench::Report& report) {
   return report["invalid_reasons"].empty() && report["failure_reasons"].empty() &&
          std::all_of(report["criteria"].begin(), report["criteria"].end(), [](const bench::Report& criterion) {
            return criterion["passed"] == true || criterion["metric"] == "p99_latency_ms" ||
-                  (criterion["metric"] == "min_unaffected_throughput_ratio" && criterion["has_samples"] == false);
+                  (criterion["metric"].get<std::string>().ends_with("throughput_ratio") &&
+                   criterion["has_samples"] == false);
          });
 }
 

@@ -265,6 +265,18 @@ TEST_F(CheckerTest, TheWindowBeforeTheNextFaultJudgesTheStreamsThatBothFaultsSpa
   EXPECT_THAT(measure("degraded_unaffected_fraction", "", Range{15, 20}), is_near(1));
 }
 
+TEST_F(CheckerTest, StreamThatAnEarlierFaultHasHitIsSparedAgainAfterTenSeconds) {
+  add_fault(R"({"at_s": 10, "action": "crash_node", "target": {"roles": ["decode"]}})", {10, {}, {1, 2, 3}});
+  add_fault(R"({"at_s": 12, "action": "crash_node", "target": {"roles": ["sink"]}})", {12, {}, {0, 1}});
+  stall_stream(0, {10, 18});
+  EXPECT_THAT(measure("min_unaffected_throughput_ratio"), is_near(0.5));
+  EXPECT_THAT(measure("min_spared_throughput_ratio"), is_near(1));
+  stall_stream(0, {20, 23});
+  EXPECT_THAT(measure("min_spared_throughput_ratio"), is_near(0.5));
+  stall_stream(1, {13, 16});
+  EXPECT_THAT(measure("min_spared_throughput_ratio"), is_near(0));
+}
+
 TEST_F(CheckerTest, MeasuresNodes) {
   add_node("decode", 400'000);
   add_node("sink", 800'000);
