@@ -12,15 +12,17 @@ namespace {
 /// A weight is a divisor. A shard with this one gets almost nothing.
 constexpr double kMinWeight = 0.01;
 
-/// How many more of the role's running nodes are healthy than impaired.
-int compute_healthy_majority(const RoleView& view) {
-  int majority = 0;
+/// How many more running nodes may be impaired; negative if too many are. At least two, and half, stay healthy.
+int count_expendable_nodes(const RoleView& view) {
+  int running_count = 0;
+  int healthy_count = 0;
   for (size_t node = 0; node < view.nodes.size(); ++node) {
     if (view.nodes[node].role == view.role && view.nodes[node].is_running()) {
-      majority += view.observations[node].is_impaired ? -1 : 1;
+      ++running_count;
+      healthy_count += view.observations[node].is_impaired ? 0 : 1;
     }
   }
-  return majority;
+  return healthy_count - std::max(2, (running_count + 1) / 2);
 }
 
 bool are_all_others_eligible(const RoleView& view, NodeId node) {
@@ -31,6 +33,12 @@ bool are_all_others_eligible(const RoleView& view, NodeId node) {
     }
   }
   return true;
+}
+
+/// Such a node has no spare capacity that a probe could show.
+bool has_delayed_shard(const RoleView& view, NodeId node) {
+  return std::ranges::count(view.congested_shards, node, &ShardId::node) > 0 ||
+         std::ranges::count(view.delayed_shards, node, &ShardId::node) > 0;
 }
 
 /// The longest delay that `node` causes any primary.
@@ -87,8 +95,9 @@ bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& part
     review_shard(view, partitions, delays, shard, elapsed);
   }
   if (const auto end = pair_health_.update(view, partitions, delays, now, elapsed, start_probe)) {
-    // It carries the link's load, and `achieved_fraction` of as much again.
-    const double factor = end->achieved_fraction == 0 ? 0 : (1 + end->achieved_fraction) / 2;
+    // It carries what is left of the link's load, and `achieved_fraction` of the whole load again.
+    const double factor =
+        end->achieved_fraction == 0 ? 0 : (pair_health_.compute_served_fraction(view) + end->achieved_fraction) / 2;
     lower_weight(view, end->shard, view.get_weight(end->shard) * factor, "a probe shows that it delays replication");
   }
   for (const auto& [node, record] : records_) {
@@ -109,7 +118,7 @@ void HolderHealth::follow_membership(RoleView& view, NodeId node) {
   NodeObservation& observation = view.observations[node];
   if (!records_.contains(node) && info.state != NodeState::kDown) {
     // A leader whose state is lost may have impaired this node.
-    if (is_first_update_ && view.is_eligible(node) && observation.has_no_copies && compute_healthy_majority(view) > 2) {
+    if (is_first_update_ && view.is_eligible(node) && observation.has_no_copies && count_expendable_nodes(view) > 0) {
       find_or_add_record(view, node).state = State::kImpaired;
       observation.is_impaired = true;
     }
@@ -171,10 +180,14 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
   const NodeObservation& observation = view.observations[shard.node];
   const auto [delay, write_delay] = delays.shards.at(shard);
   const bool is_slow = delay > delays.max_delay;
-  Duration& slow_time = slow_times_[shard];
+  auto& [slow_time, reviewed_delay] = slow_shards_[shard];
+  reviewed_delay = slow_time == 0s && !is_slow ? 0s : reviewed_delay;
   slow_time = std::clamp<Duration>(slow_time + (is_slow ? elapsed : -elapsed), 0s, kLoadControl.ejection_time);
   if (is_slow) {
     view.congested_shards.insert(shard);
+  }
+  if (view.is_overloaded && delay >= delays.median_delay) {
+    view.delayed_shards.insert(shard);
   }
   if (observation.is_impaired || !observation.is_confirmed) {
     return;
@@ -196,12 +209,16 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
     // Less load shortens a queue, but not a write, so a long write leaves less capacity within `max_delay`.
     const double write_factor = to_seconds(delays.max_delay) / to_seconds(std::max(write_delay, delays.max_delay));
     // A shard with the capacity for more than a full share is not slow, and the balancer takes its excess.
-    if (served_share * write_factor <= 1 + kLoadControl.imbalance_tolerance) {
+    if (served_share * write_factor > 1 + kLoadControl.imbalance_tolerance) {
+      return;
+    }
+    slow_time = 0s;
+    // A queue that drains with the present weight needs no lower one.
+    if (delay >= std::exchange(reviewed_delay, delay) * kLoadControl.holder_utilization) {
       const double factor = std::min(
           {kLoadControl.holder_utilization, 1 - to_seconds(delay) / to_seconds(delays.stall_delay), write_factor});
       const double weight = factor * std::min(served_share, view.get_weight(shard));
       lower_weight(view, shard, std::max(weight, kMinWeight), describe_delay());
-      slow_time = 0s;
     }
   }
 }
@@ -227,7 +244,7 @@ void HolderHealth::lower_weight(RoleView& view, ShardId shard, double weight, co
 
 bool HolderHealth::try_impair(RoleView& view, NodeId node, const std::string& reason) {
   // The other nodes' reports may be effects of the same fault, so they count again once they have the new map.
-  if (has_new_impairment_ || compute_healthy_majority(view) <= 2) {
+  if (has_new_impairment_ || count_expendable_nodes(view) <= 0) {
     return false;
   }
   Record& record = find_or_add_record(view, node);
@@ -259,12 +276,16 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
   const bool must_yield = has_unreplaced_failure_ && !has_new_impairment_ && now_ >= exclusion.end_time;
   const bool is_spare_needed =
       record.state == State::kSpare && (has_unreplaced_failure_ || !are_all_others_eligible(view, node));
-  exclusion.end_time = is_spare_needed ? std::min(exclusion.end_time, now_) : exclusion.end_time;
-  if (is_impaired && (compute_healthy_majority(view) <= 0 || must_yield)) {
+  // A first fault may have been brief, and the other nodes cannot wait out its exclusion.
+  const bool is_capacity_needed = is_impaired && view.is_overloaded &&
+                                  exclusion.duration == kLoadControl.min_holder_exclusion &&
+                                  now_ >= exclusion.end_time - exclusion.duration + 2 * kLoadControl.ejection_time;
+  exclusion.end_time = is_spare_needed || is_capacity_needed ? std::min(exclusion.end_time, now_) : exclusion.end_time;
+  if (is_impaired && (count_expendable_nodes(view) < 0 || must_yield)) {
     readmit(view, node, "its role has too few other nodes");
   } else if (!record.probes.empty() && std::ranges::all_of(record.probes, &std::optional<ProbeResult>::has_value)) {
     apply_probes(view, partitions, node);
-  } else if (exclusion.is_probe_due(now_)) {
+  } else if (exclusion.is_probe_due(now_) && !has_delayed_shard(view, node)) {
     exclusion.record_probe(now_);
     // The filler in flight adds to the delay of the streams that a node still serves, so it gets less then.
     const double share = kLoadControl.min_holder_weight * (is_impaired ? 2 : 1);

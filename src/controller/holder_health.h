@@ -59,6 +59,13 @@ class HolderHealth {
     }
   };
 
+  struct SlowShard {
+    /// The time above `max_delay` less the time below it, so that an intermittent delay counts too.
+    Duration slow_time{};
+    /// The delay at the latest review of its weight, while it stays slow.
+    Duration reviewed_delay{};
+  };
+
   Record& find_or_add_record(const RoleView& view, NodeId node);
   void follow_membership(RoleView& view, NodeId node);
   void publish(RoleView& view) const;
@@ -76,8 +83,7 @@ class HolderHealth {
   std::map<NodeId, Record> records_;
   PairHealth pair_health_;
   std::map<NodePair, PairState> slow_pairs_;
-  /// The time above `max_delay` less the time below it, so that an intermittent delay counts too.
-  std::map<ShardId, Duration> slow_times_;
+  std::map<ShardId, SlowShard> slow_shards_;
   bool is_first_update_ = true;
   Duration now_{};
   /// What the present update has found: a newly impaired node, and a failed one that the role cannot lose.

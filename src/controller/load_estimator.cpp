@@ -28,7 +28,12 @@ void LoadEstimator::update(const RoleView& view, const std::vector<PartitionInfo
   load_.expected.resize(partitions.size());
   // A nearly idle role says little about its future load, so its partitions count as equal.
   const double shard_rate = total_rate / view.sum_weights();
-  const double confidence = 1 / (1 + std::pow(kLoadControl.negligible_bytes_per_s / shard_rate, 2));
+  overload_evidence_ = view.is_overloaded
+                           ? std::lerp(1.0, overload_evidence_, compute_decay(kLoadControl.ejection_time))
+                           : overload_evidence_ * compute_decay(kLoadControl.estimate_lifetime);
+  const double confidence =
+      std::max(1 / (1 + std::pow(kLoadControl.negligible_bytes_per_s / shard_rate, 2)), overload_evidence_);
+  load_.idle_load = 1 - confidence;
   const double gain = 1 - compute_decay(kLoadControl.partition_smoothing_time);
   // A new heavy partition lowers the relative load of all others, which is no ripple of theirs.
   double smoothed_sum = 0;

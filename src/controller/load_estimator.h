@@ -36,6 +36,8 @@ class LoadEstimator {
   double update_rates(const RoleView& view, const std::vector<PartitionInfo>& partitions);
 
   std::vector<Estimate> estimates_;
+  /// From 0 to 1. A load that has recently delayed the whole role is not negligible, however low its rate is.
+  double overload_evidence_ = 0;
   RoleLoad load_;
 };
 

@@ -38,9 +38,10 @@ std::optional<PairHealth::SlowEnd> PairHealth::update(RoleView& view, const std:
                                                       const ProbeStarter& start_probe) {
   const double decay = 1 - to_seconds(elapsed) / to_seconds(kLoadControl.estimate_lifetime);
   peak_partition_bytes_per_s_ = std::max(decay * peak_partition_bytes_per_s_, view.load->partition_bytes_per_s);
-  const std::optional<SlowEnd> slow_end = finish_examination(now);
+  const std::optional<SlowEnd> slow_end = finish_examination(delays, now);
   review_pairs(view, delays, now, start_probe);
-  if (const RoleDelays::Link* link = update_slow_times(view, delays, elapsed); link != nullptr && !examination_) {
+  if (const RoleDelays::Link* link = update_slow_times(view, delays, elapsed);
+      link != nullptr && !examination_ && now >= next_examination_time_) {
     start_examination(view, partitions, delays, *link, now, start_probe);
   }
   return slow_end;
@@ -53,9 +54,11 @@ const RoleDelays::Link* PairHealth::update_slow_times(const RoleView& view, cons
   for (const RoleDelays::Link& link : delays.links) {
     const auto previous = slow_times_.find({link.primary, link.follower});
     Duration time = previous == slow_times_.end() ? Duration::zero() : previous->second;
-    const bool is_slow = link.delay > delays.max_delay &&
-                         view.get_pair_state(link.primary.node, link.follower.node) == PairState::kHealthy;
-    time = is_slow || time < 0s ? std::min(time + elapsed, kLoadControl.ejection_time) : time - std::min(time, elapsed);
+    // An overloaded role has no room for filler, which would then prolong the delay that it examines.
+    const bool is_slow =
+        link.delay > std::max<Duration>(delays.max_delay, view.is_overloaded ? kLoadControl.ejection_time : 0s) &&
+        view.get_pair_state(link.primary.node, link.follower.node) == PairState::kHealthy;
+    time = is_slow ? std::min(time + elapsed, kLoadControl.ejection_time) : time - std::min(time, elapsed);
     if (time != 0s) {
       slow_times[{link.primary, link.follower}] = time;
     }
@@ -64,15 +67,13 @@ const RoleDelays::Link* PairHealth::update_slow_times(const RoleView& view, cons
     }
   }
   slow_times_ = std::move(slow_times);
-  retry_delay_ = slow_times_.empty() ? Duration::zero() : retry_delay_;
   return slowest;
 }
 
 void PairHealth::start_examination(const RoleView& view, const std::vector<PartitionInfo>& partitions,
                                    const RoleDelays& delays, const RoleDelays::Link& link, Duration now,
                                    const ProbeStarter& start_probe) {
-  Duration& slow_time = slow_times_[{link.primary, link.follower}];
-  slow_time = 0s;
+  slow_times_.erase({link.primary, link.follower});
   const auto [load, max_partition_load] = compute_link_load(view, partitions, link);
   const bool is_explained =
       std::max(delays.shards.at(link.primary).delay, delays.shards.at(link.follower).delay) > delays.max_delay;
@@ -82,8 +83,9 @@ void PairHealth::start_examination(const RoleView& view, const std::vector<Parti
   if ((is_explained && !is_heavy) || peers.empty()) {
     return;
   }
-  slow_time = -retry_delay_;
+  retry_delay_ = now > next_examination_time_ + kLoadControl.min_holder_exclusion ? 0s : retry_delay_;
   retry_delay_ = std::clamp(2 * retry_delay_, kLoadControl.ejection_time, kLoadControl.min_holder_exclusion / 2);
+  next_examination_time_ = now + retry_delay_;
   // A primary sends each byte twice.
   const double required_bytes_per_s = 2 * load * peak_partition_bytes_per_s_;
   const ProbeRequest request{peers, static_cast<uint32_t>((peers.size() + 1) / 2), required_bytes_per_s,
@@ -94,7 +96,7 @@ void PairHealth::start_examination(const RoleView& view, const std::vector<Parti
                   {start_probe(link.primary, request), start_probe(link.follower, request)}};
 }
 
-std::optional<PairHealth::SlowEnd> PairHealth::finish_examination(Duration now) {
+std::optional<PairHealth::SlowEnd> PairHealth::finish_examination(const RoleDelays& delays, Duration now) {
   if (examination_ && now >= examination_->deadline) {
     examination_.reset();
   }
@@ -110,8 +112,19 @@ std::optional<PairHealth::SlowEnd> PairHealth::finish_examination(Duration now) 
   const double min_fraction = is_stalled ? kLoadControl.min_holder_weight : 1;
   if (slower.achieved_fraction < min_fraction) {
     // If both ends are at their limit, no move helps.
-    return faster.achieved_fraction >= min_fraction ? std::optional(slower) : std::nullopt;
+    const bool is_distinct = faster.achieved_fraction >= min_fraction &&
+                             slower.achieved_fraction < kLoadControl.holder_utilization * faster.achieved_fraction;
+    retry_delay_ = is_distinct ? 0s : retry_delay_;
+    return is_distinct ? std::optional(slower) : std::nullopt;
   }
+  // A delay that has ended meanwhile was that of a burst.
+  if (std::ranges::none_of(delays.links, [&, &link = link](const RoleDelays::Link& other) {
+        return other.primary == link.primary && other.follower == link.follower && other.delay > delays.max_delay;
+      })) {
+    return std::nullopt;
+  }
+  retry_delay_ = 0s;
+  next_examination_time_ = now;
   Pair& pair = pairs_[std::minmax(link.primary.node, link.follower.node)];
   pair = {link.primary, link.follower.node, required_bytes_per_s / 2,
           is_stalled ? PairState::kStalled : PairState::kSlow, pair.exclusion};

@@ -25,6 +25,10 @@ class PairHealth {
   /// Sets `view.slow_pairs`. `elapsed` is the time since the previous call.
   std::optional<SlowEnd> update(RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
                                 Duration now, Duration elapsed, const ProbeStarter& start_probe);
+  /// The role's present rate relative to its recent peak, from which the rates of probes are derived.
+  double compute_served_fraction(const RoleView& view) const {
+    return (view.load->partition_bytes_per_s + 1) / (peak_partition_bytes_per_s_ + 1);
+  }
 
   /// The state that the next leader continues with. It changes only at events, not with time alone.
   template <class Archive>
@@ -62,14 +66,15 @@ class PairHealth {
   const RoleDelays::Link* update_slow_times(const RoleView& view, const RoleDelays& delays, Duration elapsed);
   void start_examination(const RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
                          const RoleDelays::Link& link, Duration now, const ProbeStarter& start_probe);
-  std::optional<SlowEnd> finish_examination(Duration now);
+  std::optional<SlowEnd> finish_examination(const RoleDelays& delays, Duration now);
   void review_pairs(RoleView& view, const RoleDelays& delays, Duration now, const ProbeStarter& start_probe);
 
   std::map<NodePair, Pair> pairs_;
-  /// The time above `max_delay` less the time below it. It is negative for a while after an examination.
+  /// The time above `max_delay` less the time below it.
   std::map<LinkId, Duration> slow_times_;
-  /// It grows while examinations end no delay, as with a stream that saturates any pair.
+  /// It grows while examinations find no cause, as with a stream that saturates any pair.
   Duration retry_delay_{};
+  Duration next_examination_time_{};
   /// A slow link lowers the present rate, which either end could then reach.
   double peak_partition_bytes_per_s_ = 0;
   /// One at a time bounds the filler.

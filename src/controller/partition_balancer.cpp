@@ -16,6 +16,7 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
   MovePlanner planner(view, partitions);
   planner.relieve_full_shards();
   planner.move_misplaced_partitions();
+  lagging_partitions_.run_round(view, partitions, planner, remaining_catch_up_time_ > 0s);
   const Layout& layout = planner.get_layout();
   std::vector<ShardId> shards = layout.get_eligible_shards();
   if (shard_count_ != shards.size()) {
@@ -29,6 +30,7 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
     for (const ShardId shard : shards) {
       Trigger& trigger = triggers_[direction][shard];
       const double deviation = get_level(shard) - level;
+      trigger.rest_time = planner.is_moving(shard) ? 0s : trigger.rest_time + kLoadControl.move_interval;
       update_trigger(trigger, view, shard, deviation, layout.compute_level(shard, direction, 1));
       if (!trigger.is_active) {
         continue;
@@ -63,13 +65,19 @@ void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, S
     trigger.tolerance = std::lerp(trigger.tolerance, kLoadControl.imbalance_tolerance,
                                   interval_s / to_seconds(kLoadControl.max_holder_exclusion));
   }
-  // In an overload the loads are what the shards could take, and a backfill would only add to their work.
-  const bool is_distorted = trigger.weight == 1 && (view.is_overloaded || remaining_catch_up_time_ > 0s);
+  // In an overload a load may be what its shard could take, so a high one is an excess only with a long delay.
+  const bool may_be_capacity = view.is_overloaded && (deviation < 0 || !view.delayed_shards.contains(shard));
+  const bool is_distorted = trigger.weight == 1 && (may_be_capacity || remaining_catch_up_time_ > 0s);
   const bool is_congested = view.congested_shards.contains(shard);
-  const double tolerance = is_distorted ? kLoadControl.max_imbalance_tolerance : is_congested ? 0 : trigger.tolerance;
+  // Without this hysteresis, noise would now and then start the moves of a shard that has settled near its tolerance.
+  const double hysteresis =
+      trigger.rest_time > kLoadControl.partition_smoothing_time ? kLoadControl.imbalance_tolerance / 2 : 0;
+  const double tolerance = is_distorted   ? kLoadControl.max_imbalance_tolerance
+                           : is_congested ? 0
+                                          : trigger.tolerance + hysteresis;
   // A shard with too little load delays nothing itself, so its deviation counts half.
   const double excess = std::max(deviation, -deviation / 2) -
-                        std::clamp(2 * granularity, tolerance, kLoadControl.max_imbalance_tolerance);
+                        std::min(std::max(2 * granularity, tolerance), kLoadControl.max_imbalance_tolerance);
   trigger.excess_s = std::max(
       0.0, trigger.excess_s +
                (excess - trigger.excess_s / to_seconds(kLoadControl.partition_smoothing_time / 2)) * interval_s);

@@ -3,7 +3,7 @@
 #include <array>
 #include <map>
 
-#include "controller/partition_moves.h"
+#include "controller/lagging_partitions.h"
 
 namespace eagerpipe {
 
@@ -26,6 +26,8 @@ class PartitionBalancer {
     /// The decaying integral over time of the deviation beyond the tolerance.
     double excess_s = 0;
     bool is_active = false;
+    /// Since the shard last took part in a move.
+    Duration rest_time{};
     double moved_level = 0;
     double previous_moved_level = 0;
   };
@@ -35,6 +37,7 @@ class PartitionBalancer {
                       double granularity) const;
 
   std::array<std::map<ShardId, Trigger>, 2> triggers_;
+  LaggingPartitions lagging_partitions_;
   size_t shard_count_ = 0;
   Duration remaining_catch_up_time_{};
 };

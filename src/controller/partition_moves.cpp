@@ -43,10 +43,12 @@ MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& parti
          {&primary.max_loads[kTransmit], &primary.max_loads[kReceive], &backup.max_loads[kReceive]}) {
       *max_load = std::max(*max_load, get_load(id));
     }
-    if (is_heavy(id)) {
-      primary.heavy_loads[kTransmit] += get_load(id);
-      primary.heavy_loads[kReceive] += get_load(id);
-      backup.heavy_loads[kReceive] += get_load(id);
+    if (is_heavy(id) || get_load(id) < kMinMoveLoad) {
+      // The nominal load of idle partitions is no reason to move a heavy one.
+      const double load = get_load(id) - (is_heavy(id) ? 0 : view.load->idle_load);
+      primary.coarse_loads[kTransmit] += load;
+      primary.coarse_loads[kReceive] += load;
+      backup.coarse_loads[kReceive] += load;
     }
     if (is_stable(id)) {
       primary.partitions[kTransmit].push_back(id);
@@ -123,14 +125,14 @@ bool MovePlanner::lowers_maximum(PartitionId id, Direction direction, ShardId so
   return get_load(id) >= kMinMoveLoad * view_.get_weight(source) &&
          layout_.get_level(target, direction) + increase + margin < layout_.get_level(source, direction) &&
          (!is_heavy(id) ||
-          layout_.compute_level(target, direction, shards_[target].heavy_loads[direction]) + increase <= 1 ||
+          layout_.compute_level(target, direction, shards_[target].coarse_loads[direction]) + increase <= 1 ||
           separates_heavy_partitions(id, direction, source, target));
 }
 
 bool MovePlanner::separates_heavy_partitions(PartitionId id, Direction direction, ShardId source, ShardId target) {
-  return layout_.compute_level(target, direction, shards_[target].heavy_loads[direction] + get_load(id)) +
+  return layout_.compute_level(target, direction, shards_[target].coarse_loads[direction] + get_load(id)) +
              kLoadControl.imbalance_tolerance <
-         layout_.compute_level(source, direction, shards_[source].heavy_loads[direction]);
+         layout_.compute_level(source, direction, shards_[source].coarse_loads[direction]);
 }
 
 void MovePlanner::move_misplaced_partitions() {
@@ -204,13 +206,12 @@ void MovePlanner::separate_heavy_partitions(ShardId source, Direction direction,
   const Shard& state = shards_[source];
   for (const PartitionId id : state.partitions[direction]) {
     if (!is_heavy(id) || state.is_moving_heavy_partition ||
-        layout_.compute_level(source, direction, state.heavy_loads[direction]) <= level) {
+        layout_.compute_level(source, direction, state.coarse_loads[direction]) <= level) {
       return;
     }
     if (!is_stable(id)) {
       continue;
     }
-    const ShardId primary = partitions_[id].holders[0].shard;
     const ShardId backup = partitions_[id].holders[1].shard;
     if (direction == kTransmit && separates_heavy_partitions(id, direction, source, backup)) {
       if (may_take_load(backup, direction, true)) {
@@ -219,19 +220,54 @@ void MovePlanner::separate_heavy_partitions(ShardId source, Direction direction,
       continue;
     }
     // For kTransmit, a later round swaps with the new backup.
-    std::optional<std::pair<double, ShardId>> best;
-    for (const ShardId shard : layout_.get_eligible_shards()) {
-      if (is_near(primary, shard) && !shards_[shard].is_moving_heavy_partition && may_become_backup(id, shard, true) &&
-          separates_heavy_partitions(id, direction, source, shard)) {
-        const std::pair candidate(
-            layout_.compute_level(shard, kReceive, shards_[shard].heavy_loads[kReceive] + get_load(id)), shard);
-        best = std::min(best.value_or(candidate), candidate);
-      }
-    }
-    if (best) {
-      move_backup(id, best->second);
+    if (const auto target = choose_heavy_backup(
+            id, [&](ShardId shard) { return separates_heavy_partitions(id, direction, source, shard); })) {
+      move_backup(id, *target);
     }
   }
+}
+
+std::optional<ShardId> MovePlanner::choose_heavy_backup(PartitionId id, absl::FunctionRef<bool(ShardId)> is_allowed) {
+  std::optional<std::pair<double, ShardId>> best;
+  for (const ShardId shard : layout_.get_eligible_shards()) {
+    if (is_near(partitions_[id].holders[0].shard, shard) && !shards_[shard].is_moving_heavy_partition &&
+        may_become_backup(id, shard, true) && is_allowed(shard)) {
+      const std::pair candidate(
+          layout_.compute_level(shard, kReceive, shards_[shard].coarse_loads[kReceive] + get_load(id)), shard);
+      best = std::min(best.value_or(candidate), candidate);
+    }
+  }
+  return best ? std::optional(best->second) : std::nullopt;
+}
+
+void MovePlanner::pin_partition(PartitionId id) {
+  for (const Direction direction : {kTransmit, kReceive}) {
+    const ShardId shard =
+        direction == kTransmit ? partitions_[id].holders.front().shard : partitions_[id].holders.back().shard;
+    if (!view_.congested_shards.contains(shard) && view_.get_weight(shard) > 2 * kLoadControl.min_holder_weight) {
+      std::erase(shards_[shard].partitions[direction], id);
+    }
+  }
+}
+
+bool MovePlanner::try_promote_backup(PartitionId id) {
+  const ShardId backup = partitions_[id].holders[1].shard;
+  const bool has_room =
+      may_take_load(backup, kTransmit, true) &&
+      layout_.compute_level(backup, kTransmit, shards_[backup].coarse_loads[kTransmit] + get_load(id)) <=
+          std::max(1.0, get_load(id) / layout_.get_full_load(kTransmit)) + kLoadControl.max_imbalance_tolerance;
+  if (has_room) {
+    swap_holders(id);
+  }
+  return has_room;
+}
+
+bool MovePlanner::try_replace_backup(PartitionId id, const std::set<NodeId>& excluded_nodes) {
+  const auto target = choose_heavy_backup(id, [&](ShardId shard) { return !excluded_nodes.contains(shard.node); });
+  if (target) {
+    move_backup(id, *target);
+  }
+  return target.has_value();
 }
 
 void MovePlanner::shed_load(ShardId source, Direction direction, double level) {
@@ -314,7 +350,7 @@ void MovePlanner::record_move(PartitionId id, Direction direction, ShardId sourc
   for (const auto& [shard, sign] : {std::pair(source, -1), std::pair(target, 1)}) {
     Shard& state = shards_[shard];
     state.moved_loads[direction] += std::max(get_load(id), kMinMoveLoad);
-    state.heavy_loads[direction] += is_heavy(id) ? sign * get_load(id) : 0;
+    state.coarse_loads[direction] += is_heavy(id) ? sign * get_load(id) : 0;
     state.is_moving = true;
     state.is_moving_heavy_partition |= is_heavy(id) && direction == kReceive;
   }

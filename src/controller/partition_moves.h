@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <vector>
 
 #include "controller/layout.h"
@@ -24,6 +25,15 @@ class MovePlanner {
   /// The level at which the shards can meet. It is below 1 if single partitions keep some shards above it.
   double compute_reachable_level(Direction direction);
 
+  bool is_heavy(PartitionId id) const;
+  /// Whether it has two complete and healthy holders, and no move in progress.
+  bool is_stable(PartitionId id) const;
+
+  /// Keeps moves for load from taking the partition off shards that are neither congested nor very slow.
+  void pin_partition(PartitionId id);
+  /// These move a stable heavy partition, to a shard that has few others. They return false if there is none.
+  bool try_promote_backup(PartitionId id);
+  bool try_replace_backup(PartitionId id, const std::set<NodeId>& excluded_nodes);
   /// Moves copies off draining nodes, out of slow pairs, and into separate zones.
   void move_misplaced_partitions();
   /// Moves copies off shards that refuse data, as far as others have room. Often only more data would free their space.
@@ -36,8 +46,8 @@ class MovePlanner {
   struct Shard {
     /// The partitions that may move, heaviest first: for kTransmit its primaries, and for kReceive its backups.
     std::array<std::vector<PartitionId>, 2> partitions;
-    /// The load of its heavy partitions, which moves of light ones cannot even out.
-    std::array<double, 2> heavy_loads{};
+    /// The load that no move of a light partition evens out: of heavy ones, and of those not worth a move.
+    std::array<double, 2> coarse_loads{};
     /// The load of its heaviest partition, before this round.
     std::array<double, 2> max_loads{};
     /// The load that has been swapped in this round, and the load that is being copied.
@@ -47,14 +57,14 @@ class MovePlanner {
   };
 
   double get_load(PartitionId id) const { return view_.load->get_expected(id); }
-  bool is_heavy(PartitionId id) const;
-  bool is_stable(PartitionId id) const;
   bool has_budget(ShardId shard, Direction direction, bool is_urgent);
   bool may_take_load(ShardId shard, Direction direction, bool is_urgent);
   bool may_become_backup(PartitionId id, ShardId target, bool is_urgent);
   bool is_near(ShardId primary, ShardId target) const;
   bool lowers_maximum(PartitionId id, Direction direction, ShardId source, ShardId target);
   bool separates_heavy_partitions(PartitionId id, Direction direction, ShardId source, ShardId target);
+  /// The allowed shard that can become the backup of a heavy partition, and has the least load that it cannot shed.
+  std::optional<ShardId> choose_heavy_backup(PartitionId id, absl::FunctionRef<bool(ShardId)> is_allowed);
   void separate_heavy_partitions(ShardId source, Direction direction, double level);
   void swap_holders(PartitionId id);
   void move_backup(PartitionId id, ShardId target);

@@ -4,7 +4,6 @@
 #include <array>
 
 #include "base/load_control.h"
-#include "base/median.h"
 
 namespace eagerpipe {
 namespace {
@@ -17,11 +16,13 @@ class LinkDelays {
     entry->second = std::min(entry->second, delay);
   }
 
-  /// With a single peer node, either end can cause the delay.
+  /// The lower quartile, which several slow peers do not raise. With a single peer node, either end can cause the
+  /// delay.
   Duration compute_common_delay() const {
     std::vector<Duration> delays(delays_.size());
     std::ranges::transform(delays_, delays.begin(), [](const auto& entry) { return entry.second; });
-    return delays.size() > 1 ? compute_lower_median(std::move(delays)) : Duration::zero();
+    std::ranges::sort(delays);
+    return delays.size() > 1 ? delays[(delays.size() - 1) / 4] : Duration::zero();
   }
 
  private:
@@ -62,6 +63,7 @@ RoleDelays attribute_delays(const RoleView& view) {
   // The lower quartile stays that of a healthy shard even if most shards are slow.
   std::ranges::sort(shard_delays);
   delays.usual_delay = shard_delays.empty() ? Duration::zero() : shard_delays[shard_delays.size() / 4];
+  delays.median_delay = shard_delays.empty() ? Duration::zero() : shard_delays[(shard_delays.size() - 1) / 2];
   delays.max_delay =
       std::max(kLoadControl.target_delay, from_seconds(kLoadControl.outlier_factor * to_seconds(delays.usual_delay)));
   delays.stall_delay = std::max(kLoadControl.holder_stall_delay, delays.max_delay);

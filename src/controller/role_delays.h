@@ -10,8 +10,8 @@ namespace eagerpipe {
 /// The standing delays of one role, attributed to the shards and links that cause them.
 struct RoleDelays {
   struct Shard {
-    /// The longest of `write_delay`, the lateness of the node's heartbeat, and the delay that most of its links have in
-    /// one direction. One slow peer therefore does not raise it.
+    /// The longest of `write_delay`, the lateness of the node's heartbeat, and the delay that nearly all of its links
+    /// have in one direction.
     Duration delay{};
     Duration write_delay{};
   };
@@ -28,6 +28,7 @@ struct RoleDelays {
   std::vector<Link> links;
   /// The delay of the role's better shards. It exceeds the target delay only if the whole role is slow or overloaded.
   Duration usual_delay{};
+  Duration median_delay{};
   /// A longer delay is an outlier.
   Duration max_delay{};
   /// A shard or link with this delay makes no progress.

@@ -47,6 +47,8 @@ struct RoleLoad {
   std::vector<double> expected;
   /// What the primaries have served in about the last second.
   std::vector<double> recent;
+  /// The load of a partition without traffic. It is near 1 in a nearly idle role, and near 0 otherwise.
+  double idle_load = 0;
   /// The payload rate of a load of 1.
   double partition_bytes_per_s = 0;
 };
@@ -72,6 +74,8 @@ struct RoleView {
   std::map<NodePair, PairState> slow_pairs;
   /// Even the better shards have a standing delay.
   bool is_overloaded = false;
+  /// While the role is overloaded, the half of its shards with the longer delays.
+  std::set<ShardId> delayed_shards;
 
   /// Whether `node` may get more partitions.
   bool is_eligible(NodeId node) const {

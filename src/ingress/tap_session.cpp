@@ -287,6 +287,10 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   set_share({stream_->compute_weight(stream_->get_rate().get_established_rate(), chunk.byte_count), is_catching_up});
   ++ingress_.get_counters().chunk_count;
   ingress_.get_counters().received_bytes += payload.size();
+  if (payload.size() < chunk.byte_count) {
+    transfer_meter_.begin_chunk(wait_start_time_.value_or(ingress_.get_context().loop.get_time()));
+    measure_transfer(false);
+  }
   ingress_.charge_log_write(*this, payload.size());
   return Outcome::kHandled;
 }
@@ -308,10 +312,20 @@ TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival
   if (verify_data(data) == Outcome::kDestroyed) {
     return Outcome::kDestroyed;
   }
+  measure_transfer(data.size() == stream_->get_log().get_missing_bytes());
   stream_->append_fragment(data);
   ingress_.charge_log_write(*this, data.size());
   ingress_.get_counters().received_bytes += data.size();
   return Outcome::kHandled;
+}
+
+void TapSession::measure_transfer(bool is_chunk_complete) {
+  const TimePoint now = ingress_.get_context().loop.get_time();
+  transfer_meter_.record_log_wait(now - wait_start_time_.value_or(now));
+  if (const PartitionLag lag = is_chunk_complete ? transfer_meter_.end_chunk(now) : PartitionLag::kNone;
+      lag != PartitionLag::kNone) {
+    ingress_.get_log().report_lag(stream_->get_log().get_partition(), lag);
+  }
 }
 
 TapSession::Outcome TapSession::verify_data(const Slice& data) {

@@ -6,6 +6,7 @@
 
 #include "base/containers.h"
 #include "base/fair_scheduler.h"
+#include "ingress/transfer_meter.h"
 #include "protocol/tap_messages.h"
 #include "transport/link.h"
 
@@ -48,6 +49,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   /// `payload` is all of the chunk's bytes, or empty if they follow.
   Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload = {});
   Outcome add_small_chunk(Slice message, TimePoint arrival_time);
+  /// Call it for each item of a chunk that arrives in parts.
+  void measure_transfer(bool is_chunk_complete);
   Outcome verify_data(const Slice& data);
   Outcome append_data(const Slice& data, TimePoint arrival_time);
   Outcome reply_busy(uint64_t sequence, std::string_view reason);
@@ -76,6 +79,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   uint64_t acknowledged_count_ = 0;
   /// Since when the oldest item has waited for the log.
   std::optional<TimePoint> wait_start_time_;
+  /// Of the chunks that arrive in parts.
+  TransferMeter transfer_meter_;
 };
 
 }  // namespace eagerpipe

@@ -12,6 +12,7 @@
 #include "base/identifiers.h"
 #include "base/load_control.h"
 #include "eagerpipe/serialization.h"
+#include "replication/partition_lag.h"
 #include "storage/index_gap.h"
 
 namespace eagerpipe {
@@ -98,10 +99,11 @@ struct PartitionLoad {
 
   PartitionId partition = 0;
   uint64_t bytes_per_s = 0;
+  PartitionLag lag = PartitionLag::kNone;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, bytes_per_s);
+    archive(partition, bytes_per_s, lag);
   }
 };
 

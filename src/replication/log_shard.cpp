@@ -166,6 +166,7 @@ class MappedLogShard final : public LogShard {
                                        max_size, std::move(handler));
   }
 
+  void report_lag(PartitionId partition, PartitionLag lag) override { primary_->report_lag(partition, lag); }
   LogUsage get_usage(PartitionId partition) const override { return primary_->get_usage(partition); }
   uint64_t get_capacity_bytes() const override { return get_space_bytes(store_.get_limit_bytes(), SpaceLimit::kData); }
   uint64_t get_used_bytes() const override { return store_.get_used_bytes(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -29,6 +30,7 @@ class Primary final : private FollowerLinkHandler {
   void handle_disk_progress();
   /// Reconnects, repeats rejected sessions, sends waiting commits and measures delays.
   void run_tick();
+  void report_lag(PartitionId partition, PartitionLag lag);
   void add_to_report(LogReport& report) const;
 
   bool is_acquired(PartitionId partition) const { return partitions_[partition].is_acquired; }
@@ -111,6 +113,8 @@ class Primary final : private FollowerLinkHandler {
   TransferContext transfers_;
   FollowerLinkSet links_;
   std::vector<Partition> partitions_;
+  /// The latest report of each partition that lags, and its time.
+  std::map<PartitionId, std::pair<PartitionLag, TimePoint>> lags_;
   std::deque<UnsyncedIndex> unsynced_indexes_;
   SessionId next_session_ = 1;
   /// The role gets on_log_writable as soon as the store is writable.

@@ -14,6 +14,7 @@ void Primary::measure_followers() {
     }
   }
   const TimePoint now = context_.loop.get_time();
+  std::erase_if(lags_, [now](const auto& entry) { return now - entry.second.second > kLoadControl.averaging_time; });
   for (const auto& [id, link] : links_.get_links()) {
     // A slow link may carry parts of large entries for a long time before it finishes one.
     const Duration queue_delay = link->is_open() ? link->get_queue_delay() : Duration::zero();
@@ -47,6 +48,10 @@ Duration Primary::get_follower_delay() const {
   return delays.empty() ? Duration::zero() : compute_lower_median(std::move(delays));
 }
 
+void Primary::report_lag(PartitionId partition, PartitionLag lag) {
+  lags_[partition] = {lag, context_.loop.get_time()};
+}
+
 void Primary::add_to_report(LogReport& report) const {
   std::map<std::pair<ShardId, uint64_t>, Duration> delays;
   for (const auto& [id, link] : links_.get_links()) {
@@ -58,7 +63,9 @@ void Primary::add_to_report(LogReport& report) const {
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
     const Partition& state = partitions_[partition];
     if (const auto bytes_per_s = state.epoch == 0 ? 0 : static_cast<uint64_t>(state.byte_rate.get_rate(now))) {
-      report.partition_loads.push_back({static_cast<PartitionId>(partition), bytes_per_s});
+      const auto lag = lags_.find(partition);
+      report.partition_loads.push_back({static_cast<PartitionId>(partition), bytes_per_s,
+                                        lag == lags_.end() ? PartitionLag::kNone : lag->second.first});
     }
     if (const LogUsage usage = get_usage(partition); state.epoch != 0 && usage.used_bytes >= usage.capacity_bytes) {
       report.blocked_partitions.push_back(

@@ -4,13 +4,19 @@
 
 #include <fmt/core.h>
 
+#include "base/load_control.h"
+
 namespace eagerpipe::replication {
 namespace {
 
-/// A step ends after this many windows, or this many times `max_delay`.
-constexpr int kRoundCount = 10;
 constexpr size_t kFillerBytes = 64U << 10;
 constexpr size_t kInitialWindowBytes = 8U << 10;
+
+/// A step ends after this many windows, or this many times `max_delay`. Filler delays live traffic at the receiver, so
+/// a step lasts about one heartbeat interval if that allows three rounds.
+int64_t compute_round_count(const ProbeRequest& request) {
+  return std::max<int64_t>(kLoadControl.heartbeat_interval / std::max(request.max_delay, kLoadControl.target_delay), 3);
+}
 
 Slice allocate_filler(BufferPool& pool, Reserve reserve, size_t max_size) {
   Slice filler = pool.allocate(reserve, std::min(max_size, kFillerBytes));
@@ -141,7 +147,7 @@ bool Probe::continue_step() {
     return step_ == Step::kConnect && connected_count_ >= request_.required_peer_count;
   }
   step_ == Step::kWrite ? write_filler() : exchange_filler();
-  return done_bytes_ >= kRoundCount * window_bytes_;
+  return done_bytes_ >= compute_round_count(request_) * window_bytes_;
 }
 
 void Probe::start_next_step() {
@@ -157,7 +163,7 @@ void Probe::start_next_step() {
   }
   disk_bytes_per_s_ = bytes_per_s;
   step_ = step_ == Step::kConnect ? Step::kWrite : Step::kEcho;
-  timeout_timer_.start_after(kRoundCount * request_.max_delay);
+  timeout_timer_.start_after(compute_round_count(request_) * request_.max_delay);
 }
 
 /// The fragments belong to no entry, like those of an abandoned chunk, so they are garbage at once.
@@ -185,7 +191,7 @@ void Probe::exchange_filler() {
     is_window_growing_ = false;
     done_bytes_ = 0;
     start_time_ = context_.loop.get_time();
-    timeout_timer_.start_after(kRoundCount * request_.max_delay);
+    timeout_timer_.start_after(compute_round_count(request_) * request_.max_delay);
   }
 }
 

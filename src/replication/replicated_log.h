@@ -16,6 +16,7 @@
 #include "base/buffer_pool.h"
 #include "base/identifiers.h"
 #include "base/time.h"
+#include "replication/partition_lag.h"
 #include "storage/entry_header.h"
 
 namespace eagerpipe {
@@ -123,6 +124,8 @@ class ReplicatedLog {
   /// Waits for room in the read reserve. Many small reads may be outstanding; they are batched.
   virtual std::unique_ptr<PendingRead> read(PartitionId partition, EntryIndex index, uint64_t offset, size_t max_size,
                                             ReadHandler handler) = 0;
+  /// Tells the controller, which may then try other holders. Repeat it while the lag lasts.
+  virtual void report_lag(PartitionId /*partition*/, PartitionLag /*lag*/) {}
 
   /// The space that SpaceClass::kData may fill.
   virtual uint64_t get_capacity_bytes() const = 0;

@@ -105,13 +105,13 @@ TEST_F(HolderHealthTest, IgnoresABriefDelayAndAShardThatServesMoreThanItsShare) 
   EXPECT_THAT(view.slow_pairs, IsEmpty());
 }
 
-TEST_F(HolderHealthTest, LowersManyWeightsAtOnceButImpairsFewerThanHalfOfTheNodes) {
+TEST_F(HolderHealthTest, LowersManyWeightsAtOnceButImpairsAtMostHalfOfTheNodes) {
   start_role(10);
   for (NodeId node = 0; node < 6; ++node) {
     reports[node][0].write_delay = 100ms;
   }
   const RoleView view = run_for(5s);
-  EXPECT_EQ(std::ranges::count_if(view.observations, &NodeObservation::is_impaired), 4);
+  EXPECT_EQ(std::ranges::count_if(view.observations, &NodeObservation::is_impaired), 5);
   EXPECT_NEAR(view.sum_weights(), 4, 0.1);
 }
 
@@ -141,6 +141,13 @@ TEST_F(HolderHealthTest, BlamesTheCutOffNodeAndNotThoseItReports) {
   set_link_delay(1, 2s);
   EXPECT_THAT(list_impaired_nodes_after(0s), ElementsAre(1));
   EXPECT_THAT(list_impaired_nodes_after(5s), ElementsAre(1));
+}
+
+TEST_F(HolderHealthTest, BlamesTwoSlowNodesOfFourAndNotTheirPeers) {
+  start_role(4);
+  set_link_delay(1, 2s);
+  set_link_delay(2, 2s);
+  EXPECT_THAT(list_impaired_nodes_after(100ms), ElementsAre(1, 2));
 }
 
 TEST_F(HolderHealthTest, BlamesThePathIfBothEndsOfASlowLinkPassAProbe) {

@@ -287,7 +287,7 @@ TEST_F(ByteBalanceTest, RestsInALargeLightlyLoadedRoleWithSlowFlushes) {
 TEST_F(ByteBalanceTest, RestsWhenElephantsAreHalfOfAShardsLoad) {
   start_skew(1, 60);
   run_for(20s);
-  EXPECT_LT(run_for(40s), 20U);
+  EXPECT_EQ(run_for(40s), 0U);
   EXPECT_LT(compute_imbalance(sum_rates(1)), 1.1);
 }
 
@@ -316,7 +316,7 @@ TEST_P(SkewBalanceTest, BalancesANewElephantWithinTwoSeconds) {
   add_streams(1, 75, 1e-3, 1);
   ASSERT_GT(compute_imbalance(sum_rates(1)), 1.15);
   run_for(2s);
-  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.12);
+  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.1);
 }
 
 TEST_P(SkewBalanceTest, GivesAJoinedNodeItsShareOfBytes) {
@@ -325,7 +325,7 @@ TEST_P(SkewBalanceTest, GivesAJoinedNodeItsShareOfBytes) {
   add_node();
   run_for(15s);
   EXPECT_GT(sum_rates(1).back(), 0.8 * 6000 * 125e3 / 25);
-  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.08);
+  EXPECT_LT(compute_imbalance(sum_rates(1)), 1.06);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SkewBalanceTest, testing::Range<uint64_t>(0, 20));
@@ -338,6 +338,17 @@ TEST_F(ByteBalanceTest, CorrectsOnlyLargeDeviationsWhileTheRoleIsOverloaded) {
   EXPECT_EQ(run_for(10s), 0U);
   is_overloaded = false;
   EXPECT_GT(run_for(10s), 0U);
+}
+
+TEST_F(ByteBalanceTest, ShardWithAHighLoadAndALongDelayShedsWhileTheRoleIsOverloaded) {
+  start_skew(1);
+  is_overloaded = true;
+  run_for(10s);
+  const std::vector<double> rates = sum_rates(1);
+  const auto node = static_cast<NodeId>(std::ranges::max_element(rates) - rates.begin());
+  delayed_shards = {{node, 0}};
+  run_for(5s);
+  EXPECT_LT(sum_rates(1)[node], 0.93 * rates[node]);
 }
 
 TEST_F(ByteBalanceTest, MovesNoBytesToANodeWithABacklog) {

@@ -34,8 +34,9 @@ class RoleFixture : public testing::Test {
   }
 
   RoleView make_view() const {
-    RoleView view{"ingress",  nodes,        std::vector<NodeObservation>(nodes.size()), &load, congested_shards,
-                  slow_pairs, is_overloaded};
+    RoleView view{
+        "ingress",     nodes,         std::vector<NodeObservation>(nodes.size()), &load, congested_shards, slow_pairs,
+        is_overloaded, delayed_shards};
     for (size_t node = 0; node < nodes.size(); ++node) {
       if (nodes[node].is_running()) {
         view.observations[node] = {reports[node], !unconfirmed_nodes.contains(node), impaired_nodes.contains(node)};
@@ -143,6 +144,7 @@ class RoleFixture : public testing::Test {
   std::set<ShardId> congested_shards;
   std::map<NodePair, PairState> slow_pairs;
   bool is_overloaded = false;
+  std::set<ShardId> delayed_shards;
   std::set<NodeId> unconfirmed_nodes;
   std::set<NodeId> impaired_nodes;
   std::set<NodeId> replicating_nodes;

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+
+namespace eagerpipe {
+
+/// The path that limits a stream of the partition which has more to send.
+enum class PartitionLag : uint8_t {
+  kNone,
+  /// From the stream's source to the primary.
+  kInput,
+  /// From the primary to its backup or disk.
+  kReplication,
+};
+
+}  // namespace eagerpipe
