@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace eagerpipe::bench {
 namespace {
@@ -130,6 +131,8 @@ class TrafficPayload : public PayloadSource {
     start_states_.erase(start_states_.begin(), start_states_.begin() + (next_sequence - first_sequence_));
     first_sequence_ = next_sequence;
   }
+
+  void prefetch_chunk_state() const override { prefetch_bytes(start_states_.data(), 2 * sizeof(TrafficGenerator)); }
 
   TrafficCounters get_counters() const override { return generator_.get_counters(); }
 

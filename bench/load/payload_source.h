@@ -19,6 +19,8 @@ class PayloadSource {
   virtual void read(MutableByteView destination) = 0;
   /// No chunk below `next_sequence` is started again.
   virtual void release_chunks(uint64_t /*next_sequence*/) {}
+  /// Loads what start_chunk and release_chunks need, besides this object.
+  virtual void prefetch_chunk_state() const {}
   /// The generated capture traffic up to the last byte read.
   virtual TrafficCounters get_counters() const { return {}; }
 };

@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "client/consumer_client.h"
 #include "client/result_assembler.h"
 
@@ -31,13 +32,31 @@ size_t choose_thread_count(const Workload& workload, size_t host_count) {
   return std::clamp<double>(std::ceil(load / host_count), 1, kMaxThreadCount);
 }
 
+/// A result whose stream is not looked up yet.
+struct PendingResult {
+  PendingResult(const ResultHeader& header, ByteView lines, double time_s)
+      : record{kUnknownStream, static_cast<uint32_t>(header.sequence), time_s, hash_result(lines, header.is_last),
+               make_trace_key(header.stream_id, header.sequence)} {
+    if (header.stream.generation == 0 && header.sequence < UINT32_MAX) {
+      name_hash = hash_stream_name(header.stream.tenant, header.stream.name);
+    }
+  }
+
+  void resolve_stream(const Workload& workload) {
+    record.stream_index = name_hash ? workload.find_stream(*name_hash).value_or(kUnknownStream) : kUnknownStream;
+  }
+
+  ResultRecord record;
+  /// Null if no stream of a workload can have this result.
+  std::optional<uint64_t> name_hash;
+};
+
 }  // namespace
 
 ResultRecord create_result_record(const Workload& workload, const ResultHeader& header, ByteView lines, double time_s) {
-  const auto index = workload.find_stream(header.stream.tenant, header.stream.name);
-  const bool is_known = index && header.stream.generation == 0 && header.sequence < UINT32_MAX;
-  return {is_known ? *index : kUnknownStream, static_cast<uint32_t>(header.sequence), time_s,
-          hash_result(lines, header.is_last), make_trace_key(header.stream_id, header.sequence)};
+  PendingResult result(header, lines, time_s);
+  result.resolve_stream(workload);
+  return result.record;
 }
 
 class ResultReader::ReaderThread : private ConsumerHandler {
@@ -47,6 +66,8 @@ class ResultReader::ReaderThread : private ConsumerHandler {
         thread_(access, access.admin_credential),
         client_(thread_.get_loop(), thread_.get_transport(), thread_.get_map(), std::move(options), *this),
         commit_timer_(thread_.get_loop(), [this] { client_.commit_cursors(client_.take_advanced_cursors()); }),
+        record_task_(
+            thread_.get_loop(), [this] { record_pending_results(); }, Task::Phase::kImmediate),
         delivered_counts_(reader.workload_.get_scenario().classes.size()) {
     thread_.start();
   }
@@ -90,17 +111,33 @@ class ResultReader::ReaderThread : private ConsumerHandler {
   }
 
   void record_result(const ResultHeader& header, ByteView lines) {
-    const uint32_t index =
-        results_.emplace_back(create_result_record(reader_.workload_, header, lines, clock_.read_time_s()))
-            .stream_index;
-    if (index != kUnknownStream && reader_.deliveries_[index] == header.sequence) {
-      reader_.deliveries_[index].store(header.sequence + 1, std::memory_order_relaxed);
-      ++delivered_counts_[reader_.workload_.get_streams()[index].class_index];
-    }
+    pending_results_.emplace_back(header, lines, clock_.read_time_s());
+    record_task_.schedule();
     if (!reader_.results_path_.empty()) {
       const std::lock_guard lock(reader_.results_mutex_);
       reader_.results_file_ << to_text(lines);
     }
+  }
+
+  /// The passes are separate, so that the cache misses of each overlap.
+  void record_pending_results() {
+    const Workload& workload = reader_.workload_;
+    for (PendingResult& result : pending_results_) {
+      result.resolve_stream(workload);
+      if (const uint32_t index = result.record.stream_index; index != kUnknownStream) {
+        prefetch_object(&workload.get_streams()[index].class_index);
+      }
+    }
+    for (const PendingResult& result : pending_results_) {
+      const ResultRecord& record = results_.emplace_back(result.record);
+      if (record.stream_index != kUnknownStream && reader_.deliveries_[record.stream_index] == record.sequence) {
+        reader_.deliveries_[record.stream_index].store(record.sequence + 1, std::memory_order_relaxed);
+        // This thread is the only writer, and an atomic increment would wait for the cache miss of that store.
+        std::atomic<uint64_t>& count = delivered_counts_[workload.get_streams()[record.stream_index].class_index];
+        count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+      }
+    }
+    pending_results_.clear();
   }
 
   void on_refused(const std::string& message) override {
@@ -111,9 +148,11 @@ class ResultReader::ReaderThread : private ConsumerHandler {
   ClientThread thread_;
   ConsumerClient client_;
   Timer commit_timer_;
+  Task record_task_;
   RunClock clock_;
   ResultAssembler assembler_;
   size_t pause_count_ = 0;
+  std::vector<PendingResult> pending_results_;
   std::deque<ResultRecord> results_;
   /// Indexed like Scenario::classes.
   std::vector<std::atomic<uint64_t>> delivered_counts_;

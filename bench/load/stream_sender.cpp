@@ -6,6 +6,8 @@ namespace eagerpipe::bench {
 namespace {
 
 constexpr Duration kDeliveryPollInterval = 100us;
+/// Covers the largest ChunkSchedule and PayloadSource.
+constexpr size_t kSourcePrefetchBytes = 320;
 
 }  // namespace
 
@@ -26,6 +28,27 @@ double StreamSender::get_event_time_s() const {
     return plan_.interval_s.begin;
   }
   return next_chunk_ ? next_chunk_->due_s : abandon_time_s_;
+}
+
+void StreamSender::prefetch_for_event(size_t depth) const {
+  prefetch_for_acceptance(depth);
+  if (depth == 0) {
+    prefetch_bytes(schedule_.get(), kSourcePrefetchBytes);
+    prefetch_object(stream_.get());
+  } else if (stream_ != nullptr) {
+    stream_->prefetch_for_chunk();
+  }
+}
+
+void StreamSender::prefetch_for_acceptance(size_t depth) const {
+  if (depth == 0) {
+    prefetch_object(&plan_);
+    prefetch_bytes(record_.chunks.data() + accepted_count_, 2 * sizeof(ChunkRecord));
+    prefetch_object(attempts_.data());
+    prefetch_bytes(payload_.get(), kSourcePrefetchBytes);
+  } else if (payload_ != nullptr) {
+    payload_->prefetch_chunk_state();
+  }
 }
 
 void StreamSender::handle_event(double now_s) {

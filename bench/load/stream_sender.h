@@ -30,6 +30,8 @@ class StreamSender : private TapStreamHandler {
 
   /// When handle_event is next due; kInfinity if never.
   double get_event_time_s() const;
+  /// Loads what handle_event and the sending of its chunk need, at depths 0 and 1.
+  void prefetch_for_event(size_t depth) const;
   /// Opens the stream, makes a chunk due, or abandons the stream.
   void handle_event(double now_s);
   StreamRecord take_record();
@@ -40,6 +42,7 @@ class StreamSender : private TapStreamHandler {
     double start_s = 0;
   };
 
+  void prefetch_for_acceptance(size_t depth) const override;
   void on_opening() override;
   void on_opened(const StreamOpened& opened) override;
   std::optional<TapChunk> start_chunk(uint64_t sequence) override;

@@ -3,7 +3,9 @@
 #include <cmath>
 #include <deque>
 #include <mutex>
-#include <queue>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "base/files.h"
 #include "bench/load/stream_sender.h"
@@ -82,7 +84,7 @@ class TapHost::TapThread {
                                      access.tap_credentials.at(stream.class_index), delay_ms)
                         .first->second;
     StreamSender& sender = senders_.emplace_back(context_, site.get_client(), stream_index);
-    events_.push({sender.get_event_time_s(), &sender});
+    events_.emplace(sender.get_event_time_s(), &sender);
   }
 
   /// `load` is in threads.
@@ -119,26 +121,31 @@ class TapHost::TapThread {
   }
 
  private:
-  struct Event {
-    double time_s;
-    StreamSender* sender;
-
-    bool operator<(const Event& other) const { return time_s > other.time_s; }
-  };
+  /// Removes and returns up to kPrefetchGroupSize senders whose events are due at `now_s`, and loads their state.
+  absl::InlinedVector<StreamSender*, kPrefetchGroupSize> take_due_senders(double now_s) {
+    absl::InlinedVector<StreamSender*, kPrefetchGroupSize> senders;
+    auto end = events_.begin();
+    for (; end != events_.end() && end->first <= now_s && senders.size() < kPrefetchGroupSize; ++end) {
+      prefetch_object(senders.emplace_back(end->second));
+    }
+    events_.erase(events_.begin(), end);
+    prefetch_group(senders, 2, [](const StreamSender* sender, size_t depth) { sender->prefetch_for_event(depth); });
+    return senders;
+  }
 
   void handle_events() {
     const TimePoint now = thread_.get_loop().refresh_time();
     const double now_s = context_.clock.to_time_s(now);
-    while (!events_.empty() && events_.top().time_s <= now_s) {
-      StreamSender* sender = events_.top().sender;
-      events_.pop();
-      sender->handle_event(now_s);
-      if (const double time_s = sender->get_event_time_s(); time_s != kInfinity) {
-        events_.push({time_s, sender});
+    while (!events_.empty() && events_.begin()->first <= now_s) {
+      for (StreamSender* sender : take_due_senders(now_s)) {
+        sender->handle_event(now_s);
+        if (const double time_s = sender->get_event_time_s(); time_s != kInfinity) {
+          events_.emplace_hint(events_.end(), time_s, sender);
+        }
       }
     }
     if (!events_.empty()) {
-      event_timer_.start_at(std::max(now + kMinWakeInterval, context_.clock.to_time_point(events_.top().time_s)));
+      event_timer_.start_at(std::max(now + kMinWakeInterval, context_.clock.to_time_point(events_.begin()->first)));
     }
   }
 
@@ -152,7 +159,9 @@ class TapHost::TapThread {
   /// By site, tenant and delay.
   std::map<std::tuple<uint32_t, std::string_view, double>, TapSite> sites_;
   std::deque<StreamSender> senders_;
-  std::priority_queue<Event> events_;
+  /// By due time. Periodic streams touch only the two ends of this tree, where a heap would miss the cache at each
+  /// level.
+  absl::btree_multimap<double, StreamSender*> events_;
   Timer event_timer_;
   Timer progress_timer_;
   mutable std::mutex progress_mutex_;

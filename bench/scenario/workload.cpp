@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include "base/error.h"
 #include "bench/scenario/chunk_schedule.h"
@@ -60,6 +61,10 @@ void draw_promotions(const Promotion& promotion, Random random, Slots& slots) {
 
 }  // namespace
 
+uint64_t hash_stream_name(std::string_view tenant, std::string_view name) {
+  return XXH3_64bits_withSeed(name.data(), name.size(), XXH3_64bits(tenant.data(), tenant.size()));
+}
+
 Workload::Workload(Scenario scenario) : scenario_(std::move(scenario)) {
   for (uint32_t index = 0; index < scenario_.classes.size(); ++index) {
     if (scenario_.classes[index].distribution == RateDistribution::kCaptures) {
@@ -71,7 +76,7 @@ Workload::Workload(Scenario scenario) : scenario_(std::move(scenario)) {
   for (uint32_t index = 0; index < streams_.size(); ++index) {
     StreamPlan& stream = streams_[index];
     stream.seed = Random(scenario_.seed, "stream", index)();
-    if (!stream_indexes_.try_emplace({get_class(stream).tenant, stream.name}, index).second) {
+    if (!stream_indexes_.try_emplace(hash_stream_name(get_class(stream).tenant, stream.name), index).second) {
       throw Error(ExitCode::kUsage, fmt::format("two streams of one tenant are named {}", stream.name));
     }
   }
@@ -82,8 +87,8 @@ Workload::Workload(Scenario scenario) : scenario_(std::move(scenario)) {
   }
 }
 
-std::optional<uint32_t> Workload::find_stream(std::string_view tenant, std::string_view name) const {
-  const auto entry = stream_indexes_.find(std::pair(tenant, name));
+std::optional<uint32_t> Workload::find_stream(uint64_t name_hash) const {
+  const auto entry = stream_indexes_.find(name_hash);
   return entry == stream_indexes_.end() ? std::nullopt : std::optional(entry->second);
 }
 

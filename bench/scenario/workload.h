@@ -45,6 +45,9 @@ struct StreamPlan {
   std::vector<Suspension> suspensions;
 };
 
+/// Identifies a stream by 64 bits, because comparing its name would cost the consumer two more cache misses.
+uint64_t hash_stream_name(std::string_view tenant, std::string_view name);
+
 /// Every stream of a run. It is a function of the scenario, so all hosts derive the same one.
 class Workload {
  public:
@@ -56,7 +59,10 @@ class Workload {
   const Scenario& get_scenario() const { return scenario_; }
   const std::vector<StreamPlan>& get_streams() const { return streams_; }
   const StreamClass& get_class(const StreamPlan& stream) const { return scenario_.classes[stream.class_index]; }
-  std::optional<uint32_t> find_stream(std::string_view tenant, std::string_view name) const;
+  std::optional<uint32_t> find_stream(std::string_view tenant, std::string_view name) const {
+    return find_stream(hash_stream_name(tenant, name));
+  }
+  std::optional<uint32_t> find_stream(uint64_t name_hash) const;
   /// The sum of the mean rates of all classes and their promotions.
   double get_offered_mbit_s() const { return offered_mbit_s_; }
 
@@ -69,7 +75,8 @@ class Workload {
   Scenario scenario_;
   std::list<CaptureFile> captures_;
   std::vector<StreamPlan> streams_;
-  absl::flat_hash_map<std::pair<std::string_view, std::string_view>, uint32_t> stream_indexes_;
+  /// By hash_stream_name.
+  absl::flat_hash_map<uint64_t, uint32_t> stream_indexes_;
   double offered_mbit_s_ = 0;
 };
 

@@ -213,6 +213,14 @@ void TapStream::refuse(const StreamRefused& refusal) {
   handler_.on_refused(refusal);
 }
 
+void TapStream::prefetch_for_reply(size_t depth) const {
+  if (depth == 0) {
+    prefetch_bytes(&handler_, kHandlerPrefetchBytes);
+  } else {
+    handler_.prefetch_for_acceptance(depth - 1);
+  }
+}
+
 void TapStream::on_writable() {
   send_chunks();
 }

@@ -38,6 +38,8 @@ class TapStreamHandler {
  public:
   virtual ~TapStreamHandler() = default;
 
+  /// Loads the state that on_accepted needs; see base/prefetch.h.
+  virtual void prefetch_for_acceptance(size_t /*depth*/) const {}
   /// Starts an attempt to open the stream, also for a reconnect or after a busy reply.
   virtual void on_opening() {}
   /// Once, and once after each open_next_generation; never for a reconnect. Sending starts at `opened.position`,
@@ -108,6 +110,8 @@ class TapStream final : private SenderHandler {
   void set_exclusive() { request_.is_exclusive = true; }
   /// Says that the handler has a new chunk, or more bytes of the started one.
   void wake();
+  /// Loads the state that sending a chunk needs, besides this object.
+  void prefetch_for_chunk() const { prefetch_channel(channel_.get()); }
   /// After on_opened: leaves the opened generation, which ingress closes, and creates the next.
   void open_next_generation();
 
@@ -121,6 +125,7 @@ class TapStream final : private SenderHandler {
 
   enum class State : uint8_t { kDisconnected, kOpening, kOpenRefused, kSending, kBusy, kEnded };
 
+  void prefetch_for_reply(size_t depth) const override;
   void on_writable() override;
   void on_reply(MessageType type, ByteView body) override;
   void on_sender_closed(bool is_link_lost) override;
