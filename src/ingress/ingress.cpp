@@ -352,6 +352,9 @@ void Ingress::run_maintenance() {
   const uint64_t group_count = kMaintenanceGroupCount / (log_.get_used_bytes() > log_.get_capacity_bytes() / 2 ? 4 : 1);
   size_t pack_count = 0;
   for (size_t id = maintenance_count_ % group_count; id < streams_by_partition_.size(); id += group_count) {
+    prefetch_group(streams_by_partition_[id], 2, [](const IngressStream* stream, size_t depth) {
+      depth == 0 ? prefetch_object(stream) : stream->prefetch_for_maintenance();
+    });
     std::erase_if(streams_by_partition_[id], [&](IngressStream* stream) {
       stream->run_maintenance();
       const bool is_packed = pack_count < kMaxPackCount && pack_stream(*stream);

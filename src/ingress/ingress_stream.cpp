@@ -81,6 +81,11 @@ void IngressStream::prefetch_for_progress(size_t depth) const {
   }
 }
 
+void IngressStream::prefetch_for_maintenance() const {
+  log_.prefetch_chunks();
+  prefetch_object(routes_.get_route());
+}
+
 void IngressStream::handle_commit(const EntryView& entry) {
   IngressRoute* const route = routes_.get_route();
   const bool was_held = route != nullptr && is_held(route->get_begun_count());

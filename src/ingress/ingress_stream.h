@@ -50,6 +50,7 @@ class IngressStream {
   void prefetch_for_chunk(size_t depth) const;
   void prefetch_for_commit(size_t depth) const;
   void prefetch_for_progress(size_t depth) const;
+  void prefetch_for_maintenance() const;
   void handle_commit(const EntryView& entry);
   void run_maintenance();
   /// Ends the stream with an empty last chunk, and refuses its tap from now on.

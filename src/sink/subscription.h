@@ -21,7 +21,10 @@ class Subscription final : LinkHandler, SenderHandler {
  public:
   Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link);
 
-  void prefetch_reader(PartitionId partition) const { readers_.prefetch(partition); }
+  void prefetch_reader(PartitionId partition) const {
+    const auto reader = readers_.find(partition);
+    prefetch_object(reader == readers_.end() ? nullptr : &reader->second);
+  }
   /// A reader that has caught up gets `cached_payload`, if that is the whole result, without a read of the log.
   void handle_new_result(PartitionId partition, const ResultRecord& result, const Slice& cached_payload);
   void handle_cursor_commit(PartitionId partition, uint64_t consumer_id);

@@ -59,9 +59,11 @@ EntryPointer PartitionCopy::find_entry(EntryIndex index) const {
 }
 
 EntryPointer PartitionCopy::find_next_entry(EntryIndex index) const {
-  if (const auto entry = index < max_tree_index_ ? entries_.upper_bound(index) : entries_.end();
-      entry != entries_.end()) {
-    return entry->second;
+  // Even `end` reads a node of the tree, which is a cache miss.
+  if (index < max_tree_index_) {
+    if (const auto entry = entries_.upper_bound(index); entry != entries_.end()) {
+      return entry->second;
+    }
   }
   const auto recent = find_recent_after(index);
   return recent == recent_entries_.end() ? nullptr : recent->entry;

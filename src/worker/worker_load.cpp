@@ -65,7 +65,14 @@ void Worker::measure_demand() {
   const double min_heavy_rate = report_.demand * kLoadControl.heavy_stream_fraction;
   report_.demand = report_.heavy_demand = 0;
   report_.stream_count = report_.new_stream_count = 0;
+  auto prefetched = routes_.begin();
+  for (size_t i = 0; i < kPrefetchGroupSize && prefetched != routes_.end(); ++i) {
+    ++prefetched;
+  }
   for (const auto& [id, route] : routes_) {
+    if (prefetched != routes_.end()) {
+      (prefetched++)->second->prefetch_for_demand();
+    }
     const auto rate = static_cast<float>(route->get_byte_rate(context_.loop.get_time())) * report_.input_ratio;
     report_.demand += rate;
     report_.heavy_demand += rate > min_heavy_rate ? rate : 0;

@@ -29,6 +29,11 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   void prefetch_for_turn(size_t depth) const;
   /// Takes the share of the next section, before the route is queued for a turn.
   void update_share() { set_share(runner_->peek_share(*input_)); }
+  /// Loads what get_byte_rate and has_stream need.
+  void prefetch_for_demand() const {
+    prefetch_object(&byte_rate_);
+    prefetch_object(&open_.hops);
+  }
   /// Runs the stage. Returns the input byte count, or nothing if the route is blocked or was reset.
   std::optional<size_t> run_turn(TurnOutput& output, size_t max_input_bytes);
   /// Sends the turn's output, and queues the route again if it has more input.
