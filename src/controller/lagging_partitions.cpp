@@ -29,16 +29,20 @@ void LaggingPartitions::run_round(const RoleView& view, const std::vector<Partit
   // In an overload every stream lags, and no pair has room for one.
   const auto lags =
       view.is_overloaded || is_catching_up ? std::map<PartitionId, PartitionLag>() : collect_lags(view, partitions);
-  for (const auto& [id, lag] : lags) {
+  for (size_t id = 0; id < partitions.size(); ++id) {
     if (planner.is_heavy(id)) {
       searches_.try_emplace(id);
     }
   }
   std::erase_if(searches_, [&](const auto& entry) {
-    return !planner.is_heavy(entry.first) && entry.second.lag_free_time > kLoadControl.estimate_lifetime;
+    const auto& [id, search] = entry;
+    return !planner.is_heavy(id) && (!search.is_pinned || search.lag_free_time > kLoadControl.estimate_lifetime);
   });
   for (auto& [id, search] : searches_) {
-    planner.pin_partition(id);
+    search.is_pinned |= lags.contains(id);
+    if (search.is_pinned) {
+      planner.pin_partition(id);
+    }
     const double bytes_per_s = view.load->get_recent(id) * view.load->partition_bytes_per_s;
     search.whole_lag.add_sample(bytes_per_s);
     if (!planner.is_stable(id)) {
@@ -63,21 +67,31 @@ void LaggingPartitions::Search::record_round(bool is_lagging, double bytes_per_s
   lag_free_time = is_lagging ? 0s : lag_free_time + kLoadControl.move_interval;
   if (is_lagging) {
     present_holders.add_sample(bytes_per_s);
-  } else if (lag_free_time > kLoadControl.estimate_lifetime) {
-    *this = {.lag_free_time = lag_free_time};
   } else if (lag_free_time > 2 * kLoadControl.ejection_time) {
-    // A new primary reports a lag sooner than this.
+    // A new primary would have reported a lag by now.
     whole_lag = present_holders = {};
+    const double gain = to_seconds(kLoadControl.move_interval) / to_seconds(kLoadControl.partition_smoothing_time);
+    usual_bytes_per_s = usual_bytes_per_s == 0 ? bytes_per_s : std::lerp(usual_bytes_per_s, bytes_per_s, gain);
+  }
+  if (lag_free_time > kLoadControl.estimate_lifetime) {
+    attempt_count = 0;
+    slow_primaries = slow_backups = {};
   }
 }
 
 bool LaggingPartitions::Search::is_attempt_due() const {
+  const double lag_s = present_holders.sample_count * to_seconds(kLoadControl.move_interval);
+  const double carried_bytes_per_s = kLoadControl.saturated_utilization * present_holders.get_mean();
+  // Above its usual rate a stream is catching up, unless that rate has risen.
+  if (usual_bytes_per_s > 0 && usual_bytes_per_s < carried_bytes_per_s &&
+      lag_s < to_seconds(kLoadControl.partition_smoothing_time)) {
+    return false;
+  }
   // The delay doubles once in as many attempts as a primary has neighbors on one side.
   const double delay_s =
       to_seconds(kLoadControl.ejection_time) * std::exp2(attempt_count / double{Layout::kFollowerDistance});
-  // If the stream's rate left the present holders a margin, it would have caught up by now.
-  return attempt_count == 0 || (present_holders.sample_count * to_seconds(kLoadControl.move_interval) >= delay_s &&
-                                whole_lag.get_mean() >= kLoadControl.holder_utilization * present_holders.get_mean());
+  // A stream whose rate the present holders carry would have caught up by now.
+  return attempt_count == 0 || (lag_s >= delay_s && whole_lag.get_mean() >= carried_bytes_per_s);
 }
 
 void LaggingPartitions::start_attempt(const PartitionInfo& partition, PartitionId id, PartitionLag lag, Search& search,

@@ -30,8 +30,12 @@ class LaggingPartitions {
     double get_mean() const { return sum / sample_count; }
   };
 
-  /// Of a partition that has lagged. It keeps the holders that carry it for as long as it is heavy.
+  /// Of a heavy partition.
   struct Search {
+    /// Once it has lagged, it keeps the holders that carry it.
+    bool is_pinned = false;
+    /// The average while it does not lag; 0 if unknown.
+    double usual_bytes_per_s = 0;
     /// The nodes with which the partition has lagged, as its primary and as the backup of its present primary.
     std::set<NodeId> slow_primaries;
     std::set<NodeId> slow_backups;

@@ -112,8 +112,8 @@ std::optional<PairHealth::SlowEnd> PairHealth::finish_examination(const RoleDela
   const double min_fraction = is_stalled ? kLoadControl.min_holder_weight : 1;
   if (slower.achieved_fraction < min_fraction) {
     // If both ends are at their limit, no move helps.
-    const bool is_distinct = faster.achieved_fraction >= min_fraction &&
-                             slower.achieved_fraction < kLoadControl.holder_utilization * faster.achieved_fraction;
+    const bool is_distinct =
+        faster.achieved_fraction >= min_fraction && slower.achieved_fraction < kLoadControl.holder_utilization;
     retry_delay_ = is_distinct ? 0s : retry_delay_;
     return is_distinct ? std::optional(slower) : std::nullopt;
   }

@@ -250,7 +250,19 @@ void RouteController::run_maintenance() {
       ((is_suspended_ && !stream_.has_pending_chunk()) || (is_at_checkpoint() && needs_new_route()))) {
     begin_move();
   }
+  review_lag();
   advance();
+}
+
+void RouteController::review_lag() {
+  const double byte_rate = stream_.get_demand();
+  if (state_ != kStreaming || is_waiting_for_sink_) {
+    lag_detector_.restart();
+  } else if (lag_detector_.update(stream_.get_backlog_bytes(), byte_rate, ingress_.get_context().loop.get_time()) &&
+             ingress_.get_selector().try_limit_link(hops_.front(), byte_rate)) {
+    move_request_ = {.shard = hops_.front()};
+    begin_move();
+  }
 }
 
 void RouteController::handle_move_request(const MoveRequest& request) {

@@ -8,6 +8,7 @@
 #include "ingress/poison_detector.h"
 #include "ingress/quarantine_writer.h"
 #include "ingress/recovery_slots.h"
+#include "ingress/route_lag_detector.h"
 #include "ingress/route_state.h"
 
 namespace eagerpipe {
@@ -81,6 +82,8 @@ class RouteController {
   /// Returns false if it has replaced the route, because the stream cannot simply continue from its checkpoint.
   bool reconcile_with_sink(const RouteAttached& attached);
   void record_results(uint64_t result_count);
+  /// Asks for another first hop if the stream's backlog does not shrink.
+  void review_lag();
   void finish_move();
 
   bool has_old_pipeline() const;
@@ -130,6 +133,7 @@ class RouteController {
   /// The sink has pieces of the next result.
   bool has_partial_result_ = false;
 
+  RouteLagDetector lag_detector_;
   PoisonDetector poison_detector_;
   /// When a stage call was last slow or failed, or when this primary started.
   TimePoint suspect_call_time_;

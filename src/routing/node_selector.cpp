@@ -39,6 +39,35 @@ bool NodeSelector::has_move_target(ShardId source, double byte_rate) {
          eagerpipe::has_move_target(peers_.list_connected(), source, byte_rate);
 }
 
+bool NodeSelector::try_limit_link(ShardId shard, double byte_rate) {
+  if (!peers_.get_peers().contains(shard) || settings_.node_policy == RoutingSettings::NodePolicy::kStaticHash ||
+      bottleneck_.utilization > kLoadControl.saturated_utilization) {
+    return false;
+  }
+  const PeerSet::Peer& source = peers_.get_peer(shard);
+  const float served_rate = source.link.served_rate;
+  if (source.report.run_queue.has_standing_delay() || byte_rate < served_rate / 2) {
+    return false;
+  }
+  // If every link has been too slow, as for a stream that was catching up, the faster ones get another trial.
+  for (PeerLoad* peer : has_move_target(shard, byte_rate) ? PeerLoads() : peers_.list_connected()) {
+    const bool is_faster = peer->link.capacity * kLoadControl.saturated_utilization > served_rate;
+    peer->link.capacity = is_faster ? 0 : peer->link.capacity;
+  }
+  if (!has_move_target(shard, byte_rate)) {
+    return false;
+  }
+  // The limit is that of the two machines.
+  for (PeerLoad* peer : peers_.list_connected()) {
+    if (peer->shard.node == shard.node) {
+      peer->link.capacity = served_rate;
+      peers_.get_peer(peer->shard).link_capacity_expiry_time =
+          context_.loop.get_time() + kLoadControl.estimate_lifetime;
+    }
+  }
+  return true;
+}
+
 void NodeSelector::end_interval() {
   const TimePoint now = context_.loop.get_time();
   const Duration elapsed = now - std::exchange(interval_start_, now);

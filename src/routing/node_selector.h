@@ -41,6 +41,9 @@ class NodeSelector {
   std::optional<Choice> choose_shard(const RouteOpen& route);
   /// Returns false if `source` is in this stage, and no other shard of it can take a stream with `byte_rate`.
   bool has_move_target(ShardId source, double byte_rate);
+  /// A stream of `byte_rate` lags on the link to `shard`. If it is most of that link's load, and nothing else explains
+  /// the lag, this records the link's present rate as its capacity. Returns whether the stream should move.
+  bool try_limit_link(ShardId shard, double byte_rate);
 
   /// Returns the maximum of each field over this stage and the later ones.
   const StageSummary& get_bottleneck() const { return bottleneck_; }

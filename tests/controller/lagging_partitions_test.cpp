@@ -83,6 +83,13 @@ TEST_F(LaggingPartitionsTest, ReplacesAPrimaryThatIsSlowWithAnyBackup) {
   EXPECT_NEAR(backlog, 0, 0.01);
 }
 
+TEST_F(LaggingPartitionsTest, KeepsTheHoldersOfAStreamThatCatchesUpAfterAStall) {
+  get_input_rate = [](NodeId /*primary*/) { return 45; };
+  run_for(10s);
+  backlog = 2 * kStreamRate;
+  EXPECT_EQ(run_for(10s), 0U);
+}
+
 TEST_F(LaggingPartitionsTest, BacksOffForAStreamThatSaturatesAnyPair) {
   get_input_rate = [](NodeId /*primary*/) { return 30; };
   run_for(300s);
