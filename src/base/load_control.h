@@ -54,13 +54,9 @@ struct LoadControl {
 
   // Placement of partitions, which docs/control-plane.md describes.
 
-  /// A delay, a gap between heartbeats or a change of a partition's rate is an outlier from this multiple of the usual
-  /// one.
-  double outlier_factor = 3;
-  /// A holder or the leader is down after `outlier_factor` times its longest recent gap between heartbeats.
+  /// A holder or the leader is down after `outlier_ratio` times its longest recent gap between heartbeats. That ratio
+  /// also makes a holder's delay, or a change of a partition's rate, an outlier.
   Duration heartbeat_interval = 200ms;
-  /// A shorter standing delay of replication, which includes a synced write, is never a reason to act.
-  Duration holder_target_delay = 20ms;
   /// A disk, follower or node that has made no progress for this long has failed.
   Duration holder_stall_delay = 1500ms;
   /// A slow shard gets this fraction of its measured capacity.
@@ -79,6 +75,9 @@ struct LoadControl {
   double max_imbalance_tolerance = 0.3;
   /// Moves start once a shard's accumulated excess equals its share for this long, which is about a move's pause.
   Duration partition_move_cost = 40ms;
+  /// A move costs an epoch and reconnections whatever its load is. So it counts as at least this much of a mean
+  /// partition, and one with less does not repay that cost.
+  double min_move_load = 0.5;
   /// The period of planned moves, and the fraction of a shard's share that may be in backfills at once. The urgent
   /// budget is for swaps, drains and congested shards. A partition that exceeds it alone is heavy.
   Duration move_interval = 250ms;

@@ -17,7 +17,7 @@ double compute_decay(Duration time_constant) {
 }  // namespace
 
 double LoadEstimator::Estimate::compute_ripple(double load) const {
-  const double max_ripple = kLoadControl.outlier_factor * (mean_deviation + 1);
+  const double max_ripple = kLoadControl.outlier_ratio * (mean_deviation + 1);
   return std::clamp(load - smoothed_load, -max_ripple, max_ripple);
 }
 

@@ -283,7 +283,7 @@ Duration Membership::get_failure_timeout(const Member* member) const {
     return kFailureTimeout;
   }
   const double peak_silence_s = to_seconds(kHeartbeatInterval + member->peak_heartbeat_delay);
-  return std::min(from_seconds(kLoadControl.outlier_factor * peak_silence_s) + kTickInterval, kFailureTimeout);
+  return std::min(from_seconds(kLoadControl.outlier_ratio * peak_silence_s) + kTickInterval, kFailureTimeout);
 }
 
 bool Membership::is_isolated() const {

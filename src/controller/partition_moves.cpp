@@ -9,10 +9,6 @@
 namespace eagerpipe {
 namespace {
 
-/// A move costs an epoch and the streams' reconnections whatever its load is, so it counts as at least this much of a
-/// mean partition, and one with less does not repay that cost.
-constexpr double kMinMoveLoad = 0.5;
-
 bool has_several_zones(const RoleView& view) {
   std::set<std::string_view> zones;
   for (size_t node = 0; node < view.nodes.size(); ++node) {
@@ -43,7 +39,7 @@ MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& parti
          {&primary.max_loads[kTransmit], &primary.max_loads[kReceive], &backup.max_loads[kReceive]}) {
       *max_load = std::max(*max_load, get_load(id));
     }
-    if (is_heavy(id) || get_load(id) < kMinMoveLoad) {
+    if (is_heavy(id) || get_load(id) < kLoadControl.min_move_load) {
       // The nominal load of idle partitions is no reason to move a heavy one.
       const double load = get_load(id) - (is_heavy(id) ? 0 : view.load->idle_load);
       primary.coarse_loads[kTransmit] += load;
@@ -56,7 +52,7 @@ MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& parti
     } else if (partitions[id].state == PartitionState::kActive) {
       for (const Holder& holder : holders) {
         Shard& shard = shards_[holder.shard];
-        shard.moved_loads[kReceive] += &shard == &primary ? 0 : std::max(get_load(id), kMinMoveLoad);
+        shard.moved_loads[kReceive] += &shard == &primary ? 0 : std::max(get_load(id), kLoadControl.min_move_load);
         shard.is_moving = true;
         shard.is_moving_heavy_partition |= is_heavy(id);
       }
@@ -122,7 +118,7 @@ bool MovePlanner::is_near(ShardId primary, ShardId target) const {
 bool MovePlanner::lowers_maximum(PartitionId id, Direction direction, ShardId source, ShardId target) {
   const double increase = layout_.compute_level(target, direction, get_load(id));
   const double margin = std::min(increase, kLoadControl.imbalance_tolerance);
-  return get_load(id) >= kMinMoveLoad * view_.get_weight(source) &&
+  return get_load(id) >= kLoadControl.min_move_load * view_.get_weight(source) &&
          layout_.get_level(target, direction) + increase + margin < layout_.get_level(source, direction) &&
          (!is_heavy(id) ||
           layout_.compute_level(target, direction, shards_[target].coarse_loads[direction]) + increase <= 1 ||
@@ -349,7 +345,7 @@ void MovePlanner::move_backup(PartitionId id, ShardId target) {
 void MovePlanner::record_move(PartitionId id, Direction direction, ShardId source, ShardId target) {
   for (const auto& [shard, sign] : {std::pair(source, -1), std::pair(target, 1)}) {
     Shard& state = shards_[shard];
-    state.moved_loads[direction] += std::max(get_load(id), kMinMoveLoad);
+    state.moved_loads[direction] += std::max(get_load(id), kLoadControl.min_move_load);
     state.coarse_loads[direction] += is_heavy(id) ? sign * get_load(id) : 0;
     state.is_moving = true;
     state.is_moving_heavy_partition |= is_heavy(id) && direction == kReceive;

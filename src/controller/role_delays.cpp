@@ -65,7 +65,7 @@ RoleDelays attribute_delays(const RoleView& view) {
   delays.usual_delay = shard_delays.empty() ? Duration::zero() : shard_delays[shard_delays.size() / 4];
   delays.median_delay = shard_delays.empty() ? Duration::zero() : shard_delays[(shard_delays.size() - 1) / 2];
   delays.max_delay =
-      std::max(kLoadControl.target_delay, from_seconds(kLoadControl.outlier_factor * to_seconds(delays.usual_delay)));
+      std::max(kLoadControl.target_delay, from_seconds(kLoadControl.outlier_ratio * to_seconds(delays.usual_delay)));
   delays.stall_delay = std::max(kLoadControl.holder_stall_delay, delays.max_delay);
   return delays;
 }
