@@ -242,3 +242,30 @@ whether the additional chunks in the sandbox are the cause.
 ## Ingress ports near their limit
 
 With the surviving ingress ports at 80%, unaffected streams kept 80 to 94% of their throughput while the others caught up.
+
+## The real stages near their capacity
+
+`failover_real_ports` fails one node of every role silently. Timelines of the route states at ingress showed three parts: 0.75 s until the
+new map and 0.85 s until the stage nodes are ejected; then the replay, which was 2.5 s of input on average; and the backlogs of the streams
+that already had a result, which took half of the ports while a thousand others still waited for a slot.
+
+Each cell is one run on real processes, on 18 cores that other jobs oversubscribed (load average 30 to 55).
+
+| Version | Longest stall | Unaffected streams keep |
+| --- | --- | --- |
+| Before | 10.1 s | 97% |
+| Streams with a new result send one chunk per second while others wait for a slot | 8.5 s | 100% |
+| **Chosen:** instead, a checkpoint after 10 times its size of input, not 30 | 4.9 s | 100% |
+| Both | 4.8 s | 95% |
+| Both, and they yield until the last slots are free too, for at most 2 s more | 3.2 s; 2.9 s | 100% |
+| The same, but only while the stages have a standing delay | 5.4 s; 4.7 s | 36%; 99% |
+
+The fourth row gained nothing because the streams with the longest replays still held slots when all others released their backlogs.
+The fifth row meets the goal of 3 s, but it leaves ports idle: in two simulated seeds, `peak_failure` delivered 5.1 to 5.6 Gb/s in its
+third second instead of about 8, stalled for 6.0 and 7.5 s, and its elephants needed 17 and 22 s to catch up instead of 11. The last row still
+stalled for 5.0 and 6.0 s against 4.0 and 4.3 in a shortened copy. So the fifth row is only in `experiments/first_results`.
+
+The checkpoints were earlier [measured](data-path-cost.md) to cost 2% of the CPU time. With ports to spare, the stall of the first version
+varied from 1.5 to 4.6 s with the machine's load, which hid every difference.
+
+Not tried: ejecting a silent stage node sooner. The watchdog must first report a slow call, and the map change takes almost as long.

@@ -14,11 +14,8 @@ constexpr uint64_t kLargeInputBytes = 1U << 20;
 /// A checkpoint that is this many times smaller than its input costs little, and shortens the replay and the backfill
 /// of a partition move.
 constexpr uint64_t kNegligibleStateRatio = 200;
-/// A byte of checkpoint is serialized and crosses every hop, so it costs about three times as much as one of input.
-constexpr uint64_t kInputPerCheckpointByte = 30;
-/// Replaying more input than this stalls a stream for seconds, which is worth more frequent checkpoints.
-constexpr uint64_t kSlowReplayBytes = 6U << 20;
-constexpr uint64_t kSlowReplayInputPerCheckpointByte = 10;
+/// A higher ratio saves 2% of the CPU time, and doubles the stall after a failure (journal/recovery.md).
+constexpr uint64_t kInputPerCheckpointByte = 10;
 
 }  // namespace
 
@@ -204,9 +201,8 @@ bool IngressRoute::is_checkpoint_due() const {
   // A checkpoint costs about as much as a small chunk, and less if it shares that chunk's frames.
   const Duration large_input_interval = input_bytes >= kNegligibleStateRatio * expected_bytes ? 100ms : 1s;
   const Duration interval = input_bytes >= kLargeInputBytes ? large_input_interval : (is_after_chunk_ ? 1500ms : 3s);
-  const uint64_t min_ratio =
-      input_bytes >= kSlowReplayBytes ? kSlowReplayInputPerCheckpointByte : kInputPerCheckpointByte;
-  if ((age >= interval && input_bytes >= min_ratio * expected_bytes) || (age >= 1s && controller_.needs_new_route())) {
+  if ((age >= interval && input_bytes >= kInputPerCheckpointByte * expected_bytes) ||
+      (age >= 1s && controller_.needs_new_route())) {
     return true;
   }
   const uint64_t log_age_bytes =

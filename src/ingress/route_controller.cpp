@@ -15,8 +15,8 @@ namespace {
 using enum RouteState;
 
 /// A route that makes no progress for this long gives up its recovery slot and its cached input.
-constexpr Duration kSlowRouteTime = 200ms;
-constexpr Duration kRouteRetryInterval = 100ms;
+constexpr Duration kSlowRouteTime = 2 * kLoadControl.interval;
+constexpr Duration kRouteRetryInterval = kLoadControl.interval;
 
 }  // namespace
 

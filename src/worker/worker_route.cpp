@@ -9,7 +9,6 @@
 namespace eagerpipe {
 namespace {
 
-constexpr Duration kNextHopTimeout = 1s;
 constexpr Duration kPendingCallInterval = 1s;
 constexpr size_t kMaxErrorBytes = 1000;
 constexpr size_t kMaxTurnOutputBytes = 256U << 10;
@@ -85,7 +84,7 @@ void WorkerRoute::connect_next_hop() {
     output_ = open_route_channel(context, *choice->link, open_.stream_id, *this);
     output_->send(open_);
     worker_.schedule(*this);
-  } else if (context.loop.get_time() - open_time_ < kNextHopTimeout) {
+  } else if (context.loop.get_time() - open_time_ < kLoadControl.ejection_time) {
     worker_.wait_for_next_hop(*this);
   } else {
     reset_route(

@@ -50,15 +50,8 @@ double measure_checkpoint_interval_mib(uint32_t snapshot_bytes) {
   return (count_chunks_until_checkpoint(2) - first_chunk_count) * kChunkMiB;
 }
 
-TEST(CheckpointTest, Below6MiBOfInputNeeds30TimesTheSnapshotSize) {
-  EXPECT_NEAR(measure_checkpoint_interval_mib(170U << 10), 5, kChunkMiB);
-}
-
-TEST(CheckpointTest, IsDueAt6MiBOfInputIfThatIs10To30TimesTheSnapshotSize) {
-  EXPECT_NEAR(measure_checkpoint_interval_mib(400U << 10), 6, kChunkMiB);
-}
-
-TEST(CheckpointTest, Above6MiBOfInputNeeds10TimesTheSnapshotSize) {
+TEST(CheckpointTest, IsDueAfter10TimesTheSnapshotSize) {
+  EXPECT_NEAR(measure_checkpoint_interval_mib(400U << 10), 4, kChunkMiB);
   EXPECT_NEAR(measure_checkpoint_interval_mib(810U << 10), 8, kChunkMiB);
 }
 
