@@ -39,11 +39,42 @@ This comparison is inconclusive. With a whole cluster of real processes on one c
 overloaded: stalls of 21.7 s (adaptive; the run was invalid) and 17.9 s (fixed; an older commit), and about 1,000 moves each.
 Reroutes were not counted. The adaptive timeout stays because it is never shorter than the fixed one.
 
+## Telling a slow link from a busy one
+
+`slow_of_three` passed 6 of 10 seeds, and generated scenarios with busy stage ports failed without any fault. Switching the rules off, with
+no fault and no admission, showed that they did the harm. Cells are the worst class's p99 in seconds for four generated seeds.
+
+| Rules | 103 | 108 | 112 | 117 |
+| --- | --- | --- | --- | --- |
+| All | 20.8 | 4.7 | 16.4 | 4.3 |
+| No ejection, limit or move for a link | 18.9 | 0.2 | 5.0 | 1.3 |
+| Nor port capacities | 12.2 | 0.2 | 2.1 | 0.8 |
+| Nor any move | 14.3 | 0.2 | 6.5 | 1.7 |
+
+An elephant or a replay lengthens the queue of a healthy link. The producer moved the elephant, whose pause made its next queue longer, and
+recorded a link capacity of 1 to 5 Mb/s on ports of 40. The steps below ran on the eight worst of seeds 101 to 124, without faults of
+holders and without admission. The figure is the geometric mean of the p99 over its limit; each row adds to the previous one.
+
+| Step | Mean | Seeds that pass |
+| --- | --- | --- |
+| Ingress measures the demand; a link is slow only if its rate under a backlog is below its demand or the usual link's load | 2.27 | 1 |
+| Dropped: port capacities relative to the highest known one. The estimates vary by 40%, and the weights followed | 3.38 | 0 |
+| Network delays instead of link queues, compared with those of the shard's other producers | 1.07 | 3 |
+| A node's other shards make room for an elephant; a slow CPU matters less where ports limit; ejection needs a network delay; a port estimate rises while its delay is usual | 0.55 | 5 |
+| The landed version, with the three fixes below | 0.60 | 5 |
+
+- The rising estimate probed the slow nodes of `stragglers` with real streams: 118 and 411 moves in its last 10 s. It now rises only while the others have a queue.
+- With two nodes per stage, filler for an ejected link starved an elephant that had not left it, for 7 s. A link with streams now gets no filler.
+- False port estimates in a stage that was limited by its CPUs loaded the other shards to 100%. Ports are now never assumed to be faster than the CPUs.
+
+Seed 102 refused new streams for the whole run, because slow CPUs had used the headroom for a failure. They now count as a part of that failure.
+
+On real processes with oversubscribed cores, eight of ten decoders of `stragglers` had a port estimate, and only two had slow ports. A port estimate now needs
+0.6 s of congestion, and small changes of a compute capacity are smoothed over 4 s. The gain of these two was not measured alone.
+
 ## Open
 
 - `returning_node` passed its first three seeds. On later commits it passed 4 and then 1 of seeds 11 to 20: unaffected streams
   keep 0.68 to 0.79 instead of 0.8. In the seed that was examined the survivors were evenly loaded at 94%, which leaves less than
   the minimum share of replay.
-- With the real stages at 10 Gb/s, a silent failure of one node per role stalled streams for 4.7 s, and the others kept 0.33
-  (real processes, one run).
-- `slow_of_three` passed 9 and then 5 of seeds 11 to 20, with unaffected shares down to 0.36. The decline was not bisected. In two seeds a producer also ejected healthy, busy survivors.
+- Generated seed 103 has ports and CPUs at 84%, and elephants of a third of a node. One that lags at the start never catches up.

@@ -20,6 +20,8 @@ struct LoadControl {
   Duration min_network_delay = 5ms;
   /// The time constant of served rates and capacities.
   Duration averaging_time = 600ms;
+  /// The same for changes of a compute capacity that may be noise.
+  Duration smoothing_time = 4s;
   /// A capacity that no traffic has confirmed for this long is unknown again, and an ejection this old is forgotten.
   Duration estimate_lifetime = 30s;
   /// Weights are computed for at least this utilization, so that noise in the capacities cannot concentrate a light

@@ -1,6 +1,7 @@
 #include "worker/capacity_estimator.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 #include <utility>
@@ -85,7 +86,11 @@ void CapacityEstimator::record_filler(Duration nominal, Duration measured) {
 
 void CapacityEstimator::update_compute_capacity(TimePoint now, const QueueSignal& signal) {
   if (signal.get_utilization() >= kLoadControl.min_utilization) {
-    compute_capacity_ = signal.capacity;
+    // Preemption and the mix of chunks make the capacity ripple, and streams must not follow that.
+    const bool has_changed = compute_capacity_ == 0 || signal.get_utilization() > kLoadControl.saturated_utilization ||
+                             std::abs(std::log(signal.capacity / compute_capacity_)) > 2 * kLoadControl.capacity_margin;
+    const double gain = has_changed ? 1 : to_seconds(kLoadControl.interval) / to_seconds(kLoadControl.smoothing_time);
+    compute_capacity_ += static_cast<float>((signal.capacity - compute_capacity_) * gain);
     compute_expiry_time_ = now + kLoadControl.estimate_lifetime;
     min_filler_speed_ = filler_speed_;
   } else if (now >= compute_expiry_time_ || filler_speed_ * (1 - kLoadControl.capacity_margin) > min_filler_speed_) {
@@ -102,19 +107,22 @@ void CapacityEstimator::update_port_capacity(TimePoint now, const Sample& sample
   if (are_ports_congested(sample, received_rate, kLoadControl.min_network_delay)) {
     congested_time_ += elapsed;
     congested_bytes_ += sample.input_bytes + sample.filler_bytes;
-    if (congested_time_ > kLoadControl.interval) {
-      const double rate = static_cast<double>(std::max<uint64_t>(congested_bytes_, 1)) / to_seconds(congested_time_);
-      // The ports were idle for a part of a short congestion, so only a long one or a long queue disproves the earlier
-      // rates.
-      if (congested_time_ >= kLoadControl.move_delay ||
-          are_ports_congested(sample, received_rate, kLoadControl.interval)) {
-        peak_rate_ = rate;
-      }
-      port_capacity_ = static_cast<float>(std::max(rate, peak_rate_));
+    congestion_evidence_ = std::min(congestion_evidence_ + kLoadControl.interval, kLoadControl.move_delay);
+    const double rate = static_cast<double>(std::max<uint64_t>(congested_bytes_, 1)) / to_seconds(congested_time_);
+    // The ports were idle for a part of a short congestion, so only a long one or a long queue disproves the earlier
+    // rates.
+    const bool is_saturated =
+        congested_time_ >= kLoadControl.move_delay ||
+        (congested_time_ > kLoadControl.interval && are_ports_congested(sample, received_rate, kLoadControl.interval));
+    peak_rate_ = is_saturated ? rate : peak_rate_;
+    if (is_saturated || congestion_evidence_ == kLoadControl.move_delay) {
+      port_capacity_ = static_cast<float>(peak_rate_);
       port_expiry_time_ = now + kLoadControl.estimate_lifetime;
     }
     return;
   }
+  // A burst congests healthy ports too, but in far fewer than a fifth of the intervals.
+  congestion_evidence_ -= std::min(congestion_evidence_, kLoadControl.interval / 4);
   congested_time_ = {};
   congested_bytes_ = 0;
   const TimePoint measurement_time = port_expiry_time_ - kLoadControl.estimate_lifetime;

@@ -48,6 +48,8 @@ class CapacityEstimator {
   /// The length and the received bytes of the present congestion.
   Duration congested_time_{};
   uint64_t congested_bytes_ = 0;
+  /// It grows in intervals with congestion, and decays in the others.
+  Duration congestion_evidence_{};
   double input_delay_s_ = 0;
   float port_capacity_ = 0;
   TimePoint port_expiry_time_;
