@@ -215,3 +215,22 @@ that the 803 results would have arrived, and they do not explain the 22.5 s.
 
 In the second run, 61 nodes were declared down during the start. Two defects that do this when the leader's port is
 congested are reproduced in a simulation of 204 nodes, and fixed. No fix was run on 1,000 machines.
+
+## A tenth of the rated layout
+
+`scale/rated_20` offers 6 Gb/s to 30 virtual machines. No run lost or changed a result. The reports put the elephants' tail in the
+ingress log, waiting for the route of one stream: its pair of machines carried less than its 450 Mb/s.
+
+Pairs fall into two groups. One TCP connection carries 300 to 560 Mb/s in one, and 1,300 to 1,800 in the other. Four connections
+carried about twice as much in 20 of 21 pairs, so `experiments/parallel_connections` opens four. The runs alternated on each cluster,
+without link-time optimization.
+
+| Connections | Build | p99 of small streams, ms | p99 of elephants, ms | Longest stall, s |
+| --- | --- | --- | --- | --- |
+| One | `4abf8c1` | 119, 71 | 265, 470 | 2.1, 0.4 |
+| Up to four | `4abf8c1` | 62, 54 | 202, 22,674 | 0.6, 0.7 |
+| One | `037a71d` | 96, 95, 110 | 1,081, 3,962, 230 | 0.9, 4.1, 4.7 |
+| Up to four | `037a71d` | 121, 98, 83 | 2,282, 306, 323 | 1.1, 0.4, 1.0 |
+
+The spread between runs exceeds the difference, and the patch failed `BacklogOfAFailoverYields`, so it was not adopted. In the worst run an
+elephant drained at 288 Mb/s in an idle cluster and never moved. Stream windows were suspected, wrongly: with a round trip of 16 ms per hop, one stream carries 1.6 Gb/s.
