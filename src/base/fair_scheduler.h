@@ -123,6 +123,14 @@ class FairScheduler {
     drain_class(is_excess_first ? TrafficClass::kLive : TrafficClass::kExcess, max_retry_count, serve);
   }
 
+  /// For a flow that uses the resource without a turn. The clock stands still while no flow of its class waits, so the
+  /// bytes of such times would otherwise put a heavy flow behind all others at the next contention.
+  void reset_if_uncontended(FairFlow& flow) const {
+    if (peek(flow.share_.get_class()) == nullptr) {
+      flow.virtual_times_ = {};
+    }
+  }
+
   /// Accounts for a turn of `flow`, which determines its round at the next push.
   void charge(FairFlow& flow, uint64_t byte_count) {
     flow.virtual_times_[static_cast<size_t>(flow.turn_class_)] +=

@@ -101,17 +101,22 @@ struct LoadControl {
   Duration established_rate_lifetime = 30s;
   /// A stream's weight suffices to replay its input and compute its next result in this time.
   Duration max_replay_time = 2s;
+  /// Beyond that, a recovering stream has this fraction of its established rate as its weight, so that every stream
+  /// gets a new result before heavy ones drain their backlogs.
+  double backlog_weight_factor = 0.1;
   /// A stream's traffic counts as established up to this multiple of its established rate.
   double established_rate_tolerance = 1.25;
   /// A backlog is a stage's shortage only above this utilization. Below it, placement is the remedy.
   double saturated_utilization = 0.9;
   /// In a shortage a shard admits this share of its served rate, and the rest drains the queue. Each interval without
-  /// a shortage multiplies the limit by the second factor.
+  /// a shortage multiplies the limit by the second factor at first, and by more later.
   double admission_decrease_factor = 0.85;
-  double admission_increase_factor = 1.02;
-  /// The log absorbs a shortage of this length before established traffic is refused, and a refused stream has one
-  /// chunk admitted per this time (P3).
+  double admission_increase_factor = 1.005;
+  /// The log absorbs a shortage of this length before established traffic is refused, and a refused stream has at least
+  /// one chunk admitted per this time (P3).
   Duration max_refusal_time = 4s;
+  /// This fraction of the admitted rate is divided equally among a shard's streams, whatever their priorities.
+  double guaranteed_share = 0.25;
   /// A busy reply asks for a random delay up to retry_delay. Beyond max_refusal_rate replies per second and shard, that
   /// grows up to max_retry_delay, so that retries do not take the CPU time of admitted traffic.
   Duration retry_delay = 250ms;

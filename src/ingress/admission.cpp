@@ -51,17 +51,25 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
     contention_time_ = last_stream_id_ != 0 ? std::optional(now) : std::nullopt;
     last_stream_id_ = log.get_id();
   }
-  if (!limiter_.is_limiting() || chunk.byte_count == 0 || is_starved(stream)) {
+  if (!limiter_.is_limiting() || chunk.byte_count == 0 || has_waited_for(stream, compute_refusal_time(chunk))) {
     return {};
   }
-  // The streams that opened just before an overload have probably caused it.
-  const bool is_new = (overload_start_time_s_ - log.get_record().creation_time_s) * 1s <= kLoadControl.max_refusal_time;
+  const bool is_below_share = stream.get_tenant_usage().byte_rate.get_rate(now) < fair_share_;
   // Identifiers are random and constant, so the same streams are refused throughout, whatever their rates. Their taps
   // then send only headers, and the other streams see no busy reply.
-  const double priority = compute_priority((is_established && !is_new) || stream.is_recovering(),
-                                           stream.get_tenant_usage().byte_rate.get_rate(now) < fair_share_,
-                                           std::ldexp(static_cast<double>(log.get_id()), -64));
+  const double priority =
+      compute_priority(!is_surplus(stream, chunk), is_below_share, std::ldexp(static_cast<double>(log.get_id()), -64));
   return limiter_.try_admit(priority, now) ? "" : kOverloadReason;
+}
+
+bool Admission::is_surplus(const IngressStream& stream, const ChunkInfo& chunk) const {
+  if (!limiter_.is_limiting() || stream.is_recovering()) {
+    return false;
+  }
+  // The streams that opened just before an overload have probably caused it.
+  const Duration age = (overload_start_time_s_ - stream.get_log().get_record().creation_time_s) * 1s;
+  return age <= kLoadControl.max_refusal_time ||
+         !stream.get_rate().covers_arrival(chunk.byte_count, context_.loop.get_time());
 }
 
 bool Admission::is_replication_congested(PartitionId partition) const {
@@ -77,9 +85,15 @@ Duration Admission::draw_retry_delay() {
   return draw_delay(context_.loop, delay / 5, delay);
 }
 
-bool Admission::is_starved(const IngressStream& stream) const {
-  return context_.loop.get_time() - stream.get_rate().get_arrival_time() > kLoadControl.max_refusal_time &&
-         stream.get_backlog_bytes() == 0;
+bool Admission::has_waited_for(const IngressStream& stream, Duration duration) const {
+  return context_.loop.get_time() - stream.get_rate().get_arrival_time() > duration && stream.get_backlog_bytes() == 0;
+}
+
+Duration Admission::compute_refusal_time(const ChunkInfo& chunk) const {
+  const double guaranteed_rate = admitted_rate_.get_rate(context_.loop.get_time()) * kLoadControl.guaranteed_share;
+  const double time_s = static_cast<double>(chunk.byte_count * stream_count_) / std::max(guaranteed_rate, 1.0);
+  return from_seconds(
+      std::clamp(time_s, to_seconds(kLoadControl.max_retry_delay), to_seconds(kLoadControl.max_refusal_time)));
 }
 
 void Admission::count_admitted_bytes(TenantUsage& tenant, uint64_t byte_count) {

@@ -31,13 +31,14 @@ class Admission {
   /// Counts a busy reply of any cause, and returns its retry delay.
   Duration draw_retry_delay();
 
+  /// In an overload, the chunk belongs to a new stream or exceeds its stream's established rate.
+  bool is_surplus(const IngressStream& stream, const ChunkInfo& chunk) const;
   /// Excess chunks must wait, because they would lengthen a replication queue that live chunks pass too.
   bool is_replication_congested(PartitionId partition) const;
   void record_catch_up() { catch_up_time_ = context_.loop.get_time(); }
 
   bool is_capacity_short() const { return has_shortage_ || limiter_.is_limiting(); }
-  /// The stream has no backlog, and no chunk was admitted for seconds. An overload does not refuse its next one (P3).
-  bool is_starved(const IngressStream& stream) const;
+  bool is_starved(const IngressStream& stream) const { return has_waited_for(stream, kLoadControl.max_refusal_time); }
 
   void count_admitted_bytes(TenantUsage& tenant, uint64_t byte_count);
   void count_delivered_bytes(uint64_t byte_count);
@@ -47,6 +48,10 @@ class Admission {
   void update(size_t stream_count, absl::FunctionRef<uint64_t()> sum_backlog_bytes);
 
  private:
+  /// The stream has no backlog, and none of its chunks was admitted for `duration`.
+  bool has_waited_for(const IngressStream& stream, Duration duration) const;
+  /// How long an overload may refuse `chunk` (P3): the time that its stream's part of the guaranteed share takes.
+  Duration compute_refusal_time(const ChunkInfo& chunk) const;
   /// Covers this shard's CPU, ports and disk, and the majority of its backups.
   std::optional<AdmissionLimiter::Shortage> measure_ingress_shortage();
   void update_fair_share();

@@ -6,6 +6,11 @@
 #include "base/load_control.h"
 
 namespace eagerpipe {
+namespace {
+
+constexpr double kMinBucketChunkCount = 8;
+
+}  // namespace
 
 void AdmissionLimiter::update(std::optional<Shortage> shortage, double admitted_rate, TimePoint now) {
   drain_bucket(now);
@@ -21,8 +26,9 @@ void AdmissionLimiter::update(std::optional<Shortage> shortage, double admitted_
     limits_established_ = limits_established_ || growth_duration_ > kLoadControl.max_refusal_time;
     active_time_ = now;
   } else if (limit_) {
-    // The increase accelerates, so that a limit far below a restored capacity ends within seconds.
-    const double factor = std::pow(kLoadControl.admission_increase_factor, 1 + to_seconds(now - shortage_time_));
+    // As in CUBIC, the increase is slow near the last capacity, and then ends a limit that is stale within seconds.
+    const double exponent = 1 + std::pow(to_seconds(now - shortage_time_), 3);
+    const double factor = std::pow(kLoadControl.admission_increase_factor, exponent);
     // Established traffic may have kept the admitted rate above the limit.
     limit_ = std::max(*limit_ * factor, admitted_rate * kLoadControl.admission_decrease_factor);
     const bool is_far_above_load = *limit_ > 2 * admitted_rate;
@@ -42,14 +48,20 @@ bool AdmissionLimiter::try_admit(double priority, TimePoint now) {
 }
 
 void AdmissionLimiter::charge_bytes(double byte_count) {
+  mean_charge_bytes_ += (byte_count - mean_charge_bytes_) / kMinBucketChunkCount;
   if (limit_) {
-    level_ =
-        std::min(level_ + byte_count / (*limit_ * to_seconds(kLoadControl.max_backlog_time)), 2 * kEstablishedPriority);
+    level_ = std::min(level_ + byte_count / (*limit_ * compute_bucket_time_s()), 2 * kEstablishedPriority);
   }
 }
 
+double AdmissionLimiter::compute_bucket_time_s() const {
+  // A deep bucket admits bursts that queue. One that holds few chunks is empty between retries, and wastes the limit.
+  return std::max(kMinBucketChunkCount * mean_charge_bytes_ / limit_.value_or(INFINITY),
+                  to_seconds(kLoadControl.interval));
+}
+
 void AdmissionLimiter::drain_bucket(TimePoint now) {
-  level_ = std::max(level_ - to_seconds(now - level_time_) / to_seconds(kLoadControl.max_backlog_time), 0.0);
+  level_ = std::max(level_ - to_seconds(now - level_time_) / compute_bucket_time_s(), 0.0);
   level_time_ = now;
 }
 

@@ -32,13 +32,15 @@ class AdmissionLimiter {
   void charge_bytes(double byte_count);
 
  private:
+  double compute_bucket_time_s() const;
   void drain_bucket(TimePoint now);
 
   /// Bytes per second. It is set from the start of an overload until nothing needs to be refused.
   std::optional<double> limit_;
-  /// In units of the bytes that limit_ allows in LoadControl::max_backlog_time.
+  /// In units of the bytes that limit_ allows in compute_bucket_time_s.
   double level_ = 0;
   TimePoint level_time_;
+  double mean_charge_bytes_ = 0;
   /// Refusing excess traffic has not ended this overload.
   bool limits_established_ = false;
   /// For how long the shortage has lasted, and for how long of that its queue has not shrunk.

@@ -81,6 +81,7 @@ class Ingress final : public Role, LogHandler {
     return log_.is_writable(partition) && (!session.get_share().is_excess || unwritable_sessions_.is_excess_due() ||
                                            !admission_.is_replication_congested(partition));
   }
+  void begin_direct_write(TapSession& session) { unwritable_sessions_.reset_if_uncontended(session); }
   void charge_log_write(TapSession& session, size_t byte_count) {
     session.begin_turn();
     unwritable_sessions_.charge(session, byte_count);

@@ -299,7 +299,7 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
         is_recovering_ || is_tap_catching_up_ || !rate_.take_live_bytes(begin.chunk.byte_count, now);
   }
   begin.share.weight = compute_weight(
-      rate_.get_established_rate(),
+      rate_.get_established_rate() * (is_recovering_ ? kLoadControl.backlog_weight_factor : 1),
       begin.chunk.byte_count +
           (routes_.has_failed_since_result() || begin.chunk.sequence < result_count_ ? get_replay_bytes() : 0));
   begin.chunk.is_quarantined = log_.is_quarantined(begin.chunk.sequence);

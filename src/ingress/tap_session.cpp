@@ -45,6 +45,7 @@ void TapSession::prefetch_for_input(size_t depth) const {
 void TapSession::on_readable() {
   // A waiting session keeps its position in the queue.
   if (!is_linked() && !is_queued()) {
+    ingress_.begin_direct_write(*this);
     read_items();
   }
 }
@@ -280,11 +281,13 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   if (is_catching_up) {
     ingress_.get_admission().record_catch_up();
   }
+  const bool is_excess = is_catching_up || (ingress_.get_routing_settings().is_recovery_paced &&
+                                            ingress_.get_admission().is_surplus(*stream_, chunk));
   if (!stream_->begin_chunk(header, payload)) {
     return reply_busy(chunk.sequence, kLogFullReason);
   }
   is_discarding_ = false;
-  set_share({stream_->compute_weight(stream_->get_rate().get_established_rate(), chunk.byte_count), is_catching_up});
+  set_share({stream_->compute_weight(stream_->get_rate().get_established_rate(), chunk.byte_count), is_excess});
   ++ingress_.get_counters().chunk_count;
   ingress_.get_counters().received_bytes += payload.size();
   if (payload.size() < chunk.byte_count) {

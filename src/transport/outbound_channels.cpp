@@ -262,6 +262,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     owner_->queued_charge_ += charge;
     owner_->review_immediate_flush();
     if (room_request_ != nullptr) {
+      owner_->room_requests_.reset_if_uncontended(*room_request_);
       owner_->room_requests_.charge(*room_request_, charge);
     }
     if (is_queued()) {

@@ -90,6 +90,17 @@ TEST_F(FairSchedulerTest, DrainServesLiveFlowsFirstAndGivesExcessItsMinimumShare
   EXPECT_NEAR(excess.served_bytes, 200 * kTurnBytes, 2 * kTurnBytes);
 }
 
+TEST_F(FairSchedulerTest, UncontendedBytesDoNotDelayAFlow) {
+  TestFlow& heavy = flows.emplace_back();
+  heavy.set_share({.weight = 100 * kTurnBytes});
+  scheduler.charge(heavy, 10'000 * kTurnBytes);
+  scheduler.reset_if_uncontended(heavy);
+  add_backlogged_flow({.weight = 100 * kTurnBytes});
+  scheduler.push(heavy);
+  run_turns(2);
+  EXPECT_EQ(heavy.served_bytes, kTurnBytes);
+}
+
 TEST_F(FairSchedulerTest, FlowOfZeroWeightIsNotStarved) {
   add_backlogged_flow({.weight = 100 * kTurnBytes});
   const TestFlow& flow = add_backlogged_flow({.weight = 0});
