@@ -23,11 +23,14 @@ std::string_view Admission::check_new_stream(const std::string& tenant) {
   const TimePoint now = context_.loop.get_time();
   const auto usage = tenants_.find(tenant);
   // A tenant below its share displaces the excess of another. A shard without traffic knows no shares.
-  const bool is_below_share = (usage == tenants_.end() ? 0 : usage->second->byte_rate.get_rate(now)) < fair_share_;
+  const bool is_below_share = usage == tenants_.end() ? fair_share_ > 0 : is_tenant_below_share(*usage->second);
   if (is_enabled_ && !is_below_share && selector_.get_bottleneck().survivor_utilization >= 1) {
     return "the pipeline has no headroom for a new stream";
   }
-  if (!limiter_.try_admit(compute_priority(false, is_below_share, 0), now)) {
+  // The limiter reacts per chunk, which is too slow for a shard that has CPU time for only a few.
+  const bool lacks_cpu = cpu_shortage_start_ && now - *cpu_shortage_start_ > kLoadControl.max_refusal_time &&
+                         paced_chunk_time_ > now - kLoadControl.established_rate_lifetime;
+  if ((lacks_cpu && !is_below_share) || !limiter_.try_admit(compute_priority(false, is_below_share, 0), now)) {
     return kOverloadReason;
   }
   // Charging a second of an average stream keeps the waiting streams from all opening at once.
@@ -47,6 +50,7 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
   if (is_established && log.get_accepted_position().next_sequence == chunk.sequence) {
     paced_chunk_time_ = now;
   }
+  min_creation_time_s_ = std::min<int64_t>(min_creation_time_s_, log.get_record().creation_time_s);
   if (last_stream_id_ != log.get_id()) {
     contention_time_ = last_stream_id_ != 0 ? std::optional(now) : std::nullopt;
     last_stream_id_ = log.get_id();
@@ -54,7 +58,7 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
   if (!limiter_.is_limiting() || chunk.byte_count == 0 || has_waited_for(stream, compute_refusal_time(chunk))) {
     return {};
   }
-  const bool is_below_share = stream.get_tenant_usage().byte_rate.get_rate(now) < fair_share_;
+  const bool is_below_share = is_tenant_below_share(stream.get_tenant_usage());
   // Identifiers are random and constant, so the same streams are refused throughout, whatever their rates. Their taps
   // then send only headers, and the other streams see no busy reply.
   const double priority =
@@ -62,14 +66,19 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
   return limiter_.try_admit(priority, now) ? "" : kOverloadReason;
 }
 
+bool Admission::is_tenant_below_share(const TenantUsage& tenant) const {
+  return tenants_.size() > 1 && tenant.byte_rate.get_rate(context_.loop.get_time()) < fair_share_;
+}
+
 bool Admission::is_surplus(const IngressStream& stream, const ChunkInfo& chunk) const {
   if (!limiter_.is_limiting() || stream.is_recovering()) {
     return false;
   }
-  // The streams that opened just before an overload have probably caused it.
-  const Duration age = (overload_start_time_s_ - stream.get_log().get_record().creation_time_s) * 1s;
-  return age <= kLoadControl.max_refusal_time ||
-         !stream.get_rate().covers_arrival(chunk.byte_count, context_.loop.get_time());
+  // The streams that opened just before an overload have probably caused it, unless no stream is older.
+  const int64_t creation_time_s = stream.get_log().get_record().creation_time_s;
+  const bool is_new = (overload_start_time_s_ - creation_time_s) * 1s <= kLoadControl.max_refusal_time &&
+                      creation_time_s > min_creation_time_s_;
+  return is_new || !stream.get_rate().covers_arrival(chunk.byte_count, context_.loop.get_time());
 }
 
 bool Admission::is_replication_congested(PartitionId partition) const {
@@ -141,6 +150,7 @@ std::optional<AdmissionLimiter::Shortage> Admission::measure_ingress_shortage() 
   const Duration queue_delay = delay - 2 * base_log_delay_.value_or(delay);
   const TimePoint now = context_.loop.get_time();
   const bool is_cpu_short = context_.transport.is_saturated();
+  cpu_shortage_start_ = is_cpu_short ? std::optional(cpu_shortage_start_.value_or(now)) : std::nullopt;
   // Bulk transfers always keep the log's queue full, which is a shortage only if it delays a paced stream.
   // So do taps that catch up after a failure, which yield without a busy reply.
   const bool has_catch_up = catch_up_time_ > now - kLoadControl.max_retry_delay;

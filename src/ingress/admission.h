@@ -48,6 +48,7 @@ class Admission {
   void update(size_t stream_count, absl::FunctionRef<uint64_t()> sum_backlog_bytes);
 
  private:
+  bool is_tenant_below_share(const TenantUsage& tenant) const;
   /// The stream has no backlog, and none of its chunks was admitted for `duration`.
   bool has_waited_for(const IngressStream& stream, Duration duration) const;
   /// How long an overload may refuse `chunk` (P3): the time that its stream's part of the guaranteed share takes.
@@ -66,6 +67,8 @@ class Admission {
   bool has_shortage_ = false;
   /// A wall time, like the creation time that a stream keeps across primaries.
   int64_t overload_start_time_s_ = 0;
+  /// Of the streams that have sent a chunk to this shard.
+  int64_t min_creation_time_s_ = INT64_MAX;
   RateMeter<500> admitted_rate_;
   RateMeter<500> delivered_rate_;
   RateMeter<500> refusal_rate_;
@@ -77,6 +80,7 @@ class Admission {
   std::optional<Duration> base_log_delay_;
   /// When a stream within its established rate last sent a chunk that did not queue behind one of its own.
   std::optional<TimePoint> paced_chunk_time_;
+  std::optional<TimePoint> cpu_shortage_start_;
   /// When a tap last sent backlog that a failure has caused.
   std::optional<TimePoint> catch_up_time_;
   /// The stream of the latest chunk, and when that last changed.

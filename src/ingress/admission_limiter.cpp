@@ -14,8 +14,11 @@ constexpr double kMinBucketChunkCount = 8;
 
 void AdmissionLimiter::update(std::optional<Shortage> shortage, double admitted_rate, TimePoint now) {
   drain_bucket(now);
-  shortage_duration_ = shortage ? shortage_duration_ + kLoadControl.interval : 0s;
-  growth_duration_ = shortage && !shortage->is_draining ? growth_duration_ + kLoadControl.interval : 0s;
+  // A shard that is short of CPU time calls this late.
+  const Duration elapsed = update_time_ ? now - *update_time_ : kLoadControl.interval;
+  update_time_ = now;
+  shortage_duration_ = shortage ? shortage_duration_ + elapsed : 0s;
+  growth_duration_ = shortage && !shortage->is_draining ? growth_duration_ + elapsed : 0s;
   if (shortage && shortage->served_rate < peak_served_rate_ / 2) {
     // Halving the load has not ended the shortage, so load is not its cause, and the limit would fall to zero.
     *this = {};

@@ -47,6 +47,7 @@ class AdmissionLimiter {
   Duration shortage_duration_{};
   Duration growth_duration_{};
   double peak_served_rate_ = 0;
+  std::optional<TimePoint> update_time_;
   TimePoint shortage_time_;
   /// The latest shortage or refusal.
   TimePoint active_time_;
