@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 
 #include "base/load_control.h"
@@ -12,13 +13,13 @@ namespace eagerpipe {
 /// short. The established rate is the stream's weight in scheduling, and traffic above it is excess.
 class StreamRate {
  public:
-  explicit StreamRate(TimePoint now) : arrival_time_(now), covered_time_(now) {}
+  explicit StreamRate(TimePoint now) : open_time_(now), arrival_time_(now), covered_time_(now) {}
 
   /// For a stream from another primary, whose tap may have waited for seconds.
   void restore_rate(double byte_rate, TimePoint now) {
     recent_.set_rate(byte_rate, now);
     established_byte_rate_ = byte_rate;
-    covered_time_ = live_time_ = now - kLoadControl.established_rate_lifetime;
+    open_time_ = covered_time_ = live_time_ = now - kLoadControl.established_rate_lifetime;
     update_time_ = now;
   }
 
@@ -45,7 +46,9 @@ class StreamRate {
   /// A chunk is forwarded without having waited in the log. A bulk transfer always waits, so it establishes no rate.
   void record_prompt_chunk(bool is_capacity_short, TimePoint now) {
     const double decay = to_seconds(now - update_time_) / to_seconds(kLoadControl.established_rate_lifetime);
-    const double recent = recent_.get_rate(now);
+    // The meter starts at zero. Uncorrected, a shortage would fix a young stream's established rate below its real one.
+    const double age = std::max(to_seconds(now - open_time_) * 1000 / kTimeConstantMs, 0.5);
+    const double recent = recent_.get_rate(now) / (age < 5 ? 1 - std::exp(-age) : 1);
     established_byte_rate_ = std::max(established_byte_rate_ / (1 + decay),
                                       is_capacity_short ? std::min(recent, established_byte_rate_) : recent);
     live_time_ = update_time_ = now;
@@ -63,10 +66,13 @@ class StreamRate {
   }
 
  private:
+  static constexpr int kTimeConstantMs = 2000;
+
   double get_tolerated_rate() const { return established_byte_rate_ * kLoadControl.established_rate_tolerance; }
 
-  RateMeter<2000> recent_;
+  RateMeter<kTimeConstantMs> recent_;
   double established_byte_rate_ = 0;
+  TimePoint open_time_;
   TimePoint update_time_;
   TimePoint arrival_time_;
   /// The admitted chunks, and those forwarded as live traffic, have used the established rate up to these times.

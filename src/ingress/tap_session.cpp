@@ -51,6 +51,9 @@ void TapSession::on_readable() {
 }
 
 bool TapSession::read_items() {
+  if (has_waited_for_failover()) {
+    begin_catch_up();
+  }
   bool has_progress = false;
   while (const ChannelItem* item = channel_->peek()) {
     Outcome outcome = Outcome::kHandled;
@@ -64,7 +67,6 @@ bool TapSession::read_items() {
     }
     channel_->consume(item->bytes.size());
     has_progress = true;
-    has_stalled_ = has_stalled_ || has_waited_for_failover();
     wait_start_time_.reset();
   }
   return true;
@@ -206,7 +208,9 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
     return reply_busy(0, kLogFullReason);
   }
   stream_ = &stream;
-  has_stalled_ = stream.is_recovering();
+  if (stream.is_recovering()) {
+    begin_catch_up();
+  }
   stream.set_tap(this);
   return Outcome::kHandled;
 }
@@ -354,6 +358,12 @@ TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view r
   ++ingress_.get_counters().busy_reply_count;
   is_discarding_ = true;
   return Outcome::kHandled;
+}
+
+void TapSession::begin_catch_up() {
+  has_stalled_ = true;
+  // The first chunks of thousands of streams arrive at once, so they yield too.
+  set_share({get_share().weight, ingress_.get_routing_settings().is_recovery_paced});
 }
 
 bool TapSession::has_waited_for_failover() const {

@@ -55,6 +55,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   Outcome append_data(const Slice& data, TimePoint arrival_time);
   Outcome reply_busy(uint64_t sequence, std::string_view reason);
   Outcome wait_until_writable();
+  void begin_catch_up();
   /// The current item has waited long, and its partition has lost a holder. A mere shortage demotes no stream.
   bool has_waited_for_failover() const;
   bool is_backup_stalled() const;

@@ -32,6 +32,11 @@ TEST_F(StreamRateTest, SteadyStreamStaysEstablishedThroughAShortageAndAStall) {
   EXPECT_EQ(send_chunks(30, 1ms, true), 30);
 }
 
+TEST_F(StreamRateTest, YoungStreamStaysEstablishedThroughAShortage) {
+  send_chunks(15, 100ms, false);
+  EXPECT_EQ(send_chunks(1000, 100ms, true), 1000);
+}
+
 TEST_F(StreamRateTest, StreamThatStartsInAShortageEstablishesNothing) {
   EXPECT_EQ(send_chunks(100, 100ms, true), 0);
 }
