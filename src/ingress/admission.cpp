@@ -55,7 +55,7 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
     contention_time_ = last_stream_id_ != 0 ? std::optional(now) : std::nullopt;
     last_stream_id_ = log.get_id();
   }
-  if (!limiter_.is_limiting() || chunk.byte_count == 0 || has_waited_for(stream, compute_refusal_time(chunk))) {
+  if (!limiter_.is_limiting() || chunk.byte_count == 0 || is_starved(stream, chunk)) {
     return {};
   }
   const bool is_below_share = is_tenant_below_share(stream.get_tenant_usage());
@@ -94,12 +94,15 @@ Duration Admission::draw_retry_delay() {
   return draw_delay(context_.loop, delay / 5, delay);
 }
 
-bool Admission::has_waited_for(const IngressStream& stream, Duration duration) const {
-  return context_.loop.get_time() - stream.get_rate().get_arrival_time() > duration && stream.get_backlog_bytes() == 0;
+bool Admission::is_starved(const IngressStream& stream, const ChunkInfo& chunk) const {
+  return context_.loop.get_time() - stream.get_rate().get_arrival_time() > compute_refusal_time(chunk) &&
+         stream.get_backlog_bytes() == 0;
 }
 
 Duration Admission::compute_refusal_time(const ChunkInfo& chunk) const {
-  const double guaranteed_rate = admitted_rate_.get_rate(context_.loop.get_time()) * kLoadControl.guaranteed_share;
+  // A pause of the log lowers the admitted rate, and must not lengthen the refusals that follow it as well.
+  const double byte_rate = std::max(admitted_rate_.get_rate(context_.loop.get_time()), limiter_.get_peak_served_rate());
+  const double guaranteed_rate = byte_rate * kLoadControl.guaranteed_share;
   const double time_s = static_cast<double>(chunk.byte_count * stream_count_) / std::max(guaranteed_rate, 1.0);
   return from_seconds(
       std::clamp(time_s, to_seconds(kLoadControl.max_retry_delay), to_seconds(kLoadControl.max_refusal_time)));

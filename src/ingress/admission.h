@@ -38,7 +38,8 @@ class Admission {
   void record_catch_up() { catch_up_time_ = context_.loop.get_time(); }
 
   bool is_capacity_short() const { return has_shortage_ || limiter_.is_limiting(); }
-  bool is_starved(const IngressStream& stream) const { return has_waited_for(stream, kLoadControl.max_refusal_time); }
+  /// The stream has no backlog, and no chunk was admitted for its refusal time. An overload does not refuse `chunk`.
+  bool is_starved(const IngressStream& stream, const ChunkInfo& chunk) const;
 
   void count_admitted_bytes(TenantUsage& tenant, uint64_t byte_count);
   void count_delivered_bytes(uint64_t byte_count);
@@ -49,8 +50,6 @@ class Admission {
 
  private:
   bool is_tenant_below_share(const TenantUsage& tenant) const;
-  /// The stream has no backlog, and none of its chunks was admitted for `duration`.
-  bool has_waited_for(const IngressStream& stream, Duration duration) const;
   /// How long an overload may refuse `chunk` (P3): the time that its stream's part of the guaranteed share takes.
   Duration compute_refusal_time(const ChunkInfo& chunk) const;
   /// Covers this shard's CPU, ports and disk, and the majority of its backups.

@@ -27,6 +27,8 @@ class AdmissionLimiter {
   /// Called every LoadControl::interval.
   void update(std::optional<Shortage> shortage, double admitted_rate, TimePoint now);
   bool is_limiting() const { return limit_.has_value(); }
+  /// Of the current overload, or 0.
+  double get_peak_served_rate() const { return peak_served_rate_; }
   /// Returns false if a request of `priority` is to be refused.
   bool try_admit(double priority, TimePoint now);
   void charge_bytes(double byte_count);

@@ -264,7 +264,8 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
                                       max_bytes, max_bytes < kMaxChunkBytes ? " that log.limit_bytes sets" : ""));
   }
   const bool is_writable = log.is_writable(stream_->get_log().get_partition());
-  std::string_view reason = ingress_.get_admission().check_chunk(*stream_, chunk, !is_writable && is_backup_stalled());
+  std::string_view reason =
+      ingress_.get_admission().check_chunk(*stream_, chunk, !is_writable && is_backup_stalled(chunk));
   reason = reason.empty() ? ingress_.get_log_admission().check_chunk(*stream_, chunk) : reason;
   if (!reason.empty()) {
     return reply_busy(chunk.sequence, reason);
@@ -373,8 +374,9 @@ bool TapSession::has_waited_for_failover() const {
          !context.map.get().ingress_partitions[stream_->get_log().get_partition()].has_complete_backup();
 }
 
-bool TapSession::is_backup_stalled() const {
-  const Duration timeout = ingress_.get_admission().is_starved(*stream_) ? kStarvedBackupTimeout : kBackupTimeout;
+bool TapSession::is_backup_stalled(const ChunkInfo& chunk) const {
+  const Duration timeout =
+      ingress_.get_admission().is_starved(*stream_, chunk) ? kStarvedBackupTimeout : kBackupTimeout;
   return wait_start_time_ && ingress_.get_context().loop.get_time() - *wait_start_time_ >= kBackupTimeout &&
          ingress_.get_log().is_follower_stalled(stream_->get_log().get_partition(), timeout);
 }

@@ -58,7 +58,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   void begin_catch_up();
   /// The current item has waited long, and its partition has lost a holder. A mere shortage demotes no stream.
   bool has_waited_for_failover() const;
-  bool is_backup_stalled() const;
+  bool is_backup_stalled(const ChunkInfo& chunk) const;
   Outcome reject(StreamRefused::Cause cause, const std::string& message);
   Outcome reject_invalid(const std::string& message) { return reject(StreamRefused::Cause::kInvalidRequest, message); }
 
