@@ -52,3 +52,30 @@ new streams, and after 4 s established ones too. Three ingress nodes that were o
 
 Service is fair per stream, so in such an overload the admitted elephants get little: 0.3 of 3.9 Gb/s in that run, with a stall
 of 10.6 s. A saturated sink causes busy replies only through the backlog in the ingress log.
+
+## One limiter with priorities
+
+A leaky bucket per shard replaced the periodic sort of all streams, and the log's standing delay became a signal, which covers
+ingress ports, disks and backups. The sections above describe the earlier design. These figures are simulated, except the last row.
+
+| Version | `ingress_overload`: elephant p99 in the surge (limit 250 ms) |
+| --- | --- |
+| As first written: a bucket of 300 ms, and 2% of growth per interval | 471 to 580 ms (4 seeds) |
+| Only a bucket of 100 ms | 524 and 578 ms |
+| Only 0.5% of growth | 472 and 501 ms |
+| Only surplus chunks as excess log writes | 355 to 687 ms (4 seeds) |
+| All three (**chosen**) | 209 and 240 ms; 198 to 470 ms on 5 new seeds |
+| Instead, busy for each surplus chunk that meets a replication queue | 2.9 to 15 s. Probably the refusals hid the shortage, the limiter ended, and the surge became established |
+| With the changes below, and other changes to placement | 403 to 2,270 ms on 4 new seeds. This was not bisected. In the worst seed the controller reported lagging elephants 2 s before they fell behind, so their partitions probably moved |
+
+| Observation | Change |
+| --- | --- |
+| With 500 kB chunks at 20 Mb/s, a bucket of 100 ms wasted the limit, and slow growth kept a stale one | The bucket holds at least 8 chunks, and growth is cubic: the slowest of 10 transfers took 8.8 s instead of 11.2 |
+| A refusal of 4 s plus a slow log stalled bulk senders for 4.3 to 7.0 s | The refusal time follows the stream's part of a guaranteed share: 3.5 to 5.1 s |
+| A shortage in a stream's first seconds fixed its established rate too low | The rate meter is corrected for the stream's age |
+| A real ingress without CPU time sent under 5 busy replies in 60 s: it saw too few chunks to fill the bucket | It refuses new streams after 4 s, and shortages are timed by the clock: 8 of 8 runs pass |
+
+With 1.5 times the capacity from the start (1,000 light streams and 10 elephants, limited by a stage), it delivered 792 Mb/s of a
+nominal 1,000. The elephants got 110 Mb/s, under half of their share, because no stream had an established rate and some did not open.
+That was one seed, before the last two changes. At `--byte-scale 0.1`, `peak_failure` collapsed before its fault, with busy replies
+from the third second on. Probably ports of 25 Mb/s always exceed the target delay.
