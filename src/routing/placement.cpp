@@ -168,9 +168,16 @@ void assign_weights(PeerLoads peers) {
                                                         is_compute_known ? typical_compute_capacity : INFINITY);
 
   double typical_capacity = typical_compute_capacity;
-  // Where ports are a limit, compute capacity far beyond it does not make a shard any better.
-  if (std::ranges::any_of(usable, [](const PeerLoad* peer) { return peer->report.port_capacity > 0; })) {
-    typical_capacity = std::min(typical_capacity, kLoadControl.outlier_ratio * typical_port_capacity);
+  // Where ports are a limit, compute capacity far beyond it does not make a shard any better. If all ports are full,
+  // none stands out, and a slow CPU may add as much as they do.
+  const double input_delay_s =
+      compute_median(usable, [](const PeerLoad& peer) { return peer.weight > 0 ? peer.report.input_delay_s : 0; });
+  const double port_queue_ratio = input_delay_s / to_seconds(kLoadControl.interval);
+  if (port_queue_ratio > 1 ||
+      std::ranges::any_of(usable, [](const PeerLoad* peer) { return peer->report.port_capacity > 0; })) {
+    const double useful_ratio =
+        std::max(kLoadControl.outlier_ratio / std::max(port_queue_ratio * port_queue_ratio, 1.0), 1.0);
+    typical_capacity = std::min(typical_capacity, useful_ratio * typical_port_capacity);
   }
   std::vector<QueueSignal> signals;
   double total_capacity = 0;
@@ -221,11 +228,11 @@ PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_ind
            (route.is_takeover || (peer.is_silent() && peer.link.has_standing_delay()));
   });
   prefer_peers(options, [](const PeerLoad& peer) { return !peer.is_draining; });
-  // A suspect may only have asked for a move, or have been blamed by a producer with slow ports.
+  // A suspect may only have asked for a move, have been busy, or have been blamed by a producer with slow ports.
   prefer_peers(options, [](const PeerLoad& peer) { return peer.is_healthy; });
+  prefer_peers(options, [&](const PeerLoad& peer) { return policy == kStaticHash || peer.weight > 0; });
   prefer_peers(options, [&](const PeerLoad& peer) { return std::ranges::count(route.suspects, peer.shard) == 0; });
   if (policy != kStaticHash) {
-    prefer_peers(options, [](const PeerLoad& peer) { return peer.weight > 0; });
     prefer_peers(options, [&](const PeerLoad& peer) { return fits_link(peer, rate) && !is_stalling(peers, peer); });
   }
   if (const auto previous = std::ranges::find(options, route.hops[stage_index], &PeerLoad::shard);
@@ -275,6 +282,12 @@ bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration scheduling_del
                             to_seconds(kLoadControl.min_hop_timeout) +
                                 kLoadControl.outlier_ratio * (*typical_s + to_seconds(scheduling_delay));
   };
+  // Replay adds no standing delay, and a move would wait behind it.
+  if (const float capacity = peer.report.run_queue.capacity;
+      peer.weight == 0 && !peer.is_draining && capacity > 0 &&
+      peer.report.demand > kLoadControl.outlier_ratio * capacity && !peer.is_silent()) {
+    return true;
+  }
   // A silent shard may be in a slow stage call. Its CallWatchdog must report the call first, or the stream would be
   // replayed without isolation and block a second node.
   if (peer.get_delay_s() <= to_seconds(kLoadControl.min_hop_timeout) ||

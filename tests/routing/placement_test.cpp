@@ -119,6 +119,28 @@ TEST_F(StagePlacementTest, SlowCpuKeepsItsShareWherePortsAreTheLimit) {
   EXPECT_DOUBLE_EQ(loads_[0].weight, loads_[2].weight);
 }
 
+TEST_F(StagePlacementTest, VerySlowCpuGetsLoadIfAllPortsAreFull) {
+  for (PeerLoad& peer : loads_) {
+    peer.report.run_queue.capacity = 4000;
+  }
+  loads_[0].report = {.run_queue = {.capacity = 400}};
+  assign_weights(peers_);
+  EXPECT_EQ(loads_[0].weight, 0);
+  loads_[1].report.input_delay_s = loads_[2].report.input_delay_s = loads_[3].report.input_delay_s = 0.2;
+  assign_weights(peers_);
+  EXPECT_GT(loads_[0].weight, 0.1);
+}
+
+TEST_F(StagePlacementTest, VerySlowShardIsWorseThanASuspectAndIsEjectedWithoutAStandingDelay) {
+  for (const size_t index : {1, 2, 3}) {
+    loads_[index].report = {.run_queue = {.capacity = 10}, .filler_speed = 0.01, .demand = 50};
+  }
+  assign_weights(peers_);
+  const RouteOpen route{.hops = {ShardId{}}, .suspects = {loads_[0].shard}};
+  EXPECT_EQ(choose_shard(peers_, route, 0, RoutingSettings::NodePolicy::kBoundedLoad).shard, loads_[0].shard);
+  EXPECT_TRUE(should_eject(peers_, loads_[1], 0s));
+}
+
 TEST_F(StagePlacementTest, OtherShardsOfANodeMakeRoomForAStreamAboveTheShare) {
   loads_[1].shard = {0, 1};
   loads_[0].report.demand = loads_[0].report.heavy_demand = 900;
