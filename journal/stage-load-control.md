@@ -72,6 +72,12 @@ Seed 102 refused new streams for the whole run, because slow CPUs had used the h
 On real processes with oversubscribed cores, eight of ten decoders of `stragglers` had a port estimate, and only two had slow ports. A port estimate now needs
 0.6 s of congestion, and small changes of a compute capacity are smoothed over 4 s. The gain of these two was not measured alone.
 
+| Later finding | Change, and its effect |
+| --- | --- |
+| Seed 209: a stalled route made the only fast shard of two a suspect, so 53 streams went to one that was 25 times slower, and stalled for 20 s | A weight of zero now counts before a suspicion, and such a shard is ejected if its demand is three times its capacity: a stall under 10 s |
+| Seed 215: all ports were full, so none had an estimate, and a slow CPU that could carry half as much got nothing | Long network delays count as a limit of the ports: the small streams' p99 fell from 7.7 to 1.1 s, and the elephants' from 9.7 to 7.7 s |
+| The move of a lagging stream off its first hop also fired for queues in shared ports: 2 of the eight seeds passed instead of 5 | Such a queue now prevents it. Of the three seeds that it had broken, two pass again |
+
 ## Open
 
 - `returning_node` passed its first three seeds. On later commits it passed 4 and then 1 of seeds 11 to 20: unaffected streams

@@ -46,7 +46,10 @@ bool NodeSelector::try_limit_link(ShardId shard, double byte_rate) {
   }
   const PeerSet::Peer& source = peers_.get_peer(shard);
   const float served_rate = source.link.served_rate;
-  if (source.report.run_queue.has_standing_delay() || byte_rate < served_rate / 2) {
+  // A queue in the shard, in its ports or in a later stage explains the lag, and a move would only add its pause.
+  const float shared_delay_s =
+      std::max({source.report.run_queue.standing_delay_s, source.report.input_delay_s, bottleneck_.standing_delay_s});
+  if (from_seconds(shared_delay_s) > kLoadControl.target_delay || byte_rate < served_rate / 2) {
     return false;
   }
   // If every link has been too slow, as for a stream that was catching up, the faster ones get another trial.
