@@ -221,8 +221,8 @@ congested are reproduced in a simulation of 204 nodes, and fixed. No fix was run
 `scale/rated_20` offers 6 Gb/s to 30 virtual machines. No run lost or changed a result. The reports put the elephants' tail in the
 ingress log, waiting for the route of one stream: its pair of machines carried less than its 450 Mb/s.
 
-Pairs fall into two groups. One TCP connection carries 300 to 560 Mb/s in one, and 1,300 to 1,800 in the other. Four connections
-carried about twice as much in 20 of 21 pairs, so `experiments/parallel_connections` opens four. The runs alternated on each cluster,
+Pairs fall into two groups. One TCP connection carries 300 to 560 Mb/s in one, and mostly 1,300 to 1,800 in the other. In 21 pairs, four connections
+carried 1.2 to 2.2 times as much, so `experiments/parallel_connections` opens four. The runs alternated on each cluster,
 without link-time optimization.
 
 | Connections | Build | p99 of small streams, ms | p99 of elephants, ms | Longest stall, s |
