@@ -123,3 +123,6 @@ Two of the simulator's exemptions after `cluster recover` were wider than their 
 The next 100,800 schedules had one failure, in the checker: it took a quarantined last chunk for an abort, and then missed its result.
 Three of 42,000 of single profiles failed. Two equally full targets replaced each other at every tick. A lone partition was moved for the
 space of its own unfinished entries. And a new primary avoided a draining hop that hung in the stream's call, so a takeover now keeps every healthy hop.
+
+Of another 100,800, one stuck: a retired holder counted as full because of the very copies that it would have taken back. It now qualifies up to
+the backfill's limit. Another broke P3, and is not fixed: near its capacity, ingress refused a new stream for 7.6 s, and then for 2 s after a briefly full sink.

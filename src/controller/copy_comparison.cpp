@@ -100,7 +100,7 @@ const ReportedCopy* find_prefix_with_room(const RoleView& view, const PartitionI
                                           std::span<const ReportedCopy> copies, const ReportedCopy& base) {
   const auto has_room = [&view](const ReportedCopy& target, const ReportedCopy& source) {
     return view.predict_used_fraction(target.shard, static_cast<int64_t>(source.position->used_bytes)) <=
-           static_cast<double>(SpaceLimit::kBackfill) / static_cast<double>(SpaceLimit::kData);
+           kMaxBackfillFraction;
   };
   const IndexGap& gap = base.position->gap;
   const auto prefix = std::ranges::find_if(copies, [&](const ReportedCopy& copy) {

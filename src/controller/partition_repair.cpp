@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "controller/copy_comparison.h"
 #include "controller/layout.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
 namespace {
@@ -261,7 +262,7 @@ class Repair {
       const ShardId shard = retired.shard;
       if (view_.is_eligible(shard.node) && shard.index < view_.nodes[shard.node].shards.size() &&
           view_.get_used_fraction(shard) <
-              std::min(view_.get_used_fraction(holders.back().shard) - kMinSpaceGain, 1.0) &&
+              std::min(view_.get_used_fraction(holders.back().shard) - kMinSpaceGain, kMaxBackfillFraction) &&
           std::ranges::none_of(holders, [shard](const Holder& holder) { return holder.shard.node == shard.node; })) {
         holders.back() = view_.make_holder(shard, HolderState::kBackfilling);
         return;

@@ -20,6 +20,10 @@ enum class SpaceLimit : uint8_t {
   kPhysical = 80,
 };
 
+/// Relative to the capacity for data.
+inline constexpr double kMaxBackfillFraction =
+    static_cast<double>(SpaceLimit::kBackfill) / static_cast<double>(SpaceLimit::kData);
+
 constexpr uint64_t get_space_bytes(uint64_t log_bytes, SpaceLimit limit) {
   return log_bytes / 100 * static_cast<uint64_t>(limit);
 }

@@ -211,7 +211,8 @@ TEST_F(PartitionRepairTest, ReturnsToARetiredHolderIfTheNewBackupIsFull) {
   EXPECT_FALSE(repair());
   reports[1][0].used_fraction = reports[2][0].used_fraction = 1.1;
   EXPECT_FALSE(repair());
-  reports[1][0].used_fraction = 0.8;
+  // Its own copy may be what fills it.
+  reports[1][0].used_fraction = 1.03;
   repair();
   EXPECT_THAT(list_holders(), ElementsAre(Pair(0, kComplete), Pair(1, kBackfilling)));
   EXPECT_THAT(list_retired_nodes(), ElementsAre(1, 2));
