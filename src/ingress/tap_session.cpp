@@ -330,9 +330,8 @@ TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival
 void TapSession::measure_transfer(bool is_chunk_complete) {
   const TimePoint now = ingress_.get_context().loop.get_time();
   transfer_meter_.record_log_wait(now - wait_start_time_.value_or(now));
-  const PartitionLag lag = is_chunk_complete ? transfer_meter_.end_chunk(now) : PartitionLag::kNone;
-  // In an overload, the lag says nothing about this stream's pairs of machines.
-  if (lag != PartitionLag::kNone && !ingress_.get_admission().is_capacity_short()) {
+  if (const PartitionLag lag = is_chunk_complete ? transfer_meter_.end_chunk(now) : PartitionLag::kNone;
+      lag != PartitionLag::kNone) {
     ingress_.get_log().report_lag(stream_->get_log().get_partition(), lag);
   }
 }
