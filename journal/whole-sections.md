@@ -40,9 +40,9 @@ log's index, and the route, stream and partition objects.
 
 ## Not adopted
 
-`experiments/batched_accept_marks` overlaps those cache misses. Its one run at 300,000 chunks/s failed, with 77% of the load
+A patch that collected a frame's accept marks overlapped those cache misses. Its one run at 300,000 chunks/s failed, with 77% of the load
 delivered and a p99 of 5.9 s, directly after the passing run above. The cause is unknown and may be unrelated to the patch.
-Flat stream tables and progress messages per batch were not built.
+[Group prefetching](chunk-cost.md) has replaced it. Flat stream tables and progress messages per batch were not built.
 
 ## Commands
 
