@@ -76,7 +76,9 @@ Only the first row follows the chunks. The others follow the number of links, so
 
 - **Overload may have become worse.** Offered 9 Gb/s on the 14 cores, `passthrough_64k` delivered 2.9 and 3.4 Gb/s, against 4.0 and
   4.5 before. On the VM with a busy host, it delivered as much as before, but overloaded `kinsale` about 13 Gb/s (12-14) against 17
-  (10-20). Both comparisons include other changes and had much outside load, and no cause was found.
+  (10-20). Both comparisons include other changes and had much outside load, and no cause was found. With only the record batch switched, the
+  overloaded `passthrough_64k` delivered 1.9, 3.1 and 2.2 Gb/s with it, and 2.4 and 2.7 without. Each of those runs moved 6,000
+  to 17,000 partitions and 13,000 to 20,000 streams.
 - The p50 of `eager_latency` was 17.8 (17.3-18.2) ms against 17.2 (16.6-17.8), and higher in each of three pairs. In the simulator, the
   record batch changes it from 22.7 to 22.8 ms.
 - Not tried: profile-guided optimization, which suits a profile in which no function of ours has over 5%.
