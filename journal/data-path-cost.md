@@ -123,3 +123,51 @@ Wrong guesses:
 ## Not tried
 
 `vmsplice` (about 10% of a passthrough stage, on loopback only), `io_uring`, and ingress and reassembly on one node.
+
+## Fourth pass: what limits the capacity
+
+**The capacity did not double; it is that of `335842a`.** These are single 14 s runs of `kinsale` with 3 GiB logs on one idle 32-vCPU VM.
+
+| Version | Highest load that passed | Lowest that failed | Core-s/GB near 16 Gb/s | p50 ms |
+| --- | --- | --- | --- | --- |
+| `335842a` | 16.2 Gb/s | 16.8 | 7.5, 7.7, 7.9 | 25 to 29 |
+| With direct writes, preallocated memory and the first changes to the cost per chunk | 15.9 | 16.2 | 6.0, 6.4, 6.9 | 38 to 40 |
+
+The nodes and the generator then use about 15 of the 32 cores. On a second VM, three runs each at 18.5 Gb/s show what fails first:
+
+| Variant | Passed | Elephant p99 ms | Busy fraction | Core-s/GB |
+| --- | --- | --- | --- | --- |
+| Default | 0 | 618, 1,420, 121 | 0.006, 0.018, 0 | 6.7, 6.0, 5.6 |
+| A loop interval of 3 ms instead of 1.5 | 1 | 1,805, 95, 110 | 0.038, 0, 0 | 6.8, 5.4, 5.4 |
+| 10 ingress, 9 reassembly and 4 decode nodes instead of 13, 7 and 3 | 1 | 11,591, 129, 88 | 0.35, 0.001, 0 | 10.3, 5.5, 5.6 |
+| No moves and no admission | 2 | 109, 71, 74 | 0, 0, 0 | 6.2, 5.6, 5.5 |
+
+So two things come before CPU time. Busy replies during the warm-up leave a backlog that reaches the measured interval. And about 200 streams move
+per run; the slowest elephants then wait 44 to 84 ms for their route, which they never do without moves. A move probably takes that long because
+its barrier and its new route each cross all the batched links. Exempting a heavy stream's move from batching was not tried.
+
+On two fifths of the job, ingress costs 1.1 core-s/GB plus 110 µs per chunk. One node makes 4,500 socket writes and 8,700 reads per second for
+2,400 chunks. Tap links cause a quarter of the writes and half of the reads, and no batching can merge different sites' chunks.
+
+Each candidate below was switched on or off at random every 200 ms within one 25 s run, and its effect was fitted to the profile's samples.
+Figures are changes of the ingress CPU time, with a standard error of 1.2 to 1.4% for `kinsale` and 2.0 to 2.2% for 4 MiB chunks. None was kept.
+
+| Change, alone | `kinsale` | `passthrough_4m` |
+| --- | --- | --- |
+| A lookahead of 64 KiB, so that a chunk takes one read | -0.6% | -1.0% |
+| One write for all frames of a flush | -1.5% | -4.2% |
+| The same with TLS, which any network needs | +0.4% | +0.6% |
+| A loop interval of 3 ms, which adds about 7 ms to an elephant | -3.3% | +5.8% |
+| Link batches of 576 KiB instead of 192 | +1.7% | +3.0% |
+| Reading 2 MiB per socket and iteration instead of 512 KiB | +0.8% | +4.6% |
+| Writing the tmpfs log every 32 KiB, while it is in cache | +0.8% | -0.9% |
+| Staying on one port 20 times as long | +0.1% | -1.5% |
+| TLS: prefetching a record's plaintext | -2.6%; -0.5% in another run | -2.2% |
+| TLS: prefetching the destination of a decryption | +0.1% | +1.8% |
+| TLS: reading 40 KB per call instead of 128 KiB | +2.3% | -2.3% |
+
+I also guessed that an elephant waits for several credit round trips, because its link's window decays between chunks. Windows that decay
+slowly or grow faster left its transfer at 7.5 to 7.8 ms in two runs; a third was overloaded.
+
+At saturation with 4 MiB chunks, three quarters of the ingress time is in the kernel, and `sendmsg` alone is 40%. Zero-copy sends are the only large
+item left, but they [gained nothing here](zero-copy-sends.md), and cannot apply to TLS links.

@@ -117,3 +117,23 @@ the signal can precede the deferred work, and no other follows. A single-threade
 
 The ring now has no flags, and its own descriptor is watched level-triggered, so no notification can be lost. The price is that a
 completion interrupts a sleeping shard.
+
+### Cost at a higher load, and fewer writes
+
+Two fifths of `kinsale` (12,000 streams, 6 Gb/s, five ingress nodes with 3 GiB logs, 11 s) on ext4 and 14 cores of a busy VM, alternating.
+All six runs passed. **Ingress costs 0.83 times as much as in `335842a`, which misses the required 0.6.**
+
+| Version | Ingress cores | Sink cores | p50 ms |
+| --- | --- | --- | --- |
+| `335842a` | 2.68, 3.11, 2.73 | 1.18, 1.43, 1.21 | 20, 19, 18 |
+| Direct writes | 2.27, 2.30, 2.28 | 0.79, 0.82, 0.82 | 29, 26, 25 |
+
+An earlier pair had 1 GiB logs, which hold under 4 s of this load. There the new version refused 2.4% of the chunks, and `335842a` none.
+
+Submitting and completing writes takes about 0.33 of these cores, and copying small payloads into aligned buffers 0.18. Two changes were
+[switched within one run](data-path-cost.md#fourth-pass-what-limits-the-capacity) of that load with TLS. The standard error is 1.1% for ingress and 1.6% for the sink.
+
+| Change, alone | Ingress | Sink | Kept |
+| --- | --- | --- | --- |
+| Non-temporal stores for the copy | +0.5% | -0.3% | No |
+| At least 5 ms between writes | -5.3% | -5.3% | Yes, as 40% of the batching budget, so only under load |

@@ -96,3 +96,16 @@ they are sent.
 This code is security-critical, so it is small, and contains no cryptography: nonces, framing, padding, alerts and key updates. Its tests
 have OpenSSL's record layer as the peer, for all three cipher suites. It sends no alerts; a failed connection is just closed. Unlike OpenSSL,
 it replaces its key after 2^23 records, which a 10 Gb/s connection sends in two minutes. No test reaches that count; they request the update.
+
+All of `kinsale` on an idle 32-vCPU VM, with logs of 3 GiB. Runs alternated; those with TLS took 30 s, and the others 12 s.
+
+| Links | Gb/s | Outcome | Core-s/GB | Elephant p99 ms |
+| --- | --- | --- | --- | --- |
+| Plain | 12.5 | 3 of 3 passed | 6.7, 6.9, 6.6 | 70, 83, 74 |
+| TLS | 12.5 | Invalid: generator delay 11 ms | 8.7 | 112 |
+| TLS | 11 | Failed | 9.5 | 102 |
+| TLS | 9.5 | Passed | 9.7 | 99 |
+
+So TLS costs 29% more CPU time, but **its capacity is only about 60% of the 16 Gb/s without it.** The elephants' p99 sets that limit at under half of
+the machine's cores: their transfer from the tap takes 21 ms instead of 13, and the slowest ones also wait about 50 ms for their route, as
+[moved streams](data-path-cost.md#fourth-pass-what-limits-the-capacity) do. The generator's delay is in the first second, when all its links shake hands.

@@ -120,6 +120,9 @@ class EventLoop {
   /// Lets a real loop leave input waiting for up to `interval`, so that one wake-up serves more of it.
   void set_input_interval(Duration interval) { input_interval_ = interval; }
   Duration get_input_interval() const { return input_interval_; }
+  /// Lets a log leave this long between its direct writes, so that each one takes more records.
+  void set_write_interval(Duration interval) { write_interval_ = interval; }
+  Duration get_write_interval() const { return write_interval_; }
   bool has_scheduled_tasks(Task::Phase phase) const { return task_lists_[static_cast<size_t>(phase)].is_linked(); }
 
  protected:
@@ -160,6 +163,7 @@ class EventLoop {
   /// Null once the owner of the running function is destroyed.
   const std::function<void()>* running_function_ = nullptr;
   Duration input_interval_{};
+  Duration write_interval_{};
   double utilization_ = 0;
   /// The time of the last measurement, if there was one, and the idle time then.
   std::optional<TimePoint> utilization_time_;

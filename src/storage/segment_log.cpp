@@ -46,6 +46,7 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
           loop, [this] { submit_batch(); }, Task::Phase::kFlush),
       immediate_submit_task_(
           loop, [this] { submit_batch(); }, Task::Phase::kImmediate),
+      interval_timer_(loop, [this] { submit_batch(); }),
       retry_timer_(loop, [this] { submit_batch(); }),
       idle_timer_(loop, [this] { confirm_last_batch(); }) {
   for (const std::optional<FileId> file : layout.files) {
@@ -237,10 +238,22 @@ FileId SegmentLog::take_free_file() {
   return file;
 }
 
+bool SegmentLog::should_delay_batch() const {
+  // Only a direct write has a high fixed cost, and the wait must not stop the writers.
+  return block_bytes_ > 1 && batches_.size() == 1 && loop_.get_time() < next_write_time_ &&
+         pool_.get_used_bytes(Reserve::kLogWrite) < pool_.get_share_bytes(Reserve::kLogWrite) / 4;
+}
+
 void SegmentLog::submit_batch() {
   if (batches_.empty() || write_start_time_ || retry_timer_.is_active()) {
     return;
   }
+  if (should_delay_batch()) {
+    interval_timer_.start_at(next_write_time_);
+    return;
+  }
+  interval_timer_.cancel();
+  next_write_time_ = loop_.get_time() + loop_.get_write_interval();
   if (batches_.size() == 1) {
     close_batch();
   }

@@ -104,6 +104,8 @@ class SegmentLog {
   void copy_bytes(ByteView bytes);
   void add_buffer(Slice buffer);
   FileId take_free_file();
+  /// Whether the open batch should take more records before it is written.
+  bool should_delay_batch() const;
   void submit_batch();
   void complete_batch(std::error_code error);
   /// Damage in the last batch passes for a torn write, so an idle log ends with an empty batch.
@@ -137,6 +139,8 @@ class SegmentLog {
 
   /// When the last batch became durable.
   TimePoint write_end_time_;
+  /// Until then, a small batch waits for more records.
+  TimePoint next_write_time_;
   std::vector<ByteView> write_buffers_;
   std::optional<TimePoint> write_start_time_;
   std::error_code write_error_;
@@ -144,6 +148,7 @@ class SegmentLog {
   WriteTotals write_totals_;
   Task submit_task_;
   Task immediate_submit_task_;
+  Timer interval_timer_;
   Timer retry_timer_;
   Timer idle_timer_;
 };

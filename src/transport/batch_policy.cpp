@@ -17,6 +17,8 @@ constexpr double kFullLinkCount = 12;
 /// The share of the longest interval that a group of few links uses, and so does the wait for input. Such links then
 /// send once per wake-up, and a chunk waits only once per hop.
 constexpr double kBaseFraction = 0.5;
+/// The share that direct log writes use. It is smaller, because a commit waits for the disk and for two links.
+constexpr double kWriteFraction = 0.4;
 /// The input of one wake-up should fit in the core's cache.
 constexpr double kMaxInputBytes = 512U << 10;
 constexpr Duration kAveragingPeriod = 400ms;
@@ -42,6 +44,7 @@ void BatchPolicy::update() {
                                           compute_ramp(loop_.measure_utilization(), kMinUtilization, kFullUtilization));
   loop_.set_input_interval(
       from_seconds(std::min(max_seconds * kBaseFraction * chunk_pressure, kMaxInputBytes / std::max(byte_rate_, 1.0))));
+  loop_.set_write_interval(from_seconds(max_seconds * kWriteFraction * pressure_));
   for (GroupState& group : groups_) {
     const double fraction = std::sqrt(static_cast<double>(std::exchange(group.link_count, 0)) / kFullLinkCount);
     group.send_interval = from_seconds(max_seconds * pressure_ * std::clamp(fraction, kBaseFraction, 1.0));

@@ -18,7 +18,10 @@ class BatchPolicy {
   };
 
   BatchPolicy(EventLoop& loop, Duration max_interval) : loop_(loop), max_interval_(max_interval) {}
-  ~BatchPolicy() { expedite_input(); }
+  ~BatchPolicy() {
+    expedite_input();
+    loop_.set_write_interval({});
+  }
 
   void record_readable_channel() { ++readable_channel_count_; }
   void record_received_bytes(size_t bytes) { received_bytes_ += bytes; }

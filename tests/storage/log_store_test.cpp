@@ -134,6 +134,19 @@ TEST_F(LogStoreTest, RecoversEntriesOfAnySize) {
   }
 }
 
+TEST_F(LogStoreTest, WriteIntervalDelaysOnlyBatchesThatLeaveBufferSpace) {
+  loop_.set_write_interval(500ms);
+  write_entry(100);
+  ASSERT_TRUE(wait_until_durable(100ms));
+  write_entry(100);
+  EXPECT_FALSE(wait_until_durable(100ms));
+  EXPECT_TRUE(wait_until_durable(500ms));
+
+  const TimePoint start_time = loop_.get_time();
+  write_entry(4'000'000);
+  EXPECT_LT(loop_.get_time() - start_time, 400ms);
+}
+
 TEST_F(LogStoreTest, GathersTinyFragments) {
   PayloadWriter writer(*store_);
   append_payload(writer, 1, 10'000, 1);
