@@ -74,7 +74,7 @@ Only the first row follows the chunks. The others follow the number of links, so
 
 ## Open
 
-- **Overload may have become worse.** Offered 9 Gb/s on the 14 cores, `passthrough_64k` delivered 2.9 and 3.4 Gb/s, against 4.0 and
+- **Overload may have become worse.** Offered 18 Gb/s on the 14 cores, `passthrough_64k` delivered 2.9 and 3.4 Gb/s, against 4.0 and
   4.5 before. On the VM with a busy host, it delivered as much as before, but overloaded `kinsale` about 13 Gb/s (12-14) against 17
   (10-20). Both comparisons include other changes and had much outside load, and no cause was found. With only the record batch switched, the
   overloaded `passthrough_64k` delivered 1.9, 3.1 and 2.2 Gb/s with it, and 2.4 and 2.7 without. Each of those runs moved 6,000

@@ -97,6 +97,9 @@ This code is security-critical, so it is small, and contains no cryptography: no
 have OpenSSL's record layer as the peer, for all three cipher suites. It sends no alerts; a failed connection is just closed. Unlike OpenSSL,
 it replaces its key after 2^23 records, which a 10 Gb/s connection sends in two minutes. No test reaches that count; they request the update.
 
+**It was withdrawn**, and is in the history at `6618d21`. A record layer is not this project's own idea, nobody had reviewed it, and its
+gain came from invalid runs. Other TLS figures from between that commit and its reversal include it.
+
 All of `kinsale` on an idle 32-vCPU VM, with logs of 3 GiB. Runs alternated; those with TLS took 30 s, and the others 12 s.
 
 | Links | Gb/s | Outcome | Core-s/GB | Elephant p99 ms |

@@ -11,46 +11,57 @@
 #include "base/error.h"
 #include "runtime/basic_socket.h"
 #include "runtime/openssl.h"
-#include "runtime/tls_record_layer.h"
 
 namespace eagerpipe {
 namespace {
 
-/// OpenSSL performs the handshake and is then freed. TlsRecordLayer carries the data.
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+/// Bytes per system call. A connection holds this much at most, and nothing while it is idle. A write takes a whole
+/// frame, because each call ends with a short TCP segment, which costs almost as much as a full one.
+constexpr size_t kReadBytes = 64U << 10;
+constexpr size_t kBatchBytes = 17 * kRecordBytes;
+
 class TlsSocket final : public BasicSocket, private SocketHandler {
  public:
   TlsSocket(EventLoop& loop, SSL_CTX* context, std::unique_ptr<Socket> inner, bool is_client)
-      : BasicSocket(loop),
-        inner_(std::move(inner)),
-        handshake_(std::make_unique<Handshake>()),
-        is_writer_waiting_(is_client) {
-    handshake_->session.reset(SSL_new(context));
-    SSL* session = handshake_->session.get();
+      : BasicSocket(loop), inner_(std::move(inner)), session_(SSL_new(context)), is_writer_waiting_(is_client) {
     BIO* bio = BIO_new(get_bio_method());
-    EAGERPIPE_CHECK(session != nullptr && bio != nullptr);
+    EAGERPIPE_CHECK(session_ != nullptr && bio != nullptr);
     BIO_set_data(bio, this);
     BIO_set_init(bio, 1);
-    SSL_set_bio(session, bio, bio);
-    (is_client ? SSL_set_connect_state : SSL_set_accept_state)(session);
-    SSL_set_verify(session, is_client ? SSL_VERIFY_PEER : SSL_VERIFY_NONE, nullptr);
+    SSL_set_bio(session_.get(), bio, bio);
+    (is_client ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
+    SSL_set_verify(session_.get(), is_client ? SSL_VERIFY_PEER : SSL_VERIFY_NONE, nullptr);
     inner_->set_handler(*this);
   }
 
   size_t read(std::span<const MutableByteView> buffers) override {
-    const size_t size = records_ ? records_->read(*inner_, buffers) : 0;
-    set_readable(records_ && records_->has_buffered_input());
-    if (records_ && records_->get_end_reason()) {
-      report_closed(*records_->get_end_reason());
+    size_t total_size = 0;
+    for (MutableByteView buffer : buffers) {
+      while (!buffer.empty()) {
+        size_t size = 0;
+        if (!is_established_ || !check_result(SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size))) {
+          set_readable(false);
+          return total_size;
+        }
+        buffer = buffer.subspan(size);
+        total_size += size;
+      }
     }
-    return size;
+    return total_size;
   }
 
   size_t write(std::span<const ByteView> buffers) override {
     const size_t total_size = get_total_size(buffers);
     size_t size = 0;
-    while (size < total_size && is_established() && output_.empty()) {
-      const ByteView ciphertext = records_->encrypt(buffers, size);
-      append_bytes(output_, ciphertext.subspan(inner_->write(std::array{ciphertext})));
+    ByteView current;
+    while (size < total_size && is_established_ && output_.empty()) {
+      for (size_t batch_end = std::min(size + kBatchBytes, total_size); size < batch_end && is_established_;) {
+        const ByteView record = take_record(current, buffers, std::min(kRecordBytes, batch_end - size));
+        size +=
+            check_result(SSL_write(session_.get(), record.data(), static_cast<int>(record.size()))) ? record.size() : 0;
+      }
+      flush_output();
     }
     is_writer_waiting_ |= size < total_size;
     return size;
@@ -59,32 +70,7 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
   TimePoint get_arrival_time() const override { return inner_->get_arrival_time(); }
   std::string describe_peer() const override { return inner_->describe_peer(); }
 
-  /// OpenSSL's key log callback, whose `line` is a label, the client's random value and a secret, both in hexadecimal.
-  static void record_secret(const SSL* session, const char* line) {
-    Handshake& handshake = *get_owner(SSL_get_rbio(session)).handshake_;
-    const std::string_view text = line;
-    const bool is_clients = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-    if (is_clients || text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) {
-      Bytes& secret = is_clients == (SSL_is_server(session) == 0) ? handshake.send_secret : handshake.receive_secret;
-      const size_t start = text.rfind(' ') + 1;
-      secret.resize((text.size() - start) / 2);
-      size_t size = 0;
-      EAGERPIPE_CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &size, line + start, '\0') == 1);
-    }
-  }
-
  private:
-  struct Handshake {
-    ~Handshake() {
-      OPENSSL_cleanse(send_secret.data(), send_secret.size());
-      OPENSSL_cleanse(receive_secret.data(), receive_secret.size());
-    }
-
-    OpenSslPointer<SSL, SSL_free> session;
-    Bytes send_secret;
-    Bytes receive_secret;
-  };
-
   static TlsSocket& get_owner(BIO* bio) { return *static_cast<TlsSocket*>(BIO_get_data(bio)); }
 
   static int read_ciphertext(BIO* bio, char* data, size_t capacity, size_t* size) {
@@ -94,7 +80,11 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
   }
 
   static int write_ciphertext(BIO* bio, const char* data, size_t size, size_t* written_size) {
-    append_bytes(get_owner(bio).output_, to_bytes({data, size}));
+    Bytes& output = get_owner(bio).output_;
+    if (output.empty()) {
+      output.swap(get_spare_buffer());
+    }
+    append_bytes(output, to_bytes({data, size}));
     *written_size = size;
     return 1;
   }
@@ -110,27 +100,55 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
     return method;
   }
 
-  bool is_established() const { return records_ && !records_->get_end_reason(); }
+  /// An empty buffer that this thread's connections take turns to use.
+  static Bytes& get_spare_buffer() {
+    thread_local Bytes buffer;
+    return buffer;
+  }
 
-  void continue_handshake() {
-    SSL* session = handshake_->session.get();
-    // SSL_get_error reads this thread's error queue, which other users of OpenSSL may have filled.
-    ERR_clear_error();
-    const int result = SSL_do_handshake(session);
-    if (result == 1) {
-      // Without read-ahead, OpenSSL has taken no byte beyond the handshake.
-      EAGERPIPE_CHECK(SSL_has_pending(session) == 0);
-      records_.emplace(session, handshake_->send_secret, handshake_->receive_secret);
-      handshake_.reset();
-    } else if (const int error = SSL_get_error(session, result); error == SSL_ERROR_ZERO_RETURN) {
-      report_closed("the peer closed the connection");
-    } else if (error != SSL_ERROR_WANT_READ) {
-      const long verification = SSL_get_verify_result(session);
-      const std::string reason = take_openssl_error();
-      report_closed(verification == X509_V_OK ? "TLS failed: " + reason
-                                              : fmt::format("the server's TLS certificate is not trusted: {}",
-                                                            X509_verify_cert_error_string(verification)));
+  /// Removes `size` bytes from `current`, then from `following`. They are copied only if they span several buffers.
+  static ByteView take_record(ByteView& current, std::span<const ByteView>& following, size_t size) {
+    thread_local Bytes gathered;
+    gathered.clear();
+    while (gathered.size() < size) {
+      if (current.empty()) {
+        current = following.front();
+        following = following.subspan(1);
+      }
+      const ByteView part = current.first(std::min(current.size(), size - gathered.size()));
+      current = current.subspan(part.size());
+      if (part.size() == size) {
+        return part;
+      }
+      append_bytes(gathered, part);
     }
+    return gathered;
+  }
+
+  /// Returns false if the call that returned `result` needs more input or has failed.
+  bool check_result(int result) {
+    if (result > 0) {
+      return true;
+    }
+    if (const int error = SSL_get_error(session_.get(), result); error == SSL_ERROR_ZERO_RETURN) {
+      fail("the peer closed the connection");
+    } else if (error != SSL_ERROR_WANT_READ) {
+      const long verification = SSL_get_verify_result(session_.get());
+      const std::string reason = take_openssl_error();
+      fail(verification == X509_V_OK ? "TLS failed: " + reason
+                                     : fmt::format("the server's TLS certificate is not trusted: {}",
+                                                   X509_verify_cert_error_string(verification)));
+    } else if (output_.size() > 2 * kBatchBytes) {
+      fail("the peer asks for TLS replies and does not read them");
+    }
+    flush_output();
+    return false;
+  }
+
+  void fail(std::string reason) {
+    is_established_ = false;
+    set_readable(false);
+    report_closed(std::move(reason));
   }
 
   void flush_output() {
@@ -139,37 +157,39 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
     }
     output_.erase(output_.begin(), output_.begin() + inner_->write(std::array{ByteView(output_)}));
     if (output_.empty()) {
-      output_.shrink_to_fit();
+      get_spare_buffer() = std::exchange(output_, {});
     }
   }
 
   void continue_session() {
-    if (handshake_ != nullptr && !is_closed()) {
-      continue_handshake();
+    if (!is_established_ && !is_closed()) {
+      // SSL_get_error reads this thread's error queue, which other users of OpenSSL may have filled.
+      ERR_clear_error();
+      is_established_ = check_result(SSL_do_handshake(session_.get()));
+      set_readable(is_established_ && SSL_has_pending(session_.get()) == 1);
     }
     flush_output();
-    if (is_established() && output_.empty() && std::exchange(is_writer_waiting_, false)) {
+    if (is_established_ && output_.empty() && std::exchange(is_writer_waiting_, false)) {
       report_writable();
     }
     dispatch_events();
   }
 
   void on_readable() override {
-    set_readable(is_established());
+    set_readable(is_established_);
     continue_session();
   }
   void on_writable() override { continue_session(); }
   void on_closed(const std::string& reason) override {
-    report_closed(records_ ? reason : reason + ", before the TLS handshake was complete");
+    report_closed(is_established_ ? reason : reason + ", before the TLS handshake was complete");
     dispatch_events();
   }
 
   std::unique_ptr<Socket> inner_;
-  /// Exactly one of these two exists.
-  std::unique_ptr<Handshake> handshake_;
-  std::optional<TlsRecordLayer> records_;
-  /// Ciphertext that the inner socket has not taken: one frame at most.
+  OpenSslPointer<SSL, SSL_free> session_;
+  /// Ciphertext that the inner socket has not taken.
   Bytes output_;
+  bool is_established_ = false;
   bool is_writer_waiting_;
 };
 
@@ -191,7 +211,8 @@ TlsNetwork::TlsNetwork(EventLoop& loop, Network& inner, const TlsFiles& files)
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_keylog_callback(context, TlsSocket::record_secret);
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_default_read_buffer_len(context, kReadBytes);
   load_file(files.authority, [&](const char* path) { return SSL_CTX_load_verify_file(context, path); });
   if (!files.certificate.empty()) {
     load_file(files.certificate, [&](const char* path) { return SSL_CTX_use_certificate_chain_file(context, path); });
