@@ -42,8 +42,8 @@ struct NodeConfig {
   std::filesystem::path data_directory;
   uint64_t shard_count = 1;
   uint64_t transfer_buffer_limit_bytes = 256U << 20;
-  /// Spares a load surge the page faults, which stop shards for so long that admission refuses chunks. An idle node then
-  /// occupies its whole buffer limit. See journal/memory.md.
+  /// Spares a load surge the page faults, which stop shards for so long that admission refuses chunks. An idle node
+  /// then occupies its whole buffer limit. See journal/memory.md.
   bool is_memory_preallocated = true;
   Duration drain_timeout = 30s;
 
