@@ -469,7 +469,9 @@ size_t SimulatedFabric::shorten_transfer(size_t size) {
 }
 
 void SimulatedFabric::visit_connections(const std::function<void(Connection&)>& visitor) {
-  connections_.remove_if([](const auto& connection) { return connection->is_finished(); });
+  // A socket that was reset still has its connection, and may write to it, which schedules events.
+  connections_.remove_if(
+      [](const auto& connection) { return connection->is_finished() && connection.use_count() == 1; });
   for (const auto& connection : connections_) {
     visitor(*connection);
   }
