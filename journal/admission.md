@@ -79,3 +79,20 @@ With 1.5 times the capacity from the start (1,000 light streams and 10 elephants
 nominal 1,000. The elephants got 110 Mb/s, under half of their share, because no stream had an established rate and some did not open.
 That was one seed, before the last two changes. At `--byte-scale 0.1`, `peak_failure` collapsed before its fault, with busy replies
 from the third second on. Probably ports of 25 Mb/s always exceed the target delay.
+
+## False overloads and missed ones
+
+Of 500 unseen generated scenarios, 212 passed. Each reason for a busy reply was then relaxed alone, on 64 other seeds:
+
+| Change | Passed |
+| --- | --- |
+| None | 30 |
+| No headroom rule | 31 |
+| A stage is short only if it is saturated, whatever its delay | 34 |
+| **Chosen:** the log's queue must stand at 300 ms instead of 20 | 41 |
+| The last two, and all three | 42, 42 |
+
+A busy port has a queue of 20 ms without any overload. The price is that a real overload of the ports builds a longer queue first.
+
+A shard at nice 19 beside two busy processes still sent no busy reply in most runs. Its utilization flickered between 0 and 1, because time
+in the run queue counts as idle. Its timers were 1 to 5 s late throughout, so a late update now counts as a lack of CPU time.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 #include <vector>
 
 #include "runtime/random_delay.h"
@@ -30,7 +31,8 @@ std::string_view Admission::check_new_stream(const std::string& tenant) {
   // The limiter reacts per chunk, which is too slow for a shard that has CPU time for only a few.
   const bool lacks_cpu = cpu_shortage_start_ && now - *cpu_shortage_start_ > kLoadControl.max_refusal_time &&
                          paced_chunk_time_ > now - kLoadControl.established_rate_lifetime;
-  if ((lacks_cpu && !is_below_share) || !limiter_.try_admit(compute_priority(false, is_below_share, 0), now)) {
+  if ((lacks_cpu && (is_update_late_ || !is_below_share)) ||
+      !limiter_.try_admit(compute_priority(false, is_below_share, 0), now)) {
     return kOverloadReason;
   }
   // Charging a second of an average stream keeps the waiting streams from all opening at once.
@@ -153,12 +155,14 @@ std::optional<AdmissionLimiter::Shortage> Admission::measure_ingress_shortage() 
   const Duration queue_delay = delay - 2 * base_log_delay_.value_or(delay);
   const TimePoint now = context_.loop.get_time();
   const bool is_cpu_short = context_.transport.is_saturated();
-  cpu_shortage_start_ = is_cpu_short ? std::optional(cpu_shortage_start_.value_or(now)) : std::nullopt;
+  // A thread that waits for a processor looks idle, but its timers are late.
+  is_update_late_ = now - std::exchange(update_time_, now).value_or(now) > kLoadControl.max_backlog_time;
+  cpu_shortage_start_ =
+      is_cpu_short || is_update_late_ ? std::optional(cpu_shortage_start_.value_or(now)) : std::nullopt;
   // Bulk transfers always keep the log's queue full, which is a shortage only if it delays a paced stream.
-  // So do taps that catch up after a failure, which yield without a busy reply.
-  const bool has_catch_up = catch_up_time_ > now - kLoadControl.max_retry_delay;
-  const Duration max_delay = has_catch_up ? kLoadControl.max_backlog_time : kLoadControl.target_delay;
-  if (!is_cpu_short && (queue_delay <= max_delay || paced_chunk_time_ < now - kLoadControl.max_refusal_time)) {
+  // A shorter queue is normal on a busy port, and while taps catch up.
+  if (!is_cpu_short &&
+      (queue_delay <= kLoadControl.max_backlog_time || paced_chunk_time_ < now - kLoadControl.max_refusal_time)) {
     return std::nullopt;
   }
   // Credit slows the taps, so what the shard admits is what it can serve. A queue that stays short is not growing.

@@ -35,7 +35,6 @@ class Admission {
   bool is_surplus(const IngressStream& stream, const ChunkInfo& chunk) const;
   /// Excess chunks must wait, because they would lengthen a replication queue that live chunks pass too.
   bool is_replication_congested(PartitionId partition) const;
-  void record_catch_up() { catch_up_time_ = context_.loop.get_time(); }
 
   bool is_capacity_short() const { return has_shortage_ || limiter_.is_limiting(); }
   /// The stream has no backlog, and no chunk was admitted for its refusal time. An overload does not refuse `chunk`.
@@ -80,8 +79,8 @@ class Admission {
   /// When a stream within its established rate last sent a chunk that did not queue behind one of its own.
   std::optional<TimePoint> paced_chunk_time_;
   std::optional<TimePoint> cpu_shortage_start_;
-  /// When a tap last sent backlog that a failure has caused.
-  std::optional<TimePoint> catch_up_time_;
+  std::optional<TimePoint> update_time_;
+  bool is_update_late_ = false;
   /// The stream of the latest chunk, and when that last changed.
   uint64_t last_stream_id_ = 0;
   std::optional<TimePoint> contention_time_;

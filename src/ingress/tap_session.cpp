@@ -283,9 +283,6 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   const bool is_catching_up = has_stalled_ && has_tap_backlog && ingress_.get_routing_settings().is_recovery_paced;
   has_stalled_ = has_stalled_ && (has_tap_backlog || stream_->is_recovering());
   stream_->set_tap_catching_up(is_catching_up);
-  if (is_catching_up) {
-    ingress_.get_admission().record_catch_up();
-  }
   const bool is_excess = is_catching_up || (ingress_.get_routing_settings().is_recovery_paced &&
                                             ingress_.get_admission().is_surplus(*stream_, chunk));
   if (!stream_->begin_chunk(header, payload)) {
