@@ -29,9 +29,7 @@ std::string_view Admission::check_new_stream(const std::string& tenant) {
     return "the pipeline has no headroom for a new stream";
   }
   // The limiter reacts per chunk, which is too slow for a shard that has CPU time for only a few.
-  const bool lacks_cpu = cpu_shortage_start_ && now - *cpu_shortage_start_ > kLoadControl.max_refusal_time &&
-                         paced_chunk_time_ > now - kLoadControl.established_rate_lifetime;
-  if ((lacks_cpu && (is_update_late_ || !is_below_share)) ||
+  if ((lacks_cpu() && (is_update_late_ || !is_below_share)) ||
       !limiter_.try_admit(compute_priority(false, is_below_share, 0), now)) {
     return kOverloadReason;
   }
@@ -57,6 +55,10 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
     contention_time_ = last_stream_id_ != 0 ? std::optional(now) : std::nullopt;
     last_stream_id_ = log.get_id();
   }
+  // A starved shard takes one chunk per stream at a time.
+  if (is_update_late_ && lacks_cpu() && chunk.sequence > log.get_accepted_position().next_sequence) {
+    return kOverloadReason;
+  }
   if (!limiter_.is_limiting() || chunk.byte_count == 0 || is_starved(stream, chunk)) {
     return {};
   }
@@ -81,6 +83,12 @@ bool Admission::is_surplus(const IngressStream& stream, const ChunkInfo& chunk) 
   const bool is_new = (overload_start_time_s_ - creation_time_s) * 1s <= kLoadControl.max_refusal_time &&
                       creation_time_s > min_creation_time_s_;
   return is_new || !stream.get_rate().covers_arrival(chunk.byte_count, context_.loop.get_time());
+}
+
+bool Admission::lacks_cpu() const {
+  const TimePoint now = context_.loop.get_time();
+  return cpu_shortage_start_ && now - *cpu_shortage_start_ > kLoadControl.max_refusal_time &&
+         paced_chunk_time_ > now - kLoadControl.established_rate_lifetime;
 }
 
 bool Admission::is_replication_congested(PartitionId partition) const {

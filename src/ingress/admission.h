@@ -48,6 +48,8 @@ class Admission {
   void update(size_t stream_count, absl::FunctionRef<uint64_t()> sum_backlog_bytes);
 
  private:
+  /// CPU time has been short for a while, and not only for bulk transfers.
+  bool lacks_cpu() const;
   bool is_tenant_below_share(const TenantUsage& tenant) const;
   /// How long an overload may refuse `chunk` (P3): the time that its stream's part of the guaranteed share takes.
   Duration compute_refusal_time(const ChunkInfo& chunk) const;
