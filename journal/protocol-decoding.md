@@ -59,3 +59,16 @@ times its size.
   to an integer. Indexes are now checked.
 - With models of 200 rounds trained on 8,583 exported flows (14% missing values), scores differed from those of XGBoost
   1.7.6, 2.1.4 and 3.4.2 by at most 9e-8, binary and five-class, and no label differed.
+
+## Cost of the three later stages at the first release
+
+`ninja -C build/release stage_cost && build/release/stage_cost` runs 1,500 interleaved streams of generated traffic,
+3 Gb/s in all, with the default rules and no model. The ranges are three runs on one core of a shared AMD EPYC machine.
+
+| Stage | ns per byte of capture | State | Snapshots |
+| --- | --- | --- | --- |
+| `decode` | 0.026 to 0.036 | 21 MB | 13 MB |
+| `feature_extraction` | 0.013 to 0.016 | 11 MB | 7 MB |
+| `classification` | 0.021 to 0.026 | 0.3 MB | under 0.1 MB |
+
+Together that is 0.45 to 0.6 cores at 60 Gb/s, without snapshots or transport. Results are 1.4% of the capture's size.
