@@ -8,7 +8,13 @@ endforeach()
 
 install(TARGETS eagerpipe eagerpipe-bench RUNTIME_DEPENDENCY_SET libraries)
 install(FILES eagerpipe.service DESTINATION lib/systemd/system)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/eagerpipe)
+install(FILES copyright ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/eagerpipe)
+# Code from the headers of these packages is compiled into the programs, so even the Debian package needs their notices.
+# They are optional so that `cmake --install` works on other distributions.
+foreach(package libabsl-dev libboost1.81-dev libcereal-dev libcli11-dev libcpp-httplib-dev libfmt-dev libspdlog-dev
+    libtomlplusplus-dev liburing-dev libxxhash-dev nlohmann-json3-dev prometheus-cpp-dev)
+  install(FILES /usr/share/doc/${package}/copyright DESTINATION share/doc/eagerpipe/licenses/${package} OPTIONAL)
+endforeach()
 # The pages link to these directories and to load_control.h.
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples ${PROJECT_SOURCE_DIR}/clients
   ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/journal ${PROJECT_SOURCE_DIR}/experiments
@@ -25,6 +31,9 @@ install(SCRIPT install_licenses.cmake COMPONENT bundled EXCLUDE_FROM_ALL)
 
 set(CPACK_PACKAGE_CONTACT "eagerpipe maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Distributed exactly-once pipeline for packet-capture streams")
+set(CPACK_PACKAGE_DESCRIPTION "eagerpipe turns packet captures into classified flows and protocol events, as
+JSON Lines. This package has the node and its commands, the scenario runner,
+the client libraries and the headers for stage plugins.")
 set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/cpack)
 set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_SOURCE_DIR}/cpack_config.cmake)
 set(CPACK_GENERATOR DEB TGZ)
