@@ -97,9 +97,9 @@ struct NodeSample {
   double time_s = 0;
   /// Counters restart when this changes.
   int32_t pid = 0;
-  /// Of all processes of this node so far.
+  /// The CPU time of all of this node's processes so far.
   double cpu_s = 0;
-  /// Of the machine, since it started.
+  /// The machine's steal time since it booted.
   double steal_s = 0;
   uint64_t peak_resident_bytes = 0;
   uint64_t socket_queue_bytes = 0;
@@ -227,9 +227,9 @@ struct History {
   std::vector<FaultRecord> faults;
   std::vector<ReplicationChange> replication_changes;
   std::vector<PartitionChange> partition_changes;
-  /// Of the taps and the consumer, between the warm-up and the end of the load.
+  /// The CPU time of the taps and the consumer between the warm-up and the end of the load.
   double generator_cpu_s = 0;
-  /// Of the accepted chunks of generated capture traffic: all, and those that were due in the warm-up.
+  /// These count the generated capture traffic in all accepted chunks, and in those that were due in the warm-up.
   TrafficCounters traffic;
   TrafficCounters warmup_traffic;
   /// Parts of the scenario that the runner failed to carry out. They make the run invalid.

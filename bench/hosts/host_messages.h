@@ -138,10 +138,10 @@ struct ApplyFault {
 
   enum class Step : uint8_t { kSaveDisk, kBegin, kEnd };
 
-  /// Into Scenario::faults.
+  /// An index into Scenario::faults.
   uint32_t fault_index = 0;
   Step step = Step::kBegin;
-  /// Those of other hosts too.
+  /// This includes the targets on other hosts.
   std::vector<std::string> target_nodes;
 
   template <class Archive>

@@ -78,7 +78,7 @@ class StreamSender : private TapStreamHandler {
   /// The latest attempt of chunk accepted_count_ and of each later one that was started.
   std::vector<Attempt> attempts_;
   uint64_t started_bytes_ = 0;
-  /// Of the current attempt. The last held_bytes_ of them wait until hold_end_s_.
+  /// The bytes that the current attempt has yet to send. The last held_bytes_ of them wait until hold_end_s_.
   uint32_t unread_bytes_ = 0;
   uint32_t held_bytes_ = 0;
   double hold_end_s_ = 0;

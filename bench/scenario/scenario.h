@@ -144,7 +144,7 @@ struct TapOptions {
 struct MachineLimits {
   /// Each pair of hosts draws its rate from this range.
   Range pair_rate_mbit_s;
-  /// Of the synced writes of all shards of a node.
+  /// The synced writes of all shards of a node share this rate.
   double disk_mb_s = 0;
 };
 

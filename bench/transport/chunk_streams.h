@@ -114,7 +114,7 @@ struct Totals {
     uint64_t byte_count;
   };
 
-  /// Of the chunks with `min_bytes` to `max_bytes`. Throws Error if there is none.
+  /// Considers only the chunks with `min_bytes` to `max_bytes`. Throws Error if there is none.
   double get_latency_ms(size_t percentile, uint64_t min_bytes = 0, uint64_t max_bytes = UINT64_MAX) const {
     std::vector<Duration> latencies;
     for (const Chunk& chunk : chunks) {

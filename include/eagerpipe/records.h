@@ -40,7 +40,7 @@ enum class RecordType : uint16_t {
 };
 
 struct RecordHeader {
-  /// Of the whole record, this header included.
+  /// The size of the whole record, including this header.
   uint32_t size = 0;
   RecordType type{};
   uint16_t version = kRecordFormatVersion;
@@ -97,7 +97,7 @@ struct FlowStartRecord {
   int64_t time_ns = 0;
   /// Names the flow until its FlowEndRecord, and is then reused. Indexes are dense from 0, so they can index an array.
   uint32_t flow_index = 0;
-  /// Of the first TCP packet; 0 for other protocols.
+  /// The sequence number of the first TCP packet, or 0 for other protocols.
   uint32_t first_sequence_number = 0;
   FlowIdentity identity;
 };
@@ -130,7 +130,7 @@ struct TcpPositionRecord {
   static constexpr RecordType kType = RecordType::kTcpPosition;
   static constexpr int64_t kUnknown = INT64_MIN;
 
-  /// That of the PayloadRecord.
+  /// This equals the time_ns of the segment's PayloadRecord.
   int64_t time_ns = 0;
   /// The sequence number of the first payload byte. Both numbers continue past 2^32 instead of wrapping.
   int64_t sequence_number = kUnknown;

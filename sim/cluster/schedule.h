@@ -51,7 +51,7 @@ enum class FaultKind : uint8_t {
   kPause,
   /// One of the three above for one node of each of several roles.
   kStorm,
-  /// Of all nodes or of one role, and sometimes of a tap too.
+  /// All nodes or those of one role lose power, and sometimes a tap does too.
   kPowerLoss,
   /// An ingress or sink node cannot reach its role, and then stops with its uncommitted entries; so does a tap.
   kLoseTail,

@@ -173,7 +173,7 @@ class TapStream final : private SenderHandler {
   uint64_t accepted_sequence_ = 0;
   uint64_t send_sequence_ = 0;
   uint64_t started_sequence_ = 0;
-  /// Of chunk send_sequence_; nothing before its header is sent.
+  /// The remaining bytes of chunk send_sequence_. It is empty until that chunk's header is sent.
   std::optional<uint32_t> unsent_bytes_;
   /// The stream's last chunk, once it was started.
   std::optional<uint64_t> last_sequence_;

@@ -21,12 +21,12 @@ struct LocalProcess {
   /// ROLE-N, from 0. "etcd-N" is the member that belongs to "controller-N".
   std::string name;
   std::string role;
-  /// Of the latest start; 0 before the first.
+  /// The process ID of the latest start, or 0 before the first.
   pid_t pid = 0;
   /// Deleting it is a lost disk.
   std::filesystem::path data_directory;
   std::string admin_url;
-  /// Of an etcd member.
+  /// Only an etcd member has a peer URL.
   std::string peer_url;
   /// Tells the process from a later one with the same pid.
   uint64_t start_ticks = 0;

@@ -37,7 +37,7 @@ struct StreamPosition {
 };
 
 struct PartitionProgress {
-  /// That of the partition's cursor.
+  /// The entry index of the partition's cursor.
   uint64_t index = 0;
   /// The open streams and the latest ended ones. After a recovery, ingress computes again the lost results of which it
   /// had not yet heard. They get new indexes, so only these positions show that the destination already has them.

@@ -324,7 +324,7 @@ void Ingress::on_committed(PartitionId /*partition*/, const EntryView& entry) {
 }
 
 void Ingress::on_log_writable() {
-  resume_writers(kMaxFutileWriteCount);
+  resume_writers(kMaxConsecutiveBlockedWrites);
 }
 
 void Ingress::resume_writers(size_t max_retry_count) {

@@ -47,7 +47,7 @@ struct NodeConfig {
   bool is_memory_preallocated = true;
   Duration drain_timeout = 30s;
 
-  /// Of shard 0, one per network port. Shard N adds N to the TCP ports.
+  /// The addresses of shard 0, one per network port. Shard N adds N to the TCP ports.
   Endpoint bind_addresses;
   Endpoint advertised_addresses;
   Address admin_bind_address;

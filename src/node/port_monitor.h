@@ -57,7 +57,7 @@ class PortMonitor : private LinkHandler {
   size_t round_index_;
   Endpoint peer_endpoint_;
   std::unique_ptr<Link> link_;
-  /// Of the ports that this round has probed.
+  /// Whether the peer answered, for each port that this round has probed.
   std::vector<bool> answers_;
   /// Per port, the consecutive rounds in which it has failed while another port succeeded.
   std::vector<size_t> failure_counts_;

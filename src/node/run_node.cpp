@@ -14,7 +14,7 @@ namespace {
 
 constexpr Duration kDrainPollInterval = 50ms;
 
-/// Also true if waiting is futile, as when the whole cluster is being stopped.
+/// Also returns true if the drain cannot progress, as when the whole cluster is being stopped.
 bool is_drain_over(Node& node) {
   const nlohmann::json status = node.get_status();
   if (!status["has_leader"] || status["node_id"].is_null() || status["role"] == kControllerRole) {

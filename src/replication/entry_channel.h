@@ -89,7 +89,7 @@ class EntryChannel final : private SenderHandler {
     /// Null for the end of a backfill.
     EntryPointer entry;
     WriterId writer = 0;
-    /// Of the payload: sent, or being read.
+    /// The payload bytes that were sent or are being read.
     uint32_t requested_bytes = 0;
     size_t pending_read_count = 0;
 

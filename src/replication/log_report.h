@@ -94,7 +94,7 @@ struct CorruptCopy {
 };
 
 struct PartitionLoad {
-  /// Of the exponential average `bytes_per_s`, which starts at zero when a shard becomes the primary.
+  /// The time constant of the average `bytes_per_s`, which starts at zero when a shard becomes the primary.
   static constexpr Duration kTimeConstant = kLoadControl.averaging_time;
 
   PartitionId partition = 0;
@@ -134,10 +134,10 @@ struct LogReport {
   Duration write_delay{};
   /// The same, held while the log is idle.
   Duration last_write_duration{};
-  /// Of ReplicatedLog::get_capacity_bytes. From 1 on, the partitions that list this shard as a holder take no data.
+  /// The used fraction of ReplicatedLog::get_capacity_bytes. From 1 on, this shard's partitions take no data.
   double used_fraction = 0;
   uint64_t capacity_bytes = 0;
-  /// Those of which this shard is the primary, and some holder is full.
+  /// The partitions that have this shard as their primary, and a holder that is full.
   std::vector<PartitionSize> blocked_partitions;
 
   template <class Archive>

@@ -57,7 +57,7 @@ class PendingRead {
 
 /// The log becomes writable thousands of times per second, and in an overload thousands of writers wait. So
 /// on_log_writable stops retrying them after this many in a row still had to wait.
-inline constexpr size_t kMaxFutileWriteCount = 16;
+inline constexpr size_t kMaxConsecutiveBlockedWrites = 16;
 
 /// The number of depths at which LogHandler::prefetch_for_commit is called.
 inline constexpr size_t kCommitPrefetchDepthCount = 5;

@@ -43,7 +43,7 @@ class Disk {
 
   /// A write bypasses the page cache if its offset, and each buffer's address and size, are multiples of this.
   virtual size_t get_block_bytes() const { return 1; }
-  /// Of the file system, or 0 if that is not known.
+  /// Returns the file system's free space, or 0 if that is not known.
   virtual uint64_t get_free_bytes() const { return 0; }
 
   // These five block, so they are for start-up only. They throw Error.

@@ -261,7 +261,7 @@ class TcpSocket final : public BufferedSocket {
   FileDescriptor descriptor_;
   std::optional<EpollLoop::Watch> watch_;
   std::string end_reason_ = kEndOfStreamReason;
-  /// Of the last read. The emulator, which polls, has its own.
+  /// When the bytes of the last read arrived. The emulator, which polls, has its own arrival times.
   TimePoint arrival_time_;
   bool is_connected_ = false;
   bool is_write_blocked_ = false;

@@ -208,12 +208,12 @@ void Sink::query_finished_streams(ResultPartition& partition) {
 
 void Sink::on_log_writable() {
   // These go first, because they free space, and a backlog of results would leave them no turn.
-  unwritable_partitions_.drain_while_ready(kMaxFutileWriteCount, [this](ResultPartition& partition) {
+  unwritable_partitions_.drain_while_ready(kMaxConsecutiveBlockedWrites, [this](ResultPartition& partition) {
     const bool is_writable = log_.is_writable(partition.get_id());
-    release_when_writable(partition, kMaxReleaseCount / kMaxFutileWriteCount);
+    release_when_writable(partition, kMaxReleaseCount / kMaxConsecutiveBlockedWrites);
     return is_writable;
   });
-  unwritable_routes_.drain_while_ready(kMaxFutileWriteCount, [this](SinkRoute& route) {
+  unwritable_routes_.drain_while_ready(kMaxConsecutiveBlockedWrites, [this](SinkRoute& route) {
     const bool is_writable = log_.is_writable(route.get_partition());
     route.advance();
     return is_writable;

@@ -28,7 +28,7 @@ struct Entry {
   /// Consecutive from payload offset 0.
   absl::InlinedVector<Extent, 1> extents;
   uint64_t payload_id = 0;
-  /// Of the entry record; 0 until the entry is finished.
+  /// The position of the entry record, or 0 until the entry is finished.
   LogPosition record_position = 0;
   bool is_live = true;
   /// The payload failed its checksum, and `extents` is empty.

@@ -12,7 +12,7 @@ struct IndexGap {
   EntryIndex first_index = 0;
   /// 0 if the gap is empty.
   EntryIndex last_index = 0;
-  /// Of the entry at `last_index`. A copy that has that entry agrees with this copy's history up to there.
+  /// The epoch of the entry at `last_index`. A copy that has that entry agrees with this copy's history up to there.
   uint32_t last_epoch = 0;
 
   /// For a copy that has lost records, and so knows neither its entries nor its last index.

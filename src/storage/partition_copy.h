@@ -36,7 +36,7 @@ class PartitionCopy {
   CopyHeader header;
   /// What recovery would restore once `end_position` is durable.
   CopyHeader logged_header;
-  /// Of the last partition record, and after the last record of any type.
+  /// The position of the last partition record, and the position after the last record of any type.
   LogPosition record_position = 0;
   LogPosition end_position = 0;
   /// The charges of the live entries. The LogStore maintains it.
@@ -49,7 +49,7 @@ class PartitionCopy {
   EntryPointer find_entry(EntryIndex index) const;
   /// The first live entry after `index`, or null.
   EntryPointer find_next_entry(EntryIndex index) const;
-  /// Of the live entries whose payloads are lost.
+  /// Returns the indexes of the live entries whose payloads are lost.
   const absl::btree_set<EntryIndex>& get_corrupt_indexes() const { return corrupt_indexes_; }
   /// Whether a live entry may be missing or is corrupt.
   bool has_holes() const { return !header.gap.is_empty() || !corrupt_indexes_.empty(); }

@@ -29,7 +29,7 @@ class Scrubber {
   LogPosition position_ = 0;
   /// 0 at first, because the scan at start has just verified the log.
   LogPosition pass_end_position_ = 0;
-  /// Of the segment at `position_`.
+  /// The salt of the segment at `position_`.
   uint64_t salt_ = 0;
   uint64_t scrubbed_bytes_ = 0;
   Timer timer_;

@@ -39,8 +39,8 @@ constexpr size_t get_offset(LogPosition position) {
 enum class LogRecordType : uint16_t { kBatch = 1, kFragment = 2, kEntry = 3, kPartition = 4, kDrop = 5, kPadding = 6 };
 
 struct RecordPrefix {
-  /// Of the rest of the prefix and the body. It is seeded with the segment's salt and the offset, so bytes that remain
-  /// from an earlier use of the file, and payloads that look like records, never pass.
+  /// Covers the rest of the prefix and the body. It is seeded with the segment's salt and the offset, so bytes that
+  /// remain from an earlier use of the file, and payloads that look like records, never pass.
   uint32_t crc = 0;
   LogRecordType type{};
   uint16_t body_bytes = 0;

@@ -20,7 +20,7 @@ struct Segment {
   std::optional<FileId> file;
   /// The bytes that are durable.
   size_t durable_bytes = 0;
-  /// Of the extents and entry records that are still needed.
+  /// The size of the extents and entry records that are still needed.
   uint64_t live_bytes = 0;
   /// Every finished entry that has live bytes here, and some that no longer have.
   std::vector<std::pair<PartitionId, EntryIndex>> entry_ids;
@@ -33,7 +33,7 @@ struct Segment {
 /// inner blocks are written from the buffer that received it; everything else is copied into aligned buffers.
 class SegmentLog {
  public:
-  /// Of the successful synced writes.
+  /// Only successful synced writes count.
   struct WriteTotals {
     uint64_t write_count = 0;
     uint64_t byte_count = 0;
@@ -128,7 +128,7 @@ class SegmentLog {
   std::vector<FileId> free_files_;
   FileId next_file_ = 0;
 
-  /// Of the segment that is being appended to; its sequence is 0 before the first append.
+  /// The header of the segment that is being appended to. Its sequence is 0 before the first append.
   BatchRecord header_;
   LogPosition end_position_;
   LogPosition durable_position_;

@@ -7,7 +7,7 @@ namespace eagerpipe {
 /// Selects the meaning of a classification stage's rules and model. A stored pipeline version must give the same
 /// results when a chunk is replayed, so a change of meaning is a new revision, which only new versions get.
 enum class SettingsRevision : uint8_t {
-  /// That of settings without the key `revision`. Rules replace the default rules, and are not checked for whether they
+  /// The default if `revision` is absent. Rules replace the default rules, and are not checked for whether they
   /// can match. Operands are literal, and a missing value fails every condition. A model uses all trees, unweighted.
   kOriginal = 1,
   kCurrent = 2,

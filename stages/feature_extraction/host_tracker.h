@@ -11,7 +11,7 @@ struct HostSettings {
   uint32_t window_s = 300;
   /// The longest interval between connections that counts toward a period.
   uint32_t max_period_s = 900;
-  /// Of each table of one stream.
+  /// This limit applies to each table of each stream.
   uint32_t max_table_entries = 1U << 16;
 };
 
