@@ -23,6 +23,16 @@ uint64_t compute_series_id(std::string name) {
   return std::hash<std::string>()(name);
 }
 
+/// Whether the fingerprints cannot be of one capture.
+bool have_different_content(const Fingerprint& left, const Fingerprint& right) {
+  if (left.get_key() != 0 && right.get_key() != 0) {
+    return !left.is_compatible(right);
+  }
+  // Only one has a packet, within a length that both cover.
+  return left.get_key() != right.get_key() &&
+         std::max(left.first_packet_end, right.first_packet_end) <= std::min(left.offset, right.offset);
+}
+
 }  // namespace
 
 DirectoryIndex::DirectoryIndex(const fs::path& directory, bool is_followed, FileLedger& ledger, SpoolWriter& writer,
@@ -44,15 +54,22 @@ DirectoryIndex::DirectoryIndex(const fs::path& directory, bool is_followed, File
   }
 }
 
-std::vector<uint64_t> DirectoryIndex::refresh() {
+std::vector<uint64_t> DirectoryIndex::apply_listing(const std::vector<ListedFile>& listing) {
   ++listing_number_;
   is_listing_stale_ = false;
   SeriesMap series_by_id = find_newest_records();
-  for (const ListedFile& entry : list_files(directory_)) {
+  for (const ListedFile& entry : listing) {
     File& file = files_[entry.file_id];
     // Hard links are one file.
-    if (std::exchange(file.listing_number, listing_number_) != listing_number_ && update_file(file, entry)) {
+    if (std::exchange(file.listing_number, listing_number_) == listing_number_) {
+      continue;
+    }
+    const int64_t previous_time_ns = file.status.modification_time_ns;
+    if (update_file(file, entry)) {
       ++series_by_id[file.series_id].changed_file_count;
+    } else if (entry.status.modification_time_ns == previous_time_ns) {
+      Series& series = series_by_id[file.series_id];
+      series.has_unmodified_newest_file |= previous_time_ns >= series.newest_time_ns;
     }
   }
 
@@ -115,7 +132,8 @@ DirectoryIndex::SeriesMap DirectoryIndex::find_newest_records() const {
 void DirectoryIndex::detect_overtaken_series(const SeriesMap& series_by_id) {
   for (const auto& [series_id, series] : series_by_id) {
     const auto is_gone = [this](uint64_t id) { return gone_listings_by_id_.contains(id); };
-    if (!is_followed_ || series.newest_record_ids.empty() || !std::ranges::all_of(series.newest_record_ids, is_gone)) {
+    if (!is_followed_ || series.newest_record_ids.empty() || series.has_unmodified_newest_file ||
+        !std::ranges::all_of(series.newest_record_ids, is_gone)) {
       continue;
     }
     ledger_.update_record(series.newest_record_ids.front(), [&, count = series.changed_file_count](FileRecord& record) {
@@ -141,7 +159,7 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   }
   const uint64_t record_id = file.record_id;
   const bool has_shrunk = entry.status.size < file.status.size;
-  const bool has_grown = entry.status.size > file.status.size;
+  const bool has_grown = entry.status.size > record.status.size;
   file.status = entry.status;
   file.is_status_reliable = entry.is_status_reliable;
   file.series_id = compute_series_id(entry.name);
@@ -152,19 +170,17 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
       (file.counter && file.counter->check_overwritten())) {
     replace_record(file);
   }
-  // The first packet identifies the content at once, even if the file is gone before it is read.
   if (file.sender == nullptr || get_record(file).seen.get_key() == 0) {
-    if (const std::unique_ptr<CaptureFile> reader = open_file(file, kPeekBytes)) {
-      for (ByteView block;
-           reader->get_fingerprint().get_key() == 0 && !(block = reader->peek_block(file.status.size)).empty();) {
-        reader->pass_bytes(block.size());
-      }
-      record_content(file, *reader);
-    }
+    identify_content(file);
   }
   const bool is_replaced = file.record_id != record_id;
   if (is_replaced) {
-    ledger_.update_record(record_id, [&](FileRecord& gone) { gone.name = old_name; });
+    // The listing found new bytes, and a truncation removed them before they were read.
+    const bool has_lost_bytes = (has_shrunk || has_grown) && file.status.size < entry.status.size;
+    ledger_.update_record(record_id, [&](FileRecord& gone) {
+      gone.name = old_name;
+      gone.is_seen &= !has_lost_bytes;
+    });
   }
   ledger_.update_record(file.record_id, [&](FileRecord& changed) {
     const bool is_unmodified = changed.status.size == file.status.size &&
@@ -177,16 +193,42 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   return is_replaced || has_grown;
 }
 
+void DirectoryIndex::identify_content(File& file) {
+  const std::unique_ptr<CaptureFile> reader = open_file(file, kPeekBytes);
+  if (reader == nullptr) {
+    return;
+  }
+  const Fingerprint& content = reader->get_fingerprint();
+  for (ByteView block; content.get_key() == 0 && !(block = reader->peek_block(file.status.size)).empty();) {
+    reader->pass_bytes(block.size());
+  }
+  if (reader->is_overwritten()) {
+    replace_record(file);
+    return;
+  }
+  // Without a packet, `content` has all whole records of the file. A file that was only extended cannot have fewer.
+  if (content.get_key() == 0 && content.offset < get_record(file).seen.offset) {
+    replace_record(file);
+  }
+  record_content(file, *reader);
+}
+
 DirectoryIndex::File* DirectoryIndex::find_file(uint64_t file_id) {
   const auto entry = files_.find(file_id);
   return entry == files_.end() ? nullptr : &entry->second;
 }
 
+FileDescriptor DirectoryIndex::open_descriptor(const File& file) const {
+  if (file.sender != nullptr) {
+    return FileDescriptor(::fcntl(file.sender->get_descriptor().get(), F_DUPFD_CLOEXEC, 0));
+  }
+  return FileDescriptor(::open((directory_ / get_record(file).name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+}
+
 std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_bytes) {
   const FileRecord& record = get_record(file);
   const fs::path path = directory_ / record.name;
-  FileDescriptor descriptor(file.sender ? ::fcntl(file.sender->get_descriptor().get(), F_DUPFD_CLOEXEC, 0)
-                                        : ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  FileDescriptor descriptor = open_descriptor(file);
   if (!descriptor.is_valid() && errno != ENOENT) {
     if (!std::exchange(file.is_damage_reported, true)) {
       reporter_.report_failure(
@@ -203,8 +245,7 @@ std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_b
 
 void DirectoryIndex::record_content(File& file, const CaptureFile& reader) {
   const Fingerprint& content = reader.get_fingerprint();
-  if (const Fingerprint& seen = get_record(file).seen;
-      seen.get_key() != 0 && content.get_key() != 0 && !seen.is_compatible(content)) {
+  if (have_different_content(get_record(file).seen, content)) {
     // `reader` has the new content, and stays valid.
     std::unique_ptr<CaptureFile> counter = file.counter.get() == &reader ? std::move(file.counter) : nullptr;
     std::unique_ptr<CaptureFile> sender = file.sender.get() == &reader ? std::move(file.sender) : nullptr;
@@ -243,6 +284,14 @@ void DirectoryIndex::replace_record(File& file) {
   const FileRecord& record = get_record(file);
   const uint64_t record_id = ledger_.add_record({.name = record.name, .file_id = record.file_id, .is_seen = true});
   retire_record(std::exchange(file.record_id, record_id));
+  // With the old content's listed size, the new record would appear to have lost bytes.
+  if (const FileDescriptor descriptor = open_descriptor(file); has_file_id(descriptor, directory_, record.file_id)) {
+    if (const auto status = get_file_status(descriptor); status && status->size < file.status.size) {
+      file.status.size = status->size;
+      file.is_pending = false;
+      is_listing_stale_ = true;
+    }
+  }
   file.sender.reset();
   file.counter.reset();
   file.is_damage_reported = false;

@@ -36,7 +36,9 @@ class DirectoryIndex {
                  Reporter& reporter);
 
   /// Lists the directory. Returns the ids of the pending files, oldest first.
-  std::vector<uint64_t> refresh();
+  std::vector<uint64_t> refresh() { return apply_listing(list_files(directory_)); }
+  /// As refresh. The files may have changed since `listing` was taken.
+  std::vector<uint64_t> apply_listing(const std::vector<ListedFile>& listing);
   /// Null if the file is gone.
   File* find_file(uint64_t file_id);
   const FileRecord& get_record(const File& file) const { return ledger_.get_record(file.record_id); }
@@ -47,7 +49,7 @@ class DirectoryIndex {
   void record_content(File& file, const CaptureFile& reader);
   /// Records that `reader` has passed all that the listing found. Returns false if the file was overwritten instead.
   bool record_end(File& file, const CaptureFile& reader);
-  /// Gives the file a new record, and closes its readers.
+  /// Gives the file a new record, and closes its readers. Ends is_pending if the file is shorter than it was listed.
   void replace_record(File& file);
   /// The file has no unsent bytes. This may destroy `file`.
   void finish_file(File& file);
@@ -63,11 +65,17 @@ class DirectoryIndex {
     std::vector<uint64_t> newest_record_ids;
     int64_t newest_time_ns = 0;
     size_t changed_file_count = 0;
+    /// A file of `newest_time_ns` or later is unmodified, so the writer has not wrapped around to it.
+    bool has_unmodified_newest_file = false;
   };
   using SeriesMap = std::unordered_map<uint64_t, Series>;
 
   /// Returns whether the file has new bytes.
   bool update_file(File& file, const ListedFile& entry);
+  /// Reads up to the first packet, which identifies the content even if the file is gone before it is sent.
+  void identify_content(File& file);
+  /// After a failure the descriptor is invalid, and errno has the cause.
+  FileDescriptor open_descriptor(const File& file) const;
   /// Returns whether the file is still open, and has unsent bytes.
   bool update_unlinked_file(File& file);
   SeriesMap find_newest_records() const;
