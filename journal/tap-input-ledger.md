@@ -73,3 +73,25 @@ The first version had passed every example test of directories. The first 80 see
   counted as dropped.
 - A ring file that was overwritten with an equal size kept its mark of being counted: 842 packets were lost uncounted.
 - A recovered spool did not extend the saved head of a pipe, so a short rerun repeated up to 25 packets.
+
+## One dropped packet too many
+
+Seed 2 later failed once on a loaded machine, with 4,800 packets missing and 4,801 dropped. An empty pcapng file of 48 bytes
+is overwritten there by a pcap file, in writes that end at 29, 87 and 94 bytes. If a listing skips the first size and finds the
+second, the file seems to have grown, and neither content has a packet to identify it. The old record took the new size, and
+was then retired with unread bytes. Pausing the tap for exactly those writes gave the same message and excess at the first attempt.
+
+The first guesses were a truncation between the listing and the read, and the rule for a ring that has wrapped around. A delay
+of 15 ms before each file's update reproduced nothing in 24 seeds. Neither explains that ring step, but scripted tests showed that
+both were bugs too:
+
+| Sequence | Error in the count | Change |
+| --- | --- | --- |
+| A file without packets is overwritten by a larger one whose whole records end earlier | +1 | Compare the offsets before the record takes the listed status |
+| A file with packets is overwritten by a longer header | All its packets uncounted | A fingerprint without a packet contradicts one whose first packet it covers |
+| An open file is truncated between the listing and the read | +1 | A new record takes at most the file's present size |
+| A file grows, is listed, and is overwritten before the read | -1 | The old record keeps the mark of unread bytes |
+| The newest file with packets and its successor are overwritten, and a later empty file is not | +1 | An unmodified later file shows that the ring has not wrapped around |
+
+With random delays of up to 25 ms before the tap's reads, and of 120 ms after 30% of the ring's writes, 10 of 192 new seeds with
+a paced ring failed before these changes, and none after.
