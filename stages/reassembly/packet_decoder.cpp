@@ -166,24 +166,4 @@ DecodeStatus decode_reassembled(PacketBytes datagram, DecodedPacket& packet) {
   return ++packet.tunnel_depth > kMaxTunnelDepth ? kInvalidHeader : decode_ip_payload(datagram, packet);
 }
 
-bool has_valid_tcp_checksum(const DecodedPacket& packet) {
-  // The ones' complement sum is the same for any word size and byte order (RFC 1071).
-  __extension__ unsigned __int128 sum = 0;
-  const auto add_bytes = [&](ByteView bytes) {
-    const size_t whole_bytes = bytes.size() / 8 * 8;
-#pragma GCC unroll 8
-    for (size_t index = 0; index < whole_bytes; index += 8) {
-      sum += load_native<uint64_t>(&bytes[index]);
-    }
-    for (size_t index = whole_bytes; index < bytes.size(); ++index) {
-      sum += uint64_t{bytes[index]} << (index % 2 * 8);
-    }
-  };
-  const ByteView segment(packet.tcp_header, std::to_address(packet.payload.get_captured().end()));
-  add_bytes({packet.addresses, packet.ip_version == 4 ? 8U : 32U});
-  add_bytes(segment);
-  sum += __builtin_bswap32(segment.size() + kTcp);
-  return (static_cast<uint64_t>(sum) % 0xffff + static_cast<uint64_t>(sum >> 64)) % 0xffff == 0;
-}
-
 }  // namespace eagerpipe

@@ -15,11 +15,6 @@ class TcpPayloadFilter {
     return omits(offset, bytes.size()) ? ByteView() : select_part(offset, bytes);
   }
 
-  /// Whether it is already certain that none of `size` bytes at `offset` is forwarded.
-  bool omits(uint64_t offset, size_t size) const {
-    return mode_ == Mode::kPrefix ? offset >= boundary_ : mode_ == Mode::kMessages && offset + size <= boundary_;
-  }
-
  private:
   enum class Mode : uint8_t {
     /// Bytes before the boundary are an HTTP body. A message or the direction starts at the boundary.
@@ -30,6 +25,11 @@ class TcpPayloadFilter {
     kPrefix,
     kEverything,
   };
+
+  /// Whether it is already certain that none of `size` bytes at `offset` is forwarded.
+  bool omits(uint64_t offset, size_t size) const {
+    return mode_ == Mode::kPrefix ? offset >= boundary_ : mode_ == Mode::kMessages && offset + size <= boundary_;
+  }
 
   ByteView select_part(uint64_t offset, ByteView bytes);
 

@@ -83,14 +83,12 @@ uint16_t get_idle_ms(const Flow& flow, Direction sender, const Arrival& arrival,
   return is_whole ? std::clamp<int64_t>(idle_ns / 1'000'000, 0, UINT16_MAX) : 0;
 }
 
-/// `offset` is that of the payload, which is not empty. Only bytes that may be forwarded have their checksum verified:
-/// the rest is most of the traffic, and no event depends on it.
-Validity get_validity(const TcpDirection& tcp, uint64_t offset, const DecodedPacket& packet) {
+/// The payload of `packet` is not empty.
+Validity get_validity(const TcpDirection& tcp, const DecodedPacket& packet) {
   if (packet.may_have_padding_only()) [[unlikely]] {
     return Validity::kPossiblePadding;
   }
-  const bool is_verified = tcp.has_valid_checksum != 0 && !tcp.filter.omits(offset, packet.payload.get_size()) &&
-                           packet.payload.get_missing_bytes() == 0;
+  const bool is_verified = tcp.has_valid_checksum != 0 && packet.payload.get_missing_bytes() == 0;
   return is_verified && !has_valid_tcp_checksum(packet) ? Validity::kWrongChecksum : Validity::kValid;
 }
 
@@ -211,7 +209,7 @@ void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedP
   const int64_t distance = get_distance(flow, direction, get_data_sequence(packet));
   const int64_t repeated_bytes = std::max<int64_t>(-distance, 0);
   const uint64_t offset = next_offset + distance + repeated_bytes;
-  const Validity validity = get_validity(tcp, offset, packet);
+  const Validity validity = get_validity(tcp, packet);
   const auto get_arrival = [&] {
     return Arrival{context_.get_clock_ns(), time_ns, extend_acknowledgment(flow, direction, packet), validity};
   };
@@ -296,7 +294,9 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
     } else if (first.arrival.validity == Validity::kWrongChecksum) {
       // If the receiver discards it, a retransmission replaces it before the acknowledgment.
       const bool is_one_way = flow.counters.directions[get_opposite(direction)].packet_count == 0;
-      if (can_wait && acknowledged_offset < offset + first.size && !(is_one_way && has_waited)) {
+      // Offloading can make every checksum wrong, and those segments must not evict the ones behind a hole.
+      const bool has_space = buffered_bytes_ <= max_bytes / 2;
+      if (can_wait && has_space && acknowledged_offset < offset + first.size && !(is_one_way && has_waited)) {
         return;
       }
     }

@@ -112,6 +112,40 @@ TEST(Tcp, PrefersARetransmissionToASegmentWithAWrongChecksum) {
   EXPECT_THAT(report.anomaly_counts, IsEmpty());
 }
 
+TEST(Tcp, HashesNoCorruptSegmentOfABodyThatIsNotForwarded) {
+  PcapBuilder pcap;
+  pcap.add(add_checksum(make_tcp_frame(kToServer, kSyn, 99))).add(make_tcp_frame(kToClient, kSyn | kAck, 99, "", 100));
+  std::string expected = "PUT /a HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n";
+  pcap.add(add_checksum(make_data(100, expected)));
+  for (size_t size = 1; size < 65'000; size += 1 + size / 200 * size / 2) {
+    const std::string payload(size, '\xfe');
+    const std::string frame = add_checksum(make_data(100 + expected.size(), payload));
+    std::string corrupt_frame = frame;
+    corrupt_frame[frame.size() - 1 - expected.size() % size] ^= 1;
+    pcap.add(corrupt_frame).add(frame);
+    expected += payload;
+  }
+  expect_client_bytes(reassemble(pcap.bytes, "{}").flows.at(0), expected);
+}
+
+TEST(Tcp, KeepsAHoleOpenWhileOtherFlowsHaveOnlyWrongChecksums) {
+  PcapBuilder pcap = open_connection();
+  for (uint16_t port = 1; port <= 8; ++port) {
+    const auto make_segment = [&](uint8_t flags, uint32_t sequence_number, const std::string& payload) {
+      return make_frame(make_ipv4(kTcp, make_tcp(port, 80, flags, sequence_number, 0, payload)));
+    };
+    pcap.add(add_checksum(make_segment(kSyn, 99, "")));
+    for (uint32_t index = 0; index < 50; ++index) {
+      pcap.add(make_segment(kPsh, 100 + 1000 * index, std::string(1000, 'x')));
+    }
+  }
+  const std::string rest(5000, 'b');
+  pcap.add(make_data(101, rest)).add(make_data(100, "a"));
+  const auto report = reassemble(pcap.bytes, R"({"max_state_bytes": 1048576})");
+  expect_client_bytes(report.flows.at(0), "a" + rest);
+  EXPECT_THAT(report.anomaly_counts, IsEmpty());
+}
+
 TEST(Tcp, ReportsGapsInMiddleAndAtEnd) {
   PcapBuilder pcap = open_connection();
   pcap.add(make_data(100, "ab")).add(make_data(105, "fg")).add(make_tcp_frame(kToClient, kAck, 100, "", 117));
