@@ -178,15 +178,13 @@ void InputSender::apply_verdict(Verdict verdict, bool is_input_complete) {
   }
   if (verdict == Verdict::kShorter) {
     const std::string cause = describe("the input starts like an earlier generation, but is shorter");
-    if (!options_.is_live) {
-      Reporter::print_notice(cause + "; it is sent, so the packets that they share are repeated");
-    } else if (is_input_complete) {
+    if (is_input_complete) {
       options_.report_failure({ExitCode::kBadInput, cause + "; it is not sent; if it differs, use another --stream"});
     } else {
       Reporter::print_notice(cause + "; the spool of this interrupted repetition is not sent");
     }
   }
-  if (verdict == Verdict::kComplete || (verdict == Verdict::kShorter && options_.is_live)) {
+  if (verdict == Verdict::kComplete || verdict == Verdict::kShorter) {
     source_.release(verified_position_);
     end();
     return;

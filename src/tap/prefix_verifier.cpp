@@ -104,6 +104,8 @@ PrefixVerifier::Verdict PrefixVerifier::add_numbered_fragment(const InputChunk& 
 void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_index, uint64_t offset) {
   const GenerationState& generation = generations_[generation_index];
   is_position_unknown_ = false;
+  // A generation has one end, so its other candidates must not make the input seem shorter than it.
+  std::erase_if(candidates_, [&](const auto& entry) { return entry.second == generation_index; });
   if (generation.position.is_closed) {
     closed_offset_ = std::max(closed_offset_.value_or(0), offset);
   }

@@ -114,6 +114,8 @@ void SendStream::start_sender(SendSession& session, ChunkSource& source, bool is
       .stream = {context_.location.tenant, input_.stream_name},
       .max_bytes_per_s = context_.settings.max_bytes_per_s,
       .is_live = is_live,
+      .known_head = store_.load_head(is_live),
+      .save_head = [this, is_live](ByteView head) { store_.save_head(head, is_live); },
       .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },
       .handle_end =
           [this](Outcome outcome, const std::optional<Error>& failure) {
@@ -124,8 +126,6 @@ void SendStream::start_sender(SendSession& session, ChunkSource& source, bool is
     const std::string alternate_name = store_.load_alternate_name();
     options.stream.name = alternate_name.empty() ? input_.stream_name : alternate_name;
     options.may_change_name = input_.has_default_name && input_.live_input;
-    options.known_head = store_.load_head();
-    options.save_head = [this](ByteView head) { store_.save_head(head); };
   }
   sender_ = std::make_unique<InputSender>(session.client, session.scheduler, source, std::move(options));
 }

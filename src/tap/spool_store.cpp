@@ -20,6 +20,9 @@ namespace fs = std::filesystem;
 constexpr std::string_view kSpoolPrefix = "spool-";
 constexpr std::string_view kClusterLabelPrefix = "cluster-";
 constexpr std::string_view kHeadFileName = "head";
+/// Regular files have no spool, and any number of names, so their heads share a fixed number of files.
+constexpr std::string_view kFileHeadsDirectoryName = "file-heads";
+constexpr uint64_t kFileHeadCount = 4096;
 
 std::string format_hash(std::string_view text) {
   return fmt::format("{:016x}", XXH64(text.data(), text.size(), 0));
@@ -311,13 +314,22 @@ void SpoolStore::save_alternate_name(const std::string& name) const {
   write_private_file(directory_ / ("name-" + cluster_label_), name);
 }
 
-Bytes SpoolStore::load_head() const {
-  std::ifstream file(directory_ / kHeadFileName, std::ios::binary);
+fs::path SpoolStore::get_head_path(bool is_live) const {
+  const std::string& name = directory_name_.native();
+  const uint64_t index = XXH64(name.data(), name.size(), 0) % kFileHeadCount;
+  return is_live ? directory_ / kHeadFileName : location_.root / kFileHeadsDirectoryName / std::to_string(index);
+}
+
+Bytes SpoolStore::load_head(bool is_live) const {
+  std::ifstream file(get_head_path(is_live), std::ios::binary);
   return {std::istreambuf_iterator<char>(file), {}};
 }
 
-void SpoolStore::save_head(ByteView head) const {
-  const FileDescriptor file(::open((directory_ / kHeadFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+void SpoolStore::save_head(ByteView head, bool is_live) const {
+  const fs::path path = get_head_path(is_live);
+  std::error_code error;
+  fs::create_directories(path.parent_path(), error);
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (::write(file.get(), head.data(), head.size()) == static_cast<ssize_t>(head.size())) {
     std::ignore = ::ftruncate(file.get(), static_cast<off_t>(head.size()));
   }

@@ -56,8 +56,8 @@ class SpoolStore {
   std::string load_alternate_name() const;
   void save_alternate_name(const std::string& name) const;
   /// As in PrefixVerifier. It is only a hint, so failures are ignored.
-  Bytes load_head() const;
-  void save_head(ByteView head) const;
+  Bytes load_head(bool is_live) const;
+  void save_head(ByteView head, bool is_live) const;
 
  private:
   struct Entry {
@@ -74,6 +74,7 @@ class SpoolStore {
   void add_labels(const std::filesystem::path& path) const;
   std::filesystem::path create_directory();
   void recover_released_spools();
+  std::filesystem::path get_head_path(bool is_live) const;
 
   const SpoolLocation& location_;
   std::string stream_name_;

@@ -175,6 +175,15 @@ def test_shorter_rerun_of_a_pipe_is_not_sent(cluster: Cluster) -> None:
     check_delivery(cluster, names)
 
 
+def test_shorter_copy_of_a_file_is_not_sent(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("file", 300)
+    for content, exit_code in ((names, 0), (names[:10], 0), (names[:200], ExitCode.BAD_INPUT), (["other"], 0)):
+        (tmp_path / "capture.pcap").write_bytes(build_capture(content))
+        result = cluster.run("send", tmp_path / "capture.pcap", check=False)
+        assert (result.returncode, "use another --stream" in result.stderr) == (exit_code, exit_code != 0)
+    check_delivery(cluster, [*names, "other"])
+
+
 def test_stop_sends_what_waits_in_the_pipe(cluster: Cluster) -> None:
     names = make_names("backlog", 6000)
     tap = start_tap(cluster, "--spool-bytes", 65_536, "--rate-mbit-s", 1)

@@ -106,6 +106,16 @@ TEST(PrefixVerifier, RecognizesShorterRepetition) {
   EXPECT_EQ(verify(generations, ByteView(generate_capture(2)).first(3000), head).verdict, Verdict::kSendRest);
 }
 
+// Version 0.1.0 sent a grown file whole, so each of its generations starts at offset 0.
+TEST(PrefixVerifier, SendsTheRestAfterGenerationsThatRepeatEachOther) {
+  const Bytes input = generate_capture(1);
+  const size_t second_end = find_record_end(input, 40'000);
+  const Outcome outcome = verify(
+      {make_generation(0, input, 0, find_record_end(input, 30'000)), make_generation(1, input, 0, second_end)}, input);
+  EXPECT_EQ(outcome.verdict, Verdict::kSendRest);
+  EXPECT_EQ(outcome.match.record_offset, second_end);
+}
+
 TEST(PrefixVerifier, FindsOneChangedByte) {
   const Bytes accepted = generate_capture(1);
   Bytes input = accepted;
