@@ -49,6 +49,7 @@ enum class FieldId : uint8_t {
   kSshClientProtocol, kSshClientSoftware, kSshServerProtocol, kSshServerSoftware,
   kLoginMechanism,
   kAnomalyEvent, kAnomalyCount,
+  kHttpInferredBoundary,
 };
 // clang-format on
 
@@ -98,8 +99,9 @@ inline constexpr auto kFields = std::to_array<FieldInfo>({
     {"mechanism", FieldKind::kText, EventType::kLogin},
     {"event", FieldKind::kText, EventType::kAnomaly},
     {"count", FieldKind::kInteger, EventType::kAnomaly},
+    {"inferred_boundary", FieldKind::kText, EventType::kHttp},
 });
-static_assert(kFields.size() == static_cast<size_t>(FieldId::kAnomalyCount) + 1);
+static_assert(kFields.size() == static_cast<size_t>(FieldId::kHttpInferredBoundary) + 1);
 
 /// A field is encoded as its id (8 bits), the size of its value (16 bits, little-endian) and the value.
 inline constexpr size_t kFieldHeaderBytes = 3;

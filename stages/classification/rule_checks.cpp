@@ -96,6 +96,9 @@ std::vector<std::string> list_values(std::string_view name, const Classification
   if (name == "mechanism") {
     return to_strings(kLoginMechanisms);
   }
+  if (name == "inferred_boundary") {
+    return to_strings(kInferredBoundaryNames);
+  }
   if (name == "event") {
     return to_strings(kFlowAnomalyNames);
   }

@@ -7,7 +7,7 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 3;
+constexpr uint8_t kSnapshotVersion = 4;
 /// Far above the flow count of `reassembly`. It bounds the table for damaged input.
 constexpr uint32_t kMaxFlowIndex = 1U << 23;
 

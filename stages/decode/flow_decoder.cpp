@@ -12,6 +12,12 @@ ByteView skip_proxy_header(ByteView bytes) {
   return size <= bytes.size() ? bytes.subspan(size) : bytes;
 }
 
+/// Whether a TCP handshake or a system port identifies the server.
+bool has_certain_server(const FlowIdentity& flow, bool has_syn) {
+  constexpr uint16_t kFirstUserPort = 1024;
+  return has_syn || flow.is_midstream == 0 || (flow.server_port < kFirstUserPort && flow.client_port >= kFirstUserPort);
+}
+
 /// Sets `variant` to a new analyzer of the type with `index`, counted from 1. Returns false if there is no such type.
 template <class... Types>
 bool create_analyzer(std::variant<std::monostate, std::unique_ptr<Types>...>& variant, int64_t index) {
@@ -54,7 +60,7 @@ void FlowDecoder::process_payload(Direction direction, ByteView payload, bool ha
     return;
   }
   if (description_.phase == Phase::kDetecting) {
-    detect(direction, payload, context);
+    detect(direction, payload, has_syn, context);
   } else {
     switch_analyzer(direction, payload, false, context);
     analyze(direction, payload, context);
@@ -133,7 +139,7 @@ void FlowDecoder::load(ByteReader& reader, uint8_t version) {
   }
 }
 
-void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext& context) {
+void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, AnalyzerContext& context) {
   // Most flows are detected at their first payload, and never allocate this state.
   auto* const stored = std::get_if<std::unique_ptr<PendingDetection>>(&analyzer_);
   PendingDetection pending = stored != nullptr ? std::move(**stored) : PendingDetection();
@@ -147,10 +153,20 @@ void FlowDecoder::detect(Direction direction, ByteView payload, AnalyzerContext&
   ByteView start = has_prefix ? skip_proxy_header(prefix) : payload;
   const bool is_at_start = !pending.is_past_start[direction];
   const bool is_in_proxy_header = is_at_start && get_proxy_header_bytes(to_text(start)) > start.size();
-  Detection detection =
-      is_at_start && !is_in_proxy_header && !start.empty() ? detect_protocol(identity, start) : Detection();
+  // After lost bytes, a request from the server or a response from the client is text in a body. Exchanging the roles
+  // for it would also hide every real message of the connection.
+  const auto ignore_body_text = [&](const Detection& candidate) {
+    const bool is_after_loss = !has_syn || (description_.flags & FlowDescription::kHasLostSegment) != 0;
+    const bool is_body_text = identity.protocol == kTcp && candidate.protocol == AppProtocol::kHttp &&
+                              candidate.direction != direction && is_after_loss &&
+                              has_certain_server(identity, has_syn);
+    return is_body_text ? Detection() : candidate;
+  };
+  Detection detection = is_at_start && !is_in_proxy_header && !start.empty()
+                            ? ignore_body_text(detect_protocol(identity, start))
+                            : Detection();
   if (detection.protocol == AppProtocol::kUnknown && !is_in_proxy_header && (has_prefix || !is_at_start)) {
-    detection = detect_protocol_at_segment(identity, payload);
+    detection = ignore_body_text(detect_protocol_at_segment(identity, payload));
     if (detection.protocol != AppProtocol::kUnknown) {
       start = payload;
       pending.leave_start(direction);

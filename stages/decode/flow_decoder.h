@@ -52,7 +52,7 @@ class FlowDecoder {
                                   TlsAnalyzer, DtlsAnalyzer>;
 
   /// Analyzes the payload, and the bytes kept before it, if it reveals the protocol.
-  void detect(Direction direction, ByteView payload, AnalyzerContext& context);
+  void detect(Direction direction, ByteView payload, bool has_syn, AnalyzerContext& context);
   void start_analyzer(const Detection& detection, Direction direction);
   /// Replaces the analyzer if `payload` starts TLS, DTLS or, if `is_tunneled`, SSH within the detected protocol.
   void switch_analyzer(Direction direction, ByteView payload, bool is_tunneled, AnalyzerContext& context);

@@ -73,8 +73,11 @@ void HttpAnalyzer::begin_client_segment(AnalyzerContext& context) {
   if (has_reply) {
     matcher_.end_unverified_requests(context);
   }
+  // What a client sends in reply to an interim response is a body.
+  const bool is_after_interim_response =
+      interim_sequence_number_ != kUnknown && context.acknowledgment_number == sides_[kToClient].end_sequence_number;
   sides_[kToServer].payload_start = std::exchange(is_before_first_segment_, false) ? RequestStart::kFirstSegment
-                                    : has_reply                                    ? RequestStart::kAfterReply
+                                    : has_reply && !is_after_interim_response      ? RequestStart::kAfterReply
                                                                                    : RequestStart::kElsewhere;
 }
 
@@ -240,14 +243,16 @@ void HttpAnalyzer::read_possible_body(Direction direction, std::string_view& inp
     side.mark_start(input, context);
   }
   const std::string text = std::string(side.lines.get_partial_line()).append(input.substr(0, kMaxUndecidedBytes));
-  const bool may_be_start_line = can_become_start_line(direction, text);
+  // The request can have been captured between the response's head and its body.
+  const bool has_body =
+      direction == kToClient && matcher_.get_answered_request_kind() == HttpMatcher::RequestKind::kOther;
+  const bool may_be_start_line = !has_body && can_become_start_line(direction, text);
   if (may_be_start_line &&
       (direction == kToServer ? starts_with_unmistakable_request(text) : text.size() >= kHttp1VersionPrefix.size())) {
     side.phase = Phase::kStartLine;
     side.can_start_message = true;
     // The body may itself be an HTTP message, unless the other direction has already shown that none follows.
-    const bool is_refused =
-        is_final_status(status_) && sides_[kToClient].message.acknowledgment_number == side.message.sequence_number;
+    const bool is_refused = matcher_.get_last_response_acknowledgment() == side.message.sequence_number;
     if (context.acknowledgment_number != kUnknown &&
         (direction == kToServer ? !is_refused : matcher_.has_waiting_response())) {
       side.note_loss(Loss::kPossible, side.message.sequence_number);
@@ -418,7 +423,8 @@ void HttpAnalyzer::end_response_head(AnalyzerContext& context) {
     return;
   }
   side.message.sequence_number = std::exchange(interim_sequence_number_, kUnknown);
-  const RequestKind request = matcher_.add_response(take_head(side.message), context);
+  matcher_.add_response(take_head(side.message), context);
+  const RequestKind request = matcher_.get_answered_request_kind();
   const bool is_tunnel = request == RequestKind::kConnect && status_ / 100 == 2;
   if (status_ == kSwitchingProtocolsStatus) {
     side.phase = Phase::kUpgraded;

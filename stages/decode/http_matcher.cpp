@@ -43,6 +43,10 @@ HttpMatcher::RequestKind get_request_kind(const HttpMessage& request) {
   return equals_ignoring_case(method, "HEAD") ? kHead : equals_ignoring_case(method, "CONNECT") ? kConnect : kOther;
 }
 
+void append_inferred_boundary(Bytes& fields, ListedName<kInferredBoundaryNames> message_name) {
+  append_field(fields, FieldId::kHttpInferredBoundary, message_name.text);
+}
+
 }  // namespace
 
 void HttpMatcher::add_request(HttpMessage request, AnalyzerContext& context) {
@@ -51,7 +55,7 @@ void HttpMatcher::add_request(HttpMessage request, AnalyzerContext& context) {
       lose_alignment(context);
     }
     skipped_response_count_ += state_ == State::kUnaligned ? 0 : 1;
-    complete_oldest_request(judge_oldest_request(), {}, context);
+    complete_oldest_request(judge_oldest_request(context.flow), {}, context);
   }
   const int64_t previous_acknowledgment =
       requests_.empty() ? last_request_acknowledgment_ : requests_.back().acknowledgment_number;
@@ -60,13 +64,14 @@ void HttpMatcher::add_request(HttpMessage request, AnalyzerContext& context) {
   match_messages(context);
 }
 
-HttpMatcher::RequestKind HttpMatcher::add_response(HttpMessage response, AnalyzerContext& context) {
+void HttpMatcher::add_response(HttpMessage response, AnalyzerContext& context) {
+  answered_request_kind_ = RequestKind::kUnknown;
   has_pipelining_ |= is_at_most(response.acknowledgment_number, last_response_acknowledgment_);
   last_response_acknowledgment_ = response.acknowledgment_number;
   if (skipped_response_count_ > 0) {
     if (response.preceding_loss == Loss::kNone) {
       --skipped_response_count_;
-      return RequestKind::kUnknown;
+      return;
     }
     lose_alignment(context);
   }
@@ -75,7 +80,7 @@ HttpMatcher::RequestKind HttpMatcher::add_response(HttpMessage response, Analyze
     lose_alignment(context);
   }
   responses_.push_back(std::move(response));
-  return match_messages(context);
+  match_messages(context);
 }
 
 void HttpMatcher::end_unverified_requests(AnalyzerContext& context) {
@@ -99,8 +104,7 @@ void HttpMatcher::refute_unverified_requests(AnalyzerContext& context) {
   end_unverified_requests(context);
 }
 
-HttpMatcher::RequestKind HttpMatcher::match_messages(AnalyzerContext& context) {
-  RequestKind kind = RequestKind::kUnknown;
+void HttpMatcher::match_messages(AnalyzerContext& context) {
   while (!requests_.empty() && !responses_.empty()) {
     const HttpMessage& request = requests_.front();
     HttpMessage& response = responses_.front();
@@ -111,7 +115,7 @@ HttpMatcher::RequestKind HttpMatcher::match_messages(AnalyzerContext& context) {
       discard_oldest_response(context);
       continue;
     }
-    const Evidence evidence = judge_oldest_request();
+    const Evidence evidence = judge_oldest_request(context.flow);
     if (evidence == Evidence::kRefuted || !check_oldest_pair(context)) {
       complete_oldest_request(evidence, {}, context);
       continue;
@@ -126,12 +130,13 @@ HttpMatcher::RequestKind HttpMatcher::match_messages(AnalyzerContext& context) {
       state_ = State::kAligned;
     }
     // A wrong guess about HEAD would make the parser skip the responses that disprove it.
-    kind = state_ == State::kAligned ? get_request_kind(request) : RequestKind::kUnknown;
+    if (state_ == State::kAligned && responses_.size() == 1) {
+      answered_request_kind_ = get_request_kind(request);
+    }
     complete_oldest_request(evidence, std::move(response.fields.bytes), context);
     answered_sequence_number_ = response.acknowledgment_number;
     responses_.erase(responses_.begin());
   }
-  return kind;
 }
 
 void HttpMatcher::discard_oldest_response(AnalyzerContext& context) {
@@ -149,7 +154,7 @@ void HttpMatcher::discard_oldest_response(AnalyzerContext& context) {
   responses_.erase(responses_.begin());
 }
 
-HttpMatcher::Evidence HttpMatcher::judge_oldest_request() const {
+HttpMatcher::Evidence HttpMatcher::judge_oldest_request(const FlowDescription& flow) const {
   const HttpMessage& request = requests_.front();
   const bool is_after_reply = request.start == RequestStart::kAfterReply;
   if (request.acknowledgment_number == TcpPositionRecord::kUnknown ||
@@ -162,7 +167,7 @@ HttpMatcher::Evidence HttpMatcher::judge_oldest_request() const {
   if (request.preceding_loss == Loss::kNone) {
     return has_doubtful_event_ ? Evidence::kDoubtful : Evidence::kPlausible;
   }
-  if (responses_.empty() && last_response_acknowledgment_ == TcpPositionRecord::kUnknown) {
+  if ((flow.flags & (FlowDescription::kHasPayload << flow.convert_direction(kToClient))) == 0) {
     return Evidence::kPlausible;  // The capture has only the client's direction.
   }
   // The response that would prove the request is missing.
@@ -195,6 +200,7 @@ bool HttpMatcher::check_oldest_pair(AnalyzerContext& context) {
     return false;
   }
   state_ = State::kTentative;
+  has_anchor_ = true;
   return true;
 }
 
@@ -212,6 +218,7 @@ void HttpMatcher::lose_alignment(AnalyzerContext& context) {
 
 void HttpMatcher::complete_oldest_request(Evidence evidence, Bytes response_fields, AnalyzerContext& context) {
   HttpMessage& request = requests_.front();
+  has_request_loss_ |= request.preceding_loss != Loss::kNone;
   if (evidence == Evidence::kRefuted) [[unlikely]] {
     context.report_anomaly("http.ambiguous_request");
     requests_.erase(requests_.begin());
@@ -230,6 +237,11 @@ void HttpMatcher::complete_oldest_request(Evidence evidence, Bytes response_fiel
   surplus_response_count_ -= response_fields.empty() ? 1 : 0;
   has_doubtful_event_ = is_doubtful;
 
+  if (has_request_loss_) [[unlikely]] {
+    append_inferred_boundary(request.fields.bytes, "request");
+  } else if (has_anchor_ && !response_fields.empty()) [[unlikely]] {
+    append_inferred_boundary(response_fields, "response");
+  }
   const int64_t time_ns = request.time_ns;
   const int64_t sequence_number = evidence == Evidence::kProven ? TcpPositionRecord::kUnknown : request.sequence_number;
   const bool must_wait =
@@ -313,7 +325,7 @@ void HttpMatcher::finish(const Ending& ending, AnalyzerContext& context) {
   }
   state_ = State::kUnaligned;
   while (!requests_.empty()) {
-    complete_oldest_request(judge_oldest_request(), {}, context);
+    complete_oldest_request(judge_oldest_request(context.flow), {}, context);
   }
   resolve_doubtful_events(context);
   emit_delayed_events(delayed_events_.size(), true, context);

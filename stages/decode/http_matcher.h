@@ -58,6 +58,9 @@ struct HttpMessage {
 /// After a loss, a request line may also be text in a body. It counts if it starts where a response's acknowledgment
 /// ends, or where no response can tell. Otherwise it is doubtful, and counts only if the responses outnumber the
 /// requests, which shows that the lost request was another one.
+///
+/// No such rule is a proof: the lost bytes can hold a head whose body is all that follows, and any number of earlier
+/// requests. So every event that depends on a message after a loss has the field `inferred_boundary`.
 class HttpMatcher {
  public:
   enum class RequestKind : uint8_t { kUnknown, kHead, kConnect, kOther };
@@ -75,8 +78,7 @@ class HttpMatcher {
   };
 
   void add_request(HttpMessage request, AnalyzerContext& context);
-  /// Returns the kind of the request that `response` answers, if that is known yet.
-  RequestKind add_response(HttpMessage response, AnalyzerContext& context);
+  void add_response(HttpMessage response, AnalyzerContext& context);
   /// Parsing has resumed at `sequence_number` after a loss. The requests from there on are unverified until the client
   /// receives more or a gap comes. Text that is not HTTP before then refutes them, because a body has such text.
   void begin_unverified_requests(int64_t sequence_number) {
@@ -89,6 +91,9 @@ class HttpMatcher {
   void finish(const Ending& ending, AnalyzerContext& context);
 
   bool has_waiting_response() const { return !responses_.empty(); }
+  /// The kind of the request that the last added response answers, if that is known yet.
+  RequestKind get_answered_request_kind() const { return answered_request_kind_; }
+  int64_t get_last_response_acknowledgment() const { return last_response_acknowledgment_; }
   size_t get_buffered_bytes() const;
 
   /// Takes over the state of a version 1 snapshot.
@@ -111,6 +116,9 @@ class HttpMatcher {
     }
     for (DelayedEvent& event : delayed_events_) {
       archive(event.sequence_number, event.is_doubtful);
+    }
+    if (version >= 4) {
+      archive(has_request_loss_, has_anchor_, answered_request_kind_);
     }
   }
 
@@ -141,14 +149,14 @@ class HttpMatcher {
     }
   };
 
-  /// Decides on waiting messages until either kind runs out. Returns the kind of the last response's request.
-  RequestKind match_messages(AnalyzerContext& context);
+  /// Decides on waiting messages until either kind runs out.
+  void match_messages(AnalyzerContext& context);
   bool is_unverified(int64_t sequence_number) const {
     return has_unverified_requests() && sequence_number >= unverified_sequence_number_;
   }
   void discard_oldest_response(AnalyzerContext& context);
   /// Judges the oldest request. The oldest response, if any, was not sent before it.
-  Evidence judge_oldest_request() const;
+  Evidence judge_oldest_request(const FlowDescription& flow) const;
   /// Updates state_, and returns whether the oldest response answers the oldest request.
   bool check_oldest_pair(AnalyzerContext& context);
   /// Whether a server that has been silent for `idle_ns` owes no response.
@@ -181,11 +189,15 @@ class HttpMatcher {
   /// Responses still to come for requests that were completed early because requests_ was full.
   uint32_t skipped_response_count_ = 0;
   State state_ = State::kAligned;
+  RequestKind answered_request_kind_ = RequestKind::kUnknown;
   /// The client has sent a request while another was unanswered.
   bool has_pipelining_ = false;
   /// A response to a lost request has come since the last completed request.
   bool has_unmatched_response_ = false;
   bool has_doubtful_event_ = false;
+  /// A loss preceded some completed request, and some pair was an anchor. Neither is ever reset.
+  bool has_request_loss_ = false;
+  bool has_anchor_ = false;
 };
 
 }  // namespace eagerpipe

@@ -63,6 +63,9 @@ inline std::string format_code(std::span<const CodeName> names, uint16_t code) {
 inline constexpr auto kLoginMechanisms =
     std::to_array<std::string_view>({"basic", "password", "sasl_plain", "sasl_login"});
 
+/// The values of `http.inferred_boundary`.
+inline constexpr auto kInferredBoundaryNames = std::to_array<std::string_view>({"request", "response"});
+
 /// The values of `anomaly.event` that belong to a flow, and so arrive as an EventRecord.
 inline constexpr auto kFlowAnomalyNames = std::to_array<std::string_view>({
     "dns.malformed_message",

@@ -250,6 +250,7 @@ const std::vector<ImpossibleRule> kImpossibleRules{
     {"ssh", "client.software_version.prefix = 'SSH-2.0-OpenSSH'", "starts after SSH-2.0-"},
     {"dns", "rrtype = '16'", "\"16\" is no value of rrtype"},
     {"dns", "rcode.is_not = 'NO_ERROR'", "\"NO_ERROR\" is no value of rcode"},
+    {"http", "inferred_boundary = 'true'", "its values are request, response"},
     {"login", "mechanism = 'plain'", "its values are basic, password"},
     {"anomaly", "event = 'decode.buffer_evicted'", "dns.malformed_message"},
     {"dns", "type = 'response'", "its values are query, answer"},

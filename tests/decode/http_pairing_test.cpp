@@ -25,8 +25,16 @@ Frames make_connection(std::initializer_list<std::string> steps, int64_t interva
   return flow.close();
 }
 
+std::string make_length_field(const std::string& body) {
+  return "Content-Length: " + std::to_string(body.size()) + "\r\n";
+}
+
 nlohmann::json list_statuses(const Frames& frames) {
   return collect_values(analyze_capture(encode_pcap(frames)), "http", "/http/status");
+}
+
+nlohmann::json list_inferred_boundaries(const Frames& frames) {
+  return collect_values(analyze_capture(encode_pcap(frames)), "http", "/http/inferred_boundary");
 }
 
 // A pair is confirmed by the close, or by a pause that has no loss before it. Its event waits for that for 10 s.
@@ -89,7 +97,7 @@ TEST(HttpPairing, TakesNoBodyAfterALostHeadForARequest) {
     flow.send(kToServer, make_request("GET /401"));
     flow.send(kToClient, make_response(401));
     const std::string body = make_request("GET /body") + trailer;
-    flow.send(kToServer, make_request("POST /402", "Content-Length: " + std::to_string(body.size()) + "\r\n"));
+    flow.send(kToServer, make_request("POST /402", make_length_field(body)));
     flow.frames.pop_back();
     flow.send(kToServer, body);
     flow.send(kToClient, make_response(402));
@@ -98,6 +106,75 @@ TEST(HttpPairing, TakesNoBodyAfterALostHeadForARequest) {
     const Events events = analyze_capture(encode_pcap(flow.close()));
     EXPECT_EQ(list_exchanges(events), R"([["/401", 401], ["/403", 403]])"_json);
     EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/event"), R"(["http.ambiguous_request"])"_json);
+  }
+}
+
+// The two complete captures differ only in the two lost segments.
+TEST(HttpPairing, MarksARequestThatCannotBeToldFromABody) {
+  const std::string text = make_request("GET /text");
+  const auto make_frames = [&](const std::string& request, const std::string& response) {
+    FlowScript flow(kTcp, 80);
+    flow.send(kToServer, request);
+    flow.send(kToClient, response);
+    flow.send(kToServer, text);
+    flow.send(kToClient, make_response(200));
+    return flow.close();
+  };
+  const std::string fields = "Expect: 100-continue\r\nContent-Length: ";
+  std::array captures{
+      make_frames(make_request("PUT /a", fields + std::to_string(text.size()) + "\r\n"), make_response(100, "")),
+      make_frames(make_request("PUT /ab", fields + "0\r\n"), make_response(204, ""))};
+  EXPECT_EQ(list_exchanges(analyze_capture(encode_pcap(captures[0]))), R"([["/a", 200]])"_json);
+  EXPECT_EQ(list_exchanges(analyze_capture(encode_pcap(captures[1]))), R"([["/ab", 204], ["/text", 200]])"_json);
+  for (Frames& frames : captures) {
+    frames.erase(frames.begin() + 3, frames.begin() + 5);
+  }
+  ASSERT_EQ(encode_pcap(captures[0]), encode_pcap(captures[1]));
+  EXPECT_EQ(list_inferred_boundaries(captures[0]), R"(["request"])"_json);
+}
+
+TEST(HttpPairing, MarksEachValueAfterALossAndNoneBeforeIt) {
+  EXPECT_EQ(list_inferred_boundaries(
+                make_connection({"q1", "r1", "q2", "R2", "q3", "r3", "Q4", "r4", "q5", "r5", "q6", "r6"})),
+            R"([null, null, "response", "request", "request"])"_json);
+}
+
+TEST(HttpPairing, TakesNoReplyToAnInterimResponseForARequest) {
+  FlowScript flow(kTcp, 80);
+  flow.send(kToServer, make_request("PUT /a", "Expect: 100-continue\r\nTransfer-Encoding: chunked\r\n"));
+  flow.send(kToClient, make_response(100, ""));
+  flow.send(kToServer, "100\r\n");
+  flow.frames.pop_back();
+  flow.send(kToServer, make_request("GET /body"));
+  EXPECT_EQ(list_exchanges(analyze_capture(encode_pcap(flow.frames))), R"([["/a", null]])"_json);
+}
+
+TEST(HttpPairing, TakesNoBodyForARequestIfNoResponseHeadIsCaptured) {
+  FlowScript flow(kTcp, 80);
+  flow.send(kToServer, make_request("GET /a"));
+  flow.send(kToClient, make_response(200, "Content-Length: 4\r\n"));
+  flow.frames.pop_back();
+  flow.send(kToClient, "text");
+  flow.time_us += 2'000'000;
+  flow.send(kToServer, "POST /b HTTP/1.1\r\n");
+  flow.send(kToServer, "Content-Length: 100\r\n\r\n");
+  flow.frames.pop_back();
+  flow.send(kToServer, make_request("GET /body"));
+  EXPECT_EQ(list_exchanges(analyze_capture(encode_pcap(flow.frames))), R"([["/a", null], ["/b", null]])"_json);
+}
+
+TEST(HttpPairing, KeepsClientAndServerAtARequestInAResponseBody) {
+  for (const int handshake_frame_count : {3, 0}) {
+    FlowScript flow(kTcp, 80);
+    const std::string body = make_request("GET /body");
+    flow.send(kToServer, make_request("GET /401"));
+    flow.send(kToClient, make_response(401, make_length_field(body)));
+    flow.frames.resize(handshake_frame_count);
+    flow.send(kToClient, body);
+    flow.time_us += 2'000'000;
+    flow.send(kToServer, make_request("GET /402"));
+    flow.send(kToClient, make_response(402));
+    EXPECT_EQ(collect_values(analyze_capture(encode_pcap(flow.close())), "http", "/http/url"), R"(["/402"])"_json);
   }
 }
 
@@ -136,6 +213,30 @@ TEST(HttpPairing, TakesNo100ResponseToALaterRequestForAnEarlierOne) {
   flow.send(kToServer, "x");
   flow.send(kToClient, make_response(201));
   EXPECT_EQ(list_statuses(flow.close()), "[417, 201]"_json);
+}
+
+TEST(HttpPairing, TakesNoIncompleteInterimResponseForARefusal) {
+  FlowScript flow(kTcp, 80);
+  const std::string body = make_request("GET /body");
+  flow.send(kToServer, make_request("GET /401"));
+  flow.send(kToClient, make_response(401));
+  flow.send(kToServer, make_request("PUT /402", "Expect: 100-continue\r\n" + make_length_field(body)));
+  flow.send(kToClient, "HTTP/1.1 10");
+  const size_t index = flow.send(kToClient, "0 Continue\r\n\r\n");
+  flow.send(kToServer, body);
+  std::swap(flow.frames[index], flow.frames[index + 1]);
+  flow.send(kToClient, make_response(402));
+  EXPECT_EQ(list_exchanges(analyze_capture(encode_pcap(flow.close()))), R"([["/401", 401], ["/402", 402]])"_json);
+}
+
+TEST(HttpPairing, SkipsTheBodyOfAResponseWhoseRequestIsCapturedAfterItsHead) {
+  FlowScript flow(kTcp, 80);
+  const std::string body = make_response(418);
+  const size_t index = flow.send(kToServer, make_request("GET /401") + make_request("GET /402"));
+  flow.send(kToClient, make_response(401, make_length_field(body)));
+  std::swap(flow.frames[index], flow.frames[index + 1]);
+  flow.send(kToClient, body + make_response(402));
+  EXPECT_EQ(list_statuses(flow.close()), "[401, 402]"_json);
 }
 
 TEST(HttpPairing, ForwardsRequestsAfterARefusedExpectation) {

@@ -24,6 +24,8 @@ class ConversationGenerator {
   struct Options {
     /// Half of the bodies are batches of HTTP messages, which often start a segment.
     bool has_http_in_bodies = false;
+    /// Those batches have no delimiters, so that a lost head leaves nothing to tell them from real messages.
+    bool has_bare_batches = false;
     /// Most connections pipeline up to 30 requests to a server that takes up to 3 s for each.
     bool has_long_pipelines = false;
   };
@@ -75,11 +77,10 @@ class ConversationGenerator {
     const bool has_requests = draw_below(3) > 0;
     std::string batch;
     for (uint32_t count = 1 + draw_below(3); count > 0; --count) {
-      batch += kPartHead;
-      batch += has_requests ? make_request("GET /" + make_name()) : make_response(418);
-      batch += "\r\n";
+      const std::string message = has_requests ? make_request("GET /" + make_name()) : make_response(418);
+      batch += options_.has_bare_batches ? message : std::string(kPartHead) + message + "\r\n";
     }
-    return batch + "--batch--\r\n";
+    return options_.has_bare_batches ? batch : batch + "--batch--\r\n";
   }
 
   /// Returns the framing field and the encoded body.
@@ -244,7 +245,7 @@ bool is_part_of(const nlohmann::json& event, const nlohmann::json& complete_even
     const nlohmann::json expected = complete_event.at(type).value(key, nlohmann::json());
     const bool is_prefix = is_truncated && key == "answers" && value.size() <= expected.size() &&
                            std::equal(value.begin(), value.end(), expected.begin());
-    if (value != expected && !is_prefix && key != "omitted_answer_count") {
+    if (value != expected && !is_prefix && key != "omitted_answer_count" && key != "inferred_boundary") {
       return false;
     }
   }
@@ -270,9 +271,24 @@ uint64_t read_variable(const char* name, uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
+/// Removes what `http.inferred_boundary` marks: the event, or the values of its response.
+Events remove_inferred_values(Events events) {
+  const auto get_boundary = [](const nlohmann::json& event) {
+    return event.value("/http/inferred_boundary"_json_pointer, "");
+  };
+  std::erase_if(events, [&](const nlohmann::json& event) { return get_boundary(event) == "request"; });
+  for (nlohmann::json& event : events) {
+    if (get_boundary(event) == "response") {
+      event.at("http").erase("status");
+      event.at("http").erase("http_content_type");
+    }
+  }
+  return events;
+}
+
 void check_seeds(const std::function<Frames(uint64_t)>& generate, uint64_t default_seed_count,
-                 const std::function<Frames(const Frames&, uint64_t)>& disturb = disturb_frames,
-                 double min_share = 0.6) {
+                 const std::function<Frames(const Frames&, uint64_t)>& disturb = disturb_frames, double min_share = 0.6,
+                 const std::function<Events(Events)>& filter_events = std::identity()) {
   const uint64_t first_seed = read_variable("EAGERPIPE_LOSS_FIRST_SEED", 0);
   const uint64_t seed_count = read_variable("EAGERPIPE_LOSS_SEED_COUNT", default_seed_count);
   Counts complete_counts;
@@ -281,7 +297,7 @@ void check_seeds(const std::function<Frames(uint64_t)>& generate, uint64_t defau
     const Frames frames = generate(seed);
     Events unmatched = select_protocol_events(analyze_capture_once(encode_pcap(frames)), complete_counts);
     for (const nlohmann::json& event :
-         select_protocol_events(analyze_capture_once(encode_pcap(disturb(frames, seed))), counts)) {
+         select_protocol_events(filter_events(analyze_capture_once(encode_pcap(disturb(frames, seed)))), counts)) {
       const auto match = std::ranges::find_if(unmatched, [&](const auto& other) { return is_part_of(event, other); });
       if (match == unmatched.end()) {
         ADD_FAILURE() << "seed " << seed << ": the complete capture has no such event: " << event;
@@ -307,6 +323,14 @@ TEST(PacketLoss, HttpInBodiesGivesNoEvent) {
   check_seeds([](uint64_t seed) { return ConversationGenerator(seed, {.has_http_in_bodies = true}).generate(); }, 120);
 }
 
+// HttpPairing.MarksARequestThatCannotBeToldFromABody shows that no decoder can be right about these bodies.
+TEST(PacketLoss, BareMessagesInBodiesGiveOnlyMarkedValues) {
+  const auto generate = [](uint64_t seed) {
+    return ConversationGenerator(seed, {.has_http_in_bodies = true, .has_bare_batches = true}).generate();
+  };
+  check_seeds(generate, 120, disturb_frames, 0.6, remove_inferred_values);
+}
+
 TEST(PacketLoss, LateStartReportsNoWrongValue) {
   const auto generate = [](uint64_t seed) {
     return ConversationGenerator(seed, {.has_long_pipelines = true}).generate();
@@ -319,9 +343,12 @@ TEST(PacketLoss, MixedTrafficReportsNoWrongValue) {
 }
 
 TEST(PacketLoss, CompleteConversationsHaveEveryStatusAndDisturbedOnesSurviveSnapshots) {
-  for (uint64_t seed = 0; seed < 12; ++seed) {
-    const Frames frames = ConversationGenerator(seed, {.has_http_in_bodies = seed % 2 == 1}).generate();
+  for (uint64_t seed = 0; seed < read_variable("EAGERPIPE_LOSS_SEED_COUNT", 24); ++seed) {
+    const Frames frames =
+        ConversationGenerator(seed, {.has_http_in_bodies = seed % 2 == 1, .has_bare_batches = seed % 24 >= 12})
+            .generate();
     for (const nlohmann::json& http : collect_values(analyze_capture_once(encode_pcap(frames)), "http", "/http")) {
+      EXPECT_FALSE(http.contains("inferred_boundary")) << seed;
       if (http.at("protocol") != "HTTP/2") {
         EXPECT_EQ(http.value("http_content_type", ""), "text" + http.at("url").get<std::string>()) << seed;
       }
