@@ -408,10 +408,8 @@ void DirectoryIndex::finish() {
   }
   for (auto& [file_id, file] : files_) {
     const FileRecord& record = get_record(file);
-    if (record.is_seen && record.sent.offset > record.seen.offset) {
-      Reporter::print_notice(fmt::format("{:?} is not sent, because it is the start of a file that was",
-                                         (directory_ / record.name).string()));
-    } else if (record.is_seen && record.sent.packet_count == record.seen.packet_count && !record.damage.empty()) {
+    if (record.is_seen && record.sent.offset <= record.seen.offset &&
+        record.sent.packet_count == record.seen.packet_count && !record.damage.empty()) {
       report_damage(file, file.status.modification_time_ns == newest_time_ns);
     }
   }

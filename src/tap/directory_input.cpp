@@ -64,9 +64,29 @@ class DirectoryReader {
       }
     }
     index_.finish();
+    report_shorter_files();
   }
 
  private:
+  enum class Comparison : uint8_t { kPrefix, kDifferent, kUnknown };
+
+  /// Names the files that were not sent because a longer one with their checkpoints was.
+  void report_shorter_files() {
+    for (const auto& [id, record] : ledger_.get_records()) {
+      if (record.state != FileRecord::State::kPresent || !record.is_seen || record.sent.offset <= record.seen.offset) {
+        continue;
+      }
+      const std::string prefix = fmt::format("{:?} is not sent, because it ", (directory_ / record.name).string());
+      if (compare_with_longer_files(record.seen) == Comparison::kPrefix) {
+        Reporter::print_notice(prefix + "is the start of a file that was");
+      } else {
+        context_.reporter.report_failure(
+            {ExitCode::kBadInput, prefix + "starts like a longer file that was, and that is gone; remove it, or if it "
+                                           "differs, send it with another --stream"});
+      }
+    }
+  }
+
   void refresh() {
     const TimePoint start_time = Clock::now();
     queue_ = index_.refresh();
@@ -223,7 +243,18 @@ class DirectoryReader {
       // The file changed while it was read, or has other content. Its next turn identifies that.
       return;
     }
-    // A longer candidate that no checkpoint contradicts has all of this file, which may be a copy in progress.
+    if (!candidates.empty() && sent.offset == reader->get_fingerprint().offset &&
+        sent.offset >= index_.get_record(file).sent.offset) {
+      // Exactly this content was sent. Without a sender, the longer candidates are compared again if it grows.
+      set_sent(file, sent);
+      file.sender.reset();
+      index_.finish_file(file);
+      return;
+    }
+    if (!candidates.empty() && compare_with_longer_files(reader->get_fingerprint()) == Comparison::kDifferent) {
+      candidates.clear();
+    }
+    // A longer candidate that nothing contradicts has all of this file, which may be a copy in progress.
     const Fingerprint& covered = candidates.empty() ? sent : candidates.back();
     if (covered.offset < index_.get_record(file).sent.offset) {
       index_.replace_record(file);
@@ -242,6 +273,30 @@ class DirectoryReader {
       const bool is_unchanged = reader->get_fingerprint().checksum == sent.checksum;
       file.sender = is_unchanged ? std::move(reader) : nullptr;
     }
+  }
+
+  /// Checkpoints do not cover the last fifth of `content`, so this compares it with the longer files that are present.
+  Comparison compare_with_longer_files(const Fingerprint& content) {
+    bool has_difference = false;
+    for (const FileRecord* record : ledger_.find_records(content.get_key())) {
+      const File* const file =
+          record->state == FileRecord::State::kPresent ? index_.find_file(record->file_id) : nullptr;
+      if (file == nullptr || std::min(record->seen.offset, record->sent.offset) <= content.offset ||
+          !record->seen.is_compatible(content)) {
+        continue;
+      }
+      // A failure to open it must not change the state of the listed file.
+      File longer_file{.record_id = file->record_id, .status = file->status, .is_damage_reported = true};
+      if (const auto reader = index_.open_file(longer_file, writer_.get_read_bytes())) {
+        std::vector candidates{content};
+        if (match_candidates(longer_file, *reader, candidates).offset == content.offset) {
+          return Comparison::kPrefix;
+        }
+        // A file that was truncated or overwritten since the listing proves nothing.
+        has_difference |= candidates.empty() && reader->get_fingerprint().is_compatible(record->seen);
+      }
+    }
+    return has_difference ? Comparison::kDifferent : Comparison::kUnknown;
   }
 
   /// Without a packet, a file cannot be identified, and has nothing to send.

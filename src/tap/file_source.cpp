@@ -44,7 +44,8 @@ std::optional<InputChunk> FileSource::read_chunk() {
   InputChunk chunk{.start = file_->position, .preamble = file_->scanner.get_preamble(), .is_last = cut->is_last};
   file_->scanner.scan(cut->bytes);
   chunk.end = file_->position = {.offset = cut->offset + cut->bytes.size(),
-                                 .checksum = extend_stream_checksum(chunk.start.checksum, cut->offset, cut->bytes)};
+                                 .checksum = extend_stream_checksum(chunk.start.checksum, cut->offset, cut->bytes),
+                                 .packet_count = file_->scanner.get_packet_count()};
   chunk.bytes = file_->cutter.extract_bytes(*cut);
   if (chunk.is_last) {
     if (const std::string damage = file_->scanner.describe_damage(); damage_.empty() && !damage.empty()) {

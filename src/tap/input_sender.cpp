@@ -212,6 +212,12 @@ void InputSender::report_uncertainty() {
                               "file or with another --stream",
                               unsent_dropped_count_))});
   }
+  if (options_.is_directory && matched.index == 0 && !verifier_->get_match().generation &&
+      position_.next_sequence > 0) {
+    Reporter::print_notice(
+        describe("the name has earlier generations, but --spool-directory has no ledger of them; "
+                 "any file that they already have is repeated"));
+  }
   if (verifier_->is_position_unknown()) {
     Reporter::print_notice(
         describe("no generation of this name ends in the spool, so the spool is sent from its last "

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from conftest import TIMEOUT_S, Cluster, wait_until
+from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
 from numbered_packets import build_capture, build_records, check_delivery, make_names, read_delivery, wait_for_query
 from stream_results import SMALL_CLUSTER
 
@@ -62,6 +62,28 @@ def test_rerun_on_another_host_sends_only_what_is_new(cluster: Cluster, director
         (directory / f"{index // 2}.pcap").write_bytes(build_capture(make_names(f"file{index // 2}", 100)))
         cluster.run("send", "--spool-directory", tmp_path / f"host{index}", directory)
     check_delivery(cluster, make_names("file0", 100) + make_names("file1", 100))
+
+
+def test_shorter_file_is_sent_only_if_its_end_differs(cluster: Cluster, directory: Path) -> None:
+    names = make_names("a", 1000)
+    for index, content in enumerate((names, names[:700], [*names[:600], "other"], [*names[:600], "other"])):
+        (directory / f"{index}.pcap").write_bytes(build_capture(content))
+        cluster.run("send", directory)
+    (directory / "0.pcap").unlink()
+    result = cluster.run("send", directory, check=False)
+    assert (result.returncode, result.stderr.count("is not sent")) == (ExitCode.BAD_INPUT, 1)
+    expected = dict.fromkeys([*names, "other"], 1) | dict.fromkeys(names[:600], 2)
+    assert read_delivery(cluster).counts == expected
+
+
+def test_followed_directory_without_its_ledger_is_reported(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    for index, (spool_name, is_reported) in enumerate((("first", False), ("first", False), ("second", True))):
+        (directory / f"{index}.pcap").write_bytes(build_capture([f"file{index}"]))
+        options = ("--follow", "--flush-interval-ms", 20, "--spool-directory", tmp_path / spool_name)
+        tap = cluster.start("send", *options, directory, stderr=subprocess.PIPE, text=True)
+        wait_for_query(cluster, f"file{index}")
+        tap.terminate()
+        assert ("has no ledger" in tap.communicate(timeout=TIMEOUT_S)[1]) == is_reported
 
 
 def test_ring_that_came_round_without_a_tap_is_reported(cluster: Cluster, directory: Path) -> None:
