@@ -205,7 +205,11 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
     }
     analyze(direction, start, context);
   } else if (identity.protocol == kTcp) {
-    if (!is_at_start || (start.size() > PendingDetection::kMaxPrefixBytes && !is_in_proxy_header)) {
+    // A prefix has only its first segment's time, which is wrong for a message that starts in a later segment.
+    const bool may_have_later_message =
+        has_prefix && pending.losses[direction] != Loss::kNone && to_text(start).find('\n') != std::string_view::npos;
+    if (!is_at_start ||
+        ((start.size() > PendingDetection::kMaxPrefixBytes || may_have_later_message) && !is_in_proxy_header)) {
       pending.leave_start(direction);
       pending.prefix_acknowledgments[direction] = context.acknowledgment_number;
     } else if (!has_prefix || start.size() < prefix.size()) {

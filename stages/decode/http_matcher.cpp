@@ -120,11 +120,11 @@ void HttpMatcher::match_messages(AnalyzerContext& context) {
       complete_oldest_request(evidence, {}, context);
       continue;
     }
-    const int64_t previous_delay_ns =
-        std::exchange(response_delay_ns_, get_elapsed_ns(request.time_ns, response.time_ns));
+    const int64_t delay_ns = get_elapsed_ns(request.time_ns, response.time_ns);
+    response_delay_ns_ = state_ == State::kTentative ? std::max(response_delay_ns_, delay_ns) : delay_ns;
     const int64_t idle_ns = request.idle_ms * int64_t{1'000'000};
     if (state_ == State::kTentative && !has_pipelining_ && evidence != Evidence::kDoubtful &&
-        is_conclusive_pause(idle_ns) && idle_ns / kPauseFactor >= previous_delay_ns) {
+        is_conclusive_pause(idle_ns)) {
       resolve_doubtful_events(context);
       emit_delayed_events(delayed_events_.size(), true, context);
       state_ = State::kAligned;

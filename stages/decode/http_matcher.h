@@ -180,7 +180,7 @@ class HttpMatcher {
   int64_t last_request_acknowledgment_ = TcpPositionRecord::kUnknown;
   int64_t last_response_acknowledgment_ = TcpPositionRecord::kUnknown;
   int64_t unverified_sequence_number_ = TcpPositionRecord::kUnknown;
-  /// From the last paired request to its response.
+  /// The longest time from a request to its response, of the last aligned pair and the tentative ones since.
   int64_t response_delay_ns_ = 0;
   /// What the last response that left responses_ acknowledges. Unknown if a request has gone unanswered since.
   int64_t answered_sequence_number_ = TcpPositionRecord::kUnknown;

@@ -202,6 +202,19 @@ TEST(HttpPairing, GivesARequestAfterAGapItsOwnTime) {
     "2023-11-14T22:13:41.008000+0000", "2023-11-14T22:13:48.010000+0000"])"_json);
 }
 
+TEST(HttpPairing, GivesNoRequestTheTimeOfAnEarlierUndetectedSegment) {
+  FlowScript flow(kTcp, 80);
+  flow.frames.clear();
+  flow.send(kToServer, "a.test\r\n\r\n");
+  flow.send(kToServer, "GE");
+  flow.send(kToClient, make_response(401));
+  flow.send(kToServer, make_request("T /402"));
+  flow.send(kToClient, make_response(402));
+  flow.send(kToServer, make_request("GET /403"));
+  EXPECT_EQ(collect_values(analyze_capture(encode_pcap(flow.close())), "http", "/timestamp"),
+            R"(["2023-11-14T22:13:20.009000+0000"])"_json);
+}
+
 TEST(HttpPairing, TakesNo100ResponseToALaterRequestForAnEarlierOne) {
   FlowScript flow(kTcp, 80);
   const std::string request = make_request("PUT /", "Expect: 100-continue\r\nContent-Length: 1\r\n");
