@@ -286,7 +286,9 @@ void InputSender::extend_head(const InputChunk& chunk) {
 }
 
 void InputSender::enqueue_chunk(InputChunk chunk) {
-  if (head_.size() > std::exchange(saved_head_bytes_, head_.size())) {
+  // A shorter repetition must not truncate the head with which the next one is compared.
+  if (head_.size() > std::exchange(saved_head_bytes_, head_.size()) &&
+      !to_text(options_.known_head).starts_with(to_text(head_))) {
     options_.save_head(head_);
   }
   if (chunk.is_gap) {

@@ -144,8 +144,10 @@ bool PrefixVerifier::has_equal_head(const GenerationState& generation) const {
 }
 
 bool PrefixVerifier::is_known_head() const {
-  return is_known_head_prefix_ && start_ && start_->offset == 0 && end_.packet_count > 0 &&
-         std::ranges::any_of(candidates_, [this](const auto& entry) {
+  // A spool may have released the input's start, which its checksum still identifies.
+  return is_known_head_prefix_ && start_ &&
+         start_->checksum == extend_stream_checksum(0, 0, ByteView(known_head_).first(start_->offset)) &&
+         end_.packet_count > 0 && std::ranges::any_of(candidates_, [this](const auto& entry) {
            const uint64_t size = std::min(entry.first, kStreamHeadBytes);
            return size <= known_head_.size() &&
                   have_equal_heads(generations_[entry.second].position.stream_checksum,

@@ -206,3 +206,7 @@ def test_directory_delivers_or_counts_every_packet(start_cluster: Callable[..., 
 def test_pipe_reruns_deliver_every_packet_once(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(SMALL_CLUSTER)
     run_seeds(lambda seed: send_pipe_with_kills(cluster, seed))
+
+
+def test_short_rerun_whose_spool_released_its_start_repeats_nothing(start_cluster: Callable[..., Cluster]) -> None:
+    assert send_pipe_with_kills(start_cluster(SMALL_CLUSTER), seed=9021) == ""
