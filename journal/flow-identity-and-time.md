@@ -32,9 +32,20 @@ wrong too: six zero bytes can be data, and offloading leaves most checksums of a
 the reordering buffer with a lower validity, and TCP decides: a retransmission replaces them, an acknowledgment confirms
 them.
 
-Summing every byte takes about 0.3 instructions per byte, which would be 15% of the instructions outside SHA-256 (an
-estimate; generated traffic has no checksums). Only forwarded segments are verified, so events are right, but the hash of
-an unforwarded body can still include a corrupt segment.
+At first only forwarded segments were verified, to save the sum. That was a wrong result: the hash of an unforwarded body
+included a corrupt segment although the capture had its retransmission, and it depended on `forward_payload`. Now every
+segment is verified. A scalar sum took 5.1% of the profile of `analyze`, so it uses AVX2. Segments with a wrong checksum
+wait only while the reordering buffer is at most half full, so that offloading cannot evict the segments behind a hole.
+
+CPU seconds of `analyze` for 600 MB of mixed traffic, median (range) of nine alternating runs at a load average of 35:
+
+| Checksums | Before | Now |
+| --- | --- | --- |
+| None, as generated | 0.381 (0.321 to 0.528) | 0.389 (0.333 to 0.543) |
+| All valid | 0.469 (0.380 to 0.588) | 0.503 (0.434 to 0.544) |
+| Wrong above 100 bytes, as with offloading | 0.416 (0.359 to 0.631) | 0.434 (0.414 to 0.561) |
+
+An earlier series with the scalar sum had 0.576 and 0.575 for valid checksums, and 0.476 and 0.646 for wrong ones.
 
 The first version let a truncated valid segment replace captured bytes with a gap. A comparison with the release on
 `tcp-loss-retransmission.pcap` showed 8 lost bytes.

@@ -92,6 +92,29 @@ the position record. A close by RST proves nothing either.
 The late start also found that the middle of a DNS answer could pass for a query and exchange client and server. Only a
 whole message now gives a direction.
 
+## The three remaining seeds were not undecidable
+
+That conclusion came from the shape of the failures. Their packets showed defects, and so did further seeds and a generator
+whose bodies are bare HTTP messages:
+
+| Generator and seed | Cause | Rule |
+| --- | --- | --- |
+| Batches, 10379 and 14511 | A request line in a *response* body was the first detected text. It exchanged client and server, which also hid every real request. | After a loss, HTTP text does not overrule a handshake or a system port. |
+| Batches, 9403 | `100 Continue` counted as a reply after which a request starts. | What answers an interim response is a body. |
+| Batches, 43963 | Without any response head, the capture counted as one-directional. | It does only without any byte of the server. |
+| Bare, 6 of 30,000 | Half of a reordered `100 Continue` passed for a refusal. | Only a whole final head refuses. |
+| Bare, 3 of 30,000 | The request came between its response's head and body, which was still examined as if after HEAD. | The parser asks the matcher again. |
+| Late start, 7022143 | A request began in the second segment of an undetected prefix, and got the time of the first. | Such a prefix is dropped. |
+| Late start, at least 7 of 30,000 | One fast response of a slow pipeline made an ordinary wait a conclusive pause. | The slowest tentative response sets the pause. Seeds 8004303 and 8010187 remain: the capture ends while the server stalls. |
+
+Some input is undecidable. `MarksARequestThatCannotBeToldFromABody` has two complete captures with one lossy version: a PUT
+with `Expect` whose body is a request, and a PUT without a body followed by that request. Omitting it would omit the request
+after every lost exchange. So the event has `inferred_boundary`. The mark stays for the rest of the connection, because a gap
+can hold a head whose body is all that follows, and enough requests for the later responses.
+
+On 30,000 new seeds for each of the four generators of conversations, no value is wrong. Only the generator of bare messages
+exempts marked values.
+
 ## HTTP/2
 
 nghttp2's inflater cannot be serialized, but its dynamic table can be read, and between header blocks that is all its

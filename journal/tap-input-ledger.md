@@ -27,6 +27,17 @@ and the commit is one checksummed append.
 Following 10,000 old files took 2.9% of a core, against 8.3% before, on a loaded machine (one run each). The gain is only
 that the listing interval grows with the listing's duration. inotify was not tried: it misses other hosts' writes to NFS.
 
+## Shorter copies
+
+| Input after a longer one was sent | Before | Now |
+| --- | --- | --- |
+| A regular file with the same first 4,096 bytes | Sent again, with a notice and exit status 0 | Refused with 65, as a pipe is: the cluster has no checksum at that offset |
+| A regular file of under 4,096 bytes | Sent again silently | Compared with the saved head. The heads of all file names share 4,096 files, which bounds their space. |
+| In a directory, 600 of 1,000 packets and then 2 new ones | Taken for a copy: 2 packets lost uncounted | Compared with the longer file and sent whole; refused with 65 if that is gone |
+
+Two cases still repeat packets. A file that shares only a prefix with another is another capture, and is sent whole. A followed
+directory without its ledger is sent again, because its checksums are counters; the tap now says so.
+
 ## A ring's losses
 
 Holding every file open would prevent the losses of a ring that deletes, but fills the disk that the ring is meant to bound,
@@ -73,6 +84,8 @@ The first version had passed every example test of directories. The first 80 see
   counted as dropped.
 - A ring file that was overwritten with an equal size kept its mark of being counted: 842 packets were lost uncounted.
 - A recovered spool did not extend the saved head of a pipe, so a short rerun repeated up to 25 packets.
+
+Seed 9021 later found that a short rerun was not compared with that head once its spool had released its start.
 
 ## One dropped packet too many
 
