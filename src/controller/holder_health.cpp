@@ -89,7 +89,9 @@ bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& part
   is_first_update_ = false;
   publish(view);
 
-  const RoleDelays delays = attribute_delays(view);
+  const double decay = 1 - to_seconds(elapsed) / to_seconds(kLoadControl.smoothing_time);
+  const RoleDelays delays = attribute_delays(view, from_seconds(to_seconds(usual_delay_) * decay));
+  usual_delay_ = std::min(delays.usual_delay, kLoadControl.min_hop_timeout);
   view.is_overloaded = delays.usual_delay > kLoadControl.target_delay;
   for (const auto& [shard, delay] : delays.shards) {
     review_shard(view, partitions, delays, shard, elapsed);
@@ -101,7 +103,7 @@ bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& part
     lower_weight(view, end->shard, view.get_weight(end->shard) * factor, "a probe shows that it delays replication");
   }
   for (const auto& [node, record] : records_) {
-    review_probes(view, partitions, node, delays.max_delay, start_probe);
+    review_probes(view, partitions, node, delays, start_probe);
   }
   publish(view);
   normalize_weights(view);
@@ -186,7 +188,7 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
   if (is_slow) {
     view.congested_shards.insert(shard);
   }
-  if (view.is_overloaded && delay >= delays.median_delay) {
+  if (view.is_overloaded && delay >= std::max(delays.median_delay, delays.usual_delay)) {
     view.delayed_shards.insert(shard);
   }
   if (observation.is_impaired || !observation.is_confirmed) {
@@ -196,7 +198,9 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
   const auto describe_delay = [delay = delay] { return fmt::format("it delays replication by {} ms", delay / 1ms); };
   if (!report.disk_error.empty()) {
     lower_weight(view, shard, 0, "its disk fails: " + report.disk_error);
-  } else if (delay >= delays.stall_delay && observation.heartbeat_delay < delay) {
+  } else if (delay >= delays.stall_delay && observation.heartbeat_delay < delay &&
+             (!view.is_overloaded || compute_served_share(view, partitions, shard) <
+                                         kLoadControl.min_holder_weight * view.get_weight(shard))) {
     lower_weight(view, shard, 0, describe_delay());
   } else if (!report.role_error.empty()) {
     const bool is_impaired = try_impair(view, shard.node, report.role_error);
@@ -215,8 +219,15 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
     slow_time = 0s;
     // A queue that drains with the present weight needs no lower one.
     if (delay >= std::exchange(reviewed_delay, delay) * kLoadControl.holder_utilization) {
-      const double factor = std::min(
+      double factor = std::min(
           {kLoadControl.holder_utilization, 1 - to_seconds(delay) / to_seconds(delays.stall_delay), write_factor});
+      if (view.is_overloaded) {
+        // A large step would make the shards that take the load the next outliers.
+        factor = std::max(factor, kLoadControl.planning_utilization);
+      } else if (2 * write_delay > delays.max_delay) {
+        // An entry waits for up to two writes, so no weight will end this delay.
+        factor = std::min(factor, kLoadControl.planning_utilization * view.get_weight(shard));
+      }
       const double weight = factor * std::min(served_share, view.get_weight(shard));
       lower_weight(view, shard, std::max(weight, kMinWeight), describe_delay());
     }
@@ -260,7 +271,7 @@ bool HolderHealth::try_impair(RoleView& view, NodeId node, const std::string& re
 }
 
 void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
-                                 Duration max_delay, const ProbeStarter& start_probe) {
+                                 const RoleDelays& delays, const ProbeStarter& start_probe) {
   Record& record = records_.at(node);
   Exclusion& exclusion = record.exclusion;
   const bool is_impaired = view.observations[node].is_impaired;
@@ -278,6 +289,7 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
       record.state == State::kSpare && (has_unreplaced_failure_ || !are_all_others_eligible(view, node));
   // A first fault may have been brief, and the other nodes cannot wait out its exclusion.
   const bool is_capacity_needed = is_impaired && view.is_overloaded &&
+                                  delays.median_delay > kLoadControl.target_delay &&
                                   exclusion.duration == kLoadControl.min_holder_exclusion &&
                                   now_ >= exclusion.end_time - exclusion.duration + 2 * kLoadControl.ejection_time;
   exclusion.end_time = is_spare_needed || is_capacity_needed ? std::min(exclusion.end_time, now_) : exclusion.end_time;
@@ -287,9 +299,12 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
     apply_probes(view, partitions, node);
   } else if (exclusion.is_probe_due(now_) && !has_delayed_shard(view, node)) {
     exclusion.record_probe(now_);
+    if (is_impaired && view.is_overloaded && record.weights.empty()) {
+      exclusion.next_probe_time = now_ + 2 * kLoadControl.ejection_time;
+    }
     // The filler in flight adds to the delay of the streams that a node still serves, so it gets less then.
     const double share = kLoadControl.min_holder_weight * (is_impaired ? 2 : 1);
-    const ProbeRequest request{.bytes_per_s = share * record.required_bytes_per_s, .max_delay = max_delay};
+    const ProbeRequest request{.bytes_per_s = share * record.required_bytes_per_s, .max_delay = delays.max_delay};
     record.probes.resize(view.nodes[node].shards.size());
     for (size_t index = 0; index < record.probes.size(); ++index) {
       record.probes[index] = start_probe({node, static_cast<uint16_t>(index)}, request);
@@ -323,6 +338,10 @@ void HolderHealth::apply_probes(RoleView& view, const std::vector<PartitionInfo>
   if (observation.is_impaired &&
       compute_mean(weights) < kLoadControl.min_holder_weight * (view.is_overloaded ? 1 : 2)) {
     return;
+  }
+  // A probe is also limited by its peers' spare capacity, so it gives no lower weight to a node that was only down.
+  if (record.weights.empty()) {
+    std::ranges::fill(weights, 1);
   }
   if (weights != record.weights) {
     spdlog::info("node {} has a mean weight of {:.2f}: {}", view.nodes[node].name, compute_mean(weights),

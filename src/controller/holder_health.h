@@ -75,8 +75,8 @@ class HolderHealth {
   void lower_weight(RoleView& view, ShardId shard, double weight, const std::string& reason);
   /// Does nothing if the role cannot lose another node.
   bool try_impair(RoleView& view, NodeId node, const std::string& reason);
-  void review_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node, Duration max_delay,
-                     const ProbeStarter& start_probe);
+  void review_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
+                     const RoleDelays& delays, const ProbeStarter& start_probe);
   void apply_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node);
   void readmit(RoleView& view, NodeId node, std::string_view reason);
 
@@ -84,6 +84,8 @@ class HolderHealth {
   PairHealth pair_health_;
   std::map<NodePair, PairState> slow_pairs_;
   std::map<ShardId, SlowShard> slow_shards_;
+  /// A decaying maximum. In an overload the delays fluctuate widely, and each shard would be an outlier in turn.
+  Duration usual_delay_{};
   bool is_first_update_ = true;
   Duration now_{};
   /// What the present update has found: a newly impaired node, and a failed one that the role cannot lose.

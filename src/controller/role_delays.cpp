@@ -31,7 +31,7 @@ class LinkDelays {
 
 }  // namespace
 
-RoleDelays attribute_delays(const RoleView& view) {
+RoleDelays attribute_delays(const RoleView& view, Duration min_usual_delay) {
   RoleDelays delays;
   std::map<ShardId, std::array<LinkDelays, 2>> links_by_shard;
   view.visit_reports([&](ShardId shard, const LogReport& report) {
@@ -62,11 +62,12 @@ RoleDelays attribute_delays(const RoleView& view) {
   }
   // The lower quartile stays that of a healthy shard even if most shards are slow.
   std::ranges::sort(shard_delays);
-  delays.usual_delay = shard_delays.empty() ? Duration::zero() : shard_delays[shard_delays.size() / 4];
+  delays.usual_delay =
+      std::max(min_usual_delay, shard_delays.empty() ? Duration::zero() : shard_delays[shard_delays.size() / 4]);
   delays.median_delay = shard_delays.empty() ? Duration::zero() : shard_delays[(shard_delays.size() - 1) / 2];
   delays.max_delay =
       std::max(kLoadControl.target_delay, from_seconds(kLoadControl.outlier_ratio * to_seconds(delays.usual_delay)));
-  delays.stall_delay = std::max(kLoadControl.holder_stall_delay, delays.max_delay);
+  delays.stall_delay = kLoadControl.holder_stall_delay + delays.max_delay - kLoadControl.target_delay;
   return delays;
 }
 

@@ -35,6 +35,7 @@ struct RoleDelays {
   Duration stall_delay{};
 };
 
-RoleDelays attribute_delays(const RoleView& view);
+/// The result's `usual_delay` is at least `min_usual_delay`.
+RoleDelays attribute_delays(const RoleView& view, Duration min_usual_delay = {});
 
 }  // namespace eagerpipe

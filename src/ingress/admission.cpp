@@ -92,7 +92,12 @@ bool Admission::lacks_cpu() const {
 }
 
 bool Admission::is_replication_congested(PartitionId partition) const {
-  return log_.get_replication_delay(partition) > 2 * base_log_delay_.value_or(0s) + kLoadControl.target_delay;
+  // On a slow port, the chunks of one heavy stream alone take longer than the target delay.
+  constexpr double kUsualQueueBytes = 512U << 10;
+  const double queue_s =
+      std::clamp(kUsualQueueBytes / (admitted_rate_.get_rate(context_.loop.get_time()) + 1),
+                 to_seconds(kLoadControl.target_delay), to_seconds(kLoadControl.max_backlog_time / 2));
+  return log_.get_replication_delay(partition) > 2 * base_log_delay_.value_or(0s) + from_seconds(queue_s);
 }
 
 Duration Admission::draw_retry_delay() {

@@ -201,7 +201,9 @@ bool IngressRoute::is_checkpoint_due() const {
   // A checkpoint costs about as much as a small chunk, and less if it shares that chunk's frames.
   const Duration large_input_interval = input_bytes >= kNegligibleStateRatio * expected_bytes ? 100ms : 1s;
   const Duration interval = input_bytes >= kLargeInputBytes ? large_input_interval : (is_after_chunk_ ? 1500ms : 3s);
-  if ((age >= interval && input_bytes >= kInputPerCheckpointByte * expected_bytes) ||
+  // A backlog enters the route at once. Without barriers in it, another reroute would replay all of it.
+  const bool is_in_backlog = stream_.is_recovering() && next_sequence_ >= stream_.get_result_count();
+  if (((age >= interval || is_in_backlog) && input_bytes >= kInputPerCheckpointByte * expected_bytes) ||
       (age >= 1s && controller_.needs_new_route())) {
     return true;
   }

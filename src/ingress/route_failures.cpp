@@ -44,7 +44,12 @@ void RouteController::handle_reset(const RouteReset& reset) {
   problem_ = reset.message;
   add_suspect(reset.suspect);
   is_lazy_ = true;
-  stream_.begin_recovery();
+  // After a planned swap the former sink primary is the backup, and the few moved streams need not yield.
+  const PartitionInfo& sink = ingress_.get_context().map.get().sink_partitions[log_.get_partition()];
+  if (reset.suspect.is_valid() || hops_.empty() || !sink.has_complete_backup() ||
+      sink.holders[1].shard != hops_.back()) {
+    stream_.begin_recovery();
+  }
   ++ingress_.get_counters().reroute_counts.at(static_cast<size_t>(reset.cause));
   spdlog::debug("stream {:x} is rerouted: {}", log_.get_id(), reset.message);
   if (action == Action::kQuarantine && ingress_.admit_quarantine()) {

@@ -21,9 +21,15 @@ class LinkProbe final : SenderHandler {
   bool end_interval(uint64_t acknowledged_bytes, double byte_rate) {
     unacknowledged_bytes_ -= std::min(unacknowledged_bytes_, acknowledged_bytes);
     if (unacknowledged_bytes_ > 0) {
+      pause_duration_ = is_burst_late_ ? kLoadControl.ejection_time : 0s;
       return !std::exchange(is_burst_late_, true);
     }
     is_burst_late_ = false;
+    // Filler that saturates a slow peer would take that much of the producer's ports for as long as the fault lasts.
+    if (pause_duration_ > 0s) {
+      pause_duration_ -= kLoadControl.interval;
+      return false;
+    }
     unacknowledged_bytes_ = unsent_bytes_ =
         std::max(static_cast<uint64_t>(byte_rate * to_seconds(kLoadControl.interval)), kSliceBytes);
     on_writable();
@@ -51,6 +57,7 @@ class LinkProbe final : SenderHandler {
   uint64_t unsent_bytes_ = 0;
   uint64_t unacknowledged_bytes_ = 0;
   bool is_burst_late_ = false;
+  Duration pause_duration_{};
   bool is_closed_ = false;
 };
 

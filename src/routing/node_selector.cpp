@@ -47,9 +47,11 @@ bool NodeSelector::try_limit_link(ShardId shard, double byte_rate) {
   const PeerSet::Peer& source = peers_.get_peer(shard);
   const float served_rate = source.link.served_rate;
   // A queue in the shard, in its ports or in a later stage explains the lag, and a move would only add its pause.
+  // The rate of a light stream says nothing about its link.
   const float shared_delay_s =
       std::max({source.report.run_queue.standing_delay_s, source.report.input_delay_s, bottleneck_.standing_delay_s});
-  if (from_seconds(shared_delay_s) > kLoadControl.target_delay || byte_rate < served_rate / 2) {
+  if (from_seconds(shared_delay_s) > kLoadControl.target_delay || byte_rate < served_rate / 2 ||
+      byte_rate < source.report.demand * kLoadControl.share_tolerance) {
     return false;
   }
   // If every link has been too slow, as for a stream that was catching up, the faster ones get another trial.
@@ -132,8 +134,13 @@ void NodeSelector::measure_link(PeerSet::Peer& peer, Duration elapsed, double pr
       peer.backlogged_time > 0s ? static_cast<double>(peer.backlogged_bytes + 1) / to_seconds(peer.backlogged_time) : 0;
 
   const bool has_unused_ports = peer.is_healthy && peer.weight == 0 && peer.report.port_capacity > 0;
-  // Filler would starve the streams that have not left yet.
-  if (has_routes(peer) || (peer.health.get_state() != PeerHealth::State::kProbing && !has_unused_ports)) {
+  // Filler would starve the streams that have not left this link or the node's slow ports yet.
+  const bool has_limited_streams =
+      peer.report.port_capacity > 0 && std::ranges::any_of(peers_.get_peers(), [&](const auto& entry) {
+        return entry.first.node == peer.shard.node && entry.second.report.stream_count > 0;
+      });
+  if (has_routes(peer) || has_limited_streams ||
+      (peer.health.get_state() != PeerHealth::State::kProbing && !has_unused_ports)) {
     peer.probe.reset();
   } else if (peer.probe == nullptr || peer.probe->is_closed()) {
     peer.probe = std::make_unique<LinkProbe>(context_.pool, link);
@@ -196,7 +203,7 @@ void NodeSelector::relieve_link(PeerLoads peers, PeerSet::Peer& peer) {
   std::ranges::stable_sort(streams, std::greater(), &RoutedStream::byte_rate);
   streams.resize(std::min(streams.size(), kLoadControl.max_stream_moves));
   for (const RoutedStream& stream : streams) {
-    if (demand < peer.link.capacity * (1 - kLoadControl.planning_utilization)) {
+    if (demand < peer.get_max_link_demand()) {
       break;
     }
     demand -= stream.byte_rate * input_ratio;

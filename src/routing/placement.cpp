@@ -107,8 +107,7 @@ double suppress_noise(double ratio) {
 }
 
 bool fits_link(const PeerLoad& peer, double rate) {
-  return peer.link.capacity == 0 || peer.link.served_rate + peer.assigned_demand + rate <
-                                        peer.link.capacity * (1 - kLoadControl.planning_utilization);
+  return peer.link.capacity == 0 || peer.link.served_rate + peer.assigned_demand + rate < peer.get_max_link_demand();
 }
 
 /// The shard may have just failed, which an ejection needs longer to decide.
@@ -158,7 +157,7 @@ void assign_weights(PeerLoads peers) {
   const double typical_compute_capacity = compute_median(peers, get_full_speed_capacity, total_demand + 1);
   // Ports without a backlog show no capacity. They are only known to carry their present load.
   const auto get_unlimited_demand = [](const PeerLoad& peer) {
-    return peer.report.port_capacity > 0 ? 0 : peer.report.demand;
+    return peer.report.port_capacity > 0 ? 0 : std::min(peer.report.demand, peer.report.run_queue.served_rate);
   };
   const double mean_demand = total_demand / static_cast<double>(usable.size());
   const double port_load = std::max({compute_median(usable, get_unlimited_demand), mean_demand, 1.0});

@@ -30,6 +30,11 @@ struct PeerLoad {
   /// The fraction of the stage's demand that the shard should get.
   double weight = 0;
 
+  /// For a link with a known capacity. One that is far slower than its shard delays even a single chunk.
+  double get_max_link_demand() const {
+    const double fraction = 1 - kLoadControl.planning_utilization;
+    return link.capacity > fraction * report.demand ? fraction * link.capacity : 0;
+  }
   bool is_silent() const { return silent_time > 0s; }
   double get_delay_s() const {
     return link.standing_delay_s + report.output_delay_s + report.run_queue.standing_delay_s;

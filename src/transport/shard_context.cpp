@@ -10,8 +10,11 @@ namespace eagerpipe::transport {
 namespace {
 
 constexpr Duration kMinLinkTimeout = 5 * kTickInterval;
-/// Live data that takes longer than this beyond the round trip counts as delayed.
-constexpr Duration kLiveDelayLimit = 10ms;
+/// Live data counts as delayed if, beyond the round trip, it takes as long as its shard needs to send
+/// kUsualQueueBytes, within these bounds. Random arrivals cause shorter delays.
+constexpr Duration kMinLiveDelayLimit = 10ms;
+constexpr Duration kMaxLiveDelayLimit = 100ms;
+constexpr double kUsualQueueBytes = 2U << 20;
 constexpr int kLimitedTickCount = 3;
 /// The longest that a loop which is not short of CPU time sleeps between polls.
 constexpr Duration kNormalReadDelay = 1500us;
@@ -40,6 +43,7 @@ void PortLoadMeter::update(const std::vector<PortStatus>& ports, uint64_t PortSt
 }
 
 void RecoveryPacer::record_sent(TrafficClass traffic_class, size_t bytes) {
+  tick_bytes_ += bytes;
   if (limited_tick_count_ == 0) {
     return;
   }
@@ -52,12 +56,14 @@ void RecoveryPacer::record_sent(TrafficClass traffic_class, size_t bytes) {
 }
 
 void RecoveryPacer::record_live_delay(Duration delay) {
-  if (delay > kLiveDelayLimit) {
+  if (delay > std::max(kMinLiveDelayLimit, usual_queue_delay_)) {
     limited_tick_count_ = kLimitedTickCount;
   }
 }
 
 void RecoveryPacer::tick() {
+  const double byte_rate = static_cast<double>(std::exchange(tick_bytes_, 0) + 1) / to_seconds(kTickInterval);
+  usual_queue_delay_ = std::min(from_seconds(kUsualQueueBytes / byte_rate), kMaxLiveDelayLimit);
   limited_tick_count_ = std::max(0, limited_tick_count_ - 1);
   allowance_bytes_ = std::max(allowance_bytes_, kMinRecoveryBytesPerTick);
 }

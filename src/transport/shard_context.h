@@ -43,6 +43,8 @@ class RecoveryPacer {
 
  private:
   const TransportSettings& settings_;
+  uint64_t tick_bytes_ = 0;
+  Duration usual_queue_delay_{};
   int limited_tick_count_ = 0;
   int64_t allowance_bytes_ = 0;
 };

@@ -33,6 +33,12 @@ bool are_ports_congested(const CapacityEstimator::Sample& sample, double receive
   });
 }
 
+/// In a busy stage, a shard with a heavy stream or a replay has twice the usual delay too.
+bool is_limit_too_high(const OverloadNotice& notice) {
+  return notice.network_delay_s >
+         2 * kLoadControl.outlier_ratio * notice.usual_network_delay_s + to_seconds(kLoadControl.min_network_delay);
+}
+
 /// The other shards have a queue, and this one has no longer one.
 bool is_limit_too_low(const OverloadNotice& notice) {
   return from_seconds(notice.usual_network_delay_s) > kLoadControl.target_delay &&
@@ -57,8 +63,11 @@ double compute_shared_delay_s(std::span<const OverloadNotice> notices) {
 }  // namespace
 
 void CapacityEstimator::end_interval(TimePoint now, const Sample& sample, LoadReport& report) {
-  run_queue_.record_served_bytes(sample.input_bytes);
-  run_queue_.record_busy_time(sample.backlogged_time);
+  const bool is_late = sample.backlogged_time > kLoadControl.interval + kLoadControl.min_hop_timeout;
+  // One long interval is a pause of the process. Its capacity would keep all load away, and so never be corrected.
+  const bool was_paused = !std::exchange(was_interval_late_, is_late) && is_late;
+  run_queue_.record_served_bytes(was_paused ? 0 : sample.input_bytes);
+  run_queue_.record_busy_time(was_paused ? 0s : sample.backlogged_time);
   const QueueSignal signal = run_queue_.end_interval(now);
   update_compute_capacity(now, signal);
   update_port_capacity(now, sample);
@@ -99,24 +108,36 @@ void CapacityEstimator::update_compute_capacity(TimePoint now, const QueueSignal
 }
 
 void CapacityEstimator::update_port_capacity(TimePoint now, const Sample& sample) {
-  ports_.record_served_bytes(sample.input_bytes + sample.filler_bytes);
+  ports_.record_served_bytes(sample.port_bytes);
   const float received_rate = ports_.end_interval(now).served_rate;
   const Duration elapsed = std::max(now - std::exchange(interval_start_, now), kLoadControl.interval);
   peak_rate_ = std::max<double>(peak_rate_ * (1 - to_seconds(elapsed) / to_seconds(kLoadControl.estimate_lifetime)),
                                 received_rate);
-  if (are_ports_congested(sample, received_rate, kLoadControl.min_network_delay)) {
+  const double step =
+      kLoadControl.share_tolerance * to_seconds(kLoadControl.interval) / to_seconds(kLoadControl.move_delay);
+  // All producers send a new shard their filler in bursts, so a short queue without streams shows no limit.
+  const bool is_unused = sample.input_bytes == 0 && port_capacity_ == 0;
+  if (are_ports_congested(sample, received_rate, is_unused ? kLoadControl.interval : kLoadControl.min_network_delay)) {
     congested_time_ += elapsed;
-    congested_bytes_ += sample.input_bytes + sample.filler_bytes;
+    congested_bytes_ += sample.port_bytes;
     congestion_evidence_ = std::min(congestion_evidence_ + kLoadControl.interval, kLoadControl.move_delay);
     const double rate = static_cast<double>(std::max<uint64_t>(congested_bytes_, 1)) / to_seconds(congested_time_);
+    congested_rate_ =
+        congested_time_ > 3 * kLoadControl.interval
+            ? std::max(congested_rate_ * (1 - to_seconds(elapsed) / to_seconds(2 * kLoadControl.smoothing_time)), rate)
+            : rate;
     // The ports were idle for a part of a short congestion, so only a long one or a long queue disproves the earlier
     // rates.
-    const bool is_saturated =
-        congested_time_ >= kLoadControl.move_delay ||
-        (congested_time_ > kLoadControl.interval && are_ports_congested(sample, received_rate, kLoadControl.interval));
-    peak_rate_ = is_saturated ? rate : peak_rate_;
+    const bool is_saturated = congested_time_ >= kLoadControl.move_delay ||
+                              (congested_time_ > kLoadControl.interval && 2 * congested_rate_ < peak_rate_ &&
+                               are_ports_congested(sample, received_rate, kLoadControl.interval));
+    peak_rate_ = is_saturated ? congested_rate_ : peak_rate_;
     if (is_saturated || congestion_evidence_ == kLoadControl.move_delay) {
-      port_capacity_ = static_cast<float>(peak_rate_);
+      // A peak overstates a shard's part of the ports, so the limit falls while the delay is far above the usual one.
+      const double factor = is_majority(sample, received_rate, 1, is_limit_too_high) ? 1 - 2 * step : 1;
+      const double limit = port_capacity_ > 0 ? port_capacity_ * factor : peak_rate_;
+      port_capacity_ =
+          static_cast<float>(std::min(peak_rate_, std::max(limit, received_rate * (1 - kLoadControl.capacity_margin))));
       port_expiry_time_ = now + kLoadControl.estimate_lifetime;
     }
     return;
@@ -125,14 +146,19 @@ void CapacityEstimator::update_port_capacity(TimePoint now, const Sample& sample
   congestion_evidence_ -= std::min(congestion_evidence_, kLoadControl.interval / 4);
   congested_time_ = {};
   congested_bytes_ = 0;
+  // The producers probe at different times, so the delay of one is enough to confirm a limit.
+  if (is_majority(sample, received_rate, 1, [](const OverloadNotice& notice) {
+        return is_limit_too_high(notice) && from_seconds(notice.network_delay_s) > kLoadControl.interval;
+      })) {
+    port_expiry_time_ = now + kLoadControl.estimate_lifetime;
+  }
   const TimePoint measurement_time = port_expiry_time_ - kLoadControl.estimate_lifetime;
   if (received_rate * (1 - kLoadControl.capacity_margin) > port_capacity_ &&
       now - measurement_time > kLoadControl.move_cooldown) {
     port_capacity_ = 0;
   } else if (now >= port_expiry_time_ || is_majority(sample, received_rate, 1, is_limit_too_low)) {
     // Filler would delay the shard's streams, so the limit rises gradually until it congests again or is irrelevant.
-    port_capacity_ *= static_cast<float>(1 + kLoadControl.share_tolerance * to_seconds(kLoadControl.interval) /
-                                                 to_seconds(kLoadControl.move_delay));
+    port_capacity_ *= static_cast<float>(1 + step);
     port_capacity_ = now < port_expiry_time_ + kLoadControl.estimate_lifetime ? port_capacity_ : 0;
   }
 }

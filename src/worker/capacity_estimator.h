@@ -13,7 +13,8 @@ class CapacityEstimator {
   /// What happened in one interval.
   struct Sample {
     uint64_t input_bytes = 0;
-    uint64_t filler_bytes = 0;
+    /// What the ports have carried in their busier direction, filler included. Larger output counts as its input.
+    uint64_t port_bytes = 0;
     /// The time for which a route was ready to run.
     Duration backlogged_time{};
     /// The input of the ready live routes, if some were ready throughout the interval; otherwise 0.
@@ -35,6 +36,7 @@ class CapacityEstimator {
   void update_port_capacity(TimePoint now, const Sample& sample);
 
   QueueMeter run_queue_;
+  bool was_interval_late_ = false;
   float compute_capacity_ = 0;
   TimePoint compute_expiry_time_;
   double filler_speed_ = 1;
@@ -48,6 +50,8 @@ class CapacityEstimator {
   /// The length and the received bytes of the present congestion.
   Duration congested_time_{};
   uint64_t congested_bytes_ = 0;
+  /// Its highest mean rate so far. The producers' delays are averages, which stay high after the queue has drained.
+  double congested_rate_ = 0;
   /// It grows in intervals with congestion, and decays in the others.
   Duration congestion_evidence_{};
   double input_delay_s_ = 0;

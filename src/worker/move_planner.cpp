@@ -1,8 +1,26 @@
 #include "worker/move_planner.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace eagerpipe {
+namespace {
+
+/// Returns the index after the last stream that is far above the mean, or 0 if the later ones cannot remove `excess`.
+/// Such a stream always has a chunk in flight, which a move delays, whereas a light one moves between two chunks.
+size_t skip_heavy_streams(std::span<const double> fractions, double excess) {
+  const double max_fraction =
+      std::min(kLoadControl.heavy_stream_fraction, kLoadControl.outlier_ratio * kLoadControl.outlier_ratio /
+                                                       static_cast<double>(std::max<size_t>(fractions.size(), 1)));
+  size_t index = fractions.size();
+  while (index > 0 && fractions[index - 1] <= max_fraction) {
+    --index;
+  }
+  const std::span light = fractions.subspan(index, std::min(fractions.size() - index, kLoadControl.max_stream_moves));
+  return std::reduce(light.begin(), light.end()) >= excess ? index : 0;
+}
+
+}  // namespace
 
 OverloadNotice combine_notices(std::span<const OverloadNotice> notices, size_t producer_count) {
   const size_t quorum = std::max<size_t>((producer_count + 1) / 2, 1);
@@ -37,7 +55,8 @@ std::vector<size_t> MovePlanner::select_streams(std::span<const double> fraction
   const double min_fraction =
       notice_.excess_fraction < 1 ? excess / static_cast<double>(2 * kLoadControl.max_stream_moves) : 0;
   std::vector<size_t> indexes;
-  for (size_t index = 0; index < fractions.size() && indexes.size() < kLoadControl.max_stream_moves; ++index) {
+  for (size_t index = notice_.excess_fraction < 1 ? skip_heavy_streams(fractions, excess) : 0;
+       index < fractions.size() && indexes.size() < kLoadControl.max_stream_moves; ++index) {
     const double fraction = fractions[index];
     // A heavy stream may exceed the excess, because its new shard can shed light streams in turn. The first one does so
     // only if it alone is far above this shard's share.

@@ -34,7 +34,6 @@ class Worker final : public Role {
   void schedule(WorkerRoute& route) { scheduler_.schedule(route); }
   /// A chunk that had `ingress_bytes` at ingress has given this stage `input_bytes`.
   void record_chunk(uint64_t ingress_bytes, uint64_t input_bytes);
-  void record_filler(uint64_t byte_count) { filler_bytes_ += byte_count; }
   void change_state_bytes(size_t old_size, size_t new_size) { state_bytes_ += new_size - old_size; }
   /// Logs at most one failure per maintenance interval, because one fault may fail every stream.
   void log_stage_failure(const RouteOpen& route, const RouteReset& reset);
@@ -49,6 +48,8 @@ class Worker final : public Role {
   std::vector<NodeSelector::RoutedStream> list_streams(ShardId next_hop) const;
   void control_load();
   void measure_demand();
+  /// Returns CapacityEstimator::Sample::port_bytes since the previous call.
+  uint64_t take_port_bytes();
   void measure_capacity();
   void report_load();
   void shed_load();
@@ -78,7 +79,7 @@ class Worker final : public Role {
   MovePlanner move_planner_;
   /// The notices and filler of the current interval.
   std::vector<OverloadNotice> notices_;
-  uint64_t filler_bytes_ = 0;
+  PortStatus measured_port_bytes_;
   uint64_t measured_input_bytes_ = 0;
   size_t route_visit_budget_ = 0;
   /// Decayed sums of the arguments of record_chunk.

@@ -81,10 +81,24 @@ void Worker::measure_demand() {
   }
 }
 
+uint64_t Worker::take_port_bytes() {
+  PortStatus total;
+  for (const PortStatus& port : context_.transport.get_port_statuses()) {
+    total.sent_bytes += port.sent_bytes;
+    total.received_bytes += port.received_bytes;
+  }
+  const PortStatus previous = std::exchange(measured_port_bytes_, total);
+  const double input_per_output_byte =
+      std::min(1.0, static_cast<double>(total.received_bytes) / static_cast<double>(total.sent_bytes + 1));
+  return std::max(
+      total.received_bytes - previous.received_bytes,
+      static_cast<uint64_t>(static_cast<double>(total.sent_bytes - previous.sent_bytes) * input_per_output_byte));
+}
+
 void Worker::measure_capacity() {
   const uint64_t input_bytes = scheduler_.get_input_bytes();
   CapacityEstimator::Sample sample{.input_bytes = input_bytes - std::exchange(measured_input_bytes_, input_bytes),
-                                   .filler_bytes = std::exchange(filler_bytes_, 0),
+                                   .port_bytes = take_port_bytes(),
                                    .backlogged_time = scheduler_.take_backlogged_time(),
                                    .notices = notices_,
                                    .producer_count = producer_links_.get_link_count()};

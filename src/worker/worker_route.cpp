@@ -54,7 +54,6 @@ void WorkerRoute::read_route_open() {
   const ChannelItem* item = input_->peek();
   for (; item != nullptr && item->type == kDataType; item = input_->peek()) {
     // It is the filler of a LinkProbe.
-    worker_.record_filler(item->bytes.size());
     input_->consume(item->bytes.size());
   }
   if (item == nullptr) {

@@ -136,6 +136,18 @@ TEST_F(HolderHealthTest, BlamesNoNodeForADelayOfTheWholeRole) {
   EXPECT_EQ(view.sum_weights(), 6);
 }
 
+TEST_F(HolderHealthTest, BlamesNoNodeWhileTheDelayOfTheOthersFluctuates) {
+  start_role(6);
+  for (int round = 0; round < 10; ++round) {
+    for (const auto& [delay, duration] : {std::pair(300ms, 200ms), std::pair(10ms, 1500ms)}) {
+      for (NodeId node = 0; node < 6; ++node) {
+        reports[node][0].write_delay = node == 1 ? 400ms : delay;
+      }
+      ASSERT_EQ(run_for(duration).sum_weights(), 6);
+    }
+  }
+}
+
 TEST_F(HolderHealthTest, BlamesTheCutOffNodeAndNotThoseItReports) {
   start_role(3);
   set_link_delay(1, 2s);

@@ -55,6 +55,13 @@ TEST(MovePlannerTest, OnlyStreamLeavesAShardWhoseShareIsFarSmaller) {
   EXPECT_THAT(run_planner({.excess_fraction = 0.3, .max_stream_fraction = 2}, {1}, 1s), testing::IsEmpty());
 }
 
+TEST(MovePlannerTest, HeavyStreamStaysIfLightOnesCanRemoveTheExcess) {
+  std::vector<double> fractions(86, 0.01);
+  fractions.front() = 0.15;
+  const std::vector<size_t> indexes = run_planner({.excess_fraction = 0.205, .max_stream_fraction = 1}, fractions, 1s);
+  EXPECT_THAT(indexes, testing::AllOf(testing::SizeIs(20), testing::Not(testing::Contains(0))));
+}
+
 constexpr std::array kCongestedLinks{OverloadNotice{.node = 1, .link_rate = 900, .network_delay_s = 0.2},
                                      OverloadNotice{.node = 2, .link_rate = 100, .network_delay_s = 0.1}};
 
@@ -87,27 +94,41 @@ TEST_F(CapacityEstimatorTest, IdleShardLooksSlowUntilItsFillerIsFast) {
 }
 
 TEST_F(CapacityEstimatorTest, PortCapacityNeedsLastingCongestionAndEndsWhenFillerExceedsIt) {
-  run_for(100ms, {.input_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
+  run_for(100ms, {.port_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
   EXPECT_EQ(report_.port_capacity, 0);
-  run_for(1s, {.input_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
-  run_for(10s, {.filler_bytes = 100});
-  EXPECT_FLOAT_EQ(report_.port_capacity, 1000);
-  run_for(1s, {.filler_bytes = 300});
+  run_for(1s, {.port_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
+  const float capacity = report_.port_capacity;
+  EXPECT_NEAR(capacity, 950, 50);
+  run_for(10s, {.port_bytes = 100});
+  EXPECT_FLOAT_EQ(report_.port_capacity, capacity);
+  run_for(1s, {.port_bytes = 300});
   EXPECT_EQ(report_.port_capacity, 0);
 }
 
+TEST_F(CapacityEstimatorTest, PauseOfTheProcessKeepsTheComputeCapacity) {
+  run_for(1s, {.input_bytes = 100, .backlogged_time = 50ms});
+  now_ += 2s;
+  run_for(100ms, {.input_bytes = 100, .backlogged_time = 2s});
+  EXPECT_FLOAT_EQ(report_.run_queue.capacity, 2000);
+}
+
+TEST_F(CapacityEstimatorTest, PortLimitFallsBelowTheRateOfALastingCongestion) {
+  run_for(10s, {.port_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
+  EXPECT_FLOAT_EQ(report_.port_capacity, 800);
+}
+
 TEST_F(CapacityEstimatorTest, OnlyADelayFromTwoNodesIsDueToThePorts) {
-  run_for(1s, {.input_bytes = 100, .notices = std::span(kCongestedLinks).first(1), .producer_count = 3});
+  run_for(1s, {.port_bytes = 100, .notices = std::span(kCongestedLinks).first(1), .producer_count = 3});
   EXPECT_EQ(report_.port_capacity, 0);
   EXPECT_EQ(report_.input_delay_s, 0);
-  run_for(1s, {.input_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
+  run_for(1s, {.port_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
   EXPECT_FLOAT_EQ(report_.input_delay_s, 0.1);
 }
 
 TEST_F(CapacityEstimatorTest, PortCapacityRisesWhileOtherShardsHaveLongerDelays) {
-  run_for(1s, {.input_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
+  run_for(1s, {.port_bytes = 100, .notices = kCongestedLinks, .producer_count = 2});
   const OverloadNotice notice{.link_rate = 500, .network_delay_s = 0.01, .usual_network_delay_s = 0.1};
-  run_for(5s, {.input_bytes = 50, .notices = {&notice, 1}, .producer_count = 2});
+  run_for(5s, {.port_bytes = 50, .notices = {&notice, 1}, .producer_count = 2});
   EXPECT_GT(report_.port_capacity, 1400);
 }
 
