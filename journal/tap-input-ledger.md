@@ -108,3 +108,14 @@ both were bugs too:
 
 With random delays of up to 25 ms before the tap's reads, and of 120 ms after 30% of the ring's writes, 10 of 192 new seeds with
 a paced ring failed before these changes, and none after.
+
+## Killed reruns of a short pipe
+
+Seed 26 of the pipe's property test delivered 47 packets of 30. Its steps with random kill times failed in 12 of 600 runs, and
+random steps of the same sizes in 14 of 600. After these changes, none of either did.
+
+- A rerun released its spool as far as an earlier generation matched. After a kill, the rest could not be compared with the saved
+  head, and was sent again. An undecided comparison now releases nothing before it has passed the head.
+- A kill between the progress file's write and the fragment's left a gap with the checksum of bytes that were never sent. A rerun
+  then skipped them, or missed the generation's end and repeated its packets. That gap now has the offset and checksum of its start.
+- A file header followed by a gap passed as a repetition of the saved head, so the gap's packets were not counted.

@@ -172,7 +172,10 @@ size_t InputSender::verify_fragment() {
 
 void InputSender::apply_verdict(Verdict verdict, bool is_input_complete) {
   const PrefixVerifier::Match& match = verifier_->get_match();
-  source_.release(match.position);
+  // A short input stays until its verdict, because after a crash its start gives the offsets of later generations.
+  if (verdict == Verdict::kSendRest || verified_position_.offset >= kStreamHeadBytes) {
+    source_.release(match.position);
+  }
   if (verdict == Verdict::kUndecided) {
     return;
   }

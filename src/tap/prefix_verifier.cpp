@@ -42,6 +42,7 @@ PrefixVerifier::Verdict PrefixVerifier::add_fragment(const InputChunk& fragment)
   if (fragment.is_numbered) {
     return add_numbered_fragment(fragment);
   }
+  has_compared_packet_ |= start_->packet_count > 0 || (!fragment.is_gap && end_.packet_count > 0);
   is_known_head_prefix_ = is_known_head_prefix_ && end_.offset <= known_head_.size() &&
                           std::equal(fragment.bytes.begin(), fragment.bytes.end(),
                                      known_head_.begin() + static_cast<ptrdiff_t>(fragment.start.offset));
@@ -147,7 +148,7 @@ bool PrefixVerifier::is_known_head() const {
   // A spool may have released the input's start, which its checksum still identifies.
   return is_known_head_prefix_ && start_ &&
          start_->checksum == extend_stream_checksum(0, 0, ByteView(known_head_).first(start_->offset)) &&
-         end_.packet_count > 0 && std::ranges::any_of(candidates_, [this](const auto& entry) {
+         has_compared_packet_ && std::ranges::any_of(candidates_, [this](const auto& entry) {
            const uint64_t size = std::min(entry.first, kStreamHeadBytes);
            return size <= known_head_.size() &&
                   have_equal_heads(generations_[entry.second].position.stream_checksum,

@@ -59,6 +59,8 @@ class PrefixVerifier {
   std::vector<GenerationState> generations_;
   Bytes known_head_;
   bool is_known_head_prefix_ = true;
+  /// A gap has packets but no bytes, so it does not show that the input repeats `known_head_`.
+  bool has_compared_packet_ = false;
   /// The offsets at which generations could end, with their indexes.
   std::multimap<uint64_t, size_t> candidates_;
   std::optional<InputPosition> start_;

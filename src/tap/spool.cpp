@@ -117,12 +117,17 @@ void Spool::recover_segments() {
 }
 
 void Spool::recover_end(bool has_progress) {
+  InputPosition intact_end = progress_.released;
   // After a power loss, the segments may be newer than the progress file.
   for (auto segment = segments_.rbegin(); segment != segments_.rend(); ++segment) {
     SegmentReader reader(directory_, *segment);
     std::optional<FragmentHeader> last;
     while (const std::optional<FragmentHeader> header = reader.find_header(0, segment->size)) {
-      reader.skip_fragment(*(last = header));
+      last = header;
+      if (Bytes preamble, bytes; reader.read_data(*header, preamble, bytes)) {
+        reader.skip_fragment(*header);
+        intact_end = header->end.index > intact_end.index ? header->end : intact_end;
+      }
     }
     if (last && last->end.index > progress_.written.index) {
       progress_.written = last->end;
@@ -135,6 +140,12 @@ void Spool::recover_end(bool has_progress) {
   }
   was_interrupted_ = progress_.has_ended == 0 && (progress_.written.index > 0 || !segments_.empty());
   const bool may_lack_writes = !has_progress || progress_.boot_hash != get_boot_hash();
+  // A crash cut the last append short. Its gap must not claim the bytes, or a rerun would skip them as accepted.
+  if (was_interrupted_ && !may_lack_writes && progress_.is_numbered == 0 &&
+      progress_.written.index == intact_end.index + 1) {
+    progress_.written.offset = intact_end.offset;
+    progress_.written.checksum = intact_end.checksum;
+  }
   // The number of these packets is unknown, so a gap at the end counts one.
   if (was_interrupted_ && (std::exchange(progress_.has_partial_packet, 0) != 0 || may_lack_writes)) {
     ++progress_.written.index;

@@ -107,6 +107,40 @@ def test_damaged_spool_loses_only_what_is_damaged(cluster: Cluster, tmp_path: Pa
     check_delivery(cluster, [*batches[0], *batches[1], "later"], len(lost_names))
 
 
+def test_rerun_sends_the_packets_of_an_incomplete_append(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 9)
+    leave_spool(cluster, tmp_path, [names[:3], names[3:6]])
+    (path,) = list_segments(tmp_path, names[3])
+    os.truncate(path, path.stat().st_size - 30)
+    cluster.run("send", "-", input=build_capture(names), text=False)
+    check_delivery(cluster, names, dropped_count=3)
+
+
+def test_incomplete_first_append_is_counted_after_another_input(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 9)
+    cluster.run("send", "-", input=build_capture(names), text=False)
+    leave_spool(cluster, tmp_path, [["lost"]])
+    (path,) = list_segments(tmp_path, "lost")
+    os.truncate(path, path.stat().st_size - 30)
+    cluster.run("send", "-", input=build_capture(names[:3]), text=False)
+    check_delivery(cluster, names, dropped_count=1)
+
+
+def test_killed_short_rerun_of_two_generations_repeats_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 9)
+    for packet_count in (3, 9):
+        cluster.run("send", "-", input=build_capture(names[:packet_count]), text=False)
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(names[:4])[:-1])
+    wait_until(lambda: list_segments(tmp_path, names[2]), "the packets of generation 0 are spooled")
+    # The comparison with generation 0 has no output to wait for.
+    time.sleep(0.5)
+    tap.kill()
+    tap.wait()
+    cluster.run("send", "-", input=build_capture(names), text=False)
+    check_delivery(cluster, names)
+
+
 def test_revoked_tap_spools_until_its_file_has_a_new_credential(cluster: Cluster, tmp_path: Path) -> None:
     client = issue_credential(cluster, tmp_path / "tap.toml")
     tap = start_tap(cluster, client=client)
