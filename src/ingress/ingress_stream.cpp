@@ -25,6 +25,7 @@ IngressStream::~IngressStream() {
   if (tenant_usage_ != nullptr) {
     tenant_usage_->backlog_bytes -= charged_backlog_bytes_;
     tenant_usage_->retained_bytes -= charged_retained_bytes_;
+    set_sink_full(false);
   }
 }
 
@@ -259,6 +260,12 @@ void IngressStream::update_tenant_usage() {
   const uint64_t retained_bytes = log_.get_retained_bytes() + arriving_bytes;
   tenant_usage_->backlog_bytes += backlog_bytes - std::exchange(charged_backlog_bytes_, backlog_bytes);
   tenant_usage_->retained_bytes += retained_bytes - std::exchange(charged_retained_bytes_, retained_bytes);
+}
+
+void IngressStream::set_sink_full(bool is_full) {
+  if (is_full != std::exchange(is_sink_full_, is_full)) {
+    tenant_usage_->sink_full_stream_count += is_full ? 1 : -1;
+  }
 }
 
 bool IngressStream::has_caught_up() const {

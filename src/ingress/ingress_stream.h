@@ -23,8 +23,16 @@ struct TenantUsage {
   uint64_t retained_bytes = 0;
   /// The admitted bytes per second.
   RateMeter<2000> byte_rate;
-  /// When a sink last had no space for the tenant.
-  std::optional<TimePoint> sink_full_time;
+  /// The streams whose sink has no space for the tenant.
+  size_t sink_full_stream_count = 0;
+
+  /// Of the streams that the log refuses, the one whose last chunk was admitted earliest.
+  struct OldestWaiter {
+    uint64_t stream_id = 0;
+    TimePoint arrival_time;
+    /// Its tap retries before this time, unless it has stopped.
+    TimePoint end_time;
+  } oldest_waiter;
 };
 
 /// A stream on its ingress primary. It takes chunks from a tap session into its log, and tracks their results.
@@ -41,7 +49,7 @@ class IngressStream {
   RouteController& get_routes() { return routes_; }
   const RouteController& get_routes() const { return routes_; }
   const TenantUsage& get_tenant_usage() const { return *tenant_usage_; }
-  void record_full_sink() { tenant_usage_->sink_full_time = get_context().loop.get_time(); }
+  TenantUsage& get_tenant_usage() { return *tenant_usage_; }
   void set_tenant_usage(std::shared_ptr<TenantUsage> usage) { tenant_usage_ = std::move(usage); }
 
   /// Starts a stream that was loaded from the log or from its tombstone.
@@ -84,6 +92,8 @@ class IngressStream {
   void set_result_count(uint64_t result_count);
   /// Follows each change of the log or of the result count.
   void update_tenant_usage();
+  /// Whether the stream's sink has no space for its tenant.
+  void set_sink_full(bool is_full);
   void begin_recovery() { is_recovering_ = true; }
   RestoreBegin make_restore_begin();
   ChunkBegin make_chunk_begin(const StoredChunk& chunk);
@@ -125,6 +135,7 @@ class IngressStream {
   bool is_unverified_ = false;
   bool is_recovering_ = false;
   bool is_tap_catching_up_ = false;
+  bool is_sink_full_ = false;
 
   uint64_t result_count_ = 0;
   TimePoint result_time_;

@@ -25,13 +25,32 @@ constexpr uint64_t kBackloggedNewStreamUsePercent = 90;
 constexpr uint64_t kCapacityPerNegligibleBacklog = 32;
 /// A tenant with a backlog may retain this many times the log's free space, so that some remains for the others.
 constexpr uint64_t kTenantBytesPerFreeByte = 2;
-/// A sink repeats within this time that a tenant has no space.
-constexpr Duration kSinkFullTime = 2s;
 
 constexpr std::string_view kStateFullReason = "a stage has no memory for more state; see worker.state_limit_bytes";
 
 uint64_t get_free_bytes(const LogUsage& usage) {
   return usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
+}
+
+/// Grows from a half to 1 with the stream's wait, relative to the longest in its tenant. Freed space thus goes to the
+/// streams that have waited longest, and not to whichever tap retries first (P3).
+double compute_share_factor(const IngressStream& stream, TimePoint now) {
+  const TenantUsage::OldestWaiter& oldest = stream.get_tenant_usage().oldest_waiter;
+  const TimePoint arrival_time = stream.get_rate().get_arrival_time();
+  if (now >= oldest.end_time || arrival_time <= oldest.arrival_time) {
+    return 1;
+  }
+  return (1 + to_seconds(now - arrival_time) / to_seconds(now - oldest.arrival_time)) / 2;
+}
+
+void update_oldest_waiter(IngressStream& stream, bool is_waiting, TimePoint now) {
+  TenantUsage::OldestWaiter& oldest = stream.get_tenant_usage().oldest_waiter;
+  const TimePoint arrival_time = stream.get_rate().get_arrival_time();
+  if (is_waiting && (now >= oldest.end_time || arrival_time <= oldest.arrival_time)) {
+    oldest = {stream.get_log().get_id(), arrival_time, now + kLoadControl.max_retry_delay};
+  } else if (oldest.stream_id == stream.get_log().get_id()) {
+    oldest = {};
+  }
 }
 
 }  // namespace
@@ -48,7 +67,7 @@ std::string_view LogAdmission::check_new_stream(uint64_t tenant_backlog_bytes) c
   return {};
 }
 
-std::string_view LogAdmission::check_chunk(const IngressStream& stream, const ChunkInfo& chunk) {
+std::string_view LogAdmission::check_chunk(IngressStream& stream, const ChunkInfo& chunk) {
   if (stream.needs_sink_position()) {
     return "the stream's position is not yet compared with the sink's after a recovery";
   }
@@ -57,7 +76,10 @@ std::string_view LogAdmission::check_chunk(const IngressStream& stream, const Ch
   }
   std::string_view reason = limits_backlog_ ? check_backlog(stream) : "";
   reason = reason.empty() ? check_route(stream) : reason;
-  return reason.empty() ? check_retained_bytes(stream, chunk.byte_count) : reason;
+  reason = reason.empty() ? check_retained_bytes(stream, chunk.byte_count) : reason;
+  // More space would not end the stall of a stream that has a backlog.
+  update_oldest_waiter(stream, reason == kLogFullReason && !stream.has_pending_chunk(), context_.loop.get_time());
+  return reason;
 }
 
 std::string_view LogAdmission::check_route(const IngressStream& stream) {
@@ -87,8 +109,11 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
   const uint64_t retained_bytes = log.get_retained_bytes();
   const LogUsage usage = log_.get_usage(log.get_partition());
   const TenantUsage& tenant = stream.get_tenant_usage();
+  const TimePoint now = context_.loop.get_time();
+  const double share_bytes =
+      static_cast<double>(kTenantBytesPerFreeByte * get_free_bytes(usage)) * compute_share_factor(stream, now);
   const bool exceeds_tenant_share = tenant.backlog_bytes > usage.capacity_bytes / kCapacityPerNegligibleBacklog &&
-                                    tenant.retained_bytes > kTenantBytesPerFreeByte * get_free_bytes(usage);
+                                    static_cast<double>(tenant.retained_bytes) > share_bytes;
   const uint64_t needed_bytes = std::max(kEntryReservationBytes + get_payload_charge(chunk_bytes),
                                          std::min(kFreeBytesPerRetainedByte * retained_bytes, reserve_bytes));
   if (!exceeds_tenant_share && log_.has_space(log.get_partition(), needed_bytes)) {
@@ -101,7 +126,6 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
   }
   // What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log
   // would wait for each other, so the one that retains most gets it alone.
-  const TimePoint now = context_.loop.get_time();
   ReserveUser& user = reserve_user_;
   if (now >= user.end_time) {
     user = {};
@@ -141,7 +165,7 @@ std::string_view LogAdmission::check_backlog(const IngressStream& stream) const 
   // These chunks stay until a consumer reads, which may be never. But a sink that is full of open streams gets space
   // only from their last chunks, so the streams that it has taken continue while the tenant has no backlog.
   const TenantUsage& tenant = stream.get_tenant_usage();
-  if (tenant.sink_full_time > context_.loop.get_time() - kSinkFullTime &&
+  if (tenant.sink_full_stream_count > 0 &&
       (stream.get_routes().is_waiting_for_sink() ||
        tenant.backlog_bytes > usage.capacity_bytes / kCapacityPerNegligibleBacklog) &&
       usage.used_bytes > usage.capacity_bytes / 4) {

@@ -25,7 +25,7 @@ class LogAdmission {
 
   // These return the reason for a busy reply, or nothing.
   std::string_view check_new_stream(uint64_t tenant_backlog_bytes) const;
-  std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk);
+  std::string_view check_chunk(IngressStream& stream, const ChunkInfo& chunk);
 
   /// The space that a chunk of `stream` takes after check_chunk has admitted it.
   SpaceClass get_space_class(const IngressStream& stream) const;

@@ -35,6 +35,7 @@ void RouteController::transition(RouteState next) {
   if (!has_route(next)) {
     route_.reset();
     is_waiting_for_sink_ = false;
+    stream_.set_sink_full(false);
   }
   if (!may_hold_recovery_slot(next)) {
     recovery_slot_.release();
@@ -201,9 +202,7 @@ void RouteController::handle_progress(const RouteProgress& progress) {
   if (is_waiting_for_sink_) {
     problem_ = kSinkFullReason;
   }
-  if (progress.is_sink_full) {
-    stream_.record_full_sink();
-  }
+  stream_.set_sink_full(progress.is_sink_full);
 }
 
 void RouteController::record_results(uint64_t result_count) {

@@ -70,12 +70,10 @@ void RouteController::handle_reset(const RouteReset& reset) {
 }
 
 void RouteController::wait_for_sink(bool has_space) {
-  if (!has_space) {
-    stream_.record_full_sink();
-  }
   problem_ = kSinkFullReason;
   transition_with_deadline(
       kBackoff, has_space ? 0s : draw_delay(ingress_.get_context().loop, kMaxBackoff / 4, kMaxBackoff * 3 / 4));
+  stream_.set_sink_full(!has_space);
 }
 
 Action RouteController::diagnose_reset(const RouteReset& reset) {
