@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/random_delay.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -23,6 +24,8 @@ constexpr uint64_t kMaxNewStreamUsePercent = 115;
 constexpr uint64_t kBackloggedNewStreamUsePercent = 90;
 /// A smaller share of the log's capacity does not count as a backlog.
 constexpr uint64_t kCapacityPerNegligibleBacklog = 32;
+/// A smaller share of it does not interrupt the user of the state reserve.
+constexpr uint64_t kCapacityPerNegligibleGrowth = 64;
 /// A tenant with a backlog may retain this many times the log's free space, so that some remains for the others.
 constexpr uint64_t kTenantBytesPerFreeByte = 2;
 
@@ -32,15 +35,14 @@ uint64_t get_free_bytes(const LogUsage& usage) {
   return usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
 }
 
-/// Grows from a half to 1 with the stream's wait, relative to the longest in its tenant. Freed space thus goes to the
-/// streams that have waited longest, and not to whichever tap retries first (P3).
-double compute_share_factor(const IngressStream& stream, TimePoint now) {
+/// The time since the stream's last admitted chunk, as a fraction of that of its tenant's oldest waiter.
+double compute_relative_wait(const IngressStream& stream, TimePoint now) {
   const TenantUsage::OldestWaiter& oldest = stream.get_tenant_usage().oldest_waiter;
   const TimePoint arrival_time = stream.get_rate().get_arrival_time();
   if (now >= oldest.end_time || arrival_time <= oldest.arrival_time) {
     return 1;
   }
-  return (1 + to_seconds(now - arrival_time) / to_seconds(now - oldest.arrival_time)) / 2;
+  return to_seconds(now - arrival_time) / to_seconds(now - oldest.arrival_time);
 }
 
 void update_oldest_waiter(IngressStream& stream, bool is_waiting, TimePoint now) {
@@ -109,9 +111,9 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
   const uint64_t retained_bytes = log.get_retained_bytes();
   const LogUsage usage = log_.get_usage(log.get_partition());
   const TenantUsage& tenant = stream.get_tenant_usage();
-  const TimePoint now = context_.loop.get_time();
-  const double share_bytes =
-      static_cast<double>(kTenantBytesPerFreeByte * get_free_bytes(usage)) * compute_share_factor(stream, now);
+  // A shorter wait gets down to half of the share. Freed space would otherwise go to whichever tap retries first (P3).
+  const double share_bytes = static_cast<double>(kTenantBytesPerFreeByte * get_free_bytes(usage)) *
+                             (1 + compute_relative_wait(stream, context_.loop.get_time())) / 2;
   const bool exceeds_tenant_share = tenant.backlog_bytes > usage.capacity_bytes / kCapacityPerNegligibleBacklog &&
                                     static_cast<double>(tenant.retained_bytes) > share_bytes;
   const uint64_t needed_bytes = std::max(kEntryReservationBytes + get_payload_charge(chunk_bytes),
@@ -124,31 +126,59 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
       usage.used_bytes + chunk_bytes > usage.capacity_bytes / 100 * kMaxReserveUsePercent) {
     return kLogFullReason;
   }
-  // What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log
-  // would wait for each other, so the one that retains most gets it alone.
+  return try_claim_reserve(stream, chunk_bytes) && try_start_reserve(usage, retained_bytes) ? "" : kLogFullReason;
+}
+
+/// What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log
+/// would wait for each other, so the one that retains most gets it alone.
+bool LogAdmission::try_claim_reserve(const IngressStream& stream, uint64_t chunk_bytes) {
+  const TimePoint now = context_.loop.get_time();
+  const uint64_t stream_id = stream.get_log().get_id();
+  const uint64_t retained_bytes = stream.get_log().get_retained_bytes();
   ReserveUser& user = reserve_user_;
-  if (now >= user.end_time) {
+  // Streams whose checkpoints return all that they took can take turns, and the longer waits go first (P3).
+  if (now >= user.end_time ||
+      (stream_id == user.stream_id && user.has_started && retained_bytes <= user.initial_bytes)) {
     user = {};
-  } else if (log.get_id() != user.stream_id && retained_bytes <= user.retained_bytes) {
-    return kLogFullReason;
+    if (compute_relative_wait(stream, now) < 0.5) {
+      return false;
+    }
   }
-  user.stream_id = log.get_id();
+  if (stream_id != user.stream_id) {
+    if (user.stream_id != 0 && retained_bytes <= user.retained_bytes) {
+      return false;
+    }
+    user = {.stream_id = stream_id, .initial_bytes = retained_bytes};
+  }
   user.retained_bytes = retained_bytes + chunk_bytes;
   user.end_time = now + kReserveIdleTimeout;
-  // Other primaries share the holder. If its remaining space suffices for only one stream, this shard starts only after
-  // the holder's log has stopped growing, and the sooner the more its stream retains.
-  if (!user.has_started && usage.used_bytes + reserve_bytes / 2 > usage.capacity_bytes) {
-    if (usage.used_bytes > user.max_used_bytes) {
-      user.max_used_bytes = usage.used_bytes;
-      user.growth_time = now;
-    }
-    const double retained_share = static_cast<double>(retained_bytes) / static_cast<double>(reserve_bytes);
-    if (now - user.growth_time < kMaxReserveStartDelay * (1 - retained_share)) {
-      return kLogFullReason;
-    }
+  return true;
+}
+
+/// Other primaries share the holder. If its remaining space suffices for only one stream, this shard backs off whenever
+/// their bytes grow, for a random time that is the shorter the more its stream retains.
+bool LogAdmission::try_start_reserve(const LogUsage& usage, uint64_t retained_bytes) {
+  const TimePoint now = context_.loop.get_time();
+  const uint64_t reserve_bytes = get_state_reserve_bytes(log_);
+  ReserveUser& user = reserve_user_;
+  if (usage.used_bytes + reserve_bytes / 2 <= usage.capacity_bytes) {
+    user.other_bytes = 0;
+    user.has_started = true;
+    return true;
   }
-  user.has_started = true;
-  return {};
+  const uint64_t other_bytes = usage.used_bytes - std::min(usage.used_bytes, get_payload_charge(retained_bytes));
+  if (other_bytes > user.other_bytes + (user.has_started ? usage.capacity_bytes / kCapacityPerNegligibleGrowth : 0)) {
+    const double retained_share =
+        std::min(static_cast<double>(retained_bytes) / static_cast<double>(reserve_bytes), 1.0);
+    const Duration max_delay = from_seconds(to_seconds(kMaxReserveStartDelay) * (1 - retained_share));
+    user.start_time = now + draw_delay(context_.loop, max_delay / 2, max_delay);
+    user.other_bytes = other_bytes;
+  } else if (!user.has_started && other_bytes + reserve_bytes / 4 < user.other_bytes) {
+    // Another stream has finished, and its bytes must not conceal the growth of the next.
+    user.other_bytes = other_bytes;
+  }
+  user.has_started = now >= user.start_time;
+  return user.has_started;
 }
 
 void LogAdmission::release_reserve(uint64_t stream_id) {

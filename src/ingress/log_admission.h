@@ -38,15 +38,20 @@ class LogAdmission {
     uint64_t stream_id = 0;
     uint64_t retained_bytes = 0;
     TimePoint end_time;
+    /// What it retained when it claimed the reserve.
+    uint64_t initial_bytes = 0;
+    /// Its latest chunk was admitted.
     bool has_started = false;
-    /// The highest usage of the stream's fullest holder while it waits to start, and when that was reached.
-    uint64_t max_used_bytes = 0;
-    TimePoint growth_time;
+    /// What the other streams used of its fullest holder when it last backed off, and the end of that backoff.
+    uint64_t other_bytes = 0;
+    TimePoint start_time;
   };
 
   std::string_view check_backlog(const IngressStream& stream) const;
   std::string_view check_route(const IngressStream& stream);
   std::string_view check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes);
+  bool try_claim_reserve(const IngressStream& stream, uint64_t chunk_bytes);
+  bool try_start_reserve(const LogUsage& usage, uint64_t retained_bytes);
 
   const ShardContext& context_;
   const ReplicatedLog& log_;

@@ -30,5 +30,54 @@ TEST_F(LogSpaceTest, RecordsOfOpenStreamsLeaveSpaceForTheirChunks) {
   EXPECT_TRUE(wait_for_all_results(20s));
 }
 
+/// The parameters are the number of ingress nodes and the chunk interval in ms.
+class SharedHolderTest : public ScriptedClusterTest, public testing::WithParamInterface<std::tuple<size_t, int>> {};
+
+TEST_P(SharedHolderTest, PrimariesTakeItsStateReserveInTurn) {
+  const auto [node_count, interval_ms] = GetParam();
+  schedule_.roles[1].node_count = node_count;
+  schedule_.partition_count = node_count * (node_count - 1);
+  // This is just below the documented limit of a stream's state.
+  const auto snapshot_bytes = static_cast<uint32_t>(schedule_.shard_log_limit_bytes / 7);
+  schedule_.stages = {{.snapshot_bytes = snapshot_bytes, .has_growing_snapshot = true}};
+  for (int index = 0; index < 16; ++index) {
+    add_stream(15, snapshot_bytes / 10, interval_ms * 1ms);
+  }
+  start_cluster();
+  cluster_->start_load();
+  EXPECT_TRUE(wait_for_all_results(120s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, SharedHolderTest, testing::Combine(testing::Values(2, 3), testing::Values(20, 300)));
+
+TEST_F(LogSpaceTest, StreamsOfATenantTakeTurnsAtAFullLog) {
+  schedule_.stages = {{.cost_ns_per_byte = 200}};
+  for (int index = 0; index < 30; ++index) {
+    add_stream(40, 100'000);
+  }
+  // The overload rules would hide the order in which the log admits the streams.
+  start_cluster([](NodeConfig& config) { config.ingress.is_admission_enabled = false; });
+  cluster_->start_load();
+  ASSERT_TRUE(wait_for_all_results(60s));
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 1.5);
+}
+
+TEST_F(LogSpaceTest, TenantContinuesAsSoonAsItsSinkHasSpaceAgain) {
+  // The unfinished chunk of this stream is a lasting backlog of the tenant.
+  add_stream(1, 1'500'000).is_suspended = true;
+  for (int index = 0; index < 10; ++index) {
+    add_stream(20, 100'000, 100ms, 100ms);
+  }
+  start_cluster();
+  cluster_->start_load();
+  cluster_->consumer.reset();
+  simulation_.run_for(900ms);
+  const nlohmann::json log = get_holder(kSinkRole, 0).get_shard_statuses()[0]["log"];
+  ASSERT_GT(log["used_bytes"].get<double>(), 0.8 * log["capacity_bytes"].get<double>());
+  cluster_->start_consumer();
+  ASSERT_TRUE(wait_until([&] { return history_->is_complete(false); }));
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 1.5);
+}
+
 }  // namespace
 }  // namespace eagerpipe::sim
