@@ -234,6 +234,13 @@ TEST_F(HolderHealthTest, SecondFailureEndsAnImpairmentBeforeItsFirstProbe) {
   EXPECT_THAT(list_impaired_nodes_after(1s), ElementsAre());
 }
 
+TEST_F(HolderHealthTest, ImpairsANodeWithLongWritesAlthoughItServesMoreThanItsShare) {
+  start_role(8);
+  reports[2][0].write_delay = 850ms;
+  set_served_share(2, 1.5);
+  EXPECT_THAT(list_impaired_nodes_after(2s), ElementsAre(2));
+}
+
 TEST_F(HolderHealthTest, ForgetsARemovedNode) {
   start_role(3);
   reports[0][0].disk_error = "no space";

@@ -55,5 +55,9 @@ TEST(CheckpointTest, IsDueAfter10TimesTheSnapshotSize) {
   EXPECT_NEAR(measure_checkpoint_interval_mib(810U << 10), 8, kChunkMiB);
 }
 
+TEST(CheckpointTest, IsDueAtMostOncePerSecondUnlessTheSnapshotIsNegligible) {
+  EXPECT_NEAR(measure_checkpoint_interval_mib(170U << 10), 10 * kChunkMiB, kChunkMiB);
+}
+
 }  // namespace
 }  // namespace eagerpipe::sim

@@ -44,7 +44,7 @@ TEST_F(StreamRateTest, StreamThatStartsInAShortageEstablishesNothing) {
 TEST_F(StreamRateTest, SurgeInAShortageIsExcess) {
   send_chunks(100, 100ms, false);
   // The tolerance covers 125 chunks in these 10 s, and 25 that the stream has not used before.
-  EXPECT_NEAR(send_chunks(1000, 10ms, true), 150, 10);
+  EXPECT_NEAR(send_chunks(1000, 10ms, true), 145, 5);
   EXPECT_NEAR(rate.get_established_rate(), 10'000, 500);
 }
 
@@ -56,6 +56,11 @@ TEST_F(StreamRateTest, BacklogIsLiveAsFarAsItArrivedAtTheEstablishedRate) {
     live_count += rate.take_live_bytes(kChunkBytes, now) ? 1 : 0;
   }
   EXPECT_NEAR(live_count, 20 * kLoadControl.established_rate_tolerance, 1);
+  live_count = 0;
+  for (int i = 0; i < 1000; ++i, now += 1ms) {
+    live_count += rate.take_live_bytes(kChunkBytes, now) ? 1 : 0;
+  }
+  EXPECT_NEAR(live_count, 12.5, 1);
 }
 
 }  // namespace

@@ -105,6 +105,13 @@ TEST(SimulatedFaultTest, SlowCpuDelaysEveryRole) {
   }
 }
 
+TEST(ScenarioScalingTest, ScalesEveryPortOfANode) {
+  json document = create_single_path_scenario();
+  document["nodes"]["ingress"]["port_rates_mbit_s"] = {100, 40};
+  bench::scale_scenario_bytes(document, 0.5);
+  EXPECT_EQ(document["nodes"]["ingress"]["port_rates_mbit_s"], json({50, 20}));
+}
+
 TEST(ScenarioScalingTest, FewerBytesKeepThePortUtilization) {
   json document = create_single_path_scenario();
   // How a light link divides its bytes between two ports varies by more than the tolerance.
