@@ -101,6 +101,11 @@ class Repair {
         corrupt_copies_.insert({copy.partition, reporter});
       }
     }
+    for (const BlockedBackfill& backfill : report.blocked_backfills) {
+      if (is_current(backfill.partition, backfill.epoch)) {
+        blocked_backfills_.insert({backfill.partition, partitions_[backfill.partition].holders.back().shard});
+      }
+    }
     for (const SynchronizedFollower& follower : report.synchronized_followers) {
       if (!is_current(follower.partition, follower.epoch) ||
           partitions_[follower.partition].get_primary() != reporter) {
@@ -151,10 +156,12 @@ class Repair {
   }
 
   /// Such a backfill may never end, and every partition of that shard refuses data meanwhile.
-  bool is_backfill_target_full(const Holders& holders) const {
-    // A planned move starts below kMaxTargetUsedFraction, so it needs a higher limit to be cancelled at.
+  bool is_backfill_target_full(PartitionId id, const Holders& holders) const {
+    // A planned move starts below kMaxTargetUsedFraction, so it needs a higher limit to be cancelled at. A large entry
+    // can block it below that limit.
     return holders.size() > 1 && !was_complete(holders.back()) &&
-           view_.get_used_fraction(holders.back().shard) >= (holders.size() > 2 ? 1 : kMaxTargetUsedFraction);
+           (view_.get_used_fraction(holders.back().shard) >= (holders.size() > 2 ? 1 : kMaxTargetUsedFraction) ||
+            blocked_backfills_.contains({id, holders.back().shard}));
   }
 
   bool needs_repair(PartitionId id) const {
@@ -165,7 +172,7 @@ class Repair {
     return partition.epoch > 0 &&
            (partition.state != PartitionState::kActive || !std::ranges::all_of(partition.holders, is_intact) ||
             (is_moving(partition) && is_complete(partition.holders.back())) ||
-            is_backfill_target_full(partition.holders) ||
+            is_backfill_target_full(id, partition.holders) ||
             (!partition.retired_holders.empty() && has_two_complete_copies(view_.nodes, partition)));
   }
 
@@ -240,7 +247,7 @@ class Repair {
     if (holders.size() > 2 && is_complete(holders.back())) {
       holders.erase(holders.begin() + 1);
     }
-    if (is_backfill_target_full(holders)) {
+    if (is_backfill_target_full(id, holders)) {
       replace_full_target(id, partition, holders);
     }
     if (holders.size() == 1 || (holders.size() == 2 && !view_.is_healthy(holders[1]))) {
@@ -360,6 +367,7 @@ class Repair {
   std::vector<PartitionInfo>& partitions_;
   absl::flat_hash_map<CopyKey, const CopyPosition*> positions_;
   absl::flat_hash_set<CopyKey> corrupt_copies_;
+  absl::flat_hash_set<CopyKey> blocked_backfills_;
   const std::map<PartitionId, int64_t> blocked_sizes_ = view_.collect_blocked_sizes();
   /// Of the copies that this pass has assigned in place of full targets.
   std::map<ShardId, int64_t> added_bytes_;

@@ -45,6 +45,7 @@ constexpr std::array kCounterNames = {"backpressured_s",
                                       "result_count",
                                       "sent_bytes",
                                       "sync_count",
+                                      "unverified_truncation_count",
                                       "written_bytes"};
 
 void add_value(Registry& registry, std::string_view group, const std::string& field, const Labels& labels,

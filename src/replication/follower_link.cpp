@@ -64,9 +64,12 @@ EntryChannel& FollowerLink::get_backfill_channel() {
 void FollowerLink::run_transfers() {
   // Nothing commits until the tail is sent, so only the follower may refuse it.
   live_channel_->run_transfers([](uint64_t /*charge_bytes*/) { return true; });
+  is_backfill_blocked_ = false;
   if (backfill_channel_) {
-    backfill_channel_->run_transfers(
-        [this](uint64_t charge_bytes) { return has_space(charge_bytes, transfers_.backfill_limit); });
+    backfill_channel_->run_transfers([this](uint64_t charge_bytes) {
+      is_backfill_blocked_ = !has_space(charge_bytes, transfers_.backfill_limit);
+      return !is_backfill_blocked_;
+    });
   }
 }
 

@@ -38,6 +38,8 @@ class FollowerLink final : private LinkHandler {
 
   /// True until the follower has reported its space.
   bool has_space(uint64_t charge_bytes, SpaceLimit limit) const;
+  /// The follower has no space for the next entry to backfill.
+  bool is_backfill_blocked() const { return is_open() && is_backfill_blocked_; }
   /// Includes what the follower has not confirmed yet. Zero while it has reported nothing.
   LogUsage get_usage() const;
   bool has_disk_failed() const { return space_ && space_->limit_bytes == 0; }
@@ -79,6 +81,7 @@ class FollowerLink final : private LinkHandler {
   std::unique_ptr<Link> link_;
   std::optional<EntryChannel> live_channel_;
   std::optional<EntryChannel> backfill_channel_;
+  bool is_backfill_blocked_ = false;
   MessageAssembler assembler_;
   WriterId first_writer_ = 0;
   std::optional<FollowerSpace> space_;

@@ -93,6 +93,17 @@ struct CorruptCopy {
   }
 };
 
+/// The partition's last holder in `epoch` has no space for the next entry of its backfill.
+struct BlockedBackfill {
+  PartitionId partition = 0;
+  uint32_t epoch = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, epoch);
+  }
+};
+
 struct PartitionLoad {
   /// The time constant of the average `bytes_per_s`, which starts at zero when a shard becomes the primary.
   static constexpr Duration kTimeConstant = kLoadControl.averaging_time;
@@ -139,11 +150,12 @@ struct LogReport {
   uint64_t capacity_bytes = 0;
   /// The partitions that have this shard as their primary, and a holder that is full.
   std::vector<PartitionSize> blocked_partitions;
+  std::vector<BlockedBackfill> blocked_backfills;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(positions, synchronized_followers, follower_delays, corrupt_copies, disk_error, role_error, partition_loads,
-            write_delay, last_write_duration, used_fraction, capacity_bytes, blocked_partitions);
+            write_delay, last_write_duration, used_fraction, capacity_bytes, blocked_partitions, blocked_backfills);
   }
 };
 

@@ -33,7 +33,8 @@ bool is_fully_replicated(const PartitionInfo& assignment) {
 
 CopyState get_copy_state(const PartitionCopy& copy, bool was_log_lost) {
   if (copy.header.gap.is_unbounded()) {
-    return CopyState::kDamaged;
+    // An interrupted drop_copy leaves such a gap too, and that copy has acknowledged nothing since.
+    return copy.header.epoch > 0 || was_log_lost ? CopyState::kDamaged : CopyState::kUnknown;
   }
   if (copy.header.epoch == 0 && copy.header.last_index == 0) {
     return was_log_lost ? CopyState::kEmpty : CopyState::kUnknown;
@@ -111,6 +112,7 @@ class MappedLogShard final : public LogShard {
             {"written_bytes", get_written_bytes()},
             {"copied_bytes", store_.get_copied_bytes()},
             {"scrubbed_bytes", store_.get_scrubbed_bytes()},
+            {"unverified_truncation_count", restorer_->get_unverified_truncation_count()},
             {"sync_count", segments.get_sync_count()},
             {"segment_count", segments.get_segment_count()},
             {"entry_count", entry_count},

@@ -71,6 +71,10 @@ void Primary::add_to_report(LogReport& report) const {
       report.blocked_partitions.push_back(
           {static_cast<PartitionId>(partition), store_.get_partition(partition).used_bytes});
     }
+    if (!state.replicas.empty() && state.replicas.back().needs_report &&
+        state.replicas.back().link->is_backfill_blocked()) {
+      report.blocked_backfills.push_back({static_cast<PartitionId>(partition), state.epoch});
+    }
     for (const Replica& replica : state.replicas) {
       if (replica.needs_report && state.durable_index && replica.session && replica.session->is_complete) {
         report.synchronized_followers.push_back(

@@ -325,8 +325,9 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
   const EntryRun* run = find_run(manifest, entry.index);
   const bool has_restarted =
       was_holder && retired->incarnation != offer->second.link->get_primary().primary_incarnation;
+  const bool is_partly_dropped = manifest.gap.is_unbounded() && manifest.copy_epoch == 0 && !manifest.is_erased;
   return (run != nullptr && (entry.epoch == 0 || run->epoch == entry.epoch)) ||
-         entry.index <= manifest.committed_index || manifest.gap.contains(entry.index) ||
+         entry.index <= manifest.committed_index || (manifest.gap.contains(entry.index) && !is_partly_dropped) ||
          (has_restarted && (manifest.is_erased || retired->is_erased));
 }
 
@@ -377,10 +378,26 @@ void Restorer::drop_uncommitted_damaged_tail(PartitionId partition, const Restor
       std::ranges::none_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
         return shard != context_.id && may_have_acknowledged(restore, shard, first_hole);
       })) {
+    report_unverified_truncation(restore, first_hole);
     header.last_index = first_hole.index - 1;
     header.gap = {};
     store_.drop_entries(partition, first_hole.index, UINT64_MAX);
     store_.set_header(partition, header);
+  }
+}
+
+void Restorer::report_unverified_truncation(const Restore& restore, const EntryFields& first_hole) {
+  for (const RetiredHolder& retired : get_assignment(first_hole.partition).retired_holders) {
+    const auto offer = restore.offers.find(retired.shard);
+    if (offer != restore.offers.end() && retired.last_epoch >= first_hole.epoch &&
+        retired.incarnation != offer->second.link->get_primary().primary_incarnation) {
+      spdlog::warn(
+          "partition {} is truncated at its damaged entry {}, which the restarted node {} lacks; if that node has an "
+          "old disk, committed entries may be lost",
+          first_hole.partition, first_hole.index, context_.map.get().nodes[retired.shard.node].name);
+      ++unverified_truncation_count_;
+      return;
+    }
   }
 }
 

@@ -31,6 +31,8 @@ class Restorer {
   uint32_t get_epoch(PartitionId partition) const;
   /// The shards that have nothing more to add to this copy.
   std::vector<ShardId> list_merged_sources(PartitionId partition) const;
+  /// The damaged tails that counted as uncommitted only because a restarted node, whose disk may be old, lacked them.
+  uint64_t get_unverified_truncation_count() const { return unverified_truncation_count_; }
 
   void add_offer(PrimaryLink& link, Manifest manifest);
   // These two ignore the messages of any other session than the one being merged.
@@ -93,6 +95,7 @@ class Restorer {
   std::set<EntryIndex> list_corrupt_entries_that_tail_releases(PartitionId partition, const Restore& restore) const;
   void start_verifier(PartitionId partition, Restore& restore);
   void drop_uncommitted_damaged_tail(PartitionId partition, const Restore& restore);
+  void report_unverified_truncation(const Restore& restore, const EntryFields& first_hole);
   void accept_loss(PartitionId partition, const Restore& restore);
 
   const ShardContext context_;
@@ -101,6 +104,7 @@ class Restorer {
   const PartitionTable table_;
   std::map<PartitionId, Restore> restores_;
   uint64_t next_merge_id_ = 1;
+  uint64_t unverified_truncation_count_ = 0;
 };
 
 }  // namespace eagerpipe::replication

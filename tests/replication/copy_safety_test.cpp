@@ -471,5 +471,55 @@ TEST_F(CopySafetyTest, ScrubbingIsPaced) {
   EXPECT_GT(get_scrubbed_bytes(), kEntryCount * 300'000);
 }
 
+TEST_F(CopySafetyTest, TruncationThatAnOldDiskPermitsIsReported) {
+  const DiskImage old_image = cluster_.get_image(0);
+  write_and_commit({.payload_bytes = 777});
+  ASSERT_TRUE(cluster_.damage_payload(1, kEntryCount + 1));
+  cluster_.stop_node(0, true);
+  cluster_.get_image(0) = old_image;
+  cluster_.start_node(0);
+  model_.partitions[0].live_indexes.erase(kEntryCount + 1);
+  model_.partitions[0].committed_index = kEntryCount;
+  expect_two_complete_copies();
+  EXPECT_EQ(cluster_.get_process(1).log->get_status()["unverified_truncation_count"], 1);
+}
+
+TEST_F(CopySafetyTest, PartlyDroppedCopyIsNotTakenForASecondLostDisk) {
+  // These writes fill the queue of the failing disk, so the drop of the obsolete copy cannot finish.
+  cluster_.get_process(1).disk.set_faults({.is_full = true});
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 1'800'000});
+  simulation_.run_for(200ms);
+  cluster_.set_impaired(1, true);
+  cluster_.run_controller();
+  ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+  cluster_.run_controller_until([] { return false; }, 200ms);
+  ASSERT_EQ(cluster_.get_process(1).log->get_status()["incomplete_partition_count"], 1);
+
+  const Holder backup = cluster_.get_assignment(0).holders[1];
+  cluster_.add_retired_holder(0, {backup.shard, backup.incarnation, cluster_.get_assignment(0).epoch});
+  cluster_.assign(0, {cluster_.make_holder(0), cluster_.make_holder(1, HolderState::kBackfilling)});
+  lose_disk(0);
+  cluster_.publish_map();
+  simulation_.run_for(10ms);
+  cluster_.get_process(1).disk.set_faults({});
+  cluster_.start_node(0);
+  expect_two_complete_copies();
+}
+
+TEST(PlannedMoveTest, IsCancelledIfALargeEntryDoesNotFitATargetBelowItsCapacity) {
+  LogCluster cluster(1, 4, 3);
+  ASSERT_TRUE(cluster.wait_until_fully_replicated());
+  for (const auto& [partition, byte_count] : {std::pair(2, 2'800'000U), {0, 1'900'000}, {0, 1'500'000}, {0, 1}}) {
+    ASSERT_TRUE(cluster.get_client(partition).write_entry(partition, {.payload_bytes = byte_count}));
+    ASSERT_TRUE(cluster.wait_until_committed());
+  }
+  cluster.assign(0,
+                 {cluster.make_holder(0), cluster.make_holder(1), cluster.make_holder(2, HolderState::kBackfilling)});
+  cluster.publish_map();
+  cluster.get_simulation().run_for(2s);
+  ASSERT_THAT(cluster.get_report(2).used_fraction, testing::DoubleNear(0.96, 0.02));
+  EXPECT_TRUE(cluster.run_controller_until([&] { return !cluster.get_assignment(0).lists_copy({2, 0}); }));
+}
+
 }  // namespace
 }  // namespace eagerpipe

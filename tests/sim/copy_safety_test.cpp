@@ -1,10 +1,33 @@
 // I13 in a whole cluster, with the production failure detectors.
+#include "sim/cluster/log_entries.h"
+#include "storage/entry.h"
 #include "tests/sim/scripted_cluster.h"
 
 namespace eagerpipe::sim {
 namespace {
 
 using ClusterCopySafetyTest = ScriptedClusterTest;
+
+/// Flips a bit in the record of each checkpoint in an ingress log, and returns their number.
+size_t damage_checkpoint_records(DiskImage& image) {
+  size_t damaged_count = 0;
+  for (auto& [file, bytes] : image.files) {
+    const std::optional<BatchRecord> header = parse_segment_header(bytes);
+    size_t offset = 0;
+    while (const auto record = header ? parse_record(bytes, header->salt, offset) : std::nullopt) {
+      if (record->type == LogRecordType::kEntry) {
+        Entry entry;
+        entry.parse_descriptor(record->body.subspan(sizeof(EntryRecord)));
+        if (parse_last_released_chunk(entry.get_view())) {
+          bytes[offset] ^= 1;
+          ++damaged_count;
+        }
+      }
+      offset += record->get_size();
+    }
+  }
+  return damaged_count;
+}
 
 TEST_F(ClusterCopySafetyTest, OldDiskAndPowerLossBeforeTheFirstSyncLoseNoPartition) {
   schedule_.disk_latency = 100ms;
@@ -51,6 +74,74 @@ TEST_F(ClusterCopySafetyTest, ImpairedHolderSuppliesItsEntriesAfterTheSurvivorLo
   survivor.start();
   cluster_->start_consumer();
   EXPECT_TRUE(wait_for_all_results());
+}
+
+TEST_F(ClusterCopySafetyTest, HoldersThatCrashBeforeTheirFirstAssignmentLoseNoPartition) {
+  add_stream(3, 1000);
+  cluster_.emplace(simulation_, schedule_, history_.emplace(simulation_, schedule_));
+  ASSERT_TRUE(wait_until([&] { return get_map().version > 0 && get_map().sink_partitions[0].epoch > 0; }));
+  for (SimulatedNode* node : {&get_holder(kSinkRole, 0), &get_holder(kSinkRole, 1)}) {
+    node->stop(true);
+    node->start();
+  }
+  ASSERT_TRUE(cluster_->create_consumer());
+  cluster_->start_load();
+  EXPECT_TRUE(wait_for_all_results());
+}
+
+TEST_F(ClusterCopySafetyTest, RecoveryThatLosesTheCheckpointOfAVersionChangeAbortsTheStream) {
+  schedule_.mode = FaultMode::kBeyondBudget;
+  std::vector<ChunkPlan>& chunks = add_stream(3, 1000).chunks;
+  chunks.insert(chunks.end(), 3, {.due_time = 20s, .byte_count = 1000});
+  start_cluster();
+  cluster_->start_load();
+  ASSERT_TRUE(wait_until([&] { return history_->get_result_count() == 3; }));
+  const StageSpec stage = get_map().pipelines.back().stages.front();
+  const nlohmann::json new_stage{{"role", stage.role}, {"type", stage.type}, {"settings_json", R"({"change":1})"}};
+  ASSERT_EQ(execute_request("apply_pipeline", {{"stages", nlohmann::json::array({new_stage})}}).status,
+            ExitCode::kSuccess);
+  simulation_.run_for(3s);
+  // A new tap session writes the stream's record again, in a later batch than the checkpoint.
+  cluster_->taps[0].reset();
+  cluster_->start_tap(0);
+  simulation_.run_for(3s);
+
+  history_->permit_loss(std::string(kIngressRole));
+  SimulatedNode& primary = get_holder(kIngressRole, 0);
+  SimulatedNode& backup = get_holder(kIngressRole, 1);
+  primary.stop(false);
+  backup.stop(false);
+  backup.get_disk() = {};
+  ASSERT_GT(damage_checkpoint_records(primary.get_disk().logs[0]), 0U);
+  primary.start();
+  backup.start();
+  ASSERT_TRUE(wait_until([&] { return get_map().ingress_partitions[0].state == PartitionState::kLost; }));
+  ASSERT_EQ(execute_request("recover").status, ExitCode::kSuccess);
+  // A replay of the first three chunks with the new version would change the later results.
+  simulation_.run_for(20s);
+  EXPECT_TRUE(wait_for_all_results());
+  EXPECT_EQ(history_->get_result_count(), 4U);
+}
+
+TEST_F(ClusterCopySafetyTest, NewPrimaryKeepsADrainingHopThatHangsInTheStreamsCall) {
+  const StreamPlan& stream = add_stream(3, 1000, 1s);
+  schedule_.stages[0].defects = {{.stream_name = stream.name, .sequence = 1, .effect = StageDefect::Effect::kHang}};
+  schedule_.max_defect_exit_count = 1;
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(900ms);
+  const auto hop = std::ranges::find_if(cluster_->get_nodes(), [](SimulatedNode& node) {
+    return node.get_role() == "stage0" && node.get_shard_statuses()[0]["role"]["stream_count"] == 1;
+  });
+  ASSERT_NE(hop, cluster_->get_nodes().end());
+  simulation_.run_for(120ms);
+
+  // Both happen before the hop's watchdog reports the call.
+  cluster_->send_request("drain_node", {{"name", hop->get_name()}});
+  get_holder(kIngressRole, 0).stop(false);
+  const uint64_t incarnation = hop->get_incarnation();
+  EXPECT_TRUE(wait_for_all_results(90s));
+  EXPECT_NE(hop->get_incarnation(), incarnation);
 }
 
 }  // namespace
