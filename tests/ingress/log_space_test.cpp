@@ -62,6 +62,18 @@ TEST_F(LogSpaceTest, StreamsOfATenantTakeTurnsAtAFullLog) {
   EXPECT_LT(to_seconds(history_->get_max_stall()), 1.5);
 }
 
+TEST_F(LogSpaceTest, StreamsWithConstantStateTakeTurnsAtTheReserve) {
+  // Their checkpoints leave only the reserve.
+  schedule_.stages = {{.snapshot_bytes = 500'000}};
+  for (int index = 0; index < 7; ++index) {
+    add_stream(25, 1'100'000, 100ms, index * 200ms);
+  }
+  start_cluster();
+  cluster_->start_load();
+  ASSERT_TRUE(wait_for_all_results(120s));
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
+}
+
 TEST_F(LogSpaceTest, TenantContinuesAsSoonAsItsSinkHasSpaceAgain) {
   // The unfinished chunk of this stream is a lasting backlog of the tenant.
   add_stream(1, 1'500'000).is_suspended = true;

@@ -44,7 +44,7 @@ TEST_F(StreamRateTest, StreamThatStartsInAShortageEstablishesNothing) {
 TEST_F(StreamRateTest, SurgeInAShortageIsExcess) {
   send_chunks(100, 100ms, false);
   // The tolerance covers 125 chunks in these 10 s, and 25 that the stream has not used before.
-  EXPECT_NEAR(send_chunks(1000, 10ms, true), 145, 5);
+  EXPECT_NEAR(send_chunks(1000, 10ms, true), 150, 5);
   EXPECT_NEAR(rate.get_established_rate(), 10'000, 500);
 }
 
