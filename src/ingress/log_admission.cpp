@@ -126,7 +126,11 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
       usage.used_bytes + chunk_bytes > usage.capacity_bytes / 100 * kMaxReserveUsePercent) {
     return kLogFullReason;
   }
-  return try_claim_reserve(stream, chunk_bytes) && try_start_reserve(usage, retained_bytes) ? "" : kLogFullReason;
+  if (!try_claim_reserve(stream, chunk_bytes) || !update_backoff(stream, usage)) {
+    return kLogFullReason;
+  }
+  reserve_user_.has_started = true;
+  return {};
 }
 
 /// What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log
@@ -136,53 +140,57 @@ bool LogAdmission::try_claim_reserve(const IngressStream& stream, uint64_t chunk
   const uint64_t stream_id = stream.get_log().get_id();
   const uint64_t retained_bytes = stream.get_log().get_retained_bytes();
   ReserveUser& user = reserve_user_;
+  if (now >= reserve_end_time_) {
+    release_reserve(user.stream_id);
+  }
   // Streams whose checkpoints return all that they took can take turns, and the longer waits go first (P3).
-  if (now >= user.end_time ||
-      (stream_id == user.stream_id && user.has_started && retained_bytes <= user.initial_bytes)) {
+  if (stream_id == user.stream_id && user.has_started && retained_bytes <= user.initial_bytes) {
     user = {};
-    if (compute_relative_wait(stream, now) < 0.5) {
-      return false;
-    }
   }
   if (stream_id != user.stream_id) {
-    if (user.stream_id != 0 && retained_bytes <= user.retained_bytes) {
+    if (user.stream_id == 0 ? compute_relative_wait(stream, now) < 0.5 : retained_bytes <= user.retained_bytes) {
       return false;
     }
     user = {.stream_id = stream_id, .initial_bytes = retained_bytes};
   }
   user.retained_bytes = retained_bytes + chunk_bytes;
-  user.end_time = now + kReserveIdleTimeout;
+  reserve_end_time_ = now + kReserveIdleTimeout;
   return true;
 }
 
 /// Other primaries share the holder. If its remaining space suffices for only one stream, this shard backs off whenever
 /// their bytes grow, for a random time that is the shorter the more its stream retains.
-bool LogAdmission::try_start_reserve(const LogUsage& usage, uint64_t retained_bytes) {
+bool LogAdmission::update_backoff(const IngressStream& stream, const LogUsage& usage) {
   const TimePoint now = context_.loop.get_time();
   const uint64_t reserve_bytes = get_state_reserve_bytes(log_);
-  ReserveUser& user = reserve_user_;
   if (usage.used_bytes + reserve_bytes / 2 <= usage.capacity_bytes) {
-    user.other_bytes = 0;
-    user.has_started = true;
+    backoff_ = {};
     return true;
   }
-  const uint64_t other_bytes = usage.used_bytes - std::min(usage.used_bytes, get_payload_charge(retained_bytes));
-  if (other_bytes > user.other_bytes + (user.has_started ? usage.capacity_bytes / kCapacityPerNegligibleGrowth : 0)) {
+  const int64_t other_bytes = static_cast<int64_t>(usage.used_bytes) -
+                              static_cast<int64_t>(get_payload_charge(stream.get_tenant_usage().retained_bytes));
+  const auto tolerance_bytes =
+      static_cast<int64_t>(backoff_.has_ended_once ? usage.capacity_bytes / kCapacityPerNegligibleGrowth : 0);
+  if (!backoff_.other_bytes || other_bytes > *backoff_.other_bytes + tolerance_bytes) {
     const double retained_share =
-        std::min(static_cast<double>(retained_bytes) / static_cast<double>(reserve_bytes), 1.0);
+        std::min(static_cast<double>(stream.get_log().get_retained_bytes()) / static_cast<double>(reserve_bytes), 1.0);
     const Duration max_delay = from_seconds(to_seconds(kMaxReserveStartDelay) * (1 - retained_share));
-    user.start_time = now + draw_delay(context_.loop, max_delay / 2, max_delay);
-    user.other_bytes = other_bytes;
-  } else if (!user.has_started && other_bytes + reserve_bytes / 4 < user.other_bytes) {
+    backoff_.other_bytes = other_bytes;
+    backoff_.end_time = now + draw_delay(context_.loop, max_delay / 2, max_delay);
+  } else if (!backoff_.has_ended_once &&
+             other_bytes + static_cast<int64_t>(reserve_bytes / 4) < *backoff_.other_bytes) {
     // Another stream has finished, and its bytes must not conceal the growth of the next.
-    user.other_bytes = other_bytes;
+    backoff_.other_bytes = other_bytes;
   }
-  user.has_started = now >= user.start_time;
-  return user.has_started;
+  backoff_.has_ended_once |= now >= backoff_.end_time;
+  return now >= backoff_.end_time;
 }
 
 void LogAdmission::release_reserve(uint64_t stream_id) {
-  reserve_user_ = reserve_user_.stream_id == stream_id ? ReserveUser{} : reserve_user_;
+  if (reserve_user_.stream_id == stream_id) {
+    reserve_user_ = {};
+    backoff_ = {};
+  }
 }
 
 std::string_view LogAdmission::check_backlog(const IngressStream& stream) const {
@@ -205,7 +213,7 @@ std::string_view LogAdmission::check_backlog(const IngressStream& stream) const 
 }
 
 SpaceClass LogAdmission::get_space_class(const IngressStream& stream) const {
-  return stream.get_log().get_id() == reserve_user_.stream_id && context_.loop.get_time() < reserve_user_.end_time
+  return stream.get_log().get_id() == reserve_user_.stream_id && context_.loop.get_time() < reserve_end_time_
              ? SpaceClass::kRelease
              : SpaceClass::kData;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "ingress/ingress_stream.h"
@@ -33,25 +34,31 @@ class LogAdmission {
   void release_reserve(uint64_t stream_id);
 
  private:
-  /// The stream that may use the state reserve, until it has sent nothing for a while or another retains more.
+  /// The stream that may use the state reserve, until its checkpoints have returned what it took, another retains more,
+  /// or `reserve_end_time_`.
   struct ReserveUser {
     uint64_t stream_id = 0;
     uint64_t retained_bytes = 0;
-    TimePoint end_time;
     /// What it retained when it claimed the reserve.
     uint64_t initial_bytes = 0;
-    /// Its latest chunk was admitted.
     bool has_started = false;
-    /// What the other streams used of its fullest holder when it last backed off, and the end of that backoff.
-    uint64_t other_bytes = 0;
-    TimePoint start_time;
+  };
+
+  /// It outlasts the turns of this shard's streams at the reserve.
+  struct Backoff {
+    /// What other shards and tenants used of the fullest holder when it began.
+    std::optional<int64_t> other_bytes;
+    TimePoint end_time;
+    /// From then on `other_bytes` only rises, because the shard's own uncommitted checkpoints count in it too.
+    bool has_ended_once = false;
   };
 
   std::string_view check_backlog(const IngressStream& stream) const;
   std::string_view check_route(const IngressStream& stream);
   std::string_view check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes);
   bool try_claim_reserve(const IngressStream& stream, uint64_t chunk_bytes);
-  bool try_start_reserve(const LogUsage& usage, uint64_t retained_bytes);
+  /// Returns whether the reserve's user may send now.
+  bool update_backoff(const IngressStream& stream, const LogUsage& usage);
 
   const ShardContext& context_;
   const ReplicatedLog& log_;
@@ -59,6 +66,8 @@ class LogAdmission {
   bool limits_backlog_;
   TimePoint next_resume_time_;
   ReserveUser reserve_user_;
+  TimePoint reserve_end_time_;
+  Backoff backoff_;
 };
 
 }  // namespace eagerpipe

@@ -74,6 +74,17 @@ TEST_F(LogSpaceTest, StreamsWithConstantStateTakeTurnsAtTheReserve) {
   EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
 }
 
+TEST_F(LogSpaceTest, TurnsAtTheReserveOfANearlyFullLogNeedNoBackoff) {
+  schedule_.stages = {{.snapshot_bytes = 150'000}};
+  for (int index = 0; index < 30; ++index) {
+    std::vector<ChunkPlan>& chunks = add_stream(5, 400'000, 0s, 4s).chunks;
+    chunks[0].due_time = index * 120ms;
+  }
+  start_cluster();
+  cluster_->start_load();
+  EXPECT_TRUE(wait_for_all_results(30s));
+}
+
 TEST_F(LogSpaceTest, TenantContinuesAsSoonAsItsSinkHasSpaceAgain) {
   // The unfinished chunk of this stream is a lasting backlog of the tenant.
   add_stream(1, 1'500'000).is_suspended = true;
