@@ -27,6 +27,8 @@ class FairFlow {
   void set_share(TrafficShare share) { share_ = share; }
   /// For a flow that is served without having been queued.
   void begin_turn() { turn_class_ = share_.get_class(); }
+  /// Its next push puts the flow into the current round.
+  void reset_virtual_time() { virtual_times_ = {}; }
   /// The class in which the flow was last queued.
   TrafficClass get_turn_class() const { return turn_class_; }
 
@@ -127,7 +129,7 @@ class FairScheduler {
   /// bytes of such times would otherwise put a heavy flow behind all others at the next contention.
   void reset_if_uncontended(FairFlow& flow) const {
     if (peek(flow.share_.get_class()) == nullptr) {
-      flow.virtual_times_ = {};
+      flow.reset_virtual_time();
     }
   }
 

@@ -242,6 +242,11 @@ void IngressStream::abandon_chunk() {
   }
 }
 
+bool IngressStream::is_next_result_overdue_at_log() const {
+  return log_.is_receiving() && log_.get_appended_position().next_sequence == result_count_ &&
+         get_context().loop.get_time() - log_.find_chunk(result_count_)->arrival_time > kLoadControl.max_replay_time;
+}
+
 void IngressStream::set_result_count(uint64_t result_count) {
   EAGERPIPE_CHECK(result_count > result_count_ && result_count <= log_.get_accepted_position().next_sequence);
   const uint64_t backlog_bytes = get_backlog_bytes();

@@ -80,6 +80,8 @@ class IngressStream {
   void abandon_chunk();
   /// The tap sends a backlog that a failure has caused, so the next chunks are excess traffic.
   void set_tap_catching_up(bool is_catching_up) { is_tap_catching_up_ = is_catching_up; }
+  /// The chunk of the next result is still being written, although it began LoadControl::max_replay_time ago.
+  bool is_next_result_overdue_at_log() const;
   void record_tap_wait(TimePoint start_time) { tap_wait_time_ = std::min(tap_wait_time_, start_time); }
 
   // For the route and its controller.
