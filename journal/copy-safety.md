@@ -126,3 +126,24 @@ space of its own unfinished entries. And a new primary avoided a draining hop th
 
 Of another 100,800, one stuck: a retired holder counted as full because of the very copies that it would have taken back. It now qualifies up to
 the backfill's limit. Another broke P3, and is not fixed: near its capacity, ingress refused a new stream for 7.6 s, and then for 2 s after a briefly full sink.
+[Ingress log space](ingress-log-space.md#starvation) has the later fix.
+
+## Heavy loads alone
+
+3,000 schedules of `heavy_load` had three failures of two new kinds.
+
+| Cause | Fix |
+| --- | --- |
+| A failing disk interrupted the drop of an obsolete copy, and the shard was listed again. The drop's unbounded gap counted as a second lost disk, so a partition was declared lost within the budget | A copy without an epoch counts as damaged only with the loss marker |
+| A planned move never ended, because its target at 99.9% had no space for an entry of 1 MB | The primary reports a blocked backfill, which needs no threshold |
+
+## The two silent losses
+
+An old disk beside a damaged last entry cannot be detected, because the same state arises within the budget. The truncation is
+now logged and counted whenever it rests on a restarted node.
+
+The inherited marker can be removed: if the first assignment waits until every holder has applied a map, and so has cleared the marker
+of its new log, a marker always means a loss. That was built, detected the double wipe in a scripted test, and caused none of the
+failures in about 150,000 schedules. It is not adopted yet. It changes the start of every simulated run, and two load tests then
+failed on their seeds: `BacklogsYieldAtSurvivorThatIs92PercentBusy` with 6.1 s against 6 s, and
+`BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFull` with 0.74 against 0.8 in two of six runs.

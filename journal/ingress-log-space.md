@@ -19,6 +19,43 @@ The measure is the simulator's `large_checkpoints` profile, in which the streams
 The wrong guess behind the last row: the reserve is granted per primary, but space is per holder, so three primaries' streams
 filled one holder together. The delay is shorter for a larger stream, which orders them without a message.
 
+That delay applied only at the start, and not below 83% of the capacity, so streams that had started went on together until none
+could finish. The profile showed it in 1 of 6,000 schedules, but a grid of 72 scripted loads, with 2 to 4 primaries and states of
+14 to 24% of the capacity, deadlocked in 23. A shard now backs off whenever the others' bytes grow.
+
+| Variant | Deadlocks of 72 |
+| --- | --- |
+| A backoff of 50 to 100% of the delay; a waiting shard follows a fall of the usage by a quarter of the reserve (chosen) | 0 |
+| 80 to 100%; or a tenth of the reserve | 0; 0 |
+| 20 to 100%, which lets a smaller stream win | 2 |
+| Only a fall by the whole reserve, so that a finished stream conceals the growth of the next | 2 |
+
+This is a randomized protocol, and not a proof of I14.
+
+## Starvation
+
+About one schedule in 100,000 stalled for over 10 s behind busy replies. The figures are the longest stalls of the same 1,500
+`heavy_load` schedules, forced to have a lasting fault and many streams.
+
+| Rule, cumulative | Mean | Over 5 s | Over 7 s | Maximum |
+| --- | --- | --- | --- | --- |
+| A report of a full sink refuses the tenant for 2 s | 2.42 s | 144 | 30 | 9.7 s |
+| It does so only while a stream waits for the sink | 1.93 s | 58 | 1 | 7.2 s |
+| A stream's share of the log grows with its wait, relative to the tenant's longest | 1.77 s | 21 | 2 | 7.6 s |
+
+The guess was that unfairness dominated. The timer mattered more: the sink was full for a moment, and the pipeline then idled.
+Exempting starved streams from the tenant's share was rejected without a trial, because they would take the state reserve. In the two
+longest stalls that were examined afterwards, most refusals came from the overload limiter.
+
+With a slow backup, the reserve's user also kept it for good, although its checkpoints returned every chunk. Such a stream now passes
+it on, which cut a scripted stall from 16.4 to 6.3 s. The first version of that repeated the backoff at each turn, so a log
+that was 94% full took one chunk in 1.8 s. A turn there still takes 0.3 s, for the checkpoint and the next tap's retry.
+
+With writes of 80 ms, compaction stops a small log for up to 3 s at a time, and a stream with a low weight waited through several
+such stops for one chunk. `ResultsStarveNoFenceAndNoReleaseInSinkLog` reached its limit of 5.5 s on 22 of 100 seeds without the
+rules above, and on 17 with them. Serving a chunk first once it has waited 2 s leaves 9. A sevenfold weight for every stream
+without a backlog also left 9, but changes far more schedules.
+
 ## Open streams
 
 Two deadlocks appeared only with 6,000 streams open at once. Their records alone filled the log, because a tenant without a

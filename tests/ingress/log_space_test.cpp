@@ -82,7 +82,8 @@ TEST_F(LogSpaceTest, TurnsAtTheReserveOfANearlyFullLogNeedNoBackoff) {
   }
   start_cluster();
   cluster_->start_load();
-  EXPECT_TRUE(wait_for_all_results(30s));
+  // With a backoff before each, 40 turns would take over 40 s.
+  EXPECT_TRUE(wait_until([&] { return history_->get_result_count() >= 30 + 40; }, 25s));
 }
 
 TEST_F(LogSpaceTest, TenantContinuesAsSoonAsItsSinkHasSpaceAgain) {
