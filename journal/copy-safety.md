@@ -137,6 +137,9 @@ the backfill's limit. Another broke P3, and is not fixed: near its capacity, ing
 | A failing disk interrupted the drop of an obsolete copy, and the shard was listed again. The drop's unbounded gap counted as a second lost disk, so a partition was declared lost within the budget | A copy without an epoch counts as damaged only with the loss marker |
 | A planned move never ended, because its target at 99.9% had no space for an entry of 1 MB | The primary reports a blocked backfill, which needs no threshold |
 
+One of about 5,000 of `unread_tenant` never ended its restore. The earlier copy reported late, and seemed to have no space for the
+restorer's copy, most of which had come from itself. Positions now say how much of a copy precedes the end of its gap.
+
 ## The two silent losses
 
 An old disk beside a damaged last entry cannot be detected, because the same state arises within the budget. The truncation is

@@ -98,9 +98,9 @@ const ReportedCopy& choose_base(const ReportedCopy& latest, std::span<const Repo
 /// `base`. That one adopts the history of `base` when it restores, and is then the latest copy itself.
 const ReportedCopy* find_prefix_with_room(const RoleView& view, const PartitionInfo& partition,
                                           std::span<const ReportedCopy> copies, const ReportedCopy& base) {
-  const auto has_room = [&view](const ReportedCopy& target, const ReportedCopy& source) {
-    return view.predict_used_fraction(target.shard, static_cast<int64_t>(source.position->used_bytes)) <=
-           kMaxBackfillFraction;
+  const auto has_room = [&](const ReportedCopy& target, const ReportedCopy& source) {
+    const uint64_t added_bytes = source.position->used_bytes - source.position->prefix_bytes;
+    return view.predict_used_fraction(target.shard, static_cast<int64_t>(added_bytes)) <= kMaxBackfillFraction;
   };
   const IndexGap& gap = base.position->gap;
   const auto prefix = std::ranges::find_if(copies, [&](const ReportedCopy& copy) {

@@ -47,11 +47,13 @@ struct CopyPosition {
   /// If this shard restores the partition, the shards whose copies add nothing more to this one.
   std::vector<ShardId> merged_sources;
   uint64_t used_bytes = 0;
+  /// At least this much of `used_bytes` precedes the end of the gap, so a copy that covers the gap does not need it.
+  uint64_t prefix_bytes = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, map_epoch, state, epoch, last_index, committed_index, gap, intact_entry_count,
-            corrupt_entry_count, merged_sources, used_bytes);
+            corrupt_entry_count, merged_sources, used_bytes, prefix_bytes);
   }
 };
 

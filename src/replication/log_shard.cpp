@@ -42,6 +42,20 @@ CopyState get_copy_state(const PartitionCopy& copy, bool was_log_lost) {
   return copy.has_holes() || copy.header.epoch == 0 ? CopyState::kIncomplete : CopyState::kUsable;
 }
 
+/// For CopyPosition::prefix_bytes. It returns 0 if the suffix is too long for one iteration (I14).
+uint64_t count_prefix_bytes(const PartitionCopy& copy) {
+  constexpr EntryIndex kMaxSuffixEntryCount = 4096;
+  const IndexGap& gap = copy.header.gap;
+  if (gap.is_empty() || gap.is_unbounded() || copy.header.last_index > gap.last_index + kMaxSuffixEntryCount) {
+    return 0;
+  }
+  uint64_t prefix_bytes = copy.used_bytes;
+  for (auto entry = copy.get_entries().upper_bound(gap.last_index); entry != copy.get_entries().end(); ++entry) {
+    prefix_bytes -= std::min(prefix_bytes, get_reservation_charge(entry->second->fields.payload_bytes));
+  }
+  return prefix_bytes;
+}
+
 /// Gives each partition to the primary, follower or restore logic, as the map says.
 class MappedLogShard final : public LogShard {
  public:
@@ -327,10 +341,10 @@ class MappedLogShard final : public LogShard {
       const bool was_log_lost = store_.get_loss_marker().is_set() &&
                                 (!store_.get_loss_marker().is_inherited() || assignment.min_copy_epoch > 0);
       const size_t corrupt_count = copy.get_corrupt_indexes().size();
-      report.positions.push_back({partition, assignment.epoch, get_copy_state(copy, was_log_lost), header.epoch,
-                                  header.last_index, header.committed_index, header.gap,
-                                  copy.get_entry_count() - corrupt_count, corrupt_count,
-                                  restorer_->list_merged_sources(partition), copy.used_bytes});
+      report.positions.push_back(
+          {partition, assignment.epoch, get_copy_state(copy, was_log_lost), header.epoch, header.last_index,
+           header.committed_index, header.gap, copy.get_entry_count() - corrupt_count, corrupt_count,
+           restorer_->list_merged_sources(partition), copy.used_bytes, count_prefix_bytes(copy)});
     }
   }
 

@@ -135,6 +135,19 @@ TEST_F(SlowBackfillTest, PrefixRestoresItselfIfTheHolderOfTheSuffixIsTooFull) {
   EXPECT_THAT(list_live_indexes(), ElementsAre(2, 4, 6, 8, 10, 11, 12));
 }
 
+TEST_F(SlowBackfillTest, EntriesThatAFullRestorerHasFetchedDoNotCountAgainstThePrefix) {
+  impair_node(1);
+  write_and_commit({.payload_bytes = 100});
+  const NodeId backup = cluster_.get_assignment(0).holders[1].shard.node;
+  lose_disk(0);
+  ASSERT_TRUE(cluster_.run_controller_until([&] { return cluster_.get_report(backup).used_fraction > 0.35; }));
+  ASSERT_TRUE(cluster_.get_assignment(0).is_restoring);
+  cluster_.set_added_used_fraction(1, 0.3);
+  cluster_.set_added_used_fraction(backup, 0.8);
+  ASSERT_TRUE(cluster_.run_controller_until([this] { return is_acquired(); }));
+  EXPECT_EQ(get_primary(), 1);
+}
+
 TEST_F(CopySafetyTest, DamagedEntryThatThePrimaryNeverSyncedIsNoLoss) {
   cluster_.get_process(0).disk.set_faults({.is_full = true});
   cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
