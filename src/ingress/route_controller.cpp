@@ -53,6 +53,8 @@ void RouteController::transition_with_deadline(RouteState next, Duration delay) 
 
 void RouteController::handle_deadline() {
   if (state_ == kAwaitingReset) {
+    // The hop that should have reported the loss may hang in a call of this stream.
+    keeps_healthy_hops_ = stream_.has_pending_chunk();
     handle_reset({.message = "the sink closed the route"});
   } else {
     transition(kQueued);
@@ -63,7 +65,7 @@ void RouteController::handle_deadline() {
 void RouteController::recover(std::vector<ShardId> hops) {
   hops_ = std::move(hops);
   is_lazy_ = true;
-  is_takeover_ = stream_.has_pending_chunk();
+  keeps_healthy_hops_ = stream_.has_pending_chunk();
   if (log_.is_finished()) {
     transition(kFinished);
   } else {
@@ -128,7 +130,7 @@ void RouteController::open_route() {
                  .suspects = excluded_shards_,
                  .isolated_stages = log_.get_record().isolated_stages,
                  .result_count = stream_.get_result_count(),
-                 .is_takeover = std::exchange(is_takeover_, false)};
+                 .keeps_healthy_hops = std::exchange(keeps_healthy_hops_, false)};
   open.hops.resize(map.pipelines.back().stages.size());
   const std::optional<NodeSelector::Choice> choice = ingress_.get_selector().choose_shard(open);
   if (!choice) {

@@ -126,7 +126,7 @@ class RouteController {
   /// After a failure, an idle stream waits for its next chunk, which spreads the reroutes.
   bool is_lazy_ = false;
   /// For the next RouteOpen.
-  bool is_takeover_ = false;
+  bool keeps_healthy_hops_ = false;
   bool is_suspended_ = false;
   /// The route waits for space in the sink.
   bool is_waiting_for_sink_ = false;

@@ -71,13 +71,13 @@ struct RouteOpen {
   /// Ingress knows that the results below this sequence were committed. A sink partition that has lost some of them in
   /// a recovery continues from here.
   uint64_t result_count = 0;
-  /// A new primary opens it, and a chunk of the former primary's route has no result yet.
-  bool is_takeover = false;
+  /// The previous route had a chunk without a result, and ended without a hop's report, as when the primary changes.
+  bool keeps_healthy_hops = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects,
-            isolated_stages, result_count, is_takeover);
+            isolated_stages, result_count, keeps_healthy_hops);
   }
 };
 

@@ -224,7 +224,7 @@ PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_ind
   prefer_peers(options, [&](const PeerLoad& peer) {
     return peer.shard == route.hops[stage_index] && peer.is_healthy &&
            std::ranges::count(route.suspects, peer.shard) == 0 &&
-           (route.is_takeover || (peer.is_silent() && peer.link.has_standing_delay()));
+           (route.keeps_healthy_hops || (peer.is_silent() && peer.link.has_standing_delay()));
   });
   prefer_peers(options, [](const PeerLoad& peer) { return !peer.is_draining; });
   // A suspect may only have asked for a move, have been busy, or have been blamed by a producer with slow ports.

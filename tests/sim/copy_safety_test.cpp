@@ -123,25 +123,47 @@ TEST_F(ClusterCopySafetyTest, RecoveryThatLosesTheCheckpointOfAVersionChangeAbor
   EXPECT_EQ(history_->get_result_count(), 4U);
 }
 
-TEST_F(ClusterCopySafetyTest, NewPrimaryKeepsADrainingHopThatHangsInTheStreamsCall) {
-  const StreamPlan& stream = add_stream(3, 1000, 1s);
-  schedule_.stages[0].defects = {{.stream_name = stream.name, .sequence = 1, .effect = StageDefect::Effect::kHang}};
-  schedule_.max_defect_exit_count = 1;
-  start_cluster();
-  cluster_->start_load();
-  simulation_.run_for(900ms);
-  const auto hop = std::ranges::find_if(cluster_->get_nodes(), [](SimulatedNode& node) {
-    return node.get_role() == "stage0" && node.get_shard_statuses()[0]["role"]["stream_count"] == 1;
-  });
-  ASSERT_NE(hop, cluster_->get_nodes().end());
-  simulation_.run_for(120ms);
+/// The hop of stage 0 hangs in the stream's call and begins to drain. Its watchdog has not reported the call yet.
+class HungHopTest : public ScriptedClusterTest {
+ protected:
+  void SetUp() override {
+    schedule_.roles.insert(schedule_.roles.end() - 1, {"stage1", 3});
+    schedule_.stages.resize(2);
+    schedule_.stages[0].defects = {
+        {.stream_name = add_stream(3, 1000, 1s).name, .sequence = 1, .effect = StageDefect::Effect::kHang}};
+    schedule_.max_defect_exit_count = 1;
+    start_cluster();
+    cluster_->start_load();
+    simulation_.run_for(900ms);
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      if (node.get_role().starts_with("stage") && node.get_shard_statuses()[0]["role"]["stream_count"] == 1) {
+        hops_.push_back(&node);
+      }
+    }
+    ASSERT_EQ(hops_.size(), 2U);
+    simulation_.run_for(110ms);
+    ASSERT_EQ(execute_request("drain_node", {{"name", hops_[0]->get_name()}}).status, ExitCode::kSuccess);
+  }
 
-  // Both happen before the hop's watchdog reports the call.
-  cluster_->send_request("drain_node", {{"name", hop->get_name()}});
+  void expect_only_first_hop_exits() {
+    const uint64_t incarnation = hops_[0]->get_incarnation();
+    EXPECT_TRUE(wait_for_all_results(90s));
+    EXPECT_TRUE(wait_until([&] { return hops_[0]->get_incarnation() != incarnation; }));
+    simulation_.run_for(2s);
+  }
+
+  /// By stage.
+  std::vector<SimulatedNode*> hops_;
+};
+
+TEST_F(HungHopTest, NewPrimaryKeepsIt) {
   get_holder(kIngressRole, 0).stop(false);
-  const uint64_t incarnation = hop->get_incarnation();
-  EXPECT_TRUE(wait_for_all_results(90s));
-  EXPECT_NE(hop->get_incarnation(), incarnation);
+  expect_only_first_hop_exits();
+}
+
+TEST_F(HungHopTest, RouteThatEndsWithoutAReportKeepsIt) {
+  hops_[1]->stop(false);
+  expect_only_first_hop_exits();
 }
 
 }  // namespace
