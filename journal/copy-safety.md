@@ -140,6 +140,10 @@ the backfill's limit. Another broke P3, and is not fixed: near its capacity, ing
 One of about 5,000 of `unread_tenant` never ended its restore. The earlier copy reported late, and seemed to have no space for the
 restorer's copy, most of which had come from itself. Positions now say how much of a copy precedes the end of its gap.
 
+In one of the next 102,000, a stream hung a second node. Its route had ended without a report, because the hop that should have sent
+one hung in the stream's call. Such a route now keeps its healthy hops, like that of a new primary. Then seeds 16,000,000 to 16,101,999
+passed, and 16,200,000 to 16,210,199 with `--busy-shards`.
+
 ## The two silent losses
 
 An old disk beside a damaged last entry cannot be detected, because the same state arises within the budget. The truncation is
@@ -147,6 +151,7 @@ now logged and counted whenever it rests on a restarted node.
 
 The inherited marker can be removed: if the first assignment waits until every holder has applied a map, and so has cleared the marker
 of its new log, a marker always means a loss. That was built, detected the double wipe in a scripted test, and caused none of the
-failures in about 150,000 schedules. It is not adopted yet. It changes the start of every simulated run, and two load tests then
+failures in over 150,000 schedules. It is not adopted yet. It changes the start of every simulated run, and two load tests then
 failed on their seeds: `BacklogsYieldAtSurvivorThatIs92PercentBusy` with 6.1 s against 6 s, and
-`BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFull` with 0.74 against 0.8 in two of six runs.
+`BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFull` with 0.74 against 0.8 in two of six runs. The second is sensitive to
+any change of timing: its scenario is below 0.8 on 2 of 48 other seeds at `0bb6c8a`, and on 4 of 32 with the fixes above.

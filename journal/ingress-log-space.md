@@ -53,8 +53,8 @@ that was 94% full took one chunk in 1.8 s. A turn there still takes 0.3 s, for t
 
 With writes of 80 ms, compaction stops a small log for up to 3 s at a time, and a stream with a low weight waited through several
 such stops for one chunk. `ResultsStarveNoFenceAndNoReleaseInSinkLog` reached its limit of 5.5 s on 22 of 100 seeds without the
-rules above, and on 17 with them. Serving a chunk first once it has waited 2 s leaves 9. A sevenfold weight for every stream
-without a backlog also left 9, but changes far more schedules.
+rules above, and on 17 with them. Serving a chunk first once it has waited 2 s leaves 9, and 6 if a session with a
+congested backup is left out. A sevenfold weight for every stream without a backlog left 9, but changes far more schedules.
 
 ## Open streams
 
