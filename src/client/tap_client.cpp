@@ -15,10 +15,12 @@ constexpr size_t kMaxPieceBytes = 128U << 10;
 /// A paced stream sends this much time's worth of bytes at once, and at least kMinPacedPieceBytes.
 constexpr Duration kPacingInterval = 2ms;
 constexpr size_t kMinPacedPieceBytes = 4U << 10;
-/// After a busy reply, the bytes of a retried chunk wait for this time after its header, so that another refusal wastes
-/// no bandwidth. It doubles with each refusal until a chunk is accepted.
-constexpr Duration kMinRetryHoldTime = 4ms;
-constexpr Duration kMaxRetryHoldTime = 100ms;
+/// After a busy reply, the bytes of the next chunks wait for this time after their headers, so that another refusal
+/// wastes no bandwidth. It doubles with each refusal.
+constexpr Duration kMinRetryHoldTime = 20ms;
+constexpr Duration kMaxRetryHoldTime = 80ms;
+/// Ingress often admits one chunk of a refused stream, and refuses the second.
+constexpr int kHeldChunkCount = 2;
 constexpr int kMaxChunkTimeoutFactor = 16;
 constexpr Duration kNameInUseRetryDelay = 250ms;
 
@@ -122,7 +124,6 @@ void TapStream::on_timer() {
       break;
     case State::kBusy:
       state_ = State::kSending;
-      next_send_time_ = std::max(next_send_time_, client_.loop_.get_time() + retry_hold_time_);
       restart_reply_timeout();
       send_chunks();
       break;
@@ -266,6 +267,7 @@ void TapStream::handle_opened(const StreamOpened& opened) {
   const bool is_reconnect = std::exchange(request_.is_reconnect, true);
   request_.generation = opened.generation;
   may_send_small_chunks_ = opened.accepts_small_chunks;
+  held_chunk_count_ = 0;
   state_ = State::kSending;
   send_sequence_ = next_sequence;
   resend_end_offset_ = max_send_offset_ = is_reconnect ? max_send_offset_ : 0;
@@ -297,6 +299,7 @@ void TapStream::handle_busy(const Busy& busy) {
   } else if (state_ == State::kSending && busy.sequence >= accepted_sequence_ && busy.sequence <= send_sequence_) {
     state_ = State::kBusy;
     retry_hold_time_ = std::clamp(2 * retry_hold_time_, kMinRetryHoldTime, kMaxRetryHoldTime);
+    held_chunk_count_ = kHeldChunkCount;
     send_sequence_ = busy.sequence;
     unsent_bytes_.reset();
   } else {
@@ -323,7 +326,7 @@ void TapStream::accept_chunks(uint64_t next_sequence) {
   chunk_timeout_ = client_.settings_.reply_timeout;
   if (state_ == State::kSending) {
     wait_reason_.clear();
-    retry_hold_time_ = 0s;
+    retry_hold_time_ = held_chunk_count_ > 0 ? retry_hold_time_ : 0s;
     restart_reply_timeout();
     if (is_window_full_) {
       wake();
@@ -361,6 +364,7 @@ void TapStream::send_chunks() {
     }
     unsent_bytes_.reset();
     ++send_sequence_;
+    held_chunk_count_ = std::max(held_chunk_count_ - 1, 0);
     if (!timer_.is_active()) {
       restart_reply_timeout();
     }
@@ -385,6 +389,9 @@ std::optional<ChunkHeader> TapStream::start_chunk() {
   unsent_bytes_ = chunk->header.chunk.byte_count;
   send_offset_ = chunk->header.chunk.offset;
   max_bytes_per_s_ = chunk->max_bytes_per_s;
+  if (held_chunk_count_ > 0) {
+    next_send_time_ = std::max(next_send_time_, client_.loop_.get_time() + retry_hold_time_);
+  }
   return chunk->header;
 }
 
@@ -394,7 +401,7 @@ size_t TapStream::plan_piece() {
   // Pacing these bytes again would add up to a chunk's whole sending time to the stall of a failover or a move.
   const bool is_resend = send_offset_ < resend_end_offset_;
   const bool is_paced = max_bytes_per_s_ > 0 && !is_resend;
-  if (now < next_send_time_ && (is_paced || retry_hold_time_ > 0s)) {
+  if (now < next_send_time_ && (is_paced || held_chunk_count_ > 0)) {
     pacing_timer_.start_at(next_send_time_);
     return 0;
   }

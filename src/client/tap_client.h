@@ -185,6 +185,8 @@ class TapStream final : private SenderHandler {
   uint64_t send_offset_ = 0;
   uint64_t max_send_offset_ = 0;
   uint64_t resend_end_offset_ = 0;
+  /// The next chunks, including the started one, whose bytes wait for retry_hold_time_.
+  int held_chunk_count_ = 0;
   Duration retry_hold_time_{};
   TimePoint next_send_time_;
 
