@@ -96,3 +96,42 @@ A busy port has a queue of 20 ms without any overload. The price is that a real 
 
 A shard at nice 19 beside two busy processes still sent no busy reply in most runs. Its utilization flickered between 0 and 1, because time
 in the run queue counts as idle. Its timers were 1 to 5 s late throughout, so a late update now counts as a lack of CPU time.
+
+## A limit that follows the queue
+
+With the threshold of 300 ms, `ingress_overload` got no busy reply at all, and established elephants waited 17 s, all of it at
+their taps. Flow control holds the replication delay of saturated ports at 70 ms. Figures are simulated unless they say otherwise.
+
+| Step | Elephant p99 in the surge (limit 250 ms) | Delivered, of 2,000 Mb/s |
+| --- | --- | --- |
+| Before | 17 s (1 seed) | 1,961 |
+| Dropped: the taps' backlog, from their credit requests, as the signal | 17 s. It reached 300 ms only after 4 s, when the surge counted as established | 1,917 |
+| A threshold of 1 MB of queue, within 20 to 300 ms; a phase per stream for its guaranteed chunk | 486 and 623 ms | 1,530 to 1,556 |
+| The limit follows a target of 20 ms; an overload starts by refusing all surplus; the tap holds the bytes of more than one chunk | 169 to 287 ms (4 seeds) | 1,713 to 1,759 |
+| The same, but surplus is not refused again while the queue grows | 222 ms to 8.4 s (4 seeds) | 1,815 to 1,830 |
+| A target of 10 ms, and a start after 0.6 s | 10 of 12 seeds pass; the same after 0.3 s, and 8 of 10 after 1 s | 1,725 to 1,780 |
+| 7 ms | 11 of 12 | 1,736 to 1,776 |
+| **Chosen:** 5 ms | 16 of 16; the final code has 134 to 243 ms on 12 new seeds, and 129 ms in one run on real processes | 1,621 to 1,704 |
+| The same, without withholding credit from surplus chunks | 11 of 18 | 1,632 to 1,715 |
+
+The changes within a row were not measured apart. The receive ports were 5 to 10% busier than the transmit ports, which
+suggested the bytes of refused chunks: the tap had held back only a retried chunk, and only for 4 ms at first.
+
+| Observation | Change |
+| --- | --- |
+| `overload` and `tenant_surge` refused established streams on 1 of 3 seeds each. A shard's backlog built over 4 s after the surge, which was then no longer new | The overload's start is when the stage saturates: 12 of 12 pass |
+| With the stage's backlog held at its threshold, a few excess streams bore all of it, and stalled for 11 to 14 s on 2 of 6 seeds | The target is a quarter of it: at most 8.0 s on 12 |
+| Behind a disk of 80 ms, bulk senders needed up to 60 s instead of 50. Wrong guesses: the limit's floor, the tap's hold, and refused chunks counting as paced | Excess writes waited for a queue under 20 ms, so in an overload they now use the scaled threshold. Using it after a failover too left unaffected streams 71% on one seed |
+| Real processes, 3 ingress nodes: the CPU signal flickered, and a refused elephant waited up to 1 s. They delivered 7.6 Gb/s, 1.4 of it for elephants | Late timers are a continuous signal, and heavy streams retry sooner: 9.7 and 2.4 Gb/s, until the next row |
+| There, after 10 s one shard's served rate halved, which reset its limiter. The flood stalled the others, and elephants got nothing for 3 s | The reset is deleted, and half of the peak is a floor instead: 8.3 and 2.2 Gb/s over 17 s |
+
+Offered 1.5 times the nominal capacity from the start:
+
+| Scenario | Before, Mb/s | After, Mb/s | Elephants' fraction of their share of that, before and after |
+| --- | --- | --- | --- |
+| `initial_overload_ingress` (2,000; the p99 reaches 100 ms at 1,600) | 1,955 to 1,962, without a busy reply | 1,607 to 1,703 (6 seeds) | 47 to 52%; 70 to 84% |
+| `initial_overload_stage` (1,000) | 864 to 884 (3 seeds) | 897 to 917 (12 seeds) | 77 to 87%; 75 to 93% |
+
+Admission does not decide the generated scenarios. Of seeds 2000 to 2095, 63 passed before, 61 with admission disabled, and 61 now.
+The limiter used to start in their first seconds and never end, because 300 ms of backlog is normal at their rates. With the scaled
+thresholds, 5 instead of 9 seeds stall for over 10 s.

@@ -5,12 +5,16 @@
 #include <utility>
 #include <vector>
 
+#include "base/hash.h"
 #include "runtime/random_delay.h"
 
 namespace eagerpipe {
 namespace {
 
 constexpr std::string_view kOverloadReason = "the pipeline is overloaded";
+/// In an overload, a queue is kept this many times shorter than the one that starts it. No scheduler orders the taps'
+/// frames at the ports, and a few excess streams bear all of a stage's backlog.
+constexpr double kThresholdPerTarget = 1.0 * kLoadControl.target_delay / kLoadControl.min_network_delay;
 
 /// Each criterion halves the range of priorities. `rank`, from 0 to 1, orders the requests that are otherwise equal.
 double compute_priority(bool is_established, bool is_tenant_below_share, double rank) {
@@ -29,7 +33,7 @@ std::string_view Admission::check_new_stream(const std::string& tenant) {
     return "the pipeline has no headroom for a new stream";
   }
   // The limiter reacts per chunk, which is too slow for a shard that has CPU time for only a few.
-  if ((lacks_cpu() && (is_update_late_ || !is_below_share)) ||
+  if ((lacks_cpu() && (is_update_late() || !is_below_share)) ||
       !limiter_.try_admit(compute_priority(false, is_below_share, 0), now)) {
     return kOverloadReason;
   }
@@ -56,7 +60,7 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
     last_stream_id_ = log.get_id();
   }
   // A starved shard takes one chunk per stream at a time.
-  if (is_update_late_ && lacks_cpu() && chunk.sequence > log.get_accepted_position().next_sequence) {
+  if (is_update_late() && lacks_cpu() && chunk.sequence > log.get_accepted_position().next_sequence) {
     return kOverloadReason;
   }
   if (!limiter_.is_limiting() || chunk.byte_count == 0 || is_starved(stream, chunk)) {
@@ -92,25 +96,33 @@ bool Admission::lacks_cpu() const {
 }
 
 bool Admission::is_replication_congested(PartitionId partition) const {
-  // On a slow port, the chunks of one heavy stream alone take longer than the target delay.
-  constexpr double kUsualQueueBytes = 512U << 10;
-  const double queue_s =
-      std::clamp(kUsualQueueBytes / (admitted_rate_.get_rate(context_.loop.get_time()) + 1),
-                 to_seconds(kLoadControl.target_delay), to_seconds(kLoadControl.max_backlog_time / 2));
-  return log_.get_replication_delay(partition) > 2 * base_log_delay_.value_or(0s) + from_seconds(queue_s);
+  // On a slow port, the chunks of one heavy stream alone take longer than the target delay. In an overload all traffic
+  // may be excess, and it needs a longer queue to use a slow log fully.
+  const Duration threshold =
+      std::max(compute_delay_threshold() / (limiter_.is_limiting() ? 1 : 2), kLoadControl.target_delay);
+  return log_.get_replication_delay(partition) > 2 * base_log_delay_.value_or(0s) + threshold;
 }
 
-Duration Admission::draw_retry_delay() {
+Duration Admission::draw_retry_delay(double byte_rate) {
   const TimePoint now = context_.loop.get_time();
   refusal_rate_.add(1, now);
-  const double factor = std::max(refusal_rate_.get_rate(now) / kLoadControl.max_refusal_rate, 1.0);
-  const Duration delay =
-      std::min(from_seconds(to_seconds(kLoadControl.retry_delay) * factor), kLoadControl.max_retry_delay);
+  // Heavy streams are few, and lose many chunks' time in a long delay.
+  const double relative_rate = byte_rate * static_cast<double>(stream_count_) / (admitted_rate_.get_rate(now) + 1);
+  const double factor = refusal_rate_.get_rate(now) / kLoadControl.max_refusal_rate / std::max(relative_rate, 1.0);
+  const Duration delay = std::clamp(from_seconds(to_seconds(kLoadControl.max_backlog_time) * factor),
+                                    kLoadControl.max_backlog_time, kLoadControl.max_retry_delay);
   return draw_delay(context_.loop, delay / 5, delay);
 }
 
 bool Admission::is_starved(const IngressStream& stream, const ChunkInfo& chunk) const {
-  return context_.loop.get_time() - stream.get_rate().get_arrival_time() > compute_refusal_time(chunk) &&
+  // Each stream's periods have their own phase, or the streams that an overload refuses at once would return at once.
+  // A power of two keeps the periods' boundaries fixed while the refusal time varies.
+  const double period_s = std::exp2(std::round(std::log2(to_seconds(compute_refusal_time(chunk)))));
+  const double phase = std::ldexp(static_cast<double>(mix_bits(stream.get_log().get_id())), -64);
+  const auto get_period_index = [&](TimePoint time) {
+    return std::floor(to_seconds(time.time_since_epoch()) / period_s + phase);
+  };
+  return get_period_index(context_.loop.get_time()) > get_period_index(stream.get_rate().get_arrival_time()) &&
          stream.get_backlog_bytes() == 0;
 }
 
@@ -143,44 +155,65 @@ void Admission::update(size_t stream_count, absl::FunctionRef<uint64_t()> sum_ba
   const TimePoint now = context_.loop.get_time();
   const double admitted_rate = admitted_rate_.get_rate(now);
   const double delivered_rate = delivered_rate_.get_rate(now);
-  std::optional<AdmissionLimiter::Shortage> shortage = measure_ingress_shortage();
+  update_interval_ = now - std::exchange(update_time_, now).value_or(now);
+  const Duration queue_delay = measure_log_queue_delay();
+  std::optional<AdmissionLimiter::Shortage> shortage = measure_ingress_shortage(queue_delay);
+  const Duration threshold = compute_delay_threshold();
+  // Timers become late as the CPU approaches saturation.
+  double queue_ratio =
+      std::max({kThresholdPerTarget * to_seconds(queue_delay) / to_seconds(threshold),
+                to_seconds(update_interval_ - kLoadControl.interval) / to_seconds(kLoadControl.target_delay),
+                cpu_shortage_start_ ? kLoadControl.outlier_ratio : 0});
   // Stream windows keep a stage's queue short. The rest of it is in this log.
   const auto stage = selector_.get_bottleneck();
-  if ((stage.utilization > kLoadControl.saturated_utilization ||
-       from_seconds(stage.standing_delay_s) > kLoadControl.target_delay) &&
-      static_cast<double>(sum_backlog_bytes()) > delivered_rate * to_seconds(kLoadControl.max_backlog_time)) {
-    shortage = {.served_rate = delivered_rate, .is_draining = admitted_rate < delivered_rate};
+  const bool is_stage_saturated = stage.utilization > kLoadControl.saturated_utilization;
+  if (is_stage_saturated || from_seconds(stage.standing_delay_s) > threshold) {
+    const double time_scale = to_seconds(threshold) / to_seconds(kLoadControl.target_delay);
+    const double backlog_ratio = static_cast<double>(sum_backlog_bytes()) /
+                                 (delivered_rate * to_seconds(kLoadControl.max_backlog_time) * time_scale + 1);
+    queue_ratio = std::max(queue_ratio, kThresholdPerTarget * backlog_ratio);
+    if (backlog_ratio > 1) {
+      shortage = {.served_rate = delivered_rate, .is_draining = admitted_rate < delivered_rate};
+    }
   }
-  overload_start_time_s_ = limiter_.is_limiting() ? overload_start_time_s_ : context_.loop.get_wall_time_s();
+  // This shard's backlog may build long after a surge has saturated a stage.
+  if (!limiter_.is_limiting() && !is_stage_saturated) {
+    overload_start_time_s_ = context_.loop.get_wall_time_s();
+  }
   has_shortage_ = shortage.has_value();
   // Refusing a shard's only sender would help no other stream.
   const bool has_contention = contention_time_ > now - kLoadControl.max_retry_delay;
-  limiter_.update(has_contention ? shortage : std::nullopt, admitted_rate, now);
+  limiter_.update(has_contention ? shortage : std::nullopt, queue_ratio, admitted_rate, now);
 }
 
-std::optional<AdmissionLimiter::Shortage> Admission::measure_ingress_shortage() {
+Duration Admission::compute_delay_threshold() const {
+  const double time_s = kLoadControl.min_overload_bytes / (admitted_rate_.get_rate(context_.loop.get_time()) + 1);
+  return std::clamp(from_seconds(time_s), kLoadControl.target_delay, kLoadControl.max_backlog_time);
+}
+
+Duration Admission::measure_log_queue_delay() {
   const Duration delay = log_.get_standing_delay();
   if (delay > 0s) {
     const Duration base = base_log_delay_.value_or(delay);
     base_log_delay_ = std::min(delay, base + (delay - base) / (kLoadControl.estimate_lifetime / kLoadControl.interval));
   }
   // With group commit an entry waits for up to two writes.
-  const Duration queue_delay = delay - 2 * base_log_delay_.value_or(delay);
+  return delay - 2 * base_log_delay_.value_or(delay);
+}
+
+std::optional<AdmissionLimiter::Shortage> Admission::measure_ingress_shortage(Duration queue_delay) {
   const TimePoint now = context_.loop.get_time();
   const bool is_cpu_short = context_.transport.is_saturated();
-  // A thread that waits for a processor looks idle, but its timers are late.
-  is_update_late_ = now - std::exchange(update_time_, now).value_or(now) > kLoadControl.max_backlog_time;
   cpu_shortage_start_ =
-      is_cpu_short || is_update_late_ ? std::optional(cpu_shortage_start_.value_or(now)) : std::nullopt;
+      is_cpu_short || is_update_late() ? std::optional(cpu_shortage_start_.value_or(now)) : std::nullopt;
   // Bulk transfers always keep the log's queue full, which is a shortage only if it delays a paced stream.
-  // A shorter queue is normal on a busy port, and while taps catch up.
-  if (!is_cpu_short &&
-      (queue_delay <= kLoadControl.max_backlog_time || paced_chunk_time_ < now - kLoadControl.max_refusal_time)) {
+  const Duration excess_delay = queue_delay - compute_delay_threshold();
+  if (!is_cpu_short && (excess_delay <= 0s || paced_chunk_time_ < now - kLoadControl.max_refusal_time)) {
     return std::nullopt;
   }
   // Credit slows the taps, so what the shard admits is what it can serve. A queue that stays short is not growing.
   return {{.served_rate = admitted_rate_.get_rate(now),
-           .is_draining = !is_cpu_short && queue_delay <= kLoadControl.max_log_delay}};
+           .is_draining = !is_cpu_short && excess_delay <= kLoadControl.max_log_delay - kLoadControl.target_delay}};
 }
 
 void Admission::update_fair_share() {

@@ -28,8 +28,8 @@ class Admission {
   // These return the reason for a busy reply, or nothing.
   std::string_view check_new_stream(const std::string& tenant);
   std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled);
-  /// Counts a busy reply of any cause, and returns its retry delay.
-  Duration draw_retry_delay();
+  /// Counts a busy reply of any cause, and returns its retry delay. `byte_rate` is the stream's, or 0 for a new one.
+  Duration draw_retry_delay(double byte_rate);
 
   /// In an overload, the chunk belongs to a new stream or exceeds its stream's established rate.
   bool is_surplus(const IngressStream& stream, const ChunkInfo& chunk) const;
@@ -37,7 +37,8 @@ class Admission {
   bool is_replication_congested(PartitionId partition) const;
 
   bool is_capacity_short() const { return has_shortage_ || limiter_.is_limiting(); }
-  /// The stream has no backlog, and no chunk was admitted for its refusal time. An overload does not refuse `chunk`.
+  /// The stream has no backlog, and no chunk was admitted in its current refusal period. An overload does not refuse
+  /// `chunk`.
   bool is_starved(const IngressStream& stream, const ChunkInfo& chunk) const;
 
   void count_admitted_bytes(TenantUsage& tenant, uint64_t byte_count);
@@ -48,13 +49,18 @@ class Admission {
   void update(size_t stream_count, absl::FunctionRef<uint64_t()> sum_backlog_bytes);
 
  private:
+  /// A thread that waits for a processor looks idle, but its timers are late.
+  bool is_update_late() const { return update_interval_ > kLoadControl.max_backlog_time; }
   /// CPU time has been short for a while, and not only for bulk transfers.
   bool lacks_cpu() const;
   bool is_tenant_below_share(const TenantUsage& tenant) const;
   /// How long an overload may refuse `chunk` (P3): the time that its stream's part of the guaranteed share takes.
   Duration compute_refusal_time(const ChunkInfo& chunk) const;
+  /// The standing delay above which a queue is a shortage.
+  Duration compute_delay_threshold() const;
+  Duration measure_log_queue_delay();
   /// Covers this shard's CPU, ports and disk, and the majority of its backups.
-  std::optional<AdmissionLimiter::Shortage> measure_ingress_shortage();
+  std::optional<AdmissionLimiter::Shortage> measure_ingress_shortage(Duration queue_delay);
   void update_fair_share();
 
   const ShardContext& context_;
@@ -82,7 +88,8 @@ class Admission {
   std::optional<TimePoint> paced_chunk_time_;
   std::optional<TimePoint> cpu_shortage_start_;
   std::optional<TimePoint> update_time_;
-  bool is_update_late_ = false;
+  /// The time between the latest two updates.
+  Duration update_interval_{};
   /// The stream of the latest chunk, and when that last changed.
   uint64_t last_stream_id_ = 0;
   std::optional<TimePoint> contention_time_;

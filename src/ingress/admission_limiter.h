@@ -11,7 +11,7 @@ namespace eagerpipe {
 ///
 /// Admitted bytes fill a leaky bucket that drains at the limit. Each request has a priority, and is refused while the
 /// bucket's level is above it. The level therefore settles where the traffic of higher priority equals the limit,
-/// without any estimate of what the refused taps would send.
+/// without any estimate of what the refused taps would send. The limit follows the queue of the short resource.
 class AdmissionLimiter {
  public:
   /// Excess traffic has priorities from 0 to this, and established traffic from this to twice this.
@@ -24,8 +24,9 @@ class AdmissionLimiter {
     bool is_draining = false;
   };
 
-  /// Called every LoadControl::interval.
-  void update(std::optional<Shortage> shortage, double admitted_rate, TimePoint now);
+  /// Called every LoadControl::interval. `queue_ratio` is the longest queue as a multiple of its target. Only a lasting
+  /// `shortage` starts an overload, and the limit then keeps that ratio near 1.
+  void update(std::optional<Shortage> shortage, double queue_ratio, double admitted_rate, TimePoint now);
   bool is_limiting() const { return limit_.has_value(); }
   /// Of the current overload, or 0.
   double get_peak_served_rate() const { return peak_served_rate_; }
@@ -34,11 +35,15 @@ class AdmissionLimiter {
   void charge_bytes(double byte_count);
 
  private:
+  void update_min_limit(std::optional<Shortage> shortage, Duration elapsed);
+  void adjust_limit(double queue_ratio, double admitted_rate, TimePoint now);
   double compute_bucket_time_s() const;
   void drain_bucket(TimePoint now);
 
   /// Bytes per second. It is set from the start of an overload until nothing needs to be refused.
   std::optional<double> limit_;
+  /// A queue that does not depend on the load must not take the limit to zero.
+  double min_limit_ = 0;
   /// In units of the bytes that limit_ allows in compute_bucket_time_s.
   double level_ = 0;
   TimePoint level_time_;
@@ -50,7 +55,8 @@ class AdmissionLimiter {
   Duration growth_duration_{};
   double peak_served_rate_ = 0;
   std::optional<TimePoint> update_time_;
-  TimePoint shortage_time_;
+  /// When the queue was last near or above its target.
+  TimePoint queue_time_;
   /// The latest shortage or refusal.
   TimePoint active_time_;
 };

@@ -327,8 +327,9 @@ TapSession::Outcome TapSession::append_data(const Slice& data, TimePoint arrival
 void TapSession::measure_transfer(bool is_chunk_complete) {
   const TimePoint now = ingress_.get_context().loop.get_time();
   transfer_meter_.record_log_wait(now - wait_start_time_.value_or(now));
+  // A refused stream has a backlog at its tap wherever its partition is, so a move would only add its pause.
   if (const PartitionLag lag = is_chunk_complete ? transfer_meter_.end_chunk(now) : PartitionLag::kNone;
-      lag != PartitionLag::kNone) {
+      lag != PartitionLag::kNone && busy_time_ < now - kLoadControl.established_rate_lifetime) {
     ingress_.get_log().report_lag(stream_->get_log().get_partition(), lag);
   }
 }
@@ -351,10 +352,12 @@ TapSession::Outcome TapSession::verify_data(const Slice& data) {
 }
 
 TapSession::Outcome TapSession::reply_busy(uint64_t sequence, std::string_view reason) {
-  const auto delay_ms = static_cast<uint32_t>(ingress_.get_admission().draw_retry_delay() / 1ms);
+  const auto delay_ms = static_cast<uint32_t>(
+      ingress_.get_admission().draw_retry_delay(stream_ == nullptr ? 0 : stream_->get_byte_rate()) / 1ms);
   channel_->reply(Busy{sequence, delay_ms, std::string(reason)});
   ++ingress_.get_counters().busy_reply_count;
   is_discarding_ = true;
+  busy_time_ = ingress_.get_context().loop.get_time();
   return Outcome::kHandled;
 }
 

@@ -77,6 +77,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   uint64_t successor_tap_id_ = 0;
   /// From a busy reply until the refused chunk is sent again.
   bool is_discarding_ = false;
+  /// The time of the latest busy reply.
+  std::optional<TimePoint> busy_time_;
   uint64_t acknowledged_count_ = 0;
   /// Since when the oldest item has waited for the log.
   std::optional<TimePoint> wait_start_time_;

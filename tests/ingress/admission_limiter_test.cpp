@@ -14,6 +14,7 @@ namespace {
 class AdmissionLimiterTest : public testing::Test {
  protected:
   static constexpr double kBytesPerInterval = 100;
+  static constexpr double kTargetQueueBytes = 25;
 
   struct Totals {
     double utilization = 0;
@@ -49,13 +50,15 @@ class AdmissionLimiterTest : public testing::Test {
     queued_bytes += admitted_bytes - served_bytes;
     const AdmissionLimiter::Shortage shortage{served_bytes / interval_s, admitted_bytes < served_bytes};
     limiter.update(queued_bytes > kBytesPerInterval ? std::optional(shortage) : std::nullopt,
-                   admitted_bytes / interval_s, now);
+                   constant_queue_ratio + queued_bytes / kTargetQueueBytes, admitted_bytes / interval_s, now);
     return served_bytes;
   }
 
   AdmissionLimiter limiter;
   TimePoint now;
   double queued_bytes = 0;
+  /// A part of the queue signal that does not depend on the load.
+  double constant_queue_ratio = 0;
 };
 
 TEST_F(AdmissionLimiterTest, SurgeIsRefusedWhileEstablishedTrafficAndGoodputHold) {
@@ -79,6 +82,29 @@ TEST_F(AdmissionLimiterTest, LastingShortageLimitsEstablishedTrafficAfterAllExce
   EXPECT_EQ(totals.excess_refusal_count, 50 * (10s / kLoadControl.interval));
   EXPECT_GT(totals.utilization, 0.95);
   EXPECT_LT(queued_bytes, 3 * kBytesPerInterval);
+}
+
+TEST_F(AdmissionLimiterTest, QueueStaysNearItsTargetInALastingSurge) {
+  offer_load(60, 140, 10s);
+  constexpr int kIntervalCount = 200;
+  double mean_queued_bytes = 0;
+  for (int i = 0; i < kIntervalCount; ++i) {
+    offer_load(60, 140, kLoadControl.interval);
+    mean_queued_bytes += queued_bytes / kIntervalCount;
+  }
+  EXPECT_NEAR(mean_queued_bytes, kTargetQueueBytes, kTargetQueueBytes / 2);
+}
+
+TEST_F(AdmissionLimiterTest, DelayThatDoesNotDependOnTheLoadProlongsNoOverload) {
+  constant_queue_ratio = 3;
+  EXPECT_GT(offer_load(60, 140, 30s).utilization, 0.85);
+  offer_load(60, 30, 10s);
+  EXPECT_FALSE(limiter.is_limiting());
+}
+
+TEST_F(AdmissionLimiterTest, ShortageOfHalfASecondRefusesNothing) {
+  queued_bytes = 3 * kBytesPerInterval;
+  EXPECT_EQ(offer_load(30, 35, 2s).excess_refusal_count, 0);
 }
 
 TEST(FairShareTest, SmallTenantsKeepTheirRateAndLargeOnesShareTheRest) {
