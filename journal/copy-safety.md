@@ -155,3 +155,13 @@ failures in over 150,000 schedules. It is not adopted yet. It changes the start 
 failed on their seeds: `BacklogsYieldAtSurvivorThatIs92PercentBusy` with 6.1 s against 6 s, and
 `BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFull` with 0.74 against 0.8 in two of six runs. The second is sensitive to
 any change of timing: its scenario is below 0.8 on 2 of 48 other seeds at `0bb6c8a`, and on 4 of 32 with the fixes above.
+
+## Open failures
+
+Another 101,000 schedules passed after the damped placement, and 10,100 with `--busy-shards`. At `d62cb17`, one of 100,000 failed, and
+one of 10,000 with `--busy-shards`. Both have faults beyond the budget, and neither is fixed.
+
+| Seed | Symptom |
+| --- | --- |
+| 19008132 | All three sink nodes lose their disks in the first 0.6 s. One partition continues without being declared lost, and its stream then stops with "data was lost". The inherited marker is the likely cause |
+| 19250449 with `--busy-shards` | Bits flip on both ingress holders and one crashes. A result is then delivered although the audit counts one disk with its chunk (I10) |
