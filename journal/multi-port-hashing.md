@@ -121,3 +121,19 @@ got no samples, so its estimate doubled every 400 ms. At 395 MB/s it took 1.6 MB
 | **Chosen:** the smallest window while the last sample was over 50 ms | 1.7 to 1.9 s in six |
 
 The rest is a new path's first window, which assumes 1 Gb/s.
+
+## Jitter
+
+The rate estimate is a mean, so jitter that averages over 4 ms shrinks a window to its minimum although no queue stands. Virtual
+machines whose host withholds CPU time have such jitter. The window now follows a decaying maximum of the samples, up to five times
+their mean. The choice of a port still uses the mean.
+
+| Window | Simulated: one 500 Mb/s port, up to 6 ms of jitter each way | Mesh at 50%: p99 of small and elephant chunks | Machines: elephant p99 in three alternating rounds |
+| --- | --- | --- | --- |
+| 4 ms of the mean rate | 371 Mb/s | 10.7, 17.4 ms | 6.8, 1.4, 0.2 s |
+| 20 ms of the mean rate | 493 | 21.3, 33.4 | 13.6, 0.6 s; the third was not recorded |
+| **Chosen:** 4 ms of the peak rate | 493 | 11.0, 18.1 | 3.8, 0.4, 1.2 s |
+
+The machines ran `scale/rated_20` for 12 s with `static_hash` and a quarter of the small streams' bytes. Their host withheld up to 2.4 of 4
+cores, and that varied more than the versions did. In two earlier pairs, 20 ms gave 0.4 and 3.4 s against 3.3 and 5.8. So only the
+simulation shows the gain of the chosen version clearly.

@@ -15,6 +15,9 @@ constexpr Duration kMinSampleDuration = 50us;
 /// One pause of either process must not outweigh many samples.
 constexpr Duration kMaxSampleDuration = 50ms;
 constexpr double kSampleRetention = 0.8;
+/// The share of the peak rate that each tick keeps, and the most by which that rate widens a window.
+constexpr double kPeakRetention = 0.9;
+constexpr double kMaxPeakFactor = 5;
 /// A path without samples for this long is assumed to be twice as fast, so it is soon probed with a frame.
 constexpr Duration kProbeInterval = 400ms;
 constexpr double kMaxProbeRate = 1.25e9;
@@ -50,9 +53,11 @@ void PathEstimator::record_removed(size_t bytes) {
 void PathEstimator::record_delivery(TimePoint now, size_t queued_bytes, Duration delay) {
   // With less in flight, a round trip says more about scheduling than about the rate.
   if (queued_bytes >= min_frame_bytes_ / 4 * 3) {
+    const double seconds = to_seconds(std::clamp(delay, kMinSampleDuration, kMaxSampleDuration));
     sampled_bytes_ = sampled_bytes_ * kSampleRetention + static_cast<double>(queued_bytes);
-    sampled_seconds_ =
-        sampled_seconds_ * kSampleRetention + to_seconds(std::clamp(delay, kMinSampleDuration, kMaxSampleDuration));
+    sampled_seconds_ = sampled_seconds_ * kSampleRetention + seconds;
+    peak_rate_ =
+        std::min(std::max(peak_rate_, static_cast<double>(queued_bytes) / seconds), kMaxPeakFactor * get_rate());
     sample_time_ = now;
     is_rate_overstated_ = delay > kMaxSampleDuration;
   }
@@ -76,6 +81,7 @@ void PathEstimator::tick(TimePoint now, double best_rate, double window_factor) 
   min_frame_bytes_ =
       std::clamp(static_cast<size_t>(4 * kSmallFrameBytes * get_rate() / best_rate), kMinFrameBytes, kSmallFrameBytes);
   burst_bytes_ -= burst_bytes_ / 4;
+  peak_rate_ *= kPeakRetention;
   if (now - sample_time_ >= kProbeInterval && get_rate() < kMaxProbeRate && sample_time_ != TimePoint{}) {
     sampled_seconds_ /= 2;
     sample_time_ = now;
@@ -88,7 +94,8 @@ size_t PathEstimator::get_window_bytes() const {
   // The paths to a very slow port share it, and the receiver holds the other paths' frames back for all of their
   // queues.
   const size_t min_bytes = min_frame_bytes_ * (min_frame_bytes_ == kMinFrameBytes ? 1 : 3);
-  const double queue_bytes = is_rate_overstated_ ? 0 : get_rate() * kTargetQueueSeconds * window_factor_;
+  const double rate = std::max(get_rate() * window_factor_, peak_rate_);
+  const double queue_bytes = is_rate_overstated_ ? 0 : rate * kTargetQueueSeconds;
   return std::clamp(static_cast<size_t>(queue_bytes) + 2 * burst_bytes_, min_bytes, kMaxWindowBytes);
 }
 

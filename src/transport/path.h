@@ -58,6 +58,8 @@ class PathEstimator {
   /// Decaying sums of the samples. They start as one sample of 1 Gb/s.
   double sampled_bytes_ = 125e3;
   double sampled_seconds_ = 1e-3;
+  /// A decaying maximum of the samples. Jitter lowers their mean, and only a standing queue lowers this too.
+  double peak_rate_ = 0;
   /// The last sample was longer than a sample may be, so the rate is overstated, and probing raises it further.
   bool is_rate_overstated_ = false;
   double window_factor_ = 1;

@@ -105,6 +105,15 @@ TEST_F(PortTest, ReceiverThatIsScheduledLateGetsItsFullRate) {
   EXPECT_GT(measure_rate(), 850);
 }
 
+TEST(JitterTest, JitterAboveTheTargetQueueDoesNotCloseTheWindow) {
+  Simulation simulation(2, {.jitter = 6ms});
+  TestNode sender(simulation, "sender", {.port_count = 1, .port = {.rate_mbit_s = 500}});
+  TestNode receiver(simulation, "receiver", {.port_count = 1, .port = {.rate_mbit_s = 500}});
+  sender.connect(receiver).open(1, kEndless);
+  simulation.run_for(2s);
+  EXPECT_GT(measure_mbit_s(simulation, 3s, [&] { return receiver.received_bytes; }), 0.9 * 500);
+}
+
 TEST_F(PortTest, LightLinksSpreadOverThePorts) {
   for (int i = 0; i < 7; ++i) {
     sender.connect(receiver);
