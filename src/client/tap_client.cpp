@@ -12,8 +12,10 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kMaxPieceBytes = 128U << 10;
-/// A paced stream sends this much time's worth of bytes at once, and at least kMinPacedPieceBytes.
-constexpr Duration kPacingInterval = 2ms;
+/// A paced stream sends the bytes of this time at once, and at least kMinPacedPieceBytes. Each piece costs a message
+/// on every hop, so with small ones, streams that catch up would prolong the overload that delayed them.
+constexpr Duration kPacingInterval = 200ms;
+constexpr Duration kMaxPacingTimerDelay = 2ms;
 constexpr size_t kMinPacedPieceBytes = 4U << 10;
 /// After a busy reply, the bytes of the next chunks wait for this time after their headers, so that another refusal
 /// wastes no bandwidth. It doubles with each refusal.
@@ -421,7 +423,7 @@ Slice TapStream::read_piece(size_t max_size) {
   piece.set_checksum(compute_crc32c(piece.get_bytes()));
   if (max_bytes_per_s_ > 0 && send_offset_ >= resend_end_offset_) {
     // A late timer may be made up for, but idle time is not.
-    next_send_time_ = std::max(next_send_time_, client_.loop_.get_time() - kPacingInterval) +
+    next_send_time_ = std::max(next_send_time_, client_.loop_.get_time() - kMaxPacingTimerDelay) +
                       from_seconds(piece.size() / max_bytes_per_s_);
   }
   *unsent_bytes_ -= piece.size();

@@ -168,7 +168,11 @@ TEST_F(TapClientTest, PacesAcrossChunks) {
   max_bytes_per_s = 1e6;
   RecordingChannel& channel = accept_stream(0, 0);
   simulation.run_for(250ms);
-  EXPECT_NEAR(channel.data.size(), 250'000, 10'000);
+  EXPECT_EQ(channel.data.size(), 300'000) << "Whole chunks leave at 0, 100 and 200 ms.";
+  simulation.run_for(40ms);
+  EXPECT_EQ(channel.data.size(), 300'000);
+  simulation.run_for(20ms);
+  EXPECT_EQ(channel.data.size(), 400'000);
 }
 
 TEST_F(TapClientTest, PacesOnlyNewBytesAfterMove) {
@@ -178,7 +182,7 @@ TEST_F(TapClientTest, PacesOnlyNewBytesAfterMove) {
   set_primary(1);
   const RecordingChannel& channel = accept_stream(1, 0);
   simulation.run_for(200ms);
-  EXPECT_NEAR(old_channel.data.size(), 70'000, 5000);
+  EXPECT_EQ(old_channel.data.size(), 80'000) << "Pieces leave at 0, 200, 400 and 600 ms.";
   EXPECT_NEAR(channel.data.size(), old_channel.data.size() + 20'000, 5000);
 }
 
