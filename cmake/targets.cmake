@@ -1,3 +1,5 @@
+include(GoogleTest)
+
 # Defines the static library eagerpipe_NAME from every source below the current directory. Further arguments are its
 # dependencies.
 function(eagerpipe_add_library name)
@@ -9,14 +11,18 @@ function(eagerpipe_add_library name)
 endfunction()
 
 # Defines the GoogleTest program NAME_test from every source below the current directory. Further arguments are its
-# dependencies.
+# dependencies. With EAGERPIPE_SEPARATE_TEST_CASES, CTest runs its cases in parallel.
 function(eagerpipe_add_test name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE EAGERPIPE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name} COMMAND ${name}_test)
+  if(DEFINED EAGERPIPE_SEPARATE_TEST_CASES)
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  else()
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
 endfunction()
 
 # Defines the libFuzzer program NAME_fuzzer from NAME_fuzzer.cpp. It needs Clang, so other presets do not build

@@ -1,1 +1,2 @@
+set(EAGERPIPE_SEPARATE_TEST_CASES ON)
 eagerpipe_add_test(sim eagerpipe_scenario_sim)
