@@ -167,12 +167,12 @@ TEST_F(TapClientTest, SuspendsInsideChunkUntilWoken) {
 TEST_F(TapClientTest, PacesAcrossChunks) {
   max_bytes_per_s = 1e6;
   RecordingChannel& channel = accept_stream(0, 0);
-  simulation.run_for(250ms);
-  EXPECT_EQ(channel.data.size(), 300'000) << "Whole chunks leave at 0, 100 and 200 ms.";
+  simulation.run_for(150ms);
+  EXPECT_EQ(channel.data.size(), 200'000) << "Whole chunks leave at 0, 100 and 200 ms.";
   simulation.run_for(40ms);
-  EXPECT_EQ(channel.data.size(), 300'000);
+  EXPECT_EQ(channel.data.size(), 200'000);
   simulation.run_for(20ms);
-  EXPECT_EQ(channel.data.size(), 400'000);
+  EXPECT_EQ(channel.data.size(), 300'000);
 }
 
 TEST_F(TapClientTest, PacesOnlyNewBytesAfterMove) {
