@@ -42,13 +42,15 @@ class AuditedDisk final : public SimulatedDisk {
       return;
     }
     const uint64_t salt = read_object<BatchRecord>(segment.subspan(offset + sizeof(RecordPrefix))).salt;
-    while (const auto record = parse_record(segment, salt, offset)) {
-      if (record->type == LogRecordType::kEntry) {
+    while (offset < segment.size()) {
+      const auto record = parse_record(segment, salt, offset);
+      if (record && record->type == LogRecordType::kEntry) {
         Entry entry;
         entry.parse_descriptor(record->body.subspan(sizeof(EntryRecord)));
         handle_entry_(entry);
       }
-      offset += record->get_size();
+      // Recovery also continues after a damaged record.
+      offset = record ? offset + record->get_size() : find_next_batch(segment, salt, offset);
     }
   }
 
