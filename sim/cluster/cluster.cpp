@@ -99,7 +99,8 @@ void Cluster::handle_defect_exit(SimulatedNode& node, const StageDefect& defect)
 }
 
 bool Cluster::create_consumer() {
-  if (!simulation_.run_until([&] { return store_.get_map().version > 0; }, 5s)) {
+  if (!simulation_.run_until(
+          [&] { return store_.get_map().version > 0 && store_.get_map().sink_partitions[0].epoch > 0; }, 5s)) {
     return false;
   }
   return create_consumer("reader", list_other_tenants().empty() ? "" : kDefaultTenant).has_value();

@@ -143,6 +143,17 @@ bool Controller::is_membership_settled() const {
                                            : membership_.get_time_since_join() >= Membership::kSettlingTime;
 }
 
+bool Controller::have_holders_applied_map() const {
+  return std::ranges::all_of(draft_.nodes, [this](const NodeInfo& node) {
+    if (!node.is_running() || std::ranges::count(roles_, node.role, &LogRole::name) == 0) {
+      return true;
+    }
+    const auto* member = membership_.find_member(node);
+    return member != nullptr && member->heartbeat.map_version >= stored_map_->version &&
+           stored_map_->find_incarnation(node.incarnation) != kNoNode;
+  });
+}
+
 void Controller::start_query(Phase phase) {
   phase_ = phase;
   query_time_ = membership_.get_time();
@@ -245,7 +256,7 @@ bool Controller::plan_role(LogRole& role, bool is_move_round) {
   std::vector<PartitionInfo>& partitions = draft_.*role.partitions;
   if (partitions.front().epoch == 0) {
     role.failure_version = draft_.version + 1;
-    return is_membership_settled() && assign_partitions(view, partitions);
+    return is_membership_settled() && have_holders_applied_map() && assign_partitions(view, partitions);
   }
   // The nodes confirm that they are alive by reporting `failure_version`, so that version must be published.
   bool is_changed = repair_partitions(view, partitions) || role.failure_version > draft_.version;

@@ -88,6 +88,9 @@ class Controller : private MapStoreHandler {
 
   void tick();
   bool is_membership_settled() const;
+  /// Whether every running ingress and sink process has applied a map that lists it. Until then a new log has a
+  /// LossMarker, and a crash would make it look wiped.
+  bool have_holders_applied_map() const;
   /// Advances `phase_` to kLeading, and restores the map from the nodes if the store has lost it. Returns whether the
   /// draft can be used.
   bool confirm_history();

@@ -337,9 +337,7 @@ class MappedLogShard final : public LogShard {
     } else if ((assignment.lists_copy(context_->id) || copy.get_entry_count() > 0) &&
                !primary_->is_acquired(partition) && copy.end_position <= store_.get_segments().get_durable_position()) {
       const CopyHeader& header = copy.header;
-      // A new log looks wiped too, and the first holders of a partition may all have crashed before their first map.
-      const bool was_log_lost = store_.get_loss_marker().is_set() &&
-                                (!store_.get_loss_marker().is_inherited() || assignment.min_copy_epoch > 0);
+      const bool was_log_lost = store_.get_loss_marker().is_set();
       const size_t corrupt_count = copy.get_corrupt_indexes().size();
       report.positions.push_back(
           {partition, assignment.epoch, get_copy_state(copy, was_log_lost), header.epoch, header.last_index,

@@ -164,6 +164,9 @@ class FileDisk final : public Disk {
     direct_file_ = {std::nullopt, FileDescriptor()};
     std::error_code error;
     std::filesystem::remove(get_path(file), error);
+    if (!error && fsync(directory_descriptor_.get()) != 0) {
+      error = get_last_error();
+    }
     throw_if_failed(error, "remove", get_path(file));
   }
 

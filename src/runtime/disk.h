@@ -55,6 +55,7 @@ class Disk {
   virtual Bytes load_file(FileId file, size_t max_size) = 0;
   /// Creates `file` with `size` zero bytes, all written.
   virtual void create_file(FileId file, size_t size) = 0;
+  /// The removal is durable when this returns.
   virtual void remove_file(FileId file) = 0;
 
   /// Writes `buffers`, creating the file if need be, and makes them durable. One write is outstanding at most.

@@ -9,14 +9,13 @@ namespace eagerpipe {
 LossMarker::LossMarker(Disk& disk, const RecoveredLog& log) : disk_(disk) {
   const bool is_lost = (log.layout.files.empty() && log.layout.free_files.empty()) || log.has_lost_records;
   is_set_ = is_lost || log.has_loss_marker;
-  is_inherited_ = is_set_ && !is_lost;
   if (is_lost) {
     disk_.create_file(kLossMarkerFile, 0);
   }
 }
 
 void LossMarker::clear() {
-  is_set_ = is_inherited_ = false;
+  is_set_ = false;
   try {
     disk_.remove_file(kLossMarkerFile);
   } catch (const Error& error) {

@@ -13,13 +13,10 @@ class LossMarker {
   LossMarker(Disk& disk, const RecoveredLog& log);
 
   bool is_set() const { return is_set_; }
-  /// Whether an earlier process found the loss.
-  bool is_inherited() const { return is_inherited_; }
   void clear();
 
  private:
   Disk& disk_;
-  bool is_inherited_;
   bool is_set_;
 };
 

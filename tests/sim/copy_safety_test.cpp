@@ -89,6 +89,21 @@ TEST_F(ClusterCopySafetyTest, HoldersThatCrashBeforeTheirFirstAssignmentLoseNoPa
   EXPECT_TRUE(wait_for_all_results());
 }
 
+TEST_F(ClusterCopySafetyTest, RestartDoesNotConcealTwoWipesBeforeTheFirstSynchronizationReport) {
+  schedule_.disk_latency = 100ms;
+  start_cluster();
+  ASSERT_EQ(get_map().sink_partitions[0].min_copy_epoch, 0U);
+  history_->permit_loss(std::string(kSinkRole));
+  for (SimulatedNode* node : {&get_holder(kSinkRole, 0), &get_holder(kSinkRole, 1)}) {
+    node->stop(true);
+    node->get_disk() = {};
+    node->start();
+    node->stop(true);
+    node->start();
+  }
+  EXPECT_TRUE(wait_until([&] { return get_map().sink_partitions[0].state == PartitionState::kLost; }));
+}
+
 TEST_F(ClusterCopySafetyTest, RecoveryThatLosesTheCheckpointOfAVersionChangeAbortsTheStream) {
   schedule_.mode = FaultMode::kBeyondBudget;
   std::vector<ChunkPlan>& chunks = add_stream(3, 1000).chunks;

@@ -353,9 +353,9 @@ TEST_F(LogStoreTest, BatchRecordWithAnotherSaltShowsALossButIsNotRead) {
 }
 
 TEST_F(LogStoreTest, LossMarkerOutlastsRestartsUntilItIsCleared) {
-  EXPECT_TRUE(store_->get_loss_marker().is_set() && !store_->get_loss_marker().is_inherited());
+  EXPECT_TRUE(store_->get_loss_marker().is_set());
   restart(kLimitBytes, true);
-  EXPECT_TRUE(store_->get_loss_marker().is_set() && store_->get_loss_marker().is_inherited());
+  EXPECT_TRUE(store_->get_loss_marker().is_set());
   store_->clear_loss_marker();
   restart();
   EXPECT_FALSE(store_->get_loss_marker().is_set());
