@@ -135,3 +135,13 @@ Offered 1.5 times the nominal capacity from the start:
 Admission does not decide the generated scenarios. Of seeds 2000 to 2095, 63 passed before, 61 with admission disabled, and 61 now.
 The limiter used to start in their first seconds and never end, because 300 ms of backlog is normal at their rates. With the scaled
 thresholds, 5 instead of 9 seeds stall for over 10 s.
+
+### Open
+
+- The result on real processes did not repeat. After later changes to placement, and with `recovery_max_percent` at 55, the same 3
+  ingress nodes were offered 13.5 Gb/s and delivered 6.5, only 0.4 of it for elephants. About 100 partitions moved per second, against
+  almost none before. Offered 9 Gb/s they delivered 7.0, with 1.8 for elephants. Each is one run, and their capacity was not measured.
+- `AdmissionStarvesNoStream` stalls on 1 of 24 seeds, against 4 or 5 while refused streams still reported lag. In the examined seeds the
+  controller moved the only partition every 2 s, and each move restarted the replay in an overloaded stage. Demoting late or surplus
+  chunks at the stages was a wrong guess: 3 to 5 of 24.
+- `kinsale` at 15 Gb/s had no busy reply while its streams opened (one run). Opens that arrive in one batch no longer refuse each other.

@@ -55,3 +55,20 @@ Weights win in recovery. In the surge they do not, and the cause is not known.
 - In `peak_failure` the elephants catch up after 11 to 12 s instead of 10 (one seed).
 - `ResultsStarveNoFenceAndNoReleaseInSinkLog` exceeded its limit on 5 of 21 seeds. In the examined ones the ingress log took
   nothing for 2 s, probably during compaction, on top of a refusal.
+
+## Catching up at peak load
+
+`peak_failure` failed on 6 of 6 seeds: elephants had a p99 of 0.5 to 13 s from 10 s after the failure. They waited in the ingress log while
+the stages' ports were about 88% busy. The middle column is a copy of 23 s.
+
+| Change | Elephant p99 (limit 150 ms) | Generated seeds 2000 to 2095 that pass |
+| --- | --- | --- |
+| None | 1.3 to 2.8 s | 61 |
+| A recovering stream weighs its whole rate | 1.1 to 2.3 s | Not run |
+| It weighs half of its backlog per second | 0.3 to 2.5 s | 58 of 94 |
+| Three times its backlog | 0.6 to 1.6 s, and stalls of up to 9.5 s | Not run |
+| Excess traffic gets at most 20% of a shard's bytes instead of 45%, and a lower minimum rate | Not run | 28 |
+| It gets up to 99% | 101 to 217 ms | 65 of 95 |
+
+None is chosen. With the concurrent changes to placement and backlogs, the whole scenario passed 5 of 5 seeds at 45%, 9 of 10 at 55%,
+6 of 6 at 65% and 12 of 12 at 80%. In one real run each, `failover_storm` left unaffected streams 85% at 45%, and 79% at 80%.
