@@ -1,0 +1,75 @@
+# Why generated scenarios fail
+
+## Problem
+
+Of 163 generated scenarios from seed 1000, 85 passed. Without admission 42 of 80 did, so busy replies caused most long stalls, but few of
+the failures. The main tool was a table per second of each class's p99, the moves, and each node's port utilization.
+
+## Steps
+
+The 80 seeds were cheap ones that had failed or were near a limit, without admission. The ratio is the geometric mean of the worst class's
+p99 over its limit. Each cell is one run per seed, and runs are chaotic: a difference of 5 seeds or 5% is noise. Rows add up, and the
+changes within a row were not measured alone.
+
+| Change | Pass | Broken promise | Ratio |
+| --- | --- | --- | --- |
+| A pause sets no compute capacity; a holder that was only down returns with weight 1 | 43 | 26 | 1.47 |
+| Port limits from the transport's bytes; no filler while streams use slow ports; light streams move first | 50 | 22 | 1.31 |
+| Excess traffic tolerates longer queues on slow links and replication; a planned sink swap is no recovery | 48 | 18 | 1.21 |
+| Backlog weight 0.5 instead of 0.1; barriers within a backlog; filler pauses; a held role delay | 50 | 13 | 1.05 |
+| A falling port limit; empty very slow links; small weight steps in an overload | 48 | 20 | 1.05 |
+
+The last row gains nothing in the mean. It stays for seeds 1076 and 1186, which it fixes, and for the overload below. On another 56 hard
+seeds, moving light partitions first, together with the rejected attraction below, lowered the ratio from 1.97 to 1.68.
+That change is [not merged](#not-merged).
+
+| Seed | Cause |
+| --- | --- |
+| 1000 | A pause of 2 s counted as busy time, so a healthy shard had 5 instead of 120 Mb/s for 30 s |
+| 1130 | Port limits of equal nodes ranged from 13 to 50 Mb/s, and the one node without a limit got three shares |
+| 1094 | Filler saturated a slow node's ports, so its remaining streams could not leave |
+| 1040 | An elephant's own chunks exceeded the 20 ms at which excess writes wait; it got a third of its rate at 60% utilization |
+| 1133 | Random arrivals exceeded the pacer's 10 ms, which limited replay to 52 Mb/s of a node with no queue |
+| 1218 | A regression of the filler pause: the mean rate fell, a coincidence of probes exceeded the limit, and a node at 3% got a full share |
+
+## Rejected
+
+| Option | Ratio, and that without it |
+| --- | --- |
+| No port limits at all | 1.55, 1.58 (other seeds). `stragglers` was not run without them |
+| No moves for a slow link or a lagging stream | 1.54, 1.58 (other seeds). The generator has no pair rates, for which they exist |
+| Partitions tolerate 30% of imbalance | 1.66, 1.47 |
+| Smaller frames and windows on slow paths | 1.41, 1.47, and three more broken promises |
+| At most 1.5 s of a backlog in the route, with barriers | 1.36, 1.31 |
+| Stream moves only after an accumulated excess, and a dead band for port limits | 1.42, 1.36, with a third fewer moves |
+| Backlog counts as demand | 1.08, 1.05 |
+| Backlog weight 1.5 | 1.06, 1.05 |
+| A shard with a short delay attracts load in an overloaded role | Not measured alone. It moves partitions in a uniform overload: 4,091 in one real run |
+
+## Uniform overload
+
+With `kinsale` on six cores, ingress delays varied from 20 ms to 2 s between nodes and moments. Four of eight nodes were impaired within
+4 s, each by the load of the previous one. Outliers are now judged against a decaying maximum of the role's delay. That alone still
+impaired four; small steps, and no stall for a shard that serves load, were needed too. `passthrough_64k` at 10 Gb/s on six shared cores
+then logged 3 lowered weights and impairments instead of 30, and at 7 Gb/s none, with 124 partition moves (one run each, on a busy machine).
+It still moved 14,000 and 2,700 streams.
+
+## Not merged
+
+Three further changes were built: light partitions move first from any shard with a weight above 0.5; an outlier's time decays at a quarter
+of the rate outside an overload; and one producer's probe confirms an unused shard's port limit, which fixes seed 1218. With them,
+`BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFull` failed, because its unpaced control kept 0.90 instead of under 0.85. Changes of
+admission and transport arrived at the same time, and the cause was not isolated.
+
+That build had these results, with admission. Of seeds 2,000,001 to 2,000,200, 140 passed and 151 kept the p99. 41 broke a promise: 39 the
+throughput of unaffected streams, and 9 the stall limit; two had late results. `stragglers` passed 3 of seeds 21 to 27: three had only too many
+busy replies, and seed 21 also a lagging elephant. An earlier build, without those changes and with the earlier admission, passed 8 of seeds 11 to 20.
+
+## Open
+
+- Most remaining failures are a heavy stream that is still catching up, in a role above 80%. A silent failure leaves about 1.9 s of backlog
+  and replay, and at the generator's 88% the spare capacity drains 2.0 s in 15 s. That suffices only without any waste, so the generator is unchanged.
+- The generator counts a node with 12 to 26% of its capacity, which placement does not use. The others then run at 90 to 94% (1070, 1075, 1105, 1178).
+- Checkpoints from 0.35 instead of 1 MiB, backlog weight 1, and ejection only of a link that is 8 times slower together gave 1.43 against 1.64,
+  and 27 instead of 20 of 56. The CPU cost of those checkpoints was not measured, so this is not adopted.
+- A probe can raise a slow holder's weight too far, which is corrected 7 s later (`stragglers`, seed 13).
