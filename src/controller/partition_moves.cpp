@@ -270,8 +270,8 @@ void MovePlanner::shed_load(ShardId source, Direction direction, double level) {
   separate_heavy_partitions(source, direction, std::max(level, 1.0));
   const bool is_urgent = view_.congested_shards.contains(source);
   std::vector<PartitionId> ids = shards_[source].partitions[direction];
-  if (view_.get_weight(source) == 1 && !is_urgent) {
-    // A heavy partition would only pass most of the excess on, and gains nothing from leaving a healthy shard.
+  if (view_.get_weight(source) > 2 * kLoadControl.min_holder_weight) {
+    // A heavy partition would only pass most of the excess on, and its move replays the most input.
     std::ranges::stable_partition(ids, [this](PartitionId id) { return !is_heavy(id); });
   }
   for (const PartitionId id : ids) {

@@ -146,9 +146,9 @@ void CapacityEstimator::update_port_capacity(TimePoint now, const Sample& sample
   congestion_evidence_ -= std::min(congestion_evidence_, kLoadControl.interval / 4);
   congested_time_ = {};
   congested_bytes_ = 0;
-  // The producers probe at different times, so the delay of one is enough to confirm a limit.
-  if (is_majority(sample, received_rate, 1, [](const OverloadNotice& notice) {
-        return is_limit_too_high(notice) && from_seconds(notice.network_delay_s) > kLoadControl.interval;
+  // The producers probe at different times, so without streams one long delay is enough to confirm a limit.
+  if (sample.input_bytes == 0 && std::ranges::any_of(sample.notices, [](const OverloadNotice& notice) {
+        return is_limit_too_high(notice) && from_seconds(notice.network_delay_s) > kLoadControl.interval / 2;
       })) {
     port_expiry_time_ = now + kLoadControl.estimate_lifetime;
   }
