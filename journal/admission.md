@@ -145,3 +145,11 @@ thresholds, 5 instead of 9 seeds stall for over 10 s.
   controller moved the only partition every 2 s, and each move restarted the replay in an overloaded stage. Demoting late or surplus
   chunks at the stages was a wrong guess: 3 to 5 of 24.
 - `kinsale` at 15 Gb/s had no busy reply while its streams opened (one run). Opens that arrive in one batch no longer refuse each other.
+
+## Catching up in small pieces
+
+`kinsale` at 38 Gb/s is briefly overloaded in its warm-up. Without admission it recovered within 2 s; with it, 22% of the chunks were refused
+and the nodes needed 4.9 core-s/GB instead of 3.8 until the end. A paced stream sent pieces of 2 ms, so a light stream that was catching up
+sent about 28 messages per chunk through every hop. Pieces now cover 200 ms, up to 128 KiB. In one run each, 7% were refused, at 4.4
+core-s/GB, and the refusals ended after 5 s. This applies to the load generator and to `send --rate-mbit-s`. A stream now leads its paced
+rate by up to one piece.

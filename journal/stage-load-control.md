@@ -84,3 +84,18 @@ On real processes with oversubscribed cores, eight of ten decoders of `straggler
   keep 0.68 to 0.79 instead of 0.8. In the seed that was examined the survivors were evenly loaded at 94%, which leaves less than
   the minimum share of replay.
 - Generated seed 103 has ports and CPUs at 84%, and elephants of a third of a node. One that lags at the start never catches up.
+
+## A returning node that looked idle
+
+After light streams began to move before heavy ones, `failover_storm` failed on real processes: the restarted `decode` node got 1.6
+times what its ports carry, and kept it. A log of its reports showed three defects.
+
+| Defect | Change |
+| --- | --- |
+| Demand is the streams' rates times the shard's input ratio, which needs a second chunk of some stream. With a flush interval of 2 s, the node reported no demand for three rounds of moves. An elephant among the moved streams had hidden that | Producers apply the other shards' ratio |
+| No stream had 1/400 of the excess, so the overloaded shard shed none | An urgent excess has no minimum |
+| Restored checkpoints counted as input, so moves raised their target's demand | They are left out. This was found by reading, and not measured alone |
+
+The return of the node gave a p99 above 1 s in four of five runs before, and below 150 ms in three of three after, with about 800 moves
+instead of 3,000 to 4,000. I first switched off seven other changes one at a time in a simulated storm. All 96 finished runs passed,
+because that shortened scenario had no returning node.

@@ -36,7 +36,7 @@ struct LoadReport {
   /// The sum of the streams' rates without replay, and the part of it that belongs to heavy streams.
   float demand = 0;
   float heavy_demand = 0;
-  /// The bytes of input per byte at ingress. 0 means unknown.
+  /// The bytes of input per byte at ingress. 0 means unknown; the demand is then sent in bytes at ingress.
   float input_ratio = 0;
   uint32_t stream_count = 0;
   /// The streams whose rate is not known yet.

@@ -74,7 +74,11 @@ void PeerSet::apply_map() {
 
 void PeerSet::handle_report(ShardId shard, ByteView body) {
   if (const auto entry = peers_.find(shard); entry != peers_.end()) {
-    entry->second.report = decode<LoadReport>(body);
+    auto report = decode<LoadReport>(body);
+    if (report.input_ratio == 0) {
+      convert_unmeasured_demand(list_connected(), report);
+    }
+    entry->second.report = report;
     entry->second.assigned_demand = 0;
   }
 }

@@ -146,6 +146,14 @@ double convert_to_input_rate(PeerLoads peers, double ingress_rate) {
   return ingress_rate * compute_median(peers, get_input_ratio, 1);
 }
 
+void convert_unmeasured_demand(PeerLoads peers, LoadReport& report) {
+  const auto ratio =
+      static_cast<float>(compute_median(peers, [](const PeerLoad& peer) { return peer.report.input_ratio; }));
+  report.demand *= ratio;
+  report.heavy_demand *= ratio;
+  report.new_stream_count = ratio > 0 ? report.new_stream_count : report.stream_count;
+}
+
 void assign_weights(PeerLoads peers) {
   Peers usable(peers.begin(), peers.end());
   prefer_peers(usable, [](const PeerLoad& peer) { return !peer.is_draining; });

@@ -63,6 +63,10 @@ bool is_link_slow(PeerLoads peers, const PeerLoad& peer, double demand);
 /// Converts bytes per second at ingress to those of the stage's input.
 double convert_to_input_rate(PeerLoads peers, double ingress_rate);
 
+/// A new shard knows its input ratio only after some stream's second chunk. Until then that of `peers` applies to its
+/// `report`, or it would look idle and get ever more streams.
+void convert_unmeasured_demand(PeerLoads peers, LoadReport& report);
+
 /// Returns whether `peer` is dead or so slow that its streams should leave without waiting for a checkpoint.
 /// `scheduling_delay` is how late the producer's own timers have recently been.
 bool should_eject(PeerLoads peers, const PeerLoad& peer, Duration scheduling_delay);

@@ -51,9 +51,10 @@ bool MovePlanner::end_interval(const OverloadNotice& notice) {
 std::vector<size_t> MovePlanner::select_streams(std::span<const double> fractions, double leaving_fraction) {
   const double initial_excess = notice_.excess_fraction - leaving_fraction;
   double excess = initial_excess;
-  // A move has a fixed cost, which a stream with a negligible part of the excess does not repay.
-  const double min_fraction =
-      notice_.excess_fraction < 1 ? excess / static_cast<double>(2 * kLoadControl.max_stream_moves) : 0;
+  // A move has a fixed cost, which a stream with a negligible part of the excess does not repay. An overloaded shard
+  // may have only such streams.
+  const bool must_shed = notice_.is_urgent || notice_.excess_fraction >= 1;
+  const double min_fraction = must_shed ? 0 : excess / static_cast<double>(2 * kLoadControl.max_stream_moves);
   std::vector<size_t> indexes;
   for (size_t index = notice_.excess_fraction < 1 ? skip_heavy_streams(fractions, excess) : 0;
        index < fractions.size() && indexes.size() < kLoadControl.max_stream_moves; ++index) {

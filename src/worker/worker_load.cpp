@@ -26,7 +26,8 @@ bool has_changed(const LoadReport& previous, const LoadReport& current) {
          differs(previous.downstream.standing_delay_s, current.downstream.standing_delay_s, target_s) ||
          differs(previous.downstream.utilization, current.downstream.utilization, 1) ||
          differs(previous.downstream.survivor_utilization, current.downstream.survivor_utilization, 1) ||
-         previous.stream_count != current.stream_count || previous.new_stream_count != current.new_stream_count ||
+         (previous.input_ratio > 0) != (current.input_ratio > 0) || previous.stream_count != current.stream_count ||
+         previous.new_stream_count != current.new_stream_count ||
          previous.has_room_for_state != current.has_room_for_state ||
          differs(previous.input_delay_s, current.input_delay_s, target_s);
 }
@@ -62,6 +63,7 @@ void Worker::measure_demand() {
     return;
   }
   route_visit_budget_ = 0;
+  const float input_ratio = report_.input_ratio > 0 ? report_.input_ratio : 1;
   const double min_heavy_rate = report_.demand * kLoadControl.heavy_stream_fraction;
   report_.demand = report_.heavy_demand = 0;
   report_.stream_count = report_.new_stream_count = 0;
@@ -73,7 +75,7 @@ void Worker::measure_demand() {
     if (prefetched != routes_.end()) {
       (prefetched++)->second->prefetch_for_demand();
     }
-    const auto rate = static_cast<float>(route->get_byte_rate(context_.loop.get_time())) * report_.input_ratio;
+    const auto rate = static_cast<float>(route->get_byte_rate(context_.loop.get_time())) * input_ratio;
     report_.demand += rate;
     report_.heavy_demand += rate > min_heavy_rate ? rate : 0;
     report_.stream_count += route->has_stream() ? 1 : 0;

@@ -124,7 +124,12 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
     if (const uint64_t chunk_bytes = runner_->get_chunk_byte_count() - previous_byte_count) {
       byte_rate_ = runner_->get_chunk().byte_rate;
       chunk_time_ = worker_.get_context().loop.get_time();
-      worker_.record_chunk(std::exchange(chunk_bytes_, chunk_bytes), std::exchange(chunk_input_bytes_, 0));
+      // The input before the first chunk is a checkpoint, which is no lasting load.
+      if (chunk_bytes_ > 0) {
+        worker_.record_chunk(chunk_bytes_, chunk_input_bytes_);
+      }
+      chunk_bytes_ = chunk_bytes;
+      chunk_input_bytes_ = 0;
     }
     chunk_input_bytes_ += input_bytes;
     const size_t state_bytes = runner_->get_state_bytes();

@@ -48,6 +48,20 @@ TEST_F(StagePlacementTest, WeightsIgnoreNoiseAndFollowComputeAndPortCapacity) {
   EXPECT_LT(loads_[2].weight * 2000, 400 * 0.8);
 }
 
+TEST_F(StagePlacementTest, NewShardHasADemandBeforeItKnowsItsInputRatio) {
+  LoadReport& report = loads_[3].report;
+  report.demand = 2000;
+  LoadReport first_report = report;
+  convert_unmeasured_demand(peers_, first_report);
+  EXPECT_EQ(first_report.demand, 0);
+  EXPECT_EQ(first_report.new_stream_count, 50);
+
+  loads_[0].report.input_ratio = 0.25;
+  convert_unmeasured_demand(peers_, report);
+  EXPECT_EQ(report.demand, 500);
+  EXPECT_EQ(report.new_stream_count, 0);
+}
+
 TEST_F(StagePlacementTest, VerySlowMajorityGetsNoStreamEvenAsThePreviousHop) {
   for (const size_t index : {1, 2, 3}) {
     loads_[index].report = {.run_queue = {.capacity = 10}, .demand = 10};

@@ -33,6 +33,11 @@ TEST(MovePlannerTest, BriefExcessMovesStreamsOnlyIfItIsUrgent) {
   EXPECT_THAT(run_planner({.excess_fraction = 0.105, .is_urgent = true}, fractions, 500ms), testing::SizeIs(10));
 }
 
+TEST(MovePlannerTest, OverloadedShardWithOnlyLightStreamsShedsThem) {
+  EXPECT_THAT(run_planner({.excess_fraction = 0.6, .is_urgent = true}, std::vector(2500, 0.0004), 500ms),
+              testing::SizeIs(kLoadControl.max_stream_moves));
+}
+
 TEST(MovePlannerTest, BudgetLimitsMovesThatDoNotRemoveTheExcess) {
   EXPECT_LE(run_planner({.excess_fraction = 0.105}, std::vector(100, 0.01), 30s).size(), 200U);
 }
