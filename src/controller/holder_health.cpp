@@ -184,9 +184,7 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
   const bool is_slow = delay > delays.max_delay;
   auto& [slow_time, reviewed_delay] = slow_shards_[shard];
   reviewed_delay = slow_time == 0s && !is_slow ? 0s : reviewed_delay;
-  // A shard near its limit is an outlier only now and then. In an overloaded role, each one is.
-  const Duration decrease = view.is_overloaded ? elapsed : elapsed / 4;
-  slow_time = std::clamp<Duration>(slow_time + (is_slow ? elapsed : -decrease), 0s, kLoadControl.ejection_time);
+  slow_time = std::clamp<Duration>(slow_time + (is_slow ? elapsed : -elapsed), 0s, kLoadControl.ejection_time);
   if (is_slow) {
     view.congested_shards.insert(shard);
   }

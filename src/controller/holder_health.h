@@ -60,7 +60,7 @@ class HolderHealth {
   };
 
   struct SlowShard {
-    /// The time above `max_delay` less a part of the time below it, so that an intermittent delay counts too.
+    /// The time above `max_delay` less the time below it, so that an intermittent delay counts too.
     Duration slow_time{};
     /// The delay at the latest review of its weight, while it stays slow.
     Duration reviewed_delay{};

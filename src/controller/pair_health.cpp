@@ -80,7 +80,12 @@ void PairHealth::start_examination(const RoleView& view, const std::vector<Parti
   // A shard cannot shed a part of one heavy partition, so only a probe tells whether another shard would do better.
   const bool is_heavy = 2 * max_partition_load * view.sum_weights() >= static_cast<double>(partitions.size());
   const std::vector<NodeId> peers = list_third_nodes(view, link);
-  if ((is_explained && !is_heavy) || peers.empty()) {
+  // The backfill of a planned move takes the primary's spare capacity, so each move would seem to call for another.
+  const bool is_backfilling =
+      link.delay < kLoadControl.ejection_time && std::ranges::any_of(partitions, [&](const PartitionInfo& partition) {
+        return is_moving(partition) && partition.get_primary() == link.primary;
+      });
+  if ((is_explained && !is_heavy) || is_backfilling || peers.empty()) {
     return;
   }
   retry_delay_ = now > next_examination_time_ + kLoadControl.min_holder_exclusion ? 0s : retry_delay_;
