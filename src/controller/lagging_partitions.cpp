@@ -40,7 +40,8 @@ void LaggingPartitions::run_round(const RoleView& view, const std::vector<Partit
   });
   for (auto& [id, search] : searches_) {
     search.is_pinned |= lags.contains(id);
-    if (search.is_pinned) {
+    // The shards that replicate to a congested one look underused, and will soon have its load and their backlog.
+    if (search.is_pinned || !view.congested_shards.empty()) {
       planner.pin_partition(id);
     }
     const double bytes_per_s = view.load->get_recent(id) * view.load->partition_bytes_per_s;

@@ -44,8 +44,9 @@ TEST(SimulatedScenarioTest, BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFul
     unpaced_sum += get_unaffected_ratio("recovery.pacing=false");
     scenario["seed"] = scenario["seed"].get<int>() + 1;
   }
-  EXPECT_GE(paced_sum / kSeedCount, 0.85);
-  EXPECT_LT(unpaced_sum / kSeedCount, 0.85);
+  constexpr double kMinMeanRatio = 0.93;
+  EXPECT_GE(paced_sum / kSeedCount, kMinMeanRatio);
+  EXPECT_LT(unpaced_sum / kSeedCount, kMinMeanRatio);
 }
 
 TEST(SimulatedScenarioTest, UnfinishedResultsThatFillTheSinkLogAreAllDelivered) {
