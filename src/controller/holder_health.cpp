@@ -25,10 +25,17 @@ int count_expendable_nodes(const RoleView& view) {
   return healthy_count - std::max(2, (running_count + 1) / 2);
 }
 
-bool are_all_others_eligible(const RoleView& view, NodeId node) {
+double compute_mean(const std::vector<double>& values) {
+  return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
+}
+
+/// A node below `min_holder_weight` is eligible only because the role could not lose it, so it is not healthy.
+bool are_all_others_healthy(const RoleView& view, NodeId node) {
   for (size_t id = 0; id < view.nodes.size(); ++id) {
+    const std::vector<double>& weights = view.observations[id].weights;
+    const bool is_slow = !weights.empty() && compute_mean(weights) < kLoadControl.min_holder_weight;
     if (id != node && view.nodes[id].role == view.role && view.nodes[id].state != NodeState::kRemoved &&
-        !view.is_eligible(id)) {
+        (!view.is_eligible(id) || is_slow)) {
       return false;
     }
   }
@@ -68,10 +75,6 @@ double compute_full_bytes_per_s(const RoleView& view, size_t partition_count) {
   const double role_bytes_per_s = view.load->partition_bytes_per_s * static_cast<double>(partition_count);
   return std::max(2 * role_bytes_per_s / view.sum_weights(),
                   ProbeRequest::kMinBytesPerS / kLoadControl.min_holder_weight);
-}
-
-double compute_mean(const std::vector<double>& values) {
-  return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
 
 }  // namespace
@@ -286,7 +289,7 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
   // The other node's failure may be why this one fails its probes. The exclusion bounds how often the two alternate.
   const bool must_yield = has_unreplaced_failure_ && !has_new_impairment_ && now_ >= exclusion.end_time;
   const bool is_spare_needed =
-      record.state == State::kSpare && (has_unreplaced_failure_ || !are_all_others_eligible(view, node));
+      record.state == State::kSpare && (has_unreplaced_failure_ || !are_all_others_healthy(view, node));
   // A first fault may have been brief, and the other nodes cannot wait out its exclusion.
   const bool is_capacity_needed = is_impaired && view.is_overloaded &&
                                   delays.median_delay > kLoadControl.target_delay &&

@@ -115,6 +115,19 @@ TEST_F(HolderHealthTest, LowersManyWeightsAtOnceButImpairsAtMostHalfOfTheNodes) 
   EXPECT_NEAR(view.sum_weights(), 4, 0.1);
 }
 
+TEST_F(HolderHealthTest, SpareReplacesASlowNodeBeforeItsExclusionEnds) {
+  start_role(3);
+  for (int failure_count = 0; failure_count < 3; ++failure_count) {
+    stop_node(0);
+    run_for(1s);
+    nodes[0].state = NodeState::kUp;
+    run_for(1s);
+  }
+  ASSERT_THAT(list_impaired_nodes_after(15s), ElementsAre(0));
+  reports[1][0].write_delay = 400ms;
+  EXPECT_THAT(list_impaired_nodes_after(3s), ElementsAre(1));
+}
+
 TEST_F(HolderHealthTest, ImpairsNoNodeWhenEachIsAnOutlierInTurn) {
   start_role(3);
   spare_rates = {{0, 1}, {1, 1}, {2, 1}};
