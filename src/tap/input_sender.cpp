@@ -215,7 +215,7 @@ void InputSender::report_uncertainty() {
                               "file or with another --stream",
                               unsent_dropped_count_))});
   }
-  if (options_.is_directory && matched.index == 0 && !verifier_->get_match().generation &&
+  if (options_.may_lack_ledger && matched.index == 0 && !verifier_->get_match().generation &&
       position_.next_sequence > 0) {
     Reporter::print_notice(
         describe("the name has earlier generations, but --spool-directory has no ledger of them; "

@@ -57,8 +57,8 @@ class InputSender final : private TapStreamHandler {
     double max_bytes_per_s = 0;
     /// The source is no regular file.
     bool is_live = false;
-    /// The source is the spool of a directory's ledger.
-    bool is_directory = false;
+    /// The source is the spool of a directory, and only its ledger says which files the earlier generations have.
+    bool may_lack_ledger = false;
     /// Permits kNameInUse; otherwise the sender waits for the other tap.
     bool may_change_name = false;
     /// As in PrefixVerifier; save_head gets its next value.

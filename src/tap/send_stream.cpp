@@ -125,7 +125,8 @@ void SendStream::start_sender(SendSession& session, ChunkSource& source, bool is
   if (is_live) {
     const std::string alternate_name = store_.load_alternate_name();
     options.stream.name = alternate_name.empty() ? input_.stream_name : alternate_name;
-    options.is_directory = thread_ != nullptr && &source == &thread_->get_spool() && input_.live_input->is_directory();
+    options.may_lack_ledger = thread_ != nullptr && &source == &thread_->get_spool() &&
+                              input_.live_input->is_directory() && !store_.is_cursor_migrated();
     options.may_change_name = input_.has_default_name && input_.live_input;
   }
   sender_ = std::make_unique<InputSender>(session.client, session.scheduler, source, std::move(options));

@@ -48,6 +48,8 @@ class SpoolStore {
   std::shared_ptr<Spool> create_spool();
   /// Returns nothing if the cluster must be identified first, to tell which ledger is its own.
   std::optional<LedgerSpool> open_ledger_spool();
+  /// Whether the ledger starts from a cursor of version 0.1.0, which says what the earlier generations have.
+  bool is_cursor_migrated() const { return released_cursor_.has_value(); }
 
   /// After identify_cluster: the oldest source that an earlier process left and that is not drained; null if none.
   PendingSource* find_pending_source();

@@ -327,3 +327,16 @@ def test_released_spool_of_another_client_file_is_found(cluster: Cluster, tmp_pa
     first_chunk = get_chunks(analyze(capture, "--chunk-bytes", 10_000))[0]
     packet_count = sum(chunk["packet_count"] for chunk in get_chunks(cluster.read_results(2, "--stream", "pipe")))
     assert packet_count == len(split_records(capture.read_bytes())[1]) - first_chunk["packet_count"]
+
+
+def test_released_cursor_is_not_reported_as_a_missing_ledger(cluster: Cluster, tmp_path: Path) -> None:
+    shutil.unpack_archive(SOURCE_DIRECTORY / "tests/stored_data/0.1.0.tar.xz", tmp_path / "archive")
+    directory = tmp_path / "rotation"
+    directory.mkdir()
+    (directory / "part0").write_bytes(build_capture(["sent"]))
+    os.utime(directory / "part0", (1_700_000_000,) * 2)
+    cluster.run("send", "--stream", "rotation", directory / "part0")
+    (directory / "part1").write_bytes(build_capture(["unsent"]))
+    result = cluster.run("send", "--spool-directory", tmp_path / "archive/spool", directory)
+    assert read_delivery(cluster, "rotation").counts == {"sent": 1, "unsent": 1}
+    assert "has no ledger" not in result.stderr
