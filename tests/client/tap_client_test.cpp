@@ -167,12 +167,14 @@ TEST_F(TapClientTest, SuspendsInsideChunkUntilWoken) {
 TEST_F(TapClientTest, PacesAcrossChunks) {
   max_bytes_per_s = 1e6;
   RecordingChannel& channel = accept_stream(0, 0);
-  simulation.run_for(150ms);
-  EXPECT_EQ(channel.data.size(), 200'000) << "Whole chunks leave at 0, 100 and 200 ms.";
-  simulation.run_for(40ms);
-  EXPECT_EQ(channel.data.size(), 200'000);
-  simulation.run_for(20ms);
-  EXPECT_EQ(channel.data.size(), 300'000);
+  ASSERT_TRUE(simulation.run_until([&] { return !channel.data.empty(); }, 10ms));
+  simulation.run_for(4ms);
+  for (uint32_t sequence = 1; sequence < chunk_count; ++sequence) {
+    simulation.run_for(92ms);
+    EXPECT_EQ(channel.data.size(), sequence * kChunkBytes) << "Whole chunks leave at 0, 100 and 200 ms.";
+    simulation.run_for(8ms);
+    EXPECT_EQ(channel.data.size(), (sequence + 1) * kChunkBytes);
+  }
 }
 
 TEST_F(TapClientTest, PacesOnlyNewBytesAfterMove) {
