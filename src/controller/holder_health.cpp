@@ -29,13 +29,28 @@ double compute_mean(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
 
+/// The longest delay that `node` causes any primary.
+Duration find_max_follower_delay(const RoleView& view, NodeId node) {
+  Duration delay{};
+  view.visit_reports([&](ShardId /*primary*/, const LogReport& report) {
+    for (const FollowerDelay& follower : report.follower_delays) {
+      delay = follower.shard.node == node ? std::max(delay, follower.delay) : delay;
+    }
+  });
+  return delay;
+}
+
 /// A node below `min_holder_weight` is eligible only because the role could not lose it, so it is not healthy.
+/// Nor is one that stalls a primary: between two serving nodes no delay can be attributed, so no weight falls.
 bool are_all_others_healthy(const RoleView& view, NodeId node) {
   for (size_t id = 0; id < view.nodes.size(); ++id) {
+    if (id == node || view.nodes[id].role != view.role || view.nodes[id].state == NodeState::kRemoved) {
+      continue;
+    }
     const std::vector<double>& weights = view.observations[id].weights;
-    const bool is_slow = !weights.empty() && compute_mean(weights) < kLoadControl.min_holder_weight;
-    if (id != node && view.nodes[id].role == view.role && view.nodes[id].state != NodeState::kRemoved &&
-        (!view.is_eligible(id) || is_slow)) {
+    const bool is_slow = (!weights.empty() && compute_mean(weights) < kLoadControl.min_holder_weight) ||
+                         find_max_follower_delay(view, id) >= kLoadControl.ejection_time;
+    if (!view.is_eligible(id) || is_slow) {
       return false;
     }
   }
@@ -46,17 +61,6 @@ bool are_all_others_healthy(const RoleView& view, NodeId node) {
 bool has_delayed_shard(const RoleView& view, NodeId node) {
   return std::ranges::count(view.congested_shards, node, &ShardId::node) > 0 ||
          std::ranges::count(view.delayed_shards, node, &ShardId::node) > 0;
-}
-
-/// The longest delay that `node` causes any primary.
-Duration find_max_follower_delay(const RoleView& view, NodeId node) {
-  Duration delay{};
-  view.visit_reports([&](ShardId /*primary*/, const LogReport& report) {
-    for (const FollowerDelay& follower : report.follower_delays) {
-      delay = follower.shard.node == node ? std::max(delay, follower.delay) : delay;
-    }
-  });
-  return delay;
 }
 
 /// What `shard` has recently served in its busier direction, where 1 is the share of a shard with weight 1.

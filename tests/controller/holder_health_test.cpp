@@ -72,6 +72,18 @@ class HolderHealthTest : public RoleFixture {
     return impaired;
   }
 
+  /// Node 0 of three is a spare for over 20 s more.
+  void start_role_with_spare() {
+    start_role(3);
+    for (int failure_count = 0; failure_count < 3; ++failure_count) {
+      stop_node(0);
+      run_for(1s);
+      nodes[0].state = NodeState::kUp;
+      run_for(1s);
+    }
+    ASSERT_THAT(list_impaired_nodes_after(15s), ElementsAre(0));
+  }
+
   HolderHealth health;
   /// What the probes of a node measure, if it is limited.
   std::map<NodeId, double> spare_rates;
@@ -116,16 +128,15 @@ TEST_F(HolderHealthTest, LowersManyWeightsAtOnceButImpairsAtMostHalfOfTheNodes) 
 }
 
 TEST_F(HolderHealthTest, SpareReplacesASlowNodeBeforeItsExclusionEnds) {
-  start_role(3);
-  for (int failure_count = 0; failure_count < 3; ++failure_count) {
-    stop_node(0);
-    run_for(1s);
-    nodes[0].state = NodeState::kUp;
-    run_for(1s);
-  }
-  ASSERT_THAT(list_impaired_nodes_after(15s), ElementsAre(0));
+  start_role_with_spare();
   reports[1][0].write_delay = 400ms;
   EXPECT_THAT(list_impaired_nodes_after(3s), ElementsAre(1));
+}
+
+TEST_F(HolderHealthTest, SpareReturnsWhenTheOtherTwoNodesCannotReplicate) {
+  start_role_with_spare();
+  set_link_delay(1, 2s, 2);
+  EXPECT_FALSE(run_for(1s).observations[0].is_impaired);
 }
 
 TEST_F(HolderHealthTest, ImpairsNoNodeWhenEachIsAnOutlierInTurn) {
