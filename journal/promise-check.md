@@ -530,3 +530,66 @@ failed only because their script required a lost node, and none was lost.
 | Random faults for 30 minutes, seed 10861, on 4 cores | `8646083` | Passes for 139,715 chunks, with a longest stall of 3.7 s. From the second quarter to the last, no node grew by more than 1.6 MB; etcd grew from 56.1 to 60.2 MB. |
 | Rolling restart, on 4 cores | `8646083` | Passes 3 of 3 times, with longest stalls of 0.21 to 0.26 s. |
 | The other tests, on 4 cores | `8646083` | Pass, with stalls of at most 0.78 s. |
+
+## The check before 0.2.0
+
+A model that had written none of the code checked `b029261`, and repeated three runs on `fa1d083` with the fixes below. Local clusters
+had three nodes per role and default settings, except for the emulator and the small logs named below. Up to three clusters shared
+8 cores, on ext4 and on tmpfs. Each got 0.4 to 1 Gb/s from `send`: files with 100 kB and 4 MB chunks, two pipes, and two followed
+directories with growing, rotated and compressed files. In the random runs a tap or an exporter got SIGKILL every 0.1 to 1.2 s, and
+each fault began as soon as `status` exited with 0. The scripts are not in `make test`.
+
+| Promise | Check |
+| --- | --- |
+| P1, P2: an accepted chunk has one result, in order, equal to that of `analyze` | Files are compared byte for byte in `results --follow`, the export directory and, unless retention applies, a final `results`. Live input is compared without chunk positions. |
+| P3: no stall over 10 s; unaffected streams keep 80% | Arrival times of results; routes and holders before the fault |
+| P4: overload is refused, and unread results stay | A consumer that does not read, with a small sink |
+| P5: buffers stay within their limit | The peaks that the nodes report after each fault: at most 60 of 268 MB |
+| `send`: a rerun repeats nothing; after a crash, what was read is sent or counted as dropped | The same comparison; for a killed pipe, packet counts |
+| `export`: a killed exporter neither repeats nor skips | The same comparison; for PostgreSQL, counts of rows and of distinct keys |
+
+Power loss, TLS, several shards, interfaces, PCAP-over-IP, a damaged spool and `cluster recover` were not checked.
+
+### Results
+
+No run of the new build lost, repeated or changed a result.
+
+| Run | Longest stall |
+| --- | --- |
+| A node of every role is killed, with kept, old, empty and corrupt disks; all processes are killed; 2 runs | 4.9 s |
+| Those faults and gray ones, with 4 GB through ingress logs of 64 MiB | 5.0 s |
+| All processes are killed before or during the restore of an old or empty disk, 7 times | 8.6 s, with the outage |
+| SIGSTOP pulses, slow disks or slow ports, then a disk loss of that node or, once healthy, of another; 2 runs | **11.2 s**; 7.4 s for that seed with the fixes |
+| One-way drops, full or slow disks, slow ports or a partitioned pair, then a damaged disk; 2 runs | 5.9 s |
+| A million ended streams, then kills with kept, empty and old disks, and of all processes. Each stream was exported once, and 6,000 reruns sent nothing. | 4.5 s |
+| SIGKILL or SIGSTOP of one node, 6 times, with 30 streams: unaffected ones kept at least 0.98 | 1.0 s |
+| A full sink of 8 MiB, then an ingress and a sink disk are lost, then the consumer reads | Busy replies until it reads |
+| Upgrade from 0.1.0 under load, after `down` and after SIGKILL, with spools and export state; then disk losses | The outage, 15 s |
+
+Files that 0.1.0 had begun equal its own `analyze`, and later ones equal the new one. A followed directory continues in a new
+generation, so only its packet count was compared. One had a compressed file twice, which 0.1.0 had sent before the upgrade.
+
+**A wrong script.** Two runs with small sinks timed out, because the script stopped the exporter before the taps had ended, and the
+sink filled. One was repeated with that corrected. In the other, the cluster was restarted, and the five unfinished streams then
+equalled `analyze`.
+
+### Findings
+
+A node that has been down repeatedly is a spare, and `status` exits with 0, so the failure budget has reset. To reproduce the first
+three findings, kill and restart `ingress-1` and `sink-2` three times, and then apply the fault to other nodes.
+
+| Finding | Cause | State |
+| --- | --- | --- |
+| With a spare, a network partition between the other two nodes stalls every stream for as long as it lasts: **41 s** | Between two serving nodes no delay can be attributed, so nothing ended the spare's exclusion | Fixed: a follower delay of `ejection_time` ends it; 2.7 s |
+| With a spare, 200, 300 and 400 ms per write stall streams for **11.7, 11.3 and 14.8 s** | Only a weight of 0 ended the exclusion, so the slow node kept a copy of every partition at weight 0.01 | Fixed: a weight below `min_holder_weight` ends it; 4.0, 2.7 and 4.2 s |
+| With a spare, ports at 2% stall streams for 8.7 s | As in the first row | The spare now returns after 1.3 s, but the slow node is impaired only 7 s later, so the stall is 8.5 s. The likely cause, not traced, is that `usual_delay_` must decay first. |
+| After the upgrade, `send` of a directory says that it has no ledger and repeats files, although it repeats none | The notice ignored the migrated cursor | Fixed |
+
+The first attempt to reproduce the slow disk restarted the other node only once, which makes no spare, and stalled for 2.5 s.
+
+### Changed tests
+
+| Change in `1ae7e11` and `3df2358` | Strictness |
+| --- | --- |
+| `PacesAcrossChunks` | Slightly weaker: it passed with a rate 4.8% too low, where the old limit was 4%, and did not check the second chunk's time. It now checks each chunk within 4 ms, and detects that mutation. |
+| `PacesOnlyNewBytesAfterMove` | Equal for its purpose: it detects a paced resend. It now pins the piece size, but bounds the rate less tightly, which the other test covers. |
