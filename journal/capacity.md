@@ -2,8 +2,8 @@
 
 ## Problem
 
-The main job should carry 30 Gb/s on 32 cores, and 60 as the goal. There were three measurements; the manual has
-[the third](#third-measurement). The first compared `49e8c4b` with the `baseline` tag
+The main job should carry 30 Gb/s on 32 cores, and 60 as the goal. There were four measurements; the manual has
+[the fourth](#fourth-measurement). The first compared `49e8c4b` with the `baseline` tag
 (`8ce7718`) on an otherwise idle 32-vCPU VM, with logs on tmpfs. Both used the scenarios and topologies of `49e8c4b`, in
 three alternating rounds. The scale went up after a pass and down after a failure. The method is in
 [performance](../docs/performance.md).
@@ -390,3 +390,324 @@ On [a slower one](capacity.md#after-the-changes-to-recovery-at-a-stage), 17.5 Gb
 
 On the faster VM, one of four runs at 30 Gb/s failed. The failed run was 40 minutes before the others. For two seconds of it every process took up to 40% more CPU time, probably because
 of the host's other tenants. The warm-up needs about a third more CPU time than the steady state, so it reaches the limit first.
+
+## Figures of `335842a`
+
+The manual of that commit had these figures, and its baseline was `8ce7718`. At 5 Gb/s, the p99 of four checksum stages was
+8.4 (8.3-8.5) ms with 64 KiB chunks and 21 (21-22) ms with 4 MiB chunks, against Flink's 14.6 (14.3-15.2) and 57 (56-58).
+An idle cluster of 24 processes took 0.24 cores.
+
+### Capacity and latency
+
+| Scenario, at capacity | p50 ms | p99 ms | p99.9 ms | Core-s/GB | Runs passed at higher loads |
+| --- | --- | --- | --- | --- | --- |
+| `kinsale` | 23 (22-23) | 37 (35-38); elephants 54 (52-56) | 45 (42-45) | 6.8 (6.7-6.9) | 20 Gb/s: 0 of 3 |
+| `kinsale`, baseline | 8.1 (7.3-9.3) | 31 (28-35); elephants 83 (74-95) | 51 (46-58) | 17.8 (17.8-17.9) | 11 Gb/s: 1 of 4. 12.5: one invalid run |
+| `passthrough_64k` | 24 (24-25) | 37 (37-41) | 45 (44-48) | 8.2 (8.2-8.4) | 18 Gb/s: 1 of 5. 20: 0 of 1 |
+| `passthrough_4m` | 26 (26-27) | 82 (72-156) | 126 (106-263) | 6.4 (6.3-6.5) | 18 Gb/s: 2 of 5. 20: 0 of 1 |
+| `small_chunks` | 41 (39-42) | 62 (56-64) | 77 (70-78) | 33 (33-34) | 330,000: 1 of 4. 360,000: 0 of 1 |
+
+Capacity varies among VMs of one type: on a slower one, 17.5 Gb/s passed 2 of 3 runs. The next table is from another VM with
+the capacity above, and all its runs passed. 70% is 12.2 Gb/s. The fault is SIGKILL of the busiest ingress and reassembly nodes at 15 s.
+
+| `kinsale` | p50 ms | p99 ms | p99.9 ms | Elephant p99 ms | Longest stall, s |
+| --- | --- | --- | --- | --- | --- |
+| At capacity | 16 (15-17) | 30 (28-32) | 38 (37-40) | 47 (46-51) | 0.7 (0.2-0.8) |
+| At capacity, on a tmpfs without huge pages | 17 (16-18) | 32 (31-34) | 44 (40-46) | 53 (51-58) | 0.6 (0.5-0.6) |
+| At 70% | 9.2 (8.6-9.4) | 18 (16-19) | 25 (23-26) | 34 (31-37) | 0.1 (0.1-0.1) |
+| At 70%, with the fault | 9.2 (8.8-9.9) | 29 (27-33) | 293 (283-310) | 82 (77-100) | 0.9 (0.9-1.1) |
+
+**Beyond capacity, latency rises to many seconds and taps get busy replies.** Offered 20 Gb/s, `kinsale` delivered 17.5 to 20.7,
+with stalls of up to 19 s. Offered 18 or 20, `passthrough_64k` delivered 12.2 to 14.5 in its failed runs, which is less than its
+capacity. No run lost, repeated or changed a result.
+
+#### On a faster VM
+
+The TCP chain carried 56 (47-63) Gb/s on this VM. Its runs were consecutive; the peers and the baseline did not run beside them.
+
+| `kinsale` | Runs passed | p50 ms | p99 ms | Elephant p99 ms | Core-s/GB |
+| --- | --- | --- | --- | --- | --- |
+| 28 Gb/s | 3 of 3 | 21 (21-22) | 34 (34-35) | 53 (51-54) | 4.5 (4.4-4.5) |
+| 30 Gb/s | 3 of 4 | 23 (23-24) | 38 to 45; 163 | 60 to 90; 374 | 4.5 (4.5-4.6) |
+| 33 Gb/s | 3 of 3 | 23 (23-24) | 38 (38-40) | 62 (61-66) | 4.2 (4.2-4.2) |
+| 36 Gb/s | 1 of 1 | 26 | 46 | 94 | 4.1 |
+
+The warm-up needs about a third more CPU time than the steady state, so it reaches the limit first. The host's other tenants
+can take that margin, which probably explains the failed run.
+
+In single shorter runs, `passthrough_64k` passed 22 Gb/s, and delivered about 20 of 45 offered. `passthrough_4m` passed 30 Gb/s, and
+delivered about 25 of 40 or 60.
+
+**Ingress on this VM's ext4 disk** wrote 3.25 GB/s, which is 78%, 81% and 92% of the raw rate just before each run. That is four `dd
+bs=8M oflag=dsync conv=notrunc` at once. The load is `passthrough_4m` with `storage` set to `disk`, 3,000 streams of 1 MiB chunks at
+13 Gb/s for 12 s, four ingress nodes with 2 GiB logs, and three nodes in each other role. The p99 was 0.11, 0.56 and 2.2 s.
+
+### Commands
+
+These ran on an otherwise idle 32-vCPU machine, with captures, clusters and output on tmpfs unless stated. Figures are the
+median (range) of three runs.
+
+`bench/compare-with-suricata` alternates `analyze` and Suricata 7.0.10 without rules on one core, and gives CPU time.
+Suricata hashes no payload and computes no features. **The target of twice its speed is missed on mixed traffic**, where
+SHA-256 and reading the file are over half of `analyze`. With other jobs on the machine, that ratio was 1.9.
+
+| Capture | Suricata | [`analyze`](reassembly-cost.md) | Ratio |
+| --- | --- | --- | --- |
+| Mixed traffic, 2 GB | 2.01 (1.95-3.35) s | 1.35 (1.33-1.39) s | 1.5 |
+| Minimum-size packets, 500 MB | 1.86 (1.78-3.12) s | 0.87 (0.68-1.06) s | 2.1 |
+| One-packet flows, 50 MB | 8.90 (8.32-9.06) s | 3.03 (2.89-3.16) s | 2.9 |
+
+With 3,750 interleaved streams and a snapshot every third chunk, as on a shard of the main job, the four stages take 0.53
+(0.51-0.66) core-seconds per GB: `experiments/stage_cost`, `--warmup-s 2 --duration-s 2`, four runs.
+
+`bench/time-commands` gives wall time on a local cluster of 24 processes.
+
+| Command | Input | Seconds |
+| --- | --- | --- |
+| `up` | A new cluster | 0.59 (0.45-0.61) |
+| `up` | A stopped cluster with 1.2 GB of results | 1.89 (1.81-1.91) |
+| `down` | That cluster | 0.16 (0.14-0.17) |
+| `send`, `results` | A 10 KB capture | 0.04 (0.03-0.04) each |
+| `send` | A 2 GB file; its last result follows 0.07 s later | 2.53 (2.44-2.67) |
+| `send` | The same file again, which is only compared | 0.89 (0.85-1.06) |
+| `send` | 2 GB on stdin, through the spool | 4.47 (3.90-4.74) |
+| `results` | 1,021,000 `flow` events, 1.1 GB | 2.20 (2.19-2.28) |
+| `export` to files | The same | 0.94 (0.94-0.94) |
+| `export` to PostgreSQL | The same | 9.38 (9.08-9.38) |
+
+`flow` events are the largest. The next table is `export --once` of mixed traffic: 256 streams of `generate --bytes 100MB`,
+504,000 events. The main job would produce about 170,000 events/s at 60 Gb/s. The server is PostgreSQL 15 with default
+settings on the same machine.
+
+| Destination | `--jobs` | Thousand events/s |
+| --- | --- | --- |
+| Files | 8, the default | 1,910 (1,410-2,130) |
+| PostgreSQL | 4 | 134 (118-206) |
+| PostgreSQL | 8 | 170 (169-233) |
+| PostgreSQL | 16 | 244 (231-254) |
+| PostgreSQL on ext4 | 8 | 159 (154-159) |
+| PostgreSQL with [a `json` column](../docs/export.md#postgresql) | 8 | 301 (285-301) |
+
+### Faults
+
+`eagerpipe-bench run bench/scenarios/NAME.json` ran on 28 free vCPUs, with logs on tmpfs. One node of every role and the
+controller leader fail at once, on ports that are at 60%. No run lost, repeated or changed a result. The five seeds are the
+file's own plus 0, 100, 200, 300 and 400. The storm needs about 22 cores, and fails when other jobs or the host take
+that CPU time.
+
+| Scenario | Runs passed | Longest stall | Goal | Unaffected streams keep | Fully replicated after |
+| --- | --- | --- | --- | --- | --- |
+| `failover_storm`: silent failure | 5 of 5 | 2.7 to 3.5 s | 3 s | 100% | 2.1 to 2.2 s |
+| `failover_storm_kill`: SIGKILL | 1 of 1 | 0.7 s | 1 s | 100% | 0.8 s |
+| `failover_storm_4m` | 1 of 1 | 3.5 s | 3 s | 99% | 2.8 s |
+| `failover_storm_real`: the real stages | 1 of 1 | 6.2 s | 3 s | 100% | 4.8 s |
+
+A silent failure takes 1.5 s to detect; the rest is the backlog and the replay, which is longest for large stage state. After
+SIGKILL, the stall probably depends on whether the killed etcd member led etcd. With `recovery.pacing=false`, unaffected streams
+kept 92%, and their elephants 75% (one run).
+
+#### Lasting faults
+
+Most scenarios in `bench/scenarios/lasting` have four nodes per role and offer 360 Mb/s for 45 s, which puts ports at 45% and
+stages at 40%, and a third of their streams end and are replaced. These runs used real processes, up to three clusters at a time on
+an otherwise idle 32-vCPU VM. No run lost, repeated or changed a result.
+
+| Scenario | Runs passed | Longest stall | Unaffected streams keep |
+| --- | --- | --- | --- |
+| `slow_stage`: one node is 100 times slower | 1 of 1 | 2.3 s | 100% |
+| `slow_stage_ports`: all its ports run at 5% | 1 of 1 | 2.6 s | 100% |
+| `flapping_stage`: they fail for 2 s of every 4 | 1 of 1 | 2.4 s | 100% |
+| `flapping_holders`, while the controller leader fails | 1 of 1 | 1.9 s | 100% |
+| `single_ports`: one faulty port in every role | 1 of 1 | 1.5 s | 100% |
+| `partitioned_pairs` | 1 of 1 | 2.7 s | 100% |
+| `suspended_taps`: 100 stop within a chunk for 30 s | 1 of 1 | 1.0 s | 99% |
+| `reconnect_30000` | 1 of 1 | 3.4 s | All are affected |
+| `slow_ports_every_role`: six nodes at 5%, with three seeds | 3 of 3 | 3.1 to 3.6 s | 100% |
+| `lost_stage`: one of two nodes stays down, with six seeds | 6 of 6 | 3.0 to 3.9 s | 99 to 100% |
+
+In `lost_stage` the survivor computes for 63% of the time, and I/O takes about 22% more. **On a busy or slower machine it can fail:** I/O
+fills the rest, and new streams are refused for 11 to 20 s or longer.
+
+`reconnect_30000` needs spare cores too. On 8 cores, of which its steady load takes 6.2, streams stalled for 5 to 16 s, and **over 10 s in 4 of 15 runs**.
+
+## Fourth measurement
+
+`335842a` alternated three times with the new data path, on two otherwise idle 32-vCPU VMs, with default settings and the same
+topology files. To fit the time available, `kinsale` and its variants ran for 15 s instead of 30, and the others for 12 s instead of 20.
+Ingress logs were limited to 3 GiB instead of 6. Latency is p50/p99 in ms, followed by the elephants' p99. "Steal" is `steal_cores`,
+which the runner of `335842a` does not report.
+
+### Costs: `d62cb17`
+
+The TCP chain carried 26.5, 26.5 and 28.7 Gb/s. The vCPUs waited for the host for 21, 43 and 12 s in the turns of `335842a`, and
+for 400, 27 and 5 s in those of `d62cb17`, whose first round is therefore pessimistic. The runs on ext4 had ingress logs of 1 GiB. The two
+variants of `kinsale` had 2 GiB and ran for 12 s; the first round had no time for short flows. Cores are ingress to sink.
+
+| Scenario, scale | Commit | Round | Gb/s | Latency | Core-s/GB | Cores | Steal | Outcome |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `kinsale`, 1.4 | `335842a` | 1 | 14 | 19.9/31.8/47.9 | 7.72 | 6.79 2.74 0.82 0.71 0.77 1.40 | | Passed |
+| | | 2 | 14 | 22.6/36.7/59.6 | 8.09 | 7.11 2.87 0.85 0.74 0.79 1.50 | | Passed |
+| | | 3 | 14 | 21.8/34.4/52.2 | 8.01 | 7.03 2.84 0.84 0.73 0.79 1.47 | | Passed |
+| | `d62cb17` | 1 | 14 | 39.7/61.3/82.5 | 7.30 | 6.72 3.02 0.66 0.47 0.48 1.08 | 0.3 | Passed |
+| | | 2 | 14 | 39.3/60.5/80.9 | 7.22 | 6.65 2.99 0.64 0.46 0.48 1.08 | 0.4 | Passed |
+| | | 3 | 14 | 38.1/58/84.2 | 6.89 | 6.33 2.90 0.61 0.45 0.46 1.00 | 0.0 | Passed |
+| With TLS, 1.4 | `d62cb17` | 1 | 10.7 | 67.5/13617/12925 | 14.9 | 11.32 4.23 0.93 0.69 0.75 1.56 | 0.3 | Invalid: 34% busy, 23 s stall, 347 late chunks |
+| | | 2 | 10.4 | 71.8/11263/14007 | 14.9 | 10.98 4.05 0.91 0.66 0.71 1.48 | 0.5 | Invalid: 38% busy, 18 s stall |
+| | | 3 | 11.9 | 55.5/9746/10810 | 12.8 | 10.96 4.05 0.85 0.66 0.69 1.43 | 0.1 | Invalid: 25% busy |
+| On ext4, 0.4 | `335842a` | 1 | 4.00 | 17.7/27.8/67.7 | 23.2 | 6.05 1.73 0.74 0.63 0.67 1.52 | | Passed |
+| | | 2 | 4.01 | 28.1/62.4/88.8 | 25.9 | 6.62 1.99 0.85 0.71 0.76 1.71 | | Passed |
+| | | 3 | 4.00 | 25.2/297/299 | 24.3 | 6.12 1.90 0.82 0.68 0.73 1.56 | | Failed |
+| | `d62cb17` | 1 | | | | | | Interrupted by my timeout of 70 s; the other five took 34 to 59 s |
+| | | 2 | 4.00 | 39.7/70/157 | 17.9 | 4.94 1.63 0.45 0.31 0.33 0.89 | 0.1 | Failed |
+| | | 3 | 3.83 | 44.1/552/561 | 17.8 | 4.60 1.57 0.44 0.30 0.33 0.80 | 0.0 | Failed |
+| `kinsale_all_payload`, 0.5 | `d62cb17` | 1 | 5.00 | 31/53.5/95.4 | 14.5 | 4.46 1.98 0.78 0.31 0.33 0.82 | 0.0 | Passed |
+| | | 2 | 4.99 | 30.4/49.1/121 | 13.9 | 4.29 1.92 0.76 0.28 0.31 0.76 | 0.0 | Failed |
+| | | 3 | 5.00 | 29.4/47/107 | 12.8 | 3.96 1.78 0.70 0.26 0.28 0.70 | 0.0 | Failed |
+| `kinsale_short_flows`, 0.5 | `d62cb17` | 2 | 4.99 | 30.5/48/96 | 15.4 | 4.34 2.11 0.93 0.42 0.53 0.99 | 0.0 | Passed |
+| | | 3 | 4.99 | 29.2/45.6/98.6 | 14.0 | 4.03 1.90 0.84 0.36 0.46 0.88 | 0.0 | Passed |
+
+The next table lists rounds 1, 2 and 3. Every run of `eager_latency` and `transfer_wait` missed its scenario's limit, which is a p50
+of 20 ms and a fraction of 0.1. Both commits' `analyze` read the same capture and wrote 36,821 events.
+
+| Measure | `335842a` | `d62cb17` |
+| --- | --- | --- |
+| `eager_latency`, p50/p99 ms | 21.4/27.1, 22.9/41.8, 23.6/37.2 | 29.0/50.2, 23.2/42.2, 22.7/40.2 |
+| Its core-s/GB | 14.8, 15.7, 16.3 | 19.6, 18.1, 17.7 |
+| With store-and-forward and `static_hash`, p50/p99 ms | 51.9/78.2, 49.3/59.6, 51.4/91.8 | 52.4/114, 52.6/77.6, 50.4/81.6 |
+| `transfer_wait`, `no_compute_fraction` | 0.309, 0.311, 0.322 | 0.314, 0.330, 0.283 |
+| `analyze`, CPU seconds, best of five | 1.211, 1.169, 1.129 | 1.155, 1.243, 1.140 |
+| The same, worst of five | 1.385, 1.195, 1.341 | 1.420, 1.358, 1.214 |
+| `up`, new cluster, s | 0.64, 0.34, 0.54 | 0.55, 0.75, 0.64 |
+| `up`, with results | 0.97, 0.83, 0.93 | 1.08, 1.06, 0.93 |
+| `down` | 0.06, 0.06, 0.06 | 0.05, 0.06, 0.05 |
+| `send`, 10 KB | 0.02, 0.02, 0.04 | 0.03, 0.03, 0.04 |
+| `results`, 10 KB | 0.03, 0.03, 0.03 | 0.03, 0.03, 0.03 |
+| `send`, 2 GB | 2.28, 2.30, 2.17 | 1.90, 2.57, 2.25 |
+| `results` after it | 0.05, 0.05, 0.05 | 0.15, 0.05, 0.05 |
+| `send`, 2 GB again | 0.59, 0.52, 0.49 | 0.47, 0.65, 0.47 |
+| `send`, 2 GB on stdin | 3.32, 2.43, 2.64 | 2.69, 3.00, 2.31 |
+| `results`, all events | 0.69, 0.61, 0.67 | 0.59, 0.63, 0.57 |
+| `export` to files | 0.44, 0.43, 0.34 | 0.35, 0.44, 0.49 |
+
+### Capacities: `cb744bb`
+
+This is the second VM. Each round started from the last round's capacity, and searched in steps of 10% until one load passed and the
+next failed, or its time ended. `steal_cores` was at most 0.1. The vCPUs waited for the host for 126 s in the first turn of `335842a`
+and the peers, which is therefore pessimistic, and for 3 to 9 s in each other turn.
+
+Each peer figure is the median of three consecutive 3 s windows. Flink had 1 MiB segments, a buffer timeout of 100 ms and 30 s of
+warm-up. Pairs are 64 KiB and 4 MiB records.
+
+| Round | TCP chain, Gb/s; core-s/GB | Flink, Gb/s | Core-s/GB | p99 ms |
+| --- | --- | --- | --- | --- |
+| 1 | 27.3; 8.6 | 13.58, 6.60 | 17.2, 30.6 | 331, 703 |
+| 2 | 27.8; 8.6 | 14.25, 6.90 | 17.1, 32.8 | 312, 708 |
+| 3 | 30.3; 7.8 | 15.44, 7.53 | 15.5, 28.7 | 304, 686 |
+
+The runs are in the order of execution. Every failed run missed a p99 limit. In the invalid ones, the load generator's p99 scheduling
+delay exceeded its limit. No run on either VM reported a lost, repeated, reordered or incorrect result.
+
+| Round, commit | Scenario, scale | Gb/s | Latency | Core-s/GB | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| 1, `335842a` | `kinsale`, 1.61 | 16.5 | 30.2/77.8/182 | 8.24 | Failed |
+| | `kinsale`, 1.46 | 14.6 | 31/54/96.7 | 9.02 | Passed |
+| | 2 KB, 2.85 | 4.45 | 378/1471 | 37.7 | Failed |
+| | 2 KB, 2.59 | 4.27 | 88.4/200 | 37.1 | Failed |
+| | 2 KB, 2.14 | 3.51 | 32.4/44.8 | 39.8 | Passed |
+| | 2 KB, 2.36 | 3.87 | 34.8/49.6 | 38.4 | Passed |
+| 1, `cb744bb` | `kinsale`, 1.61 | 16.1 | 39.4/61.4/92.9 | 6.76 | Passed |
+| | `kinsale`, 1.77 | 17.9 | 43.5/6042/6882 | 7.54 | Failed: 13% busy |
+| | 2 KB, 3.8 | 6.21 | 47.5/138 | 25.3 | Failed |
+| | TLS, 1.0 | 10 | 39.9/60.9/92.9 | 10.8 | Passed |
+| | 64 KiB, 1.61 | 16.1 | 29/47.4 | 7.34 | Passed |
+| | 4 MiB, 1.61 | 16.3 | 28.3/78.4 | 6.66 | Passed |
+| | All payload, 1.21 | 12.1 | 36.1/54.4/69.1 | 7.99 | Passed |
+| | Short flows, 1.1 | 11 | 36.3/60.3/160 | 10.3 | Failed |
+| | TLS, 1.1 | 11 | 42.9/67.1/111 | 11.3 | Failed |
+| | 64 KiB, 1.77 | 15.4 | 38.2/5921 | 8.02 | Failed: 35% busy |
+| | 4 MiB, 1.77 | 18 | 42.1/202 | 7.32 | Passed |
+| | 2 KB, 3.45 | 5.65 | 39.8/57.8 | 22.9 | Passed |
+| | 4 MiB, 2.14 | 14 | 2156/7186 | 14.7 | Failed: 15% busy, 10.1 s stall |
+| | 4 MiB, 1.95 | 16.4 | 463/3342 | 11.8 | Failed: 1.0% busy |
+| | All payload, 1.33 | 13.3 | 38/58/91.3 | 8.17 | Passed |
+| | Short flows, 1.0 | 10 | 36/63.1/222 | 10.9 | Failed |
+| | All payload, 1.61 | 16 | 43/4537/6348 | 8.98 | Failed: 9.4% busy |
+| | Short flows, 0.83 | 8.32 | 33.2/52/152 | 11.1 | Failed |
+| | All payload, 1.46 | 14.6 | 38/58.6/98.6 | 7.72 | Passed |
+| | Short flows, 0.68 | 6.8 | 31.2/49/115 | 12.3 | Failed |
+| | Short flows, 0.56 | 5.61 | 30.7/48.7/129 | 14.2 | Failed |
+| 2, `335842a` | `kinsale`, 1.46 | 14.6 | 18.6/30.3/49.9 | 7.25 | Passed |
+| | `kinsale`, 1.61 | 16.1 | 21.1/37.6/66.1 | 7.08 | Passed |
+| | `kinsale`, 1.95 | 19.5 | 25.7/42.4/71.2 | 6.94 | Passed |
+| | `kinsale`, 2.36 | 21.4 | 222/1897/8446 | 9.21 | Failed: 1.4% busy |
+| | `kinsale`, 2.14 | 21.6 | 28.2/56.4/106 | 6.78 | Failed |
+| | 2 KB, 2.36 | 3.87 | 28.3/38.9 | 34 | Passed |
+| | 2 KB, 2.59 | 4.24 | 31.7/43.8 | 34.5 | Passed |
+| | 2 KB, 3.14 | 5.15 | 39/59.4 | 32.4 | Passed |
+| | 2 KB, 3.8 | 6.19 | 109/305 | 31.3 | Failed |
+| | 2 KB, 3.45 | 5.65 | 53.5/108 | 32 | Failed |
+| 2, `cb744bb` | `kinsale`, 1.61 | 16.1 | 37.1/56.7/90.7 | 5.85 | Passed |
+| | `kinsale`, 1.77 | 17.7 | 35.1/55/101 | 5.74 | Failed |
+| | 2 KB, 3.45 | 5.65 | 40.1/58.2 | 22.9 | Passed |
+| | TLS, 1.0 | 10 | 40.4/61.9/97.7 | 11 | Invalid |
+| | 64 KiB, 1.61 | 16.1 | 28.9/46.8 | 7.25 | Passed |
+| | 4 MiB, 1.77 | 17.9 | 47.4/351 | 7.73 | Failed |
+| | All payload, 1.46 | 14.8 | 37.5/59.2/225 | 7.45 | Failed |
+| | Short flows, 0.47 | 4.7 | 30.2/47.8/144 | 15.5 | Failed |
+| | TLS, 0.91 | 9.09 | 40.2/61.6/99.5 | 11.8 | Invalid |
+| | 64 KiB, 1.77 | 14.4 | 86.6/3387 | 11.4 | Failed |
+| | 4 MiB, 1.61 | 16.1 | 35.8/131 | 7.56 | Passed |
+| | 2 KB, 3.8 | 6.23 | 42.4/63.2 | 23.3 | Passed |
+| | TLS, 0.75 | 7.52 | 37.9/57.3/87.1 | 12.3 | Passed |
+| | 2 KB, 4.59 | 7.51 | 53.3/97.1 | 23.3 | Passed |
+| | TLS, 0.83 | 8.32 | 37.8/57/86.4 | 11.2 | Passed |
+| | 2 KB, 5.56 | 6.24 | 316/13830 | 24.9 | Failed: 49% busy, 18.3 s stall, 21 late chunks |
+| | 2 KB, 5.05 | 5.95 | 168/11692 | 26.8 | Failed: 38% busy |
+| | All payload, 1.33 | 13.3 | 36.6/55.7/76.5 | 7.56 | Passed |
+| 3, `335842a` | `kinsale`, 1.95 | 19.5 | 25.5/41.7/65.2 | 6.84 | Passed |
+| | `kinsale`, 2.14 | 22 | 28.3/58.5/269 | 6.73 | Failed |
+| | 2 KB, 3.14 | 5.14 | 41.1/67.9 | 32.8 | Passed |
+| | 2 KB, 3.45 | 5.67 | 53.4/155 | 31.4 | Failed |
+| 3, `cb744bb` | `kinsale`, 1.61 | 16.1 | 37/56.9/71.2 | 5.84 | Passed |
+| | `kinsale`, 1.77 | 17.7 | 36/55.4/72.8 | 5.98 | Passed |
+| | `kinsale`, 2.14 | 21.5 | 39.7/2622/4603 | 6.19 | Failed: 5.4% busy |
+| | `kinsale`, 1.95 | 18.7 | 40.3/6188/8807 | 6.69 | Failed: 12% busy |
+| | 2 KB, 4.59 | 7.51 | 55.1/108 | 23.5 | Failed |
+| | TLS, 0.83 | 8.33 | 39.8/60.8/96.7 | 12.6 | Invalid |
+| | 64 KiB, 1.61 | 16.1 | 29.9/51 | 7.99 | Passed |
+| | 4 MiB, 1.61 | 16 | 39/181 | 7.81 | Passed |
+| | All payload, 1.33 | 13.4 | 38.7/1241/6117 | 8.29 | Failed: 2.8% busy |
+| | Short flows, 0.42 | 4.2 | 30.6/52.7/90.4 | 17.8 | Passed |
+| | TLS, 0.75 | 7.53 | 40.2/64.7/131 | 14 | Invalid |
+| | 64 KiB, 1.77 | 16.2 | 110/3980 | 9.96 | Failed: 16% busy |
+| | 4 MiB, 1.77 | 15.2 | 462/4109 | 12.5 | Failed: 1.3% busy |
+| | 2 KB, 4.18 | 6.86 | 47.3/71.1 | 24.1 | Passed |
+| | TLS, 0.62 | 6.19 | 36.3/54.6/82.3 | 13.6 | Invalid |
+| | TLS, 0.51 | 5.1 | 36.1/58.5/161 | 16.7 | Failed |
+| | TLS, 0.42 | 4.2 | 35.7/58.7/141 | 19.9 | Failed |
+| | TLS, 0.35 | 3.51 | 34.8/60.9/139 | 23.2 | Invalid |
+| | All payload, 1.21 | 12.1 | 36.8/55.9/77.4 | 8.24 | Passed |
+| | Short flows, 0.47 | 4.7 | 31/50.1/148 | 16.7 | Failed |
+
+### What the fourth measurement shows
+
+- **The capacity of `kinsale` fell** from 19.5 to 16.1 and 17.7 Gb/s in the two rounds with a quiet host, although it needs less CPU time:
+  5.85 core-s/GB against 7.08 at 16.1 Gb/s in round 2. Three of its four failed runs had 5 to 13% busy replies, with the nodes on at most 17
+  cores. `335842a` stayed within the limit of 0.1% up to 21.4 Gb/s. That suggests that admission refuses load which the nodes could carry.
+  I did not test it with admission off.
+- **2 KB chunks gained a third,** at 23 to 24 core-s/GB against 32 to 33.
+- **The elephants' p99 has little margin at any load.** It is 71 to 93 ms in the runs of `kinsale` that passed. With TLS, short flows or all
+  payload, it also exceeds 100 ms at 4 to 5 Gb/s. Short flows passed one run of eight, although all eight delivered the offered load.
+- **TLS collapses at 14 Gb/s,** with stalls of 23 and 18 s in two of three runs. Overloaded 2 KB and 4 MiB chunks each stalled for over 10 s once.
+- `eager_latency` takes 15% more CPU time than before, for the same latency.
+
+### Wrong guesses and omissions
+
+- The search assumed that a lower load passes if a higher one does, and treated an invalid run as a failure. It therefore spent its time
+  for short flows, and for TLS in round 3, on ever lower loads. Short flows never ran above 11 Gb/s.
+- I expected TLS to carry 14 Gb/s, so there is no pair of passing runs with and without TLS at one load.
+- I expected ext4 to meet the p99 limit at 4 Gb/s. At that load most of the ingress cost is per message, so the ratio of 0.8 says little
+  about the write path. The disk's raw rate was not measured.
+- Not measured: the scenarios at their full duration and log size; the passthrough scenarios on `335842a`; latency against Flink at 5 Gb/s;
+  `send` from an interface; `export` to PostgreSQL; Suricata; and `8ce7718`. That commit carried 9.5 to 11 Gb/s on earlier VMs with a similar
+  TCP chain, which would give a ratio of 1.5 to 1.7.

@@ -90,6 +90,22 @@ Two five-hop chains, three alternating runs at load 54 to 68: 0.59 (0.56-0.63) c
 0.49 (0.48-0.49) and 22.7 Gb/s for bare TCP with CRC-32C. CRC-32C is 15% of our profile: a hop checks on receipt and
 computes again on sending, where the bare chain computes once. The rest is nearly all kernel.
 
+## The transport alone
+
+These runs predate `335842a`, [carried checksums](zero-copy-sends.md) and [record batches](chunk-cost.md).
+On a 32-vCPU AMD EPYC VM over loopback, while other jobs kept the load average between 35 and 70. Median (range) of three
+runs of `eagerpipe-transport-bench --tcp-port 21300` with the options shown.
+
+| Measure | Options | Result |
+| --- | --- | --- |
+| One stream, four 1 Gb/s ports | `--port-rates-mbit-s 1000,1000,1000,1000` | 3,906 (3,901-3,967) Mb/s, 98% |
+| One stream, unequal ports | `--port-rates-mbit-s 1000,500,250,100` | 1,801 (1,775-1,824) Mb/s, 97% |
+| One node, four 10 Gb/s ports, in and out at once | `--hops 2 --shards 6 --streams 4 --port-rates-mbit-s 10000,10000,10000,10000` | 39.5 (39.5-39.6) Gb/s, 99%, on an idle machine |
+| CPU per hop, 4 MB chunks | `--hops 5 --shards 2` | 0.59 (0.56-0.63) core-s/GB; a bare TCP chain with CRC-32C takes 0.49 |
+| CPU per hop, 2 KB chunks, saturated | `--hops 2 --streams 3000 --chunk-bytes 2000` | 2.11 (2.09-2.16) us per chunk |
+
+The runs with port rates also had `--port-delay-ms 0.05`.
+
 ## Cross pairs on trial
 
 Through a whole cluster, one stream on ports of 1,000 + 500 + 250 + 100 Mb/s got 84% of their sum. The runs of 1 s above had

@@ -109,7 +109,7 @@ elephants still took over 3.5 s, while some ingress ports were full for 3 s. Pro
 since the small streams' checkpoints, which are up to 30 s apart. More checkpoints would [cost capacity](data-path-cost.md). Not
 tried: giving long replays the first slots.
 
-The figures of the final version are in [performance](../docs/performance.md).
+The figures of the final version are in [capacity](capacity.md#faults).
 
 ## After the changes for gray failures
 
@@ -235,7 +235,7 @@ The [probable cause](gray-failures.md#a-partition-swap-just-after-a-silent-failu
 
 ### Runs at `8646083`
 
-[Performance](../docs/performance.md#faults) has the storms. `overload`, `skew`, `eager_overrun` and `eager_latency` passed once each on the same VM.
+[Capacity](capacity.md#faults) has the storms. `overload`, `skew`, `eager_overrun` and `eager_latency` passed once each on the same VM.
 The storms' stalls are 0.3 to 0.9 s above those at `ce85c51`. The host took up to 0.8 cores, and I did not alternate the builds, so I cannot tell
 whether the additional chunks in the sandbox are the cause.
 
