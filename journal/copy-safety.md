@@ -156,12 +156,17 @@ failed on their seeds: `BacklogsYieldAtSurvivorThatIs92PercentBusy` with 6.1 s a
 `BacklogOfAFailoverYieldsWhenIngressPortsAreNearlyFull` with 0.74 against 0.8 in two of six runs. The second is sensitive to
 any change of timing: its scenario is below 0.8 on 2 of 48 other seeds at `0bb6c8a`, and on 4 of 32 with the fixes above.
 
-## Open failures
+## The last two failures
 
 Another 101,000 schedules passed after the damped placement, and 10,100 with `--busy-shards`. At `d62cb17`, one of 100,000 failed, and
-one of 10,000 with `--busy-shards`. Both have faults beyond the budget, and neither is fixed.
+one of 10,000 with `--busy-shards`. Both have faults beyond the budget.
 
 | Seed | Symptom |
 | --- | --- |
 | 19008132 | All three sink nodes lose their disks in the first 0.6 s. One partition continues without being declared lost, and its stream then stops with "data was lost". The inherited marker is the likely cause |
 | 19250449 with `--busy-shards` | Bits flip on both ingress holders and one crashes. A result is then delivered although the audit counts one disk with its chunk (I10) |
+
+In the first, a wiped sink restarted twice before its first map, which is the inherited marker's case, so that change was adopted. It shifts every
+schedule, so the seed cannot confirm it. The second was a defect of the audit: at a restart it stopped at a damaged record, where recovery continues.
+With that corrected, the seed passes at the same commit. Since then, 100,000 schedules and 10,000 with `--busy-shards` passed one commit before
+`fa1d083`, and 101,200 at `5b78065`.

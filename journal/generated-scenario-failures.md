@@ -73,3 +73,19 @@ busy replies, and seed 21 also a lagging elephant. An earlier build, without tho
 - Checkpoints from 0.35 instead of 1 MiB, backlog weight 1, and ejection only of a link that is 8 times slower together gave 1.43 against 1.64,
   and 27 instead of 20 of 56. The CPU cost of those checkpoints was not measured, so this is not adopted.
 - A probe can raise a slow holder's weight too far, which is corrected 7 s later (`stragglers`, seed 13).
+
+## Later changes
+
+The follow-up above was adopted without its slower decrease of a holder's slow time, which lowered a weight after three short pauses.
+
+| Change | Evidence |
+| --- | --- |
+| A primary is not examined during the backfill of a planned move | `AdmissionStarvesNoStream` stalled on 1 of 60 seeds instead of 4. The slower decrease was removed at the same time |
+| Not kept: barriers in every backlog, also without a failure | 1 of 60 too |
+| Heavy partitions stay on healthy shards while another is congested | Two examined seeds of the scenario in `BacklogOfAFailoverYields...` had swapped an unaffected elephant just after the fault, and both now pass. But 3 of 136 seeds still miss 0.8, against 2 of 112 others before, so **no gain is shown**, and the test passes partly by chance |
+
+Without pacing that scenario now averages 0.91, against 0.97 with it, so the test's bound between the two rose from 0.85 to 0.93.
+
+Of seeds 4,000,001 to 4,000,270, 183 passed before these changes and 187 after. Of the 83 failures, 70 miss the p99, 55 the throughput of unaffected
+streams, and 12 the stall limit; 6 have late results. Just before the changes, ten seeds of `slow_of_three`, `returning_node`, `ingress_overload` and
+`heavy_streams` all passed, and five of `stragglers` and of `peak_failure`. Afterwards, `stragglers` passed 6 of 13.

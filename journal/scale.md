@@ -1,6 +1,6 @@
 # Scale
 
-Problem: nothing had run on separate machines. `docs/scaling.md` describes the virtual machines and the scenarios. Each row
+Problem: nothing had run on separate machines. [the earlier figures](scale-before-0.2.0.md) describes the virtual machines and the scenarios. Each row
 is one run, and sets of machines differ widely, so small differences mean nothing. No run that drained lost, duplicated,
 misordered or changed a result.
 
@@ -111,10 +111,10 @@ Two of seven sets of 20 miss the limit at 42 Mb/s per node, so a cluster that co
 | `failover_storm_200` | 57260d0 | Only the elephants' final p99 failed: 114 ms. Stall 3.3 s; 5,322 partition and 13,220 stream moves |
 | `capacity_20`, 1.2 Gb/s | ebe5711 | Elephant p99 100.2 ms |
 | `growth_20`, one machine | ebe5711 | The scenario was wrong: it removed two ingress nodes with their disks at once, which loses partitions |
-| `growth_20`, 20 machines | ebe5711 | In `docs/scaling.md`. 540 Mb/s ran first and failed, so the file has 486 |
+| `growth_20`, 20 machines | ebe5711 | In [the earlier figures](scale-before-0.2.0.md). 540 Mb/s ran first and failed, so the file has 486 |
 | One machine per role destroyed among 21 | ebe5711 | Passed at 720 Mb/s; stall 4.1 s |
-| `capacity_20`, `capacity_200`, `storm_200` | f1f9cd2 with the 20% tolerance | In `docs/scaling.md`. The warm-up grew from 10 to 17 s before these runs, because simulated moves ended at 15 s |
-| `small_machines_20`, `small_machines_1000` | 57260d0 | In `docs/scaling.md`. The second 1,000-node run followed the first without any change |
+| `capacity_20`, `capacity_200`, `storm_200` | f1f9cd2 with the 20% tolerance | In [the earlier figures](scale-before-0.2.0.md). The warm-up grew from 10 to 17 s before these runs, because simulated moves ended at 15 s |
+| `small_machines_20`, `small_machines_1000` | 57260d0 | In [the earlier figures](scale-before-0.2.0.md). The second 1,000-node run followed the first without any change |
 
 Open:
 
@@ -187,7 +187,7 @@ belong to taps. On the machines below, 200 nodes use the same CPU per GB as 20.
 
 ### Machines
 
-All at 18b17c8; `docs/scaling.md` has the figures. They took 80 core-hours.
+All at 18b17c8; [the earlier figures](scale-before-0.2.0.md) has the figures. They took 80 core-hours.
 
 | Machines | Runs, in order | Outcome |
 | --- | --- | --- |
@@ -225,6 +225,9 @@ Pairs fall into two groups. One TCP connection carries 300 to 560 Mb/s in one, a
 carried 1.2 to 2.2 times as much, so `experiments/parallel_connections` opens four. The runs alternated on each cluster,
 without link-time optimization.
 
+The scenario file gives each node four ports, so heavy links already have four connections and the patch changes nothing there. Whether these
+runs used one port was not recorded, so they may not compare anything.
+
 | Connections | Build | p99 of small streams, ms | p99 of elephants, ms | Longest stall, s |
 | --- | --- | --- | --- | --- |
 | One | `4abf8c1` | 119, 71 | 265, 470 | 2.1, 0.4 |
@@ -234,3 +237,28 @@ without link-time optimization.
 
 The spread between runs exceeds the difference, and the patch failed `BacklogOfAFailoverYields`, so it was not adopted. In the worst run an
 elephant drained at 288 Mb/s in an idle cluster and never moved. Stream windows were suspected, wrongly: with a round trip of 16 ms per hop, one stream carries 1.6 Gb/s.
+
+## The whole rated layout
+
+A day later, the machines were far more contended: under load, the host withheld a median of 0.45 cores from each. On the tenth layout,
+`256527d` delivered 5.0 and 5.7 of 6 Gb/s, with an elephant p99 of 25 and 17 s and 8,000 to 14,000 partition moves. `335842a` delivered 5.9, with
+9.5 s and 521 moves. That led to [windows that tolerate jitter](multi-port-hashing.md#jitter). The tenth layout never passed. I ran the
+whole one once per scenario anyway, because no build with the new load control had run at that size. `docs/scaling.md` has those runs, at `fa1d083`.
+
+`rated_200_half` then ran twice more on the same machines, whose steal time rose from run to run.
+
+| Build | Delivered Gb/s | p50 ms | p99 of small streams; elephants, s | Stall, s | Stream; partition moves |
+| --- | --- | --- | --- | --- | --- |
+| `fa1d083` | 29.6 | 86 | 0.73; 47 | 19 | 55,567; 14,707 |
+| `335842a`, one consumer | 29.3 | 64 | 2.2; 23 | 25 | 2,562; 3,889 |
+| `fa1d083` with `static_hash`, one consumer; invalid | 26.7 | 108 | 1.8; 86 | 9.4 | 0; 11,083 |
+
+`335842a` had a small streams' p99 of 70 ms at 30 Gb/s on other machines, so these explain much of the result. They do not explain these defects:
+
+- **Stream moves have no effective budget on noisy machines.** Urgent moves are exempt from it. 800 to 2,800 streams moved per second among 200
+  nodes, and 264,000 in the run with 1,000.
+- **One elephant stayed on a slow ingress machine for the whole run**, and drained at about 75 Mb/s in an otherwise idle cluster. A stream that
+  had a busy reply reports no lag for 30 s, so its partition does not try other holders. That is the suspect; it is not confirmed.
+- **Weights fall in a cascade.** At 60 Gb/s, the controller lowered ingress weights 267 times and impaired 11 ingress nodes, five of them for
+  delays under 65 ms. Each adds a backfill to machines that are near their limit.
+- A `decode` node had 1,612 connections, so most of its links had opened cross pairs, which cannot help on one interface.
