@@ -44,6 +44,10 @@ class AuditedDisk final : public SimulatedDisk {
     const uint64_t salt = read_object<BatchRecord>(segment.subspan(offset + sizeof(RecordPrefix))).salt;
     while (offset < segment.size()) {
       const auto record = parse_record(segment, salt, offset);
+      // Damage in the last batch may be a torn write, after which recovery discards everything.
+      if (record && !record->is_payload_intact() && find_next_batch(segment, salt, offset) >= segment.size()) {
+        return;
+      }
       if (record && record->type == LogRecordType::kEntry) {
         Entry entry;
         entry.parse_descriptor(record->body.subspan(sizeof(EntryRecord)));
