@@ -43,6 +43,10 @@ std::string_view Admission::check_new_stream(const std::string& tenant) {
 }
 
 std::string_view Admission::check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled) {
+  if (is_backup_stalled && log_.get_standing_delay() > kLoadControl.averaging_time) {
+    // The rate that a log serves during a failure is not its capacity, and a limit from it would outlast the failure.
+    limiter_ = {};
+  }
   if (is_backup_stalled &&
       context_.pool.get_used_bytes(Reserve::kInput) > context_.pool.get_share_bytes(Reserve::kInput) / 8 * 3) {
     // Waiting chunks would take the memory that the streams of healthy partitions need (I3).
