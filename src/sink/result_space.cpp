@@ -12,6 +12,9 @@ namespace {
 /// Retention shrinks from the configured time to 0 between these two fractions.
 constexpr double kFullRetentionFraction = 0.4;
 constexpr double kNoRetentionFraction = 0.6;
+/// A byte of the index counts as this many of the log, so retained results take at most a tenth of its capacity in
+/// memory.
+constexpr uint64_t kIndexByteWeight = 6;
 /// Above this fraction, a stream may have kStreamShare times the free space, so that lighter streams continue.
 constexpr double kStreamLimitFraction = 0.7;
 constexpr double kStreamShare = 0.5;
@@ -112,6 +115,11 @@ bool is_line_too_large(const LogUsage& usage, const TenantAccount& tenant, uint6
 
 SpaceClass choose_space_class(const LogUsage& usage) {
   return compute_used_fraction(usage) < kTenantLimitFraction ? SpaceClass::kData : SpaceClass::kRelease;
+}
+
+LogUsage weigh_index_memory(const LogUsage& usage, uint64_t mean_result_bytes) {
+  const uint64_t index_bytes = usage.used_bytes / (kEntryChargeBytes + mean_result_bytes) * kEntryChargeBytes;
+  return {std::max(usage.used_bytes, kIndexByteWeight * index_bytes), usage.capacity_bytes};
 }
 
 bool is_space_needed(const LogUsage& usage) {

@@ -62,6 +62,9 @@ bool is_line_too_large(const LogUsage& usage, const TenantAccount& tenant, uint6
 /// For a piece that find_space_shortage permits. In a nearly full log, it may use the reserve.
 SpaceClass choose_space_class(const LogUsage& usage);
 
+/// Each result also takes memory in the log's index. Returns the usage that decides the retention, which is higher than
+/// `usage` if results of `mean_result_bytes` are so small that this memory would be a large part of the log's size.
+LogUsage weigh_index_memory(const LogUsage& usage, uint64_t mean_result_bytes);
 /// Whether scale_retention shortens a retention.
 bool is_space_needed(const LogUsage& usage);
 /// Shortens the time for which data that nobody needs is kept, down to 0 well before any stream must wait for space.

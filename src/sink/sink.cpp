@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "routing/store_and_forward.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
 namespace {
@@ -144,12 +145,20 @@ void Sink::on_committed(PartitionId id, const EntryView& entry) {
       subscription->handle_cursor_commit(id, commit.consumer_id);
     }
   }
-  if (commit.consumer_id != 0 && is_space_needed(log_.get_usage(id))) {
+  if (commit.consumer_id != 0 && is_space_needed(compute_retention_usage(id))) {
     release_later(*partitions_[id]);
   }
   if (commit.stream != nullptr && commit.stream->route != nullptr) {
     commit.stream->route->handle_commit();
   }
+}
+
+LogUsage Sink::compute_retention_usage(PartitionId id) const {
+  const LogUsage usage = log_.get_usage(id);
+  // Only the results since this shard started have known sizes. A holder has about as many again in backups.
+  const uint64_t known_bytes = std::min(usage.used_bytes, 2 * (result_bytes_ + result_count_ * kEntryChargeBytes));
+  const LogUsage known = weigh_index_memory({known_bytes, usage.capacity_bytes}, result_bytes_ / (result_count_ + 1));
+  return {std::max(usage.used_bytes, known.used_bytes), usage.capacity_bytes};
 }
 
 void Sink::release_later(ResultPartition& partition) {
@@ -174,7 +183,7 @@ size_t Sink::release_when_writable(ResultPartition& partition, size_t max_count)
     for (const auto& [subscription_id, subscription] : subscriptions_) {
       subscription->retry_cursor(id);
     }
-    count = partition.release_results(scale_retention(settings_.retention, log_.get_usage(id)), max_count);
+    count = partition.release_results(scale_retention(settings_.retention, compute_retention_usage(id)), max_count);
     query_finished_streams(partition);
   }
   if (!log_.is_writable(id)) {

@@ -53,6 +53,7 @@ class Sink final : public Role, LogHandler {
   void release_later(ResultPartition& partition);
   /// Releases a bounded number of results, and continues in the next iteration.
   void release_due_partitions();
+  LogUsage compute_retention_usage(PartitionId id) const;
   /// Logs the partition's pending cursors and its releases, or waits for on_log_writable. Returns the number of
   /// released results.
   size_t release_when_writable(ResultPartition& partition, size_t max_count);
