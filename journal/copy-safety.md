@@ -170,3 +170,8 @@ In the first, a wiped sink restarted twice before its first map, which is the in
 schedule, so the seed cannot confirm it. The second was a defect of the audit: at a restart it stopped at a damaged record, where recovery continues.
 With that corrected, the seed passes at the same commit. Since then, 100,000 schedules and 10,000 with `--busy-shards` passed one commit before
 `fa1d083`, and 101,200 at `5b78065`.
+
+Of 300,000 further schedules with two trial changes of admission, two failed, and both also fail without them. Seed 23077745 is
+[fixed](admission.md#cold-starts-and-failed-backups). **Seed 24223601 is not.** Both ingress copies are damaged after two pipeline changes, and the
+operator accepts the loss. The stream's next result then equals a sequential run whose version changes at other chunks than the delivered results
+show. Probably the recovery restored a record whose version was pruned, so the stream replayed with the current one. It should be aborted instead.

@@ -53,3 +53,10 @@ One run each, with the whole cluster on 4 cores of a busy machine. Six streams o
 | --- | --- |
 | 256 MiB sink logs, default retention, `export` at its default interval; 10 GB of mixed traffic and an 80 MB scan, for 50 s | 1.05 GB of results. In samples every 5 s, the logs were at most 52% full. No suspension; the longest gap between two results of the six streams was 0.27 s. |
 | 8 MiB sink logs; one-packet streams faster than the exporter commits, for 30 s | At most 5,613 stored streams per shard. The six streams, of the same tenant, stalled for up to 5.5 s. |
+
+## The index of small results
+
+With the default retention, `eager_overrun` exceeded its memory limit: a sink grew from 110 to 224 MiB, by the index entries of results of 256
+bytes that had been read. Retention shrank only from 40% of the log, of which half would be that index. A byte of the index now counts as six for the
+retention. The memory beyond the buffer limit fell from 168 to 69 MB, against a limit of 134 (one run each). The log reports no entry count of
+another holder, so the sink estimates it from its own mean result size.
