@@ -153,3 +153,21 @@ and the nodes needed 4.9 core-s/GB instead of 3.8 until the end. A paced stream 
 sent about 28 messages per chunk through every hop. Pieces now cover 200 ms, up to 128 KiB. In one run each, 7% were refused, at 4.4
 core-s/GB, and the refusals ended after 5 s. This applies to the load generator and to `send --rate-mbit-s`. A stream now leads its paced
 rate by up to one piece.
+
+## Cold starts and failed backups
+
+`kinsale` is briefly overloaded in its warm-up, when all its streams count as new. `experiments/cold_start_admission` refuses no chunk in the first
+4 s of such an overload. Capacities are from three alternating rounds on one VM, by [the manual's method](../docs/performance.md).
+
+| Build | Gb/s by round | p50 ms at 17.7 Gb/s | Core-s/GB there |
+| --- | --- | --- | --- |
+| `335842a` | 16.1, 17.7, 17.7 | 24 to 30 | 7.1 to 7.6 |
+| With the patch | 16.1, 21.4, 19.5 | 35, 40 | 5.6, 6.9 |
+| With the patch and `max_batch_interval_ms = 8` | 16.1, 19.5, 19.5 | 28, 29 | 6.3, 6.8 |
+
+That is 1.1 times `335842a`, against 0.83 without the patch on another VM; the ranges overlap in both. But `initial_overload_stage` then stalled
+for 10 to 20 s in 3 of 8 seeds, against none. Exempting only streams without a backlog failed 7 of 16. So it is not adopted. The interval of
+8 ms deserves a comparison on all scenarios.
+
+In seed 23077745, a limit was set from the rate of a log whose backup had paused, and new streams were refused for 9 s. The limit now
+ends when a backup has stalled for 600 ms. `ingress_overload` still passed 16 of 16 seeds.

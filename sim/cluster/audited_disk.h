@@ -18,7 +18,7 @@ class AuditedDisk final : public SimulatedDisk {
   std::vector<FileId> list_files() override {
     std::vector<FileId> files = SimulatedDisk::list_files();
     for (const FileId file : files) {
-      report_entries(image_.read_durable_bytes(file), 0);
+      report_entries(image_.read_durable_bytes(file), 0, true);
     }
     return files;
   }
@@ -29,7 +29,7 @@ class AuditedDisk final : public SimulatedDisk {
         file, offset, buffers,
         [=, this, handler = std::move(handler), size = get_total_size(buffers)](std::error_code error) {
           if (!error) {
-            report_entries(ByteView(image_.files.at(file)).first(offset + size), offset);
+            report_entries(ByteView(image_.files.at(file)).first(offset + size), offset, false);
           }
           handler(error);
         });
@@ -37,7 +37,7 @@ class AuditedDisk final : public SimulatedDisk {
 
  private:
   /// Each write starts with a batch record, so `offset` has the segment's salt even if its header is damaged.
-  void report_entries(ByteView segment, size_t offset) const {
+  void report_entries(ByteView segment, size_t offset, bool may_be_torn) const {
     if (segment.size() < offset + sizeof(RecordPrefix) + sizeof(BatchRecord)) {
       return;
     }
@@ -45,7 +45,8 @@ class AuditedDisk final : public SimulatedDisk {
     while (offset < segment.size()) {
       const auto record = parse_record(segment, salt, offset);
       // Damage in the last batch may be a torn write, after which recovery discards everything.
-      if (record && !record->is_payload_intact() && find_next_batch(segment, salt, offset) >= segment.size()) {
+      if (may_be_torn && record && !record->is_payload_intact() &&
+          find_next_batch(segment, salt, offset) >= segment.size()) {
         return;
       }
       if (record && record->type == LogRecordType::kEntry) {

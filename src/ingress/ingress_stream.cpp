@@ -166,7 +166,8 @@ bool IngressStream::apply_sink_position(const RouteAttached& attached) {
     abort();
     return false;
   }
-  if (!log_.awaits_truncation()) {
+  // The sink can be ahead of a truncated stream too, after a second recovery.
+  if (!log_.awaits_truncation() && attached.committed_count <= accepted.next_sequence) {
     return true;
   }
   if (log_.truncate(attached.committed_count, attached.is_ended)) {

@@ -157,7 +157,7 @@ bool StreamLog::awaits_truncation() const {
 }
 
 bool StreamLog::truncate(uint64_t result_count, bool is_ended) {
-  EAGERPIPE_CHECK(awaits_truncation() && !is_receiving());
+  EAGERPIPE_CHECK(record_.is_aborted && !is_receiving());
   const auto checkpoint_writer = log_.begin_release_entry(partition_);
   auto chunk_writer = log_.begin_entry(partition_, 0, SpaceClass::kRelease);
   if (checkpoint_writer == nullptr || chunk_writer == nullptr || accepted_.next_sequence != appended_.next_sequence) {
