@@ -176,5 +176,5 @@ Of 300,000 further schedules with two trial changes of admission, two failed, an
 operator accepts the loss. The stream's next result then equals a sequential run whose version changes at other chunks than the delivered results
 show. Probably the recovery restored a record whose version was pruned, so the stream replayed with the current one. It should be aborted instead.
 
-Seed 25092301, one of the next 100,000, failed an assertion after several recoveries: the sink had more results than an aborted stream that was
-already truncated. The stream is now truncated again. That fix has no scripted test.
+Seed 25092301, one of the next 100,000, failed an assertion after a recovery: the sink had more results than an aborted stream that was
+already truncated. The stream is now truncated again. Why the sink was ahead was not traced, and the fix has no scripted test.

@@ -166,7 +166,7 @@ bool IngressStream::apply_sink_position(const RouteAttached& attached) {
     abort();
     return false;
   }
-  // The sink can be ahead of a truncated stream too, after a second recovery.
+  // The sink can be ahead of a truncated stream too, after a recovery.
   if (!log_.awaits_truncation() && attached.committed_count <= accepted.next_sequence) {
     return true;
   }
