@@ -171,3 +171,6 @@ for 10 to 20 s in 3 of 8 seeds, against none. Exempting only streams without a b
 
 In seed 23077745, a limit was set from the rate of a log whose backup had paused, and new streams were refused for 9 s. The limit now
 ends when a backup has stalled for 600 ms. `ingress_overload` still passed 16 of 16 seeds.
+
+In seed 26063521, an idle shard refused new streams for 45 s. Late timers kept its limit from growing, and each refusal prolonged the limit, which
+was three times the admitted rate. Such a limit now ends 4 s after the last shortage.

@@ -22,11 +22,14 @@ void AdmissionLimiter::update(std::optional<Shortage> shortage, double queue_rat
   update_time_ = now;
   shortage_duration_ = shortage ? shortage_duration_ + elapsed : 0s;
   growth_duration_ = shortage && !shortage->is_draining ? growth_duration_ + elapsed : 0s;
+  shortage_time_ = shortage ? now : shortage_time_;
   active_time_ = shortage ? now : active_time_;
   if (!limit_ && shortage_duration_ < kLoadControl.averaging_time) {
     return;
   }
-  if (now - active_time_ > kLoadControl.max_retry_delay) {
+  // Jitter can keep an unused limit from growing, and the refusals of new streams would then prolong it forever.
+  const bool is_unused = now - shortage_time_ > kLoadControl.max_refusal_time && limit_ > 2 * admitted_rate;
+  if (is_unused || now - active_time_ > kLoadControl.max_retry_delay) {
     *this = {};
     return;
   }

@@ -57,6 +57,7 @@ class AdmissionLimiter {
   std::optional<TimePoint> update_time_;
   /// When the queue was last near or above its target.
   TimePoint queue_time_;
+  TimePoint shortage_time_;
   /// The latest shortage or refusal.
   TimePoint active_time_;
 };

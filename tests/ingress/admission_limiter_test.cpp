@@ -112,5 +112,19 @@ TEST(FairShareTest, SmallTenantsKeepTheirRateAndLargeOnesShareTheRest) {
   EXPECT_EQ(compute_fair_share({10, 20}, 30), INFINITY);
 }
 
+TEST_F(AdmissionLimiterTest, UnusedLimitEndsAlthoughJitterKeepsItFromGrowing) {
+  for (int index = 0; index < 10; ++index) {
+    limiter.update(AdmissionLimiter::Shortage{.served_rate = 3000}, 1, 3000, now += kLoadControl.interval);
+  }
+  ASSERT_TRUE(limiter.is_limiting());
+  for (int index = 0; index < 60; ++index) {
+    limiter.charge_bytes(50);
+    limiter.charge_bytes(50);
+    limiter.try_admit(0, now);
+    limiter.update(std::nullopt, 1, 1000, now += kLoadControl.interval);
+  }
+  EXPECT_FALSE(limiter.is_limiting());
+}
+
 }  // namespace
 }  // namespace eagerpipe
