@@ -178,3 +178,14 @@ show. Probably the recovery restored a record whose version was pruned, so the s
 
 Seed 25092301, one of the next 100,000, failed an assertion after a recovery: the sink had more results than an aborted stream that was
 already truncated. The stream is now truncated again. Why the sink was ahead was not traced, and the fix has no scripted test.
+
+## Open failures
+
+Of seeds 27,000,000 to 27,099,999, four fail at `12ec743`, and also at `5b78065`. So a clean run of 100,000 had been partly chance.
+
+| Seed | Symptom |
+| --- | --- |
+| 27002492 | The map shows full replication, but damage remains on a disk. Not examined |
+| 27035866 | One stream is refused as an overload for over 10 s after a failure |
+| 27047665 | Streams stall for over 10 s. Not examined |
+| 27070475 | A tap is told that its stream is gone, although its result was delivered. Probably its tombstone was evicted before the tap reconnected |
