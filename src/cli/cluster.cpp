@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "access/admin_client.h"
+#include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cluster/cluster_init.h"
@@ -67,7 +68,7 @@ void recover_cluster(const ClusterOptions& options) {
   const AdminClient client(load_client_config(options.cluster));
   const nlohmann::json answer = client.call_controller("recover");
   if (answer["is_map_restored"]) {
-    fmt::print(stderr, "the map is restored from the nodes that have connected\n");
+    print_diagnostic("the map is restored from the nodes that have connected\n");
     return;
   }
   std::map<std::pair<std::string, std::string>, std::vector<PartitionId>> partitions_by_loss;
@@ -75,11 +76,11 @@ void recover_cluster(const ClusterOptions& options) {
     partitions_by_loss[{loss.at("role"), loss.at("copies")}].push_back(loss.at("partition"));
   }
   for (const auto& [loss, partitions] : partitions_by_loss) {
-    fmt::print(stderr, "{} partition{} {} may have lost entries: {}\n", loss.first, partitions.size() > 1 ? "s" : "",
-               fmt::join(partitions, ", "), loss.second);
+    print_diagnostic("{} partition{} {} may have lost entries: {}\n", loss.first, partitions.size() > 1 ? "s" : "",
+                     fmt::join(partitions, ", "), loss.second);
   }
   wait_until_recovered(client);
-  fmt::print(stderr, "{} partitions continue with the data that is left\n", answer["partition_count"].get<size_t>());
+  print_diagnostic("{} partitions continue with the data that is left\n", answer["partition_count"].get<size_t>());
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

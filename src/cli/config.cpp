@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "node/node_config.h"
 
@@ -33,7 +34,7 @@ void check_config(const std::filesystem::path& path) {
   NodeConfig config = read_node_config(reader);
   SettingPrinter printer;
   config.visit_settings(printer);
-  fmt::print(stderr, "{} is valid for node {} of role {}\n", path.string(), config.name, config.role);
+  print_diagnostic("{} is valid for node {} of role {}\n", path.string(), config.name, config.role);
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

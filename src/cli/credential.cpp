@@ -4,6 +4,7 @@
 
 #include "access/admin_client.h"
 #include "access/credentials.h"
+#include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cluster/cluster_init.h"
@@ -34,7 +35,7 @@ void issue_credential(const CredentialOptions& options) {
   }
   const std::string id = parse_credential(credential)->credential_id;
   fmt::print("# Credential {}\n{}", id, format_client_config(config));
-  fmt::print(stderr, "issued credential {}\n", id);
+  print_diagnostic("issued credential {}\n", id);
 }
 
 void revoke_credential(const CredentialOptions& options) {

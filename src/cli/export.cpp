@@ -4,6 +4,7 @@
 
 #include "access/admin_client.h"
 #include "access/credentials.h"
+#include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/stop_flag.h"
@@ -51,8 +52,8 @@ ConsumerInfo find_or_create_consumer(const ExportCommandOptions& options, const 
     const std::string tenant = select_tenant(options, config, state);
     check_scope(state, tenant);
     ConsumerInfo created = AdminClient(config).create_consumer(name, tenant);
-    fmt::print(stderr, "eagerpipe: created consumer {} for {}; the sink keeps results for it until it is deleted\n",
-               name, describe_scope(tenant));
+    print_diagnostic("eagerpipe: created consumer {} for {}; the sink keeps results for it until it is deleted\n", name,
+                     describe_scope(tenant));
     return created;
   }
   if (options.tenant.is_given() && options.tenant.get_tenant(config) != consumer->tenant) {
@@ -60,8 +61,8 @@ ConsumerInfo find_or_create_consumer(const ExportCommandOptions& options, const 
                                               name, describe_scope(consumer->tenant)));
   }
   if (!options.tenant.is_given() && has_admin_credential(config) && !consumer->tenant.empty()) {
-    fmt::print(stderr, "eagerpipe: consumer {} reads {}; one with a new name would read all tenants\n", name,
-               describe_scope(consumer->tenant));
+    print_diagnostic("eagerpipe: consumer {} reads {}; one with a new name would read all tenants\n", name,
+                     describe_scope(consumer->tenant));
   }
   return *consumer;
 }

@@ -8,6 +8,7 @@
 
 #include <fmt/core.h>
 
+#include "base/diagnostics.h"
 #include "base/error.h"
 #include "cli/commands.h"
 #include "traffic/traffic_generator.h"
@@ -26,13 +27,13 @@ struct GenerateOptions {
 void print_mix(const TrafficCounters& counters) {
   const auto get_percent = [](uint64_t part, uint64_t total) { return 100.0 * part / std::max<uint64_t>(total, 1); };
   const auto get_flow_percent = [&](uint64_t flow_count) { return get_percent(flow_count, counters.flow_count); };
-  fmt::print(stderr,
-             "{} bytes, {} packets, {} flows: {:.1f}% DNS, {:.1f}% TLS, {:.1f}% HTTP, {:.1f}% QUIC; {:.1f}% IPv6; "
-             "{:.2f}% of TCP segments reordered or retransmitted\n",
-             counters.byte_count, counters.packet_count, counters.flow_count, get_flow_percent(counters.dns_flow_count),
-             get_flow_percent(counters.tls_flow_count), get_flow_percent(counters.http_flow_count),
-             get_flow_percent(counters.quic_flow_count), get_flow_percent(counters.ipv6_flow_count),
-             get_percent(counters.disordered_segment_count, counters.tcp_segment_count));
+  print_diagnostic(
+      "{} bytes, {} packets, {} flows: {:.1f}% DNS, {:.1f}% TLS, {:.1f}% HTTP, {:.1f}% QUIC; {:.1f}% IPv6; "
+      "{:.2f}% of TCP segments reordered or retransmitted\n",
+      counters.byte_count, counters.packet_count, counters.flow_count, get_flow_percent(counters.dns_flow_count),
+      get_flow_percent(counters.tls_flow_count), get_flow_percent(counters.http_flow_count),
+      get_flow_percent(counters.quic_flow_count), get_flow_percent(counters.ipv6_flow_count),
+      get_percent(counters.disordered_segment_count, counters.tcp_segment_count));
 }
 
 void run_generate(const GenerateOptions& options) {

@@ -5,6 +5,7 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "base/diagnostics.h"
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/standard_output.h"
@@ -46,10 +47,10 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     exit_code = app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kUsage;
   } catch (const eagerpipe::Error& error) {
-    fmt::print(stderr, "eagerpipe: {}\n", error.what());
+    print_diagnostic("eagerpipe: {}\n", error.what());
     exit_code = error.get_exit_code();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "eagerpipe: {}\n", error.what());
+    print_diagnostic("eagerpipe: {}\n", error.what());
     exit_code = ExitCode::kFailure;
   }
   return static_cast<int>(exit_code);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cluster/cluster_status.h"
@@ -67,7 +68,7 @@ void drain_node(const NodeOptions& options) {
     }
     std::this_thread::sleep_for(100ms);
   }
-  fmt::print(stderr, "node {} is drained\n", options.name);
+  print_diagnostic("node {} is drained\n", options.name);
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

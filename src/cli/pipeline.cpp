@@ -1,8 +1,7 @@
 #include <functional>
 
-#include <fmt/core.h>
-
 #include "access/admin_client.h"
+#include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cluster/cluster_init.h"
@@ -33,8 +32,8 @@ void apply_pipeline(const PipelineOptions& options) {
       AdminClient(load_client_config(options.cluster))
           .call_controller("apply_pipeline", {{"stages", stages}, {"call_timeout_s", pipeline.call_timeout_s}},
                            kAnswerTimeout);
-  fmt::print(stderr, "pipeline version {} is current; each stream changes to it at its next checkpoint\n",
-             answer["pipeline_version"].get<uint32_t>());
+  print_diagnostic("pipeline version {} is current; each stream changes to it at its next checkpoint\n",
+                   answer["pipeline_version"].get<uint32_t>());
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

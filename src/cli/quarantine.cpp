@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "access/admin_client.h"
+#include "base/diagnostics.h"
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
@@ -81,7 +82,7 @@ void delete_chunks(const QuarantineOptions& options) {
                                                 {{"tenant", options.tenant}, {"name", options.stream}})) {
     deleted_count += answer.at("deleted_count").get<size_t>();
   }
-  fmt::print(stderr, "deleted {} chunks\n", deleted_count);
+  print_diagnostic("deleted {} chunks\n", deleted_count);
 }
 
 void add_quarantine_command(CLI::App& app) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/diagnostics.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cli/standard_output.h"
@@ -63,7 +64,7 @@ void run_results(const ResultsOptions& options) {
   if (is_endless) {
     // A plugin may still emit the type, so this is no error.
     if (const std::string message = filter.describe_unknown_event_types(); !message.empty()) {
-      fmt::print(stderr, "eagerpipe: {}\n", message);
+      print_diagnostic("eagerpipe: {}\n", message);
     }
     read_until([] { return false; });
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/diagnostics.h"
 #include "base/table.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
@@ -106,10 +107,10 @@ void close_stream(const StreamOptions& options) {
 void abort_stream(const StreamOptions& options) {
   const json answer = send_stream_request(options, "abort_stream");
   if (answer["is_finished"]) {
-    fmt::print(stderr, "Generation {} has already finished.\n", answer["generation"].dump());
+    print_diagnostic("Generation {} has already finished.\n", answer["generation"].dump());
   } else {
-    fmt::print(stderr, "Aborting generation {}; up to {} chunks without a result are discarded.\n",
-               answer["generation"].dump(), answer["discarded_count"].dump());
+    print_diagnostic("Aborting generation {}; up to {} chunks without a result are discarded.\n",
+                     answer["generation"].dump(), answer["discarded_count"].dump());
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/diagnostics.h"
 #include "base/error.h"
 #include "base/files.h"
 #include "cli/commands.h"
@@ -55,17 +56,17 @@ void run_up(const UpOptions& options) {
   if (!LocalCluster::exists(options.directory)) {
     LocalCluster::create(options.directory, spec);
   } else if (!options.config_path.empty() || !options.settings.empty() || options.nodes_per_role > 0) {
-    fmt::print(stderr, "{} exists, so it keeps its topology and settings\n", options.directory.string());
+    print_diagnostic("{} exists, so it keeps its topology and settings\n", options.directory.string());
   }
   LocalCluster cluster(options.directory, {.is_bound_to_parent = !options.is_detached});
   cluster.start_all(kStartTimeout, [&] { return signals.wait_for(0s) != 0; });
-  fmt::print(stderr, "the cluster in {} is ready, with {} processes\n", options.directory.string(),
-             cluster.get_processes().size());
+  print_diagnostic("the cluster in {} is ready, with {} processes\n", options.directory.string(),
+                   cluster.get_processes().size());
   if (options.is_detached) {
     return;
   }
   lock = FileDescriptor();
-  fmt::print(stderr, "Ctrl-C stops it\n");
+  print_diagnostic("Ctrl-C stops it\n");
   const auto is_running = [&](const LocalProcess& process) { return cluster.is_running(process.name); };
   while (signals.wait_for(200ms) == 0) {
     if (std::ranges::none_of(cluster.get_processes(), is_running)) {

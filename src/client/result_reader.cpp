@@ -5,6 +5,8 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include "base/diagnostics.h"
+
 namespace eagerpipe {
 
 CredentialKind get_reader_kind(const ClientConfig& config, const std::string& tenant) {
@@ -59,7 +61,7 @@ void ResultReader::check_no_partition_lost() const {
 
 void ResultReader::print_missing_results(const ResultsMissing& missing) {
   if (printed_causes_.insert(missing.cause).second || missing.cause == ResultsMissing::Cause::kLost) {
-    fmt::print(stderr, "eagerpipe: {}\n", describe_missing_results(missing));
+    print_diagnostic("eagerpipe: {}\n", describe_missing_results(missing));
   }
 }
 
@@ -96,7 +98,7 @@ void ResultReader::on_caught_up() {
 
 void ResultReader::on_partition_lost(PartitionId partition) {
   if (lost_partition_count_++ == 0) {
-    fmt::print(stderr, "eagerpipe: every copy of sink partition {} is lost; reading the others\n", partition);
+    print_diagnostic("eagerpipe: every copy of sink partition {} is lost; reading the others\n", partition);
   }
 }
 

@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include "base/diagnostics.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -30,7 +32,7 @@ void StallMonitor::update(const std::string& reason, bool may_time_out) {
     connection_.fail(missing_map.empty() ? ExitCode::kUnavailable : ExitCode::kUnreachable,
                      fmt::format("no progress for {:g} s: {}", to_seconds(timeout_), cause));
   } else if (now >= next_report_time_) {
-    fmt::print(stderr, "eagerpipe: waiting: {}\n", cause);
+    print_diagnostic("eagerpipe: waiting: {}\n", cause);
     next_report_time_ = now + kReportInterval;
   }
 }

@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include "base/diagnostics.h"
 #include "client/result_reader.h"
 
 namespace eagerpipe {
@@ -37,7 +38,7 @@ class MissingResultsPolicy {
       case ResultsMissing::Cause::kLost:
         missing.first_sequence = std::max(missing.first_sequence, progress.get_next_sequence(missing.stream_id));
         if (missing.first_sequence <= missing.last_sequence) {
-          fmt::print(stderr, "eagerpipe: {}\n", describe_missing_results(missing));
+          print_diagnostic("eagerpipe: {}\n", describe_missing_results(missing));
         }
         break;
     }
@@ -46,7 +47,7 @@ class MissingResultsPolicy {
  private:
   static void print_once(std::atomic<bool>& is_printed, std::string_view message) {
     if (!is_printed.exchange(true)) {
-      fmt::print(stderr, "eagerpipe: {}\n", message);
+      print_diagnostic("eagerpipe: {}\n", message);
     }
   }
 

@@ -4,7 +4,7 @@
 #include <array>
 #include <vector>
 
-#include <fmt/core.h>
+#include "base/diagnostics.h"
 
 namespace eagerpipe {
 namespace {
@@ -62,13 +62,13 @@ SchemaVersion prepare_schema(Database& database) {
                              {table.name});
   };
   if (!std::ranges::all_of(outdated_tables, is_owned)) {
-    fmt::print(stderr,
-               "eagerpipe: the tables are from an earlier release, and only their owner can upgrade them; run export "
-               "once as that role\n");
+    print_diagnostic(
+        "eagerpipe: the tables are from an earlier release, and only their owner can upgrade them; run export "
+        "once as that role\n");
     return SchemaVersion::kOriginal;
   }
   if (has_older_table) {
-    fmt::print(stderr, "eagerpipe: upgrading the tables of an earlier release\n");
+    print_diagnostic("eagerpipe: upgrading the tables of an earlier release\n");
   }
   for (const Table& table : outdated_tables) {
     database.execute(table.upgrade);

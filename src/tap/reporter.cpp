@@ -1,19 +1,20 @@
 #include "tap/reporter.h"
 
-#include <fmt/core.h>
 #include <unistd.h>
+
+#include "base/diagnostics.h"
 
 namespace eagerpipe {
 
 void Reporter::clear_progress_line() {
   if (::isatty(STDERR_FILENO) != 0) {
-    fmt::print(stderr, "\r\033[K");
+    print_diagnostic("\r\033[K");
   }
 }
 
 void Reporter::print_notice(std::string_view message) {
   clear_progress_line();
-  fmt::print(stderr, "eagerpipe: {}\n", message);
+  print_diagnostic("eagerpipe: {}\n", message);
 }
 
 void Reporter::report_failure(const Error& failure) {

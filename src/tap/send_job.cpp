@@ -6,6 +6,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "base/diagnostics.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -153,9 +155,9 @@ void SendJob::check_progress(StallMonitor& stall_monitor) {
   const bool is_input_live = !context_.is_stopping && std::ranges::any_of(streams_, &SendStream::expects_input);
   stall_monitor.update(reason, !is_input_live && counters.busy_reply_count == previous.busy_reply_count);
   if (::isatty(STDERR_FILENO) != 0) {
-    fmt::print(stderr, "{} of {} streams ended, {:.1f} MB accepted, {:.0f} Mb/s", ended_stream_count_, streams_.size(),
-               counters.accepted_bytes * 1e-6,
-               (counters.accepted_bytes - previous.accepted_bytes) * 8e-6 / to_seconds(kProgressInterval));
+    print_diagnostic("{} of {} streams ended, {:.1f} MB accepted, {:.0f} Mb/s", ended_stream_count_, streams_.size(),
+                     counters.accepted_bytes * 1e-6,
+                     (counters.accepted_bytes - previous.accepted_bytes) * 8e-6 / to_seconds(kProgressInterval));
   }
 }
 
