@@ -47,10 +47,10 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     exit_code = app.exit(error) == 0 ? ExitCode::kSuccess : ExitCode::kUsage;
   } catch (const eagerpipe::Error& error) {
-    print_diagnostic("eagerpipe: {}\n", error.what());
+    eagerpipe::print_diagnostic("eagerpipe: {}\n", error.what());
     exit_code = error.get_exit_code();
   } catch (const std::exception& error) {
-    print_diagnostic("eagerpipe: {}\n", error.what());
+    eagerpipe::print_diagnostic("eagerpipe: {}\n", error.what());
     exit_code = ExitCode::kFailure;
   }
   return static_cast<int>(exit_code);
