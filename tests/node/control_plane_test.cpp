@@ -178,7 +178,7 @@ TEST_F(ControlPlaneTest, RefusesAnotherNodeProtocolVersionByName) {
     simulation.run_for(1s);
   };
   send_hello(1);
-  EXPECT_THAT(handler.message, testing::HasSubstr("sink-0 has node protocol version 1, and this controller has 2"));
+  EXPECT_THAT(handler.message, testing::HasSubstr("sink-0 has node protocol version 1, and this controller has 3"));
   EXPECT_EQ(get_map().nodes.size(), 4);
   send_hello(kNodeProtocolVersion);
   EXPECT_EQ(get_map().nodes.size(), 5);
