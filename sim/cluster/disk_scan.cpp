@@ -20,7 +20,7 @@ class DurableDiskView final : public Disk {
     return files;
   }
   uint64_t get_file_size(FileId file) override { return image_.files.at(file).size(); }
-  Bytes load_file(FileId file, size_t max_size) override { return image_.read_durable_bytes(file, max_size); }
+  FileContent load_file(FileId file, size_t max_size) override { return {image_.read_durable_bytes(file, max_size)}; }
 
   void create_file(FileId /*file*/, size_t /*size*/) override { std::abort(); }
   void remove_file(FileId /*file*/) override { std::abort(); }
@@ -28,7 +28,7 @@ class DurableDiskView final : public Disk {
              std::function<void(std::error_code)> /*handler*/) override {
     std::abort();
   }
-  void read(std::span<const DiskRead> /*reads*/, std::function<void()> /*handler*/) override { std::abort(); }
+  void read(std::span<DiskRead> /*reads*/, std::function<void()> /*handler*/) override { std::abort(); }
   void cancel_operations() override {}
   void set_faults(const DiskFaults& /*faults*/) override {}
 

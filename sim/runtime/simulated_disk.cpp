@@ -37,6 +37,20 @@ void DiskImage::drop_page_cache() {
   }
 }
 
+ReadFailure DiskImage::apply_read_errors(FileId file, uint64_t offset, MutableByteView bytes) const {
+  ReadFailure failure;
+  while (is_page_unreadable && !bytes.empty()) {
+    const size_t size = std::min(bytes.size(), kPageBytes - offset % kPageBytes);
+    if (is_page_unreadable(file, offset - offset % kPageBytes)) {
+      std::ranges::fill(bytes.first(size), 0);
+      failure = {std::make_error_code(std::errc::io_error), failure.byte_count + size, offset + size};
+    }
+    bytes = bytes.subspan(size);
+    offset += size;
+  }
+  return failure;
+}
+
 void DiskImage::corrupt(uint64_t seed, size_t count) {
   std::mt19937_64 random(seed);
   for (size_t i = 0; i < count && !files.empty(); ++i) {
@@ -138,9 +152,11 @@ std::vector<FileId> SimulatedDisk::list_files() {
   return files;
 }
 
-Bytes SimulatedDisk::load_file(FileId file, size_t max_size) {
+FileContent SimulatedDisk::load_file(FileId file, size_t max_size) {
   const Bytes& bytes = image_.files.at(file);
-  return {bytes.data(), bytes.data() + std::min(max_size, bytes.size())};
+  FileContent content{{bytes.data(), bytes.data() + std::min(max_size, bytes.size())}};
+  content.failure = image_.apply_read_errors(file, 0, content.bytes);
+  return content;
 }
 
 void SimulatedDisk::create_file(FileId file, size_t size) {
@@ -177,7 +193,7 @@ void SimulatedDisk::start_write(FileId file, uint64_t offset, std::span<const By
   }
 }
 
-void SimulatedDisk::read(std::span<const DiskRead> reads, std::function<void()> handler) {
+void SimulatedDisk::read(std::span<DiskRead> reads, std::function<void()> handler) {
   EAGERPIPE_CHECK(!read_handler_);
   reads_ = reads;
   read_handler_ = std::move(handler);
@@ -201,13 +217,18 @@ void SimulatedDisk::complete_write() {
 }
 
 void SimulatedDisk::complete_read() {
-  for (const DiskRead& read : reads_) {
+  if (image_.are_reads_blocked) {
+    read_timer_.start_after(100ms);
+    return;
+  }
+  for (DiskRead& read : reads_) {
     const Bytes& bytes = image_.files[read.file];
     if (read.offset + read.destination.size() <= bytes.size()) {
       std::copy_n(bytes.data() + read.offset, read.destination.size(), read.destination.data());
     } else {
       std::ranges::fill(read.destination, 0);
     }
+    read.error = image_.apply_read_errors(read.file, read.offset, read.destination).error;
   }
   std::exchange(read_handler_, nullptr)();
 }

@@ -28,6 +28,10 @@ class DiskImage {
   /// While set, a write reaches the page cache and then fails with EIO. As in Linux, its pages stay readable and count
   /// as clean, so a later sync succeeds without storing them unless they are written again.
   bool are_syncs_failing = false;
+  /// If set, says whether reading the page at that offset of the file fails with EIO.
+  std::function<bool(FileId, uint64_t)> is_page_unreadable;
+  /// While set, no read of a running process completes.
+  bool are_reads_blocked = false;
   /// If set, these get the writer's own buffers, so that a test can corrupt its memory.
   std::function<void(std::span<const ByteView>)> before_write;
   std::function<void(std::span<const ByteView>)> after_write;
@@ -45,6 +49,8 @@ class DiskImage {
   /// Ends the write in progress, if there is one. Unless `is_synced`, its pages become lost pages.
   void end_write(bool is_synced);
   void drop_page_cache();
+  /// Zeroes the unreadable pages of `bytes`, which were read at `offset`.
+  ReadFailure apply_read_errors(FileId file, uint64_t offset, MutableByteView bytes) const;
 
   std::optional<UnsyncedWrite> unsynced_write_;
   /// The file and the offset of the last write that was synced.
@@ -62,13 +68,13 @@ class SimulatedDisk : public Disk {
   size_t get_block_bytes() const override { return 512; }
   std::vector<FileId> list_files() override;
   uint64_t get_file_size(FileId file) override { return image_.files.at(file).size(); }
-  Bytes load_file(FileId file, size_t max_size) override;
+  FileContent load_file(FileId file, size_t max_size) override;
   void create_file(FileId file, size_t size) override;
   void remove_file(FileId file) override;
 
   void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
              std::function<void(std::error_code)> handler) override;
-  void read(std::span<const DiskRead> reads, std::function<void()> handler) override;
+  void read(std::span<DiskRead> reads, std::function<void()> handler) override;
   void cancel_operations() override;
   void set_faults(const DiskFaults& faults) override { faults_ = faults; }
 
@@ -89,7 +95,7 @@ class SimulatedDisk : public Disk {
   DiskFaults faults_;
   std::error_code write_error_;
   std::function<void(std::error_code)> write_handler_;
-  std::span<const DiskRead> reads_;
+  std::span<DiskRead> reads_;
   std::function<void()> read_handler_;
   Timer write_timer_;
   Timer read_timer_;

@@ -23,7 +23,7 @@ void SparseDisk::write(FileId file, uint64_t offset, std::span<const ByteView> b
   start_write(file, 0, {}, transfer_duration, std::move(handler));
 }
 
-void SparseDisk::read(std::span<const DiskRead> reads, std::function<void()> handler) {
+void SparseDisk::read(std::span<DiskRead> reads, std::function<void()> handler) {
   SimulatedDisk::read({}, [this, reads, handler = std::move(handler)] {
     for (const DiskRead& read : reads) {
       load_bytes(files_[read.file], read.offset, read.destination);

@@ -26,7 +26,7 @@ class SparseDisk final : public SimulatedDisk {
   std::vector<FileId> list_files() override { return {}; }
   void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
              std::function<void(std::error_code)> handler) override;
-  void read(std::span<const DiskRead> reads, std::function<void()> handler) override;
+  void read(std::span<DiskRead> reads, std::function<void()> handler) override;
 
  private:
   static constexpr size_t kLineBytes = 64;

@@ -27,7 +27,7 @@ SavedMap::SavedMap(Disk& disk, uint64_t cluster_id, std::function<void()> on_wri
 }
 
 void SavedMap::load(FileId file) {
-  const Bytes content = disk_.load_file(file, disk_.get_file_size(file));
+  const Bytes content = disk_.load_file(file, disk_.get_file_size(file)).bytes;
   ByteReader reader(content);
   std::shared_ptr<const ClusterMap> map = std::make_shared<ClusterMap>();
   try {

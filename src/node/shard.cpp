@@ -1,5 +1,7 @@
 #include "node/shard.h"
 
+#include "node/log_owner.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -24,7 +26,8 @@ Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t in
       transport_(environment_.loop, environment_.network, pool_, config.transport, authority_.sign_node_credential()),
       map_server_(transport_, map_) {
   if (config.has_log()) {
-    log_ = open_log_shard(get_loop(), pool_, *environment_.disk, config.log, config.shard_count);
+    log_ = open_log_shard(get_loop(), pool_, *environment_.disk, config.log, config.shard_count,
+                          create_log_owner(config, index));
   }
   transport_.listen(config.get_bind_endpoint(index), [this](Service service, const std::string& credential) {
     return authority_.authorize(service, credential, map_.get());

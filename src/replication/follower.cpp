@@ -17,7 +17,8 @@ Follower::Follower(const ShardContext& context, LogStore& store, StepQueue& step
       steps_(steps),
       restorer_(restorer),
       table_(table),
-      partitions_((context.map.get().*table).size()) {}
+      partitions_((context.map.get().*table).size()),
+      prover_(context, store, table) {}
 
 void Follower::apply_assignment(PartitionId partition, const PartitionInfo* assignment) {
   const uint32_t epoch = assignment != nullptr ? assignment->epoch : 0;
@@ -147,6 +148,7 @@ void Follower::on_link_lost(PrimaryLink& link) {
     state.link = state.link == &link ? nullptr : state.link;
   }
   restorer_.remove_link(link);
+  prover_.remove_link(link);
   std::erase_if(early_manifests_, [&](const auto& early) { return early.second.link == &link; });
   links_.remove_if([&](const PrimaryLink& other) { return &other == &link; });
 }

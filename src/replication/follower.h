@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "replication/copy_prover.h"
 #include "replication/log_shard.h"
 #include "replication/manifest_comparison.h"
 #include "replication/primary_link.h"
@@ -61,6 +62,7 @@ class Follower final : private PrimaryLinkHandler {
   void on_commit(PrimaryLink& link, const SessionIndex& position) override;
   void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) override;
   void on_backfill_end(PrimaryLink& link, const SessionIndex& position) override;
+  void on_claims(PrimaryLink& link, std::span<const CopyClaim> claims) override { prover_.add_claims(link, claims); }
   void on_link_lost(PrimaryLink& link) override;
 
   PrimaryLinkHandler& get_handler() { return *this; }
@@ -86,6 +88,7 @@ class Follower final : private PrimaryLinkHandler {
   const PartitionTable table_;
   std::vector<Partition> partitions_;
   std::list<PrimaryLink> links_;
+  CopyProver prover_;
   /// By partition and sender.
   std::map<std::pair<PartitionId, ShardId>, EarlyManifest> early_manifests_;
   uint64_t reported_used_bytes_ = 0;

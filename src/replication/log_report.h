@@ -57,16 +57,17 @@ struct CopyPosition {
   }
 };
 
-/// A follower that has every committed entry in `epoch`, which the map does not yet show. The primary has that epoch on
-/// its disk too.
+/// A follower that has every committed entry in `epoch`, which the map does not yet show.
 struct SynchronizedFollower {
   PartitionId partition = 0;
   uint32_t epoch = 0;
   ShardId shard;
+  /// The primary has `epoch` on its disk too. It is false only if that disk fails.
+  bool is_primary_durable = true;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, shard);
+    archive(partition, epoch, shard, is_primary_durable);
   }
 };
 
@@ -137,7 +138,7 @@ struct LogReport {
   /// For each link that is not idle.
   std::vector<FollowerDelay> follower_delays;
   std::vector<CorruptCopy> corrupt_copies;
-  /// Why this shard's writes fail or have stalled; empty if they work.
+  /// Why this shard's writes or reads fail or have stalled; empty if they work.
   std::string disk_error;
   /// Why the role cannot serve its partitions on this node, apart from the disk; usually empty.
   std::string role_error;

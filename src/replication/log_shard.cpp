@@ -1,10 +1,10 @@
 #include "replication/log_shard.h"
 
 #include <algorithm>
-#include <set>
 
 #include <nlohmann/json.hpp>
 
+#include "replication/copy_dropper.h"
 #include "replication/follower.h"
 #include "replication/primary.h"
 #include "replication/probe.h"
@@ -24,12 +24,6 @@ class EntryRead final : public PendingRead {
  private:
   PayloadRead read_;
 };
-
-bool is_fully_replicated(const PartitionInfo& assignment) {
-  return assignment.state == PartitionState::kActive && assignment.holders.size() >= 2 &&
-         std::ranges::all_of(assignment.holders,
-                             [](const Holder& holder) { return holder.state == HolderState::kComplete; });
-}
 
 CopyState get_copy_state(const PartitionCopy& copy, bool was_log_lost) {
   if (copy.header.gap.is_unbounded()) {
@@ -59,8 +53,11 @@ uint64_t count_prefix_bytes(const PartitionCopy& copy) {
 /// Gives each partition to the primary, follower or restore logic, as the map says.
 class MappedLogShard final : public LogShard {
  public:
-  MappedLogShard(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes)
-      : store_(loop, pool, disk, limit_bytes, preallocated_bytes),
+  MappedLogShard(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes,
+                 const LogOwner& owner)
+      : identity_(owner.identity),
+        store_(loop, pool, disk, limit_bytes, preallocated_bytes, owner),
+        had_unidentified_entries_(!store_.get_segments().get_identity().is_known() && store_.get_used_bytes() > 0),
         steps_(loop),
         tick_timer_(loop, [this] { run_tick(); }) {}
 
@@ -73,12 +70,15 @@ class MappedLogShard final : public LogShard {
   void start(const ShardContext& context, PartitionTable table, const RoutingSettings& routing) override {
     context_.emplace(context);
     table_ = table;
+    // The node has passed all checks of its directory by now, and a controller has listed it.
+    store_.set_identity(identity_);
     store_.ensure_partition_count(get_assignments().size());
     primary_.emplace(context, store_, steps_, get_assignments().size(),
                      routing.is_recovery_paced ? TrafficClass::kExcess : TrafficClass::kLive);
     restorer_.emplace(context, store_, steps_, table);
     restore_source_.emplace(context, store_, steps_);
     follower_.emplace(context, store_, steps_, *restorer_, table);
+    dropper_.emplace(context, store_, steps_, table);
     store_.set_progress_handler([this] { handle_disk_progress(); });
     context.transport.register_service(Service::kReplication,
                                        [this](std::unique_ptr<Link> link) { follower_->accept_link(std::move(link)); });
@@ -87,6 +87,8 @@ class MappedLogShard final : public LogShard {
     tick_timer_.start_periodic(replication::Primary::kTickInterval);
     apply_map();
   }
+
+  bool had_unidentified_entries() const override { return had_unidentified_entries_; }
 
   LogReport get_report() const override {
     LogReport report;
@@ -197,7 +199,7 @@ class MappedLogShard final : public LogShard {
     const SegmentLog& segments = store_.get_segments();
     return write_meter_.get_delay() >= kLoadControl.holder_stall_delay && !segments.has_write_failed()
                ? "a log write does not complete"
-               : segments.describe_disk_error();
+               : store_.describe_disk_error();
   }
 
   const std::vector<PartitionInfo>& get_assignments() const { return context_->map.get().*table_; }
@@ -272,35 +274,7 @@ class MappedLogShard final : public LogShard {
     follower_->apply_assignment(partition, is_active && is_current && !is_first ? &assignment : nullptr);
     restorer_->apply_assignment(partition, assignment.is_restoring && is_first ? &assignment : nullptr);
     restore_source_->apply_assignment(partition, is_source ? &assignment : nullptr);
-    if (is_copy_obsolete(partition) && dropped_partitions_.insert(partition).second) {
-      steps_.add_step([this, partition](int64_t& budget) { return drop_copy(partition, budget); },
-                      StepQueue::Priority::kLow);
-    }
-  }
-
-  /// This is the only condition under which a shard gives up a whole copy (I13).
-  bool is_copy_obsolete(PartitionId partition) const {
-    const PartitionInfo& assignment = get_assignments()[partition];
-    const PartitionCopy& copy = store_.get_partition(partition);
-    return !assignment.lists_copy(context_->id) && (copy.header != CopyHeader{} || copy.get_entry_count() > 0) &&
-           is_fully_replicated(assignment);
-  }
-
-  StepQueue::Result drop_copy(PartitionId partition, int64_t& budget) {
-    if (is_copy_obsolete(partition)) {
-      // The gap goes first, so that no crash leaves a copy that looks usable and lacks entries.
-      if (const CopyHeader header{.gap = IndexGap::make_unbounded()};
-          store_.get_partition(partition).header != header) {
-        store_.set_header(partition, header);
-      }
-      const auto result = replication::drop_entries_in_steps(store_, partition, {0, UINT64_MAX}, budget);
-      if (result != StepQueue::Result::kDone) {
-        return result;
-      }
-      store_.set_header(partition, {});
-    }
-    dropped_partitions_.erase(partition);
-    return StepQueue::Result::kDone;
+    dropper_->apply_assignment(partition);
   }
 
   void handle_disk_progress() {
@@ -322,6 +296,8 @@ class MappedLogShard final : public LogShard {
     follower_->run_tick();
     restorer_->run_tick();
     restore_source_->run_tick();
+    dropper_->run_tick();
+    store_.get_reader().sample_progress(replication::Primary::kTickInterval);
     write_meter_.sample(store_.get_segments(), replication::Primary::kTickInterval);
   }
 
@@ -346,12 +322,12 @@ class MappedLogShard final : public LogShard {
     }
   }
 
+  const LogIdentity identity_;
   LogStore store_;
+  const bool had_unidentified_entries_;
   StepQueue steps_;
   replication::WriteDelayMeter write_meter_;
   bool is_map_step_queued_ = false;
-  /// Those with a queued drop_copy.
-  std::set<PartitionId> dropped_partitions_;
   // These are set by `start`.
   std::optional<ShardContext> context_;
   PartitionTable table_ = nullptr;
@@ -359,6 +335,7 @@ class MappedLogShard final : public LogShard {
   std::optional<replication::Restorer> restorer_;
   std::optional<replication::RestoreSource> restore_source_;
   std::optional<replication::Follower> follower_;
+  std::optional<replication::CopyDropper> dropper_;
   std::optional<replication::ProbeResponder> probe_responder_;
   std::optional<MapView::Subscription> subscription_;
 
@@ -369,12 +346,12 @@ class MappedLogShard final : public LogShard {
 }  // namespace
 
 std::unique_ptr<LogShard> open_log_shard(EventLoop& loop, BufferPool& pool, Disk& disk, const LogSettings& settings,
-                                         size_t shard_count) {
+                                         size_t shard_count, const LogOwner& owner) {
   const uint64_t limit_bytes = std::max(settings.limit_bytes / shard_count, LogSettings::kMinShardLimitBytes);
   const uint64_t preallocated_bytes =
       std::min(settings.preallocation_limit_bytes, disk.get_free_bytes() / 2 / shard_count);
   return std::make_unique<MappedLogShard>(loop, pool, disk, limit_bytes,
-                                          settings.is_preallocated ? preallocated_bytes : 0);
+                                          settings.is_preallocated ? preallocated_bytes : 0, owner);
 }
 
 }  // namespace eagerpipe

@@ -12,6 +12,7 @@
 #include "routing/role.h"
 #include "routing/routing_settings.h"
 #include "runtime/disk.h"
+#include "storage/log_identity.h"
 
 namespace eagerpipe {
 
@@ -45,6 +46,8 @@ class LogShard : public ReplicatedLog {
  public:
   /// Follows the map and serves Service::kReplication from now on. Call it once, and create the role right afterwards.
   virtual void start(const ShardContext& context, PartitionTable table, const RoutingSettings& routing) = 0;
+  /// Whether the log was opened with entries of a release that stored no LogIdentity. Any thread may call it.
+  virtual bool had_unidentified_entries() const = 0;
   /// For the next heartbeat. Needs `start`.
   virtual LogReport get_report() const = 0;
   /// Needs `start`.
@@ -54,8 +57,9 @@ class LogShard : public ReplicatedLog {
 };
 
 /// Scans `disk`, which blocks for about a second per GiB of log, so call it before the node joins the cluster. `pool`
-/// has log reserves. Throws Error if the disk is unusable or has a newer format; corruption is only reported.
+/// has log reserves. Throws Error if the disk is unusable, or has a newer format or another owner; corruption is only
+/// reported.
 std::unique_ptr<LogShard> open_log_shard(EventLoop& loop, BufferPool& pool, Disk& disk, const LogSettings& settings,
-                                         size_t shard_count);
+                                         size_t shard_count, const LogOwner& owner = {});
 
 }  // namespace eagerpipe

@@ -110,6 +110,34 @@ struct PrimaryUpdate {
   }
 };
 
+/// Asks a holder of `epoch` to prove that its copy is intact and reaches `min_index`. The proof repeats it.
+struct CopyClaim {
+  PartitionId partition = 0;
+  uint32_t epoch = 0;
+  /// Of the holder.
+  uint64_t incarnation = 0;
+  EntryIndex min_index = 0;
+
+  bool operator==(const CopyClaim&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, epoch, incarnation, min_index);
+  }
+};
+
+/// A shard with obsolete copies repeats this on a link of its own. The holder returns the claims that it has proved.
+struct CopyClaims {
+  static constexpr uint8_t kType = 10;
+
+  std::vector<CopyClaim> claims;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(claims);
+  }
+};
+
 // Channel messages to the follower.
 
 /// The data that follows on the channel is this writer's payload.

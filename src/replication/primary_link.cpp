@@ -115,6 +115,10 @@ void PrimaryLink::send_rejection(const SessionIndex& position) {
   update_task_.schedule();
 }
 
+void PrimaryLink::send_proofs(const CopyClaims& proofs) {
+  send_in_parts(*link_, CopyClaims::kType, encode_temporary(proofs));
+}
+
 void PrimaryLink::acknowledge_when_durable(const Acknowledgment& acknowledgment) {
   unsynced_acknowledgments_.emplace_back(store_.get_segments().get_end_position(), acknowledgment);
 }
@@ -165,6 +169,8 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
     for (Manifest& manifest : update.manifests) {
       add_manifest_part(std::move(manifest));
     }
+  } else if (type == CopyClaims::kType) {
+    handler_.on_claims(*this, decode<CopyClaims>(*message).claims);
   } else {
     throw FormatError("unexpected message type " + std::to_string(type) + " from a primary");
   }

@@ -23,6 +23,7 @@ class PrimaryLinkHandler {
   /// `writer` has the whole payload, or is null if that did not fit.
   virtual void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) = 0;
   virtual void on_backfill_end(PrimaryLink& link, const SessionIndex& position) = 0;
+  virtual void on_claims(PrimaryLink& link, std::span<const CopyClaim> claims) = 0;
   /// The callee destroys the link.
   virtual void on_link_lost(PrimaryLink& link) = 0;
 };
@@ -37,6 +38,7 @@ class PrimaryLink final : private LinkHandler {
 
   void send_missing_entries(MissingEntries missing);
   void send_rejection(const SessionIndex& position);
+  void send_proofs(const CopyClaims& proofs);
   /// Sends `acknowledgment` once all that the store has been given so far is durable.
   void acknowledge_when_durable(const Acknowledgment& acknowledgment);
   /// Sends what is due, and the space if that has changed.

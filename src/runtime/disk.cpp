@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <climits>
 #include <map>
 #include <optional>
@@ -14,6 +15,7 @@
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -61,18 +63,54 @@ bool try_read(int descriptor, MutableByteView destination, uint64_t offset, int 
 }
 
 /// One unreadable page does not cost the records in its neighbors.
-void read_or_zero(int descriptor, MutableByteView destination, uint64_t offset) {
+ReadFailure read_or_zero(int descriptor, MutableByteView destination, uint64_t offset) {
+  ReadFailure failure;
   if (try_read(descriptor, destination, offset, 0)) {
-    return;
+    return failure;
   }
   while (!destination.empty()) {
     const MutableByteView page = destination.first(std::min(destination.size(), kPageBytes - offset % kPageBytes));
-    if (!try_read(descriptor, page, offset, 0)) {
-      std::ranges::fill(page, 0);
-    }
-    destination = destination.subspan(page.size());
+    const ssize_t size = TEMP_FAILURE_RETRY(pread(descriptor, page.data(), page.size(), static_cast<off_t>(offset)));
     offset += page.size();
+    if (size < 0) {
+      failure = {get_last_error(), failure.byte_count + page.size(), offset};
+    }
+    std::ranges::fill(page.subspan(std::max<ssize_t>(size, 0)), 0);
+    destination = destination.subspan(page.size());
   }
+  return failure;
+}
+
+/// Returns EINVAL if the file system has no O_DIRECT, or the device has larger blocks.
+std::error_code read_directly(const std::filesystem::path& path, MutableByteView destination, uint64_t offset) {
+  struct alignas(kPageBytes) Page {
+    std::array<uint8_t, kPageBytes> bytes;
+  };
+  const size_t skipped_bytes = offset % kPageBytes;
+  std::vector<Page> pages((skipped_bytes + destination.size() + kPageBytes - 1) / kPageBytes);
+  const MutableByteView buffer(reinterpret_cast<uint8_t*>(pages.data()), pages.size() * kPageBytes);
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  const std::error_code error =
+      descriptor.is_valid() ? read_or_zero(descriptor.get(), buffer, offset - skipped_bytes).error : get_last_error();
+  std::ranges::copy(buffer.subspan(skipped_bytes, destination.size()), destination.begin());
+  return error;
+}
+
+/// Returns ENOENT unless `path` still names the file of `descriptor`, because the next process would not find its
+/// bytes.
+std::error_code verify_path(const std::filesystem::path& path, int descriptor) {
+  struct stat named {};
+  struct stat opened {};
+  if (stat(path.c_str(), &named) != 0 || fstat(descriptor, &opened) != 0) {
+    return get_last_error();
+  }
+  const bool is_same_file = named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
+  return is_same_file ? std::error_code{} : std::make_error_code(std::errc::no_such_file_or_directory);
+}
+
+/// Any other error of `open`, such as EACCES or EMFILE, leaves the file's data intact.
+bool is_inode_damaged(std::error_code open_error) {
+  return open_error.value() == EUCLEAN || open_error.value() == EBADMSG || open_error.value() == EIO;
 }
 
 bool is_block_aligned(const iovec& vector) {
@@ -117,10 +155,8 @@ class FileDisk final : public Disk {
     for (const auto& item : std::filesystem::directory_iterator(directory_)) {
       FileId file = 0;
       const std::string name = item.path().filename();
-      if (absl::SimpleAtoi(absl::StripPrefix(name, kFilePrefix), &file) && item.path() == get_path(file)) {
-        wait_for_direct_writes(file);
-        // A killed process can leave bytes in the page cache that are not yet durable.
-        throw_if_failed(write_and_sync(file, descriptors_[file], {}, 0), "open", item.path());
+      if (absl::SimpleAtoi(absl::StripPrefix(name, kFilePrefix), &file) && item.path() == get_path(file) &&
+          open_existing_file(file)) {
         files.push_back(file);
       }
     }
@@ -133,18 +169,27 @@ class FileDisk final : public Disk {
     for (const FileId file : files) {
       posix_fadvise(descriptors_[file].get(), 0, 0, POSIX_FADV_DONTNEED);
     }
+    for (const auto& [file, error] : open_errors_) {
+      files.insert(std::ranges::lower_bound(files, file), file);
+    }
     return files;
   }
 
-  uint64_t get_file_size(FileId file) override { return std::filesystem::file_size(get_path(file)); }
+  uint64_t get_file_size(FileId file) override {
+    return open_errors_.contains(file) ? 0 : std::filesystem::file_size(get_path(file));
+  }
 
-  Bytes load_file(FileId file, size_t max_size) override {
-    constexpr size_t kBlockBytes = 256U << 10;
-    Bytes bytes(std::min<uint64_t>(max_size, get_file_size(file)));
-    for (size_t offset = 0; offset < bytes.size(); offset += kBlockBytes) {
-      read_or_zero(descriptors_.at(file).get(), {&bytes[offset], std::min(kBlockBytes, bytes.size() - offset)}, offset);
+  FileContent load_file(FileId file, size_t max_size) override {
+    if (const auto error = open_errors_.find(file); error != open_errors_.end()) {
+      return {.failure = {error->second}};
     }
-    return bytes;
+    FileContent content{Bytes(std::min<uint64_t>(max_size, get_file_size(file)))};
+    content.failure = read_or_zero(descriptors_.at(file).get(), content.bytes, 0);
+    if (content.failure.error) {
+      spdlog::error("cannot read {} bytes of {}: {}", content.failure.byte_count, get_path(file).string(),
+                    content.failure.error.message());
+    }
+    return content;
   }
 
   void create_file(FileId file, size_t size) override {
@@ -162,12 +207,16 @@ class FileDisk final : public Disk {
   void remove_file(FileId file) override {
     descriptors_.erase(file);
     direct_file_ = {std::nullopt, FileDescriptor()};
-    std::error_code error;
-    std::filesystem::remove(get_path(file), error);
-    if (!error && fsync(directory_descriptor_.get()) != 0) {
-      error = get_last_error();
+    throw_if_failed(remove_and_sync(file), "remove", get_path(file));
+  }
+
+  void start_removal(FileId file) override {
+    // The last close frees the file's blocks, so it blocks too.
+    queued_removals_.emplace_back(file, std::move(descriptors_[file]));
+    descriptors_.erase(file);
+    if (active_removals_.empty()) {
+      submit_removals();
     }
-    throw_if_failed(error, "remove", get_path(file));
   }
 
   void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
@@ -188,14 +237,14 @@ class FileDisk final : public Disk {
     }
   }
 
-  void read(std::span<const DiskRead> reads, std::function<void()> handler) override {
+  void read(std::span<DiskRead> reads, std::function<void()> handler) override {
     read_handler_ = std::move(handler);
     uncached_reads_.clear();
-    for (const DiskRead& read : reads) {
+    for (DiskRead& read : reads) {
       const int descriptor = descriptors_.at(read.file).get();
-      if ((read.bypasses_cache && !is_in_memory_) ||
-          !try_read(descriptor, read.destination, read.offset, is_in_memory_ ? 0 : RWF_NOWAIT)) {
-        uncached_reads_.emplace_back(descriptor, read);
+      read.error = is_in_memory_ ? perform_read(descriptor, read) : std::error_code{};
+      if (!is_in_memory_ && (read.bypasses_cache || !try_read(descriptor, read.destination, read.offset, RWF_NOWAIT))) {
+        uncached_reads_.emplace_back(descriptor, &read);
       }
     }
     if (uncached_reads_.empty()) {
@@ -208,6 +257,8 @@ class FileDisk final : public Disk {
     }
     reader_->start_job();
   }
+
+  uint64_t get_read_progress() const override { return read_progress_; }
 
   void cancel_operations() override {
     if (ring_) {
@@ -278,6 +329,47 @@ class FileDisk final : public Disk {
     return error || fdatasync(descriptor.get()) == 0 ? error : get_last_error();
   }
 
+  /// Returns false if the file's inode is damaged.
+  bool open_existing_file(FileId file) {
+    wait_for_direct_writes(file);
+    FileDescriptor& descriptor = descriptors_[file];
+    const std::error_code error = open_file(file, descriptor);
+    if (is_inode_damaged(error)) {
+      spdlog::error("cannot open {}: {}", get_path(file).string(), error.message());
+      open_errors_[file] = error;
+      return false;
+    }
+    // A killed process can leave bytes in the page cache that are not yet durable.
+    throw_if_failed(error ? error : write_and_sync(file, descriptor, {}, 0), "open", get_path(file));
+    return true;
+  }
+
+  std::error_code remove_and_sync(FileId file) const {
+    std::error_code error;
+    std::filesystem::remove(get_path(file), error);
+    return error || fsync(directory_descriptor_.get()) == 0 ? error : get_last_error();
+  }
+
+  void submit_removals() {
+    active_removals_ = std::exchange(queued_removals_, {});
+    if (!remover_) {
+      remover_.emplace(
+          loop_, [this] { perform_removals(); }, [this] { submit_removals(); });
+    }
+    if (!active_removals_.empty()) {
+      remover_->start_job();
+    }
+  }
+
+  void perform_removals() {
+    for (auto& [file, descriptor] : active_removals_) {
+      descriptor = FileDescriptor();
+      if (const std::error_code error = remove_and_sync(file)) {
+        spdlog::warn("cannot remove {}: {}", get_path(file).string(), error.message());
+      }
+    }
+  }
+
   void start_write() {
     if (faults_.is_full) {
       write_.error = std::make_error_code(std::errc::no_space_on_device);
@@ -300,7 +392,7 @@ class FileDisk final : public Disk {
 
   void complete_direct_write(int result) {
     // The failure may be the ring's own, such as a kernel thread that cannot start, so the worker thread decides.
-    if (std::cmp_not_equal(result, write_.size)) {
+    if (std::cmp_not_equal(result, write_.size) || verify_path(get_path(write_.file), write_.descriptor->get())) {
       start_blocking_write();
       return;
     }
@@ -317,11 +409,27 @@ class FileDisk final : public Disk {
   }
 
   void perform_write() {
+    const std::filesystem::path path = get_path(write_.file);
     FileDescriptor* descriptor = write_.descriptor;
+    const bool is_unlinked =
+        write_.offset == 0 && descriptor->is_valid() && access(path.c_str(), F_OK) != 0 && errno == ENOENT;
+    write_.error = is_unlinked ? recreate_file(write_.file, *descriptor) : std::error_code{};
+    if (write_.error) {
+      return;
+    }
     if (descriptor->is_valid() && can_write_directly() && open_direct_file(write_.file)) {
       descriptor = &direct_file_.descriptor;
     }
     write_.error = write_and_sync(write_.file, *descriptor, write_.vectors, write_.offset);
+    write_.error = write_.error ? write_.error : verify_path(path, write_.descriptor->get());
+  }
+
+  /// `descriptor` keeps its number, which the reader thread may be using.
+  std::error_code recreate_file(FileId file, const FileDescriptor& descriptor) {
+    direct_file_ = {std::nullopt, FileDescriptor()};
+    FileDescriptor created;
+    const std::error_code error = open_file(file, created);
+    return error || dup3(created.get(), descriptor.get(), O_CLOEXEC) >= 0 ? error : get_last_error();
   }
 
   bool open_direct_file(FileId file) {
@@ -346,13 +454,29 @@ class FileDisk final : public Disk {
     std::exchange(write_.handler, nullptr)(write_.error);
   }
 
+  std::error_code perform_read(int descriptor, const DiskRead& read) const {
+    if (read.bypasses_cache) {
+      const std::filesystem::path path = get_path(read.file);
+      if (const std::error_code error = verify_path(path, descriptor)) {
+        std::ranges::fill(read.destination, 0);
+        return error;
+      }
+      if (!is_in_memory_) {
+        if (const auto error = read_directly(path, read.destination, read.offset);
+            error != std::errc::invalid_argument) {
+          return error;
+        }
+        // The kernel keeps each folio that extends beyond the range, so the range is the whole file.
+        posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      }
+    }
+    return read_or_zero(descriptor, read.destination, read.offset).error;
+  }
+
   void perform_reads() {
     for (const auto& [descriptor, read] : uncached_reads_) {
-      if (read.bypasses_cache) {
-        posix_fadvise(descriptor, static_cast<off_t>(read.offset), static_cast<off_t>(read.destination.size()),
-                      POSIX_FADV_DONTNEED);
-      }
-      read_or_zero(descriptor, read.destination, read.offset);
+      read->error = perform_read(descriptor, *read);
+      ++read_progress_;
     }
   }
   void complete_read() { std::exchange(read_handler_, nullptr)(); }
@@ -364,11 +488,15 @@ class FileDisk final : public Disk {
   bool is_write_inline_ = false;
   bool has_direct_writes_ = false;
   std::map<FileId, FileDescriptor> descriptors_;
+  std::map<FileId, std::error_code> open_errors_;
+  std::vector<std::pair<FileId, FileDescriptor>> queued_removals_;
   DiskFaults faults_;
-  /// These three belong to their worker while its job runs.
+  std::atomic<uint64_t> read_progress_ = 0;
+  /// These four belong to their worker while its job runs.
   Write write_;
   DirectFile direct_file_;
-  std::vector<std::pair<int, DiskRead>> uncached_reads_;
+  std::vector<std::pair<int, DiskRead*>> uncached_reads_;
+  std::vector<std::pair<FileId, FileDescriptor>> active_removals_;
   std::function<void()> read_handler_;
   Task write_task_;
   Task read_task_;
@@ -376,6 +504,7 @@ class FileDisk final : public Disk {
   std::optional<WriteRing> ring_;
   std::optional<BlockingWorker> writer_;
   std::optional<BlockingWorker> reader_;
+  std::optional<BlockingWorker> remover_;
 };
 
 }  // namespace

@@ -23,6 +23,22 @@ struct DiskRead {
   MutableByteView destination;
   /// Reads the device even if the page cache has the bytes, which are durable.
   bool bypasses_cache = false;
+  /// Set by the disk. With `bypasses_cache`, it is ENOENT if the file has been unlinked or replaced.
+  std::error_code error;
+};
+
+/// The pages of a range that cannot be read.
+struct ReadFailure {
+  std::error_code error;
+  uint64_t byte_count = 0;
+  /// The file offset after the last of them.
+  uint64_t end_offset = 0;
+};
+
+struct FileContent {
+  /// The unreadable ones are zero. Empty if the file cannot be opened.
+  Bytes bytes;
+  ReadFailure failure;
 };
 
 /// Fault injection.
@@ -48,21 +64,26 @@ class Disk {
 
   // These five block, so they are for start-up only. They throw Error.
 
-  /// In increasing order. What the files contain is durable when this returns.
+  /// In increasing order, including those with a damaged inode. What the files contain is durable when this returns.
   virtual std::vector<FileId> list_files() = 0;
   virtual uint64_t get_file_size(FileId file) = 0;
-  /// Returns up to `max_size` leading bytes. A part that cannot be read is zero.
-  virtual Bytes load_file(FileId file, size_t max_size) = 0;
+  /// Returns up to `max_size` leading bytes.
+  virtual FileContent load_file(FileId file, size_t max_size) = 0;
   /// Creates `file` with `size` zero bytes, all written.
   virtual void create_file(FileId file, size_t size) = 0;
   /// The removal is durable when this returns.
   virtual void remove_file(FileId file) = 0;
 
-  /// Writes `buffers`, creating the file if need be, and makes them durable. One write is outstanding at most.
+  /// Removes `file`, which is never used again, without blocking. After a failure or a crash it may remain.
+  virtual void start_removal(FileId file) { remove_file(file); }
+  /// Writes `buffers`, creating the file if need be, and makes them durable. One write is outstanding at most. It fails
+  /// with ENOENT if the file has been unlinked or replaced, except that `offset` 0 creates an unlinked file again.
   virtual void write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
                      std::function<void(std::error_code)> handler) = 0;
-  /// A destination that cannot be read is zeroed, so that its checksum fails. One batch is outstanding at most.
-  virtual void read(std::span<const DiskRead> reads, std::function<void()> handler) = 0;
+  /// Bytes that cannot be read, or are beyond the file's end, are zero. One batch is outstanding at most.
+  virtual void read(std::span<DiskRead> reads, std::function<void()> handler) = 0;
+  /// Increases with each read of the outstanding batch that completes, which tells a long batch from a blocked one.
+  virtual uint64_t get_read_progress() const { return 0; }
   /// Waits until no operation uses its arguments, and drops the handlers.
   virtual void cancel_operations() = 0;
 

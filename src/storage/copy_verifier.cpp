@@ -8,8 +8,11 @@ constexpr size_t kBatchSize = 32;
 
 }  // namespace
 
-CopyVerifier::CopyVerifier(EventLoop& loop, LogStore& store, PartitionId partition, std::function<void()> on_done)
-    : store_(store), partition_(partition), on_done_(std::move(on_done)), task_(loop, [this] { start_reads(); }) {
+CopyVerifier::CopyVerifier(EventLoop& loop, LogStore& store, PartitionId partition, EntryIndex last_index,
+                           std::function<void()> on_done)
+    : store_(store), partition_(partition), last_index_(last_index), on_done_(std::move(on_done)), task_(loop, [this] {
+        start_reads();
+      }) {
   task_.schedule();
 }
 
@@ -19,13 +22,14 @@ void CopyVerifier::start_reads() {
     if (entry_ && extent_index_ < entry_->extents.size()) {
       const Extent& extent = entry_->extents[extent_index_++];
       ++pending_read_count_;
-      reads_.emplace_back(store_.get_reader(), entry_, extent.payload_offset, extent.size, [this](const Slice&) {
+      const auto count_read = [this](const Slice&) {
         if (--pending_read_count_ == 0) {
           task_.schedule();
         }
-      });
-    } else if (EntryPointer next =
-                   store_.get_partition(partition_).find_next_entry(entry_ ? entry_->fields.index : 0)) {
+      };
+      reads_.emplace_back(store_.get_reader(), entry_, extent.payload_offset, extent.size, count_read, true);
+    } else if (EntryPointer next = store_.get_partition(partition_).find_next_entry(entry_ ? entry_->fields.index : 0);
+               next && next->fields.index <= last_index_) {
       entry_ = std::move(next);
       extent_index_ = 0;
     } else if (reads_.empty()) {

@@ -7,11 +7,13 @@
 
 namespace eagerpipe {
 
-/// Reads every payload of one partition as fast as the disk allows, which marks the damaged entries as corrupt.
+/// Reads the payloads of one partition from the device as fast as it allows, which marks the damaged entries as
+/// corrupt.
 class CopyVerifier {
  public:
-  /// `on_done` runs from the event loop.
-  CopyVerifier(EventLoop& loop, LogStore& store, PartitionId partition, std::function<void()> on_done);
+  /// Reads the entries up to `last_index`. `on_done` runs from the event loop.
+  CopyVerifier(EventLoop& loop, LogStore& store, PartitionId partition, EntryIndex last_index,
+               std::function<void()> on_done);
 
   bool is_done() const { return is_done_; }
 
@@ -20,6 +22,7 @@ class CopyVerifier {
 
   LogStore& store_;
   const PartitionId partition_;
+  const EntryIndex last_index_;
   const std::function<void()> on_done_;
   /// The next extent to read; `entry_` is null before the first entry.
   EntryPointer entry_;

@@ -49,8 +49,9 @@ uint64_t fit_limit(uint64_t limit_bytes, uint64_t used_bytes) {
 
 }  // namespace
 
-LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes)
-    : LogStore(loop, pool, disk, recover_log(disk), limit_bytes) {
+LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes,
+                   const LogOwner& owner)
+    : LogStore(loop, pool, disk, recover_log(disk, owner), limit_bytes) {
   segments_.prepare_files(preallocated_bytes);
 }
 
@@ -68,7 +69,8 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
                     progress_handler_();
                   }
                 }),
-      reader_(loop, pool, disk, segments_, [this](Entry& entry) { mark_corrupt(entry); }),
+      read_health_(loop),
+      reader_(loop, pool, disk, segments_, read_health_, [this](Entry& entry) { mark_corrupt(entry); }),
       compactor_(std::make_unique<Compactor>(loop, *this, log.damaged_sequence)),
       scrubber_(std::make_unique<Scrubber>(loop, *this)) {
   if (log.damaged_sequence != 0) {
@@ -85,6 +87,10 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
         register_entry(*entry, extent.position);
       }
     }
+  }
+  // The first write excludes the unreadable files, after which only these records show the loss.
+  for (size_t partition = 0; log.has_lost_records && partition < partitions_.size(); ++partition) {
+    write_partition_record(partition);
   }
 }
 
@@ -138,6 +144,10 @@ void LogStore::commit(PartitionId partition, EntryIndex index, absl::FunctionRef
 
 bool LogStore::is_writable() const {
   return segments_.has_buffer_space() && segments_.get_free_segment_count() > kReservedSegmentCount;
+}
+
+std::string LogStore::describe_disk_error() const {
+  return segments_.has_write_failed() ? segments_.describe_disk_error() : read_health_.describe_failure();
 }
 
 uint64_t LogStore::get_wrap_bytes() const {

@@ -25,11 +25,13 @@ class Scrubber;
 class LogStore {
  public:
   /// Recovers the log from `disk`, which blocks. `limit_bytes` is raised if the recovered entries do not fit.
-  LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes);
+  LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes,
+           const LogOwner& owner = {});
   ~LogStore();
 
   /// `handler` runs when the durable position has advanced, which is also when is_writable may have become true.
   void set_progress_handler(std::function<void()> handler) { progress_handler_ = std::move(handler); }
+  void set_identity(const LogIdentity& identity) { segments_.set_identity(identity); }
   /// Makes the partitions below `count` known. It invalidates references to partitions.
   void ensure_partition_count(size_t count) { partitions_.resize(std::max(count, partitions_.size())); }
   size_t get_partition_count() const { return partitions_.size(); }
@@ -66,6 +68,8 @@ class LogStore {
   uint64_t get_wrap_bytes() const;
   uint64_t get_copied_bytes() const;
   uint64_t get_scrubbed_bytes() const;
+  /// Why writes or reads fail; empty if they work.
+  std::string describe_disk_error() const;
   const LossMarker& get_loss_marker() const { return loss_marker_; }
   void clear_loss_marker() { loss_marker_.clear(); }
   const SegmentLog& get_segments() const { return segments_; }
@@ -101,6 +105,7 @@ class LogStore {
   uint64_t used_bytes_;
   const uint64_t limit_bytes_;
   SegmentLog segments_;
+  ReadHealth read_health_;
   PayloadReader reader_;
   std::vector<PayloadWriter*> writers_;
   /// Discarded entries, which are reused while they are still in cache.

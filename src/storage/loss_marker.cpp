@@ -1,9 +1,5 @@
 #include "storage/loss_marker.h"
 
-#include <spdlog/spdlog.h>
-
-#include "base/error.h"
-
 namespace eagerpipe {
 
 LossMarker::LossMarker(Disk& disk, const RecoveredLog& log) : disk_(disk) {
@@ -16,12 +12,8 @@ LossMarker::LossMarker(Disk& disk, const RecoveredLog& log) : disk_(disk) {
 
 void LossMarker::clear() {
   is_set_ = false;
-  try {
-    disk_.remove_file(kLossMarkerFile);
-  } catch (const Error& error) {
-    // A marker that stays only makes the next process more cautious.
-    spdlog::warn("the log's loss marker stays: {}", error.what());
-  }
+  // A marker that stays only makes the next process more cautious.
+  disk_.start_removal(kLossMarkerFile);
 }
 
 }  // namespace eagerpipe

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
 
 #include "base/error.h"
 
@@ -12,11 +14,12 @@ namespace {
 
 /// A file holds at most one record beyond the segment size.
 constexpr size_t kMaxFileBytes = kMaxSegmentBytes + 2 * kMaxFragmentBytes;
-constexpr size_t kHeaderBytes = 512;
+constexpr size_t kHeaderBytes = 4096;
 
 struct SegmentFile {
   FileId file = 0;
   BatchRecord header;
+  SegmentLabel label;
 };
 
 struct Fragment {
@@ -24,24 +27,29 @@ struct Fragment {
   bool is_damaged = false;
 };
 
+bool is_zero(ByteView bytes) {
+  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+}
+
+/// An outage of the device may end, but a log that continues without its files gives them up for good.
+[[noreturn]] void refuse_unreadable_log(std::error_code error) {
+  throw Error(ExitCode::kFailure,
+              fmt::format("cannot read the log in node.data_directory: {}. The log is unchanged. Repair the disk and "
+                          "start the node again, or start it on an empty directory",
+                          error.message()));
+}
+
 class LogScanner {
  public:
-  explicit LogScanner(Disk& disk) : disk_(disk) {}
+  LogScanner(Disk& disk, const LogOwner& owner) : disk_(disk), owner_(owner) {}
 
   RecoveredLog scan() && {
-    for (const FileId file : disk_.list_files()) {
-      if (file == kLossMarkerFile) {
-        log_.has_loss_marker = true;
-      } else if (const auto header = identify_segment(file);
-                 !header || !segments_.try_emplace(header->sequence, SegmentFile{file, *header}).second) {
-        log_.layout.free_files.push_back(file);
-      }
-    }
+    identify_files();
     if (!segments_.empty()) {
       scan_segments();
     }
     if (const uint64_t last_sequence = segments_.empty() ? 0 : segments_.rbegin()->first;
-        max_unverified_sequence_ > last_sequence) {
+        max_unverified_sequence_ > last_sequence || header_error_) {
       record_damaged_segment(last_sequence);
     }
     for (PartitionCopy& partition : log_.partitions) {
@@ -51,33 +59,119 @@ class LogScanner {
       }
       apply_committed_releases(partition);
       attach_payloads(partition);
+      if (!log_.layout.label.identity.is_known()) {
+        for (const auto& [index, entry] : partition.get_entries()) {
+          owner_.verify_entry(entry->get_view());
+        }
+      }
     }
     return std::move(log_);
   }
 
  private:
-  /// The newest segment must not pass for a free file, because nothing else would show that it is missing.
-  std::optional<BatchRecord> identify_segment(FileId file) {
-    const Bytes prefix = disk_.load_file(file, kHeaderBytes);
-    const auto header = parse_segment_header(prefix);
-    if (header || std::ranges::all_of(prefix, [](uint8_t byte) { return byte == 0; })) {
-      return header;
+  void identify_files() {
+    std::vector<FileId> files = disk_.list_files();
+    log_.has_loss_marker = std::erase(files, kLossMarkerFile) > 0;
+    // The labels come first, because any of them may exclude any file.
+    std::map<FileId, FileContent> prefixes;
+    for (const FileId file : files) {
+      apply_label((prefixes[file] = disk_.load_file(file, kHeaderBytes)).bytes);
+      log_.layout.next_file = std::max(log_.layout.next_file, file + 1);
     }
-    const RepeatedHeader repeated = find_repeated_segment_header(disk_.load_file(file, kMaxFileBytes));
-    max_unverified_sequence_ = std::max(max_unverified_sequence_, repeated.max_unverified_sequence);
-    return repeated.header;
+    std::vector<FileId>& excluded_files = log_.layout.label.excluded_files;
+    for (const auto& [file, prefix] : prefixes) {
+      if (excluded_files_.contains(file)) {
+        excluded_files.push_back(file);
+      } else {
+        identify_file(file, prefix);
+      }
+    }
+    if ((header_error_ == std::errc::io_error && !has_readable_bytes_) ||
+        excluded_files.size() > SegmentLabel::kMaxExcludedFileCount) {
+      refuse_unreadable_log(header_error_);
+    }
+  }
+
+  /// The segment's header has been readable, so a failure of every page is an outage and no bad sector.
+  FileContent load_segment(FileId file, size_t max_size) {
+    FileContent content = disk_.load_file(file, max_size);
+    if (content.failure.error && content.failure.byte_count == content.bytes.size()) {
+      refuse_unreadable_log(content.failure.error);
+    }
+    return content;
+  }
+
+  void apply_label(ByteView prefix) {
+    const auto header = parse_segment_header(prefix);
+    const SegmentLabel label = header ? parse_segment_label(prefix, header->salt) : SegmentLabel{};
+    if (label.identity.is_known()) {
+      owner_.verify_identity(label.identity);
+      log_.layout.label.identity = label.identity;
+    }
+    for (const FileId file : label.excluded_files) {
+      excluded_files_.insert(file);
+      log_.layout.next_file = std::max(log_.layout.next_file, file + 1);
+    }
+  }
+
+  /// The newest segment must not pass for a free file, because nothing else would show that it is missing.
+  void identify_file(FileId file, FileContent content) {
+    if (content.failure.error || (!parse_segment_header(content.bytes) && !is_zero(content.bytes))) {
+      content = disk_.load_file(file, kMaxFileBytes);
+    }
+    has_readable_bytes_ |= content.failure.byte_count < content.bytes.size();
+    std::optional<BatchRecord> header = parse_segment_header(content.bytes);
+    if (header) {
+      // The first read may have failed.
+      apply_label(content.bytes);
+    } else {
+      const RepeatedHeader repeated = find_repeated_segment_header(content.bytes);
+      max_unverified_sequence_ = std::max(max_unverified_sequence_, repeated.max_unverified_sequence);
+      header = repeated.header;
+    }
+    if (header) {
+      const SegmentFile segment{file, *header, parse_segment_label(content.bytes, header->salt)};
+      if (!segments_.try_emplace(header->sequence, segment).second) {
+        max_repeated_sequence_ = std::max(max_repeated_sequence_, header->sequence);
+        log_.layout.label.excluded_files.push_back(file);
+      }
+    } else if (content.failure.error) {
+      header_error_ = content.failure.error;
+      log_.layout.label.excluded_files.push_back(file);
+    } else {
+      log_.layout.free_files.push_back(file);
+    }
+  }
+
+  /// Files of two histories, such as those of a backup among later ones, do not add up to one log.
+  void verify_segment_chain() {
+    if (max_repeated_sequence_ >= log_.layout.head_sequence) {
+      record_damaged_segment(max_repeated_sequence_);
+    }
+    for (const auto& [sequence, segment] : segments_) {
+      const auto previous = segments_.find(sequence - 1);
+      if (sequence >= log_.layout.head_sequence && previous != segments_.end() && segment.label.previous_salt != 0 &&
+          segment.label.previous_salt != previous->second.header.salt) {
+        record_damaged_segment(sequence);
+      }
+    }
   }
 
   void scan_segments() {
     const auto& [last_sequence, last] = *segments_.rbegin();
-    const Bytes last_bytes = disk_.load_file(last.file, kMaxFileBytes);
+    log_.layout.label.previous_salt = last.header.salt;
+    log_.layout.label.limit_bytes = last.label.limit_bytes;
+    const auto [last_bytes, failure] = load_segment(last.file, kMaxFileBytes);
     size_t last_batch_offset = 0;
     for (size_t offset = 0; offset < last_bytes.size();
          offset = find_next_batch(last_bytes, last.header.salt, offset)) {
       last_batch_offset = offset;
     }
-    const auto last_batch =
-        read_object<BatchRecord>(ByteView(last_bytes).subspan(last_batch_offset + sizeof(RecordPrefix)));
+    // Unreadable pages are no torn write, and may hide later batches.
+    if (failure.end_offset > last_batch_offset) {
+      record_damaged_segment(last_sequence);
+    }
+    const BatchRecord last_batch = parse_segment_header(last_bytes, last_batch_offset).value_or(last.header);
     auto segment = segments_.begin();
     for (; segment->first < std::min(last_batch.head_sequence, last_sequence); ++segment) {
       log_.layout.free_files.push_back(segment->second.file);
@@ -86,6 +180,7 @@ class LogScanner {
     if (segment->first != last_batch.head_sequence) {
       record_damaged_segment(segment->first);
     }
+    verify_segment_chain();
     for (; segment->first != last_sequence; ++segment) {
       scan_sealed_segment(segment->second, std::next(segment)->second.header);
     }
@@ -106,7 +201,7 @@ class LogScanner {
     const size_t size = gap > 0 ? kMaxFileBytes : std::min<uint64_t>(next.previous_segment_bytes, kMaxFileBytes);
     log_.layout.segment_sizes.push_back(size);
     log_.layout.segment_sizes.resize(log_.layout.files.size());
-    if (scan_segment(segment.header, disk_.load_file(segment.file, size), size) != size) {
+    if (scan_segment(segment.header, load_segment(segment.file, size).bytes, size) != size) {
       record_damaged_segment(next.sequence - 1);
     }
   }
@@ -251,9 +346,17 @@ class LogScanner {
   }
 
   Disk& disk_;
+  const LogOwner& owner_;
   RecoveredLog log_;
   std::map<uint64_t, SegmentFile> segments_;
   uint64_t max_unverified_sequence_ = 0;
+  /// The highest segment number that two files have.
+  uint64_t max_repeated_sequence_ = 0;
+  /// Those of all labels.
+  std::set<FileId> excluded_files_;
+  /// Why a file that may be the newest segment cannot be identified.
+  std::error_code header_error_;
+  bool has_readable_bytes_ = false;
   /// By payload identifier and offset.
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, Fragment> fragments_;
   /// PartitionRecord::has_holes of each partition's last record.
@@ -262,9 +365,9 @@ class LogScanner {
 
 }  // namespace
 
-RecoveredLog recover_log(Disk& disk) {
+RecoveredLog recover_log(Disk& disk, const LogOwner& owner) {
   try {
-    return LogScanner(disk).scan();
+    return LogScanner(disk, owner).scan();
   } catch (const FormatError& error) {
     throw Error(ExitCode::kFailure,
                 std::string("the log has valid checksums but was not written by this program: ") + error.what());

@@ -21,6 +21,10 @@ struct SegmentLayout {
   /// The valid bytes of each of `files`.
   std::deque<size_t> segment_sizes;
   std::vector<FileId> free_files;
+  /// Above every file that exists or that a label excludes.
+  FileId next_file = 0;
+  /// For the next segment. `limit_bytes` is that of the previous process, or 0 if it is not known.
+  SegmentLabel label;
 };
 
 struct RecoveredLog {
@@ -35,7 +39,8 @@ struct RecoveredLog {
 };
 
 /// Rebuilds the index and verifies every checksum. A torn last write ends the log. A damaged payload makes its entry
-/// corrupt; any other damage gives all partitions an unbounded gap. Throws Error only if the disk or version is wrong.
-RecoveredLog recover_log(Disk& disk);
+/// corrupt; any other damage, or a read error that may hide records, gives all partitions an unbounded gap. Throws
+/// Error if the log has another owner or a later version, or if the device fails every read.
+RecoveredLog recover_log(Disk& disk, const LogOwner& owner = {});
 
 }  // namespace eagerpipe

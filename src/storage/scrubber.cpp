@@ -54,7 +54,7 @@ void Scrubber::verify_part(ByteView bytes) {
     if (!record->is_payload_intact()) {
       mark_payload_corrupt(position_ - record->payload.size());
       // Even a released entry may reappear after a restart, and would then count as corrupt.
-      store_.compactor_->free_damaged_segment(sequence);
+      repair_segment();
     }
   }
   scrubbed_bytes_ += position_ - first_position;
@@ -62,9 +62,15 @@ void Scrubber::verify_part(ByteView bytes) {
   if (position_ == first_position) {
     spdlog::error("the log record at offset {} of segment {} fails its checksum; the segment is rewritten",
                   get_offset(position_), sequence);
-    store_.compactor_->free_damaged_segment(sequence);
+    repair_segment();
     skip_segment();
   }
+}
+
+void Scrubber::repair_segment() {
+  // The segment's start stands for the damage, because the repair seals the segment and writes to a later one.
+  store_.read_health_.record_damage(make_position(get_sequence(position_), 0), segments_.get_end_position());
+  store_.compactor_->free_damaged_segment(get_sequence(position_));
 }
 
 void Scrubber::mark_payload_corrupt(LogPosition position) {

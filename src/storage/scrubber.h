@@ -21,6 +21,8 @@ class Scrubber {
   void read_next_part();
   /// `bytes` start with the record at `position_`, which advances past the whole records among them.
   void verify_part(ByteView bytes);
+  /// The segment at `position_` is damaged.
+  void repair_segment();
   void mark_payload_corrupt(LogPosition position);
   void skip_segment() { position_ = make_position(get_sequence(position_) + 1, 0); }
 

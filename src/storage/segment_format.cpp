@@ -78,6 +78,12 @@ std::optional<BatchRecord> parse_segment_header(ByteView segment, size_t offset)
   return header;
 }
 
+SegmentLabel parse_segment_label(ByteView segment, uint64_t salt) {
+  const auto record = parse_batch(segment, salt, 0);
+  const ByteView label = record ? record->body.subspan(sizeof(BatchRecord)) : ByteView{};
+  return label.empty() ? SegmentLabel{} : decode<SegmentLabel>(label);
+}
+
 RepeatedHeader find_repeated_segment_header(ByteView segment) {
   // A guessed salt comes this close with a probability of 3e-10.
   constexpr int kMaxDamagedSaltBits = 8;

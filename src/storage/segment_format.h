@@ -7,11 +7,13 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/identifiers.h"
 #include "base/object_bytes.h"
 #include "eagerpipe/serialization.h"
 #include "storage/entry_header.h"
+#include "storage/log_identity.h"
 
 namespace eagerpipe {
 
@@ -56,6 +58,24 @@ struct BatchRecord {
   /// Older segments are no longer part of the log.
   uint64_t head_sequence = 0;
   uint64_t previous_segment_bytes = 0;
+};
+
+/// Follows the BatchRecord in the body of a segment's first record. Earlier releases write none, and ignore it.
+struct SegmentLabel {
+  /// With this many, the record is still smaller than the largest entry record.
+  static constexpr size_t kMaxExcludedFileCount = 500;
+
+  LogIdentity identity;
+  /// The salt of the previous segment, or 0. It exposes a file of another history that has that segment's number.
+  uint64_t previous_salt = 0;
+  uint64_t limit_bytes = 0;
+  /// These were unreadable at a start. The log has continued without them, and may have reused their segment numbers.
+  std::vector<uint32_t> excluded_files;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(identity, previous_salt, limit_bytes, excluded_files);
+  }
 };
 
 /// A part of a payload. A later record with the same identifier and offset is a copy that replaces it.
@@ -136,6 +156,8 @@ inline std::optional<ParsedRecord> parse_record(ByteView segment, uint64_t salt,
 }
 /// Null unless `segment` has a valid batch record at `offset`. Throws Error if that has another version.
 std::optional<BatchRecord> parse_segment_header(ByteView segment, size_t offset = 0);
+/// Empty if the segment's first record is damaged or has no label. Throws FormatError.
+SegmentLabel parse_segment_label(ByteView segment, uint64_t salt);
 
 /// What the later batch records say about a segment whose first one is damaged.
 struct RepeatedHeader {

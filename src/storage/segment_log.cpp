@@ -39,6 +39,9 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
       on_progress_(std::move(on_progress)),
       head_sequence_(layout.head_sequence),
       free_files_(std::move(layout.free_files)),
+      next_file_(layout.next_file),
+      label_(std::move(layout.label)),
+      removable_files_(label_.excluded_files),
       end_position_(make_position(head_sequence_ + layout.files.size() - 1,
                                   layout.files.empty() ? 0 : layout.segment_sizes.back())),
       durable_position_(end_position_),
@@ -51,10 +54,13 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
       idle_timer_(loop, [this] { confirm_last_batch(); }) {
   for (const std::optional<FileId> file : layout.files) {
     segments_.push_back({.file = file, .durable_bytes = layout.segment_sizes[segments_.size()]});
-    next_file_ = std::max(next_file_, file.value_or(0) + 1);
   }
-  for (const FileId file : free_files_) {
-    next_file_ = std::max(next_file_, file + 1);
+  label_.limit_bytes = limit_bytes;
+}
+
+void SegmentLog::set_identity(const LogIdentity& identity) {
+  if (std::exchange(label_.identity, identity) != identity && header_.sequence != 0) {
+    start_segment();
   }
 }
 
@@ -133,6 +139,9 @@ void SegmentLog::release_oldest_segment() {
 }
 
 std::string SegmentLog::describe_disk_error() const {
+  if (write_error_ == std::errc::no_such_file_or_directory) {
+    return "a log file was deleted or replaced; restart the node";
+  }
   return write_error_ ? "a log write failed: " + write_error_.message() : "";
 }
 
@@ -161,15 +170,16 @@ void SegmentLog::start_segment() {
   header_.previous_segment_bytes = get_offset(end_position_);
   segments_.emplace_back();
   end_position_ = make_position(header_.sequence, 0);
-  start_batch();
+  start_batch(encode(label_));
+  label_.previous_salt = header_.salt;
 }
 
-void SegmentLog::start_batch() {
+void SegmentLog::start_batch(ByteView label) {
   close_batch();
   header_.head_sequence = head_sequence_;
   batches_.push_back({.position = end_position_, .head_sequence = head_sequence_});
   is_last_batch_open_ = true;
-  write_record(LogRecordType::kBatch, {view_object(header_)});
+  write_record(LogRecordType::kBatch, {view_object(header_), label});
   submit_task_.schedule();
 }
 
@@ -292,6 +302,9 @@ void SegmentLog::complete_batch(std::error_code error) {
     if (const std::optional<FileId> file = released_files_.front().second) {
       free_files_.push_back(*file);
     }
+  }
+  for (const FileId file : std::exchange(removable_files_, {})) {
+    disk_.start_removal(file);
   }
   write_end_time_ = now;
   if (batch.has_records && !idle_timer_.is_active()) {

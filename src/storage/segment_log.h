@@ -48,6 +48,10 @@ class SegmentLog {
   /// one file, which tells a log that was never written from a wiped one.
   void prepare_files(uint64_t preallocated_bytes);
 
+  /// The segments that are opened from now on name `identity`.
+  void set_identity(const LogIdentity& identity);
+  const LogIdentity& get_identity() const { return label_.identity; }
+
   /// The body is the concatenation of `parts`. Returns the record's position.
   LogPosition append_record(LogRecordType type, std::initializer_list<ByteView> parts);
   /// The payload is `prefix` and then `data`. Returns the payload's position.
@@ -64,6 +68,11 @@ class SegmentLog {
   /// Segments that may still be opened. The limit is exceeded rather than a record refused.
   int64_t get_free_segment_count() const {
     return static_cast<int64_t>(max_segment_count_) - static_cast<int64_t>(segments_.size() + released_files_.size());
+  }
+  /// The size of those, and of the rest of the open segment.
+  int64_t get_free_bytes() const {
+    const size_t open_bytes = header_.sequence == 0 ? segment_bytes_ : get_offset(end_position_);
+    return (get_free_segment_count() + 1) * static_cast<int64_t>(segment_bytes_) - static_cast<int64_t>(open_bytes);
   }
   size_t get_segment_count() const { return segments_.size(); }
   size_t get_max_segment_count() const { return max_segment_count_; }
@@ -95,7 +104,8 @@ class SegmentLog {
   void prepare_batch(size_t size);
   /// Pads the open batch, if there is one, to whole blocks.
   void close_batch();
-  void start_batch();
+  /// `label` is the encoded SegmentLabel of a segment's first batch.
+  void start_batch(ByteView label = {});
   void start_segment();
   LogPosition write_record(LogRecordType type, std::initializer_list<ByteView> parts);
   /// The padding after which the log's end is congruent to `offset` modulo the block size.
@@ -126,7 +136,11 @@ class SegmentLog {
   std::deque<std::pair<uint64_t, std::optional<FileId>>> released_files_;
   /// Reused last in, first out, so a log that is nearly empty keeps to a few files.
   std::vector<FileId> free_files_;
-  FileId next_file_ = 0;
+  FileId next_file_;
+  /// For the next segment.
+  SegmentLabel label_;
+  /// The excluded files, which are removed once a durable label names them.
+  std::vector<FileId> removable_files_;
 
   /// The header of the segment that is being appended to. Its sequence is 0 before the first append.
   BatchRecord header_;

@@ -519,6 +519,58 @@ TEST_F(CopySafetyTest, PartlyDroppedCopyIsNotTakenForASecondLostDisk) {
   expect_two_complete_copies();
 }
 
+/// Node 2 has a third copy, so the map may unlist node 1.
+class ObsoleteCopyTest : public CopySafetyTest {
+ protected:
+  void SetUp() override {
+    CopySafetyTest::SetUp();
+    cluster_.assign(
+        0, {cluster_.make_holder(0), cluster_.make_holder(1), cluster_.make_holder(2, HolderState::kBackfilling)});
+    cluster_.publish_map();
+    simulation_.run_for(1s);
+  }
+
+  /// Returns the number of entries that node 1 then keeps.
+  size_t list_holders(const Holders& holders) {
+    cluster_.assign(0, holders);
+    cluster_.publish_map();
+    simulation_.run_for(2s);
+    return cluster_.get_process(1).log->get_status()["entry_count"];
+  }
+};
+
+TEST_F(ObsoleteCopyTest, StaysWhileAListedProcessHasEnded) {
+  const Holders holders = {cluster_.make_holder(0), cluster_.make_holder(2)};
+  restart_node(2);
+  EXPECT_EQ(list_holders(holders), kEntryCount);
+  EXPECT_EQ(list_holders({cluster_.make_holder(0), cluster_.make_holder(2)}), 0U);
+}
+
+TEST_F(ObsoleteCopyTest, StaysIfTheListedHoldersLackItsCommittedEntries) {
+  lose_disk(2);
+  cluster_.start_node(2);
+  model_.partitions[0] = {};
+  EXPECT_EQ(list_holders({cluster_.make_holder(2), cluster_.make_holder(3)}), kEntryCount);
+}
+
+TEST_F(ObsoleteCopyTest, SuppliesAnEntryWithUnreadDamageAfterAMoveAndADiskLoss) {
+  ASSERT_TRUE(cluster_.damage_payload(2, 3));
+  EXPECT_EQ(list_holders({cluster_.make_holder(0), cluster_.make_holder(2)}), kEntryCount);
+  lose_disk(0);
+  cluster_.start_node(0);
+  expect_two_complete_copies();
+}
+
+TEST_F(CopySafetyTest, BlockedReadIsADiskErrorUntilItCompletes) {
+  cluster_.get_image(0).are_reads_blocked = true;
+  cluster_.get_client(0).read_entries(0);
+  simulation_.run_for(ReadHealth::kReadTimeout + 500ms);
+  EXPECT_EQ(cluster_.get_report(0).disk_error, "a log read does not complete");
+  cluster_.get_image(0).are_reads_blocked = false;
+  simulation_.run_for(500ms);
+  EXPECT_EQ(cluster_.get_report(0).disk_error, "");
+}
+
 TEST(PlannedMoveTest, IsCancelledIfALargeEntryDoesNotFitATargetBelowItsCapacity) {
   LogCluster cluster(1, 4, 3);
   ASSERT_TRUE(cluster.wait_until_fully_replicated());

@@ -8,6 +8,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include "tests/base/temporary_directory.h"
@@ -30,6 +31,13 @@ void forbid_system_call(uint32_t number) {
   ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
 }
 
+/// The number of 512-byte blocks that this process has read from devices.
+int64_t count_device_blocks() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_inblock;
+}
+
 /// The parameter is a parent directory: tmpfs is used inline, and a device through worker threads.
 class FileDiskTest : public testing::TestWithParam<std::string> {
  protected:
@@ -43,11 +51,19 @@ class FileDiskTest : public testing::TestWithParam<std::string> {
 
   std::string read(FileId file, uint64_t offset, size_t size) {
     Bytes bytes(size, '?');
-    const DiskRead request{file, offset, bytes};
+    DiskRead request{file, offset, bytes};
     bool is_done = false;
     disk_->read({&request, 1}, [&] { is_done = true; });
     EXPECT_TRUE(run_until(loop_, [&] { return is_done; }));
     return std::string(to_text(bytes));
+  }
+
+  std::error_code read_from_device(FileId file, uint64_t offset, MutableByteView destination) {
+    DiskRead request{file, offset, destination, true};
+    bool is_done = false;
+    disk_->read({&request, 1}, [&] { is_done = true; });
+    EXPECT_TRUE(run_until(loop_, [&] { return is_done; }));
+    return request.error;
   }
 
   EpollLoop loop_;
@@ -79,7 +95,7 @@ TEST_P(FileDiskTest, WritesMoreBuffersThanOneSystemCallTakes) {
   const FileDescriptor file(open((root_ / "log/0/segment-000003").c_str(), O_RDONLY));
   ASSERT_EQ(posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED), 0);
   EXPECT_EQ(read(3, 1, 3), "aba");
-  EXPECT_EQ(read(3, 10'000, 2), std::string(2, '\0'));
+  EXPECT_EQ(read(3, 10'000, 2), std::string("b\0", 2));
 }
 
 TEST_P(FileDiskTest, ReadsSeeEachDirectWrite) {
@@ -99,7 +115,7 @@ TEST_P(FileDiskTest, ReadsSeeEachDirectWrite) {
   ASSERT_FALSE(write(0, 0, buffers));
   disk_ = open_file_disk(loop_, root_ / "log" / "0");
   EXPECT_THAT(disk_->list_files(), ElementsAre(0));
-  EXPECT_EQ(to_text(disk_->load_file(0, 2)), "zz");
+  EXPECT_EQ(to_text(disk_->load_file(0, 2).bytes), "zz");
 }
 
 TEST_P(FileDiskTest, AnotherThreadCancelsADirectWrite) {
@@ -138,8 +154,8 @@ TEST_P(FileDiskTest, FindsOnlyItsFilesAgain) {
   std::ofstream(root_ / "log/0/5") << "another program's file";
   disk_ = open_file_disk(loop_, root_ / "log" / "0");
   EXPECT_THAT(disk_->list_files(), ElementsAre(1, 7));
-  EXPECT_EQ(disk_->load_file(7, SIZE_MAX), Bytes(100'000));
-  EXPECT_EQ(to_text(disk_->load_file(1, 3)), "tex");
+  EXPECT_EQ(disk_->load_file(7, SIZE_MAX).bytes, Bytes(100'000));
+  EXPECT_EQ(to_text(disk_->load_file(1, 3).bytes), "tex");
 }
 
 TEST_P(FileDiskTest, ReportsAFailedWriteAndRecovers) {
@@ -149,6 +165,62 @@ TEST_P(FileDiskTest, ReportsAFailedWriteAndRecovers) {
   EXPECT_EQ(write(1, 0, {to_bytes("text")}), std::errc::no_space_on_device);
   disk_->set_faults({});
   EXPECT_FALSE(write(1, 0, {to_bytes("text")}));
+}
+
+TEST_P(FileDiskTest, UnalignedReadBypassesCachedPages) {
+  ASSERT_FALSE(write(0, 0, std::vector<ByteView>(5000, to_bytes("ab"))));
+  disk_ = open_file_disk(loop_, root_ / "log" / "0");
+  disk_->list_files();
+  const int64_t uncached_count = count_device_blocks();
+  disk_->load_file(0, SIZE_MAX);
+  const int64_t cached_count = count_device_blocks();
+  Bytes bytes(3);
+  EXPECT_FALSE(read_from_device(0, 9997, bytes));
+  EXPECT_EQ(to_text(bytes), "bab");
+  // A file system without a block device counts no read at all.
+  EXPECT_TRUE(count_device_blocks() > cached_count || cached_count == uncached_count || GetParam() == "/dev/shm");
+}
+
+TEST_P(FileDiskTest, UnlinkedFileFailsUntilItIsWrittenFromItsStart) {
+  alignas(4096) std::array<uint8_t, 4096> block{};
+  for (const WriteMethod method : {WriteMethod::kAutomatic, WriteMethod::kDirect, WriteMethod::kBuffered}) {
+    disk_ = open_file_disk(loop_, root_ / "log" / "0", method);
+    ASSERT_FALSE(write(0, 0, {block}) || write(0, block.size(), {block}));
+    std::filesystem::remove(root_ / "log/0/segment-000000");
+    EXPECT_EQ(write(0, 2 * block.size(), {block}), std::errc::no_such_file_or_directory);
+    EXPECT_EQ(read_from_device(0, 0, block), std::errc::no_such_file_or_directory);
+    block.fill('a');
+    ASSERT_FALSE(write(0, 0, {block}) || write(0, block.size(), {block}));
+    EXPECT_EQ(std::filesystem::file_size(root_ / "log/0/segment-000000"), 2 * block.size());
+    EXPECT_EQ(read(0, block.size(), 2), "aa");
+  }
+}
+
+TEST_P(FileDiskTest, WriteFailsIfACopyHasReplacedTheDirectory) {
+  ASSERT_FALSE(write(0, 0, {to_bytes("text")}));
+  std::filesystem::rename(root_ / "log/0", root_ / "moved");
+  std::filesystem::copy(root_ / "moved", root_ / "log/0");
+  EXPECT_EQ(write(0, 4, {to_bytes("text")}), std::errc::no_such_file_or_directory);
+}
+
+TEST_P(FileDiskTest, RemovalsDoNotDisturbTheWriterThread) {
+  alignas(4096) std::array<uint8_t, 4096> block{};
+  // Above IOV_MAX, so that the thread writes them in several calls.
+  const std::vector<ByteView> buffers(3000, block);
+  disk_ = open_file_disk(loop_, root_ / "log" / "0", WriteMethod::kDirect);
+  for (FileId file = 0; file < 3; ++file) {
+    disk_->create_file(file, 0);
+  }
+  std::optional<std::error_code> result;
+  disk_->write(0, 0, buffers, [&](std::error_code error) { result = error; });
+  while (disk_->get_file_size(0) == 0) {
+    std::this_thread::yield();
+  }
+  disk_->start_removal(1);
+  disk_->start_removal(2);
+  ASSERT_TRUE(run_until(loop_, [&] { return result && !exists(root_ / "log/0/segment-000002"); }));
+  EXPECT_FALSE(result.value());
+  EXPECT_THAT(disk_->list_files(), ElementsAre(0));
 }
 
 TEST_P(FileDiskTest, CancelDropsTheHandler) {

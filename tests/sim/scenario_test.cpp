@@ -90,7 +90,7 @@ TEST(SparseDiskTest, ReadsWhatOverlappingWritesLeft) {
     disk.write(1, write_offset, {&view, 1}, [](std::error_code /*error*/) {});
 
     Bytes actual(random() % 400, 0xff);
-    const DiskRead read{1, random() % 1600, actual};
+    DiskRead read{1, random() % 1600, actual};
     disk.read({&read, 1}, [] {});
     simulation.run_for(10ms);
     ASSERT_THAT(actual, testing::ElementsAreArray(&expected[read.offset], actual.size()));

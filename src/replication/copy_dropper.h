@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+
+#include "replication/log_shard.h"
+#include "replication/messages.h"
+#include "replication/step_queue.h"
+
+namespace eagerpipe::replication {
+
+/// Drops the copies that the map no longer lists. No other code gives up a whole copy (I13).
+///
+/// A map can list processes that have ended, or be of another history. So a copy stays until two listed processes have
+/// each proved to this shard that their copy is intact, and has all that this one knows to be committed.
+class CopyDropper {
+ public:
+  CopyDropper(const ShardContext& context, LogStore& store, StepQueue& steps, PartitionTable table);
+  ~CopyDropper();
+
+  void apply_assignment(PartitionId partition);
+  /// Reconnects, and repeats the claims that are not yet proved.
+  void run_tick() { send_claims(); }
+
+ private:
+  class HolderLink;
+
+  struct HolderProof {
+    ShardId shard;
+    CopyClaim claim;
+    bool is_proved = false;
+  };
+
+  struct ObsoleteCopy {
+    std::array<HolderProof, 2> proofs;
+    bool is_drop_queued = false;
+  };
+
+  const PartitionInfo& get_assignment(PartitionId partition) const { return (context_.map.get().*table_)[partition]; }
+  bool is_copy_obsolete(PartitionId partition) const;
+  void send_claims();
+  void apply_proof(ShardId shard, const CopyClaim& claim);
+  StepQueue::Result drop_copy(PartitionId partition, uint32_t epoch, int64_t& budget);
+
+  const ShardContext context_;
+  LogStore& store_;
+  StepQueue& steps_;
+  const PartitionTable table_;
+  std::map<PartitionId, ObsoleteCopy> copies_;
+  std::map<ShardId, std::unique_ptr<HolderLink>> links_;
+  Task send_task_;
+};
+
+}  // namespace eagerpipe::replication

@@ -1,0 +1,50 @@
+"""A node refuses a log that is not its own, and following the message gets all results back."""
+
+import json
+import re
+import shutil
+from pathlib import Path
+
+from conftest import SOURCE_DIRECTORY, Cluster, ExitCode, parse_lines, run_eagerpipe
+from stored_data import CONFIG
+
+
+def read_log_files(data_directory: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in data_directory.glob("log/*/*")}
+
+
+def start_refused_node(cluster: Cluster, name: str, data_directory: Path, *settings: str) -> str:
+    """Runs the node on `data_directory`, checks that it exits without changing the log, and returns its stderr."""
+    files = read_log_files(data_directory)
+    options = [f"--set={setting}" for setting in (f"node.data_directory='{data_directory}'", *settings)]
+    config_path = cluster.directory / f"config/{name}.toml"
+    result = run_eagerpipe("node", "run", "--config", config_path, *options, check=False, timeout=30)
+    assert result.returncode == ExitCode.BAD_CONFIGURATION, result.stderr
+    assert files and read_log_files(data_directory) == files
+    return result.stderr
+
+
+def test_log_of_another_role_or_name_is_refused(start_cluster, capture):
+    cluster = start_cluster(CONFIG)
+    cluster.run("send", capture)
+    events = cluster.read_results(1)
+    cluster.down()
+    data_directory = cluster.directory / "data"
+    assert "files of ingress node ingress-0" in start_refused_node(cluster, "sink-0", data_directory / "ingress-0")
+    message = start_refused_node(cluster, "sink-0", data_directory / "sink-0", "node.name='renamed'")
+    assert "files of sink node sink-0" in message
+    cluster.up()
+    cluster.wait_until_healthy()
+    assert parse_lines(cluster.run("results").stdout) == events
+
+
+def test_log_without_an_identity_is_refused_by_its_entries_and_its_map(start_cluster, tmp_path):
+    cluster = start_cluster(CONFIG)
+    cluster.down()
+    shutil.unpack_archive(SOURCE_DIRECTORY / "tests/stored_data/0.1.0.tar.xz", tmp_path / "archive")
+    cluster_id = json.loads((tmp_path / "archive/manifest.json").read_text())["cluster_id"]
+    identity_path = cluster.directory / "cluster.toml"
+    identity_path.write_text(re.sub(r"(?m)^id = .*", f"id = '{cluster_id}'", identity_path.read_text()))
+    data_directory = tmp_path / "archive/cluster/data"
+    assert "files of another role" in start_refused_node(cluster, "sink-0", data_directory / "ingress-0")
+    assert "files of another role" in start_refused_node(cluster, "ingress-0", data_directory / "sink-0")
