@@ -1,14 +1,17 @@
 #include "sim/cluster/durability_audit.h"
 
 #include "routing/cluster_map.h"
+#include "sim/runtime/simulation.h"
 
 namespace eagerpipe::sim {
 
 void DurabilityAudit::record_durable_entry(std::string_view role, size_t node_index, const Entry& entry) {
   const EntryView view = entry.get_view();
   if (role == kSinkRole) {
+    constexpr EntryIndex kFirstIndexOffset = kWallTimeOffsetSeconds * (1s / 1us);
     // After a recovery, a stream's entry records the results that were given up as committed.
-    if (const auto result = parse_last_recorded_result(view); result && view.index >> kHistoryIndexShift != 0) {
+    if (const auto result = parse_last_recorded_result(view);
+        result && (view.index - kFirstIndexOffset) >> kHistoryIndexShift != 0) {
       for (uint64_t sequence = 0; sequence <= result->sequence; ++sequence) {
         result_holders_[{result->stream_id, sequence}].insert(node_index);
       }

@@ -8,7 +8,6 @@ namespace eagerpipe {
 namespace {
 
 constexpr uint64_t kIterationsPerPreemption = 200;
-constexpr int64_t kWallTimeOffsetSeconds = 1'800'000'000;
 
 }  // namespace
 

@@ -13,6 +13,8 @@
 
 namespace eagerpipe {
 
+inline constexpr int64_t kWallTimeOffsetSeconds = 1'800'000'000;
+
 class Simulation;
 
 /// One event loop with its network: a client, or one shard of a node. The Simulation owns it, and keeps it after its

@@ -26,7 +26,8 @@ std::string describe_missing_results(const ResultsMissing& missing) {
                                                  stream.tenant, fmt::gmtime(missing.wall_time_s)));
     case ResultsMissing::Cause::kRecovered:
       return fmt::format(
-          "sink partition {} was recovered with data loss: earlier results may be missing, or may come again",
+          "sink partition {} was recovered with data loss, or restored from a backup: earlier results may be missing, "
+          "or may come again",
           missing.cursor.partition);
     default:
       return fmt::format("the results of chunks {} to {} of stream {:?} (tenant {}, generation {}) are lost",

@@ -47,14 +47,16 @@ struct Heartbeat {
   std::vector<PipelineUsage> pipeline_usages;
   /// Why a stage node cannot run the current pipeline version, as a predicate that follows its name; usually empty.
   std::string stage_error;
+  /// By the node's monotonic clock.
+  int64_t time_ns = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(map_version, is_drain_requested, reports, pipeline_usages, stage_error);
+    archive(map_version, is_drain_requested, reports, pipeline_usages, stage_error, time_ns);
   }
 };
 
-/// The leader's answer to a heartbeat. It has no fields.
+/// The leader's answer to a heartbeat, after every map that it has published. Its field is Heartbeat::time_ns.
 inline constexpr MessageType kLeaderIsAliveType = 4;
 
 /// From a leader whose store has lost the map. It has no fields. The node answers with a snapshot (kMapUpdateType).

@@ -205,6 +205,9 @@ void Controller::end_restore() {
 
 RoleView Controller::update_role_view(LogRole& role) {
   RoleView view{role.name, draft_.nodes, std::vector<NodeObservation>(draft_.nodes.size()), &role.estimator.get_load()};
+  if (role.name == kSinkRole) {
+    view.index_offset = std::max<int64_t>(loop_.get_wall_time_s(), 0) * (1s / 1us);
+  }
   for (size_t id = 0; id < stored_map_->nodes.size(); ++id) {
     if (draft_.nodes[id].role == role.name && has_failed(stored_map_->nodes[id], draft_.nodes[id])) {
       role.balancer.distrust_loads();

@@ -140,7 +140,7 @@ class Membership::Session : public LinkHandler {
     peak_delay = std::clamp(owner_.get_heartbeat_delay(*member_), peak_delay, kFailureTimeout);
     member_->last_heard_time = owner_.observed_time_;
     if (owner_.is_leader_) {
-      link_->send_message(kLeaderIsAliveType, {});
+      link_->send_message(kLeaderIsAliveType, encode(member_->heartbeat.time_ns));
     }
     if (confirms_first_map) {
       owner_.send_first_maps();

@@ -312,7 +312,10 @@ class Repair {
     } else if (action == kRestore) {
       if (const std::optional<ShardId> restorer = shard.is_valid() ? shard : get_layout().choose_primary()) {
         move_to_front(partition, find_or_add_holder(partition, *restorer));
-        partition.history += partition.is_loss_accepted && !partition.is_restoring ? 1 : 0;
+        if (partition.is_loss_accepted && !partition.is_restoring) {
+          ++partition.history;
+          partition.history_offset = partition.index_offset = std::max(partition.index_offset, view_.index_offset);
+        }
         partition.is_restoring = true;
       }
     } else if (action == kActivate) {
@@ -326,6 +329,7 @@ class Repair {
         holder.state = may_be_complete ? HolderState::kUnverified : HolderState::kBackfilling;
       }
       partition.holders[winner].state = HolderState::kComplete;
+      partition.index_offset = std::max(partition.index_offset, view_.index_offset);
       activate(id, partition, winner);
     }
   }
@@ -412,7 +416,9 @@ bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
     partitions[ids[turn]] = {.epoch = 1,
                              .state = PartitionState::kActive,
                              .holders = {view.make_holder(shards[turn % shards.size()], HolderState::kComplete)},
-                             .min_copy_epoch = 0};
+                             .min_copy_epoch = 0,
+                             .index_offset = view.index_offset,
+                             .history_offset = view.index_offset};
     layout.add(partitions[ids[turn]], 1);
   }
   for (const PartitionId id : ids) {

@@ -76,6 +76,8 @@ struct RoleView {
   bool is_overloaded = false;
   /// While the role is overloaded, the half of its shards with the longer delays.
   std::set<ShardId> delayed_shards;
+  /// The PartitionInfo::index_offset of a partition that starts from its disks now.
+  uint64_t index_offset = 0;
 
   /// Whether `node` may get more partitions.
   bool is_eligible(NodeId node) const {

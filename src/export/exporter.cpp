@@ -32,7 +32,8 @@ class MissingResultsPolicy {
         break;
       case ResultsMissing::Cause::kRecovered:
         print_once(has_reported_recovery_,
-                   "sink partitions were recovered with data loss; results that they held and that were not yet "
+                   "sink partitions were recovered with data loss, or restored from a backup; results that they held "
+                   "and that were not yet "
                    "exported may be missing");
         break;
       case ResultsMissing::Cause::kLost:

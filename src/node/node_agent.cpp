@@ -51,6 +51,7 @@ class NodeAgent::ControllerLink : public LinkHandler {
 
   void on_message(MessageType type, ByteView body) override {
     if (type == kLeaderIsAliveType) {
+      agent_.map_confirmation_time_ = TimePoint(Duration(decode<int64_t>(body)));
       agent_.last_leader_time_ = agent_.loop_.get_time();
     } else if (type == kQueryMapVersionType) {
       link_->send(MapVersionAnswer{agent_.get_map()->version});
@@ -205,9 +206,9 @@ void NodeAgent::collect_reports() {
   heartbeat_.stage_error = stage_monitor_.get_error();
   missing_report_count_ = shards_.size();
   for (size_t index = 0; index < shards_.size(); ++index) {
-    shards_[index]->get_loop().post([this, index, needs_confirmation] {
+    shards_[index]->get_loop().post([this, index, needs_confirmation, time = map_confirmation_time_] {
       if (needs_confirmation) {
-        shards_[index]->confirm_map();
+        shards_[index]->confirm_map(time);
       }
       loop_.post(
           [this, index, report = shards_[index]->get_report(), usage = shards_[index]->get_pipeline_usage()]() mutable {
@@ -227,6 +228,7 @@ void NodeAgent::add_report(size_t shard_index, LogReport report, PipelineUsage u
     heartbeat_.pipeline_usages[shard_index] = std::move(usage);
   }
   if (--missing_report_count_ == 0) {
+    heartbeat_.time_ns = loop_.get_time().time_since_epoch() / 1ns;
     const Bytes heartbeat = encode(heartbeat_);
     for (ControllerLink& link : links_) {
       link.send_heartbeat(heartbeat);

@@ -56,6 +56,8 @@ class NodeAgent {
   std::optional<PeerMapFollower> peer_follower_;
   TimePoint start_time_;
   std::optional<TimePoint> last_leader_time_;
+  /// When the latest heartbeat that a leader has answered was sent.
+  TimePoint map_confirmation_time_;
   Heartbeat heartbeat_;
   size_t missing_report_count_ = 0;
   Timer heartbeat_timer_;

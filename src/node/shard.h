@@ -36,7 +36,10 @@ class Shard {
 
   /// Starts the role once `map` lists this incarnation.
   void set_map(std::shared_ptr<const ClusterMap> map);
-  void confirm_map() { map_server_.confirm_map(); }
+  void confirm_map(TimePoint time) {
+    map_.set_confirmation_time(time);
+    map_server_.confirm_map();
+  }
   /// Without a running log, it has only `role_error`.
   LogReport get_report() const;
   /// Empty unless there is a version to prune.

@@ -13,8 +13,8 @@
 
 namespace eagerpipe {
 
-/// The results of a partition up to and including entry `index` are read; none if it is 0. The high bits of an index
-/// are the partition's history, so a recovery reuses none, and a cursor stays valid across it (I15).
+/// The results of a partition up to and including entry `index` are read; none if it is 0. Neither a recovery nor a
+/// restore reuses an index, so a cursor stays valid across them (I15).
 struct PartitionCursor {
   PartitionId partition = 0;
   uint64_t index = 0;
@@ -42,7 +42,8 @@ struct Subscribe {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(consumer_id, tenant, stream_name);
-    serialize_appended(archive, ignores_committed_cursors, accepts_missing_results);
+    serialize_appended(archive, ignores_committed_cursors);
+    serialize_appended(archive, accepts_missing_results);
   }
 };
 
@@ -131,7 +132,8 @@ struct ResultsMissing {
   enum class Cause : uint8_t {
     /// The sink has deleted the results of `stream.tenant` up to `cursor`, which it had stored by `wall_time_s`.
     kDeleted,
-    /// The partition was recovered with a possible loss of data. Results before `cursor` may be missing, and lost ones
+    /// The partition was recovered or restored with a possible loss of data. Results before `cursor` may be missing,
+    /// and lost ones
     /// that ingress could compute again come after it.
     kRecovered,
     /// All or part of each result of `stream` from `first_sequence` to `last_sequence` is lost.

@@ -61,6 +61,9 @@ class Follower final : private PrimaryLinkHandler {
   void on_manifest(PrimaryLink& link, Manifest manifest) override;
   void on_commit(PrimaryLink& link, const SessionIndex& position) override;
   void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) override;
+  bool is_current_epoch(PartitionId partition, uint32_t epoch) const override {
+    return get_assignment(partition).epoch == epoch;
+  }
   void on_backfill_end(PrimaryLink& link, const SessionIndex& position) override;
   void on_claims(PrimaryLink& link, std::span<const CopyClaim> claims) override { prover_.add_claims(link, claims); }
   void on_link_lost(PrimaryLink& link) override;

@@ -111,6 +111,11 @@ void FollowerLink::queue_commit(const std::shared_ptr<Session>& session) {
   }
 }
 
+void FollowerLink::send_epoch_check(const EpochCheck& check) {
+  update_.epoch_checks.push_back(check);
+  update_task_.schedule();
+}
+
 void FollowerLink::send_update() {
   prefetch_group(committed_sessions_, 2, [this](const std::shared_ptr<Session>& session, size_t depth) {
     if (depth == 0) {
@@ -127,12 +132,13 @@ void FollowerLink::send_update() {
     }
   }
   committed_sessions_.clear();
-  if (!update_.manifests.empty() || !update_.commits.empty()) {
+  if (!update_.manifests.empty() || !update_.commits.empty() || !update_.epoch_checks.empty()) {
     send_in_parts(*link_, PrimaryUpdate::kType, encode_temporary(update_));
     update_time_ = context_.loop.get_time();
   }
   update_.manifests.clear();
   update_.commits.clear();
+  update_.epoch_checks.clear();
 }
 
 void FollowerLink::piggyback_commits() {
@@ -148,7 +154,7 @@ void FollowerLink::on_message(MessageType type, ByteView body) {
     }
     const auto update = decode<FollowerUpdate>(*message);
     space_ = update.space;
-    handler_.on_update(update);
+    handler_.on_update(*this, update);
   }
 }
 

@@ -17,7 +17,7 @@ class FollowerLink;
 class FollowerLinkHandler {
  public:
   virtual ~FollowerLinkHandler() = default;
-  virtual void on_update(const FollowerUpdate& update) = 0;
+  virtual void on_update(const FollowerLink& link, const FollowerUpdate& update) = 0;
   /// Every session of the link has ended.
   virtual void on_link_lost(FollowerLink& link) = 0;
 };
@@ -60,6 +60,7 @@ class FollowerLink final : private LinkHandler {
   std::shared_ptr<Session> start_session(PartitionId partition, uint32_t epoch, SessionId id);
   /// The session's committed index is sent with the next send_update.
   void queue_commit(const std::shared_ptr<Session>& session);
+  void send_epoch_check(const EpochCheck& check);
   void send_update();
   /// Lets waiting commits share a write with the data of this iteration, so that they cost the follower no wake-up.
   void piggyback_commits();

@@ -161,6 +161,9 @@ class MappedLogShard final : public LogShard {
   Duration get_replication_delay(PartitionId partition) const override {
     return primary_->get_replication_delay(partition);
   }
+  TimePoint request_leadership_proof(PartitionId partition) override {
+    return primary_->request_leadership_proof(partition);
+  }
   bool is_follower_stalled(PartitionId partition, Duration min_duration) override {
     return primary_->is_follower_stalled(partition, min_duration);
   }

@@ -98,15 +98,30 @@ struct SessionIndex {
   }
 };
 
+/// The follower returns it if `epoch` is the partition's epoch in its map. No later epoch can then have committed an
+/// entry, because it would need this follower or the sender (I6).
+struct EpochCheck {
+  PartitionId partition = 0;
+  uint32_t epoch = 0;
+  /// Of the request, by the sender's monotonic clock.
+  int64_t time_ns = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(partition, epoch, time_ns);
+  }
+};
+
 struct PrimaryUpdate {
   static constexpr uint8_t kType = 2;
 
   std::vector<Manifest> manifests;
   std::vector<SessionIndex> commits;
+  std::vector<EpochCheck> epoch_checks;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(manifests, commits);
+    archive(manifests, commits, epoch_checks);
   }
 };
 
@@ -249,10 +264,11 @@ struct FollowerUpdate {
   std::vector<Acknowledgment> acknowledgments;
   /// Sessions that have ended because an entry did not fit.
   std::vector<SessionIndex> rejections;
+  std::vector<EpochCheck> confirmed_epochs;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(space, missing, acknowledgments, rejections);
+    archive(space, missing, acknowledgments, rejections, confirmed_epochs);
   }
 };
 

@@ -61,9 +61,42 @@ void Primary::run_tick() {
         start_session(partition, replica);
       }
     }
+    advance_proof(partition);
+    send_epoch_checks(partition);
   }
   measure_followers();
   resume_task_.schedule();
+}
+
+TimePoint Primary::request_leadership_proof(PartitionId partition) {
+  TimePoint& time = partitions_[partition].proof_request_time;
+  time = std::max(context_.loop.get_time(), time + 1ns);
+  send_epoch_checks(partition);
+  return time;
+}
+
+void Primary::send_epoch_checks(PartitionId partition) {
+  const Partition& state = partitions_[partition];
+  for (const Replica& replica : state.replicas) {
+    if (std::max(state.proof_time, replica.epoch_check_time) < state.proof_request_time && replica.link->is_open()) {
+      replica.link->send_epoch_check({partition, state.epoch, state.proof_request_time.time_since_epoch() / 1ns});
+    }
+  }
+}
+
+void Primary::advance_proof(PartitionId partition) {
+  Partition& state = partitions_[partition];
+  TimePoint time = state.proof_request_time;
+  for (auto replica = state.replicas.begin(); time > state.proof_time && replica != state.replicas.end(); ++replica) {
+    // A failed follower stays listed while nothing can replace it. The leading controller then answers for it.
+    const bool is_running = context_.map.get().nodes[replica->link->get_shard().node].is_running();
+    time = std::min(
+        time, std::max(replica->epoch_check_time, is_running ? TimePoint() : context_.map.get_confirmation_time()));
+  }
+  if (time > state.proof_time) {
+    state.proof_time = time;
+    handler_->on_leadership_proved(partition, time);
+  }
 }
 
 void Primary::prefetch_partition(PartitionId partition, size_t depth) const {
@@ -129,7 +162,7 @@ bool Primary::is_follower_stalled(PartitionId partition, Duration min_duration) 
          });
 }
 
-void Primary::on_update(const FollowerUpdate& update) {
+void Primary::on_update(const FollowerLink& link, const FollowerUpdate& update) {
   for (const MissingEntries& missing : update.missing) {
     if (Replica* replica = find_replica(missing.partition, missing.session); replica && !replica->is_streaming()) {
       send_missing_entries(*replica, missing);
@@ -146,6 +179,14 @@ void Primary::on_update(const FollowerUpdate& update) {
     if (Replica* replica = find_replica(rejection.partition, rejection.session)) {
       end_session(replica->session);
       replica->was_rejected = true;
+    }
+  }
+  for (const auto& [partition, epoch, time_ns] : update.confirmed_epochs) {
+    for (Replica& replica : partitions_.at(partition).replicas) {
+      if (replica.link.get() == &link && epoch == get_epoch(partition)) {
+        replica.epoch_check_time = TimePoint(Duration(time_ns));
+        advance_proof(partition);
+      }
     }
   }
   resume_task_.schedule();
@@ -170,8 +211,8 @@ void Primary::start_epoch(PartitionId partition, const PartitionInfo& assignment
   // The followers drop what the manifest lacks, so a gap here would remove their copies of its entries.
   EAGERPIPE_CHECK(header.gap.is_empty());
   header.epoch = assignment.epoch;
-  // Lost entries may have had any index of an earlier history.
-  header.last_index = std::max(header.last_index, assignment.history << kHistoryIndexShift);
+  // Lost entries may have had any index of an earlier history or offset.
+  header.last_index = std::max(header.last_index, (assignment.history << kHistoryIndexShift) + assignment.index_offset);
   store_.set_header(partition, header);
   await_sync(partition);
   for (const Holder& holder : std::span(assignment.holders).subspan(1)) {

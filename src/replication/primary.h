@@ -37,6 +37,7 @@ class Primary final : private FollowerLinkHandler {
   uint32_t get_epoch(PartitionId partition) const { return partitions_[partition].epoch; }
   /// Loads what an entry or a commit needs, at depths 0 and 1. `partition` may be unknown.
   void prefetch_partition(PartitionId partition, size_t depth) const;
+  TimePoint request_leadership_proof(PartitionId partition);
   bool is_writable(PartitionId partition);
   LogUsage get_usage(PartitionId partition) const;
   bool is_follower_stalled(PartitionId partition, Duration min_duration);
@@ -61,6 +62,8 @@ class Primary final : private FollowerLinkHandler {
     /// For how many ticks the follower has owed the acknowledgment of `probe_index`.
     EntryIndex probe_index = 0;
     uint32_t probe_tick_count = 0;
+    /// Of the latest EpochCheck that the follower has returned.
+    TimePoint epoch_check_time;
 
     bool is_streaming() const { return session && session->is_streaming && !session->has_ended; }
     bool is_writable() const { return is_streaming() && link->is_writable(); }
@@ -76,6 +79,9 @@ class Primary final : private FollowerLinkHandler {
     std::optional<EntryIndex> durable_index;
     absl::InlinedVector<Replica, 1> replicas;
     RateMeter<PartitionLoad::kTimeConstant / 1ms> byte_rate;
+    /// Of the latest request for a proof of leadership, and of the latest one that is answered.
+    TimePoint proof_request_time;
+    TimePoint proof_time;
   };
 
   /// `index` is durable once `position` is.
@@ -86,7 +92,7 @@ class Primary final : private FollowerLinkHandler {
     EntryIndex index = 0;
   };
 
-  void on_update(const FollowerUpdate& update) override;
+  void on_update(const FollowerLink& link, const FollowerUpdate& update) override;
   void on_link_lost(FollowerLink& link) override;
 
   void prefetch_commits(std::span<const Acknowledgment> acknowledgments) const;
@@ -101,6 +107,8 @@ class Primary final : private FollowerLinkHandler {
   void await_sync(PartitionId partition);
   void advance_commit(PartitionId partition);
   void queue_acquisition(PartitionId partition);
+  void send_epoch_checks(PartitionId partition);
+  void advance_proof(PartitionId partition);
   void measure_followers();
   void probe_replica(PartitionId partition, Replica& replica);
   /// Continues transfers, and then wakes the role.

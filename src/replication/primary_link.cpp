@@ -127,7 +127,7 @@ void PrimaryLink::send_update() {
   const FollowerSpace space{store_.get_segments().has_write_failed() ? 0 : store_.get_limit_bytes(),
                             store_.get_used_bytes(), received_charge_bytes_};
   if (space == update_.space && update_.missing.empty() && update_.acknowledgments.empty() &&
-      update_.rejections.empty()) {
+      update_.rejections.empty() && update_.confirmed_epochs.empty()) {
     return;
   }
   update_.space = space;
@@ -135,6 +135,7 @@ void PrimaryLink::send_update() {
   update_.missing.clear();
   update_.acknowledgments.clear();
   update_.rejections.clear();
+  update_.confirmed_epochs.clear();
 }
 
 void PrimaryLink::handle_disk_progress() {
@@ -168,6 +169,12 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
     apply_commits(update.commits);
     for (Manifest& manifest : update.manifests) {
       add_manifest_part(std::move(manifest));
+    }
+    for (const EpochCheck& check : update.epoch_checks) {
+      if (handler_.is_current_epoch(check.partition, check.epoch)) {
+        update_.confirmed_epochs.push_back(check);
+        update_task_.schedule();
+      }
     }
   } else if (type == CopyClaims::kType) {
     handler_.on_claims(*this, decode<CopyClaims>(*message).claims);

@@ -20,6 +20,7 @@ class PrimaryLinkHandler {
   virtual void prefetch_partition(PartitionId /*partition*/, size_t /*depth*/) const {}
   virtual void on_manifest(PrimaryLink& link, Manifest manifest) = 0;
   virtual void on_commit(PrimaryLink& link, const SessionIndex& position) = 0;
+  virtual bool is_current_epoch(PartitionId partition, uint32_t epoch) const = 0;
   /// `writer` has the whole payload, or is null if that did not fit.
   virtual void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) = 0;
   virtual void on_backfill_end(PrimaryLink& link, const SessionIndex& position) = 0;

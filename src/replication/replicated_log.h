@@ -77,6 +77,8 @@ class LogHandler {
   virtual void on_committed(PartitionId partition, const EntryView& entry) = 0;
   /// Some partition for which is_writable returned false may now be writable.
   virtual void on_log_writable() = 0;
+  /// Answers each request_leadership_proof of the partition that has returned at most `request_time`.
+  virtual void on_leadership_proved(PartitionId /*partition*/, TimePoint /*request_time*/) {}
 };
 
 /// One shard's log.
@@ -94,6 +96,9 @@ class ReplicatedLog {
 
   virtual uint32_t get_epoch(PartitionId partition) const = 0;
   virtual EntryIndex get_next_index(PartitionId partition) const = 0;
+  /// Leads to on_leadership_proved once it is certain that no successor of this primary had committed an entry at this
+  /// call. A primary that is cut off never learns that it was replaced, so a reader needs this.
+  virtual TimePoint request_leadership_proof(PartitionId partition) = 0;
   /// Visits the live committed entries in index order.
   virtual void visit_entries(PartitionId partition, const std::function<void(const EntryView&)>& visitor) const = 0;
   /// Loads the state that writing an entry needs, at depths 0 and 1; see base/prefetch.h.

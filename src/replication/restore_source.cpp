@@ -33,7 +33,7 @@ void RestoreSource::run_tick() {
   }
 }
 
-void RestoreSource::on_update(const FollowerUpdate& update) {
+void RestoreSource::on_update(const FollowerLink& /*link*/, const FollowerUpdate& update) {
   for (const MissingEntries& missing : update.missing) {
     if (const Offer* offer = find_offer(missing.partition, missing.session)) {
       offer->link->get_backfill_channel().send_backfill(offer->session, missing.ranges);

@@ -25,7 +25,7 @@ class RestoreSource final : private FollowerLinkHandler {
     std::shared_ptr<Session> session;
   };
 
-  void on_update(const FollowerUpdate& update) override;
+  void on_update(const FollowerLink& link, const FollowerUpdate& update) override;
   void on_link_lost(FollowerLink& link) override;
 
   void start_session(PartitionId partition, Offer& offer);

@@ -125,6 +125,11 @@ struct PartitionInfo {
   bool is_loss_accepted = false;
   /// At most one per shard, which may be in `holders` again. Empty once two running holders are complete.
   std::vector<RetiredHolder> retired_holders;
+  /// Of a sink partition: new indexes exceed the first of `history` by more than this. It is the wall time in
+  /// microseconds of the last start from disks, so disks that were restored from a backup reuse no cursor (I15).
+  uint64_t index_offset = 0;
+  /// The `index_offset` with which `history` began.
+  uint64_t history_offset = 0;
 
   /// Invalid unless the partition is active.
   ShardId get_primary() const { return state == PartitionState::kActive ? holders[0].shard : ShardId{}; }

@@ -78,6 +78,10 @@ struct MapDelta {
     serialize_appended(archive, attachment);
     Extensions extensions{*this};
     serialize_appended(archive, extensions);
+    // An update of version 0.2.0 ends here.
+    for (auto& [index, partition] : sink_partitions.changes) {
+      serialize_appended(archive, partition.index_offset, partition.history_offset);
+    }
   }
 
   struct Extensions {

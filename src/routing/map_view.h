@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 
+#include "base/time.h"
 #include "routing/cluster_map.h"
 
 namespace eagerpipe {
@@ -29,6 +30,10 @@ class MapView {
   const ClusterMap& get() const { return *map_; }
   const std::shared_ptr<const ClusterMap>& get_shared() const { return map_; }
 
+  /// On a node: a leading controller has had no newer map at some moment after this time.
+  TimePoint get_confirmation_time() const { return confirmation_time_; }
+  void set_confirmation_time(TimePoint time) { confirmation_time_ = time; }
+
   /// Ignores a map that is not newer. A handler must not destroy its own subscription.
   void update(std::shared_ptr<const ClusterMap> map) {
     if (map->version > map_->version) {
@@ -41,6 +46,7 @@ class MapView {
 
  private:
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
+  TimePoint confirmation_time_;
   std::list<std::function<void()>> handlers_;
 };
 

@@ -42,7 +42,8 @@ ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log
       accounts_(accounts),
       id_(id),
       committed_index_(log.get_next_index(id) - 1),
-      recovery_index_(committed_index_ >> kHistoryIndexShift << kHistoryIndexShift),
+      recovery_index_(
+          context.map.get().sink_partitions[id].history == 0 ? 0 : get_start_index(&PartitionInfo::history_offset)),
       last_gap_index_(recovery_index_) {
   // Results go last, because they need their streams' entries, which may follow them.
   log.visit_entries(id, [this](const EntryView& entry) { load_entry(entry); });
@@ -56,6 +57,11 @@ ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log
     update_idle_list(stream);
   }
   update_accounts();
+}
+
+EntryIndex ResultPartition::get_start_index(uint64_t PartitionInfo::*offset) const {
+  const PartitionInfo& assignment = context_.map.get().sink_partitions[id_];
+  return std::min(committed_index_, (assignment.history << kHistoryIndexShift) + assignment.*offset);
 }
 
 void ResultPartition::load_entry(const EntryView& entry) {
@@ -345,6 +351,20 @@ std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& 
     }
   }
   return next;
+}
+
+bool ResultPartition::is_rolled_back(EntryIndex index) const {
+  // Any other cursor is that of a deleted result, of a notice or of a retained result. A trim of version 0.1.0 does not
+  // show which results were deleted.
+  return index > last_gap_index_ && describe_rollback(index - 1).cursor.index > index &&
+         std::ranges::none_of(trims_, [](const auto& trim) { return trim.second.tenant.empty(); });
+}
+
+ResultsMissing ResultPartition::describe_rollback(EntryIndex index) const {
+  const ResultRecord* next = find_next_result("", index);
+  return {.cause = ResultsMissing::Cause::kRecovered,
+          .cursor = {id_, std::min(get_start_index(&PartitionInfo::index_offset),
+                                   next == nullptr ? UINT64_MAX : next->index - 1)}};
 }
 
 std::optional<ResultsMissing> ResultPartition::find_lost_results(const ResultRecord& result) const {

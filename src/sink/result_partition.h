@@ -125,6 +125,11 @@ class ResultPartition : public WaitListHook<> {
   const ResultRecord* find_next_result(const std::string& tenant, EntryIndex index) const;
   /// The deletion or recovery with the lowest cursor after `index`.
   std::optional<ResultsMissing> find_next_gap(const std::string& tenant, EntryIndex index) const;
+  /// Whether `index` is one that the partition has skipped at a start from its disks. A reader with that cursor has had
+  /// results that those disks lack, as after a restore from a backup.
+  bool is_rolled_back(EntryIndex index) const;
+  /// For such an index. The notice's cursor passes no result.
+  ResultsMissing describe_rollback(EntryIndex index) const;
   /// The lost results of `result`'s stream that directly precede it.
   std::optional<ResultsMissing> find_lost_results(const ResultRecord& result) const;
   EntryIndex get_cursor(uint64_t consumer_id) const;
@@ -152,6 +157,8 @@ class ResultPartition : public WaitListHook<> {
   };
   using Records = std::deque<ResultRecord>;
 
+  /// The index above which the current history continued when the map's `offset` was set.
+  EntryIndex get_start_index(uint64_t PartitionInfo::*offset) const;
   void load_entry(const EntryView& entry);
   void load_result(const EntryView& entry);
   void bound_old_trims();

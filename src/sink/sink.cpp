@@ -229,6 +229,12 @@ void Sink::on_log_writable() {
   });
 }
 
+void Sink::on_leadership_proved(PartitionId id, TimePoint request_time) {
+  for (auto subscription = subscriptions_.begin(); subscription != subscriptions_.end();) {
+    (subscription++)->second->handle_leadership_proof(id, request_time);
+  }
+}
+
 void Sink::run_maintenance() {
   // This reaches the routes behind those that wait for a slow holder.
   advance_routes(unwritable_routes_);

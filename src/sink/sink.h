@@ -47,6 +47,7 @@ class Sink final : public Role, LogHandler {
   void prefetch_for_commit(PartitionId id, uint64_t key, size_t depth) const override;
   void on_committed(PartitionId id, const EntryView& entry) override;
   void on_log_writable() override;
+  void on_leadership_proved(PartitionId id, TimePoint request_time) override;
 
   void apply_map();
   void run_maintenance();

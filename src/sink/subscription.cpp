@@ -1,6 +1,7 @@
 #include "sink/subscription.h"
 
 #include <algorithm>
+#include <set>
 
 #include <fmt/core.h>
 
@@ -17,6 +18,7 @@ constexpr size_t kHeaderBytes = 128;
 /// Bounds the results that a stream filter skips in one iteration.
 constexpr size_t kMaxStepCount = 4096;
 constexpr size_t kMaxListSize = 1024;
+constexpr Duration kIsolationTimeout = 2s;
 
 ResultHeader make_result_header(PartitionId partition, const ResultRecord& result) {
   return {{partition, result.index}, result.stream->info, result.sequence,   result.is_last,
@@ -94,6 +96,24 @@ void Subscription::run_maintenance() {
   for (auto& [partition, cursor] : pending_cursors_) {
     append_cursor(partition, cursor);
   }
+  drop_isolated_partitions();
+}
+
+/// A shard that reaches neither a leader nor a partition's follower may have been replaced. A client that waits for new
+/// results must then look for a newer map.
+void Subscription::drop_isolated_partitions() {
+  const ShardContext& context = sink_.get_context();
+  if (!transfers_.empty() || !ready_partitions_.empty() ||
+      context.loop.get_time() - context.map.get_confirmation_time() < kIsolationTimeout) {
+    return;
+  }
+  std::set<PartitionId> partitions;
+  for (const auto& [partition, reader] : readers_) {
+    if (sink_.get_log().is_follower_stalled(partition, kIsolationTimeout)) {
+      partitions.insert(partition);
+    }
+  }
+  std::ranges::for_each(partitions, [this](PartitionId partition) { drop_partition(partition); });
 }
 
 void Subscription::retry_cursor(PartitionId partition) {
@@ -104,23 +124,56 @@ void Subscription::retry_cursor(PartitionId partition) {
 
 const ResultPartition* Subscription::find_partition(const PartitionCursor& cursor) const {
   const ResultPartition* partition = sink_.find_partition(cursor.partition);
-  return partition != nullptr && cursor.index <= partition->get_committed_index() ? partition : nullptr;
+  const PartitionInfo* assignment =
+      partition == nullptr ? nullptr : &sink_.get_context().map.get().sink_partitions[cursor.partition];
+  if (assignment == nullptr ||
+      (assignment->history == 0 && cursor.index != 0 && cursor.index < assignment->history_offset)) {
+    return nullptr;
+  }
+  return cursor.index <= partition->get_committed_index() ? partition : nullptr;
 }
 
 void Subscription::start_reading(const PartitionCursor& cursor) {
-  const ResultPartition* partition = find_partition(cursor);
-  if (partition == nullptr) {
+  if (sink_.find_partition(cursor.partition) == nullptr) {
     unavailable_partitions_.push_back(cursor.partition);
     task_.schedule();
+    return;
+  }
+  const ResultPartition* partition = find_partition(cursor);
+  unproved_reads_[cursor.partition] = {sink_.get_log().request_leadership_proof(cursor.partition),
+                                       partition == nullptr ? cursor.index : 0};
+  if (partition == nullptr) {
     return;
   }
   // A repeated request must not send a result twice.
   Reader& reader = readers_[cursor.partition];
   const EntryIndex committed_index =
       request_.ignores_committed_cursors ? 0 : partition->get_cursor(request_.consumer_id);
-  reader.position = std::max({reader.position, cursor.index, committed_index});
+  if (const EntryIndex index = std::max(cursor.index, committed_index); index > reader.position) {
+    reader.position = index;
+    reader.is_rolled_back = request_.accepts_missing_results && partition->is_rolled_back(index);
+  }
   reader.catch_up_index = partition->get_committed_index();
   queue_reader(cursor.partition, reader);
+}
+
+void Subscription::handle_leadership_proof(PartitionId partition, TimePoint request_time) {
+  const auto read = unproved_reads_.find(partition);
+  if (read == unproved_reads_.end() || read->second.request_time > request_time) {
+    return;
+  }
+  if (read->second.unknown_index != 0) {
+    refuse(fmt::format(
+        "cursor {} is outside the indexes of sink partition {}: it is from another cluster, or this cluster was "
+        "restored while its clocks were behind; read without the stored cursors, or export to a new destination",
+        read->second.unknown_index, partition));
+    return;
+  }
+  unproved_reads_.erase(read);
+  if (!readers_.at(partition).catch_up_index) {
+    caught_up_partitions_.push_back(partition);
+    task_.schedule();
+  }
 }
 
 void Subscription::commit_cursor(const PartitionCursor& cursor) {
@@ -204,7 +257,7 @@ size_t Subscription::get_transfer_room_bytes() {
 }
 
 void Subscription::drop_partition(PartitionId partition) {
-  if (readers_.erase(partition) + pending_cursors_.erase(partition) == 0) {
+  if (readers_.erase(partition) + unproved_reads_.erase(partition) + pending_cursors_.erase(partition) == 0) {
     return;
   }
   for (size_t count = transfers_.size(); count > 0; --count) {
@@ -310,14 +363,18 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const Resul
   const PartitionId id = partition.get_id();
   const ResultRecord* result = partition.find_next_result(request_.tenant, reader.position);
   std::optional<ResultsMissing> missing;
-  if (request_.accepts_missing_results) {
+  if (std::exchange(reader.is_rolled_back, false)) {
+    missing = partition.describe_rollback(reader.position);
+  } else if (request_.accepts_missing_results) {
     missing = partition.find_next_gap(request_.tenant, reader.position);
   }
   const EntryIndex result_index = result == nullptr ? UINT64_MAX : result->index;
   const EntryIndex index = std::min(result_index, missing ? missing->cursor.index : UINT64_MAX);
   if (reader.catch_up_index && index > *reader.catch_up_index) {
     reader.catch_up_index.reset();
-    caught_up_partitions_.push_back(id);
+    if (!unproved_reads_.contains(id)) {
+      caught_up_partitions_.push_back(id);
+    }
   }
   reader.is_queued = index != UINT64_MAX;
   if (!reader.is_queued) {

@@ -28,18 +28,23 @@ class Subscription final : LinkHandler, SenderHandler {
   /// A reader that has caught up gets `cached_payload`, if that is the whole result, without a read of the log.
   void handle_new_result(PartitionId partition, const ResultRecord& result, const Slice& cached_payload);
   void handle_cursor_commit(PartitionId partition, uint64_t consumer_id);
+  /// May destroy this object.
+  void handle_leadership_proof(PartitionId partition, TimePoint request_time);
   /// Stops reading `partition`, and tells the consumer if it was reading or committing it.
   void drop_partition(PartitionId partition);
   void retry_cursor(PartitionId partition);
-  /// Retries the cursors that the log could not take, and ends the subscription of a deleted consumer.
+  /// Retries the cursors that the log could not take, ends the subscription of a deleted consumer, and drops the
+  /// partitions that may have a new primary.
   void run_maintenance();
 
  private:
   struct Reader {
     EntryIndex position = 0;
-    /// The committed index when reading began, until the consumer is told that it has caught up.
+    /// The committed index when reading began, until the reader has passed it.
     std::optional<EntryIndex> catch_up_index;
     bool is_queued = false;
+    /// `position` is a cursor of results that the partition no longer has, and the consumer has not been told.
+    bool is_rolled_back = false;
   };
 
   /// A result that is being read. Those behind the first are read ahead, and wait in `bytes`.
@@ -51,6 +56,13 @@ class Subscription final : LinkHandler, SenderHandler {
     bool is_header_sent = false;
     Slice bytes;
     std::unique_ptr<PendingRead> read;
+  };
+
+  /// A ReadPartitions for which this shard has not yet proved that it leads the partition.
+  struct UnprovedRead {
+    TimePoint request_time;
+    /// The cursor's index if it was outside the partition's indexes, and otherwise 0.
+    EntryIndex unknown_index = 0;
   };
 
   struct PendingCursor {
@@ -68,10 +80,11 @@ class Subscription final : LinkHandler, SenderHandler {
   void refuse(const std::string& message);
   /// Returns why the map does not permit the subscription, or nothing.
   std::string check_consumer() const;
-  /// Null unless this shard leads the partition and has reached the cursor. A cursor beyond the end comes from a newer
+  /// Null unless this shard leads the partition and has reached the cursor. One outside its indexes comes from a newer
   /// primary or from other data, so reading after it could skip results (I15).
   const ResultPartition* find_partition(const PartitionCursor& cursor) const;
   void start_reading(const PartitionCursor& cursor);
+  void drop_isolated_partitions();
   void commit_cursor(const PartitionCursor& cursor);
   void append_cursor(PartitionId partition, PendingCursor& cursor);
 
@@ -98,6 +111,7 @@ class Subscription final : LinkHandler, SenderHandler {
   Subscribe request_;
 
   absl::flat_hash_map<PartitionId, Reader> readers_;
+  absl::flat_hash_map<PartitionId, UnprovedRead> unproved_reads_;
   RingQueue<PartitionId> ready_partitions_;
   RingQueue<std::unique_ptr<Transfer>> transfers_;
   /// The bytes of transfers_ that are not sent yet.

@@ -157,6 +157,18 @@ TEST_F(PartitionRepairTest, LosesThePartitionWithoutAUsableCopyUntilTheOperatorO
   EXPECT_EQ(partitions[0].history, 1U);
 }
 
+TEST_F(PartitionRepairTest, StartFromDisksRaisesTheIndexOffset) {
+  restart_both_holders();
+  report_position(0, CopyState::kUsable, 1, 9, 8);
+  report_position(1, CopyState::kUsable, 1, 9, 8);
+  RoleView view = make_view();
+  view.index_offset = 1000;
+  repair_partitions(view, partitions);
+  EXPECT_EQ(get_state(), PartitionState::kActive);
+  EXPECT_EQ(partitions[0].index_offset, 1000U);
+  EXPECT_EQ(partitions[0].history_offset, 0U);
+}
+
 TEST_F(PartitionRepairTest, OverrideKeepsTheHistoryOfAPartitionThatHasLostNothing) {
   restart_both_holders();
   ASSERT_EQ(accept_partition_losses(make_view(), partitions).size(), 1U);

@@ -58,6 +58,7 @@ class LogClient final : private LogHandler {
   LogClient(EventLoop& loop, BufferPool& pool, ReplicatedLog& log, LogModel& model);
 
   const std::set<PartitionId>& get_partitions() const { return partitions_; }
+  TimePoint get_proof_time() const { return proof_time_; }
   size_t get_writer_count() const { return writers_.size(); }
   bool is_idle() const { return writers_.empty() && reads_.empty(); }
 
@@ -89,6 +90,7 @@ class LogClient final : private LogHandler {
   void on_partition_lost(PartitionId partition) override;
   void on_committed(PartitionId partition, const EntryView& entry) override;
   void on_log_writable() override;
+  void on_leadership_proved(PartitionId /*partition*/, TimePoint request_time) override { proof_time_ = request_time; }
 
   /// Returns whether the entry is finished.
   bool continue_writer(Writer& writer);
@@ -105,6 +107,7 @@ class LogClient final : private LogHandler {
   std::set<PartitionId> partitions_;
   std::list<Writer> writers_;
   std::list<Read> reads_;
+  TimePoint proof_time_;
 };
 
 }  // namespace eagerpipe

@@ -42,8 +42,13 @@ class MemoryLog final : public ReplicatedLog {
     }
   }
 
+  TimePoint request_leadership_proof(PartitionId /*partition*/) override {
+    commit_task_.schedule();
+    return loop_.get_time();
+  }
+
   bool is_writable(PartitionId /*partition*/) override { return true; }
-  bool is_follower_stalled(PartitionId /*partition*/, Duration /*min_duration*/) override { return false; }
+  bool is_follower_stalled(PartitionId /*partition*/, Duration /*min_duration*/) override { return is_isolated; }
 
   std::unique_ptr<EntryWriter> begin_entry(PartitionId /*partition*/, size_t /*payload_bytes*/,
                                            SpaceClass space) override {
@@ -80,6 +85,8 @@ class MemoryLog final : public ReplicatedLog {
   uint64_t get_wrap_bytes() const override { return capacity_bytes; }
   uint64_t get_written_bytes() const override { return 0; }
 
+  /// The follower answers no request for a proof of leadership.
+  bool is_isolated = false;
   uint64_t capacity_bytes = 1'000'000;
   /// What the backup's log holds for other primaries.
   uint64_t backup_bytes = 0;
@@ -130,6 +137,9 @@ class MemoryLog final : public ReplicatedLog {
   }
 
   void commit() {
+    if (!is_isolated) {
+      handler_->on_leadership_proved(0, loop_.get_time());
+    }
     while (committed_index_ < last_index) {
       const StoredEntry entry = entries.at(++committed_index_);
       for (const Release& release : entry.releases) {

@@ -63,6 +63,50 @@ TEST_F(MissingResultsTest, OnlyReadersBehindADeletionAreTold) {
   EXPECT_TRUE(read_retained_results({.subscription = {.tenant = "globex"}}).missing_results.empty());
 }
 
+TEST_F(MissingResultsTest, CursorFromAfterABackupGetsANoticeAndEveryNewResult) {
+  store_results(0, 2);
+  const auto backup = log_.entries;
+  store_results(0, 3, "globex");
+  const std::vector<ResultHeader> headers = read_retained_results().headers;
+  readers_.clear();
+  log_.lose_partition();
+  log_.entries = backup;
+  log_.last_index = 1000;
+  set_map(0, log_.last_index);
+  log_.acquire_partition();
+  store_results(2, 4);
+
+  RecordingReader& reader = read_retained_results({.start_cursors = {headers.back().cursor}});
+  EXPECT_EQ(reader.texts["1"], "2\n3\n");
+  ASSERT_EQ(reader.missing_results.size(), 1);
+  EXPECT_EQ(reader.missing_results[0].cause, Cause::kRecovered);
+  EXPECT_TRUE(read_retained_results({.start_cursors = {reader.missing_results[0].cursor}}).missing_results.empty());
+  EXPECT_TRUE(read_retained_results({.start_cursors = {headers[1].cursor}}).missing_results.empty());
+  EXPECT_TRUE(read_retained_results().missing_results.empty());
+}
+
+TEST_F(MissingResultsTest, CursorBeyondTheEndIsRefused) {
+  RecordingReader& reader = start_reader({.start_cursors = {{0, 3}}});
+  reader.may_be_refused = true;
+  simulation_.run_for(1s);
+  store_results(0, 5);
+  simulation_.run_for(1s);
+  EXPECT_TRUE(reader.headers.empty());
+  EXPECT_TRUE(reader.refusal.starts_with("cursor 3 is outside the indexes")) << reader.refusal;
+  EXPECT_EQ(read_retained_results().headers.size(), 5);
+}
+
+TEST_F(MissingResultsTest, IsolatedPrimaryNeitherEndsAReadNorKeepsAFollowingReader) {
+  store_results(0, 2);
+  RecordingReader& following_reader = read_retained_results();
+  log_.is_isolated = true;
+  RecordingReader& new_reader = start_reader({});
+  simulation_.run_for(5s);
+  EXPECT_EQ(new_reader.headers.size(), 2);
+  EXPECT_FALSE(new_reader.is_caught_up);
+  EXPECT_EQ(following_reader.client.count_unavailable_partitions(), 1);
+}
+
 TEST_F(MissingResultsTest, DestinationBehindItsConsumerGetsRetainedResultsAgain) {
   store_results(0, 3);
   const std::vector<ResultHeader> headers = consume_results();
@@ -120,6 +164,7 @@ TEST_F(MissingResultsTest, CursorOfLostHistoryNeitherSkipsNorRepeats) {
 TEST_F(MissingResultsTest, CursorBeyondTheEndIsNotServed) {
   store_results(0, 1);
   RecordingReader& reader = start_reader({.start_cursors = {{0, 1000}}});
+  reader.may_be_refused = true;
   simulation_.run_for(1s);
   EXPECT_FALSE(reader.is_caught_up);
   EXPECT_EQ(reader.client.count_unavailable_partitions(), 1);

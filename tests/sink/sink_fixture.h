@@ -111,6 +111,8 @@ class RecordingReader final : ConsumerHandler {
   std::vector<ResultHeader> headers;
   std::vector<ResultsMissing> missing_results;
   bool is_caught_up = false;
+  bool may_be_refused = false;
+  std::string refusal;
 
  private:
   void on_result(const ResultHeader& header, ByteView lines) override {
@@ -120,7 +122,10 @@ class RecordingReader final : ConsumerHandler {
   }
   void on_results_missing(const ResultsMissing& missing) override { missing_results.push_back(missing); }
   void on_caught_up() override { is_caught_up = true; }
-  void on_refused(const std::string& message) override { ADD_FAILURE() << message; }
+  void on_refused(const std::string& message) override {
+    EXPECT_TRUE(may_be_refused) << message;
+    refusal = message;
+  }
 
   Timer commit_timer_;
 };
@@ -145,13 +150,14 @@ class SinkFixture : public testing::Test, LinkHandler {
     route_link_ = peer_.transport.connect(node_.process.get_endpoint(1), Service::kRoute, *this);
   }
 
-  void set_map(uint32_t history) {
+  void set_map(uint32_t history, uint64_t index_offset = 0) {
     auto map = std::make_shared<ClusterMap>();
     map->version = map_.get().version + 1;
     map->nodes = {{.role = "sink", .state = NodeState::kUp, .shards = {node_.process.get_endpoint(1)}},
                   {.role = "ingress", .state = NodeState::kUp, .shards = {peer_.process.get_endpoint(1)}}};
     map->sink_partitions = {{1, PartitionState::kActive, {{.shard = {0, 0}}}}};
     map->sink_partitions[0].history = history;
+    map->sink_partitions[0].index_offset = index_offset;
     map->ingress_partitions = {{1, PartitionState::kActive, {{.shard = kIngress}}}};
     map->consumers = {{kConsumerId, "archive", "acme"}};
     map_.update(std::move(map));

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -9,7 +10,9 @@ import subprocess
 import time
 import tomllib
 import urllib.request
+from collections import Counter
 from collections.abc import Callable, Iterator
+from contextlib import ExitStack
 from enum import IntEnum
 from pathlib import Path
 from typing import Any
@@ -20,6 +23,8 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("EAGERPIPE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release"))
 PROGRAM = BUILD_DIRECTORY / "eagerpipe"
 TIMEOUT_S = 120
+DEFECT_REPORT = re.compile(r"^.*(?:check failed|Sanitizer|runtime error).*", re.MULTILINE)
+CRASH_SIGNALS = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV)
 
 
 class ExitCode(IntEnum):
@@ -38,6 +43,7 @@ def run_eagerpipe(*arguments: object, check: bool = True, **options: Any) -> sub
     """Runs the program to its end. With `check`, an exit status other than 0 fails the test and shows stderr."""
     options = {"capture_output": True, "text": True, "timeout": TIMEOUT_S} | options
     result = subprocess.run([PROGRAM, *map(str, arguments)], **options)
+    assert -result.returncode not in CRASH_SIGNALS, f"{arguments} crashed: {result.stderr}"
     assert not check or result.returncode == 0, f"{arguments} exited with {result.returncode}: {result.stderr}"
     return result
 
@@ -63,14 +69,38 @@ def is_process_running(pid: int) -> bool:
 
 
 class Cluster:
-    """A directory of `eagerpipe up`. Processes are named as in cluster.json: "ingress-0", "etcd-2"."""
+    """A directory of `eagerpipe up`. Processes are named as in cluster.json: "ingress-0", "etcd-2".
+
+    The test fails if a node logs a failed check or a sanitizer report, if a command crashes, or if a node exits
+    without `kill`, `send_signal`, `down` or `allow_exits`. A failover would otherwise hide these.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.background_processes: list[subprocess.Popen[Any]] = []
+        self._accounted_pids: set[int] = set()
+        self._exit_counts: Counter[str] = Counter()
+        self._allowed_exit_counts: Counter[str] = Counter()
+
+    def allow_exits(self, role: str, count: int = 1) -> None:
+        """Permits `count` more exits of nodes of `role` that no signal from this object causes."""
+        self._allowed_exit_counts[role] += count
+
+    def _count_exits(self) -> None:
+        for node in self.get_nodes() if (self.directory / "cluster.json").exists() else []:
+            is_watched = node["role"] != "etcd" and node["pid"] and node["pid"] not in self._accounted_pids
+            if is_watched and not is_process_running(node["pid"]):
+                self._accounted_pids.add(node["pid"])
+                self._exit_counts[node["role"]] += 1
+
+    def _plan_exits(self, nodes: list[dict[str, Any]]) -> None:
+        self._count_exits()
+        self._accounted_pids.update(node["pid"] for node in nodes)
 
     def run(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs a command with --cluster."""
+        if arguments[0] == "up":  # It replaces the pids of the nodes that have exited.
+            self._count_exits()
         return run_eagerpipe(*arguments, "--cluster", self.directory, **options)
 
     def start(self, *arguments: object, **options: Any) -> subprocess.Popen[Any]:
@@ -84,6 +114,7 @@ class Cluster:
         self.run("up", "--detach", *arguments)
 
     def down(self) -> None:
+        self._plan_exits(self.get_nodes())
         self.run("down")
 
     def close(self) -> None:
@@ -93,6 +124,13 @@ class Cluster:
         if (self.directory / "cluster.json").exists():
             self.down()
             shutil.rmtree(self.directory / "data", ignore_errors=True)
+        for path in self.directory.glob("logs/*"):
+            reports = [] if path.name.startswith("etcd") else DEFECT_REPORT.findall(path.read_text(errors="replace"))
+            assert not reports, f"{path}: {reports}"
+        for process in self.background_processes:
+            assert -process.returncode not in CRASH_SIGNALS, f"{process.args} crashed"
+        unplanned_counts = self._exit_counts - self._allowed_exit_counts
+        assert not unplanned_counts, f"unplanned node exits: {dict(unplanned_counts)}; see {self.directory}/logs"
 
     def get_nodes(self, role: str | None = None) -> list[dict[str, Any]]:
         nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
@@ -102,10 +140,14 @@ class Cluster:
         return next(node for node in self.get_nodes() if node["name"] == name)
 
     def send_signal(self, name: str, signal_number: int) -> None:
-        os.kill(self.get_node(name)["pid"], signal_number)
+        node = self.get_node(name)
+        if signal_number not in (signal.SIGSTOP, signal.SIGCONT):
+            self._plan_exits([node])
+        os.kill(node["pid"], signal_number)
 
     def kill(self, *names: str, lose_disk: bool = False) -> None:
         nodes = [self.get_node(name) for name in names]
+        self._plan_exits(nodes)
         for node in nodes:
             os.kill(node["pid"], signal.SIGKILL)
         wait_until(lambda: not any(is_process_running(node["pid"]) for node in nodes), f"{names} have exited")
@@ -154,6 +196,13 @@ def isolate_state_directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> 
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
 
 
+@pytest.fixture(autouse=True)
+def abort_on_sanitizer_report(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A test may accept the sanitizers' default exit status from a command that is expected to fail."""
+    for name in ("ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"):
+        monkeypatch.setenv(name, "abort_on_error=1:halt_on_error=1", prepend=":")
+
+
 @pytest.fixture
 def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
     """Returns a function that starts a cluster from the text of an `up --config` file and further arguments of `up`."""
@@ -167,8 +216,9 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
         return clusters[-1]
 
     yield start
-    for started_cluster in clusters:
-        started_cluster.close()
+    with ExitStack() as stack:
+        for started_cluster in clusters:
+            stack.callback(started_cluster.close)
 
 
 @pytest.fixture
