@@ -30,31 +30,28 @@ bool has_admin_credential(const ClientConfig& config) {
 }
 
 /// Returns the tenant of a consumer that `export` creates; empty for all.
-std::string select_tenant(const ExportCommandOptions& options, const ClientConfig& config, const ExportState& state) {
-  const bool has_results = !state.partitions.empty();
+std::string select_tenant(const ExportCommandOptions& options, const ClientConfig& config,
+                          const ExportSources& sources) {
   if (options.tenant.is_given() || !has_admin_credential(config)) {
     return options.tenant.get_tenant(config);
   }
-  if (has_results && !state.source) {
+  const auto source = sources.find(options.consumer_name);
+  if (source != sources.end() && !source->second) {
     throw Error(ExitCode::kUsage,
                 fmt::format("consumer {} no longer exists, and the destination does not record whose results it has; "
                             "give the same --tenant or --all-tenants as that consumer had",
                             options.consumer_name));
   }
-  return has_results ? state.source->tenant : "";
+  return source == sources.end() ? "" : source->second->tenant;
 }
 
-ConsumerInfo find_or_create_consumer(const ExportCommandOptions& options, const ClientConfig& config,
-                                     const ClusterMap& map, const ExportState& state) {
+/// The identifier is 0 if the consumer must be created.
+ConsumerInfo select_consumer(const ExportCommandOptions& options, const ClientConfig& config, const ClusterMap& map,
+                             const ExportSources& sources) {
   const std::string& name = options.consumer_name;
   const auto consumer = std::ranges::find(map.consumers, name, &ConsumerInfo::name);
   if (consumer == map.consumers.end()) {
-    const std::string tenant = select_tenant(options, config, state);
-    check_scope(state, tenant);
-    ConsumerInfo created = AdminClient(config).create_consumer(name, tenant);
-    print_diagnostic("eagerpipe: created consumer {} for {}; the sink keeps results for it until it is deleted\n", name,
-                     describe_scope(tenant));
-    return created;
+    return {0, name, select_tenant(options, config, sources)};
   }
   if (options.tenant.is_given() && options.tenant.get_tenant(config) != consumer->tenant) {
     throw Error(ExitCode::kUsage, fmt::format("consumer {} reads {}, which cannot change; use another consumer name",
@@ -67,15 +64,24 @@ ConsumerInfo find_or_create_consumer(const ExportCommandOptions& options, const 
   return *consumer;
 }
 
-std::unique_ptr<ExportTarget> open_target(const ExportCommandOptions& options, const ExportKey& key) {
-  const std::string& destination = options.destination;
-  if (destination.starts_with("postgresql://") || destination.starts_with("postgres://")) {
-    return open_postgresql_target(destination, key);
-  }
-  if (destination.find("://") != std::string::npos) {
+bool is_database(const std::string& destination) {
+  const bool is_uri = destination.starts_with("postgresql://") || destination.starts_with("postgres://");
+  if (!is_uri && destination.find("://") != std::string::npos) {
     throw Error(ExitCode::kUsage, "--to must be a directory or a postgresql:// URI");
   }
-  return open_directory_target(destination, key, {options.rotate_bytes, from_seconds(options.rotate_interval_s)});
+  return is_uri;
+}
+
+std::unique_ptr<ExportTarget> open_target(const ExportCommandOptions& options, const ExportKey& key) {
+  return is_database(options.destination)
+             ? open_postgresql_target(options.destination, key)
+             : open_directory_target(options.destination, key,
+                                     {options.rotate_bytes, from_seconds(options.rotate_interval_s)});
+}
+
+ExportSources list_sources(const std::string& destination, uint64_t cluster_id) {
+  return is_database(destination) ? list_postgresql_sources(destination, cluster_id)
+                                  : list_directory_sources(destination, cluster_id);
 }
 
 void run_export(const ExportCommandOptions& options) {
@@ -87,12 +93,28 @@ void run_export(const ExportCommandOptions& options) {
   // A tenant's credential can neither see nor use an administrator's consumers.
   exporter.credential_kind = has_admin_credential(config) ? CredentialKind::kAdmin : CredentialKind::kConsumer;
   const ClusterMap map = ClusterConnection(config, exporter.credential_kind, exporter.timeout).wait_for_map();
-  // The destination is checked first, because a consumer that nobody reads would fill the sink.
-  const std::unique_ptr<ExportTarget> target = open_target(options, {map.cluster_id, options.consumer_name});
-  const ConsumerInfo consumer = find_or_create_consumer(options, config, map, target->get_initial_state());
+  const ExportSources sources = list_sources(options.destination, map.cluster_id);
+  ConsumerInfo consumer = select_consumer(options, config, map, sources);
+  // A refused command must not end a running exporter, nor create a consumer, which would fill the sink.
+  select_predecessors(sources, consumer, map.consumers);
+  const auto open_consumer_target = [&](const std::string& name) {
+    return open_target(options, {map.cluster_id, name});
+  };
+  const std::unique_ptr<ExportTarget> target = open_consumer_target(consumer.name);
+  check_scope(target->get_initial_state(), consumer.tenant);
+  if (consumer.id == 0) {
+    consumer = AdminClient(config).create_consumer(consumer.name, consumer.tenant);
+    print_diagnostic("eagerpipe: created consumer {} for {}; the sink keeps results for it until it is deleted\n",
+                     consumer.name, describe_scope(consumer.tenant));
+  }
   exporter.subscription = {.consumer_id = consumer.id, .tenant = consumer.tenant};
+  const ExportSource source = bind_source(exporter.subscription, *target);
+  // This list follows the storing of the source, so of two exporters that start together, one sees the other.
+  const ExportSources predecessors =
+      select_predecessors(list_sources(options.destination, map.cluster_id), consumer, map.consumers);
+  exporter.is_first_consumer = source.consumer_id == consumer.id;
   catch_stop_signals();
-  export_results(config, exporter, *target, get_stop_flag());
+  export_results(config, exporter, *target, Predecessors(predecessors, open_consumer_target), get_stop_flag());
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

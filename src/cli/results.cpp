@@ -7,6 +7,7 @@
 #include "cli/common_options.h"
 #include "cli/standard_output.h"
 #include "cli/tenant_options.h"
+#include "client/gap_detector.h"
 #include "client/result_reader.h"
 #include "export/event_filter.h"
 #include "export/event_lines.h"
@@ -49,11 +50,20 @@ void run_results(const ResultsOptions& options) {
   ClusterConnection connection(config, get_reader_kind(config, tenant), timeout);
   connection.wait_for_map();
   uint64_t ended_stream_count = 0;
-  ResultReader reader(connection, {.subscription = {.tenant = tenant, .stream_name = options.stream_name}},
-                      is_endless ? 0s : timeout, [&](const ResultHeader& header, ByteView lines) {
-                        print_lines(lines, filter);
-                        ended_stream_count += header.is_last ? 1 : 0;
-                      });
+  GapDetector gap_detector(!options.stream_name.empty());
+  ResultReader reader(
+      connection, {.subscription = {.tenant = tenant, .stream_name = options.stream_name}}, is_endless ? 0s : timeout,
+      [&](const ResultHeader& header, std::optional<ByteView> lines) {
+        if (lines) {
+          gap_detector.check_result(header);
+          print_lines(*lines, filter);
+          ended_stream_count += header.is_last ? 1 : 0;
+        }
+      },
+      [&](const ResultsMissing& missing) {
+        gap_detector.check_missing_results(missing, reader.is_caught_up());
+        reader.print_missing_results(missing);
+      });
   const auto read_until = [&](const std::function<bool()>& is_done) {
     reader.run_until([&] {
       flush_stdout();

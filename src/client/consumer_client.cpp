@@ -120,6 +120,7 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
     if (!header_ || bytes.size() > header_->byte_count - lines_.size()) {
       throw FormatError("the sink sent bytes that belong to no result");
     }
+    client_.has_received_data_ = true;
     if (bytes.size() < header_->byte_count) {
       lines_.reserve(std::min(header_->byte_count, kMaxReservedBytes));
       append_bytes(lines_, bytes);

@@ -1,9 +1,11 @@
 // The reading side of the consumer protocol.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "protocol/consumer_messages.h"
@@ -58,6 +60,9 @@ class ConsumerClient {
 
   /// Partitions, other than lost ones, that no sink shard is serving to this client now.
   size_t count_unavailable_partitions() const;
+  size_t count_lost_partitions() const { return std::ranges::count_if(partitions_, &Partition::is_lost); }
+  /// Whether bytes of a result have arrived since the last call.
+  bool take_transfer_progress() { return std::exchange(has_received_data_, false); }
   /// The last link error, for diagnostics.
   const std::string& get_last_error() const { return last_error_; }
 
@@ -111,6 +116,7 @@ class ConsumerClient {
   /// By stream identifier.
   std::map<uint64_t, UnfinishedLine> unfinished_lines_;
   size_t lagging_partition_count_ = 0;
+  bool has_received_data_ = false;
   bool is_paused_ = false;
   bool is_refused_ = false;
   std::string last_error_;

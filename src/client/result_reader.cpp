@@ -47,16 +47,18 @@ ResultReader::ResultReader(ClusterConnection& connection, ConsumerOptions option
 }
 
 void ResultReader::run_until(const std::function<bool()>& poll) {
+  is_waiting_ = true;
   while (!poll()) {
     is_poll_requested_ = false;
     connection_.run();
   }
+  is_waiting_ = false;
 }
 
 void ResultReader::check_no_partition_lost() const {
-  if (lost_partition_count_ > 0) {
+  if (const size_t count = client_.count_lost_partitions(); count > 0) {
     throw Error(ExitCode::kUnavailable,
-                fmt::format("results are missing: every copy of {} sink partitions is lost", lost_partition_count_));
+                fmt::format("results are missing: every copy of {} sink partitions is lost", count));
   }
 }
 
@@ -85,11 +87,28 @@ void ResultReader::call_handler(const Handler& handler) {
 }
 
 void ResultReader::on_result(const ResultHeader& header, ByteView lines) {
-  call_handler([&] { handle_result_(header, lines); });
+  PartitionProgress& progress = progress_[header.cursor.partition];
+  const bool is_repeated = header.sequence < progress.get_next_sequence(header.stream_id);
+  size_t known_bytes = progress.add_result(header, lines.size());
+  // Another pipeline version may have computed the rest, whose lines end elsewhere.
+  while (known_bytes > 0 && known_bytes < lines.size() && lines[known_bytes - 1] != '\n') {
+    ++known_bytes;
+  }
+  ResultHeader rest = header;
+  rest.result_offset += known_bytes;
+  rest.byte_count -= known_bytes;
+  call_handler([&] { handle_result_(rest, is_repeated ? std::nullopt : std::optional(lines.subspan(known_bytes))); });
 }
 
 void ResultReader::on_results_missing(const ResultsMissing& missing) {
-  call_handler([&] { handle_missing_results_ ? handle_missing_results_(missing) : print_missing_results(missing); });
+  ResultsMissing unread = missing;
+  if (missing.cause == ResultsMissing::Cause::kLost) {
+    unread.first_sequence =
+        std::max(missing.first_sequence, progress_[missing.cursor.partition].get_next_sequence(missing.stream_id));
+  }
+  if (unread.first_sequence <= unread.last_sequence) {
+    call_handler([&] { handle_missing_results_ ? handle_missing_results_(unread) : print_missing_results(unread); });
+  }
 }
 
 void ResultReader::on_caught_up() {
@@ -98,7 +117,7 @@ void ResultReader::on_caught_up() {
 }
 
 void ResultReader::on_partition_lost(PartitionId partition) {
-  if (lost_partition_count_++ == 0) {
+  if (!std::exchange(has_reported_lost_partition_, true)) {
     print_diagnostic("eagerpipe: every copy of sink partition {} is lost; reading the others\n", partition);
   }
 }
@@ -115,7 +134,8 @@ void ResultReader::check_progress() {
   } else if (client_.has_unconfirmed_commits()) {
     reason = "the sink has not confirmed the consumer's cursors";
   }
-  stall_monitor_.update(std::exchange(has_new_result_, false) ? "" : reason, true);
+  has_new_result_ |= client_.take_transfer_progress();
+  stall_monitor_.update(std::exchange(has_new_result_, false) || !is_waiting_ ? "" : reason, true);
   connection_.stop();
 }
 

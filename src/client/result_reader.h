@@ -1,9 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
 
 #include "client/consumer_client.h"
+#include "client/partition_progress.h"
 #include "client/stall_monitor.h"
 
 namespace eagerpipe {
@@ -17,7 +19,8 @@ std::string describe_missing_results(const ResultsMissing& missing);
 /// Runs a ConsumerClient for a command: it reports what it waits for, and turns failures into errors.
 class ResultReader final : private ConsumerHandler {
  public:
-  using ResultHandler = std::function<void(const ResultHeader& header, ByteView lines)>;
+  /// `lines` is nothing for a result that a recovery has repeated, of which only the cursor is new.
+  using ResultHandler = std::function<void(const ResultHeader& header, std::optional<ByteView> lines)>;
   using MissingResultsHandler = std::function<void(const ResultsMissing& missing)>;
 
   /// With a `timeout` of 0 it waits for unavailable partitions without limit. Without `handle_missing_results`, it
@@ -28,7 +31,7 @@ class ResultReader final : private ConsumerHandler {
   /// Reads until `poll`, which is called after each batch of results and ten times a second, returns true. Throws what
   /// a callback throws, and Error.
   void run_until(const std::function<bool()>& poll);
-  /// Throws Error (kUnavailable) if partitions were lost, so that some results are missing.
+  /// Throws Error (kUnavailable) if partitions are lost, so that some results are missing.
   void check_no_partition_lost() const;
 
   /// Prints each lost range of a stream on stderr, and the first notice of each other cause, which most partitions
@@ -36,6 +39,8 @@ class ResultReader final : private ConsumerHandler {
   void print_missing_results(const ResultsMissing& missing);
 
   ConsumerClient& get_client() { return client_; }
+  /// The positions by which repeated results are recognized. Its indexes are the caller's.
+  ProgressMap& get_progress() { return progress_; }
   bool is_caught_up() const { return is_caught_up_; }
 
  private:
@@ -58,7 +63,10 @@ class ResultReader final : private ConsumerHandler {
   bool has_new_result_ = false;
   bool is_poll_requested_ = false;
   bool has_handler_failed_ = false;
-  size_t lost_partition_count_ = 0;
+  bool has_reported_lost_partition_ = false;
+  /// Only the time within run_until counts as waiting.
+  bool is_waiting_ = false;
+  ProgressMap progress_;
   std::set<ResultsMissing::Cause> printed_causes_;
 };
 

@@ -1,5 +1,5 @@
 # The shared library behind include/eagerpipe/client.h. It exports nothing of the static libraries that it contains.
-add_library(eagerpipe_client_api SHARED consumer.cpp tap.cpp)
+add_library(eagerpipe_client_api SHARED background_loop.cpp consumer.cpp tap.cpp)
 add_library(eagerpipe::client ALIAS eagerpipe_client_api)
 set_target_properties(eagerpipe_client_api PROPERTIES
   EXPORT_NAME client OUTPUT_NAME eagerpipe_client SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}

@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 
 #include "client/result_reader.h"
+#include "client_api/background_loop.h"
+#include "client_api/clamp_duration.h"
 #include "eagerpipe/client.h"
 
 namespace eagerpipe {
@@ -50,17 +52,14 @@ class Consumer::Implementation {
         reader_(
             *connection_,
             {.subscription = subscription, .start_cursors = list_cursors(cursors_, connection_->wait_for_map())},
-            timeout,
-            [this](const ResultHeader& header, ByteView lines) {
-              queue_.push_back(
-                  {header.cursor,
-                   ChunkResult{header.stream, header.sequence, header.is_last, std::string(to_text(lines))},
-                   header.is_partial});
-            },
-            [this](const ResultsMissing& missing) { add_missing_results(missing); }) {}
+            timeout, [this](const ResultHeader& header, std::optional<ByteView> lines) { add_result(header, lines); },
+            [this](const ResultsMissing& missing) { add_missing_results(missing); }),
+        background_loop_(*connection_, [this] { reader_.get_client().set_paused(!queue_.empty()); }) {}
 
   std::optional<ChunkResult> read_result(Duration max_wait) {
+    const auto lock = background_loop_.lock_connection();
     connection_->check_no_failure();
+    reader_.get_client().set_paused(false);
     EventLoop& loop = connection_->get_loop();
     const TimePoint deadline = loop.refresh_time() + max_wait;
     // The loop runs at least once, so that a caller that never waits still receives new results.
@@ -84,6 +83,7 @@ class Consumer::Implementation {
 
   bool is_result_partial() const { return is_result_partial_; }
   std::vector<std::string> take_missing_results() {
+    const auto lock = background_loop_.lock_connection();
     const auto descriptions = std::exchange(missing_results_, {});
     return {descriptions.begin(), descriptions.end()};
   }
@@ -91,6 +91,7 @@ class Consumer::Implementation {
   const Cursors& get_cursors() const { return cursors_; }
 
   void commit() {
+    const auto lock = background_loop_.lock_connection();
     connection_->check_no_failure();
     if (!is_named_) {
       throw std::invalid_argument("only a consumer with a name can commit");
@@ -100,19 +101,25 @@ class Consumer::Implementation {
     client.commit_cursors(list_cursors(std::exchange(uncommitted_cursors_, {}), connection_->get_map().get()));
     client.set_paused(true);
     reader_.run_until([&] { return !client.has_unconfirmed_commits(); });
-    client.set_paused(false);
   }
 
  private:
   struct QueuedItem {
     PartitionCursor cursor;
-    /// Nothing if the cursor only passes missing results.
+    /// Nothing if the cursor only passes missing or repeated results.
     std::optional<ChunkResult> result;
     bool is_partial = false;
   };
 
   void advance_cursor(const PartitionCursor& cursor) {
     cursors_[cursor.partition] = uncommitted_cursors_[cursor.partition] = cursor.index;
+  }
+
+  void add_result(const ResultHeader& header, std::optional<ByteView> lines) {
+    queue_.push_back({.cursor = header.cursor, .is_partial = header.is_partial});
+    if (lines) {
+      queue_.back().result = {header.stream, header.sequence, header.is_last, std::string(to_text(*lines))};
+    }
   }
 
   void add_missing_results(const ResultsMissing& missing) {
@@ -135,6 +142,7 @@ class Consumer::Implementation {
   std::deque<QueuedItem> queue_;
   std::unique_ptr<ClusterConnection> connection_;
   ResultReader reader_;
+  BackgroundLoop background_loop_;
 };
 
 Consumer::Consumer(const ClientOptions& options, const std::string& name, const Cursors& cursors)
@@ -142,23 +150,24 @@ Consumer::Consumer(const ClientOptions& options, const std::string& name, const 
 
 Consumer::Consumer(const ClientOptions& options, const std::string& name, const Cursors& cursors, Start start) {
   const ClientConfig config = load_client_config(options.cluster);
+  const Duration timeout = clamp_duration(options.timeout);
   // A tenant's credential neither sees nor reads every consumer.
   const bool is_administrator = !name.empty() && config.credentials.contains(CredentialKind::kAdmin);
   auto connection = std::make_unique<ClusterConnection>(
-      config, is_administrator ? CredentialKind::kAdmin : get_reader_kind(config, config.tenant), options.timeout);
+      config, is_administrator ? CredentialKind::kAdmin : get_reader_kind(config, config.tenant), timeout);
   Subscribe subscription = find_subscription(connection->wait_for_map(), name, config.tenant);
   subscription.ignores_committed_cursors = start == Start::kAfterGivenCursors;
   if (subscription.tenant.empty()) {
     // This throws an error that names the missing credential.
     config.get_credential(CredentialKind::kAdmin);
   }
-  implementation_ = std::make_unique<Implementation>(std::move(connection), options.timeout, subscription, cursors);
+  implementation_ = std::make_unique<Implementation>(std::move(connection), timeout, subscription, cursors);
 }
 
 Consumer::~Consumer() = default;
 
 std::optional<ChunkResult> Consumer::read_result(std::chrono::milliseconds max_wait) {
-  return implementation_->read_result(max_wait);
+  return implementation_->read_result(clamp_duration(max_wait));
 }
 
 bool Consumer::is_result_partial() const {

@@ -18,9 +18,10 @@ inline void append_column(std::string& row, std::string_view text) {
   row += '\t';
 }
 
-/// Appends the last column. JSON has no control characters to escape. jsonb cannot hold U+0000, so if a
+/// Appends the last column. A tab or CR is whitespace in JSON, and becomes a blank. jsonb cannot hold U+0000, so if a
 /// plugin stage writes one, it becomes the four characters \x00, as in the built-in stages.
 inline void append_json_column(std::string& row, std::string_view json) {
+  const size_t column_offset = row.size();
   for (size_t position = 0; (position = json.find('\\')) != std::string_view::npos;) {
     row += json.substr(0, position);
     json.remove_prefix(position);
@@ -30,6 +31,11 @@ inline void append_json_column(std::string& row, std::string_view json) {
     json.remove_prefix(is_nul ? 6 : is_backslash ? 2 : 1);
   }
   row += json;
+  for (const char delimiter : {'\t', '\r'}) {
+    for (size_t position = column_offset; (position = row.find(delimiter, position)) != std::string::npos;) {
+      row[position] = ' ';
+    }
+  }
   row += '\n';
 }
 

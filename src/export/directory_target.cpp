@@ -10,6 +10,7 @@
 #include <cereal/types/optional.hpp>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "access/credentials.h"
@@ -26,6 +27,7 @@ namespace fs = std::filesystem;
 
 constexpr uint32_t kFormatVersion = 2;
 constexpr std::string_view kBatchExtension = ".batch";
+constexpr std::string_view kStatePrefix = ".eagerpipe-";
 
 struct State {
   uint32_t format_version = kFormatVersion;
@@ -47,11 +49,27 @@ struct State {
   }
 };
 
-/// A new file that is written and then synchronized.
+/// The file `state` is the state's encoding and that encoding's CRC-32C. Returns nothing if it does not exist.
+std::optional<State> load_state(const fs::path& state_directory) {
+  const fs::path path = state_directory / "state";
+  if (!fs::exists(path)) {
+    return std::nullopt;
+  }
+  const std::string content = read_file(path);
+  const ByteView body = to_bytes(content).first(content.size() - std::min<size_t>(content.size(), 4));
+  if (body.size() < 4 || decode<uint32_t>(to_bytes(content).last(4)) != compute_crc32c(body) ||
+      decode<uint32_t>(body) > kFormatVersion) {
+    throw Error(ExitCode::kBadInput, fmt::format("{} is corrupt or has an unknown version", path.string()));
+  }
+  return decode<State>(body);
+}
+
+/// A new file that is written and then synchronized. It is appended to, so that a truncation shows in its size.
 class OutputFile {
  public:
-  explicit OutputFile(fs::path path) : path_(std::move(path)), file_(std::fopen(path_.c_str(), "wbe"), std::fclose) {
+  explicit OutputFile(fs::path path) : path_(std::move(path)), file_(std::fopen(path_.c_str(), "abe"), std::fclose) {
     check_file_operation(file_ != nullptr, "create", path_);
+    fs::resize_file(path_, 0);
   }
 
   const fs::path& get_path() const { return path_; }
@@ -59,6 +77,13 @@ class OutputFile {
   void write(ByteView bytes) {
     size_ += bytes.size();
     check_file_operation(std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) == bytes.size(), "write", path_);
+  }
+  /// Whether the path still names this file, with all that was synchronized.
+  bool is_intact() const {
+    struct stat opened {};
+    struct stat named {};
+    return ::fstat(::fileno(file_.get()), &opened) == 0 && ::stat(path_.c_str(), &named) == 0 &&
+           opened.st_ino == named.st_ino && static_cast<uint64_t>(named.st_size) == size_;
   }
   void synchronize() {
     check_file_operation(std::fflush(file_.get()) == 0 && ::fsync(::fileno(file_.get())) == 0, "write", path_);
@@ -74,7 +99,7 @@ class DirectoryTarget final : public ExportTarget {
  public:
   DirectoryTarget(const fs::path& directory, const ExportKey& key, BatchLimits file_limits)
       : output_path_(directory),
-        state_path_(directory / (".eagerpipe-" + key.consumer_name)),
+        state_path_(directory / (std::string(kStatePrefix) + key.consumer_name)),
         consumer_name_(key.consumer_name),
         file_limits_(file_limits),
         state_{.cluster_id = key.cluster_id} {
@@ -85,9 +110,10 @@ class DirectoryTarget final : public ExportTarget {
       throw Error(ExitCode::kFailure,
                   fmt::format("another process exports consumer {} to {}", consumer_name_, directory.string()));
     }
-    if (fs::exists(state_path_ / "state")) {
-      load_state();
-    }
+    const std::optional<State> state = load_state(state_path_);
+    stored_state_ = encode(state);
+    state_ = state.value_or(state_);
+    state_.format_version = kFormatVersion;
     if (state_.cluster_id != key.cluster_id) {
       throw Error(ExitCode::kUsage, fmt::format("{} has the results of another cluster's consumer {}",
                                                 directory.string(), consumer_name_));
@@ -106,7 +132,9 @@ class DirectoryTarget final : public ExportTarget {
 
   const ExportState& get_initial_state() const override { return initial_state_; }
   BatchLimits get_batch_limits() const override { return file_limits_; }
-  std::unique_ptr<BatchWriter> create_writer() override { return std::make_unique<Writer>(*this); }
+  std::unique_ptr<BatchWriter> create_writer(PartitionShare /*share*/) override {
+    return std::make_unique<Writer>(*this);
+  }
 
  private:
   class Writer final : public BatchWriter {
@@ -123,6 +151,9 @@ class DirectoryTarget final : public ExportTarget {
     void commit(const ProgressMap& changes, BatchEnd end) override {
       if (file_) {
         file_->synchronize();
+        if (!file_->is_intact()) {
+          target_.throw_replaced_error();
+        }
       }
       target_.commit_batch(file_, changes, end);
       if (end == BatchEnd::kComplete) {
@@ -130,31 +161,37 @@ class DirectoryTarget final : public ExportTarget {
       }
     }
 
+    void verify_state() override {
+      const std::scoped_lock lock(target_.mutex_);
+      target_.verify_state();
+    }
+
    private:
     DirectoryTarget& target_;
     std::optional<OutputFile> file_;
   };
 
-  /// The file is the state's encoding and that encoding's CRC-32C.
-  void load_state() {
-    const fs::path path = state_path_ / "state";
-    const std::string content = read_file(path);
-    const ByteView body = to_bytes(content).first(content.size() - std::min<size_t>(content.size(), 4));
-    if (body.size() < 4 || decode<uint32_t>(to_bytes(content).last(4)) != compute_crc32c(body) ||
-        decode<uint32_t>(body) > kFormatVersion) {
-      throw Error(ExitCode::kBadInput, fmt::format("{} is corrupt or has an unknown version", path.string()));
+  /// The caller holds the mutex.
+  void verify_state() const {
+    if (encode(load_state(state_path_)) != stored_state_) {
+      throw_replaced_error();
     }
-    state_ = decode<State>(body);
-    state_.format_version = kFormatVersion;
   }
 
-  /// Publishes what an earlier process has committed, and deletes the rest.
+  [[noreturn]] void throw_replaced_error() const {
+    throw Error(ExitCode::kFailure, fmt::format("{} was changed or restored during the export; start the export again",
+                                                state_path_.string()));
+  }
+
+  /// Deletes what an earlier process has not committed, which may fill the disk, and then publishes the rest.
   void recover_batches() {
-    if (!state_.batch_name.empty() && fs::exists(state_path_ / state_.batch_name)) {
-      publish_batch();
+    for (const fs::directory_entry& entry : fs::directory_iterator(state_path_)) {
+      if (const std::string name = entry.path().filename();
+          name.ends_with(kBatchExtension) && name != state_.batch_name && !state_.open_batches.contains(name)) {
+        fs::remove(entry.path());
+      }
     }
-    // Open batches have different partitions, so their order does not matter.
-    for (const auto& [name, byte_count] : std::map(state_.open_batches)) {
+    for (const auto& [name, byte_count] : state_.open_batches) {
       const fs::path path = state_path_ / name;
       const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
       check_file_operation(file.is_valid(), "open the committed results in", path);
@@ -163,12 +200,13 @@ class DirectoryTarget final : public ExportTarget {
       }
       fs::resize_file(path, byte_count);
       check_file_operation(::fsync(file.get()) == 0, "truncate", path);
-      complete_batch(name);
     }
-    for (const fs::directory_entry& entry : fs::directory_iterator(state_path_)) {
-      if (entry.path().extension() == kBatchExtension) {
-        fs::remove(entry.path());
-      }
+    if (!state_.batch_name.empty() && fs::exists(state_path_ / state_.batch_name)) {
+      publish_batch();
+    }
+    // Open batches have different partitions, so their order does not matter.
+    for (const auto& [name, byte_count] : std::map(state_.open_batches)) {
+      complete_batch(name);
     }
   }
 
@@ -206,7 +244,9 @@ class DirectoryTarget final : public ExportTarget {
     file.synchronize();
     // The batch's directory entry must be durable before a state that names it.
     synchronize_directory(state_path_);
+    verify_state();
     fs::rename(file.get_path(), state_path_ / "state");
+    stored_state_ = encode(std::optional(state_));
     synchronize_directory(state_path_);
   }
 
@@ -228,10 +268,25 @@ class DirectoryTarget final : public ExportTarget {
   ExportState initial_state_;
   std::mutex mutex_;
   State state_;
+  /// The encoding of what load_state must return.
+  Bytes stored_state_;
   bool has_failed_ = false;
 };
 
 }  // namespace
+
+ExportSources list_directory_sources(const fs::path& directory, uint64_t cluster_id) {
+  ExportSources sources;
+  for (const fs::directory_entry& entry :
+       fs::is_directory(directory) ? fs::directory_iterator(directory) : fs::directory_iterator()) {
+    const std::string name = entry.path().filename();
+    if (const auto state = name.starts_with(kStatePrefix) ? load_state(entry.path()) : std::nullopt;
+        state && state->cluster_id == cluster_id) {
+      sources[name.substr(kStatePrefix.size())] = state->source;
+    }
+  }
+  return sources;
+}
 
 std::unique_ptr<ExportTarget> open_directory_target(const fs::path& directory, const ExportKey& key,
                                                     BatchLimits file_limits) {

@@ -64,6 +64,8 @@ EventFilter::EventFilter(const EventFilterOptions& options)
 }
 
 bool EventFilter::matches(std::string_view line) {
+  std::string buffer;
+  line = normalize_line(line, buffer);
   const std::string_view event_type = find_event_type(line);
   if (!event_types_.empty() && std::ranges::find(event_types_, event_type) == event_types_.end()) {
     return false;

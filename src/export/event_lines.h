@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <optional>
+#include <string>
 #include <string_view>
 
 #include "eagerpipe/bytes.h"
@@ -19,6 +21,10 @@ void for_each_line(ByteView lines, const Function& handle_line) {
     rest.remove_prefix(std::min(size + 1, rest.size()));
   }
 }
+
+/// Returns `line` if it has the layout of the built-in stages, which the functions below need. A plugin may write any
+/// JSON; the fields that they find are then put into `buffer`, in that layout.
+std::string_view normalize_line(std::string_view line, std::string& buffer);
 
 /// Returns the first string value that follows `prefix`, such as `"event_type":"`; empty if there is none. The value
 /// has no escapes. Text from the wire cannot match `prefix`, because its quotes are escaped.
@@ -39,12 +45,11 @@ inline std::string_view find_timestamp(std::string_view line) {
   return find_string_field(line, R"("timestamp":")");
 }
 
-/// Returns the first `event_index` of `lines`, or 0 if there is none.
-inline uint64_t find_event_index(std::string_view lines) {
-  const std::string_view text = find_string_field(lines, R"("event_index":)");
+inline std::optional<uint64_t> find_event_index(std::string_view line) {
+  const std::string_view text = find_string_field(line, R"("event_index":)");
   uint64_t index = 0;
-  std::from_chars(text.data(), text.data() + text.size(), index);
-  return index;
+  return std::from_chars(text.data(), text.data() + text.size(), index).ec == std::errc() ? std::optional(index)
+                                                                                          : std::nullopt;
 }
 
 /// The times of the first and the last packet that an event describes.

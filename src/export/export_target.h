@@ -12,6 +12,12 @@ namespace eagerpipe {
 
 enum class BatchEnd : uint8_t { kOpen, kComplete };
 
+/// The partitions whose number modulo `count` is `index`.
+struct PartitionShare {
+  size_t index = 0;
+  size_t count = 1;
+};
+
 /// Stores batches of results for one thread. Methods throw Error.
 class BatchWriter {
  public:
@@ -21,6 +27,9 @@ class BatchWriter {
   /// Makes the appended results, if any, and the `changes` of their partitions durable, atomically. The results are
   /// visible at the latest when their batch is complete, or when the target is next opened.
   virtual void commit(const ProgressMap& changes, BatchEnd end) = 0;
+  /// Throws unless the destination still has the state that this writer continues, which a restore replaces. Each
+  /// commit checks that too. Everything appended must be committed.
+  virtual void verify_state() = 0;
 };
 
 /// A batch is complete when it has this size or age.
@@ -40,7 +49,7 @@ class ExportTarget {
   virtual void store_source(const ExportSource& source) = 0;
   virtual BatchLimits get_batch_limits() const = 0;
   /// Writers may be used in parallel, for different partitions. The target outlives them.
-  virtual std::unique_ptr<BatchWriter> create_writer() = 0;
+  virtual std::unique_ptr<BatchWriter> create_writer(PartitionShare share) = 0;
 };
 
 /// Identifies a set of cursors.
@@ -48,6 +57,13 @@ struct ExportKey {
   uint64_t cluster_id = 0;
   std::string consumer_name;
 };
+
+/// By name, the consumers of one cluster that have a source or cursors in a destination.
+using ExportSources = std::map<std::string, std::optional<ExportSource>>;
+
+// These exclude no exporter.
+ExportSources list_directory_sources(const std::filesystem::path& directory, uint64_t cluster_id);
+ExportSources list_postgresql_sources(const std::string& url, uint64_t cluster_id);
 
 /// Each batch becomes one JSON Lines file.
 std::unique_ptr<ExportTarget> open_directory_target(const std::filesystem::path& directory, const ExportKey& key,

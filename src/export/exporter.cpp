@@ -16,16 +16,17 @@ namespace {
 constexpr Duration kConfirmationTimeout = 3s;
 /// The sink cannot delete what is not committed, so a longer batch is committed in parts.
 constexpr Duration kMaxCommitDelay = 5s;
+/// An idle job notices a restore of the destination while the sink still retains the results that it has lost.
+constexpr Duration kVerificationInterval = 5s;
 
 /// Decides what happens when the sink cannot send results. All jobs share it.
 class MissingResultsPolicy {
  public:
-  MissingResultsPolicy(const ExportOptions& options, const ExportSource& source)
-      : accepts_missing_results_(options.accepts_missing_results),
-        is_first_consumer_(source.consumer_id == options.subscription.consumer_id) {}
+  explicit MissingResultsPolicy(const ExportOptions& options)
+      : accepts_missing_results_(options.accepts_missing_results), is_first_consumer_(options.is_first_consumer) {}
 
   /// Reports `missing` on stderr, or throws Error (kUnavailable).
-  void handle(ResultsMissing missing, const PartitionProgress& progress) {
+  void handle(const ResultsMissing& missing) {
     switch (missing.cause) {
       case ResultsMissing::Cause::kDeleted:
         handle_deletion(missing);
@@ -37,10 +38,7 @@ class MissingResultsPolicy {
                    "exported may be missing");
         break;
       case ResultsMissing::Cause::kLost:
-        missing.first_sequence = std::max(missing.first_sequence, progress.get_next_sequence(missing.stream_id));
-        if (missing.first_sequence <= missing.last_sequence) {
-          print_diagnostic("eagerpipe: {}\n", describe_missing_results(missing));
-        }
+        print_diagnostic("eagerpipe: {}\n", describe_missing_results(missing));
         break;
     }
   }
@@ -72,7 +70,6 @@ class MissingResultsPolicy {
   }
 
   bool accepts_missing_results_;
-  /// The consumer has existed since the destination began, so the sink has kept everything since then for it.
   bool is_first_consumer_;
   std::atomic<bool> has_reported_start_ = false;
   std::atomic<bool> has_reported_deletion_ = false;
@@ -92,19 +89,25 @@ ConsumerOptions make_consumer_options(const ExportOptions& options, size_t job_i
 class ExportJob {
  public:
   ExportJob(const ClientConfig& config, const ExportOptions& options, size_t job_index, ExportTarget& target,
-            MissingResultsPolicy& policy)
+            const Predecessors& predecessors, MissingResultsPolicy& policy)
       : is_once_(options.is_once),
         limits_(target.get_batch_limits()),
-        progress_(target.get_initial_state().partitions),
-        writer_(target.create_writer()),
+        writer_(target.create_writer({job_index, options.job_count})),
         connection_(config, options.credential_kind, options.timeout),
         reader_(
-            connection_, make_consumer_options(options, job_index, progress_), is_once_ ? options.timeout : 0s,
-            [this](const ResultHeader& header, ByteView lines) { append(header, lines); },
-            [this, &policy](const ResultsMissing& missing) {
-              policy.handle(missing, progress_[missing.cursor.partition]);
+            connection_, make_consumer_options(options, job_index, target.get_initial_state().partitions),
+            is_once_ ? options.timeout : 0s,
+            [this, &predecessors](const ResultHeader& header, std::optional<ByteView> lines) {
+              append(header, lines && !predecessors.has_exported(header) ? *lines : ByteView());
+            },
+            [this, &predecessors, &policy](const ResultsMissing& missing) {
+              if (!predecessors.has_exported(missing.stream.tenant, missing.cursor)) {
+                policy.handle(missing);
+              }
               schedule_commit(kMaxCommitDelay);
-            }) {}
+            }) {
+    reader_.get_progress() = target.get_initial_state().partitions;
+  }
 
   void run(const std::atomic<bool>& is_stopping) {
     reader_.run_until([&] {
@@ -112,6 +115,9 @@ class ExportJob {
         commit(BatchEnd::kComplete);
       } else if (commit_deadline_ && get_time() >= *commit_deadline_) {
         commit(BatchEnd::kOpen);
+      } else if (!commit_deadline_ && get_time() >= verification_time_) {
+        writer_->verify_state();
+        verification_time_ = get_time() + kVerificationInterval;
       }
       return is_stopping || (is_once_ && reader_.is_caught_up());
     });
@@ -122,6 +128,9 @@ class ExportJob {
     const TimePoint deadline = get_time() + kConfirmationTimeout;
     reader_.run_until([&] { return !reader_.get_client().has_unconfirmed_commits() || get_time() >= deadline; });
     reader_.check_no_partition_lost();
+    if (is_once_ && !reader_.is_caught_up()) {
+      throw Error(ExitCode::kFailure, "the export was stopped before it had every result; run it again");
+    }
   }
 
  private:
@@ -131,10 +140,7 @@ class ExportJob {
     commit_deadline_ = std::min(commit_deadline_.value_or(TimePoint::max()), connection_.get_loop().get_time() + delay);
   }
 
-  void append(ResultHeader header, ByteView lines) {
-    const size_t stored_bytes = progress_[header.cursor.partition].add_result(header, lines.size());
-    header.result_offset += stored_bytes;
-    lines = lines.subspan(stored_bytes);
+  void append(const ResultHeader& header, ByteView lines) {
     // The next piece may need the space of this one in the sink's log.
     schedule_commit(header.is_partial ? 0s : kMaxCommitDelay);
     if (lines.empty()) {
@@ -154,8 +160,7 @@ class ExportJob {
     const std::vector<PartitionCursor> cursors = reader_.get_client().take_advanced_cursors();
     ProgressMap changes;
     for (const PartitionCursor& cursor : cursors) {
-      progress_[cursor.partition].index = cursor.index;
-      changes[cursor.partition] = progress_[cursor.partition];
+      changes[cursor.partition] = {cursor.index, reader_.get_progress()[cursor.partition].streams};
     }
     writer_->commit(changes, end);
     reader_.get_client().commit_cursors(cursors);
@@ -168,8 +173,6 @@ class ExportJob {
 
   bool is_once_;
   BatchLimits limits_;
-  /// Includes what is appended and not yet committed. Only this job's partitions change.
-  ProgressMap progress_;
   std::unique_ptr<BatchWriter> writer_;
   ClusterConnection connection_;
   ResultReader reader_;
@@ -178,21 +181,21 @@ class ExportJob {
   /// Nothing while the batch is empty.
   std::optional<TimePoint> batch_deadline_;
   uint64_t batch_bytes_ = 0;
+  TimePoint verification_time_;
 };
 
-/// Returns the destination's source, after storing it if the destination has none.
+}  // namespace
+
 ExportSource bind_source(const Subscribe& subscription, ExportTarget& target) {
   const ExportState& state = target.get_initial_state();
   check_scope(state, subscription.tenant);
-  if (state.source && !state.partitions.empty()) {
+  if (state.source && state.source->tenant == subscription.tenant) {
     return *state.source;
   }
   ExportSource source{subscription.consumer_id, subscription.tenant};
   target.store_source(source);
   return source;
 }
-
-}  // namespace
 
 std::string describe_scope(const std::string& tenant) {
   return tenant.empty() ? "all tenants" : fmt::format("only tenant {:?}", tenant);
@@ -208,8 +211,8 @@ void check_scope(const ExportState& state, const std::string& tenant) {
 }
 
 void export_results(const ClientConfig& config, const ExportOptions& options, ExportTarget& target,
-                    std::atomic<bool>& is_stopping) {
-  MissingResultsPolicy policy(options, bind_source(options.subscription, target));
+                    const Predecessors& predecessors, std::atomic<bool>& is_stopping) {
+  MissingResultsPolicy policy(options);
   std::mutex failure_mutex;
   std::exception_ptr first_failure;
   std::vector<std::jthread> threads;
@@ -217,7 +220,7 @@ void export_results(const ClientConfig& config, const ExportOptions& options, Ex
   for (size_t index = 0; index < options.job_count; ++index) {
     threads.emplace_back([&, index] {
       try {
-        ExportJob(config, options, index, target, policy).run(is_stopping);
+        ExportJob(config, options, index, target, predecessors, policy).run(is_stopping);
       } catch (const std::exception&) {
         const std::scoped_lock lock(failure_mutex);
         first_failure = first_failure ? first_failure : std::current_exception();

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "access/client_config.h"
-#include "export/export_target.h"
+#include "export/predecessors.h"
 
 namespace eagerpipe {
 
@@ -17,6 +17,8 @@ struct ExportOptions {
   Duration timeout = 60s;
   /// Continues, instead of failing, if the sink has deleted results that the destination should have and lacks.
   bool accepts_missing_results = false;
+  /// The consumer has existed since the destination began, so the sink has kept everything since then for it.
+  bool is_first_consumer = true;
 };
 
 /// Words for the results of `tenant`, which is empty for all.
@@ -25,9 +27,13 @@ std::string describe_scope(const std::string& tenant);
 /// Throws Error (kUsage) if the cursors of `state` are for another scope than `tenant`.
 void check_scope(const ExportState& state, const std::string& tenant);
 
+/// Returns the destination's source, after storing that of `subscription` if it has none for this scope.
+ExportSource bind_source(const Subscribe& subscription, ExportTarget& target);
+
 /// Copies a consumer's results to `target`, exactly once, until `is_stopping` is set. The sink learns a cursor only
-/// after the target has committed it. Sets `is_stopping` and throws Error if a job fails.
+/// after the target has committed it. Sets `is_stopping` and throws Error if a job fails, or if one with `is_once` is
+/// stopped early.
 void export_results(const ClientConfig& config, const ExportOptions& options, ExportTarget& target,
-                    std::atomic<bool>& is_stopping);
+                    const Predecessors& predecessors, std::atomic<bool>& is_stopping);
 
 }  // namespace eagerpipe

@@ -10,8 +10,11 @@ namespace {
 
 PGconn* connect(const std::string& url) {
   // Settings before `dbname` are defaults for the URL, and those after it override it.
-  const std::array<const char*, 5> keys{"connect_timeout", "fallback_application_name", "dbname", "client_encoding"};
-  const std::array<const char*, 5> values{"10", "eagerpipe", url.c_str(), "UTF8"};
+  // With these, a silent server ends the connection after a minute.
+  const std::array<const char*, 8> keys{"connect_timeout",  "keepalives_idle",           "keepalives_interval",
+                                        "tcp_user_timeout", "fallback_application_name", "dbname",
+                                        "client_encoding"};
+  const std::array<const char*, 8> values{"10", "10", "5", "60000", "eagerpipe", url.c_str(), "UTF8"};
   return PQconnectdbParams(keys.data(), values.data(), 1);
 }
 
@@ -29,9 +32,14 @@ Database::Database(const std::string& url) : connection_(connect(url), PQfinish)
                             "with CREATE DATABASE name ENCODING 'UTF8' TEMPLATE template0",
                             encoding));
   }
-  // The sink deletes results once a commit has returned.
+  // The sink deletes results once a commit has returned. Only a value of the session survives a reload of the server's.
   execute(
-      "SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off'");
+      "SELECT set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'local'), false)");
+  // A statement that has waited for a lock must see what the lock's holder has committed.
+  execute("SET default_transaction_isolation = 'read committed'");
+  // An exporter that vanishes within a transaction must not keep its locks from its successor.
+  execute(
+      "SET idle_in_transaction_session_timeout = '20s'; SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5");
 }
 
 QueryResult Database::execute(const char* statements) {

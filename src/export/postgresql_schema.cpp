@@ -11,7 +11,7 @@ namespace {
 
 struct Table {
   const char* name;
-  /// Creates the table of SchemaVersion::kOriginal.
+  /// Creates the table of release 0.1.0.
   const char* create;
   /// Makes it current, and adds `last_column`.
   const char* upgrade;
@@ -42,8 +42,8 @@ constexpr auto kTables = std::to_array<Table>({
 
 }  // namespace
 
-SchemaVersion prepare_schema(Database& database) {
-  database.execute("SELECT pg_advisory_xact_lock(hashtext('eagerpipe_schema'))");
+void prepare_schema(Database& database) {
+  database.execute("BEGIN; SELECT pg_advisory_xact_lock(hashtext('eagerpipe_schema'))");
   std::vector<Table> outdated_tables;
   bool has_older_table = false;
   for (const Table& table : kTables) {
@@ -62,10 +62,9 @@ SchemaVersion prepare_schema(Database& database) {
                              {table.name});
   };
   if (!std::ranges::all_of(outdated_tables, is_owned)) {
-    print_diagnostic(
-        "eagerpipe: the tables are from an earlier release, and only their owner can upgrade them; run export "
-        "once as that role\n");
-    return SchemaVersion::kOriginal;
+    throw Error(
+        ExitCode::kBadConfiguration,
+        "the tables are from release 0.1.0, and only their owner can upgrade them; run export once as that role");
   }
   if (has_older_table) {
     print_diagnostic("eagerpipe: upgrading the tables of an earlier release\n");
@@ -77,7 +76,7 @@ SchemaVersion prepare_schema(Database& database) {
     // A running exporter of another consumer would leave the new columns empty, so it must start again.
     database.execute("UPDATE eagerpipe_exporters SET epoch = epoch + 1");
   }
-  return SchemaVersion::kCurrent;
+  database.execute("COMMIT");
 }
 
 }  // namespace eagerpipe

@@ -1,6 +1,8 @@
-// A commit is one transaction, which copies its events and updates its cursors. An exporter starts by incrementing the
-// consumer's epoch, which waits for the transactions of earlier exporters and makes their later ones fail.
+// A commit is one transaction, which copies its events, verifies the state that it continues, and updates its cursors.
+// An exporter starts by replacing the consumer's epoch, which waits for the transactions of earlier exporters and makes
+// their later ones fail. The epoch is random, because a restore of the database would make a counter repeat.
 #include <iterator>
+#include <random>
 #include <utility>
 
 #include <absl/strings/escaping.h>
@@ -17,68 +19,85 @@ namespace {
 constexpr BatchLimits kTransactionLimits{16U << 20, 500ms};
 constexpr size_t kCopyBufferBytes = 128U << 10;
 
+std::string format_cluster_id(uint64_t cluster_id) {
+  return fmt::format("{:016x}", cluster_id);
+}
+
+std::string generate_epoch() {
+  std::random_device device;
+  return std::to_string(std::uniform_int_distribution<int64_t>(1, INT64_MAX / 2)(device));
+}
+
+/// From the columns `first_consumer_id` and `tenant`, which are the first two.
+std::optional<ExportSource> parse_source(const QueryResult& rows, int row) {
+  if (PQgetisnull(rows.get(), row, 0) != 0) {
+    return std::nullopt;
+  }
+  return ExportSource{std::stoull(PQgetvalue(rows.get(), row, 0)), PQgetvalue(rows.get(), row, 1)};
+}
+
 class PostgresqlTarget final : public ExportTarget {
  public:
   PostgresqlTarget(std::string url, const ExportKey& key)
-      : url_(std::move(url)), cluster_id_(fmt::format("{:016x}", key.cluster_id)), consumer_name_(key.consumer_name) {
+      : url_(std::move(url)), cluster_id_(format_cluster_id(key.cluster_id)), consumer_name_(key.consumer_name) {
     Database database(url_);
-    database.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
-    is_schema_current_ = prepare_schema(database) == SchemaVersion::kCurrent;
-    const QueryResult exporter =
-        database.execute(fmt::format("INSERT INTO eagerpipe_exporters VALUES ($1, $2, 1) "
-                                     "ON CONFLICT (cluster_id, consumer) DO UPDATE SET epoch = "
-                                     "eagerpipe_exporters.epoch + 1 RETURNING epoch, {}",
-                                     is_schema_current_ ? "first_consumer_id, tenant" : "NULL")
-                             .c_str(),
-                         {cluster_id_.c_str(), consumer_name_.c_str()});
+    prepare_schema(database);
+    database.execute("BEGIN");
+    const QueryResult exporter = database.execute(
+        "INSERT INTO eagerpipe_exporters VALUES ($1, $2, $3) "
+        "ON CONFLICT (cluster_id, consumer) DO UPDATE SET epoch = $3 RETURNING first_consumer_id, tenant",
+        {cluster_id_.c_str(), consumer_name_.c_str(), epoch_.c_str()});
     database.execute("COMMIT");
-    epoch_ = PQgetvalue(exporter.get(), 0, 0);
-    if (PQgetisnull(exporter.get(), 0, 1) == 0) {
-      initial_state_.source = {std::stoull(PQgetvalue(exporter.get(), 0, 1)), PQgetvalue(exporter.get(), 0, 2)};
-    }
+    initial_state_.source = parse_source(exporter, 0);
     load_progress(database);
   }
 
   const ExportState& get_initial_state() const override { return initial_state_; }
   BatchLimits get_batch_limits() const override { return kTransactionLimits; }
-  std::unique_ptr<BatchWriter> create_writer() override { return std::make_unique<Writer>(*this); }
+  std::unique_ptr<BatchWriter> create_writer(PartitionShare share) override {
+    return std::make_unique<Writer>(*this, share);
+  }
 
   void store_source(const ExportSource& source) override {
-    if (is_schema_current_) {
-      Database(url_).execute(
-          "UPDATE eagerpipe_exporters SET first_consumer_id = $4, tenant = $5 "
-          "WHERE cluster_id = $1 AND consumer = $2 AND epoch = $3",
-          {cluster_id_.c_str(), consumer_name_.c_str(), epoch_.c_str(), std::to_string(source.consumer_id).c_str(),
-           source.tenant.c_str()});
-    }
+    Database(url_).execute(
+        "UPDATE eagerpipe_exporters SET first_consumer_id = $4, tenant = $5 "
+        "WHERE cluster_id = $1 AND consumer = $2 AND epoch = $3",
+        {cluster_id_.c_str(), consumer_name_.c_str(), epoch_.c_str(), std::to_string(source.consumer_id).c_str(),
+         source.tenant.c_str()});
   }
 
  private:
   class Writer final : public BatchWriter {
    public:
-    explicit Writer(const PostgresqlTarget& target) : target_(target), database_(target.url_) {}
+    Writer(const PostgresqlTarget& target, PartitionShare share)
+        : target_(target), share_(share), database_(target.url_) {
+      for (const auto& [partition, progress] : target.initial_state_.partitions) {
+        if (partition % share.count == share.index) {
+          record_index(partition, progress.index);
+        }
+      }
+    }
 
     void append(const ResultHeader& header, ByteView lines) override {
       if (!std::exchange(is_copying_, true)) {
-        database_.execute(fmt::format("BEGIN; COPY eagerpipe_events (tenant, stream_name, generation, sequence, "
-                                      "event_index, event_type, timestamp, {}event) FROM STDIN",
-                                      target_.is_schema_current_ ? "start_time, end_time, " : "")
-                              .c_str());
+        database_.execute(
+            "BEGIN; COPY eagerpipe_events (tenant, stream_name, generation, "
+            "sequence, event_index, event_type, timestamp, start_time, end_time, event) FROM STDIN");
       }
       std::string stream_columns;
       append_column(stream_columns, header.stream.tenant);
       append_column(stream_columns, header.stream.name);
-      uint64_t event_index = header.result_offset == 0 ? 0 : find_event_index(to_text(lines));
+      uint64_t event_index = 0;
+      std::string buffer;
       for_each_line(lines, [&](std::string_view line) {
+        const std::string_view fields = normalize_line(line, buffer);
+        event_index = find_event_index(fields).value_or(event_index);
         fmt::format_to(std::back_inserter(rows_), "{}{}\t{}\t{}\t", stream_columns, header.stream.generation,
                        header.sequence, event_index++);
-        const std::string_view event_type = find_event_type(line);
-        append_column(rows_, event_type);
-        append_column(rows_, find_timestamp(line));
-        if (target_.is_schema_current_) {
-          const EventInterval interval = find_event_interval(line, event_type);
-          append_column(rows_, interval.start);
-          append_column(rows_, interval.end);
+        const std::string_view event_type = find_event_type(fields);
+        const EventInterval interval = find_event_interval(fields, event_type);
+        for (const std::string_view column : {event_type, find_timestamp(fields), interval.start, interval.end}) {
+          append_column(rows_, column);
         }
         append_json_column(rows_, line);
         if (rows_.size() >= kCopyBufferBytes) {
@@ -94,18 +113,36 @@ class PostgresqlTarget final : public ExportTarget {
       } else {
         database_.execute("BEGIN");
       }
-      if (!database_.has_rows(
-              "SELECT FROM eagerpipe_exporters WHERE cluster_id = $1 AND consumer = $2 AND epoch = $3 FOR SHARE",
-              {target_.cluster_id_.c_str(), target_.consumer_name_.c_str(), target_.epoch_.c_str()})) {
-        throw Error(ExitCode::kFailure,
-                    fmt::format("another process has taken over the export of consumer {}, or has upgraded the tables",
-                                target_.consumer_name_));
-      }
+      verify_state();
       store_progress(changes);
       database_.execute("COMMIT");
     }
 
+    void verify_state() override {
+      const QueryResult exporter = database_.execute(
+          "SELECT (SELECT coalesce(sum(entry_index), 0) % 18446744073709551616 FROM eagerpipe_cursors "
+          "WHERE cluster_id = $1 AND consumer = $2 AND partition % $4 = $5) "
+          "FROM eagerpipe_exporters WHERE cluster_id = $1 AND consumer = $2 AND epoch = $3 FOR SHARE",
+          {target_.cluster_id_.c_str(), target_.consumer_name_.c_str(), target_.epoch_.c_str(),
+           std::to_string(share_.count).c_str(), std::to_string(share_.index).c_str()});
+      if (PQntuples(exporter.get()) == 0) {
+        throw Error(
+            ExitCode::kFailure,
+            fmt::format(
+                "another process has taken over the export of consumer {}, or has upgraded or restored the tables",
+                target_.consumer_name_));
+      }
+      if (std::stoull(PQgetvalue(exporter.get(), 0, 0)) != index_sum_) {
+        throw Error(ExitCode::kFailure,
+                    "eagerpipe_cursors was changed or restored during the export; start the export again");
+      }
+    }
+
    private:
+    void record_index(PartitionId partition, uint64_t index) {
+      index_sum_ += index - std::exchange(indexes_[partition], index);
+    }
+
     void send_rows() {
       database_.put_copy_data(rows_);
       rows_.clear();
@@ -118,33 +155,36 @@ class PostgresqlTarget final : public ExportTarget {
       for (const auto& [partition, progress] : changes) {
         partitions.push_back(partition);
         indexes.push_back(progress.index);
+        record_index(partition, progress.index);
         const Bytes bytes = encode(progress.streams);
         positions.push_back(absl::BytesToHexString(std::string(to_text(bytes))));
       }
-      const bool has_positions = target_.is_schema_current_;
-      const std::string statement = fmt::format(
-          "INSERT INTO eagerpipe_cursors SELECT $1, $2, partition, entry_index{} "
+      const char* const statement =
+          "INSERT INTO eagerpipe_cursors SELECT $1, $2, partition, entry_index, decode(positions, 'hex') "
           "FROM unnest($3::integer[], $4::bigint[], $5::text[]) AS changes (partition, entry_index, positions) "
-          "ON CONFLICT (cluster_id, consumer, partition) DO UPDATE SET entry_index = excluded.entry_index{}",
-          has_positions ? ", decode(positions, 'hex')" : "",
-          has_positions ? ", stream_positions = excluded.stream_positions" : "");
+          "ON CONFLICT (cluster_id, consumer, partition) "
+          "DO UPDATE SET entry_index = excluded.entry_index, stream_positions = excluded.stream_positions";
       const auto format_array = [](const auto& values) { return fmt::format("{{{}}}", fmt::join(values, ",")); };
-      database_.execute(statement.c_str(),
+      database_.execute(statement,
                         {target_.cluster_id_.c_str(), target_.consumer_name_.c_str(), format_array(partitions).c_str(),
                          format_array(indexes).c_str(), format_array(positions).c_str()});
     }
 
     const PostgresqlTarget& target_;
+    PartitionShare share_;
+    /// The stored cursors of the share. They only increase, so any earlier state has another sum.
+    std::map<PartitionId, uint64_t> indexes_;
+    uint64_t index_sum_ = 0;
     Database database_;
     std::string rows_;
     bool is_copying_ = false;
   };
 
   void load_progress(Database& database) {
-    const std::string query =
-        fmt::format("SELECT partition, entry_index, {} FROM eagerpipe_cursors WHERE cluster_id = $1 AND consumer = $2",
-                    is_schema_current_ ? "encode(stream_positions, 'hex')" : "NULL");
-    const QueryResult rows = database.execute(query.c_str(), {cluster_id_.c_str(), consumer_name_.c_str()});
+    const QueryResult rows = database.execute(
+        "SELECT partition, entry_index, encode(stream_positions, 'hex') "
+        "FROM eagerpipe_cursors WHERE cluster_id = $1 AND consumer = $2",
+        {cluster_id_.c_str(), consumer_name_.c_str()});
     for (int row = 0; row < PQntuples(rows.get()); ++row) {
       PartitionProgress& progress = initial_state_.partitions[std::stoul(PQgetvalue(rows.get(), row, 0))];
       progress.index = std::stoull(PQgetvalue(rows.get(), row, 1));
@@ -158,12 +198,25 @@ class PostgresqlTarget final : public ExportTarget {
   std::string url_;
   std::string cluster_id_;
   std::string consumer_name_;
-  std::string epoch_;
-  bool is_schema_current_ = false;
+  std::string epoch_ = generate_epoch();
   ExportState initial_state_;
 };
 
 }  // namespace
+
+ExportSources list_postgresql_sources(const std::string& url, uint64_t cluster_id) {
+  Database database(url);
+  prepare_schema(database);
+  const QueryResult rows = database.execute(
+      "SELECT first_consumer_id, tenant, consumer FROM eagerpipe_exporters WHERE cluster_id = $1 AND "
+      "(tenant IS NOT NULL OR consumer IN (SELECT consumer FROM eagerpipe_cursors WHERE cluster_id = $1))",
+      {format_cluster_id(cluster_id).c_str()});
+  ExportSources sources;
+  for (int row = 0; row < PQntuples(rows.get()); ++row) {
+    sources[PQgetvalue(rows.get(), row, 2)] = parse_source(rows, row);
+  }
+  return sources;
+}
 
 std::unique_ptr<ExportTarget> open_postgresql_target(const std::string& url, const ExportKey& key) {
   return std::make_unique<PostgresqlTarget>(url, key);

@@ -5,3 +5,7 @@ set_target_properties(promise_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJE
 add_executable(reread_client reread_client.cpp)
 target_link_libraries(reread_client PRIVATE eagerpipe::client)
 set_target_properties(reread_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+add_executable(polling_client polling_client.cpp)
+target_link_libraries(polling_client PRIVATE eagerpipe::client)
+set_target_properties(polling_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -16,5 +16,11 @@ TEST(CopyFormat, EscapesSeparatorsAndReplacesOnlyNul) {
             "\n");
 }
 
+TEST(CopyFormat, JsonWhitespaceIsNoDelimiter) {
+  std::string row = "a\t";
+  append_json_column(row, "[1,\t2]\r");
+  EXPECT_EQ(row, "a\t[1, 2] \n");
+}
+
 }  // namespace
 }  // namespace eagerpipe

@@ -25,7 +25,7 @@ class DirectoryTargetTest : public testing::Test {
 TEST_F(DirectoryTargetTest, DiscardsUncommittedBatch) {
   {
     const auto target = open_target();
-    const auto writer = target->create_writer();
+    const auto writer = target->create_writer({});
     writer->append({}, to_bytes("a\n"));
     writer->commit({{3, {7}}}, BatchEnd::kComplete);
     writer->append({}, to_bytes("b\n"));
@@ -38,11 +38,50 @@ TEST_F(DirectoryTargetTest, DiscardsUncommittedBatch) {
   EXPECT_EQ(std::distance(fs::recursive_directory_iterator(directory), {}), 3);
 }
 
+TEST_F(DirectoryTargetTest, CommitFailsAfterARestoreOfTheState) {
+  const fs::path state_path = directory / ".eagerpipe-archive/state";
+  {
+    const auto target = open_target();
+    const auto writer = target->create_writer({});
+    writer->commit({{3, {7}}}, BatchEnd::kComplete);
+    const std::string backup = read_file(state_path);
+    writer->commit({{3, {8}}}, BatchEnd::kComplete);
+    write_private_file(state_path, backup);
+    EXPECT_THROW(writer->commit({{3, {9}}}, BatchEnd::kComplete), Error);
+  }
+  EXPECT_EQ(open_target()->get_initial_state().partitions.at(3).index, 7);
+}
+
+TEST_F(DirectoryTargetTest, CommitFailsAfterARestoreOfTheOpenBatch) {
+  const auto target = open_target();
+  const auto writer = target->create_writer({});
+  writer->append({}, to_bytes("a\n"));
+  const fs::path batch_path = *fs::directory_iterator(directory / ".eagerpipe-archive");
+  writer->commit({{3, {7}}}, BatchEnd::kOpen);
+  write_private_file(batch_path, "a\n");
+  writer->append({}, to_bytes("b\n"));
+  EXPECT_THROW(writer->commit({{3, {8}}}, BatchEnd::kComplete), Error);
+}
+
+TEST_F(DirectoryTargetTest, DeletesUncommittedBatchesBeforeItNeedsSpace) {
+  const fs::path state_directory = directory / ".eagerpipe-archive";
+  {
+    const auto target = open_target();
+    const auto writer = target->create_writer({});
+    writer->append({}, to_bytes("a\n"));
+    writer->commit({{3, {7}}}, BatchEnd::kOpen);
+  }
+  write_private_file(state_directory / "uncommitted.batch", "b\n");
+  fs::create_symlink("/dev/full", state_directory / "state.new");
+  EXPECT_ANY_THROW(open_target());
+  EXPECT_FALSE(fs::exists(state_directory / "uncommitted.batch"));
+}
+
 TEST_F(DirectoryTargetTest, CompletesTheCommittedPartOfEachOpenBatch) {
   {
     const auto target = open_target();
     target->store_source({5, "acme"});
-    const std::array writers{target->create_writer(), target->create_writer()};
+    const std::array writers{target->create_writer({}), target->create_writer({})};
     for (const PartitionId partition : {0, 1}) {
       writers.at(partition)->append({}, to_bytes("a\n"));
       writers.at(partition)->commit({{partition, {7, {{.stream_id = 8, .byte_count = 2}}}}}, BatchEnd::kOpen);
@@ -60,7 +99,7 @@ TEST_F(DirectoryTargetTest, CompletesTheCommittedPartOfEachOpenBatch) {
 }
 
 TEST_F(DirectoryTargetTest, CommitsCursorsWithoutAnEmptyFile) {
-  open_target()->create_writer()->commit({{3, {7}}}, BatchEnd::kComplete);
+  open_target()->create_writer({})->commit({{3, {7}}}, BatchEnd::kComplete);
   EXPECT_EQ(open_target()->get_initial_state().partitions.at(3).index, 7);
   EXPECT_FALSE(fs::exists(first_file));
 }
@@ -68,7 +107,7 @@ TEST_F(DirectoryTargetTest, CommitsCursorsWithoutAnEmptyFile) {
 TEST_F(DirectoryTargetTest, PublishesCommittedBatchAfterFailure) {
   {
     const auto target = open_target();
-    const auto writer = target->create_writer();
+    const auto writer = target->create_writer({});
     write_private_file(first_file, "another program's file");
     writer->append({}, to_bytes("a\n"));
     EXPECT_THROW(writer->commit({{3, {7}}}, BatchEnd::kComplete), Error);
@@ -83,7 +122,7 @@ TEST_F(DirectoryTargetTest, RefusesSecondExporterOtherClusterAndCorruptState) {
   {
     const auto target = open_target();
     EXPECT_THROW(open_target(), Error);
-    const auto writer = target->create_writer();
+    const auto writer = target->create_writer({});
     writer->append({}, to_bytes("a\n"));
     writer->commit({{3, {7}}}, BatchEnd::kComplete);
   }

@@ -26,6 +26,18 @@ TEST(EventFilter, ComparesAddressesByValue) {
   EXPECT_FALSE(matches({.hosts = {"10.0.0.1", "10.0.0.9"}}));
 }
 
+TEST(EventFilter, ReadsAnyJsonLayout) {
+  for (
+      const std::string_view line :
+      {R"({"timestamp": "2024-05-01T13:30:00Z", "event_type": "dns", "src_ip": "10.0.0.1"})",
+       R"({"timestamp":"2024-05-01T13:30:00Z","event_type" :"dns","src_ip":"10.0.0.1"})",
+       R"({"a":{"event_type":"x","src_ip":"10.0.0.2"},"event_type":"dns","src_ip":"10.0.0.1","timestamp":"2024-05-01"})"}) {
+    EXPECT_TRUE(EventFilter({.event_types = {"dns"}, .hosts = {"10.0.0.1"}, .since = "2024-05-01"}).matches(line))
+        << line;
+    EXPECT_FALSE(EventFilter({.hosts = {"10.0.0.2"}}).matches(line)) << line;
+  }
+}
+
 TEST(EventFilter, TimeRangeIsHalfOpen) {
   EXPECT_TRUE(matches({.since = "2024-05-01T13:30:00.5Z", .until = "2024-05-02"}));
   EXPECT_TRUE(matches({.since = "2024-05-01T15:30:00+02:00", .until = "2024-05-01 13:31"}));

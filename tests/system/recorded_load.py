@@ -180,7 +180,14 @@ class RecordedLoad:
             )
 
         wait_until(has_all_results, "every reader has the last result of every stream")
-        self._record_lines("retained", self._cluster.run("results", text=False).stdout.splitlines(keepends=True))
+
+        def read_retained_results() -> subprocess.CompletedProcess[bytes] | None:
+            result = self._cluster.run("results", text=False, check=False)
+            assert result.returncode == 0 or b"deleted some during this read" in result.stderr, result.stderr
+            return result if result.returncode == 0 else None
+
+        result = wait_until(read_retained_results, "no deletion overtakes `results`")
+        self._record_lines("retained", result.stdout.splitlines(keepends=True))
         self._exporter.terminate()
         assert self._exporter.wait(TIMEOUT_S) == 0
         self._cluster.run("export", "--consumer", "archive", "--to", self._export_directory, "--once")

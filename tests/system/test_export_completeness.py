@@ -1,10 +1,12 @@
-"""`export` neither skips nor repeats a result when its destination, its consumer or the sink has changed."""
+"""Readers neither skip nor repeat a result when their destination, their consumer or the sink has changed."""
 
+import signal
+import subprocess
 from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Cluster, ExitCode, parse_lines, run_eagerpipe, wait_until
+from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster, ExitCode, parse_lines, run_eagerpipe, wait_until
 from export_destinations import Database, read_exported_files, start_database
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, get_chunks, group_by_stream
 
@@ -203,7 +205,150 @@ def test_role_without_create_exports_and_only_the_owner_upgrades_tables(start_cl
 
     database.query(DOWNGRADE_TO_RELEASE_0_1_0)
     expected += send_stream(cluster, "b")
-    assert "only their owner can upgrade them" in export_once(cluster, analyst_url)
+    assert "only their owner can upgrade them" in export_once(
+        cluster, analyst_url, exit_code=ExitCode.BAD_CONFIGURATION
+    )
     expected += send_stream(cluster, "c")
     assert "upgrading the tables" in export_once(cluster, database.url)
     assert database.read_events() == expected
+
+
+def start_exporter(cluster: Cluster, destination: object, *arguments: object) -> subprocess.Popen[str]:
+    return cluster.start(
+        "export", "--consumer", "archive", "--to", destination, *arguments, stderr=subprocess.PIPE, text=True
+    )
+
+
+def test_exporter_exits_after_a_restore_and_its_next_run_fills_the_gap(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    expected = send_stream(cluster, "a")
+    export_once(cluster, database.url)
+    exporter = start_exporter(cluster, database.url)
+    for name, statement in (
+        ("b", "CREATE TABLE {0}_backup AS TABLE {0}"),
+        ("c", "DELETE FROM {0}; INSERT INTO {0} TABLE {0}_backup"),
+    ):
+        expected += send_stream(cluster, name)
+        wait_until(lambda: database.read_events() == expected, "the stream is exported")  # noqa: B023
+        database.query(";".join(map(statement.format, TABLES)))
+    assert "restored" in exporter.communicate(timeout=30)[1] and exporter.returncode == 1
+    export_once(cluster, database.url)
+    assert database.read_events() == expected
+
+
+@pytest.mark.parametrize("kind", ["files", "postgresql"])
+def test_new_consumer_name_continues_a_destination(start_cluster, tmp_path, request, kind):
+    cluster = start_cluster(SMALL_CLUSTER)
+    destination, read_events = select_destination(request, tmp_path, kind)
+    client_path = tmp_path / "acme.toml"
+    client_path.write_text(cluster.run("credential", "issue", "--kind", "tap", "--tenant", "acme").stdout)
+    run_eagerpipe("send", "--cluster", client_path, generate_capture(tmp_path / "acme", 100_000))
+    send_stream(cluster, "a")
+    export_once(cluster, destination, "--tenant", "default")
+    send_stream(cluster, "b")
+    export = ("export", "--once", "--to", destination, "--consumer")
+    cluster.run(*export, "everything")
+    assert "exports the same results" in export_once(cluster, destination, exit_code=ExitCode.USAGE)
+    assert "consumer delete everything" in cluster.run(*export, "renamed", check=False).stderr
+    assert "renamed" not in cluster.run("consumer", "list").stdout
+
+    cluster.run("consumer", "delete", "everything")
+    send_stream(cluster, "c")
+    expected = group_by_stream(cluster.read_results(4, "--all-tenants"))
+    cluster.run(*export, "renamed")
+    assert group_by_stream(read_events()) == expected
+
+
+def test_recreated_consumer_of_an_empty_destination_reports_deleted_results(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER, "--set", "sink.retention_s=0")
+    export_once(cluster, tmp_path / "first")
+    cluster.run("consumer", "delete", "archive")
+    send_stream(cluster, "a")
+    cluster.run("export", "--consumer", "other", "--once", "--to", tmp_path / "other")
+    wait_until_results_are_deleted(cluster)
+    assert "consumer was deleted" in export_once(cluster, tmp_path / "first", exit_code=ExitCode.UNAVAILABLE)
+
+
+def test_exporter_session_has_its_own_durability_and_timeout(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    export_once(cluster, database.url)
+    database.query(
+        "CREATE FUNCTION list_session_settings() RETURNS text LANGUAGE sql AS "
+        "$$SELECT string_agg(name || '=' || setting, ' ') FROM pg_settings WHERE source = 'session'$$; "
+        "ALTER TABLE eagerpipe_cursors ADD settings text DEFAULT list_session_settings()"
+    )
+    send_stream(cluster, "a")
+    export_once(cluster, database.url)
+    settings = database.query("SELECT settings FROM eagerpipe_cursors").split()
+    assert {"synchronous_commit=on", "idle_in_transaction_session_timeout=20000"} <= set(settings)
+
+
+def test_interrupted_single_export_fails(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER)
+    send_stream(cluster, "a")
+    cluster.run("consumer", "create", "archive", "--all-tenants")
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("sink")))
+    exporter = start_exporter(cluster, tmp_path / "output", "--once")
+    assert "waiting" in exporter.stderr.readline()
+    exporter.terminate()
+    assert "stopped before" in exporter.stderr.read() and exporter.wait(TIMEOUT_S) == 1
+
+
+def test_running_readers_neither_repeat_nor_fail_after_a_recovery(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER)
+    path, output_path = generate_capture(tmp_path / "open", 1_000_000), tmp_path / "results.jsonl"
+    with output_path.open("w") as output:
+        cluster.start("results", "--follow", stdout=output)
+    exporter = start_exporter(cluster, tmp_path / "output", "--rotate-interval-s", 0.1)
+    send_until_result_count(cluster, path, 3)
+    wait_until(lambda: output_path.read_text() == cluster.run("results").stdout, "the reader has every result")
+    wait_until(
+        lambda: read_exported_files(tmp_path / "output") == parse_lines(output_path.read_text()), "so has export"
+    )
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")))
+    recover_from_loss_of_sink_disks(cluster)
+    cluster.run("send", *CHUNK_OPTIONS, path)
+    expected = analyze(path, *CHUNK_OPTIONS)
+    wait_until(lambda: read_exported_files(tmp_path / "output") == expected, "the stream is exported")
+    wait_until(lambda: output_path.read_text().endswith('"is_last":true}}\n'), "the reader has the stream's end")
+    exporter.terminate()
+    assert (parse_lines(output_path.read_text()) == expected, exporter.wait(TIMEOUT_S)) == (True, 0)
+
+
+def test_results_fails_when_a_deletion_overtakes_it(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER, "--set", "sink.retention_s=0")
+    send_stream(cluster, "a")
+    output_path = tmp_path / "results.jsonl"
+    with output_path.open("w") as output:
+        reader = cluster.start("results", "--follow", stdout=output)
+    wait_until(output_path.read_text, "the reader has a result")
+    reader.send_signal(signal.SIGSTOP)
+    cluster.down()
+    cluster.up()
+    cluster.run("send", "--stream", "a", generate_capture(tmp_path / "other", 100_000, seed=2))
+    cluster.read_results(2)
+    export_once(cluster, tmp_path / "output")
+    wait_until_results_are_deleted(cluster)
+    reader.send_signal(signal.SIGCONT)
+    assert reader.wait(30) == ExitCode.UNAVAILABLE
+
+
+def test_cpp_consumer_reconnects_between_calls_and_waits_without_limit(start_cluster):
+    cluster = start_cluster(SMALL_CLUSTER)
+    command = [BUILD_DIRECTORY / "tests/polling_client", cluster.directory]
+
+    def count_subscriptions() -> int:
+        return sum(
+            cluster.request(node["name"], "/shards/status", {})[0]["subscription_count"]
+            for node in cluster.get_nodes("sink")
+        )
+
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1) as client:
+        client.stdin.write("\n")
+        assert client.stdout.readline() == "0\n"
+        cluster.down()
+        cluster.up()
+        wait_until(count_subscriptions, "the consumer has reconnected without a call", 30)
+        client.stdin.write("wait\n")
+        send_stream(cluster, "a")
+        assert client.stdout.readline() == "1\n"

@@ -77,9 +77,7 @@ def check_results(record: Record) -> None:
             if reader_name == "retained":
                 # `send` may be ahead of the due times by a chunk or two.
                 expired_count = sum(due_time < end_time - RETENTION_S + 5 for due_time in stream.due_times)
-                # The sink also deletes during the read, so the missing results need not be a prefix.
-                deleted_sequences = set(range(expired_count)) - {sequence for sequence, _ in actual}
-                expected = [(sequence, digest) for sequence, digest in expected if sequence not in deleted_sequences]
+                del expected[: min(expired_count, max(len(expected) - len(actual), 0))]
             assert actual == expected, f"P2: {reader_name} has wrong results of {name}"
 
 
@@ -232,7 +230,7 @@ def test_check_finds_wrong_results(reader_name, results):
 
 @pytest.mark.parametrize(
     ("sequences", "is_correct"),
-    [([2], True), ([0, 2], True), ([0, 1], False), ([1, 0, 2], False), ([0, 0, 2], False)],
+    [([2], True), ([0, 2], False), ([0, 1], False), ([1, 0, 2], False), ([0, 0, 2], False)],
 )
 def test_check_permits_only_the_absence_of_expired_results(sequences, is_correct):
     now = time.monotonic()

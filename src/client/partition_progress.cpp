@@ -1,4 +1,4 @@
-#include "export/export_progress.h"
+#include "client/partition_progress.h"
 
 #include <algorithm>
 

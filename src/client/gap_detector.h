@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "protocol/consumer_messages.h"
+
+namespace eagerpipe {
+
+/// For a reader without a consumer: tells a deletion that overtakes the read, which leaves a gap in the output, from
+/// one before it. The checks throw Error (kUnavailable) for a gap.
+class GapDetector {
+ public:
+  explicit GapDetector(bool has_stream_filter) : has_stream_filter_(has_stream_filter) {}
+
+  void check_result(const ResultHeader& header);
+  void check_missing_results(const ResultsMissing& missing, bool is_caught_up);
+
+ private:
+  bool has_stream_filter_;
+  /// The tenants of each partition whose results the reader has begun.
+  std::set<std::pair<PartitionId, std::string>> started_tenants_;
+  /// A stream filter leaves the cursor behind the other streams' results, so a new link reports their deletion too. The
+  /// next result then decides.
+  std::optional<ResultHeader> previous_result_;
+  bool is_after_deletion_ = false;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "client/cluster_connection.h"
+
+namespace eagerpipe {
+
+/// Runs a connection's loop on a thread while the application makes no call, so that its links stay open and follow
+/// failovers however rarely it calls.
+class BackgroundLoop {
+ public:
+  /// `prepare_run` precedes each run of the loop on that thread.
+  BackgroundLoop(ClusterConnection& connection, std::function<void()> prepare_run);
+  ~BackgroundLoop();
+
+  /// The caller alone uses the connection and the state of its handlers while it holds the result.
+  [[nodiscard]] std::unique_lock<std::mutex> lock_connection();
+
+ private:
+  void run_between_calls();
+
+  ClusterConnection& connection_;
+  std::function<void()> prepare_run_;
+  std::mutex mutex_;
+  std::condition_variable stop_condition_;
+  /// A call has begun since the thread last started to wait.
+  bool has_new_call_ = false;
+  std::atomic<bool> is_caller_waiting_ = false;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace eagerpipe

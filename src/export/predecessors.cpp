@@ -1,0 +1,82 @@
+#include "export/predecessors.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+
+namespace eagerpipe {
+namespace {
+
+bool includes_scope(const std::string& scope, const std::string& tenant) {
+  return scope.empty() || scope == tenant;
+}
+
+}  // namespace
+
+ExportSources select_predecessors(ExportSources sources, const ConsumerInfo& consumer,
+                                  const std::vector<ConsumerInfo>& consumers) {
+  const bool is_new = sources.erase(consumer.name) == 0;
+  ExportSources predecessors;
+  for (auto& [name, source] : sources) {
+    const auto other = std::ranges::find(consumers, name, &ConsumerInfo::name);
+    if (!source && other != consumers.end()) {
+      source = {other->id, other->tenant};
+    }
+    if (!source && is_new) {
+      throw Error(ExitCode::kUsage,
+                  fmt::format("the destination does not record whose results it has from consumer {}; run export once "
+                              "with that name and the --tenant or --all-tenants that it had",
+                              name));
+    }
+    if (other != consumers.end() && includes_scope(source->tenant, consumer.tenant)) {
+      throw Error(ExitCode::kUsage,
+                  fmt::format("consumer {0} exports the same results to this destination; use another destination, or "
+                              "run `eagerpipe consumer delete {0}` so that consumer {1} continues for it",
+                              name, consumer.name));
+    }
+    if (source && (includes_scope(source->tenant, consumer.tenant) || consumer.tenant.empty())) {
+      predecessors[name] = source;
+    }
+  }
+  return predecessors;
+}
+
+Predecessors::Predecessors(const ExportSources& sources,
+                           const std::function<std::unique_ptr<ExportTarget>(const std::string&)>& open_target) {
+  for (const auto& [name, source] : sources) {
+    ExportTarget& target = *targets_.emplace_back(source->tenant, open_target(name)).second;
+    if (!target.get_initial_state().source) {
+      target.store_source(*source);
+    }
+  }
+}
+
+std::vector<const PartitionProgress*> Predecessors::list_progress(const std::string& tenant,
+                                                                  PartitionId partition) const {
+  std::vector<const PartitionProgress*> list;
+  for (const auto& [scope, target] : targets_) {
+    const ProgressMap& partitions = target->get_initial_state().partitions;
+    if (const auto progress = partitions.find(partition);
+        progress != partitions.end() && includes_scope(scope, tenant)) {
+      list.push_back(&progress->second);
+    }
+  }
+  return list;
+}
+
+bool Predecessors::has_exported(const std::string& tenant, const PartitionCursor& cursor) const {
+  return std::ranges::any_of(list_progress(tenant, cursor.partition),
+                             [&](const PartitionProgress* progress) { return cursor.index <= progress->index; });
+}
+
+bool Predecessors::has_exported(const ResultHeader& header) const {
+  return std::ranges::any_of(list_progress(header.stream.tenant, header.cursor.partition),
+                             [&](const PartitionProgress* progress) {
+                               return header.cursor.index <= progress->index ||
+                                      header.sequence < progress->get_next_sequence(header.stream_id);
+                             });
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,36 @@
+// A destination has each result once, also if several consumers have exported to it, as when a new name widens the
+// scope. So an export excludes the exporters of the other consumers whose scope overlaps its own, and skips what they
+// have stored.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "export/export_target.h"
+#include "routing/cluster_map.h"
+
+namespace eagerpipe {
+
+/// Returns those of `sources` that `consumer` continues, each with a source. Throws Error (kUsage) if one of them is
+/// among the cluster's `consumers` and reads all that `consumer` does, because the two would divide those results.
+ExportSources select_predecessors(ExportSources sources, const ConsumerInfo& consumer,
+                                  const std::vector<ConsumerInfo>& consumers);
+
+class Predecessors {
+ public:
+  Predecessors(const ExportSources& sources,
+               const std::function<std::unique_ptr<ExportTarget>(const std::string& consumer_name)>& open_target);
+
+  /// Whether the destination has the results of `tenant` up to `cursor`.
+  bool has_exported(const std::string& tenant, const PartitionCursor& cursor) const;
+  /// Also true for a result that a recovery has repeated.
+  bool has_exported(const ResultHeader& header) const;
+
+ private:
+  std::vector<const PartitionProgress*> list_progress(const std::string& tenant, PartitionId partition) const;
+
+  /// With their scopes.
+  std::vector<std::pair<std::string, std::unique_ptr<ExportTarget>>> targets_;
+};
+
+}  // namespace eagerpipe
