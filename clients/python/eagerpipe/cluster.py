@@ -64,6 +64,8 @@ class Cluster:
         # A credential is "ep1.KIND.TENANT.ID.SIGNATURE".
         tenant_credential = self._credentials.get("tap") or self._credentials.get("consumer")
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
+        self._map = ClusterMap(0, [], [])
+        self._map_lock = threading.Lock()
         self._tls = None
         if "ca_file" in config:
             # The authority signs for this cluster only.
@@ -74,37 +76,49 @@ class Cluster:
         if not (credential := self._credentials.get(credential_kind) or self._credentials.get("admin")):
             raise Error(f"the client configuration has no credentials.{credential_kind}")
         return _try_addresses(
-            addresses, partial(Link, service=service, credential=credential, tls=self._tls), _close_link
+            _shuffle(addresses), partial(Link, service=service, credential=credential, tls=self._tls), close_link
         )
 
     def connect_to_primary(self, cluster_map: ClusterMap, service: Service, partition: int) -> Link:
         """Raises ConnectionError without waiting for the timeout if a newer map replaces a silent primary."""
         credential_kind = service.name.lower()
         addresses = cluster_map.get_primary(service, partition)
-        attempt = _run_in_thread(partial(self.connect, addresses, service, credential_kind))
+        attempt = run_in_thread(partial(self.connect, addresses, service, credential_kind))
         try:
             while not wait([attempt], _PRIMARY_CHECK_INTERVAL_S).done:
                 new_map = self.fetch_map(credential_kind)
                 if new_map.version > cluster_map.version and new_map.get_primary(service, partition) != addresses:
                     raise ConnectionError(f"partition {partition} has a new primary")
         except BaseException:
-            attempt.add_done_callback(_close_link)
+            attempt.add_done_callback(close_link)
             raise
         return attempt.result()
 
     def fetch_map(self, credential_kind: str) -> ClusterMap:
-        """Any seed may answer, so a retry does not depend on one whose map is outdated."""
-        return _decode_snapshot(_try_addresses(self._seeds, lambda seed: self._fetch_snapshot(seed, credential_kind)))
+        """Asks any seed, so a retry does not depend on one whose map is outdated, and then any known primary."""
+        partitions = self._map.ingress_partitions + self._map.sink_partitions
+        nodes = list({partition.primary[0] for partition in partitions if partition.primary})
+        update = _try_addresses(
+            _shuffle(nodes) + _shuffle(self._seeds), lambda source: self._fetch_snapshot(source, credential_kind)
+        )
+        with self._map_lock:
+            self._map = _decode_newer_snapshot(update, self._map.version) or self._map
+            return self._map
 
     def run_with_retries(self, attempt: Callable[[], T]) -> T:
-        deadline = time.monotonic() + self.timeout_s
+        """The timeout starts at the first failure."""
+        failure_time = None
         while True:
             try:
                 return attempt()
             except OSError as error:
-                if time.monotonic() > deadline:
-                    raise Error(f"no progress for {self.timeout_s} s: {error}") from error
-            time.sleep(random.uniform(0.02, 0.2))
+                failure_time = failure_time or time.monotonic()
+                self.check_timeout(time.monotonic() - failure_time, error)
+            time.sleep(draw_retry_delay_s())
+
+    def check_timeout(self, elapsed_s: float, cause: Exception) -> None:
+        if elapsed_s > self.timeout_s:
+            raise Error(f"no progress for {self.timeout_s} s: {cause}") from cause
 
     def _fetch_snapshot(self, seed: Address, credential_kind: str) -> bytes:
         with closing(self.connect((seed,), Service.MAP, credential_kind)) as link:
@@ -118,19 +132,27 @@ class Cluster:
                         return update
 
 
+def draw_retry_delay_s() -> float:
+    return random.uniform(0.02, 0.2)
+
+
+def _shuffle(addresses: Sequence[Address]) -> list[Address]:
+    return random.sample(addresses, len(addresses))
+
+
 def _try_addresses(
     addresses: Sequence[Address],
     function: Callable[[Address], T],
     discard: Callable[[Future[T]], None] = lambda _attempt: None,
 ) -> T:
-    """Returns the first result of overlapping attempts in random order. `discard` gets the others at their end."""
-    untried_addresses = random.sample(addresses, len(addresses))
+    """Returns the first result of overlapping attempts, last address first. `discard` gets the others at their end."""
+    untried_addresses = list(addresses)
     attempts: set[Future[T]] = set()
     last_error: OSError = ConnectionError("the client configuration has no seeds")
     try:
         while untried_addresses or attempts:
             if untried_addresses:
-                attempts.add(_run_in_thread(partial(function, untried_addresses.pop())))
+                attempts.add(run_in_thread(partial(function, untried_addresses.pop())))
             for attempt in wait(attempts, _NEXT_ADDRESS_DELAY_S, FIRST_COMPLETED).done:
                 attempts.remove(attempt)
                 try:
@@ -143,7 +165,7 @@ def _try_addresses(
             attempt.add_done_callback(discard)
 
 
-def _run_in_thread(function: Callable[[], T]) -> Future[T]:
+def run_in_thread(function: Callable[[], T]) -> Future[T]:
     """Unlike an executor's thread, a daemon thread does not delay the exit of the process."""
     future: Future[T] = Future()
 
@@ -157,7 +179,7 @@ def _run_in_thread(function: Callable[[], T]) -> Future[T]:
     return future
 
 
-def _close_link(attempt: Future[Link]) -> None:
+def close_link(attempt: Future[Link]) -> None:
     if not attempt.exception():
         attempt.result().close()
 
@@ -171,11 +193,13 @@ def _compute_crc32c(data: bytes) -> int:
     return crc ^ 0xFFFFFFFF
 
 
-def _decode_snapshot(update: bytes) -> ClusterMap:
+def _decode_newer_snapshot(update: bytes, known_version: int) -> ClusterMap | None:
     if update[0] != _MAP_FORMAT_VERSION:
         raise Error(f"the cluster map has the unknown format {update[0]}")
     reader = Reader(zlib.decompress(update[5:]))
     _, _, version = reader.read_numbers("QQQ")
+    if version <= known_version:
+        return None
 
     def read_delta(read_element: Callable[[], T]) -> list[T]:
         size = reader.read_number("I")

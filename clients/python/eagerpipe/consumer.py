@@ -2,20 +2,21 @@
 
 import json
 import logging
-import select
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from .cluster import Cluster
-from .encoding import Error, Reader, pack, pack_string
-from .transport import DATA_TYPE, PING_INTERVAL_S, Address, Link, Message, Service
+from .encoding import Error, Reader
+from .sink_links import SinkLinks
+from .transport import DATA_TYPE, Link, Message
 
-_SUBSCRIBE, _READ_PARTITIONS = 1, 2
 _SUBSCRIPTION_REFUSED, _RESULT_HEADER, _PARTITIONS_CAUGHT_UP, _PARTITIONS_UNAVAILABLE = range(5, 9)
 _RESULTS_MISSING = 9
-_MAX_CURSOR_COUNT = 4096
+# Per partition. Ingress replays nothing of a stream once it has heard of its end.
+_MAX_ENDED_STREAM_COUNT = 8
 _MISSING_CAUSES = ("deleted", "recovered", "lost")
 
 
@@ -56,98 +57,68 @@ class _Header:
     byte_count: int
     piece_index: int
     continues_line: bool
+    stream_id: int
+    result_offset: int
+    received_bytes: bytearray
 
 
 class _Subscription:
-    """Any failure drops every link; the cursors make the next attempt exact."""
+    """The cursors make a read exact through any failure."""
 
     def __init__(
         self, cluster: Cluster, stream_name: str, cursors: dict[int, int], on_missing: Callable[[MissingResults], None]
     ) -> None:
-        self._cluster = cluster
-        self._stream_name = stream_name
+        self.links = SinkLinks(cluster, stream_name, cursors)
         self._cursors = cursors
         self._on_missing = on_missing
-        self._lagging_partitions: set[int] | None = None
-        self._links: list[Link] = []
-        # Per link, the arriving result's header and its bytes so far.
-        self._headers: dict[Link, _Header] = {}
-        self._lines: dict[Link, bytearray] = {}
+        self._lagging_partitions = set(self.links.partitions)
+        self._reported_lost_partitions: set[int] = set()
+        # The result that is arriving on each link.
+        self._headers: WeakKeyDictionary[Link, _Header] = WeakKeyDictionary()
         # The start of a line that was cut, by the stream name, generation, sequence and piece that continue it.
         self._unfinished_lines: dict[tuple[str, int, int, int], bytes] = {}
+        # The sequence and result offset that each stream has reached. A recovery repeats results with new cursors.
+        self._stream_positions: dict[int, tuple[int, int]] = {}
+        self._ended_streams: dict[int, deque[int]] = defaultdict(deque)
 
     def is_caught_up(self) -> bool:
-        return self._lagging_partitions == set()
-
-    def close(self) -> None:
-        while self._links:
-            self._links.pop().close()
-        self._headers.clear()
-        self._lines.clear()
+        return self._lagging_partitions <= self._reported_lost_partitions
 
     def wait_for_result(self) -> Result | None:
-        """Returns None after progress of another kind."""
-        try:
-            if not self._links:
-                self._connect()
-            while not (link := next((link for link in self._links if link.inbox), None)):
-                self._receive_frames()
-            return self._handle_message(link, link.inbox.popleft())
-        except OSError:
-            self.close()
-            raise
-
-    def _connect(self) -> None:
-        tenant = self._cluster.tenant
-        cluster_map = self._cluster.fetch_map("consumer")
-        partitions = set(range(len(cluster_map.sink_partitions)))
-        if self._stream_name:
-            partitions = {cluster_map.get_partition(tenant, self._stream_name)}
-        if self._lagging_partitions is None:
-            self._lagging_partitions = set(partitions)
-        partitions_by_primary: dict[tuple[Address, ...], list[int]] = defaultdict(list)
-        for partition in partitions:
-            partitions_by_primary[cluster_map.get_primary(Service.CONSUMER, partition)].append(partition)
-        for link_partitions in partitions_by_primary.values():
-            link = self._cluster.connect_to_primary(cluster_map, Service.CONSUMER, link_partitions[0])
-            self._links.append(link)
-            cursors = [pack("HQ", partition, self._cursors.get(partition, 0)) for partition in link_partitions]
-            selection = pack("Q", 0) + pack_string(tenant) + pack_string(self._stream_name)
-            link.send_message(_SUBSCRIBE, selection + pack("??", False, True))
-            for start in range(0, len(cursors), _MAX_CURSOR_COUNT):
-                part = cursors[start : start + _MAX_CURSOR_COUNT]
-                link.send_message(_READ_PARTITIONS, pack("I", len(part)) + b"".join(part))
-
-    def _receive_frames(self) -> None:
-        ready = [link for link in self._links if link.has_buffered_input()]
-        ready += select.select(self._links, [], [], 0 if ready else PING_INTERVAL_S)[0]
-        for link in self._links:
-            if link in ready:
-                link.receive_frame()
-            else:
-                link.check_liveness()
+        """Returns None if the next message completes no result."""
+        received = self.links.poll_message()
+        if self.links.lost_partitions != self._reported_lost_partitions:
+            for partition in self.links.lost_partitions - self._reported_lost_partitions:
+                self._on_missing(MissingResults("lost", partition))
+            self._reported_lost_partitions = set(self.links.lost_partitions)
+        return self._handle_message(*received) if received else None
 
     def _handle_message(self, link: Link, message: Message) -> Result | None:
         reader = Reader(message.body)
         if message.type == _SUBSCRIPTION_REFUSED:
             raise Error(reader.read_string())
         if message.type == _PARTITIONS_UNAVAILABLE:
-            raise ConnectionError("some sink partitions are unavailable")
-        if message.type == _PARTITIONS_CAUGHT_UP and self._lagging_partitions is not None:
-            self._lagging_partitions -= set(reader.read_list(lambda: reader.read_number("H")))
+            for partition in reader.read_list(lambda: reader.read_number("H")):
+                self.links.release_partition(link, partition)
+        elif message.type == _PARTITIONS_CAUGHT_UP:
+            for partition in reader.read_list(lambda: reader.read_number("H")):
+                self.links.mark_served(partition)
+                self._lagging_partitions.discard(partition)
         elif message.type == _RESULT_HEADER:
             partition, index = reader.read_numbers("HQ")
             result = Result(reader.read_string(), reader.read_string(), *reader.read_numbers("IQ?"))
-            byte_count = reader.read_number("Q")
-            piece_fields = (0, False, False) if reader.is_at_end() else reader.read_numbers("I??")
-            piece_index, result.is_partial, continues_line = piece_fields
-            self._headers[link] = _Header(partition, index, result, byte_count, piece_index, continues_line)
-            self._lines[link] = bytearray()
+            byte_count, piece_index, result.is_partial, continues_line, stream_id, offset = reader.read_numbers(
+                "QI??QQ"
+            )
+            self._headers[link] = _Header(
+                partition, index, result, byte_count, piece_index, continues_line, stream_id, offset, bytearray()
+            )
+            self.links.mark_served(partition)
             return self._take_result(link)
         elif message.type == _RESULTS_MISSING:
             self._handle_missing_results(reader)
         elif message.type == DATA_TYPE:
-            self._lines[link] += message.body
+            self._headers[link].received_bytes += message.body
             return self._take_result(link)
         return None
 
@@ -162,11 +133,28 @@ class _Subscription:
 
     def _take_result(self, link: Link) -> Result | None:
         header = self._headers[link]
-        if len(self._lines[link]) < header.byte_count or header.index <= self._cursors.get(header.partition, 0):
+        if len(header.received_bytes) < header.byte_count or header.index <= self._cursors.get(header.partition, 0):
             return None
-        header.result.lines = self._take_whole_lines(header, bytes(self._lines.pop(link)))
+        del self._headers[link]
+        if (piece := self._remove_repeated_bytes(header)) is not None:
+            header.result.lines = self._take_whole_lines(header, piece)
         self._cursors[header.partition] = header.index
-        return header.result
+        return None if piece is None else header.result
+
+    def _remove_repeated_bytes(self, header: _Header) -> bytes | None:
+        """Returns None if the reader has had all of the piece."""
+        result, piece = header.result, bytes(header.received_bytes)
+        position = self._stream_positions.get(header.stream_id, (0, 0))
+        end = (result.sequence, header.result_offset + len(piece)) if result.is_partial else (result.sequence + 1, 0)
+        if end <= position:
+            return None
+        self._stream_positions[header.stream_id] = end
+        if result.is_last:
+            (ended_streams := self._ended_streams[header.partition]).append(header.stream_id)
+            if len(ended_streams) > _MAX_ENDED_STREAM_COUNT:
+                self._stream_positions.pop(ended_streams.popleft(), None)
+        known_bytes = position[1] - header.result_offset if position[0] == result.sequence else 0
+        return piece[known_bytes - 1 :].partition(b"\n")[2] if known_bytes > 0 else piece
 
     def _take_whole_lines(self, header: _Header, piece: bytes) -> bytes:
         result = header.result
@@ -211,7 +199,9 @@ def read_results(
     subscription = _Subscription(cluster, stream_name, {} if cursors is None else cursors, on_missing)
     try:
         while follow or not subscription.is_caught_up():
-            if result := cluster.run_with_retries(subscription.wait_for_result):
+            if result := subscription.wait_for_result():
                 yield result
+        if lost_count := len(subscription.links.lost_partitions):
+            raise Error(f"results are missing: every copy of {lost_count} sink partitions is lost")
     finally:
-        subscription.close()
+        subscription.links.close()

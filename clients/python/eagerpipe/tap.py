@@ -1,45 +1,32 @@
 """The tap service."""
 
+import os
 import secrets
 import time
-import zlib
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 from typing import BinaryIO, Self
 
 from .cluster import Cluster
 from .encoding import Error, Reader, pack, pack_string
+from .rerun import Generation, Position, find_accepted_prefix
 from .transport import DATA_TYPE, Link, Service
 
 _OPEN_STREAM, _CHUNK_HEADER, _STREAM_OPENED, _CHUNKS_ACCEPTED, _BUSY, _STREAM_REFUSED = range(1, 7)
 _LATEST_GENERATION = 0xFFFFFFFF
-_HEAD_BYTES = 4096
 _CRC32_PAIR = 1
 _REPLY_TIMEOUT_S = 4.0
 
 
-@dataclass(frozen=True)
-class Position:
-    """The end of a stream's accepted chunks."""
-
-    next_sequence: int = 0
-    byte_count: int = 0
-    checksum: int = 0
-    is_closed: bool = False
-
-    def advance(self, data: bytes, is_last: bool) -> "Position":
-        head_crc = zlib.crc32(data[: max(0, _HEAD_BYTES - self.byte_count)], self.checksum >> 32)
-        checksum = head_crc << 32 | zlib.crc32(data, self.checksum & 0xFFFFFFFF)
-        return Position(self.next_sequence + 1, self.byte_count + len(data), checksum, is_last)
-
-
 class Tap:
-    """Opens the latest generation of `name`. Sending continues at `position`."""
+    """Opens the latest generation of `name`. Sending continues at `position`. It displaces no running tap."""
 
     def __init__(self, cluster: Cluster, name: str) -> None:
         self.generation = _LATEST_GENERATION
         self.position = Position()
+        self._generations: list[Generation] = []
+        # Where the stream ends if the chunk of a call that has raised an exception was accepted.
+        self._unconfirmed_end: Position | None = None
         self._cluster = cluster
         self._name = name
         self._tap_id = secrets.randbits(64) | 1
@@ -70,18 +57,26 @@ class Tap:
     def send_chunk(self, data: bytes, is_last: bool = False) -> None:
         """Returns once the chunk is accepted."""
         start, end = self.position, self.position.advance(data, is_last)
+        if self._unconfirmed_end not in (None, end):
+            self._run(lambda link: True)
+            start, end = self.position, self.position.advance(data, is_last)
         header = pack("QQIIq??Q", start.next_sequence, start.byte_count, len(data), 0, 0, is_last, False, end.checksum)
 
         def attempt(link: Link) -> bool:
-            if self.position not in (start, end):
-                raise Error(f"stream {self._name!r} was changed while the tap was disconnected")
             if self.position == start:
                 link.send_item(_CHUNK_HEADER, header)
                 link.send_item(DATA_TYPE, data)
-                self.position = end if _wait_for_reply(link) else start
+                if accepted := _wait_for_reply(link):
+                    if (sequence := accepted.read_number("Q")) != end.next_sequence:
+                        raise ConnectionError(
+                            f"ingress has acknowledged {sequence} chunks instead of {end.next_sequence}"
+                        )
+                    self.position = end
             return self.position == end
 
+        self._unconfirmed_end = end
         self._run(attempt)
+        self._unconfirmed_end = None
 
     def _run(self, action: Callable[[Link], bool]) -> None:
         """Repeats `action` on an open stream until it returns True. Each busy reply restarts the cluster's timeout."""
@@ -90,8 +85,8 @@ class Tap:
             try:
                 link = self._link or self._connect()
                 return (self._is_open_on_link or self._open(link)) and action(link)
-            except OSError:
-                # A refusal closes the channel, which can interrupt a chunk.
+            except BaseException:
+                # No reply may stay on the link for a later call. A refusal closes the channel, also within a chunk.
                 replies = list(self._link.inbox) if self._link else []
                 self.disconnect()
                 for reply in replies:
@@ -111,35 +106,43 @@ class Tap:
     def _open(self, link: Link) -> bool:
         """Returns False after a busy reply."""
         self._session += 1
-        numbers = pack("IQI??B", self.generation, self._tap_id, self._session, self._is_opened, False, _CRC32_PAIR)
+        numbers = pack("IQI??B", self.generation, self._tap_id, self._session, self._is_opened, True, _CRC32_PAIR)
         link.send_item(_OPEN_STREAM, pack_string(self._cluster.tenant) + pack_string(self._name) + numbers)
         if opened := _wait_for_reply(link):
-            self.generation = opened.read_number("I")
-            self.position = Position(*opened.read_numbers("QQQ?"))
+            generation, position = opened.read_number("I"), Position(*opened.read_numbers("QQQ?"))
+            if opened.read_number("?"):
+                raise ConnectionError(f"another tap is sending stream {self._name!r}")
+            if self._is_opened and position not in (self.position, self._unconfirmed_end):
+                raise Error(f"stream {self._name!r} was changed while the tap was disconnected")
+            self._generations = opened.read_list(partial(_read_generation, opened))
+            self.generation, self.position = generation, position
             self._is_opened = self._is_open_on_link = True
         return self._is_open_on_link
 
 
 def send_file(cluster: Cluster, name: str, file: BinaryIO, chunk_bytes: int = 1_000_000) -> int:
-    """Sends what the latest generation lacks, or all of `file` as the next one. Returns the generation."""
+    """Sends the part of `file` that the generations of `name` lack. Returns the generation that has its end."""
     with Tap(cluster, name) as tap:
-        while not _skip_accepted_prefix(file, tap.position):
+        while True:
+            generations = {generation.number: generation for generation in tap._generations}
+            generations.setdefault(tap.generation, Generation(tap.generation, tap.position, False))
+            prefix = find_accepted_prefix(file, list(generations.values()))
+            if prefix.generation == tap.generation and not tap.position.is_closed:
+                break
+            if prefix.generation is not None and prefix.end == file.seek(0, os.SEEK_END):
+                return prefix.generation
             tap.open_next_generation()
-        if not tap.position.is_closed:
-            for data in iter(partial(file.read, chunk_bytes), b""):
-                tap.send_chunk(data)
-            tap.send_chunk(b"", is_last=True)
+        file.seek(prefix.end)
+        preamble = prefix.missing_preamble
+        for data in iter(partial(file.read, chunk_bytes), b""):
+            tap.send_chunk(preamble + data)
+            preamble = b""
+        tap.send_chunk(b"", is_last=True)
         return tap.generation
 
 
-def _skip_accepted_prefix(file: BinaryIO, accepted: Position) -> bool:
-    """Returns whether `file` continues the accepted bytes, or equals them if the stream is closed."""
-    file.seek(0)
-    position = Position()
-    while data := file.read(min(1 << 20, accepted.byte_count - position.byte_count)):
-        position = position.advance(data, False)
-    is_prefix = (position.byte_count, position.checksum) == (accepted.byte_count, accepted.checksum)
-    return is_prefix and not (accepted.is_closed and file.read(1))
+def _read_generation(reader: Reader) -> Generation:
+    return Generation(reader.read_number("I"), Position(*reader.read_numbers("QQQ?")), *reader.read_numbers("?"))
 
 
 def _check_refusal(reply_type: int, reader: Reader) -> None:

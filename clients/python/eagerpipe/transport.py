@@ -1,11 +1,13 @@
 """A link of one connection, without frame checksums, as in docs/transport.md."""
 
 import secrets
+import select
 import socket
 import ssl
 import struct
 import time
 from collections import deque
+from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -28,7 +30,9 @@ _MIN_ITEM_BYTES = 4 << 10
 _MIN_STREAM_WINDOW = 16 << 10
 # Late acknowledgments limit the peer instead.
 _GRANTED_CREDIT, _GRANTED_WINDOW = 1 << 62, 1 << 40
-_PING, _PONG = 2, 4
+_PING, _PONG, _FRAME_IS_ARRIVING = 2, 4, 16
+_RECEIVE_BYTES = 256 << 10
+_WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 _CHANNEL_ID = 1
 
 
@@ -75,6 +79,8 @@ class Link:
         self._credit_limit = self._used_credit = self._credit_request = 0
         self._sent_channel_charge = self._consumed_channel_charge = 0
         self._stream_window, self._window_factor = _MIN_STREAM_WINDOW, 1
+        self._input, self._output = bytearray(), bytearray()
+        self._acknowledged_data_count = 0
         self._socket = socket.create_connection(address, SILENCE_TIMEOUT_S)
         try:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -83,7 +89,8 @@ class Link:
         except BaseException:
             self.close()
             raise
-        self._receive_time = time.monotonic()
+        self._socket.setblocking(False)
+        self._receive_time = self._send_time = self._progress_time = time.monotonic()
         self._send_frame(FrameKind.STATUS)
 
     def close(self) -> None:
@@ -91,10 +98,6 @@ class Link:
 
     def fileno(self) -> int:
         return self._socket.fileno()
-
-    def has_buffered_input(self) -> bool:
-        """Whether receive_frame has input that select does not see."""
-        return self._end is not None or isinstance(self._socket, ssl.SSLSocket) and self._socket.pending() > 0
 
     def send_message(self, message_type: int, body: bytes) -> None:
         self._send_record(RecordKind.MESSAGE, 0, message_type, body)
@@ -114,31 +117,62 @@ class Link:
             header = pack(_RECORD_HEADER, size, _CHANNEL_ID, RecordKind.ITEM, message_type, is_window_low)
             self._send_frame(FrameKind.DATA, header + body[offset : offset + size])
             offset += size
+            while self._output:
+                self._wait_for_frames()
 
     def wait_for_message(self, timeout_s: float) -> Message:
-        deadline = time.monotonic() + timeout_s
+        """The timeout restarts whenever a transfer in either direction advances."""
+        self._progress_time = time.monotonic()
         while not self.inbox:
-            if time.monotonic() > deadline:
+            if time.monotonic() > self._progress_time + timeout_s:
                 raise TimeoutError(f"no reply within {timeout_s} s")
-            self.receive_frame()
+            self._wait_for_frames()
         return self.inbox.popleft()
 
-    def check_liveness(self) -> None:
-        """For a caller that calls receive_frame only when there is input."""
-        silence_s = time.monotonic() - self._receive_time
-        if silence_s > SILENCE_TIMEOUT_S:
-            raise TimeoutError("the node is silent")
-        if silence_s > PING_INTERVAL_S:
-            self._send_frame(FrameKind.STATUS, flags=_PING)
+    @staticmethod
+    def wait_for_sockets(links: Iterable["Link"], timeout_s: float) -> None:
+        """Returns early if exchange_frames has work on one of `links`."""
+        poller = select.poll()
+        for link in links:
+            if link._end:
+                return
+            poller.register(link, select.POLLIN | (select.POLLOUT if link._output else 0))
+        poller.poll(1000 * timeout_s)
 
-    def receive_frame(self) -> None:
-        """Adds the next frame's messages to the inbox. A closing is raised by the next call, so that they are seen."""
+    def exchange_frames(self) -> None:
+        """Adds arrived messages to the inbox. A closing is raised by the next call, so that they are seen."""
         if self._end:
             raise self._end
-        fields = _FRAME_HEADER.unpack(self._receive_exactly(_FRAME_HEADER.size))
-        _, body_bytes, kind, flags, _, _, sequence, _, _, _, credit_limit, _, stream_window = fields
-        body = Reader(self._receive_exactly(body_bytes))
-        self._receive_time = time.monotonic()
+        self._flush_output()
+        try:
+            # This exceeds a TLS record, so no input stays where `poll` does not see it.
+            self._input += self._receive(_RECEIVE_BYTES)
+            self._receive_time = time.monotonic()
+            while self._handle_frame():
+                pass
+            self._progress_time = self._receive_time if self._input else self._progress_time
+        except _WOULD_BLOCK:
+            if time.monotonic() - self._receive_time > SILENCE_TIMEOUT_S:
+                raise TimeoutError("the node is silent") from None
+        if time.monotonic() - self._send_time > PING_INTERVAL_S:
+            self._send_frame(FrameKind.STATUS, flags=_PING)
+
+    def _wait_for_frames(self) -> None:
+        self.wait_for_sockets([self], PING_INTERVAL_S)
+        self.exchange_frames()
+
+    def _handle_frame(self) -> bool:
+        """Returns False if the input has no whole frame."""
+        if len(self._input) < _FRAME_HEADER.size:
+            return False
+        fields = _FRAME_HEADER.unpack_from(self._input)
+        _, body_bytes, kind, flags, _, _, sequence, _, _, acknowledged_count, credit_limit, _, stream_window = fields
+        if len(self._input) < (end := _FRAME_HEADER.size + body_bytes):
+            return False
+        body = Reader(bytes(self._input[_FRAME_HEADER.size : end]))
+        del self._input[:end]
+        if flags & _FRAME_IS_ARRIVING or acknowledged_count > self._acknowledged_data_count:
+            self._progress_time, self._acknowledged_data_count = self._receive_time, acknowledged_count
         self._credit_limit = max(self._credit_limit, credit_limit)
         self._stream_window = max(stream_window, _MIN_STREAM_WINDOW)
         if kind != FrameKind.STATUS and sequence == self._received_counts[kind]:
@@ -146,6 +180,7 @@ class Link:
             self._handle_records(body)
         if not self._end and (kind != FrameKind.STATUS or flags & _PING):
             self._send_frame(FrameKind.STATUS, flags=_PONG if flags & _PING else 0)
+        return True
 
     def _shake_hands(self, service: Service, credential: str) -> None:
         hello = pack("QQIB?BBB", secrets.randbits(64), 0, 1, service, False, 0, 1, 0) + pack_string(credential)
@@ -158,13 +193,16 @@ class Link:
         if status != 0:
             raise (Error if status == 1 else ConnectionError)(welcome.read_string())
 
+    def _receive(self, max_bytes: int) -> bytes:
+        if not (data := self._socket.recv(max_bytes)):
+            raise ConnectionError("the node closed the connection")
+        return data
+
     def _receive_exactly(self, size: int) -> bytes:
-        data = bytearray()
+        data = b""
         while len(data) < size:
-            if not (part := self._socket.recv(size - len(data))):
-                raise ConnectionError("the node closed the connection")
-            data += part
-        return bytes(data)
+            data += self._receive(size - len(data))
+        return data
 
     def _handle_records(self, records: Reader) -> None:
         while not records.is_at_end():
@@ -199,7 +237,7 @@ class Link:
             if (request := self._used_credit + overhead + max_bytes) > self._credit_request:
                 self._credit_request = request
                 self._send_frame(FrameKind.STATUS)
-            self.receive_frame()
+            self._wait_for_frames()
 
     def _send_record(self, kind: RecordKind, channel_id: int, message_type: int, body: bytes) -> None:
         self._send_frame(FrameKind.CONTROL, pack(_RECORD_HEADER, len(body), channel_id, kind, message_type, 0) + body)
@@ -212,4 +250,15 @@ class Link:
         frame = (0, len(body), kind, flags, kind == FrameKind.DATA, 0, sequence, control_dependency)
         acknowledgments = (self._received_counts[FrameKind.CONTROL], self._received_counts[FrameKind.DATA])
         credit = (_GRANTED_CREDIT, self._credit_request, _GRANTED_WINDOW)
-        self._socket.sendall(_FRAME_HEADER.pack(*frame, *acknowledgments, *credit) + body)
+        self._output += _FRAME_HEADER.pack(*frame, *acknowledgments, *credit) + body
+        self._send_time = time.monotonic()
+        self._flush_output()
+
+    def _flush_output(self) -> None:
+        try:
+            while self._output:
+                del self._output[: self._socket.send(self._output)]
+        except _WOULD_BLOCK:
+            pass
+        except OSError:  # Reading reports the failure, after the node's last messages.
+            self._output.clear()

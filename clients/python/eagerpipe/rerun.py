@@ -1,0 +1,109 @@
+"""Finds how much of a capture the generations of a stream have accepted, as in docs/tap.md."""
+
+import os
+import zlib
+from dataclasses import dataclass
+from typing import BinaryIO, Literal, NamedTuple
+
+from .encoding import Error
+
+_HEAD_BYTES = 4096
+_PCAP_HEADER_BYTES = 24
+_PCAP_RECORD_HEADER_BYTES = {0xA1B2C3D4: 16, 0xA1B23C4D: 16, 0xA1B2CD34: 24}
+_PCAPNG_MAGIC = 0x1A2B3C4D
+_SECTION_BLOCK, _INTERFACE_BLOCK = 0x0A0D0D0A, 1
+_BYTE_ORDERS: tuple[Literal["little", "big"], ...] = ("little", "big")
+
+
+@dataclass(frozen=True)
+class Position:
+    """The end of a stream's accepted chunks."""
+
+    next_sequence: int = 0
+    byte_count: int = 0
+    checksum: int = 0
+    is_closed: bool = False
+
+    def advance(self, data: bytes, is_last: bool) -> "Position":
+        head_crc = zlib.crc32(data[: max(0, _HEAD_BYTES - self.byte_count)], self.checksum >> 32)
+        checksum = head_crc << 32 | zlib.crc32(data, self.checksum & 0xFFFFFFFF)
+        return Position(self.next_sequence + 1, self.byte_count + len(data), checksum, is_last)
+
+
+class Generation(NamedTuple):
+    number: int
+    position: Position
+    has_lost_data: bool
+
+
+class AcceptedPrefix(NamedTuple):
+    """`generation` has the file up to `end`, and continues with `missing_preamble` and the rest."""
+
+    end: int = 0
+    generation: int | None = None
+    missing_preamble: bytes = b""
+
+
+class _Start(NamedTuple):
+    """A generation starts with the file, or with its headers and what follows an earlier one's last whole record."""
+
+    offset: int = 0
+    preamble: bytes = b""
+
+
+def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> AcceptedPrefix:
+    size = file.seek(0, os.SEEK_END)
+    starts, prefix, is_shorter = [_Start()], AcceptedPrefix(), False
+    for number, position, has_lost_data in generations:
+        for start in sorted(starts, reverse=True):
+            end = start.offset + max(0, position.byte_count - len(start.preamble))
+            if _compute_checksum(file, start, min(position.byte_count, _HEAD_BYTES)) >> 32 != position.checksum >> 32:
+                continue
+            is_shorter |= end > size and not has_lost_data
+            if end <= size and _compute_checksum(file, start, position.byte_count) == position.checksum:
+                if end >= max(starts).offset and (prefix.end < size or prefix.generation is None):
+                    prefix = AcceptedPrefix(end, number, start.preamble[position.byte_count :])
+                if end < size and (position.is_closed or number != generations[-1].number):
+                    starts.append(_skip_whole_records(file, start, end))
+                break
+    if is_shorter and prefix.end < size:
+        raise Error(
+            "the file starts like a longer input of this stream, so the two cannot be compared; use another name"
+        )
+    return prefix
+
+
+def _compute_checksum(file: BinaryIO, start: _Start, byte_count: int) -> int:
+    file.seek(start.offset)
+    position = Position().advance(start.preamble[:byte_count], False)
+    while data := file.read(min(1 << 20, byte_count - position.byte_count)):
+        position = position.advance(data, False)
+    return position.checksum
+
+
+def _measure_record(head: bytes, preamble: bytes) -> tuple[int, int | None]:
+    """Returns the size and the pcapng block type of the record that starts with `head`. A pcap header is a section."""
+    for header in (head, preamble):
+        for order in _BYTE_ORDERS:
+            magic, _, byte_order_magic = (int.from_bytes(header[index : index + 4], order) for index in (0, 4, 8))
+            words = [int.from_bytes(head[index : index + 4], order) for index in (0, 4, 8)]
+            if (magic, byte_order_magic) == (_SECTION_BLOCK, _PCAPNG_MAGIC):
+                return max(words[1], len(head)), words[0]
+            if magic in _PCAP_RECORD_HEADER_BYTES:
+                if header is head:
+                    return _PCAP_HEADER_BYTES, _SECTION_BLOCK
+                return _PCAP_RECORD_HEADER_BYTES[magic] + words[2], None
+    raise Error("the file is not a pcap or pcapng capture")
+
+
+def _skip_whole_records(file: BinaryIO, start: _Start, end: int) -> _Start:
+    offset, preamble = start
+    while offset < end:
+        file.seek(offset)
+        size, block_type = _measure_record(head := file.read(12), preamble)
+        if offset + size > end:
+            break
+        if block_type in (_SECTION_BLOCK, _INTERFACE_BLOCK):
+            preamble = (preamble if block_type == _INTERFACE_BLOCK else b"") + head + file.read(size - len(head))
+        offset += size
+    return _Start(offset, preamble)

@@ -1,0 +1,172 @@
+"""The Python client keeps the commands' guarantees through interruptions, reruns, slow links and failures."""
+
+import io
+import os
+import resource
+import socket
+import threading
+import time
+from collections import Counter
+from contextlib import ExitStack, suppress
+
+import eagerpipe
+import pytest
+from conftest import wait_until
+from eagerpipe.transport import Link, Service
+from numbered_packets import PCAP_HEADER, PCAPNG_HEADER, build_capture, build_record, make_names, read_delivery
+from stream_results import SMALL_CLUSTER
+
+EMULATED_CLUSTER = SMALL_CLUSTER.replace("[nodes]\n", "[nodes]\nport_rates_mbit_s = [0, 0]\n")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(EMULATED_CLUSTER)
+
+
+def send_names(client, stream_name, names):
+    return eagerpipe.send_file(client, stream_name, io.BytesIO(build_capture(names)))
+
+
+def list_sink_holders(cluster, stream_name):
+    partition = eagerpipe.Cluster(cluster.directory).fetch_map("tap").get_partition("default", stream_name)
+    cluster_map = cluster.request("controller-0", "/map")
+    return [
+        cluster_map["nodes"][holder["node"]]["name"] for holder in cluster_map["sink_partitions"][partition]["holders"]
+    ]
+
+
+def test_call_after_an_interrupted_one_stores_its_chunk_once(cluster, monkeypatch):
+    def send_interrupted_chunk(name):
+        def interrupt_after_acceptance(*_arguments):
+            wait_until(lambda: name in read_delivery(cluster).counts, "the chunk is accepted")
+            raise KeyboardInterrupt
+
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(Link, "wait_for_message", interrupt_after_acceptance)
+            tap.send_chunk(build_record(name))
+
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "stream") as tap:
+        tap.send_chunk(PCAP_HEADER)
+        send_interrupted_chunk("a")
+        tap.send_chunk(build_record("a"))
+        send_interrupted_chunk("b")
+        tap.send_chunk(build_record("c"), is_last=True)
+    assert read_delivery(cluster).counts == Counter("abc")
+
+
+def test_send_file_sends_only_what_the_generations_lack(cluster):
+    client = eagerpipe.Cluster(cluster.directory)
+    names = make_names("a", 300)
+    for stream_name, header in (("pcap", PCAP_HEADER), ("pcapng", PCAPNG_HEADER)):
+        records = [header, *(build_record(name, is_pcapng=stream_name == "pcapng") for name in names)]
+        with eagerpipe.Tap(client, stream_name) as tap:
+            tap.send_chunk(b"".join(records[:101]) + records[101][:20])
+        cluster.run("stream", "close", stream_name)
+        files = [b"".join(records[:201]), b"".join(records), build_capture(["other"]), b"".join(records)]
+        assert [eagerpipe.send_file(client, stream_name, io.BytesIO(file)) for file in files] == [1, 2, 3, 2]
+        with pytest.raises(eagerpipe.Error, match="starts like a longer input"):
+            eagerpipe.send_file(client, stream_name, io.BytesIO(b"".join(records[:90])))
+        assert read_delivery(cluster, stream_name).counts == Counter([*names, "other"])
+
+
+def test_tap_displaces_no_running_tap(cluster, capture):
+    running_tap = cluster.start("send", "--rate-mbit-s", 0.1, "--chunk-bytes", 2000, capture)
+    wait_until(lambda: cluster.run("results").stdout, "the tap runs")
+    with pytest.raises(eagerpipe.Error, match="another tap is sending"):
+        eagerpipe.Tap(eagerpipe.Cluster(cluster.directory, timeout_s=1), capture.name)
+    assert running_tap.poll() is None
+
+
+def test_chunk_may_take_longer_than_every_timeout(cluster, monkeypatch):
+    client = eagerpipe.Cluster(cluster.directory, timeout_s=10)
+    connect = client.connect
+
+    def copy_bytes(source, destination, delay_s):
+        with suppress(OSError), source:
+            while data := source.recv(2000):
+                destination.sendall(data)
+                time.sleep(delay_s)
+
+    def serve_slowly(server, address):
+        with server:
+            client_socket, node_socket = server.accept()[0], socket.create_connection(address)
+        threading.Thread(target=copy_bytes, args=(node_socket, client_socket, 0), daemon=True).start()
+        copy_bytes(client_socket, node_socket, 0.05)
+
+    def connect_through_proxy(addresses, service, credential_kind):
+        if service == Service.TAP:
+            server = socket.create_server(("127.0.0.1", 0))
+            threading.Thread(target=serve_slowly, args=(server, addresses[0]), daemon=True).start()
+            addresses = (server.getsockname(),)
+        return connect(addresses, service, credential_kind)
+
+    monkeypatch.setattr(client, "connect", connect_through_proxy)
+    names = make_names("a", 5000)
+    send_names(client, "stream", names)
+    assert read_delivery(cluster).counts == Counter(names)
+
+
+def test_open_tap_continues_without_its_seeds(cluster):
+    client = eagerpipe.Cluster(cluster.directory, timeout_s=10)
+    with eagerpipe.Tap(client, "stream") as tap, socket.socket() as refusing_socket:
+        refusing_socket.bind(("127.0.0.1", 0))
+        client._seeds = [refusing_socket.getsockname()]
+        tap.disconnect()
+        tap.send_chunk(build_capture(["a"]), is_last=True)
+    assert read_delivery(cluster).counts == Counter("a")
+
+
+def test_idle_follower_leaves_an_isolated_primary(cluster):
+    timeout_s = 5
+    results = eagerpipe.read_results(eagerpipe.Cluster(cluster.directory, timeout_s), "stream", follow=True)
+    next_result = eagerpipe.cluster.run_in_thread(lambda: next(results))
+    time.sleep(timeout_s + 1)
+    primary = list_sink_holders(cluster, "stream")[0]
+    others = [node["name"] for node in cluster.get_nodes() if node["role"] != "etcd" and node["name"] != primary]
+    for name, blocked_names in [(primary, others), *((name, [primary]) for name in others)]:
+        cluster.request(name, "/faults/peers", {"blocked_nodes": blocked_names})
+    send_names(eagerpipe.Cluster(cluster.directory), "stream", ["a"])
+    assert next_result.result(30).stream_name == "stream"
+    results.close()
+
+
+def test_reader_needs_neither_low_descriptors_nor_fast_handshakes(cluster, monkeypatch):
+    client = eagerpipe.Cluster(cluster.directory, timeout_s=20)
+    send_names(client, "stream", ["a"])
+    cluster.read_results(1)
+    connect, all_connecting = client.connect, threading.Barrier(len(cluster.get_nodes("sink")))
+
+    def connect_together(addresses, service, credential_kind):
+        if service == Service.CONSUMER:
+            all_connecting.wait(20)
+            monkeypatch.setattr(client, "connect", connect)
+        return connect(addresses, service, credential_kind)
+
+    monkeypatch.setattr(client, "connect", connect_together)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with ExitStack() as stack:
+        for _ in range(1100):
+            stack.enter_context(open(os.devnull))
+        assert [result.is_last for result in eagerpipe.read_results(client)] == [False, True]
+
+
+def test_reader_yields_served_partitions_and_then_reports_the_others(cluster):
+    client = eagerpipe.Cluster(cluster.directory)
+    stream_names = make_names("stream", 12)
+    for name in stream_names:
+        send_names(client, name, [name])
+    cluster.read_results(len(stream_names))
+    holders = {name: set(list_sink_holders(cluster, name)) for name in stream_names}
+    failed_names = holders[stream_names[0]]
+    cluster.kill(*failed_names, lose_disk=True)
+    with pytest.raises(eagerpipe.Error, match="no progress for 2 s"):
+        list(eagerpipe.read_results(eagerpipe.Cluster(cluster.directory, timeout_s=2)))
+
+    cluster.up()
+    read_names, notices = set(), []
+    with pytest.raises(eagerpipe.Error, match="sink partitions is lost"):
+        for result in eagerpipe.read_results(client, on_missing=notices.append):
+            read_names.add(result.stream_name)
+    assert read_names == {name for name in stream_names if holders[name] != failed_names}
+    assert {notice.cause for notice in notices} == {"lost"}
