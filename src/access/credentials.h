@@ -50,6 +50,8 @@ class CredentialAuthority {
   PeerIdentity verify(std::string_view credential, const ClusterMap& map) const;
   /// Also throws if the credential's kind may not use `service`.
   PeerIdentity authorize(Service service, std::string_view credential, const ClusterMap& map) const;
+  /// A stable substitute for `name`, from which nobody without the secret learns it.
+  std::string compute_alias(const std::string& name) const { return compute_signature("alias." + name).substr(0, 12); }
 
  private:
   std::string compute_signature(std::string_view claims) const;

@@ -1,7 +1,8 @@
 #include "node/admin_server.h"
 
+#include <regex>
+
 #include <fmt/core.h>
-#include <httplib.h>
 #include <spdlog/spdlog.h>
 
 #include "controller/map_edits.h"
@@ -11,62 +12,66 @@
 namespace eagerpipe {
 namespace {
 
-using httplib::Request;
-using httplib::Response;
 using nlohmann::json;
 
-constexpr size_t kThreadCount = 4;
-constexpr Duration kSocketTimeout = 2s;
 /// A pipeline with its rules and model.
-constexpr size_t kMaxBodyBytes = 64U << 20;
-constexpr int kMaxBodyDepth = 16;
+constexpr size_t kMaxAdministratorBodyBytes = 64U << 20;
+constexpr size_t kMaxTenantBodyBytes = 16U << 10;
+constexpr size_t kMaxBodyDepth = 16;
 
-void set_json(Response& response, const json& body, int status = 200) {
-  response.status = status;
-  response.set_content(body.dump(-1, ' ', false, json::error_handler_t::replace), "application/json");
+HttpResponse make_json_response(const json& body, unsigned status = 200) {
+  return {body.dump(-1, ' ', false, json::error_handler_t::replace), status};
 }
 
-void answer_exception(const Request& /*request*/, Response& response, const std::exception_ptr& exception) {
-  try {
-    std::rethrow_exception(exception);
-  } catch (const Error& error) {
-    const ExitCode code = error.get_exit_code();
-    set_json(response, {{"error", error.what()}},
-             code == ExitCode::kAccessDenied ? 403 : (code == ExitCode::kUnavailable ? 503 : 400));
-  } catch (const std::exception& error) {
-    set_json(response, {{"error", error.what()}}, 400);
+HttpResponse format_error(const std::exception& exception) {
+  const auto* error = dynamic_cast<const Error*>(&exception);
+  const ExitCode code = error == nullptr ? ExitCode::kBadInput : error->get_exit_code();
+  return make_json_response({{"error", exception.what()}},
+                            code == ExitCode::kAccessDenied ? 403 : (code == ExitCode::kUnavailable ? 503 : 400));
+}
+
+/// Parsing and destroying a value are iterative, but copying and printing it are recursive.
+void check_depth(const json& value, size_t depth) {
+  if (depth > kMaxBodyDepth) {
+    throw Error(ExitCode::kBadInput, fmt::format("the body is nested deeper than {}", kMaxBodyDepth));
+  }
+  for (auto element = value.begin(); value.is_structured() && element != value.end(); ++element) {
+    check_depth(*element, depth + 1);
   }
 }
 
-json parse_arguments(const Request& request) {
-  const auto limit_depth = [](int depth, json::parse_event_t /*event*/, json& /*value*/) {
-    if (depth > kMaxBodyDepth) {
-      throw Error(ExitCode::kBadInput, fmt::format("the body is nested deeper than {}", kMaxBodyDepth));
-    }
-    return true;
-  };
-  return request.body.empty() ? json::object() : json::parse(request.body, limit_depth);
+json parse_arguments(const std::string& body) {
+  json arguments = body.empty() ? json::object() : json::parse(body);
+  check_depth(arguments, 0);
+  return arguments;
 }
 
-std::unique_ptr<httplib::Server> create_server(const NodeConfig& config) {
-  auto server = config.has_tls() ? std::make_unique<httplib::SSLServer>(config.tls.certificate.c_str(),
-                                                                        config.tls.private_key.c_str())
-                                 : std::make_unique<httplib::Server>();
-  server->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  // The default, SO_REUSEPORT, would let two nodes share one address.
-  server->set_socket_options([](int socket) {
-    const int is_enabled = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof is_enabled);
-    setsockopt(socket, IPPROTO_IP, IP_FREEBIND, &is_enabled, sizeof is_enabled);
-  });
-  // An open connection occupies a thread.
-  server->set_keep_alive_max_count(1);
-  server->set_keep_alive_timeout(std::chrono::duration_cast<std::chrono::seconds>(kSocketTimeout).count());
-  server->set_read_timeout(kSocketTimeout);
-  server->set_tcp_nodelay(true);
-  server->set_payload_max_length(kMaxBodyBytes);
-  server->set_exception_handler(answer_exception);
-  return server;
+bool is_consumer_request(const std::string& path) {
+  return path == "/controller/create_consumer" || path == "/controller/list_consumers" ||
+         path == "/controller/delete_consumer";
+}
+
+void check_readiness(const json& status) {
+  if (!status["is_ready"]) {
+    throw Error(ExitCode::kUnavailable, "the cluster map does not list this process as up");
+  }
+  for (const json& shard : status["shards"]) {
+    if (const std::string error = shard["log"].is_null() ? "" : shard["log"]["disk_error"]; !error.empty()) {
+      throw Error(ExitCode::kUnavailable, error);
+    }
+  }
+}
+
+void replace_names_with_aliases(json& status, const CredentialAuthority& authority) {
+  for (json& shard : status["shards"]) {
+    for (const char* key : {"consumers", "tenants"}) {
+      if (shard["role"].contains(key)) {
+        for (json& entry : shard["role"][key]) {
+          entry["name"] = authority.compute_alias(entry["name"]);
+        }
+      }
+    }
+  }
 }
 
 /// Empty if the controller's own etcd member, the first of its list, takes part in a quorum and accepts writes.
@@ -100,89 +105,101 @@ json describe_control_plane(Node& node) {
 }  // namespace
 
 AdminServer::AdminServer(Node& node)
-    : node_(node), authority_(node.get_config().cluster.secret), server_(create_server(node.get_config())) {
-  add_public_routes();
-  add_admin_routes();
+    : node_(node),
+      authority_(node.get_config().cluster.secret),
+      server_(node.get_config().admin_bind_address, node.get_config().tls,
+              std::bind_front(&AdminServer::find_route, this), format_error) {
   const Address& address = node.get_config().admin_bind_address;
   if (!is_local_address(resolve_address({address.host, 0}))) {
     spdlog::warn("no interface has the address {} of admin.bind", address.host);
   }
-  if (!server_->bind_to_port(address.host, address.tcp_port)) {
-    throw Error(ExitCode::kFailure, fmt::format("cannot listen on admin.bind {}", format_address(address)));
+}
+
+PeerIdentity AdminServer::authenticate(const HttpRequestHead& head) {
+  const std::shared_ptr<const ClusterMap> map = node_.get_map();
+  PeerIdentity caller = authority_.verify(head.authorization.substr(head.authorization.find(' ') + 1), *map);
+  // Only a request to a controller can explain or end the absence of a map.
+  if (map->version == 0 && node_.get_config().role != kControllerRole) {
+    throw Error(ExitCode::kUnavailable, "the node has not yet received a cluster map, so it cannot check credentials");
   }
-  thread_ = std::thread([this] { server_->listen_after_bind(); });
-  // Until then `stop` has no effect.
-  while (!server_->is_running()) {
-    std::this_thread::sleep_for(1ms);
+  return caller;
+}
+
+HttpRoute AdminServer::find_route(const HttpRequestHead& head) {
+  if (const auto handler = head.method == "GET" ? find_public_handler(head) : nullptr) {
+    return {.answer = [handler](const std::string& /*body*/) { return handler(); }};
   }
+  const PeerIdentity caller = authenticate(head);
+  const bool is_tenant = caller.kind == CredentialKind::kConsumer && is_consumer_request(head.path);
+  if (!is_tenant) {
+    require_administrator(caller);
+  }
+  return {is_tenant ? CallerClass::kTenant : CallerClass::kAdministrator,
+          is_tenant ? kMaxTenantBodyBytes : kMaxAdministratorBodyBytes,
+          [handler = find_handler(head, caller)](const std::string& body) {
+            return handler ? make_json_response(handler(parse_arguments(body)))
+                           : make_json_response({{"error", "this node has no such request"}}, 404);
+          }};
 }
 
-AdminServer::~AdminServer() {
-  server_->stop();
-  thread_.join();
-}
-
-PeerIdentity AdminServer::authenticate(const Request& request) {
-  const std::string header = request.get_header_value("Authorization");
-  return authority_.verify(header.substr(header.find(' ') + 1), *node_.get_map());
-}
-
-void AdminServer::add_public_routes() {
-  server_->Get("/healthz", [this](const Request& /*request*/, Response& response) {
-    node_.get_status();
-    set_json(response, {{"is_alive", true}});
-  });
-  server_->Get("/readyz", [this](const Request& /*request*/, Response& response) {
-    const json status = node_.get_status();
-    if (!status["is_ready"]) {
-      throw Error(ExitCode::kUnavailable, "the cluster map does not list this process as up");
-    }
-    for (const json& shard : status["shards"]) {
-      if (const std::string error = shard["log"].is_null() ? "" : shard["log"]["disk_error"]; !error.empty()) {
-        throw Error(ExitCode::kUnavailable, error);
-      }
-    }
-    set_json(response, {{"is_ready", true}});
-  });
-  server_->Get("/metrics", [this](const Request& /*request*/, Response& response) {
-    response.set_content(format_metrics(node_.get_status(), describe_control_plane(node_)),
-                         "text/plain; version=0.0.4");
-  });
-}
-
-void AdminServer::add_admin_routes() {
-  const auto for_administrator = [this](auto answer) {
-    return [this, answer](const Request& request, Response& response) {
-      require_administrator(authenticate(request));
-      set_json(response, answer(request));
+std::function<HttpResponse()> AdminServer::find_public_handler(const HttpRequestHead& head) {
+  if (head.path == "/healthz") {
+    return [this] {
+      node_.get_status();
+      return make_json_response({{"is_alive", true}});
     };
+  }
+  if (head.path == "/readyz") {
+    return [this] {
+      check_readiness(node_.get_status());
+      return make_json_response({{"is_ready", true}});
+    };
+  }
+  if (head.path != "/metrics") {
+    return nullptr;
+  }
+  const bool has_credential = head.authorization.starts_with("Bearer ep");
+  return [this, shows_names = has_credential && authenticate(head).kind == CredentialKind::kAdmin] {
+    json status = node_.get_status();
+    if (!shows_names) {
+      replace_names_with_aliases(status, authority_);
+    }
+    return HttpResponse{format_metrics(status, describe_control_plane(node_)), 200, "text/plain; version=0.0.4"};
   };
-  server_->Get("/status", for_administrator([this](const Request& /*request*/) { return node_.get_status(); }));
-  server_->Get("/summary",
-               for_administrator([this](const Request& /*request*/) { return summarize_map(*node_.get_map()); }));
-  server_->Get("/map",
-               for_administrator([this](const Request& /*request*/) { return describe_map(*node_.get_map()); }));
-  server_->Post(R"(/shards/(\w{1,64}))", for_administrator([this](const Request& request) {
-                  if (request.matches[1] == "set_cost_factor" && !has_emulator()) {
-                    throw Error(ExitCode::kBadInput, "set_cost_factor is a fault, which needs an [emulator] table");
-                  }
-                  return node_.call_roles(request.matches[1], parse_arguments(request));
-                }));
-  if (node_.get_config().role == kControllerRole) {
-    server_->Get("/etcd", for_administrator([this](const Request& /*request*/) {
-                   return json{{"problem", find_etcd_error(node_.get_config().etcd)}};
-                 }));
+}
+
+std::function<json(const json&)> AdminServer::find_handler(const HttpRequestHead& head, const PeerIdentity& caller) {
+  const std::string request = head.method + " " + head.path;
+  if (request == "GET /status") {
+    return [this](const json& /*arguments*/) { return node_.get_status(); };
   }
-  server_->Post(R"(/controller/(\w{1,64}))", [this](const Request& request, Response& response) {
-    const PeerIdentity caller = authenticate(request);
-    set_json(response, node_.call_controller(request.matches[1], parse_arguments(request), caller));
-  });
-  if (has_emulator()) {
-    server_->Post(R"(/faults/(\w{1,64}))", for_administrator([this](const Request& request) {
-                    node_.inject_fault(request.matches[1], parse_arguments(request));
-                    return json::object();
-                  }));
+  if (request == "GET /summary") {
+    return [this](const json& /*arguments*/) { return summarize_map(*node_.get_map()); };
   }
+  if (request == "GET /map") {
+    return [this](const json& /*arguments*/) { return describe_map(*node_.get_map()); };
+  }
+  if (request == "GET /etcd" && node_.get_config().role == kControllerRole) {
+    return [this](const json& /*arguments*/) { return json{{"problem", find_etcd_error(node_.get_config().etcd)}}; };
+  }
+  static const std::regex kNamedRequest(R"(POST /(shards|controller|faults)/(\w{1,64}))");
+  std::smatch match;
+  if (!std::regex_match(request, match, kNamedRequest) || (match[1] == "faults" && !has_emulator())) {
+    return nullptr;
+  }
+  return [this, caller, target = match.str(1), name = match.str(2)](const json& arguments) {
+    if (target == "controller") {
+      return node_.call_controller(name, arguments, caller);
+    }
+    if (target == "faults") {
+      node_.inject_fault(name, arguments);
+      return json::object();
+    }
+    if (name == "set_cost_factor" && !has_emulator()) {
+      throw Error(ExitCode::kBadInput, "set_cost_factor is a fault, which needs an [emulator] table");
+    }
+    return node_.call_roles(name, arguments);
+  };
 }
 
 }  // namespace eagerpipe

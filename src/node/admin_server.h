@@ -1,14 +1,7 @@
 #pragma once
 
-#include <memory>
-#include <thread>
-
+#include "node/http_server.h"
 #include "node/node.h"
-
-namespace httplib {
-class Server;
-struct Request;
-}  // namespace httplib
 
 namespace eagerpipe {
 
@@ -17,19 +10,21 @@ class AdminServer {
  public:
   /// Throws Error if the address cannot be bound.
   explicit AdminServer(Node& node);
-  ~AdminServer();
 
  private:
-  void add_public_routes();
-  void add_admin_routes();
+  /// Throws Error unless the caller may make the request.
+  HttpRoute find_route(const HttpRequestHead& head);
+  /// These return null for an unknown request.
+  std::function<HttpResponse()> find_public_handler(const HttpRequestHead& head);
+  std::function<nlohmann::json(const nlohmann::json& arguments)> find_handler(const HttpRequestHead& head,
+                                                                              const PeerIdentity& caller);
   bool has_emulator() const { return !node_.get_config().emulator.port_rates_mbit_s.empty(); }
-  /// Throws Error (kAccessDenied).
-  PeerIdentity authenticate(const httplib::Request& request);
+  /// Throws Error (kAccessDenied), or kUnavailable if the node cannot know whether the credential is revoked.
+  PeerIdentity authenticate(const HttpRequestHead& head);
 
   Node& node_;
   CredentialAuthority authority_;
-  std::unique_ptr<httplib::Server> server_;
-  std::thread thread_;
+  HttpServer server_;
 };
 
 }  // namespace eagerpipe

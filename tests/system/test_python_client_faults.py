@@ -125,7 +125,8 @@ def test_idle_follower_leaves_an_isolated_primary(cluster):
     primary = list_sink_holders(cluster, "stream")[0]
     others = [node["name"] for node in cluster.get_nodes() if node["role"] != "etcd" and node["name"] != primary]
     for name, blocked_names in [(primary, others), *((name, [primary]) for name in others)]:
-        cluster.request(name, "/faults/peers", {"blocked_nodes": blocked_names})
+        if not name.startswith("controller"):  # A controller has no emulator.
+            cluster.request(name, "/faults/peers", {"blocked_nodes": blocked_names})
     send_names(eagerpipe.Cluster(cluster.directory), "stream", ["a"])
     assert next_result.result(30).stream_name == "stream"
     results.close()
