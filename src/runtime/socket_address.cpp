@@ -1,9 +1,11 @@
 #include "runtime/socket_address.h"
 
 #include <array>
+#include <cstddef>
 #include <cstring>
 
 #include <netdb.h>
+#include <netinet/in.h>
 
 namespace eagerpipe {
 namespace {
@@ -33,6 +35,12 @@ Address SocketAddress::to_address() const {
   std::array<char, NI_MAXSERV> port{};
   getnameinfo(get(), size, host.data(), host.size(), port.data(), port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
   return {host.data(), static_cast<uint16_t>(std::atoi(port.data()))};
+}
+
+void SocketAddress::set_tcp_port(uint16_t tcp_port) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  const in_port_t value = htons(tcp_port);
+  std::memcpy(reinterpret_cast<char*>(&storage) + offsetof(sockaddr_in, sin_port), &value, sizeof value);
 }
 
 SocketAddress parse_address(const Address& address) {

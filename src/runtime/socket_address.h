@@ -19,6 +19,7 @@ struct SocketAddress {
   int get_family() const { return storage.ss_family; }
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   Address to_address() const;
+  void set_tcp_port(uint16_t tcp_port);
 };
 
 /// Accepts only numeric hosts, so it never blocks.

@@ -2,7 +2,6 @@
 
 #include <climits>
 #include <cstring>
-#include <thread>
 
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
@@ -79,20 +78,14 @@ class TcpSocket final : public BufferedSocket {
     start_watching(std::move(descriptor));
   }
 
-  TcpSocket(EpollLoop& loop, const SocketAddress& source, Address peer)
+  TcpSocket(EpollLoop& loop, HostResolver& resolver, const SocketAddress& source, Address peer)
       : BufferedSocket(loop), loop_(loop), peer_(std::move(peer)), is_write_blocked_(true) {
     const SocketAddress destination = parse_address(peer_);
     if (destination.error == nullptr) {
       start_connecting(source, destination);
     } else {
-      start_resolving(source);
-    }
-  }
-
-  ~TcpSocket() override {
-    if (resolution_ != nullptr) {
-      const std::lock_guard lock(resolution_->mutex);
-      resolution_->socket = nullptr;
+      resolution_ = std::make_unique<HostResolver::Request>(
+          resolver, peer_, [this, source](const SocketAddress& resolved) { start_connecting(source, resolved); });
     }
   }
 
@@ -160,12 +153,6 @@ class TcpSocket final : public BufferedSocket {
   }
 
  private:
-  /// Shared with the resolver thread, which may outlive the socket and the loop.
-  struct Resolution {
-    std::mutex mutex;
-    TcpSocket* socket = nullptr;
-  };
-
   /// The kernel's timestamps use the wall clock, so one that lies in the future, or is absent, counts as now.
   TimePoint read_arrival_time(ReceiveMessage& message) const {
     Duration age{};
@@ -185,22 +172,6 @@ class TcpSocket final : public BufferedSocket {
       set_readable(false);
     }
     return size > 0;
-  }
-
-  void start_resolving(const SocketAddress& source) {
-    resolution_ = std::make_shared<Resolution>();
-    resolution_->socket = this;
-    std::thread([resolution = resolution_, source, peer = peer_] {
-      const SocketAddress destination = resolve_address(peer);
-      const std::lock_guard lock(resolution->mutex);
-      if (resolution->socket != nullptr) {
-        resolution->socket->loop_.post([resolution, source, destination] {
-          if (resolution->socket != nullptr) {
-            resolution->socket->start_connecting(source, destination);
-          }
-        });
-      }
-    }).detach();
   }
 
   void start_connecting(const SocketAddress& source, const SocketAddress& destination) {
@@ -257,7 +228,7 @@ class TcpSocket final : public BufferedSocket {
 
   EpollLoop& loop_;
   Address peer_;
-  std::shared_ptr<Resolution> resolution_;
+  std::unique_ptr<HostResolver::Request> resolution_;
   FileDescriptor descriptor_;
   std::optional<EpollLoop::Watch> watch_;
   std::string end_reason_ = kEndOfStreamReason;
@@ -319,7 +290,7 @@ SocketAddress resolve_local_address(const Address& address) {
 
 }  // namespace
 
-TcpNetwork::TcpNetwork(EpollLoop& loop, const std::vector<std::string>& source_hosts) : loop_(loop) {
+TcpNetwork::TcpNetwork(EpollLoop& loop, const std::vector<std::string>& source_hosts) : loop_(loop), resolver_(loop) {
   for (const std::string& host : source_hosts) {
     source_addresses_.push_back(host.empty() ? SocketAddress{} : resolve_local_address({host, 0}));
   }
@@ -339,7 +310,7 @@ std::unique_ptr<Listener> TcpNetwork::listen(size_t /*port_index*/, const Addres
 }
 
 std::unique_ptr<Socket> TcpNetwork::connect(size_t port_index, const Address& address) {
-  return std::make_unique<TcpSocket>(loop_, source_addresses_.at(port_index), address);
+  return std::make_unique<TcpSocket>(loop_, resolver_, source_addresses_.at(port_index), address);
 }
 
 }  // namespace eagerpipe

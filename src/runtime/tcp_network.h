@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "runtime/epoll_loop.h"
+#include "runtime/host_resolver.h"
 #include "runtime/network.h"
 #include "runtime/socket_address.h"
 
@@ -19,9 +20,11 @@ class TcpNetwork final : public Network {
   std::unique_ptr<Listener> listen(size_t port_index, const Address& address, AcceptHandler handler) override;
   /// A host name is resolved on another thread, so that a slow name server does not block the loop.
   std::unique_ptr<Socket> connect(size_t port_index, const Address& address) override;
+  const HostResolver& get_resolver() const { return resolver_; }
 
  private:
   EpollLoop& loop_;
+  HostResolver resolver_;
   std::vector<SocketAddress> source_addresses_;
 };
 
