@@ -27,14 +27,26 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind 
                       fail(ExitCode::kAccessDenied, error.message);
                     }
                   }),
-      map_timeout_(loop_, [this] {
-        if (const std::string description = describe_missing_map(); !description.empty()) {
-          fail(ExitCode::kUnreachable,
-               description + (tls_network_ ? "" : "; if it uses TLS, the client configuration needs ca_file"));
-        }
-      }) {
+      first_contact_timeout_(std::min(timeout, kFirstContactTimeout)),
+      map_timeout_(loop_, [this] { check_first_contact(); }) {
   if (timeout > 0s) {
-    map_timeout_.start_after(std::min(timeout, kFirstContactTimeout));
+    map_timeout_.start_after(first_contact_timeout_);
+  }
+}
+
+void ClusterConnection::check_first_contact() {
+  const std::string description = describe_missing_map();
+  if (description.empty()) {
+    return;
+  }
+  // The name service has timeouts of its own.
+  const TimePoint progress_time =
+      std::max(map_client_.get_input_time(), tcp_network_.get_resolver().get_first_lookup_time());
+  if (loop_.get_time() < progress_time + first_contact_timeout_) {
+    map_timeout_.start_at(progress_time + first_contact_timeout_);
+  } else {
+    fail(ExitCode::kUnreachable,
+         description + (tls_network_ ? "" : "; if it uses TLS, the client configuration needs ca_file"));
   }
 }
 

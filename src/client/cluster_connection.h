@@ -15,8 +15,8 @@ namespace eagerpipe {
 /// What a TapClient or ConsumerClient needs in a real process: an event loop, a transport and the cluster map.
 class ClusterConnection {
  public:
-  /// The run fails with kAccessDenied if a node refuses the credential of `kind`, and with kUnreachable if no node has
-  /// sent the map after `timeout` or 10 s, whichever is less. A `timeout` of 0 waits without limit.
+  /// The run fails with kAccessDenied if a node refuses the credential of `kind`, and with kUnreachable if no node
+  /// sends any part of the first map for `timeout` or 10 s, whichever is less. A `timeout` of 0 waits without limit.
   ClusterConnection(const ClientConfig& config, CredentialKind kind, Duration timeout);
 
   /// Runs the loop until stop or fail is called, and throws the first failure.
@@ -39,6 +39,8 @@ class ClusterConnection {
   std::string describe_missing_map() const;
 
  private:
+  void check_first_contact();
+
   EpollLoop loop_;
   TcpNetwork tcp_network_;
   /// Null without TLS.
@@ -49,6 +51,7 @@ class ClusterConnection {
   std::string last_error_ = "no node has answered";
   std::exception_ptr failure_;
   MapClient map_client_;
+  Duration first_contact_timeout_;
   Timer map_timeout_;
 };
 

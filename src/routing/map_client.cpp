@@ -13,6 +13,8 @@ namespace {
 /// which the controllers detect a silent failure, so the client has a working source when the resulting map appears.
 constexpr Duration kConfirmationTimeout = 700ms;
 constexpr Duration kFirstMessageTimeout = 2s;
+/// The most that a slow network adds to both timeouts. A source that has failed must be replaced within P3's limit.
+constexpr Duration kMaxTimeoutExtension = 3s;
 /// Between overlapping attempts; the value that RFC 8305 recommends.
 constexpr Duration kAttemptInterval = 250ms;
 constexpr Duration kRetryDelayStep = 2ms;
@@ -71,7 +73,9 @@ class MapClient::Attempt final : LinkHandler {
   Attempt(MapClient& client, Endpoint endpoint)
       : client_(client),
         endpoint_(std::move(endpoint)),
-        link_(client.transport_.connect(endpoint_, Service::kMap, *this)) {}
+        link_(client.transport_.connect(endpoint_, Service::kMap, *this)) {
+    link_->adapt_timeouts();
+  }
 
   const Endpoint& get_endpoint() const { return endpoint_; }
 
@@ -79,7 +83,7 @@ class MapClient::Attempt final : LinkHandler {
   void on_connected() override { client_.follow_source(std::move(link_)); }
 
   void on_link_closed(const LinkError& error) override {
-    client_.on_link_closed(error);
+    client_.handle_failure(error);
     client_.attempts_.remove_if([this](const Attempt& attempt) { return &attempt == this; });
   }
 
@@ -90,11 +94,12 @@ class MapClient::Attempt final : LinkHandler {
 
 MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, SourceSelector select_source,
                      ErrorHandler handle_error)
-    : transport_(transport),
+    : loop_(loop),
+      transport_(transport),
       view_(view),
       select_source_(std::move(select_source)),
       handle_error_(std::move(handle_error)),
-      reconnect_timer_(loop, [this] { start_attempt(); }) {
+      reconnect_timer_(loop, [this] { check_source(); }) {
   start_attempt();
 }
 
@@ -105,8 +110,22 @@ MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, std::
 
 MapClient::~MapClient() = default;
 
+void MapClient::check_source() {
+  if (link_ != nullptr) {
+    const TimePoint input_time = link_->get_input_time();
+    const TimePoint deadline =
+        (input_time < connect_time_ ? connect_time_ + kFirstMessageTimeout : input_time + kConfirmationTimeout) +
+        std::min(2 * link_->get_answer_delay(), kMaxTimeoutExtension);
+    if (loop_.get_time() < deadline) {
+      attempts_.clear();
+      reconnect_timer_.start_at(deadline);
+      return;
+    }
+  }
+  start_attempt();
+}
+
 void MapClient::start_attempt() {
-  link_.reset();
   if (Endpoint endpoint = select_source_(std::exchange(has_answered_, false));
       std::ranges::count(attempts_, endpoint, &Attempt::get_endpoint) == 0) {
     attempts_.emplace_back(*this, std::move(endpoint));
@@ -117,6 +136,7 @@ void MapClient::start_attempt() {
 void MapClient::follow_source(std::unique_ptr<Link> link) {
   link_ = std::move(link);
   link_->set_handler(*this);
+  connect_time_ = loop_.get_time();
   attempts_.clear();
   assembler_ = {};
   link_->send(FollowMap{view_.get().version});
@@ -126,6 +146,7 @@ void MapClient::follow_source(std::unique_ptr<Link> link) {
 void MapClient::on_message(MessageType type, ByteView body) {
   failure_count_ = 0;
   has_answered_ = true;
+  attempts_.clear();
   reconnect_timer_.start_after(kConfirmationTimeout);
   if (type == kMapUpdateType) {
     if (const auto update = assembler_.add_fragment(body)) {
@@ -137,6 +158,11 @@ void MapClient::on_message(MessageType type, ByteView body) {
 }
 
 void MapClient::on_link_closed(const LinkError& error) {
+  handle_failure(error);
+  link_.reset();
+}
+
+void MapClient::handle_failure(const LinkError& error) {
   reconnect_timer_.start_after(std::min<Duration>(kRetryDelayStep * failure_count_++, kMaxRetryDelay));
   if (handle_error_) {
     handle_error_(error);

@@ -30,22 +30,30 @@ class MapClient : private LinkHandler {
             ErrorHandler handle_error = {});
   ~MapClient() override;
 
+  /// When any part of a message last arrived from a source.
+  TimePoint get_input_time() const { return link_ == nullptr ? TimePoint() : link_->get_input_time(); }
+
  private:
   class Attempt;
 
   void start_attempt();
+  /// Starts an attempt unless the source is making progress.
+  void check_source();
   /// Makes `link` the source, and ends the other attempts.
   void follow_source(std::unique_ptr<Link> link);
   void on_message(MessageType type, ByteView body) override;
   void on_link_closed(const LinkError& error) override;
+  void handle_failure(const LinkError& error);
 
+  EventLoop& loop_;
   Transport& transport_;
   MapView& view_;
   SourceSelector select_source_;
   ErrorHandler handle_error_;
   std::list<Attempt> attempts_;
-  /// Null while there are attempts.
+  /// The source. It stays until an attempt connects, because its network may only be congested.
   std::unique_ptr<Link> link_;
+  TimePoint connect_time_;
   FragmentAssembler assembler_;
   size_t failure_count_ = 0;
   bool has_answered_ = false;

@@ -33,6 +33,8 @@ class Socket {
   virtual size_t write(std::span<const ByteView> buffers) = 0;
   /// When the last byte that `read` returned had arrived at the port, or later. The maximum if that is unknown.
   virtual TimePoint get_arrival_time() const { return TimePoint::max(); }
+  /// In on_readable, if `read` returns nothing: a handshake has advanced, or a part of a TLS record has arrived.
+  virtual bool has_partial_input() const { return false; }
   virtual std::string describe_peer() const = 0;
 };
 

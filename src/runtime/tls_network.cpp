@@ -21,6 +21,13 @@ constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kReadBytes = 64U << 10;
 constexpr size_t kBatchBytes = 17 * kRecordBytes;
 
+/// SSL_get_error reads this thread's error queue, which other users of OpenSSL may have filled.
+void clear_error_queue() {
+  if (ERR_peek_error() != 0) {
+    ERR_clear_error();
+  }
+}
+
 class TlsSocket final : public BasicSocket, private SocketHandler {
  public:
   TlsSocket(EventLoop& loop, SSL_CTX* context, std::unique_ptr<Socket> inner, bool is_client)
@@ -36,6 +43,7 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
   }
 
   size_t read(std::span<const MutableByteView> buffers) override {
+    clear_error_queue();
     size_t total_size = 0;
     for (MutableByteView buffer : buffers) {
       while (!buffer.empty()) {
@@ -52,6 +60,7 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
   }
 
   size_t write(std::span<const ByteView> buffers) override {
+    clear_error_queue();
     const size_t total_size = get_total_size(buffers);
     size_t size = 0;
     ByteView current;
@@ -68,6 +77,7 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
   }
 
   TimePoint get_arrival_time() const override { return inner_->get_arrival_time(); }
+  bool has_partial_input() const override { return !is_closed(); }
   std::string describe_peer() const override { return inner_->describe_peer(); }
 
  private:
@@ -163,10 +173,9 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
 
   void continue_session() {
     if (!is_established_ && !is_closed()) {
-      // SSL_get_error reads this thread's error queue, which other users of OpenSSL may have filled.
-      ERR_clear_error();
+      clear_error_queue();
       is_established_ = check_result(SSL_do_handshake(session_.get()));
-      set_readable(is_established_ && SSL_has_pending(session_.get()) == 1);
+      set_readable(!is_closed());
     }
     flush_output();
     if (is_established_ && output_.empty() && std::exchange(is_writer_waiting_, false)) {

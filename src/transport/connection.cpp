@@ -78,7 +78,8 @@ void Connection::on_readable() {
   prefetch_bytes(this, sizeof *this);
   handler_->prefetch();
   try {
-    if (read_available() > 0 && !is_closed()) {
+    if (const size_t size = read_available(); !is_closed() && (size > 0 || socket_->has_partial_input())) {
+      is_input_incomplete_ = size == 0 || stage_ != Stage::kHeader;
       handler_->on_read_end(*this);
     }
   } catch (const FormatError& error) {

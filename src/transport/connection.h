@@ -28,7 +28,7 @@ class ConnectionHandler {
   /// A data frame's body is in `data`, a control frame's in `control`.
   virtual void on_frame(Connection& /*connection*/, const FrameHeader& /*header*/, DataFrame& /*data*/,
                         ByteView /*control*/) {}
-  /// Some bytes were read, and all complete frames among them were reported.
+  /// Some bytes have arrived, and all complete frames among them were reported.
   virtual void on_read_end(Connection& /*connection*/) {}
   virtual void on_unblocked() {}
   /// A read follows, during which the handler's state can be loaded.
@@ -63,6 +63,8 @@ class Connection final : private SocketHandler {
   /// The queued bytes that are not in the pool.
   size_t get_copied_bytes() const { return copied_output_.size() - copied_offset_; }
 
+  /// The latest input has ended within a frame's body or a TLS record.
+  bool is_input_incomplete() const { return is_input_incomplete_; }
   /// The header of the data frame that is partly in a pool buffer, or null.
   const FrameHeader* get_partial_data_frame() const { return data_body_.empty() ? nullptr : &header_; }
   /// Frees that buffer and skips the rest of the frame.
@@ -100,6 +102,7 @@ class Connection final : private SocketHandler {
   size_t path_index_ = 0;
   bool has_checksums_ = true;
   bool is_blocked_;
+  bool is_input_incomplete_ = false;
 
   Stage stage_ = Stage::kPreamble;
   /// The unfilled part of the current stage's destination.

@@ -148,6 +148,9 @@ void FrameSender::apply_status(const FrameHeader& header, TimePoint arrival_time
 void FrameSender::acknowledge_prefix(Window& window, uint64_t count, Deliveries& deliveries) {
   for (; window.first_sequence < count; ++window.first_sequence) {
     acknowledge(window, window.first_sequence, deliveries);
+    if (window.kind == FrameKind::kData) {
+      channels_.record_delivery(window.frames.front());
+    }
     window.frames.pop_front();
   }
 }
@@ -162,6 +165,7 @@ void FrameSender::acknowledge(Window& window, uint64_t sequence, Deliveries& del
   OutgoingFrame& frame = window.frames[sequence - window.first_sequence];
   frame.is_acknowledged = true;
   frame.data_body.clear();
+  resend_backoff_.record_acknowledged(frame.is_resent ? 0 : frame.body_bytes);
   if (window.kind == FrameKind::kControl) {
     control_charge_ -= frame.get_charge();
   } else {

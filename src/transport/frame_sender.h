@@ -9,6 +9,29 @@
 
 namespace eagerpipe::transport {
 
+/// Keeps duplicates from feeding the congestion that caused them. After each resend that proves unnecessary, the next
+/// waits twice as long, until the link has delivered many times the wasted bytes.
+class ResendBackoff {
+ public:
+  /// A stalled path has delivered `bytes` that were also sent on another.
+  void record_duplicates(size_t bytes) {
+    factor_ = bytes > 0 ? std::min(2 * factor_, kMaxFactor) : factor_;
+    remaining_bytes_ += bytes * kBytesPerDuplicateByte;
+  }
+  void record_acknowledged(size_t bytes) {
+    remaining_bytes_ -= std::min(remaining_bytes_, bytes);
+    factor_ = remaining_bytes_ == 0 ? 1 : factor_;
+  }
+  int get_factor() const { return factor_; }
+
+ private:
+  static constexpr int kMaxFactor = 16;
+  static constexpr size_t kBytesPerDuplicateByte = 32;
+
+  int factor_ = 1;
+  size_t remaining_bytes_ = 0;
+};
+
 /// Sends a link's frames within its credit, keeps them until they are acknowledged, and resends those of a lost path.
 class FrameSender {
  public:
@@ -31,10 +54,13 @@ class FrameSender {
   void record_round_trip(Duration round_trip, bool was_link_idle);
   /// The round trip without queues. It is common to the paths, because a path that opens under load never sees its own.
   Duration get_base_round_trip() const { return base_round_trip_.value_or(Duration::zero()); }
+  bool has_round_trip() const { return base_round_trip_.has_value(); }
   /// The wait for a batch does not count as queue delay.
   void set_batch_interval(Duration interval) { batch_interval_ = interval; }
   void record_peer_path(Path& path) { selector_.record_peer_path(path); }
   Path* select_control_path() { return selector_.select_for_control(); }
+  ResendBackoff& get_resend_backoff() { return resend_backoff_; }
+  bool has_unacknowledged_control() const { return control_charge_ > 0 || !control_.empty(); }
   uint64_t get_credit_limit() const { return credit_limit_; }
   uint64_t get_credit_bytes() const { return credit_limit_ - used_credit_; }
   uint64_t get_credit_request() const;
@@ -96,6 +122,7 @@ class FrameSender {
   Window data_window_{FrameKind::kData};
   size_t control_charge_ = 0;
   size_t resend_count_ = 0;
+  ResendBackoff resend_backoff_;
   uint64_t credit_limit_ = 0;
   uint64_t used_credit_ = 0;
   uint64_t transmission_count_ = 0;

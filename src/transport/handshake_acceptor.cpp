@@ -7,7 +7,6 @@ namespace eagerpipe::transport {
 namespace {
 
 constexpr size_t kMaxPendingConnections = 2048;
-constexpr Duration kHandshakeTimeout = 5s;
 constexpr size_t kMaxRefusalBytes = 1024;
 
 }  // namespace

@@ -76,6 +76,9 @@ class ChannelSender {
   }
   /// Takes effect at the channel's next turn.
   virtual void set_share(TrafficShare share) = 0;
+  /// Some item that has stream credit is not yet acknowledged, so a reply to it is not due. The link times out by
+  /// itself.
+  virtual bool is_in_transit() const { return false; }
 
   template <class Message>
   void send(const Message& message) {
@@ -156,6 +159,10 @@ enum class Service : uint8_t {
   kProbe = 8,
 };
 
+inline bool is_client_service(Service service) {
+  return service == Service::kMap || service == Service::kTap || service == Service::kConsumer;
+}
+
 enum class CredentialKind : uint8_t { kTap, kConsumer, kAdmin, kNode };
 
 /// Who connected, according to the credential in the handshake.
@@ -210,6 +217,13 @@ class Link {
   virtual uint64_t take_acknowledged_bytes() = 0;
   /// The channels that this side has opened and not closed.
   virtual size_t get_sender_count() const = 0;
+  /// On the connecting side: lets the timeouts follow the network's delays, as those of a tap's or consumer's link do.
+  virtual void adapt_timeouts() = 0;
+  /// The longest recent wait for the peer that ended with an answer, or 0 if the timeouts do not adapt.
+  virtual Duration get_answer_delay() const = 0;
+  /// When any part of a message or an item last arrived.
+  virtual TimePoint get_input_time() const = 0;
+  virtual bool has_unacknowledged_messages() const = 0;
 
   template <class Message>
   void send(const Message& message) {

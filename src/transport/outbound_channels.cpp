@@ -146,6 +146,11 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
 
   void set_share(TrafficShare share) override { FairFlow::set_share(share); }
 
+  bool is_in_transit() const override {
+    return owner_ != nullptr &&
+           (is_queued() || batch_end_ > owner_->delivered_batch_end_ || frame_end_ > owner_->delivered_frame_count_);
+  }
+
   uint64_t get_key() const { return key_; }
   TimePoint get_queue_time() const { return queue_time_; }
   SenderHandler& get_handler() const { return handler_; }
@@ -180,6 +185,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
         return false;
       }
       builder.append(id_, item, size, get_credit_bytes() < queued_charge_ + get_window_bytes() / 4);
+      frame_end_ = owner_->built_frame_count_ + 1;
       sent_charge_ += size + kRecordChargeBytes;
       max_bytes -= std::min(max_bytes, size);
       remove_queued_charge(size);
@@ -308,6 +314,8 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   uint64_t window_factor_ = 1;
   /// RecordBatch::get_appended_count after this channel's last record.
   uint64_t batch_end_ = 0;
+  /// The count of built frames after the one that took this channel's last queued item.
+  uint64_t frame_end_ = 0;
   TimePoint queue_time_;
   /// Null until the channel first waits, which most never do.
   std::unique_ptr<RoomRequest> room_request_;
@@ -511,6 +519,8 @@ OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_ch
   is_building_frame_ = false;
   has_backlog_ = ready_count_ > 0 || !batch_.empty();
   frame_bytes_ += frame.body_bytes;
+  frame.batch_end = batch_.get_removed_count();
+  built_frame_count_ += frame.record_count > 0 ? 1 : 0;
   return builder.finish();
 }
 

@@ -45,6 +45,11 @@ class OutboundChannels {
   OutgoingFrame build_frame(size_t max_body_bytes, size_t max_charge, KeyFilter filter);
   /// Accounts for a frame of build_frame that is no longer kept.
   void release_frame(size_t body_bytes) { frame_bytes_ -= body_bytes; }
+  /// The peer has received `frame` and all frames before it.
+  void record_delivery(const OutgoingFrame& frame) {
+    ++delivered_frame_count_;
+    delivered_batch_end_ = frame.batch_end;
+  }
 
   /// The link credit that the queued items need, or 0 if none of them has stream credit.
   size_t get_backlog_charge() const;
@@ -86,6 +91,9 @@ class OutboundChannels {
   /// Of the items in the channels' queues.
   size_t queued_charge_ = 0;
   size_t frame_bytes_ = 0;
+  uint64_t built_frame_count_ = 0;
+  uint64_t delivered_frame_count_ = 0;
+  uint64_t delivered_batch_end_ = 0;
   bool is_building_frame_ = false;
   /// A channel was not writable since the last frame.
   bool has_waiting_producer_ = false;

@@ -22,6 +22,8 @@ struct OutgoingFrame {
   uint32_t body_bytes = 0;
   uint32_t body_checksum = 0;
   uint64_t control_dependency = 0;
+  /// RecordBatch::get_removed_count after this frame.
+  uint64_t batch_end = 0;
   uint16_t record_count = 0;
   bool has_live_items = false;
   /// When its oldest item started to wait for the link.

@@ -9,7 +9,9 @@ namespace {
 constexpr double kTargetQueueSeconds = 4e-3;
 /// Bounds the bytes that wait for a delayed acknowledgment, so that their buffers are soon reused.
 constexpr size_t kMaxUnrequestedBytes = 1U << 20;
-constexpr size_t kMaxWindowBytes = 64U << 20;
+/// The queue of a slow path, and the most by which one acknowledgment widens its window.
+constexpr Duration kMaxQueueDuration = 500ms;
+constexpr int kMaxWindowGrowth = 8;
 constexpr size_t kMinFrameBytes = 2 * kMaxChannelMessageBytes;
 constexpr Duration kMinSampleDuration = 50us;
 /// One pause of either process must not outweigh many samples.
@@ -50,7 +52,16 @@ void PathEstimator::record_removed(size_t bytes) {
   unrequested_bytes_ = std::min(unrequested_bytes_, flight_bytes_);
 }
 
+void PathEstimator::update_max_window(size_t queued_bytes, Duration delay) {
+  const double factor =
+      to_seconds(kMaxQueueDuration) / to_seconds(std::max(delay, kMaxQueueDuration / kMaxWindowGrowth));
+  const auto bytes = static_cast<size_t>(static_cast<double>(queued_bytes) * factor);
+  max_window_bytes_ =
+      std::clamp(bytes, delay > kMaxQueueDuration ? kSlowPathWindowBytes : max_window_bytes_, kMaxWindowBytes);
+}
+
 void PathEstimator::record_delivery(TimePoint now, size_t queued_bytes, Duration delay) {
+  update_max_window(queued_bytes, delay);
   // With less in flight, a round trip says more about scheduling than about the rate.
   if (queued_bytes >= min_frame_bytes_ / 4 * 3) {
     const double seconds = to_seconds(std::clamp(delay, kMinSampleDuration, kMaxSampleDuration));
@@ -96,11 +107,12 @@ size_t PathEstimator::get_window_bytes() const {
   const size_t min_bytes = min_frame_bytes_ * (min_frame_bytes_ == kMinFrameBytes ? 1 : 3);
   const double rate = std::max(get_rate() * window_factor_, peak_rate_);
   const double queue_bytes = is_rate_overstated_ ? 0 : rate * kTargetQueueSeconds;
-  return std::clamp(static_cast<size_t>(queue_bytes) + 2 * burst_bytes_, min_bytes, kMaxWindowBytes);
+  return std::min(std::max(static_cast<size_t>(queue_bytes) + 2 * burst_bytes_, min_bytes), max_window_bytes_);
 }
 
 size_t PathEstimator::get_frame_bytes() const {
-  return std::clamp(get_window_bytes() / 4, min_frame_bytes_, kMaxDataFrameBytes);
+  static_assert(kSlowPathWindowBytes / 2 >= kMinFrameBytes);
+  return std::min(std::clamp(get_window_bytes() / 4, min_frame_bytes_, kMaxDataFrameBytes), max_window_bytes_ / 2);
 }
 
 double PathEstimator::predict_finish_seconds(TimePoint now, size_t bytes) const {

@@ -29,6 +29,8 @@ class PathEstimator {
   void record_burst(size_t bytes);
   /// Lowers the estimate to that of `other`.
   void limit_rate(TimePoint now, const PathEstimator& other);
+  /// For a path that may be very slow: its window starts small, and grows with each timely acknowledgment.
+  void start_slowly() { max_window_bytes_ = kSlowPathWindowBytes; }
   /// `best_rate` is that of the link's fastest path. `window_factor` lengthens the target queue.
   void tick(TimePoint now, double best_rate, double window_factor = 1);
 
@@ -45,8 +47,11 @@ class PathEstimator {
 
  private:
   static constexpr size_t kSmallFrameBytes = 32U << 10;
+  static constexpr size_t kSlowPathWindowBytes = 16U << 10;
+  static constexpr size_t kMaxWindowBytes = 64U << 20;
 
   size_t get_window_bytes() const;
+  void update_max_window(size_t queued_bytes, Duration delay);
 
   size_t flight_bytes_ = 0;
   /// The oldest bytes in flight, which only wait for a delayed acknowledgment.
@@ -55,6 +60,8 @@ class PathEstimator {
   size_t unrequested_bytes_ = 0;
   /// It is smaller on a path that is far slower than another, because the receiver holds later frames back for it.
   size_t min_frame_bytes_ = kSmallFrameBytes;
+  /// Bounds the time that a control frame waits behind data on a path that is slower than the samples can show.
+  size_t max_window_bytes_ = kMaxWindowBytes;
   /// Decaying sums of the samples. They start as one sample of 1 Gb/s.
   double sampled_bytes_ = 125e3;
   double sampled_seconds_ = 1e-3;
@@ -72,15 +79,17 @@ class PathEstimator {
 
 /// One pair of a local and a remote port, and its current connection.
 struct Path {
-  enum class State : uint8_t { kClosed, kConnecting, kHealthy, kStalled };
+  /// A draining path gets no new frames, and closes once its frames are acknowledged.
+  enum class State : uint8_t { kClosed, kConnecting, kHealthy, kStalled, kDraining };
 
-  bool is_established() const { return state == State::kHealthy || state == State::kStalled; }
+  bool is_established() const { return state >= State::kHealthy; }
   bool is_healthy() const { return state == State::kHealthy; }
   bool has_stalled_frames() const { return state == State::kStalled && estimator.get_flight_bytes() > 0; }
   bool can_take_data() const { return is_healthy() && !connection->is_blocked() && !estimator.is_window_full(); }
   bool is_awaiting_answer() const {
     return state == State::kConnecting || estimator.get_flight_bytes() > 0 || ping_time.has_value();
   }
+  Duration get_overdue_duration() const { return std::min(wait_duration, data_idle_duration); }
 
   State state = State::kClosed;
   uint8_t local_port = 0;
@@ -97,6 +106,15 @@ struct Path {
   bool has_progress = false;
   /// How long an answer has been due without progress.
   Duration wait_duration{};
+  /// Since the last tick, a part of a frame has arrived, and a whole control or data frame.
+  bool has_partial_input = false;
+  bool has_complete_input = false;
+  /// Since any part of a data frame last arrived. The peer's answers may wait behind its data.
+  Duration data_idle_duration = 1h;
+  /// When the latest input arrived, if that was incomplete.
+  std::optional<TimePoint> partial_input_time;
+  /// Of the frames that were sent on another path during the current stall.
+  size_t withdrawn_bytes = 0;
   /// The connection is not opened again before this time.
   TimePoint retry_time;
   /// Data bytes in the current review period.

@@ -118,7 +118,8 @@ Path* PathOpener::find_path_to_close(TimePoint now) {
     return nullptr;
   }
   for (size_t i = paths_.size(); i-- > get_needed_count(now);) {
-    if (i != first_index_ && paths_[i].is_healthy() && !paths_[i].is_awaiting_answer()) {
+    if (i != first_index_ && paths_[i].is_healthy() && !paths_[i].is_awaiting_answer() &&
+        !paths_[i].partial_input_time) {
       return &paths_[i];
     }
   }

@@ -24,7 +24,7 @@ class PathOpener {
   void request_cross_paths(TimePoint now);
   /// Ends a period in which the link sent `sent_bytes`. Cross pairs open on trial while it `is_unbalanced`, because
   /// they cost throughput unless the two ends have different slow ports. Returns the paths of a failed trial, which the
-  /// caller closes. See journal/multi-port-hashing.md.
+  /// caller drains. See journal/multi-port-hashing.md.
   std::span<Path> review_cross_paths(TimePoint now, bool is_unbalanced, size_t sent_bytes);
   /// A closed path that should be opened now, or null.
   Path* find_path_to_open(TimePoint now, bool is_link_established);

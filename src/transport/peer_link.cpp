@@ -61,6 +61,10 @@ class PeerLink::Handle final : public Link {
   double get_burst_rate() const override { return link_.sender_.get_burst_rate(); }
   uint64_t take_acknowledged_bytes() override { return link_.sender_.take_acknowledged_bytes(); }
   size_t get_sender_count() const override { return link_.outbound_.get_channel_count(); }
+  void adapt_timeouts() override { link_.timeouts_.make_adaptive(&link_.context_.access_network_delay); }
+  Duration get_answer_delay() const override { return link_.timeouts_.get_answer_delay(); }
+  TimePoint get_input_time() const override { return link_.input_time_; }
+  bool has_unacknowledged_messages() const override { return link_.sender_.has_unacknowledged_control(); }
 
  private:
   PeerLink& link_;
@@ -91,6 +95,9 @@ PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service serv
                create_paths(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount))) {
   handler_ = &handler;
   endpoint_ = endpoint;
+  if (service == Service::kTap || service == Service::kConsumer) {
+    timeouts_.make_adaptive(&context.access_network_delay);
+  }
   hello_.path_count = all_paths_.size();
   const size_t direct_count = std::max(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount));
   opener_.emplace(all_paths_, direct_count, context.next_first_path++ % direct_count,
@@ -106,6 +113,12 @@ PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service serv
 PeerLink::PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer)
     : PeerLink(context, hello, std::vector<Path>(hello.path_count)) {
   peer_ = std::move(peer);
+  if (is_client_service(hello.service)) {
+    timeouts_.make_adaptive(nullptr);
+  }
+  if (hello.service == Service::kConsumer) {
+    timeouts_.use_max_silence_timeout();
+  }
   hello_.link_token = context.loop.generate_random() | 1;
   state_ = State::kOpen;
 }
@@ -169,7 +182,10 @@ void PeerLink::on_frame(Connection& connection, const FrameHeader& header, DataF
     return;
   }
   request_acknowledgment(connection, (header.flags & kAcknowledgeNow) != 0);
+  paths_[connection.get_path_index()].has_complete_input = true;
+  input_time_ = context_.loop.get_time();
   if (header.kind == FrameKind::kData) {
+    paths_[connection.get_path_index()].data_idle_duration = {};
     sender_.record_peer_path(paths_[connection.get_path_index()]);
     receive_data_frame(header, data, arrival_time);
   } else if (receiver_.accept_control_frame(header.sequence, control)) {
@@ -266,9 +282,8 @@ void PeerLink::deliver_control_record(const Record& record) {
   throw FormatError(fmt::format("a control frame has a record of kind {}", static_cast<int>(header.kind)));
 }
 
-void PeerLink::on_read_end(Connection& /*connection*/) {
-  has_heard_peer_ = true;
-  last_receive_time_ = context_.loop.get_time();
+void PeerLink::on_read_end(Connection& connection) {
+  record_input(paths_[connection.get_path_index()]);
   if (state_ == State::kOpen) {
     inbound_.notify_handlers();
   }
@@ -458,13 +473,14 @@ void PeerLink::record_status_sent(const FrameHeader& status) {
 // Timers and closing.
 
 void PeerLink::tick_credit(Duration elapsed) {
+  const Duration data_idle_duration = get_data_idle_duration();
   if (const std::optional<uint64_t> keep_bytes = credit_.tick(elapsed)) {
     control_.append(RecordKind::kReclaimCredit, 0, 0, view_object(*keep_bytes));
   }
-  if (credit_.get_reclaim_age() > 4 * context_.settings.link_timeout) {
+  if (std::min(credit_.get_reclaim_age(), data_idle_duration) > timeouts_.get_progress_timeout(4)) {
     return close({.message = "a request to return link credit was not answered"});
   }
-  if (receiver_.tick(elapsed) > 4 * context_.settings.link_timeout) {
+  if (std::min(receiver_.tick(elapsed), data_idle_duration) > timeouts_.get_progress_timeout(4)) {
     return close({.message = "a missing frame did not arrive"});
   }
   const uint64_t window_bytes = input_reserve_.get_stream_window_bytes();
@@ -478,6 +494,7 @@ void PeerLink::tick_credit(Duration elapsed) {
 }
 
 bool PeerLink::tick(Duration elapsed) {
+  timeouts_.tick(elapsed);
   if (state_ == State::kOpen) {
     tick_credit(elapsed);
   }

@@ -94,6 +94,11 @@ class PeerLink final : private ConnectionHandler {
   void review_path_balance();
   void check_liveness(Duration elapsed);
   void record_data_bytes(size_t bytes);
+  void record_input(Path& path);
+  /// A path is stalled when it has made no progress for this long.
+  Duration get_stall_timeout() const;
+  /// The least Path::data_idle_duration.
+  Duration get_data_idle_duration() const;
   bool has_healthy_path() const;
   bool is_awaiting_answer() const;
 
@@ -142,6 +147,9 @@ class PeerLink final : private ConnectionHandler {
   /// Since the last tick, bytes arrived or nothing was awaited.
   bool has_heard_peer_ = true;
   Duration silence_duration_{};
+  /// As Link::get_input_time.
+  TimePoint input_time_;
+  LinkTimeouts timeouts_{context_.settings.link_timeout};
   TimePoint balance_review_time_;
   size_t unbalanced_period_count_ = 0;
 };

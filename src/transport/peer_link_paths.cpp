@@ -13,6 +13,8 @@ constexpr Duration kStallTimeout = 2 * kTickInterval - 5ms;
 constexpr Duration kPromptAnswerDelay = 20ms;
 /// After this long, any answering path takes the frames of a stalled one.
 constexpr Duration kMaxStallDuration = 400ms;
+/// The most that a client's network adds to the time in which a failed port is noticed.
+constexpr Duration kMaxStallExtension = 2s;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kBalancePeriod = 500ms;
 
@@ -24,6 +26,33 @@ bool PeerLink::has_healthy_path() const {
 
 bool PeerLink::is_awaiting_answer() const {
   return std::ranges::any_of(paths_, &Path::is_awaiting_answer);
+}
+
+Duration PeerLink::get_stall_timeout() const {
+  const Duration congestion_delay = std::clamp<Duration>(4 * sender_.get_network_delay(), 0s, kMaxStallDuration);
+  return kStallTimeout + 2 * sender_.get_base_round_trip() + congestion_delay +
+         std::min(timeouts_.get_answer_delay(), kMaxStallExtension);
+}
+
+Duration PeerLink::get_data_idle_duration() const {
+  return std::ranges::min_element(paths_, {}, &Path::data_idle_duration)->data_idle_duration;
+}
+
+void PeerLink::record_input(Path& path) {
+  const TimePoint now = context_.loop.get_time();
+  timeouts_.record_answer_delay(
+      std::max({silence_duration_, path.wait_duration, now - path.partial_input_time.value_or(now)}));
+  last_receive_time_ = now;
+  has_heard_peer_ = true;
+  path.partial_input_time.reset();
+  if (!path.is_established()) {
+    path.has_progress = true;
+  } else if (path.connection->is_input_incomplete() && state_ == State::kOpen) {
+    path.partial_input_time = input_time_ = now;
+    path.has_partial_input = true;
+    path.data_idle_duration = {};
+    context_.request_tick();
+  }
 }
 
 void PeerLink::include_path(size_t index) {
@@ -110,6 +139,9 @@ void PeerLink::establish_path(Path& path) {
       path.estimator.limit_rate(context_.loop.get_time(), other.estimator);
     }
   }
+  if (is_client_service(hello_.service) || sender_.get_queue_delay() > kStallTimeout) {
+    path.estimator.start_slowly();
+  }
   path.state = Path::State::kHealthy;
   path.wait_duration = {};
   ping(path);  // Measures the base round trip, and shows whether the path can take the frames of a stalled one.
@@ -155,16 +187,20 @@ void PeerLink::receive_ping_flags(Path& path, uint8_t flags) {
     path.due_flags |= kPong;
     flush_task_.schedule();
   }
+  path.has_progress = path.has_progress || (flags & kIsReceiving) != 0;
   if ((flags & kPong) != 0 && path.ping_time) {
     const Duration round_trip = context_.loop.get_time() - *std::exchange(path.ping_time, std::nullopt);
     sender_.record_round_trip(round_trip, context_.loop.get_time() - last_receive_time_ > round_trip + kStallTimeout);
     path.has_progress = true;
-    if (std::exchange(path.state, Path::State::kHealthy) == Path::State::kStalled) {
+    if (path.state == Path::State::kStalled) {
+      path.state = Path::State::kHealthy;
       status_path_index_ = &path - paths_.data();
     }
+    sender_.get_resend_backoff().record_duplicates(std::exchange(path.withdrawn_bytes, 0));
     // Nothing is resent to a peer that was merely paused.
     const bool is_prompt = round_trip < 2 * sender_.get_base_round_trip() + kPromptAnswerDelay;
-    withdraw_stalled_frames(is_prompt ? kStallTimeout : kMaxStallDuration + round_trip);
+    withdraw_stalled_frames((is_prompt ? kStallTimeout : kMaxStallDuration + round_trip) *
+                            sender_.get_resend_backoff().get_factor());
   }
   if ((flags & kRequestCrossPaths) != 0 && opener_) {
     opener_->request_cross_paths(context_.loop.get_time());
@@ -175,6 +211,7 @@ void PeerLink::withdraw_stalled_frames(Duration min_wait_duration) {
   for (Path& path : paths_) {
     if (path.has_stalled_frames() && !path.has_progress && path.wait_duration >= min_wait_duration) {
       path.estimator.record_delivery(context_.loop.get_time(), path.estimator.get_flight_bytes(), path.wait_duration);
+      path.withdrawn_bytes += path.estimator.get_flight_bytes();
       sender_.withdraw_frames(path);
       flush_task_.schedule();
     }
@@ -182,13 +219,24 @@ void PeerLink::withdraw_stalled_frames(Duration min_wait_duration) {
 }
 
 void PeerLink::tick_path(Path& path, Duration elapsed) {
+  // A frame can take longer than the peer's timeouts. The acknowledgment of a complete one shows progress by itself.
+  const bool has_complete_input = std::exchange(path.has_complete_input, false);
+  if (std::exchange(path.has_partial_input, false) && !has_complete_input) {
+    path.due_flags |= kIsReceiving;
+    flush_task_.schedule();
+  }
+  path.data_idle_duration += elapsed;
   const bool has_progress = std::exchange(path.has_progress, false);
   path.wait_duration = has_progress || !path.is_awaiting_answer() ? Duration::zero() : path.wait_duration + elapsed;
-  if (!path.is_healthy()) {
-    if (path.wait_duration > 2 * context_.settings.link_timeout && has_healthy_path()) {
+  if (path.state == Path::State::kDraining) {
+    if (path.estimator.get_flight_bytes() == 0 || path.wait_duration > get_stall_timeout() + kMaxStallDuration) {
       close_path(path);
     }
-  } else if (path.wait_duration >= kStallTimeout + 2 * sender_.get_base_round_trip()) {
+  } else if (!path.is_healthy()) {
+    if (path.get_overdue_duration() > timeouts_.get_progress_timeout(2) && has_healthy_path()) {
+      close_path(path);
+    }
+  } else if (path.wait_duration >= get_stall_timeout()) {
     path.state = Path::State::kStalled;
     ping(path);
   }
@@ -244,25 +292,37 @@ void PeerLink::review_path_balance() {
   unbalanced_period_count_ = is_unbalanced ? unbalanced_period_count_ + 1 : 0;
   if (opener_) {
     for (Path& path : opener_->review_cross_paths(now, unbalanced_period_count_ > 1, total_bytes)) {
-      close_path(path);
+      if (path.is_established()) {
+        path.state = Path::State::kDraining;
+      } else {
+        close_path(path);
+      }
     }
   }
 }
 
 void PeerLink::check_liveness(Duration elapsed) {
-  const Duration timeout = context_.settings.link_timeout;
+  const Duration timeout = state_ == State::kClosing ? timeouts_.get_progress_timeout(1)
+                                                     : timeouts_.get_silence_timeout(!sender_.has_round_trip());
   const bool has_heard_peer = std::exchange(has_heard_peer_, !is_awaiting_answer()) && state_ != State::kClosing;
   silence_duration_ = has_heard_peer ? Duration::zero() : silence_duration_ + elapsed;
   // A peer that talks but never answers must not hold frames for ever.
+  const Duration answer_timeout = std::max(timeout, timeouts_.get_progress_timeout(4));
   const bool is_unanswered = std::ranges::none_of(
-      paths_, [&](const Path& path) { return path.connection && path.wait_duration <= 4 * timeout; });
+      paths_, [&](const Path& path) { return path.connection && path.get_overdue_duration() <= answer_timeout; });
   if (silence_duration_ + 2 * kTickInterval > timeout || is_unanswered) {
+    if (state_ == State::kOpen) {
+      timeouts_.record_timeout();
+    }
     return abort({.message = fmt::format("{} did not answer for {} ms", peer_name_, timeout / 1ms)});
   }
   // Only the connecting side can open another path, so it must notice a dead one before the other side gives up.
   // A grant can be lost with its path, so a link without credit asks sooner.
-  const Duration idle_limit = sender_.is_out_of_credit() ? kStallTimeout : (opener_ ? timeout * 2 / 5 : timeout);
-  if (context_.loop.get_time() - last_receive_time_ >= idle_limit) {
+  const Duration link_timeout = context_.settings.link_timeout;
+  const Duration idle_limit =
+      sender_.is_out_of_credit() ? kStallTimeout : (opener_ ? link_timeout * 2 / 5 : link_timeout);
+  if (context_.loop.get_time() - last_receive_time_ >=
+      idle_limit + std::min(timeouts_.get_answer_delay(), kMaxStallExtension)) {
     if (Path* path = sender_.select_control_path()) {
       ping(*path);
     }

@@ -9,13 +9,10 @@
 #include "transport/batch_policy.h"
 #include "transport/connection.h"
 #include "transport/input_credit.h"
+#include "transport/link_timeouts.h"
 #include "transport/transport.h"
 
 namespace eagerpipe::transport {
-
-/// The period of delayed acknowledgments and failure checks while any link has unfinished work. All links share one
-/// timer, so they share its wake-up.
-inline constexpr Duration kTickInterval = 40ms;
 
 /// Compares the recent bytes of a shard's ports in one direction.
 class PortLoadMeter {
@@ -87,6 +84,8 @@ struct ShardContext {
   /// Null without a log.
   std::optional<InputReserve> replication_reserve;
   RecoveryPacer recovery_pacer;
+  /// Of the links that this side has opened as a client.
+  PeakDelay access_network_delay;
   /// Consecutive links start on consecutive ports.
   uint64_t next_first_path;
   uint64_t resent_frame_count = 0;

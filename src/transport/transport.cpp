@@ -109,6 +109,7 @@ class Transport::Implementation {
     }
     context.recovery_pacer.tick();
     context.batch_policy.update();
+    context.access_network_delay.tick(elapsed);
     handshakes.tick(elapsed);
     bool is_busy = handshakes.get_connection_count() > 0;
     for (const auto& link : links) {

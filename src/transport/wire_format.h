@@ -80,6 +80,8 @@ enum FrameFlag : uint8_t {
   kPong = 4,
   /// The sender has a backlog and its paths are unequal: asks the connecting side to open cross pairs.
   kRequestCrossPaths = 8,
+  /// On a status frame: more bytes of an incomplete frame have arrived on this connection.
+  kIsReceiving = 16,
 };
 
 constexpr size_t compute_frame_charge(size_t body_bytes, size_t record_count = 0) {

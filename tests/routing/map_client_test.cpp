@@ -24,7 +24,7 @@ class MapClientTest : public testing::Test {
     }
   }
 
-  Simulation simulation{1};
+  Simulation simulation{1, {.max_segment_bytes = 1500}};
   MapView cluster_map;
   std::deque<Seed> seeds;
   TestProcess client{simulation, "client"};
@@ -50,6 +50,18 @@ TEST_F(MapClientTest, OpensOneLinkToSoleSeedThatAnswersLate) {
   EXPECT_EQ(client.transport.get_status().link_count, 1);
   seeds.front().process.resume();
   EXPECT_TRUE(simulation.run_until([&] { return map.get().version == 1; }, 100ms));
+}
+
+TEST_F(MapClientTest, ReceivesAMapWhoseTransferOutlastsEveryTimeout) {
+  ClusterMap large_map{.version = 2};
+  for (int index = 0; index < 5000; ++index) {
+    large_map.nodes.push_back({.name = std::to_string(simulation.generate_random(UINT64_MAX)),
+                               .shards = {seeds.front().process.get_endpoint(1)}});
+  }
+  cluster_map.update(std::make_shared<ClusterMap>(large_map));
+  simulation.get_fabric().set_port("client", 0, {.rate_mbit_s = 0.128});
+  const MapClient map_client(client.process, client.transport, map, {seeds.front().process.get_endpoint(1)});
+  EXPECT_TRUE(simulation.run_until([&] { return map.get().version == 2; }, 10s));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include <gmock/gmock.h>
+#include <openssl/err.h>
 #include <unistd.h>
 
 #include "base/error.h"
@@ -55,6 +56,17 @@ TEST_F(TlsNetworkTest, TransfersInBothDirectionsAndDeliversAllBytesBeforeTheClos
   ASSERT_TRUE(simulation.run_until([&] { return server.close_reason.has_value(); }));
   EXPECT_EQ(server.received_bytes, 3'005'000);
   EXPECT_EQ(client.wrong_byte_count + server.wrong_byte_count, 0);
+}
+
+TEST_F(TlsNetworkTest, ErrorOfAnotherOpenSslUserClosesNothing) {
+  client.attach(client_network.connect(0, address));
+  for (int i = 0; i < 5; ++i) {
+    ERR_raise(ERR_LIB_ASN1, ERR_R_NESTED_ASN1_ERROR);
+    client.send(50'000);
+    simulation.run_for(10ms);
+  }
+  EXPECT_EQ(server.close_reason, std::nullopt);
+  EXPECT_EQ(server.received_bytes, client.requested_bytes);
 }
 
 TEST_F(TlsNetworkTest, ClientSendsNothingToAServerOfAnotherAuthority) {

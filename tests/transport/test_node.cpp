@@ -126,11 +126,13 @@ TestNode::TestNode(Simulation& simulation, const std::string& name, const NodeOp
     }
     return PeerIdentity{.tenant = "tenant"};
   });
-  transport.register_service(Service::kRoute, [this](std::unique_ptr<Link> link) {
-    TestLink& accepted = links.emplace_back(*this);
-    link->set_handler(accepted);
-    accepted.link = std::move(link);
-  });
+  for (const Service service : options.services) {
+    transport.register_service(service, [this](std::unique_ptr<Link> link) {
+      TestLink& accepted = links.emplace_back(*this);
+      link->set_handler(accepted);
+      accepted.link = std::move(link);
+    });
+  }
 }
 
 TestLink& TestNode::connect(const TestNode& peer, Service service) {

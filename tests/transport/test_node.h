@@ -23,6 +23,7 @@ struct NodeOptions {
   bool has_log = false;
   TransportSettings settings;
   std::string credential = "secret";
+  std::vector<Service> services{Service::kRoute};
 };
 
 class TestNode;
@@ -93,7 +94,7 @@ class TestLink final : public LinkHandler {
   TestNode& node_;
 };
 
-/// Offers Service::kRoute to `accepted_credential`.
+/// Offers its services to `accepted_credential`.
 class TestNode {
  public:
   TestNode(Simulation& simulation, const std::string& name, const NodeOptions& options = {});

@@ -74,6 +74,21 @@ TEST_F(WireTest, ClientWithOneConnectionGetsCreditAndSendsAnItem) {
   EXPECT_TRUE(server.receivers.contains(7));
 }
 
+TEST_F(WireTest, ClientWhoseAnswersFollowItsDataKeepsItsLink) {
+  client.send_hello();
+  send_frame({.kind = FrameKind::kControl}, create_record(RecordKind::kOpenChannel));
+  const Bytes record = create_record(RecordKind::kItem, 1, encode(uint64_t{7}, Bytes(100)));
+  send_frame({.body_bytes = static_cast<uint32_t>(record.size()), .kind = FrameKind::kData, .record_count = 1});
+  for (const uint8_t byte : record) {
+    client.input.clear();
+    client.send(view_object(byte));
+    simulation.run_for(200ms);
+    ASSERT_FALSE(client.input.empty());
+  }
+  EXPECT_TRUE(server.receivers.contains(7));
+  EXPECT_FALSE(client.is_closed);
+}
+
 TEST_F(WireTest, OtherProtocol) {
   client.send(to_bytes("GET / HTTP/1.1\r\n\r\n"));
   expect_error("does not use the eagerpipe protocol");

@@ -1,0 +1,112 @@
+// Slow, distant and congested networks, in virtual time.
+
+#include <gmock/gmock.h>
+
+#include "tests/transport/test_node.h"
+
+namespace eagerpipe {
+namespace {
+
+class SlowNetworkTest : public testing::Test {
+ protected:
+  TestNode& add_node(NodeOptions options = {}) {
+    options.services = {Service::kRoute, Service::kTap};
+    return nodes.emplace_back(simulation, "node" + std::to_string(nodes.size()), options);
+  }
+
+  TestNode& add_client(double rate_mbit_s, Duration delay = 1ms) {
+    return add_node({.port_count = 1, .port = {.rate_mbit_s = rate_mbit_s, .delay = delay}});
+  }
+
+  void expect_no_link_error() const {
+    for (const TestNode& node : nodes) {
+      for (const TestLink& link : node.links) {
+        EXPECT_EQ(link.error.value_or(LinkError{}).message, "");
+      }
+    }
+  }
+
+  Simulation simulation{6, {.max_segment_bytes = 1500}};
+  std::list<TestNode> nodes;
+};
+
+class SlowLinkTest : public SlowNetworkTest, public testing::WithParamInterface<Service> {};
+
+INSTANTIATE_TEST_SUITE_P(Services, SlowLinkTest, testing::Values(Service::kTap, Service::kRoute));
+
+TEST_P(SlowLinkTest, UploadAt256KbitKeepsItsLink) {
+  TestNode& server = add_node();
+  add_client(0.256).connect(server, GetParam()).open(1, 1'500'000);
+  EXPECT_TRUE(simulation.run_until([&] { return server.received_bytes == 1'500'000; }, 60s));
+  expect_no_link_error();
+}
+
+TEST_P(SlowLinkTest, ManyDownloadsShare5Mbit) {
+  TestNode& server = add_node({.pool_bytes = 256U << 20});
+  TestNode& client = add_client(5);
+  constexpr uint64_t kLinkCount = 24;
+  for (uint64_t key = 0; key < kLinkCount; ++key) {
+    client.connect(server, GetParam());
+  }
+  simulation.run_for(1s);
+  for (uint64_t key = 0; TestLink & link : server.links) {
+    link.open(key++, 600'000);
+  }
+  EXPECT_TRUE(simulation.run_until([&] { return client.received_bytes == kLinkCount * 600'000; }, 30s));
+  expect_no_link_error();
+}
+
+TEST_F(SlowNetworkTest, ControlMessageWaitsLittleBehindAnUpload) {
+  TestNode& server = add_node({.port_count = 1});
+  TestLink& link = add_client(0.256).connect(server, Service::kTap);
+  link.open(1, kEndless);
+  for (size_t count = 1; count <= 5; ++count) {
+    simulation.run_for(2s);
+    link.link->send_message(1, {});
+    ASSERT_TRUE(simulation.run_until([&] { return server.links.front().messages.size() == count; }, 2s));
+  }
+}
+
+TEST_F(SlowNetworkTest, ClientWithTwoSecondRoundTripConnectsAndSends) {
+  TestNode& server = add_node();
+  add_client(100, 1s).connect(server, Service::kTap).open(1, 1'000'000);
+  EXPECT_TRUE(simulation.run_until([&] { return server.received_bytes == 1'000'000; }, 30s));
+  simulation.run_for(300s);
+  expect_no_link_error();
+}
+
+TEST_F(SlowNetworkTest, TapOnAFastNetworkNoticesADeadNodeWithinTwoSeconds) {
+  TestNode& server = add_node();
+  TestLink& link = add_client(100).connect(server, Service::kTap);
+  link.open(1, kEndless);
+  simulation.run_for(2s);
+  server.process.crash();
+  EXPECT_TRUE(simulation.run_until([&] { return link.error.has_value(); }, 2s));
+}
+
+TEST_F(SlowNetworkTest, BothEndsOfASlowLinkNoticeAPartition) {
+  TestNode& server = add_node();
+  TestNode& client = add_client(0.256, 300ms);
+  TestLink& link = client.connect(server, Service::kTap);
+  link.open(1, kEndless);
+  simulation.run_for(20s);
+  expect_no_link_error();
+  simulation.get_fabric().set_partitioned(client.name, server.name, true);
+  EXPECT_TRUE(simulation.run_until([&] { return link.error && server.links.front().error; }, 35s));
+}
+
+TEST_F(SlowNetworkTest, EquallyCongestedPortsCarryNoDuplicates) {
+  const NodeOptions options{.port = {.rate_mbit_s = 8}};
+  TestNode& sender = add_node(options);
+  TestNode& receiver = add_node(options);
+  for (uint64_t key = 0; key < 12; ++key) {
+    sender.connect(receiver).open(key, kEndless);
+  }
+  simulation.run_for(10s);
+  EXPECT_GT(measure_mbit_s(simulation, 20s, [&] { return receiver.received_bytes; }), 0.9 * 32);
+  EXPECT_LT(sender.transport.get_status().resent_frame_count, 50);
+  expect_no_link_error();
+}
+
+}  // namespace
+}  // namespace eagerpipe
