@@ -10,7 +10,7 @@
 #include "client/gap_detector.h"
 #include "client/result_reader.h"
 #include "export/event_filter.h"
-#include "export/event_lines.h"
+#include "protocol/event_lines.h"
 
 namespace eagerpipe {
 namespace {

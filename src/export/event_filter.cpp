@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "eagerpipe/event_fields.h"
-#include "export/event_lines.h"
+#include "protocol/event_lines.h"
 
 namespace eagerpipe {
 namespace {

@@ -1,4 +1,4 @@
-#include "export/event_lines.h"
+#include "protocol/event_lines.h"
 
 #include <nlohmann/json.hpp>
 

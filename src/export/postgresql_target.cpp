@@ -9,9 +9,9 @@
 #include <fmt/format.h>
 
 #include "export/copy_format.h"
-#include "export/event_lines.h"
 #include "export/export_target.h"
 #include "export/postgresql_schema.h"
+#include "protocol/event_lines.h"
 
 namespace eagerpipe {
 namespace {

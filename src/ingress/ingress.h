@@ -49,6 +49,7 @@ class Ingress final : public Role, LogHandler {
   const IngressSettings& get_settings() const { return settings_; }
   const RoutingSettings& get_routing_settings() const { return routing_; }
   NodeSelector& get_selector() { return selector_; }
+  Link* request_sink_link(ShardId shard) { return sink_links_.request_link(shard); }
   Admission& get_admission() { return admission_; }
   LogAdmission& get_log_admission() { return log_admission_; }
   RecoverySlots& get_recovery_slots() { return recovery_slots_; }
@@ -140,6 +141,7 @@ class Ingress final : public Role, LogHandler {
   std::vector<bool> is_primary_;
   Admission::TenantUsages tenant_usages_;
   NodeSelector selector_;
+  LinkCache sink_links_{context_, Service::kRoute, [] {}};
   Admission admission_;
   LogAdmission log_admission_;
   RateMeter<10000> quarantine_rate_;

@@ -16,14 +16,17 @@ constexpr uint64_t kLargeInputBytes = 1U << 20;
 constexpr uint64_t kNegligibleStateRatio = 200;
 /// A higher ratio saves 2% of the CPU time, and doubles the stall after a failure (journal/recovery.md).
 constexpr uint64_t kInputPerCheckpointByte = 10;
+/// Bounds a replay whatever the size of the state (P3). A replay shares its stage with other streams, and so takes
+/// several times as long.
+constexpr Duration kMaxReplayStageTime = 1s;
 
 }  // namespace
 
-IngressRoute::IngressRoute(IngressStream& stream, Link& link, const RouteOpen& open)
+IngressRoute::IngressRoute(IngressStream& stream, ShardId first_hop, Link& link, const RouteOpen& open)
     : stream_(stream),
       controller_(stream.get_routes()),
       epoch_(open.epoch),
-      first_hop_(open.hops.front()),
+      first_hop_(first_hop),
       output_(open_route_channel(stream.get_context(), link, open.stream_id, *this)),
       section_bytes_(stream.get_log().get_checkpoint().byte_count),
       next_sequence_(stream.get_log().get_checkpoint().position.next_sequence),
@@ -77,6 +80,8 @@ bool IngressRoute::begin_section() {
     barrier_ = Barrier{{log.find_chunk(next_sequence_ - 1)->get_end_position(), log.get_pipeline_version()}};
     barrier_time_ = stream_.get_context().loop.get_time();
     barrier_sequence_ = next_sequence_;
+    stage_times_.clear();
+    replay_time_ = {};
     barrier_offset_ = barrier_->checkpoint.position.byte_count;
     // A new pipeline version starts at a checkpoint beyond which the sink has no result (I9).
     if (!is_moving() && controller_.needs_new_route() && next_sequence_ >= stream_.get_result_count()) {
@@ -89,7 +94,9 @@ bool IngressRoute::begin_section() {
   const ChunkBegin begin = stream_.make_chunk_begin(*chunk);
   output_->set_share(begin.share);
   section_ = ChunkBegin::kType;
-  section_bytes_ = begin.chunk.is_quarantined ? 0 : begin.chunk.byte_count;
+  const bool has_bytes =
+      !begin.chunk.is_quarantined || (controller_.is_capture_parser(0) && !begin.bypass.includes_stage(0));
+  section_bytes_ = has_bytes ? begin.chunk.byte_count : 0;
   sent_bytes_ = 0;
   const bool is_small = WholeChunk::kHeaderBytes + section_bytes_ <= kMaxChannelMessageBytes;
   const Slice bytes =
@@ -194,7 +201,9 @@ bool IngressRoute::is_checkpoint_due() const {
   const Duration age = stream_.get_context().loop.get_time() - barrier_time_;
   // If the log had no space for the previous checkpoint, the next one waits like any other.
   const bool was_refused = barrier_sequence_ > checkpoint.position.next_sequence;
-  if ((input_bytes >= log.get_capacity_bytes() / 8 && !was_refused) || age >= 30s) {
+  const bool ends_comparison = controller_.needs_comparison() && next_sequence_ >= stream_.get_result_count();
+  if (((input_bytes >= log.get_capacity_bytes() / 8 || ends_comparison) && !was_refused) || age >= 30s ||
+      replay_time_ >= kMaxReplayStageTime * (was_refused ? 4 : 1)) {
     return true;
   }
   const uint64_t expected_bytes = was_refused ? barrier_bytes_ : checkpoint.byte_count;
@@ -306,6 +315,22 @@ void IngressRoute::record_progress() {
   progress_time_ = stream_.get_context().loop.get_time();
 }
 
+void IngressRoute::handle_stage_progress(const StageProgress& progress) {
+  // Work on later chunks proves nothing about the oldest one that lacks a result.
+  if (progress.sequence <= stream_.get_result_count()) {
+    record_progress();
+  }
+  if (progress.has_slow_call) {
+    controller_.record_slow_call();
+  }
+  if (progress.sequence >= barrier_sequence_) {
+    stage_times_.resize(std::max<size_t>(stage_times_.size(), progress.stage_index + 1));
+    stage_times_[progress.stage_index] += from_seconds(progress.chunk_time_s);
+    replay_time_ = std::ranges::max(stage_times_);
+    send_sections();
+  }
+}
+
 Duration IngressRoute::get_stall_time() {
   const uint64_t accepted_count = stream_.get_log().get_accepted_position().next_sequence;
   const bool awaits_result = stream_.get_result_count() < std::min(next_sequence_, accepted_count);
@@ -320,9 +345,8 @@ Duration IngressRoute::get_stall_time() {
 void IngressRoute::on_reply(MessageType type, ByteView body) {
   if (type == MoveRequest::kType) {
     controller_.handle_move_request(decode<MoveRequest>(body));
-  } else if (type == StageCallPending::kType) {
-    record_progress();
-    controller_.record_slow_call();
+  } else if (type == StageProgress::kType) {
+    handle_stage_progress(decode<StageProgress>(body));
   } else {
     const auto reset = decode<RouteReset>(body);
     if (static_cast<size_t>(reset.cause) >= RouteReset::kCauseNames.size()) {

@@ -15,7 +15,7 @@ class RouteController;
 /// barriers, and logs the checkpoints that come back. Its RouteController owns it.
 class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler {
  public:
-  IngressRoute(IngressStream& stream, Link& link, const RouteOpen& open);
+  IngressRoute(IngressStream& stream, ShardId first_hop, Link& link, const RouteOpen& open);
 
   const StreamEpoch& get_epoch() const { return epoch_; }
   ShardId get_first_hop() const { return first_hop_; }
@@ -70,6 +70,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   bool is_worth_storing(uint64_t checkpoint_bytes, const StreamPosition& position) const;
   void log_checkpoint();
   void record_progress();
+  void handle_stage_progress(const StageProgress& progress);
 
   IngressStream& stream_;
   RouteController& controller_;
@@ -93,6 +94,9 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   uint64_t barrier_offset_ = 0;
   uint64_t barrier_bytes_ = 0;
   TimePoint barrier_time_;
+  /// By stage index, the time spent on the chunks after the latest barrier. A replay would take the longest of them.
+  std::vector<Duration> stage_times_;
+  Duration replay_time_{};
   TimePoint progress_time_;
   bool is_after_chunk_ = false;
   bool is_out_of_credit_ = false;

@@ -155,7 +155,7 @@ void IngressStream::abort() {
     record.tap_id = 0;
     record.is_aborted = true;
   });
-  routes_.restart_route();
+  routes_.handle_abort();
 }
 
 bool IngressStream::apply_sink_position(const RouteAttached& attached) {
@@ -316,6 +316,7 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
       begin.chunk.byte_count +
           (routes_.has_failed_since_result() || begin.chunk.sequence < result_count_ ? get_replay_bytes() : 0));
   begin.chunk.is_quarantined = log_.is_quarantined(begin.chunk.sequence);
+  begin.bypass = log_.get_bypass(begin.chunk.sequence);
   return begin;
 }
 

@@ -53,6 +53,7 @@ class PoisonDetector {
     lost_stages_ = result_count >= lost_end_ ? 0 : lost_stages_;
   }
 
+  /// Also follows a change of the pipeline version.
   void handle_checkpoint() { min_barrier_sequence_ = 0; }
   bool has_failing_snapshot() const { return min_barrier_sequence_ != 0; }
   bool permits_barrier(uint64_t sequence) const { return sequence >= min_barrier_sequence_; }

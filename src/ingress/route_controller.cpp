@@ -84,6 +84,12 @@ void RouteController::restart_route() {
   transition_with_deadline(kQueued, {});
 }
 
+void RouteController::handle_abort() {
+  poison_detector_ = {};
+  stage_failure_count_ = 0;
+  restart_route();
+}
+
 void RouteController::handle_commit() {
   if (state_ == kQueued && !deadline_timer_.is_active()) {
     open_route();
@@ -94,7 +100,7 @@ void RouteController::open_route() {
   const ShardContext& context = ingress_.get_context();
   const ClusterMap& map = context.map.get();
   const bool has_no_chunk = log_.find_chunk(log_.get_checkpoint().position.next_sequence) == nullptr;
-  const bool may_wait = is_suspended_ ? !stream_.has_pending_chunk() : is_lazy_ && has_no_chunk && !has_old_pipeline();
+  const bool may_wait = is_suspended_ ? !stream_.has_pending_chunk() : is_lazy_ && has_no_chunk && !has_old_code();
   if (may_wait && !stream_.needs_sink_position() && !log_.get_appended_position().is_closed) {
     transition(kIdle);
     return;
@@ -102,7 +108,7 @@ void RouteController::open_route() {
   if (log_.get_pipeline_version() < map.pipelines.back().version &&
       map.find_pipeline(log_.get_pipeline_version()) == nullptr) {
     // Only an old copy that `cluster recover` has restored can name a version that was pruned.
-    adopt_current_pipeline();
+    adopt_current_pipeline(false);
   }
   if (!log_.is_committed()) {
     recovery_slot_.release();
@@ -130,17 +136,35 @@ void RouteController::open_route() {
                  .suspects = excluded_shards_,
                  .isolated_stages = log_.get_record().isolated_stages,
                  .result_count = stream_.get_result_count(),
-                 .keeps_healthy_hops = std::exchange(keeps_healthy_hops_, false)};
+                 .keeps_healthy_hops = std::exchange(keeps_healthy_hops_, false),
+                 .analysis_revision = log_.get_record().analysis_revision};
+  if (const std::optional<NodeSelector::Choice> choice = choose_first_hop(open)) {
+    move_request_ = {};
+    route_ = std::make_unique<IngressRoute>(stream_, choice->shard, *choice->link, open);
+    transition(kOpening);
+  }
+}
+
+std::optional<NodeSelector::Choice> RouteController::choose_first_hop(RouteOpen& open) {
+  const ClusterMap& map = ingress_.get_context().map.get();
+  // An abort must end a stream whatever its stages do.
+  if (log_.get_record().is_aborted) {
+    open.hops.clear();
+    const ShardId sink = map.sink_partitions[open.partition].get_primary();
+    if (Link* link = ingress_.request_sink_link(sink)) {
+      return NodeSelector::Choice{sink, link};
+    }
+    wait_for_route("the sink is not reachable");
+    return std::nullopt;
+  }
   open.hops.resize(map.pipelines.back().stages.size());
   const std::optional<NodeSelector::Choice> choice = ingress_.get_selector().choose_shard(open);
-  if (!choice) {
+  if (choice) {
+    open.hops.front() = choice->shard;
+  } else {
     wait_for_route(fmt::format("no {} node is reachable", map.pipelines.back().stages.front().role));
-    return;
   }
-  move_request_ = {};
-  open.hops.front() = choice->shard;
-  route_ = std::make_unique<IngressRoute>(stream_, *choice->link, open);
-  transition(kOpening);
+  return choice;
 }
 
 void RouteController::wait_for_route(std::string problem) {
@@ -183,8 +207,8 @@ bool RouteController::reconcile_with_sink(const RouteAttached& attached) {
   }
   record_results(attached.committed_count);
   has_partial_result_ = attached.has_partial_result;
-  if (has_old_pipeline() && is_at_checkpoint()) {
-    adopt_current_pipeline();
+  if (may_adopt_current_pipeline()) {
+    adopt_current_pipeline(is_at_checkpoint());
     restart_route();
     return false;
   }
@@ -225,7 +249,7 @@ void RouteController::record_results(uint64_t result_count) {
 void RouteController::run_maintenance() {
   if (route_ == nullptr) {
     stream_.get_cache().clear();
-    if (state_ == kIdle && !is_suspended_ && has_old_pipeline()) {
+    if (state_ == kIdle && !is_suspended_ && has_old_code()) {
       restart_route();
     }
     return;
@@ -245,6 +269,10 @@ void RouteController::run_maintenance() {
       std::for_each(hops_.begin(), hops_.end() - 1, [this](ShardId hop) { add_suspect(hop); });
     }
     handle_reset({.message = fmt::format("the route made no progress for {:.1f} s", to_seconds(stall_time))});
+    return;
+  }
+  if (state_ == kStreaming && has_old_pipeline() && poison_detector_.has_failing_snapshot()) {
+    restart_route();
     return;
   }
   if (state_ == kStreaming &&
@@ -273,7 +301,11 @@ void RouteController::handle_move_request(const MoveRequest& request) {
   NodeSelector& selector = ingress_.get_selector();
   if (request.is_state_full && selector.is_pipeline_full()) {
     is_suspended_ = true;
-  } else if (request.is_state_full || selector.has_move_target(request.shard, stream_.get_demand())) {
+  } else if (request.is_sandbox_needed && is_waiting_for_sink_) {
+    // A checkpoint would have to wait for the sink too.
+    transition_with_deadline(kBackoff, kLoadControl.move_cooldown);
+  } else if (request.is_state_full || request.is_sandbox_needed ||
+             selector.has_move_target(request.shard, stream_.get_demand())) {
     move_request_ = request;
     begin_move();
     advance();
@@ -307,8 +339,8 @@ void RouteController::handle_discarded_checkpoint() {
 }
 
 void RouteController::finish_move() {
-  if (has_old_pipeline() && is_at_checkpoint()) {
-    adopt_current_pipeline();
+  if (may_adopt_current_pipeline()) {
+    adopt_current_pipeline(is_at_checkpoint());
   }
   if (may_end_isolation() && log_.get_checkpoint().position.next_sequence >= log_.get_record().isolation_end) {
     log_.update_record([](StreamRecord& record) { record.isolated_stages = 0; });
@@ -316,7 +348,7 @@ void RouteController::finish_move() {
   if (is_suspended_) {
     hops_ = {};
   }
-  is_lazy_ = false;
+  is_lazy_ = move_request_.is_sandbox_needed;
   add_suspect(move_request_.shard);
   ++ingress_.get_counters().move_count;
   transition(kQueued);
@@ -329,17 +361,23 @@ bool RouteController::has_old_pipeline() const {
 
 bool RouteController::is_at_checkpoint() const {
   const uint64_t sequence = log_.get_checkpoint().position.next_sequence;
-  return route_->get_begun_count() == sequence && stream_.get_result_count() == sequence &&
-         (!has_partial_result_ || is_failing());
+  return route_->get_begun_count() == sequence && stream_.get_result_count() == sequence && !has_partial_result_;
 }
 
-void RouteController::adopt_current_pipeline() {
+bool RouteController::may_adopt_current_pipeline() const {
+  return is_at_checkpoint() ? has_old_code()
+                            : has_old_pipeline() && (is_failing() || poison_detector_.has_failing_snapshot());
+}
+
+void RouteController::adopt_current_pipeline(bool is_replay_exact) {
   const uint32_t version = ingress_.get_context().map.get().pipelines.back().version;
   log_.update_record([&](StreamRecord& record) {
     record.min_pipeline_version = version;
     record.min_pipeline_sequence = log_.get_checkpoint().position.next_sequence;
+    record.analysis_revision = is_replay_exact ? kAnalysisRevision : 0;
   });
   stage_failure_count_ = 0;
+  poison_detector_.handle_checkpoint();
 }
 
 }  // namespace eagerpipe

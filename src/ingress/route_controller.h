@@ -10,6 +10,7 @@
 #include "ingress/recovery_slots.h"
 #include "ingress/route_lag_detector.h"
 #include "ingress/route_state.h"
+#include "routing/node_selector.h"
 
 namespace eagerpipe {
 
@@ -36,8 +37,12 @@ class RouteController {
   bool is_waiting_for_sink() const { return is_waiting_for_sink_; }
   /// The stages have no memory for the stream's state, so its route ends once the accepted chunks have results.
   bool is_suspended() const { return is_suspended_; }
-  /// The stream should take a checkpoint and move, to change its pipeline version or to end its isolation.
-  bool needs_new_route() const { return has_old_pipeline() || may_end_isolation(); }
+  /// Other code may have written the results after the checkpoint, so the sink compares the replay with them (I9).
+  bool needs_comparison() const { return log_.get_record().analysis_revision != kAnalysisRevision; }
+  /// The stream should take a checkpoint and move, to change its code or to end its isolation.
+  bool needs_new_route() const { return has_old_code() || may_end_isolation(); }
+  /// Such a stage needs the file headers of all earlier chunks, also of quarantined ones.
+  bool is_capture_parser(size_t stage_index) const;
 
   // For the stream.
 
@@ -47,6 +52,8 @@ class RouteController {
   void request_route();
   /// Replaces the route, if there is one, without a delay.
   void restart_route();
+  /// The stream no longer passes the stages, so their failures no longer count.
+  void handle_abort();
   void handle_commit();
   void run_maintenance();
 
@@ -78,6 +85,8 @@ class RouteController {
   void transition_with_deadline(RouteState next, Duration delay);
   void handle_deadline();
   void open_route();
+  /// Sets the hops of `open`. Returns nothing, and waits, if no first hop is reachable.
+  std::optional<NodeSelector::Choice> choose_first_hop(RouteOpen& open);
   void wait_for_route(std::string problem);
   /// Returns false if it has replaced the route, because the stream cannot simply continue from its checkpoint.
   bool reconcile_with_sink(const RouteAttached& attached);
@@ -87,9 +96,13 @@ class RouteController {
   void finish_move();
 
   bool has_old_pipeline() const;
+  bool has_old_code() const { return has_old_pipeline() || needs_comparison(); }
   /// The route has begun no chunk, and the sink has no result, beyond the checkpoint.
   bool is_at_checkpoint() const;
-  void adopt_current_pipeline();
+  /// The stream has old code, and is at a checkpoint or cannot reach one with its pipeline version.
+  bool may_adopt_current_pipeline() const;
+  /// `is_replay_exact` says that the sink has no result beyond the checkpoint.
+  void adopt_current_pipeline(bool is_replay_exact);
 
   /// The route has ended for lack of space in the sink, which is no failure.
   void wait_for_sink(bool has_space);
@@ -102,6 +115,8 @@ class RouteController {
   bool isolate_stage(size_t stage_index, uint64_t end_sequence);
   bool may_end_isolation() const;
   void quarantine_chunk(const RouteReset& reset);
+  /// The stage fails on the quarantined chunk `sequence`, so the cause is in its state or in that of an earlier stage.
+  void bypass_stage(size_t stage_index, uint64_t sequence);
 
   IngressStream& stream_;
   Ingress& ingress_;

@@ -85,8 +85,9 @@ Action RouteController::diagnose_reset(const RouteReset& reset) {
   if (state_ == kOpening || stage_index + 1 >= hops_.size()) {
     return Action::kRetry;
   }
-  if (reset.cause == Cause::kHopLost && poison_detector_.handle_lost_hop(stage_index, route_->get_begun_count()) &&
-      stream_.has_pending_chunk()) {
+  // A stream that waits for the sink gets no result between two lost hops, however healthy it is.
+  if (reset.cause == Cause::kHopLost && !is_waiting_for_sink_ &&
+      poison_detector_.handle_lost_hop(stage_index, route_->get_begun_count()) && stream_.has_pending_chunk()) {
     isolate_stage(stage_index, route_->get_begun_count());
   }
   if (reset.cause != Cause::kStageFailed) {
@@ -95,7 +96,28 @@ Action RouteController::diagnose_reset(const RouteReset& reset) {
   isolate_stage(stage_index, reset.sequence + 1);
   const Action action =
       poison_detector_.handle_failure(reset, stream_.get_result_count(), log_.get_checkpoint().position.next_sequence);
-  return action == Action::kQuarantine && log_.is_quarantined(reset.sequence) ? Action::kFail : action;
+  if (action == Action::kQuarantine && log_.is_quarantined(reset.sequence)) {
+    bypass_stage(stage_index, reset.sequence);
+    return Action::kRetry;
+  }
+  return action;
+}
+
+bool RouteController::is_capture_parser(size_t stage_index) const {
+  return ingress_.get_context().map.get().pipelines.back().stages[stage_index].type == "reassembly";
+}
+
+void RouteController::bypass_stage(size_t stage_index, uint64_t sequence) {
+  const StageBypass previous = log_.get_bypass(sequence - 1);
+  const bool discards_state = previous.kind != StageBypass::Kind::kNone && previous.stage_index == stage_index &&
+                              !is_capture_parser(stage_index);
+  const StageBypass bypass{discards_state ? StageBypass::Kind::kRestart : StageBypass::Kind::kFailure,
+                           static_cast<uint8_t>(stage_index)};
+  // If the log cannot take the entry now, the next attempt fails in the same way.
+  if (log_.append_bypass(sequence, bypass)) {
+    spdlog::warn("quarantined chunk {} of stream {:?} bypasses stage {}{}", sequence, log_.get_record().info.name,
+                 stage_index, discards_state ? ", whose state is discarded" : "");
+  }
 }
 
 void RouteController::handle_suspect_call(const SuspectCallReport& report) {

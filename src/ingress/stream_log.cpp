@@ -33,7 +33,11 @@ void StreamLog::load_entry(const EntryView& entry) {
     case Kind::kQuarantine: {
       auto quarantine = decode<Quarantine>(entry.metadata);
       quarantine.index = entry.index;
-      quarantines_[quarantine.chunk.sequence] = quarantine;
+      if (quarantine.bypass.kind == StageBypass::Kind::kNone) {
+        quarantines_[quarantine.chunk.sequence] = quarantine;
+      } else if (const auto first = quarantines_.find(quarantine.chunk.sequence); first != quarantines_.end()) {
+        first->second.bypass = quarantine.bypass;
+      }
       break;
     }
     case Kind::kTombstones:
@@ -86,6 +90,14 @@ void StreamLog::handle_commit(const EntryView& entry) {
 bool StreamLog::is_quarantined(uint64_t sequence) const {
   const StoredChunk* chunk = find_chunk(sequence);
   return quarantines_.contains(sequence) || (chunk != nullptr && chunk->header.chunk.is_quarantined);
+}
+
+StageBypass StreamLog::get_bypass(uint64_t sequence) const {
+  if (record_.is_aborted) {
+    return {.kind = StageBypass::Kind::kAbort};
+  }
+  const auto quarantine = quarantines_.find(sequence);
+  return quarantine == quarantines_.end() ? StageBypass{} : quarantine->second.bypass;
 }
 
 uint64_t StreamLog::count_quarantined_bytes() const {
@@ -213,6 +225,17 @@ bool StreamLog::release_quarantines() {
   const EntryIndex end_index = kept == quarantines_.end() ? log_.get_next_index(partition_) : kept->second.index;
   writer->finish({.key = get_key(Kind::kQuarantine), .releases = {{get_key(Kind::kQuarantine), end_index}}});
   quarantines_.erase(quarantines_.begin(), kept);
+  return true;
+}
+
+bool StreamLog::append_bypass(uint64_t sequence, StageBypass bypass) {
+  const auto writer = log_.begin_release_entry(partition_);
+  if (writer == nullptr) {
+    return false;
+  }
+  Quarantine& quarantine = quarantines_.at(sequence);
+  quarantine.bypass = bypass;
+  pending_commit_index_ = writer->finish({.key = get_key(Kind::kQuarantine), .metadata = encode(quarantine)});
   return true;
 }
 

@@ -32,8 +32,8 @@ struct StreamRecord {
   /// 0 after ingress has closed the stream itself.
   uint64_t tap_id = 0;
   uint32_t session = 0;
-  /// The chunks after the latest checkpoint use this version or the checkpoint's, whichever is higher. It rises only
-  /// while the sink has no result beyond that checkpoint (I9).
+  /// The chunks after the latest checkpoint use this version or the checkpoint's, whichever is higher. If it rises
+  /// while the sink has a result beyond that checkpoint, `analysis_revision` becomes 0 (I9).
   uint32_t min_pipeline_version = 0;
   int64_t creation_time_s = 0;
   /// When the sink had committed the last result; 0 before that.
@@ -48,6 +48,10 @@ struct StreamRecord {
   /// Of the latest route. A new primary keeps them, so that a stream cannot hang a second node before the first
   /// reports.
   std::vector<ShardId> hops;
+  /// Of the code that has written the results after the checkpoint. It becomes kAnalysisRevision when there are none.
+  uint32_t analysis_revision = 0;
+  /// The PartitionClock's time when the stream was found without a tap; 0 if a tap has opened it since.
+  int64_t disconnect_time_s = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -55,6 +59,8 @@ struct StreamRecord {
     // A record of version 0.1.0 ends here.
     serialize_appended(archive, isolated_stages, isolation_end, is_aborted);
     serialize_appended(archive, min_pipeline_sequence, hops);
+    // A record of version 0.2.0 ends here.
+    serialize_appended(archive, analysis_revision, disconnect_time_s);
   }
 };
 
@@ -85,10 +91,11 @@ struct RouteHint {
   }
 };
 
-/// The entry's payload is the raw chunk.
+/// The payload of a chunk's first entry is the raw chunk. A later one has none, and sets `bypass`.
 struct Quarantine {
   ChunkInfo chunk;
   std::string reason;
+  StageBypass bypass;
 
   // Not serialized.
   EntryIndex index = 0;
@@ -96,6 +103,7 @@ struct Quarantine {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(chunk, reason);
+    serialize_appended(archive, bypass);
   }
 };
 
@@ -144,6 +152,7 @@ class StreamLog : public WaitListHook<> {
   uint32_t get_pipeline_version() const { return std::max(checkpoint_.pipeline_version, record_.min_pipeline_version); }
   uint32_t get_committed_pipeline_version() const { return committed_pipeline_version_; }
   bool is_quarantined(uint64_t sequence) const;
+  StageBypass get_bypass(uint64_t sequence) const;
   uint64_t count_quarantined_bytes() const;
   /// The checkpoint and the chunks after it.
   uint64_t get_retained_bytes() const {
@@ -174,6 +183,8 @@ class StreamLog : public WaitListHook<> {
   bool release_all();
   /// Releases the quarantined chunks before the checkpoint; a replay still needs the decisions on later ones.
   bool release_quarantines();
+  /// Chunk `sequence` has a quarantine entry.
+  bool append_bypass(uint64_t sequence, StageBypass bypass);
 
   /// Needs a writable log. Returns false if it has no space.
   bool begin_chunk(const ChunkHeader& header, SpaceClass space);

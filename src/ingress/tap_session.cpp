@@ -160,7 +160,8 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
        .tap_id = request.tap_id,
        .session = request.session,
        .min_pipeline_version = context.map.get().pipelines.back().version,
-       .creation_time_s = context.loop.get_wall_time_s()});
+       .creation_time_s = context.loop.get_wall_time_s(),
+       .analysis_revision = kAnalysisRevision});
   if (stream_ == nullptr) {
     return reply_busy(0, kLogFullReason);
   }

@@ -74,7 +74,7 @@ void LocalPipeline::process_chunk(Stream& stream, const ChunkInfo& chunk, ByteVi
     }
     stream.processors[index]->begin_chunk(chunk, *connectors_[index]);
   }
-  if (!chunk.is_quarantined && !bytes.empty()) {
+  if (!bytes.empty()) {
     process_all(*stream.processors[0], bytes, *connectors_[0]);
   }
   for (size_t index = 0; index < stages_.size(); ++index) {

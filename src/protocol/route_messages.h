@@ -5,7 +5,7 @@
 // section. The sink completes the route with a feedback channel to ingress. Closing any channel closes them all.
 // On a route channel, WholeChunk or WholeBarrier may stand for a section that fits in one message.
 //
-// A checkpoint is, for each stage in order, a 64-bit size and that stage's snapshot.
+// A checkpoint is, for each stage in order, a 64-bit size and that stage's snapshot. Any rest is the sink's.
 #pragma once
 
 #include <array>
@@ -48,6 +48,33 @@ inline StageSet make_stage_set(size_t stage_index) {
 /// The section of a route for which a stage was called.
 enum class StageCall : uint8_t { kRestore, kChunk, kSnapshot };
 
+/// Raise it in each release whose built-in stages can give other results for the same input. The sink then compares the
+/// replay of each open stream with its stored results (I9). 0 stands for unknown code, such as that of release 0.2.0.
+inline constexpr uint32_t kAnalysisRevision = 1;
+
+/// Takes a chunk past the stages from `stage_index` on, which are not called for it. The sink writes its result.
+struct StageBypass {
+  enum class Kind : uint8_t {
+    kNone,
+    /// The stage fails on a quarantined chunk.
+    kFailure,
+    /// It did so on the previous chunk too, and continues without its state.
+    kRestart,
+    /// The chunk ends an aborted stream.
+    kAbort,
+  };
+
+  Kind kind = Kind::kNone;
+  uint8_t stage_index = 0;
+
+  bool includes_stage(size_t index) const { return kind != Kind::kNone && index >= stage_index; }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(kind, stage_index);
+  }
+};
+
 struct RouteOpen {
   static constexpr uint8_t kType = 1;
 
@@ -62,7 +89,7 @@ struct RouteOpen {
   /// Bytes per second at ingress; 0 for a new stream.
   double byte_rate = 0;
   /// One shard per stage: the chosen one up to the receiver, and after it the previous route's, which is kept if
-  /// usable.
+  /// usable. Empty for an aborted stream, whose route leads straight to the sink.
   std::vector<ShardId> hops;
   /// Shards to avoid while there is an alternative.
   std::vector<ShardId> suspects;
@@ -73,11 +100,13 @@ struct RouteOpen {
   uint64_t result_count = 0;
   /// The previous route had a chunk without a result, and ended without a hop's report, as when the primary changes.
   bool keeps_healthy_hops = false;
+  /// Of the code that has written the results after the checkpoint.
+  uint32_t analysis_revision = kAnalysisRevision;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects,
-            isolated_stages, result_count, keeps_healthy_hops);
+            isolated_stages, result_count, keeps_healthy_hops, analysis_revision);
   }
 };
 
@@ -102,10 +131,11 @@ struct ChunkBegin {
   TrafficShare share;
   /// Replaces RouteOpen::byte_rate.
   float byte_rate = 0;
+  StageBypass bypass;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(chunk, share, byte_rate);
+    archive(chunk, share, byte_rate, bypass);
   }
 };
 
@@ -127,7 +157,7 @@ struct SectionEnd {
 /// A small chunk section in one message: ChunkBegin, followed by all of the data.
 struct WholeChunk : ChunkBegin {
   static constexpr uint8_t kType = 24;
-  static constexpr size_t kHeaderBytes = 43;
+  static constexpr size_t kHeaderBytes = 45;
 };
 
 /// A small barrier section in one message, whose body is the data.
@@ -190,20 +220,31 @@ struct MoveRequest {
   /// The shard's stage state exceeds its limit. Every hop passes this request on, with or without a move target. If no
   /// shard has room, ingress finishes the accepted chunks, closes the route and refuses the stream until one has.
   bool is_state_full = false;
+  /// Another stream waits for this route's child process. Every hop passes this request on too.
+  bool is_sandbox_needed = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(shard, is_state_full);
+    archive(shard, is_state_full, is_sandbox_needed);
   }
 };
 
-/// A stage call in a child process has lasted another second and is within its time limit, so the route has not
-/// stalled.
-struct StageCallPending {
+/// A stage works for the route, or has a call in a child process that is within its time limit.
+struct StageProgress {
   static constexpr uint8_t kType = 13;
 
+  uint8_t stage_index = 0;
+  /// The current or last chunk.
+  uint64_t sequence = 0;
+  /// The time that the stage has spent on chunks since its previous report.
+  float chunk_time_s = 0;
+  /// A call in a child process since then would have blocked a shard for too long.
+  bool has_slow_call = false;
+
   template <class Archive>
-  void serialize(Archive& /*archive*/) {}
+  void serialize(Archive& archive) {
+    archive(stage_index, sequence, chunk_time_s, has_slow_call);
+  }
 };
 
 // The feedback channel.

@@ -1,1 +1,1 @@
-eagerpipe_add_library(sink eagerpipe_routing nlohmann_json::nlohmann_json)
+eagerpipe_add_library(sink eagerpipe_routing absl::time nlohmann_json::nlohmann_json)

@@ -73,6 +73,7 @@ void ResultPartition::load_entry(const EntryView& entry) {
   } else if (kind == Kind::kStream) {
     const auto state = decode<StreamEntry>(entry.metadata);
     SinkStream& stream = get_stream(entry.key, state.info);
+    stream.analysis_revision = state.epoch >= stream.epoch ? state.analysis_revision : stream.analysis_revision;
     stream.epoch = std::max(stream.epoch, state.epoch);
     stream.logged = std::max(stream.logged, state.position);
     stream.expected.reset();
@@ -266,8 +267,8 @@ EntryIndex ResultPartition::append_entry(EntryHeader header) {
 }
 
 EntryIndex ResultPartition::append_stream_entry(SinkStream& stream) {
-  const Bytes metadata =
-      encode(StreamEntry{stream.info, stream.epoch, stream.appended, stream.is_ended, stream.prefix});
+  const Bytes metadata = encode(StreamEntry{stream.info, stream.epoch, stream.appended, stream.is_ended, stream.prefix,
+                                            stream.analysis_revision});
   const EntryIndex index = append_entry({.key = stream.id, .metadata = metadata});
   stream.logged = index == 0 ? stream.logged : stream.appended;
   return index;
@@ -439,6 +440,14 @@ size_t ResultPartition::release_results(Duration retention, size_t max_count) {
   return count;
 }
 
+bool ResultPartition::awaits_comparison(const SinkStream& stream) const {
+  // Results that were unread at an upgrade can fill the log. A stream without a route must not keep it full.
+  constexpr Duration kFullLogTimeout = 1min;
+  return stream.analysis_revision != kAnalysisRevision && !stream.is_ended &&
+         (scale_retention(1h, log_.get_usage(id_)) > 0s ||
+          (!stream.is_compared && context_.loop.get_time() - load_time_ < kFullLogTimeout));
+}
+
 size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& results, Duration retention,
                                      size_t max_count) {
   const EntryIndex read_index = get_read_index(*results.account);
@@ -448,7 +457,7 @@ size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& r
   size_t count = 0;
   for (; count < std::min(records.size(), max_count); ++count) {
     const ResultRecord& record = records[count];
-    if (record.index > read_index || record.wall_time_s > max_wall_time_s ||
+    if (record.index > read_index || record.wall_time_s > max_wall_time_s || awaits_comparison(*record.stream) ||
         (ResultPosition{record.sequence, record.piece_index} >= record.stream->logged &&
          append_stream_entry(*record.stream) == 0)) {
       break;

@@ -36,6 +36,10 @@ struct SinkStream : WaitListHook<> {
   /// The position after the newest result entry that this primary has seen. A result beyond it follows lost ones.
   std::optional<ResultPosition> expected;
   bool is_ended = false;
+  /// A route on this primary has compared its replay with the stored results.
+  bool is_compared = false;
+  /// Unless it is kAnalysisRevision, the next replay needs the stored results.
+  uint32_t analysis_revision = 0;
   /// How often the next result has lost an unfinished piece to a suspension.
   uint32_t abandoned_piece_count = 0;
   /// The log space of the result entries that are appended and not released.
@@ -172,6 +176,8 @@ class ResultPartition : public WaitListHook<> {
   void erase_stream(const SinkStream& stream);
   void update_idle_list(SinkStream& stream);
   EntryIndex append_entry(EntryHeader header);
+  /// Whether the stream's results are kept beyond their retention, for the comparison with a replay.
+  bool awaits_comparison(const SinkStream& stream) const;
   size_t trim_results(const std::string& tenant, TenantResults& results, Duration retention, size_t max_count);
   static Records::const_iterator find_after(const Records& records, EntryIndex index);
   static uint64_t count_bytes_from(const Records& records, const Records::const_iterator& first);
@@ -186,6 +192,7 @@ class ResultPartition : public WaitListHook<> {
   /// The index at which the latest recovery has started a new history; 0 if there was none.
   EntryIndex recovery_index_ = 0;
   StreamEpoch fence_;
+  TimePoint load_time_ = context_.loop.get_time();
   /// In the order of their idle times.
   WaitList<SinkStream> idle_streams_;
   std::map<uint64_t, SinkStream> streams_;

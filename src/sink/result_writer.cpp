@@ -60,7 +60,7 @@ bool ResultWriter::append_whole_result(const ChunkInfo& chunk, const Slice& data
   return true;
 }
 
-bool ResultWriter::begin_result(const ChunkInfo& chunk) {
+bool ResultWriter::begin_result(const ChunkInfo& chunk, bool follows_pieces) {
   if (is_stopped_ || chunk.sequence < sequence_) {
     return false;
   }
@@ -70,7 +70,7 @@ bool ResultWriter::begin_result(const ChunkInfo& chunk) {
   const ResultVariant variant{pipeline_version_, chunk.is_quarantined, chunk.is_last};
   // Stored pieces cannot be withdrawn, so a result of another variant follows them whole.
   prefix_ = stream_.appended.sequence == sequence_ ? stream_.prefix : ResultPrefix{};
-  if (prefix_.variant != variant) {
+  if (follows_pieces || prefix_.variant != variant) {
     prefix_ = {.variant = variant, .other_variant_bytes = prefix_.get_end_offset()};
   }
   skip_bytes_ = prefix_.byte_count;

@@ -31,8 +31,9 @@ class ResultWriter {
   /// result, is accepted, has no stored piece and fits now. The calls below handle every case.
   bool append_whole_result(const ChunkInfo& chunk, const Slice& data, TimePoint arrival_time);
 
-  /// Returns false if the stream has this result already. Throws FormatError if it is not the next.
-  bool begin_result(const ChunkInfo& chunk);
+  /// Returns false if the stream has this result already. Throws FormatError if it is not the next. With
+  /// `follows_pieces`, the caller leaves out what the result's stored pieces have.
+  bool begin_result(const ChunkInfo& chunk, bool follows_pieces = false);
   /// Removes what it has taken from `data`, which is everything unless it waits.
   Wait append(Slice& data);
   Wait finish_result(TimePoint arrival_time);
@@ -42,6 +43,7 @@ class ResultWriter {
   bool cut_oversized_line();
   /// Abandons the unfinished piece, and ignores all later results.
   void stop();
+  uint32_t get_pipeline_version() const { return pipeline_version_; }
   bool is_stopped() const { return is_stopped_; }
   /// Whether the tenant's unfinished pieces are so large that a replay would take the space that they need to end.
   bool has_unfinished_competitors() const;

@@ -83,18 +83,19 @@ struct StreamEntry {
   ResultPosition position;
   bool is_ended = false;
   ResultPrefix prefix;
+  /// RouteOpen::analysis_revision of the route of `epoch`.
+  uint32_t analysis_revision = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(info, epoch, position.sequence, is_ended);
-    if (Archive::is_loading::value || position.piece_index > 0) {
-      // Entries of version 0.1.0 end with these three fields.
-      std::vector<ShardId> unused_hops;
-      uint8_t unused_stage = 0;
-      uint64_t unused_sequence = 0;
-      serialize_appended(archive, unused_hops, unused_stage, unused_sequence);
-      serialize_appended(archive, position.piece_index, prefix);
-    }
+    // Entries of version 0.1.0 end with these three fields.
+    std::vector<ShardId> unused_hops;
+    uint8_t unused_stage = 0;
+    uint64_t unused_sequence = 0;
+    serialize_appended(archive, unused_hops, unused_stage, unused_sequence);
+    serialize_appended(archive, position.piece_index, prefix);
+    serialize_appended(archive, analysis_revision);
   }
 };
 

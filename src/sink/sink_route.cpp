@@ -145,6 +145,13 @@ bool SinkRoute::attach() {
                                 .committed_count = stream_->committed.sequence,
                                 .is_ended = stream_->is_ended,
                                 .has_partial_result = stream_->committed.piece_index > 0});
+  if (open_->analysis_revision != kAnalysisRevision) {
+    require_editor().start_comparison(
+        std::make_unique<StoredResultReader>(sink_.get_log(), *partition_, *stream_, [this] {
+          record_arrival(false);
+          advance();
+        }));
+  }
   open_.reset();
   return true;
 }
@@ -190,6 +197,7 @@ bool SinkRoute::claim_stream() {
     sink_.remove(*stream.route);
   }
   stream.epoch = open_->epoch;
+  stream.analysis_revision = open_->analysis_revision;
   if (assignment.history != 0 && stream.appended.sequence < open_->result_count) {
     // The fence entry records the results that a recovery has lost as committed, so that the stream continues.
     stream.appended = {open_->result_count};
@@ -223,19 +231,22 @@ bool SinkRoute::handle_item(const ChannelItem& item) {
     throw FormatError("route item of type " + std::to_string(type) + " is out of order");
   }
   if (reader_.is_at_whole_chunk()) {
-    const ChunkInfo chunk = decode<ChunkBegin>(item.bytes.get_bytes()).chunk;
-    is_result_held_ = writer_->awaits_accept_mark(chunk.sequence);
+    const auto begin = decode<ChunkBegin>(item.bytes.get_bytes());
+    is_result_held_ = writer_->awaits_accept_mark(begin.chunk.sequence);
     if (is_result_held_) {
       return false;
     }
-    if (writer_->append_whole_result(chunk, reader_.get_whole_data(*input_), item.arrival_time)) {
+    if (editor_ == nullptr && begin.bypass.kind == StageBypass::Kind::kNone &&
+        writer_->append_whole_result(begin.chunk, reader_.get_whole_data(*input_), item.arrival_time)) {
       reader_.consume_whole_section(*input_);
       record_arrival(true);
       return true;
     }
   }
   const MessageType section = is_begin ? type : section_;
-  if (!(section == BarrierBegin::kType ? pass_checkpoint_item(item) : pass_result_item(item))) {
+  if (section == RestoreBegin::kType) {
+    read_restore_item(item);
+  } else if (!(section == BarrierBegin::kType ? pass_checkpoint_item(item) : pass_result_item(item))) {
     return false;
   }
   section_ = type == SectionEnd::kType ? kDataType : section;
@@ -246,20 +257,53 @@ bool SinkRoute::pass_result_item(const ChannelItem& item) {
   const MessageType type = item.type;
   size_t size = item.bytes.size();
   if (type == ChunkBegin::kType) {
-    // A replay counts as progress.
-    has_new_progress_ |= !writer_->begin_result(decode<ChunkBegin>(item.bytes.get_bytes()).chunk);
+    if (!begin_result(decode<ChunkBegin>(item.bytes.get_bytes()))) {
+      return false;
+    }
   } else if (type == kDataType) {
     Slice rest = item.bytes;
-    wait_ = writer_->append(rest);
+    wait_ = editor_ != nullptr ? editor_->append(rest) : writer_->append(rest);
     size -= rest.size();
   } else if (type == SectionEnd::kType) {
-    wait_ = writer_->finish_result(item.arrival_time);
+    wait_ = editor_ != nullptr ? editor_->finish_result(item.arrival_time) : writer_->finish_result(item.arrival_time);
+    if (wait_ == Wait::kNone && editor_ != nullptr && editor_->is_idle()) {
+      editor_.reset();
+    }
   }
   if (wait_ == Wait::kNone || (type == kDataType && size > 0)) {
     reader_.consume(*input_, size);
     record_arrival(type != kDataType && type != SectionEnd::kType);
   }
   return wait_ == Wait::kNone;
+}
+
+bool SinkRoute::begin_result(const ChunkBegin& begin) {
+  if (begin.bypass.kind != StageBypass::Kind::kNone) {
+    require_editor();
+  }
+  if (editor_ != nullptr && !editor_->read_stored_result(begin.chunk.sequence)) {
+    return false;
+  }
+  // A replay counts as progress.
+  has_new_progress_ |= !(editor_ != nullptr ? editor_->begin_result(begin) : writer_->begin_result(begin.chunk));
+  return true;
+}
+
+ResultEditor& SinkRoute::require_editor() {
+  if (editor_ == nullptr) {
+    editor_ = std::make_unique<ResultEditor>(sink_.get_context().pool, *writer_, *stream_);
+  }
+  return *editor_;
+}
+
+void SinkRoute::read_restore_item(const ChannelItem& item) {
+  if (item.type == kDataType) {
+    append_bytes(snapshot_, item.bytes.get_bytes());
+  } else if (!snapshot_.empty()) {
+    require_editor().restore_snapshot(std::exchange(snapshot_, Bytes()));
+  }
+  record_arrival(item.type == RestoreBegin::kType);
+  reader_.consume(*input_, item.bytes.size());
 }
 
 void SinkRoute::record_arrival(bool is_section_begin) {
@@ -272,9 +316,15 @@ void SinkRoute::record_arrival(bool is_section_begin) {
 }
 
 bool SinkRoute::pass_checkpoint_item(const ChannelItem& item) {
+  if (item.type == SectionEnd::kType && !send_snapshot()) {
+    return false;
+  }
   size_t size = feedback_->get_writable_bytes();
   if (size == 0) {
     return false;
+  }
+  if (item.type == BarrierBegin::kType && editor_ != nullptr) {
+    snapshot_ = editor_->write_snapshot();
   }
   if (item.type == kDataType) {
     size = std::min(size, item.bytes.size());
@@ -284,6 +334,21 @@ bool SinkRoute::pass_checkpoint_item(const ChannelItem& item) {
     feedback_->send_message(item.type, item.bytes.get_bytes());
   }
   reader_.consume(*input_, size);
+  return true;
+}
+
+bool SinkRoute::send_snapshot() {
+  while (sent_snapshot_bytes_ < snapshot_.size()) {
+    const ByteView rest = ByteView(snapshot_).subspan(sent_snapshot_bytes_);
+    const size_t size = std::min({rest.size(), feedback_->get_writable_bytes(), BufferPool::kMaxBufferBytes});
+    if (size == 0) {
+      return false;
+    }
+    feedback_->send_data(sink_.get_context().pool.copy(Reserve::kOutput, rest.first(size)));
+    sent_snapshot_bytes_ += size;
+  }
+  snapshot_ = Bytes();
+  sent_snapshot_bytes_ = 0;
   return true;
 }
 

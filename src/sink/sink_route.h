@@ -5,7 +5,7 @@
 
 #include "base/containers.h"
 #include "routing/section_reader.h"
-#include "sink/result_writer.h"
+#include "sink/result_editor.h"
 
 namespace eagerpipe {
 
@@ -56,7 +56,13 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   // These return false if the item, or a part of it, must wait.
   bool handle_item(const ChannelItem& item);
   bool pass_result_item(const ChannelItem& item);
+  bool begin_result(const ChunkBegin& begin);
   bool pass_checkpoint_item(const ChannelItem& item);
+  bool send_snapshot();
+
+  void read_restore_item(const ChannelItem& item);
+  /// Creates `editor_` unless it exists.
+  ResultEditor& require_editor();
 
   bool is_waiting_for_space() const { return wait_ == Wait::kStreamSpace || wait_ == Wait::kTenantSpace; }
   bool is_suspension_due() const;
@@ -77,6 +83,11 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   /// These two are set when the route has claimed its stream.
   SinkStream* stream_ = nullptr;
   std::optional<ResultWriter> writer_;
+  /// Null while the output of the last stage is the result.
+  std::unique_ptr<ResultEditor> editor_;
+  /// The editor's part of the open restore or barrier section, and the bytes of it that are sent.
+  Bytes snapshot_;
+  size_t sent_snapshot_bytes_ = 0;
   EntryIndex fence_index_ = 0;
 
   SectionReader reader_;

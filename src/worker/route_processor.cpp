@@ -24,7 +24,7 @@ RouteProcessor::RouteProcessor(StageHost& host, const RouteOpen& route, const Pi
       route_(route),
       on_result_(std::move(on_result)) {}
 
-RouteProcessor::~RouteProcessor() {
+void RouteProcessor::destroy_state() {
   if (sandbox_ != nullptr) {
     host_.destroy_sandbox(std::move(sandbox_));
   }
@@ -54,16 +54,23 @@ std::optional<uint64_t> RouteProcessor::start_call(StageMethod method, const Chu
 }
 
 void RouteProcessor::start_sandbox_call(const ChunkInfo& chunk, ByteView input) {
-  if (call_.method == StageMethod::kCreateProcessor) {
-    const SandboxSetup setup{version_->spec, route_.stream, route_.pipeline_version, version_->call_timeout_s};
-    sandbox_ = host_.create_sandbox(setup, [this](CallResult result) {
-      is_waiting_ = false;
-      result_ = std::make_unique<CallResult>(std::move(result));
-      on_result_();
-    });
-  }
   is_waiting_ = true;
-  sandbox_->start_call({call_.method, chunk, Bytes(input.begin(), input.end())});
+  if (call_.method != StageMethod::kCreateProcessor) {
+    sandbox_->start_call({call_.method, chunk, Bytes(input.begin(), input.end())});
+    return;
+  }
+  waiting_snapshot_.assign(input.begin(), input.end());
+  host_.wait_for_sandbox(*this);
+}
+
+void RouteProcessor::resume_call() {
+  const SandboxSetup setup{version_->spec, route_.stream, route_.pipeline_version, version_->call_timeout_s};
+  sandbox_ = host_.create_sandbox(setup, [this](CallResult result) {
+    is_waiting_ = false;
+    result_ = std::make_unique<CallResult>(std::move(result));
+    on_result_();
+  });
+  sandbox_->start_call({.input = std::exchange(waiting_snapshot_, Bytes())});
 }
 
 uint64_t RouteProcessor::take_result(TurnOutput& output, Bytes& deferred_output) {

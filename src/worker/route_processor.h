@@ -13,14 +13,17 @@ StageCall get_stage_call(StageMethod method);
 
 /// Makes one route's stage calls: in the node, where each is published for the watchdog, or in a sandbox if the route
 /// is isolated at this stage.
-class RouteProcessor {
+class RouteProcessor final : StageHost::Waiter {
  public:
   /// `route` outlives the processor. `on_result` runs when `take_result` has become possible.
   RouteProcessor(StageHost& host, const RouteOpen& route, const PipelineSpec& pipeline,
                  std::function<void()> on_result);
   RouteProcessor(const RouteProcessor&) = delete;
   RouteProcessor& operator=(const RouteProcessor&) = delete;
-  ~RouteProcessor();
+  ~RouteProcessor() { destroy_state(); }
+
+  /// The next call must be kCreateProcessor.
+  void destroy_state();
 
   /// Like CheckedProcessor::call. `deferred_output`, which is empty, gets the snapshot, or the output that `output` had
   /// no room for. Returns nothing if the call continues in the sandbox. Throws CallError.
@@ -30,7 +33,8 @@ class RouteProcessor {
   uint64_t take_result(TurnOutput& output, Bytes& deferred_output);
 
   bool is_isolated() const { return is_isolated_; }
-  /// A call runs in the sandbox.
+  bool has_sandbox() const { return sandbox_ != nullptr; }
+  /// A call runs in the sandbox, or waits for one.
   bool is_waiting() const { return is_waiting_; }
   bool has_result() const { return result_ != nullptr; }
   /// The current or last call.
@@ -42,6 +46,7 @@ class RouteProcessor {
 
  private:
   void start_sandbox_call(const ChunkInfo& chunk, ByteView input);
+  void resume_call() override;
 
   StageHost& host_;
   std::shared_ptr<StageHost::Version> version_;
@@ -52,6 +57,8 @@ class RouteProcessor {
   std::unique_ptr<CallResult> result_;
   std::unique_ptr<Sandbox> sandbox_;
   size_t sandbox_state_bytes_ = 0;
+  /// The input of a kCreateProcessor call that has not started.
+  Bytes waiting_snapshot_;
   const RouteOpen& route_;
   std::function<void()> on_result_;
 };

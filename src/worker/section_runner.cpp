@@ -88,7 +88,7 @@ void SectionRunner::begin_section(ChannelReceiver& input, TurnOutput& output) {
   }
   output.add_message(message);
   reader_.consume(input, message.bytes.size());
-  if (section_ == ChunkBegin::kType) {
+  if (section_ == ChunkBegin::kType && !is_bypassed()) {
     call_stage(StageMethod::kBeginChunk, {}, input, output);
   }
 }
@@ -97,6 +97,9 @@ size_t SectionRunner::handle_data(const Slice& data, ChannelReceiver& input, Tur
   size_t size = data.size();
   switch (section_) {
     case ChunkBegin::kType:
+      if (is_bypassed()) {
+        break;
+      }
       output.begin_input(data);
       size = call_stage(StageMethod::kProcess, data.get_bytes(), input, output);
       output.end_input();
@@ -131,8 +134,15 @@ void SectionRunner::end_section(ChannelReceiver& input, TurnOutput& output) {
 }
 
 void SectionRunner::make_last_call(ChannelReceiver& input, TurnOutput& output) {
-  if (section_ == ChunkBegin::kType) {
+  if (section_ == ChunkBegin::kType && !is_bypassed()) {
     call_stage(StageMethod::kFinishChunk, {}, input, output);
+  } else if (section_ == ChunkBegin::kType) {
+    is_section_complete_ = chunk_.bypass.kind != StageBypass::Kind::kRestart ||
+                           chunk_.bypass.stage_index != processor_.get_call().stage_index;
+    if (!is_section_complete_) {
+      processor_.destroy_state();
+      call_stage(StageMethod::kCreateProcessor, {}, input, output);
+    }
   } else if (section_ == BarrierBegin::kType) {
     call_stage(StageMethod::kWriteSnapshot, {}, input, output);
   } else if (section_ == RestoreBegin::kType) {

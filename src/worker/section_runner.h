@@ -26,6 +26,7 @@ class SectionRunner {
 
   /// The current or last chunk.
   const ChunkBegin& get_chunk() const { return chunk_; }
+  bool is_restored() const { return has_begun_restore_ && section_ != RestoreBegin::kType; }
   uint64_t get_chunk_byte_count() const { return chunk_byte_count_; }
   const RouteProcessor& get_processor() const { return processor_; }
   /// Includes the runner's buffers, which are not transfer memory.
@@ -40,6 +41,8 @@ class SectionRunner {
   size_t call_stage(StageMethod method, ByteView bytes, ChannelReceiver& input, TurnOutput& output);
   size_t complete_call(uint64_t return_value, ChannelReceiver& input, TurnOutput& output);
 
+  /// Whether the current chunk passes without a call of this stage.
+  bool is_bypassed() const { return chunk_.bypass.includes_stage(processor_.get_call().stage_index); }
   void begin_section(ChannelReceiver& input, TurnOutput& output);
   void end_section(ChannelReceiver& input, TurnOutput& output);
   void make_last_call(ChannelReceiver& input, TurnOutput& output);

@@ -14,7 +14,8 @@ StageHost::StageHost(EventLoop& loop, size_t stage_index, size_t max_sandbox_cou
       create_stage_(std::move(create_stage)),
       create_sandbox_(supervision.create_sandbox ? std::move(supervision.create_sandbox)
                                                  : make_inline_sandbox_factory(loop, create_stage_)),
-      call_slot_(supervision.call_slot != nullptr ? *supervision.call_slot : unwatched_slot_) {}
+      call_slot_(supervision.call_slot != nullptr ? *supervision.call_slot : unwatched_slot_),
+      resume_task_(loop, [this] { resume_waiters(); }) {}
 
 std::shared_ptr<StageHost::Version> StageHost::acquire_version(const PipelineSpec& pipeline) {
   std::shared_ptr<Version>& version = versions_[pipeline.version];
@@ -55,11 +56,13 @@ void StageHost::drop_unused_versions(uint32_t current_version) {
   }
 }
 
+void StageHost::wait_for_sandbox(Waiter& waiter) {
+  sandbox_waiters_.push(waiter);
+  resume_waiters();
+}
+
 std::unique_ptr<Sandbox> StageHost::create_sandbox(const SandboxSetup& setup, Sandbox::ResultHandler handler) {
-  if (sandbox_count_ >= max_sandbox_count_) {
-    throw CallError(CallStatus::kUnavailable,
-                    fmt::format("the shard has worker.max_sandbox_count = {} child processes", max_sandbox_count_));
-  }
+  EAGERPIPE_CHECK(sandbox_count_ < max_sandbox_count_);
   std::unique_ptr<Sandbox> sandbox = create_sandbox_(setup, std::move(handler));
   ++sandbox_count_;
   return sandbox;
@@ -68,6 +71,13 @@ std::unique_ptr<Sandbox> StageHost::create_sandbox(const SandboxSetup& setup, Sa
 void StageHost::destroy_sandbox(std::unique_ptr<Sandbox> sandbox) {
   EAGERPIPE_CHECK(sandbox != nullptr && sandbox_count_ > 0);
   --sandbox_count_;
+  resume_task_.schedule();
+}
+
+void StageHost::resume_waiters() {
+  while (sandbox_count_ < max_sandbox_count_ && has_sandbox_waiters()) {
+    sandbox_waiters_.pop().resume_call();
+  }
 }
 
 }  // namespace eagerpipe

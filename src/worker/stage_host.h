@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "base/containers.h"
 #include "worker/worker_role.h"
 
 namespace eagerpipe {
@@ -10,6 +11,15 @@ namespace eagerpipe {
 /// One shard's stages, by pipeline version, and its means to supervise their calls.
 class StageHost {
  public:
+  /// A route whose first call cannot start yet.
+  class Waiter : public WaitListHook<> {
+   public:
+    virtual void resume_call() = 0;
+
+   protected:
+    ~Waiter() = default;
+  };
+
   /// Routes share a version, which stays usable after the map has dropped it.
   struct Version {
     StageSpec spec;
@@ -34,12 +44,17 @@ class StageHost {
   void drop_unused_versions(uint32_t current_version);
   size_t get_version_count() const { return versions_.size(); }
 
-  /// Throws CallError if the shard has its maximum count of sandboxes.
+  /// Resumes `waiter` once the shard has room for its sandbox, after earlier waiters, and possibly at once.
+  void wait_for_sandbox(Waiter& waiter);
+  bool has_sandbox_waiters() const { return !sandbox_waiters_.empty(); }
+  /// For a waiter that is being resumed.
   std::unique_ptr<Sandbox> create_sandbox(const SandboxSetup& setup, Sandbox::ResultHandler handler);
   void destroy_sandbox(std::unique_ptr<Sandbox> sandbox);
   size_t get_sandbox_count() const { return sandbox_count_; }
 
  private:
+  void resume_waiters();
+
   size_t stage_index_;
   size_t max_sandbox_count_;
   StageCreator create_stage_;
@@ -48,6 +63,8 @@ class StageHost {
   CallSlot& call_slot_;
   std::map<uint32_t, std::shared_ptr<Version>> versions_;
   size_t sandbox_count_ = 0;
+  WaitList<Waiter> sandbox_waiters_;
+  Task resume_task_;
 };
 
 }  // namespace eagerpipe

@@ -102,6 +102,7 @@ void TurnScheduler::run_turn(WorkerRoute& route) {
   }
   const Duration cost = end - start + idle_cost;
   busy_time_ += cost;
+  route.record_stage_time(cost);
   routes_.charge(route, *input_bytes);
   input_bytes_ += *input_bytes;
   recent_seconds_ = recent_seconds_ * 0.99 + to_seconds(cost);

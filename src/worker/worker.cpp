@@ -98,6 +98,7 @@ void Worker::run_maintenance() {
   stages_.drop_unused_versions(context_.map.get().pipelines.back().version);
   measure_backpressure();
   shed_state();
+  rotate_sandboxes();
   control_load();
 }
 
@@ -112,6 +113,28 @@ void Worker::shed_state() {
       remaining_bytes -= route.get_state_bytes();
       move_request_count_ += route.request_move(true) ? 1 : 0;
     }
+  }
+}
+
+void Worker::rotate_sandboxes() {
+  if (!stages_.has_sandbox_waiters()) {
+    return;
+  }
+  size_t waiting_count = 0;
+  std::vector<WorkerRoute*> holders;
+  for (const auto& [id, route] : routes_) {
+    if (route->get_next_hop().is_valid() && route->get_runner().get_processor().is_isolated()) {
+      const RouteProcessor& processor = route->get_runner().get_processor();
+      if (!processor.has_sandbox()) {
+        waiting_count += processor.is_waiting() ? 1 : 0;
+      } else if (route->get_runner().is_restored()) {
+        // Ingress has sent chunks after the restore, and a move finishes them, so every turn makes progress.
+        holders.push_back(route.get());
+      }
+    }
+  }
+  for (WorkerRoute* route : std::span(holders).first(std::min(waiting_count, holders.size()))) {
+    move_request_count_ += route->request_move(false, true) ? 1 : 0;
   }
 }
 

@@ -55,6 +55,8 @@ class Worker final : public Role {
   void shed_load();
   /// Asks the newest streams to leave while the state exceeds its limit.
   void shed_state();
+  /// For each route that waits for a child process, asks one of the oldest routes that have one to release it.
+  void rotate_sandboxes();
   void measure_backpressure();
   std::vector<WorkerRoute*> sort_routes_by_rate() const;
   nlohmann::json get_status() const;

@@ -13,7 +13,7 @@ namespace eagerpipe {
 struct WorkerSettings {
   /// A shard sheds streams while their state exceeds this, and takes no new stream shortly before.
   uint64_t state_limit_bytes = 4ULL << 30;
-  /// A shard refuses further isolated routes while it has this many.
+  /// More isolated routes than this take turns in the child processes of a shard.
   uint64_t max_sandbox_count = 64;
 
   void visit_settings(SettingVisitor& visitor) {

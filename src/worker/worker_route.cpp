@@ -10,6 +10,10 @@ namespace eagerpipe {
 namespace {
 
 constexpr Duration kPendingCallInterval = 1s;
+/// A report costs far less than this.
+constexpr Duration kMinReportedTime = 20ms;
+/// Somewhat less than the time after which a node reports a call.
+constexpr Duration kSlowCallTime = 400ms;
 constexpr size_t kMaxErrorBytes = 1000;
 constexpr size_t kMaxTurnOutputBytes = 256U << 10;
 constexpr size_t kProcessorPrefetchBytes = 256;
@@ -93,21 +97,47 @@ void WorkerRoute::connect_next_hop() {
 }
 
 void WorkerRoute::start_runner(const PipelineSpec& pipeline) {
-  runner_.emplace(worker_.get_stages(), open_, pipeline, [this] {
-    has_recent_call_ = true;
-    on_readable();
-  });
-  if (runner_->get_processor().is_isolated()) {
-    pending_call_timer_ = std::make_unique<Timer>(worker_.get_context().loop, [this] { report_pending_call(); });
+  runner_.emplace(worker_.get_stages(), open_, pipeline, [this] { handle_sandbox_result(); });
+}
+
+void WorkerRoute::handle_sandbox_result() {
+  // The first call includes the wait for a child process, and its start.
+  if (runner_->get_processor().get_call().method != StageMethod::kCreateProcessor) {
+    const Duration duration = worker_.get_context().loop.get_time() - call_time_;
+    has_slow_call_ |= duration >= kSlowCallTime;
+    record_stage_time(duration);
+  }
+  pending_call_timer_->cancel();
+  on_readable();
+}
+
+void WorkerRoute::begin_pending_call() {
+  EventLoop& loop = worker_.get_context().loop;
+  if (pending_call_timer_ == nullptr) {
+    pending_call_timer_ = std::make_unique<Timer>(loop, [this] { report_progress(); });
+  }
+  if (!pending_call_timer_->is_active()) {
+    call_time_ = loop.get_time();
     pending_call_timer_->start_periodic(kPendingCallInterval);
   }
 }
 
-void WorkerRoute::report_pending_call() {
-  // A chunk may take many calls, each of which returns between two ticks.
-  if (std::exchange(has_recent_call_, false) || runner_->get_processor().is_waiting()) {
-    input_->reply(StageCallPending{});
+void WorkerRoute::record_stage_time(Duration duration) {
+  if (get_stage_call(runner_->get_processor().get_call().method) == StageCall::kChunk) {
+    unreported_time_ += duration;
   }
+  if (has_slow_call_ || (unreported_time_ >= kMinReportedTime &&
+                         worker_.get_context().loop.get_time() - report_time_ >= kLoadControl.interval)) {
+    report_progress();
+  }
+}
+
+void WorkerRoute::report_progress() {
+  const RunningCall& call = runner_->get_processor().get_call();
+  report_time_ = worker_.get_context().loop.get_time();
+  input_->reply(StageProgress{call.stage_index, call.sequence,
+                              static_cast<float>(to_seconds(std::exchange(unreported_time_, {}))),
+                              std::exchange(has_slow_call_, false)});
 }
 
 std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input_bytes) {
@@ -132,6 +162,9 @@ std::optional<size_t> WorkerRoute::run_turn(TurnOutput& output, size_t max_input
       chunk_input_bytes_ = 0;
     }
     chunk_input_bytes_ += input_bytes;
+    if (runner_->get_processor().is_waiting()) {
+      begin_pending_call();
+    }
     const size_t state_bytes = runner_->get_state_bytes();
     worker_.change_state_bytes(std::exchange(state_bytes_, state_bytes), state_bytes);
     return input_bytes;
@@ -171,14 +204,14 @@ double WorkerRoute::get_byte_rate(TimePoint time) const {
   return byte_rate_ / (1 + std::max(overdue_s, 0.0) / to_seconds(kLoadControl.averaging_time));
 }
 
-bool WorkerRoute::request_move(bool is_state_full) {
+bool WorkerRoute::request_move(bool is_state_full, bool is_sandbox_needed) {
   const TimePoint now = worker_.get_context().loop.get_time();
   if (!may_move(now)) {
     return false;
   }
   next_move_time_ = now + kLoadControl.move_cooldown;
   has_requested_move_ = true;
-  input_->reply(MoveRequest{worker_.get_context().id, is_state_full});
+  input_->reply(MoveRequest{worker_.get_context().id, is_state_full, is_sandbox_needed});
   return true;
 }
 
@@ -199,7 +232,7 @@ void WorkerRoute::on_writable() {
 void WorkerRoute::on_reply(MessageType type, ByteView body) {
   if (type == MoveRequest::kType) {
     const auto request = decode<MoveRequest>(body);
-    if (!request.is_state_full &&
+    if (!request.is_state_full && !request.is_sandbox_needed &&
         !worker_.has_move_target(request.shard, get_byte_rate(worker_.get_context().loop.get_time()))) {
       return;
     }

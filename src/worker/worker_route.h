@@ -39,11 +39,14 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   /// Sends the turn's output, and queues the route again if it has more input.
   void finish_turn(TurnOutput& output);
 
+  /// The last turn or sandbox call has taken `duration`.
+  void record_stage_time(Duration duration);
+
   void report_upstream(const auto& message) { input_->reply(message); }
   /// Reports `reset` upstream and destroys this route.
   void reset_route(const RouteReset& reset);
   /// Asks ingress to move the stream away from this shard. Returns false if it has just done that.
-  bool request_move(bool is_state_full);
+  bool request_move(bool is_state_full, bool is_sandbox_needed = false);
   bool may_move(TimePoint now) const { return output_ != nullptr && now >= next_move_time_; }
   bool is_leaving(TimePoint now) const { return has_requested_move_ && now < next_move_time_; }
   /// False before the RouteOpen, and for a channel of filler.
@@ -73,7 +76,9 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   void read_route_open();
   void start_runner(const PipelineSpec& pipeline);
   void fail_route(const CallError& error);
-  void report_pending_call();
+  void handle_sandbox_result();
+  void begin_pending_call();
+  void report_progress();
 
   Worker& worker_;
   std::unique_ptr<ChannelReceiver> input_;
@@ -86,6 +91,9 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   /// When that turn ran or the route opened, and the stream's rate at that time.
   TimePoint chunk_time_;
   double byte_rate_ = 0;
+  /// When the last StageProgress was sent, and the time spent on chunks since.
+  TimePoint report_time_;
+  Duration unreported_time_{};
   /// Exists once the route has a next hop. It refers to open_, so the destructor ends it first.
   std::optional<SectionRunner> runner_;
 
@@ -95,8 +103,10 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   TimePoint open_time_;
   TimePoint next_move_time_;
   bool has_requested_move_ = false;
-  /// A sandbox call has returned since the last tick of pending_call_timer_, which only an isolated route has.
-  bool has_recent_call_ = false;
+  /// When the current sandbox call began, and whether one was slow since the last StageProgress.
+  TimePoint call_time_;
+  bool has_slow_call_ = false;
+  /// Only a route that has waited for a call has it.
   std::unique_ptr<Timer> pending_call_timer_;
 };
 

@@ -82,8 +82,13 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
 
  private:
   void start_flow(const FlowStartRecord& start) {
-    if (start.flow_index >= kMaxFlowIndex || find_flow(start.flow_index) != nullptr) {
+    if (start.flow_index >= kMaxFlowIndex) {
       throw std::runtime_error("a flow starts with the invalid flow_index " + std::to_string(start.flow_index));
+    }
+    // The end of the index's previous flow was in a chunk that has bypassed this stage.
+    if (const FlowDecoder* previous = find_flow(start.flow_index)) {
+      buffered_bytes_ -= previous->get_buffered_bytes();
+      --flow_count_;
     }
     flows_.resize(std::max<size_t>(flows_.size(), start.flow_index + 1));
     flows_[start.flow_index] = FlowDecoder(start);

@@ -14,6 +14,8 @@ namespace {
 
 constexpr uint8_t kSnapshotVersion = 3;
 constexpr size_t kPrefixBytes = CaptureFramer::kPrefixBytes;
+/// With a size of 0, it marks a held packet of a quarantined chunk, of which only the time remains.
+constexpr uint16_t kQuarantinedLinkType = UINT16_MAX;
 
 Anomaly get_anomaly(DecodeStatus status) {
   switch (status) {
@@ -41,20 +43,17 @@ class ReassemblyProcessor final : public StreamProcessor {
   void begin_chunk(const ChunkInfo& chunk, StageOutput& output) override {
     context_.begin_call({}, output);
     has_finished_chunk_ = false;
-    if (chunk.is_quarantined && chunk.is_last && chunk.byte_count == 0) {
-      emit_error(fmt::format("the stream was aborted at offset {}; its remaining chunks and open flows are discarded",
-                             chunk.offset));
-      is_skipping_ = true;
-    } else if (chunk.is_quarantined) {
+    is_quarantined_ = chunk.is_quarantined;
+    has_input_ = false;
+    if (is_quarantined_) {
       emit_error(fmt::format("chunk {} ({} bytes at offset {}) made a stage fail and is quarantined", chunk.sequence,
                              chunk.byte_count, chunk.offset));
-      partial_ = Bytes();
-      offset_ = chunk.offset + chunk.byte_count;
     }
   }
 
   size_t process(ByteView input, StageOutput& output) override {
     context_.begin_call(input, output);
+    has_input_ = true;
     if (!context_.drain_backlog()) {
       return 0;
     }
@@ -69,6 +68,11 @@ class ReassemblyProcessor final : public StreamProcessor {
   bool finish_chunk(const ChunkInfo& chunk, StageOutput& output) override {
     context_.begin_call({}, output);
     if (context_.drain_backlog() && !has_finished_chunk_) {
+      // A stage before this one gets no bytes of a quarantined chunk.
+      if (is_quarantined_ && !has_input_ && chunk.byte_count > 0) {
+        partial_ = Bytes();
+        offset_ = chunk.offset + chunk.byte_count;
+      }
       if (chunk.time_ns > 0 || chunk.is_last) {
         release_held_packets(chunk.time_ns > 0 ? chunk.time_ns : kMaxTimeNs);
       }
@@ -199,12 +203,17 @@ class ReassemblyProcessor final : public StreamProcessor {
   }
 
   void handle_packet(CapturedPacket packet) {
-    ++packet_count_;
+    if (is_quarantined_) [[unlikely]] {
+      // Its time still ends the flows that are due, one of which may be what makes a later stage fail.
+      packet = {.link_type = kQuarantinedLinkType, .time_ns = packet.time_ns};
+    } else {
+      ++packet_count_;
+    }
     // A jump is expected between files, and the next file may be long in coming, so its second packet decides.
     if (file_packet_count_ < 2 && ++file_packet_count_ == 2) [[unlikely]] {
       release_held_packets(packet.time_ns == CapturedPacket::kNoTime ? kMaxTimeNs : packet.time_ns);
     }
-    if (!held_packets_.is_empty() || is_time_jump(packet.time_ns)) [[unlikely]] {
+    if (is_quarantined_ || !held_packets_.is_empty() || is_time_jump(packet.time_ns)) [[unlikely]] {
       held_packets_.add_packet(packet, offset_);
       release_held_packets(std::nullopt);
       return;
@@ -239,7 +248,9 @@ class ReassemblyProcessor final : public StreamProcessor {
         context_.mark_time_unconfirmed();
       }
       const TimeJumpBuffer::Packet packet = held_packets_.take_first_packet();
-      decode_and_track({packet.bytes, packet.wire_bytes, packet.link_type, time_ns}, packet.offset);
+      if (packet.link_type != kQuarantinedLinkType || packet.wire_bytes > 0) {
+        decode_and_track({packet.bytes, packet.wire_bytes, packet.link_type, time_ns}, packet.offset);
+      }
     }
   }
 
@@ -310,6 +321,9 @@ class ReassemblyProcessor final : public StreamProcessor {
   /// After damage, until the next file header.
   bool is_skipping_ = false;
   bool has_finished_chunk_ = false;
+  /// The current chunk gives only its file headers, its interfaces and its packets' times.
+  bool is_quarantined_ = false;
+  bool has_input_ = false;
   /// The packets since the last file header, up to 2.
   uint8_t file_packet_count_ = 2;
   /// The start of the current record, if it did not arrive whole.

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "eagerpipe/bytes.h"
 
@@ -25,6 +26,26 @@ void for_each_line(ByteView lines, const Function& handle_line) {
 /// Returns `line` if it has the layout of the built-in stages, which the functions below need. A plugin may write any
 /// JSON; the fields that they find are then put into `buffer`, in that layout.
 std::string_view normalize_line(std::string_view line, std::string& buffer);
+
+/// Finds the lines of a text that arrives in parts.
+class LineSplitter {
+ public:
+  /// Calls `handle_line` with each line that ends in `text`, without its newline.
+  template <class Function>
+  void split_text(std::string_view text, const Function& handle_line) {
+    for (size_t size = 0; (size = text.find('\n')) != std::string_view::npos; text.remove_prefix(size + 1)) {
+      unfinished_line_.append(text.substr(0, size));
+      handle_line(std::string_view(unfinished_line_));
+      unfinished_line_.clear();
+    }
+    unfinished_line_.append(text);
+  }
+
+  std::string take_unfinished_line() { return std::exchange(unfinished_line_, {}); }
+
+ private:
+  std::string unfinished_line_;
+};
 
 /// Returns the first string value that follows `prefix`, such as `"event_type":"`; empty if there is none. The value
 /// has no escapes. Text from the wire cannot match `prefix`, because its quotes are escaped.
@@ -45,11 +66,16 @@ inline std::string_view find_timestamp(std::string_view line) {
   return find_string_field(line, R"("timestamp":")");
 }
 
-inline std::optional<uint64_t> find_event_index(std::string_view line) {
-  const std::string_view text = find_string_field(line, R"("event_index":)");
-  uint64_t index = 0;
-  return std::from_chars(text.data(), text.data() + text.size(), index).ec == std::errc() ? std::optional(index)
+/// Returns the first integer that follows `prefix`, such as `"sequence":`.
+inline std::optional<uint64_t> find_integer_field(std::string_view line, std::string_view prefix) {
+  const std::string_view text = find_string_field(line, prefix);
+  uint64_t value = 0;
+  return std::from_chars(text.data(), text.data() + text.size(), value).ec == std::errc() ? std::optional(value)
                                                                                           : std::nullopt;
+}
+
+inline std::optional<uint64_t> find_event_index(std::string_view line) {
+  return find_integer_field(line, R"("event_index":)");
 }
 
 /// The times of the first and the last packet that an event describes.

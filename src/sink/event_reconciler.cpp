@@ -1,0 +1,80 @@
+#include "sink/event_reconciler.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "eagerpipe/serialization.h"
+#include "protocol/event_lines.h"
+
+namespace eagerpipe {
+
+EventReconciler::EventReconciler(ByteView snapshot) {
+  if (!snapshot.empty()) {
+    std::vector<EventKey> keys;
+    ByteReader{snapshot}(keys, missing_lines_, deleted_result_count_);
+    stored_events_.insert(keys.begin(), keys.end());
+  }
+}
+
+Bytes EventReconciler::write_snapshot() const {
+  return is_empty()
+             ? Bytes()
+             : encode(std::vector(stored_events_.begin(), stored_events_.end()), missing_lines_, deleted_result_count_);
+}
+
+std::optional<EventReconciler::EventKey> EventReconciler::parse_event_key(std::string_view line) {
+  const std::string_view type = find_event_type(line);
+  if (type.empty() || type == "chunk") {
+    return std::nullopt;
+  }
+  const std::string_view object = line.substr(std::min(line.find(fmt::format(R"("{}":{{)", type)), line.size()));
+  EventKey key{.identity = find_integer_field(object, type == "alert" ? R"("signature_id":)" : R"("id":)").value_or(0),
+               .position = find_integer_field(line, R"("last_offset":)").value_or(0)};
+  for (const std::string_view part :
+       {type, find_string_field(line, R"("community_id":")"), find_string_field(object, R"("type":")"),
+        find_string_field(object, R"("rrname":")"), find_string_field(object, R"("url":")"),
+        find_string_field(object, R"("event":")")}) {
+    key.identity = XXH3_64bits_withSeed(part.data(), part.size(), key.identity);
+  }
+  if (absl::Time time;
+      key.position == 0 &&
+      absl::ParseTime("%Y-%m-%dT%H:%M:%E*S%z", std::string(find_event_interval(line, type).end), &time, nullptr)) {
+    key.position = static_cast<uint64_t>(absl::ToUnixMicros(time));
+  }
+  return key;
+}
+
+void EventReconciler::add_stored_line(std::string_view line) {
+  if (const std::optional<EventKey> key = parse_event_key(line)) {
+    stored_events_.insert(*key);
+  }
+}
+
+void EventReconciler::add_replayed_line(std::string_view line) {
+  if (!match_line(line, Match::kEqualPosition) && parse_event_key(line)) {
+    missing_lines_.emplace_back(line);
+  }
+}
+
+void EventReconciler::finish_replay() {
+  for (const Match match : {Match::kEqualPosition, Match::kAnyPosition}) {
+    std::erase_if(missing_lines_, [&](const std::string& line) { return match_line(line, match); });
+  }
+}
+
+bool EventReconciler::match_line(std::string_view line, Match match) {
+  const std::optional<EventKey> key = stored_events_.empty() ? std::nullopt : parse_event_key(line);
+  if (!key) {
+    return false;
+  }
+  const auto stored = stored_events_.lower_bound({key->identity, match == Match::kAnyPosition ? 0 : key->position});
+  if (stored == stored_events_.end() || stored->identity != key->identity ||
+      (match == Match::kEqualPosition && stored->position != key->position)) {
+    return false;
+  }
+  stored_events_.erase(stored);
+  return true;
+}
+
+}  // namespace eagerpipe

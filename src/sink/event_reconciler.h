@@ -1,0 +1,70 @@
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/btree_set.h>
+
+#include "eagerpipe/bytes.h"
+
+namespace eagerpipe {
+
+/// Gives each event once when other code than that of a stream's stored results replays their chunks (I9). That code
+/// can write an event in an earlier chunk, whose result is discarded, or in a later one. It can also change its fields,
+/// so events are matched by what they are about. Lines that are no events, and `chunk` events, are never matched.
+class EventReconciler {
+ public:
+  /// `snapshot` is empty, or from write_snapshot. Throws FormatError.
+  explicit EventReconciler(ByteView snapshot = {});
+
+  void add_stored_line(std::string_view line);
+  /// `line` is in the replay of a result that is stored.
+  void add_replayed_line(std::string_view line);
+  /// A replayed result cannot be compared, because the stored one is deleted.
+  void count_deleted_result() { ++deleted_result_count_; }
+  /// Ends the replay of whole results, by matching the events whose position the new code has changed.
+  void finish_replay();
+
+  /// The replayed events that no stored result has, in order.
+  std::vector<std::string> take_missing_lines() { return std::exchange(missing_lines_, {}); }
+  uint64_t take_deleted_result_count() { return std::exchange(deleted_result_count_, 0); }
+  /// Whether a stored result has the event of `line`, which is in a new result. A stored event matches only once.
+  bool match_new_line(std::string_view line) { return match_line(line, Match::kUpToPosition); }
+
+  bool is_empty() const { return stored_events_.empty() && missing_lines_.empty() && deleted_result_count_ == 0; }
+  /// Empty if is_empty.
+  Bytes write_snapshot() const;
+
+ private:
+  /// This is stored data.
+  struct EventKey {
+    /// A hash of the type, the flow and the subject, such as a DNS question.
+    uint64_t identity = 0;
+    /// The stream offset or the time of the last packet that the event describes.
+    uint64_t position = 0;
+
+    auto operator<=>(const EventKey&) const = default;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(identity, position);
+    }
+  };
+
+  /// The positions that match that of a stored event.
+  enum class Match : uint8_t { kEqualPosition, kUpToPosition, kAnyPosition };
+
+  static std::optional<EventKey> parse_event_key(std::string_view line);
+  /// Removes the stored event that `line` matches, if there is one.
+  bool match_line(std::string_view line, Match match);
+
+  /// The stored events that no line has matched yet.
+  absl::btree_multiset<EventKey> stored_events_;
+  std::vector<std::string> missing_lines_;
+  uint64_t deleted_result_count_ = 0;
+};
+
+}  // namespace eagerpipe

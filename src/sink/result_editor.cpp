@@ -1,0 +1,136 @@
+#include "sink/result_editor.h"
+
+#include <fmt/format.h>
+
+#include "sink/sink_events.h"
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kFragmentBytes = 64U << 10;
+
+void replace_integer_field(std::string& text, size_t line_offset, std::string_view prefix, uint64_t value) {
+  if (const size_t match = text.find(prefix, line_offset); match != std::string::npos) {
+    const size_t start = match + prefix.size();
+    text.replace(start, text.find_first_not_of(" 0123456789", start) - start, std::to_string(value));
+  }
+}
+
+std::string describe_bypass(const ChunkInfo& chunk, const StageBypass& bypass) {
+  if (bypass.kind == StageBypass::Kind::kAbort) {
+    return fmt::format("the stream was aborted at offset {}; its remaining chunks and open flows are discarded",
+                       chunk.offset);
+  }
+  return fmt::format(
+      "chunk {} ({} bytes at offset {}) made a stage fail and is quarantined; stage {} failed without its packets too, "
+      "so the flows that end in it are discarded{}",
+      chunk.sequence, chunk.byte_count, chunk.offset, bypass.stage_index,
+      bypass.kind == StageBypass::Kind::kRestart ? ", and so is the state of that stage" : "");
+}
+
+}  // namespace
+
+void ResultEditor::start_comparison(std::unique_ptr<StoredResultReader> reader) {
+  reader_ = std::move(reader);
+  comparison_end_ = stream_.committed;
+}
+
+bool ResultEditor::read_stored_result(uint64_t sequence) {
+  using Outcome = StoredResultReader::Outcome;
+  const bool is_whole = reader_ != nullptr && sequence < comparison_end_.sequence;
+  if (!is_whole && !follows_pieces_) {
+    reconciler_.finish_replay();
+    follows_pieces_ = reader_ != nullptr && comparison_end_.piece_index > 0;
+    event_index_ = 0;
+  }
+  Outcome outcome = Outcome::kComplete;
+  if (is_whole || follows_pieces_) {
+    outcome = reader_->read_result(sequence, [this](std::string_view line) {
+      reconciler_.add_stored_line(line);
+      ++event_index_;
+    });
+  }
+  if (outcome == Outcome::kPending) {
+    return false;
+  }
+  if (outcome == Outcome::kDeleted) {
+    reconciler_.count_deleted_result();
+    // The deleted pieces had fewer lines than bytes.
+    event_index_ = stream_.prefix.get_end_offset();
+  }
+  if (is_whole) {
+    mode_ = outcome == Outcome::kComplete ? Mode::kCompare : Mode::kDiscard;
+  } else {
+    mode_ = Mode::kWrite;
+    reader_.reset();
+    stream_.is_compared = true;
+  }
+  return true;
+}
+
+bool ResultEditor::begin_result(const ChunkBegin& begin) {
+  const bool has_bypass = begin.bypass.kind != StageBypass::Kind::kNone;
+  const bool is_new = writer_.begin_result(begin.chunk, std::exchange(follows_pieces_, false) || has_bypass);
+  sequence_ = begin.chunk.sequence;
+  if (mode_ == Mode::kWrite) {
+    if (const uint64_t count = reconciler_.take_deleted_result_count(); count > 0) {
+      handle_line(format_error_event(
+          stream_.info, sequence_,
+          fmt::format("the analysis has changed, and {} results since the stream's last checkpoint were deleted "
+                      "before they could be compared; events of their packets can be repeated or missing",
+                      count)));
+    }
+    for (const std::string& line : reconciler_.take_missing_lines()) {
+      handle_line(line);
+    }
+  }
+  if (has_bypass) {
+    for_each_line(to_bytes(format_error_result(stream_.info, begin.chunk, writer_.get_pipeline_version(),
+                                               describe_bypass(begin.chunk, begin.bypass))),
+                  std::bind_front(&ResultEditor::handle_line, this));
+  }
+  return is_new;
+}
+
+ResultEditor::Wait ResultEditor::append(Slice& data) {
+  const Wait wait = flush_output();
+  if (wait == Wait::kNone) {
+    lines_.split_text(to_text(data.get_bytes()), std::bind_front(&ResultEditor::handle_line, this));
+    data = {};
+  }
+  return wait;
+}
+
+ResultEditor::Wait ResultEditor::finish_result(TimePoint arrival_time) {
+  output_ += lines_.take_unfinished_line();
+  const Wait wait = flush_output();
+  return wait == Wait::kNone ? writer_.finish_result(arrival_time) : wait;
+}
+
+void ResultEditor::handle_line(std::string_view line) {
+  if (mode_ == Mode::kCompare) {
+    reconciler_.add_replayed_line(line);
+  } else if (mode_ == Mode::kWrite && !reconciler_.match_new_line(line)) {
+    const size_t line_offset = output_.size();
+    output_.append(line).push_back('\n');
+    replace_integer_field(output_, line_offset, R"("sequence":)", sequence_);
+    replace_integer_field(output_, line_offset, R"("event_index":)", event_index_++);
+  }
+}
+
+ResultEditor::Wait ResultEditor::flush_output() {
+  while (flushed_bytes_ < output_.size()) {
+    const std::string_view text = std::string_view(output_).substr(flushed_bytes_, kFragmentBytes);
+    Slice rest = pool_.copy(Reserve::kOutput, to_bytes(text));
+    const Wait wait = writer_.append(rest);
+    flushed_bytes_ += text.size() - rest.size();
+    if (wait != Wait::kNone) {
+      return wait;
+    }
+  }
+  output_ = std::string();
+  flushed_bytes_ = 0;
+  return Wait::kNone;
+}
+
+}  // namespace eagerpipe
