@@ -5,9 +5,16 @@
 
 #include "base/hash.h"
 #include "eagerpipe/serialization.h"
+#include "protocol/event_lines.h"
 #include "sim/cluster/checksum_stage.h"
 
 namespace eagerpipe::sim {
+namespace {
+
+/// Only the sink writes events.
+constexpr std::string_view kEventPrefix = R"({"timestamp":")";
+
+}  // namespace
 
 void StreamModel::fill_chunk(uint64_t sequence, size_t offset, MutableByteView destination) const {
   // A run of equal bytes is quick to write. Its length is prime, so a misplaced piece still shows.
@@ -25,7 +32,13 @@ bool StreamModel::match_result(uint64_t sequence, ByteView lines) {
     return false;
   }
   const auto pipeline_version = decode<uint32_t>(lines.last(kTrailerBytes));
-  const State start = sequence < state_.next_sequence ? State{} : state_;
+  // A stream that cannot reach a checkpoint replays earlier chunks with its new version.
+  const bool may_follow_replay = plan_->may_need_abort && pipeline_version > state_.pipeline_version;
+  if (may_follow_replay && to_text(lines).starts_with(kEventPrefix)) {
+    // The sink reports that it has deleted their results.
+    lines = lines.subspan(to_text(lines).find('\n') + 1);
+  }
+  const State start = sequence < state_.next_sequence || may_follow_replay ? State{} : state_;
   // Each fault adds two versions at most, which bounds the search for a damaged trailer.
   return pipeline_version >= start.pipeline_version &&
          (sequence == start.next_sequence || pipeline_version <= 1 + 2 * schedule_->faults.size()) &&
@@ -33,15 +46,17 @@ bool StreamModel::match_result(uint64_t sequence, ByteView lines) {
 }
 
 bool StreamModel::match_abort_result(uint64_t sequence, ByteView lines) const {
-  if (lines.size() < kTrailerBytes) {
+  // The sink writes an `error` and a `chunk` event.
+  const std::string_view text = to_text(lines);
+  const size_t start = std::min(text.find(kEventPrefix), text.size());
+  std::vector<std::string_view> event_types;
+  for_each_line(lines.subspan(start), [&](std::string_view line) {
+    event_types.push_back(find_integer_field(line, R"("sequence":)") == sequence ? find_event_type(line) : "");
+  });
+  if (event_types != std::vector<std::string_view>{"error", "chunk"}) {
     return false;
   }
-  State state{.next_sequence = sequence};
-  const Bytes expected = apply_stages(state, decode<uint32_t>(lines.last(kTrailerBytes)), {});
-  if (lines.size() < expected.size() || !std::ranges::equal(lines.last(expected.size()), expected)) {
-    return false;
-  }
-  const ByteView pieces = lines.first(lines.size() - expected.size());
+  const ByteView pieces = lines.first(start);
   if (pieces.empty() || sequence >= content_ids.size()) {
     return pieces.empty();
   }

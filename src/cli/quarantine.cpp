@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/common_options.h"
-#include "cluster/cluster_status.h"
+#include "cluster/ingress_client.h"
 
 namespace eagerpipe {
 namespace {
@@ -22,24 +22,12 @@ struct QuarantineOptions {
   uint64_t sequence = 0;
 };
 
-struct QuarantinedChunk {
-  std::string admin_url;
-  nlohmann::json description;
-};
-
-std::vector<QuarantinedChunk> find_quarantined_chunks(const AdminClient& client) {
-  std::vector<QuarantinedChunk> chunks;
-  const nlohmann::json summary = fetch_map_summary(client);
-  for (const nlohmann::json& node : summary.at("nodes")) {
-    if (node.at("role") == kIngressRole && (node.at("state") == "up" || node.at("state") == "draining")) {
-      for (const nlohmann::json& shard : client.post_json(node.at("admin_url"), "/shards/quarantines")) {
-        for (const nlohmann::json& description : shard) {
-          chunks.push_back({node.at("admin_url"), description});
-        }
-      }
-    }
+void list_chunks(const QuarantineOptions& options) {
+  const IngressListing listing = list_ingress_items(AdminClient(load_client_config(options.cluster)), "quarantines");
+  for (const nlohmann::json& chunk : listing.items) {
+    fmt::print("{}\n", chunk.dump(-1, ' ', true));
   }
-  return chunks;
+  listing.require_complete();
 }
 
 /// Returns some bytes from `request`'s offset on, or none if they are still being read.
@@ -59,7 +47,9 @@ std::string read_part(const AdminClient& client, const std::string& admin_url, c
 
 void export_chunk(const QuarantineOptions& options) {
   const AdminClient client(load_client_config(options.cluster));
-  for (auto [admin_url, request] : find_quarantined_chunks(client)) {
+  const auto [admin_url, chunks] =
+      call_ingress_primary(client, "quarantines", {{"tenant", options.tenant}, {"name", options.stream}});
+  for (nlohmann::json request : chunks) {
     if (request.at("tenant") == options.tenant && request.at("name") == options.stream &&
         request.at("generation") == options.generation && request.at("sequence") == options.sequence) {
       for (uint64_t offset = 0; offset < request.at("byte_count");) {
@@ -77,12 +67,9 @@ void export_chunk(const QuarantineOptions& options) {
 
 void delete_chunks(const QuarantineOptions& options) {
   const AdminClient client(load_client_config(options.cluster));
-  size_t deleted_count = 0;
-  for (const nlohmann::json& answer : call_role(client, fetch_map_summary(client), kIngressRole, "delete_quarantines",
-                                                {{"tenant", options.tenant}, {"name", options.stream}})) {
-    deleted_count += answer.at("deleted_count").get<size_t>();
-  }
-  print_diagnostic("deleted {} chunks\n", deleted_count);
+  const nlohmann::json answer =
+      commit_ingress_request(client, "delete_quarantines", {{"tenant", options.tenant}, {"name", options.stream}});
+  print_diagnostic("deleted {} chunks\n", answer.at("deleted_count").get<size_t>());
 }
 
 void add_quarantine_command(CLI::App& app) {
@@ -90,11 +77,7 @@ void add_quarantine_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("quarantine", "Inspect chunks that made a stage fail")->require_subcommand(1);
 
   CLI::App* list = command->add_subcommand("list", "Print the quarantined chunks as JSON Lines");
-  list->callback([options] {
-    for (const QuarantinedChunk& chunk : find_quarantined_chunks(AdminClient(load_client_config(options->cluster)))) {
-      fmt::print("{}\n", chunk.description.dump(-1, ' ', true));
-    }
-  });
+  list->callback([options] { list_chunks(*options); });
 
   CLI::App* export_command = command->add_subcommand("export", "Write a quarantined chunk's raw bytes to stdout");
   export_command->add_option("--generation", options->generation)->capture_default_str();

@@ -7,7 +7,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cluster/cluster_status.h"
-#include "ingress/ingress_role.h"
+#include "cluster/ingress_client.h"
 
 namespace eagerpipe {
 namespace {
@@ -22,34 +22,13 @@ struct StreamOptions {
   std::optional<uint32_t> generation;
 };
 
-/// In order of tenant, name and generation, with the nodes of each route by name. Empty filters match all.
-std::vector<json> fetch_streams(const AdminClient& client, const std::string& tenant, const std::string& name) {
+void name_route_nodes(const AdminClient& client, std::vector<json>& streams) {
   const json summary = fetch_map_summary(client);
-  std::vector<json> streams;
-  json arguments = name.empty() ? json::object() : json{{"tenant", tenant}, {"name", name}};
-  for (size_t end_partition = 0; end_partition != SIZE_MAX;) {
-    arguments["first_partition"] = std::exchange(end_partition, SIZE_MAX);
-    std::vector<json> pages = call_role(client, summary, kIngressRole, "streams", arguments);
-    // The next request starts where the first full page has ended.
-    for (const json& page : pages) {
-      if (name.empty() && page.size() >= kStreamPageSize) {
-        end_partition = std::min(end_partition, page.back()["partition"].get<size_t>() + 1);
-      }
-    }
-    for (json& page : pages) {
-      for (json& stream : page) {
-        if (stream["partition"].get<size_t>() < end_partition && (tenant.empty() || stream["tenant"] == tenant)) {
-          for (json& hop : stream["route"]) {
-            hop = hop < summary["nodes"].size() ? summary["nodes"][hop.get<size_t>()]["name"] : "?";
-          }
-          streams.push_back(std::move(stream));
-        }
-      }
+  for (json& stream : streams) {
+    for (json& hop : stream["route"]) {
+      hop = hop < summary["nodes"].size() ? summary["nodes"][hop.get<size_t>()]["name"] : "?";
     }
   }
-  std::ranges::sort(
-      streams, {}, [](const json& stream) { return std::tie(stream["tenant"], stream["name"], stream["generation"]); });
-  return streams;
 }
 
 [[noreturn]] void report_unknown_stream(const std::string& tenant, const std::string& name) {
@@ -60,9 +39,8 @@ std::string get_tenant(const StreamOptions& options, const AdminClient& client) 
   return options.tenant.empty() ? client.get_config().tenant : options.tenant;
 }
 
-void list_streams(const StreamOptions& options) {
-  const std::vector<json> streams = fetch_streams(AdminClient(load_client_config(options.cluster)), options.tenant, "");
-  if (options.format == "json") {
+void print_streams(const std::vector<json>& streams, const std::string& format) {
+  if (format == "json") {
     return fmt::print("{}\n", json(streams).dump(2, ' ', true));
   }
   std::vector<TableRow> rows = {
@@ -76,9 +54,22 @@ void list_streams(const StreamOptions& options) {
   fmt::print("{}", format_table(std::move(rows)));
 }
 
+void list_streams(const StreamOptions& options) {
+  const AdminClient client(load_client_config(options.cluster));
+  IngressListing listing = list_ingress_items(client, "streams");
+  std::erase_if(listing.items,
+                [&](const json& stream) { return !options.tenant.empty() && stream["tenant"] != options.tenant; });
+  name_route_nodes(client, listing.items);
+  print_streams(listing.items, options.format);
+  listing.require_complete();
+}
+
 void describe_stream(const StreamOptions& options) {
   const AdminClient client(load_client_config(options.cluster));
-  const std::vector<json> generations = fetch_streams(client, get_tenant(options, client), options.name);
+  std::vector<json> generations =
+      call_ingress_primary(client, "streams", {{"tenant", get_tenant(options, client)}, {"name", options.name}}).body;
+  std::ranges::sort(generations, {}, [](const json& stream) { return stream["generation"].get<uint32_t>(); });
+  name_route_nodes(client, generations);
   if (generations.empty()) {
     report_unknown_stream(get_tenant(options, client), options.name);
   }
@@ -92,12 +83,11 @@ json send_stream_request(const StreamOptions& options, const std::string& reques
   if (options.generation) {
     arguments["generation"] = *options.generation;
   }
-  for (const json& answer : call_role(client, fetch_map_summary(client), kIngressRole, request, arguments)) {
-    if (answer["is_found"]) {
-      return answer;
-    }
+  json answer = commit_ingress_request(client, request, arguments);
+  if (!answer["is_found"]) {
+    report_unknown_stream(arguments["tenant"], options.name);
   }
-  report_unknown_stream(arguments["tenant"], options.name);
+  return answer;
 }
 
 void close_stream(const StreamOptions& options) {

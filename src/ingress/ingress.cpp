@@ -16,8 +16,18 @@ constexpr uint64_t kAdmissionIntervalCount = kLoadControl.interval / kMaintenanc
 /// A log of version 0.1.0 can have a million finished streams to pack.
 constexpr size_t kMaxPackCount = 512;
 constexpr double kMaxQuarantinesPerSecond = 1;
+/// That is 32 at once, half of the default worker.max_sandbox_count.
+constexpr double kMaxPreventiveIsolationsPerSecond = 3.2;
 /// Several heartbeats.
 constexpr Duration kImpairmentReportTime = 1s;
+
+bool admit_event(RateMeter<10000>& meter, double max_rate, TimePoint now) {
+  if (meter.get_rate(now) >= max_rate) {
+    return false;
+  }
+  meter.add(1, now);
+  return true;
+}
 
 }  // namespace
 
@@ -100,11 +110,24 @@ Ingress::~Ingress() {
 }
 
 bool Ingress::admit_quarantine() {
-  if (quarantine_rate_.get_rate(context_.loop.get_time()) >= kMaxQuarantinesPerSecond) {
-    return false;
-  }
-  quarantine_rate_.add(1, context_.loop.get_time());
-  return true;
+  return admit_event(quarantine_rate_, kMaxQuarantinesPerSecond, context_.loop.get_time());
+}
+
+bool Ingress::admit_preventive_isolation() {
+  return admit_event(preventive_isolation_rate_, kMaxPreventiveIsolationsPerSecond, context_.loop.get_time());
+}
+
+uint64_t Ingress::get_unused_generation(const std::string& tenant, const std::string& name) const {
+  const PartitionId partition = context_.map.get().get_partition(tenant, name);
+  return std::max<uint64_t>(tombstones_.get_unused_generation(partition, make_name_key(tenant, name)),
+                            context_.map.get().ingress_partitions[partition].history * kGenerationCountPerHistory);
+}
+
+bool Ingress::has_tombstone_space(const std::string& tenant) const {
+  return tombstones_.has_space(tenant, [this]() -> size_t {
+    return std::ranges::count_if(context_.map.get().ingress_partitions,
+                                 [this](const PartitionInfo& partition) { return partition.lists_copy(context_.id); });
+  });
 }
 
 void Ingress::report_unreachable_from_sink() {
@@ -153,17 +176,26 @@ void Ingress::list_finished_streams(FinishedStreamsQuery query, ChannelReceiver&
     return stream != streams_by_id_.end() &&
            !(stream->second->get_log().is_finished() && stream->second->get_log().is_committed());
   });
-  channel.reply(FinishedStreams{create_stream_epoch(query.partition), std::move(query.stream_ids)});
+  FinishedStreams finished{create_stream_epoch(query.partition), std::move(query.stream_ids)};
+  if (context_.map.get().ingress_partitions[query.partition].history != 0 && !finished.stream_ids.empty()) {
+    std::ranges::copy_if(finished.stream_ids, std::back_inserter(finished.unknown_stream_ids),
+                         [this](uint64_t id) { return !streams_by_id_.contains(id); });
+    tombstones_.visit_tombstones(query.partition, [&](const Tombstone& tombstone) {
+      std::erase(finished.unknown_stream_ids, tombstone.stream_id);
+    });
+  }
+  channel.reply(finished);
 }
 
 std::vector<GenerationState> Ingress::list_generations(const StreamLog& latest) const {
   const StreamInfo& name = latest.get_record().info;
   std::map<uint32_t, GenerationState> states;
   if (name.generation > 0) {
+    const NameKey key = make_name_key(name.tenant, name.name);
     tombstones_.visit_tombstones(latest.get_partition(), [&](const Tombstone& tombstone) {
       const StreamInfo& info = tombstone.info;
-      if (info.tenant == name.tenant && info.name == name.name && info.generation < name.generation &&
-          !tombstones_.is_expired(tombstone.finish_time_s)) {
+      if (tombstone.key == key && info.generation < name.generation &&
+          !tombstones_.is_expired(latest.get_partition(), tombstone.finish_time_s)) {
         states[info.generation] = {info.generation, tombstone.final_position, tombstone.is_aborted};
       }
     });
@@ -188,13 +220,15 @@ IngressStream* Ingress::find_latest_stream(const std::string& tenant, const std:
     return loaded;
   }
   const PartitionId partition = context_.map.get().get_partition(tenant, name);
-  const std::optional<Tombstone> tombstone = tombstones_.find_latest(partition, tenant, name);
+  const std::optional<Tombstone> tombstone =
+      is_primary_[partition] ? tombstones_.find_latest(partition, make_name_key(tenant, name)) : std::nullopt;
   if (!tombstone ||
       (loaded != nullptr && loaded->get_log().get_record().info.generation >= tombstone->info.generation)) {
     return loaded;
   }
-  auto stream = std::make_unique<IngressStream>(*this, partition, tombstone->stream_id);
-  stream->get_log().load_record({.info = tombstone->info,
+  auto stream = std::make_unique<IngressStream>(*this, partition,
+                                                tombstone->is_compact() ? generate_stream_id() : tombstone->stream_id);
+  stream->get_log().load_record({.info = {tenant, name, tombstone->info.generation},
                                  .tap_id = tombstone->tap_id,
                                  .session = tombstone->session,
                                  .finish_time_s = tombstone->finish_time_s,
@@ -216,7 +250,7 @@ IngressStream* Ingress::find_loaded_stream(const std::string& tenant, const std:
 }
 
 IngressStream* Ingress::create_stream(PartitionId partition, const StreamRecord& record) {
-  auto stream = std::make_unique<IngressStream>(*this, partition, context_.loop.generate_random() & ~kEntryKindMask);
+  auto stream = std::make_unique<IngressStream>(*this, partition, generate_stream_id());
   return stream->get_log().append_record(record) ? &add_stream(std::move(stream)) : nullptr;
 }
 
@@ -250,6 +284,7 @@ void Ingress::destroy_stream(IngressStream& stream) {
 
 void Ingress::on_partition_acquired(PartitionId partition) {
   is_primary_[partition] = true;
+  tombstones_.add_partition(partition);
   std::vector<std::unique_ptr<IngressStream>> streams;
   absl::flat_hash_map<uint64_t, IngressStream*> loading;
   log_.visit_entries(partition, [&](const EntryView& entry) {
@@ -281,7 +316,7 @@ void Ingress::on_partition_acquired(PartitionId partition) {
     const StreamInfo& info = stream->get_log().get_record().info;
     const StreamLog& latest = find_loaded_stream(info.tenant, info.name)->get_log();
     if (&latest != &stream->get_log() &&
-        !(latest.is_finished() && tombstones_.is_expired(latest.get_record().finish_time_s))) {
+        !(latest.is_finished() && tombstones_.is_expired(partition, latest.get_record().finish_time_s))) {
       stream->close();
     }
   }
@@ -361,8 +396,10 @@ void Ingress::run_maintenance() {
       pack_count += is_packed ? 1 : 0;
       return is_packed;
     });
+    if (is_primary_[id]) {
+      tombstones_.maintain_partition(id);
+    }
   }
-  tombstones_.release_old_blocks();
   if (maintenance_count_ % kAdmissionIntervalCount == 0) {
     admission_.update(streams_.size(), [this] { return sum_live_backlog_bytes(); });
   }
@@ -387,8 +424,8 @@ bool Ingress::pack_stream(IngressStream& stream) {
   const bool has_open_predecessor = std::any_of(
       streams_.lower_bound({info.tenant, info.name, 0}), streams_.find({info.tenant, info.name, info.generation}),
       [](const auto& entry) { return !entry.second->get_log().get_appended_position().is_closed; });
-  if ((has_open_predecessor && !tombstones_.is_expired(log.get_record().finish_time_s)) ||
-      !tombstones_.store_tombstone(log)) {
+  if ((has_open_predecessor && !tombstones_.is_expired(log.get_partition(), log.get_record().finish_time_s)) ||
+      !tombstones_.store_tombstone(log.get_partition(), log.get_id(), log.get_record())) {
     return false;
   }
   destroy_stream(stream);

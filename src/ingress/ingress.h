@@ -57,6 +57,8 @@ class Ingress final : public Role, LogHandler {
   IngressCounters& get_counters() { return counters_; }
   /// Limits the rate of quarantines, so that a broken stage does not discard whole streams at once.
   bool admit_quarantine();
+  /// Limits the streams that one lost hop isolates without evidence, so that they need not wait for child processes.
+  bool admit_preventive_isolation();
   /// No reroute avoids the path from a sink primary to this shard, so the partitions have to move.
   void report_unreachable_from_sink();
 
@@ -72,6 +74,10 @@ class Ingress final : public Role, LogHandler {
   IngressStream* find_latest_stream(const std::string& tenant, const std::string& name);
   /// The generations of a name that this shard remembers, oldest first and ending with `latest`.
   std::vector<GenerationState> list_generations(const StreamLog& latest) const;
+  const TombstoneTable& get_tombstones() const { return tombstones_; }
+  /// No stream of the name that this shard has forgotten or lost has had this generation, or a higher one.
+  uint64_t get_unused_generation(const std::string& tenant, const std::string& name) const;
+  bool has_tombstone_space(const std::string& tenant) const;
   /// Null if the log has no space.
   IngressStream* create_stream(PartitionId partition, const StreamRecord& record);
 
@@ -108,6 +114,7 @@ class Ingress final : public Role, LogHandler {
   void on_log_writable() override;
 
   IngressStream* find_loaded_stream(const std::string& tenant, const std::string& name) const;
+  uint64_t generate_stream_id() const { return context_.loop.generate_random() & ~kEntryKindMask; }
   IngressStream& add_stream(std::unique_ptr<IngressStream> stream);
   /// Leaves its pointer in streams_by_partition_.
   void destroy_stream(IngressStream& stream);
@@ -123,9 +130,18 @@ class Ingress final : public Role, LogHandler {
   bool pack_stream(IngressStream& stream);
   std::vector<IngressStream*> list_unfinished_streams() const;
 
-  nlohmann::json abort_stream(const std::string& tenant, const std::string& name, uint32_t generation);
+  /// The partitions of a request's `arguments` that this shard leads.
+  std::vector<PartitionId> select_partitions(const nlohmann::json& arguments) const;
+  /// Removes the partitions that it has not answered for from `partitions`.
+  nlohmann::json answer_request(std::string_view name, const nlohmann::json& arguments,
+                                std::vector<PartitionId>& partitions);
+  /// Null unless this shard has the stream with the `tenant`, `name` and optional `generation` in `arguments`.
+  IngressStream* find_requested_stream(const nlohmann::json& arguments);
+  nlohmann::json close_stream(const nlohmann::json& arguments);
+  nlohmann::json abort_stream(const nlohmann::json& arguments);
+  nlohmann::json delete_quarantines(const std::string& tenant, const std::string& name);
   nlohmann::json get_status() const;
-  nlohmann::json list_streams(const nlohmann::json& arguments) const;
+  nlohmann::json list_streams(const nlohmann::json& arguments, std::vector<PartitionId>& partitions) const;
   nlohmann::json list_quarantines() const;
   nlohmann::json read_quarantine(const nlohmann::json& arguments);
 
@@ -145,6 +161,7 @@ class Ingress final : public Role, LogHandler {
   Admission admission_;
   LogAdmission log_admission_;
   RateMeter<10000> quarantine_rate_;
+  RateMeter<10000> preventive_isolation_rate_;
   RecoverySlots recovery_slots_;
   TombstoneTable tombstones_;
   AcceptedLinks tap_links_;

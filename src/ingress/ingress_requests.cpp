@@ -1,4 +1,6 @@
 // The administrative requests of an ingress shard.
+#include <set>
+
 #include <absl/strings/escaping.h>
 #include <nlohmann/json.hpp>
 
@@ -62,8 +64,41 @@ nlohmann::json Ingress::handle_request(std::string_view name, const nlohmann::js
   if (name == "status") {
     return get_status();
   }
+  std::vector<PartitionId> partitions = select_partitions(arguments);
+  nlohmann::json answer = answer_request(name, arguments, partitions);
+  if (!arguments.contains("with_partitions")) {
+    return answer;
+  }
+  return {{"answer", std::move(answer)},
+          {"partitions", partitions},
+          {"partition_count", is_primary_.size()},
+          {"map_version", context_.map.get().version}};
+}
+
+std::vector<PartitionId> Ingress::select_partitions(const nlohmann::json& arguments) const {
+  size_t first = arguments.contains("first_partition") ? arguments["first_partition"].get<size_t>() : 0;
+  size_t end = is_primary_.size();
+  if (arguments.contains("name") && !arguments["name"].get<std::string>().empty()) {
+    first = context_.map.get().get_partition(arguments.at("tenant").get<std::string>(),
+                                             arguments["name"].get<std::string>());
+    end = first + 1;
+  }
+  const auto skipped = arguments.contains("skipped_partitions")
+                           ? arguments["skipped_partitions"].get<std::set<size_t>>()
+                           : std::set<size_t>();
+  std::vector<PartitionId> partitions;
+  for (size_t partition = first; partition < end; ++partition) {
+    if (is_primary_[partition] && !skipped.contains(partition)) {
+      partitions.push_back(partition);
+    }
+  }
+  return partitions;
+}
+
+nlohmann::json Ingress::answer_request(std::string_view name, const nlohmann::json& arguments,
+                                       std::vector<PartitionId>& partitions) {
   if (name == "streams") {
-    return list_streams(arguments);
+    return list_streams(arguments, partitions);
   }
   if (name == "quarantines") {
     return list_quarantines();
@@ -72,46 +107,65 @@ nlohmann::json Ingress::handle_request(std::string_view name, const nlohmann::js
     return read_quarantine(arguments);
   }
   if (name == "delete_quarantines") {
-    size_t deleted_count = 0;
-    for (const auto& [key, stream] : streams_) {
-      StreamLog& log = stream->get_log();
-      const size_t count = log.get_quarantines().size();
-      if (count > 0 && arguments.at("tenant") == std::get<0>(key) && arguments.at("name") == std::get<1>(key) &&
-          log.release_quarantines()) {
-        deleted_count += count - log.get_quarantines().size();
-      }
-    }
-    return {{"deleted_count", deleted_count}};
+    return delete_quarantines(arguments.at("tenant"), arguments.at("name"));
   }
   if (name == "close_stream") {
-    IngressStream* stream = find_latest_stream(arguments.at("tenant"), arguments.at("name"));
-    if (stream != nullptr) {
-      stream->close();
-    }
-    return {{"is_found", stream != nullptr}};
+    return close_stream(arguments);
   }
   if (name == "abort_stream") {
-    return abort_stream(arguments.at("tenant"), arguments.at("name"), arguments.value("generation", kLatestGeneration));
+    return abort_stream(arguments);
   }
   return nullptr;
 }
 
-nlohmann::json Ingress::abort_stream(const std::string& tenant, const std::string& name, uint32_t generation) {
-  IngressStream* stream = find_latest_stream(tenant, name);
-  if (generation != kLatestGeneration) {
-    const auto position = streams_.find({tenant, name, generation});
-    stream = position == streams_.end() ? nullptr : position->second.get();
+nlohmann::json Ingress::delete_quarantines(const std::string& tenant, const std::string& name) {
+  size_t deleted_count = 0;
+  bool is_committed = true;
+  const auto end = streams_.upper_bound({tenant, name, UINT32_MAX});
+  for (auto position = streams_.lower_bound({tenant, name, 0}); position != end; ++position) {
+    StreamLog& log = position->second->get_log();
+    const auto& quarantines = log.get_quarantines();
+    deleted_count +=
+        std::distance(quarantines.begin(), quarantines.lower_bound(log.get_checkpoint().position.next_sequence));
+    is_committed &= log.release_quarantines() && log.is_committed();
   }
+  return {{"deleted_count", deleted_count}, {"is_committed", is_committed}};
+}
+
+IngressStream* Ingress::find_requested_stream(const nlohmann::json& arguments) {
+  IngressStream* const latest = find_latest_stream(arguments.at("tenant"), arguments.at("name"));
+  const uint32_t generation = arguments.value("generation", kLatestGeneration);
+  if (generation == kLatestGeneration) {
+    return latest;
+  }
+  const auto position = streams_.find({arguments.at("tenant"), arguments.at("name"), generation});
+  return position == streams_.end() ? nullptr : position->second.get();
+}
+
+nlohmann::json Ingress::close_stream(const nlohmann::json& arguments) {
+  IngressStream* const stream = find_requested_stream(arguments);
+  if (stream == nullptr) {
+    return {{"is_found", false}};
+  }
+  stream->close();
+  const StreamLog& log = stream->get_log();
+  return {{"is_found", true},
+          {"generation", log.get_record().info.generation},
+          {"is_committed", log.get_accepted_position().is_closed || (stream->has_lost_data() && log.is_committed())}};
+}
+
+nlohmann::json Ingress::abort_stream(const nlohmann::json& arguments) {
+  IngressStream* const stream = find_requested_stream(arguments);
   if (stream == nullptr) {
     return {{"is_found", false}};
   }
   const StreamLog& log = stream->get_log();
-  nlohmann::json reply = {{"is_found", true},
-                          {"is_finished", log.is_finished()},
-                          {"generation", log.get_record().info.generation},
-                          {"discarded_count", log.get_accepted_position().next_sequence - stream->get_result_count()}};
   stream->abort();
-  return reply;
+  return {{"is_found", true},
+          {"is_finished", log.is_finished()},
+          {"generation", log.get_record().info.generation},
+          {"discarded_count", log.get_accepted_position().next_sequence - stream->get_result_count()},
+          {"is_committed", log.is_committed()}};
 }
 
 nlohmann::json Ingress::get_status() const {
@@ -159,33 +213,34 @@ nlohmann::json Ingress::get_status() const {
           {"stalled_streams", stalled_streams}};
 }
 
-nlohmann::json Ingress::list_streams(const nlohmann::json& arguments) const {
+nlohmann::json Ingress::list_streams(const nlohmann::json& arguments, std::vector<PartitionId>& partitions) const {
   const std::string name = arguments.value("name", "");
   // Only a name may narrow a page, because a filter that matches little would make one page visit every tombstone.
   const std::string tenant = name.empty() ? "" : arguments.at("tenant");
   const auto is_selected = [&](const StreamInfo& info) {
     return name.empty() || (info.tenant == tenant && info.name == name);
   };
-  size_t partition = arguments.value("first_partition", size_t{0});
-  size_t end = streams_by_partition_.size();
-  if (!name.empty()) {
-    partition = context_.map.get().get_partition(tenant, name);
-    end = partition + 1;
-  }
+  const NameKey key = make_name_key(tenant, name);
   nlohmann::json list = nlohmann::json::array();
-  for (; partition < end && list.size() < kStreamPageSize; ++partition) {
+  size_t listed_count = 0;
+  for (; listed_count < partitions.size() && list.size() < kStreamPageSize; ++listed_count) {
+    const PartitionId partition = partitions[listed_count];
     for (const IngressStream* stream : streams_by_partition_[partition]) {
       if (is_selected(stream->get_log().get_record().info)) {
         list.push_back(describe_stream(*stream));
       }
     }
     tombstones_.visit_tombstones(partition, [&](const Tombstone& tombstone) {
-      if (is_selected(tombstone.info) && !tombstones_.is_expired(tombstone.finish_time_s) &&
-          !streams_by_id_.contains(tombstone.stream_id)) {
-        list.push_back(describe_position(tombstone.info, partition, tombstone.final_position));
+      // Only a request can give a compact tombstone its name.
+      const StreamInfo info =
+          tombstone.key == key ? StreamInfo{tenant, name, tombstone.info.generation} : tombstone.info;
+      if (!info.name.empty() && is_selected(info) && !tombstones_.is_expired(partition, tombstone.finish_time_s) &&
+          !streams_.contains({info.tenant, info.name, info.generation})) {
+        list.push_back(describe_position(info, partition, tombstone.final_position));
       }
     });
   }
+  partitions.resize(listed_count);
   return list;
 }
 
@@ -194,6 +249,7 @@ nlohmann::json Ingress::list_quarantines() const {
   for (const auto& [name, stream] : streams_) {
     for (const auto& [sequence, quarantine] : stream->get_log().get_quarantines()) {
       nlohmann::json& entry = list.emplace_back(describe_identity(stream->get_log().get_record().info));
+      entry["partition"] = stream->get_log().get_partition();
       entry["sequence"] = sequence;
       entry["byte_count"] = quarantine.chunk.byte_count;
       entry["reason"] = quarantine.reason;

@@ -31,11 +31,14 @@ inline constexpr size_t kStreamPageSize = 10'000;
 /// - "status": counters, and `stalled_streams`, each with `tenant`, `name`, `stall_s` and `reason`.
 /// - "streams": each stream's `tenant`, `name`, `generation`, `partition`, positions, and `route`, the NodeIds of its
 ///   stages and sink. It starts at `first_partition`, or has only the streams with `tenant` and `name`.
-/// - "close_stream" with `tenant` and `name`; "abort_stream" with those and an optional `generation`.
+/// - "close_stream" and "abort_stream" with `tenant`, `name` and an optional `generation`: repeated until
+///   `is_committed`.
 /// - "quarantines": each quarantined chunk's `tenant`, `name`, `generation`, `sequence`, `byte_count` and `reason`.
-/// - "delete_quarantines" with `tenant` and `name`.
+/// - "delete_quarantines" with `tenant` and `name`: likewise.
 /// - "read_quarantine" with `tenant`, `name`, `generation`, `sequence` and `offset`: repeated until `is_ready`;
 ///   `base64` then has some bytes from `offset` on.
+/// With `with_partitions`, the reply is `answer`, beside the `partitions` that it covers, `partition_count` and
+/// `map_version`. "streams" leaves out `skipped_partitions`.
 std::unique_ptr<Role> create_ingress_role(const ShardContext& context, ReplicatedLog& log,
                                           const IngressSettings& settings, const RoutingSettings& routing);
 

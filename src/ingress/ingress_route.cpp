@@ -345,6 +345,10 @@ Duration IngressRoute::get_stall_time() {
 void IngressRoute::on_reply(MessageType type, ByteView body) {
   if (type == MoveRequest::kType) {
     controller_.handle_move_request(decode<MoveRequest>(body));
+  } else if (type == StageLoaded::kType) {
+    if (const uint32_t version = decode<StageLoaded>(body).pipeline_version; version >= loaded_version_) {
+      loaded_stage_count_ = std::exchange(loaded_version_, version) == version ? loaded_stage_count_ + 1 : 1;
+    }
   } else if (type == StageProgress::kType) {
     handle_stage_progress(decode<StageProgress>(body));
   } else {

@@ -25,6 +25,11 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   /// The number of the stream's chunks of which this route has sent any part, or that precede its checkpoint.
   uint64_t get_begun_count() const { return next_sequence_ + (section_ == ChunkBegin::kType ? 1 : 0); }
 
+  /// Whether the route's hops have created their stages of `pipeline`, so that a change to it waits for no factory.
+  bool has_loaded_stages(const PipelineSpec& pipeline) const {
+    return loaded_version_ == pipeline.version && loaded_stage_count_ == pipeline.stages.size();
+  }
+
   /// Takes the feedback channel after its RouteAttached.
   void attach(std::unique_ptr<ChannelReceiver> feedback);
   /// Sends what is available and has credit.
@@ -97,6 +102,9 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   /// By stage index, the time spent on the chunks after the latest barrier. A replay would take the longest of them.
   std::vector<Duration> stage_times_;
   Duration replay_time_{};
+  /// The highest version in a StageLoaded, and the hops that have sent it.
+  uint32_t loaded_version_ = 0;
+  uint32_t loaded_stage_count_ = 0;
   TimePoint progress_time_;
   bool is_after_chunk_ = false;
   bool is_out_of_credit_ = false;

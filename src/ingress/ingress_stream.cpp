@@ -13,9 +13,8 @@ namespace eagerpipe {
 IngressStream::IngressStream(Ingress& ingress, PartitionId partition, uint64_t id)
     : ingress_(ingress),
       log_(ingress.get_context(), ingress.get_log(), ingress.get_unwritten_records(), partition, id),
-      tap_change_time_(ingress.get_context().loop.get_time()),
-      result_time_(tap_change_time_),
-      rate_(tap_change_time_),
+      result_time_(ingress.get_context().loop.get_time()),
+      rate_(result_time_),
       routes_(*this) {}
 
 IngressStream::~IngressStream() {
@@ -111,13 +110,28 @@ void IngressStream::run_maintenance() {
   if (log_.has_missing_chunks() && !is_unverified_ && !has_pending_chunk()) {
     abort();
   }
-  if (tap_ == nullptr && get_context().loop.get_time() - tap_change_time_ > ingress_.get_settings().abandon_timeout) {
-    is_closing_ = true;
+  if (tap_ == nullptr && !is_closing_ && !log_.get_appended_position().is_closed) {
+    check_abandonment();
   }
   if (is_closing_) {
     append_last_chunk();
   }
   routes_.run_maintenance();
+}
+
+void IngressStream::check_abandonment() {
+  // A tap that only reconnects to a new primary costs no log entry.
+  constexpr Duration kMinLoggedTime = 3s;
+  const Duration timeout = ingress_.get_settings().abandon_timeout;
+  if (!disconnected_clock_) {
+    disconnected_clock_.emplace(get_context().loop, timeout, log_.get_record().disconnected_time);
+  }
+  const Duration time = disconnected_clock_->get_time_s() * 1s;
+  is_closing_ = time >= timeout;
+  if (!is_closing_ && time >= kMinLoggedTime && disconnected_clock_->is_reading_due()) {
+    log_.update_record(
+        [this](StreamRecord& record) { record.disconnected_time = disconnected_clock_->take_reading(); });
+  }
 }
 
 void IngressStream::close() {
@@ -184,7 +198,7 @@ void IngressStream::set_tap(TapSession* tap) {
   }
   abandon_chunk();
   tap_ = tap;
-  tap_change_time_ = get_context().loop.get_time();
+  disconnected_clock_.reset();
   is_closing_ = is_closing_ && tap == nullptr;
 }
 

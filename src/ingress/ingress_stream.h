@@ -124,6 +124,8 @@ class IngressStream {
   bool has_caught_up() const;
   /// The size of the checkpoint and of the later chunks that have a result.
   uint64_t get_replay_bytes() const;
+  /// Closes the stream once it has had no tap for ingress.abandon_timeout_s.
+  void check_abandonment();
   void append_last_chunk();
   void forward_bytes(uint64_t offset, const Slice& bytes);
 
@@ -132,7 +134,8 @@ class IngressStream {
   ForwardCache cache_;
   StreamChecksumVerifier verifier_;
   TapSession* tap_ = nullptr;
-  TimePoint tap_change_time_;
+  /// Runs while the stream is open and has no tap.
+  std::optional<DurableClock> disconnected_clock_;
   bool is_closing_ = false;
   bool is_unverified_ = false;
   bool is_recovering_ = false;

@@ -25,8 +25,7 @@ RouteController::RouteController(IngressStream& stream)
       ingress_(stream.get_ingress()),
       log_(stream.get_log()),
       deadline_timer_(ingress_.get_context().loop, [this] { handle_deadline(); }),
-      recovery_slot_(ingress_.get_recovery_slots(), [this] { deadline_timer_.start_after({}); }),
-      suspect_call_time_(ingress_.get_context().loop.get_time()) {}
+      recovery_slot_(ingress_.get_recovery_slots(), [this] { deadline_timer_.start_after({}); }) {}
 
 void RouteController::transition(RouteState next) {
   EAGERPIPE_CHECK(is_legal_transition(state_, next));
@@ -64,6 +63,9 @@ void RouteController::handle_deadline() {
 
 void RouteController::recover(std::vector<ShardId> hops) {
   hops_ = std::move(hops);
+  if (log_.get_record().isolated_stages != 0) {
+    record_slow_call();
+  }
   is_lazy_ = true;
   keeps_healthy_hops_ = stream_.has_pending_chunk();
   if (log_.is_finished()) {
@@ -105,11 +107,6 @@ void RouteController::open_route() {
     transition(kIdle);
     return;
   }
-  if (log_.get_pipeline_version() < map.pipelines.back().version &&
-      map.find_pipeline(log_.get_pipeline_version()) == nullptr) {
-    // Only an old copy that `cluster recover` has restored can name a version that was pruned.
-    adopt_current_pipeline(false);
-  }
   if (!log_.is_committed()) {
     recovery_slot_.release();
     return;
@@ -148,7 +145,7 @@ void RouteController::open_route() {
 std::optional<NodeSelector::Choice> RouteController::choose_first_hop(RouteOpen& open) {
   const ClusterMap& map = ingress_.get_context().map.get();
   // An abort must end a stream whatever its stages do.
-  if (log_.get_record().is_aborted) {
+  if (log_.get_record().is_aborted || has_pruned_pipeline()) {
     open.hops.clear();
     const ShardId sink = map.sink_partitions[open.partition].get_primary();
     if (Link* link = ingress_.request_sink_link(sink)) {
@@ -194,6 +191,14 @@ void RouteController::attach_route(const RouteAttached& attached, std::unique_pt
 }
 
 bool RouteController::reconcile_with_sink(const RouteAttached& attached) {
+  const bool needs_replay =
+      attached.committed_count > log_.get_checkpoint().position.next_sequence && !attached.is_ended;
+  if (needs_replay && !log_.get_record().is_aborted &&
+      (has_pruned_pipeline() || attached.pipeline_version > log_.get_pipeline_version())) {
+    // A recovery has lost the checkpoint at which the version changed, so no replay gives the state of the stages (I9).
+    stream_.abort();
+    return false;
+  }
   if (!stream_.apply_sink_position(attached)) {
     // Its entries are in the log, or could not be written yet.
     transition_with_deadline(kBackoff, kRouteRetryInterval);
@@ -207,7 +212,7 @@ bool RouteController::reconcile_with_sink(const RouteAttached& attached) {
   }
   record_results(attached.committed_count);
   has_partial_result_ = attached.has_partial_result;
-  if (may_adopt_current_pipeline()) {
+  if (may_adopt_current_pipeline() || (has_pruned_pipeline() && !attached.is_ended && !log_.get_record().is_aborted)) {
     adopt_current_pipeline(is_at_checkpoint());
     restart_route();
     return false;
@@ -319,7 +324,7 @@ void RouteController::advance() {
   const bool is_move_complete = route_->get_begun_count() == log_.get_checkpoint().position.next_sequence ||
                                 (is_suspended_ && route_->has_completed_barrier());
   if (is_attached(state_) && position.is_closed && stream_.get_result_count() == position.next_sequence) {
-    if (log_.append_tombstone()) {
+    if (log_.append_tombstone(ingress_.get_tombstones().get_time_s(log_.get_partition()))) {
       stream_.get_cache().clear();
       stream_.update_tenant_usage();
       ingress_.get_log_admission().release_reserve(log_.get_id());
@@ -355,8 +360,17 @@ void RouteController::finish_move() {
   open_route();
 }
 
+bool RouteController::needs_new_route() const {
+  const PipelineSpec& pipeline = ingress_.get_context().map.get().pipelines.back();
+  return (has_old_pipeline() && route_->has_loaded_stages(pipeline)) || needs_comparison() || may_end_isolation();
+}
+
 bool RouteController::has_old_pipeline() const {
   return log_.get_pipeline_version() < ingress_.get_context().map.get().pipelines.back().version;
+}
+
+bool RouteController::has_pruned_pipeline() const {
+  return has_old_pipeline() && ingress_.get_context().map.get().find_pipeline(log_.get_pipeline_version()) == nullptr;
 }
 
 bool RouteController::is_at_checkpoint() const {

@@ -40,7 +40,7 @@ class RouteController {
   /// Other code may have written the results after the checkpoint, so the sink compares the replay with them (I9).
   bool needs_comparison() const { return log_.get_record().analysis_revision != kAnalysisRevision; }
   /// The stream should take a checkpoint and move, to change its code or to end its isolation.
-  bool needs_new_route() const { return has_old_code() || may_end_isolation(); }
+  bool needs_new_route() const;
   /// Such a stage needs the file headers of all earlier chunks, also of quarantined ones.
   bool is_capture_parser(size_t stage_index) const;
 
@@ -96,6 +96,8 @@ class RouteController {
   void finish_move();
 
   bool has_old_pipeline() const;
+  /// Only after a recovery. No stage can run the stream, so its route only asks the sink for its position.
+  bool has_pruned_pipeline() const;
   bool has_old_code() const { return has_old_pipeline() || needs_comparison(); }
   /// The route has begun no chunk, and the sink has no result, beyond the checkpoint.
   bool is_at_checkpoint() const;
@@ -150,8 +152,9 @@ class RouteController {
 
   RouteLagDetector lag_detector_;
   PoisonDetector poison_detector_;
-  /// When a stage call was last slow or failed, or when this primary started.
-  TimePoint suspect_call_time_;
+  /// An isolation lasts at least until then. The time doubles with each slow call that returns to a node.
+  TimePoint isolation_end_time_;
+  uint32_t reported_call_count_ = 0;
 };
 
 }  // namespace eagerpipe

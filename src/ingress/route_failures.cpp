@@ -86,13 +86,19 @@ Action RouteController::diagnose_reset(const RouteReset& reset) {
     return Action::kRetry;
   }
   // A stream that waits for the sink gets no result between two lost hops, however healthy it is.
-  if (reset.cause == Cause::kHopLost && !is_waiting_for_sink_ &&
-      poison_detector_.handle_lost_hop(stage_index, route_->get_begun_count()) && stream_.has_pending_chunk()) {
-    isolate_stage(stage_index, route_->get_begun_count());
+  if (reset.cause == Cause::kHopLost && !is_waiting_for_sink_) {
+    const bool is_repeated = poison_detector_.handle_lost_hop(stage_index, route_->get_begun_count());
+    // A plugin can end its process without a report, and must not end a second node then.
+    const bool may_be_cause = route_->get_begun_count() > stream_.get_result_count() &&
+                              ingress_.get_context().map.get().pipelines.back().stages[stage_index].is_plugin();
+    if (stream_.has_pending_chunk() && (is_repeated || (may_be_cause && ingress_.admit_preventive_isolation()))) {
+      isolate_stage(stage_index, route_->get_begun_count());
+    }
   }
   if (reset.cause != Cause::kStageFailed) {
     return Action::kRetry;
   }
+  record_slow_call();
   isolate_stage(stage_index, reset.sequence + 1);
   const Action action =
       poison_detector_.handle_failure(reset, stream_.get_result_count(), log_.get_checkpoint().position.next_sequence);
@@ -121,7 +127,10 @@ void RouteController::bypass_stage(size_t stage_index, uint64_t sequence) {
 }
 
 void RouteController::handle_suspect_call(const SuspectCallReport& report) {
-  if (state_ == kFinished || !isolate_stage(report.stage_index, report.sequence + 1)) {
+  const bool is_new = state_ != kFinished && isolate_stage(report.stage_index, report.sequence + 1);
+  reported_call_count_ += is_new ? 1 : 0;
+  record_slow_call();
+  if (!is_new) {
     return;
   }
   spdlog::warn("isolating stream {:?} at stage {}: {:?}", log_.get_record().info.name, report.stage_index,
@@ -135,11 +144,11 @@ void RouteController::handle_suspect_call(const SuspectCallReport& report) {
 }
 
 void RouteController::record_slow_call() {
-  suspect_call_time_ = ingress_.get_context().loop.get_time();
+  isolation_end_time_ = ingress_.get_context().loop.get_time() +
+                        kMinIsolationTime * (1 << (std::clamp(reported_call_count_, 1U, 8U) - 1));
 }
 
 bool RouteController::isolate_stage(size_t stage_index, uint64_t end_sequence) {
-  record_slow_call();
   const StageSet stage = make_stage_set(stage_index);
   const bool is_new = (log_.get_record().isolated_stages & stage) != stage;
   if (is_new || end_sequence > log_.get_record().isolation_end) {
@@ -153,7 +162,7 @@ bool RouteController::isolate_stage(size_t stage_index, uint64_t end_sequence) {
 
 bool RouteController::may_end_isolation() const {
   return log_.get_record().isolated_stages != 0 && !poison_detector_.has_failing_snapshot() &&
-         ingress_.get_context().loop.get_time() - suspect_call_time_ > kMinIsolationTime &&
+         ingress_.get_context().loop.get_time() > isolation_end_time_ &&
          stream_.get_result_count() >= log_.get_record().isolation_end;
 }
 

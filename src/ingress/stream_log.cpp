@@ -199,9 +199,9 @@ bool StreamLog::truncate(uint64_t result_count, bool is_ended) {
   return true;
 }
 
-bool StreamLog::append_tombstone() {
+bool StreamLog::append_tombstone(int64_t finish_time_s) {
   StreamRecord tombstone = record_;
-  tombstone.finish_time_s = std::max<int64_t>(context_.loop.get_wall_time_s(), 1);
+  tombstone.finish_time_s = std::max<int64_t>(finish_time_s, 1);
   tombstone.final_position = accepted_;
   tombstone.hops = {};
   if (!append_record(tombstone)) {
@@ -217,13 +217,17 @@ bool StreamLog::release_all() {
 }
 
 bool StreamLog::release_quarantines() {
+  const auto kept = quarantines_.lower_bound(checkpoint_.position.next_sequence);
+  if (kept == quarantines_.begin()) {
+    return true;
+  }
   const auto writer = log_.begin_release_entry(partition_);
   if (writer == nullptr) {
     return false;
   }
-  const auto kept = quarantines_.lower_bound(checkpoint_.position.next_sequence);
   const EntryIndex end_index = kept == quarantines_.end() ? log_.get_next_index(partition_) : kept->second.index;
-  writer->finish({.key = get_key(Kind::kQuarantine), .releases = {{get_key(Kind::kQuarantine), end_index}}});
+  pending_commit_index_ =
+      writer->finish({.key = get_key(Kind::kQuarantine), .releases = {{get_key(Kind::kQuarantine), end_index}}});
   quarantines_.erase(quarantines_.begin(), kept);
   return true;
 }

@@ -7,6 +7,7 @@
 
 #include "base/containers.h"
 #include "base/ring_queue.h"
+#include "ingress/durable_clock.h"
 #include "protocol/route_messages.h"
 #include "protocol/tap_messages.h"
 #include "replication/replicated_log.h"
@@ -36,7 +37,7 @@ struct StreamRecord {
   /// while the sink has a result beyond that checkpoint, `analysis_revision` becomes 0 (I9).
   uint32_t min_pipeline_version = 0;
   int64_t creation_time_s = 0;
-  /// When the sink had committed the last result; 0 before that.
+  /// When the sink had committed the last result, by TombstoneTable::get_time_s; 0 before that.
   int64_t finish_time_s = 0;
   StreamPosition final_position;
   /// These stages run in a child process, at least until a checkpoint at sequence `isolation_end`.
@@ -50,8 +51,8 @@ struct StreamRecord {
   std::vector<ShardId> hops;
   /// Of the code that has written the results after the checkpoint. It becomes kAnalysisRevision when there are none.
   uint32_t analysis_revision = 0;
-  /// The PartitionClock's time when the stream was found without a tap; 0 if a tap has opened it since.
-  int64_t disconnect_time_s = 0;
+  /// How long the stream has had no tap; empty if one has opened it since.
+  DurableClock::Reading disconnected_time;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -60,7 +61,7 @@ struct StreamRecord {
     serialize_appended(archive, isolated_stages, isolation_end, is_aborted);
     serialize_appended(archive, min_pipeline_sequence, hops);
     // A record of version 0.2.0 ends here.
-    serialize_appended(archive, analysis_revision, disconnect_time_s);
+    serialize_appended(archive, analysis_revision, disconnected_time);
   }
 };
 
@@ -179,7 +180,7 @@ class StreamLog : public WaitListHook<> {
   bool truncate(uint64_t result_count, bool is_ended);
   bool append_record(const StreamRecord& record);
   /// Releases all but the record and the quarantined chunks.
-  bool append_tombstone();
+  bool append_tombstone(int64_t finish_time_s);
   bool release_all();
   /// Releases the quarantined chunks before the checkpoint; a replay still needs the decisions on later ones.
   bool release_quarantines();

@@ -115,7 +115,11 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
     reply_opened(latest->get_log(), true);
     return Outcome::kHandled;
   }
-  if (latest != nullptr && (request.generation == kLatestGeneration || request.generation == generation)) {
+  // The tap's earlier request may have created a higher generation than it named.
+  const bool repeats_creation = latest != nullptr && request.generation < generation && !request.is_reconnect &&
+                                latest->get_log().get_record().tap_id == request.tap_id;
+  if (latest != nullptr &&
+      (request.generation == kLatestGeneration || request.generation == generation || repeats_creation)) {
     return resume_stream(request, *latest);
   }
   if (latest != nullptr && request.generation < generation) {
@@ -124,7 +128,8 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
   if (request.is_reconnect) {
     return reject(Cause::kDataLost, fmt::format("ingress partition {} no longer has the stream", partition));
   }
-  if (latest != nullptr && request.generation != generation + 1) {
+  if (latest != nullptr && request.generation > std::max<uint64_t>(generation + 1, ingress_.get_unused_generation(
+                                                                                       request.tenant, request.name))) {
     return reject_invalid(fmt::format("generation {} does not follow generation {}", request.generation, generation));
   }
   return create_stream(request, partition, latest);
@@ -145,6 +150,16 @@ TapSession::Outcome TapSession::wait_for_partition(PartitionId partition) {
 
 TapSession::Outcome TapSession::create_stream(const OpenStream& request, PartitionId partition,
                                               IngressStream* previous) {
+  const uint64_t generation = std::max<uint64_t>(request.generation == kLatestGeneration ? 0 : request.generation,
+                                                 ingress_.get_unused_generation(request.tenant, request.name));
+  if (generation >= kLatestGeneration) {
+    return reject_invalid("the stream name has no unused generation");
+  }
+  if (!ingress_.has_tombstone_space(request.tenant)) {
+    return reject_invalid(
+        "the ingress log is full of the tombstones of finished streams; raise log.limit_bytes or lower "
+        "ingress.tombstone_lifetime_s on the ingress nodes, and send again");
+  }
   std::string_view reason = ingress_.get_log_admission().check_new_stream(ingress_.get_backlog_bytes(request.tenant));
   reason = reason.empty() ? ingress_.get_admission().check_new_stream(request.tenant) : reason;
   if (!reason.empty()) {
@@ -154,14 +169,13 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
     return wait_until_writable();
   }
   const ShardContext& context = ingress_.get_context();
-  stream_ = ingress_.create_stream(
-      partition,
-      {.info = {request.tenant, request.name, request.generation == kLatestGeneration ? 0 : request.generation},
-       .tap_id = request.tap_id,
-       .session = request.session,
-       .min_pipeline_version = context.map.get().pipelines.back().version,
-       .creation_time_s = context.loop.get_wall_time_s(),
-       .analysis_revision = kAnalysisRevision});
+  stream_ =
+      ingress_.create_stream(partition, {.info = {request.tenant, request.name, static_cast<uint32_t>(generation)},
+                                         .tap_id = request.tap_id,
+                                         .session = request.session,
+                                         .min_pipeline_version = context.map.get().pipelines.back().version,
+                                         .creation_time_s = context.loop.get_wall_time_s(),
+                                         .analysis_revision = kAnalysisRevision});
   if (stream_ == nullptr) {
     return reply_busy(0, kLogFullReason);
   }
@@ -205,6 +219,7 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
   }
   record.tap_id = request.tap_id;
   record.session = request.session;
+  record.disconnected_time = {};
   if (!stream.get_log().append_record(record)) {
     return reply_busy(0, kLogFullReason);
   }

@@ -2,63 +2,63 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
+#include "ingress/generation_floors.h"
 #include "ingress/stream_log.h"
+#include "ingress/tombstone.h"
 
 namespace eagerpipe {
 
-/// What remains of a finished stream, so that a rerun of its tap sends nothing twice. This is stored data.
-struct Tombstone {
-  uint64_t stream_id = 0;
-  StreamInfo info;
-  uint64_t tap_id = 0;
-  uint32_t session = 0;
-  int64_t finish_time_s = 0;
-  StreamPosition final_position;
-  bool is_aborted = false;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(stream_id, info, tap_id, session, finish_time_s, final_position, is_aborted);
-  }
-};
-
 /// The tombstones of the partitions that a shard leads. Many share one log entry, a block, so that they cost little log
-/// space, memory and failover time. Their total size is bounded (I14).
+/// space, memory and failover time. None goes before its lifetime ends: when space is short, the oldest become compact,
+/// and at last new streams are refused (I14).
 class TombstoneTable {
  public:
   TombstoneTable(EventLoop& loop, ReplicatedLog& log, size_t partition_count, Duration lifetime)
       : loop_(loop), log_(log), lifetime_(lifetime), partitions_(partition_count) {}
 
-  /// Adds a live block of a partition that was just acquired.
+  /// Precedes all other calls for a partition.
+  void add_partition(PartitionId partition);
+  /// Adds a live entry of a partition that was just acquired, in index order.
   void load_block(PartitionId partition, const EntryView& entry);
   void drop_partition(PartitionId partition);
 
   /// The tombstone of the name's latest generation, unless it has expired.
-  std::optional<Tombstone> find_latest(PartitionId partition, const std::string& tenant, const std::string& name) const;
+  std::optional<Tombstone> find_latest(PartitionId partition, const NameKey& key) const;
+  /// No tombstone of the name, stored or released, has had this generation or a higher one.
+  uint32_t get_unused_generation(PartitionId partition, const NameKey& key) const;
   /// Includes expired tombstones whose block is still stored.
   void visit_tombstones(PartitionId partition, const std::function<void(const Tombstone&)>& visitor) const;
-  bool is_expired(int64_t finish_time_s) const { return finish_time_s < loop_.get_wall_time_s() - lifetime_ / 1s; }
+  /// Starts as the wall clock, and does not follow its steps.
+  int64_t get_time_s(PartitionId partition) const { return partitions_[partition]->clock.get_time_s(); }
+  bool is_expired(PartitionId partition, int64_t finish_time_s) const {
+    return finish_time_s < get_time_s(partition) - lifetime_ / 1s;
+  }
+  /// Whether `tenant` may create a stream. `count_held_partitions` includes those of which the shard is a backup, whose
+  /// tombstones are in its log too.
+  bool has_space(const std::string& tenant, const std::function<size_t()>& count_held_partitions) const;
 
   /// Replaces all entries of a finished stream by a tombstone. Returns false if the log cannot take the entry now.
-  bool store_tombstone(const StreamLog& stream);
-  /// Releases a bounded number of the oldest blocks that have expired or exceed the size limit.
-  void release_old_blocks();
+  bool store_tombstone(PartitionId partition, uint64_t stream_id, const StreamRecord& record);
+  /// Releases and compacts a bounded number of the partition's oldest blocks, and logs its clock.
+  void maintain_partition(PartitionId partition);
 
   uint64_t get_byte_count() const { return byte_count_; }
-  /// The blocks that were released for lack of space, before they expired.
+  /// The blocks that were replaced by compact ones.
   uint64_t get_evicted_block_count() const { return evicted_block_count_; }
 
  private:
   /// The index of the entry that created the block, which is unique in its partition.
   using BlockId = EntryIndex;
+  /// Each block under the latest finish time that it holds.
+  using BlocksByAge = std::set<std::pair<int64_t, BlockId>>;
 
   struct Location {
     BlockId block = 0;
@@ -66,21 +66,41 @@ class TombstoneTable {
   };
 
   struct Partition {
-    /// Each is an encoded vector of tombstones, a third of its decoded size.
+    DurableClock clock;
+    /// Each is encoded, a third of its decoded size. Its tombstones are all compact, or none is.
     std::map<BlockId, Bytes> blocks;
-    /// The key is a 64-bit hash of tenant and name, with a seed that no tenant knows.
+    BlocksByAge named_blocks;
+    BlocksByAge compact_blocks;
+    /// The key is a 64-bit hash of the NameKey, with a seed that no tenant knows.
     absl::flat_hash_map<size_t, Location> latest_by_name;
+    GenerationFloors floors;
   };
 
+  /// Adds to the newest block of their kind, or to a new one.
+  void add_tombstones(PartitionId partition, const std::vector<Tombstone>& tombstones, EntryWriter& writer,
+                      EntryHeader header);
+  /// Completes `header`, which has the releases of other keys.
+  void write_block(PartitionId partition, BlockId block, std::vector<Tombstone> tombstones, EntryWriter& writer,
+                   EntryHeader header);
+  // These return false if the log cannot take their entries now.
+  /// The summary has the floors and a reading of the clock.
+  bool write_summary(PartitionId partition, EntryHeader header);
+  bool release_block(PartitionId partition, BlockId block);
+  bool compact_block(PartitionId partition, BlockId block);
+
+  std::vector<Tombstone> read_block(PartitionId partition, BlockId block) const;
   void set_block(PartitionId partition, BlockId block, Bytes bytes);
   void erase_block(PartitionId partition, BlockId block);
 
   EventLoop& loop_;
   ReplicatedLog& log_;
   Duration lifetime_;
-  std::vector<Partition> partitions_;
-  /// Each block under the latest finish time that it holds.
-  std::set<std::tuple<int64_t, PartitionId, BlockId>> blocks_by_age_;
+  /// Null unless the shard leads it.
+  std::vector<std::unique_ptr<Partition>> partitions_;
+  size_t led_partition_count_ = 0;
+  /// By NameKey::tenant_hash.
+  absl::flat_hash_map<uint32_t, uint64_t> tombstone_counts_;
+  uint64_t tombstone_count_ = 0;
   uint64_t byte_count_ = 0;
   uint64_t evicted_block_count_ = 0;
 };

@@ -134,7 +134,7 @@ void Node::start_shard(ShardThread& owner, uint16_t index) {
                                        owner.disk.get(),
                                        owner.store.get(),
                                        create_stage,
-                                       {&owner.call_slot, owner.sandboxes.get_factory()}},
+                                       {&owner.call_slot, owner.sandboxes.get_factory(), true}},
                       config_, index, incarnation_);
   if (!config_.is_memory_preallocated) {
     owner.buffer_cache_timer.emplace(loop, [&owner] {

@@ -89,7 +89,7 @@ struct RouteOpen {
   /// Bytes per second at ingress; 0 for a new stream.
   double byte_rate = 0;
   /// One shard per stage: the chosen one up to the receiver, and after it the previous route's, which is kept if
-  /// usable. Empty for an aborted stream, whose route leads straight to the sink.
+  /// usable. Empty for a route that leads straight to the sink, like that of an aborted stream.
   std::vector<ShardId> hops;
   /// Shards to avoid while there is an alternative.
   std::vector<ShardId> suspects;
@@ -247,6 +247,18 @@ struct StageProgress {
   }
 };
 
+/// A hop has run its factory for a newer pipeline version than the route's. It says so once for each version.
+struct StageLoaded {
+  static constexpr uint8_t kType = 18;
+
+  uint32_t pipeline_version = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(pipeline_version);
+  }
+};
+
 // The feedback channel.
 
 /// The first message. The sink has durably fenced older stream epochs.
@@ -263,10 +275,12 @@ struct RouteAttached {
   bool is_ended = false;
   /// Pieces of result `committed_count` are committed, so that chunk should keep its pipeline version (I9).
   bool has_partial_result = false;
+  /// The highest of the stream's routes.
+  uint32_t pipeline_version = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, stream_id, epoch, hops, sink, committed_count, is_ended, has_partial_result);
+    archive(partition, stream_id, epoch, hops, sink, committed_count, is_ended, has_partial_result, pipeline_version);
   }
 };
 
@@ -331,7 +345,7 @@ struct SuspectCallLogged {
 /// primary of the ingress partition replies FinishedStreams; any shard then closes the channel.
 struct FinishedStreamsQuery {
   static constexpr uint8_t kType = 16;
-  static constexpr size_t kMaxStreamCount = 400;
+  static constexpr size_t kMaxStreamCount = 200;
 
   PartitionId partition = 0;
   std::vector<uint64_t> stream_ids;
@@ -348,10 +362,12 @@ struct FinishedStreams {
 
   StreamEpoch epoch;
   std::vector<uint64_t> stream_ids;
+  /// After a recovery of the partition, those of them that have not even a tombstone.
+  std::vector<uint64_t> unknown_stream_ids;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(epoch, stream_ids);
+    archive(epoch, stream_ids, unknown_stream_ids);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <system_error>
 
 #include <spawn.h>
@@ -16,6 +17,8 @@ namespace eagerpipe {
 namespace {
 
 pid_t spawn_sandbox(int socket) {
+  // A launcher or a plugin may have set it to be ignored, and the kernel would then discard the child's exit status.
+  std::signal(SIGCHLD, SIG_DFL);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);

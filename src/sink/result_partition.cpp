@@ -75,6 +75,8 @@ void ResultPartition::load_entry(const EntryView& entry) {
     SinkStream& stream = get_stream(entry.key, state.info);
     stream.analysis_revision = state.epoch >= stream.epoch ? state.analysis_revision : stream.analysis_revision;
     stream.epoch = std::max(stream.epoch, state.epoch);
+    stream.pipeline_version = std::max(stream.pipeline_version, state.pipeline_version);
+    stream.first_index = state.first_index;
     stream.logged = std::max(stream.logged, state.position);
     stream.expected.reset();
     advance_stream(stream, state.position, state.prefix, state.is_ended);
@@ -94,7 +96,7 @@ void ResultPartition::load_result(const EntryView& entry) {
   }
   const auto result = decode<ResultEntry>(entry.metadata);
   // Only a recovery can have lost the stream's entry.
-  if (SinkStream* stream = find_stream(result.stream_id)) {
+  if (SinkStream* stream = find_stream(result.stream_id); stream != nullptr && entry.index >= stream->first_index) {
     if (!stream->expected && !trims_.contains(get_tenant_key(stream->info.tenant, Kind::kTrim))) {
       stream->expected.emplace();
     }
@@ -229,6 +231,7 @@ SinkStream& ResultPartition::get_stream(uint64_t stream_id, const StreamInfo& in
   if (is_new) {
     stream.id = stream_id;
     stream.info = info;
+    stream.first_index = log_.get_next_index(id_);
     stream.tenant = &accounts_.get_account(info.tenant);
     stream.expected.emplace();
     stream.tenant->stream_entry_bytes += get_stream_entry_bytes(info);
@@ -268,7 +271,7 @@ EntryIndex ResultPartition::append_entry(EntryHeader header) {
 
 EntryIndex ResultPartition::append_stream_entry(SinkStream& stream) {
   const Bytes metadata = encode(StreamEntry{stream.info, stream.epoch, stream.appended, stream.is_ended, stream.prefix,
-                                            stream.analysis_revision});
+                                            stream.analysis_revision, stream.pipeline_version, stream.first_index});
   const EntryIndex index = append_entry({.key = stream.id, .metadata = metadata});
   stream.logged = index == 0 ? stream.logged : stream.appended;
   return index;
@@ -498,6 +501,23 @@ std::vector<uint64_t> ResultPartition::take_idle_streams(Duration min_idle_time,
     stream_ids.push_back(stream.id);
     update_idle_list(stream);
   }
+  return stream_ids;
+}
+
+std::vector<uint64_t> ResultPartition::take_unrouted_streams(size_t max_count) {
+  constexpr Duration kScanInterval = 2s;
+  std::vector<uint64_t> stream_ids;
+  if (context_.loop.get_time() < unrouted_scan_time_) {
+    return stream_ids;
+  }
+  unrouted_scan_time_ = context_.loop.get_time() + kScanInterval;
+  auto position = streams_.lower_bound(unrouted_scan_id_);
+  for (; position != streams_.end() && stream_ids.size() < max_count; ++position) {
+    if (position->second.route == nullptr && !position->second.is_ended) {
+      stream_ids.push_back(position->first);
+    }
+  }
+  unrouted_scan_id_ = position == streams_.end() ? 0 : position->first;
   return stream_ids;
 }
 

@@ -40,6 +40,11 @@ struct SinkStream : WaitListHook<> {
   bool is_compared = false;
   /// Unless it is kAnalysisRevision, the next replay needs the stored results.
   uint32_t analysis_revision = 0;
+  /// The highest of its routes.
+  uint32_t pipeline_version = 0;
+  /// Earlier results of this identifier have lost their stream entry in a recovery. They count as lost for good,
+  /// because ingress has been told a position without them.
+  EntryIndex first_index = 0;
   /// How often the next result has lost an unfinished piece to a suspension.
   uint32_t abandoned_piece_count = 0;
   /// The log space of the result entries that are appended and not released.
@@ -154,6 +159,9 @@ class ResultPartition : public WaitListHook<> {
   std::vector<uint64_t> take_idle_streams(Duration min_idle_time, size_t max_count);
   void release_streams(const FinishedStreams& finished);
 
+  /// Every few seconds, returns the next `max_count` streams that have neither a route nor their last result.
+  std::vector<uint64_t> take_unrouted_streams(size_t max_count);
+
  private:
   struct UncommittedResult {
     SinkStream* stream = nullptr;
@@ -192,6 +200,9 @@ class ResultPartition : public WaitListHook<> {
   /// The index at which the latest recovery has started a new history; 0 if there was none.
   EntryIndex recovery_index_ = 0;
   StreamEpoch fence_;
+  /// When take_unrouted_streams continues, and from which identifier.
+  TimePoint unrouted_scan_time_;
+  uint64_t unrouted_scan_id_ = 0;
   TimePoint load_time_ = context_.loop.get_time();
   /// In the order of their idle times.
   WaitList<SinkStream> idle_streams_;

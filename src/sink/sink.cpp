@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "routing/store_and_forward.h"
+#include "sink/sink_events.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -20,7 +21,7 @@ constexpr size_t kBusyReleaseIntervalCount = 3;
 constexpr size_t kIdleReleaseRoundCount = 16;
 /// These bound the work of one iteration and one query.
 constexpr size_t kMaxReleaseCount = 2048;
-constexpr size_t kMaxQueryStreamCount = 400;
+constexpr size_t kMaxQueryStreamCount = FinishedStreamsQuery::kMaxStreamCount;
 /// Suspended routes resume over this many maintenance intervals.
 constexpr size_t kResumptionIntervalCount = 20;
 /// Even in a full log, an open stream without a route is offered to ingress no more often than this.
@@ -198,20 +199,54 @@ void Sink::query_finished_streams(ResultPartition& partition) {
   const PartitionId id = partition.get_id();
   const Duration min_idle_time =
       std::max(scale_retention(settings_.tombstone_lifetime, log_.get_usage(id)), kMinIdleTime);
-  const ShardId ingress = context_.map.get().ingress_partitions[id].get_primary();
-  if (!partition.has_idle_stream(min_idle_time) || !ingress.is_valid() || queries_.contains(id)) {
+  const PartitionInfo& ingress = context_.map.get().ingress_partitions[id];
+  const bool is_recovered = ingress.history != 0;
+  if (!(is_recovered || partition.has_idle_stream(min_idle_time)) || !ingress.get_primary().is_valid() ||
+      queries_.contains(id)) {
     return;
   }
-  if (Link* link = request_ingress_link(ingress)) {
-    const FinishedStreamsQuery query{id, partition.take_idle_streams(min_idle_time, kMaxQueryStreamCount)};
-    queries_[id] =
-        std::make_unique<FinishedStreamQuery>(*link, query, [this, &partition](const FinishedStreams* finished) {
-          queries_.erase(partition.get_id());
-          if (finished != nullptr) {
-            partition.release_streams(*finished);
-            query_finished_streams(partition);
-          }
-        });
+  Link* const link = request_ingress_link(ingress.get_primary());
+  if (link == nullptr) {
+    return;
+  }
+  FinishedStreamsQuery query{id, partition.take_idle_streams(min_idle_time, kMaxQueryStreamCount)};
+  if (is_recovered && query.stream_ids.empty()) {
+    query.stream_ids = partition.take_unrouted_streams(kMaxQueryStreamCount);
+  }
+  if (query.stream_ids.empty()) {
+    return;
+  }
+  queries_[id] =
+      std::make_unique<FinishedStreamQuery>(*link, query, [this, &partition](const FinishedStreams* finished) {
+        queries_.erase(partition.get_id());
+        if (finished != nullptr) {
+          end_lost_streams(partition, *finished);
+          partition.release_streams(*finished);
+          query_finished_streams(partition);
+        }
+      });
+}
+
+void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& finished) {
+  for (const uint64_t stream_id : finished.unknown_stream_ids) {
+    SinkStream* const stream = partition.find_stream(stream_id);
+    if (stream == nullptr || stream->is_ended || stream->route != nullptr || stream->epoch >= finished.epoch) {
+      continue;
+    }
+    const ChunkInfo chunk{.sequence = stream->appended.sequence, .is_last = true, .is_quarantined = true};
+    const std::string text =
+        format_error_result(stream->info, chunk, 0,
+                            "ingress has lost the stream in a recovery; its remaining chunks and open flows are lost");
+    Slice data = context_.pool.copy(Reserve::kOutput, to_bytes(text));
+    // If the log cannot take the result now, a later query finds the stream again.
+    ResultWriter writer(context_, log_, partition, *stream, 0);
+    writer.set_accepted_count(chunk.sequence + 1);
+    writer.begin_result(chunk);
+    if (writer.append(data) == ResultWriter::Wait::kNone) {
+      writer.finish_result(context_.loop.get_time());
+    }
+    // The stream is not idle until its result is stored and released.
+    stream->unlink();
   }
 }
 

@@ -85,6 +85,9 @@ struct StreamEntry {
   ResultPrefix prefix;
   /// RouteOpen::analysis_revision of the route of `epoch`.
   uint32_t analysis_revision = 0;
+  /// See SinkStream.
+  uint32_t pipeline_version = 0;
+  EntryIndex first_index = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -95,7 +98,7 @@ struct StreamEntry {
     uint64_t unused_sequence = 0;
     serialize_appended(archive, unused_hops, unused_stage, unused_sequence);
     serialize_appended(archive, position.piece_index, prefix);
-    serialize_appended(archive, analysis_revision);
+    serialize_appended(archive, analysis_revision, pipeline_version, first_index);
   }
 };
 

@@ -144,7 +144,8 @@ bool SinkRoute::attach() {
                                 .sink = sink_.get_context().id,
                                 .committed_count = stream_->committed.sequence,
                                 .is_ended = stream_->is_ended,
-                                .has_partial_result = stream_->committed.piece_index > 0});
+                                .has_partial_result = stream_->committed.piece_index > 0,
+                                .pipeline_version = stream_->pipeline_version});
   if (open_->analysis_revision != kAnalysisRevision) {
     require_editor().start_comparison(
         std::make_unique<StoredResultReader>(sink_.get_log(), *partition_, *stream_, [this] {
@@ -197,6 +198,7 @@ bool SinkRoute::claim_stream() {
     sink_.remove(*stream.route);
   }
   stream.epoch = open_->epoch;
+  stream.pipeline_version = std::max(stream.pipeline_version, open_->pipeline_version);
   stream.analysis_revision = open_->analysis_revision;
   if (assignment.history != 0 && stream.appended.sequence < open_->result_count) {
     // The fence entry records the results that a recovery has lost as committed, so that the stream continues.

@@ -33,6 +33,20 @@ void RouteProcessor::destroy_state() {
   local_.destroy();
 }
 
+bool RouteProcessor::load_stage() {
+  if (is_isolated_) {
+    return true;
+  }
+  host_.load_stage(*version_, call_);
+  is_waiting_ = version_->is_loading();
+  if (is_waiting_) {
+    version_->waiters.push(*this);
+  } else if (version_->stage == nullptr) {
+    throw CallError(CallStatus::kStageUnusable, version_->error);
+  }
+  return !is_waiting_;
+}
+
 std::optional<uint64_t> RouteProcessor::start_call(StageMethod method, const ChunkInfo& chunk, ByteView input,
                                                    TurnOutput& output, Bytes& deferred_output) {
   EAGERPIPE_CHECK(!is_waiting_ && result_ == nullptr && deferred_output.empty());
@@ -41,9 +55,6 @@ std::optional<uint64_t> RouteProcessor::start_call(StageMethod method, const Chu
   if (is_isolated_) {
     start_sandbox_call(chunk, input);
     return std::nullopt;
-  }
-  if (method == StageMethod::kCreateProcessor) {
-    host_.load_stage(*version_, call_);
   }
   const CallSlot::Scope scope(host_.get_call_slot(), call_);
   const uint64_t return_value = local_.call(*version_->stage, method, chunk, input, output, deferred_output);
@@ -64,6 +75,11 @@ void RouteProcessor::start_sandbox_call(const ChunkInfo& chunk, ByteView input) 
 }
 
 void RouteProcessor::resume_call() {
+  if (!is_isolated_) {
+    is_waiting_ = false;
+    on_result_();
+    return;
+  }
   const SandboxSetup setup{version_->spec, route_.stream, route_.pipeline_version, version_->call_timeout_s};
   sandbox_ = host_.create_sandbox(setup, [this](CallResult result) {
     is_waiting_ = false;

@@ -25,6 +25,8 @@ class RouteProcessor final : StageHost::Waiter {
   /// The next call must be kCreateProcessor.
   void destroy_state();
 
+  /// Precedes kCreateProcessor. Returns false while the stage's factory runs; `on_result` follows. Throws CallError.
+  bool load_stage();
   /// Like CheckedProcessor::call. `deferred_output`, which is empty, gets the snapshot, or the output that `output` had
   /// no room for. Returns nothing if the call continues in the sandbox. Throws CallError.
   std::optional<uint64_t> start_call(StageMethod method, const ChunkInfo& chunk, ByteView input, TurnOutput& output,
@@ -34,7 +36,7 @@ class RouteProcessor final : StageHost::Waiter {
 
   bool is_isolated() const { return is_isolated_; }
   bool has_sandbox() const { return sandbox_ != nullptr; }
-  /// A call runs in the sandbox, or waits for one.
+  /// A call runs in the sandbox, or waits for one or for the factory.
   bool is_waiting() const { return is_waiting_; }
   bool has_result() const { return result_ != nullptr; }
   /// The current or last call.

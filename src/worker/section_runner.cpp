@@ -149,6 +149,9 @@ void SectionRunner::make_last_call(ChannelReceiver& input, TurnOutput& output) {
     if (!incoming_snapshot_.empty() && incoming_snapshot_.size() != get_expected_snapshot_size()) {
       throw FormatError("the restore section ends inside a snapshot");
     }
+    if (!processor_.load_stage()) {
+      return;
+    }
     const Bytes snapshot = std::exchange(incoming_snapshot_, Bytes());
     call_stage(StageMethod::kCreateProcessor, ByteView(snapshot).subspan(std::min(snapshot.size(), kSizePrefixBytes)),
                input, output);

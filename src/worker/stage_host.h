@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <map>
 #include <memory>
 
@@ -24,10 +25,17 @@ class StageHost {
   struct Version {
     StageSpec spec;
     uint32_t call_timeout_s = 0;
-    /// Null until a route needs it in the node.
+    /// Null until its factory has returned.
     std::unique_ptr<Stage> stage;
     /// Why the last attempt to create the stage failed, if it did.
     std::string error;
+    /// Valid while the factory runs on its thread, since `load_time`.
+    std::future<std::unique_ptr<Stage>> pending_stage;
+    TimePoint load_time;
+    WaitList<Waiter> waiters;
+
+    /// A factory that has exceeded its time limit has an `error`, and may still return.
+    bool is_loading() const { return pending_stage.valid() && error.empty(); }
   };
 
   StageHost(EventLoop& loop, size_t stage_index, size_t max_sandbox_count, StageCreator create_stage,
@@ -37,7 +45,7 @@ class StageHost {
   CallSlot& get_call_slot() { return call_slot_; }
 
   std::shared_ptr<Version> acquire_version(const PipelineSpec& pipeline);
-  /// Creates the stage, as a part of `call`, unless it exists. Throws CallError.
+  /// Creates the stage, as a part of `call`, unless it exists. The version then has a stage or an error, or is loading.
   void load_stage(Version& version, const RunningCall& call);
   std::string get_load_error(uint32_t pipeline_version) const;
   /// Keeps `current_version`, which the next new stream needs.
@@ -54,7 +62,10 @@ class StageHost {
 
  private:
   void resume_waiters();
+  void poll_factories();
 
+  EventLoop& loop_;
+  bool has_factory_thread_;
   size_t stage_index_;
   size_t max_sandbox_count_;
   StageCreator create_stage_;
@@ -65,6 +76,7 @@ class StageHost {
   size_t sandbox_count_ = 0;
   WaitList<Waiter> sandbox_waiters_;
   Task resume_task_;
+  Timer factory_timer_;
 };
 
 }  // namespace eagerpipe

@@ -95,11 +95,36 @@ std::string Worker::describe_impairment() const {
 
 void Worker::run_maintenance() {
   connect_routes();
+  load_current_stage();
   stages_.drop_unused_versions(context_.map.get().pipelines.back().version);
   measure_backpressure();
   shed_state();
   rotate_sandboxes();
   control_load();
+}
+
+void Worker::load_current_stage() {
+  const PipelineSpec& pipeline = context_.map.get().pipelines.back();
+  // A factory that crashes must not end a node whose routes are all isolated.
+  const auto is_local = [](const auto& entry) {
+    return entry.second->get_next_hop().is_valid() && !entry.second->get_runner().get_processor().is_isolated();
+  };
+  if (loaded_version_ == pipeline.version) {
+    return;
+  }
+  if (std::ranges::any_of(routes_, is_local)) {
+    const std::shared_ptr<StageHost::Version> version = stages_.acquire_version(pipeline);
+    if (version->error.empty()) {
+      stages_.load_stage(*version, {.timeout_s = pipeline.call_timeout_s});
+    }
+    if (version->is_loading()) {
+      return;
+    }
+  }
+  loaded_version_ = pipeline.version;
+  for (const auto& [id, route] : routes_) {
+    route->report_loaded_version();
+  }
 }
 
 void Worker::shed_state() {

@@ -25,6 +25,8 @@ class Worker final : public Role {
   const ShardContext& get_context() const { return context_; }
   size_t get_stage_index() const { return stages_.get_stage_index(); }
   StageHost& get_stages() { return stages_; }
+  /// The newest pipeline version whose factory has returned or failed.
+  uint32_t get_loaded_version() const { return loaded_version_; }
 
   std::optional<NodeSelector::Choice> choose_next_hop(const RouteOpen& route);
   bool has_move_target(ShardId source, double byte_rate) {
@@ -44,6 +46,8 @@ class Worker final : public Role {
   void accept_route(std::unique_ptr<ChannelReceiver> channel);
   void connect_routes();
   void run_maintenance();
+  /// Creates the stage of a new pipeline version while the routes continue with theirs, and then tells them.
+  void load_current_stage();
   void report_slow_hop(const RouteReset& reset);
   std::vector<NodeSelector::RoutedStream> list_streams(ShardId next_hop) const;
   void control_load();
@@ -64,6 +68,7 @@ class Worker final : public Role {
   ShardContext context_;
   WorkerSettings settings_;
   StageHost stages_;
+  uint32_t loaded_version_ = 0;
 
   Task connect_task_;
   /// The last stage has sink_links_, the others selector_.

@@ -22,12 +22,14 @@ struct WorkerSettings {
   }
 };
 
-/// What protects a node from its stage's code. A simulation may leave both members null.
+/// What protects a node from its stage's code. A simulation may leave the defaults.
 struct StageSupervision {
   /// Where the shard publishes its stage calls. It outlives the role.
   CallSlot* call_slot = nullptr;
   /// For isolated routes. The default is make_inline_sandbox_factory.
   SandboxFactory create_sandbox;
+  /// A stage's factory runs on a thread of its own, because it may take seconds.
+  bool has_factory_thread = false;
 };
 
 /// Runs the pipeline's stage whose role is this node's. Requests:

@@ -74,7 +74,14 @@ void WorkerRoute::read_route_open() {
   open_.hops[worker_.get_stage_index()] = worker_.get_context().id;
   chunk_time_ = open_time_;
   byte_rate_ = open_.byte_rate;
+  report_loaded_version();
   connect_next_hop();
+}
+
+void WorkerRoute::report_loaded_version() {
+  if (has_stream() && open_.pipeline_version < worker_.get_loaded_version()) {
+    report_upstream(StageLoaded{worker_.get_loaded_version()});
+  }
 }
 
 void WorkerRoute::connect_next_hop() {

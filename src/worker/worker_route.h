@@ -42,6 +42,8 @@ class WorkerRoute final : public WaitListHook<>, public FairFlow, ReceiverHandle
   /// The last turn or sandbox call has taken `duration`.
   void record_stage_time(Duration duration);
 
+  /// Sends StageLoaded if the worker has a newer version than this route.
+  void report_loaded_version();
   void report_upstream(const auto& message) { input_->reply(message); }
   /// Reports `reset` upstream and destroys this route.
   void reset_route(const RouteReset& reset);

@@ -322,8 +322,8 @@ class ReassemblyProcessor final : public StreamProcessor {
   bool is_skipping_ = false;
   bool has_finished_chunk_ = false;
   /// The current chunk gives only its file headers, its interfaces and its packets' times.
-  bool is_quarantined_ = false;
-  bool has_input_ = false;
+  bool is_quarantined_ : 1 = false;
+  bool has_input_ : 1 = false;
   /// The packets since the last file header, up to 2.
   uint8_t file_packet_count_ = 2;
   /// The start of the current record, if it did not arrive whole.

@@ -1,11 +1,17 @@
 // Passes its input on, except in a stream named ACTION_CALL, such as "crash_finish", where that call runs that action.
-// The calls of a chunk do so at chunk 3, and a snapshot after it. The plugin's settings are ignored.
+// The calls of a chunk do so at chunk 3, and a snapshot after it. The call "first" is chunk 0, "flow" is the end
+// of a flow to port 6666, and "state" is every chunk for a processor that has seen chunk 3. With the setting
+// `gate_path`, the factory does not return in a node until that file exists.
 #include <csignal>
 #include <cstdio>
+#include <filesystem>
 #include <stdexcept>
 #include <thread>
 
+#include <unistd.h>
+
 #include "eagerpipe/plugin.h"
+#include "eagerpipe/records.h"
 
 namespace {
 
@@ -13,6 +19,7 @@ using namespace eagerpipe;
 using namespace std::chrono_literals;
 
 constexpr uint64_t kPoisonSequence = 3;
+constexpr uint16_t kPoisonPort = 6666;
 /// For a stream whose name starts with "large", per chunk that it has seen.
 constexpr size_t kLargeStateBytes = 1U << 20;
 
@@ -64,17 +71,32 @@ class PoisonProcessor final : public StreamProcessor {
   void begin_chunk(const ChunkInfo& chunk, StageOutput& /*output*/) override {
     chunk_ = chunk;
     run_chunk_action("begin");
+    if (chunk.sequence == 0 && !chunk.is_quarantined) {
+      run_action(stream_name_, "first");
+    }
+    if (has_passed_poison_) {
+      run_action(stream_name_, "state");
+    }
   }
 
   size_t process(ByteView input, StageOutput& output) override {
     run_chunk_action("process");
+    if (stream_name_.ends_with("_flow")) {
+      return reader_.read(input, output, [&](const RecordView& record) {
+        if (record.type == FlowEndRecord::kType &&
+            record.get_body<FlowEndRecord>().summary.identity.server_port == kPoisonPort) {
+          run_action(stream_name_, "flow");
+        }
+        output.write(record.bytes);
+      });
+    }
     output.forward(input);
     return input.size();
   }
 
   bool finish_chunk(const ChunkInfo& chunk, StageOutput& /*output*/) override {
     run_chunk_action("finish");
-    has_passed_poison_ = chunk.sequence >= kPoisonSequence;
+    has_passed_poison_ |= chunk.sequence == kPoisonSequence;
     return true;
   }
 
@@ -99,6 +121,7 @@ class PoisonProcessor final : public StreamProcessor {
   std::string stream_name_;
   bool has_passed_poison_;
   ChunkInfo chunk_;
+  RecordReader reader_;
 };
 
 class PoisonStage final : public Stage {
@@ -109,7 +132,15 @@ class PoisonStage final : public Stage {
   }
 };
 
-std::unique_ptr<Stage> create_poison_stage(std::string_view /*settings_json*/) {
+std::unique_ptr<Stage> create_poison_stage(std::string_view settings_json) {
+  constexpr std::string_view kPrefix = R"({"gate_path":")";
+  // A child process, which also validates the settings, runs the factory on its main thread.
+  if (settings_json.starts_with(kPrefix) && gettid() != getpid()) {
+    std::fputs("poison plugin waits in its factory\n", stderr);
+    while (!std::filesystem::exists(settings_json.substr(kPrefix.size(), settings_json.rfind('"') - kPrefix.size()))) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
   return std::make_unique<PoisonStage>();
 }
 

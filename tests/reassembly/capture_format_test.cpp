@@ -134,9 +134,15 @@ TEST(Pcapng, CountsEachDeclaredDropOnce) {
   }
 }
 
-TEST(Quarantine, AnAbortedStreamHasOneError) {
-  const auto report = reassemble({{{.sequence = 7, .offset = 900, .is_last = true, .is_quarantined = true}, ""}});
-  EXPECT_THAT(report.errors, ::testing::ElementsAre(::testing::HasSubstr("aborted at offset 900")));
+TEST(Quarantine, FileHeaderOfAQuarantinedChunkAppliesToLaterChunks) {
+  const std::string capture = PcapBuilder().add(make_udp_frame("poison")).add(make_udp_frame("intact")).bytes;
+  // The second packet straddles the chunks.
+  const auto size = static_cast<uint32_t>(capture.size() - 3);
+  const auto report =
+      reassemble({{{.byte_count = size, .is_quarantined = true}, capture.substr(0, size)},
+                  {{.sequence = 1, .offset = size, .byte_count = 3, .is_last = true}, capture.substr(size)}});
+  EXPECT_THAT(report.errors, ElementsAre(HasSubstr("is quarantined")));
+  EXPECT_EQ(report.flows.at(0).payloads[kToServer], "intact");
 }
 
 }  // namespace

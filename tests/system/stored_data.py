@@ -12,7 +12,7 @@ import sys
 import tarfile
 import tempfile
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
@@ -186,6 +186,10 @@ def write_stored_data(cluster: Cluster, directory: Path) -> None:
     response = run_etcdctl(cluster, "get", "--prefix", f"/eagerpipe/{summary['cluster_id']}/map", "--write-out=json")
     manifest["etcd_entries"] = json.loads(response)["kvs"]
     assert len(manifest["etcd_entries"]) > 1, "etcd has a snapshot without deltas; run this again"
+    store_nodes(cluster, directory, manifest)
+
+
+def store_nodes(cluster: Cluster, directory: Path, manifest: dict[str, Any]) -> None:
     for name in list_node_names(cluster):
         shutil.copytree(cluster.get_node(name)["data_directory"], directory / "cluster/data" / name)
         config = tomllib.loads((cluster.directory / f"config/{name}.toml").read_text())
@@ -194,12 +198,12 @@ def write_stored_data(cluster: Cluster, directory: Path) -> None:
     (directory / "manifest.json").write_text(json.dumps(manifest, separators=(",", ":")))
 
 
-def write_archive(archive_path: Path) -> None:
+def write_archive(archive_path: Path, write_data: Callable[[Cluster, Path], None] = write_stored_data) -> None:
     with tempfile.TemporaryDirectory() as root, closing(Cluster(Path(root, "cluster"))) as cluster:
         Path(root, "up.toml").write_text(CONFIG)
         cluster.up("--config", Path(root, "up.toml"))
         Path(root, "archive").mkdir()
-        write_stored_data(cluster, Path(root, "archive"))
+        write_data(cluster, Path(root, "archive"))
         with tarfile.open(archive_path, "x:xz") as archive:
             archive.add(Path(root, "archive"), ".")
 

@@ -1,7 +1,11 @@
 """A chunk that makes a stage fail costs its own result and at most one node."""
 
+import signal
+
+import eagerpipe
 import pytest
 from conftest import BUILD_DIRECTORY, is_process_running, parse_lines
+from numbered_packets import PCAP_HEADER, build_record, make_names
 from stream_results import analyze, get_chunks, group_by_stream
 
 PLUGIN = BUILD_DIRECTORY / "tests/libpoison_plugin.so"
@@ -59,3 +63,35 @@ def test_poison_chunk_costs_one_node_when_its_route_closes_before_the_report_arr
 
     assert [event["sequence"] for event in cluster.read_results(1) if event["event_type"] == "error"] == [3]
     assert sum(not is_process_running(node["pid"]) for node in cluster.get_nodes()) == 1
+
+
+@pytest.mark.parametrize(
+    ("failure", "error_sequences"), [("throw_first", [0]), ("throw_flow", [7]), ("throw_state", [4, 5])]
+)
+def test_failure_costs_no_packet_of_a_later_chunk(start_cluster, failure, error_sequences):
+    """Chunk N has a query at 9 N seconds, from a port of its own. The flow to port 6666 times out in chunk 7."""
+    cluster = start_cluster(CONFIG)
+    names = make_names("query", 12)
+    chunks = [
+        build_record(name, 1_700_000_000 + 9 * index).replace((40_000).to_bytes(2), (50_000 + index).to_bytes(2))
+        for index, name in enumerate(names)
+    ]
+    chunks[0] = PCAP_HEADER + build_record("other").replace((53).to_bytes(2), (6666).to_bytes(2)) + chunks[0]
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), failure) as tap:
+        for index, chunk in enumerate(chunks):
+            tap.send_chunk(chunk, index + 1 == len(chunks))
+
+    events = cluster.read_results(1)
+    assert [event["sequence"] for event in events if event["event_type"] == "error"] == error_sequences
+    queries = [event["dns"]["rrname"] for event in events if event["event_type"] == "dns" and event["dest_port"] == 53]
+    assert queries == [name for index, name in enumerate(names) if index not in error_sequences]
+
+
+def test_quarantine_works_in_nodes_that_inherit_an_ignored_sigchld(start_cluster, capture):
+    cluster = start_cluster(CONFIG)
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("poison")))
+    cluster.run("up", "--detach", preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN))
+
+    cluster.run("send", "--chunk-bytes", 200_000, "--stream", "crash_finish", capture)
+
+    assert [event["sequence"] for event in cluster.read_results(1) if event["event_type"] == "error"] == [3]

@@ -5,8 +5,10 @@ import signal
 import time
 from pathlib import Path
 
+import eagerpipe
 import pytest
 from conftest import BUILD_DIRECTORY, Cluster, is_process_running, wait_until
+from numbered_packets import build_capture, wait_for_query
 from stream_results import SMALL_CLUSTER, analyze, get_chunks
 
 CHUNK_OPTIONS = ("--chunk-bytes", 200_000)
@@ -87,11 +89,11 @@ def test_hang_costs_one_node_when_the_ingress_primary_fails_before_the_report(st
     check_other_stream_and_node_count(cluster, capture, 2)
 
 
-def test_crash_that_its_node_cannot_report_costs_at_most_two_nodes(start_cluster, capture):
+def test_crash_that_its_node_cannot_report_costs_one_node(start_cluster, capture):
     cluster = start_cluster(format_config(2))
     events = read_stream(cluster, start_stream(cluster, capture, "quit_begin").name)
     assert [event["sequence"] for event in events if event["event_type"] == "error"] == [3]
-    assert count_dead_nodes(cluster) <= 2
+    assert count_dead_nodes(cluster) == 1
 
 
 def test_pause_of_a_node_does_not_count_towards_the_limit(start_cluster, capture):
@@ -161,3 +163,19 @@ def test_shard_sheds_the_newer_of_two_streams_that_outgrow_its_state_limit(start
     # The plugin declares 1 MiB of state per chunk.
     stream_state_bytes = len(get_chunks(expected[0])) << 20
     assert 0.5 * stream_state_bytes < max(state_sizes) < 1.5 * stream_state_bytes
+
+
+def test_stream_keeps_its_pipeline_version_and_flows_while_the_new_factory_runs(start_cluster, tmp_path):
+    config = format_config(600, node_count=1)
+    cluster = start_cluster(config)
+    gate_path, config_path = tmp_path / "gate", tmp_path / "next.toml"
+    config_path.write_text(config.replace('.so"\n', f'.so"\nsettings.gate_path = "{gate_path}"\n'))
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "site") as tap:
+        tap.send_chunk(build_capture(["before"]))
+        wait_for_query(cluster, "before")
+        cluster.run("pipeline", "apply", config_path)
+        wait_for_log_line(cluster, "waits in its factory")
+        tap.send_chunk(build_capture(["meanwhile"]))
+        wait_for_query(cluster, "meanwhile")
+    gate_path.touch()
+    wait_until(lambda: '"pipeline_version": 2' in cluster.run("stream", "describe", "site").stdout, "version 2 is used")

@@ -86,6 +86,8 @@ def test_oldest_tombstones_make_room_for_new_streams(start_cluster, tmp_path):
     names = {stream["name"] for stream in list_streams(cluster)}
     assert names >= {path.name for path in newest}
     assert len(names) < 14 * 2000
+    # The oldest stream has lost only its name.
+    assert json.loads(cluster.run("stream", "describe", "s0-0").stdout)["state"] == "finished"
 
 
 def test_streams_whose_state_grows_together_stay_near_the_state_limit(start_cluster, tmp_path):

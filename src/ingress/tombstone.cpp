@@ -1,0 +1,51 @@
+#include "ingress/tombstone.h"
+
+#include <xxhash.h>
+
+namespace eagerpipe {
+namespace {
+
+struct CompactTombstone {
+  Tombstone value;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    auto finish_time_s = static_cast<uint32_t>(value.finish_time_s);
+    archive(value.key.tenant_hash, value.key.name_hash, value.info.generation, value.tap_id, finish_time_s,
+            value.final_position, value.is_aborted);
+    value.finish_time_s = finish_time_s;
+  }
+};
+
+}  // namespace
+
+NameKey make_name_key(const std::string& tenant, const std::string& name) {
+  const uint64_t tenant_hash = XXH3_64bits(tenant.data(), tenant.size());
+  return {static_cast<uint32_t>(tenant_hash), XXH3_64bits_withSeed(name.data(), name.size(), tenant_hash)};
+}
+
+Bytes encode_tombstone_block(const TombstoneBlock& block) {
+  std::vector<Tombstone> named;
+  std::vector<CompactTombstone> compact;
+  for (const Tombstone& tombstone : block.tombstones) {
+    tombstone.is_compact() ? compact.push_back({tombstone}) : named.push_back(tombstone);
+  }
+  return encode(named, compact, block.clock_reading);
+}
+
+TombstoneBlock decode_tombstone_block(ByteView bytes) {
+  TombstoneBlock block;
+  std::vector<CompactTombstone> compact;
+  ByteReader reader(bytes);
+  reader(block.tombstones);
+  serialize_appended(reader, compact, block.clock_reading);
+  for (Tombstone& tombstone : block.tombstones) {
+    tombstone.key = make_name_key(tombstone.info.tenant, tombstone.info.name);
+  }
+  for (CompactTombstone& tombstone : compact) {
+    block.tombstones.push_back(std::move(tombstone.value));
+  }
+  return block;
+}
+
+}  // namespace eagerpipe

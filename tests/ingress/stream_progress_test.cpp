@@ -1,0 +1,177 @@
+// Streams finish, and resume in time, whatever their stages do. All times are virtual.
+#include "sim/cluster/checksum_stage.h"
+#include "tests/ingress/ingress_fixture.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+using StreamProgressTest = IngressFixture;
+using Effect = StageDefect::Effect;
+
+TEST_F(StreamProgressTest, IsolationOfALiveStreamEnds) {
+  add_stream(400, 1000, 250ms);
+  schedule_.stages[0].defects = {{"stream0", StageCall::kChunk, 2, Effect::kSlow, 700ms}};
+  start_cluster();
+  cluster_->start_load();
+  ASSERT_TRUE(poll_until([&] { return sum_status_field("stage0", "isolated_route_count") == 1; }));
+  simulation_.run_for(80s);
+  EXPECT_EQ(sum_status_field("stage0", "isolated_route_count"), 0);
+  EXPECT_TRUE(wait_for_all_results());
+}
+
+TEST_F(StreamProgressTest, IsolatedStreamsTakeTurnsInTheChildProcesses) {
+  schedule_.roles[2].node_count = 1;
+  for (int index = 0; index < 3; ++index) {
+    const std::string name = add_stream(100, 1000, 250ms, index * 2s).name;
+    schedule_.stages[0].defects.push_back({name, StageCall::kChunk, 2, Effect::kSlow, 700ms});
+  }
+  start_cluster([](NodeConfig& config) { config.worker.max_sandbox_count = 1; });
+  cluster_->start_load();
+  ASSERT_TRUE(wait_for_all_results(60s));
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
+}
+
+TEST_F(StreamProgressTest, HopsThatAreLostWhileTheSinkIsFullIsolateNoStream) {
+  schedule_.has_late_consumer = true;
+  add_stream(80, 100'000, 20ms);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(20s);
+  restart_node(get_hop(0));
+  restart_node(get_hop(0));
+  EXPECT_EQ(sum_status_field("stage0", "isolated_route_count"), 0);
+  cluster_->start_consumer();
+  EXPECT_TRUE(wait_for_all_results());
+}
+
+/// A stream that takes half of a stage's time, and whose state is far larger than its input.
+class LargeStateTest : public IngressFixture {
+ protected:
+  void start_stream() {
+    schedule_.stages = {{.snapshot_bytes = 1'000'000, .cost_ns_per_byte = 50'000}};
+    schedule_.shard_log_limit_bytes = 64U << 20;
+    add_stream(500, 1000, 100ms);
+    start_cluster();
+    cluster_->start_load();
+    simulation_.run_for(30s);
+  }
+};
+
+TEST_F(LargeStateTest, StreamResumesWithin10SecondsOfAStageCrash) {
+  start_stream();
+  get_hop(0).stop(true);
+  ASSERT_TRUE(wait_for_all_results(60s));
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
+}
+
+TEST_F(StreamProgressTest, ChunkOfManyShortCallsFinishes) {
+  // The first stage turns a small chunk into 20 s of work for the second.
+  schedule_.roles.insert(schedule_.roles.begin() + 3, {"stage1", 1});
+  schedule_.stages = {{.expansions = {{"stream0", 0, 2'000'000}}}, {.cost_ns_per_byte = 10'000}};
+  add_stream(1, 100);
+  start_cluster();
+  cluster_->start_load();
+  EXPECT_TRUE(wait_for_all_results(25s));
+}
+
+TEST_F(StreamProgressTest, NewPipelineVersionRepairsAStreamWithAResultAfterItsCheckpoint) {
+  StreamPlan& stream = add_stream(3, 1000, 5s);
+  stream.may_need_abort = true;
+  // The History expects a version for each fault.
+  schedule_.faults = {{FaultKind::kChangePipeline}};
+  schedule_.stages[0].snapshot_bytes = 100'000;
+  schedule_.stages[0].defects = {{"stream0", StageCall::kRestore}};
+  start_cluster(nullptr, [this](NodeEnvironment& environment) {
+    environment.create_stage = [this](const StageSpec& spec) {
+      return create_checksum_stage(
+          schedule_.stages[0], 0,
+          [is_repaired = spec.settings_json != "{}"](const StageDefect& /*defect*/) {
+            if (!is_repaired) {
+              throw std::runtime_error("cannot restore");
+            }
+          },
+          true);
+    };
+  });
+  cluster_->start_load();
+  ASSERT_TRUE(poll_until([&] { return describe_stream()["result_count"] == 2; }));
+  ASSERT_EQ(describe_stream()["checkpoint_count"], 1);
+  restart_node(get_hop(0));
+  ASSERT_TRUE(poll_until([&] { return describe_stream()["route_state"] == "failed"; }));
+  apply_pipeline(1);
+  EXPECT_TRUE(wait_for_all_results());
+}
+
+TEST_F(StreamProgressTest, StreamThatHasLostItsChangeOfVersionIsAbortedAndNotReplayed) {
+  schedule_.stages = {{.cost_ns_per_byte = 1000}};
+  schedule_.shard_log_limit_bytes = 256U << 20;
+  add_stream(200, 100'000);
+  start_cluster([](NodeConfig& config) { config.ingress.is_admission_enabled = false; });
+  cluster_->start_load();
+  ASSERT_TRUE(wait_until([&] { return history_->is_accepted(0); }));
+  SimulatedNode& primary = get_holder(kIngressRole, 0);
+  SimulatedNode& backup = get_holder(kIngressRole, 1);
+  const auto old_logs = primary.get_disk().logs;
+  apply_pipeline(1);
+  ASSERT_TRUE(poll_until([&] { return describe_stream()["pipeline_version"] == 2; }));
+  simulation_.run_for(1s);
+  ASSERT_LT(history_->get_result_count(), 200);
+
+  history_->permit_loss(std::string(kIngressRole));
+  history_->permit_abort(0);
+  primary.stop(false);
+  backup.stop(false);
+  primary.get_disk().logs = old_logs;
+  backup.get_disk() = {};
+  primary.start();
+  backup.start();
+  simulation_.run_for(5s);
+  execute_request("recover");
+  // The History refuses a result whose state another version has rebuilt.
+  ASSERT_TRUE(poll_until([&] { return describe_stream()["state"] == "finished"; }));
+  EXPECT_LT(describe_stream()["result_count"], 200);
+}
+
+TEST_F(StreamProgressTest, AbortNeedsNoStage) {
+  add_stream(3, 1000, 5s);
+  start_cluster(nullptr, [this](NodeEnvironment& environment) {
+    environment.create_stage = [this](const StageSpec& /*spec*/) {
+      return create_checksum_stage(schedule_.stages[0], 0, nullptr, false);
+    };
+  });
+  cluster_->start_load();
+  ASSERT_TRUE(poll_until([&] { return describe_stream()["route_state"] == "failed"; }));
+  history_->permit_abort(0);
+  send_stream_request("abort_stream");
+  EXPECT_TRUE(wait_for_all_results());
+}
+
+TEST_F(StreamProgressTest, AbortEndsAStreamWhoseQuarantinedChunkHasAnUnreportedResult) {
+  add_stream(3, 1000, 20s);
+  schedule_.stages[0].poison_interval = 1;
+  start_cluster();
+  cluster_->start_load();
+  ASSERT_TRUE(wait_until([&] { return history_->get_result_count() == 1; }));
+  ASSERT_EQ(describe_stream()["result_count"], 0);
+  history_->permit_abort(0);
+  send_stream_request("abort_stream");
+  EXPECT_TRUE(wait_for_all_results());
+}
+
+TEST_F(StreamProgressTest, AbandonTimeoutSpansChangesOfThePrimary) {
+  add_stream(2, 1000, 1h);
+  schedule_.has_late_consumer = true;
+  start_cluster([](NodeConfig& config) { config.ingress.abandon_timeout = 40s; });
+  cluster_->start_load();
+  simulation_.run_for(1s);
+  cluster_->taps[0].reset();
+  for (int count = 0; count < 4; ++count) {
+    EXPECT_TRUE(count > 2 || describe_stream()["state"] == "open");
+    simulation_.run_for(10s);
+    restart_node(get_holder(kIngressRole, 0));
+  }
+  EXPECT_EQ(describe_stream()["state"], "finished");
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim
