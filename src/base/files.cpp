@@ -1,9 +1,9 @@
 #include "base/files.h"
 
+#include <array>
 #include <cstdio>
 #include <cstring>
 #include <fstream>
-#include <sstream>
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -17,13 +17,15 @@ namespace eagerpipe {
 
 std::string read_file(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
-  if (!file || std::filesystem::is_directory(path)) {
-    throw Error(ExitCode::kBadConfiguration,
-                fmt::format("cannot read {}: {}", path.string(), std::strerror(file ? EISDIR : errno)));
+  std::string content;
+  for (std::array<char, 16U << 10> buffer; file.read(buffer.data(), buffer.size()).gcount() > 0;) {
+    content.append(buffer.data(), file.gcount());
   }
-  std::ostringstream content;
-  content << file.rdbuf();
-  return std::move(content).str();
+  // A read error must not pass for the end of the file.
+  if (!file.eof() || file.bad()) {
+    throw Error(ExitCode::kBadConfiguration, fmt::format("cannot read {}: {}", path.string(), std::strerror(errno)));
+  }
+  return content;
 }
 
 void write_private_file(const std::filesystem::path& path, std::string_view content) {

@@ -23,15 +23,18 @@ constexpr int kPipeBytes = 512 << 10;
 
 }  // namespace
 
-InputReader::InputReader(const std::string& path)
+InputReader::InputReader(const std::string& path, bool waits_for_writer)
     : name_(path),
       descriptor_(path == "-" ? ::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0)
-                              : ::open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
+                              : ::open(path.c_str(), O_RDONLY | O_CLOEXEC | (waits_for_writer ? 0 : O_NONBLOCK))) {
   if (!descriptor_.is_valid()) {
     throw_input_error(name_, std::generic_category().message(errno));
   }
   if (struct stat status{}; ::fstat(descriptor_.get(), &status) == 0 && S_ISDIR(status.st_mode)) {
     throw_input_error(name_, std::generic_category().message(EISDIR));
+  }
+  if (path != "-") {
+    ::fcntl(descriptor_.get(), F_SETFL, 0);
   }
   // A larger pipe needs fewer context switches. The call fails, harmlessly, for any other file.
   ::fcntl(descriptor_.get(), F_SETPIPE_SZ, kPipeBytes);
@@ -40,8 +43,8 @@ InputReader::InputReader(const std::string& path)
 InputReader::InputReader(std::string name, FileDescriptor descriptor)
     : name_(std::move(name)), descriptor_(std::move(descriptor)) {}
 
-InputReader::InputReader(std::string name, RawReader read_growing_file)
-    : name_(std::move(name)), read_growing_file_(std::move(read_growing_file)) {}
+InputReader::InputReader(std::string name, RawReader read_file, bool may_grow)
+    : name_(std::move(name)), read_file_(std::move(read_file)), may_grow_(may_grow) {}
 
 size_t InputReader::read(MutableByteView destination) {
   while (true) {
@@ -69,8 +72,8 @@ std::optional<size_t> InputReader::read_once(MutableByteView destination) {
 
 size_t InputReader::read_raw(MutableByteView destination) {
   while (true) {
-    const ssize_t size = read_growing_file_ ? static_cast<ssize_t>(read_growing_file_(destination))
-                                            : ::read(descriptor_.get(), destination.data(), destination.size());
+    const ssize_t size = read_file_ ? static_cast<ssize_t>(read_file_(destination))
+                                    : ::read(descriptor_.get(), destination.data(), destination.size());
     if (size >= 0) {
       raw_bytes_ += size;
       return size;
@@ -84,7 +87,7 @@ size_t InputReader::read_raw(MutableByteView destination) {
 bool InputReader::detect_format() {
   buffer_.resize(Decompressor::kMagicBytes);
   const size_t size = read_raw(MutableByteView(buffer_).subspan(raw_bytes_));
-  if (size == 0 && read_growing_file_) {
+  if (size == 0 && may_grow_) {
     return false;
   }
   unread_ = ByteView(buffer_).first(raw_bytes_);
@@ -103,7 +106,7 @@ std::optional<size_t> InputReader::read_compressed(MutableByteView destination) 
     buffer_.resize(kBufferBytes);
     unread_ = ByteView(buffer_).first(read_raw(buffer_));
     if (unread_.empty()) {
-      if (is_inside_frame() && !read_growing_file_) {
+      if (is_inside_frame() && !may_grow_) {
         throw_input_error(name_, "the compressed data is truncated");
       }
       return 0;

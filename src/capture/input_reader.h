@@ -19,12 +19,13 @@ class InputReader {
   /// Stores the next bytes of a file and returns their number; 0 at its present end.
   using RawReader = std::function<size_t(MutableByteView destination)>;
 
-  /// `path` "-" is stdin. Throws Error (kBadInput) if it cannot be opened. Reads nothing yet.
-  explicit InputReader(const std::string& path);
+  /// `path` "-" is stdin. Throws Error (kBadInput) if it cannot be opened. Reads nothing yet. Unless it
+  /// `waits_for_writer`, the caller must poll a FIFO before it reads.
+  explicit InputReader(const std::string& path, bool waits_for_writer = true);
   /// Messages call the input `name`.
   InputReader(std::string name, FileDescriptor descriptor);
-  /// Reads a file that may grow, so reading may continue after its end, and truncation is no error.
-  InputReader(std::string name, RawReader read_growing_file);
+  /// With `may_grow`, reading may continue after the file's end, and truncation is no error.
+  InputReader(std::string name, RawReader read_file, bool may_grow);
 
   /// Waits for at least one byte, and returns the number stored; 0 at the end of the input.
   size_t read(MutableByteView destination);
@@ -47,7 +48,8 @@ class InputReader {
 
   std::string name_;
   FileDescriptor descriptor_;
-  RawReader read_growing_file_;
+  RawReader read_file_;
+  bool may_grow_ = false;
   uint64_t raw_bytes_ = 0;
   bool is_format_known_ = false;
   std::unique_ptr<Decompressor> decompressor_;

@@ -7,12 +7,12 @@
 #include "capture/chunk_cutter.h"
 #include "capture/input_reader.h"
 #include "tap/capture_scanner.h"
+#include "tap/content_reader.h"
 #include "tap/fingerprint.h"
 
 namespace eagerpipe {
 
-/// Reads a capture file that another process may extend, truncate or overwrite at any time. It returns only bytes of
-/// the content that it started with.
+/// Reads the records of a capture file, as far as a ContentReader returns them. Reading throws FileReadError.
 class CaptureFile {
  public:
   /// Reads `descriptor` from its start, `read_bytes` at a time, in blocks of at most `max_block_bytes` or one record.
@@ -30,8 +30,8 @@ class CaptureFile {
   /// Of the valid records that were passed.
   const Fingerprint& get_fingerprint() const { return fingerprint_; }
   /// Reads the file to tell whether it no longer has the bytes that were read.
-  bool check_overwritten();
-  bool is_overwritten() const { return is_overwritten_; }
+  bool check_overwritten() { return content_.check_overwritten(); }
+  bool is_overwritten() const { return content_.is_overwritten(); }
   const FileDescriptor& get_descriptor() const { return descriptor_; }
 
   // These apply once peek_block has returned nothing.
@@ -45,10 +45,10 @@ class CaptureFile {
 
  private:
   size_t read_raw(MutableByteView destination);
-  bool has_bytes(uint64_t offset, ByteView bytes) const;
 
   std::string name_;
   FileDescriptor descriptor_;
+  ContentReader content_;
   size_t read_bytes_;
   InputReader reader_;
   ChunkCutter cutter_;
@@ -56,12 +56,7 @@ class CaptureFile {
   Fingerprint fingerprint_;
   ByteView block_;
   uint64_t size_limit_ = 0;
-  uint64_t raw_offset_ = 0;
-  /// The first and the last bytes that were read. A file that was rewritten differs in them.
-  Bytes raw_head_;
-  Bytes raw_tail_;
-  bool is_overwritten_ = false;
-  std::string read_error_;
+  std::string decompression_error_;
 };
 
 }  // namespace eagerpipe

@@ -36,8 +36,8 @@ bool CaptureScanner::scan_record(CaptureFramer::Record record, const uint8_t* by
   CapturedPacket packet;
   const Outcome outcome = parser_.parse(record, bytes, packet);
   if (outcome == Outcome::kPacket) [[likely]] {
-    ++packet_count_;
     time_ns_ = packet.time_ns == CapturedPacket::kNoTime ? time_ns_ : packet.time_ns;
+    first_time_ns_ = ++packet_count_ == 1 ? time_ns_ : first_time_ns_;
   } else if (outcome != Outcome::kMetadata) {
     is_block_corrupt_ = outcome != Outcome::kUnknownInterface;
   } else if (record.kind != Kind::kPcapngBlock) {

@@ -19,8 +19,9 @@ class CaptureScanner {
 
   /// The current file header or section header, and its interface descriptions.
   const Bytes& get_preamble() const { return preamble_; }
-  /// Of the latest packet; 0 before the first.
+  /// Of the latest and of the first packet; 0 before the first.
   int64_t get_time_ns() const { return time_ns_; }
+  int64_t get_first_time_ns() const { return first_time_ns_; }
   uint64_t get_packet_count() const { return packet_count_; }
   /// The offset after the first packet; 0 before it.
   uint64_t get_first_packet_end() const { return first_packet_end_; }
@@ -33,6 +34,7 @@ class CaptureScanner {
   CaptureParser parser_;
   Bytes preamble_;
   int64_t time_ns_ = 0;
+  int64_t first_time_ns_ = 0;
   uint64_t packet_count_ = 0;
   uint64_t first_packet_end_ = 0;
   uint64_t valid_bytes_ = 0;

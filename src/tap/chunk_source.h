@@ -24,6 +24,11 @@ struct InputPosition {
   }
 };
 
+/// The checksum after a drop count. It has no bytes, so a position could not otherwise tell whether it is accepted.
+inline uint64_t add_drop_to_checksum(uint64_t checksum) {
+  return checksum >> 32 << 32 | static_cast<uint32_t>(checksum + 1);
+}
+
 /// A chunk as it was cut from an input, before it has a sequence in a stream.
 struct InputChunk {
   Bytes bytes;
@@ -35,13 +40,18 @@ struct InputChunk {
   uint64_t dropped_packet_count = 0;
   int64_t time_ns = 0;
   bool is_last = false;
-  /// The input is never read twice, so its checksum is not of its bytes. It counts fragments from a random number.
-  bool is_numbered = false;
   /// An earlier sender had this chunk.
   bool may_be_accepted = false;
   /// The chunk stands for damaged or missing fragments of a spool. It has no bytes, and their packets are dropped.
   /// `preamble` is that of what follows.
   bool is_gap = false;
+
+  /// Whether the input's `offset` is in `bytes`, or at their end.
+  bool has_offset(uint64_t offset) const { return offset >= start.offset && offset - start.offset <= bytes.size(); }
+  /// Needs has_offset(offset).
+  uint64_t compute_checksum_at(uint64_t offset) const;
+  /// The offset after the input's first packet; 0 unless this chunk has that.
+  uint64_t find_first_packet_end() const;
 };
 
 /// The chunks of one stream. Methods throw Error if the source cannot continue.
@@ -62,6 +72,8 @@ class ChunkSource {
   virtual bool is_exhausted() const { return false; }
   /// No further chunk comes until some are released.
   virtual bool is_full() const { return false; }
+  /// What follows the chunks that were read did not exist when the tap started, so no earlier tap has sent it.
+  virtual bool is_rest_new() const { return false; }
 };
 
 }  // namespace eagerpipe

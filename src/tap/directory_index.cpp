@@ -11,16 +11,28 @@ namespace eagerpipe {
 namespace {
 
 namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
 using State = FileRecord::State;
 
 /// Enough for most first packets.
 constexpr size_t kPeekBytes = 4096;
 /// Files stay open so that following them reads nothing twice.
 constexpr size_t kMaxOpenFileCount = 64;
+constexpr Duration kReadRetryDelay = 2s;
+/// A file beside a newer one of its series may still be a second writer's, unless it is this old.
+constexpr Duration kAbandonedFileAge = 1h;
 
-uint64_t compute_series_id(std::string name) {
+int64_t get_wall_time_ns() {
+  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+std::string remove_digits(std::string name) {
   std::erase_if(name, [](char character) { return character >= '0' && character <= '9'; });
-  return std::hash<std::string>()(name);
+  return name;
+}
+
+uint64_t compute_series_id(const std::string& name) {
+  return std::hash<std::string>()(remove_digits(name));
 }
 
 /// Whether the fingerprints cannot be of one capture.
@@ -44,6 +56,10 @@ DirectoryIndex::DirectoryIndex(const fs::path& directory, bool is_followed, File
     ledger_.set_input_directory(fs::canonical(directory));
   }
   for (const auto& [id, record] : ledger_.get_records()) {
+    // Version 0.2.0 recorded a read error as damage.
+    if (record.state == State::kPresent && record.damage.starts_with("cannot read")) {
+      ledger_.update_record(id, [](FileRecord& unread) { unread.is_sent = false; });
+    }
     if (record.state == State::kGone) {
       gone_listings_by_id_[id] = 0;
     } else if (record.state == State::kPresent && is_same_directory) {
@@ -73,27 +89,77 @@ std::vector<uint64_t> DirectoryIndex::apply_listing(const std::vector<ListedFile
     }
   }
 
-  std::vector<std::pair<FileCursor, uint64_t>> pending_files;
+  struct PendingFile {
+    int64_t order_time_ns = 0;
+    FileCursor position;
+    uint64_t file_id = 0;
+  };
+  std::vector<PendingFile> pending_files;
   for (auto entry = files_.begin(); entry != files_.end();) {
     File& file = entry->second;
     file.is_unlinked = file.listing_number != listing_number_;
     if (file.is_unlinked && !update_unlinked_file(file)) {
+      is_listing_stale_ |= !get_record(file).is_sent;
       retire_record(file.record_id);
       entry = files_.erase(entry);
       continue;
     }
-    if (file.is_pending) {
-      pending_files.push_back({{file.status.modification_time_ns, get_record(file).name}, entry->first});
+    if (file.is_pending && file.retry_time <= Clock::now() && is_due(file)) {
+      pending_files.push_back({compute_order_time_ns(file), get_position(file), entry->first});
     }
     ++entry;
   }
   detect_overtaken_series(series_by_id);
   settle_records();
   close_idle_files();
-  std::ranges::sort(pending_files, &FileCursor::is_before, &std::pair<FileCursor, uint64_t>::first);
+  std::ranges::sort(pending_files, [](const PendingFile& left, const PendingFile& right) {
+    return left.order_time_ns != right.order_time_ns ? left.order_time_ns < right.order_time_ns
+                                                     : left.position.is_before(right.position);
+  });
   std::vector<uint64_t> file_ids(pending_files.size());
-  std::ranges::transform(pending_files, file_ids.begin(), &std::pair<FileCursor, uint64_t>::second);
+  std::ranges::transform(pending_files, file_ids.begin(), &PendingFile::file_id);
   return file_ids;
+}
+
+std::vector<uint64_t> DirectoryIndex::close_input() {
+  for (auto& [file_id, file] : files_) {
+    file.is_finished = false;
+    file.retry_time = std::min(file.retry_time, std::optional(Clock::now()));
+  }
+  std::vector<uint64_t> file_ids = refresh();
+  ClosedInput input;
+  for (const auto& [file_id, file] : files_) {
+    input.record_ids.insert(file.record_id);
+    input.content_keys.insert(get_record(file).seen.get_key());
+    input.newest_time_ns = std::max(input.newest_time_ns, file.status.modification_time_ns);
+  }
+  input.content_keys.erase(0);
+  input.newest_time_ns = std::min(input.newest_time_ns, get_wall_time_ns());
+  closed_input_ = std::move(input);
+  return file_ids;
+}
+
+bool DirectoryIndex::is_due(const File& file) const {
+  return !closed_input_ ||
+         (!file.is_finished && (closed_input_->record_ids.contains(file.record_id) ||
+                                closed_input_->content_keys.contains(get_record(file).seen.get_key()) ||
+                                file.status.modification_time_ns <= closed_input_->newest_time_ns));
+}
+
+size_t DirectoryIndex::count_unsent_files() const {
+  return std::ranges::count_if(
+      files_, [this](const auto& entry) { return !get_record(entry.second).is_sent && is_due(entry.second); });
+}
+
+int64_t DirectoryIndex::compute_order_time_ns(const File& file) const {
+  const FileRecord& record = get_record(file);
+  int64_t time_ns = file.status.modification_time_ns;
+  for (const FileRecord* other : ledger_.find_records(record.seen.get_key())) {
+    if (other != &record && other->status.size > 0 && other->seen.is_compatible(record.seen)) {
+      time_ns = std::min(time_ns, other->status.modification_time_ns);
+    }
+  }
+  return time_ns;
 }
 
 bool DirectoryIndex::update_unlinked_file(File& file) {
@@ -166,12 +232,16 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   file.is_pending = true;
   const std::string old_name = record.name;
   ledger_.update_record(record_id, [&](FileRecord& changed) { changed.name = entry.name; });
-  if (has_shrunk || (file.sender && file.sender->check_overwritten()) ||
-      (file.counter && file.counter->check_overwritten())) {
-    replace_record(file);
-  }
-  if (file.sender == nullptr || get_record(file).seen.get_key() == 0) {
-    identify_content(file);
+  try {
+    if (has_shrunk || (file.sender && file.sender->check_overwritten()) ||
+        (file.counter && file.counter->check_overwritten())) {
+      replace_record(file);
+    }
+    if (file.sender == nullptr || get_record(file).seen.get_key() == 0) {
+      identify_content(file);
+    }
+  } catch (const FileReadError& error) {
+    postpone_file(file, error);
   }
   const bool is_replaced = file.record_id != record_id;
   if (is_replaced) {
@@ -185,6 +255,9 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   ledger_.update_record(file.record_id, [&](FileRecord& changed) {
     const bool is_unmodified = changed.status.size == file.status.size &&
                                changed.status.modification_time_ns == file.status.modification_time_ns;
+    if (!is_unmodified && changed.counted_packet_count == FileRecord::kWithheld) {
+      changed.counted_packet_count = 0;
+    }
     changed.is_seen = file.status.size == 0 || (changed.is_seen && is_unmodified);
     changed.status = file.status;
     changed.status.change_time_ns = file.is_status_reliable ? file.status.change_time_ns : 0;
@@ -230,15 +303,12 @@ std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_b
   const fs::path path = directory_ / record.name;
   FileDescriptor descriptor = open_descriptor(file);
   if (!descriptor.is_valid() && errno != ENOENT) {
-    if (!std::exchange(file.is_damage_reported, true)) {
-      reporter_.report_failure(
-          {ExitCode::kBadInput, fmt::format("cannot read {:?}: {}", path.string(), std::strerror(errno))});
-    }
-  } else if (!has_file_id(descriptor, directory_, record.file_id)) {
-    is_listing_stale_ = true;
-  } else {
+    throw FileReadError(fmt::format("cannot read {:?}: {}", path.string(), std::strerror(errno)));
+  }
+  if (has_file_id(descriptor, directory_, record.file_id)) {
     return std::make_unique<CaptureFile>(path, std::move(descriptor), read_bytes, writer_.get_chunk_bytes());
   }
+  is_listing_stale_ = true;
   file.is_pending = false;
   return nullptr;
 }
@@ -300,10 +370,29 @@ void DirectoryIndex::replace_record(File& file) {
 void DirectoryIndex::retire_record(uint64_t record_id) {
   ledger_.update_record(record_id, [](FileRecord& record) { record.state = State::kGone; });
   gone_listings_by_id_[record_id] = listing_number_;
+  // A copy that was incomplete at its turn may now be the only file with the rest.
+  for (const FileRecord* other : ledger_.find_records(ledger_.get_record(record_id).seen.get_key())) {
+    if (File* const copy = other->state == State::kPresent ? find_file(other->file_id) : nullptr) {
+      copy->is_finished = false;
+    }
+  }
+}
+
+void DirectoryIndex::postpone_file(File& file, const FileReadError& error) {
+  if (!std::exchange(file.retry_time, Clock::now() + kReadRetryDelay)) {
+    reporter_.report_failure(
+        {error.get_exit_code(), fmt::format("{}; newer files go first, and {} tries it again", error.what(),
+                                            is_followed_ ? "the tap" : "the next run")});
+  }
+  file.is_pending = false;
+  file.is_finished = true;
+  file.sender.reset();
+  file.counter.reset();
 }
 
 void DirectoryIndex::finish_file(File& file) {
   file.is_pending = false;
+  file.is_finished = true;
   file.counter.reset();
   ledger_.update_record(file.record_id, [](FileRecord& record) { record.is_sent = true; });
   const FileRecord& record = get_record(file);
@@ -320,7 +409,7 @@ void DirectoryIndex::settle_records() {
   for (auto entry = gone_listings_by_id_.begin(); entry != gone_listings_by_id_.end();) {
     const auto [id, listing_number] = *entry;
     const FileRecord& record = ledger_.get_record(id);
-    bool has_pending_copy = false;
+    bool has_pending_copy = !record.is_sent && has_unreadable_successor(record);
     bool is_seen = record.is_seen;
     bool may_have_grown = record.may_have_grown;
     for (const FileRecord* other : ledger_.find_records(record.seen.get_key())) {
@@ -330,15 +419,18 @@ void DirectoryIndex::settle_records() {
         is_seen |= other->is_seen && !other->is_truncated && other->seen.offset >= record.seen.offset;
       }
     }
-    // A listing can miss a file that is renamed or compressed meanwhile, so one more must follow.
-    if (listing_number == listing_number_ || has_pending_copy) {
+    // A listing can miss a file that is renamed or compressed meanwhile, so one more must follow. A stale one may
+    // not have identified the copy.
+    if (listing_number_ - listing_number < (is_listing_stale_ ? kMaxStaleListingCount : 1) || has_pending_copy) {
       ++entry;
       continue;
     }
     const uint64_t lost_count = has_named_successor(record) ? 0 : count_lost_packets(id, is_seen ? 0 : 1);
+    const std::string loss = fmt::format("{:?} was removed or overwritten before it was sent; {}{} packets are dropped",
+                                         (directory_ / record.name).string(), is_seen ? "" : "at least ", lost_count);
     if (lost_count > 0) {
-      Reporter::print_notice(fmt::format("{:?} was removed or overwritten before it was sent; {}{} packets are dropped",
-                                         (directory_ / record.name).string(), is_seen ? "" : "at least ", lost_count));
+      // Success means that every packet is accepted or counted.
+      is_seen ? Reporter::print_notice(loss) : reporter_.report_failure({ExitCode::kFailure, loss});
     }
     if (may_have_grown) {
       Reporter::print_notice(
@@ -357,11 +449,23 @@ void DirectoryIndex::settle_records() {
   }
 }
 
+bool DirectoryIndex::has_unreadable_successor(const FileRecord& record) const {
+  return std::ranges::any_of(files_, [&](const auto& entry) {
+    const File& file = entry.second;
+    return file.retry_time && !get_record(file).is_sent && get_record(file).seen.get_key() == 0 &&
+           file.status.modification_time_ns >= record.status.modification_time_ns &&
+           remove_digits(get_record(file).name).starts_with(remove_digits(record.name));
+  });
+}
+
 bool DirectoryIndex::has_named_successor(const FileRecord& record) const {
   return record.seen.get_key() == 0 && (!record.is_seen || record.has_unreadable_packet) &&
          std::ranges::any_of(files_, [&](const auto& entry) {
            const std::string& name = get_record(entry.second).name;
-           return name == record.name ? entry.first != record.file_id : name.starts_with(record.name + '.');
+           const bool is_renumbered = entry.second.status.modification_time_ns == record.status.modification_time_ns &&
+                                      remove_digits(name).starts_with(remove_digits(record.name) + '.');
+           return name == record.name ? entry.first != record.file_id
+                                      : is_renumbered || name.starts_with(record.name + '.');
          });
 }
 
@@ -384,7 +488,7 @@ uint64_t DirectoryIndex::count_lost_packets(uint64_t record_id, uint64_t unseen_
   return packet_count - accounted_count;
 }
 
-void DirectoryIndex::report_damage(File& file, bool is_newest) {
+void DirectoryIndex::report_damage(File& file, bool may_grow) {
   const FileRecord& record = get_record(file);
   if (!is_followed_ || !record.is_truncated) {
     if (!std::exchange(file.is_damage_reported, true)) {
@@ -393,8 +497,7 @@ void DirectoryIndex::report_damage(File& file, bool is_newest) {
   } else if (record.status.size > 0) {
     Reporter::print_notice(record.damage + "; the next run continues there");
   }
-  // The newest file of a followed directory is probably still being written.
-  if (!is_followed_ || !is_newest) {
+  if (!may_grow || !record.is_truncated) {
     count_lost_packets(file.record_id, 0);
   }
 }
@@ -402,15 +505,17 @@ void DirectoryIndex::report_damage(File& file, bool is_newest) {
 void DirectoryIndex::finish() {
   refresh();
   refresh();
-  int64_t newest_time_ns = 0;
+  std::unordered_map<uint64_t, FileCursor> newest_files_by_series;
   for (const auto& [file_id, file] : files_) {
-    newest_time_ns = std::max(newest_time_ns, file.status.modification_time_ns);
+    FileCursor& newest = newest_files_by_series[file.series_id];
+    newest = std::max(newest, get_position(file), std::mem_fn(&FileCursor::is_before));
   }
   for (auto& [file_id, file] : files_) {
     const FileRecord& record = get_record(file);
     if (record.is_seen && record.sent.offset <= record.seen.offset &&
         record.sent.packet_count == record.seen.packet_count && !record.damage.empty()) {
-      report_damage(file, file.status.modification_time_ns == newest_time_ns);
+      report_damage(file, !get_position(file).is_before(newest_files_by_series[file.series_id]) ||
+                              Duration(get_wall_time_ns() - file.status.modification_time_ns) < kAbandonedFileAge);
     }
   }
 }

@@ -3,12 +3,16 @@
 #include <filesystem>
 #include <memory>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "tap/capture_file.h"
 #include "tap/file_ledger.h"
 #include "tap/reporter.h"
 
 namespace eagerpipe {
+
+/// A directory that changes faster than it can be listed must not keep the tap from reading it, or from ending.
+inline constexpr uint64_t kMaxStaleListingCount = 20;
 
 /// Keeps a ledger's records in step with a directory, and counts the packets that leave it unsent.
 class DirectoryIndex {
@@ -26,6 +30,10 @@ class DirectoryIndex {
     /// It is no longer listed, and `sender` still has it open.
     bool is_unlinked = false;
     bool is_damage_reported = false;
+    /// It was read to its end, or has failed, since close_input.
+    bool is_finished = false;
+    /// Set after a read error: it is not pending before this time.
+    std::optional<TimePoint> retry_time;
     uint64_t listing_number = 0;
     /// Positioned at the end of the record's `sent`, and of its `seen`.
     std::unique_ptr<CaptureFile> sender;
@@ -39,11 +47,17 @@ class DirectoryIndex {
   std::vector<uint64_t> refresh() { return apply_listing(list_files(directory_)); }
   /// As refresh. The files may have changed since `listing` was taken.
   std::vector<uint64_t> apply_listing(const std::vector<ListedFile>& listing);
+  /// As refresh. Later listings return only what is left of this one's files, under any name, so that a fast writer
+  /// cannot keep the tap running.
+  std::vector<uint64_t> close_input();
+  /// After close_input: those of its files that are neither sent nor reported.
+  size_t count_unsent_files() const;
   /// Null if the file is gone.
   File* find_file(uint64_t file_id);
   const FileRecord& get_record(const File& file) const { return ledger_.get_record(file.record_id); }
+  FileCursor get_position(const File& file) const { return {file.status.modification_time_ns, get_record(file).name}; }
 
-  /// Opens the file at its start. Returns null, and ends is_pending, if that fails.
+  /// Opens the file at its start. Returns null, and ends is_pending, if it is gone. Throws FileReadError.
   std::unique_ptr<CaptureFile> open_file(File& file, size_t read_bytes);
   /// Records what `reader` has passed. If the record has other content, that is gone, and the file gets a new record.
   void record_content(File& file, const CaptureFile& reader);
@@ -53,7 +67,9 @@ class DirectoryIndex {
   void replace_record(File& file);
   /// The file has no unsent bytes. This may destroy `file`.
   void finish_file(File& file);
-  /// Some listed file was gone when it was opened, so its packets may be in one that is not listed yet.
+  /// Reports `error`. The record stays unsent, so a later listing or run continues with it.
+  void postpone_file(File& file, const FileReadError& error);
+  /// Some file is gone with unsent bytes, so its packets may be in one that is not listed yet.
   bool is_listing_stale() const { return is_listing_stale_; }
 
   /// Reports and counts the damage of the present files, and what is gone unsent.
@@ -68,8 +84,17 @@ class DirectoryIndex {
     /// A file of `newest_time_ns` or later is unmodified, so the writer has not wrapped around to it.
     bool has_unmodified_newest_file = false;
   };
+  /// The files at close_input.
+  struct ClosedInput {
+    std::unordered_set<uint64_t> record_ids;
+    std::unordered_set<uint64_t> content_keys;
+    int64_t newest_time_ns = 0;
+  };
   using SeriesMap = std::unordered_map<uint64_t, Series>;
 
+  bool is_due(const File& file) const;
+  /// A copy or a compressed file has the position of its original in the stream, whatever its own time.
+  int64_t compute_order_time_ns(const File& file) const;
   /// Returns whether the file has new bytes.
   bool update_file(File& file, const ListedFile& entry);
   /// Reads up to the first packet, which identifies the content even if the file is gone before it is sent.
@@ -84,11 +109,14 @@ class DirectoryIndex {
   void retire_record(uint64_t record_id);
   /// Counts the unsent packets of the gone records that no present file can have.
   void settle_records();
+  /// A read error hides whether some file is a copy of `record`'s.
+  bool has_unreadable_successor(const FileRecord& record) const;
   /// Without a whole packet, only a name can tell that `record`'s file was compressed or replaced by a copy.
   bool has_named_successor(const FileRecord& record) const;
   /// Counts the record's packets that no compatible record has sent or counted, and `unseen_count` more.
   uint64_t count_lost_packets(uint64_t record_id, uint64_t unseen_count);
-  void report_damage(File& file, bool is_newest);
+  /// With `may_grow`, an incomplete last record is not counted.
+  void report_damage(File& file, bool may_grow);
   void close_idle_files();
 
   std::filesystem::path directory_;
@@ -101,6 +129,7 @@ class DirectoryIndex {
   std::map<uint64_t, uint64_t> gone_listings_by_id_;
   uint64_t listing_number_ = 0;
   bool is_listing_stale_ = false;
+  std::optional<ClosedInput> closed_input_;
 };
 
 }  // namespace eagerpipe

@@ -20,8 +20,6 @@ constexpr Duration kMaxListingInterval = 2s;
 constexpr int kListingIntervalFactor = 50;
 /// The spool leaves this much of its file system free, for the ledger's commits.
 constexpr uint64_t kReservedBytes = 1U << 20;
-/// A fast writer must not keep a stopping tap running.
-constexpr int kMaxFinalPassCount = 3;
 /// A file that has not changed for this long is closed once it is sent.
 constexpr Duration kIdleFileAge = 60s;
 
@@ -39,29 +37,27 @@ class DirectoryReader {
 
   void run() {
     refresh();
+    // A listing can miss a file that is renamed meanwhile, and only a known file is noticed to be missing.
+    if (is_followed_ || ledger_.get_released_cursor()) {
+      refresh();
+    }
     migrate_cursor();
+    report_withheld_files();
     while (is_followed_ && !context_.is_stopping) {
       if (Clock::now() >= next_listing_time_) {
         refresh();
       }
       if (!run_step()) {
         const Duration flush_wait = std::chrono::milliseconds(writer_.run_timers());
+        writer_.mark_as_new(false);
         std::this_thread::sleep_for(std::min<Duration>(flush_wait, next_listing_time_ - Clock::now()));
       }
     }
-    for (int pass = 0; pass == 0 || (index_.is_listing_stale() && pass < kMaxFinalPassCount); ++pass) {
-      // The writer may have closed its last file just before the signal.
-      if (is_followed_ || pass > 0) {
-        refresh();
-      }
-      while ((is_followed_ || !context_.is_stopping) && run_step()) {
-      }
-      if (find_pending_file(next_index_) != nullptr) {
-        context_.reporter.report_failure(
-            {ExitCode::kFailure, fmt::format("{} files of {:?} are not sent; the next run continues with them",
-                                             queue_.size() - next_index_, directory_.string())});
-        return;
-      }
+    if (const size_t unsent_count = send_remaining_files(); unsent_count > 0) {
+      context_.reporter.report_failure(
+          {ExitCode::kFailure, fmt::format("{} files of {:?} are not sent; the next run continues with them",
+                                           unsent_count, directory_.string())});
+      return;
     }
     index_.finish();
     report_shorter_files();
@@ -69,6 +65,41 @@ class DirectoryReader {
 
  private:
   enum class Comparison : uint8_t { kPrefix, kDifferent, kUnknown };
+
+  /// Sends the files that are present now, and returns how many of them are left.
+  size_t send_remaining_files() {
+    queue_ = index_.close_input();
+    next_index_ = next_counted_index_ = 0;
+    const auto is_interrupted = [this] { return !is_followed_ && context_.is_stopping; };
+    for (uint64_t pass = 0; pass < kMaxStaleListingCount; ++pass) {
+      while (!is_interrupted() && run_step()) {
+      }
+      refresh();
+      if (is_interrupted() || (queue_.empty() && !index_.is_listing_stale())) {
+        break;
+      }
+    }
+    return index_.count_unsent_files();
+  }
+
+  void report_withheld_files() {
+    for (const auto& [id, record] : ledger_.get_records()) {
+      if (record.state == FileRecord::State::kPresent && is_withheld(record)) {
+        context_.reporter.report_failure(
+            {ExitCode::kFailure,
+             fmt::format("{:?} is not sent: it is older than the last file that version 0.1.0 sent, but has arrived or "
+                         "changed since; touch it to send it, or remove it if it was sent",
+                         (directory_ / record.name).string())});
+      }
+    }
+  }
+
+  bool is_withheld(const FileRecord& record) const {
+    return std::ranges::any_of(ledger_.find_records(record.seen.get_key()), [&](const FileRecord* other) {
+      return other->counted_packet_count == FileRecord::kWithheld &&
+             other->status.modification_time_ns == record.status.modification_time_ns;
+    });
+  }
 
   /// Names the files that were not sent because a longer one with their checkpoints was.
   void report_shorter_files() {
@@ -89,11 +120,30 @@ class DirectoryReader {
 
   void refresh() {
     const TimePoint start_time = Clock::now();
-    queue_ = index_.refresh();
+    stale_listing_count_ = index_.is_listing_stale() && start_time < next_listing_time_ ? stale_listing_count_ + 1 : 0;
+    const std::optional<std::vector<ListedFile>> listing = list_directory();
+    queue_ = listing ? index_.apply_listing(*listing) : std::vector<uint64_t>();
     next_index_ = next_counted_index_ = 0;
     const TimePoint now = Clock::now();
     next_listing_time_ = now + std::clamp<Duration>((now - start_time) * kListingIntervalFactor, kMinListingInterval,
                                                     kMaxListingInterval);
+  }
+
+  /// Returns nothing while a followed directory is unavailable, as when it is mounted again.
+  std::optional<std::vector<ListedFile>> list_directory() {
+    try {
+      std::vector<ListedFile> listing = list_files(directory_);
+      listing_error_.clear();
+      return listing;
+    } catch (const Error& error) {
+      if (!is_followed_ || context_.is_stopping || ledger_.get_released_cursor()) {
+        throw;
+      }
+      if (std::exchange(listing_error_, error.what()) != error.what()) {
+        Reporter::print_notice("waiting: " + listing_error_);
+      }
+      return std::nullopt;
+    }
   }
 
   /// Records the files before the cursor of version 0.1.0 as sent.
@@ -102,19 +152,22 @@ class DirectoryReader {
     if (!cursor) {
       return;
     }
-    const auto get_position = [this](uint64_t file_id) {
-      const File& file = *index_.find_file(file_id);
-      return FileCursor{file.status.modification_time_ns, index_.get_record(file).name};
-    };
-    // The queue has the cursor's order.
+    const auto get_position = [this](uint64_t file_id) { return index_.get_position(*index_.find_file(file_id)); };
+    std::ranges::sort(queue_, &FileCursor::is_before, get_position);
     const auto [first, last] = std::ranges::equal_range(queue_, *cursor, &FileCursor::is_before, get_position);
     // Without --follow that version ignored the cursor, so it may be of another directory with the same name.
     if (!is_followed_ && first == last) {
       return;
     }
+    const int64_t cursor_time_ns = ledger_.load_released_time_ns();
+    const auto directory_time = std::chrono::file_clock::to_sys(fs::last_write_time(directory_));
+    const bool has_new_entries = directory_time.time_since_epoch() > Duration(cursor_time_ns);
     for (auto file_id = queue_.begin(); file_id != last; ++file_id) {
       File& file = *index_.find_file(*file_id);
-      if (const auto reader = index_.open_file(file, writer_.get_read_bytes())) {
+      if (file_id < first && has_new_entries && file.status.change_time_ns > cursor_time_ns) {
+        ledger_.update_record(file.record_id,
+                              [](FileRecord& record) { record.counted_packet_count = FileRecord::kWithheld; });
+      } else if (const auto reader = index_.open_file(file, writer_.get_read_bytes())) {
         skip_bytes(file, *reader, file_id < first ? FileCursor::kWholeFile : cursor->offset);
         index_.record_content(file, *reader);
         if (reader->get_fingerprint().offset > index_.get_record(file).sent.offset) {
@@ -123,14 +176,20 @@ class DirectoryReader {
       }
     }
     Reporter::print_notice(
-        fmt::format("continuing from {:?}, where version 0.1.0 stopped; {} older files count as sent",
-                    (directory_ / cursor->name).string(), first - queue_.begin()));
+        fmt::format("continuing from {:?}, where version 0.1.0 stopped; the older files that it saw count as sent",
+                    (directory_ / cursor->name).string()));
     ledger_.set_released_cursor(std::nullopt);
     writer_.publish();
   }
 
   /// Returns false if no file is pending.
   bool run_step() {
+    // No newer file may overtake one that was renamed or compressed.
+    if (index_.is_listing_stale() &&
+        (stale_listing_count_ < kMaxStaleListingCount || Clock::now() >= next_listing_time_)) {
+      refresh();
+      return true;
+    }
     File* const file = find_pending_file(next_index_);
     if (file == nullptr) {
       // Records that changed without a fragment, such as those of a copy, are committed too.
@@ -141,9 +200,9 @@ class DirectoryReader {
       return false;
     }
     if (writer_.has_space(kReservedBytes)) {
-      send_block(*file);
+      read_or_postpone(*file, &DirectoryReader::send_block);
       writer_.run_timers();
-    } else if (!is_followed_ || !count_block()) {
+    } else if (!count_next_block()) {
       writer_.publish();
       writer_.wait_for_release();
     }
@@ -161,7 +220,7 @@ class DirectoryReader {
   }
 
   /// Returns false if every pending packet is counted.
-  bool count_block() {
+  bool count_next_block() {
     File* file = nullptr;
     while ((file = find_pending_file(next_counted_index_)) != nullptr && index_.get_record(*file).is_seen) {
       ++next_counted_index_;
@@ -169,15 +228,27 @@ class DirectoryReader {
     if (file == nullptr) {
       return false;
     }
-    if (file->counter == nullptr) {
-      file->counter = index_.open_file(*file, writer_.get_read_bytes());
-    } else if (const ByteView block = file->counter->peek_block(file->status.size); !block.empty()) {
-      file->counter->pass_bytes(block.size());
-      index_.record_content(*file, *file->counter);
-    } else if (index_.record_end(*file, *file->counter) && is_idle(*file)) {
-      file->counter.reset();
-    }
+    read_or_postpone(*file, &DirectoryReader::count_block);
     return true;
+  }
+
+  void read_or_postpone(File& file, void (DirectoryReader::*read_block)(File&)) {
+    try {
+      (this->*read_block)(file);
+    } catch (const FileReadError& error) {
+      index_.postpone_file(file, error);
+    }
+  }
+
+  void count_block(File& file) {
+    if (file.counter == nullptr) {
+      file.counter = index_.open_file(file, writer_.get_read_bytes());
+    } else if (const ByteView block = file.counter->peek_block(file.status.size); !block.empty()) {
+      file.counter->pass_bytes(block.size());
+      index_.record_content(file, *file.counter);
+    } else if (index_.record_end(file, *file.counter) && is_idle(file)) {
+      file.counter.reset();
+    }
   }
 
   void send_block(File& file) {
@@ -217,6 +288,10 @@ class DirectoryReader {
 
   /// Positions the file's sender after the longest prefix that was spooled from any file, or finishes the file.
   void find_sent_prefix(File& file) {
+    if (is_withheld(index_.get_record(file))) {
+      index_.finish_file(file);
+      return;
+    }
     std::unique_ptr<CaptureFile> reader = index_.open_file(file, writer_.get_read_bytes());
     if (reader == nullptr) {
       return;
@@ -286,7 +361,7 @@ class DirectoryReader {
         continue;
       }
       // A failure to open it must not change the state of the listed file.
-      File longer_file{.record_id = file->record_id, .status = file->status, .is_damage_reported = true};
+      File longer_file{.record_id = file->record_id, .status = file->status};
       if (const auto reader = index_.open_file(longer_file, writer_.get_read_bytes())) {
         std::vector candidates{content};
         if (match_candidates(longer_file, *reader, candidates).offset == content.offset) {
@@ -352,6 +427,9 @@ class DirectoryReader {
   size_t next_index_ = 0;
   size_t next_counted_index_ = 0;
   uint64_t sending_record_id_ = 0;
+  /// The consecutive listings that were stale before their interval had passed.
+  uint64_t stale_listing_count_ = 0;
+  std::string listing_error_;
   TimePoint next_listing_time_;
   TimePoint next_commit_time_;
 };

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include <dirent.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "base/files.h"
@@ -48,14 +49,19 @@ std::vector<ListedFile> list_files(const std::filesystem::path& directory) {
   const Duration now = std::chrono::system_clock::now().time_since_epoch();
   std::erase_if(entries, [&](ListedFile& entry) {
     struct stat status {};
-    if (::fstatat(::dirfd(stream.get()), entry.name.c_str(), &status, 0) != 0) {
-      check_file_operation(errno == ENOENT || errno == ELOOP || errno == ESTALE, "examine", directory / entry.name);
+    const auto read_status = [&](int flags) {
+      return ::fstatat(::dirfd(stream.get()), entry.name.c_str(), &status, flags) == 0 || errno == ENOENT ||
+             errno == ELOOP || errno == ESTALE || errno == ENOTDIR;
+    };
+    // A link to an inaccessible file is listed, so that only the attempt to open it fails.
+    if (!read_status(0)) {
+      check_file_operation(read_status(AT_SYMLINK_NOFOLLOW), "examine", directory / entry.name);
     }
     entry.file_id = compute_file_id(status, directory_status);
     entry.status = convert_status(status);
     entry.is_status_reliable = std::chrono::abs(now - Duration(entry.status.change_time_ns)) >
                                (status.st_ctim.tv_nsec == 0 ? kCoarseTimestampMargin : kFineTimestampMargin);
-    return !S_ISREG(status.st_mode);
+    return !S_ISREG(status.st_mode) && !S_ISLNK(status.st_mode);
   });
   return entries;
 }

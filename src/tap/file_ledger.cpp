@@ -18,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kFileName = "files";
+constexpr std::string_view kReleasedTimeFileName = "cursor-time";
 constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kMinCompactionBytes = 256U << 10;
 
@@ -138,6 +139,16 @@ void FileLedger::set_input_directory(std::string directory) {
 void FileLedger::set_released_cursor(std::optional<FileCursor> cursor) {
   header_.released_cursor = std::move(cursor);
   is_header_changed_ = true;
+}
+
+int64_t FileLedger::load_released_time_ns() const {
+  const fs::path path = path_.parent_path() / kReleasedTimeFileName;
+  return fs::exists(path) ? decode<int64_t>(to_bytes(read_file(path))) : header_.released_cursor->modification_time_ns;
+}
+
+void FileLedger::save_released_time(fs::file_time_type time) const {
+  const int64_t time_ns = Duration(std::chrono::file_clock::to_sys(time).time_since_epoch()).count();
+  write_private_file(path_.parent_path() / kReleasedTimeFileName, to_text(encode(time_ns)));
 }
 
 void FileLedger::insert_record(uint64_t id, FileRecord record) {

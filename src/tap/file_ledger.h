@@ -22,6 +22,10 @@ struct FileRecord {
     kSettled,
   };
 
+  /// As `counted_packet_count`: version 0.1.0 may have sent the file. It is neither sent nor counted while it keeps its
+  /// modification time.
+  static constexpr uint64_t kWithheld = UINT64_MAX;
+
   State state = State::kPresent;
   std::string name;
   /// Identifies the inode.
@@ -79,6 +83,9 @@ class FileLedger {
   /// Set until the files that version 0.1.0 has sent are recorded.
   const std::optional<FileCursor>& get_released_cursor() const { return header_.released_cursor; }
   void set_released_cursor(std::optional<FileCursor> cursor);
+  /// When that version stored its cursor, in nanoseconds since 1970.
+  int64_t load_released_time_ns() const;
+  void save_released_time(std::filesystem::file_time_type time) const;
 
   const Records& get_records() const { return records_; }
   const FileRecord& get_record(uint64_t id) const { return records_.at(id); }

@@ -1,10 +1,18 @@
 #include "tap/file_source.h"
 
+#include <cerrno>
+#include <cstring>
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
 #include "base/error.h"
 #include "capture/chunk_cutter.h"
 #include "capture/input_reader.h"
 #include "client/stream_checksum.h"
 #include "tap/capture_scanner.h"
+#include "tap/content_reader.h"
 
 namespace eagerpipe {
 namespace {
@@ -14,8 +22,13 @@ constexpr size_t kReadBytes = 64U << 10;
 }  // namespace
 
 struct FileSource::OpenFile {
-  OpenFile(const std::string& path, uint32_t chunk_bytes) : reader(path), cutter(chunk_bytes) {}
+  OpenFile(const std::string& path, const FileDescriptor& descriptor, uint32_t chunk_bytes)
+      : content(path, descriptor),
+        reader(
+            path, [this](MutableByteView destination) { return content.read_bytes(destination, false); }, false),
+        cutter(chunk_bytes) {}
 
+  ContentReader content;
   InputReader reader;
   ChunkCutter cutter;
   CaptureScanner scanner;
@@ -23,21 +36,48 @@ struct FileSource::OpenFile {
 };
 
 FileSource::FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_scarce)
-    : path_(std::move(path)), chunk_bytes_(chunk_bytes), is_memory_scarce_(is_memory_scarce) {}
+    : path_(std::move(path)), chunk_bytes_(chunk_bytes), is_memory_scarce_(is_memory_scarce) {
+  open_descriptor();
+  if (is_memory_scarce_) {
+    descriptor_ = FileDescriptor();
+  }
+}
 
 FileSource::~FileSource() = default;
 
+void FileSource::open_descriptor() {
+  FileDescriptor descriptor(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (!descriptor.is_valid() || ::fstat(descriptor.get(), &status) != 0) {
+    throw Error(ExitCode::kBadInput, fmt::format("cannot read {}: {}", path_, std::strerror(errno)));
+  }
+  const std::pair<uint64_t, uint64_t> file_id(status.st_dev, status.st_ino);
+  if (file_id_.value_or(file_id) != file_id) {
+    throw Error(ExitCode::kFailure, fmt::format("{} was replaced before all of it was sent", path_));
+  }
+  file_id_ = file_id;
+  descriptor_ = std::move(descriptor);
+}
+
 std::optional<InputChunk> FileSource::read_chunk() {
+  if (!descriptor_.is_valid()) {
+    open_descriptor();
+  }
   if (file_ == nullptr) {
-    file_ = std::make_unique<OpenFile>(path_, chunk_bytes_);
+    file_ = std::make_unique<OpenFile>(path_, descriptor_, chunk_bytes_);
   }
   std::optional<ChunkCutter::Chunk> cut;
   while (!(cut = file_->cutter.take_chunk())) {
     size_t size = 0;
     try {
       size = file_->reader.read(file_->cutter.get_space(kReadBytes));
+    } catch (const FileReadError&) {  // The generation stays open, so a rerun continues it.
+      throw;
     } catch (const Error& error) {  // What was read before the damage is still sent.
       damage_ = error.what();
+    }
+    if (file_->content.is_overwritten()) {
+      throw Error(ExitCode::kFailure, fmt::format("{} was truncated or overwritten before all of it was sent", path_));
     }
     size > 0 ? file_->cutter.commit(size) : file_->cutter.finish();
   }
@@ -52,6 +92,9 @@ std::optional<InputChunk> FileSource::read_chunk() {
       damage_ = path_ + ": " + damage;
     }
     file_.reset();
+    if (is_memory_scarce_) {
+      descriptor_ = FileDescriptor();
+    }
   } else if (is_memory_scarce_) {
     file_->cutter.release_memory();
   }

@@ -3,14 +3,17 @@
 #include <memory>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "tap/chunk_source.h"
 
 namespace eagerpipe {
 
-/// A regular file, cut exactly as `analyze` cuts it. It is open only between its first and its last chunk.
+/// A regular file, cut exactly as `analyze` cuts it. It stays the same file if its path is rotated, and reading throws
+/// Error if it is overwritten.
 class FileSource final : public ChunkSource {
  public:
-  /// `is_memory_scarce` frees the read buffer after each chunk, for when there are many inputs.
+  /// `is_memory_scarce` is for many inputs: it frees the read buffer after each chunk, and keeps the file open only
+  /// between its first and its last chunk. Throws Error if it cannot be opened.
   FileSource(std::string path, uint32_t chunk_bytes, bool is_memory_scarce);
   ~FileSource() override;
 
@@ -23,9 +26,14 @@ class FileSource final : public ChunkSource {
  private:
   struct OpenFile;
 
+  void open_descriptor();
+
   std::string path_;
   uint32_t chunk_bytes_;
   bool is_memory_scarce_;
+  FileDescriptor descriptor_;
+  /// The device and the inode.
+  std::optional<std::pair<uint64_t, uint64_t>> file_id_;
   std::unique_ptr<OpenFile> file_;
   std::string damage_;
 };

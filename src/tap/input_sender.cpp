@@ -21,9 +21,10 @@ constexpr size_t kTurnOverheadBytes = 16U << 10;
 /// A stream reads ahead of its sending by this many chunks, or by one if its pending bytes exceed the threshold.
 constexpr uint64_t kMaxReadAheadCount = 64;
 constexpr size_t kReadAheadThresholdBytes = 256U << 10;
-constexpr Duration kHeadTimeout = 1s;
-/// Longer than ingress takes to notice that a tap's host has failed.
 constexpr Duration kNameInUseTimeout = 5s;
+/// The other tap may be this host's predecessor, whose failure ingress notices only after up to 30 s on a slow link.
+constexpr Duration kOwnNameInUseTimeout = 40s;
+constexpr Duration kStallTime = 3s;
 
 ExitCode get_exit_code(StreamRefused::Cause cause) {
   switch (cause) {
@@ -54,10 +55,7 @@ void ReadScheduler::run_turns() {
 }
 
 InputSender::InputSender(TapClient& client, ReadScheduler& scheduler, ChunkSource& source, Options options)
-    : scheduler_(scheduler), source_(source), options_(std::move(options)), head_timer_(scheduler.loop_, [this] {
-        is_head_overdue_ = true;
-        request_turn();
-      }) {
+    : scheduler_(scheduler), source_(source), options_(std::move(options)), activity_time_(scheduler.loop_.get_time()) {
   stream_.emplace(client, options_.stream.tenant, options_.stream.name, static_cast<TapStreamHandler&>(*this));
   stream_->set_exclusive();
 }
@@ -82,11 +80,24 @@ void InputSender::request_turn() {
 }
 
 std::string InputSender::describe_wait() const {
+  if (state_ == State::kVerifying && verified_position_.offset > verifier_->get_match().offset &&
+      verified_position_.packet_count > 0) {
+    return describe("the input may repeat an earlier generation; it is spooled until there is enough to compare");
+  }
   if (state_ == State::kEnded || (state_ != State::kOpening && pending_.empty())) {
     return {};
   }
   const std::string& reason = stream_->get_wait_reason();
   return describe(reason.empty() ? "ingress has not replied yet" : reason);
+}
+
+bool InputSender::is_stalled() const {
+  return stream_ && !stream_->get_wait_reason().empty() && scheduler_.loop_.get_time() - activity_time_ >= kStallTime;
+}
+
+void InputSender::record_activity() {
+  ++scheduler_.counters.activity_count;
+  activity_time_ = scheduler_.loop_.get_time();
 }
 
 std::string InputSender::describe(std::string_view message) const {
@@ -103,8 +114,8 @@ size_t InputSender::run_turn() {
 }
 
 void InputSender::on_opened(const StreamOpened& opened) {
-  ++scheduler_.counters.activity_count;
-  in_use_time_.reset();
+  record_activity();
+  rename_time_.reset();
   const bool is_created = std::exchange(is_opening_next_generation_, false) && opened.position.next_sequence == 0;
   generation_ = opened.generation;
   position_ = opened.position;
@@ -120,10 +131,20 @@ void InputSender::on_opened(const StreamOpened& opened) {
 void InputSender::on_name_in_use(const StreamOpened& opened) {
   const TimePoint now = scheduler_.loop_.get_time();
   is_opening_next_generation_ = false;
-  in_use_time_ = in_use_time_.value_or(now);
-  if (options_.may_change_name && now - *in_use_time_ >= kNameInUseTimeout && !std::exchange(is_leaving_, true)) {
+  if (!options_.may_change_name) {
+    return;
+  }
+  if (!rename_time_) {
+    rename_time_ = now + (create_verifier(opened).has_latest_hint() ? kOwnNameInUseTimeout : kNameInUseTimeout);
+  }
+  if (now >= *rename_time_ && !std::exchange(is_leaving_, true)) {
     start_verification(opened);
   }
+}
+
+PrefixVerifier InputSender::create_verifier(const StreamOpened& opened) const {
+  return {opened.generations, [this](uint32_t generation) { return options_.hint_store.load_hints(generation); },
+          options_.is_directory};
 }
 
 void InputSender::start_verification(const StreamOpened& opened) {
@@ -138,7 +159,7 @@ void InputSender::start_verification(const StreamOpened& opened) {
         fmt::format("generation {} lost data; input after its first {} bytes is sent again where this tap still has it",
                     opened.generation, opened.position.byte_count)));
   }
-  verifier_.emplace(opened.generations, options_.known_head);
+  verifier_ = create_verifier(opened);
   // A file is first read for sending if there is nothing to compare it with.
   const bool is_new_name = opened.generations.size() == 1 && opened.position.next_sequence == 0;
   state_ = is_new_name && !options_.is_live ? State::kSending : State::kVerifying;
@@ -150,27 +171,39 @@ size_t InputSender::verify_fragment() {
     stream_.reset();
   }
   const std::optional<InputChunk> fragment = source_.read_fragment();
-  if (is_leaving_ && (!fragment || !fragment->may_be_accepted)) {
-    apply_verdict(Verdict::kSendRest, false);
-  } else if (fragment) {
-    scheduler_.counters.activity_count += fragment->bytes.size();
-    extend_head(*fragment);
-    verified_position_ = fragment->end;
-    apply_verdict(verifier_->add_fragment(*fragment), fragment->is_last);
-    request_turn();
-  } else if (source_.is_exhausted() || (is_head_overdue_ && verifier_->needs_head())) {
-    apply_verdict(verifier_->finish(), false);
-    request_turn();
-  } else if (source_.is_full()) {
-    source_.release(verified_position_);
-    discarded_position_ = verified_position_;
-  } else if (verifier_->needs_head() && !head_timer_.is_active()) {
-    head_timer_.start_after(kHeadTimeout);
+  if (!fragment) {
+    handle_idle_source();
+    return 0;
   }
-  return fragment ? fragment->bytes.size() : 0;
+  scheduler_.counters.activity_count += fragment->bytes.size();
+  if (!verifier_->has_fragment()) {
+    hint_ = verifier_->find_hint(fragment->start);
+  }
+  inspect_chunk(*fragment);
+  verified_position_ = fragment->end;
+  const Verdict verdict = verifier_->add_fragment(*fragment);
+  const bool is_listing_compared = options_.is_directory && source_.is_rest_new();
+  apply_verdict(verdict == Verdict::kUndecided && is_listing_compared ? verifier_->finish() : verdict);
+  request_turn();
+  return fragment->bytes.size();
 }
 
-void InputSender::apply_verdict(Verdict verdict, bool is_input_complete) {
+void InputSender::handle_idle_source() {
+  const bool is_rest_new = verifier_->has_fragment() && source_.is_rest_new();
+  const bool is_full = verifier_->has_fragment() && source_.is_full();
+  // Files that follow a ledger's history may well be new, so none of them is discarded.
+  if (source_.is_exhausted() || !verifier_->needs_input() || (is_rest_new && options_.is_directory) ||
+      (is_full && verifier_->has_ledger_history())) {
+    apply_verdict(verifier_->finish());
+  } else if ((is_rest_new || is_leaving_) && verifier_->needs_head()) {
+    apply_verdict(Verdict::kSendRest);
+  } else if (is_full) {
+    source_.release(verified_position_);
+    discarded_position_ = verified_position_;
+  }
+}
+
+void InputSender::apply_verdict(Verdict verdict) {
   const PrefixVerifier::Match& match = verifier_->get_match();
   // A short input stays until its verdict, because after a crash its start gives the offsets of later generations.
   if (verdict == Verdict::kSendRest || verified_position_.offset >= kStreamHeadBytes) {
@@ -179,16 +212,8 @@ void InputSender::apply_verdict(Verdict verdict, bool is_input_complete) {
   if (verdict == Verdict::kUndecided) {
     return;
   }
-  if (verdict == Verdict::kShorter) {
-    const std::string cause = describe("the input starts like an earlier generation, but is shorter");
-    if (is_input_complete) {
-      options_.report_failure({ExitCode::kBadInput, cause + "; it is not sent; if it differs, use another --stream"});
-    } else {
-      Reporter::print_notice(cause + "; the spool of this interrupted repetition is not sent");
-    }
-  }
-  if (verdict == Verdict::kComplete || verdict == Verdict::kShorter) {
-    source_.release(verified_position_);
+  if (verdict != Verdict::kSendRest) {
+    verdict == Verdict::kShorter ? withhold_input() : source_.release(verified_position_);
     end();
     return;
   }
@@ -198,16 +223,44 @@ void InputSender::apply_verdict(Verdict verdict, bool is_input_complete) {
   }
   report_uncertainty();
   const bool is_continued = match.generation == generation_ && !position_.is_closed;
-  resume_offset_ = is_continued ? match.offset : match.record_offset;
+  resume_offset_ = std::max(options_.min_offset, is_continued ? match.offset : match.record_offset);
+  resume_checksum_ = is_continued ? match.checksum : match.record_checksum;
   needs_next_generation_ = !is_continued && position_.next_sequence > 0;
   source_.rewind();
   state_ = State::kSending;
+  request_turn();
+}
+
+void InputSender::withhold_input() {
+  const std::string cause =
+      describe(verifier_->is_ledger_stale()
+                   ? "the spool is older than the cluster's stream, which may have its unacknowledged packets"
+                   : "the input starts like an earlier generation, but is shorter");
+  if (!options_.is_live) {
+    options_.report_failure({ExitCode::kBadInput, cause + "; it is not sent; if it differs, use another --stream"});
+    return;
+  }
+  if (const uint64_t count = count_discarded_packets()) {
+    options_.report_failure({ExitCode::kBadInput, fmt::format("{}; its first {} packets exceeded --spool-bytes and are "
+                                                              "not kept; if it differs, use another --stream",
+                                                              cause, count)});
+  }
+  const InputPosition& end = verifier_->get_uncompared_end();
+  if (const std::string path = options_.uncompared_inputs.save_input(source_, end); !path.empty()) {
+    Reporter::print_notice(fmt::format("{}; what cannot be compared is kept in {}", cause, path));
+  }
+  source_.release(end);
+}
+
+uint64_t InputSender::count_discarded_packets() const {
+  const InputPosition& matched = verifier_->get_match().position;
+  return discarded_position_.index > matched.index ? discarded_position_.packet_count - matched.packet_count : 0;
 }
 
 void InputSender::report_uncertainty() {
   const InputPosition& matched = verifier_->get_match().position;
-  if (discarded_position_ && discarded_position_->index > matched.index) {
-    unsent_dropped_count_ = discarded_position_->packet_count - matched.packet_count;
+  if (const uint64_t count = count_discarded_packets()) {
+    unsent_dropped_count_ = count;
     options_.report_failure(
         {ExitCode::kBadInput,
          describe(fmt::format("the input starts like an earlier generation and then differs, but its "
@@ -221,7 +274,11 @@ void InputSender::report_uncertainty() {
         describe("the name has earlier generations, but --spool-directory has no ledger of them; "
                  "any file that they already have is repeated"));
   }
-  if (verifier_->is_position_unknown()) {
+  if (verifier_->is_ledger_stale()) {
+    Reporter::print_notice(
+        describe("the ledger in --spool-directory is older than the cluster's stream, whose later bytes do not match "
+                 "the files that the ledger lacks; those are sent, and any that the cluster already has is repeated"));
+  } else if (verifier_->is_position_unknown()) {
     Reporter::print_notice(
         describe("no generation of this name ends in the spool, so the spool is sent from its last "
                  "acknowledged chunk; chunks that were in flight then may be repeated"));
@@ -237,7 +294,7 @@ size_t InputSender::send_chunk() {
     return 0;
   }
   const size_t byte_count = chunk->bytes.size();
-  extend_head(*chunk);
+  inspect_chunk(*chunk);
   const bool has_rest = skip_accepted_bytes(*chunk);
   const bool has_content = !chunk->bytes.empty() || chunk->dropped_packet_count + unsent_dropped_count_ > 0 ||
                            (chunk->is_last && chunk->end.offset == 0);
@@ -254,6 +311,7 @@ size_t InputSender::send_chunk() {
     stream_->open_next_generation();
   } else {
     enqueue_chunk(std::move(*chunk));
+    save_hint(pending_.back().end.offset);
   }
   request_turn();
   return byte_count;
@@ -263,7 +321,12 @@ bool InputSender::skip_accepted_bytes(InputChunk& chunk) const {
   if (chunk.start.offset >= resume_offset_) {
     return true;
   }
-  if (chunk.end.offset <= resume_offset_ && !chunk.is_last) {
+  // A file is read again after its comparison, and may have been overwritten since.
+  if (!options_.is_live && (chunk.end.offset >= resume_offset_ || chunk.is_last) &&
+      (!chunk.has_offset(resume_offset_) || chunk.compute_checksum_at(resume_offset_) != resume_checksum_)) {
+    throw Error(ExitCode::kFailure, describe("the file was overwritten while it was compared; send it again"));
+  }
+  if (chunk.end.offset <= resume_offset_ && !chunk.is_last && chunk.dropped_packet_count == 0) {
     return false;
   }
   const size_t size = std::min<uint64_t>(chunk.bytes.size(), resume_offset_ - chunk.start.offset);
@@ -275,25 +338,20 @@ bool InputSender::skip_accepted_bytes(InputChunk& chunk) const {
   return true;
 }
 
-void InputSender::extend_head(const InputChunk& chunk) {
-  // A spool may have released the start of its head, which an earlier sender has then saved.
-  if (const ByteView known = options_.known_head;
-      chunk.start.offset > head_.size() && chunk.start.offset <= known.size() &&
-      extend_stream_checksum(0, 0, known.first(chunk.start.offset)) == chunk.start.checksum) {
-    head_.assign(known.begin(), known.begin() + static_cast<ptrdiff_t>(chunk.start.offset));
-  }
-  const uint64_t end_offset = std::min(chunk.start.offset + chunk.bytes.size(), kStreamHeadBytes);
-  if (options_.save_head && !chunk.is_numbered && chunk.start.offset <= head_.size() && end_offset > head_.size()) {
-    append_bytes(head_, ByteView(chunk.bytes).subspan(head_.size() - chunk.start.offset, end_offset - head_.size()));
+void InputSender::inspect_chunk(const InputChunk& chunk) {
+  hint_.extend(chunk);
+  options_.uncompared_inputs.remove_prefixes(chunk);
+}
+
+void InputSender::save_hint(uint64_t end_offset) {
+  hint_.offset_difference = end_offset - position_.byte_count;
+  if (hint_ != saved_hint_) {
+    saved_hint_ = hint_;
+    options_.hint_store.save_hint(generation_, hint_, options_.is_live);
   }
 }
 
 void InputSender::enqueue_chunk(InputChunk chunk) {
-  // A shorter repetition must not truncate the head with which the next one is compared.
-  if (head_.size() > std::exchange(saved_head_bytes_, head_.size()) &&
-      !to_text(options_.known_head).starts_with(to_text(head_))) {
-    options_.save_head(head_);
-  }
   if (chunk.is_gap) {
     Reporter::print_notice(describe(
         fmt::format("the spool is damaged or incomplete; {} packets are dropped", chunk.dropped_packet_count)));
@@ -343,7 +401,7 @@ size_t InputSender::read_chunk(MutableByteView destination) {
 }
 
 void InputSender::on_accepted(uint64_t next_sequence) {
-  ++scheduler_.counters.activity_count;
+  record_activity();
   for (; !pending_.empty() && pending_.front().header.chunk.sequence < next_sequence; pending_.pop_front()) {
     scheduler_.counters.accepted_bytes += pending_.front().bytes.size();
     release_memory(pending_.front().bytes.size());
@@ -372,7 +430,6 @@ void InputSender::release_memory(size_t byte_count) {
 void InputSender::end(Outcome outcome, const std::optional<Error>& failure) {
   state_ = State::kEnded;
   stream_.reset();
-  head_timer_.cancel();
   pending_.clear();
   release_memory(pending_bytes_);
   options_.handle_end(outcome, failure);

@@ -7,6 +7,7 @@
 #include "client/tap_client.h"
 #include "tap/chunk_source.h"
 #include "tap/prefix_verifier.h"
+#include "tap/uncompared_inputs.h"
 
 namespace eagerpipe {
 
@@ -57,13 +58,16 @@ class InputSender final : private TapStreamHandler {
     double max_bytes_per_s = 0;
     /// The source is no regular file.
     bool is_live = false;
-    /// The source is the spool of a directory, and only its ledger says which files the earlier generations have.
+    /// The source is the spool of a directory.
+    bool is_directory = false;
+    /// Only its ledger says which files the earlier generations have.
     bool may_lack_ledger = false;
     /// Permits kNameInUse; otherwise the sender waits for the other tap.
     bool may_change_name = false;
-    /// As in PrefixVerifier; save_head gets its next value.
-    Bytes known_head;
-    std::function<void(ByteView head)> save_head;
+    /// Another name has accepted the source up to here.
+    uint64_t min_offset = 0;
+    GenerationHintStore hint_store;
+    UncomparedInputs& uncompared_inputs;
     /// The sender continues after it.
     std::function<void(const Error& failure)> report_failure;
     /// Called once; `failure` is set with kFailed and kInterrupted. It must not destroy the sender.
@@ -77,6 +81,10 @@ class InputSender final : private TapStreamHandler {
   void request_turn();
   /// What the sender needs from the cluster; empty if nothing.
   std::string describe_wait() const;
+  /// The cluster has refused or failed the stream for a while, however the others progress.
+  bool is_stalled() const;
+  /// After kNameInUse: the next sender's `min_offset`.
+  uint64_t get_accepted_offset() const { return std::max(options_.min_offset, verifier_->get_match().record_offset); }
 
  private:
   friend class ReadScheduler;
@@ -103,11 +111,22 @@ class InputSender final : private TapStreamHandler {
   size_t send_chunk();
 
   void start_verification(const StreamOpened& opened);
-  void apply_verdict(PrefixVerifier::Verdict verdict, bool is_input_complete);
+  PrefixVerifier create_verifier(const StreamOpened& opened) const;
+  /// The source has no further fragment now.
+  void handle_idle_source();
+  void apply_verdict(PrefixVerifier::Verdict verdict);
+  /// Keeps and reports the input that a generation may have.
+  void withhold_input();
+  uint64_t count_discarded_packets() const;
   void report_uncertainty();
-  /// Removes what is before resume_offset_. Returns false if nothing is left.
+  /// Removes what is before resume_offset_. Returns false if nothing is left. Throws Error if those bytes are not the
+  /// ones that were compared.
   bool skip_accepted_bytes(InputChunk& chunk) const;
-  void extend_head(const InputChunk& chunk);
+  /// Follows each read of the source.
+  void inspect_chunk(const InputChunk& chunk);
+  /// `end_offset` is the input's after the pending chunks.
+  void save_hint(uint64_t end_offset);
+  void record_activity();
   void enqueue_chunk(InputChunk chunk);
   void release_memory(size_t byte_count);
   void end(Outcome outcome = Outcome::kSent, const std::optional<Error>& failure = {});
@@ -119,21 +138,22 @@ class InputSender final : private TapStreamHandler {
   State state_ = State::kOpening;
   bool is_queued_ = false;
   uint32_t generation_ = 0;
-  std::optional<TimePoint> in_use_time_;
+  TimePoint activity_time_;
+  std::optional<TimePoint> rename_time_;
   /// The verification only finds where a sender under another name must start.
   bool is_leaving_ = false;
 
   std::optional<PrefixVerifier> verifier_;
   /// The end of the fragments that the verifier has passed, and of those that a full source had to release unverified.
   InputPosition verified_position_;
-  std::optional<InputPosition> discarded_position_;
-  /// A repetition does not pause within its head, and new input must not wait until it has one.
-  Timer head_timer_;
-  bool is_head_overdue_ = false;
-  Bytes head_;
-  size_t saved_head_bytes_ = 0;
+  InputPosition discarded_position_;
+  /// Of this input, and as it was last saved.
+  GenerationHint hint_;
+  GenerationHint saved_hint_;
 
   uint64_t resume_offset_ = 0;
+  /// The checksum at resume_offset_ during the comparison.
+  uint64_t resume_checksum_ = 0;
   /// The opened generation cannot take the rest. The next one is opened only if there is a rest.
   bool needs_next_generation_ = false;
   bool is_opening_next_generation_ = false;

@@ -11,19 +11,9 @@ constexpr Duration kSynchronizationInterval = 1s;
 /// A directory's commit takes two synchronizations.
 constexpr uint64_t kCommitBytes = 16U << 20;
 
-SpoolWriter::State get_initial_state(const InputThread::Options& options) {
-  SpoolWriter::State state = options.ledger ? options.ledger->get_writer_state() : SpoolWriter::State{};
-  // Only a directory's first generation can repeat one that was sent without this ledger.
-  const bool is_first_generation =
-      state.end.position.index == 0 ? options.input.kind == LiveInput::Kind::kDirectory : !state.end.has_ended;
-  if (options.input.kind != LiveInput::Kind::kRepeatable && !is_first_generation) {
-    state.start_numbering();
-  }
-  return state;
-}
-
 void read_input(const InputThread::Options& options) {
-  SpoolWriter writer(*options.spool, get_initial_state(options), options.flush_interval);
+  SpoolWriter writer(*options.spool, options.ledger ? options.ledger->get_writer_state() : SpoolWriter::State{},
+                     options.flush_interval);
   if (options.ledger) {
     // The cluster must never have packets that the ledger forgets, so fragments are published only after the commit.
     writer.set_commit(
@@ -53,15 +43,21 @@ void synchronize_periodically(const std::stop_token& stop_token, Spool& spool) {
   std::mutex mutex;
   std::condition_variable_any stopped;
   std::unique_lock lock(mutex);
-  try {
-    while (!stopped.wait_for(lock, stop_token, kSynchronizationInterval, [&] { return stop_token.stop_requested(); })) {
-      spool.synchronize_backlog();
+  std::string last_error;
+  for (bool is_stopped = false; !is_stopped;) {
+    is_stopped =
+        stopped.wait_for(lock, stop_token, kSynchronizationInterval, [&] { return stop_token.stop_requested(); });
+    try {
+      if (!is_stopped) {
+        spool.synchronize_backlog();
+      } else if (!spool.is_drained()) {
+        spool.synchronize();
+      }
+    } catch (const Error& error) {
+      if (std::exchange(last_error, error.what()) != error.what()) {
+        Reporter::print_notice(last_error + "; what is spooled now may not survive a power loss");
+      }
     }
-    if (!spool.is_drained()) {
-      spool.synchronize();
-    }
-  } catch (const Error& error) {
-    Reporter::print_notice(fmt::format("{}; the spool may not survive a power loss", error.what()));
   }
 }
 

@@ -152,7 +152,7 @@ class InterfaceCapture {
 
 LiveInput open_interface_input(const std::string& name, const std::string& filter) {
   const auto capture = std::make_shared<InterfaceCapture>(name, filter);
-  return {LiveInput::Kind::kUnique, [capture](const LiveContext& context) { capture->run(context); }};
+  return {LiveInput::Kind::kStream, [capture](const LiveContext& context) { capture->run(context); }};
 }
 
 }  // namespace eagerpipe

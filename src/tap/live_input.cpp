@@ -24,6 +24,8 @@ using CaptureKind = StreamCapture::Kind;
 
 /// The writer of a pipe usually gets the same signal, and then flushes its buffer.
 constexpr Duration kStopGracePeriod = 1s;
+/// How long a stopping tap waits for a writer whose backlog arrives slowly.
+constexpr Duration kMaxBacklogTime = 10s;
 /// More than the kernel buffers of a pipe, or of both ends of a connection, hold.
 constexpr uint64_t kMaxBacklogBytes = 16U << 20;
 constexpr Duration kReconnectInterval = 500ms;
@@ -51,12 +53,11 @@ class StreamSet {
       writer.wait_for_release();
       return;
     }
-    const bool is_grace_over = stop_time_ && Clock::now() >= *stop_time_ + kStopGracePeriod;
     int timeout_ms = writer.run_timers();
     requests_.clear();
     for (const Stream& stream : streams_) {
       requests_.push_back({.fd = stream.reader.get_descriptor(), .events = POLLIN});
-      timeout_ms = stream.reader.has_buffered_input() || is_grace_over ? 0 : timeout_ms;
+      timeout_ms = stream.reader.has_buffered_input() || is_grace_over(stream) ? 0 : timeout_ms;
     }
     requests_.push_back({.fd = listener, .events = POLLIN});
     if (::poll(requests_.data(), requests_.size(), timeout_ms) < 0) {
@@ -66,7 +67,7 @@ class StreamSet {
     bool has_partial_record = false;
     streams_.remove_if([&](Stream& stream) {
       const bool is_readable = (request++)->revents != 0 || stream.reader.has_buffered_input();
-      const bool has_ended = is_readable ? read_stream(stream) : handle_idle_stream(stream, is_grace_over);
+      const bool has_ended = is_readable ? read_stream(stream) : handle_idle_stream(stream);
       has_partial_record |= !has_ended && stream.capture.has_partial_record();
       return has_ended;
     });
@@ -86,7 +87,14 @@ class StreamSet {
     StreamCapture capture;
     /// What was read before the request to stop.
     uint64_t raw_bytes_at_stop = 0;
+    TimePoint read_time{};
   };
+
+  /// A writer that is behind may have more in its own buffer, so its period restarts with each read.
+  bool is_grace_over(const Stream& stream) const {
+    return stop_time_ && Clock::now() - kStopGracePeriod >=
+                             (stream.capture.is_current() ? *stop_time_ : std::max(*stop_time_, stream.read_time));
+  }
 
   /// These return whether the stream has ended.
   bool read_stream(Stream& stream) {
@@ -103,17 +111,20 @@ class StreamSet {
     }
     stream.capture.commit(size.value_or(0));
     stream.capture.write_records();
+    stream.read_time = Clock::now();
     if (!stop_time_) {
       stream.raw_bytes_at_stop = stream.reader.get_raw_bytes();
-    } else if (stream.reader.get_raw_bytes() - stream.raw_bytes_at_stop > kMaxBacklogBytes) {
-      Reporter::print_notice(fmt::format("{:?} is still being written; the rest is not read", stream.name));
+    } else if (stream.reader.get_raw_bytes() - stream.raw_bytes_at_stop > kMaxBacklogBytes ||
+               (!stream.capture.is_current() && stream.read_time > *stop_time_ + kMaxBacklogTime)) {
+      context_.reporter.report_failure(
+          {ExitCode::kFailure, fmt::format("{:?} is still being written; the rest is not sent", stream.name)});
       return finish_stream(stream);
     }
     return false;
   }
 
-  bool handle_idle_stream(Stream& stream, bool is_grace_over) {
-    if (is_grace_over) {
+  bool handle_idle_stream(Stream& stream) {
+    if (is_grace_over(stream)) {
       return finish_stream(stream);
     }
     // Another stream may be behind this one's time.
@@ -216,21 +227,19 @@ void serve_connections(const LiveContext& context, FileDescriptor listener, cons
 }  // namespace
 
 LiveInput open_pipe_input(const std::string& path) {
-  // Opening a FIFO waits for its writer, so it is left to the input's thread.
-  return {LiveInput::Kind::kRepeatable, [path](const LiveContext& context) {
+  return {LiveInput::Kind::kStream, [path](const LiveContext& context) {
             StreamSet streams(context, CaptureKind::kOnlyCapture);
-            streams.add_stream(path == "-" ? "stdin" : path, InputReader(path));
+            streams.add_stream(path == "-" ? "stdin" : path, InputReader(path, false));
             streams.read_to_end();
           }};
 }
 
 LiveInput open_connecting_input(const Address& address, bool is_followed) {
   if (is_followed) {
-    return {LiveInput::Kind::kRepeatable,
-            [address](const LiveContext& context) { follow_connections(context, address); }};
+    return {LiveInput::Kind::kStream, [address](const LiveContext& context) { follow_connections(context, address); }};
   }
   const auto socket = std::make_shared<FileDescriptor>(connect_socket(address));
-  return {LiveInput::Kind::kRepeatable, [address, socket](const LiveContext& context) {
+  return {LiveInput::Kind::kStream, [address, socket](const LiveContext& context) {
             StreamSet streams(context, CaptureKind::kOnlyCapture);
             add_connection(streams, std::move(*socket), address);
             streams.read_to_end();
@@ -250,7 +259,7 @@ LiveInput open_listening_input(const Address& address, bool is_followed, bool is
   if (::bind(listener->get(), local.get(), local.size) != 0 || ::listen(listener->get(), SOMAXCONN) != 0) {
     throw_socket_error("listen on", address, std::strerror(errno));
   }
-  return {LiveInput::Kind::kRepeatable, [address, listener, is_followed](const LiveContext& context) {
+  return {LiveInput::Kind::kStream, [address, listener, is_followed](const LiveContext& context) {
             serve_connections(context, std::move(*listener), address, is_followed);
           }};
 }

@@ -26,14 +26,13 @@ struct LiveContext {
 
 struct LiveInput {
   enum class Kind : uint8_t {
-    /// A rerun may bring the same bytes.
-    kRepeatable,
-    kUnique,
+    /// A pipe, connections or an interface.
+    kStream,
     kDirectory,
     kFollowedDirectory,
   };
 
-  Kind kind = Kind::kRepeatable;
+  Kind kind = Kind::kStream;
   /// Reads the input to its end, or until it is asked to stop. Throws Error.
   std::function<void(const LiveContext& context)> read;
 

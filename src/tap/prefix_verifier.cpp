@@ -7,14 +7,37 @@
 namespace eagerpipe {
 namespace {
 
-/// A checksum this far or further after a numbered fragment's is of another input.
-constexpr uint64_t kMaxFragmentDistance = uint64_t{1} << 32;
+/// Returns whether `hint` is of the input that ends at `position`, and leaves only accepted bytes in its head.
+bool validate_hint(GenerationHint& hint, const StreamPosition& position) {
+  if (have_equal_heads(extend_stream_checksum(0, 0, hint.head), position.stream_checksum)) {
+    return true;
+  }
+  uint64_t checksum = 0;
+  for (size_t size = 0; size < hint.head.size() && position.byte_count < kStreamHeadBytes; ++size) {
+    checksum = extend_stream_checksum(checksum, size, ByteView(hint.head).subspan(size, 1));
+    if (have_equal_heads(checksum, position.stream_checksum)) {
+      hint.head.resize(size + 1);
+      return true;
+    }
+  }
+  hint.head.clear();
+  return have_equal_heads(hint.checksum, position.stream_checksum);
+}
 
-uint64_t compute_checksum_at(const InputChunk& fragment, uint64_t offset) {
-  return offset == fragment.end.offset
-             ? fragment.end.checksum
-             : extend_stream_checksum(fragment.start.checksum, fragment.start.offset,
-                                      ByteView(fragment.bytes).first(offset - fragment.start.offset));
+/// Whether the generation of `hint` cannot end after `fragment`, whose `first_packet_end` is given.
+bool excludes_later_match(const GenerationHint& hint, const InputChunk& fragment, uint64_t first_packet_end) {
+  const uint64_t head_end = std::min<uint64_t>(hint.head.size(), fragment.end.offset);
+  if (!hint.head.empty() && head_end == hint.head.size() && head_end < kStreamHeadBytes) {
+    return true;
+  }
+  if (fragment.has_offset(head_end) &&
+      !have_equal_heads(fragment.compute_checksum_at(head_end),
+                        extend_stream_checksum(0, 0, ByteView(hint.head).first(head_end)))) {
+    return true;
+  }
+  return first_packet_end > 0 && hint.first_packet_end > 0 &&
+         (first_packet_end != hint.first_packet_end ||
+          fragment.compute_checksum_at(first_packet_end) != hint.first_packet_checksum);
 }
 
 }  // namespace
@@ -26,35 +49,72 @@ RecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size) {
   return {size, scanner.get_preamble()};
 }
 
-PrefixVerifier::PrefixVerifier(std::vector<GenerationState> generations, Bytes known_head)
-    : generations_(std::move(generations)), known_head_(std::move(known_head)) {
-  for (size_t index = 0; index < generations_.size(); ++index) {
-    candidates_.emplace(generations_[index].position.byte_count, index);
+PrefixVerifier::PrefixVerifier(const std::vector<GenerationState>& generations, const HintLoader& load_hints,
+                               bool is_directory)
+    : is_directory_(is_directory) {
+  for (const GenerationState& state : generations) {
+    Generation& generation = generations_.emplace_back(Generation{state});
+    add_candidate(state.position.byte_count, generations_.size() - 1);
+    if (state.position.byte_count == 0) {
+      continue;
+    }
+    for (GenerationHint& hint : load_hints(state.generation)) {
+      if (validate_hint(hint, state.position)) {
+        add_candidate(state.position.byte_count + hint.offset_difference, generations_.size() - 1);
+        generation.hint = std::move(hint);
+        break;
+      }
+    }
   }
+}
+
+void PrefixVerifier::add_candidate(uint64_t offset, size_t generation_index) {
+  candidates_.emplace(offset, generation_index);
+  uint64_t& max_offset = generations_[generation_index].max_end_offset;
+  max_offset = std::max(max_offset, offset);
 }
 
 PrefixVerifier::Verdict PrefixVerifier::add_fragment(const InputChunk& fragment) {
   if (!start_) {
-    start_ = match_.position = fragment.start;
+    start_ = match_.position = sent_end_ = fragment.start;
     is_position_unknown_ = fragment.may_be_accepted && fragment.start.offset > 0;
   }
   end_ = fragment.end;
-  if (fragment.is_numbered) {
-    return add_numbered_fragment(fragment);
-  }
-  has_compared_packet_ |= start_->packet_count > 0 || (!fragment.is_gap && end_.packet_count > 0);
-  is_known_head_prefix_ = is_known_head_prefix_ && end_.offset <= known_head_.size() &&
-                          std::equal(fragment.bytes.begin(), fragment.bytes.end(),
-                                     known_head_.begin() + static_cast<ptrdiff_t>(fragment.start.offset));
+  sent_end_ = fragment.may_be_accepted ? end_ : sent_end_;
+  drop_end_index_ = fragment.dropped_packet_count > 0 ? end_.index : drop_end_index_;
+  has_compared_packet_ |= start_->packet_count > 0 || (!fragment.bytes.empty() && end_.packet_count > 0);
 
   // An earlier sender's chunks end between fragments. That needs no offsets, which a spool's deleted start would give.
   for (const InputPosition& position : {fragment.start, fragment.end}) {
     for (size_t index = 0; index < generations_.size(); ++index) {
-      if (generations_[index].position.stream_checksum == position.checksum) {
+      const StreamPosition& accepted = generations_[index].position;
+      if (accepted.stream_checksum == position.checksum && (position.offset > 0 || accepted.byte_count == 0)) {
         record_match(fragment, index, position.offset);
       }
     }
   }
+  const bool is_drop_accepted = compare_candidates(fragment);
+  remove_contradicted_candidates(fragment);
+
+  if (fragment.is_last) {
+    return closed_offset_ == end_.offset && drop_end_index_ <= match_.position.index ? Verdict::kComplete : finish();
+  }
+  if (is_drop_accepted && fragment.may_be_accepted) {
+    return Verdict::kUndecided;
+  }
+  const bool has_unmatched_generation =
+      fragment.may_be_accepted && std::ranges::any_of(generations_, [this](const Generation& generation) {
+        return generation.generation > match_.generation &&
+               (end_.offset < kStreamHeadBytes || has_equal_head(generation));
+      });
+  if (needs_input() || (has_unmatched_generation && !is_open_generation_matched_)) {
+    return Verdict::kUndecided;
+  }
+  return finish();
+}
+
+bool PrefixVerifier::compare_candidates(const InputChunk& fragment) {
+  bool is_drop_accepted = false;
   while (!candidates_.empty() && candidates_.begin()->first <= end_.offset) {
     const auto [offset, index] = *candidates_.begin();
     candidates_.erase(candidates_.begin());
@@ -65,95 +125,112 @@ PrefixVerifier::Verdict PrefixVerifier::add_fragment(const InputChunk& fragment)
       if (has_equal_head(generations_[index])) {
         record_match(fragment, index, fragment.start.offset);
       }
-    } else if (compute_checksum_at(fragment, offset) == generations_[index].position.stream_checksum) {
+      continue;
+    }
+    const uint64_t checksum = fragment.compute_checksum_at(offset);
+    const uint64_t accepted_checksum = generations_[index].position.stream_checksum;
+    if (accepted_checksum == checksum || accepted_checksum == add_drop_to_checksum(checksum)) {
       record_match(fragment, index, offset);
+      is_drop_accepted |= accepted_checksum != checksum;
     }
   }
-  if (end_.offset >= kStreamHeadBytes) {
-    std::erase_if(candidates_, [this](const auto& entry) { return !has_equal_head(generations_[entry.second]); });
-  }
-
-  if (fragment.is_last) {
-    return closed_offset_ == end_.offset ? Verdict::kComplete : finish();
-  }
-  const bool has_unmatched_generation =
-      fragment.may_be_accepted && std::ranges::any_of(generations_, [this](const GenerationState& generation) {
-        return generation.generation > match_.generation &&
-               (end_.offset < kStreamHeadBytes || has_equal_head(generation));
-      });
-  const bool may_match_more = !candidates_.empty() || closed_offset_ == end_.offset || has_unmatched_generation;
-  return may_match_more && !is_open_generation_matched_ ? Verdict::kUndecided : Verdict::kSendRest;
+  return is_drop_accepted;
 }
 
-PrefixVerifier::Verdict PrefixVerifier::add_numbered_fragment(const InputChunk& fragment) {
-  std::optional<uint64_t> max_distance;
-  for (const GenerationState& generation : generations_) {
-    const uint64_t distance = generation.position.stream_checksum - fragment.start.checksum;
-    if (distance < kMaxFragmentDistance && distance >= max_distance) {
-      max_distance = distance;
-      match_.generation = generation.generation;
-      is_position_unknown_ = false;
-    }
+void PrefixVerifier::remove_contradicted_candidates(const InputChunk& fragment) {
+  const uint64_t first_packet_end = fragment.find_first_packet_end();
+  has_packet_in_head_ |= first_packet_end > 0 && first_packet_end <= kStreamHeadBytes;
+  for (Generation& generation : generations_) {
+    generation.is_excluded = generation.is_excluded ||
+                             (end_.offset >= kStreamHeadBytes && !has_equal_head(generation)) ||
+                             (generation.hint && excludes_later_match(*generation.hint, fragment, first_packet_end));
   }
-  if (max_distance < fragment.end.checksum - fragment.start.checksum) {
-    return Verdict::kSendRest;
-  }
-  match_.position = fragment.end;
-  return fragment.is_last ? Verdict::kComplete : Verdict::kUndecided;
+  std::erase_if(candidates_, [this](const auto& entry) { return generations_[entry.second].is_excluded; });
 }
 
 void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_index, uint64_t offset) {
-  const GenerationState& generation = generations_[generation_index];
+  const Generation& generation = generations_[generation_index];
   is_position_unknown_ = false;
-  // A generation has one end, so its other candidates must not make the input seem shorter than it.
-  std::erase_if(candidates_, [&](const auto& entry) { return entry.second == generation_index; });
+  // A generation has one end, so its other candidates must not make the input seem shorter than it. A spool that has
+  // released its start was compared with the earlier generations before.
+  std::erase_if(candidates_, [&](const auto& entry) {
+    return entry.second == generation_index || (entry.second < generation_index && start_->packet_count > 0);
+  });
   if (generation.position.is_closed) {
     closed_offset_ = std::max(closed_offset_.value_or(0), offset);
   }
   const RecordPrefix prefix = scan_record_prefix(fragment, offset - fragment.start.offset);
   const uint64_t record_offset = offset == fragment.end.offset ? offset : fragment.start.offset + prefix.size;
+  const bool is_at_end =
+      offset == fragment.end.offset && generation.position.stream_checksum != fragment.start.checksum;
   // Unrelated captures have equal headers.
-  const bool has_packets = record_offset > prefix.preamble.size();
-  if ((!has_packets && generation.position.is_closed) ||
-      std::pair(record_offset, std::optional(generation.generation)) <=
-          std::pair(match_.record_offset, match_.generation)) {
+  const bool has_packets =
+      record_offset > prefix.preamble.size() || (is_at_end ? fragment.end : fragment.start).packet_count > 0;
+  const Match match{generation.generation, offset, record_offset,
+                    is_at_end && has_packets ? fragment.end : fragment.start};
+  const auto get_rank = [](const Match& entry) {
+    return std::tuple(entry.record_offset, entry.generation, entry.position.index);
+  };
+  if ((!has_packets && generation.position.is_closed) || get_rank(match) <= get_rank(match_)) {
     return;
   }
-  const bool is_fragment_accepted = offset == fragment.end.offset && offset > fragment.start.offset && has_packets;
-  match_ = {generation.generation, offset, record_offset, is_fragment_accepted ? fragment.end : fragment.start};
+  match_ = match;
+  if (!fragment.is_gap) {
+    match_.checksum = fragment.compute_checksum_at(offset);
+    match_.record_checksum = fragment.compute_checksum_at(record_offset);
+  }
   is_open_generation_matched_ = has_packets && !generation.position.is_closed;
   for (size_t index = generation_index + 1; has_packets && index < generations_.size(); ++index) {
-    candidates_.emplace(record_offset - prefix.preamble.size() + generations_[index].position.byte_count, index);
+    const uint64_t end_offset = record_offset + generations_[index].position.byte_count;
+    add_candidate(end_offset - std::min<uint64_t>(end_offset, prefix.preamble.size()), index);
+    // A generation that starts with a file's own header needs no preamble.
+    if (is_directory_) {
+      add_candidate(end_offset, index);
+    }
   }
+}
+
+bool PrefixVerifier::needs_input() const {
+  return !start_ || (!is_open_generation_matched_ && (!candidates_.empty() || closed_offset_ == end_.offset));
 }
 
 PrefixVerifier::Verdict PrefixVerifier::finish() const {
   if (is_open_generation_matched_ || !start_) {
     return Verdict::kSendRest;
   }
-  if (end_.offset < kStreamHeadBytes) {
-    return is_known_head() ? Verdict::kComplete : Verdict::kSendRest;
+  if (has_ledger_history()) {
+    return is_ledger_stale() && sent_end_.offset > match_.position.offset ? Verdict::kShorter : Verdict::kSendRest;
   }
-  const bool is_shorter = std::ranges::any_of(candidates_, [this](const auto& entry) {
-    return has_equal_head(generations_[entry.second]) && !generations_[entry.second].has_lost_data;
-  });
+  const auto has_candidate = [this](const auto& predicate) {
+    return std::ranges::any_of(candidates_, [&](const auto& entry) { return predicate(generations_[entry.second]); });
+  };
+  if (end_.offset < kStreamHeadBytes) {
+    const bool is_known_head = has_candidate(
+        [this](const Generation& generation) { return generation.hint && generation.hint->head.size() > end_.offset; });
+    return is_known_head && has_compared_packet_ ? Verdict::kComplete : Verdict::kSendRest;
+  }
+  const bool is_shorter = has_candidate([](const Generation& generation) { return !generation.has_lost_data; });
   return is_shorter && match_.record_offset < end_.offset ? Verdict::kShorter : Verdict::kSendRest;
 }
 
-bool PrefixVerifier::has_equal_head(const GenerationState& generation) const {
-  return have_equal_heads(generation.position.stream_checksum, end_.checksum);
+bool PrefixVerifier::is_ledger_stale() const {
+  return has_ledger_history() && end_.offset >= kStreamHeadBytes &&
+         std::ranges::any_of(generations_, [this](const Generation& generation) {
+           return generation.generation > match_.generation && has_equal_head(generation) &&
+                  !generation.has_lost_data && generation.max_end_offset > std::max(start_->offset, match_.offset);
+         });
 }
 
-bool PrefixVerifier::is_known_head() const {
-  // A spool may have released the input's start, which its checksum still identifies.
-  return is_known_head_prefix_ && start_ &&
-         start_->checksum == extend_stream_checksum(0, 0, ByteView(known_head_).first(start_->offset)) &&
-         has_compared_packet_ && std::ranges::any_of(candidates_, [this](const auto& entry) {
-           const uint64_t size = std::min(entry.first, kStreamHeadBytes);
-           return size <= known_head_.size() &&
-                  have_equal_heads(generations_[entry.second].position.stream_checksum,
-                                   extend_stream_checksum(0, 0, ByteView(known_head_).first(size)));
-         });
+GenerationHint PrefixVerifier::find_hint(const InputPosition& position) const {
+  for (auto generation = generations_.rbegin(); generation != generations_.rend(); ++generation) {
+    GenerationHint hint = generation->hint.value_or(GenerationHint{});
+    hint.head.resize(std::min<uint64_t>(hint.head.size(), position.offset));
+    if (have_equal_heads(extend_stream_checksum(0, 0, hint.head), position.checksum)) {
+      hint.first_packet_end = position.packet_count > 0 ? hint.first_packet_end : 0;
+      return hint;
+    }
+  }
+  return {};
 }
 
 }  // namespace eagerpipe

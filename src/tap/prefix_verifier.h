@@ -1,11 +1,12 @@
 #pragma once
 
-#include <map>
+#include <functional>
+#include <set>
 #include <vector>
 
 #include "client/stream_checksum.h"
 #include "protocol/tap_messages.h"
-#include "tap/chunk_source.h"
+#include "tap/generation_hint.h"
 
 namespace eagerpipe {
 
@@ -29,42 +30,76 @@ class PrefixVerifier {
   struct Match {
     /// Nothing if no packet is accepted.
     std::optional<uint32_t> generation;
-    /// Where `generation` ends, and where its last whole record does. Both are 0 for numbered input.
+    /// Where `generation` ends, and where its last whole record does.
     uint64_t offset = 0;
     uint64_t record_offset = 0;
     /// The start or end of a fragment, before which all is accepted.
     InputPosition position;
+    /// The input's checksums at the two offsets.
+    uint64_t checksum = 0;
+    uint64_t record_checksum = 0;
   };
 
-  /// `known_head` is the start of the input that this host sent last, with which an input that is shorter than
-  /// kStreamHeadBytes can be compared.
-  explicit PrefixVerifier(std::vector<GenerationState> generations, Bytes known_head = {});
+  /// Returns what this host may know of a generation.
+  using HintLoader = std::function<std::vector<GenerationHint>(uint32_t generation)>;
+
+  /// With `is_directory`, the input is all that a ledger has ever spooled, and a last fragment only ends a generation.
+  PrefixVerifier(const std::vector<GenerationState>& generations, const HintLoader& load_hints,
+                 bool is_directory = false);
 
   Verdict add_fragment(const InputChunk& fragment);
   /// Decides although no fragment was the last.
   Verdict finish() const;
 
   const Match& get_match() const { return match_; }
-  /// The input is too short to compare its head, and is not known to repeat one.
-  bool needs_head() const { return end_.offset < kStreamHeadBytes && end_.packet_count > 0 && !is_known_head(); }
+  /// With kShorter: the end of the input that could not be compared.
+  const InputPosition& get_uncompared_end() const { return has_ledger_history() ? sent_end_ : end_; }
+  bool has_fragment() const { return start_.has_value(); }
+  /// Input that no earlier sender had could still extend the match.
+  bool needs_input() const;
+  /// The head is incomplete or has only metadata, so its checksum cannot tell new input from a repetition.
+  bool needs_head() const { return end_.offset < kStreamHeadBytes || !has_packet_in_head_; }
   /// An earlier sender had the input, and no generation ends in what is left of it.
   bool is_position_unknown() const { return is_position_unknown_; }
+  /// The input is a directory's, and its ledger says that earlier files are sent.
+  bool has_ledger_history() const { return is_directory_ && start_ && start_->offset > 0; }
+  /// A generation continues that history beyond the match, as after the spool directory was restored or cloned.
+  bool is_ledger_stale() const;
+  /// This host has sent the latest generation.
+  bool has_latest_hint() const { return !generations_.empty() && generations_.back().hint.has_value(); }
+  /// What is known of the input before `position`, which a spool has released.
+  GenerationHint find_hint(const InputPosition& position) const;
 
  private:
-  Verdict add_numbered_fragment(const InputChunk& fragment);
-  void record_match(const InputChunk& fragment, size_t generation_index, uint64_t offset);
-  bool has_equal_head(const GenerationState& generation) const;
-  bool is_known_head() const;
+  struct Generation : GenerationState {
+    std::optional<GenerationHint> hint;
+    /// The highest of its candidates so far.
+    uint64_t max_end_offset = 0;
+    /// It cannot end after the last fragment.
+    bool is_excluded = false;
+  };
 
-  std::vector<GenerationState> generations_;
-  Bytes known_head_;
-  bool is_known_head_prefix_ = true;
-  /// A gap has packets but no bytes, so it does not show that the input repeats `known_head_`.
+  void add_candidate(uint64_t offset, size_t generation_index);
+  /// Returns whether a generation ends with a drop count after bytes of `fragment`.
+  bool compare_candidates(const InputChunk& fragment);
+  void remove_contradicted_candidates(const InputChunk& fragment);
+  void record_match(const InputChunk& fragment, size_t generation_index, uint64_t offset);
+  bool has_equal_head(const Generation& generation) const {
+    return have_equal_heads(generation.position.stream_checksum, end_.checksum);
+  }
+
+  bool is_directory_;
+  std::vector<Generation> generations_;
+  /// A gap has packets but no bytes, so it does not show that the input repeats a hint's head.
   bool has_compared_packet_ = false;
+  bool has_packet_in_head_ = false;
   /// The offsets at which generations could end, with their indexes.
-  std::multimap<uint64_t, size_t> candidates_;
+  std::set<std::pair<uint64_t, size_t>> candidates_;
   std::optional<InputPosition> start_;
   InputPosition end_;
+  /// The end of the fragments that an earlier sender had, and of the last one with a drop count.
+  InputPosition sent_end_;
+  uint64_t drop_end_index_ = 0;
   Match match_;
   /// The highest offset at which a closed generation ends.
   std::optional<uint64_t> closed_offset_;

@@ -189,9 +189,12 @@ void ReleasedRun::remove_files() {
 std::optional<FileCursor> recover_released_cursor(const fs::path& directory) {
   const fs::path path = directory / kCursorFileName;
   std::optional<FileCursor> cursor;
+  fs::file_time_type write_time;
   for (const std::unique_ptr<ReleasedRun>& run : ReleasedRun::list_runs(directory)) {
-    const std::optional<FileCursor> run_cursor = run->find_last_cursor();
-    cursor = run_cursor ? run_cursor : cursor;
+    if (const std::optional<FileCursor> run_cursor = run->find_last_cursor()) {
+      cursor = run_cursor;
+      write_time = run->get_write_time();
+    }
   }
   std::optional<FileCursor> stored;
   try {
@@ -207,9 +210,14 @@ std::optional<FileCursor> recover_released_cursor(const fs::path& directory) {
   if (cursor &&
       (!stored || stored->is_before(*cursor) || (!cursor->is_before(*stored) && cursor->offset > stored->offset))) {
     write_private_file(path, to_text(encode(*cursor)));
+    fs::last_write_time(path, write_time);
     return cursor;
   }
   return stored;
+}
+
+fs::file_time_type get_released_cursor_time(const fs::path& directory) {
+  return fs::last_write_time(directory / kCursorFileName);
 }
 
 bool has_released_cursor(const fs::path& directory) {

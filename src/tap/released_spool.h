@@ -36,6 +36,8 @@ class ReleasedRun final : public PendingSource {
   /// The cursor of the last intact chunk that has one.
   std::optional<FileCursor> find_last_cursor();
 
+  std::filesystem::file_time_type get_write_time() const { return last_write_time(segments_.back().path); }
+
   std::optional<InputChunk> read_chunk() override;
   void rewind() override;
   void release(const InputPosition& position) override;
@@ -74,6 +76,8 @@ class ReleasedRun final : public PendingSource {
 
 /// Stores the last cursor of the runs in the cursor file, so that it outlasts them, and returns that file's.
 std::optional<FileCursor> recover_released_cursor(const std::filesystem::path& directory);
+/// After that call has returned a cursor: when version 0.1.0 wrote it.
+std::filesystem::file_time_type get_released_cursor_time(const std::filesystem::path& directory);
 bool has_released_cursor(const std::filesystem::path& directory);
 void remove_released_cursor(const std::filesystem::path& directory);
 

@@ -37,7 +37,11 @@ SendJob::SendJob(std::filesystem::path client_path, ClientConfig config, SendSet
       has_live_input_(
           std::ranges::any_of(inputs, [](const SendInput& input) { return input.live_input.has_value(); })) {
   for (SendInput& input : inputs) {
-    streams_.push_back(std::make_unique<SendStream>(context_, std::move(input)));
+    try {
+      streams_.push_back(std::make_unique<SendStream>(context_, std::move(input)));
+    } catch (const Error& error) {
+      context_.reporter->report_failure(error);
+    }
   }
 }
 
@@ -47,10 +51,9 @@ SendJob::~SendJob() {
 }
 
 ExitCode SendJob::run() {
-  while (true) {
+  while (ended_stream_count_ < streams_.size()) {
     try {
       run_session();
-      return context_.reporter->get_exit_code();
     } catch (const Error& error) {
       set_session(nullptr);
       // A credential that never worked is a mistake, and one that stops working is being rotated.
@@ -64,6 +67,7 @@ ExitCode SendJob::run() {
       }
     }
   }
+  return context_.reporter->get_exit_code();
 }
 
 bool SendJob::wait_for_credential() {
@@ -145,15 +149,15 @@ void SendJob::check_progress(StallMonitor& stall_monitor) {
   const ReadScheduler::Counters& counters = session_->scheduler.counters;
   const ReadScheduler::Counters previous = std::exchange(checked_counters_, counters);
   std::string reason;
-  if (counters.activity_count == previous.activity_count) {
-    for (auto stream = streams_.begin(); stream != streams_.end() && reason.empty(); ++stream) {
-      reason = (*stream)->describe_wait();
-    }
+  const bool has_progress = counters.activity_count != previous.activity_count;
+  for (auto stream = streams_.begin(); stream != streams_.end() && reason.empty(); ++stream) {
+    reason = !has_progress || (*stream)->is_stalled() ? (*stream)->describe_wait() : "";
   }
   Reporter::clear_progress_line();
   // A busy cluster is working, and a live input cannot be repeated, so neither is a reason to give up.
   const bool is_input_live = !context_.is_stopping && std::ranges::any_of(streams_, &SendStream::expects_input);
-  stall_monitor.update(reason, !is_input_live && counters.busy_reply_count == previous.busy_reply_count);
+  stall_monitor.update(reason,
+                       !has_progress && !is_input_live && counters.busy_reply_count == previous.busy_reply_count);
   if (::isatty(STDERR_FILENO) != 0) {
     print_diagnostic("{} of {} streams ended, {:.1f} MB accepted, {:.0f} Mb/s", ended_stream_count_, streams_.size(),
                      counters.accepted_bytes * 1e-6,

@@ -31,7 +31,11 @@ SendStream::SendStream(const Context& context, SendInput input)
     : context_(context),
       input_(std::move(input)),
       store_(context.location, input_.stream_name, {context.settings.spool_bytes, context.settings.chunk_bytes},
-             *context.reporter) {}
+             *context.reporter) {
+  if (!input_.live_input) {
+    file_ = std::make_unique<FileSource>(input_.path, context.settings.chunk_bytes, context.is_memory_scarce);
+  }
+}
 
 void SendStream::start_input() {
   if (!input_.live_input || thread_ != nullptr) {
@@ -92,34 +96,37 @@ void SendStream::leave_session() {
 
 void SendStream::start_next_sender(SendSession& session) {
   if (PendingSource* const source = store_.find_pending_source()) {
-    start_sender(session, *source, true);
+    start_sender(session, source);
   } else if (!input_.live_input) {
-    const SendSettings& settings = context_.settings;
-    file_ = std::make_unique<FileSource>(input_.path, settings.chunk_bytes, context_.is_memory_scarce);
-    start_sender(session, *file_, false);
+    start_sender(session, nullptr);
   } else if (thread_ != nullptr && thread_->get_spool().is_drained()) {
     end();
   } else if (thread_ != nullptr) {
     // A directory may have nothing new, and must then create no generation. Other input opens its stream at once.
     const bool opens_early = !input_.live_input->is_directory() && !std::exchange(has_opened_for_input_, true);
     if (opens_early || thread_->get_spool().has_published_fragments()) {
-      start_sender(session, thread_->get_spool(), true);
+      start_sender(session, &thread_->get_spool());
     }
   }
 }
 
-void SendStream::start_sender(SendSession& session, ChunkSource& source, bool is_live) {
+void SendStream::start_sender(SendSession& session, PendingSource* spool) {
+  const bool is_live = spool != nullptr;
+  ChunkSource& source = is_live ? static_cast<ChunkSource&>(*spool) : *file_;
   is_sending_file_ = !is_live;
   InputSender::Options options{
       .stream = {context_.location.tenant, input_.stream_name},
       .max_bytes_per_s = context_.settings.max_bytes_per_s,
       .is_live = is_live,
-      .known_head = store_.load_head(is_live),
-      .save_head = [this, is_live](ByteView head) { store_.save_head(head, is_live); },
+      .is_directory = is_live && spool->has_ledger(),
+      .min_offset = std::exchange(next_min_offset_, 0),
+      .hint_store = store_.get_hint_store(),
+      .uncompared_inputs = store_.get_uncompared_inputs(),
       .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },
       .handle_end =
           [this](Outcome outcome, const std::optional<Error>& failure) {
             sender_end_ = {outcome, failure};
+            next_min_offset_ = outcome == Outcome::kNameInUse ? sender_->get_accepted_offset() : 0;
             context_.schedule(*this);
           }};
   if (is_live) {
@@ -170,6 +177,14 @@ void SendStream::end(const std::optional<Error>& failure) {
   if (failure) {
     context_.reporter->report_failure(*failure);
   }
+  // A directory's ledger counts these packets as sent, so no rerun would report them.
+  const bool is_directory = input_.live_input && input_.live_input->is_directory();
+  for (const std::filesystem::path& path : store_.get_uncompared_inputs().list_paths(is_directory)) {
+    context_.reporter->report_failure(
+        {ExitCode::kBadInput, fmt::format("stream {:?}: the spooled packets in {} are not sent; if they are new, send "
+                                          "that file with another --stream, and then delete it",
+                                          input_.stream_name, path.string())});
+  }
   thread_.reset();
 }
 
@@ -188,6 +203,9 @@ std::string SendStream::describe_wait() const {
   const bool is_retrying = sender_ == nullptr && !interruption_.empty() && thread_ != nullptr &&
                            thread_->get_spool().has_published_fragments();
   const std::string wait = sender_ != nullptr ? sender_->describe_wait() : is_retrying ? interruption_ : input_wait_;
+  if (wait.empty() && is_spool_full() && !thread_->get_spool().has_published_fragments()) {
+    return fmt::format("stream {:?}: the file system of its spool is full", input_.stream_name);
+  }
   return wait.empty() || !is_spool_full() ? wait : wait + "; its spool is full, so its input is not read";
 }
 

@@ -58,7 +58,7 @@ class SendStream {
     std::function<void(SendStream& stream)> schedule;
   };
 
-  /// Throws Error if the stream's spools cannot be used.
+  /// Throws Error if the stream's spools or its file cannot be used.
   SendStream(const Context& context, SendInput input);
 
   /// Does what is due; it is called periodically too. Throws Error (kAccessDenied) if the session is refused.
@@ -73,6 +73,7 @@ class SendStream {
   bool is_spool_full() const { return thread_ != nullptr && thread_->get_spool().is_full(); }
   /// What the stream waits for; empty if nothing.
   std::string describe_wait() const;
+  bool is_stalled() const { return sender_ != nullptr && sender_->is_stalled(); }
 
  private:
   struct SenderEnd {
@@ -82,7 +83,8 @@ class SendStream {
 
   void start_input();
   void start_next_sender(SendSession& session);
-  void start_sender(SendSession& session, ChunkSource& source, bool is_live);
+  /// Sends `spool`, or the file if that is null.
+  void start_sender(SendSession& session, PendingSource* spool);
   void handle_sender_end(const SenderEnd& end, TimePoint now);
   void change_name();
   void end(const std::optional<Error>& failure = {});
@@ -95,6 +97,7 @@ class SendStream {
   std::unique_ptr<InputSender> sender_;
   std::optional<SenderEnd> sender_end_;
   uint32_t name_change_count_ = 0;
+  uint64_t next_min_offset_ = 0;
   bool is_sending_file_ = false;
   bool has_opened_for_input_ = false;
   bool has_ended_ = false;

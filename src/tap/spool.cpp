@@ -66,7 +66,6 @@ Spool::Spool(fs::path directory, Settings settings, const std::optional<Commit>&
   } else {
     progress_.released = has_progress || !segments_.empty() ? progress_.released : commit->position;
     progress_.written = commit->position;
-    progress_.is_numbered = commit->is_numbered ? 1 : 0;
     progress_.has_ended = commit->has_ended ? 1 : 0;
   }
   appended_ = published_ = progress_.written;
@@ -87,8 +86,9 @@ Spool::Spool(fs::path directory, Settings settings, const std::optional<Commit>&
 
 bool Spool::load_progress() {
   Progress stored;
-  if (::pread(progress_file_.get(), &stored, sizeof stored, 0) != sizeof stored ||
-      stored.crc != compute_progress_crc(stored)) {
+  const ssize_t size = ::pread(progress_file_.get(), &stored, sizeof stored, 0);
+  check_file_operation(size >= 0, "read", directory_ / kProgressFileName);
+  if (size != sizeof stored || stored.crc != compute_progress_crc(stored)) {
     return false;
   }
   if (stored.format_version != progress_.format_version) {
@@ -131,7 +131,6 @@ void Spool::recover_end(bool has_progress) {
     }
     if (last && last->end.index > progress_.written.index) {
       progress_.written = last->end;
-      progress_.is_numbered = last->is_numbered;
       progress_.has_ended = last->is_last;
     }
     if (last) {
@@ -141,8 +140,7 @@ void Spool::recover_end(bool has_progress) {
   was_interrupted_ = progress_.has_ended == 0 && (progress_.written.index > 0 || !segments_.empty());
   const bool may_lack_writes = !has_progress || progress_.boot_hash != get_boot_hash();
   // A crash cut the last append short. Its gap must not claim the bytes, or a rerun would skip them as accepted.
-  if (was_interrupted_ && !may_lack_writes && progress_.is_numbered == 0 &&
-      progress_.written.index == intact_end.index + 1) {
+  if (was_interrupted_ && !may_lack_writes && progress_.written.index == intact_end.index + 1) {
     progress_.written.offset = intact_end.offset;
     progress_.written.checksum = intact_end.checksum;
   }
@@ -150,7 +148,9 @@ void Spool::recover_end(bool has_progress) {
   if (was_interrupted_ && (std::exchange(progress_.has_partial_packet, 0) != 0 || may_lack_writes)) {
     ++progress_.written.index;
     ++progress_.written.packet_count;
-    progress_.written.checksum += progress_.is_numbered;
+  }
+  if (progress_.written.packet_count > intact_end.packet_count && progress_.written.checksum == intact_end.checksum) {
+    progress_.written.checksum = add_drop_to_checksum(intact_end.checksum);
   }
 }
 
@@ -170,7 +170,6 @@ void Spool::append(FragmentHeader header, ByteView preamble, ByteView bytes) {
   EAGERPIPE_CHECK(header.start.index == appended_.index && header.end.index == appended_.index + 1);
   if (!has_ledger_) {
     progress_.written = header.end;
-    progress_.is_numbered = header.is_numbered;
     progress_.has_ended = header.is_last;
     check_spool_operation(save_progress(), "write", directory_);
   }
@@ -229,6 +228,14 @@ void Spool::publish() {
   }
 }
 
+void Spool::set_new_index(uint64_t index) {
+  const std::scoped_lock lock(mutex_);
+  if (index < new_index_ && notify_) {
+    new_index_ = index;
+    notify_();
+  }
+}
+
 void Spool::finish_writing() {
   const std::scoped_lock lock(mutex_);
   is_writing_ = false;
@@ -283,11 +290,12 @@ void Spool::synchronize(bool includes_fragments) {
   }
   const uint64_t end_index = includes_fragments ? appended_.index : synchronized_index_;
   const bool is_progress_dirty = std::exchange(is_progress_dirty_, false);
-  const bool needs_parents = !std::exchange(are_parents_synchronized_, true);
+  // It stays false if this call fails, so that the next one repeats every step.
+  const bool needs_parents = !std::exchange(are_parents_synchronized_, false);
   lock.unlock();
 
   // A ledger has the written position, and an old released position is corrected by the cluster's.
-  if (is_progress_dirty && (!has_ledger_ || needs_parents)) {
+  if ((is_progress_dirty && !has_ledger_) || needs_parents) {
     check_spool_operation(::fdatasync(progress_file_.get()) == 0, "synchronize", directory_ / kProgressFileName);
   }
   for (const fs::path& path : paths) {
@@ -302,6 +310,7 @@ void Spool::synchronize(bool includes_fragments) {
     synchronize_directory(directory_ / "../..");
   }
   lock.lock();
+  are_parents_synchronized_ = true;
   synchronized_index_ = std::max(synchronized_index_, end_index);
 }
 
@@ -357,6 +366,11 @@ bool Spool::is_exhausted() const {
 bool Spool::is_full() const {
   const std::scoped_lock lock(mutex_);
   return is_writer_waiting_;
+}
+
+bool Spool::is_rest_new() const {
+  const std::scoped_lock lock(mutex_);
+  return read_position_.index >= std::max(new_index_, sent_index_);
 }
 
 bool Spool::is_drained() const {

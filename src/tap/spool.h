@@ -31,6 +31,7 @@ class PendingSource : public ChunkSource {
   virtual bool is_drained() const = 0;
   /// Deletes what a drained source no longer needs.
   virtual void remove_files() = 0;
+  virtual bool has_ledger() const { return false; }
 };
 
 /// A bounded queue on disk, between the thread that reads a live input and the event loop that sends it. The writer
@@ -50,13 +51,13 @@ class Spool final : public PendingSource {
   /// The end of the fragments that a FileLedger has committed.
   struct Commit {
     InputPosition position;
-    bool is_numbered = false;
     /// The last fragment ends a generation, or there is none.
     bool has_ended = true;
 
     template <class Archive>
     void serialize(Archive& archive) {
-      archive(position, is_numbered, has_ended);
+      bool unused = false;
+      archive(position, unused, has_ended);
     }
   };
 
@@ -75,6 +76,8 @@ class Spool final : public PendingSource {
   /// Records whether the writer holds the start of a packet, which a crash would lose.
   void set_partial_packet(bool has_partial_packet);
   void publish();
+  /// The fragments from `index` on did not exist when the tap started.
+  void set_new_index(uint64_t index);
   void finish_writing();
   /// Whether `size` more bytes stay within the limit. They always fit if all is released.
   bool has_space(uint64_t size) const;
@@ -97,8 +100,10 @@ class Spool final : public PendingSource {
   void release(const InputPosition& position) override;
   bool is_exhausted() const override;
   bool is_full() const override;
+  bool is_rest_new() const override;
   bool is_drained() const override;
   void remove_files() override;
+  bool has_ledger() const override { return has_ledger_; }
 
  private:
   /// Its layout is stored data.
@@ -108,7 +113,7 @@ class Spool final : public PendingSource {
     InputPosition written;
     /// Identifies the kernel's boot, because all that was written survives a crash within one.
     uint32_t boot_hash = 0;
-    uint8_t is_numbered = 0;
+    uint8_t unused = 0;
     uint8_t has_ended = 0;
     uint8_t has_partial_packet = 0;
     uint8_t format_version = 2;
@@ -147,6 +152,7 @@ class Spool final : public PendingSource {
   uint64_t used_bytes_ = 0;
   InputPosition appended_;
   InputPosition published_;
+  uint64_t new_index_ = UINT64_MAX;
   /// The last segment, while the writer appends to it.
   FileDescriptor write_file_;
   bool is_progress_dirty_ = false;

@@ -39,14 +39,13 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
   if (is_whole_chunk) {
     chunk.bytes.reserve(std::min<uint64_t>(settings_.chunk_bytes, end.offset - read_position_.offset));
   }
-  const auto make_gap = [this](const InputPosition& gap_end, Bytes preamble, bool is_numbered, bool is_last) {
+  const auto make_gap = [this](const InputPosition& gap_end, Bytes preamble, bool is_last) {
     const InputPosition start = std::exchange(read_position_, gap_end);
     return InputChunk{.start = start,
                       .end = gap_end,
                       .preamble = std::move(preamble),
                       .dropped_packet_count = gap_end.packet_count - start.packet_count,
                       .is_last = is_last,
-                      .is_numbered = is_numbered,
                       .may_be_accepted = start.index < sent_index_,
                       .is_gap = true};
   };
@@ -59,14 +58,13 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
       break;
     }
     if (!header) {
-      return make_gap(end, {}, progress.is_numbered != 0,
-                      progress.has_ended != 0 && end.index == progress.written.index);
+      return make_gap(end, {}, progress.has_ended != 0 && end.index == progress.written.index);
     }
     if (!reader_->read_data(*header, preamble, chunk.bytes)) {
       continue;
     }
     if (!is_next) {
-      return make_gap(header->start, std::move(preamble), header->is_numbered != 0, false);
+      return make_gap(header->start, std::move(preamble), false);
     }
     reader_->skip_fragment(*header);
     if (is_first) {
@@ -77,7 +75,6 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
     chunk.dropped_packet_count += header->dropped_packet_count;
     chunk.time_ns = header->time_ns;
     chunk.is_last = header->is_last != 0;
-    chunk.is_numbered = header->is_numbered != 0;
     if (!is_whole_chunk || chunk.is_last || chunk.time_ns != 0) {
       break;
     }

@@ -4,11 +4,13 @@
 #include <cerrno>
 #include <cinttypes>
 #include <cstdio>
+#include <cstring>
 
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/uio.h>
 
+#include "base/error.h"
 #include "base/files.h"
 #include "base/hash.h"
 
@@ -47,15 +49,25 @@ bool write_fragment(const FileDescriptor& file, uint64_t offset, FragmentHeader&
 }
 
 SegmentReader::SegmentReader(const std::filesystem::path& directory, const SpoolSegment& segment)
-    : first_index_(segment.first_index), magic_(segment.magic) {
-  const std::filesystem::path path = directory / segment.get_file_name();
-  file_ = FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  check_file_operation(file_.is_valid() || errno == ENOENT, "open", path);
+    : path_(directory / segment.get_file_name()),
+      file_(::open(path_.c_str(), O_RDONLY | O_CLOEXEC)),
+      first_index_(segment.first_index),
+      magic_(segment.magic) {
+  check_file_operation(file_.is_valid() || errno == ENOENT, "open", path_);
+}
+
+size_t SegmentReader::check_read(ssize_t result) const {
+  if (result < 0 && file_.is_valid()) {
+    throw Error(ExitCode::kFailure, fmt::format("cannot read {}: {}; run send again, or delete that file to count its "
+                                                "packets as dropped",
+                                                path_.string(), std::strerror(errno)));
+  }
+  return std::max<ssize_t>(result, 0);
 }
 
 std::optional<FragmentHeader> SegmentReader::find_header(uint64_t min_index, uint64_t size) {
   for (FragmentHeader header; offset_ + sizeof header <= size;) {
-    if (::pread(file_.get(), &header, sizeof header, offset_) != sizeof header || header.magic != magic_ ||
+    if (check_read(::pread(file_.get(), &header, sizeof header, offset_)) != sizeof header || header.magic != magic_ ||
         header.crc != compute_header_crc(header)) {
       find_magic(size);
     } else if (header.start.index < min_index) {
@@ -71,9 +83,8 @@ void SegmentReader::find_magic(uint64_t size) {
   const std::string_view magic(reinterpret_cast<const char*>(&magic_), sizeof magic_);
   std::string window(kSearchBytes + magic.size(), 0);
   for (++offset_; offset_ < size; offset_ += kSearchBytes) {
-    const ssize_t read_bytes = ::pread(file_.get(), window.data(), window.size(), offset_);
-    if (const size_t index = std::string_view(window.data(), std::max<ssize_t>(read_bytes, 0)).find(magic);
-        index != std::string_view::npos) {
+    const size_t read_bytes = check_read(::pread(file_.get(), window.data(), window.size(), offset_));
+    if (const size_t index = std::string_view(window.data(), read_bytes).find(magic); index != std::string_view::npos) {
       offset_ += index;
       return;
     }
@@ -87,8 +98,8 @@ bool SegmentReader::read_data(const FragmentHeader& header, Bytes& preamble, Byt
   bytes.resize(prior_size + header.data_bytes);
   const MutableByteView data = MutableByteView(bytes).subspan(prior_size);
   const std::array<iovec, 2> parts{{{preamble.data(), preamble.size()}, {data.data(), data.size()}}};
-  if (::preadv(file_.get(), parts.data(), parts.size(), offset_ + sizeof header) ==
-          static_cast<ssize_t>(preamble.size() + data.size()) &&
+  if (check_read(::preadv(file_.get(), parts.data(), parts.size(), offset_ + sizeof header)) ==
+          preamble.size() + data.size() &&
       compute_crc32c(data, compute_crc32c(preamble)) == header.data_crc) {
     return true;
   }

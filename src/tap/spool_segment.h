@@ -21,7 +21,7 @@ struct FragmentHeader {
   uint32_t preamble_bytes = 0;
   uint32_t data_bytes = 0;
   uint8_t is_last = 0;
-  uint8_t is_numbered = 0;
+  uint8_t unused = 0;
   uint16_t format_version = 2;
   /// CRC-32C of the preamble and the bytes.
   uint32_t data_crc = 0;
@@ -48,7 +48,8 @@ struct SpoolSegment {
 bool write_fragment(const FileDescriptor& file, uint64_t offset, FragmentHeader& header, ByteView preamble,
                     ByteView bytes);
 
-/// Reads a segment's intact fragments in order. What cannot be read counts as damaged.
+/// Reads a segment's intact fragments in order. A missing file counts as damaged. Methods throw Error if a read
+/// fails, because the fragments may be intact.
 class SegmentReader {
  public:
   /// Throws Error if the file exists and cannot be opened.
@@ -65,7 +66,10 @@ class SegmentReader {
 
  private:
   void find_magic(uint64_t size);
+  /// Returns the byte count in a read's `result`.
+  size_t check_read(ssize_t result) const;
 
+  std::filesystem::path path_;
   FileDescriptor file_;
   uint64_t first_index_;
   uint64_t magic_;

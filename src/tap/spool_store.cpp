@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdlib>
-#include <fstream>
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -19,10 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kSpoolPrefix = "spool-";
 constexpr std::string_view kClusterLabelPrefix = "cluster-";
-constexpr std::string_view kHeadFileName = "head";
-/// Regular files have no spool, and any number of names, so their heads share a fixed number of files.
-constexpr std::string_view kFileHeadsDirectoryName = "file-heads";
-constexpr uint64_t kFileHeadCount = 4096;
 
 std::string format_hash(std::string_view text) {
   return fmt::format("{:016x}", XXH64(text.data(), text.size(), 0));
@@ -127,6 +122,7 @@ void SpoolStore::recover_released_spools() {
     const std::optional<FileCursor> cursor = recover_released_cursor(directory);
     if (cursor && (!released_cursor_ || released_cursor_->is_before(*cursor))) {
       released_cursor_ = cursor;
+      released_time_ = get_released_cursor_time(directory);
     }
     std::ranges::move(ReleasedRun::list_runs(directory), std::back_inserter(pending_sources_));
   }
@@ -196,6 +192,10 @@ void SpoolStore::identify_cluster(uint64_t cluster_id) {
     // A spool that a running tap has locked is not pending. Ingress keeps the two taps apart.
     if (entry.labels.contains(cluster_label_) && lock(entry.path)) {
       adopt(entry.path);
+    } else if (::faccessat(AT_FDCWD, entry.path.c_str(), R_OK, AT_EACCESS) != 0 && errno == EACCES) {
+      Reporter::print_notice(
+          fmt::format("stream {:?}: the spool {} is another user's, whose next run sends what it holds", stream_name_,
+                      entry.path.string()));
     } else if (!entry.has_cluster_label && std::ranges::any_of(entry.labels, [](const std::string& name) {
                  return SpoolSegment::parse_file_name(name).has_value();
                })) {
@@ -271,6 +271,7 @@ std::optional<SpoolStore::LedgerSpool> SpoolStore::open_ledger_spool() {
   const auto ledger = std::make_shared<FileLedger>(own_path_);
   const auto spool = std::make_shared<Spool>(own_path_, settings_, ledger->get_writer_state().end);
   if (released_cursor_) {
+    ledger->save_released_time(released_time_);
     ledger->set_released_cursor(released_cursor_);
     spool->synchronize();
     ledger->commit(ledger->get_writer_state());
@@ -312,27 +313,6 @@ std::string SpoolStore::load_alternate_name() const {
 
 void SpoolStore::save_alternate_name(const std::string& name) const {
   write_private_file(directory_ / ("name-" + cluster_label_), name);
-}
-
-fs::path SpoolStore::get_head_path(bool is_live) const {
-  const std::string& name = directory_name_.native();
-  const uint64_t index = XXH64(name.data(), name.size(), 0) % kFileHeadCount;
-  return is_live ? directory_ / kHeadFileName : location_.root / kFileHeadsDirectoryName / std::to_string(index);
-}
-
-Bytes SpoolStore::load_head(bool is_live) const {
-  std::ifstream file(get_head_path(is_live), std::ios::binary);
-  return {std::istreambuf_iterator<char>(file), {}};
-}
-
-void SpoolStore::save_head(ByteView head, bool is_live) const {
-  const fs::path path = get_head_path(is_live);
-  std::error_code error;
-  fs::create_directories(path.parent_path(), error);
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  if (::write(file.get(), head.data(), head.size()) == static_cast<ssize_t>(head.size())) {
-    std::ignore = ::ftruncate(file.get(), static_cast<off_t>(head.size()));
-  }
 }
 
 }  // namespace eagerpipe

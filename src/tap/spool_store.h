@@ -6,7 +6,9 @@
 
 #include "access/client_config.h"
 #include "tap/file_ledger.h"
+#include "tap/generation_hint.h"
 #include "tap/reporter.h"
+#include "tap/uncompared_inputs.h"
 
 namespace eagerpipe {
 
@@ -57,9 +59,9 @@ class SpoolStore {
   /// The name under which this host's live input is sent, if another tap had the stream's own; otherwise empty.
   std::string load_alternate_name() const;
   void save_alternate_name(const std::string& name) const;
-  /// As in PrefixVerifier. It is only a hint, so failures are ignored.
-  Bytes load_head(bool is_live) const;
-  void save_head(ByteView head, bool is_live) const;
+  /// After identify_cluster.
+  GenerationHintStore get_hint_store() const { return {directory_, cluster_label_}; }
+  UncomparedInputs& get_uncompared_inputs() { return uncompared_inputs_; }
 
  private:
   struct Entry {
@@ -76,7 +78,6 @@ class SpoolStore {
   void add_labels(const std::filesystem::path& path) const;
   std::filesystem::path create_directory();
   void recover_released_spools();
-  std::filesystem::path get_head_path(bool is_live) const;
 
   const SpoolLocation& location_;
   std::string stream_name_;
@@ -84,6 +85,7 @@ class SpoolStore {
   std::filesystem::path directory_;
   Spool::Settings settings_;
   Reporter& reporter_;
+  UncomparedInputs uncompared_inputs_{directory_};
   std::string cluster_label_;
   std::vector<FileDescriptor> locks_;
   /// This cluster's spools that are not opened yet, oldest first.
@@ -92,6 +94,7 @@ class SpoolStore {
   std::deque<std::unique_ptr<PendingSource>> pending_sources_;
   std::filesystem::path own_path_;
   std::optional<FileCursor> released_cursor_;
+  std::filesystem::file_time_type released_time_;
 };
 
 }  // namespace eagerpipe

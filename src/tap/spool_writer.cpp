@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <random>
 #include <utility>
 
 #include <fmt/core.h>
@@ -23,13 +22,6 @@ constexpr std::array<uint8_t, 24> kEmptyCapture{0xd4, 0xc3, 0xb2, 0xa1, 2, 0, 4,
                                                 0,    0,    0,    0,    0, 0, 4, 0, 1, 0, 0, 0};
 
 }  // namespace
-
-void SpoolWriter::State::start_numbering() {
-  if (!std::exchange(end.is_numbered, true)) {
-    std::random_device random;
-    end.position.checksum = uint64_t{random()} << 32 | random();
-  }
-}
 
 SpoolWriter::SpoolWriter(Spool& spool, State state, Duration flush_interval)
     : spool_(spool),
@@ -53,7 +45,10 @@ size_t SpoolWriter::write_records(CaptureScanner& scanner, ByteView bytes, bool 
     return 0;
   }
   if (!preamble.empty() && preamble != state_.preamble) {
-    append({}, preamble);
+    // The sender adds the preamble of a generation's first chunk, which keeps it out of the checksum.
+    if (!state_.preamble.empty()) {
+      append({}, preamble);
+    }
     state_.preamble = std::move(preamble);
   }
   append({}, bytes, scanner.get_packet_count() - prior_packet_count);
@@ -96,10 +91,10 @@ void SpoolWriter::append(FragmentHeader header, ByteView bytes, uint64_t packet_
   header.start = start;
   header.end = {.index = start.index + 1,
                 .offset = start.offset + bytes.size(),
-                .checksum = state_.end.is_numbered ? start.checksum + 1
-                                                   : extend_stream_checksum(start.checksum, start.offset, bytes),
+                .checksum = header.dropped_packet_count > 0
+                                ? add_drop_to_checksum(start.checksum)
+                                : extend_stream_checksum(start.checksum, start.offset, bytes),
                 .packet_count = start.packet_count + packet_count + header.dropped_packet_count};
-  header.is_numbered = state_.end.is_numbered ? 1 : 0;
   while (true) {
     try {
       spool_.append(header, state_.preamble, bytes);

@@ -18,9 +18,6 @@ class SpoolWriter {
     /// Of the capture that was written last.
     Bytes preamble;
 
-    /// Makes the following fragments numbered.
-    void start_numbering();
-
     template <class Archive>
     void serialize(Archive& archive) {
       archive(end, preamble);
@@ -41,6 +38,8 @@ class SpoolWriter {
   /// Says that the input has no packet before `time_ns` left.
   void advance_time(int64_t time_ns);
   void set_partial_packet(bool has_partial_packet) { spool_.set_partial_packet(has_partial_packet); }
+  /// Says that the following fragments did not exist when the tap started; with `includes_earlier`, that none did.
+  void mark_as_new(bool includes_earlier) { spool_.set_new_index(includes_earlier ? 0 : state_.end.position.index); }
   /// Ends the generation, if one has begun or `is_required`.
   void finish(bool is_required);
 
@@ -56,6 +55,7 @@ class SpoolWriter {
   size_t get_read_bytes() const;
   uint32_t get_chunk_bytes() const { return spool_.get_settings().chunk_bytes; }
   Duration get_flush_interval() const { return flush_interval_; }
+  uint64_t get_packet_count() const { return state_.end.position.packet_count; }
   uint64_t get_dropped_packet_count() const { return dropped_packet_count_; }
 
  private:

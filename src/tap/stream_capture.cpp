@@ -10,20 +10,31 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kQuietInterval = 1s;
 /// Covers a capture program's buffering, and the difference between its clock and this host's.
 constexpr Duration kMaxCurrentPacketAge = 10s;
+const Duration kProcessStartTime = std::chrono::system_clock::now().time_since_epoch();
 
 }  // namespace
 
 StreamCapture::StreamCapture(SpoolWriter& writer, Kind kind)
-    : writer_(writer), kind_(kind), keeps_damage_(kind == Kind::kOnlyCapture), cutter_(writer.get_chunk_bytes()) {}
+    : writer_(writer), kind_(kind), keeps_damage_(kind == Kind::kOnlyCapture), cutter_(writer.get_chunk_bytes()) {
+  if (kind == Kind::kInterface) {
+    writer_.mark_as_new(true);
+  }
+}
 
 void StreamCapture::write_records() {
   const uint64_t packet_count = scanner_.get_packet_count();
+  const bool is_stream_empty = writer_.get_packet_count() == 0;
   while (const auto part = cutter_.take_part()) {
     writer_.write_records(scanner_, part->bytes, keeps_damage_);
   }
   if (scanner_.get_packet_count() > packet_count) {
-    const Duration age = std::chrono::system_clock::now().time_since_epoch() - Duration(scanner_.get_time_ns());
-    is_current_ = kind_ == Kind::kInterface || std::chrono::abs(age) <= kMaxCurrentPacketAge;
+    const Duration now = std::chrono::system_clock::now().time_since_epoch();
+    is_current_ =
+        kind_ == Kind::kInterface || std::chrono::abs(now - Duration(scanner_.get_time_ns())) <= kMaxCurrentPacketAge;
+    if (const Duration first_time(scanner_.get_first_time_ns());
+        is_stream_empty && first_time >= kProcessStartTime && first_time <= now) {
+      writer_.mark_as_new(true);
+    }
     packet_arrival_time_ = Clock::now();
     next_quiet_time_ = packet_arrival_time_ + std::max(writer_.get_flush_interval(), kQuietInterval);
   }

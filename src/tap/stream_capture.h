@@ -33,6 +33,8 @@ class StreamCapture {
   /// damage. Either way, one that is left out counts as a dropped packet.
   std::string finish(bool is_interrupted);
 
+  /// The last packet arrived when it was captured, so the capture is no replay and has no backlog.
+  bool is_current() const { return is_current_; }
   bool has_partial_record() const { return cutter_.get_buffered_bytes() > 0; }
 
  private:
@@ -41,7 +43,6 @@ class StreamCapture {
   bool keeps_damage_;
   ChunkCutter cutter_;
   CaptureScanner scanner_;
-  /// The last packet arrived when it was captured, so the capture is no replay and has no backlog.
   bool is_current_ = false;
   TimePoint packet_arrival_time_;
   TimePoint next_quiet_time_;

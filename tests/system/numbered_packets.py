@@ -40,6 +40,7 @@ def build_capture(names: list[str]) -> bytes:
 
 @dataclass
 class Delivery:
+    # In the order of the generations, and of their results.
     counts: Counter[str]
     dropped_count: int
     error_messages: list[str]
@@ -56,6 +57,7 @@ def read_delivery(cluster: Cluster, stream_name: str | None = None) -> Delivery:
     events = parse_lines(
         cluster.run("results", "--all-tenants", *(["--stream", stream_name] * bool(stream_name))).stdout
     )
+    events.sort(key=lambda event: event["generation"])
     return Delivery(
         Counter(event["dns"]["rrname"] for event in events if event["event_type"] == "dns"),
         sum(event["chunk"]["dropped_packet_count"] for event in events if event["event_type"] == "chunk"),
@@ -72,3 +74,8 @@ def check_delivery(cluster: Cluster, names: list[str], dropped_count: int = 0, e
     delivery = read_delivery(cluster)
     assert delivery.counts == dict.fromkeys(names, 1)
     assert (delivery.dropped_count, len(delivery.error_messages)) == (dropped_count, error_count)
+
+
+def check_ordered_delivery(cluster: Cluster, names: list[str]) -> None:
+    check_delivery(cluster, names)
+    assert list(read_delivery(cluster).counts) == names

@@ -76,14 +76,19 @@ def test_shorter_file_is_sent_only_if_its_end_differs(cluster: Cluster, director
     assert read_delivery(cluster).counts == expected
 
 
-def test_followed_directory_without_its_ledger_is_reported(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
-    for index, (spool_name, is_reported) in enumerate((("first", False), ("first", False), ("second", True))):
+def test_followed_directory_without_its_ledger_is_compared_or_reported(
+    cluster: Cluster, directory: Path, tmp_path: Path
+) -> None:
+    for index, spool_name in enumerate(("first", "first", "second", "third")):
+        for path in directory.iterdir() if spool_name == "third" else []:
+            path.unlink()
         (directory / f"{index}.pcap").write_bytes(build_capture([f"file{index}"]))
         options = ("--follow", "--flush-interval-ms", 20, "--spool-directory", tmp_path / spool_name)
         tap = cluster.start("send", *options, directory, stderr=subprocess.PIPE, text=True)
         wait_for_query(cluster, f"file{index}")
         tap.terminate()
-        assert ("has no ledger" in tap.communicate(timeout=TIMEOUT_S)[1]) == is_reported
+        assert ("has no ledger" in tap.communicate(timeout=TIMEOUT_S)[1]) == (spool_name == "third")
+    check_delivery(cluster, [f"file{index}" for index in range(4)])
 
 
 def test_ring_that_came_round_without_a_tap_is_reported(cluster: Cluster, directory: Path) -> None:
@@ -94,7 +99,7 @@ def test_ring_that_came_round_without_a_tap_is_reported(cluster: Cluster, direct
         wait_for_query(cluster, f"lap{lap}-1")
         tap.terminate()
         stderr = tap.communicate(timeout=TIMEOUT_S)[1]
-    assert "at least 1 packets are dropped" in stderr
+    assert (tap.returncode, "at least 1 packets are dropped" in stderr) == (1, True)
     check_delivery(cluster, ["lap0-0", "lap0-1", "lap2-0", "lap2-1"], dropped_count=1)
 
 
@@ -102,7 +107,12 @@ def test_truncated_last_record_is_counted_once(cluster: Cluster, directory: Path
     (directory / "a.pcap").write_bytes(build_capture(["cut"])[:-1])
     for _ in range(2):
         assert "truncated capture" in cluster.run("send", directory, check=False).stderr
-    check_delivery(cluster, [], dropped_count=1)
+    check_delivery(cluster, [])
+    (directory / "b.pcap").write_bytes(build_capture(["next"]))
+    (directory / "a.pcap").unlink()
+    for _ in range(2):
+        cluster.run("send", directory)
+    check_delivery(cluster, ["next"], dropped_count=1)
 
 
 def test_old_files_are_not_read_again(cluster: Cluster, directory: Path) -> None:

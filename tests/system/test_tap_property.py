@@ -6,6 +6,7 @@ EAGERPIPE_TAP_SEEDS=FIRST:END selects other seeds than the default 0:8.
 import gzip
 import os
 import random
+import shutil
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -13,7 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from conftest import TIMEOUT_S, Cluster, wait_until
-from numbered_packets import PCAP_HEADER, PCAPNG_HEADER, build_capture, build_record, make_names, read_delivery
+from file_faults import FileFaults
+from numbered_packets import PCAP_HEADER, PCAPNG_HEADER, build_capture, build_record, build_records, make_names, read_delivery
 from stream_results import SMALL_CLUSTER
 
 SEEDS = range(*map(int, os.environ.get("EAGERPIPE_TAP_SEEDS", "0:8").split(":")))
@@ -149,12 +151,15 @@ class Scenario:
             list(writer)
         self.tap.kill()
         self.tap.wait()
+        stderr_offset = self.stderr_path.stat().st_size
         self.tap = self.start_tap(is_last=True)
         self.wait_until_counted()
         self.tap.terminate()
-        return self.check_delivery(self.tap.wait(TIMEOUT_S))
+        exit_code = self.tap.wait(TIMEOUT_S)
+        is_count_partial = self.ring_kind == "unpaced" and b"at least" in self.stderr_path.read_bytes()[stderr_offset:]
+        return self.check_delivery(exit_code, expected_exit_code=int(is_count_partial))
 
-    def check_delivery(self, exit_code: int) -> str:
+    def check_delivery(self, exit_code: int, expected_exit_code: int) -> str:
         delivery, stderr = read_delivery(self.cluster, self.name), self.stderr_path.read_text()
         missing_count = len(set(self.names) - set(delivery.counts))
         extra_count = delivery.counts.total() - (len(self.names) - missing_count)
@@ -164,10 +169,87 @@ class Scenario:
         print(f"{self.name}: {len(self.names)} packets, {missing_count} missing, {delivery.dropped_count} dropped")
         # `stream close` may end a generation that a killed tap had only opened.
         errors = [message for message in delivery.error_messages if "it has only 0 bytes" not in message]
-        if (exit_code, extra_count, errors) == (0, 0, []) and is_counted:
+        if (exit_code, extra_count, errors) == (expected_exit_code, 0, []) and is_counted:
             return "" if self.ring_kind or missing_count == 0 else f"{self.name}: {missing_count} packets are dropped"
         counts = f"{missing_count} missing, {delivery.dropped_count} dropped, {extra_count} extra"
         return f"{self.name}: exit code {exit_code}, {counts}, errors {errors}; {stderr[-1500:]}"
+
+
+class RotationScenario:
+    """One writer rotates its file as logrotate does, while runs of `send` meet read faults and restored spools."""
+
+    def __init__(self, cluster: Cluster, directory: Path, seed: int) -> None:
+        self.cluster = cluster
+        self.random = random.Random(seed)
+        self.name = f"rotation-{seed}"
+        self.host_directory = directory / self.name
+        self.backup_directory = directory / f"{self.name}.backup"
+        self.directory = self.host_directory / self.name
+        self.directory.mkdir(parents=True)
+        self.faults = FileFaults(directory / f"{self.name}.fault")
+        self.names: list[str] = []
+        self.is_ordered = True
+        (self.directory / "trace.0").write_bytes(PCAP_HEADER)
+        self.append_packets()
+
+    def append_packets(self) -> None:
+        names = make_names(f"p{len(self.names)}", self.random.choice([1, 80, 1000]))
+        self.names += names
+        with (self.directory / "trace.0").open("ab") as file:
+            file.write(build_records(names))
+
+    def rotate_files(self) -> None:
+        for path in sorted(self.directory.iterdir(), key=lambda path: -int(path.suffixes[0][1:])):
+            prefix, number, *suffixes = path.name.split(".")
+            path.rename(path.with_name(".".join([prefix, str(int(number) + 1), *suffixes])))
+        time.sleep(0.02)  # Longer than the granularity of modification times.
+        (self.directory / "trace.0").write_bytes(PCAP_HEADER)
+        self.append_packets()
+
+    def compress_file(self) -> None:
+        if paths := sorted(path for path in self.directory.iterdir() if path.suffix not in (".0", ".gz")):
+            path = self.random.choice(paths)
+            compressed_path = path.with_name(path.name + ".gz")
+            compressed_path.write_bytes(gzip.compress(path.read_bytes(), 1))
+            shutil.copystat(path, compressed_path)
+            path.unlink()
+
+    def send_directory(self, is_disturbed: bool) -> None:
+        options = ["--spool-directory", self.host_directory / "spool"]
+        fault = self.random.choice(["none", "short", "short", "error"]) if is_disturbed else "none"
+        self.faults.set_fault(fault, self.random.choice(["trace.", "trace.1", ".gz"]), 3000)
+        options += ["--spool-bytes", 65_536, "--rate-mbit-s", 4] * is_disturbed
+        initial_count = len(self.names)
+        environment = self.faults.environment
+        tap = self.cluster.start("send", *options, self.directory, env=environment, stderr=subprocess.PIPE, text=True)
+        for _ in range(12 * is_disturbed):
+            self.random.choice([self.append_packets, self.rotate_files, self.compress_file])()
+            time.sleep(self.random.choice([0, 0.005, 0.05]))
+        stderr = tap.communicate(timeout=TIMEOUT_S)[1]
+        self.is_ordered &= "Input/output error" not in stderr
+        delivery, context = read_delivery(self.cluster, self.name), f"{self.name}: exit code {tap.returncode}; {stderr}"
+        assert (max(delivery.counts.values(), default=1), delivery.dropped_count) == (1, 0), context
+        assert not delivery.error_messages and (is_disturbed or tap.returncode == 0), context
+        assert tap.returncode != 0 or delivery.counts.keys() >= set(self.names[:initial_count]), context
+        assert not self.is_ordered or list(delivery.counts) == self.names[: len(delivery.counts)], context
+
+    def run(self) -> str:
+        for _ in range(2):
+            self.send_directory(is_disturbed=False)
+            shutil.copytree(self.host_directory, self.backup_directory)
+            for _ in range(5):
+                self.rotate_files()
+            self.send_directory(is_disturbed=True)
+            self.send_directory(is_disturbed=False)
+            # Files that were sent out of order cannot be compared with the cluster's stream.
+            restores_captures = self.random.random() < 0.5 or not self.is_ordered
+            for name in ["spool", *[self.name] * restores_captures]:
+                shutil.rmtree(self.host_directory / name)
+                (self.backup_directory / name).rename(self.host_directory / name)
+            shutil.rmtree(self.backup_directory)
+            self.rotate_files()
+        self.send_directory(is_disturbed=False)
+        return ""
 
 
 def send_pipe_with_kills(cluster: Cluster, seed: int) -> str:
@@ -201,6 +283,11 @@ def run_seeds(run_seed: Callable[[int], str]) -> None:
 def test_directory_delivers_or_counts_every_packet(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster(SMALL_CLUSTER)
     run_seeds(lambda seed: Scenario(cluster, tmp_path, seed).run())
+
+
+def test_rotated_directory_is_delivered_once_and_in_order(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(SMALL_CLUSTER)
+    run_seeds(lambda seed: RotationScenario(cluster, tmp_path, seed).run())
 
 
 def test_pipe_reruns_deliver_every_packet_once(start_cluster: Callable[..., Cluster]) -> None:

@@ -32,14 +32,20 @@ GenerationState make_generation(uint32_t generation, ByteView input, size_t star
   return {generation, {1, preamble_bytes + end - start, extend_stream_checksum(0, 0, input.first(end)), is_closed}};
 }
 
+std::vector<GenerationHint> load_no_hints(uint32_t /*generation*/) {
+  return {};
+}
+
 struct Outcome {
   Verdict verdict = Verdict::kUndecided;
   PrefixVerifier::Match match;
   size_t read_bytes = 0;
 };
 
-Outcome verify(std::vector<GenerationState> generations, ByteView input, ByteView known_head = {}) {
-  PrefixVerifier verifier(std::move(generations), {known_head.begin(), known_head.end()});
+Outcome verify(const std::vector<GenerationState>& generations, ByteView input, ByteView known_head = {}) {
+  PrefixVerifier verifier(generations, [&](uint32_t /*generation*/) {
+    return std::vector{GenerationHint{.head = {known_head.begin(), known_head.end()}}};
+  });
   ChunkCutter cutter(3000);
   cutter.append(input);
   cutter.finish();
@@ -131,15 +137,18 @@ TEST(PrefixVerifier, DecidesOnDifferentHeadAtOnce) {
   EXPECT_LT(outcome.read_bytes, kStreamHeadBytes + 3000);
 }
 
+// Version 0.2.0 numbered the fragments of directories and interfaces.
 TEST(PrefixVerifier, FindsNumberedFragmentInAnyGeneration) {
   constexpr uint64_t kBase = UINT64_MAX - 1;
-  PrefixVerifier verifier({{3, {2, 0, kBase + 1, true}}, {4, {9, 0, kBase + 3, true}}, {5, {1, 0, kBase / 2, false}}});
+  PrefixVerifier verifier({{3, {2, 0, kBase + 1, true}}, {4, {9, 0, kBase + 3, true}}, {5, {1, 0, kBase / 2, false}}},
+                          load_no_hints);
   for (uint64_t index = 0; index <= 3; ++index) {
-    const InputChunk fragment{.start = {.index = index, .checksum = kBase + index},
-                              .end = {.index = index + 1, .checksum = kBase + index + 1},
-                              .is_numbered = true};
-    EXPECT_EQ(verifier.add_fragment(fragment), index < 3 ? Verdict::kUndecided : Verdict::kSendRest);
+    const InputChunk fragment{.start = {.index = index, .checksum = kBase + index, .packet_count = index},
+                              .end = {.index = index + 1, .checksum = kBase + index + 1, .packet_count = index + 1},
+                              .may_be_accepted = true};
+    EXPECT_EQ(verifier.add_fragment(fragment), Verdict::kUndecided);
   }
+  EXPECT_EQ(verifier.finish(), Verdict::kSendRest);
   EXPECT_EQ(verifier.get_match().generation, 4);
   EXPECT_EQ(verifier.get_match().position.index, 3);
 }

@@ -1,0 +1,54 @@
+#include "tap/content_reader.h"
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include <fmt/core.h>
+
+namespace eagerpipe {
+namespace {
+
+constexpr size_t kWindowBytes = 4096;
+
+}  // namespace
+
+size_t ContentReader::read_at(uint64_t offset, MutableByteView destination) const {
+  size_t total_size = 0;
+  // A read that reaches a bad block is short, and only the next one has the error.
+  for (ssize_t size = 1; size > 0 && total_size < destination.size(); total_size += size) {
+    size = ::pread(descriptor_.get(), destination.data() + total_size, destination.size() - total_size,
+                   static_cast<off_t>(offset + total_size));
+    if (size < 0) {
+      throw FileReadError(fmt::format("cannot read {}: {}", name_, std::strerror(errno)));
+    }
+  }
+  return total_size;
+}
+
+size_t ContentReader::read_bytes(MutableByteView destination, bool is_size_known) {
+  const ByteView bytes = destination.first(read_at(offset_, destination));
+  append_bytes(head_, bytes.first(std::min(bytes.size(), kWindowBytes - head_.size())));
+  is_overwritten_ |= is_size_known && bytes.size() < destination.size();
+  // The check follows the read, so the bytes cannot be of a later content.
+  if (check_overwritten()) {
+    return 0;
+  }
+  append_bytes(tail_, bytes.last(std::min(bytes.size(), kWindowBytes)));
+  tail_.erase(tail_.begin(), tail_.end() - static_cast<ptrdiff_t>(std::min(tail_.size(), kWindowBytes)));
+  offset_ += bytes.size();
+  return bytes.size();
+}
+
+bool ContentReader::has_bytes(uint64_t offset, ByteView bytes) const {
+  std::array<uint8_t, kWindowBytes> window;
+  return read_at(offset, MutableByteView(window).first(bytes.size())) == bytes.size() &&
+         std::equal(bytes.begin(), bytes.end(), window.begin());
+}
+
+bool ContentReader::check_overwritten() {
+  return is_overwritten_ = is_overwritten_ || !has_bytes(0, head_) || !has_bytes(offset_ - tail_.size(), tail_);
+}
+
+}  // namespace eagerpipe

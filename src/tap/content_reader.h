@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "eagerpipe/bytes.h"
+
+namespace eagerpipe {
+
+/// A system call could not read a file. That says nothing about the file's content, and may pass.
+class FileReadError : public Error {
+ public:
+  explicit FileReadError(const std::string& message) : Error(ExitCode::kFailure, message) {}
+};
+
+/// Reads a regular file that another process may extend, truncate or overwrite at any time. It returns only bytes of
+/// the content that it started with. Methods throw FileReadError.
+class ContentReader {
+ public:
+  /// Reads `descriptor`, which must outlive it, from its start. Messages call the file `name`.
+  ContentReader(std::string name, const FileDescriptor& descriptor) : name_(std::move(name)), descriptor_(descriptor) {}
+
+  /// Fills `destination` unless the file ends first, and returns the number of bytes; 0 once the file is overwritten.
+  /// With `is_size_known`, the file had these bytes, so an earlier end is a truncation.
+  size_t read_bytes(MutableByteView destination, bool is_size_known);
+  /// Reads the file to tell whether it no longer has the bytes that were read.
+  bool check_overwritten();
+  bool is_overwritten() const { return is_overwritten_; }
+  uint64_t get_offset() const { return offset_; }
+
+ private:
+  size_t read_at(uint64_t offset, MutableByteView destination) const;
+  bool has_bytes(uint64_t offset, ByteView bytes) const;
+
+  std::string name_;
+  const FileDescriptor& descriptor_;
+  uint64_t offset_ = 0;
+  /// The first and the last bytes that were read. A file that was rewritten differs in them.
+  Bytes head_;
+  Bytes tail_;
+  bool is_overwritten_ = false;
+};
+
+}  // namespace eagerpipe

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "tap/chunk_source.h"
+
+namespace eagerpipe {
+
+/// What a host remembers of a generation that it has sent. The cluster has checksums only at the end of the head and of
+/// the generation; a hint lets a comparison decide before those offsets. Its layout is stored data.
+struct GenerationHint {
+  /// Of the input, when the hint was saved.
+  uint64_t checksum = 0;
+  /// The input's offset minus the generation's.
+  uint64_t offset_difference = 0;
+  /// The offset after the input's first packet, or 0, and the checksum there. Metadata may fill the whole head.
+  uint64_t first_packet_end = 0;
+  uint64_t first_packet_checksum = 0;
+  /// The input's first bytes, at most kStreamHeadBytes.
+  Bytes head;
+
+  /// Adds what `chunk` has of the head and of the first packet.
+  void extend(const InputChunk& chunk);
+
+  bool operator==(const GenerationHint&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(checksum, offset_difference, first_packet_end, first_packet_checksum, head);
+  }
+};
+
+/// The hints of one stream name in one cluster. PrefixVerifier validates each, so failures are ignored.
+class GenerationHintStore {
+ public:
+  /// `stream_directory` is that of the name's spools, in their root.
+  GenerationHintStore(std::filesystem::path stream_directory, const std::string& cluster_label);
+
+  std::vector<GenerationHint> load_hints(uint32_t generation) const;
+  void save_hint(uint32_t generation, const GenerationHint& hint, bool is_live) const;
+
+ private:
+  std::filesystem::path get_path(uint32_t generation, bool is_live) const;
+
+  std::filesystem::path stream_directory_;
+  uint64_t stream_hash_;
+};
+
+}  // namespace eagerpipe
