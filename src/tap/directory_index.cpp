@@ -218,8 +218,9 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
     file.record_id = ledger_.add_record({.name = entry.name, .file_id = entry.file_id});
   }
   const FileRecord& record = get_record(file);
-  if (!is_new && file.is_status_reliable && file.status == entry.status && record.name == entry.name &&
-      record.status == entry.status) {
+  const bool needs_identification = !record.is_seen && record.seen.get_key() == 0 && file.retry_time <= Clock::now();
+  if (!is_new && !needs_identification && file.is_status_reliable && file.status == entry.status &&
+      record.name == entry.name && record.status == entry.status) {
     file.is_pending = !record.is_sent;
     return false;
   }
