@@ -13,7 +13,7 @@ inline std::atomic<bool>& get_stop_flag() {
 
 inline void handle_stop_signal(int signal_number) {
   // timeout(1) signals its child and then the process group, which is one request.
-  constexpr std::chrono::milliseconds kDuplicateInterval{50};
+  constexpr std::chrono::milliseconds kDuplicateInterval{100};
   using Clock = std::chrono::steady_clock;
   static constinit std::atomic<Clock::time_point> interrupt_time;
   static constinit std::atomic<Clock::time_point> termination_time;

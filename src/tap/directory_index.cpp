@@ -218,9 +218,8 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
     file.record_id = ledger_.add_record({.name = entry.name, .file_id = entry.file_id});
   }
   const FileRecord& record = get_record(file);
-  const bool needs_identification = !record.is_seen && record.seen.get_key() == 0 && file.retry_time <= Clock::now();
-  if (!is_new && !needs_identification && file.is_status_reliable && file.status == entry.status &&
-      record.name == entry.name && record.status == entry.status) {
+  if (!is_new && file.is_status_reliable && file.status == entry.status && record.name == entry.name &&
+      record.status == entry.status) {
     file.is_pending = !record.is_sent;
     return false;
   }
@@ -233,17 +232,20 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   file.is_pending = true;
   const std::string old_name = record.name;
   ledger_.update_record(record_id, [&](FileRecord& changed) { changed.name = entry.name; });
+  const bool was_readable = file.retry_time <= Clock::now();
   try {
     if (has_shrunk || (file.sender && file.sender->check_overwritten()) ||
         (file.counter && file.counter->check_overwritten())) {
       replace_record(file);
     }
-    if (file.sender == nullptr || get_record(file).seen.get_key() == 0) {
+    if ((file.sender == nullptr || get_record(file).seen.get_key() == 0) && was_readable) {
       identify_content(file);
     }
   } catch (const FileReadError& error) {
     postpone_file(file, error);
   }
+  // The content of this status is not identified, so the next listing must try again.
+  file.is_status_reliable &= was_readable && file.retry_time <= Clock::now();
   const bool is_replaced = file.record_id != record_id;
   if (is_replaced) {
     // The listing found new bytes, and a truncation removed them before they were read.

@@ -112,8 +112,10 @@ def test_restored_backlog_is_kept_instead_of_repeated(cluster: Cluster, director
     cluster.run("send", directory)
     names += write_capture(directory, 1, 1000)
     tap = cluster.start("send", "--follow", "--rate-mbit-s", 0.001, directory)
-    wait_until(lambda: '"generation":1' in cluster.run("stream", "list", "--format", "json").stdout.replace(" ", ""),
-               "the second generation is open")
+    wait_until(
+        lambda: '"generation":1' in cluster.run("stream", "list", "--format", "json").stdout.replace(" ", ""),
+        "the second generation is open",
+    )
     tap.kill()
     tap.wait()
     shutil.copytree(tmp_path / "state", tmp_path / "backup")

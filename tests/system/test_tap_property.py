@@ -15,7 +15,15 @@ from pathlib import Path
 
 from conftest import TIMEOUT_S, Cluster, wait_until
 from file_faults import FileFaults
-from numbered_packets import PCAP_HEADER, PCAPNG_HEADER, build_capture, build_record, build_records, make_names, read_delivery
+from numbered_packets import (
+    PCAP_HEADER,
+    PCAPNG_HEADER,
+    build_capture,
+    build_record,
+    build_records,
+    make_names,
+    read_delivery,
+)
 from stream_results import SMALL_CLUSTER
 
 SEEDS = range(*map(int, os.environ.get("EAGERPIPE_TAP_SEEDS", "0:8").split(":")))
@@ -285,7 +293,9 @@ def test_directory_delivers_or_counts_every_packet(start_cluster: Callable[..., 
     run_seeds(lambda seed: Scenario(cluster, tmp_path, seed).run())
 
 
-def test_rotated_directory_is_delivered_once_and_in_order(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+def test_rotated_directory_is_delivered_once_and_in_order(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
     cluster = start_cluster(SMALL_CLUSTER)
     run_seeds(lambda seed: RotationScenario(cluster, tmp_path, seed).run())
 
