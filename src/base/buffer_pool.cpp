@@ -11,6 +11,8 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kMinCapacityBytes = 128;
+/// The most by which a buffer exceeds a slice that a nearly full reserve retains.
+constexpr size_t kMaxScarceFootprintRatio = 2;
 constexpr std::align_val_t kAlignment{64};
 constexpr std::align_val_t kPageAlignment{BufferPool::kPageBytes};
 
@@ -129,7 +131,7 @@ Slice BufferPool::concatenate(Reserve reserve, ByteView prefix, const Slice& suf
 
 Slice BufferPool::retain(Reserve reserve, const Slice& slice) {
   const Account& account = get_account(reserve);
-  const size_t max_footprint_ratio = account.used_bytes * 4 > account.share_bytes * 3 ? 2 : 8;
+  const size_t max_footprint_ratio = account.used_bytes * 4 > account.share_bytes * 3 ? kMaxScarceFootprintRatio : 8;
   if (account.used_bytes * 2 > account.share_bytes && slice.size() * max_footprint_ratio < slice.get_footprint()) {
     return concatenate(reserve, {}, slice);
   }
@@ -142,6 +144,10 @@ void BufferPool::release(Slice::Buffer* buffer, Reserve reserve) {
   if (--buffer->reference_count == 0) {
     recycle(buffer);
   }
+  notify_release(account);
+}
+
+void BufferPool::notify_release(Account& account) {
   if (account.release_handler) {
     std::exchange(account.release_handler, nullptr)();
   }
@@ -162,6 +168,13 @@ void BufferPool::shrink_cache(size_t target_bytes) {
       }
       ::operator delete(list->back(), kAlignment);
     }
+  }
+}
+
+void PoolReservation::set_bytes(size_t bytes) {
+  account_.used_bytes += (bytes - bytes_) * kMaxScarceFootprintRatio;
+  if (bytes < std::exchange(bytes_, bytes)) {
+    BufferPool::notify_release(account_);
   }
 }
 

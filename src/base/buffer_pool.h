@@ -190,6 +190,7 @@ class BufferPool {
   void clear_cache() { shrink_cache(0); }
 
  private:
+  friend class PoolReservation;
   friend class Slice;
 
   struct Account {
@@ -203,6 +204,7 @@ class BufferPool {
   Account& get_account(Reserve reserve) { return accounts_[static_cast<size_t>(reserve)]; }
   const Account& get_account(Reserve reserve) const { return accounts_[static_cast<size_t>(reserve)]; }
   void release(Slice::Buffer* buffer, Reserve reserve);
+  static void notify_release(Account& account);
   void shrink_cache(size_t target_bytes);
 
   size_t limit_bytes_;
@@ -211,6 +213,22 @@ class BufferPool {
   size_t cached_bytes_ = 0;
   std::array<Account, kReserveCount> accounts_;
   std::vector<std::vector<Slice::Buffer*>> free_lists_;
+};
+
+/// Charges a reserve for bytes that it will retain later, such as those of a read in progress.
+class PoolReservation {
+ public:
+  PoolReservation(BufferPool& pool, Reserve reserve) : account_(pool.get_account(reserve)) {}
+  PoolReservation(const PoolReservation&) = delete;
+  PoolReservation& operator=(const PoolReservation&) = delete;
+  ~PoolReservation() { set_bytes(0); }
+
+  size_t get_bytes() const { return bytes_; }
+  void set_bytes(size_t bytes);
+
+ private:
+  BufferPool::Account& account_;
+  size_t bytes_ = 0;
 };
 
 inline Slice::Slice(const Slice& other, Reserve reserve)

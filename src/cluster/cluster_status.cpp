@@ -176,6 +176,12 @@ class HealthChecker {
 
   void check_shards(const std::string& name, const json& status) {
     for (const json& shard : status["shards"]) {
+      for (const json& limit : shard["transport"].value("reached_limits", json())) {
+        const std::string tenant = limit["tenant"];
+        health_.warnings.push_back(fmt::format("node {} refuses or closes links of {}, which has {}", name,
+                                               tenant.empty() ? "the administrator" : "tenant " + tenant,
+                                               limit["description"].get<std::string>()));
+      }
       const json& role = shard["role"];
       for (const json& stream : role.contains("stalled_streams") ? role["stalled_streams"] : json()) {
         report(ExitCode::kDegraded, "stream {:?} of tenant {} has stalled for {:.0f} s: {}",

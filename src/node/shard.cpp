@@ -6,12 +6,17 @@ namespace eagerpipe {
 namespace {
 
 nlohmann::json describe_transport(const TransportStatus& status) {
+  nlohmann::json limits = nlohmann::json::array();
+  for (const TenantLimit& limit : status.reached_limits) {
+    limits.push_back({{"tenant", limit.tenant}, {"description", limit.description}});
+  }
   return {{"link_count", status.link_count},
           {"connection_count", status.connection_count},
           {"granted_credit_bytes", status.granted_credit_bytes},
           {"held_credit_bytes", status.held_credit_bytes},
           {"resent_frame_count", status.resent_frame_count},
-          {"evicted_channel_count", status.evicted_channel_count}};
+          {"evicted_channel_count", status.evicted_channel_count},
+          {"reached_limits", limits}};
 }
 
 }  // namespace

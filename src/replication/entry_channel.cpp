@@ -15,12 +15,13 @@ EntryChannel::EntryChannel(TransferContext& context, Link& link, TrafficClass tr
     : context_(context),
       is_backfill_(is_backfill),
       on_closed_(std::move(on_closed)),
-      sender_(link.open_channel(context.next_writer++, *this)) {
+      sender_(link.open_channel(context.next_writer++, *this)),
+      reservation_(context.pool, Reserve::kOutput) {
   sender_->set_share({.is_excess = traffic_class == TrafficClass::kExcess});
 }
 
 EntryChannel::~EntryChannel() {
-  context_.in_flight_bytes -= in_flight_bytes_;
+  context_.in_flight_bytes -= reservation_.get_bytes();
 }
 
 WriterId EntryChannel::open_writer(uint32_t reserve_bytes, bool may_use_reserve) {
@@ -74,10 +75,9 @@ void EntryChannel::send_backfill(const std::shared_ptr<Session>& session, std::s
 void EntryChannel::run_transfers(absl::FunctionRef<bool(uint64_t)> may_start) {
   send_completed_reads();
   // Bytes are read only if they can be sent on arrival, so a follower that is blocked holds none of the read reserve.
-  const size_t shared_limit_bytes = std::min(context_.pool.get_share_bytes(Reserve::kLogRead) / 2,
-                                             context_.pool.get_available_bytes(Reserve::kOutput));
+  const size_t shared_limit_bytes = context_.pool.get_share_bytes(Reserve::kLogRead) / 2;
   while ((requested_count_ < transfers_.size() || plan_transfer()) &&
-         sender_->get_writable_bytes() > in_flight_bytes_ + requested_count_ * kEntryOverheadBytes &&
+         sender_->get_writable_bytes() > reservation_.get_bytes() + requested_count_ * kEntryOverheadBytes &&
          context_.in_flight_bytes <= shared_limit_bytes) {
     Transfer& transfer = transfers_[requested_count_];
     if (transfer.entry && !transfer.is_obsolete() && transfer.requested_bytes == 0 &&
@@ -148,7 +148,7 @@ void EntryChannel::start_read(Transfer& transfer) {
                        });
   transfer.requested_bytes += read.size;
   ++transfer.pending_read_count;
-  in_flight_bytes_ += read.size;
+  reservation_.set_bytes(reservation_.get_bytes() + read.size);
   context_.in_flight_bytes += read.size;
 }
 
@@ -172,7 +172,7 @@ void EntryChannel::send_completed_reads() {
       send_data(transfer.writer, *read.data);
     }
     --transfer.pending_read_count;
-    in_flight_bytes_ -= read.size;
+    reservation_.set_bytes(reservation_.get_bytes() - read.size);
     context_.in_flight_bytes -= read.size;
     reads_.pop_front();
   }

@@ -135,7 +135,8 @@ class EntryChannel final : private SenderHandler {
   size_t requested_count_ = 0;
   /// In the order of the transfers.
   std::deque<Read> reads_;
-  size_t in_flight_bytes_ = 0;
+  /// The bytes of reads_.
+  PoolReservation reservation_;
   Bytes message_;
 };
 

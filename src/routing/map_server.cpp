@@ -13,7 +13,12 @@ class MapServer::Session : public LinkHandler {
 
   void send_update() { sender_->send_update(*link_, client_version_); }
 
-  void confirm_map() { link_->send_message(kMapIsCurrentType, {}); }
+  /// Confirmations must not queue up on a slow link, where they would arrive stale and delay the next update.
+  void confirm_map() {
+    if (!link_->has_unacknowledged_messages()) {
+      link_->send_message(kMapIsCurrentType, {});
+    }
+  }
 
  private:
   static constexpr uint64_t kNotFollowing = UINT64_MAX;

@@ -83,12 +83,14 @@ class EmulatedNetwork::EmulatedSocket final : public BasicSocket {
   size_t read(std::span<const MutableByteView> buffers) override;
   size_t write(std::span<const ByteView> buffers) override;
   TimePoint get_arrival_time() const override;
+  DescriptorUsage get_descriptor_usage() const override { return descriptor_usage_; }
   std::string describe_peer() const override { return peer_description_; }
 
  private:
   friend class Connection;
 
   std::string peer_description_;
+  DescriptorUsage descriptor_usage_;
   Connection& connection_;
 };
 
@@ -418,6 +420,7 @@ EmulatedNetwork::EmulatedSocket::EmulatedSocket(EmulatedNetwork& network, std::u
                                                 size_t port_index, std::optional<Address> destination)
     : BasicSocket(network.loop_),
       peer_description_(inner->describe_peer()),
+      descriptor_usage_(inner->get_descriptor_usage()),
       connection_(
           network.connections_.emplace_back(network, *this, std::move(inner), port_index, std::move(destination))) {
   connection_.position = std::prev(network.connections_.end());

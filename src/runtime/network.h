@@ -23,6 +23,13 @@ class SocketHandler {
   virtual void on_closed(const std::string& reason) = 0;
 };
 
+/// The file descriptors of a process when it accepted a connection.
+struct DescriptorUsage {
+  /// A lower bound. It is exact unless the connection reuses a descriptor below others that are open.
+  size_t used_count = 0;
+  size_t limit = SIZE_MAX;
+};
+
 /// A non-blocking TCP connection. Destroying it closes it.
 class Socket {
  public:
@@ -35,6 +42,7 @@ class Socket {
   virtual TimePoint get_arrival_time() const { return TimePoint::max(); }
   /// In on_readable, if `read` returns nothing: a handshake has advanced, or a part of a TLS record has arrived.
   virtual bool has_partial_input() const { return false; }
+  virtual DescriptorUsage get_descriptor_usage() const { return {}; }
   virtual std::string describe_peer() const = 0;
 };
 

@@ -9,6 +9,7 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include "base/error.h"
@@ -131,6 +132,13 @@ class TcpSocket final : public BufferedSocket {
 
   TimePoint get_arrival_time() const override { return arrival_time_; }
   std::string describe_peer() const override { return format_address(peer_); }
+
+  /// The kernel assigns the lowest free descriptor.
+  DescriptorUsage get_descriptor_usage() const override {
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    return {.used_count = static_cast<size_t>(descriptor_.get()) + 1, .limit = limit.rlim_cur};
+  }
 
   Arrival peek_arrival(size_t max_size) override {
     is_polled_ = true;

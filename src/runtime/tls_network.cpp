@@ -78,6 +78,7 @@ class TlsSocket final : public BasicSocket, private SocketHandler {
 
   TimePoint get_arrival_time() const override { return inner_->get_arrival_time(); }
   bool has_partial_input() const override { return !is_closed(); }
+  DescriptorUsage get_descriptor_usage() const override { return inner_->get_descriptor_usage(); }
   std::string describe_peer() const override { return inner_->describe_peer(); }
 
  private:

@@ -135,7 +135,7 @@ const ResultPartition* Subscription::find_partition(const PartitionCursor& curso
 
 void Subscription::start_reading(const PartitionCursor& cursor) {
   if (sink_.find_partition(cursor.partition) == nullptr) {
-    unavailable_partitions_.push_back(cursor.partition);
+    unavailable_partitions_.insert(cursor.partition);
     task_.schedule();
     return;
   }
@@ -171,7 +171,7 @@ void Subscription::handle_leadership_proof(PartitionId partition, TimePoint requ
   }
   unproved_reads_.erase(read);
   if (!readers_.at(partition).catch_up_index) {
-    caught_up_partitions_.push_back(partition);
+    caught_up_partitions_.insert(partition);
     task_.schedule();
   }
 }
@@ -179,7 +179,7 @@ void Subscription::handle_leadership_proof(PartitionId partition, TimePoint requ
 void Subscription::commit_cursor(const PartitionCursor& cursor) {
   const ResultPartition* partition = find_partition(cursor);
   if (partition == nullptr) {
-    unavailable_partitions_.push_back(cursor.partition);
+    unavailable_partitions_.insert(cursor.partition);
   } else if (cursor.index <= partition->get_cursor(request_.consumer_id)) {
     committed_cursors_.cursors.push_back(cursor);
   } else if (PendingCursor& pending = pending_cursors_[cursor.partition]; cursor.index > pending.index) {
@@ -227,8 +227,8 @@ void Subscription::handle_new_result(PartitionId partition, const ResultRecord& 
   auto transfer = std::make_unique<Transfer>(make_result_header(partition, result));
   transfer->read_offset = result.byte_count;
   transfer->bytes = sink_.get_context().pool.retain(Reserve::kOutput, cached_payload);
-  transfer_bytes_ += result.byte_count;
   transfers_.push_back(std::move(transfer));
+  reserve_bytes(result.byte_count);
   schedule_results();
 }
 
@@ -252,8 +252,20 @@ size_t Subscription::get_transfer_charge() const {
 }
 
 size_t Subscription::get_transfer_room_bytes() {
-  const size_t budget_bytes = std::min(channel_->get_writable_bytes(), kMaxReadAheadBytes);
-  return budget_bytes - std::min(budget_bytes, get_transfer_charge());
+  return transfers_.empty() || transfers_.back()->get_unreserved_bytes() == 0 ? get_channel_room_bytes() : 0;
+}
+
+size_t Subscription::get_channel_room_bytes() {
+  return std::min(channel_->get_writable_bytes(),
+                  kMaxReadAheadBytes - std::min(kMaxReadAheadBytes, get_transfer_charge()));
+}
+
+void Subscription::reserve_bytes(size_t room_bytes) {
+  Transfer& transfer = *transfers_.back();
+  const uint64_t bytes = std::min<uint64_t>(transfer.get_unreserved_bytes(), room_bytes);
+  transfer.reserved_bytes += bytes;
+  transfer_bytes_ += bytes;
+  channel_->set_reserved_bytes(get_transfer_charge());
 }
 
 void Subscription::drop_partition(PartitionId partition) {
@@ -263,13 +275,13 @@ void Subscription::drop_partition(PartitionId partition) {
   for (size_t count = transfers_.size(); count > 0; --count) {
     std::unique_ptr<Transfer> transfer = transfers_.pop_front();
     if (transfer->header.cursor.partition == partition) {
-      transfer_bytes_ -= transfer->header.byte_count - transfer->read_offset + transfer->bytes.size();
+      transfer_bytes_ -= transfer->reserved_bytes;
     } else {
       transfers_.push_back(std::move(transfer));
     }
   }
-  std::erase(caught_up_partitions_, partition);
-  unavailable_partitions_.push_back(partition);
+  caught_up_partitions_.erase(partition);
+  unavailable_partitions_.insert(partition);
   task_.schedule();
 }
 
@@ -283,6 +295,7 @@ void Subscription::send_output() {
     next_result_time_ = sink_.get_context().loop.get_time() + sink_.get_result_interval();
   }
   send_transfers();
+  channel_->set_reserved_bytes(get_transfer_charge());
   // Notices may not overtake or interrupt a result, so reading pauses until they are sent.
   if (caught_up_partitions_.empty() && unavailable_partitions_.empty()) {
     start_transfers();
@@ -294,9 +307,9 @@ void Subscription::send_output() {
 }
 
 template <class Message>
-void Subscription::send_partition_list(std::vector<PartitionId>& partitions) {
+void Subscription::send_partition_list(std::set<PartitionId>& partitions) {
   while (!partitions.empty() && channel_->get_writable_bytes() > 0) {
-    const auto first = partitions.end() - static_cast<ptrdiff_t>(std::min(partitions.size(), kMaxListSize));
+    const auto first = std::prev(partitions.end(), static_cast<ptrdiff_t>(std::min(partitions.size(), kMaxListSize)));
     channel_->send(Message{{first, partitions.end()}});
     partitions.erase(first, partitions.end());
     task_.schedule();
@@ -310,15 +323,19 @@ void Subscription::send_transfers() {
       send_headers(transfer);
     }
     if (!transfer.bytes.empty()) {
+      transfer.reserved_bytes -= transfer.bytes.size();
       transfer_bytes_ -= transfer.bytes.size();
       channel_->send_data(std::exchange(transfer.bytes, {}));
     }
     if (transfer.read_offset < transfer.header.byte_count) {
       // Only the last transfer can exceed the credit that start_transfers saw. The others must not wait for the output
       // reserve, which those behind them may fill.
-      const size_t max_size = transfers_.size() > 1 ? kMaxReadAheadBytes : channel_->get_writable_bytes();
-      if (max_size > 0) {
-        start_read(transfer, max_size);
+      if (transfer.get_unreserved_bytes() > 0) {
+        channel_->set_reserved_bytes(get_transfer_charge());
+        reserve_bytes(get_channel_room_bytes());
+      }
+      if (transfer.reserved_bytes > 0) {
+        start_read(transfer);
       }
       return;
     }
@@ -351,9 +368,9 @@ void Subscription::start_transfers() {
     ready_partitions_.pop_front();
     if (const auto reader = readers_.find(partition); reader != readers_.end()) {
       if (std::unique_ptr<Transfer> transfer = advance_reader(*sink_.find_partition(partition), reader->second)) {
-        transfer_bytes_ += transfer->header.byte_count;
         transfers_.push_back(std::move(transfer));
-        start_read(*transfers_.back(), room_bytes);
+        reserve_bytes(room_bytes);
+        start_read(*transfers_.back());
       }
     }
   }
@@ -373,7 +390,7 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const Resul
   if (reader.catch_up_index && index > *reader.catch_up_index) {
     reader.catch_up_index.reset();
     if (!unproved_reads_.contains(id)) {
-      caught_up_partitions_.push_back(id);
+      caught_up_partitions_.insert(id);
     }
   }
   reader.is_queued = index != UINT64_MAX;
@@ -398,7 +415,7 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const Resul
   return transfer;
 }
 
-void Subscription::start_read(Transfer& transfer, size_t max_size) {
+void Subscription::start_read(Transfer& transfer) {
   if (transfer.header.byte_count == 0) {
     task_.schedule();
     return;
@@ -415,7 +432,8 @@ void Subscription::start_read(Transfer& transfer, size_t max_size) {
     task_.schedule();
     transfer.read.reset();
   };
-  transfer.read = sink_.get_log().read(cursor.partition, cursor.index, transfer.read_offset, max_size, handle_bytes);
+  transfer.read =
+      sink_.get_log().read(cursor.partition, cursor.index, transfer.read_offset, transfer.reserved_bytes, handle_bytes);
 }
 
 void Subscription::on_reply(MessageType type, ByteView /*body*/) {

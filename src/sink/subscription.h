@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -53,9 +54,13 @@ class Subscription final : LinkHandler, SenderHandler {
     /// It precedes the header, or replaces it if it advances the cursor.
     std::unique_ptr<ResultsMissing> missing;
     uint64_t read_offset = 0;
+    /// The next unsent bytes, for which the channel has room. Only the last transfer has more bytes than these.
+    uint64_t reserved_bytes = 0;
     bool is_header_sent = false;
     Slice bytes;
     std::unique_ptr<PendingRead> read;
+
+    uint64_t get_unreserved_bytes() const { return header.byte_count - read_offset + bytes.size() - reserved_bytes; }
   };
 
   /// A ReadPartitions for which this shard has not yet proved that it leads the partition.
@@ -90,19 +95,22 @@ class Subscription final : LinkHandler, SenderHandler {
 
   void queue_reader(PartitionId partition, Reader& reader);
   void schedule_results();
-  /// The credit that transfers_ will take.
+  /// The credit that transfers_ have reserved.
   size_t get_transfer_charge() const;
   /// The bytes of further transfers that the channel's credit admits.
   size_t get_transfer_room_bytes();
+  size_t get_channel_room_bytes();
+  /// Reserves up to `room_bytes` more for the last transfer.
+  void reserve_bytes(size_t room_bytes);
   void send_output();
   void send_transfers();
   void send_headers(const Transfer& transfer);
   void start_transfers();
   /// Moves `reader` past the partition's next result or gap. Returns what to send for it, which may be nothing.
   std::unique_ptr<Transfer> advance_reader(const ResultPartition& partition, Reader& reader);
-  void start_read(Transfer& transfer, size_t max_size);
+  void start_read(Transfer& transfer);
   template <class Message>
-  void send_partition_list(std::vector<PartitionId>& partitions);
+  void send_partition_list(std::set<PartitionId>& partitions);
 
   Sink& sink_;
   uint64_t id_;
@@ -114,11 +122,11 @@ class Subscription final : LinkHandler, SenderHandler {
   absl::flat_hash_map<PartitionId, UnprovedRead> unproved_reads_;
   RingQueue<PartitionId> ready_partitions_;
   RingQueue<std::unique_ptr<Transfer>> transfers_;
-  /// The bytes of transfers_ that are not sent yet.
+  /// The sum of Transfer::reserved_bytes.
   uint64_t transfer_bytes_ = 0;
   /// Sent when transfers_ has drained.
-  std::vector<PartitionId> caught_up_partitions_;
-  std::vector<PartitionId> unavailable_partitions_;
+  std::set<PartitionId> caught_up_partitions_;
+  std::set<PartitionId> unavailable_partitions_;
 
   std::map<PartitionId, PendingCursor> pending_cursors_;
   CursorsCommitted committed_cursors_;

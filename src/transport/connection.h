@@ -46,6 +46,7 @@ class Connection final : private SocketHandler {
   const std::string& get_peer_name() const { return peer_name_; }
   /// Of the frame that is being reported.
   TimePoint get_arrival_time() const { return socket_->get_arrival_time(); }
+  DescriptorUsage get_descriptor_usage() const { return socket_->get_descriptor_usage(); }
   void close();
   /// Discards all further input.
   void ignore_input();

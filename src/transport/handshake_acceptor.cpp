@@ -7,6 +7,7 @@ namespace eagerpipe::transport {
 namespace {
 
 constexpr size_t kMaxPendingConnections = 2048;
+constexpr size_t kMinPendingConnections = 8;
 constexpr size_t kMaxRefusalBytes = 1024;
 
 }  // namespace
@@ -77,7 +78,11 @@ HandshakeAcceptor::HandshakeAcceptor(ShardContext& context, HelloHandler handler
 HandshakeAcceptor::~HandshakeAcceptor() = default;
 
 void HandshakeAcceptor::add_socket(std::unique_ptr<Socket> socket, size_t port_index) {
-  if (entries_.size() >= kMaxPendingConnections) {
+  // Connections without a credential may use half of the reserved descriptors, so that those of nodes get their turn.
+  const DescriptorUsage descriptors = socket->get_descriptor_usage();
+  const bool has_descriptors =
+      descriptors.used_count < descriptors.limit - get_reserved_descriptor_count(descriptors) / 2;
+  if (entries_.size() >= (has_descriptors ? kMaxPendingConnections : kMinPendingConnections)) {
     entries_.front().close();
     entries_.pop_front();
   }

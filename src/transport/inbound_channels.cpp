@@ -14,9 +14,11 @@ constexpr Duration kMaxQueueDuration = 20ms;
 
 }  // namespace
 
-class InboundChannels::Channel final : public ChannelReceiver {
+class InboundChannels::Channel final : public ChannelReceiver, private DeferredRequest {
  public:
-  Channel(InboundChannels& owner, uint32_t id) : owner_(&owner), id_(id) {}
+  Channel(InboundChannels& owner, uint32_t id) : owner_(&owner), id_(id) {
+    owner.pending_channels_.set_amount(owner.pending_channels_.get_amount() + 1);
+  }
 
   ~Channel() override {
     if (owner_ != nullptr) {
@@ -56,7 +58,22 @@ class InboundChannels::Channel final : public ChannelReceiver {
   void send_reply(MessageType type, ByteView body) override {
     if (owner_ != nullptr && !is_reset_) {
       owner_->control_.append(RecordKind::kReply, id_, type, body);
+      if (std::exchange(is_reply_charged_, false)) {
+        owner_->pending_channels_.get_account()->charge_reply(body.size());
+      }
     }
+  }
+
+  void mark_admitted() override {
+    if (owner_ != nullptr && std::exchange(is_pending_, false)) {
+      owner_->pending_channels_.set_amount(owner_->pending_channels_.get_amount() - 1);
+    }
+  }
+
+  bool begin_request() override {
+    TenantAccount* account = owner_ == nullptr ? nullptr : owner_->pending_channels_.get_account();
+    is_reply_charged_ = account != nullptr;
+    return account == nullptr || account->begin_request(*this);
   }
 
   void push(const RecordHeader& header, const Slice& bytes) {
@@ -130,12 +147,19 @@ class InboundChannels::Channel final : public ChannelReceiver {
   }
 
   ReceiverHandler* detach() {
+    mark_admitted();
+    unlink();
     drop_items();
     std::exchange(owner_, nullptr)->channels_.erase(id_);
     return handler_;
   }
 
  private:
+  void resume_request() override {
+    mark_readable();
+    owner_->notify_task_.schedule();
+  }
+
   uint64_t get_window_bytes() const { return owner_->reserve_.get_stream_window_bytes() * window_factor_; }
 
   size_t get_consumed_size(size_t size) const {
@@ -184,11 +208,19 @@ class InboundChannels::Channel final : public ChannelReceiver {
   /// The sender has used most of its window since the window last grew.
   bool is_sender_limited_ = false;
   bool is_reset_ = false;
+  bool is_pending_ = true;
+  /// The next reply answers a request that begin_request has counted.
+  bool is_reply_charged_ = false;
 };
 
-InboundChannels::InboundChannels(ShardContext& context, InputReserve& reserve, ControlQueue& control, Task& flush_task,
-                                 Task& notify_task)
-    : context_(context), reserve_(reserve), control_(control), flush_task_(flush_task), notify_task_(notify_task) {}
+InboundChannels::InboundChannels(ShardContext& context, InputReserve& reserve, TenantAccount* account,
+                                 ControlQueue& control, Task& flush_task, Task& notify_task)
+    : context_(context),
+      reserve_(reserve),
+      pending_channels_(account, Resource::kPendingChannels),
+      control_(control),
+      flush_task_(flush_task),
+      notify_task_(notify_task) {}
 
 InboundChannels::~InboundChannels() {
   for (const uint32_t id : channels_.get_ids()) {
@@ -202,6 +234,10 @@ std::unique_ptr<ChannelReceiver> InboundChannels::open(uint32_t id) {
   }
   if (channels_.find(id) != nullptr) {
     throw FormatError(fmt::format("channel {} is already open", id));
+  }
+  if (TenantAccount* account = pending_channels_.get_account();
+      account != nullptr && !account->can_add_pending_channel()) {
+    throw FormatError(account->report_limit(Resource::kPendingChannels));
   }
   auto channel = std::make_unique<Channel>(*this, id);
   channels_.insert(id, *channel);

@@ -93,6 +93,8 @@ void InputCredit::spend(uint64_t bytes) {
   }
   used_ += bytes;
   reserve_.promised_bytes_ -= bytes;
+  tenant_charge_.set_amount(get_promised_bytes());
+  withheld_duration_ = bytes > 0 ? Duration::zero() : withheld_duration_;
 }
 
 void InputCredit::charge(uint64_t bytes) {
@@ -111,9 +113,15 @@ void InputCredit::set_waiting(bool is_waiting) {
   is_waiting_ = is_waiting;
 }
 
+uint64_t InputCredit::get_room_bytes(size_t eighths) const {
+  const uint64_t room_bytes = reserve_.get_room_bytes(eighths);
+  const TenantAccount* account = tenant_charge_.get_account();
+  return account == nullptr ? room_bytes : account->limit_credit_room(room_bytes);
+}
+
 uint64_t InputCredit::compute_scarce_grant(size_t queued_bytes) const {
   const bool is_queue_short = queued_bytes < reserve_.get_share_bytes() / 4;
-  const uint64_t room_bytes = reserve_.get_room_bytes(
+  const uint64_t room_bytes = get_room_bytes(
       queued_bytes == 0 ? kEmptyQueueEighths : (is_queue_short ? kShortQueueEighths : kLongQueueEighths));
   // A link with a queue waits for a grant that fills a frame. Small grants would halve an overloaded shard's capacity.
   if (room_bytes < std::max<uint64_t>(kMinGrantBytes, queued_bytes == 0 ? 0 : reserve_.get_share_bytes() / 32)) {
@@ -132,8 +140,8 @@ bool InputCredit::grant(size_t queued_bytes, bool has_priority) {
   if (!reserve_.settings_.has_credits) {
     bytes = is_low() ? kUnlimitedBytes : 0;
   } else if (has_priority || !reserve_.has_waiting_links()) {
-    bytes = std::min(window_bytes_ - std::min(window_bytes_, get_promised_bytes()),
-                     reserve_.get_room_bytes(kSpeculativeEighths));
+    bytes =
+        std::min(window_bytes_ - std::min(window_bytes_, get_promised_bytes()), get_room_bytes(kSpeculativeEighths));
     if (request_ > limit_) {
       bytes = std::max(bytes, compute_scarce_grant(queued_bytes));
     }
@@ -141,6 +149,7 @@ bool InputCredit::grant(size_t queued_bytes, bool has_priority) {
   limit_ += bytes;
   reserve_.promised_bytes_ += bytes;
   granted_bytes_ = get_promised_bytes();
+  tenant_charge_.set_amount(get_promised_bytes());
   set_waiting(request_ > limit_ && get_promised_bytes() < kMinGrantBytes);
   is_idle_ = is_idle_ && bytes == 0;
   return bytes > 0;
@@ -152,6 +161,8 @@ std::optional<uint64_t> InputCredit::tick(Duration elapsed) {
   }
   window_bytes_ = std::max(reserve_.get_standing_bytes(), std::min(window_bytes_, 2 * recent_bytes_));
   recent_bytes_ /= 2;
+  withheld_duration_ =
+      reserve_.has_waiting_links() && get_promised_bytes() > 0 ? withheld_duration_ + elapsed : Duration::zero();
   const bool was_idle = std::exchange(is_idle_, true);
   if (reclaim_age_) {
     *reclaim_age_ += elapsed;

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/buffer_pool.h"
-#include "transport/transport.h"
+#include "transport/tenant_accounts.h"
 
 namespace eagerpipe::transport {
 
@@ -48,7 +48,8 @@ class InputReserve {
 /// The credit that one link grants to its peer. All counts are cumulative charges.
 class InputCredit {
  public:
-  explicit InputCredit(InputReserve& reserve) : reserve_(reserve) {}
+  InputCredit(InputReserve& reserve, TenantAccount* account)
+      : reserve_(reserve), tenant_charge_(account, Resource::kCreditBytes) {}
   InputCredit(const InputCredit&) = delete;
   InputCredit& operator=(const InputCredit&) = delete;
   ~InputCredit() { close(); }
@@ -79,13 +80,17 @@ class InputCredit {
   std::optional<uint64_t> tick(Duration elapsed);
   /// How long a reclaim has been unanswered.
   Duration get_reclaim_age() const { return reclaim_age_.value_or(Duration::zero()); }
+  /// For how long other links have waited since the peer last used or returned any of its credit.
+  Duration get_withheld_duration() const { return withheld_duration_; }
 
  private:
   void spend(uint64_t bytes);
   void set_waiting(bool is_waiting);
+  uint64_t get_room_bytes(size_t eighths) const;
   uint64_t compute_scarce_grant(size_t queued_bytes) const;
 
   InputReserve& reserve_;
+  ResourceCharge tenant_charge_;
   bool is_open_ = false;
   bool is_waiting_ = false;
   bool is_idle_ = true;
@@ -99,6 +104,7 @@ class InputCredit {
   /// Received bytes, halved at each tick.
   uint64_t recent_bytes_ = 0;
   std::optional<Duration> reclaim_age_;
+  Duration withheld_duration_{};
 };
 
 }  // namespace eagerpipe::transport

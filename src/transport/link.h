@@ -64,6 +64,9 @@ class ChannelSender {
   /// many, in a bounded number of calls, and a few messages. An excess of one received item, or of 64 KiB, is queued
   /// until it has credit.
   virtual size_t get_writable_bytes() = 0;
+  /// Keeps `bytes` of what get_writable_bytes has admitted for data that is sent in a later iteration of the loop. They
+  /// count as sent until the caller lowers the value. Without that, every channel would count on the same free memory.
+  virtual void set_reserved_bytes(size_t /*bytes*/) {}
   /// Sends without a copy. The receiver may get the bytes split or merged differently. The bytes must not change while
   /// any slice refers to them. If `data` carries a checksum, the receiver verifies that one (I17).
   virtual void send_data(const Slice& data) = 0;
@@ -125,6 +128,12 @@ class ChannelReceiver {
   virtual size_t get_queued_bytes() const = 0;
   /// Sends a control message to this channel's sender.
   virtual void send_reply(MessageType type, ByteView body) = 0;
+
+  /// A client's channel counts towards its tenant's limit of pending channels until the role has admitted it.
+  virtual void mark_admitted() {}
+  /// Precedes the handling of a client's request that no admission limits. If it returns false, the tenant has used its
+  /// turn of the loop: the item must stay queued, and on_readable is repeated.
+  virtual bool begin_request() { return true; }
 
   /// Like consume, but returns the bytes. They and the rest of the item keep their checksums.
   virtual Slice take(size_t size) {

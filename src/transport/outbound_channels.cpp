@@ -117,6 +117,16 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     return bytes;
   }
 
+  void set_reserved_bytes(size_t bytes) override {
+    if (owner_ == nullptr) {
+      return;
+    }
+    const size_t previous_bytes = std::exchange(reserved_bytes_, bytes);
+    owner_->reservation_.set_bytes(owner_->reservation_.get_bytes() - previous_bytes + bytes);
+    owner_->update_tenant_charge();
+    review_notification();
+  }
+
   void send_data(const Slice& data) override {
     if (owner_ == nullptr || data.empty()) {
       return;
@@ -125,6 +135,9 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
       append_to_batch(kDataType, {}, data);
     } else if (!items_.empty() && items_.back().type == kDataType && items_.back().bytes.try_merge(data)) {
       add_queued_charge(data.size());
+    } else if (data.size() <= kMaxCopiedItemBytes && owner_->tenant_charge_.get_account() != nullptr) {
+      // Many readers share a result, and each frame copies it. The copies must be charged while there is room for them.
+      push({kDataType, owner_->context_.pool.concatenate(Reserve::kOutput, {}, data)});
     } else {
       push({kDataType, owner_->context_.pool.retain(Reserve::kOutput, data)});
     }
@@ -214,6 +227,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   }
 
   void detach() {
+    set_reserved_bytes(0);
     end_turn();
     room_request_.reset();
     items_.clear();
@@ -234,7 +248,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
 
   size_t get_queue_room_bytes() const {
     const uint64_t end = std::min(get_window_end(), sent_charge_ + owner_->get_channel_queue_limit());
-    return compute_room(end, sent_charge_ + queued_charge_);
+    return compute_room(end, sent_charge_ + queued_charge_ + reserved_bytes_);
   }
 
   bool can_batch(size_t size) const {
@@ -249,6 +263,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     const bool is_window_low = get_window_end() < sent_charge_ + size + kItemChargeBytes + get_window_bytes() / 4;
     owner_->batch_.append({static_cast<uint32_t>(size), id_, RecordKind::kItem, type, is_window_low}, prefix, payload,
                           key_, owner_->context_.loop.get_time());
+    owner_->update_tenant_charge();
     batch_end_ = owner_->batch_.get_appended_count();
     sent_charge_ += size + kRecordChargeBytes;
     owner_->context_.recovery_pacer.record_sent(TrafficClass::kLive, sizeof(RecordHeader) + size);
@@ -266,6 +281,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     admitted_end_ = std::max(queued_charge_ > 0 ? admitted_end_ : 0, get_window_end());
     queued_charge_ += charge;
     owner_->queued_charge_ += charge;
+    owner_->update_tenant_charge();
     owner_->review_immediate_flush();
     if (room_request_ != nullptr) {
       owner_->room_requests_.reset_if_uncontended(*room_request_);
@@ -279,6 +295,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   void remove_queued_charge(size_t charge) {
     queued_charge_ -= charge;
     owner_->queued_charge_ -= charge;
+    owner_->update_tenant_charge();
   }
 
   void request_turn() {
@@ -320,12 +337,15 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
   /// Null until the channel first waits, which most never do.
   std::unique_ptr<RoomRequest> room_request_;
   uint32_t id_;
+  uint32_t reserved_bytes_ = 0;
   bool is_notification_due_ = false;
 };
 
-OutboundChannels::OutboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task,
-                                   Task& immediate_flush_task, Task& notify_task)
+OutboundChannels::OutboundChannels(ShardContext& context, TenantAccount* account, ControlQueue& control,
+                                   Task& flush_task, Task& immediate_flush_task, Task& notify_task)
     : context_(context),
+      tenant_charge_(account, Resource::kOutputBytes),
+      reservation_(context.pool, Reserve::kOutput),
       control_(control),
       flush_task_(flush_task),
       immediate_flush_task_(immediate_flush_task),
@@ -415,7 +435,12 @@ void OutboundChannels::set_stream_window(uint64_t window_bytes) {
 size_t OutboundChannels::get_room_bytes(TrafficClass traffic_class) const {
   const size_t limit =
       context_.pool.get_available_bytes(Reserve::kOutput) / (traffic_class == TrafficClass::kLive ? 2 : 4);
-  const size_t room_bytes = compute_room(limit, get_queued_charge() + frame_bytes_);
+  size_t room_bytes = compute_room(limit, get_held_bytes());
+  // A client's link may hold as much as its tenant has left.
+  if (const TenantAccount* account = tenant_charge_.get_account()) {
+    room_bytes =
+        std::min(room_bytes, compute_room(account->get_output_room_bytes(context_.pool) / 2, get_held_bytes() / 2));
+  }
   // A live backlog must not keep excess traffic from its minimum share.
   const bool is_excess_starved =
       traffic_class == TrafficClass::kExcess && turns_.is_excess_due() && turns_.peek(traffic_class) == nullptr;
@@ -445,6 +470,13 @@ void OutboundChannels::review_waiting_channels() {
       context_.wait_for_release(Reserve::kOutput);
     }
   }
+}
+
+Duration OutboundChannels::tick(Duration elapsed) {
+  // A tenant's room also grows when another link drops its reference to a shared buffer, which the pool does not
+  // report.
+  review_waiting_channels();
+  return blocked_duration_ = get_queued_charge() + frame_bytes_ > 0 ? blocked_duration_ + elapsed : Duration::zero();
 }
 
 void OutboundChannels::notify_handlers() {
@@ -519,6 +551,7 @@ OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_ch
   is_building_frame_ = false;
   has_backlog_ = ready_count_ > 0 || !batch_.empty();
   frame_bytes_ += frame.body_bytes;
+  update_tenant_charge();
   frame.batch_end = batch_.get_removed_count();
   built_frame_count_ += frame.record_count > 0 ? 1 : 0;
   return builder.finish();

@@ -20,8 +20,8 @@ class OutboundChannels {
  public:
   using KeyFilter = absl::FunctionRef<bool(uint64_t key)>;
 
-  OutboundChannels(ShardContext& context, ControlQueue& control, Task& flush_task, Task& immediate_flush_task,
-                   Task& notify_task);
+  OutboundChannels(ShardContext& context, TenantAccount* account, ControlQueue& control, Task& flush_task,
+                   Task& immediate_flush_task, Task& notify_task);
   ~OutboundChannels();
 
   std::unique_ptr<ChannelSender> open(uint64_t key, SenderHandler& handler);
@@ -44,7 +44,15 @@ class OutboundChannels {
   /// Takes items for a frame within both limits, from the channels that `filter` accepts. The frame may be empty.
   OutgoingFrame build_frame(size_t max_body_bytes, size_t max_charge, KeyFilter filter);
   /// Accounts for a frame of build_frame that is no longer kept.
-  void release_frame(size_t body_bytes) { frame_bytes_ -= body_bytes; }
+  void release_frame(size_t body_bytes) {
+    frame_bytes_ -= body_bytes;
+    update_tenant_charge();
+    record_progress();
+  }
+  /// The peer has received some bytes.
+  void record_progress() { blocked_duration_ = {}; }
+  /// Returns for how long the link has held output without progress.
+  Duration tick(Duration elapsed);
   /// The peer has received `frame` and all frames before it.
   void record_delivery(const OutgoingFrame& frame) {
     ++delivered_frame_count_;
@@ -74,9 +82,14 @@ class OutboundChannels {
   size_t get_channel_queue_limit() const;
   Channel* find_next_channel() const;
   size_t get_queued_charge() const { return queued_charge_ + batch_.get_charge(); }
+  size_t get_held_bytes() const { return get_queued_charge() + frame_bytes_ + reservation_.get_bytes(); }
+  void update_tenant_charge() { tenant_charge_.set_amount(get_held_bytes()); }
   void review_immediate_flush();
 
   ShardContext& context_;
+  ResourceCharge tenant_charge_;
+  /// The sum of the channels' reserved bytes.
+  PoolReservation reservation_;
   ControlQueue& control_;
   Task& flush_task_;
   Task& immediate_flush_task_;
@@ -94,6 +107,7 @@ class OutboundChannels {
   uint64_t built_frame_count_ = 0;
   uint64_t delivered_frame_count_ = 0;
   uint64_t delivered_batch_end_ = 0;
+  Duration blocked_duration_{};
   bool is_building_frame_ = false;
   /// A channel was not writable since the last frame.
   bool has_waiting_producer_ = false;

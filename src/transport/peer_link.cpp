@@ -70,10 +70,11 @@ class PeerLink::Handle final : public Link {
   PeerLink& link_;
 };
 
-PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths)
+PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths, std::shared_ptr<TenantAccount> account)
     : context_(context),
       hello_(std::move(hello)),
       input_reserve_(context.get_input_reserve(hello_.service)),
+      account_(std::move(account)),
       flush_task_(
           context.loop, [this] { flush_or_delay(); }, Task::Phase::kFlush),
       immediate_flush_task_(
@@ -82,9 +83,9 @@ PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths)
       notify_task_(context.loop, [this] { notify_handlers(); }),
       all_paths_(std::move(paths)),
       control_(flush_task_),
-      outbound_(context, control_, flush_task_, immediate_flush_task_, notify_task_),
-      inbound_(context, input_reserve_, control_, flush_task_, notify_task_),
-      credit_(input_reserve_),
+      outbound_(context, account_.get(), control_, flush_task_, immediate_flush_task_, notify_task_),
+      inbound_(context, input_reserve_, account_.get(), control_, flush_task_, notify_task_),
+      credit_(input_reserve_, account_.get()),
       sender_(context, paths_, hello_.has_checksums, control_, outbound_),
       last_receive_time_(context.loop.get_time()) {
   context_.request_tick();
@@ -110,8 +111,8 @@ PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service serv
   open_paths();
 }
 
-PeerLink::PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer)
-    : PeerLink(context, hello, std::vector<Path>(hello.path_count)) {
+PeerLink::PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer, std::shared_ptr<TenantAccount> account)
+    : PeerLink(context, hello, std::vector<Path>(hello.path_count), std::move(account)) {
   peer_ = std::move(peer);
   if (is_client_service(hello.service)) {
     timeouts_.make_adaptive(nullptr);
@@ -134,7 +135,7 @@ void PeerLink::add_status(TransportStatus& status) const {
     ++status.link_count;
     status.held_credit_bytes += sender_.get_credit_bytes();
   }
-  status.connection_count += std::ranges::count_if(paths_, [](const Path& path) { return path.connection != nullptr; });
+  status.connection_count += count_connections();
 }
 
 void PeerLink::prefetch() const {
@@ -426,6 +427,10 @@ void PeerLink::flush() {
     record_status_sent(status);
     record_data_bytes(sender_.take_sent_bytes());
   }
+  control_charge_.set_amount(std::max<size_t>(control_.get_frame_count(), 1) - 1);
+  if (account_ != nullptr && control_charge_.get_amount() > 0 && account_->has_excess_control_frames()) {
+    return abort({.message = account_->report_limit(Resource::kControlFrames)});
+  }
   send_status_frames(status);
   for (Path& path : paths_) {
     if (path.connection) {
@@ -493,10 +498,22 @@ void PeerLink::tick_credit(Duration elapsed) {
   grant_credit(credit_.is_waiting());
 }
 
+void PeerLink::check_tenant_limits(Duration elapsed) {
+  const Duration timeout = timeouts_.get_progress_timeout(2);
+  if (outbound_.tick(elapsed) > timeout && account_->is_output_exhausted(context_.pool)) {
+    close({.message = account_->report_limit(Resource::kOutputBytes)});
+  } else if (std::min(credit_.get_withheld_duration(), get_data_idle_duration()) > timeout) {
+    close({.message = account_->report_limit(Resource::kCreditBytes)});
+  }
+}
+
 bool PeerLink::tick(Duration elapsed) {
   timeouts_.tick(elapsed);
   if (state_ == State::kOpen) {
     tick_credit(elapsed);
+  }
+  if (state_ == State::kOpen && account_ != nullptr) {
+    check_tenant_limits(elapsed);
   }
   if (state_ != State::kClosed) {
     tick_paths(elapsed);
@@ -534,6 +551,7 @@ void PeerLink::abort(LinkError error) {
   }
   sender_.clear();
   control_.clear();
+  control_charge_.set_amount(0);
   context_.garbage_task.schedule();
 }
 

@@ -19,8 +19,8 @@ class PeerLink final : private ConnectionHandler {
  public:
   /// The connecting side.
   PeerLink(ShardContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler);
-  /// The accepting side.
-  PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer);
+  /// The accepting side. `account` is null if the peer is a node.
+  PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer, std::shared_ptr<TenantAccount> account);
   ~PeerLink() override;
 
   /// Returns the user's reference, whose destruction closes the link. It is called once.
@@ -49,7 +49,8 @@ class PeerLink final : private ConnectionHandler {
   /// In kClosing only control frames are sent, until the peer has read the reason and closed the connections.
   enum class State : uint8_t { kConnecting, kOpen, kClosing, kClosed };
 
-  PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths);
+  PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths,
+           std::shared_ptr<TenantAccount> account = nullptr);
 
   void on_handshake(Connection& connection, uint16_t version, ByteView body) override;
   void on_protocol_error(Connection& connection, const std::string& reason) override;
@@ -78,6 +79,8 @@ class PeerLink final : private ConnectionHandler {
   void send_status_frames(FrameHeader& status);
   void record_status_sent(const FrameHeader& status);
   void tick_credit(Duration elapsed);
+  /// Closes a client's link that holds what others need, and does not use it.
+  void check_tenant_limits(Duration elapsed);
   void begin_close(LinkError error, State state);
   /// Closes the link without telling the peer.
   void abort(LinkError error);
@@ -99,6 +102,7 @@ class PeerLink final : private ConnectionHandler {
   Duration get_stall_timeout() const;
   /// The least Path::data_idle_duration.
   Duration get_data_idle_duration() const;
+  size_t count_connections() const;
   bool has_healthy_path() const;
   bool is_awaiting_answer() const;
 
@@ -106,6 +110,10 @@ class PeerLink final : private ConnectionHandler {
   /// On the connecting side, the template of each connection's Hello.
   Hello hello_;
   InputReserve& input_reserve_;
+  std::shared_ptr<TenantAccount> account_;
+  ResourceCharge connection_charge_{account_.get(), Resource::kConnections};
+  /// The full frames of the control queue.
+  ResourceCharge control_charge_{account_.get(), Resource::kControlFrames};
   PeerIdentity peer_;
   std::string peer_name_;
   Endpoint endpoint_;

@@ -40,8 +40,7 @@ Duration PeerLink::get_data_idle_duration() const {
 
 void PeerLink::record_input(Path& path) {
   const TimePoint now = context_.loop.get_time();
-  timeouts_.record_answer_delay(
-      std::max({silence_duration_, path.wait_duration, now - path.partial_input_time.value_or(now)}));
+  timeouts_.record_answer_delay(std::max(silence_duration_, now - path.partial_input_time.value_or(now)));
   last_receive_time_ = now;
   has_heard_peer_ = true;
   path.partial_input_time.reset();
@@ -53,6 +52,10 @@ void PeerLink::record_input(Path& path) {
     path.data_idle_duration = {};
     context_.request_tick();
   }
+}
+
+size_t PeerLink::count_connections() const {
+  return std::ranges::count_if(paths_, [](const Path& path) { return path.connection != nullptr; });
 }
 
 void PeerLink::include_path(size_t index) {
@@ -126,6 +129,7 @@ void PeerLink::add_connection(std::unique_ptr<Connection> connection, size_t loc
   connection->attach(*this, hello.path_index, hello.has_checksums);
   connection->queue_handshake(encode(Welcome{.link_token = hello_.link_token}));
   path.connection = std::move(connection);
+  connection_charge_.set_amount(count_connections());
   path.connection_number = hello.connection_number;
   path.local_port = local_port;
   path.remote_port = hello.port_index;
@@ -157,6 +161,7 @@ void PeerLink::close_path(Path& path) {
           .remote_port = path.remote_port,
           .connection_number = path.connection_number,
           .retry_time = context_.loop.get_time() + kRetryDelay};
+  connection_charge_.set_amount(count_connections());
   is_status_due_ = true;  // The latest status may have been lost with the connection.
   flush_task_.schedule();
 }
@@ -187,7 +192,10 @@ void PeerLink::receive_ping_flags(Path& path, uint8_t flags) {
     path.due_flags |= kPong;
     flush_task_.schedule();
   }
-  path.has_progress = path.has_progress || (flags & kIsReceiving) != 0;
+  if ((flags & kIsReceiving) != 0) {
+    path.has_progress = true;
+    outbound_.record_progress();
+  }
   if ((flags & kPong) != 0 && path.ping_time) {
     const Duration round_trip = context_.loop.get_time() - *std::exchange(path.ping_time, std::nullopt);
     sender_.record_round_trip(round_trip, context_.loop.get_time() - last_receive_time_ > round_trip + kStallTimeout);
@@ -227,6 +235,9 @@ void PeerLink::tick_path(Path& path, Duration elapsed) {
   }
   path.data_idle_duration += elapsed;
   const bool has_progress = std::exchange(path.has_progress, false);
+  if (has_progress) {
+    timeouts_.record_answer_delay(path.wait_duration);
+  }
   path.wait_duration = has_progress || !path.is_awaiting_answer() ? Duration::zero() : path.wait_duration + elapsed;
   if (path.state == Path::State::kDraining) {
     if (path.estimator.get_flight_bytes() == 0 || path.wait_duration > get_stall_timeout() + kMaxStallDuration) {

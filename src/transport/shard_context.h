@@ -80,6 +80,7 @@ struct ShardContext {
   std::vector<PortStatus> port_statuses;
   PortLoadMeter send_loads;
   PortLoadMeter receive_loads;
+  TenantAccounts tenant_accounts{loop};
   InputReserve input_reserve;
   /// Null without a log.
   std::optional<InputReserve> replication_reserve;

@@ -75,6 +75,11 @@ class Transport::Implementation {
       return Welcome{.status = is_denied ? Welcome::Status::kRefused : Welcome::Status::kUnavailable,
                      .message = error.what()};
     }
+    std::shared_ptr<transport::TenantAccount> account = context.tenant_accounts.get_account(peer);
+    if (account != nullptr && !account->can_add_connection(connection->get_descriptor_usage())) {
+      return Welcome{.status = Welcome::Status::kUnavailable,
+                     .message = account->report_limit(transport::Resource::kConnections)};
+    }
     const auto existing = accepted_links_.find(hello.link_id);
     if (existing != accepted_links_.end() && existing->second->accepts(hello)) {
       existing->second->add_connection(std::move(connection), port_index, hello);
@@ -89,7 +94,8 @@ class Transport::Implementation {
                      .message = fmt::format("this node is still starting, or its role has no service {}",
                                             static_cast<int>(hello.service))};
     }
-    PeerLink& link = *links.emplace_back(std::make_unique<PeerLink>(context, hello, std::move(peer)));
+    PeerLink& link =
+        *links.emplace_back(std::make_unique<PeerLink>(context, hello, std::move(peer), std::move(account)));
     accepted_links_.emplace(hello.link_id, &link);
     link.add_connection(std::move(connection), port_index, hello);
     acceptor->second(link.create_handle());
@@ -110,6 +116,7 @@ class Transport::Implementation {
     context.recovery_pacer.tick();
     context.batch_policy.update();
     context.access_network_delay.tick(elapsed);
+    context.tenant_accounts.tick();
     handshakes.tick(elapsed);
     bool is_busy = handshakes.get_connection_count() > 0;
     for (const auto& link : links) {
@@ -210,7 +217,8 @@ TransportStatus Transport::get_status() const {
       .granted_credit_bytes = context.input_reserve.get_promised_bytes() +
                               (context.replication_reserve ? context.replication_reserve->get_promised_bytes() : 0),
       .resent_frame_count = context.resent_frame_count,
-      .evicted_channel_count = context.evicted_channel_count};
+      .evicted_channel_count = context.evicted_channel_count,
+      .reached_limits = context.tenant_accounts.list_reached_limits()};
   for (const auto& link : implementation_->links) {
     link->add_status(status);
   }

@@ -46,6 +46,13 @@ struct PortStatus {
   uint64_t received_bytes = 0;
 };
 
+struct TenantLimit {
+  /// Empty for the administrators.
+  std::string tenant;
+  /// Completes "the tenant has".
+  std::string description;
+};
+
 struct TransportStatus {
   size_t link_count = 0;
   size_t connection_count = 0;
@@ -55,6 +62,8 @@ struct TransportStatus {
   uint64_t resent_frame_count = 0;
   /// Channels that were closed because their unconsumed items had exhausted the input reserve.
   uint64_t evicted_channel_count = 0;
+  /// The limits at which links were refused or closed in the last minute.
+  std::vector<TenantLimit> reached_limits;
 };
 
 /// One shard's or client's links, which share its ports and its pool's input and output reserves. It outlives them.

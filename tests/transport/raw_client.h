@@ -18,14 +18,28 @@ class RawClient final : private SocketHandler {
   }
 
   /// Turns checksums off.
-  void send_hello(Hello hello = {.link_id = 1}) {
+  void send_hello(Hello hello = {.link_id = 1}, Service service = Service::kRoute,
+                  const std::string& credential = "secret") {
     hello.connection_number = std::max(hello.connection_number, 1U);
-    hello.service = Service::kRoute;
+    hello.service = service;
     hello.has_checksums = false;
-    hello.credential = "secret";
+    hello.credential = credential;
     const Bytes body = encode(hello);
     send(view_object(Preamble{.body_bytes = static_cast<uint16_t>(body.size())}));
     send(body);
+  }
+
+  /// The control frames in `input` after the Welcome.
+  uint64_t count_control_frames() {
+    if (frame_offset_ == 0 && input.size() >= sizeof(Preamble)) {
+      frame_offset_ = sizeof(Preamble) + read_object<Preamble>(input).body_bytes;
+    }
+    while (input.size() >= frame_offset_ + sizeof(FrameHeader)) {
+      const auto header = read_object<FrameHeader>(ByteView(input).subspan(frame_offset_));
+      control_frame_count_ += header.kind == FrameKind::kControl ? 1 : 0;
+      frame_offset_ += sizeof header + header.body_bytes;
+    }
+    return control_frame_count_;
   }
 
   Bytes input;
@@ -47,6 +61,8 @@ class RawClient final : private SocketHandler {
 
   std::unique_ptr<Socket> socket_;
   Bytes output_;
+  size_t frame_offset_ = 0;
+  uint64_t control_frame_count_ = 0;
 };
 
 }  // namespace eagerpipe::transport

@@ -121,6 +121,9 @@ TestNode::TestNode(Simulation& simulation, const std::string& name, const NodeOp
       pool(options.pool_bytes, options.has_log),
       transport(process, process, pool, options.settings, options.credential) {
   transport.listen(process.get_endpoint(kTestTcpPort), [this](Service, const std::string& credential) {
+    if (credential.starts_with(accepted_credential + "/")) {
+      return PeerIdentity{.kind = CredentialKind::kTap, .tenant = credential.substr(accepted_credential.size() + 1)};
+    }
     if (credential != accepted_credential) {
       throw Error(ExitCode::kAccessDenied, "the credential is unknown");
     }

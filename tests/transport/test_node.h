@@ -94,7 +94,7 @@ class TestLink final : public LinkHandler {
   TestNode& node_;
 };
 
-/// Offers its services to `accepted_credential`.
+/// Offers its services to `accepted_credential`, a node's. With "/TENANT" appended, it is a client's.
 class TestNode {
  public:
   TestNode(Simulation& simulation, const std::string& name, const NodeOptions& options = {});
