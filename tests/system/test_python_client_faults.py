@@ -78,30 +78,50 @@ def test_tap_displaces_no_running_tap(cluster, capture):
     assert running_tap.poll() is None
 
 
-def test_chunk_may_take_longer_than_every_timeout(cluster, monkeypatch):
-    client = eagerpipe.Cluster(cluster.directory, timeout_s=10)
+def add_proxy(client, proxied_service, forward_request=bytes, forward_response=bytes):
+    """The functions return what the proxy passes on for the bytes that it has received."""
     connect = client.connect
 
-    def copy_bytes(source, destination, delay_s):
+    def copy_bytes(source, destination, forward):
         with suppress(OSError), source:
             while data := source.recv(2000):
-                destination.sendall(data)
-                time.sleep(delay_s)
+                destination.sendall(forward(data))
 
-    def serve_slowly(server, address):
+    def serve_connection(server, address):
         with server:
             client_socket, node_socket = server.accept()[0], socket.create_connection(address)
-        threading.Thread(target=copy_bytes, args=(node_socket, client_socket, 0), daemon=True).start()
-        copy_bytes(client_socket, node_socket, 0.05)
+        threading.Thread(target=copy_bytes, args=(node_socket, client_socket, forward_response), daemon=True).start()
+        copy_bytes(client_socket, node_socket, forward_request)
 
     def connect_through_proxy(addresses, service, credential_kind):
-        if service == Service.TAP:
+        if service == proxied_service:
             server = socket.create_server(("127.0.0.1", 0))
-            threading.Thread(target=serve_slowly, args=(server, addresses[0]), daemon=True).start()
+            threading.Thread(target=serve_connection, args=(server, addresses[0]), daemon=True).start()
             addresses = (server.getsockname(),)
         return connect(addresses, service, credential_kind)
 
-    monkeypatch.setattr(client, "connect", connect_through_proxy)
+    client.connect = connect_through_proxy
+
+
+def test_reader_repeats_a_result_that_the_network_has_damaged(cluster):
+    client = eagerpipe.Cluster(cluster.directory)
+    send_names(client, "stream", ["good"])
+    expected = cluster.read_results(1)
+    replacements = [b"food"]
+    add_proxy(
+        client,
+        Service.CONSUMER,
+        forward_response=lambda data: (
+            data.replace(b"good", replacements.pop()) if replacements and b"good" in data else data
+        ),
+    )
+    assert [event for result in eagerpipe.read_results(client) for event in result.parse_events()] == expected
+    assert not replacements
+
+
+def test_chunk_may_take_longer_than_every_timeout(cluster):
+    client = eagerpipe.Cluster(cluster.directory, timeout_s=10)
+    add_proxy(client, Service.TAP, lambda data: time.sleep(0.05) or data)
     names = make_names("a", 5000)
     send_names(client, "stream", names)
     assert read_delivery(cluster).counts == Counter(names)
@@ -120,7 +140,8 @@ def test_open_tap_continues_without_its_seeds(cluster):
 def test_idle_follower_leaves_an_isolated_primary(cluster):
     timeout_s = 5
     results = eagerpipe.read_results(eagerpipe.Cluster(cluster.directory, timeout_s), "stream", follow=True)
-    next_result = eagerpipe.cluster.run_in_thread(lambda: next(results))
+    names = []
+    threading.Thread(target=lambda: names.append(next(results).stream_name), daemon=True).start()
     time.sleep(timeout_s + 1)
     primary = list_sink_holders(cluster, "stream")[0]
     others = [node["name"] for node in cluster.get_nodes() if node["role"] != "etcd" and node["name"] != primary]
@@ -128,7 +149,7 @@ def test_idle_follower_leaves_an_isolated_primary(cluster):
         if not name.startswith("controller"):  # A controller has no emulator.
             cluster.request(name, "/faults/peers", {"blocked_nodes": blocked_names})
     send_names(eagerpipe.Cluster(cluster.directory), "stream", ["a"])
-    assert next_result.result(30).stream_name == "stream"
+    assert wait_until(lambda: names, "the follower has a result", 30) == ["stream"]
     results.close()
 
 

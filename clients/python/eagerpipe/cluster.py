@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
+from .crc32c import compute_crc32c
 from .encoding import Error, Reader, pack
 from .transport import SILENCE_TIMEOUT_S, Address, Link, Service
 
@@ -41,7 +42,7 @@ class ClusterMap:
     sink_partitions: list[Partition]
 
     def get_partition(self, tenant: str, stream_name: str) -> int:
-        return _compute_crc32c(f"{tenant}\0{stream_name}".encode()) % len(self.ingress_partitions)
+        return compute_crc32c(f"{tenant}\0{stream_name}".encode()) % len(self.ingress_partitions)
 
     def get_primary(self, service: Service, index: int) -> tuple[Address, ...]:
         partition = (self.ingress_partitions if service == Service.TAP else self.sink_partitions)[index]
@@ -182,15 +183,6 @@ def run_in_thread(function: Callable[[], T]) -> Future[T]:
 def close_link(attempt: Future[Link]) -> None:
     if not attempt.exception():
         attempt.result().close()
-
-
-def _compute_crc32c(data: bytes) -> int:
-    crc = 0xFFFFFFFF
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
-    return crc ^ 0xFFFFFFFF
 
 
 def _decode_newer_snapshot(update: bytes, known_version: int) -> ClusterMap | None:

@@ -1,4 +1,4 @@
-"""A link of one connection, without frame checksums, as in docs/transport.md."""
+"""A link of one connection, as in docs/transport.md."""
 
 import secrets
 import select
@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from enum import IntEnum
 from typing import NamedTuple
 
+from .crc32c import compute_crc32c
 from .encoding import Error, Reader, pack, pack_string
 
 Address = tuple[str, int]
@@ -81,6 +82,7 @@ class Link:
         self._stream_window, self._window_factor = _MIN_STREAM_WINDOW, 1
         self._input, self._output = bytearray(), bytearray()
         self._acknowledged_data_count = 0
+        self._has_checksums = tls is None
         self._socket = socket.create_connection(address, SILENCE_TIMEOUT_S)
         try:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -169,7 +171,9 @@ class Link:
         _, body_bytes, kind, flags, _, _, sequence, _, _, acknowledged_count, credit_limit, _, stream_window = fields
         if len(self._input) < (end := _FRAME_HEADER.size + body_bytes):
             return False
-        body = Reader(bytes(self._input[_FRAME_HEADER.size : end]))
+        body = bytes(self._input[_FRAME_HEADER.size : end])
+        if self._input[:4] != self._pack_checksum(self._input[: _FRAME_HEADER.size], body):
+            raise ConnectionError("a frame has a wrong checksum")
         del self._input[:end]
         if flags & _FRAME_IS_ARRIVING or acknowledged_count > self._acknowledged_data_count:
             self._progress_time, self._acknowledged_data_count = self._receive_time, acknowledged_count
@@ -177,13 +181,15 @@ class Link:
         self._stream_window = max(stream_window, _MIN_STREAM_WINDOW)
         if kind != FrameKind.STATUS and sequence == self._received_counts[kind]:
             self._received_counts[kind] += 1
-            self._handle_records(body)
+            self._handle_records(Reader(body))
         if not self._end and (kind != FrameKind.STATUS or flags & _PING):
             self._send_frame(FrameKind.STATUS, flags=_PONG if flags & _PING else 0)
         return True
 
     def _shake_hands(self, service: Service, credential: str) -> None:
-        hello = pack("QQIB?BBB", secrets.randbits(64), 0, 1, service, False, 0, 1, 0) + pack_string(credential)
+        hello = pack("QQIB?BBB", secrets.randbits(64), 0, 1, service, self._has_checksums, 0, 1, 0) + pack_string(
+            credential
+        )
         self._socket.sendall(b"EGPP" + pack("HH", PROTOCOL_VERSION, len(hello)) + hello)
         magic, _, body_bytes = Reader(self._receive_exactly(8)).read_numbers("4sHH")
         if magic != b"EGPP":
@@ -250,9 +256,13 @@ class Link:
         frame = (0, len(body), kind, flags, kind == FrameKind.DATA, 0, sequence, control_dependency)
         acknowledgments = (self._received_counts[FrameKind.CONTROL], self._received_counts[FrameKind.DATA])
         credit = (_GRANTED_CREDIT, self._credit_request, _GRANTED_WINDOW)
-        self._output += _FRAME_HEADER.pack(*frame, *acknowledgments, *credit) + body
+        header = _FRAME_HEADER.pack(*frame, *acknowledgments, *credit)
+        self._output += self._pack_checksum(header, body) + header[4:] + body
         self._send_time = time.monotonic()
         self._flush_output()
+
+    def _pack_checksum(self, header: bytes, body: bytes) -> bytes:
+        return pack("I", compute_crc32c(body + header[4:]) if self._has_checksums else 0)
 
     def _flush_output(self) -> None:
         try:
