@@ -83,8 +83,11 @@ class Cluster:
         self._allowed_exit_counts: Counter[str] = Counter()
 
     def allow_exits(self, role: str, count: int = 1) -> None:
-        """Permits `count` more exits of nodes of `role` that no signal from this object causes."""
-        self._allowed_exit_counts[role] += count
+        """Permits `count` exits in total of nodes of `role` that no signal from this object causes."""
+        self._allowed_exit_counts[role] = count
+
+    def allow_exit_of_each_node(self) -> None:
+        self._allowed_exit_counts = Counter(node["role"] for node in self.get_nodes())
 
     def _count_exits(self) -> None:
         for node in self.get_nodes() if (self.directory / "cluster.json").exists() else []:

@@ -172,6 +172,8 @@ def write_stored_data(cluster: Cluster, directory: Path) -> None:
         "all chunks of the pipe but the last are accepted",
     )
     manifest["accepted_positions"] = list_accepted_positions(cluster)
+    for name in ("sink-cursors", "file-cursors"):
+        cluster.run("consumer", "create", name)
     manifest["events"] = export_results(cluster, "sink-cursors", cluster.directory / "export")
     export_results(cluster, "file-cursors", directory / "export")
     # Afterwards only the export state has this consumer's cursors.

@@ -74,6 +74,7 @@ def test_failed_start_leaves_nothing_running(start_cluster):
     result = cluster.run("up", "--detach", check=False)
     assert "decode-0 has exited" in result.stderr and "node.name = 5" in result.stderr
     assert not any(is_process_running(node["pid"]) for node in cluster.get_nodes())
+    cluster.allow_exit_of_each_node()
 
 
 def test_foreground_cluster_stops_on_sigint(tmp_path):
@@ -81,6 +82,7 @@ def test_foreground_cluster_stops_on_sigint(tmp_path):
     try:
         process = cluster.start("up", *SMALL, stderr=subprocess.PIPE, text=True)
         assert "is ready" in process.stderr.readline()
+        cluster.allow_exit_of_each_node()
         process.send_signal(signal.SIGINT)
         assert process.wait(timeout=60) == 0
         assert not any(is_process_running(node["pid"]) for node in cluster.get_nodes())

@@ -27,6 +27,7 @@ CONFIG = "[cluster]\npartition_count = 64\n[pipeline]\ncall_timeout_s = 2\n" + "
 )
 def test_poison_chunk_is_quarantined_and_its_stream_continues(start_cluster, capture, failure, reason, exit_count):
     cluster = start_cluster(CONFIG)
+    cluster.allow_exits("poison", exit_count)
     poison = capture.with_name(failure)
     poison.write_bytes(capture.read_bytes())
 
@@ -56,6 +57,7 @@ def test_poison_chunk_costs_one_node_when_its_route_closes_before_the_report_arr
     cluster = start_cluster(CONFIG + "[nodes]\nport_rates_mbit_s = [100, 100]\n")
     for node in cluster.get_nodes("reassembly"):
         cluster.request(node["name"], "/faults/port", {"delay_ms": 150})
+    cluster.allow_exits("poison")
     poison = capture.with_name("crash_finish")
     poison.write_bytes(capture.read_bytes())
 
@@ -91,6 +93,7 @@ def test_quarantine_works_in_nodes_that_inherit_an_ignored_sigchld(start_cluster
     cluster = start_cluster(CONFIG)
     cluster.kill(*(node["name"] for node in cluster.get_nodes("poison")))
     cluster.run("up", "--detach", preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN))
+    cluster.allow_exits("poison")
 
     cluster.run("send", "--chunk-bytes", 200_000, "--stream", "crash_finish", capture)
 

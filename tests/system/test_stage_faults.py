@@ -52,6 +52,7 @@ def count_dead_nodes(cluster: Cluster) -> int:
 
 
 def check_other_stream_and_node_count(cluster: Cluster, capture: Path, dead_count: int) -> None:
+    cluster.allow_exits("poison", dead_count)
     wait_until(lambda: count_dead_nodes(cluster) >= dead_count, f"{dead_count} nodes have ended")
     path = start_stream(cluster, capture, f"other-{time.monotonic_ns()}")
     assert read_stream(cluster, path.name) == analyze(path, *CHUNK_OPTIONS)
@@ -91,6 +92,7 @@ def test_hang_costs_one_node_when_the_ingress_primary_fails_before_the_report(st
 
 def test_crash_that_its_node_cannot_report_costs_one_node(start_cluster, capture):
     cluster = start_cluster(format_config(2))
+    cluster.allow_exits("poison")
     events = read_stream(cluster, start_stream(cluster, capture, "quit_begin").name)
     assert [event["sequence"] for event in events if event["event_type"] == "error"] == [3]
     assert count_dead_nodes(cluster) == 1
