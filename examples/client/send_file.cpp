@@ -10,10 +10,11 @@ int main(int argc, char** argv) try {
   }
   const uint64_t file_bytes = std::filesystem::file_size(argv[3]);
   eagerpipe::Tap tap({.cluster = argv[1]}, argv[2]);
-  if (tap.is_closed()) {
+  std::ifstream file(argv[3], std::ios::binary);
+  if (tap.is_closed() || !tap.skip_accepted_input(file)) {
     tap.start_next_generation();
   }
-  std::ifstream file(argv[3], std::ios::binary);
+  file.clear();
   file.exceptions(std::ios::failbit);
   file.seekg(static_cast<std::streamoff>(tap.get_accepted_bytes()));
   while (!tap.is_closed()) {

@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <istream>
 #include <map>
 #include <memory>
 #include <optional>
@@ -24,16 +25,24 @@ struct ClientOptions {
   std::chrono::seconds timeout{60};
 };
 
+/// Does what `eagerpipe send --stream NAME PATH` does for a regular file: it sends only what the name's generations
+/// lack, and returns when two nodes hold all of it.
+void send_file(const ClientOptions& options, std::string stream_name, const std::filesystem::path& path);
+
 /// Sends one stream of the credential's tenant.
 class Tap {
  public:
-  /// Opens the latest generation of `stream_name`, or creates generation 0. To resume it, continue the input at
-  /// get_accepted_bytes().
+  /// Opens the latest generation of `stream_name`, or creates one. It waits while another tap has the name. Chunks
+  /// continue the generation at get_accepted_bytes().
   Tap(const ClientOptions& options, std::string stream_name);
   ~Tap();
 
-  /// Returns when two nodes hold the chunk. It has at most kMaxChunkBytes, and may end anywhere in a capture record.
-  /// Throws std::invalid_argument, which leaves the tap usable, if it is larger or the generation is closed.
+  /// Reads get_accepted_bytes() from `input`, and returns whether they are the accepted ones. If not, `input` is
+  /// another capture, which needs start_next_generation().
+  bool skip_accepted_input(std::istream& input) const;
+
+  /// Returns when two nodes hold the chunk, which may end anywhere in a capture record. Throws std::invalid_argument,
+  /// which leaves the tap usable, if it exceeds kMaxChunkBytes or 90% of the ingress log, or the generation is closed.
   void send_chunk(ByteView bytes, bool is_last = false);
 
   /// Closes the generation if it is open, and creates the next.

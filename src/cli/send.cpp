@@ -126,9 +126,8 @@ void run_send(const SendOptions& options) {
   if (std::ranges::any_of(inputs, [](const SendInput& input) { return input.live_input.has_value(); })) {
     catch_stop_signals();
   }
-  const ExitCode exit_code = SendJob(options.cluster, config, settings, std::move(inputs), get_stop_flag()).run();
-  if (exit_code != ExitCode::kSuccess) {
-    throw Error(exit_code, "not every input was sent intact");
+  if (const auto failure = SendJob(options.cluster, config, settings, std::move(inputs), get_stop_flag()).run()) {
+    throw Error(failure->get_exit_code(), "not every input was sent intact");
   }
 }
 

@@ -25,6 +25,8 @@ constexpr Duration kMaxRetryHoldTime = 80ms;
 constexpr int kHeldChunkCount = 2;
 constexpr int kMaxChunkTimeoutFactor = 16;
 constexpr Duration kNameInUseRetryDelay = 250ms;
+constexpr Duration kTransitCheckInterval = 100ms;
+constexpr int kMaxProgressAttemptCount = 4;
 
 }  // namespace
 
@@ -57,6 +59,21 @@ TapClient::TapClient(EventLoop& loop, BufferPool& pool, Transport& transport, Ma
       }) {}
 
 TapClient::~TapClient() = default;
+
+bool TapClient::take_transfer_progress() {
+  bool has_progress = false;
+  for (const auto& entry : links_) {
+    const auto is_transferring = [&](const TapStream* stream) {
+      return stream->primary_ == entry.first && stream->state_ == TapStream::State::kSending &&
+             (stream->unsent_bytes_ || stream->channel_->is_in_transit()) &&
+             stream->attempt_count_ <= kMaxProgressAttemptCount;
+    };
+    if (const auto& link = entry.second->link; link != nullptr && link->take_acknowledged_bytes() > 0) {
+      has_progress = has_progress || std::ranges::any_of(streams_, is_transferring);
+    }
+  }
+  return has_progress;
+}
 
 void TapClient::reset_links(Duration spread) {
   links_.clear();
@@ -111,12 +128,15 @@ void TapStream::wake() {
 
 void TapStream::open_next_generation() {
   ++request_.generation;
-  request_.is_reconnect = false;
+  request_.is_reconnect = is_opened_ = false;
   last_sequence_.reset();
   disconnect(0s);
 }
 
 void TapStream::on_timer() {
+  if ((state_ == State::kOpening || state_ == State::kSending) && extend_reply_timeout()) {
+    return;
+  }
   switch (state_) {
     case State::kDisconnected:
       connect();
@@ -190,6 +210,7 @@ void TapStream::send_open() {
   ++request_.session;
   channel_->send(request_);
   state_ = State::kOpening;
+  is_reply_timeout_extended_ = false;
   timer_.start_after(client_.settings_.reply_timeout);
 }
 
@@ -212,6 +233,12 @@ void TapStream::end() {
 }
 
 void TapStream::refuse(const StreamRefused& refusal) {
+  // An exclusive request displaces no running tap, and its reply shows whether that has sent anything.
+  if (refusal.may_reopen && request_.is_exclusive) {
+    request_.is_reconnect = false;
+    retry_connection(refusal.message);
+    return;
+  }
   end();
   handler_.on_refused(refusal);
 }
@@ -258,15 +285,19 @@ void TapStream::on_reply(MessageType type, ByteView body) {
 
 void TapStream::handle_opened(const StreamOpened& opened) {
   if (opened.is_in_use) {
-    request_.generation = kLatestGeneration;
+    request_.generation = is_opened_ ? request_.generation : kLatestGeneration;
     state_ = State::kOpenRefused;
     timer_.start_after(kNameInUseRetryDelay);
     wait_reason_ = "another tap is sending a stream of this name";
-    handler_.on_name_in_use(opened);
+    if (!is_opened_) {
+      handler_.on_name_in_use(opened);
+    }
     return;
   }
   const uint64_t next_sequence = opened.position.next_sequence;
-  const bool is_reconnect = std::exchange(request_.is_reconnect, true);
+  const bool is_reconnect = std::exchange(is_opened_, true);
+  request_.is_reconnect = true;
+  ++attempt_count_;
   request_.generation = opened.generation;
   may_send_small_chunks_ = opened.accepts_small_chunks;
   held_chunk_count_ = 0;
@@ -290,6 +321,8 @@ void TapStream::handle_opened(const StreamOpened& opened) {
   } else if (opened.position.is_closed &&
              (last_sequence_ != next_sequence - 1 || last_checksum_ != opened.position.stream_checksum)) {
     refuse({StreamRefused::Cause::kSuperseded, "the stream was closed while the tap was disconnected"});
+  } else if (next_sequence <= started_sequence_ && !handler_.is_own_position(opened.position)) {
+    refuse({StreamRefused::Cause::kSuperseded, "the stream has chunks that this tap did not send"});
   } else {
     accept_chunks(next_sequence);
   }
@@ -312,6 +345,7 @@ void TapStream::handle_busy(const Busy& busy) {
                          ? std::chrono::milliseconds(busy.retry_delay_ms)
                          : draw_delay(client_.loop_, settings.min_busy_retry_delay, settings.max_busy_retry_delay));
   chunk_timeout_ = settings.reply_timeout;
+  attempt_count_ = 0;
   wait_reason_ = "ingress is busy: " + busy.reason;
   handler_.on_busy(busy);
 }
@@ -326,6 +360,7 @@ void TapStream::accept_chunks(uint64_t next_sequence) {
   }
   accepted_sequence_ = next_sequence;
   chunk_timeout_ = client_.settings_.reply_timeout;
+  attempt_count_ = 0;
   if (state_ == State::kSending) {
     wait_reason_.clear();
     retry_hold_time_ = held_chunk_count_ > 0 ? retry_hold_time_ : 0s;
@@ -340,7 +375,23 @@ void TapStream::accept_chunks(uint64_t next_sequence) {
   handler_.on_accepted(next_sequence);
 }
 
+bool TapStream::extend_reply_timeout() {
+  if (channel_->is_in_transit()) {
+    was_in_transit_ = true;
+    timer_.start_after(kTransitCheckInterval);
+    return true;
+  }
+  const auto entry = client_.links_.find(primary_);
+  if (std::exchange(is_reply_timeout_extended_, true) || entry == client_.links_.end() || !entry->second->link) {
+    return false;
+  }
+  timer_.start_after(2 * entry->second->link->get_answer_delay() +
+                     (std::exchange(was_in_transit_, false) ? client_.settings_.reply_timeout / 2 : 0s));
+  return true;
+}
+
 void TapStream::restart_reply_timeout() {
+  is_reply_timeout_extended_ = was_in_transit_ = false;
   if (send_sequence_ > accepted_sequence_) {
     timer_.start_after(chunk_timeout_);
   } else {

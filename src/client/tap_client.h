@@ -23,7 +23,8 @@ struct TapSettings {
   /// consecutive failure up to the maximum. A map change that concerns the stream restores the initial value.
   Duration initial_reconnect_delay = 50ms;
   Duration max_reconnect_delay = 1s;
-  /// A stream that awaits a reply for this long is opened again, which tells it what was accepted.
+  /// A stream that awaits a reply for this long after its items are delivered is opened again, which tells it what was
+  /// accepted.
   Duration reply_timeout = 4s;
 };
 
@@ -48,6 +49,8 @@ class TapStreamHandler {
   /// Only with set_exclusive: another tap is sending the name. The stream retries by itself, with the latest
   /// generation.
   virtual void on_name_in_use(const StreamOpened& /*opened*/) {}
+  /// After a reconnect: whether `position`, which is the end of a started chunk or the opened one, has that checksum.
+  virtual bool is_own_position(const StreamPosition& /*position*/) const { return true; }
   /// Starts an attempt to send chunk `sequence`, which follows the previous one or, for a resend, is any that is not
   /// accepted. Every attempt has the same header and bytes. If it returns nothing, the stream waits for wake().
   virtual std::optional<TapChunk> start_chunk(uint64_t sequence) = 0;
@@ -72,6 +75,10 @@ class TapClient {
   /// `pool` is the transport's.
   TapClient(EventLoop& loop, BufferPool& pool, Transport& transport, MapView& map, TapSettings settings = {});
   ~TapClient();
+
+  /// Whether ingress has received bytes of a chunk since the last call. Repeated attempts do not count, because they
+  /// would hide a stall.
+  bool take_transfer_progress();
 
   /// Fault injection: while true, every reply from ingress is ignored.
   void set_replies_dropped(bool are_dropped) { are_replies_dropped_ = are_dropped; }
@@ -108,6 +115,8 @@ class TapStream final : private SenderHandler {
 
   /// Before the stream opens: it displaces no running tap, and StreamOpened lists the name's generations.
   void set_exclusive() { request_.is_exclusive = true; }
+  /// Before the stream opens: it only gets on_name_in_use, with the name's generations.
+  void set_query() { request_.is_query = true; }
   /// Says that the handler has a new chunk, or more bytes of the started one.
   void wake();
   /// Loads the state that sending a chunk needs, besides this object.
@@ -143,6 +152,8 @@ class TapStream final : private SenderHandler {
   void handle_busy(const Busy& busy);
   void accept_chunks(uint64_t next_sequence);
   void restart_reply_timeout();
+  /// Returns true, and restarts the timer, if a slow link explains why no reply has come.
+  bool extend_reply_timeout();
 
   void send_chunks();
   /// Returns the next chunk's header, or nothing if the stream must wait.
@@ -167,6 +178,13 @@ class TapStream final : private SenderHandler {
   /// queued bytes, and a congested link might otherwise never complete it.
   Duration chunk_timeout_;
   std::string wait_reason_;
+  /// The openings since the last acceptance or busy reply.
+  int attempt_count_ = 0;
+  /// The reply timeout has expired before the items were delivered; and it has had its last extension.
+  bool was_in_transit_ = false;
+  bool is_reply_timeout_extended_ = false;
+  /// The handler has had on_opened for this generation.
+  bool is_opened_ = false;
 
   /// Chunks below accepted_sequence_ are accepted; send_sequence_ is being sent or is next; no chunk from
   /// started_sequence_ on was ever started.

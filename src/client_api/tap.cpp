@@ -6,7 +6,10 @@
 #include "client/stall_monitor.h"
 #include "client/stream_checksum.h"
 #include "client/tap_client.h"
+#include "client_api/background_loop.h"
+#include "client_api/clamp_duration.h"
 #include "eagerpipe/client.h"
+#include "tap/send_job.h"
 
 namespace eagerpipe {
 
@@ -19,18 +22,22 @@ class Tap::Implementation final : private TapStreamHandler {
         stream_(client_, config.tenant, name_, *this),
         stall_monitor_(connection_, timeout),
         progress_timer_(connection_.get_loop(), [this] { check_progress(); }) {
+    stream_.set_exclusive();
     progress_timer_.start_periodic(250ms);
     wait_for_reply();
+    background_loop_.emplace(connection_, [this] { connection_.check_no_failure(); });
   }
 
   void send_chunk(ByteView bytes, bool is_last) {
+    const auto lock = background_loop_->lock_connection();
     connection_.check_no_failure();
     const StreamPosition& position = opened_.position;
     if (position.is_closed) {
       throw std::invalid_argument(fmt::format("generation {} of stream {:?} is closed", opened_.generation, name_));
     }
-    if (bytes.size() > kMaxChunkBytes) {
-      throw std::invalid_argument(fmt::format("a chunk has {} bytes; the limit is {}", bytes.size(), kMaxChunkBytes));
+    if (bytes.size() > opened_.max_chunk_bytes) {
+      throw std::invalid_argument(
+          fmt::format("a chunk has {} bytes; the limit is {}", bytes.size(), opened_.max_chunk_bytes));
     }
     const ChunkInfo info{.sequence = position.next_sequence,
                          .offset = position.byte_count,
@@ -43,6 +50,7 @@ class Tap::Implementation final : private TapStreamHandler {
   }
 
   void start_next_generation() {
+    const auto lock = background_loop_->lock_connection();
     connection_.check_no_failure();
     stream_.open_next_generation();
     wait_for_reply();
@@ -51,7 +59,8 @@ class Tap::Implementation final : private TapStreamHandler {
   const StreamOpened& get_opened() const { return opened_; }
 
  private:
-  /// The loop runs only here, and never after a failure, so the caller's bytes are valid whenever they are read.
+  /// A chunk is in flight only here, and the loop never runs after a failure, so the caller's bytes are valid whenever
+  /// they are read.
   void wait_for_reply() {
     connection_.get_loop().refresh_time();
     stall_monitor_.update("", true);
@@ -68,13 +77,20 @@ class Tap::Implementation final : private TapStreamHandler {
   void check_progress() {
     const std::string& reason = stream_.get_wait_reason();
     stall_monitor_.update(
-        fmt::format("stream {:?}: {}", name_, reason.empty() ? "ingress has not replied yet" : reason),
+        client_.take_transfer_progress() || has_reply_
+            ? ""
+            : fmt::format("stream {:?}: {}", name_, reason.empty() ? "ingress has not replied yet" : reason),
         !std::exchange(has_busy_reply_, false));
   }
 
   void on_opened(const StreamOpened& opened) override {
     opened_ = opened;
     end_wait();
+  }
+
+  bool is_own_position(const StreamPosition& position) const override {
+    const bool has_chunk = header_ && position.next_sequence > header_->chunk.sequence;
+    return position.stream_checksum == (has_chunk ? header_->stream_checksum : opened_.position.stream_checksum);
   }
 
   std::optional<TapChunk> start_chunk(uint64_t sequence) override {
@@ -121,13 +137,38 @@ class Tap::Implementation final : private TapStreamHandler {
   TapStream stream_;
   StallMonitor stall_monitor_;
   Timer progress_timer_;
+  /// Ingress gives the name to another tap if this one's link times out.
+  std::optional<BackgroundLoop> background_loop_;
 };
 
 Tap::Tap(const ClientOptions& options, std::string stream_name)
-    : implementation_(std::make_unique<Implementation>(load_client_config(options.cluster), options.timeout,
-                                                       std::move(stream_name))) {}
+    : implementation_(std::make_unique<Implementation>(load_client_config(options.cluster),
+                                                       clamp_duration(options.timeout), std::move(stream_name))) {}
 
 Tap::~Tap() = default;
+
+void send_file(const ClientOptions& options, std::string stream_name, const std::filesystem::path& path) {
+  static const std::atomic<bool> kIsStopping = false;
+  SendJob job(options.cluster, load_client_config(options.cluster), {.timeout = clamp_duration(options.timeout)},
+              {{.stream_name = std::move(stream_name), .path = path, .has_default_name = false}}, kIsStopping);
+  if (const std::optional<Error> failure = job.run()) {
+    throw Error(*failure);
+  }
+}
+
+bool Tap::skip_accepted_input(std::istream& input) const {
+  const StreamPosition& position = implementation_->get_opened().position;
+  std::string buffer;
+  uint64_t checksum = 0;
+  for (uint64_t offset = 0; offset < position.byte_count; offset += buffer.size()) {
+    buffer.resize(std::min<uint64_t>(1U << 20, position.byte_count - offset));
+    if (!input.read(buffer.data(), std::ssize(buffer))) {
+      return false;
+    }
+    checksum = extend_stream_checksum(checksum, offset, to_bytes(buffer));
+  }
+  return checksum == position.stream_checksum;
+}
 
 void Tap::send_chunk(ByteView bytes, bool is_last) {
   implementation_->send_chunk(bytes, is_last);

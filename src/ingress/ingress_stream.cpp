@@ -10,6 +10,9 @@
 
 namespace eagerpipe {
 
+/// A running tap reconnects within this time after a failover or a lost link.
+constexpr Duration kReconnectTime = 4s;
+
 IngressStream::IngressStream(Ingress& ingress, PartitionId partition, uint64_t id)
     : ingress_(ingress),
       log_(ingress.get_context(), ingress.get_log(), ingress.get_unwritten_records(), partition, id),
@@ -33,6 +36,7 @@ const ShardContext& IngressStream::get_context() const {
 }
 
 void IngressStream::recover() {
+  reservation_end_time_ = get_context().loop.get_time() + kReconnectTime;
   const PartitionInfo& partition = get_context().map.get().ingress_partitions[log_.get_partition()];
   result_count_ = log_.get_checkpoint().position.next_sequence;
   is_closing_ = log_.get_record().tap_id == 0;
@@ -192,7 +196,23 @@ bool IngressStream::apply_sink_position(const RouteAttached& attached) {
   return false;
 }
 
+bool IngressStream::check_in_use(uint64_t tap_id) {
+  const uint64_t owner_id = log_.get_record().tap_id;
+  if (owner_id == tap_id || owner_id == 0 || log_.get_appended_position().is_closed) {
+    return false;
+  }
+  const TimePoint now = get_context().loop.get_time();
+  // Only a tap that waits already is kept out after a lost link, so a killed tap's successor starts at once.
+  if (tap_ != nullptr) {
+    reservation_end_time_ = now + kReconnectTime;
+  }
+  return now < reservation_end_time_;
+}
+
 void IngressStream::set_tap(TapSession* tap) {
+  if (tap != nullptr) {
+    reservation_end_time_ = {};
+  }
   if (tap != nullptr && tap_ != nullptr) {
     tap_->refuse(StreamRefused::Cause::kSuperseded, "a newer connection has opened the stream");
   }

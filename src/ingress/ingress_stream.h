@@ -71,6 +71,8 @@ class IngressStream {
   TapSession* get_tap() const { return tap_; }
   /// Replaces the current session, if any, and abandons its incomplete chunk.
   void set_tap(TapSession* tap);
+  /// Whether the tap `tap_id` must wait, because another is connected or is about to reconnect.
+  bool check_in_use(uint64_t tap_id);
   /// The stream is aborted, or will be after its intact chunks.
   bool has_lost_data() const { return log_.get_record().is_aborted || log_.has_missing_chunks(); }
   StreamChecksumVerifier& get_verifier() { return verifier_; }
@@ -134,6 +136,8 @@ class IngressStream {
   ForwardCache cache_;
   StreamChecksumVerifier verifier_;
   TapSession* tap_ = nullptr;
+  /// Until then, the stream is in use without a session.
+  TimePoint reservation_end_time_;
   /// Runs while the stream is open and has no tap.
   std::optional<DurableClock> disconnected_clock_;
   bool is_closing_ = false;

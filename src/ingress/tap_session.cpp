@@ -109,9 +109,12 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
   }
   IngressStream* latest = ingress_.find_latest_stream(request.tenant, request.name);
   const uint32_t generation = latest == nullptr ? 0 : latest->get_log().get_record().info.generation;
-  is_exclusive_ = request.is_exclusive && !request.is_reconnect;
-  if (is_exclusive_ && latest != nullptr && latest->get_tap() != nullptr &&
-      latest->get_log().get_record().tap_id != request.tap_id && !latest->get_log().get_appended_position().is_closed) {
+  is_exclusive_ = request.is_query || (request.is_exclusive && !request.is_reconnect);
+  if (request.is_query && latest == nullptr) {
+    channel_->reply(StreamOpened{.is_in_use = true});
+    return Outcome::kHandled;
+  }
+  if (request.is_query || (is_exclusive_ && latest != nullptr && latest->check_in_use(request.tap_id))) {
     reply_opened(latest->get_log(), true);
     return Outcome::kHandled;
   }
@@ -201,8 +204,11 @@ TapSession::Outcome TapSession::resume_stream(const OpenStream& request, Ingress
     return reply_busy(0, "the stream's latest generation is being aborted");
   }
   if (record.tap_id != request.tap_id && request.is_reconnect) {
-    return reject(Cause::kSuperseded,
-                  record.tap_id == 0 ? "the stream was closed" : "another tap has opened the stream");
+    const bool is_closed = record.tap_id == 0;
+    channel_->reply(StreamRefused{
+        Cause::kSuperseded, is_closed ? "the stream was closed" : "another tap has opened the stream", !is_closed});
+    close();
+    return Outcome::kDestroyed;
   }
   if (record.tap_id == request.tap_id && request.session <= record.session) {
     return reject(Cause::kSuperseded, "a newer connection has opened the stream");
@@ -243,9 +249,14 @@ void TapSession::handle_commit() {
   acknowledged_count_ = position.next_sequence;
 }
 
+uint32_t TapSession::get_max_chunk_bytes() const {
+  return std::min<uint64_t>(kMaxChunkBytes, ingress_.get_log().get_capacity_bytes() / 10 * 9);
+}
+
 void TapSession::reply_opened(const StreamLog& log, bool is_in_use) {
   channel_->reply(StreamOpened{log.get_record().info.generation, log.get_accepted_position(), is_in_use,
-                               is_exclusive_ ? ingress_.list_generations(log) : std::vector<GenerationState>(), true});
+                               is_exclusive_ ? ingress_.list_generations(log) : std::vector<GenerationState>(), true,
+                               get_max_chunk_bytes()});
 }
 
 TapSession::Outcome TapSession::add_small_chunk(Slice message, TimePoint arrival_time) {
@@ -274,8 +285,7 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
                                       chunk.sequence, chunk.offset, position.next_sequence, position.byte_count));
   }
   ReplicatedLog& log = ingress_.get_log();
-  if (const uint64_t max_bytes = std::min<uint64_t>(kMaxChunkBytes, log.get_capacity_bytes() / 10 * 9);
-      chunk.byte_count > max_bytes) {
+  if (const uint64_t max_bytes = get_max_chunk_bytes(); chunk.byte_count > max_bytes) {
     return reject_invalid(fmt::format("a chunk of {} bytes exceeds the limit of {} bytes{}", chunk.byte_count,
                                       max_bytes, max_bytes < kMaxChunkBytes ? " that log.limit_bytes sets" : ""));
   }

@@ -41,12 +41,15 @@ struct OpenStream {
   bool is_exclusive = false;
   /// Optional.
   StreamChecksumKind checksum_kind = StreamChecksumKind::kUnspecified;
+  /// Optional. Nothing is opened, and the reply is that for a stream in use.
+  bool is_query = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(tenant, name, generation, tap_id, session, is_reconnect);
     serialize_appended(archive, is_exclusive);
     serialize_appended(archive, checksum_kind);
+    serialize_appended(archive, is_query);
   }
 };
 
@@ -113,12 +116,15 @@ struct StreamOpened {
   std::vector<GenerationState> generations;
   /// Ingress understands SmallChunk.
   bool accepts_small_chunks = false;
+  /// The limit of ChunkInfo::byte_count, which a small log lowers.
+  uint32_t max_chunk_bytes = kMaxChunkBytes;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(generation, position);
     serialize_appended(archive, is_in_use, generations);
     serialize_appended(archive, accepts_small_chunks);
+    serialize_appended(archive, max_chunk_bytes);
   }
 };
 
@@ -158,10 +164,13 @@ struct StreamRefused {
 
   Cause cause = Cause::kInvalidRequest;
   std::string message;
+  /// Another tap opened the generation while this one was disconnected. That request may have been a delayed one.
+  bool may_reopen = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(cause, message);
+    serialize_appended(archive, may_reopen);
   }
 };
 

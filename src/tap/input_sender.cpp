@@ -119,6 +119,7 @@ void InputSender::on_opened(const StreamOpened& opened) {
   const bool is_created = std::exchange(is_opening_next_generation_, false) && opened.position.next_sequence == 0;
   generation_ = opened.generation;
   position_ = opened.position;
+  accepted_checksum_ = position_.stream_checksum;
   unstarted_sequence_ = position_.next_sequence;
   if (is_created) {
     state_ = State::kSending;
@@ -381,6 +382,12 @@ void InputSender::enqueue_chunk(InputChunk chunk) {
   stream_->wake();
 }
 
+bool InputSender::is_own_position(const StreamPosition& position) const {
+  const auto last = std::ranges::find(pending_, position.next_sequence - 1,
+                                      [](const PendingChunk& chunk) { return chunk.header.chunk.sequence; });
+  return position.stream_checksum == (last == pending_.end() ? accepted_checksum_ : last->header.stream_checksum);
+}
+
 std::optional<TapChunk> InputSender::start_chunk(uint64_t sequence) {
   if (sequence >= position_.next_sequence) {
     return std::nullopt;
@@ -405,6 +412,7 @@ void InputSender::on_accepted(uint64_t next_sequence) {
   for (; !pending_.empty() && pending_.front().header.chunk.sequence < next_sequence; pending_.pop_front()) {
     scheduler_.counters.accepted_bytes += pending_.front().bytes.size();
     release_memory(pending_.front().bytes.size());
+    accepted_checksum_ = pending_.front().header.stream_checksum;
     source_.release(pending_.front().end);
   }
   pending_.empty() && position_.is_closed ? end() : request_turn();

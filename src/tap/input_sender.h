@@ -99,6 +99,7 @@ class InputSender final : private TapStreamHandler {
 
   void on_opened(const StreamOpened& opened) override;
   void on_name_in_use(const StreamOpened& opened) override;
+  bool is_own_position(const StreamPosition& position) const override;
   std::optional<TapChunk> start_chunk(uint64_t sequence) override;
   size_t read_chunk(MutableByteView destination) override;
   void on_accepted(uint64_t next_sequence) override;
@@ -164,6 +165,7 @@ class InputSender final : private TapStreamHandler {
   /// The end of the pending chunks, and the first of them that was never started.
   StreamPosition position_;
   uint64_t unstarted_sequence_ = 0;
+  uint64_t accepted_checksum_ = 0;
   std::deque<PendingChunk> pending_;
   size_t pending_bytes_ = 0;
   ByteView unread_;

@@ -19,8 +19,15 @@ void Reporter::print_notice(std::string_view message) {
 
 void Reporter::report_failure(const Error& failure) {
   print_notice(failure.what());
-  ExitCode expected = ExitCode::kSuccess;
-  exit_code_.compare_exchange_strong(expected, failure.get_exit_code());
+  const std::scoped_lock lock(mutex_);
+  if (!first_failure_) {
+    first_failure_ = failure;
+  }
+}
+
+std::optional<Error> Reporter::get_first_failure() const {
+  const std::scoped_lock lock(mutex_);
+  return first_failure_;
 }
 
 }  // namespace eagerpipe

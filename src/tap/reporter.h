@@ -1,24 +1,25 @@
 #pragma once
 
-#include <atomic>
+#include <mutex>
+#include <optional>
 #include <string_view>
 
 #include "base/error.h"
 
 namespace eagerpipe {
 
-/// Writes the tap's messages to stderr, and keeps its exit code. Thread-safe.
+/// Writes the tap's messages to stderr, and keeps its first failure. Thread-safe.
 class Reporter {
  public:
   static void clear_progress_line();
   static void print_notice(std::string_view message);
 
   void report_failure(const Error& failure);
-  /// That of the first failure.
-  ExitCode get_exit_code() const { return exit_code_; }
+  std::optional<Error> get_first_failure() const;
 
  private:
-  std::atomic<ExitCode> exit_code_ = ExitCode::kSuccess;
+  mutable std::mutex mutex_;
+  std::optional<Error> first_failure_;
 };
 
 }  // namespace eagerpipe

@@ -50,7 +50,7 @@ SendJob::~SendJob() {
   Reporter::clear_progress_line();
 }
 
-ExitCode SendJob::run() {
+std::optional<Error> SendJob::run() {
   while (ended_stream_count_ < streams_.size()) {
     try {
       run_session();
@@ -67,7 +67,7 @@ ExitCode SendJob::run() {
       }
     }
   }
-  return context_.reporter->get_exit_code();
+  return context_.reporter->get_first_failure();
 }
 
 bool SendJob::wait_for_credential() {
@@ -149,7 +149,8 @@ void SendJob::check_progress(StallMonitor& stall_monitor) {
   const ReadScheduler::Counters& counters = session_->scheduler.counters;
   const ReadScheduler::Counters previous = std::exchange(checked_counters_, counters);
   std::string reason;
-  const bool has_progress = counters.activity_count != previous.activity_count;
+  const bool has_progress =
+      session_->client.take_transfer_progress() || counters.activity_count != previous.activity_count;
   for (auto stream = streams_.begin(); stream != streams_.end() && reason.empty(); ++stream) {
     reason = !has_progress || (*stream)->is_stalled() ? (*stream)->describe_wait() : "";
   }

@@ -19,8 +19,8 @@ class SendJob {
           const std::atomic<bool>& is_stopping);
   ~SendJob();
 
-  /// Returns the first failed input's exit code. Throws Error if the cluster cannot be used.
-  ExitCode run();
+  /// Returns the first failure of an input. Throws Error if the cluster cannot be used.
+  std::optional<Error> run();
 
  private:
   void run_session();

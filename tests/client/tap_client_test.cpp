@@ -131,6 +131,19 @@ TEST_F(TapClientTest, WaitsLongerAfterEachUnansweredAttempt) {
   EXPECT_NEAR(to_seconds(simulation.get_time() - start_time), 8, 0.2);
 }
 
+TEST_F(TapClientTest, SlowLinkIsProgressAndCausesNoTimeout) {
+  simulation.get_fabric().set_port("client", 0, {.rate_mbit_s = 0.128});
+  const RecordingChannel& channel = accept_stream(0, 0);
+  for (int period = 0; period < 5; ++period) {
+    simulation.run_for(3s);
+    EXPECT_TRUE(tap.take_transfer_progress());
+  }
+  EXPECT_TRUE(simulation.run_until([&] { return channel.data.size() == 3 * kChunkBytes; }, 10s));
+  EXPECT_EQ(servers[0].channels.size(), 1);
+  simulation.run_for(1s);
+  EXPECT_FALSE(tap.take_transfer_progress());
+}
+
 TEST_F(TapClientTest, FailsIfIngressForgetsAcceptedChunks) {
   RecordingChannel& channel = accept_stream(0, 0);
   take_sequences(channel);

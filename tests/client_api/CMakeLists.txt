@@ -9,3 +9,7 @@ set_target_properties(reread_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJEC
 add_executable(polling_client polling_client.cpp)
 target_link_libraries(polling_client PRIVATE eagerpipe::client)
 set_target_properties(polling_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+add_executable(tap_client tap_client.cpp)
+target_link_libraries(tap_client PRIVATE eagerpipe::client)
+set_target_properties(tap_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

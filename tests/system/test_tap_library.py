@@ -1,0 +1,52 @@
+"""The C++ library's tap has the protections of `send`."""
+
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster
+from numbered_packets import build_capture, check_delivery, make_names, wait_for_query
+from stream_results import SMALL_CLUSTER
+from test_tap_recovery import Tap, finish_tap, wait_for_message, write_input
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    return start_cluster(SMALL_CLUSTER, "--set", f"log.limit_bytes={64 << 20}")
+
+
+def start_client(cluster: Cluster, mode: str, directory: Path, contents: list[bytes]) -> Tap:
+    command = [BUILD_DIRECTORY / "tests/tap_client", cluster.directory, "name", mode]
+    client = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+    cluster.background_processes.append(client)
+    for index, content in enumerate(contents):
+        path = directory / f"{client.pid}-{index}.pcap"
+        path.write_bytes(content)
+        write_input(client, bytes(path) + b"\n")
+    return client
+
+
+def test_send_file_repeats_no_earlier_generation(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("first", 300)
+    contents = [build_capture(batch) for batch in (names[:200], ["second"], names[:200], names, names[:250])]
+    client = start_client(cluster, "files", tmp_path, contents)
+    stdout, stderr = client.communicate(timeout=TIMEOUT_S)
+    assert (stdout, client.returncode, b"is shorter" in stderr) == (b"accepted\n" * 4, 1, True)
+    check_delivery(cluster, [*names, "second"])
+
+
+def test_tap_waits_for_one_that_is_between_calls(cluster: Cluster, tmp_path: Path) -> None:
+    running_client = start_client(cluster, "chunks", tmp_path, [build_capture(["running"])])
+    wait_for_query(cluster, "running")
+    waiting_client = start_client(cluster, "chunks", tmp_path, [build_capture(["waiting"])])
+    wait_for_message(waiting_client, "another tap is sending")
+    check_delivery(cluster, ["running"])
+    assert (finish_tap(running_client)[0], finish_tap(waiting_client)[0]) == (0, 0)
+    check_delivery(cluster, ["running", "waiting"])
+
+
+def test_chunk_above_the_log_limit_leaves_the_tap_usable(cluster: Cluster, tmp_path: Path) -> None:
+    client = start_client(cluster, "chunks", tmp_path, [bytes(60 << 20), build_capture(["query"])])
+    assert client.communicate(timeout=TIMEOUT_S)[0] == b"invalid_argument\naccepted\n"
+    check_delivery(cluster, ["query"])
