@@ -25,7 +25,7 @@ class InputReader {
   /// Messages call the input `name`.
   InputReader(std::string name, FileDescriptor descriptor);
   /// With `may_grow`, reading may continue after the file's end, and truncation is no error.
-  InputReader(std::string name, RawReader read_file, bool may_grow);
+  InputReader(std::string name, RawReader read_file, bool may_grow = true);
 
   /// Waits for at least one byte, and returns the number stored; 0 at the end of the input.
   size_t read(MutableByteView destination);
