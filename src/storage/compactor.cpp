@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kSmallSegmentCount = 8;
 /// A segment with at most this fraction of live bytes is freed early.
 constexpr size_t kSparseDivisor = 64;
+/// Retaining a segment takes the space of its entry records and frees none, so it stops before the writers would.
+constexpr size_t kMinRetentionFreeSegmentCount = 5;
 /// Extents are read this many bytes at a time, or one at a time if they are larger.
 constexpr size_t kReadAheadBytes = 128U << 10;
 
@@ -31,12 +33,16 @@ void Compactor::run() {
     if (!moves_.empty()) {
       start_move(moves_.front());
       moves_.pop_front();
-    } else if (pending_read_count_ > 0 || !is_oldest_segment_due()) {
+    } else if (pending_read_count_ > 0) {
       return;
-    } else if (segments_.get_segment(segments_.get_head_sequence()).live_bytes > 0) {
-      plan_moves();
+    } else if (victim_) {
+      finish_victim();
     } else {
-      release_segment();
+      victim_ = choose_victim();
+      if (!victim_) {
+        return;
+      }
+      plan_moves();
     }
   }
 }
@@ -47,23 +53,70 @@ void Compactor::free_damaged_segment(uint64_t sequence) {
   task_.schedule();
 }
 
-bool Compactor::is_oldest_segment_due() const {
+std::optional<Compactor::Victim> Compactor::choose_victim() {
+  const std::map<uint64_t, Segment>& retained = segments_.get_retained_segments();
+  if (!retained.empty() && retained.begin()->first <= damaged_sequence_) {
+    return Victim{retained.begin()->first};
+  }
   const uint64_t head_sequence = segments_.get_head_sequence();
+  const bool is_head_durable = head_sequence < get_sequence(segments_.get_durable_position());
   if (head_sequence <= damaged_sequence_) {
     // A sealed segment may still have batches to write.
-    return segments_.get_durable_position() == segments_.get_end_position() ||
-           head_sequence < get_sequence(segments_.get_durable_position());
+    const bool is_due = is_head_durable || segments_.get_durable_position() == segments_.get_end_position();
+    return is_due ? std::optional(Victim{head_sequence}) : std::nullopt;
   }
-  if (segments_.get_segment_count() <= kSmallSegmentCount ||
-      head_sequence >= get_sequence(segments_.get_durable_position())) {
-    return false;
+  if (segments_.get_segment_count() <= kSmallSegmentCount) {
+    return std::nullopt;
   }
-  return segments_.get_max_segment_count() <= segments_.get_segment_count() + kStartFreeSegmentCount ||
-         segments_.get_segment(head_sequence).live_bytes <= segments_.get_segment_bytes() / kSparseDivisor;
+  const size_t sparse_bytes = segments_.get_segment_bytes() / kSparseDivisor;
+  if (is_head_durable && segments_.get_segment(head_sequence).live_bytes <= sparse_bytes) {
+    return Victim{head_sequence};
+  }
+  if (const uint64_t last_sequence = get_sequence(segments_.get_end_position()); searched_sequence_ != last_sequence) {
+    for (const auto& [sequence, segment] : retained) {
+      if (segment.live_bytes <= sparse_bytes) {
+        return Victim{sequence};
+      }
+    }
+    searched_sequence_ = last_sequence;
+  }
+  const bool is_space_short =
+      segments_.get_max_segment_count() <= segments_.get_segment_count() + kStartFreeSegmentCount;
+  return is_space_short ? choose_emptiest_segment(is_head_durable) : std::nullopt;
+}
+
+std::optional<Compactor::Victim> Compactor::choose_emptiest_segment(bool is_head_durable) {
+  const uint64_t head_sequence = segments_.get_head_sequence();
+  std::optional<Victim> victim = is_head_durable ? std::optional(Victim{head_sequence}) : std::nullopt;
+  uint64_t live_bytes = is_head_durable ? segments_.get_segment(head_sequence).live_bytes : UINT64_MAX;
+  for (const auto& [sequence, segment] : segments_.get_retained_segments()) {
+    if (segment.live_bytes < live_bytes) {
+      victim = {sequence};
+      live_bytes = segment.live_bytes;
+    }
+  }
+  // A file that is larger than a segment is left from a higher limit.
+  const bool may_retain =
+      is_head_durable && segments_.get_segment(head_sequence).durable_bytes <= segments_.get_segment_bytes() &&
+      segments_.get_max_segment_count() >= segments_.get_segment_count() + kMinRetentionFreeSegmentCount;
+  return may_retain && live_bytes > compute_mean_live_bytes() ? Victim{head_sequence, true} : victim;
+}
+
+uint64_t Compactor::compute_mean_live_bytes() const {
+  uint64_t live_bytes = 0;
+  for (uint64_t sequence = segments_.find_next_sequence(0); sequence <= get_sequence(segments_.get_end_position());
+       sequence = segments_.find_next_sequence(sequence + 1)) {
+    live_bytes += segments_.get_segment(sequence).live_bytes;
+  }
+  return live_bytes / segments_.get_segment_count();
 }
 
 void Compactor::plan_moves() {
-  auto entry_ids = std::move(segments_.get_segment(segments_.get_head_sequence()).entry_ids);
+  Segment& segment = segments_.get_segment(victim_->sequence);
+  if (segment.live_bytes == 0) {
+    return;
+  }
+  auto& entry_ids = segment.entry_ids;
   std::ranges::sort(entry_ids);
   entry_ids.erase(std::unique(entry_ids.begin(), entry_ids.end()), entry_ids.end());
   for (const auto& [partition, index] : entry_ids) {
@@ -76,17 +129,15 @@ void Compactor::plan_moves() {
       plan_entry(writer->entry_);
     }
   }
-  EAGERPIPE_CHECK(!moves_.empty());
 }
 
 void Compactor::plan_entry(const EntryPointer& entry) {
-  const uint64_t head_sequence = segments_.get_head_sequence();
-  for (size_t i = 0; i < entry->extents.size(); ++i) {
-    if (get_sequence(entry->extents[i].position) == head_sequence) {
+  for (size_t i = 0; i < entry->extents.size() && !victim_->is_retained; ++i) {
+    if (get_sequence(entry->extents[i].position) == victim_->sequence) {
       moves_.push_back({entry, i});
     }
   }
-  if (get_sequence(entry->record_position) == head_sequence) {
+  if (get_sequence(entry->record_position) == victim_->sequence) {
     moves_.push_back({entry, Move::kRecord});
   }
 }
@@ -116,17 +167,19 @@ void Compactor::move_extent(const Move& move, const Slice& data) {
   }
 }
 
-void Compactor::release_segment() {
-  // Recovery must learn of each commit whose releases made bytes of this segment garbage.
+void Compactor::finish_victim() {
+  const auto [sequence, is_retained] = *std::exchange(victim_, std::nullopt);
+  // Recovery must learn of each commit whose releases made bytes of this segment garbage. It must also learn that
+  // the holes are gone, or it would take a released entry that reappears without its fragments for a corrupt one.
   for (size_t partition = 0; partition < store_.partitions_.size(); ++partition) {
     const PartitionCopy& copy = store_.partitions_[partition];
-    const bool is_record_here = get_sequence(copy.record_position) == segments_.get_head_sequence();
-    if (copy.header != copy.logged_header || !copy.get_corrupt_indexes().empty() ||
-        (is_record_here && copy.header != CopyHeader{})) {
+    const bool is_record_here = get_sequence(copy.record_position) == sequence;
+    if (copy.header != copy.logged_header || copy.has_holes() != copy.has_logged_holes ||
+        !copy.get_corrupt_indexes().empty() || (is_record_here && copy.header != CopyHeader{})) {
       store_.write_partition_record(partition);
     }
   }
-  segments_.release_oldest_segment();
+  is_retained ? segments_.retain_head_segment() : segments_.release_segment(sequence);
 }
 
 }  // namespace eagerpipe

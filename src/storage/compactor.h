@@ -9,6 +9,9 @@ namespace eagerpipe {
 
 /// Frees the oldest segment by copying its live records to the end of the log. It does so when free segments run short,
 /// and earlier if next to nothing is live, so that a lightly used log keeps to a few files and recovers quickly.
+///
+/// Copying a run of full segments would free nothing, and stop the writers meanwhile. So a segment that is fuller than
+/// the mean is retained: only its entry records are copied. It is freed later, when it is the emptiest.
 class Compactor {
  public:
   static constexpr int64_t kStartFreeSegmentCount = 8;
@@ -31,16 +34,29 @@ class Compactor {
     size_t extent_index = kRecord;
   };
 
-  bool is_oldest_segment_due() const;
+  /// The segment that is being emptied.
+  struct Victim {
+    uint64_t sequence = 0;
+    /// Its fragments stay.
+    bool is_retained = false;
+  };
+
+  std::optional<Victim> choose_victim();
+  /// `is_head_durable` says whether the head may be chosen.
+  std::optional<Victim> choose_emptiest_segment(bool is_head_durable);
+  uint64_t compute_mean_live_bytes() const;
   void plan_moves();
   void plan_entry(const EntryPointer& entry);
   void start_move(const Move& move);
   void move_extent(const Move& move, const Slice& data);
-  void release_segment();
+  void finish_victim();
 
   LogStore& store_;
   SegmentLog& segments_;
   uint64_t damaged_sequence_;
+  std::optional<Victim> victim_;
+  /// The last segment of the log when no retained segment was found sparse. The search repeats once per segment.
+  uint64_t searched_sequence_ = 0;
   std::deque<Move> moves_;
   std::list<PayloadRead> reads_;
   size_t pending_read_count_ = 0;

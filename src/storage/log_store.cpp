@@ -36,15 +36,19 @@ uint64_t sum_charges(const std::vector<PartitionCopy>& partitions) {
   return charge;
 }
 
-/// A log that is too small for its entries could not release any.
-uint64_t fit_limit(uint64_t limit_bytes, uint64_t used_bytes) {
-  if (used_bytes <= get_space_bytes(limit_bytes, SpaceLimit::kPhysical)) {
+/// A log without room for release entries could never free space. So a lowered limit takes effect only as far as it
+/// leaves the entries within the capacity. `previous_limit_bytes` is 0 if it is not known.
+uint64_t fit_limit(uint64_t limit_bytes, uint64_t previous_limit_bytes, uint64_t used_bytes) {
+  uint64_t needed_bytes = used_bytes / static_cast<uint64_t>(SpaceLimit::kData) * 100;
+  if (used_bytes + kEntryReservationBytes <= get_space_bytes(previous_limit_bytes, SpaceLimit::kRelease)) {
+    needed_bytes = std::min(needed_bytes, previous_limit_bytes);
+  }
+  if (needed_bytes <= limit_bytes) {
     return limit_bytes;
   }
-  const uint64_t raised_bytes = used_bytes / static_cast<uint64_t>(SpaceLimit::kData) * 100;
   spdlog::warn("the log's entries do not fit into a limit of {} bytes; it may use {} until the next start", limit_bytes,
-               raised_bytes);
-  return raised_bytes;
+               needed_bytes);
+  return needed_bytes;
 }
 
 }  // namespace
@@ -60,7 +64,7 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
       loss_marker_(disk, log),
       partitions_(std::move(log.partitions)),
       used_bytes_(sum_charges(partitions_)),
-      limit_bytes_(fit_limit(limit_bytes, used_bytes_)),
+      limit_bytes_(fit_limit(limit_bytes, log.layout.label.limit_bytes, used_bytes_)),
       segments_(loop, pool, disk, std::move(log.layout), limit_bytes_,
                 [this] {
                   reader_.handle_progress();
@@ -171,6 +175,7 @@ void LogStore::write_partition_record(PartitionId partition) {
       LogRecordType::kPartition, {view_object(record), copy.has_holes() ? view_object(gap) : ByteView{}});
   copy.end_position = segments_.get_end_position();
   copy.logged_header = header;
+  copy.has_logged_holes = copy.has_holes();
 }
 
 void LogStore::write_entry_record(Entry& entry) {

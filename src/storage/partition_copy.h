@@ -36,6 +36,8 @@ class PartitionCopy {
   CopyHeader header;
   /// What recovery would restore once `end_position` is durable.
   CopyHeader logged_header;
+  /// PartitionRecord::has_holes of the last partition record.
+  bool has_logged_holes = false;
   /// The position of the last partition record, and the position after the last record of any type.
   LogPosition record_position = 0;
   LogPosition end_position = 0;

@@ -108,7 +108,7 @@ void PayloadReader::submit_batch() {
     return;
   }
   disk_reads_.clear();
-  head_sequence_ = segments_.get_head_sequence();
+  release_count_ = segments_.get_release_count();
   if (std::exchange(is_test_read_due_, false)) {
     start_test_read();
   }
@@ -137,7 +137,7 @@ void PayloadReader::start_segment_read() {
     return;
   }
   read.is_submitted = true;
-  if (get_sequence(read.position) >= head_sequence_) {
+  if (segments_.has_segment(get_sequence(read.position))) {
     read.buffer = pool_.allocate(Reserve::kLogRead, read.size);
     read.disk_read_index = disk_reads_.size();
     disk_reads_.push_back({*segments_.get_segment(get_sequence(read.position)).file, get_offset(read.position),
@@ -147,7 +147,7 @@ void PayloadReader::start_segment_read() {
 
 void PayloadReader::start_test_read() {
   const LogPosition end_position = segments_.get_durable_position();
-  is_test_read_submitted_ = get_sequence(end_position) >= head_sequence_ && get_offset(end_position) > 0;
+  is_test_read_submitted_ = segments_.has_segment(get_sequence(end_position)) && get_offset(end_position) > 0;
   if (is_test_read_submitted_) {
     disk_reads_.push_back({*segments_.get_segment(get_sequence(end_position)).file,
                            get_offset(end_position) - 1,
@@ -224,7 +224,7 @@ void PayloadReader::complete_test_read() {
 
 void PayloadReader::complete_segment_read() {
   SegmentRead read = *std::exchange(segment_read_, std::nullopt);
-  if (get_sequence(read.position) < segments_.get_head_sequence()) {
+  if (!segments_.has_segment(get_sequence(read.position))) {
     read.handler({});
   } else if (disk_reads_[read.disk_read_index].error && record_failed_attempt(read.failure_count)) {
     segment_read_ = {.position = read.position,
@@ -258,7 +258,7 @@ void PayloadReader::complete_read(PayloadRead& request, ActiveRead& read) {
     const size_t offset = request.offset_ - first->payload_offset;
     const Slice extents = attach_checksum(std::move(read.buffer), {first, read.extent_count});
     result = extents.get_checked_subslice(offset, std::min(extents.size() - offset, request.max_size_));
-  } else if (first != nullptr && segments_.get_head_sequence() != head_sequence_) {
+  } else if (first != nullptr && segments_.get_release_count() != release_count_) {
     // An extent may have been copied forward, and its file reused, during the read.
     enqueue(queue_, request);
     return;

@@ -113,8 +113,8 @@ class PayloadReader {
   std::optional<SegmentRead> segment_read_;
   bool is_batch_submitted_ = false;
   std::vector<DiskRead> disk_reads_;
-  /// The log's head when the batch was submitted.
-  uint64_t head_sequence_ = 0;
+  /// SegmentLog::get_release_count when the batch was submitted.
+  uint64_t release_count_ = 0;
   uint64_t batch_count_ = 0;
   bool is_test_read_due_ = false;
   /// The test read is the first of `disk_reads_`.

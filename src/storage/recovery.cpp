@@ -47,6 +47,8 @@ class LogScanner {
     identify_files();
     if (!segments_.empty()) {
       scan_segments();
+      complete_retention();
+      scan_retained_segments();
     }
     if (const uint64_t last_sequence = segments_.empty() ? 0 : segments_.rbegin()->first;
         max_unverified_sequence_ > last_sequence || header_error_) {
@@ -172,10 +174,7 @@ class LogScanner {
       record_damaged_segment(last_sequence);
     }
     const BatchRecord last_batch = parse_segment_header(last_bytes, last_batch_offset).value_or(last.header);
-    auto segment = segments_.begin();
-    for (; segment->first < std::min(last_batch.head_sequence, last_sequence); ++segment) {
-      log_.layout.free_files.push_back(segment->second.file);
-    }
+    auto segment = segments_.lower_bound(std::min(last_batch.head_sequence, last_sequence));
     log_.layout.head_sequence = segment->first;
     if (segment->first != last_batch.head_sequence) {
       record_damaged_segment(segment->first);
@@ -186,6 +185,67 @@ class LogScanner {
     }
     log_.layout.files.emplace_back(last.file);
     log_.layout.segment_sizes.push_back(scan_segment(last.header, last_bytes, last_batch_offset));
+  }
+
+  /// A crash may have come between a retention record and the batch that moves the head past that segment.
+  void complete_retention() {
+    SegmentLayout& layout = log_.layout;
+    for (; layout.files.size() > 1 && layout.retained_segments.contains(layout.head_sequence); ++layout.head_sequence) {
+      layout.files.pop_front();
+      layout.segment_sizes.pop_front();
+    }
+    layout.retained_segments.erase(layout.retained_segments.lower_bound(layout.head_sequence),
+                                   layout.retained_segments.end());
+  }
+
+  /// The other segments before the head are free. It goes backwards, because a later copy of a fragment wins.
+  void scan_retained_segments() {
+    SegmentLayout& layout = log_.layout;
+    for (auto found = std::reverse_iterator(segments_.lower_bound(layout.head_sequence)); found != segments_.rend();
+         ++found) {
+      const auto& [sequence, segment] = *found;
+      if (log_.has_lost_records) {
+        // Its retention record may be among them.
+        layout.retained_segments.try_emplace(sequence, RetainedSegment{.size = disk_.get_file_size(segment.file)});
+      }
+      if (const auto retained = layout.retained_segments.find(sequence); retained != layout.retained_segments.end()) {
+        retained->second.file = segment.file;
+        scan_fragments(segment, std::min(retained->second.size, kMaxFileBytes));
+      } else {
+        layout.free_files.push_back(segment.file);
+      }
+    }
+    for (const auto& [sequence, retained] : layout.retained_segments) {
+      if (!retained.file) {
+        record_lost_fragments(sequence);
+      }
+    }
+  }
+
+  void scan_fragments(const SegmentFile& segment, size_t size) {
+    const BatchRecord& header = segment.header;
+    const Bytes bytes = load_segment(segment.file, size).bytes;
+    size_t offset = 0;
+    size_t parsed_bytes = 0;
+    while (offset < bytes.size()) {
+      const auto record = parse_record(bytes, header.salt, offset);
+      if (record && record->type == LogRecordType::kFragment) {
+        if (const auto fragment = read_object<FragmentRecord>(record->body);
+            !fragments_.contains({fragment.payload_id, fragment.payload_offset})) {
+          add_fragment(fragment, make_position(header.sequence, offset), !record->is_payload_intact());
+        }
+      }
+      parsed_bytes += record ? record->get_size() : 0;
+      offset = record ? offset + record->get_size() : find_next_batch(bytes, header.salt, offset);
+    }
+    if (parsed_bytes != size) {
+      record_lost_fragments(header.sequence);
+    }
+  }
+
+  void record_lost_fragments(uint64_t sequence) {
+    has_lost_fragments_ = true;
+    log_.damaged_sequence = std::max(log_.damaged_sequence, sequence);
   }
 
   void scan_sealed_segment(const SegmentFile& segment, const BatchRecord& next) {
@@ -243,8 +303,17 @@ class LogScanner {
       case LogRecordType::kDrop: {
         const auto drop = read_object<DropRecord>(record.body);
         get_partition(drop.partition).remove_range(drop.first_index, drop.end_index, [](const EntryPointer&) {});
+        // A dropped entry releases nothing. The others are applied after the scan.
+        releasing_entries_.erase(drop.partition);
         break;
       }
+      case LogRecordType::kRetention:
+        if (const auto retention = read_object<RetentionRecord>(record.body); retention.size > 0) {
+          log_.layout.retained_segments[retention.sequence] = {.size = retention.size, .record_position = position};
+        } else {
+          log_.layout.retained_segments.erase(retention.sequence);
+        }
+        break;
       default:
         throw FormatError("a log record has the unknown type " + std::to_string(static_cast<int>(record.type)));
     }
@@ -260,12 +329,12 @@ class LogScanner {
     PartitionCopy& partition = get_partition(record.partition);
     partition.header = {record.epoch, gap, record.last_index, record.committed_index};
     partition.record_position = position;
-    had_holes_[record.partition] = record.has_holes != 0;
+    partition.has_logged_holes = record.has_holes != 0;
   }
 
   void add_fragment(const FragmentRecord& record, LogPosition position, bool is_damaged) {
     const LogPosition payload_position = position + sizeof(RecordPrefix) + sizeof record;
-    log_.damaged_sequence = is_damaged ? get_sequence(position) : log_.damaged_sequence;
+    log_.damaged_sequence = std::max(log_.damaged_sequence, is_damaged ? get_sequence(position) : 0);
     fragments_[{record.payload_id, record.payload_offset}] = {
         {payload_position, record.payload_offset, record.size, record.crc}, is_damaged};
   }
@@ -284,10 +353,25 @@ class LogScanner {
       throw FormatError("a log entry has the index " + std::to_string(index));
     }
     partition.remove_range(index, index + 1, [](const EntryPointer&) {});
+    PartitionCopy::Entries& releasing_entries = releasing_entries_[entry->fields.partition];
+    if (entry->fields.release_count > 0) {
+      releasing_entries[index] = entry;
+    }
     partition.insert(std::move(entry));
+    apply_logged_commit(partition, releasing_entries);
   }
 
-  /// A copy of an entry can follow the entry that releases it, so releases are applied after the scan.
+  /// This keeps the scan's memory near that of the running log. After a lost drop record, the committed index may cover
+  /// an entry that was never committed.
+  void apply_logged_commit(PartitionCopy& partition, PartitionCopy::Entries& releasing_entries) const {
+    while (!log_.has_lost_records && !releasing_entries.empty() &&
+           releasing_entries.begin()->first <= partition.header.committed_index) {
+      partition.apply_releases(*releasing_entries.begin()->second, [](const EntryPointer&) {});
+      releasing_entries.erase(releasing_entries.begin());
+    }
+  }
+
+  /// A copy of an entry can follow the entry that releases it, so releases are applied again after the scan.
   static void apply_committed_releases(PartitionCopy& partition) {
     std::vector<EntryPointer> releasing_entries;
     for (const auto& [index, entry] : partition.get_entries()) {
@@ -307,7 +391,7 @@ class LogScanner {
       if (payload_bytes == entry->fields.payload_bytes) {
         continue;
       }
-      if (is_damaged || log_.has_lost_records || had_holes_[entry->fields.partition] ||
+      if (is_damaged || log_.has_lost_records || has_lost_fragments_ || partition.has_logged_holes ||
           index > partition.header.committed_index) {
         entry->extents.clear();
         partition.mark_corrupt(*entry);
@@ -357,10 +441,12 @@ class LogScanner {
   /// Why a file that may be the newest segment cannot be identified.
   std::error_code header_error_;
   bool has_readable_bytes_ = false;
+  /// A retained segment is missing or has a damaged record.
+  bool has_lost_fragments_ = false;
   /// By payload identifier and offset.
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, Fragment> fragments_;
-  /// PartitionRecord::has_holes of each partition's last record.
-  absl::flat_hash_map<PartitionId, bool> had_holes_;
+  /// By partition and index, the entries with releases that are not yet applied.
+  std::map<PartitionId, PartitionCopy::Entries> releasing_entries_;
 };
 
 }  // namespace

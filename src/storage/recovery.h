@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -12,6 +13,14 @@ namespace eagerpipe {
 /// The file of the LossMarker, which is no segment.
 inline constexpr FileId kLossMarkerFile = UINT32_MAX;
 
+struct RetainedSegment {
+  /// Null if it is lost.
+  std::optional<FileId> file;
+  size_t size = 0;
+  /// Of its RetentionRecord.
+  LogPosition record_position = 0;
+};
+
 /// Which files hold the log.
 struct SegmentLayout {
   /// The sequence number of `files[0]`.
@@ -20,6 +29,8 @@ struct SegmentLayout {
   std::deque<std::optional<FileId>> files;
   /// The valid bytes of each of `files`.
   std::deque<size_t> segment_sizes;
+  /// By sequence number, which is below `head_sequence`.
+  std::map<uint64_t, RetainedSegment> retained_segments;
   std::vector<FileId> free_files;
   /// Above every file that exists or that a label excludes.
   FileId next_file = 0;

@@ -21,7 +21,7 @@ Scrubber::Scrubber(EventLoop& loop, LogStore& store)
 }
 
 void Scrubber::read_next_part() {
-  position_ = std::max(position_, make_position(segments_.get_head_sequence(), 0));
+  position_ = std::max(position_, make_position(segments_.find_next_sequence(get_sequence(position_)), 0));
   for (; position_ < pass_end_position_; skip_segment()) {
     const Segment& segment = segments_.get_segment(get_sequence(position_));
     if (segment.file && get_offset(position_) < segment.durable_bytes) {

@@ -24,7 +24,7 @@ class Scrubber {
   /// The segment at `position_` is damaged.
   void repair_segment();
   void mark_payload_corrupt(LogPosition position);
-  void skip_segment() { position_ = make_position(get_sequence(position_) + 1, 0); }
+  void skip_segment() { position_ = make_position(segments_.find_next_sequence(get_sequence(position_) + 1), 0); }
 
   LogStore& store_;
   SegmentLog& segments_;

@@ -70,10 +70,10 @@ std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, 
 
 std::optional<BatchRecord> parse_segment_header(ByteView segment, size_t offset) {
   const auto header = parse_header_of_any_version(segment, offset);
-  if (header && (header->version == 0 || header->version > kSegmentFormatVersion)) {
+  if (header && (header->version == 0 || header->version > kRetentionFormatVersion)) {
     throw Error(ExitCode::kFailure,
                 fmt::format("a log segment has format version {}, but this program reads versions 1 to {}",
-                            header->version, kSegmentFormatVersion));
+                            header->version, kRetentionFormatVersion));
   }
   return header;
 }

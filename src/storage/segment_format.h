@@ -20,6 +20,8 @@ namespace eagerpipe {
 inline constexpr uint32_t kSegmentMagic = 0x474c5045;  // "EPLG"
 /// Version 1 is a subset: it has no padding records, and fragments of at most 64 KiB.
 inline constexpr uint32_t kSegmentFormatVersion = 2;
+/// That of the batches of a log with retained segments.
+inline constexpr uint32_t kRetentionFormatVersion = 3;
 inline constexpr size_t kMaxSegmentBytes = 64U << 20;
 /// A fragment is verified as a whole, so this bounds what a small read costs.
 inline constexpr size_t kMaxFragmentBytes = 128U << 10;
@@ -38,7 +40,15 @@ constexpr size_t get_offset(LogPosition position) {
   return position & ((1U << kSegmentOffsetBits) - 1);
 }
 
-enum class LogRecordType : uint16_t { kBatch = 1, kFragment = 2, kEntry = 3, kPartition = 4, kDrop = 5, kPadding = 6 };
+enum class LogRecordType : uint16_t {
+  kBatch = 1,
+  kFragment = 2,
+  kEntry = 3,
+  kPartition = 4,
+  kDrop = 5,
+  kPadding = 6,
+  kRetention = 7
+};
 
 struct RecordPrefix {
   /// Covers the rest of the prefix and the body. It is seeded with the segment's salt and the offset, so bytes that
@@ -55,7 +65,7 @@ struct BatchRecord {
   /// Random, and constant within a segment.
   uint64_t salt = 0;
   uint64_t sequence = 0;
-  /// Older segments are no longer part of the log.
+  /// Older segments are no longer part of the log, unless they are retained.
   uint64_t head_sequence = 0;
   uint64_t previous_segment_bytes = 0;
 };
@@ -127,6 +137,13 @@ struct DropRecord {
   EntryIndex first_index = 0;
   EntryIndex end_index = 0;
   uint64_t partition = 0;
+};
+
+/// The fragments of a segment stay part of the log after the head has passed it. Its other records do not.
+struct RetentionRecord {
+  uint64_t sequence = 0;
+  /// The segment's valid bytes. 0 ends the retention.
+  uint64_t size = 0;
 };
 
 /// Aligns what follows to the disk's blocks. `size` bytes without meaning or checksum follow it.

@@ -55,6 +55,10 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
   for (const std::optional<FileId> file : layout.files) {
     segments_.push_back({.file = file, .durable_bytes = layout.segment_sizes[segments_.size()]});
   }
+  for (const auto& [sequence, retained] : layout.retained_segments) {
+    retained_segments_[sequence] = {
+        .file = retained.file, .durable_bytes = retained.size, .retention_position = retained.record_position};
+  }
   label_.limit_bytes = limit_bytes;
 }
 
@@ -79,7 +83,7 @@ void SegmentLog::prepare_files(uint64_t preallocated_bytes) {
   });
   try {
     while (free_files_.size() < free_count &&
-           segments_.size() + free_files_.size() < preallocated_bytes / segment_bytes_) {
+           get_segment_count() + free_files_.size() < preallocated_bytes / segment_bytes_) {
       disk_.create_file(next_file_, segment_bytes_);
       free_files_.push_back(next_file_++);
     }
@@ -129,11 +133,35 @@ void SegmentLog::seal_segments(uint64_t sequence) {
   }
 }
 
-void SegmentLog::release_oldest_segment() {
-  // The new batch must not be in the released segment.
+void SegmentLog::release_segment(uint64_t sequence) {
+  EAGERPIPE_CHECK(get_segment(sequence).live_bytes == 0);
+  const std::optional<FileId> file = get_segment(sequence).file;
+  if (retained_segments_.erase(sequence) > 0) {
+    append_record(LogRecordType::kRetention, {view_object(RetentionRecord{.sequence = sequence})});
+  } else {
+    advance_head();
+  }
+  released_files_.emplace_back(end_position_, file);
+}
+
+void SegmentLog::retain_head_segment() {
+  Segment& segment = retained_segments_[head_sequence_] = std::move(segments_.front());
+  // advance_head then writes the segment's record last, after all that recovery needs from it.
+  segment.retention_position = make_position(head_sequence_, 0);
+  advance_head();
+}
+
+void SegmentLog::advance_head() {
+  for (auto& [sequence, segment] : retained_segments_) {
+    if (get_sequence(segment.retention_position) == head_sequence_) {
+      const RetentionRecord record{sequence, segment.durable_bytes};
+      segment.retention_position = append_record(LogRecordType::kRetention, {view_object(record)});
+    }
+  }
+  // The new batch must not be in the head segment.
   prepare_batch(kBatchRecordBytes);
-  EAGERPIPE_CHECK(segments_.size() > 1 && segments_.front().live_bytes == 0);
-  released_files_.emplace_back(head_sequence_++, segments_.front().file);
+  EAGERPIPE_CHECK(segments_.size() > 1);
+  ++head_sequence_;
   segments_.pop_front();
   start_batch();
 }
@@ -177,7 +205,8 @@ void SegmentLog::start_segment() {
 void SegmentLog::start_batch(ByteView label) {
   close_batch();
   header_.head_sequence = head_sequence_;
-  batches_.push_back({.position = end_position_, .head_sequence = head_sequence_});
+  header_.version = retained_segments_.empty() ? kSegmentFormatVersion : kRetentionFormatVersion;
+  batches_.push_back({.position = end_position_});
   is_last_batch_open_ = true;
   write_record(LogRecordType::kBatch, {view_object(header_), label});
   submit_task_.schedule();
@@ -298,7 +327,7 @@ void SegmentLog::complete_batch(std::error_code error) {
   ++write_totals_.write_count;
   write_totals_.byte_count += batch.size;
   write_totals_.duration += now - start_time;
-  for (; !released_files_.empty() && released_files_.front().first < batch.head_sequence; released_files_.pop_front()) {
+  for (; !released_files_.empty() && released_files_.front().first <= durable_position_; released_files_.pop_front()) {
     if (const std::optional<FileId> file = released_files_.front().second) {
       free_files_.push_back(*file);
     }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <initializer_list>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ struct Segment {
   uint64_t live_bytes = 0;
   /// Every finished entry that has live bytes here, and some that no longer have.
   std::vector<std::pair<PartitionId, EntryIndex>> entry_ids;
+  /// Of a retained segment's RetentionRecord.
+  LogPosition retention_position = 0;
 };
 
 /// Appends records to a sequence of recycled segment files, with group commit. One batch is written at a time, so the
@@ -58,8 +61,11 @@ class SegmentLog {
   LogPosition append_fragment(const FragmentRecord& record, ByteView prefix, const Slice& data);
   /// Appends nothing more to the segments up to `sequence`.
   void seal_segments(uint64_t sequence);
-  /// Takes the oldest segment out of the log. Its file is reused once everything appended so far is durable.
-  void release_oldest_segment();
+  /// Takes the head or a retained segment out of the log. Its file is reused once everything appended so far is
+  /// durable.
+  void release_segment(uint64_t sequence);
+  /// Moves the head past a segment whose live bytes are all fragments, and keeps those where they are.
+  void retain_head_segment();
 
   /// Whether there is memory for one more record.
   bool has_buffer_space() const { return pool_.get_available_bytes(Reserve::kLogWrite) > 0; }
@@ -67,19 +73,27 @@ class SegmentLog {
   bool can_queue_record() const { return has_buffer_space() || batches_.empty(); }
   /// Segments that may still be opened. The limit is exceeded rather than a record refused.
   int64_t get_free_segment_count() const {
-    return static_cast<int64_t>(max_segment_count_) - static_cast<int64_t>(segments_.size() + released_files_.size());
+    return static_cast<int64_t>(max_segment_count_) -
+           static_cast<int64_t>(get_segment_count() + released_files_.size());
   }
-  /// The size of those, and of the rest of the open segment.
-  int64_t get_free_bytes() const {
-    const size_t open_bytes = header_.sequence == 0 ? segment_bytes_ : get_offset(end_position_);
-    return (get_free_segment_count() + 1) * static_cast<int64_t>(segment_bytes_) - static_cast<int64_t>(open_bytes);
-  }
-  size_t get_segment_count() const { return segments_.size(); }
+  size_t get_segment_count() const { return segments_.size() + retained_segments_.size(); }
   size_t get_max_segment_count() const { return max_segment_count_; }
   size_t get_segment_bytes() const { return segment_bytes_; }
   uint64_t get_head_sequence() const { return head_sequence_; }
+  /// By sequence number, which is below the head's.
+  const std::map<uint64_t, Segment>& get_retained_segments() const { return retained_segments_; }
+  /// The first sequence number from `sequence` on that has not left the log.
+  uint64_t find_next_sequence(uint64_t sequence) const {
+    const auto retained = retained_segments_.lower_bound(sequence);
+    return retained != retained_segments_.end() ? retained->first : std::max(sequence, head_sequence_);
+  }
+  bool has_segment(uint64_t sequence) const { return find_next_sequence(sequence) == sequence; }
+  /// Changes whenever a segment leaves the log.
+  uint64_t get_release_count() const { return head_sequence_ - retained_segments_.size(); }
   /// The segment must be part of the log.
-  Segment& get_segment(uint64_t sequence) { return segments_[sequence - head_sequence_]; }
+  Segment& get_segment(uint64_t sequence) {
+    return sequence >= head_sequence_ ? segments_[sequence - head_sequence_] : retained_segments_.at(sequence);
+  }
 
   LogPosition get_end_position() const { return end_position_; }
   /// Everything below it is durable.
@@ -95,7 +109,6 @@ class SegmentLog {
   struct Batch {
     LogPosition position = 0;
     size_t size = 0;
-    uint64_t head_sequence = 0;
     bool has_records = false;
     std::vector<Slice> buffers;
   };
@@ -107,6 +120,7 @@ class SegmentLog {
   /// `label` is the encoded SegmentLabel of a segment's first batch.
   void start_batch(ByteView label = {});
   void start_segment();
+  void advance_head();
   LogPosition write_record(LogRecordType type, std::initializer_list<ByteView> parts);
   /// The padding after which the log's end is congruent to `offset` modulo the block size.
   size_t get_padding_bytes(uint64_t offset) const;
@@ -132,8 +146,9 @@ class SegmentLog {
 
   uint64_t head_sequence_;
   std::deque<Segment> segments_;
-  /// Released segments that the durable part of the log still includes, oldest first.
-  std::deque<std::pair<uint64_t, std::optional<FileId>>> released_files_;
+  std::map<uint64_t, Segment> retained_segments_;
+  /// Released segments that the log includes until that position is durable.
+  std::deque<std::pair<LogPosition, std::optional<FileId>>> released_files_;
   /// Reused last in, first out, so a log that is nearly empty keeps to a few files.
   std::vector<FileId> free_files_;
   FileId next_file_;

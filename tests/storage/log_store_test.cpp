@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include "tests/storage/log_store_fixture.h"
 
 namespace eagerpipe {
@@ -97,7 +99,7 @@ TEST_F(LogStoreTest, StuckEntryAndOpenWriterPinNoSegment) {
   }
   write_garbage(kLimitBytes);
   EXPECT_LE(image_.get_total_bytes(), kLimitBytes);
-  EXPECT_GT(store_->get_copied_bytes(), 0U);
+  EXPECT_GT(store_->get_segments().get_head_sequence(), 4 * store_->get_segments().get_max_segment_count());
   restart();
   EXPECT_EQ(get_header(), (CopyHeader{.epoch = 1, .last_index = 2}));
   EXPECT_TRUE(has_payload(1, 1, 3'000'000));
@@ -286,15 +288,79 @@ TEST_F(LogStoreTest, FollowsAChangedLimit) {
   EXPECT_LE(image_.get_total_bytes(), kLimitBytes);
 }
 
+TEST_F(LogStoreTest, LoweredLimitLeavesTheWholeReserveForReleases) {
+  restart(2 * kLimitBytes);
+  write_entry(kLimitBytes);
+  ASSERT_TRUE(wait_until_durable());
+  const uint64_t used_bytes = store_->get_used_bytes();
+  for (const uint64_t used_percent : {70, 78, 85}) {
+    restart(used_bytes / used_percent * 100);
+    // A checkpoint may take a quarter of the capacity.
+    const uint64_t checkpoint_bytes = get_space_bytes(store_->get_limit_bytes(), SpaceLimit::kData) / 4;
+    EXPECT_TRUE(store_->has_space(checkpoint_bytes, SpaceLimit::kRelease)) << used_percent;
+  }
+}
+
+TEST_F(LogStoreTest, UnchangedLimitStaysForALogAboveItsCapacity) {
+  write_entry(kLimitBytes * 70 / 100);
+  ASSERT_TRUE(wait_until_durable());
+  restart();
+  EXPECT_EQ(store_->get_limit_bytes(), kLimitBytes);
+}
+
+TEST_F(LogStoreTest, ReleasedCorruptEntryDoesNotReappearAsDamage) {
+  const auto free_segment = [this](LogPosition position) {
+    while (store_->get_segments().get_head_sequence() <= get_sequence(position)) {
+      write_garbage(1);
+    }
+  };
+  const LogPosition payload_position = write_entry(5000, {.key = 1})->extents[0].position;
+  commit_all();
+  write_garbage(600'000);
+  flip_byte(payload_position);
+  ASSERT_FALSE(has_payload(1, 1, 5000));
+  // The corrupt entry's record is copied past its release, which commits late and is then released itself.
+  const LogPosition release_position = write_entry(0, {.key = 2, .releases = {{1, 2}}})->record_position;
+  free_segment(payload_position);
+  write_entry(0, {.key = 2, .releases = {{2, 3}}});
+  commit_all();
+  // This record logs the commit, so no partition record does.
+  write_entry(0, {.key = 3});
+  free_segment(release_position);
+  restart();
+  EXPECT_FALSE(store_->get_partition(0).has_holes());
+}
+
+TEST_F(LogStoreTest, RecoveryDoesNotKeepReleasedEntriesInMemory) {
+  restart(8 * kLimitBytes);
+  // This entry keeps the later segments in the log.
+  write_entry(100'000);
+  for (EntryIndex index = 1; index <= 200'000; ++index) {
+    ASSERT_TRUE(store_->is_writable() || wait_until_durable());
+    write_entry(0, {.releases = {{0, index}}}, 1);
+    commit_all(1);
+  }
+  ASSERT_TRUE(wait_until_durable());
+  stop();
+  const size_t initial_heap_bytes = mallinfo2().uordblks;
+  size_t peak_heap_bytes = initial_heap_bytes;
+  image_.is_page_unreadable = [&](FileId /*file*/, uint64_t offset) {
+    peak_heap_bytes = std::max(peak_heap_bytes, offset == 0 ? mallinfo2().uordblks : 0);
+    return false;
+  };
+  restart(8 * kLimitBytes);
+  EXPECT_LT(peak_heap_bytes - initial_heap_bytes, 10'000'000U);
+}
+
 TEST_F(LogStoreTest, RefusesAnotherFormatVersion) {
   ASSERT_TRUE(wait_until_durable());
   Bytes& file = image_.files.begin()->second;
   const uint64_t salt = parse_segment_header(file)->salt;
   const size_t record_bytes = parse_record(file, salt, 0)->get_size();
-  ++file[sizeof(RecordPrefix) + offsetof(BatchRecord, version)];
+  file[sizeof(RecordPrefix) + offsetof(BatchRecord, version)] = 4;
   const uint32_t crc = compute_record_crc(ByteView(file).first(record_bytes), salt, 0);
   std::memcpy(file.data(), &crc, sizeof crc);
-  EXPECT_THAT([&] { restart(); }, testing::ThrowsMessage<Error>(HasSubstr("format version 3")));
+  EXPECT_THAT([&] { restart(); }, testing::ThrowsMessage<Error>(HasSubstr("format version 4")));
 }
 
 }  // namespace
