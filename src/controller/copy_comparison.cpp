@@ -12,10 +12,13 @@ namespace {
 
 using enum CopyVerdict::Action;
 
-/// A running node reports soon, unless its disk keeps its position from becoming durable.
+bool has_disk_error(const RoleView& view, const ReportedCopy& copy) {
+  return !std::ranges::all_of(view.observations[copy.shard.node].reports, &std::string::empty, &LogReport::disk_error);
+}
+
+/// A running node reports soon, even if its disk fails.
 bool is_report_due(const RoleView& view, const ReportedCopy& copy) {
-  return copy.position == nullptr && view.nodes[copy.shard.node].is_running() &&
-         std::ranges::all_of(view.observations[copy.shard.node].reports, &std::string::empty, &LogReport::disk_error);
+  return copy.position == nullptr && view.nodes[copy.shard.node].is_running();
 }
 
 bool is_restorer(const PartitionInfo& partition, ShardId shard) {
@@ -31,12 +34,14 @@ bool has_merged_all(const ReportedCopy& base, std::span<const ReportedCopy> copi
   });
 }
 
-/// The reported copy with the latest history. Among equals it is a usable one, or else the one that already restores.
-const ReportedCopy* find_latest_copy(const PartitionInfo& partition, std::span<const ReportedCopy> copies,
-                                     bool includes_damaged_copies) {
+/// The reported copy with the latest history. Among equals it is a usable one, then one whose disk works, and then
+/// the one that already restores.
+const ReportedCopy* find_latest_copy(const RoleView& view, const PartitionInfo& partition,
+                                     std::span<const ReportedCopy> copies, bool includes_damaged_copies) {
   const auto get_rank = [&](const ReportedCopy& copy) {
     return std::tuple(copy.position->epoch, copy.position->last_index, copy.position->state == CopyState::kUsable,
-                      is_restorer(partition, copy.shard), copy.position->intact_entry_count);
+                      !has_disk_error(view, copy), is_restorer(partition, copy.shard),
+                      copy.position->intact_entry_count);
   };
   const ReportedCopy* latest = nullptr;
   for (const ReportedCopy& copy : copies) {
@@ -71,9 +76,11 @@ Doubts collect_doubts(const RoleView& view, const PartitionInfo& partition, std:
     if (had_two_copies ? !is_holder || !was_complete(*holder) : !is_holder && !was_holder) {
       continue;
     }
+    // A node that has reported a wiped log may return with its real disk.
     if (position == nullptr) {
       doubts.silent_nodes.insert(shard.node);
-    } else if (position->state == CopyState::kDamaged || (was_holder && retired->is_erased) ||
+    } else if (position->state == CopyState::kDamaged ||
+               (was_holder && retired->is_erased && position->state != CopyState::kUsable) ||
                shard.index >= view.nodes[shard.node].shards.size()) {
       doubts.erased_nodes.insert(shard.node);
     } else if (was_holder && retired->incarnation != view.nodes[shard.node].incarnation) {
@@ -84,10 +91,10 @@ Doubts collect_doubts(const RoleView& view, const PartitionInfo& partition, std:
 }
 
 /// A usable copy that lacks only the end of the latest copy's tail fetches far less than that copy would.
-const ReportedCopy& choose_base(const ReportedCopy& latest, std::span<const ReportedCopy> copies,
+const ReportedCopy& choose_base(const RoleView& view, const ReportedCopy& latest, std::span<const ReportedCopy> copies,
                                 uint64_t committed_index) {
   const auto usable = std::ranges::find_if(copies, [&](const ReportedCopy& copy) {
-    return copy.position != nullptr && copy.position->state == CopyState::kUsable &&
+    return copy.position != nullptr && copy.position->state == CopyState::kUsable && !has_disk_error(view, copy) &&
            copy.position->epoch == latest.position->epoch &&
            copy.position->last_index >= std::max(committed_index, latest.position->gap.last_index);
   });
@@ -100,7 +107,8 @@ const ReportedCopy* find_prefix_with_room(const RoleView& view, const PartitionI
                                           std::span<const ReportedCopy> copies, const ReportedCopy& base) {
   const auto has_room = [&](const ReportedCopy& target, const ReportedCopy& source) {
     const uint64_t added_bytes = source.position->used_bytes - source.position->prefix_bytes;
-    return view.predict_used_fraction(target.shard, static_cast<int64_t>(added_bytes)) <= kMaxBackfillFraction;
+    return !has_disk_error(view, target) &&
+           view.predict_used_fraction(target.shard, static_cast<int64_t>(added_bytes)) <= kMaxBackfillFraction;
   };
   const IndexGap& gap = base.position->gap;
   const auto prefix = std::ranges::find_if(copies, [&](const ReportedCopy& copy) {
@@ -111,8 +119,9 @@ const ReportedCopy* find_prefix_with_room(const RoleView& view, const PartitionI
   return gap.is_empty() || prefix == copies.end() ? nullptr : &*prefix;
 }
 
-CopyVerdict compare_accepting_loss(const PartitionInfo& partition, std::span<const ReportedCopy> copies) {
-  const ReportedCopy* latest = find_latest_copy(partition, copies, true);
+CopyVerdict compare_accepting_loss(const RoleView& view, const PartitionInfo& partition,
+                                   std::span<const ReportedCopy> copies) {
+  const ReportedCopy* latest = find_latest_copy(view, partition, copies, true);
   if (latest == nullptr) {
     return {kRestore};
   }
@@ -124,7 +133,7 @@ CopyVerdict compare_accepting_loss(const PartitionInfo& partition, std::span<con
 
 CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& partition,
                                  std::span<const ReportedCopy> copies) {
-  const ReportedCopy* latest = find_latest_copy(partition, copies, false);
+  const ReportedCopy* latest = find_latest_copy(view, partition, copies, false);
   uint64_t committed_index = 0;
   for (const auto& [shard, position] : copies) {
     if (position != nullptr && position->epoch >= partition.history_epoch) {
@@ -143,7 +152,7 @@ CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& part
       latest->position->last_index < committed_index || erased_nodes.size() > 1) {
     return failure;
   }
-  const ReportedCopy& base = choose_base(*latest, copies, committed_index);
+  const ReportedCopy& base = choose_base(view, *latest, copies, committed_index);
   const bool has_holes = !base.position->gap.is_empty() || base.position->corrupt_entry_count > 0;
   if (!has_holes && &base == latest) {
     return {kActivate, base.shard};
@@ -168,7 +177,7 @@ CopyVerdict compare_copies(const RoleView& view, const PartitionInfo& partition,
       return verdict;
     }
   }
-  return compare_accepting_loss(partition, copies);
+  return compare_accepting_loss(view, partition, copies);
 }
 
 std::string describe_loss(const RoleView& view, std::span<const ReportedCopy> copies) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/copy_history.h"
+
 namespace eagerpipe::replication {
 
 class CopyDropper::HolderLink final : private LinkHandler {
@@ -54,11 +56,16 @@ CopyDropper::CopyDropper(const ShardContext& context, LogStore& store, StepQueue
 
 CopyDropper::~CopyDropper() = default;
 
+bool CopyDropper::is_ahead_of_holders(PartitionId partition) const {
+  const auto copy = copies_.find(partition);
+  return copy != copies_.end() && copy->second.is_ahead_of_holders;
+}
+
 bool CopyDropper::is_copy_obsolete(PartitionId partition) const {
   const PartitionInfo& assignment = get_assignment(partition);
   const PartitionCopy& copy = store_.get_partition(partition);
   return (copy.header != CopyHeader{} || copy.get_entry_count() > 0) && !assignment.lists_copy(context_.id) &&
-         copy.header.epoch <= assignment.epoch && assignment.state == PartitionState::kActive &&
+         !is_of_other_history(copy, assignment) && assignment.state == PartitionState::kActive &&
          assignment.holders.size() >= 2 && std::ranges::all_of(assignment.holders, [](const Holder& holder) {
            return holder.state == HolderState::kComplete;
          });
@@ -70,8 +77,9 @@ void CopyDropper::apply_assignment(PartitionId partition) {
     return;
   }
   const PartitionInfo& assignment = get_assignment(partition);
+  const PartitionCopy& stored = store_.get_partition(partition);
+  const EntryIndex committed_index = stored.get_entry_count() > 0 ? stored.header.committed_index : 0;
   const auto create_proof = [&](const Holder& holder) {
-    const EntryIndex committed_index = store_.get_partition(partition).header.committed_index;
     return HolderProof{holder.shard, {partition, assignment.epoch, holder.incarnation, committed_index}};
   };
   if (ObsoleteCopy& copy = copies_[partition]; copy.proofs[0].claim.epoch != assignment.epoch) {
@@ -108,9 +116,13 @@ void CopyDropper::apply_proof(ShardId shard, const CopyClaim& claim) {
   }
   ObsoleteCopy& copy = entry->second;
   for (HolderProof& proof : copy.proofs) {
-    proof.is_proved |= proof.shard == shard && proof.claim == claim;
+    if (proof.shard == shard && proof.claim.epoch == claim.epoch) {
+      proof.is_proved = true;
+      copy.is_ahead_of_holders |= claim.min_index < proof.claim.min_index;
+    }
   }
-  if (std::ranges::all_of(copy.proofs, &HolderProof::is_proved) && !std::exchange(copy.is_drop_queued, true)) {
+  if (std::ranges::all_of(copy.proofs, &HolderProof::is_proved) && !copy.is_ahead_of_holders &&
+      !std::exchange(copy.is_drop_queued, true)) {
     steps_.add_step([this, claim](int64_t& budget) { return drop_copy(claim.partition, claim.epoch, budget); },
                     StepQueue::Priority::kLow);
   }

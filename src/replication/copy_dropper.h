@@ -22,6 +22,8 @@ class CopyDropper {
   void apply_assignment(PartitionId partition);
   /// Reconnects, and repeats the claims that are not yet proved.
   void run_tick() { send_claims(); }
+  /// Whether a listed holder's copy ends before the committed index of this shard's obsolete one.
+  bool is_ahead_of_holders(PartitionId partition) const;
 
  private:
   class HolderLink;
@@ -34,6 +36,7 @@ class CopyDropper {
 
   struct ObsoleteCopy {
     std::array<HolderProof, 2> proofs;
+    bool is_ahead_of_holders = false;
     bool is_drop_queued = false;
   };
 

@@ -32,8 +32,8 @@ bool CopyProver::is_claim_valid(const CopyClaim& claim) const {
     return false;
   }
   const PartitionCopy& copy = store_.get_partition(claim.partition);
-  return assignments[claim.partition].epoch == claim.epoch && copy.header.epoch == claim.epoch &&
-         copy.header.last_index >= claim.min_index && !copy.has_holes() && store_.describe_disk_error().empty();
+  return assignments[claim.partition].epoch == claim.epoch && copy.header.epoch == claim.epoch && !copy.has_holes() &&
+         store_.describe_disk_error().empty();
 }
 
 void CopyProver::continue_proofs() {
@@ -55,8 +55,9 @@ void CopyProver::continue_proofs() {
     }
     current_claim_ = requester.claims.extract(requester.claims.begin()).mapped();
     if (const PartitionId partition = current_claim_.partition; is_claim_valid(current_claim_)) {
-      verifier_.emplace(context_.loop, store_, partition, store_.get_partition(partition).header.last_index,
-                        [this] { task_.schedule(); });
+      const EntryIndex last_index = store_.get_partition(partition).header.last_index;
+      current_claim_.min_index = std::min(current_claim_.min_index, last_index);
+      verifier_.emplace(context_.loop, store_, partition, last_index, [this] { task_.schedule(); });
     }
   }
 }

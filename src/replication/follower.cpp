@@ -69,6 +69,12 @@ void Follower::prefetch_partition(PartitionId partition, size_t depth) const {
   prefetch_object(depth == 0 && partition < partitions_.size() ? &partitions_[partition] : nullptr);
 }
 
+void Follower::verify_hello(const Hello& hello) const {
+  if (hello.follower != context_.id || hello.follower_incarnation != context_.incarnation) {
+    throw FormatError("the process at this address is not the holder that the primary's map lists");
+  }
+}
+
 void Follower::on_manifest(PrimaryLink& link, Manifest manifest) {
   const PartitionInfo& assignment = get_assignment(manifest.partition);
   const Partition& state = partitions_[manifest.partition];
@@ -170,6 +176,10 @@ void Follower::start_session(PrimaryLink& link, Manifest manifest) {
   const PartitionCopy& copy = store_.get_partition(partition);
   const bool is_trusted = is_listed_complete(partition) && !copy.has_holes();
   Partition& state = partitions_[partition];
+  if (manifest.last_index < copy.header.committed_index && copy.get_entry_count() > 0) {
+    state = {.epoch = manifest.epoch, .session = manifest.session, .is_ahead_of_primary = true};
+    return;
+  }
   state = {.epoch = manifest.epoch,
            .session = manifest.session,
            .link = &link,

@@ -32,6 +32,8 @@ class Follower final : private PrimaryLinkHandler {
   void handle_disk_progress();
   /// Reports the space, and ends the sessions whose copies have become corrupt before the map lists them as complete.
   void run_tick();
+  /// Whether this epoch's manifest ends before the copy's committed index. Such a manifest is not answered.
+  bool is_ahead_of_primary(PartitionId partition) const { return partitions_[partition].is_ahead_of_primary; }
 
  private:
   struct Partition {
@@ -43,6 +45,7 @@ class Follower final : private PrimaryLinkHandler {
     /// Exists until the manifest is answered.
     std::unique_ptr<ManifestComparison> comparison;
     bool has_compared = false;
+    bool is_ahead_of_primary = false;
     EntryIndex manifest_committed_index = 0;
     EntryIndex manifest_last_index = 0;
     /// The last missing entry of the manifest's uncommitted tail, or 0 once that has arrived.
@@ -58,6 +61,7 @@ class Follower final : private PrimaryLinkHandler {
   };
 
   void prefetch_partition(PartitionId partition, size_t depth) const override;
+  void verify_hello(const Hello& hello) const override;
   void on_manifest(PrimaryLink& link, Manifest manifest) override;
   void on_commit(PrimaryLink& link, const SessionIndex& position) override;
   void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) override;

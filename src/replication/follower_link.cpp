@@ -7,6 +7,8 @@ namespace {
 
 /// A follower needs commits only to free space, so they are sent in batches.
 constexpr Duration kCommitInterval = 5ms;
+/// A link closes at 16 MiB of queued control messages, so manifests keep 4 MiB in flight.
+constexpr uint64_t kMaxUnconfirmedRunCount = (4U << 20) / sizeof(EntryRun);
 
 }  // namespace
 
@@ -27,7 +29,7 @@ void FollowerLink::connect() {
     return;
   }
   link_ = context_.transport.connect(*endpoint, Service::kReplication, *this);
-  link_->send(Hello{context_.id, context_.incarnation});
+  link_->send(Hello{context_.id, context_.incarnation, shard_, incarnation_});
   first_writer_ = transfers_.next_writer;
   live_channel_.emplace(transfers_, *link_, TrafficClass::kLive, false, [this] { close(); });
 }
@@ -90,6 +92,9 @@ std::shared_ptr<Session> FollowerLink::start_session(PartitionId partition, uint
     if (session->has_ended) {
       return StepQueue::Result::kDone;
     }
+    if (sent_run_count_ - (space_ ? space_->received_run_count : 0) >= kMaxUnconfirmedRunCount) {
+      return StepQueue::Result::kAwaitsPeer;
+    }
     Manifest& part = update_.manifests.emplace_back(fields);
     const PartitionCopy::Entries& entries = copy.get_entries();
     const auto end = entries.upper_bound(fields.last_index);
@@ -98,6 +103,7 @@ std::shared_ptr<Session> FollowerLink::start_session(PartitionId partition, uint
       add_to_runs(part.runs, entry->first, entry->second->fields.epoch);
       next_index = entry->first + 1;
     }
+    sent_run_count_ += part.runs.size();
     part.is_last_part = entry == end;
     update_task_.schedule();
     return part.is_last_part ? StepQueue::Result::kDone : StepQueue::Result::kUnfinished;
@@ -164,6 +170,7 @@ void FollowerLink::close() {
   link_.reset();
   assembler_ = {};
   space_.reset();
+  sent_run_count_ = 0;
   update_ = {};
   committed_sessions_.clear();
   handler_.on_link_lost(*this);

@@ -86,6 +86,7 @@ class FollowerLink final : private LinkHandler {
   MessageAssembler assembler_;
   WriterId first_writer_ = 0;
   std::optional<FollowerSpace> space_;
+  uint64_t sent_run_count_ = 0;
   PrimaryUpdate update_;
   std::vector<std::shared_ptr<Session>> committed_sessions_;
   TimePoint update_time_;

@@ -30,7 +30,7 @@ enum class CopyState : uint8_t {
   kUnknown,
 };
 
-/// A durable copy of a partition that is not active. The highest (epoch, last_index) wins (I7).
+/// A copy, which is durable unless its disk fails. The highest (epoch, last_index) wins (I7).
 struct CopyPosition {
   PartitionId partition = 0;
   /// The partition's epoch in the map that this shard had. The position cannot change unless the partition is active.
@@ -132,7 +132,8 @@ struct PartitionSize {
 };
 
 struct LogReport {
-  /// For each partition that is not active and that lists this shard or has entries here.
+  /// For each partition that is not active and that lists this shard or has entries here. A position of an active
+  /// partition says that its holders lack entries that this copy knows to be committed.
   std::vector<CopyPosition> positions;
   std::vector<SynchronizedFollower> synchronized_followers;
   /// For each link that is not idle.

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "replication/copy_dropper.h"
+#include "replication/copy_history.h"
 #include "replication/follower.h"
 #include "replication/primary.h"
 #include "replication/probe.h"
@@ -92,13 +93,13 @@ class MappedLogShard final : public LogShard {
 
   LogReport get_report() const override {
     LogReport report;
+    report.disk_error = describe_disk_error();
     for (size_t i = 0; i < get_assignments().size(); ++i) {
       add_copy_to_report(static_cast<PartitionId>(i), report);
     }
     primary_->add_to_report(report);
     report.write_delay = write_meter_.get_delay();
     report.last_write_duration = write_meter_.get_last_duration();
-    report.disk_error = describe_disk_error();
     report.capacity_bytes = get_capacity_bytes();
     report.used_fraction = static_cast<double>(get_used_bytes()) / static_cast<double>(get_capacity_bytes());
     return report;
@@ -268,7 +269,8 @@ class MappedLogShard final : public LogShard {
     const Holder* holder = find_own_holder(assignment);
     const bool is_current = holder != nullptr && holder->incarnation == context_->incarnation;
     const bool is_first = is_current && holder == assignment.holders.data();
-    const bool is_active = assignment.state == PartitionState::kActive;
+    const bool is_active = assignment.state == PartitionState::kActive &&
+                           !replication::is_of_other_history(store_.get_partition(partition), assignment);
     // A copy that has dropped a corrupt entry may be promoted before its report arrives. The report then demotes it.
     const bool is_primary = is_active && is_first && store_.get_partition(partition).header.gap.is_empty();
     const bool is_source =
@@ -290,7 +292,7 @@ class MappedLogShard final : public LogShard {
     if (!is_primary_first) {
       primary_->handle_disk_progress();
     }
-    steps_.handle_disk_progress();
+    steps_.retry_blocked_steps();
     std::ranges::for_each(probes_, &replication::Probe::handle_disk_progress);
   }
 
@@ -300,21 +302,32 @@ class MappedLogShard final : public LogShard {
     restorer_->run_tick();
     restore_source_->run_tick();
     dropper_->run_tick();
+    steps_.retry_blocked_steps();
     store_.get_reader().sample_progress(replication::Primary::kTickInterval);
     write_meter_.sample(store_.get_segments(), replication::Primary::kTickInterval);
+  }
+
+  /// Whether the holders of an active partition lack entries that this copy knows to be committed.
+  bool contradicts_map(PartitionId partition) const {
+    return follower_->is_ahead_of_primary(partition) || dropper_->is_ahead_of_holders(partition) ||
+           replication::is_of_other_history(store_.get_partition(partition), get_assignments()[partition]);
   }
 
   void add_copy_to_report(PartitionId partition, LogReport& report) const {
     const PartitionInfo& assignment = get_assignments()[partition];
     const Holder* holder = find_own_holder(assignment);
     const PartitionCopy& copy = store_.get_partition(partition);
-    if (assignment.state == PartitionState::kActive) {
-      if (holder != nullptr && copy.has_holes() && holder->state == HolderState::kComplete &&
-          holder->incarnation == context_->incarnation) {
-        report.corrupt_copies.push_back({partition, assignment.epoch});
-      }
-    } else if ((assignment.lists_copy(context_->id) || copy.get_entry_count() > 0) &&
-               !primary_->is_acquired(partition) && copy.end_position <= store_.get_segments().get_durable_position()) {
+    const bool is_active = assignment.state == PartitionState::kActive;
+    if (is_active && holder != nullptr && copy.has_holes() && holder->state == HolderState::kComplete &&
+        holder->incarnation == context_->incarnation) {
+      report.corrupt_copies.push_back({partition, assignment.epoch});
+    }
+    // A failing disk may never make the position durable. Its copy is still a source, and must not block the others.
+    const bool is_settled =
+        copy.end_position <= store_.get_segments().get_durable_position() || !report.disk_error.empty();
+    if (is_active ? contradicts_map(partition)
+                  : (assignment.lists_copy(context_->id) || copy.get_entry_count() > 0) &&
+                        !primary_->is_acquired(partition) && is_settled) {
       const CopyHeader& header = copy.header;
       const bool was_log_lost = store_.get_loss_marker().is_set();
       const size_t corrupt_count = copy.get_corrupt_indexes().size();

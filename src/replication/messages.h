@@ -31,10 +31,13 @@ struct Hello {
 
   ShardId primary;
   uint64_t primary_incarnation = 0;
+  /// Another process at the follower's address must not acknowledge in its name (I6).
+  ShardId follower;
+  uint64_t follower_incarnation = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(primary, primary_incarnation);
+    archive(primary, primary_incarnation, follower, follower_incarnation);
   }
 };
 
@@ -125,15 +128,14 @@ struct PrimaryUpdate {
   }
 };
 
-/// Asks a holder of `epoch` to prove that its copy is intact and reaches `min_index`. The proof repeats it.
+/// Asks a holder of `epoch` to prove that its copy is intact and reaches `min_index`. The proof repeats it, with
+/// a lower `min_index` if the holder's complete copy ends there.
 struct CopyClaim {
   PartitionId partition = 0;
   uint32_t epoch = 0;
   /// Of the holder.
   uint64_t incarnation = 0;
   EntryIndex min_index = 0;
-
-  bool operator==(const CopyClaim&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -247,12 +249,14 @@ struct FollowerSpace {
   uint64_t used_bytes = 0;
   /// The total charge of this link's SelectWriter messages that `used_bytes` reflects.
   uint64_t received_charge_bytes = 0;
+  /// The total of this link's manifests.
+  uint64_t received_run_count = 0;
 
   bool operator==(const FollowerSpace&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(limit_bytes, used_bytes, received_charge_bytes);
+    archive(limit_bytes, used_bytes, received_charge_bytes, received_run_count);
   }
 };
 

@@ -31,6 +31,7 @@ class Primary final : private FollowerLinkHandler {
   /// Reconnects, repeats rejected sessions, sends waiting commits and measures delays.
   void run_tick();
   void report_lag(PartitionId partition, PartitionLag lag);
+  /// Needs `report.disk_error`.
   void add_to_report(LogReport& report) const;
 
   bool is_acquired(PartitionId partition) const { return partitions_[partition].is_acquired; }

@@ -125,7 +125,7 @@ void PrimaryLink::acknowledge_when_durable(const Acknowledgment& acknowledgment)
 
 void PrimaryLink::send_update() {
   const FollowerSpace space{store_.get_segments().has_write_failed() ? 0 : store_.get_limit_bytes(),
-                            store_.get_used_bytes(), received_charge_bytes_};
+                            store_.get_used_bytes(), received_charge_bytes_, received_run_count_};
   if (space == update_.space && update_.missing.empty() && update_.acknowledgments.empty() &&
       update_.rejections.empty() && update_.confirmed_epochs.empty()) {
     return;
@@ -164,6 +164,7 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
   }
   if (type == Hello::kType) {
     hello_ = decode<Hello>(*message);
+    handler_.verify_hello(hello_);
   } else if (type == PrimaryUpdate::kType) {
     auto update = decode<PrimaryUpdate>(*message);
     apply_commits(update.commits);
@@ -214,6 +215,7 @@ void PrimaryLink::resume_channels() {
 }
 
 void PrimaryLink::add_manifest_part(Manifest part) {
+  received_run_count_ += part.runs.size();
   auto earlier = partial_manifests_.extract(part.partition);
   std::vector<EntryRun> runs;
   if (earlier && earlier.mapped().session == part.session) {

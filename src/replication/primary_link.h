@@ -18,6 +18,8 @@ class PrimaryLinkHandler {
   virtual ~PrimaryLinkHandler() = default;
   /// Loads what an entry or a commit needs, at depths 0 and 1. `partition` may be unknown.
   virtual void prefetch_partition(PartitionId /*partition*/, size_t /*depth*/) const {}
+  /// Throws FormatError if the link is meant for another process.
+  virtual void verify_hello(const Hello& hello) const = 0;
   virtual void on_manifest(PrimaryLink& link, Manifest manifest) = 0;
   virtual void on_commit(PrimaryLink& link, const SessionIndex& position) = 0;
   virtual bool is_current_epoch(PartitionId partition, uint32_t epoch) const = 0;
@@ -75,6 +77,7 @@ class PrimaryLink final : private LinkHandler {
   std::deque<std::pair<LogPosition, Acknowledgment>> unsynced_acknowledgments_;
   FollowerUpdate update_;
   uint64_t received_charge_bytes_ = 0;
+  uint64_t received_run_count_ = 0;
   Task update_task_;
   Task resume_task_;
 };

@@ -76,9 +76,11 @@ void Primary::add_to_report(LogReport& report) const {
       report.blocked_backfills.push_back({static_cast<PartitionId>(partition), state.epoch});
     }
     for (const Replica& replica : state.replicas) {
-      if (replica.needs_report && state.durable_index && replica.session && replica.session->is_complete) {
-        report.synchronized_followers.push_back(
-            {static_cast<PartitionId>(partition), state.epoch, replica.link->get_shard()});
+      // A follower that is known to be complete can replace a primary that cannot write.
+      if (replica.needs_report && (state.durable_index || !report.disk_error.empty()) && replica.session &&
+          replica.session->is_complete) {
+        report.synchronized_followers.push_back({static_cast<PartitionId>(partition), state.epoch,
+                                                 replica.link->get_shard(), state.durable_index.has_value()});
       }
       // This wait outlasts sessions and connections, unlike the meter's samples. Its first tick may be partial.
       if (replica.probe_tick_count > 1) {

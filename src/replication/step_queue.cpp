@@ -13,7 +13,7 @@ void StepQueue::add_step(Step step, Priority priority) {
   task_.schedule();
 }
 
-void StepQueue::handle_disk_progress() {
+void StepQueue::retry_blocked_steps() {
   for (auto& [step, priority] : std::exchange(blocked_steps_, {})) {
     add_step(std::move(step), priority);
   }
@@ -28,7 +28,7 @@ void StepQueue::run_steps() {
       steps.pop_front();
       if (const Result result = step(budget); result == Result::kUnfinished) {
         steps.push_back(std::move(step));
-      } else if (result == Result::kAwaitsDisk) {
+      } else if (result != Result::kDone) {
         blocked_steps_.emplace_back(std::move(step), priority);
       }
     }

@@ -22,7 +22,7 @@ class StepQueue {
 
   /// Work for which no other shard waits is kLow. A follower that answered late would be reported as slow.
   enum class Priority : uint8_t { kHigh, kLow };
-  enum class Result : uint8_t { kDone, kUnfinished, kAwaitsDisk };
+  enum class Result : uint8_t { kDone, kUnfinished, kAwaitsDisk, kAwaitsPeer };
   /// Subtracts its work from `budget`, which is positive, and stops soon after that is no longer so.
   using Step = std::function<Result(int64_t& budget)>;
 
@@ -30,7 +30,8 @@ class StepQueue {
 
   /// `step` is called until it returns kDone. Unfinished steps take turns, so a large partition delays no small one.
   void add_step(Step step, Priority priority = Priority::kHigh);
-  void handle_disk_progress();
+  /// Call it when the disk has made progress, and periodically for the steps that await a peer.
+  void retry_blocked_steps();
 
  private:
   void run_steps();

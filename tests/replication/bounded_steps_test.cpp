@@ -130,5 +130,33 @@ TEST(ManifestComparisonTest, GivesTheSameResultWithAnyBudget) {
   }
 }
 
+TEST(LargeManifestTest, ArrivesAlthoughItExceedsTheControlQueueOfItsLink) {
+  constexpr uint64_t kLimitBytes = 1U << 30;
+  // Every second index is live, so each entry is a run of 16 bytes.
+  constexpr EntryIndex kLastIndex = 2'600'000;
+  LogCluster cluster(1, 2, 1, kLimitBytes);
+  Simulation& simulation = cluster.get_simulation();
+  cluster.stop_node(0, false);
+  {
+    EventLoop& loop = simulation.add_process("writer").get_loop();
+    BufferPool pool(BufferPool::kMinLimitBytes, true);
+    SimulatedDisk disk(loop, cluster.get_image(0));
+    LogStore store(loop, pool, disk, kLimitBytes, 0);
+    store.set_header(0, {.epoch = 1, .last_index = kLastIndex, .committed_index = kLastIndex});
+    for (EntryIndex index = 2; index <= kLastIndex; index += 2) {
+      ASSERT_TRUE(store.is_writable() || simulation.run_until([&] { return store.is_writable(); }));
+      PayloadWriter writer(store);
+      writer.close_payload().set_header(0, index, 1, {});
+      writer.finish();
+    }
+    simulation.run_for(100ms);
+  }
+  cluster.start_node(0);
+  CountingRole role(*cluster.get_process(0).log);
+  cluster.assign(0, {cluster.make_holder(0), cluster.make_holder(1, HolderState::kBackfilling)});
+  cluster.publish_map();
+  EXPECT_TRUE(simulation.run_until([&] { return cluster.get_process(1).log->get_next_index(0) > kLastIndex; }, 2s));
+}
+
 }  // namespace
 }  // namespace eagerpipe::replication

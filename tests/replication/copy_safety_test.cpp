@@ -561,6 +561,61 @@ TEST_F(ObsoleteCopyTest, SuppliesAnEntryWithUnreadDamageAfterAMoveAndADiskLoss) 
   expect_two_complete_copies();
 }
 
+/// The controller impairs node 0 once that reports its full disk.
+class FullDiskTest : public SlowBackfillTest {
+ protected:
+  bool wait_for_other_primary() {
+    cluster_.get_process(0).disk.set_faults({.is_full = true});
+    return cluster_.run_controller_until([this] {
+      cluster_.set_impaired(0, !cluster_.get_report(0).disk_error.empty());
+      return is_acquired() && get_primary() != 0;
+    });
+  }
+};
+
+TEST_F(FullDiskTest, WinnerOfAComparisonHandsOverWithoutWriting) {
+  restart_node(0);
+  restart_node(1);
+  ASSERT_TRUE(wait_for_other_primary());
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount);
+}
+
+TEST_F(FullDiskTest, RestorerThatCannotWriteBecomesASource) {
+  impair_node(1);
+  // Only the new backup syncs this entry, so node 0 would have to fetch it.
+  cluster_.get_process(0).disk.set_faults({.is_full = true});
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 100});
+  simulation_.run_for(1s);
+  restart_node(cluster_.get_assignment(0).holders[1].shard.node);
+  restart_node(0);
+  ASSERT_TRUE(wait_for_other_primary());
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount + 1);
+}
+
+TEST_F(CopySafetyTest, LostPartitionContinuesWhenItsHoldersReturnWithTheirRealDisks) {
+  const DiskImage real_images[] = {cluster_.get_image(0), cluster_.get_image(1)};
+  for (const NodeId node : {0, 1}) {
+    lose_disk(node);
+    cluster_.start_node(node);
+  }
+  ASSERT_TRUE(wait_until_lost());
+  for (const NodeId node : {0, 1}) {
+    cluster_.stop_node(node, true);
+    cluster_.get_image(node) = real_images[node];
+    cluster_.start_node(node);
+  }
+  expect_two_complete_copies();
+  EXPECT_EQ(cluster_.get_assignment(0).history, 0U);
+}
+
+TEST_F(CopySafetyTest, BackupDoesNotAcknowledgeForAHolderThatAdvertisesItsAddress) {
+  cluster_.get_node_info(2).shards = cluster_.get_node_info(1).shards;
+  cluster_.assign(
+      0, {cluster_.make_holder(0), cluster_.make_holder(1), cluster_.make_holder(2, HolderState::kBackfilling)});
+  cluster_.publish_map();
+  EXPECT_FALSE(simulation_.run_until([this] { return !cluster_.get_report(0).synchronized_followers.empty(); }, 2s));
+}
+
 TEST_F(CopySafetyTest, BlockedReadIsADiskErrorUntilItCompletes) {
   cluster_.get_image(0).are_reads_blocked = true;
   cluster_.get_client(0).read_entries(0);

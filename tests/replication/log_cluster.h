@@ -48,6 +48,7 @@ class LogCluster {
   bool damage_payload(NodeId node, uint64_t seed);
 
   const PartitionInfo& get_assignment(PartitionId partition) const { return map_.ingress_partitions[partition]; }
+  NodeInfo& get_node_info(NodeId node) { return map_.nodes[node]; }
   Holder make_holder(NodeId node, HolderState state = HolderState::kComplete) const;
   /// Starts a new epoch, which the nodes learn of with publish_map.
   void assign(PartitionId partition, Holders holders, PartitionState state = PartitionState::kActive);
