@@ -95,7 +95,13 @@ void ResultPartition::load_result(const EntryView& entry) {
     return;
   }
   const auto result = decode<ResultEntry>(entry.metadata);
-  // Only a recovery can have lost the stream's entry.
+  // Only a recovery can have lost the stream's entry. A released result may also reappear without it.
+  if (result.stream && find_stream(result.stream_id) == nullptr && entry.index < recovery_index_) {
+    const auto trim = trims_.find(get_tenant_key(result.stream->tenant, Kind::kTrim));
+    if (trim == trims_.end() || trim->second.last_index < entry.index) {
+      get_stream(result.stream_id, *result.stream).first_index = entry.index;
+    }
+  }
   if (SinkStream* stream = find_stream(result.stream_id); stream != nullptr && entry.index >= stream->first_index) {
     if (!stream->expected && !trims_.contains(get_tenant_key(stream->info.tenant, Kind::kTrim))) {
       stream->expected.emplace();
@@ -279,6 +285,7 @@ EntryIndex ResultPartition::append_stream_entry(SinkStream& stream) {
 
 EntryHeader ResultPartition::make_result_header(const SinkStream& stream, ResultEntry& entry) const {
   entry.stream_id = stream.id;
+  entry.stream = stream.info;
   entry.position = stream.appended;
   entry.wall_time_s = static_cast<uint32_t>(context_.loop.get_wall_time_s());
   return {.key = get_tenant_key(stream.info.tenant, Kind::kResult), .metadata = encode_temporary(entry)};
@@ -415,6 +422,15 @@ void ResultPartition::update_accounts() {
     const Records& records = results.records;
     const auto first = find_after(records, get_read_index(*results.account));
     set_unread_bytes(results, get_log_bytes(count_bytes_from(records, first), records.end() - first));
+    auto& read_times = results.read_times;
+    const EntryIndex read_index = first == records.begin() ? 0 : std::prev(first)->index;
+    // A new consumer has not read them. Rounding bounds the number of times.
+    read_times.erase(read_times.upper_bound(read_index), read_times.end());
+    const TimePoint time = std::chrono::ceil<std::chrono::seconds>(context_.loop.get_time());
+    if (!read_times.empty() && read_times.rbegin()->second == time) {
+      read_times.erase(std::prev(read_times.end()));
+    }
+    read_times.try_emplace(read_index, time);
   }
 }
 
@@ -453,14 +469,18 @@ bool ResultPartition::awaits_comparison(const SinkStream& stream) const {
 
 size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& results, Duration retention,
                                      size_t max_count) {
-  const EntryIndex read_index = get_read_index(*results.account);
-  // After the wall clock has stepped back, a result's age is negative. It must not keep space that is needed.
-  const int64_t max_wall_time_s = retention < 1s ? INT64_MAX : context_.loop.get_wall_time_s() - retention / 1s;
+  EntryIndex expired_index = 0;
+  for (const auto& [index, time] : results.read_times) {
+    if (retention >= 1s && context_.loop.get_time() - time < retention) {
+      break;
+    }
+    expired_index = index;
+  }
   Records& records = results.records;
   size_t count = 0;
   for (; count < std::min(records.size(), max_count); ++count) {
     const ResultRecord& record = records[count];
-    if (record.index > read_index || record.wall_time_s > max_wall_time_s || awaits_comparison(*record.stream) ||
+    if (record.index > expired_index || awaits_comparison(*record.stream) ||
         (ResultPosition{record.sequence, record.piece_index} >= record.stream->logged &&
          append_stream_entry(*record.stream) == 0)) {
       break;
@@ -475,6 +495,7 @@ size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& r
     return 0;
   }
   trims_[key] = trim;
+  results.read_times.erase(results.read_times.begin(), results.read_times.upper_bound(trim.last_index));
   last_gap_index_ = std::max(last_gap_index_, trim.last_index);
   for (size_t i = 0; i < count; ++i, records.pop_front()) {
     SinkStream& stream = *records.front().stream;

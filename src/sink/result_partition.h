@@ -78,6 +78,8 @@ struct TenantResults {
   uint64_t end_offset = 0;
   /// This partition's part of TenantAccount::unread_bytes.
   uint64_t unread_bytes = 0;
+  /// The records up to each index had been committed by all consumers by that time, at which their retention starts.
+  std::map<EntryIndex, TimePoint> read_times;
 };
 
 /// The state of a sink partition on its primary, which is a function of its live entries (sink_entries.h). Apart from
@@ -151,8 +153,8 @@ class ResultPartition : public WaitListHook<> {
 
   // Releasing. What the log cannot take now is left for a later call.
 
-  /// Releases the cursors of deleted consumers, and up to `max_count` results that all consumers have committed and
-  /// that have reached the age `retention`. Returns the number of results.
+  /// Releases the cursors of deleted consumers, and up to `max_count` results that all consumers have committed at
+  /// least `retention` ago. Returns the number of results.
   size_t release_results(Duration retention, size_t max_count);
   bool has_idle_stream(Duration min_idle_time);
   /// Returns up to `max_count` streams that have been idle for `min_idle_time`, and restarts their idle time.

@@ -22,12 +22,22 @@ constexpr double kStreamShare = 0.5;
 constexpr double kTenantLimitFraction = 0.8;
 constexpr double kTenantShare = 2;
 /// A backfill can fill a holder beyond its capacity with unread results. Tenants that are being read then still see
-/// this fraction as free. They take it from the log's reserve, up to a fraction that leaves room for cursors and trims.
+/// up to this fraction as free. They take it from the log's reserve, which keeps room for cursors and trims.
 constexpr double kMinFreeFraction = 0.05;
 constexpr double kMaxUsedFraction = 1.2;
 static_assert(kMaxUsedFraction * static_cast<int>(SpaceLimit::kData) > static_cast<int>(SpaceLimit::kBackfill) &&
               (kMaxUsedFraction + kMinFreeFraction) * static_cast<int>(SpaceLimit::kData) <
                   static_cast<int>(SpaceLimit::kRelease));
+/// Any consumer may have stopped, and its tenant then keeps what it has taken. So a tenant sees only a share of the
+/// space below its limit as free, and the limits bound the sum over the tenants with less evidence of a running
+/// consumer.
+struct ReserveLimit {
+  double used_fraction;
+  double share;
+};
+constexpr ReserveLimit kCommittingLimit{kMaxUsedFraction, 1.0 / 4};
+constexpr ReserveLimit kConnectedLimit{1.175, 1.0 / 32};
+constexpr ReserveLimit kDisconnectedLimit{1.15, 1.0 / 32};
 /// By SpaceRequest, the fraction that is added to the limits.
 constexpr std::array kExtraFractions{-0.05, 0.0, 0.05, 0.1};
 /// Three of an exporter's default commit intervals.
@@ -37,10 +47,15 @@ double compute_used_fraction(const LogUsage& usage) {
   return static_cast<double>(usage.used_bytes) / static_cast<double>(usage.capacity_bytes);
 }
 
-double compute_free_fraction(const LogUsage& usage, double extra_fraction) {
+double compute_free_fraction(const LogUsage& usage, const TenantAccount& tenant, double extra_fraction, TimePoint now) {
   const double used_fraction = compute_used_fraction(usage);
-  const double free_fraction =
-      std::max(1 - used_fraction, std::min(kMinFreeFraction, kMaxUsedFraction - used_fraction));
+  const bool is_committing = tenant.commit_time && now - *tenant.commit_time < kReadTimeout;
+  const ReserveLimit limit =
+      is_committing ? kCommittingLimit : (tenant.are_consumers_connected ? kConnectedLimit : kDisconnectedLimit);
+  double free_fraction = std::min(kMinFreeFraction, limit.share * (limit.used_fraction - used_fraction));
+  if (is_committing || used_fraction < kTenantLimitFraction) {
+    free_fraction = std::max(free_fraction, 1 - used_fraction);
+  }
   return free_fraction > 0 ? free_fraction + std::max(extra_fraction, 0.0) : 0;
 }
 
@@ -51,6 +66,7 @@ void TenantAccount::replace_unread_bytes(uint64_t old_bytes, uint64_t new_bytes,
   if (unread_bytes == 0 || new_bytes < old_bytes) {
     read_time = now;
   }
+  commit_time = new_bytes < old_bytes ? now : commit_time;
   unread_bytes = unread_bytes - old_bytes + new_bytes;
 }
 
@@ -77,6 +93,13 @@ bool TenantAccounts::set_consumers(const std::vector<ConsumerInfo>& consumers) {
   return true;
 }
 
+void TenantAccounts::set_connected_consumers(const std::set<uint64_t>& consumer_ids) {
+  for (auto& [tenant, account] : accounts_) {
+    account.are_consumers_connected =
+        std::ranges::all_of(account.consumer_ids, [&](uint64_t id) { return consumer_ids.contains(id); });
+  }
+}
+
 void TenantAccounts::assign_consumers(const std::string& tenant, TenantAccount& account) const {
   account.consumer_ids.clear();
   for (const ConsumerInfo& consumer : consumers_) {
@@ -96,7 +119,8 @@ SpaceShortage find_space_shortage(const LogUsage& usage, const TenantAccount& te
   if (!tenant.is_being_read(now)) {
     return used_fraction < kTenantLimitFraction ? SpaceShortage::kNone : SpaceShortage::kTenant;
   }
-  const double free_bytes = compute_free_fraction(usage, extra_fraction) * static_cast<double>(usage.capacity_bytes);
+  const double free_bytes =
+      compute_free_fraction(usage, tenant, extra_fraction, now) * static_cast<double>(usage.capacity_bytes);
   if (used_fraction >= kTenantLimitFraction &&
       static_cast<double>(tenant.unread_bytes + tenant.unfinished_bytes) >= kTenantShare * free_bytes) {
     return SpaceShortage::kTenant;
@@ -109,8 +133,11 @@ bool is_line_too_large(const LogUsage& usage, const TenantAccount& tenant, uint6
   const uint64_t other_bytes = 2 * (tenant.unread_bytes + tenant.unfinished_bytes - stream_bytes);
   const LogUsage remainder{usage.used_bytes - std::min(usage.used_bytes, other_bytes), usage.capacity_bytes};
   return tenant.is_being_read(now) &&
-         find_space_shortage(remainder, {.consumer_ids = tenant.consumer_ids}, stream_bytes, SpaceRequest::kFinishLine,
-                             now) != SpaceShortage::kNone;
+         find_space_shortage(remainder,
+                             {.consumer_ids = tenant.consumer_ids,
+                              .commit_time = tenant.commit_time,
+                              .are_consumers_connected = tenant.are_consumers_connected},
+                             stream_bytes, SpaceRequest::kFinishLine, now) != SpaceShortage::kNone;
 }
 
 SpaceClass choose_space_class(const LogUsage& usage) {

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +25,9 @@ struct TenantAccount {
   uint64_t stream_entry_bytes = 0;
   /// When `unread_bytes` last decreased or was 0.
   TimePoint read_time;
+  /// When `unread_bytes` last decreased.
+  std::optional<TimePoint> commit_time;
+  bool are_consumers_connected = false;
 
   void replace_unread_bytes(uint64_t old_bytes, uint64_t new_bytes, TimePoint now);
   /// Whether the tenant has consumers, and the slowest has recently committed results or has none to commit.
@@ -36,6 +41,7 @@ class TenantAccounts {
   const std::map<std::string, TenantAccount>& get_accounts() const { return accounts_; }
   /// Returns whether the consumers have changed.
   bool set_consumers(const std::vector<ConsumerInfo>& consumers);
+  void set_connected_consumers(const std::set<uint64_t>& consumer_ids);
 
  private:
   void assign_consumers(const std::string& tenant, TenantAccount& account) const;

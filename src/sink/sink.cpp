@@ -276,9 +276,12 @@ void Sink::run_maintenance() {
   resumption_count_ = 0;
   // Those that get space go last, so that all take turns.
   waiting_routes_.drain_while_ready(SIZE_MAX, [](SinkRoute& route) { return route.advance(); });
+  std::set<uint64_t> consumer_ids;
   for (auto subscription = subscriptions_.begin(); subscription != subscriptions_.end();) {
+    consumer_ids.insert(subscription->second->get_consumer_id());
     (subscription++)->second->run_maintenance();
   }
+  accounts_.set_connected_consumers(consumer_ids);
   const uint64_t round = maintenance_count_ / kBusyReleaseIntervalCount;
   for (size_t id = maintenance_count_++ % kBusyReleaseIntervalCount; id < partitions_.size();
        id += kBusyReleaseIntervalCount) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -114,12 +115,23 @@ struct ResultEntry {
   uint64_t result_offset = 0;
   /// The result up to the end of this piece; empty if this entry completes the result.
   ResultPrefix prefix;
+  /// Keeps the result readable if the stream's entry is lost. Entries before version 0.3.0 lack it.
+  std::optional<StreamInfo> stream;
 
   bool is_partial() const { return prefix.byte_count > 0; }
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(stream_id, position.sequence, wall_time_s, is_last);
+    constexpr uint8_t kIsLast = 1;
+    constexpr uint8_t kHasStream = 2;
+    uint8_t flags = (is_last ? kIsLast : 0) | (stream ? kHasStream : 0);
+    archive(stream_id, position.sequence, wall_time_s, flags);
+    if constexpr (Archive::is_loading::value) {
+      is_last = (flags & kIsLast) != 0;
+    }
+    if ((flags & kHasStream) != 0) {
+      archive(stream ? *stream : stream.emplace());
+    }
     if (Archive::is_loading::value || position.piece_index > 0 || is_partial()) {
       serialize_appended(archive, position.piece_index, continues_line, result_offset, prefix);
     }

@@ -22,6 +22,7 @@ class Subscription final : LinkHandler, SenderHandler {
  public:
   Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link);
 
+  uint64_t get_consumer_id() const { return request_.consumer_id; }
   void prefetch_reader(PartitionId partition) const {
     const auto reader = readers_.find(partition);
     prefetch_object(reader == readers_.end() ? nullptr : &reader->second);

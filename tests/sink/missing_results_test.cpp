@@ -85,6 +85,16 @@ TEST_F(MissingResultsTest, CursorFromAfterABackupGetsANoticeAndEveryNewResult) {
   EXPECT_TRUE(read_retained_results().missing_results.empty());
 }
 
+TEST_F(MissingResultsTest, ResultsOutlastTheLossOfTheirStreamsEntry) {
+  store_results(0, 3);
+  recover_partition(
+      [&](EntryIndex index) { return get_sink_entry_kind(log_.entries[index].key) == SinkEntryKind::kStream; });
+  EXPECT_EQ(read_retained_results().texts["1"], "0\n1\n2\n");
+  store_results(2, 4);
+  reload_partition();
+  EXPECT_EQ(read_retained_results().texts["1"], "0\n1\n2\n3\n");
+}
+
 TEST_F(MissingResultsTest, CursorBeyondTheEndIsRefused) {
   RecordingReader& reader = start_reader({.start_cursors = {{0, 3}}});
   reader.may_be_refused = true;

@@ -31,7 +31,8 @@ TEST_F(PiecesTest, OrdinaryResultIsOneEntryWithoutPieceFields) {
   ASSERT_TRUE(wait_until([&] { return !reader.headers.empty(); }));
   EXPECT_EQ(reader.texts["1"], create_lines(100'000));
   EXPECT_TRUE(reader.headers[0].is_last && !reader.headers[0].is_partial);
-  EXPECT_EQ(log_.entries.at(reader.headers[0].cursor.index).metadata.size(), 21);
+  EXPECT_EQ(log_.entries.at(reader.headers[0].cursor.index).metadata.size(),
+            21 + encode(reader.headers[0].stream).size());
 }
 
 TEST_F(PiecesTest, ResultLargerThanLogArrivesWholeAndInOrder) {

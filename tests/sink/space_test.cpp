@@ -60,6 +60,34 @@ TEST_F(SpaceTest, ReadTenantContinuesWhenABackfillHasOverfilledAHolder) {
   EXPECT_TRUE(wait_until([&] { return reader.texts["2"].size() == 500'000; }));
 }
 
+TEST_F(SpaceTest, AnyNumberOfStoppedConsumersLeavesSpaceForARunningOne) {
+  for (uint64_t number = 2; number < 200; ++number) {
+    consumers_.push_back({number, fmt::format("consumer-{}", number), fmt::format("tenant-{}", number)});
+    set_map(0);
+    if (ScriptedRoute& route = open_route(describe_route(number, consumers_.back().tenant)); route.attached) {
+      send_results(route, 100, 5000);
+    }
+    simulation_.run_for(100ms);
+  }
+  RecordingReader& reader = start_reader();
+  simulation_.run_for(1s);
+  ScriptedRoute& route = open_route(describe_route(1));
+  ASSERT_TRUE(route.attached);
+  send_results(route, 100);
+  EXPECT_TRUE(wait_until([&] { return reader.texts["1"].size() == 100 * 1000; }));
+}
+
+TEST_F(SpaceTest, RetentionStartsAtTheCommit) {
+  send_results(open_route(describe_route(1)), 3);
+  const Duration retention = SinkSettings().retention;
+  simulation_.run_for(retention + 10s);
+  start_reader();
+  simulation_.run_for(retention - 10s);
+  EXPECT_EQ(read_retained_results().headers.size(), 3);
+  simulation_.run_for(20s);
+  EXPECT_TRUE(read_retained_results().headers.empty());
+}
+
 TEST_F(SpaceTest, HeavyStreamWaitsAloneForItsTenantsConsumer) {
   ScriptedRoute& heavy_route = open_route(describe_route(1));
   send_results(heavy_route, 3000);
