@@ -1,6 +1,8 @@
 """Readers neither skip nor repeat a result when their destination, their consumer or the sink has changed."""
 
+import os
 import signal
+import socket
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -354,3 +356,24 @@ def test_cpp_consumer_reconnects_between_calls_and_waits_without_limit(start_clu
         client.stdin.write("wait\n")
         send_stream(cluster, "a")
         assert client.stdout.readline() == "1\n"
+
+
+def test_refused_export_leaves_the_epoch(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    export_once(cluster, database.url)
+    exporters = database.query("TABLE eagerpipe_exporters")
+    export_once(cluster, database.url, "--tenant", "acme", exit_code=ExitCode.USAGE)
+    assert database.query("TABLE eagerpipe_exporters") == exporters
+
+
+def test_exporter_probes_an_idle_database_connection(start_cluster):
+    cluster = start_cluster(SMALL_CLUSTER)
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        port = server.getsockname()[1]
+        start_exporter(cluster, f"postgresql://127.0.0.1:{port}?connect_timeout=0")
+
+        def find_keepalive_timer() -> str | None:
+            rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+            return next((row[5][3:] for row in rows if row[2] == f"0100007F:{port:04X}" and row[5][:2] == "02"), None)
+
+        assert int(wait_until(find_keepalive_timer, "the connection is idle"), 16) <= 60 * os.sysconf("SC_CLK_TCK")

@@ -192,3 +192,18 @@ def test_reader_yields_served_partitions_and_then_reports_the_others(cluster):
             read_names.add(result.stream_name)
     assert read_names == {name for name in stream_names if holders[name] != failed_names}
     assert {notice.cause for notice in notices} == {"lost"}
+
+
+def test_cursors_of_another_cluster_are_refused(cluster, start_cluster):
+    client, cursors = eagerpipe.Cluster(cluster.directory), {}
+    send_names(client, "stream", ["a"])
+    cluster.read_results(1)
+    assert list(eagerpipe.read_results(client, cursors=cursors))
+    # A cluster's first index has the resolution of a second.
+    time.sleep(1)
+    new_cluster = start_cluster(SMALL_CLUSTER)
+    for name in "abc":
+        send_names(eagerpipe.Cluster(new_cluster.directory), "stream", [name])
+    new_cluster.read_results(3)
+    with pytest.raises(eagerpipe.Error, match="from another cluster"):
+        list(eagerpipe.read_results(eagerpipe.Cluster(new_cluster.directory), cursors=cursors))
