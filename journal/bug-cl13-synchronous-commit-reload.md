@@ -6,6 +6,6 @@
 
 **Cause.** The session set its own value only if the server's was off at the start.
 
-**Fix.** It always sets one.
+**Fix.** Each transaction sets one.
 
-**Test.** `test_exporter_session_has_its_own_durability_and_timeout`.
+**Test.** `test_each_transaction_has_its_own_durability_and_timeout`.

@@ -6,6 +6,6 @@
 
 **Cause.** The successor waited for the lost session's row lock while it held the schema lock.
 
-**Fix.** Sessions set `idle_in_transaction_session_timeout` and keepalives, and the schema has its own transaction.
+**Fix.** Transactions set `idle_in_transaction_session_timeout` and keepalives, and the schema has its own transaction.
 
-**Test.** `test_exporter_session_has_its_own_durability_and_timeout`.
+**Test.** `test_each_transaction_has_its_own_durability_and_timeout`.

@@ -101,6 +101,7 @@ class Consumer::Implementation {
     client.commit_cursors(list_cursors(std::exchange(uncommitted_cursors_, {}), connection_->get_map().get()));
     client.set_paused(true);
     reader_.run_until([&] { return !client.has_unconfirmed_commits(); });
+    reader_.check_no_partition_lost();
   }
 
  private:

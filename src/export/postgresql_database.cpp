@@ -32,14 +32,18 @@ Database::Database(const std::string& url) : connection_(connect(url), PQfinish)
                             "with CREATE DATABASE name ENCODING 'UTF8' TEMPLATE template0",
                             encoding));
   }
-  // The sink deletes results once a commit has returned. Only a value of the session survives a reload of the server's.
+}
+
+void Database::begin_transaction() {
+  // Settings of the session would not last behind a connection pooler.
   execute(
-      "SELECT set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'local'), false)");
-  // A statement that has waited for a lock must see what the lock's holder has committed.
-  execute("SET default_transaction_isolation = 'read committed'");
-  // An exporter that vanishes within a transaction must not keep its locks from its successor.
-  execute(
-      "SET idle_in_transaction_session_timeout = '20s'; SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5");
+      // A statement that has waited for a lock must see what the lock's holder has committed.
+      "BEGIN ISOLATION LEVEL READ COMMITTED;"
+      // The sink deletes results once a commit has returned.
+      "SELECT set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'local'), true);"
+      // An exporter that vanishes must not keep its locks from its successor.
+      "SET LOCAL idle_in_transaction_session_timeout = '20s';"
+      "SET LOCAL tcp_keepalives_idle = 10; SET LOCAL tcp_keepalives_interval = 5");
 }
 
 QueryResult Database::execute(const char* statements) {

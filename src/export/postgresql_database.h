@@ -13,12 +13,13 @@ namespace eagerpipe {
 
 using QueryResult = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
-/// One connection, whose commits are durable. Methods throw Error with the server's message.
+/// One connection, whose transactions are durable. Methods throw Error with the server's message.
 class Database {
  public:
   /// `url` is a libpq connection URI. Throws Error (kBadConfiguration) if the database's encoding is not UTF8.
   explicit Database(const std::string& url);
 
+  void begin_transaction();
   QueryResult execute(const char* statements);
   QueryResult execute(const char* statement, std::initializer_list<const char*> parameters);
   bool has_rows(const char* query, std::initializer_list<const char*> parameters) {

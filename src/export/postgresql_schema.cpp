@@ -43,7 +43,8 @@ constexpr auto kTables = std::to_array<Table>({
 }  // namespace
 
 void prepare_schema(Database& database) {
-  database.execute("BEGIN; SELECT pg_advisory_xact_lock(hashtext('eagerpipe_schema'))");
+  database.begin_transaction();
+  database.execute("SELECT pg_advisory_xact_lock(hashtext('eagerpipe_schema'))");
   std::vector<Table> outdated_tables;
   bool has_older_table = false;
   for (const Table& table : kTables) {

@@ -42,7 +42,7 @@ class PostgresqlTarget final : public ExportTarget {
       : url_(std::move(url)), cluster_id_(format_cluster_id(key.cluster_id)), consumer_name_(key.consumer_name) {
     Database database(url_);
     prepare_schema(database);
-    database.execute("BEGIN");
+    database.begin_transaction();
     const QueryResult exporter = database.execute(
         "INSERT INTO eagerpipe_exporters VALUES ($1, $2, $3) "
         "ON CONFLICT (cluster_id, consumer) DO UPDATE SET epoch = $3 RETURNING first_consumer_id, tenant",
@@ -59,11 +59,14 @@ class PostgresqlTarget final : public ExportTarget {
   }
 
   void store_source(const ExportSource& source) override {
-    Database(url_).execute(
+    Database database(url_);
+    database.begin_transaction();
+    database.execute(
         "UPDATE eagerpipe_exporters SET first_consumer_id = $4, tenant = $5 "
         "WHERE cluster_id = $1 AND consumer = $2 AND epoch = $3",
         {cluster_id_.c_str(), consumer_name_.c_str(), epoch_.c_str(), std::to_string(source.consumer_id).c_str(),
          source.tenant.c_str()});
+    database.execute("COMMIT");
   }
 
  private:
@@ -80,8 +83,9 @@ class PostgresqlTarget final : public ExportTarget {
 
     void append(const ResultHeader& header, ByteView lines) override {
       if (!std::exchange(is_copying_, true)) {
+        database_.begin_transaction();
         database_.execute(
-            "BEGIN; COPY eagerpipe_events (tenant, stream_name, generation, "
+            "COPY eagerpipe_events (tenant, stream_name, generation, "
             "sequence, event_index, event_type, timestamp, start_time, end_time, event) FROM STDIN");
       }
       std::string stream_columns;
@@ -111,7 +115,7 @@ class PostgresqlTarget final : public ExportTarget {
         send_rows();
         database_.end_copy();
       } else {
-        database_.execute("BEGIN");
+        database_.begin_transaction();
       }
       verify_state();
       store_progress(changes);

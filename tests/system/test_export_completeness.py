@@ -273,18 +273,25 @@ def test_recreated_consumer_of_an_empty_destination_reports_deleted_results(star
     assert "consumer was deleted" in export_once(cluster, tmp_path / "first", exit_code=ExitCode.UNAVAILABLE)
 
 
-def test_exporter_session_has_its_own_durability_and_timeout(start_cluster, database):
+def test_each_transaction_has_its_own_durability_and_timeout(start_cluster, database):
     cluster = start_cluster(SMALL_CLUSTER)
     export_once(cluster, database.url)
     database.query(
         "CREATE FUNCTION list_session_settings() RETURNS text LANGUAGE sql AS "
         "$$SELECT string_agg(name || '=' || setting, ' ') FROM pg_settings WHERE source = 'session'$$; "
-        "ALTER TABLE eagerpipe_cursors ADD settings text DEFAULT list_session_settings()"
+        "ALTER TABLE eagerpipe_cursors ADD settings text DEFAULT list_session_settings(); "
+        # As behind a connection pooler, the next transaction has none of the session's settings.
+        "CREATE FUNCTION reset_session() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RESET ALL; RETURN NULL; END$$; "
+        "CREATE TRIGGER reset_session AFTER INSERT ON eagerpipe_cursors EXECUTE FUNCTION reset_session()"
     )
-    send_stream(cluster, "a")
-    export_once(cluster, database.url)
-    settings = database.query("SELECT settings FROM eagerpipe_cursors").split()
-    assert {"synchronous_commit=on", "idle_in_transaction_session_timeout=20000"} <= set(settings)
+    start_exporter(cluster, database.url, "--jobs", 1)
+    expected = []
+    for name in ("a", "b"):
+        expected.extend(send_stream(cluster, name))
+        wait_until(lambda: database.read_events() == expected, "the stream is exported")
+    required = {"synchronous_commit=on", "idle_in_transaction_session_timeout=20000"}
+    rows = database.query("SELECT settings FROM eagerpipe_cursors").splitlines()
+    assert [required <= set(row.split()) for row in rows] == [True, True]
 
 
 def test_interrupted_single_export_fails(start_cluster, tmp_path):
