@@ -15,7 +15,8 @@ using Tombstones = std::vector<Tombstone>;
 /// Beyond the log's capacity divided by this, the oldest tombstones become compact. A shard is the backup of about as
 /// many partitions as it leads, so that is at a third of its log.
 constexpr uint64_t kCapacityPerTombstoneByte = 6;
-constexpr uint64_t kCapacityPerKeptByte = 32;
+/// The newest keep their names for `stream list` in any case, up to the capacity divided by this.
+constexpr uint64_t kCapacityPerNamedByte = 14;
 /// With its share of a block.
 constexpr uint64_t kCompactTombstoneBytes = 64;
 /// The fractions of a log at which compact tombstones refuse the new streams of the tenants that have many, and of all.
@@ -239,9 +240,7 @@ void TombstoneTable::maintain_partition(PartitionId partition) {
          ++count) {
     }
   }
-  // The newest names stay for `stream list`, unless the log is too small for a block of each partition.
-  const size_t kept_count =
-      led_partition_count_ * kEntryReservationBytes * kCapacityPerKeptByte < log_.get_capacity_bytes() ? 1 : 0;
+  const size_t kept_count = log_.get_capacity_bytes() / kCapacityPerNamedByte / kEntryReservationBytes / led_partition_count_;
   for (size_t count = 0; count < kMaxChangedBlockCount && state.named_blocks.size() > kept_count &&
                          byte_count_ > log_.get_capacity_bytes() / kCapacityPerTombstoneByte &&
                          compact_block(partition, state.named_blocks.begin()->second);
