@@ -22,6 +22,11 @@ void QuarantineWriter::copy_next_part() {
     // The decision lets the stream go on, which is what frees its space.
     writer_ = log_.begin_entry(partition, quarantine_.chunk.byte_count, SpaceClass::kRelease);
   }
+  if (writer_ == nullptr) {
+    quarantine_.chunk_index = stream_log_.find_chunk(quarantine_.chunk.sequence)->index;
+    copied_bytes_ = quarantine_.chunk.byte_count;
+    writer_ = log_.begin_release_entry(partition);
+  }
   if (writer_ != nullptr && !has_read_failed_) {
     if (!part_.empty()) {
       copied_bytes_ += part_.size();

@@ -7,7 +7,7 @@
 
 namespace eagerpipe {
 
-/// Logs the decision to quarantine a chunk, with a copy of the chunk that outlasts checkpoints.
+/// Logs the decision to quarantine a chunk, with a copy of the chunk that outlasts checkpoints if that fits.
 class QuarantineWriter {
  public:
   /// `on_done` runs from the event loop after success or failure, and may destroy this object.

@@ -103,7 +103,7 @@ StageBypass StreamLog::get_bypass(uint64_t sequence) const {
 uint64_t StreamLog::count_quarantined_bytes() const {
   uint64_t byte_count = 0;
   for (const auto& [sequence, quarantine] : quarantines_) {
-    byte_count += kEntryChargeBytes + quarantine.chunk.byte_count;
+    byte_count += kEntryChargeBytes + (quarantine.chunk_index == 0 ? quarantine.chunk.byte_count : appended_.byte_count - std::min(appended_.byte_count, quarantine.chunk.offset));
   }
   return byte_count;
 }
@@ -122,6 +122,13 @@ void StreamLog::prefetch_chunks() const {
   chunks_.prefetch_slot(chunks_.size());
 }
 
+Release StreamLog::make_chunk_release(EntryIndex end_index) const {
+  for (const auto& [sequence, quarantine] : quarantines_) {
+    end_index = quarantine.chunk_index == 0 ? end_index : std::min(end_index, quarantine.chunk_index);
+  }
+  return {get_key(Kind::kChunk), end_index};
+}
+
 bool StreamLog::append_record_entry(ByteView metadata, std::initializer_list<Kind> kinds) {
   const auto writer = log_.begin_release_entry(partition_);
   if (writer == nullptr) {
@@ -129,7 +136,8 @@ bool StreamLog::append_record_entry(ByteView metadata, std::initializer_list<Kin
   }
   EntryHeader header{.key = get_key(Kind::kRecord), .metadata = metadata};
   for (const Kind kind : kinds) {
-    header.releases.push_back({get_key(kind), log_.get_next_index(partition_) + (metadata.empty() ? 1 : 0)});
+    const EntryIndex end_index = log_.get_next_index(partition_) + (metadata.empty() ? 1 : 0);
+    header.releases.push_back(kind == Kind::kChunk && !metadata.empty() ? make_chunk_release(end_index) : Release{get_key(kind), end_index});
   }
   pending_commit_index_ = writer->finish(header);
   return true;
@@ -187,7 +195,7 @@ bool StreamLog::truncate(uint64_t result_count, bool is_ended) {
   pending_commit_index_ =
       checkpoint_writer->finish({.key = get_key(Kind::kCheckpoint),
                                  .metadata = encode(checkpoint_, RouteHint{}),
-                                 .releases = {{get_key(Kind::kChunk), index}, {get_key(Kind::kCheckpoint), index}}});
+                                 .releases = {make_chunk_release(index), {get_key(Kind::kCheckpoint), index}}});
   chunks_ = {};
   has_missing_chunks_ = false;
   appended_ = accepted_ = position;
@@ -226,9 +234,12 @@ bool StreamLog::release_quarantines() {
     return false;
   }
   const EntryIndex end_index = kept == quarantines_.end() ? log_.get_next_index(partition_) : kept->second.index;
-  pending_commit_index_ =
-      writer->finish({.key = get_key(Kind::kQuarantine), .releases = {{get_key(Kind::kQuarantine), end_index}}});
   quarantines_.erase(quarantines_.begin(), kept);
+  const bool has_chunk = !chunks_.empty() && chunks_.front().index != 0;
+  pending_commit_index_ = writer->finish(
+      {.key = get_key(Kind::kQuarantine),
+       .releases = {{get_key(Kind::kQuarantine), end_index},
+                    make_chunk_release(has_chunk ? chunks_.front().index : log_.get_next_index(partition_))}});
   return true;
 }
 
@@ -307,7 +318,7 @@ void StreamLog::append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, co
                   checkpoint.pipeline_version == get_pipeline_version());
   checkpoint.index = writer.finish({.key = get_key(Kind::kCheckpoint),
                                     .metadata = encode(checkpoint, hint),
-                                    .releases = {{get_key(Kind::kChunk), chunks_[covered_count - 1].index + 1},
+                                    .releases = {make_chunk_release(chunks_[covered_count - 1].index + 1),
                                                  {get_key(Kind::kCheckpoint), log_.get_next_index(partition_)}}});
   checkpoint_ = checkpoint;
   for (uint64_t i = 0; i < covered_count; ++i) {

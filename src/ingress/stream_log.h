@@ -97,6 +97,8 @@ struct Quarantine {
   ChunkInfo chunk;
   std::string reason;
   StageBypass bypass;
+  /// If the log had no space for a copy, the chunk's own entry, which then stays with all later chunks; otherwise 0.
+  EntryIndex chunk_index = 0;
 
   // Not serialized.
   EntryIndex index = 0;
@@ -104,7 +106,7 @@ struct Quarantine {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(chunk, reason);
-    serialize_appended(archive, bypass);
+    serialize_appended(archive, bypass, chunk_index);
   }
 };
 
@@ -207,6 +209,8 @@ class StreamLog : public WaitListHook<> {
   uint64_t get_key(IngressEntryKind kind) const { return make_ingress_key(id_, kind); }
   /// Appends a record entry that releases all earlier entries of `kinds`. Without metadata it releases itself too.
   bool append_record_entry(ByteView metadata, std::initializer_list<IngressEntryKind> kinds);
+  /// Releases the chunks below `end_index`, up to the first that a quarantine needs.
+  Release make_chunk_release(EntryIndex end_index) const;
   void start_chunk(std::unique_ptr<EntryWriter> writer, const ChunkHeader& header);
   void finish_chunk();
 

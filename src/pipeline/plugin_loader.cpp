@@ -1,83 +1,137 @@
 #include "pipeline/plugin_loader.h"
 
 #include <algorithm>
-#include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <map>
 #include <mutex>
+#include <set>
 #include <sstream>
 #include <stdexcept>
 
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <dlfcn.h>
+#include <link.h>
 #include <elf.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <unistd.h>
+
+#include "pipeline/elf_image.h"
 
 namespace eagerpipe {
 namespace {
 
 constexpr int kOpenFlags = RTLD_NOW | RTLD_LOCAL;
 
-/// Returns zeros beyond the end of `image`. The dynamic linker then says what is wrong with the file.
-template <class Entry>
-Entry read_entry(const std::string& image, uint64_t offset) {
-  Entry entry{};
-  if (offset <= image.size() && sizeof entry <= image.size() - offset) {
-    std::memcpy(&entry, &image[offset], sizeof entry);
-  }
-  return entry;
+/// The file names of the libraries that the process has loaded.
+std::set<std::string> list_loaded_libraries() {
+  std::set<std::string> names;
+  const auto add_name = [](dl_phdr_info* library, size_t /*size*/, void* data) {
+    static_cast<std::set<std::string>*>(data)->insert(std::filesystem::path(library->dlpi_name).filename());
+    return 0;
+  };
+  dl_iterate_phdr(add_name, &names);
+  return names;
 }
 
-/// Changes the binding of each STB_GNU_UNIQUE symbol of a shared library to STB_WEAK. Returns whether there was one.
-bool weaken_unique_symbols(std::string& image) {
-  bool has_unique_symbol = false;
-  const auto header = read_entry<Elf64_Ehdr>(image, 0);
-  for (size_t index = 0; image.starts_with(ELFMAG) && index < header.e_shnum; ++index) {
-    const auto section = read_entry<Elf64_Shdr>(image, header.e_shoff + index * sizeof(Elf64_Shdr));
-    const uint64_t end =
-        section.sh_type == SHT_DYNSYM ? std::min(section.sh_offset + section.sh_size, image.size()) : 0;
-    for (uint64_t offset = section.sh_offset; offset < end; offset += sizeof(Elf64_Sym)) {
-      auto symbol = read_entry<Elf64_Sym>(image, offset);
-      if (ELF64_ST_BIND(symbol.st_info) == STB_GNU_UNIQUE) {
-        symbol.st_info = ELF64_ST_INFO(STB_WEAK, ELF64_ST_TYPE(symbol.st_info));
-        std::memcpy(&image[offset], &symbol, sizeof symbol);
-        has_unique_symbol = true;
+/// Loads one plugin so that it shares neither code nor variables with an earlier one. In spite of RTLD_LOCAL, the dynamic
+/// linker would share two things:
+/// - STB_GNU_UNIQUE symbols, which GCC makes of inline variables, and of the static variables of inline functions and
+///   templates. So this loads a copy without such symbols.
+/// - A dependency with the name of a loaded library. So this loads the plugin's own by its path, and puts it first in the
+///   plugin's symbol lookup.
+class PrivateLoader {
+ public:
+  explicit PrivateLoader(const std::set<std::string>& program_libraries) : program_libraries_(program_libraries) {}
+
+  /// Like dlopen, it returns null on failure.
+  void* open_plugin(const std::string& path) {
+    void* const handle = load_library(path, true, {}).handle;
+    error_ = handle == nullptr ? dlerror() : "";
+    // The dynamic linker identifies a library by its path, so the number of a loaded one's descriptor is never reused.
+    for (const int descriptor : descriptors_) {
+      if (dlopen(get_descriptor_path(descriptor).c_str(), kOpenFlags | RTLD_NOLOAD) == nullptr) {
+        close(descriptor);
+      }
+    }
+    return handle;
+  }
+
+  const std::string& get_error() const { return error_; }
+
+ private:
+  struct Library {
+    void* handle = nullptr;
+    /// Its path or that of its copy, and then those of the dependencies in its run path.
+    std::vector<std::string> scope;
+  };
+
+  static std::string get_descriptor_path(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
+
+  std::string create_memory_file(const std::string& image) {
+    std::string path = get_descriptor_path(descriptors_.emplace_back(memfd_create("plugin", MFD_CLOEXEC)));
+    std::ofstream(path, std::ios::binary) << image;
+    return path;
+  }
+
+  /// `run_path` is that of the libraries that depend on this one.
+  const Library& load_library(const std::filesystem::path& path, bool has_earlier_build, std::string run_path) {
+    const auto [entry, is_new] = libraries_.try_emplace(path.lexically_normal());
+    Library& library = entry->second;
+    if (!is_new) {
+      return library;
+    }
+    std::ostringstream content;
+    content << std::ifstream(path, std::ios::binary).rdbuf();
+    std::string image = std::move(content).str();
+    library.scope = {has_earlier_build && weaken_unique_symbols(image) ? create_memory_file(image) : path.string()};
+    const std::string origin = path.parent_path();
+    for (const int64_t tag : {DT_RPATH, DT_RUNPATH}) {
+      for (const std::string& directories : list_dynamic_strings(image, tag)) {
+        run_path.insert(0, absl::StrReplaceAll(directories, {{"$ORIGIN", origin}, {"${ORIGIN}", origin}}) + ':');
+      }
+    }
+    for (const std::string& name : list_dynamic_strings(image, DT_NEEDED)) {
+      add_dependency(library, name, run_path);
+    }
+    const std::string root =
+        library.scope.size() == 1 ? library.scope.front() : create_memory_file(build_dependency_image(library.scope, image));
+    library.handle = dlopen(root.c_str(), kOpenFlags);
+    // A copy cannot find a dependency without a soname through $ORIGIN, but it uses one that the original has loaded.
+    if (library.handle == nullptr && library.scope.front() != path && dlopen(path.c_str(), RTLD_LAZY | RTLD_LOCAL) != nullptr) {
+      library.handle = dlopen(root.c_str(), kOpenFlags);
+    }
+    return library;
+  }
+
+  void add_dependency(Library& library, const std::string& name, const std::string& run_path) {
+    for (const auto directory : absl::StrSplit(run_path, ':', absl::SkipEmpty())) {
+      const std::filesystem::path path = std::filesystem::path(std::string(directory)) / name;
+      if (!program_libraries_.contains(name) && access(path.c_str(), R_OK) == 0) {
+        void* const namesake = dlopen(name.c_str(), kOpenFlags | RTLD_NOLOAD);
+        const bool has_earlier_build = namesake != nullptr && namesake != dlopen(path.c_str(), kOpenFlags | RTLD_NOLOAD);
+        const std::vector<std::string> scope = load_library(path, has_earlier_build, run_path).scope;
+        std::ranges::copy_if(scope, std::back_inserter(library.scope),
+                             [&](const std::string& other) { return std::ranges::count(library.scope, other) == 0; });
+        return;
       }
     }
   }
-  return has_unique_symbol;
-}
 
-/// GCC makes inline variables, and the static variables of inline functions and templates, STB_GNU_UNIQUE. The dynamic
-/// linker binds those to the first library that had them, in spite of RTLD_LOCAL, so a plugin's new build would compute
-/// with the old build's variables. This loads a copy without such symbols. Like dlopen, it returns null on failure.
-void* open_private_library(const std::string& path) {
-  std::ostringstream content;
-  content << std::ifstream(path, std::ios::binary).rdbuf();
-  std::string image = std::move(content).str();
-  if (!weaken_unique_symbols(image)) {
-    return dlopen(path.c_str(), kOpenFlags);
-  }
-  const int descriptor = memfd_create("plugin", MFD_CLOEXEC);
-  const std::string copy_path = fmt::format("/proc/self/fd/{}", descriptor);
-  std::ofstream(copy_path, std::ios::binary) << image;
-  void* library = dlopen(copy_path.c_str(), kOpenFlags);
-  // The copy cannot find a dependency through $ORIGIN, but it uses one that the original has loaded.
-  if (library == nullptr && dlopen(path.c_str(), kOpenFlags) != nullptr) {
-    library = dlopen(copy_path.c_str(), kOpenFlags);
-  }
-  // The dynamic linker identifies a library by its path, so the number of a loaded one's descriptor is never reused.
-  if (library == nullptr) {
-    close(descriptor);
-  }
-  return library;
-}
+  const std::set<std::string>& program_libraries_;
+  std::map<std::filesystem::path, Library> libraries_;
+  std::vector<int> descriptors_;
+  std::string error_;
+};
 
 Plugin open_plugin(const std::string& path, bool is_first) {
-  void* const library = is_first ? dlopen(path.c_str(), kOpenFlags) : open_private_library(path);
+  static const std::set<std::string> program_libraries = list_loaded_libraries();
+  PrivateLoader loader(program_libraries);
+  void* const library = is_first ? dlopen(path.c_str(), kOpenFlags) : loader.open_plugin(path);
   if (library == nullptr) {
-    throw std::invalid_argument(fmt::format("cannot load the plugin {}: {}", path, dlerror()));
+    throw std::invalid_argument(fmt::format("cannot load the plugin {}: {}", path, is_first ? dlerror() : loader.get_error()));
   }
   const auto* const descriptor = static_cast<const PluginDescriptor*>(dlsym(library, "eagerpipe_plugin"));
   if (descriptor == nullptr) {

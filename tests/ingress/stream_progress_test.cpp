@@ -158,6 +158,44 @@ TEST_F(StreamProgressTest, AbortEndsAStreamWhoseQuarantinedChunkHasAnUnreportedR
   EXPECT_TRUE(wait_for_all_results());
 }
 
+TEST_F(StreamProgressTest, ChunkThatIsTooLargeToCopyIsQuarantinedAndStaysUntilItIsDeleted) {
+  constexpr uint32_t kChunkBytes = 4'000'000;
+  add_stream(1, kChunkBytes);
+  schedule_.stages[0].poison_interval = 1;
+  start_cluster();
+  cluster_->start_load();
+  ASSERT_TRUE(wait_for_all_results());
+  simulation_.run_for(1s);
+  restart_node(get_holder(kIngressRole, 0));
+
+  const nlohmann::json request = {
+      {"tenant", kDefaultTenant}, {"name", "stream0"}, {"generation", 0}, {"sequence", 0}, {"offset", kChunkBytes - 1}};
+  ASSERT_TRUE(poll_until([&] {
+    return !get_holder(kIngressRole, 0).send_role_request("read_quarantine", request)[0].value("base64", "").empty();
+  }));
+  ASSERT_EQ(send_stream_request("delete_quarantines")["deleted_count"], 1);
+  EXPECT_TRUE(poll_until([&] { return get_holder(kIngressRole, 0).get_shard_statuses()[0]["log"]["used_bytes"] < 10'000; }));
+}
+
+TEST_F(StreamProgressTest, TapThatMissedItsAcknowledgmentFindsItsStreamAfterManyOthers) {
+  schedule_.tap_count = 2;
+  schedule_.max_open_file_count = 200;
+  add_stream(2, 100, 1s).tap_index = 1;
+  for (int index = 0; index < 4000; ++index) {
+    StreamPlan& stream = add_stream(1, 100, {}, 3s);
+    stream.name.resize(kMaxNameBytes, '-');
+    stream.is_queued_file = true;
+  }
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(900ms);
+  cluster_->taps[1]->get_client().set_replies_dropped(true);
+  ASSERT_TRUE(poll_until([&] { return history_->get_result_count() == 4002; }));
+  simulation_.run_for(2s);
+  cluster_->taps[1]->get_client().set_replies_dropped(false);
+  EXPECT_TRUE(wait_for_all_results());
+}
+
 TEST_F(StreamProgressTest, AbandonTimeoutSpansChangesOfThePrimary) {
   add_stream(2, 1000, 1h);
   schedule_.has_late_consumer = true;

@@ -5,6 +5,8 @@
 #include "eagerpipe/plugin.h"
 #include "eagerpipe/record_processor.h"
 
+extern "C" int get_library_build_number();
+
 namespace {
 
 using namespace eagerpipe;
@@ -44,6 +46,9 @@ class FlowNumberStage final : public Stage {
 std::unique_ptr<Stage> create_flow_number_stage(std::string_view settings_json) {
   if (settings_json.find("crash") != std::string_view::npos) {
     std::raise(SIGSEGV);
+  }
+  if (get_library_build_number() != BUILD_NUMBER) {
+    throw std::logic_error("the plugin runs with the library of another build");
   }
   return std::make_unique<FlowNumberStage>();
 }
