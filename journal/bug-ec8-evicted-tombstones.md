@@ -13,7 +13,7 @@ documented.
 
 **Other attempts and limits:** Rejected: a Bloom filter, which refuses innocent names and cannot resume.
 
-**Cost:** The default 8 GiB log holds about 30 million streams per lifetime. `stream list` omits compact tombstones.
+**Cost:** The default 1 GiB log holds about 4 million streams per lifetime. `stream list` omits compact tombstones.
 
 **Test:** `FullLogRefusesTheLargestTenantAndForgetsNoStream`; `test_oldest_tombstones_make_room_for_new_streams` follows
 the refusal's message.

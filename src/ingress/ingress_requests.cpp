@@ -272,9 +272,10 @@ nlohmann::json Ingress::read_quarantine(const nlohmann::json& arguments) {
   if (quarantine_read_.request != arguments.dump()) {
     quarantine_read_ = {.request = arguments.dump()};
     const Quarantine& entry = quarantine->second;
-    quarantine_read_.read =
-        log_.read(log.get_partition(), entry.chunk_index != 0 ? entry.chunk_index : entry.index, offset, BufferPool::kMaxBufferBytes,
-                  [this](const Slice& bytes) { quarantine_read_.bytes = to_text(bytes.get_bytes()); });
+    quarantine_read_.read = log_.read(log.get_partition(), entry.chunk_index != 0 ? entry.chunk_index : entry.index,
+                                      offset, BufferPool::kMaxBufferBytes, [this](const Slice& bytes) {
+                                        quarantine_read_.bytes = to_text(bytes.get_bytes());
+                                      });
   }
   if (!quarantine_read_.bytes) {
     return {{"is_ready", false}};

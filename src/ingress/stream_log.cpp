@@ -103,7 +103,10 @@ StageBypass StreamLog::get_bypass(uint64_t sequence) const {
 uint64_t StreamLog::count_quarantined_bytes() const {
   uint64_t byte_count = 0;
   for (const auto& [sequence, quarantine] : quarantines_) {
-    byte_count += kEntryChargeBytes + (quarantine.chunk_index == 0 ? quarantine.chunk.byte_count : appended_.byte_count - std::min(appended_.byte_count, quarantine.chunk.offset));
+    byte_count +=
+        kEntryChargeBytes + (quarantine.chunk_index == 0
+                                 ? quarantine.chunk.byte_count
+                                 : appended_.byte_count - std::min(appended_.byte_count, quarantine.chunk.offset));
   }
   return byte_count;
 }
@@ -137,7 +140,8 @@ bool StreamLog::append_record_entry(ByteView metadata, std::initializer_list<Kin
   EntryHeader header{.key = get_key(Kind::kRecord), .metadata = metadata};
   for (const Kind kind : kinds) {
     const EntryIndex end_index = log_.get_next_index(partition_) + (metadata.empty() ? 1 : 0);
-    header.releases.push_back(kind == Kind::kChunk && !metadata.empty() ? make_chunk_release(end_index) : Release{get_key(kind), end_index});
+    header.releases.push_back(kind == Kind::kChunk && !metadata.empty() ? make_chunk_release(end_index)
+                                                                        : Release{get_key(kind), end_index});
   }
   pending_commit_index_ = writer->finish(header);
   return true;

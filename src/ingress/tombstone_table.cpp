@@ -240,7 +240,8 @@ void TombstoneTable::maintain_partition(PartitionId partition) {
          ++count) {
     }
   }
-  const size_t kept_count = log_.get_capacity_bytes() / kCapacityPerNamedByte / kEntryReservationBytes / led_partition_count_;
+  const size_t kept_count =
+      log_.get_capacity_bytes() / kCapacityPerNamedByte / kEntryReservationBytes / led_partition_count_;
   for (size_t count = 0; count < kMaxChangedBlockCount && state.named_blocks.size() > kept_count &&
                          byte_count_ > log_.get_capacity_bytes() / kCapacityPerTombstoneByte &&
                          compact_block(partition, state.named_blocks.begin()->second);

@@ -78,7 +78,8 @@ std::string build_dependency_image(const std::vector<std::string>& paths, const 
   const size_t size = kEntryOffset + entry_bytes + strings.size();
   const std::array<Elf64_Phdr, kSegmentCount> segments{
       {{PT_LOAD, PF_R | PF_W, 0, 0, 0, size, size, getauxval(AT_PAGESZ)},
-       {PT_DYNAMIC, PF_R | PF_W, kEntryOffset, kEntryOffset, kEntryOffset, entry_bytes, entry_bytes, alignof(Elf64_Dyn)},
+       {PT_DYNAMIC, PF_R | PF_W, kEntryOffset, kEntryOffset, kEntryOffset, entry_bytes, entry_bytes,
+        alignof(Elf64_Dyn)},
        {PT_GNU_STACK, PF_R | PF_W}}};
   auto header = read_entry<Elf64_Ehdr>(model_image, 0);
   header.e_phoff = sizeof header;

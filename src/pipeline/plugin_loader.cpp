@@ -12,9 +12,9 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <dlfcn.h>
-#include <link.h>
 #include <elf.h>
 #include <fmt/format.h>
+#include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -36,11 +36,12 @@ std::set<std::string> list_loaded_libraries() {
   return names;
 }
 
-/// Loads one plugin so that it shares neither code nor variables with an earlier one. In spite of RTLD_LOCAL, the dynamic
-/// linker would share two things:
+/// Loads one plugin so that it shares neither code nor variables with an earlier one. In spite of RTLD_LOCAL, the
+/// dynamic linker would share two things:
 /// - STB_GNU_UNIQUE symbols, which GCC makes of inline variables, and of the static variables of inline functions and
 ///   templates. So this loads a copy without such symbols.
-/// - A dependency with the name of a loaded library. So this loads the plugin's own by its path, and puts it first in the
+/// - A dependency with the name of a loaded library. So this loads the plugin's own by its path, and puts it first in
+/// the
 ///   plugin's symbol lookup.
 class PrivateLoader {
  public:
@@ -96,11 +97,13 @@ class PrivateLoader {
     for (const std::string& name : list_dynamic_strings(image, DT_NEEDED)) {
       add_dependency(library, name, run_path);
     }
-    const std::string root =
-        library.scope.size() == 1 ? library.scope.front() : create_memory_file(build_dependency_image(library.scope, image));
+    const std::string root = library.scope.size() == 1
+                                 ? library.scope.front()
+                                 : create_memory_file(build_dependency_image(library.scope, image));
     library.handle = dlopen(root.c_str(), kOpenFlags);
     // A copy cannot find a dependency without a soname through $ORIGIN, but it uses one that the original has loaded.
-    if (library.handle == nullptr && library.scope.front() != path && dlopen(path.c_str(), RTLD_LAZY | RTLD_LOCAL) != nullptr) {
+    if (library.handle == nullptr && library.scope.front() != path &&
+        dlopen(path.c_str(), RTLD_LAZY | RTLD_LOCAL) != nullptr) {
       library.handle = dlopen(root.c_str(), kOpenFlags);
     }
     return library;
@@ -111,7 +114,8 @@ class PrivateLoader {
       const std::filesystem::path path = std::filesystem::path(std::string(directory)) / name;
       if (!program_libraries_.contains(name) && access(path.c_str(), R_OK) == 0) {
         void* const namesake = dlopen(name.c_str(), kOpenFlags | RTLD_NOLOAD);
-        const bool has_earlier_build = namesake != nullptr && namesake != dlopen(path.c_str(), kOpenFlags | RTLD_NOLOAD);
+        const bool has_earlier_build =
+            namesake != nullptr && namesake != dlopen(path.c_str(), kOpenFlags | RTLD_NOLOAD);
         const std::vector<std::string> scope = load_library(path, has_earlier_build, run_path).scope;
         std::ranges::copy_if(scope, std::back_inserter(library.scope),
                              [&](const std::string& other) { return std::ranges::count(library.scope, other) == 0; });
@@ -131,7 +135,8 @@ Plugin open_plugin(const std::string& path, bool is_first) {
   PrivateLoader loader(program_libraries);
   void* const library = is_first ? dlopen(path.c_str(), kOpenFlags) : loader.open_plugin(path);
   if (library == nullptr) {
-    throw std::invalid_argument(fmt::format("cannot load the plugin {}: {}", path, is_first ? dlerror() : loader.get_error()));
+    throw std::invalid_argument(
+        fmt::format("cannot load the plugin {}: {}", path, is_first ? dlerror() : loader.get_error()));
   }
   const auto* const descriptor = static_cast<const PluginDescriptor*>(dlsym(library, "eagerpipe_plugin"));
   if (descriptor == nullptr) {

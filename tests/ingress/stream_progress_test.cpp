@@ -174,7 +174,8 @@ TEST_F(StreamProgressTest, ChunkThatIsTooLargeToCopyIsQuarantinedAndStaysUntilIt
     return !get_holder(kIngressRole, 0).send_role_request("read_quarantine", request)[0].value("base64", "").empty();
   }));
   ASSERT_EQ(send_stream_request("delete_quarantines")["deleted_count"], 1);
-  EXPECT_TRUE(poll_until([&] { return get_holder(kIngressRole, 0).get_shard_statuses()[0]["log"]["used_bytes"] < 10'000; }));
+  EXPECT_TRUE(
+      poll_until([&] { return get_holder(kIngressRole, 0).get_shard_statuses()[0]["log"]["used_bytes"] < 10'000; }));
 }
 
 TEST_F(StreamProgressTest, TapThatMissedItsAcknowledgmentFindsItsStreamAfterManyOthers) {
