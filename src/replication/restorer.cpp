@@ -14,12 +14,15 @@ const EntryRun* find_run(const Manifest& manifest, EntryIndex index) {
   return run != manifest.runs.end() && run->first_index <= index ? &*run : nullptr;
 }
 
-/// A committed index always names the same entry. Above it, all entries of one epoch belong to one history.
+/// A committed index always names the same entry. Above it, all entries of one epoch belong to one history, and so
+/// do the earlier ones of a copy that is synchronized with that epoch's primary.
 EntryIndex compute_valid_index(const IndexGap& gap, const Manifest& offer) {
   const auto runs = offer.runs | std::views::reverse;
   const auto run = std::ranges::find_if(runs, [&](const EntryRun& candidate) {
+    const bool is_same_history =
+        std::max(candidate.epoch, offer.copy_epoch) == gap.last_epoch || candidate.epoch == gap.last_epoch;
     return candidate.get_end_index() <= offer.committed_index + 1 ||
-           (candidate.epoch == gap.last_epoch && candidate.first_index <= gap.last_index);
+           (is_same_history && candidate.first_index <= gap.last_index);
   });
   return std::max(offer.committed_index, run == runs.end() ? 0 : std::min(run->get_end_index() - 1, gap.last_index));
 }

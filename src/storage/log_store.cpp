@@ -184,8 +184,8 @@ void LogStore::write_entry_record(Entry& entry) {
     remove_live_bytes(entry.record_position, get_record_bytes(entry));
   }
   const EntryRecord record{entry.payload_id, copy.header.committed_index};
-  entry.record_position =
-      segments_.append_record(LogRecordType::kEntry, {view_object(record), view_object(entry.fields), entry.tail});
+  entry.record_position = segments_.append_record(
+      LogRecordType::kEntry, {view_object(record), view_object(entry.fields), entry.tail}, entry.fields);
   add_live_bytes(entry.record_position, get_record_bytes(entry));
   register_entry(entry, entry.record_position);
   copy.logged_header.committed_index = record.committed_index;

@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "storage/damage_tracker.h"
 
 namespace eagerpipe {
 namespace {
@@ -47,6 +48,10 @@ class LogScanner {
     identify_files();
     if (!segments_.empty()) {
       scan_segments();
+      for (PartitionCopy& partition : log_.partitions) {
+        partition.logged_header = partition.header;
+      }
+      add_gaps_of_missing_entries();
       complete_retention();
       scan_retained_segments();
     }
@@ -55,7 +60,6 @@ class LogScanner {
       record_damaged_segment(last_sequence);
     }
     for (PartitionCopy& partition : log_.partitions) {
-      partition.logged_header = partition.header;
       if (log_.has_lost_records) {
         partition.header.gap = IndexGap::make_unbounded();
       }
@@ -187,6 +191,16 @@ class LogScanner {
     log_.layout.segment_sizes.push_back(scan_segment(last.header, last_bytes, last_batch_offset));
   }
 
+  void add_gaps_of_missing_entries() {
+    log_.has_lost_records |= damage_.has_unknown_loss();
+    for (const auto& [entry, epoch] : damage_.get_missing_entries()) {
+      const auto [partition, index] = entry;
+      CopyHeader& header = get_partition(partition).header;
+      header.gap = header.gap.unite({index, index, epoch});
+      header.last_index = std::max(header.last_index, index);
+    }
+  }
+
   /// A crash may have come between a retention record and the batch that moves the head past that segment.
   void complete_retention() {
     SegmentLayout& layout = log_.layout;
@@ -236,7 +250,7 @@ class LogScanner {
         }
       }
       parsed_bytes += record ? record->get_size() : 0;
-      offset = record ? offset + record->get_size() : find_next_batch(bytes, header.salt, offset);
+      offset = record ? offset + record->get_size() : find_next_record(bytes, header.salt, offset);
     }
     if (parsed_bytes != size) {
       record_lost_fragments(header.sequence);
@@ -279,8 +293,9 @@ class LogScanner {
         apply_record(*record, make_position(header.sequence, offset), !is_intact);
         offset += record->get_size();
       } else {
-        record_damaged_segment(header.sequence);
-        offset = find_next_batch(bytes, header.salt, offset);
+        const size_t damaged_offset = std::exchange(offset, find_next_record(bytes, header.salt, offset));
+        damage_.add_damage(make_position(header.sequence, damaged_offset), make_position(header.sequence, offset));
+        record_lost_fragments(header.sequence);
       }
     }
     return offset;
@@ -290,6 +305,11 @@ class LogScanner {
     switch (record.type) {
       case LogRecordType::kBatch:
       case LogRecordType::kPadding:
+        break;
+      case LogRecordType::kSummary:
+        if (damage_.has_damage()) {
+          damage_.apply_summary(decode<RecordSummary>(record.body));
+        }
         break;
       case LogRecordType::kFragment:
         add_fragment(read_object<FragmentRecord>(record.body), position, is_payload_damaged);
@@ -305,6 +325,7 @@ class LogScanner {
         get_partition(drop.partition).remove_range(drop.first_index, drop.end_index, [](const EntryPointer&) {});
         // A dropped entry releases nothing. The others are applied after the scan.
         releasing_entries_.erase(drop.partition);
+        damage_.forget_entries(drop.partition, drop.first_index, drop.end_index);
         break;
       }
       case LogRecordType::kRetention:
@@ -353,6 +374,7 @@ class LogScanner {
       throw FormatError("a log entry has the index " + std::to_string(index));
     }
     partition.remove_range(index, index + 1, [](const EntryPointer&) {});
+    damage_.forget_entries(entry->fields.partition, index, index + 1);
     PartitionCopy::Entries& releasing_entries = releasing_entries_[entry->fields.partition];
     if (entry->fields.release_count > 0) {
       releasing_entries[index] = entry;
@@ -364,7 +386,7 @@ class LogScanner {
   /// This keeps the scan's memory near that of the running log. After a lost drop record, the committed index may cover
   /// an entry that was never committed.
   void apply_logged_commit(PartitionCopy& partition, PartitionCopy::Entries& releasing_entries) const {
-    while (!log_.has_lost_records && !releasing_entries.empty() &&
+    while (!log_.has_lost_records && !damage_.has_damage() && !releasing_entries.empty() &&
            releasing_entries.begin()->first <= partition.header.committed_index) {
       partition.apply_releases(*releasing_entries.begin()->second, [](const EntryPointer&) {});
       releasing_entries.erase(releasing_entries.begin());
@@ -441,7 +463,8 @@ class LogScanner {
   /// Why a file that may be the newest segment cannot be identified.
   std::error_code header_error_;
   bool has_readable_bytes_ = false;
-  /// A retained segment is missing or has a damaged record.
+  DamageTracker damage_;
+  /// A record is damaged, or a retained segment is missing.
   bool has_lost_fragments_ = false;
   /// By payload identifier and offset.
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, Fragment> fragments_;

@@ -44,14 +44,15 @@ struct RecoveredLog {
   std::vector<PartitionCopy> partitions;
   /// The last segment in which synced bytes are damaged, or 0.
   uint64_t damaged_sequence = 0;
-  /// Some of that damage is outside of payloads.
+  /// Some of that damage may have cost records that no summary names.
   bool has_lost_records = false;
   bool has_loss_marker = false;
 };
 
 /// Rebuilds the index and verifies every checksum. A torn last write ends the log. A damaged payload makes its entry
-/// corrupt; any other damage, or a read error that may hide records, gives all partitions an unbounded gap. Throws
-/// Error if the log has another owner or a later version, or if the device fails every read.
+/// corrupt, and a damaged entry record that a summary names is a gap. Any other damage, or a read error that may hide
+/// records, gives all partitions an unbounded gap. Throws Error if the log has another owner or a later version, or if
+/// the device fails every read.
 RecoveredLog recover_log(Disk& disk, const LogOwner& owner = {});
 
 }  // namespace eagerpipe

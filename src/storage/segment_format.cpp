@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "storage/log_space.h"
 
 namespace eagerpipe {
 namespace {
@@ -70,10 +71,10 @@ std::optional<ParsedRecord> parse_leading_record(ByteView bytes, uint64_t salt, 
 
 std::optional<BatchRecord> parse_segment_header(ByteView segment, size_t offset) {
   const auto header = parse_header_of_any_version(segment, offset);
-  if (header && (header->version == 0 || header->version > kRetentionFormatVersion)) {
+  if (header && (header->version == 0 || header->version > kSegmentFormatVersion)) {
     throw Error(ExitCode::kFailure,
                 fmt::format("a log segment has format version {}, but this program reads versions 1 to {}",
-                            header->version, kRetentionFormatVersion));
+                            header->version, kSegmentFormatVersion));
   }
   return header;
 }
@@ -106,6 +107,18 @@ RepeatedHeader find_repeated_segment_header(ByteView segment) {
     repeated.max_unverified_sequence = std::max(repeated.max_unverified_sequence, header->sequence);
   }
   return repeated;
+}
+
+size_t find_next_record(ByteView segment, uint64_t salt, size_t offset) {
+  while (++offset + sizeof(RecordPrefix) < segment.size()) {
+    // Few offsets pass these bounds, so the search takes linear time and a checksum hardly ever matches by chance.
+    const auto prefix = read_object<RecordPrefix>(segment.subspan(offset));
+    if (prefix.type >= LogRecordType::kBatch && prefix.type <= LogRecordType::kSummary &&
+        prefix.body_bytes < kEntryReservationBytes && parse_record(segment, salt, offset)) {
+      return offset;
+    }
+  }
+  return segment.size();
 }
 
 size_t find_next_batch(ByteView segment, uint64_t salt, size_t offset) {

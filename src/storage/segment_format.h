@@ -18,10 +18,9 @@
 namespace eagerpipe {
 
 inline constexpr uint32_t kSegmentMagic = 0x474c5045;  // "EPLG"
-/// Version 1 is a subset: it has no padding records, and fragments of at most 64 KiB.
-inline constexpr uint32_t kSegmentFormatVersion = 2;
-/// That of the batches of a log with retained segments.
-inline constexpr uint32_t kRetentionFormatVersion = 3;
+/// Version 2 is a subset without labels, retention records and summaries. Version 1 also has no padding records, and
+/// fragments of at most 64 KiB.
+inline constexpr uint32_t kSegmentFormatVersion = 3;
 inline constexpr size_t kMaxSegmentBytes = 64U << 20;
 /// A fragment is verified as a whole, so this bounds what a small read costs.
 inline constexpr size_t kMaxFragmentBytes = 128U << 10;
@@ -47,7 +46,8 @@ enum class LogRecordType : uint16_t {
   kPartition = 4,
   kDrop = 5,
   kPadding = 6,
-  kRetention = 7
+  kRetention = 7,
+  kSummary = 8,
 };
 
 struct RecordPrefix {
@@ -70,7 +70,7 @@ struct BatchRecord {
   uint64_t previous_segment_bytes = 0;
 };
 
-/// Follows the BatchRecord in the body of a segment's first record. Earlier releases write none, and ignore it.
+/// Follows the BatchRecord in the body of a segment's first record.
 struct SegmentLabel {
   /// With this many, the record is still smaller than the largest entry record.
   static constexpr size_t kMaxExcludedFileCount = 500;
@@ -151,6 +151,37 @@ struct PaddingRecord {
   uint16_t size = 0;
 };
 
+/// Lists the records since the previous summary, except batch, fragment and padding records, so that recovery knows
+/// what damaged bytes contained.
+struct RecordSummary {
+  struct Item {
+    static constexpr size_t kEncodedBytes = 22;
+
+    LogPosition position = 0;
+    /// 0 unless it is an entry record.
+    EntryIndex index = 0;
+    uint32_t epoch = 0;
+    PartitionId partition = 0;
+
+    template <class Archive>
+    void serialize(Archive& archive) {
+      archive(position, index, epoch, partition);
+    }
+  };
+
+  /// With this many, the record is still smaller than the largest entry record.
+  static constexpr size_t kMaxItemCount = 100;
+
+  /// The summary covers the log from here up to itself.
+  LogPosition first_position = 0;
+  std::vector<Item> items;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(first_position, items);
+  }
+};
+
 /// `record` is a prefix and a body.
 uint32_t compute_record_crc(ByteView record, uint64_t salt, size_t offset);
 
@@ -185,6 +216,8 @@ struct RepeatedHeader {
 };
 
 RepeatedHeader find_repeated_segment_header(ByteView segment);
+/// Returns the offset of the first valid record after `offset`, or the segment's size.
+size_t find_next_record(ByteView segment, uint64_t salt, size_t offset);
 /// Returns the offset of the first valid batch record after `offset`, or the segment's size.
 size_t find_next_batch(ByteView segment, uint64_t salt, size_t offset);
 

@@ -16,6 +16,7 @@ constexpr size_t kRecordBufferBytes = 64U << 10;
 /// In a segment of fewer blocks, padding would take space that the log's limits count on.
 constexpr size_t kMinBlocksPerSegment = 256;
 constexpr size_t kMinPaddingBytes = sizeof(RecordPrefix) + sizeof(PaddingRecord);
+constexpr size_t kEmptySummaryBytes = sizeof(RecordPrefix) + sizeof(LogPosition) + sizeof(uint32_t);
 /// Covers an entry record with the most releases and metadata.
 constexpr size_t kMaxRecordBytes = kEntryReservationBytes;
 constexpr size_t kBatchRecordBytes = sizeof(RecordPrefix) + sizeof(BatchRecord);
@@ -60,6 +61,7 @@ SegmentLog::SegmentLog(EventLoop& loop, BufferPool& pool, Disk& disk, SegmentLay
         .file = retained.file, .durable_bytes = retained.size, .retention_position = retained.record_position};
   }
   label_.limit_bytes = limit_bytes;
+  summary_.first_position = make_position(head_sequence_ + segments_.size(), 0);
 }
 
 void SegmentLog::set_identity(const LogIdentity& identity) {
@@ -97,8 +99,13 @@ void SegmentLog::prepare_files(uint64_t preallocated_bytes) {
   }
 }
 
-LogPosition SegmentLog::append_record(LogRecordType type, std::initializer_list<ByteView> parts) {
+LogPosition SegmentLog::append_record(LogRecordType type, std::initializer_list<ByteView> parts,
+                                      const EntryFields& entry) {
   prepare_batch(sizeof(RecordPrefix) + get_total_size(parts));
+  if (summary_.items.size() == RecordSummary::kMaxItemCount) {
+    write_summary();
+  }
+  summary_.items.push_back({end_position_, entry.index, entry.epoch, entry.partition});
   return write_record(type, parts);
 }
 
@@ -176,7 +183,9 @@ std::string SegmentLog::describe_disk_error() const {
 void SegmentLog::prepare_batch(size_t size) {
   // Both the open batch and a new one may end with padding.
   const size_t padding_bytes = block_bytes_ > 1 ? 2 * (block_bytes_ + kMinPaddingBytes) : 0;
-  if (header_.sequence == 0 || get_offset(end_position_) + kBatchRecordBytes + size + padding_bytes > segment_bytes_) {
+  const size_t summary_bytes = kEmptySummaryBytes + summary_.items.size() * RecordSummary::Item::kEncodedBytes;
+  if (header_.sequence == 0 ||
+      get_offset(end_position_) + kBatchRecordBytes + summary_bytes + size + padding_bytes > segment_bytes_) {
     start_segment();
   } else if (!is_last_batch_open_ || batches_.back().size >= pool_.get_share_bytes(Reserve::kLogWrite) / 2) {
     // With half of the reserve in each batch, one fills while the other is written.
@@ -205,11 +214,19 @@ void SegmentLog::start_segment() {
 void SegmentLog::start_batch(ByteView label) {
   close_batch();
   header_.head_sequence = head_sequence_;
-  header_.version = retained_segments_.empty() ? kSegmentFormatVersion : kRetentionFormatVersion;
   batches_.push_back({.position = end_position_});
   is_last_batch_open_ = true;
   write_record(LogRecordType::kBatch, {view_object(header_), label});
+  if (!summary_.items.empty()) {
+    write_summary();
+  }
   submit_task_.schedule();
+}
+
+void SegmentLog::write_summary() {
+  write_record(LogRecordType::kSummary, {encode(summary_)});
+  summary_.items.clear();
+  summary_.first_position = end_position_;
 }
 
 LogPosition SegmentLog::write_record(LogRecordType type, std::initializer_list<ByteView> parts) {

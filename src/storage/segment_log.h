@@ -55,8 +55,8 @@ class SegmentLog {
   void set_identity(const LogIdentity& identity);
   const LogIdentity& get_identity() const { return label_.identity; }
 
-  /// The body is the concatenation of `parts`. Returns the record's position.
-  LogPosition append_record(LogRecordType type, std::initializer_list<ByteView> parts);
+  /// The body is the concatenation of `parts`. `entry` is that of an entry record. Returns the record's position.
+  LogPosition append_record(LogRecordType type, std::initializer_list<ByteView> parts, const EntryFields& entry = {});
   /// The payload is `prefix` and then `data`. Returns the payload's position.
   LogPosition append_fragment(const FragmentRecord& record, ByteView prefix, const Slice& data);
   /// Appends nothing more to the segments up to `sequence`.
@@ -124,6 +124,7 @@ class SegmentLog {
   LogPosition write_record(LogRecordType type, std::initializer_list<ByteView> parts);
   /// The padding after which the log's end is congruent to `offset` modulo the block size.
   size_t get_padding_bytes(uint64_t offset) const;
+  void write_summary();
   void write_padding(size_t size);
   void copy_bytes(ByteView bytes);
   void add_buffer(Slice buffer);
@@ -163,6 +164,8 @@ class SegmentLog {
   LogPosition durable_position_;
   std::deque<Batch> batches_;
   bool is_last_batch_open_ = false;
+  /// It is written at the start of the next batch, or when it is full.
+  RecordSummary summary_;
   /// The unused rest of the buffer that takes copied bytes. Its address is congruent to the log's end.
   Slice record_space_;
 

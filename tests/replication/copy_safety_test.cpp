@@ -328,6 +328,51 @@ TEST_F(CopySafetyTest, CopiesThatAreDamagedInDifferentEntriesMakeOneCompleteCopy
   expect_two_complete_copies();
 }
 
+TEST_F(CopySafetyTest, CopiesThatHaveLostDifferentRecordsMakeOneCompleteCopy) {
+  simulation_.run_for(2s);
+  for (const auto& [node, index] : {std::pair<NodeId, EntryIndex>(0, 3), {1, kEntryCount}}) {
+    ASSERT_TRUE(cluster_.damage_entry_record(node, index));
+    restart_node(node);
+  }
+  expect_two_complete_copies();
+}
+
+TEST_F(CopySafetyTest, LostRecordsOfACommittedAndAnUncommittedEntryOfTwoEpochsAreNoLoss) {
+  // The backup's disk does not learn that entry 11 commits in the new epoch, and never gets entry 12.
+  cluster_.get_process(1).process.pause();
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
+  cluster_.assign(0, cluster_.get_assignment(0).holders);
+  cluster_.publish_map();
+  simulation_.run_for(10ms);
+  cluster_.get_process(1).process.resume();
+  ASSERT_TRUE(cluster_.wait_until_committed());
+  cluster_.get_process(1).process.pause();
+  cluster_.get_client(0).write_entry(0, {.payload_bytes = 777});
+  simulation_.run_for(2s);
+  ASSERT_TRUE(cluster_.damage_entry_record(0, 3) && cluster_.damage_entry_record(0, kEntryCount + 2));
+  restart_node(0);
+  restart_node(1);
+  expect_two_complete_copies();
+}
+
+TEST_F(CopySafetyTest, LastRecordThatBothCopiesHaveLostIsALoss) {
+  simulation_.run_for(2s);
+  for (const NodeId node : {0, 1}) {
+    ASSERT_TRUE(cluster_.damage_entry_record(node, kEntryCount));
+    restart_node(node);
+  }
+  EXPECT_TRUE(wait_until_lost());
+}
+
+TEST_F(CopySafetyTest, LostLastRecordBesideAWipedDiskIsALoss) {
+  simulation_.run_for(2s);
+  ASSERT_TRUE(cluster_.damage_entry_record(1, kEntryCount));
+  lose_disk(0);
+  cluster_.start_node(0);
+  restart_node(1);
+  EXPECT_TRUE(wait_until_lost());
+}
+
 TEST_F(CopySafetyTest, CopyThatHasLostRecordsSuppliesADamagedPayload) {
   ASSERT_TRUE(cluster_.damage_payload(0, 8));
   cluster_.get_image(1).files.begin()->second[20] ^= 1;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/segment_format.h"
 #include "tests/storage/test_payload.h"
 
 namespace eagerpipe {
@@ -71,6 +72,22 @@ bool LogCluster::damage_payload(NodeId node, uint64_t seed) {
     }
   }
   return is_found;
+}
+
+bool LogCluster::damage_entry_record(NodeId node, EntryIndex index) {
+  for (auto& [file, bytes] : nodes_[node].image.files) {
+    const std::optional<BatchRecord> header = parse_segment_header(bytes);
+    size_t offset = 0;
+    while (const auto record = header ? parse_record(bytes, header->salt, offset) : std::nullopt) {
+      if (record->type == LogRecordType::kEntry &&
+          read_object<EntryFields>(record->body.subspan(sizeof(EntryRecord))).index == index) {
+        bytes[offset] ^= 1;
+        return true;
+      }
+      offset += record->get_size();
+    }
+  }
+  return false;
 }
 
 Holder LogCluster::make_holder(NodeId node, HolderState state) const {

@@ -46,6 +46,8 @@ class LogCluster {
   void stop_node(NodeId node, bool is_power_lost);
   /// Flips a bit in the payload of the entry with that seed. Returns false if the node's disk lacks it.
   bool damage_payload(NodeId node, uint64_t seed);
+  /// The same for the record of the entry at `index`, of any partition.
+  bool damage_entry_record(NodeId node, EntryIndex index);
 
   const PartitionInfo& get_assignment(PartitionId partition) const { return map_.ingress_partitions[partition]; }
   NodeInfo& get_node_info(NodeId node) { return map_.nodes[node]; }

@@ -20,15 +20,30 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
+void install_filter(std::span<sock_filter> instructions) {
+  const sock_fprog program{static_cast<uint16_t>(instructions.size()), instructions.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+}
+
 /// Makes the system call `number` fail with EPERM on the calling thread, as a container's filter does.
 void forbid_system_call(uint32_t number) {
   std::array<sock_filter, 4> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
                                            BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
                                            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
                                            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
-  const sock_fprog program{instructions.size(), instructions.data()};
-  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
-  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+  install_filter(instructions);
+}
+
+/// Makes the calling thread fail with `error` to open any file for writing.
+void fail_opens(uint32_t error) {
+  std::array<sock_filter, 6> instructions{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_openat, 0, 3),
+                                           BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[2])),
+                                           BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, O_RDWR, 0, 1),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  install_filter(instructions);
 }
 
 /// The number of 512-byte blocks that this process has read from devices.
@@ -221,6 +236,18 @@ TEST_P(FileDiskTest, RemovalsDoNotDisturbTheWriterThread) {
   ASSERT_TRUE(run_until(loop_, [&] { return result && !exists(root_ / "log/0/segment-000002"); }));
   EXPECT_FALSE(result.value());
   EXPECT_THAT(disk_->list_files(), ElementsAre(0));
+}
+
+TEST_P(FileDiskTest, DamagedInodeIsAnUnreadableFileButMissingPermissionIsAnError) {
+  disk_->create_file(7, 100);
+  std::thread([&] {
+    fail_opens(EUCLEAN);
+    disk_ = open_file_disk(loop_, root_ / "log" / "0");
+    EXPECT_THAT(disk_->list_files(), ElementsAre(7));
+    EXPECT_EQ(disk_->load_file(7, SIZE_MAX).failure.error.value(), EUCLEAN);
+    fail_opens(EACCES);
+    EXPECT_THAT([&] { disk_->list_files(); }, testing::ThrowsMessage<Error>(HasSubstr("Permission denied")));
+  }).join();
 }
 
 TEST_P(FileDiskTest, CancelDropsTheHandler) {

@@ -196,9 +196,12 @@ TEST_F(LogStoreTest, DamagedPayloadAffectsOnlyItsPartition) {
 TEST_F(LogStoreTest, DamagedRecordGivesAllPartitionsHolesUntilTheyAreRestored) {
   const LogPosition position = write_entry(5000)->record_position;
   ASSERT_TRUE(wait_until_durable());
+  const LogPosition summary_position =
+      store_->get_segments().get_end_position() + sizeof(RecordPrefix) + sizeof(BatchRecord);
   write_entry(5000);
-  ASSERT_TRUE(wait_until_durable());
+  simulation_.run_for(2s);
   flip_byte(position + 10);
+  flip_byte(summary_position);
   restart();
   EXPECT_THAT(get_indexes(), ElementsAre(2));
   simulation_.run_for(1s);
@@ -209,6 +212,23 @@ TEST_F(LogStoreTest, DamagedRecordGivesAllPartitionsHolesUntilTheyAreRestored) {
   restart();
   EXPECT_FALSE(store_->get_partition(1).has_holes());
   EXPECT_TRUE(has_payload(2, 2, 5000));
+}
+
+TEST_F(LogStoreTest, DamagedEntryRecordCostsOnlyThatEntry) {
+  write_entry(100);
+  const LogPosition position = write_entry(100)->record_position;
+  write_entry(100);
+  write_entry(100, {}, 1);
+  simulation_.run_for(2s);
+  flip_byte(position + 10);
+  // The second start follows the repair of the segment.
+  for (int start = 0; start < 2; ++start) {
+    restart();
+    EXPECT_THAT(get_indexes(), ElementsAre(1, 3));
+    EXPECT_EQ(get_header().gap, (IndexGap{2, 2, 1}));
+    EXPECT_FALSE(store_->get_partition(1).has_holes());
+    simulation_.run_for(2s);
+  }
 }
 
 TEST_F(LogStoreTest, MissingSegmentIsCorruption) {
@@ -227,7 +247,7 @@ TEST_F(LogStoreTest, DamagedHeaderOfTheNewestSegmentIsCorruption) {
   flip_byte(make_position(get_sequence(position), 10));
   restart();
   EXPECT_TRUE(store_->get_partition(0).has_holes());
-  EXPECT_THAT(get_indexes(), ElementsAre(2));
+  EXPECT_THAT(get_indexes(), ElementsAre(1, 2));
 }
 
 TEST_F(LogStoreTest, BatchRecordWithAnotherSaltShowsALossButIsNotRead) {
