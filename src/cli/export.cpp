@@ -93,6 +93,7 @@ void run_export(const ExportCommandOptions& options) {
   // A tenant's credential can neither see nor use an administrator's consumers.
   exporter.credential_kind = has_admin_credential(config) ? CredentialKind::kAdmin : CredentialKind::kConsumer;
   const ClusterMap map = ClusterConnection(config, exporter.credential_kind, exporter.timeout).wait_for_map();
+  exporter.initial_map = std::make_shared<ClusterMap>(map);
   const ExportSources sources = list_sources(options.destination, map.cluster_id);
   ConsumerInfo consumer = select_consumer(options, config, map, sources);
   // A refused command must not end a running exporter, nor create a consumer, which would fill the sink.

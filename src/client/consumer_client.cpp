@@ -9,6 +9,7 @@
 
 #include <fmt/core.h>
 
+#include "routing/shard_link.h"
 #include "runtime/random_delay.h"
 
 namespace eagerpipe {
@@ -37,7 +38,7 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
  public:
   SinkLink(ConsumerClient& client, ShardId shard)
       : incarnation(client.map_.get().nodes[shard.node].incarnation),
-        link(client.transport_.connect(*client.map_.get().find_endpoint(shard), Service::kConsumer, *this)),
+        link(connect_to_shard(client.transport_, client.map_.get(), shard, Service::kConsumer, *this)),
         read_task(client.loop_, [this] { read_items(); }),
         client_(client),
         shard_(shard) {

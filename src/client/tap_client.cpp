@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include "base/hash.h"
+#include "routing/shard_link.h"
 #include "runtime/random_delay.h"
 
 namespace eagerpipe {
@@ -34,7 +35,7 @@ class TapClient::IngressLink final : public LinkHandler {
  public:
   IngressLink(TapClient& client, ShardId shard)
       : incarnation(client.map_.get().nodes[shard.node].incarnation),
-        link(client.transport_.connect(*client.map_.get().find_endpoint(shard), Service::kTap, *this)),
+        link(connect_to_shard(client.transport_, client.map_.get(), shard, Service::kTap, *this)),
         client_(client) {}
 
   void on_link_closed(const LinkError& link_error) override {

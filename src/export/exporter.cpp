@@ -106,6 +106,7 @@ class ExportJob {
               }
               schedule_commit(kMaxCommitDelay);
             }) {
+    connection_.get_map().update(options.initial_map);
     reader_.get_progress() = target.get_initial_state().partitions;
   }
 

@@ -4,12 +4,15 @@
 
 #include "access/client_config.h"
 #include "export/predecessors.h"
+#include "routing/cluster_map.h"
 
 namespace eagerpipe {
 
 struct ExportOptions {
   CredentialKind credential_kind = CredentialKind::kConsumer;
   Subscribe subscription;
+  /// The jobs start with it. On a slow network, one job's results could keep another from getting its first map.
+  std::shared_ptr<const ClusterMap> initial_map = std::make_shared<ClusterMap>();
   /// Threads, each with its own share of the partitions.
   size_t job_count = 8;
   /// Ends after the results that exist at the start, and gives up on a cluster that is unavailable for `timeout`.

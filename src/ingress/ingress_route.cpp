@@ -147,8 +147,11 @@ bool IngressRoute::send_section_data() {
     index = chunk.index;
   }
   if (index != 0) {
+    const size_t read_size = std::min(max_size, BufferPool::kMaxBufferBytes);
+    output_->set_reserved_bytes(read_size);
     read_ = stream_.get_ingress().get_log().read(
-        log.get_partition(), index, sent_bytes_, max_size, [this](const Slice& bytes) {
+        log.get_partition(), index, sent_bytes_, read_size, [this](const Slice& bytes) {
+          output_->set_reserved_bytes(0);
           if (bytes.empty()) {
             controller_.handle_reset({.message = "the ingress log cannot be read"});
             return;
@@ -368,6 +371,7 @@ void IngressRoute::on_sender_closed(bool is_link_lost) {
 void IngressRoute::on_receiver_closed(bool /*is_link_lost*/) {
   feedback_.reset();
   read_.reset();
+  output_->set_reserved_bytes(0);
   this->unlink();
   controller_.await_reset();
 }

@@ -83,7 +83,14 @@ TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
     return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()), item.arrival_time);
   }
   if (item.type == OpenStream::kType && stream_ == nullptr) {
-    return open_stream(decode<OpenStream>(item.bytes.get_bytes()));
+    if (!channel_->begin_request()) {
+      return Outcome::kWaiting;
+    }
+    const Outcome outcome = open_stream(decode<OpenStream>(item.bytes.get_bytes()));
+    if (outcome == Outcome::kHandled && stream_ != nullptr) {
+      channel_->mark_admitted();
+    }
+    return outcome;
   }
   return reject_invalid(fmt::format("tap message of type {} is unknown or out of order", item.type));
 }

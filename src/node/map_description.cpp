@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <span>
 
 #include <fmt/format.h>
@@ -81,7 +82,28 @@ json summarize_partitions(const ClusterMap& map, const std::vector<PartitionInfo
   return summary;
 }
 
+/// For each node, the names of the other running nodes that advertise one of its addresses.
+std::vector<std::set<std::string>> find_address_conflicts(const ClusterMap& map) {
+  std::vector<std::set<std::string>> conflicts(map.nodes.size());
+  std::map<Address, size_t> owners;
+  for (size_t id = 0; id < map.nodes.size(); ++id) {
+    if (!map.nodes[id].is_running()) {
+      continue;
+    }
+    for (const Endpoint& shard : map.nodes[id].shards) {
+      for (const Address& address : shard) {
+        if (const size_t owner = owners.try_emplace(address, id).first->second; owner != id) {
+          conflicts[id].insert(map.nodes[owner].name);
+          conflicts[owner].insert(map.nodes[id].name);
+        }
+      }
+    }
+  }
+  return conflicts;
+}
+
 json describe_nodes(const ClusterMap& map) {
+  const std::vector<std::set<std::string>> address_conflicts = find_address_conflicts(map);
   std::vector<size_t> primary_counts(map.nodes.size());
   std::vector<size_t> copy_counts(map.nodes.size());
   for (const auto* partitions : {&map.ingress_partitions, &map.sink_partitions}) {
@@ -101,6 +123,7 @@ json describe_nodes(const ClusterMap& map) {
                      {"state", get_name(kNodeStateNames, node.state)},
                      {"shard_count", node.shards.size()},
                      {"admin_url", node.admin_url},
+                     {"address_conflicts", address_conflicts[id]},
                      {"primary_count", primary_counts[id]},
                      {"copy_count", copy_counts[id]}});
   }

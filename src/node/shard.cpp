@@ -34,9 +34,11 @@ Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t in
     log_ = open_log_shard(get_loop(), pool_, *environment_.disk, config.log, config.shard_count,
                           create_log_owner(config, index));
   }
-  transport_.listen(config.get_bind_endpoint(index), [this](Service service, const std::string& credential) {
-    return authority_.authorize(service, credential, map_.get());
-  });
+  transport_.listen(config.get_bind_endpoint(index),
+                    [this](Service service, const std::string& credential) {
+                      return authority_.authorize(service, credential, map_.get());
+                    },
+                    {incarnation, index});
   if (config.role == kControllerRole) {
     controller_.emplace(get_loop(), transport_, map_, *environment_.store, config.initial_map, config.controller,
                         config.routing);

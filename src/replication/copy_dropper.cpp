@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/copy_history.h"
+#include "routing/shard_link.h"
 
 namespace eagerpipe::replication {
 
@@ -14,7 +15,7 @@ class CopyDropper::HolderLink final : private LinkHandler {
     claims_ = std::move(claims);
     const ShardContext& context = owner_.context_;
     if (const Endpoint* endpoint = context.map.get().find_endpoint(shard_); !link_ && endpoint != nullptr) {
-      link_ = context.transport.connect(*endpoint, Service::kReplication, *this);
+      link_ = connect_to_shard(context.transport, context.map.get(), shard_, Service::kReplication, *this);
     } else if (is_connected_) {
       send_in_parts(*link_, CopyClaims::kType, encode_temporary(claims_));
     }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "routing/shard_link.h"
+
 namespace eagerpipe::replication {
 namespace {
 
@@ -28,7 +30,7 @@ void FollowerLink::connect() {
   if (is_open() || endpoint == nullptr) {
     return;
   }
-  link_ = context_.transport.connect(*endpoint, Service::kReplication, *this);
+  link_ = connect_to_shard(context_.transport, context_.map.get(), shard_, Service::kReplication, *this);
   link_->send(Hello{context_.id, context_.incarnation, shard_, incarnation_});
   first_writer_ = transfers_.next_writer;
   live_channel_.emplace(transfers_, *link_, TrafficClass::kLive, false, [this] { close(); });

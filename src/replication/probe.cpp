@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "base/load_control.h"
+#include "routing/shard_link.h"
 
 namespace eagerpipe::replication {
 namespace {
@@ -71,9 +72,10 @@ class ProbeLink : public LinkHandler, private SenderHandler, private ReceiverHan
 
 class Probe::Peer final : public ProbeLink {
  public:
-  Peer(Probe& probe, const NodeInfo& node) : probe_(probe), name_(node.name) {
+  Peer(Probe& probe, NodeId id, const NodeInfo& node) : probe_(probe), name_(node.name) {
     const ShardContext& context = probe.context_;
-    attach(context.transport.connect(node.shards[context.id.index % node.shards.size()], Service::kProbe, *this));
+    const ShardId shard{id, static_cast<uint16_t>(context.id.index % node.shards.size())};
+    attach(connect_to_shard(context.transport, context.map.get(), shard, Service::kProbe, *this));
   }
 
   /// The window doubles with each round trip up to `max_window_bytes`, so that a slow port is not flooded until
@@ -126,7 +128,7 @@ Probe::Probe(const ShardContext& context, LogStore& store, ProbeRequest request,
   for (const NodeId peer : request_.peers) {
     // The request can overtake the map that adds a node, which then counts as reached.
     if (peer < nodes.size()) {
-      peers_.emplace_back(*this, nodes[peer]);
+      peers_.emplace_back(*this, peer, nodes[peer]);
     } else {
       ++connected_count_;
     }

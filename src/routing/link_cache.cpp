@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "routing/shard_link.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -23,10 +25,10 @@ class LinkCache::Peer final : public LinkHandler {
     return std::exchange(is_used_, has_channels) || has_channels;
   }
 
-  Link* request_link(const Endpoint& endpoint) {
+  Link* request_link() {
     is_used_ = true;
     if (link_ == nullptr && cache_.context_.loop.get_time() >= retry_time_) {
-      link_ = cache_.context_.transport.connect(endpoint, cache_.service_, *this);
+      link_ = connect_to_shard(cache_.context_.transport, cache_.context_.map.get(), shard_, cache_.service_, *this);
     }
     return is_connected_ ? link_.get() : nullptr;
   }
@@ -81,15 +83,14 @@ LinkCache::~LinkCache() = default;
 
 Link* LinkCache::request_link(ShardId shard) {
   const ClusterMap& map = context_.map.get();
-  const Endpoint* endpoint = map.find_endpoint(shard);
-  if (endpoint == nullptr || !map.nodes[shard.node].is_running()) {
+  if (map.find_endpoint(shard) == nullptr || !map.nodes[shard.node].is_running()) {
     return nullptr;
   }
   std::unique_ptr<Peer>& peer = peers_[shard];
   if (peer == nullptr) {
     peer = std::make_unique<Peer>(*this, shard, map.nodes[shard.node].incarnation);
   }
-  return peer->request_link(*endpoint);
+  return peer->request_link();
 }
 
 void LinkCache::drop_stopped_peers() {

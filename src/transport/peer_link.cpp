@@ -15,8 +15,12 @@ constexpr Duration kBatchGranularity = 1ms;
 /// A frame whose items have at least this mean size is part of a large chunk.
 constexpr size_t kBulkItemBytes = 64U << 10;
 
-Hello create_hello(ShardContext& context, Service service) {
-  return {.link_id = context.loop.generate_random(), .service = service, .credential = context.credential};
+Hello create_hello(ShardContext& context, Service service, ShardIdentity shard) {
+  return {.link_id = context.loop.generate_random(),
+          .service = service,
+          .credential = context.credential,
+          .incarnation = shard.incarnation,
+          .shard_index = shard.shard_index};
 }
 
 /// The text may reach a terminal or a log.
@@ -91,8 +95,9 @@ PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths, 
   context_.request_tick();
 }
 
-PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler)
-    : PeerLink(context, create_hello(context, service),
+PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler,
+                   ShardIdentity expected_shard)
+    : PeerLink(context, create_hello(context, service, expected_shard),
                create_paths(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount))) {
   handler_ = &handler;
   endpoint_ = endpoint;

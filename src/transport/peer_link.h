@@ -18,7 +18,8 @@ namespace eagerpipe::transport {
 class PeerLink final : private ConnectionHandler {
  public:
   /// The connecting side.
-  PeerLink(ShardContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler);
+  PeerLink(ShardContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler,
+           ShardIdentity expected_shard);
   /// The accepting side. `account` is null if the peer is a node.
   PeerLink(ShardContext& context, const Hello& hello, PeerIdentity peer, std::shared_ptr<TenantAccount> account);
   ~PeerLink() override;

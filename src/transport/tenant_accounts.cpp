@@ -1,6 +1,7 @@
 #include "transport/tenant_accounts.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace eagerpipe::transport {
 namespace {
@@ -12,6 +13,9 @@ constexpr size_t kMaxControlFrameCount = 4096;
 /// In bytes of replies: a request, and all requests of a tenant in one iteration of the loop.
 constexpr size_t kRequestCost = 256;
 constexpr size_t kRequestBudget = 128U << 10;
+/// The time that uses the budget too. One request counts for a part of it, because other work may precede the next.
+constexpr Duration kRequestTimeBudget = 16ms;
+constexpr Duration kMaxRequestTime = kRequestTimeBudget / 8;
 constexpr Duration kReportDuration = 60s;
 
 constexpr std::array<const char*, kResourceCount> kLimitDescriptions = {
@@ -79,11 +83,14 @@ bool TenantAccount::begin_request(DeferredRequest& request) {
     deferred_requests_.push(request);
     return false;
   }
-  request_cost_ += kRequestCost;
+  const TimePoint now = loop_.refresh_time();
+  const Duration elapsed = std::min<Duration>(now - std::exchange(request_time_, now).value_or(now), kMaxRequestTime);
+  request_cost_ += kRequestCost + elapsed * kRequestBudget / kRequestTimeBudget;
   return true;
 }
 
 void TenantAccount::resume_requests() {
+  request_time_.reset();
   request_cost_ = subtract_or_zero(request_cost_, kRequestBudget);
   for (size_t cost = request_cost_; cost < kRequestBudget && !deferred_requests_.empty(); cost += kRequestCost) {
     deferred_requests_.pop().resume_request();

@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/containers.h"
@@ -60,6 +61,8 @@ class TenantAccount {
   Usage& total_usage_;
   std::map<Resource, TimePoint> report_end_times_;
   size_t request_cost_ = 0;
+  /// When the previous request of this iteration began.
+  std::optional<TimePoint> request_time_;
   WaitList<DeferredRequest, DeferredRequest> deferred_requests_;
   Task request_task_;
 };

@@ -63,10 +63,17 @@ class Transport::Implementation {
   std::vector<std::unique_ptr<PeerLink>> links;
   std::vector<std::unique_ptr<Listener>> listeners;
   Authenticator authenticator;
+  ShardIdentity identity;
   std::map<Service, LinkAcceptor> acceptors;
 
  private:
   std::optional<Welcome> accept_hello(std::unique_ptr<Connection>& connection, size_t port_index, const Hello& hello) {
+    // This precedes the credential, whose refusal is final: the address may now be another cluster's.
+    if (hello.incarnation != 0 && identity.incarnation != 0 &&
+        identity != ShardIdentity{hello.incarnation, hello.shard_index}) {
+      return Welcome{.status = Welcome::Status::kUnavailable,
+                     .message = "another process or shard listens at this address"};
+    }
     PeerIdentity peer;
     try {
       peer = authenticator(hello.service, hello.credential);
@@ -159,9 +166,10 @@ Transport::Transport(EventLoop& loop, Network& network, BufferPool& pool, Transp
 
 Transport::~Transport() = default;
 
-void Transport::listen(const Endpoint& bind_addresses, Authenticator authenticator) {
+void Transport::listen(const Endpoint& bind_addresses, Authenticator authenticator, ShardIdentity identity) {
   Implementation& self = *implementation_;
   EAGERPIPE_CHECK(bind_addresses.size() <= self.context.port_statuses.size());
+  self.identity = identity;
   self.authenticator = std::move(authenticator);
   for (size_t i = 0; i < bind_addresses.size(); ++i) {
     self.listeners.push_back(self.context.network.listen(
@@ -174,9 +182,11 @@ void Transport::register_service(Service service, LinkAcceptor acceptor) {
   implementation_->acceptors[service] = std::move(acceptor);
 }
 
-std::unique_ptr<Link> Transport::connect(const Endpoint& endpoint, Service service, LinkHandler& handler) {
+std::unique_ptr<Link> Transport::connect(const Endpoint& endpoint, Service service, LinkHandler& handler,
+                                         ShardIdentity expected_shard) {
   Implementation& self = *implementation_;
-  return self.links.emplace_back(std::make_unique<PeerLink>(self.context, endpoint, service, handler))->create_handle();
+  return self.links.emplace_back(std::make_unique<PeerLink>(self.context, endpoint, service, handler, expected_shard))
+      ->create_handle();
 }
 
 void Transport::revalidate_credentials() {

@@ -66,6 +66,14 @@ struct TransportStatus {
   std::vector<TenantLimit> reached_limits;
 };
 
+/// One shard of one start of a node. The default names none in particular.
+struct ShardIdentity {
+  uint64_t incarnation = 0;
+  uint16_t shard_index = 0;
+
+  bool operator==(const ShardIdentity&) const = default;
+};
+
 /// One shard's or client's links, which share its ports and its pool's input and output reserves. It outlives them.
 class Transport {
  public:
@@ -78,10 +86,12 @@ class Transport {
   Transport(EventLoop& loop, Network& network, BufferPool& pool, TransportSettings settings, std::string credential);
   ~Transport();
 
-  /// Throws Error if an address cannot be bound.
-  void listen(const Endpoint& bind_addresses, Authenticator authenticator);
+  /// Refuses connections that expect another shard than `identity`. Throws Error if an address cannot be bound.
+  void listen(const Endpoint& bind_addresses, Authenticator authenticator, ShardIdentity identity = {});
   void register_service(Service service, LinkAcceptor acceptor);
-  std::unique_ptr<Link> connect(const Endpoint& endpoint, Service service, LinkHandler& handler);
+  /// A shard of the map is reached through connect_to_shard, which sets `expected_shard`.
+  std::unique_ptr<Link> connect(const Endpoint& endpoint, Service service, LinkHandler& handler,
+                                ShardIdentity expected_shard = {});
   /// Closes the accepted links whose credential the authenticator now refuses.
   void revalidate_credentials();
 

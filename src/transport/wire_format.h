@@ -49,11 +49,22 @@ struct Hello {
   /// The connecting side's port.
   uint8_t port_index = 0;
   std::string credential;
+  /// The shard that the connecting side expects at the address. An incarnation of 0 accepts any.
+  uint64_t incarnation = 0;
+  uint16_t shard_index = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(link_id, link_token, connection_number, service, has_checksums, path_index, path_count, port_index,
             credential);
+    // A Hello of release 0.2.0 ends here, or has trailing bytes without a meaning.
+    if constexpr (std::is_same_v<Archive, ByteReader>) {
+      if (!to_text(archive.get_remaining()).starts_with(to_text(kMagic))) {
+        return;
+      }
+    }
+    auto marker = read_object<uint32_t>(kMagic);
+    archive(marker, incarnation, shard_index);
   }
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "routing/shard_link.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -43,7 +45,7 @@ class SuspectReporter::Delivery final : LinkHandler, SenderHandler {
     }
     channel_.reset();
     if (link_ == nullptr || primary != primary_) {
-      link_ = reporter_.transport_.connect(*endpoint, Service::kFeedback, *this);
+      link_ = connect_to_shard(reporter_.transport_, *map, primary, Service::kFeedback, *this);
     }
     primary_ = primary;
     channel_ = link_->open_channel(report_.stream_id, *this);

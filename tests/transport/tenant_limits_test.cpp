@@ -108,6 +108,62 @@ TEST_F(TenantLimitsTest, PendingChannelsAreLimitedOverAllLinks) {
   expect_reached_limit("channels without an open stream");
 }
 
+TEST_F(TenantLimitsTest, AdmittedChannelsAreNotPending) {
+  TestNode& client = add_client("acme");
+  for (int index = 0; index < 3; ++index) {
+    TestLink& link = client.connect(server, Service::kTap);
+    constexpr size_t kChannelCount = 50'000;
+    for (size_t key = 0; key < kChannelCount; ++key) {
+      link.open(0);
+    }
+    simulation.run_for(1s);
+    ASSERT_FALSE(link.error.has_value());
+    ASSERT_EQ(server.links.back().receivers.size(), kChannelCount);
+    for (const TestReceiver& receiver : server.links.back().receivers) {
+      receiver.channel->mark_admitted();
+    }
+  }
+}
+
+/// Answers each item after 1 ms of work.
+struct SlowRequestHandler final : ReceiverHandler {
+  SlowRequestHandler(EventLoop& loop, ChannelReceiver& channel) : loop(loop), channel(channel) {
+    channel.set_handler(*this);
+  }
+
+  void on_readable() override {
+    while (channel.peek() != nullptr && channel.begin_request()) {
+      loop.spin_for(1ms);
+      channel.send_reply(1, {});
+      channel.consume(0);
+    }
+  }
+  void on_receiver_closed(bool /*is_link_lost*/) override {}
+
+  EventLoop& loop;
+  ChannelReceiver& channel;
+};
+
+TEST_F(TenantLimitsTest, QueuedRequestsYieldTheLoopAndAreAllAnswered) {
+  TestSender& sender = add_client("acme").connect(server, Service::kTap).open(1);
+  simulation.run_for(100ms);
+  SlowRequestHandler handler(server.process, *server.receivers.at(1)->channel);
+  constexpr size_t kRequestCount = 1000;
+  for (size_t index = 0; index < kRequestCount; ++index) {
+    sender.channel->send_message(1, {});
+  }
+  TimePoint tick_time = simulation.get_time();
+  Duration max_interval{};
+  Timer timer(server.process, [&] {
+    const TimePoint now = server.process.refresh_time();
+    max_interval = std::max<Duration>(max_interval, now - std::exchange(tick_time, now));
+  });
+  timer.start_periodic(1ms);
+  simulation.run_for(2s);
+  EXPECT_EQ(sender.replies.size(), kRequestCount);
+  EXPECT_LT(max_interval, 50ms);
+}
+
 TEST_F(TenantLimitsTest, UnreadControlMessagesAreLimitedOverAllLinks) {
   add_inactive_links(8, Service::kTap);
   for (const TestLink& link : server.links) {
