@@ -24,6 +24,50 @@ bool is_running(const json& node) {
   return node["state"] == "up" || node["state"] == "draining";
 }
 
+/// Asks the running nodes of the summary that have not been asked yet.
+void fetch_missing_statuses(const AdminClient& client, ClusterSnapshot& snapshot) {
+  std::vector<std::string> urls;
+  for (const json& node : snapshot.summary["nodes"]) {
+    if (is_running(node) && !snapshot.statuses.contains(node["name"]) && !snapshot.errors.contains(node["admin_url"])) {
+      urls.push_back(node["admin_url"]);
+    }
+  }
+  for (size_t index = 0; NodeAnswer & answer : get_from_all(client, urls, "/status")) {
+    if (const std::string& url = urls[index++]; answer.error) {
+      snapshot.errors[url] = answer.error->what();
+    } else {
+      const std::string name = answer.body["name"];
+      snapshot.statuses[name] = std::move(answer.body);
+    }
+  }
+}
+
+/// Takes the summary of the node whose status shows the newest map. Returns whether that changed the summary.
+bool fetch_newer_summary(const AdminClient& client, ClusterSnapshot& snapshot) {
+  uint64_t version = snapshot.summary["version"];
+  std::string url;
+  for (const json& node : snapshot.summary["nodes"]) {
+    const json* status = is_running(node) ? snapshot.find_status(node["name"]) : nullptr;
+    if (status != nullptr && !(*status)["node_id"].is_null() && (*status)["map_version"] > version) {
+      version = (*status)["map_version"];
+      url = node["admin_url"];
+    }
+  }
+  if (url.empty()) {
+    return false;
+  }
+  try {
+    // The node may have restarted with an empty disk.
+    if (json summary = client.get_json(url, "/summary"); summary["version"] >= version) {
+      snapshot.summary = std::move(summary);
+      return true;
+    }
+  } catch (const Error& error) {
+    snapshot.errors[url] = error.what();
+  }
+  return false;
+}
+
 class HealthChecker {
  public:
   HealthChecker(const AdminClient& client, const ClusterSnapshot& snapshot) : client_(client), snapshot_(snapshot) {}
@@ -77,6 +121,8 @@ class HealthChecker {
       } else if (node["state"] != "removed" && (status == nullptr || (*status)["node_id"].is_null())) {
         report(ExitCode::kDegraded, "node {} {}", name,
                status == nullptr ? "does not answer" + find_cause(node) : "has not joined");
+      } else if (node["state"] != "removed" && (*status)["map_version"] > snapshot_.summary["version"]) {
+        report(ExitCode::kDegraded, "node {} has a newer map, which could not be fetched{}", name, find_cause(node));
       }
     }
     for (const json& role : snapshot_.summary["roles"]) {
@@ -105,10 +151,10 @@ class HealthChecker {
   }
 
   void check_partitions() {
+    for (const std::string& problem : describe_unavailable_partitions(snapshot_.summary)) {
+      report(ExitCode::kUnavailable, "{}", problem);
+    }
     for (const auto& [role, partitions] : snapshot_.summary["partitions"].items()) {
-      for (const auto& [reason, count] : partitions["unavailable_reasons"].items()) {
-        report(ExitCode::kUnavailable, "{} {} partitions are unavailable: {}", count.get<size_t>(), role, reason);
-      }
       if (const size_t count = partitions["under_replicated_count"]; count > 0) {
         report(ExitCode::kDegraded, "{} {} partitions are under-replicated", count, role);
       }
@@ -116,19 +162,24 @@ class HealthChecker {
   }
 
   void check_controllers() {
-    bool has_leader = false;
+    std::vector<std::string> leader_names;
     for (const json& node : snapshot_.summary["nodes"]) {
       const json* status = snapshot_.find_status(node["name"]);
       try {
-        if (status != nullptr && node["role"] == kControllerRole) {
+        if (status != nullptr && is_running(node) && node["role"] == kControllerRole) {
           check_controller(node["admin_url"], (*status)["is_leader"]);
-          has_leader |= (*status)["is_leader"].get<bool>();
+          if ((*status)["is_leader"]) {
+            leader_names.push_back(node["name"]);
+          }
         }
       } catch (const Error& error) {
         report(ExitCode::kDegraded, "{}", error.what());
       }
     }
-    if (!has_leader) {
+    if (leader_names.size() > 1) {
+      report(ExitCode::kDegraded, "{} all lead; unless that ends at once, they use separate etcd clusters",
+             fmt::join(leader_names, ", "));
+    } else if (leader_names.empty()) {
       report(ExitCode::kDegraded, "no controller leads, so a failed ingress or sink node would not be replaced");
     }
   }
@@ -254,21 +305,21 @@ json fetch_map_summary(const AdminClient& client) {
 
 ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client) {
   ClusterSnapshot snapshot{.summary = fetch_map_summary(client)};
-  std::vector<std::string> urls;
-  for (const json& node : snapshot.summary["nodes"]) {
-    if (is_running(node)) {
-      urls.push_back(node["admin_url"]);
-    }
-  }
-  for (size_t index = 0; NodeAnswer & answer : get_from_all(client, urls, "/status")) {
-    if (const std::string& url = urls[index++]; answer.error) {
-      snapshot.errors[url] = answer.error->what();
-    } else {
-      const std::string name = answer.body["name"];
-      snapshot.statuses[name] = std::move(answer.body);
-    }
-  }
+  // Only a node that was not running before can show a newer map again.
+  do {
+    fetch_missing_statuses(client, snapshot);
+  } while (fetch_newer_summary(client, snapshot));
   return snapshot;
+}
+
+std::vector<std::string> describe_unavailable_partitions(const json& summary) {
+  std::vector<std::string> lines;
+  for (const auto& [role, partitions] : summary["partitions"].items()) {
+    for (const auto& [reason, count] : partitions["unavailable_reasons"].items()) {
+      lines.push_back(fmt::format("{} {} partitions are unavailable: {}", count.get<size_t>(), role, reason));
+    }
+  }
+  return lines;
 }
 
 std::vector<json> call_role(const AdminClient& client, const json& summary, std::string_view role,

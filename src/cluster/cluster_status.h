@@ -11,7 +11,7 @@ namespace eagerpipe {
 
 /// What the nodes say at one time.
 struct ClusterSnapshot {
-  /// The newest `GET /summary`.
+  /// `GET /summary`, fetched again if a status shows a newer map.
   nlohmann::json summary;
   /// `GET /status` by node name, of the nodes that are listed as running and have answered.
   std::map<std::string, nlohmann::json> statuses;
@@ -29,6 +29,8 @@ double sum_node_shards(const nlohmann::json& status, const std::string& group, c
 /// Needs no controller. Throws Error (kUnreachable or kAccessDenied) if no node gives its map.
 nlohmann::json fetch_map_summary(const AdminClient& client);
 ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client);
+/// One line for each role and cause in `summary`.
+std::vector<std::string> describe_unavailable_partitions(const nlohmann::json& summary);
 
 /// Posts /shards/`request` to each running node of `role` in `summary`, and returns all shards' answers that are not
 /// null. Throws Error if a node does not answer.

@@ -62,9 +62,21 @@ void rename_data_directory(const LocalProcess& member) {
   std::filesystem::rename(member.data_directory, old_path);
 }
 
+bool is_removed(const nlohmann::json& summary, const std::string& name) {
+  const nlohmann::json& nodes = summary["nodes"];
+  const auto latest =
+      std::find_if(nodes.rbegin(), nodes.rend(), [&](const nlohmann::json& node) { return node["name"] == name; });
+  return latest != nodes.rend() && (*latest)["state"] == "removed";
+}
+
 /// What keeps the cluster from serving; empty if nothing does. Lost partitions do not, as waiting cannot help them.
-std::string find_unmet_condition(const ClusterSnapshot& snapshot, const std::vector<LocalProcess>& processes) {
+std::string find_unmet_condition(const ClusterSnapshot& snapshot, const std::vector<LocalProcess>& processes,
+                                 const std::set<std::string>& started_names) {
   for (const LocalProcess& process : processes) {
+    // A removed node joins again only as a new process.
+    if (!started_names.contains(process.name) && is_removed(snapshot.summary, process.name)) {
+      continue;
+    }
     const nlohmann::json* status = snapshot.find_status(process.name);
     if (process.role != kEtcdRole && (status == nullptr || (process.pid != 0 && (*status)["pid"] != process.pid) ||
                                       (*status)["node_id"].is_null() || !(*status)["has_leader"])) {
@@ -210,7 +222,7 @@ void LocalCluster::wait_until_ready(Duration timeout, const std::function<bool()
     std::string unmet_condition;
     try {
       const ClusterSnapshot snapshot = fetch_cluster_snapshot(client);
-      unmet_condition = find_unmet_condition(snapshot, processes_);
+      unmet_condition = find_unmet_condition(snapshot, processes_, started_names_);
       if (unmet_condition.empty()) {
         serving_time = serving_time.value_or(Clock::now());
         if (Clock::now() - *serving_time > kReplicationTimeout || check_health(client, snapshot).problems.empty()) {

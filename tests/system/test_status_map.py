@@ -1,0 +1,60 @@
+"""`status` and `up` judge the current map, and only the nodes that it still has."""
+
+import http.server
+import json
+import threading
+
+from conftest import ExitCode, run_eagerpipe, wait_until
+from node_processes import get_map_entry
+
+CONFIG = "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 3, controller.count = 3 }\n"
+
+
+def test_status_judges_the_newest_map_of_any_node(start_cluster, tmp_path):
+    cluster = start_cluster(CONFIG)
+    cluster.wait_until_healthy()
+    old_summary = json.dumps(cluster.request("controller-0", "/summary")).encode()
+    cluster.run("node", "drain", "sink-0")
+
+    class OutdatedController(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(old_summary)
+
+    with http.server.HTTPServer(("127.0.0.1", 0), OutdatedController) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        config = cluster.get_client_config()
+        (tmp_path / "client.toml").write_text(f"""
+            seeds = {json.dumps(config["seeds"])}
+            controller_urls = ["http://127.0.0.1:{server.server_port}"]
+            credentials.admin = "{config["credentials"]["admin"]}"
+        """)
+        result = run_eagerpipe("status", "--cluster", tmp_path / "client.toml", check=False)
+        server.shutdown()
+    assert result.returncode == ExitCode.DEGRADED, result.stderr
+    assert "role sink would not continue through a failure" in result.stdout
+
+
+def test_status_ignores_the_address_of_a_removed_controller(start_cluster):
+    cluster = start_cluster(CONFIG)
+    cluster.kill("controller-2")
+    wait_until(lambda: get_map_entry(cluster, "controller-2")["state"] == "down", "controller-2 is down")
+    cluster.run("node", "remove", "controller-2")
+    address = cluster.get_node("controller-2")["admin_url"].removeprefix("http://")
+    path = cluster.directory / "config/controller-2.toml"
+    path.write_text(path.read_text().replace(address, address.split(":")[0] + ":31000"))
+    cluster.up()
+    cluster.wait_until_healthy()
+
+
+def test_up_does_not_wait_for_a_removed_node_that_still_runs(start_cluster):
+    cluster = start_cluster(CONFIG)
+    cluster.run("node", "drain", "sink-2")
+    cluster.run("node", "remove", "sink-2")
+    cluster.kill("decode-0")
+    cluster.run("up", "--detach", timeout=60)
+    assert get_map_entry(cluster, "decode-0")["state"] == "up"
+    cluster.kill("sink-2")
+    cluster.up()
+    assert cluster.request("sink-2", "/status")["is_ready"]
