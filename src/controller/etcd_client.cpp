@@ -8,6 +8,14 @@
 #include "base/sigpipe_blocker.h"
 
 namespace eagerpipe {
+namespace {
+
+/// Empty for a streamed response.
+std::string get_cluster_id(const nlohmann::json& response) {
+  return response.value("/header/cluster_id"_json_pointer, "");
+}
+
+}  // namespace
 
 EtcdClient::EtcdClient(EtcdConfig config) : config_(std::move(config)) {}
 
@@ -18,6 +26,40 @@ EtcdClient::~EtcdClient() {
 }
 
 nlohmann::json EtcdClient::call(const std::string& path, const nlohmann::json& request, Duration timeout) {
+  nlohmann::json body = send_request(path, request, timeout);
+  if (const std::string cluster_id = get_cluster_id(body); !cluster_id.empty() && cluster_id != verified_cluster_id_) {
+    verify_cluster(cluster_id, timeout);
+    verified_cluster_id_ = cluster_id;
+  }
+  return body;
+}
+
+void EtcdClient::verify_cluster(const std::string& cluster_id, Duration timeout) {
+  const auto list_members = [timeout](EtcdClient& client) {
+    return client.send_request("cluster/member/list", nlohmann::json::object(), timeout);
+  };
+  if (2 * list_members(*this)["members"].size() > config_.urls.size()) {
+    return;
+  }
+  for (const std::string& url : config_.urls) {
+    std::string other_id;
+    try {
+      EtcdClient other({{url}, config_.tls});
+      other_id = get_cluster_id(list_members(other));
+    } catch (const Error&) {
+      // If that member starts as another cluster, the controllers refuse that one.
+      continue;
+    }
+    if (other_id != cluster_id) {
+      fail_member(
+          fmt::format("{} and {} in etcd.urls are separate etcd clusters; stop all members, and start them with "
+                      "empty data directories and one --initial-cluster that lists them all",
+                      config_.urls[member_index_], url));
+    }
+  }
+}
+
+nlohmann::json EtcdClient::send_request(const std::string& path, const nlohmann::json& request, Duration timeout) {
   const SigpipeBlocker sigpipe_blocker;
   const std::string& url = config_.urls.at(member_index_);
   if (client_ == nullptr) {
@@ -37,9 +79,14 @@ nlohmann::json EtcdClient::call(const std::string& path, const nlohmann::json& r
     }
   }
   const std::string cause = response ? response->body : describe_http_error(*client_, response.error());
+  fail_member(fmt::format("etcd request {} to {} failed: {}", path, url, cause));
+}
+
+void EtcdClient::fail_member(const std::string& message) {
+  const SigpipeBlocker sigpipe_blocker;
   client_.reset();
   member_index_ = (member_index_ + 1) % config_.urls.size();
-  throw Error(ExitCode::kUnavailable, fmt::format("etcd request {} to {} failed: {}", path, url, cause));
+  throw Error(ExitCode::kUnavailable, message);
 }
 
 }  // namespace eagerpipe

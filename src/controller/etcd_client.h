@@ -29,10 +29,17 @@ class EtcdClient {
   ~EtcdClient();
 
   /// Posts to /v3/`path` of one member. Throws Error (kUnavailable), and then uses the next member for the next call.
+  /// It also does so if the member is in a separate etcd cluster, in which a second controller could lead.
   nlohmann::json call(const std::string& path, const nlohmann::json& request, Duration timeout = 700ms);
 
  private:
+  nlohmann::json send_request(const std::string& path, const nlohmann::json& request, Duration timeout);
+  /// Accepts the present member's cluster if it has most members of the configuration, or if no other cluster answers.
+  void verify_cluster(const std::string& cluster_id, Duration timeout);
+  [[noreturn]] void fail_member(const std::string& message);
+
   EtcdConfig config_;
+  std::string verified_cluster_id_;
   size_t member_index_ = 0;
   std::unique_ptr<httplib::ClientImpl> client_;
 };
