@@ -63,7 +63,7 @@ void SimulatedNode::start() {
   }
   SimulatedProcess& process = watchdog_ ? *agent_process_ : shards_.front().process;
   agent_.emplace(process, process, agent_disk_.emplace(process, disk_.saved_map), config_, incarnation_,
-                 std::move(shards));
+                 std::move(shards), [this](bool is_map_discarded) { schedule_restart(is_map_discarded); });
 }
 
 void SimulatedNode::start_shard(size_t shard_index) {
@@ -88,6 +88,21 @@ void SimulatedNode::schedule_exit(const StageDefect& defect) {
     if (is_running() && incarnation_ == incarnation) {
       stop(false);
       environment_.on_defect_exit(defect);
+    }
+  });
+}
+
+void SimulatedNode::schedule_restart(bool is_map_discarded) {
+  simulation_.schedule_at(simulation_.get_time(), [this, is_map_discarded, incarnation = incarnation_] {
+    if (is_running() && incarnation_ == incarnation) {
+      stop(false);
+      if (is_map_discarded) {
+        disk_.saved_map.files.clear();
+        for (auto& [shard_index, image] : disk_.logs) {
+          image.files.clear();
+        }
+      }
+      start();
     }
   });
 }

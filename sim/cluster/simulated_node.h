@@ -83,6 +83,7 @@ class SimulatedNode {
 
   void start_shard(size_t shard_index);
   void schedule_exit(const StageDefect& defect);
+  void schedule_restart(bool is_map_discarded);
   /// The shards' processes, and the agent's.
   std::vector<SimulatedProcess*> list_processes();
 

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/common_options.h"
 #include "cluster/cluster_init.h"
+#include "cluster/cluster_status.h"
 #include "node/node_config.h"
 #include "pipeline/pipeline_config.h"
 
@@ -48,28 +49,25 @@ ClusterInitOptions read_init_options(const std::filesystem::path& path) {
   return options;
 }
 
-/// Returns once the holders have merged their copies. The merge continues if this gives up.
-void wait_until_recovered(const AdminClient& client) {
+/// Polls the counter `field` of the leader's status until it is 0, or has not changed for `progress_timeout`. Returns
+/// it.
+size_t wait_for_partitions(const AdminClient& client, const std::string& field, Duration progress_timeout) {
   constexpr Duration kPollInterval = 100ms;
-  constexpr Duration kProgressTimeout = 60s;
   size_t previous_count = 0;
-  Duration elapsed{};
-  while (const size_t count = client.call_controller("status").at("recovering_partition_count")) {
+  for (Duration elapsed{}; true; std::this_thread::sleep_for(kPollInterval)) {
+    const size_t count = client.call_controller("status").at(field);
     elapsed = count == std::exchange(previous_count, count) ? elapsed + kPollInterval : Duration{};
-    if (elapsed >= kProgressTimeout) {
-      throw Error(ExitCode::kUnavailable,
-                  fmt::format("{} partitions are still being recovered; `status` shows what they wait for", count));
+    if (count == 0 || elapsed >= progress_timeout) {
+      return count;
     }
-    std::this_thread::sleep_for(kPollInterval);
   }
 }
 
-void recover_cluster(const ClusterOptions& options) {
-  const AdminClient client(load_client_config(options.cluster));
-  const nlohmann::json answer = client.call_controller("recover");
+/// Sends the request, and prints what it may have lost.
+nlohmann::json request_recovery(const AdminClient& client) {
+  nlohmann::json answer = client.call_controller("recover");
   if (answer["is_map_restored"]) {
     print_diagnostic("the map is restored from the nodes that have connected\n");
-    return;
   }
   std::map<std::pair<std::string, std::string>, std::vector<PartitionId>> partitions_by_loss;
   for (const nlohmann::json& loss : answer.at("partitions")) {
@@ -79,8 +77,42 @@ void recover_cluster(const ClusterOptions& options) {
     print_diagnostic("{} partition{} {} may have lost entries: {}\n", loss.first, partitions.size() > 1 ? "s" : "",
                      fmt::join(partitions, ", "), loss.second);
   }
-  wait_until_recovered(client);
-  print_diagnostic("{} partitions continue with the data that is left\n", answer["partition_count"].get<size_t>());
+  return answer;
+}
+
+void print_unavailable_partitions(const AdminClient& client) {
+  for (const std::string& problem : describe_unavailable_partitions(fetch_map_summary(client))) {
+    print_diagnostic("{}\n", problem);
+  }
+}
+
+void recover_cluster(const ClusterOptions& options) {
+  // In this time, holders that have lost nothing compare their copies and continue by themselves.
+  constexpr Duration kComparisonTime = 2s;
+  constexpr Duration kMergeTimeout = 60s;
+  const AdminClient client(load_client_config(options.cluster));
+  const nlohmann::json answer = request_recovery(client);
+  size_t partition_count = answer.at("partition_count");
+  if (!answer.at("is_complete")) {
+    std::this_thread::sleep_for(kComparisonTime);
+    wait_for_partitions(client, "inactive_partition_count", kComparisonTime);
+    partition_count += request_recovery(client).at("partition_count").get<size_t>();
+  }
+  if (const size_t count = wait_for_partitions(client, "recovering_partition_count", kMergeTimeout)) {
+    throw Error(ExitCode::kUnavailable,
+                fmt::format("{} partitions are still being recovered, and may still lose entries; `status` shows what "
+                            "they wait for",
+                            count));
+  }
+  const size_t inactive_count = wait_for_partitions(client, "inactive_partition_count", kComparisonTime);
+  print_unavailable_partitions(client);
+  if (inactive_count > 0) {
+    throw Error(ExitCode::kUnavailable,
+                fmt::format("{} partitions are not recovered, and keep their copies; start their nodes or new nodes of "
+                            "their role, and repeat the command if they stay unavailable",
+                            inactive_count));
+  }
+  print_diagnostic("{} partitions continue with the data that is left\n", partition_count);
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

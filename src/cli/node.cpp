@@ -45,23 +45,30 @@ NodeConfig wait_for_node_config(const NodeOptions& options) {
   }
 }
 
-bool is_drained(const AdminClient& client, const std::string& admin_url) {
+/// `drain_version` is the first map version with the drain. Throws Error if the drain has ended otherwise.
+bool is_drained(const AdminClient& client, const std::string& admin_url, uint64_t drain_version) {
   const nlohmann::json status = client.get_json(admin_url, "/status");
   const nlohmann::json summary = client.get_json(admin_url, "/summary");
-  return !status["node_id"].is_null() && !status["is_ready"] &&
-         summary["nodes"][status["node_id"].get<size_t>()]["copy_count"] == 0 &&
-         sum_node_shards(status, "role", "stream_count") == 0;
+  if (status["node_id"].is_null() || status["map_version"] < drain_version) {
+    return false;
+  }
+  const nlohmann::json& node = summary["nodes"].at(status["node_id"].get<size_t>());
+  if (node["state"] == "up") {
+    throw Error(ExitCode::kFailure, fmt::format("node {} is not drained: it has restarted, or the drain was cancelled",
+                                                node["name"].get<std::string>()));
+  }
+  return node["state"] != "down" && node["copy_count"] == 0 && sum_node_shards(status, "role", "stream_count") == 0;
 }
 
 void drain_node(const NodeOptions& options) {
   const AdminClient client(load_client_config(options.cluster));
-  const std::string admin_url =
-      client.call_controller("drain_node", {{"name", options.name}, {"cancel", options.is_cancelled}})["admin_url"];
+  const nlohmann::json answer =
+      client.call_controller("drain_node", {{"name", options.name}, {"cancel", options.is_cancelled}});
   if (options.is_cancelled) {
     return;
   }
   const auto deadline = std::chrono::steady_clock::now() + from_seconds(options.timeout_s);
-  while (!is_drained(client, admin_url)) {
+  while (!is_drained(client, answer.at("admin_url"), answer.at("map_version"))) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw Error(ExitCode::kFailure, fmt::format("node {} still has work after {} s, and keeps draining", options.name,
                                                   options.timeout_s));

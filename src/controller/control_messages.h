@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/load_control.h"
+#include "controller/map_identity.h"
 #include "replication/log_report.h"
 #include "replication/probe_request.h"
 #include "routing/cluster_map.h"
@@ -19,7 +20,7 @@ inline constexpr Duration kHeartbeatInterval = kLoadControl.heartbeat_interval;
 /// misread one. Clients depend only on the transport's version.
 inline constexpr uint16_t kNodeProtocolVersion = 3;
 
-/// From the node, first. Its encoding never changes, so that a node of any release learns why it is refused.
+/// From the node, first. Fields are only appended, so that a node of any release learns why it is refused.
 struct NodeHello {
   static constexpr uint8_t kType = 1;
 
@@ -27,10 +28,23 @@ struct NodeHello {
   uint64_t map_version = 0;
   NodeInfo node;
   uint16_t protocol_version = kNodeProtocolVersion;
+  /// Of the map of `map_version`.
+  MapIdentity map_identity;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(cluster_id, map_version, node, protocol_version);
+    serialize_appended(archive, map_identity);
+  }
+};
+
+struct HeartbeatId {
+  uint64_t incarnation = 0;
+  uint64_t sequence = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(incarnation, sequence);
   }
 };
 
@@ -49,10 +63,17 @@ struct Heartbeat {
   std::string stage_error;
   /// By the node's monotonic clock.
   int64_t time_ns = 0;
+  /// Of the node's newest map.
+  MapIdentity map_identity;
+  /// Counts the heartbeats of this process, from 1.
+  uint64_t sequence = 0;
+  /// From a controller: the latest of each node that it hears, except controllers.
+  std::vector<HeartbeatId> received_heartbeats;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(map_version, is_drain_requested, reports, pipeline_usages, stage_error, time_ns);
+    archive(map_version, is_drain_requested, reports, pipeline_usages, stage_error, time_ns, map_identity, sequence,
+            received_heartbeats);
   }
 };
 
@@ -95,23 +116,23 @@ inline constexpr MessageType kQueryMapVersionType = 8;
 struct MapVersionAnswer {
   static constexpr uint8_t kType = 9;
 
-  uint64_t version = 0;
+  MapIdentity identity;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(version);
+    archive(identity);
   }
 };
 
-/// From a node with a log: after NodeHello, and whenever SavedMap::get_written_version changes.
+/// From a node with a log: after NodeHello, and whenever SavedMap::get_written_identity changes.
 struct MapSaved {
   static constexpr uint8_t kType = 10;
 
-  uint64_t version = 0;
+  MapIdentity identity;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(version);
+    archive(identity);
   }
 };
 
@@ -120,14 +141,14 @@ struct ValidateStage {
   static constexpr uint8_t kType = 11;
 
   uint64_t id = 0;
-  /// Its other stages are empty.
-  PipelineSpec pipeline;
+  /// A snapshot of a map with only that version, whose other stages are empty. Like the map itself it is compressed, so
+  /// kMaxStoredMapBytes keeps it within a link's queue of control messages.
+  Bytes pipeline_map;
   uint32_t stage_index = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(id, pipeline, stage_index);
-    pipeline.serialize_extension(archive);
+    archive(id, pipeline_map, stage_index);
   }
 };
 
@@ -143,5 +164,12 @@ struct StageValidationResult {
     archive(id, error);
   }
 };
+
+/// From the leader, to a node that has a map of another lineage and no data. It has no fields. Unless the node has data
+/// by then, it deletes its map and its empty log, and restarts.
+inline constexpr MessageType kDiscardMapType = 13;
+
+/// From a controller that an operator stops. It has no fields.
+inline constexpr MessageType kControllerIsStoppingType = 14;
 
 }  // namespace eagerpipe

@@ -16,9 +16,22 @@ constexpr uint32_t kEpochMargin = 1000;
 constexpr size_t kMaxDeltaBudgetBytes = 32U << 10;
 /// A leader ignores an attachment of another format. Stored data of version 0.1.0 may have none.
 constexpr uint8_t kAttachmentFormatVersion = 2;
+/// Long enough for two standbys to campaign in turn.
+constexpr Duration kHandoverDuration = 3s;
+/// Bounds the time without a leader if the standby that hears more nodes cannot reach the store.
+constexpr Duration kMinHandoverInterval = 30s;
 
 bool has_failed(const NodeInfo& before, const NodeInfo& after) {
   return before.is_running() && (!after.is_running() || after.incarnation != before.incarnation);
+}
+
+/// Whether a node of `role` that `before` lists has failed or returned.
+bool has_membership_changed(std::string_view role, const ClusterMap& before, const ClusterMap& after) {
+  return !std::equal(before.nodes.begin(), before.nodes.end(), after.nodes.begin(),
+                     [role](const NodeInfo& old_node, const NodeInfo& node) {
+                       return node.role != role ||
+                              (old_node.is_running() == node.is_running() && old_node.incarnation == node.incarnation);
+                     });
 }
 
 }  // namespace
@@ -58,7 +71,7 @@ void Controller::reset_roles() {
             LogRole{.name = kSinkRole, .partitions = &ClusterMap::sink_partitions}};
   for (LogRole& role : roles_) {
     role.failure_version = draft_.version;
-    if (has_holders(draft_)) {
+    if (draft_.has_holders()) {
       role.balancer.distrust_loads();
     }
   }
@@ -92,9 +105,10 @@ void Controller::on_stored() {
 
 void Controller::tick() {
   membership_.advance_time();
-  store_.set_candidacy(!membership_.is_isolated());
+  send_replies();
+  const bool is_handing_over = update_candidacy();
   store_.set_failed_controllers(membership_.list_failed_controllers());
-  if (!is_leader() || written_map_ != nullptr || !confirm_history() ||
+  if (!is_leader() || is_handing_over || written_map_ != nullptr || !confirm_history() ||
       (draft_.version == 0 && !is_membership_settled())) {
     return;
   }
@@ -102,17 +116,50 @@ void Controller::tick() {
   if (is_move_round) {
     next_move_time_ = membership_.get_time() + kLoadControl.move_interval;
   }
-  bool is_changed = membership_.update_nodes(draft_);
+  bool is_changed = update_identity();
+  is_changed |= membership_.update_nodes(draft_);
   for (LogRole& role : roles_) {
     is_changed |= plan_role(role, is_move_round);
   }
   is_changed |= is_move_round && prune_pipelines(draft_, membership_);
   draft_.version += is_changed || encode_exclusions() != stored_exclusions_ ? 1 : 0;
   advance_pipeline_request();
-  if (has_holders(draft_) && !has_holders(*stored_map_)) {
+  if (draft_.has_holders() && !stored_map_->has_holders()) {
     draft_.version = choose_first_assignment_version(draft_.version, loop_);
   }
   store_draft();
+}
+
+bool Controller::update_candidacy() {
+  const Duration now = membership_.get_time();
+  if (is_leader() && membership_.has_better_peer() &&
+      (!handover_time_ || now >= *handover_time_ + kMinHandoverInterval)) {
+    spdlog::warn("another controller hears nodes that this one does not, so this one resigns");
+    handover_time_ = now;
+  }
+  const bool is_handing_over = handover_time_ && now < *handover_time_ + kHandoverDuration;
+  store_.set_candidacy(!is_handing_over && !membership_.is_isolated());
+  return is_handing_over;
+}
+
+bool Controller::update_identity() {
+  if (stored_map_->version == 0 || stored_map_->version < term_version_) {
+    return false;
+  }
+  membership_.discard_foreign_maps(draft_);
+  const MapIdentity highest = membership_.merge_map_identities(draft_.lineage);
+  bool is_changed = highest.has_data && !std::exchange(draft_.has_data, true);
+  if (highest.version > stored_map_->version || highest.ballot > stored_map_->ballot) {
+    // No node's map supersedes the stored one, so that one is abandoned. Its node takes only a map that supersedes it.
+    draft_.version = std::max(draft_.version, highest.version);
+    draft_.ballot = std::max(draft_.ballot, highest.ballot);
+    is_changed = true;
+  } else if (draft_.ballot < term_ballot_ &&
+             has_write_quorum(*stored_map_, membership_, term_version_, draft_.ballot)) {
+    ++draft_.ballot;
+    is_changed = true;
+  }
+  return is_changed;
 }
 
 void Controller::store_draft() {
@@ -163,14 +210,15 @@ void Controller::start_query(Phase phase) {
 }
 
 bool Controller::confirm_history() {
-  if (membership_.get_highest_map_version() > (phase_ == Phase::kRestoring ? draft_.version : stored_map_->version)) {
+  if (membership_.has_superseding_map(phase_ == Phase::kRestoring ? draft_ : *stored_map_)) {
     // Another leader has written that map, and this one's next write fails, or the store is empty or old.
     if (phase_ != Phase::kRestoring) {
       start_query(Phase::kRestoring);
     }
-    if (const auto map = membership_.fetch_highest_map()) {
+    if (const auto map = membership_.fetch_superseding_map(draft_)) {
       spdlog::warn("a node has map version {}, but the store had version {}", map->version, stored_map_->version);
       draft_ = *map;
+      reset_roles();
     }
     return false;
   }
@@ -188,9 +236,14 @@ bool Controller::confirm_history() {
 void Controller::start_term() {
   phase_ = Phase::kLeading;
   if (draft_.version > 0) {
+    // The stored map is ahead if it is of another lineage.
+    draft_.version = std::max(draft_.version, stored_map_->version);
     draft_.version = choose_first_term_version(draft_, loop_);
+  } else {
+    draft_.lineage = loop_.generate_random() | 1U;
   }
-  edit_version_ = draft_.version;
+  term_version_ = edit_version_ = draft_.version;
+  term_ballot_ = draft_.ballot + kBallotsPerTerm;
 }
 
 void Controller::end_restore() {
@@ -200,6 +253,7 @@ void Controller::end_restore() {
     for (PartitionInfo& partition : draft_.*role.partitions) {
       partition.epoch += partition.epoch > 0 ? kEpochMargin : 0;
     }
+    withdraw_partition_losses({role.name, draft_.nodes}, draft_.*role.partitions);
   }
 }
 
@@ -261,8 +315,10 @@ bool Controller::plan_role(LogRole& role, bool is_move_round) {
     role.failure_version = draft_.version + 1;
     return is_membership_settled() && have_holders_applied_map() && assign_partitions(view, partitions);
   }
+  const bool has_withdrawn =
+      has_membership_changed(role.name, *stored_map_, draft_) && withdraw_partition_losses(view, partitions);
   // The nodes confirm that they are alive by reporting `failure_version`, so that version must be published.
-  bool is_changed = repair_partitions(view, partitions) || role.failure_version > draft_.version;
+  bool is_changed = repair_partitions(view, partitions) || role.failure_version > draft_.version || has_withdrawn;
   if (is_move_round) {
     role.estimator.update(view, partitions);
     if (routing_.node_policy == RoutingSettings::NodePolicy::kStaticHash) {

@@ -48,6 +48,12 @@ class Controller : private MapStoreHandler {
   /// Calls `reply` once the store and a write quorum of nodes have the edits that it depends on, possibly at once.
   void handle_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
                       ReplyHandler reply);
+  /// For the heartbeat of the controller's own node. Empty while it leads, because only the leader reads the lists.
+  std::vector<HeartbeatId> list_recent_heartbeats() const {
+    return is_leader() ? std::vector<HeartbeatId>() : membership_.list_recent_heartbeats();
+  }
+  /// Tells the nodes that an operator stops this controller.
+  void announce_stop() { membership_.announce_stop(); }
 
  private:
   enum class Phase : uint8_t {
@@ -71,8 +77,17 @@ class Controller : private MapStoreHandler {
     uint64_t failure_version = 0;
   };
 
+  /// What a write quorum must have saved before a reply; nothing if `version` is 0.
+  struct RequiredMap {
+    uint64_t version = 0;
+    uint64_t ballot = 0;
+  };
+
   struct PendingReply {
+    /// The store must have it.
     uint64_t map_version;
+    RequiredMap saved_map;
+    Duration deadline;
     nlohmann::json body;
     ReplyHandler reply;
   };
@@ -87,6 +102,11 @@ class Controller : private MapStoreHandler {
   void on_stored() override;
 
   void tick();
+  /// Leaves the lead to other controllers while this one is cut off from nodes. Returns whether it is handing over.
+  bool update_candidacy();
+  /// Advances the ballot, records that the cluster has data, and passes the maps of abandoned branches. Returns whether
+  /// it changed the draft.
+  bool update_identity();
   bool is_membership_settled() const;
   /// Whether every running ingress and sink process has applied a map that lists it. Until then a new log has a
   /// LossMarker, and a crash would make it look wiped.
@@ -116,10 +136,14 @@ class Controller : private MapStoreHandler {
                        const ReplyHandler& reply);
   void propose_pipeline(const nlohmann::json& arguments, const ReplyHandler& reply);
   void advance_pipeline_request();
-  /// Sends `body` once the edits up to `edit_version_` are durable.
-  void queue_reply(nlohmann::json body, ReplyHandler reply);
+  /// Throws Error (kUnavailable) unless the draft is known to be the cluster's only map.
+  void require_established_map() const;
+  /// Sends `body` once the store has the edits up to `edit_version_`, and a write quorum has `saved_map`.
+  void queue_reply(nlohmann::json body, RequiredMap saved_map, ReplyHandler reply);
   /// Ends the wait for nodes: that of confirm_history, or else that of every partition.
   nlohmann::json force_recovery();
+  /// Empty unless a node with data cannot join the draft.
+  std::string describe_map_conflict() const;
   nlohmann::json get_status() const;
   std::vector<std::string> list_problems() const;
 
@@ -142,6 +166,11 @@ class Controller : private MapStoreHandler {
   /// As encode_exclusions, at the last write.
   Bytes stored_exclusions_;
   Duration exclusion_time_offset_{};
+  /// The first version of this term, and the ballot from which it acknowledges edits.
+  uint64_t term_version_ = 0;
+  uint64_t term_ballot_ = 0;
+  /// When this controller last gave up the lead for one that hears more nodes.
+  std::optional<Duration> handover_time_;
   /// The version of the latest edit by a request, or the first of this term, which covers those of earlier terms.
   uint64_t edit_version_ = 0;
   std::deque<PendingReply> pending_replies_;

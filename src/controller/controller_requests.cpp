@@ -12,6 +12,9 @@
 namespace eagerpipe {
 namespace {
 
+/// Below the timeout of AdminClient, so that the caller learns the cause.
+constexpr Duration kReplyTimeout = 2500ms;
+
 AdminReply make_failure(ExitCode status, std::string_view message) {
   return {status, {{"error", message}}};
 }
@@ -61,21 +64,49 @@ void Controller::execute_request(std::string_view name, const nlohmann::json& ar
   if (name == "status") {
     return reply({.body = get_status()});
   }
-  if (name != "recover" && (phase_ != Phase::kLeading || draft_.version == 0)) {
-    throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
+  if (name == "recover") {
+    // A recovery must work without holders. If the store loses it, the wait for nodes only starts again.
+    queue_reply(force_recovery(), {}, reply);
+    return store_draft();
   }
+  require_established_map();
   if (name == "apply_pipeline") {
     return propose_pipeline(arguments, reply);
   }
   const uint64_t previous_version = draft_.version;
-  nlohmann::json body = name == "recover" ? force_recovery() : edit_map(draft_, name, arguments, caller);
-  edit_version_ = draft_.version > previous_version ? draft_.version : edit_version_;
-  queue_reply(std::move(body), reply);
+  nlohmann::json body = edit_map(draft_, name, arguments, caller);
+  // An exporter's start edits nothing, and must not depend on the holders' ability to save newer maps.
+  RequiredMap saved_map{.version = name == "create_consumer" ? body.at("id").get<uint64_t>() : 0};
+  if (draft_.version > previous_version) {
+    draft_.has_data = true;
+    edit_version_ = draft_.version;
+    saved_map = {edit_version_, term_ballot_};
+  }
+  queue_reply(std::move(body), saved_map, reply);
   store_draft();
 }
 
-void Controller::queue_reply(nlohmann::json body, ReplyHandler reply) {
-  pending_replies_.push_back({edit_version_, std::move(body), std::move(reply)});
+void Controller::require_established_map() const {
+  // One such node is within the failure budget.
+  if (std::ranges::count_if(membership_.list_conflicting_nodes(draft_), [](const NodeInfo* node) {
+        return node->role == kIngressRole || node->role == kSinkRole;
+      }) > 1) {
+    throw Error(ExitCode::kUnavailable, describe_map_conflict());
+  }
+  // Until the cluster is complete, the nodes that are absent may have an earlier map, which an edit would conflict
+  // with.
+  const bool is_complete = settings_.expected_node_count > 0 ? draft_.has_holders()
+                                                             : draft_.ingress_partitions.front().epoch > 0 &&
+                                                                   draft_.sink_partitions.front().epoch > 0;
+  if (phase_ != Phase::kLeading || !is_complete) {
+    throw Error(ExitCode::kUnavailable,
+                "the leader waits for more nodes to connect: the map needs its ingress and sink nodes");
+  }
+}
+
+void Controller::queue_reply(nlohmann::json body, RequiredMap saved_map, ReplyHandler reply) {
+  pending_replies_.push_back(
+      {edit_version_, saved_map, membership_.get_time() + kReplyTimeout, std::move(body), std::move(reply)});
   send_replies();
 }
 
@@ -85,7 +116,7 @@ void Controller::propose_pipeline(const nlohmann::json& arguments, const ReplyHa
     throw Error(ExitCode::kUnavailable, "the stage nodes are validating another pipeline");
   }
   if (pipeline.version == draft_.pipelines.back().version) {
-    return queue_reply({{"pipeline_version", pipeline.version}}, reply);
+    return queue_reply({{"pipeline_version", pipeline.version}}, {edit_version_, term_ballot_}, reply);
   }
   pipeline_request_ = {{std::move(pipeline), loop_.generate_random(), membership_.get_time()}, reply};
 }
@@ -96,8 +127,10 @@ void Controller::advance_pipeline_request() {
       return;
     }
     draft_.pipelines.push_back(pipeline_request_->proposal.take_pipeline());
+    draft_.has_data = true;
     edit_version_ = ++draft_.version;
-    queue_reply({{"pipeline_version", draft_.pipelines.back().version}}, std::move(pipeline_request_->reply));
+    queue_reply({{"pipeline_version", draft_.pipelines.back().version}}, {edit_version_, term_ballot_},
+                std::move(pipeline_request_->reply));
   } catch (const Error& error) {
     pipeline_request_->reply(make_failure(error.get_exit_code(), error.what()));
   }
@@ -112,16 +145,29 @@ nlohmann::json Controller::force_recovery() {
     if (membership_.get_time() - query_time_ < Membership::kSettlingTime) {
       throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
     }
+    if (!can_force_restore(draft_, membership_)) {
+      throw Error(ExitCode::kUnavailable,
+                  "no ingress or sink node has shown its map, so that of etcd may be old; start the nodes that remain, "
+                  "or else two new nodes of each role");
+    }
     end_restore();
-  } else if (draft_.version > 0) {
+  } else if (!stored_map_->has_holders() || stored_map_->version < term_version_) {
+    throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
+  }
+  // The partitions of the nodes that this marks as down or restarted need a comparison of their copies first.
+  const bool is_complete = !membership_.update_nodes(draft_, true) && !was_recovering;
+  if (!was_recovering) {
     for (LogRole& role : roles_) {
       for (const AcceptedLoss& loss : accept_partition_losses(update_role_view(role), draft_.*role.partitions)) {
         losses.push_back({{"role", role.name}, {"partition", loss.partition}, {"copies", loss.description}});
       }
     }
-    ++draft_.version;
   }
-  return {{"is_map_restored", was_recovering}, {"partition_count", losses.size()}, {"partitions", losses}};
+  edit_version_ = ++draft_.version;
+  return {{"is_map_restored", was_recovering},
+          {"is_complete", is_complete},
+          {"partition_count", losses.size()},
+          {"partitions", losses}};
 }
 
 nlohmann::json Controller::get_status() const {
@@ -129,8 +175,12 @@ nlohmann::json Controller::get_status() const {
   nlohmann::json shard_weights = nlohmann::json::object();
   nlohmann::json slow_pairs = nlohmann::json::array();
   size_t recovering_count = 0;
+  size_t inactive_count = 0;
   for (const LogRole& role : roles_) {
     recovering_count += std::ranges::count_if((*stored_map_).*role.partitions, &PartitionInfo::is_loss_accepted);
+    inactive_count += std::ranges::count_if((*stored_map_).*role.partitions, [](const PartitionInfo& partition) {
+      return partition.state != PartitionState::kActive;
+    });
     for (size_t id = 0; id < draft_.nodes.size(); ++id) {
       if (const std::string reason = role.health.describe_impairment(id); !reason.empty()) {
         impaired_nodes[draft_.nodes[id].name] = reason;
@@ -151,13 +201,31 @@ nlohmann::json Controller::get_status() const {
           {"connected_node_count", membership_.get_member_count()},
           {"is_recovering_map", phase_ != Phase::kLeading},
           {"recovering_partition_count", recovering_count},
+          {"inactive_partition_count", inactive_count},
           {"impaired_nodes", impaired_nodes},
           {"shard_weights", shard_weights},
           {"slow_pairs", slow_pairs}};
 }
 
+std::string Controller::describe_map_conflict() const {
+  std::vector<std::string_view> names;
+  for (const NodeInfo* node : membership_.list_conflicting_nodes(draft_)) {
+    names.push_back(node->name);
+  }
+  return names.empty() ? ""
+                       : fmt::format(
+                             "the data of {} belongs to another cluster map than the leader's, because a second "
+                             "map was made while etcd was empty. To continue with that data, stop all other "
+                             "nodes, and start etcd and the controllers with empty data directories. To continue "
+                             "without it, stop the named nodes",
+                             fmt::join(names, ", "));
+}
+
 std::vector<std::string> Controller::list_problems() const {
   std::vector<std::string> problems;
+  if (std::string conflict = describe_map_conflict(); !conflict.empty()) {
+    problems.push_back(std::move(conflict));
+  }
   if (phase_ == Phase::kRestoring) {
     problems.emplace_back("etcd has lost the map, and the leader waits for more ingress and sink nodes");
   } else if (phase_ == Phase::kQuerying) {
@@ -173,10 +241,21 @@ std::vector<std::string> Controller::list_problems() const {
 }
 
 void Controller::send_replies() {
-  while (!pending_replies_.empty() && pending_replies_.front().map_version <= stored_map_->version &&
-         has_write_quorum(*stored_map_, membership_, pending_replies_.front().map_version)) {
-    pending_replies_.front().reply({.body = std::move(pending_replies_.front().body)});
-    pending_replies_.pop_front();
+  for (PendingReply& pending : std::exchange(pending_replies_, {})) {
+    const auto [version, ballot] = pending.saved_map;
+    if (pending.map_version > stored_map_->version) {
+      // A write ends in on_stored or on_deposed, however long a large map takes.
+      pending.deadline = membership_.get_time() + kReplyTimeout;
+      pending_replies_.push_back(std::move(pending));
+    } else if (version == 0 || has_write_quorum(*stored_map_, membership_, version, ballot)) {
+      pending.reply({.body = std::move(pending.body)});
+    } else if (membership_.get_time() >= pending.deadline) {
+      pending.reply(
+          make_failure(ExitCode::kUnavailable,
+                       "too few ingress and sink nodes have saved the map; the request may have taken effect"));
+    } else {
+      pending_replies_.push_back(std::move(pending));
+    }
   }
 }
 

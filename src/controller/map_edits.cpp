@@ -7,7 +7,9 @@
 
 #include "access/credentials.h"
 #include "base/error.h"
+#include "controller/map_store.h"
 #include "routing/consumer_access.h"
+#include "routing/map_transfer.h"
 
 namespace eagerpipe {
 namespace {
@@ -15,6 +17,10 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxConsumerCount = 1000;
+/// Each revocation sends every node a part of the list, which must not delay heartbeats.
+constexpr size_t kMaxRevocationCount = 200'000;
+/// Measuring the map takes a snapshot. This many revocations add far less than kRevocationReserveBytes.
+constexpr size_t kRevocationsPerSizeCheck = 1000;
 
 template <class... Arguments>
 [[noreturn]] void refuse(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -103,6 +109,9 @@ NodeInfo& find_node(ClusterMap& map, const std::string& name) {
 
 json drain_node(ClusterMap& map, const std::string& name, bool is_cancelled) {
   NodeInfo& node = find_node(map, name);
+  if (is_cancelled && std::exchange(node.was_draining, false)) {
+    return {{"map_version", ++map.version}, {"admin_url", node.admin_url}};
+  }
   if (!node.is_running()) {
     refuse("node {} is down", name);
   }
@@ -125,6 +134,18 @@ json remove_node(ClusterMap& map, const std::string& name) {
   return {{"map_version", ++map.version}};
 }
 
+void check_revocation_space(const ClusterMap& map) {
+  const size_t count = map.revoked_credential_ids.size();
+  if (count >= kMaxRevocationCount) {
+    refuse("the cluster has {} revoked credentials; the limit is {}", count, kMaxRevocationCount);
+  }
+  constexpr size_t kMaxBytes = kMaxStoredMapBytes + kRevocationReserveBytes;
+  if (count > 0 && count % kRevocationsPerSizeCheck == 0 && encode_map_update({}, map).size() > kMaxBytes) {
+    refuse("with {} revoked credentials, the compressed map exceeds its limit of {} bytes; apply a smaller model",
+           count, kMaxBytes);
+  }
+}
+
 json revoke_credential(ClusterMap& map, const std::string& id, const PeerIdentity& caller) {
   if (!is_issued_credential_id(id)) {
     refuse("{:?} is not a credential identifier; expected the 16 hexadecimal digits that `issue` printed", id);
@@ -134,6 +155,7 @@ json revoke_credential(ClusterMap& map, const std::string& id, const PeerIdentit
   }
   auto& ids = map.revoked_credential_ids;
   if (const auto position = std::ranges::lower_bound(ids, id); position == ids.end() || *position != id) {
+    check_revocation_space(map);
     ids.insert(position, id);
   }
   return {{"map_version", ++map.version}};

@@ -34,21 +34,24 @@ std::vector<const NodeInfo*> list_holder_nodes(const ClusterMap& map) {
   return nodes;
 }
 
-/// The version with which `node` answered the query; nothing if it has not, or if `map` lacks that version's edits.
+/// The version with which `node` answered the query; nothing if it has not, or if `map` may lack that version's edits.
+/// A map of another lineage without data is as good as an empty disk.
 std::optional<uint64_t> find_covered_version(const NodeInfo& node, const ClusterMap& map,
                                              const Membership& membership) {
-  const std::optional<uint64_t> version = membership.find_queried_map_version(node.name);
-  return version <= map.version ? version : std::nullopt;
+  const std::optional<MapIdentity> answer = membership.find_queried_map(node.name);
+  if (!answer) {
+    return std::nullopt;
+  }
+  if (!answer->can_join(get_identity(map))) {
+    return answer->has_data ? std::nullopt : std::optional<uint64_t>(0);
+  }
+  return answer->version <= map.version && answer->ballot <= map.ballot ? std::optional(answer->version) : std::nullopt;
 }
 
 }  // namespace
 
-bool has_holders(const ClusterMap& map) {
-  return map.ingress_partitions.front().epoch > 0 || map.sink_partitions.front().epoch > 0;
-}
-
 uint64_t choose_first_term_version(const ClusterMap& base, EventLoop& loop) {
-  return skip_versions(base.version, has_holders(base) ? loop.get_wall_time_s() * kVersionsPerSecond : 0, loop);
+  return skip_versions(base.version, base.has_holders() ? loop.get_wall_time_s() * kVersionsPerSecond : 0, loop);
 }
 
 uint64_t choose_first_assignment_version(uint64_t base_version, EventLoop& loop) {
@@ -80,16 +83,27 @@ bool has_restore_quorum(const ClusterMap& map, const Membership& membership) {
          count_missing_nodes(kSinkRole) <= max_missing_count;
 }
 
-bool has_write_quorum(const ClusterMap& stored_map, const Membership& membership, uint64_t min_version) {
+bool can_force_restore(const ClusterMap& map, const Membership& membership) {
+  const auto is_witness = [&](const NodeInfo* node) { return find_covered_version(*node, map, membership) > 0U; };
+  const auto is_replaceable = [&](const NodeInfo* node) {
+    return membership.count_connected_nodes(node->role, map) >= 2;
+  };
+  const std::vector<const NodeInfo*> holders = list_holder_nodes(map);
+  return std::ranges::any_of(holders, is_witness) || std::ranges::all_of(holders, is_replaceable);
+}
+
+bool has_write_quorum(const ClusterMap& stored_map, const Membership& membership, uint64_t min_version,
+                      uint64_t min_ballot) {
   std::vector<const NodeInfo*> holders = list_holder_nodes(stored_map);
   std::erase_if(holders, [](const NodeInfo* node) { return !node->is_running(); });
   const size_t saved_count = std::ranges::count_if(holders, [&](const NodeInfo* node) {
     const Membership::Member* member = membership.find_member(*node);
+    const MapIdentity saved = member != nullptr ? member->saved_map : MapIdentity{};
     // A higher version is another leader's, and may lack the edit.
-    return member != nullptr && member->saved_map_version >= min_version &&
-           member->saved_map_version <= stored_map.version;
+    return saved.lineage == stored_map.lineage && saved.ballot >= min_ballot && saved.version >= min_version &&
+           saved.version <= stored_map.version;
   });
-  return holders.empty() || 2 * saved_count > holders.size();
+  return 2 * saved_count > holders.size();
 }
 
 }  // namespace eagerpipe

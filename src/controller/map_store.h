@@ -8,6 +8,8 @@ namespace eagerpipe {
 
 /// A pipeline that makes the map larger is refused. docs/deployment.md has the etcd option that this needs.
 inline constexpr size_t kMaxStoredMapBytes = 8U << 20;
+/// Revocations may exceed that limit by this much, so that the largest pipeline does not prevent them.
+inline constexpr size_t kRevocationReserveBytes = 1U << 20;
 
 struct StoredUpdate {
   /// From encode_map_update.

@@ -17,12 +17,27 @@ constexpr Duration kSuspicionTimeout = Membership::kFailureTimeout / 2;
 constexpr Duration kLateHeartbeatSilence = 2 * kHeartbeatInterval;
 /// After this long, the silence of most nodes is believed.
 constexpr Duration kMassFailureTimeout = 30s;
+/// A node that only other controllers hear stays up for this long, in which one of them can take the lead.
+constexpr Duration kHandoverTimeout = 2 * Membership::kFailureTimeout;
 /// In flight at once. Snapshots for all nodes of a new cluster would congest the leader's port until links time out.
 constexpr size_t kMaxFirstMapCount = 16;
+/// A removed node keeps its NodeId.
+constexpr size_t kMaxNodeCount = kNoNode;
 
 bool is_known_role(const std::string& role, const ClusterMap& map) {
   return role == kControllerRole || role == kIngressRole || role == kSinkRole ||
          std::ranges::count(map.pipelines.back().stages, role, &StageSpec::role) > 0;
+}
+
+/// Returns whether it changed `node`.
+bool mark_node_down(NodeInfo& node, std::string_view cause) {
+  if (!node.is_running()) {
+    return false;
+  }
+  spdlog::warn("node {} is down: {}", node.name, cause);
+  node.was_draining = node.state == NodeState::kDraining;
+  node.state = NodeState::kDown;
+  return true;
 }
 
 }  // namespace
@@ -35,23 +50,30 @@ class Membership::Session : public LinkHandler {
   }
 
   bool is_connected() const { return member_ != nullptr && !is_checking_exit_; }
-  uint64_t get_map_version() const { return is_connected() ? map_version_ : 0; }
+  /// Empty without a link.
+  MapIdentity get_map_identity() const { return is_connected() ? member_->map_identity : MapIdentity{}; }
 
   void send_update() {
-    if (is_connected() && owner_.is_leader_ && map_version_ > 0) {
-      owner_.sender_.send_update(*link_, map_version_);
+    if (get_map_identity().version > 0) {
+      send_map();
     }
   }
 
-  bool is_first_map_in_flight() const { return get_map_version() > 0 && member_->heartbeat.map_version == 0; }
+  bool is_first_map_in_flight() const { return get_map_identity().version > 0 && member_->heartbeat.map_version == 0; }
 
   /// Returns whether it sent one.
-  bool send_first_map() {
-    if (!is_connected() || map_version_ > 0) {
-      return false;
+  bool send_first_map() { return get_map_identity().version == 0 && send_map(); }
+
+  void request_discard() {
+    if (!std::exchange(is_discard_requested_, true)) {
+      link_->send_message(kDiscardMapType, {});
     }
-    owner_.sender_.send_update(*link_, map_version_);
-    return map_version_ > 0;
+  }
+
+  void announce_stop() {
+    if (is_connected()) {
+      link_->send_message(kControllerIsStoppingType, {});
+    }
   }
 
   void request_map() {
@@ -84,6 +106,26 @@ class Membership::Session : public LinkHandler {
   }
 
  private:
+  bool send_map() {
+    const MapIdentity& published = owner_.published_identity_;
+    if (!is_connected() || !owner_.is_leader_ || !member_->map_identity.can_advance_to(published)) {
+      return false;
+    }
+    owner_.sender_.send_update(*link_, member_->map_identity.version);
+    record_map(published);
+    return true;
+  }
+
+  /// A report may precede the arrival of a map that was sent.
+  void record_map(const MapIdentity& identity) {
+    MapIdentity& known = member_->map_identity;
+    const bool has_data = identity.has_data || (known.has_data && identity.lineage == known.lineage);
+    if (identity.version >= known.version || (identity.version > 0 && identity.lineage != known.lineage)) {
+      known = identity;
+    }
+    known.has_data |= has_data;
+  }
+
   void on_message(MessageType type, ByteView body) override {
     if (is_checking_exit_) {
       return;
@@ -91,9 +133,9 @@ class Membership::Session : public LinkHandler {
     if (member_ == nullptr) {
       type == NodeHello::kType ? handle_hello(decode<NodeHello>(body)) : LinkHandler::on_message(type, body);
     } else if (type == MapVersionAnswer::kType) {
-      handle_map_version(decode<MapVersionAnswer>(body).version);
+      handle_map_version(decode<MapVersionAnswer>(body).identity);
     } else if (type == MapSaved::kType) {
-      member_->saved_map_version = decode<MapSaved>(body).version;
+      member_->saved_map = decode<MapSaved>(body).identity;
       owner_.on_map_saved_();
     } else if (type == StageValidationResult::kType) {
       if (auto result = decode<StageValidationResult>(body); result.id == validation_id_) {
@@ -117,22 +159,27 @@ class Membership::Session : public LinkHandler {
   void handle_hello(const NodeHello& hello) {
     member_ = &owner_.admit(hello);
     member_->session = this;
-    map_version_ = hello.map_version;
+    member_->map_identity = hello.map_identity;
     if (owner_.is_leader_) {
       query_map_version();
     }
     send_update();
   }
 
-  void handle_map_version(uint64_t version) {
-    map_version_ = std::max(map_version_, version);
+  void handle_map_version(const MapIdentity& identity) {
+    record_map(identity);
     if (--unanswered_query_count_ == 0) {
-      member_->queried_map_version = version;
+      member_->queried_map = identity;
     }
   }
 
   void handle_heartbeat(Heartbeat heartbeat) {
-    map_version_ = std::max(map_version_, heartbeat.map_version);
+    record_map(heartbeat.map_identity);
+    if (member_->node.role == kControllerRole) {
+      owner_.reachability_.record_peer_report(heartbeat.received_heartbeats, owner_.observed_time_);
+    } else {
+      owner_.reachability_.record_heartbeat({member_->node.incarnation, heartbeat.sequence}, owner_.observed_time_);
+    }
     const bool confirms_first_map = is_first_map_in_flight() && heartbeat.map_version > 0;
     member_->heartbeat = std::move(heartbeat);
     Duration& peak_delay = member_->peak_heartbeat_delay;
@@ -170,10 +217,10 @@ class Membership::Session : public LinkHandler {
   std::unique_ptr<Link> link_;
   Member* member_ = nullptr;
   FragmentAssembler assembler_;
-  uint64_t map_version_ = 0;
   uint64_t validation_id_ = 0;
   size_t unanswered_query_count_ = 0;
   bool is_map_requested_ = false;
+  bool is_discard_requested_ = false;
   bool is_checking_exit_ = false;
 };
 
@@ -228,6 +275,13 @@ Membership::Member& Membership::admit(const NodeHello& hello) {
     if (listed.name == node.name && listed.role != node.role && listed.state != NodeState::kRemoved) {
       throw FormatError(fmt::format("node {} has role {}, but joined as {}", node.name, node.role, listed.role));
     }
+  }
+  const auto is_listed = [&](const NodeInfo& listed) {
+    return listed.name == node.name && listed.state != NodeState::kRemoved;
+  };
+  if (map.nodes.size() >= kMaxNodeCount && std::ranges::none_of(map.nodes, is_listed)) {
+    throw FormatError(fmt::format("node {} cannot join: the map lists {} present and removed nodes, which is the limit",
+                                  node.name, map.nodes.size()));
   }
   const auto [entry, is_new] = members_.try_emplace(node.name);
   Member& member = entry->second;
@@ -305,26 +359,39 @@ std::vector<uint64_t> Membership::list_failed_controllers() const {
   return incarnations;
 }
 
-bool Membership::update_node_state(NodeInfo& node, const ClusterMap& map) const {
+size_t Membership::count_connected_nodes(std::string_view role, const ClusterMap& map) const {
+  return std::ranges::count_if(members_, [&](const auto& entry) {
+    const Member& member = entry.second;
+    return member.node.role == role && member.session != nullptr && member.session->is_connected() &&
+           member.map_identity.can_join(get_identity(map));
+  });
+}
+
+bool Membership::update_node_state(NodeInfo& node, const ClusterMap& map, bool is_mass_failure_confirmed) const {
   const auto entry = members_.find(node.name);
   const Member* member = entry == members_.end() ? nullptr : &entry->second;
-  const bool has_exited = member != nullptr && member->has_exited;
-  const Duration silence = get_silence(node);
-  if (has_exited || silence > get_failure_timeout(member)) {
-    if (!node.is_running() || (!has_exited && silence < kMassFailureTimeout && is_mass_failure(node.role, map))) {
-      return false;
-    }
-    spdlog::warn("node {} is down: {}", node.name, has_exited ? "its process has exited" : "it sends no heartbeat");
-    node.state = NodeState::kDown;
-    return true;
+  if (member != nullptr && member->has_exited) {
+    return mark_node_down(node, "its process has exited");
+  }
+  if (member != nullptr && !member->map_identity.can_join(get_identity(map))) {
+    return mark_node_down(node, "its disk belongs to another map");
+  }
+  if (const Duration silence = get_silence(node); silence > get_failure_timeout(member)) {
+    const bool is_doubtful =
+        (silence < kHandoverTimeout && reachability_.is_heard_by_peer(node.incarnation, observed_time_)) ||
+        (silence < kMassFailureTimeout && !is_mass_failure_confirmed && node.is_running() &&
+         is_mass_failure(node.role, map));
+    return !is_doubtful && mark_node_down(node, "it sends no heartbeat");
   }
   if (member == nullptr || member->node.role != node.role) {
     return false;
   }
   if (!node.is_running() || member->node.incarnation != node.incarnation) {
     spdlog::info("node {} is up", node.name);
+    const bool is_draining =
+        member->heartbeat.is_drain_requested || (node.was_draining && member->node.incarnation == node.incarnation);
     node = member->node;
-    node.state = NodeState::kUp;
+    node.state = is_draining ? NodeState::kDraining : NodeState::kUp;
     return true;
   }
   if (node.state == NodeState::kUp && member->heartbeat.is_drain_requested) {
@@ -334,13 +401,13 @@ bool Membership::update_node_state(NodeInfo& node, const ClusterMap& map) const 
   return false;
 }
 
-bool Membership::update_nodes(ClusterMap& map) const {
+bool Membership::update_nodes(ClusterMap& map, bool is_mass_failure_confirmed) const {
   bool is_changed = false;
   // The name of a removed node is free for a new process, which gets a new NodeId.
   std::set<std::string_view> listed_names;
   for (NodeInfo& node : map.nodes) {
     if (node.state != NodeState::kRemoved) {
-      is_changed |= update_node_state(node, map);
+      is_changed |= update_node_state(node, map, is_mass_failure_confirmed);
     }
     if (node.state != NodeState::kRemoved || find_member(node) != nullptr) {
       listed_names.insert(node.name);
@@ -348,7 +415,8 @@ bool Membership::update_nodes(ClusterMap& map) const {
   }
   std::vector<NodeInfo> joining_nodes;
   for (const auto& [name, member] : members_) {
-    if (!listed_names.contains(name) && member.session != nullptr && is_known_role(member.node.role, map)) {
+    if (!listed_names.contains(name) && member.session != nullptr && is_known_role(member.node.role, map) &&
+        member.map_identity.can_join(get_identity(map)) && map.nodes.size() + joining_nodes.size() < kMaxNodeCount) {
       spdlog::info("node {} joins as {}", name, member.node.role);
       joining_nodes.push_back(member.node);
       joining_nodes.back().state = NodeState::kUp;
@@ -378,6 +446,7 @@ void Membership::request_validation(const NodeInfo& node, uint64_t id, ByteView 
 void Membership::publish(std::shared_ptr<const ClusterMap> map) {
   is_leader_ = map != nullptr;
   if (is_leader_) {
+    published_identity_ = get_identity(*map);
     sender_.set_map(std::move(map));
     for (Session& session : sessions_) {
       session.send_update();
@@ -388,32 +457,68 @@ void Membership::publish(std::shared_ptr<const ClusterMap> map) {
 
 void Membership::query_map_versions() {
   for (auto& [name, member] : members_) {
-    member.queried_map_version.reset();
+    member.queried_map.reset();
   }
   for (Session& session : sessions_) {
     session.query_map_version();
   }
 }
 
-std::optional<uint64_t> Membership::find_queried_map_version(const std::string& name) const {
+std::optional<MapIdentity> Membership::find_queried_map(const std::string& name) const {
   const auto member = members_.find(name);
-  return member == members_.end() ? std::nullopt : member->second.queried_map_version;
+  return member == members_.end() ? std::nullopt : member->second.queried_map;
 }
 
-uint64_t Membership::get_highest_map_version() const {
-  uint64_t version = 0;
-  for (const Session& session : sessions_) {
-    version = std::max(version, session.get_map_version());
-  }
-  return version;
+bool Membership::has_superseding_map(const ClusterMap& base) const {
+  return std::ranges::any_of(
+      sessions_, [&](const Session& session) { return session.get_map_identity().supersedes(get_identity(base)); });
 }
 
-std::shared_ptr<const ClusterMap> Membership::fetch_highest_map() {
-  if (fetched_map_ != nullptr && fetched_map_->version >= get_highest_map_version()) {
-    return std::exchange(fetched_map_, nullptr);
+std::shared_ptr<const ClusterMap> Membership::fetch_superseding_map(const ClusterMap& base) {
+  if (auto map = std::exchange(fetched_map_, nullptr); map && get_identity(*map).supersedes(get_identity(base))) {
+    return map;
   }
-  std::ranges::max_element(sessions_, {}, &Session::get_map_version)->request_map();
+  const auto get_rank = [&](const Session& session) {
+    const MapIdentity identity = session.get_map_identity();
+    return std::tuple(identity.supersedes(get_identity(base)), identity.has_data, identity.version);
+  };
+  std::ranges::max_element(sessions_, {}, get_rank)->request_map();
   return nullptr;
+}
+
+MapIdentity Membership::merge_map_identities(uint64_t lineage) const {
+  MapIdentity merged{.lineage = lineage};
+  for (const Session& session : sessions_) {
+    if (const MapIdentity identity = session.get_map_identity(); identity.version > 0 && identity.lineage == lineage) {
+      merged.version = std::max(merged.version, identity.version);
+      merged.ballot = std::max(merged.ballot, identity.ballot);
+      merged.has_data |= identity.has_data;
+    }
+  }
+  return merged;
+}
+
+void Membership::discard_foreign_maps(const ClusterMap& map) {
+  for (Session& session : sessions_) {
+    if (const MapIdentity identity = session.get_map_identity();
+        !identity.has_data && !identity.can_join(get_identity(map))) {
+      session.request_discard();
+    }
+  }
+}
+
+std::vector<const NodeInfo*> Membership::list_conflicting_nodes(const ClusterMap& map) const {
+  std::vector<const NodeInfo*> nodes;
+  for (const auto& [name, member] : members_) {
+    if (member.session != nullptr && member.map_identity.has_data && !member.map_identity.can_join(get_identity(map))) {
+      nodes.push_back(&member.node);
+    }
+  }
+  return nodes;
+}
+
+void Membership::announce_stop() {
+  std::ranges::for_each(sessions_, &Session::announce_stop);
 }
 
 }  // namespace eagerpipe

@@ -8,6 +8,7 @@
 
 #include "controller/control_messages.h"
 #include "controller/exclusion.h"
+#include "controller/node_reachability.h"
 #include "routing/map_transfer.h"
 #include "routing/map_view.h"
 #include "transport/transport.h"
@@ -34,10 +35,12 @@ class Membership {
     Heartbeat heartbeat;
     /// The latest answer to request_validation.
     StageValidationResult validation;
+    /// Of the newest map that it has reported, or that was sent to it.
+    MapIdentity map_identity;
     /// Its answer to the latest query_map_versions.
-    std::optional<uint64_t> queried_map_version;
+    std::optional<MapIdentity> queried_map;
     /// Of its latest MapSaved.
-    uint64_t saved_map_version = 0;
+    MapIdentity saved_map;
     Duration last_heard_time{};
     /// The decaying maximum of its heartbeats' delays. It starts high, because a process that starts is busy.
     Duration peak_heartbeat_delay = kHeartbeatInterval * 2;
@@ -57,13 +60,21 @@ class Membership {
   Duration get_time() const { return observed_time_; }
 
   /// Adds the nodes that have joined to `map`, and updates states and incarnations. Returns whether it changed any.
-  bool update_nodes(ClusterMap& map) const;
+  /// Unless `is_mass_failure_confirmed`, the silence of most nodes of a role is believed only after a long time.
+  bool update_nodes(ClusterMap& map, bool is_mass_failure_confirmed = false) const;
   /// Null unless this incarnation of `node` has connected.
   const Member* find_member(const NodeInfo& node) const;
   /// For how long the next heartbeat has been overdue.
   Duration get_heartbeat_delay(const Member& member) const;
   /// Most nodes went silent together, so probably this controller is cut off.
   bool is_isolated() const;
+  /// Another controller hears nodes that this one does not, and more in total.
+  bool has_better_peer() const { return reachability_.has_better_peer(observed_time_); }
+  std::vector<HeartbeatId> list_recent_heartbeats() const {
+    return reachability_.list_recent_heartbeats(observed_time_);
+  }
+  /// Of the nodes of `role` that can join `map`, whether or not it lists them.
+  size_t count_connected_nodes(std::string_view role, const ClusterMap& map) const;
   /// Their incarnations.
   std::vector<uint64_t> list_failed_controllers() const;
   size_t get_member_count() const { return members_.size(); }
@@ -80,11 +91,18 @@ class Membership {
   /// heartbeat would not do, because it may have been sent before the previous leader's last map.
   void query_map_versions();
   /// The answer of the node that is named `name`, if it has arrived.
-  std::optional<uint64_t> find_queried_map_version(const std::string& name) const;
-  /// The highest version that a connected node has.
-  uint64_t get_highest_map_version() const;
-  /// Returns a node's map of that version once it has arrived; until then asks for it and returns null.
-  std::shared_ptr<const ClusterMap> fetch_highest_map();
+  std::optional<MapIdentity> find_queried_map(const std::string& name) const;
+  /// Whether a connected node has a map that supersedes `base`.
+  bool has_superseding_map(const ClusterMap& base) const;
+  /// Needs has_superseding_map. Returns such a map once it has arrived; until then asks for it and returns null.
+  std::shared_ptr<const ClusterMap> fetch_superseding_map(const ClusterMap& base);
+  /// The maximum of each field over the connected nodes that have a map of `lineage`.
+  MapIdentity merge_map_identities(uint64_t lineage) const;
+  /// Sends kDiscardMapType to each node without data that cannot join `map`.
+  void discard_foreign_maps(const ClusterMap& map);
+  /// The connected nodes with data that cannot join `map`.
+  std::vector<const NodeInfo*> list_conflicting_nodes(const ClusterMap& map) const;
+  void announce_stop();
 
  private:
   Member& admit(const NodeHello& hello);
@@ -92,7 +110,7 @@ class Membership {
   void send_first_maps();
   Duration get_silence(const NodeInfo& node) const;
   Duration get_failure_timeout(const Member* member) const;
-  bool update_node_state(NodeInfo& node, const ClusterMap& map) const;
+  bool update_node_state(NodeInfo& node, const ClusterMap& map, bool is_mass_failure_confirmed) const;
   bool is_mass_failure(const std::string& role, const ClusterMap& map) const;
 
   EventLoop& loop_;
@@ -111,6 +129,8 @@ class Membership {
   bool are_most_nodes_late_ = false;
   bool is_leader_ = false;
   MapSender sender_{kNodeAudience};
+  MapIdentity published_identity_;
+  NodeReachability reachability_;
   std::shared_ptr<const ClusterMap> fetched_map_;
 };
 

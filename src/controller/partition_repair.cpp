@@ -68,18 +68,31 @@ class Repair {
   }
 
   std::vector<AcceptedLoss> accept_losses() {
+    const auto is_running = [this](ShardId shard) { return view_.nodes[shard.node].is_running(); };
     std::vector<AcceptedLoss> losses;
     for (size_t id = 0; id < partitions_.size(); ++id) {
       PartitionInfo partition = partitions_[id];
-      if (partition.epoch > 0 && partition.state != PartitionState::kActive) {
+      if (partition.epoch > 0 && partition.state != PartitionState::kActive &&
+          (std::ranges::any_of(partition.list_copies(), is_running) || get_layout().choose_primary())) {
         losses.push_back({static_cast<PartitionId>(id), describe_loss(view_, list_reported_copies(id))});
         partition.state = PartitionState::kWaiting;
-        partition.is_restoring = partition.is_giving_up_entries();
+        partition.is_restoring = partition.is_giving_up_entries() && is_running(partition.holders[0].shard);
         partition.is_loss_accepted = true;
         replace(id, std::move(partition));
       }
     }
     return losses;
+  }
+
+  bool withdraw_losses() {
+    for (size_t id = 0; id < partitions_.size(); ++id) {
+      if (partitions_[id].is_loss_accepted && !partitions_[id].is_restoring) {
+        PartitionInfo partition = partitions_[id];
+        partition.is_loss_accepted = false;
+        replace(id, std::move(partition));
+      }
+    }
+    return is_changed_;
   }
 
  private:
@@ -309,7 +322,8 @@ class Repair {
     const auto [action, shard] = compare_copies(view_, partition, copies);
     if (action == kDeclareLost) {
       partition.state = PartitionState::kLost;
-    } else if (action == kRestore) {
+    } else if (action == kRestore && (shard.is_valid() || !partition.is_restoring)) {
+      // A restorer that has failed had the entries that the operator meant to keep, so no empty shard replaces it.
       if (const std::optional<ShardId> restorer = shard.is_valid() ? shard : get_layout().choose_primary()) {
         move_to_front(partition, find_or_add_holder(partition, *restorer));
         if (partition.is_loss_accepted && !partition.is_restoring) {
@@ -437,6 +451,10 @@ bool repair_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
 
 std::vector<AcceptedLoss> accept_partition_losses(const RoleView& view, std::vector<PartitionInfo>& partitions) {
   return Repair(view, partitions).accept_losses();
+}
+
+bool withdraw_partition_losses(const RoleView& view, std::vector<PartitionInfo>& partitions) {
+  return Repair(view, partitions).withdraw_losses();
 }
 
 void check_copies_retained(const std::vector<NodeInfo>& nodes, const PartitionInfo& before,

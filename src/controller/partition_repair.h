@@ -21,8 +21,12 @@ struct AcceptedLoss {
 };
 
 /// The operator's override for each waiting or lost partition. Unless a copy turns out to be complete,
-/// repair_partitions then starts a new history, with the intact entries of all running nodes.
+/// repair_partitions then starts a new history, with the intact entries of all running nodes. A partition that no
+/// running node could continue is left out, because the first node to start would otherwise replace all of its copies.
 std::vector<AcceptedLoss> accept_partition_losses(const RoleView& view, std::vector<PartitionInfo>& partitions);
+/// Cancels the overrides that have not started a new history yet. They were given for other running nodes than
+/// `view`'s.
+bool withdraw_partition_losses(const RoleView& view, std::vector<PartitionInfo>& partitions);
 
 /// Checks I13: a change unlists a copy only if two other running nodes are complete, or a loss was accepted.
 void check_copies_retained(const std::vector<NodeInfo>& nodes, const PartitionInfo& before, const PartitionInfo& after);

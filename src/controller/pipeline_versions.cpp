@@ -36,6 +36,18 @@ bool is_valid_successor(const StageSpec& next, const StageSpec& current) {
   return next.role == current.role && (next.type == current.type || (next.is_plugin() && current.is_plugin()));
 }
 
+/// Empty if the map of `snapshot` can be stored, and loaded even after all of its other lists have grown.
+std::string describe_excess_size(ByteView snapshot) {
+  constexpr size_t kMaxContentBytes = kMaxMapContentBytes / 2;
+  if (snapshot.size() > kMaxStoredMapBytes) {
+    return fmt::format("the compressed map has {} bytes; the limit is {}", snapshot.size(), kMaxStoredMapBytes);
+  }
+  const size_t size = get_map_content_size(snapshot);
+  return size > kMaxContentBytes
+             ? fmt::format("the uncompressed map has {} bytes; the limit is {}", size, kMaxContentBytes)
+             : "";
+}
+
 }  // namespace
 
 PipelineSpec parse_next_pipeline(const PipelineSpec& current, const nlohmann::json& arguments) {
@@ -70,9 +82,9 @@ bool PipelineProposal::advance(const ClusterMap& map, Membership& membership) {
       return false;
     }
     for (uint32_t index = 0; index < pipeline_.stages.size(); ++index) {
-      const ValidateStage request{id_, select_stage_settings(pipeline_, index, pipeline_.version), index};
-      if (request.pipeline != select_stage_settings(map.pipelines.back(), index, pipeline_.version)) {
-        requests_[pipeline_.stages[index].role] = encode(request);
+      const ClusterMap carrier{.pipelines = {select_stage_settings(pipeline_, index, pipeline_.version)}};
+      if (carrier.pipelines.front() != select_stage_settings(map.pipelines.back(), index, pipeline_.version)) {
+        requests_[pipeline_.stages[index].role] = encode(ValidateStage{id_, encode_map_update({}, carrier), index});
       }
     }
   }
@@ -96,17 +108,15 @@ bool PipelineProposal::check_space(const ClusterMap& map, Duration elapsed_time)
     measured_version_count_ = map.pipelines.size();
     ClusterMap next_map = map;
     next_map.pipelines.push_back(pipeline_);
-    map_bytes_ = encode_map_update({}, next_map).size();
+    size_error_ = describe_excess_size(encode_map_update({}, next_map));
   }
-  if (map_bytes_ > kMaxStoredMapBytes && (map.pipelines.size() == 1 || elapsed_time > kPruningTimeout)) {
+  if (!size_error_.empty() && (map.pipelines.size() == 1 || elapsed_time > kPruningTimeout)) {
     std::vector<uint32_t> versions(map.pipelines.size());
     std::ranges::transform(map.pipelines, versions.begin(), &PipelineSpec::version);
-    throw Error(ExitCode::kBadInput,
-                fmt::format("with this pipeline and the versions in use ({}), the compressed map has {} bytes; the "
-                            "limit is {}",
-                            fmt::join(versions, ", "), map_bytes_, kMaxStoredMapBytes));
+    throw Error(ExitCode::kBadInput, fmt::format("with this pipeline and the versions in use ({}), {}",
+                                                 fmt::join(versions, ", "), size_error_));
   }
-  return map_bytes_ <= kMaxStoredMapBytes;
+  return size_error_.empty();
 }
 
 std::vector<const NodeInfo*> PipelineProposal::collect_results(const ClusterMap& map, const Membership& membership,

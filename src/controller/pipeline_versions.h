@@ -33,9 +33,10 @@ class PipelineProposal {
   Duration start_time_;
   /// The encoded ValidateStage of each role whose stage changes. Empty until the map has space.
   std::map<std::string, Bytes> requests_;
-  /// The map's number of versions when its size was last computed, and that size with `pipeline_`.
+  /// The map's number of versions when its size was last computed, and the limit that it exceeds with `pipeline_`, if
+  /// any.
   size_t measured_version_count_ = 0;
-  size_t map_bytes_ = 0;
+  std::string size_error_;
 };
 
 /// Removes the versions that no stream can need, by the ingress primaries' heartbeats. Returns whether there were any.

@@ -21,6 +21,20 @@ std::filesystem::path get_log_directory(const NodeConfig& config, size_t shard_i
   return config.data_directory / "log" / std::to_string(shard_index);
 }
 
+std::filesystem::path get_map_directory(const NodeConfig& config) {
+  return config.data_directory / "map";
+}
+
+/// Deletes the files of a Disk. The directory may be a mount point.
+void remove_segment_files(const std::filesystem::path& directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().filename().string().starts_with("segment-")) {
+      std::filesystem::remove(entry.path());
+    }
+  }
+  synchronize_directory(directory);
+}
+
 FileDescriptor lock_data_directory(const std::filesystem::path& directory) {
   std::filesystem::create_directories(directory);
   FileDescriptor lock = lock_directory(directory, LockMode::kFailIfLocked);
@@ -75,7 +89,7 @@ void add_counters(json& sum, const json& addend) {
 
 }  // namespace
 
-Node::Node(NodeConfig config)
+Node::Node(NodeConfig config, std::function<void()> request_restart)
     : config_(keep_existing_shards(std::move(config))),
       local_addresses_(resolve_port_addresses(config_)),
       directory_lock_(lock_data_directory(config_.data_directory)),
@@ -85,15 +99,19 @@ Node::Node(NodeConfig config)
       agent_thread_("agent", config_, emulator_.get()) {
   try {
     start_shards();
-    const auto start_agent = [this] {
+    const auto restart_node = [this, request_restart = std::move(request_restart)](bool is_map_discarded) {
+      is_map_discarded_ = is_map_discarded;
+      request_restart();
+    };
+    const auto start_agent = [this, restart_node] {
       std::vector<Shard*> shards;
       for (ShardThread& owner : shards_) {
         shards.push_back(&*owner.shard);
       }
       EventLoop& loop = agent_thread_.get_loop();
-      agent_disk_ = open_file_disk(agent_thread_.get_loop(), config_.data_directory / "map", WriteMethod::kBuffered);
+      agent_disk_ = open_file_disk(agent_thread_.get_loop(), get_map_directory(config_), WriteMethod::kBuffered);
       agent_.emplace(loop, agent_thread_.get_network(), *agent_disk_, config_, incarnation_, std::move(shards),
-                     std::bind_front(&SandboxValidator::validate_stage, &validator_));
+                     restart_node, std::bind_front(&SandboxValidator::validate_stage, &validator_));
       port_monitor_.emplace(loop, agent_thread_.get_network(), config_, [this] { return agent_->get_map(); });
       if (config_.has_stage()) {
         start_watchdog();
@@ -162,6 +180,24 @@ void Node::stop_threads() {
   agent_thread_.stop();
 }
 
+void Node::stop_for_restart() {
+  stop_threads();
+  // A tap may have opened a stream since the agent's last reports.
+  if (!is_map_discarded_ ||
+      std::ranges::any_of(shards_, [](const ShardThread& owner) { return owner.shard->has_log_entries(); })) {
+    return;
+  }
+  // An empty log still has the epochs of the discarded map. The map goes last, so that a crash repeats this.
+  for (size_t index = 0; ShardThread & owner : shards_) {
+    if (owner.disk != nullptr) {
+      owner.disk->cancel_operations();
+      remove_segment_files(get_log_directory(config_, index++));
+    }
+  }
+  agent_disk_->cancel_operations();
+  remove_segment_files(get_map_directory(config_));
+}
+
 json Node::call_shards(const std::function<json(ShardThread&)>& function) {
   std::vector<std::future<json>> futures;
   for (ShardThread& owner : shards_) {
@@ -179,8 +215,10 @@ std::shared_ptr<const ClusterMap> Node::get_map() {
 }
 
 json Node::get_status() {
-  const auto [map, has_leader, down_ports] = wait_for_result(agent_thread_.submit(
-      [this] { return std::tuple(agent_->get_map(), agent_->has_leader(), port_monitor_->list_down_ports()); }));
+  const auto [map, has_leader, down_ports, map_disk_error] = wait_for_result(agent_thread_.submit([this] {
+    return std::tuple(agent_->get_map(), agent_->has_leader(), port_monitor_->list_down_ports(),
+                      agent_->get_disk_error());
+  }));
   const NodeId id = map->find_incarnation(incarnation_);
   json status = {{"name", config_.name},
                  {"role", config_.role},
@@ -195,7 +233,10 @@ json Node::get_status() {
     status["heap"] = {{"allocated_bytes", *heap_bytes}};
   }
   json shards = call_shards([](ShardThread& owner) { return owner.shard->get_status(); });
-  for (const json& shard : shards) {
+  for (json& shard : shards) {
+    if (json& log = shard["log"]; !log.is_null() && log["disk_error"].get<std::string>().empty()) {
+      log["disk_error"] = map_disk_error;
+    }
     add_counters(status["buffers"], shard["buffers"]);
     for (size_t port = 0; port < shard["ports"].size(); ++port) {
       add_counters(status["ports"][port], shard["ports"][port]);
@@ -271,7 +312,11 @@ std::set<Address> Node::list_peer_addresses(const json& arguments, const std::st
 }
 
 void Node::request_drain() {
-  wait_for_result(agent_thread_.submit([this] { agent_->request_drain(); }));
+  agent_thread_.submit([this] { agent_->request_drain(); });
+}
+
+bool Node::are_controllers_stopped() {
+  return wait_for_result(agent_thread_.submit([this] { return agent_->are_controllers_stopped(); }));
 }
 
 }  // namespace eagerpipe

@@ -18,8 +18,9 @@ namespace eagerpipe {
 /// thread, and throw Error.
 class Node {
  public:
-  /// Returns when the logs are scanned and the shards listen.
-  explicit Node(NodeConfig config);
+  /// Returns when the logs are scanned and the shards listen. `request_restart` is called on another thread if the
+  /// owner must call stop_for_restart and replace this object.
+  Node(NodeConfig config, std::function<void()> request_restart);
   ~Node() { stop_threads(); }
 
   const NodeConfig& get_config() const { return config_; }
@@ -32,6 +33,10 @@ class Node {
   /// Needs the emulator.
   void inject_fault(const std::string& name, const nlohmann::json& arguments);
   void request_drain();
+  /// As NodeAgent::are_controllers_stopped.
+  bool are_controllers_stopped();
+  /// Deletes the saved map and the empty log if the leader has discarded that map. Only the destructor may follow.
+  void stop_for_restart();
 
  private:
   struct ShardThread {
@@ -62,6 +67,8 @@ class Node {
   std::vector<SocketAddress> local_addresses_;
   FileDescriptor directory_lock_;
   uint64_t incarnation_;
+  /// Written on the agent's thread.
+  bool is_map_discarded_ = false;
   std::unique_ptr<LinkEmulator> emulator_;
   std::list<ShardThread> shards_;
   LoopThread agent_thread_;

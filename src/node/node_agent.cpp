@@ -24,6 +24,9 @@ class NodeAgent::ControllerLink : public LinkHandler {
     connect();
   }
 
+  bool is_connected() const { return is_connected_; }
+  bool has_announced_stop() const { return has_announced_stop_; }
+
   void send_heartbeat(ByteView heartbeat) {
     if (is_connected_) {
       send_fragments(*link_, Heartbeat::kType, heartbeat);
@@ -32,7 +35,7 @@ class NodeAgent::ControllerLink : public LinkHandler {
 
   void report_saved_map() {
     if (is_connected_ && agent_.config_.has_log()) {
-      link_->send(MapSaved{agent_.saved_map_.get_written_version()});
+      link_->send(MapSaved{agent_.saved_map_.get_written_identity()});
     }
   }
 
@@ -44,8 +47,10 @@ class NodeAgent::ControllerLink : public LinkHandler {
 
   void on_connected() override {
     is_connected_ = true;
+    has_announced_stop_ = false;
     connect_time_ = agent_.loop_.get_time();
-    link_->send(NodeHello{agent_.config_.cluster.id, agent_.get_map()->version, agent_.node_});
+    link_->send(NodeHello{agent_.config_.cluster.id, agent_.get_map()->version, agent_.node_, kNodeProtocolVersion,
+                          agent_.get_map_identity()});
     report_saved_map();
   }
 
@@ -54,9 +59,17 @@ class NodeAgent::ControllerLink : public LinkHandler {
       agent_.map_confirmation_time_ = TimePoint(Duration(decode<int64_t>(body)));
       agent_.last_leader_time_ = agent_.loop_.get_time();
     } else if (type == kQueryMapVersionType) {
-      link_->send(MapVersionAnswer{agent_.get_map()->version});
+      link_->send(MapVersionAnswer{agent_.get_map_identity()});
     } else if (type == kRequestMapType) {
-      send_fragments(*link_, kMapUpdateType, encode_map_update({}, *agent_.get_map()));
+      ClusterMap map = *agent_.get_map();
+      map.has_data = agent_.get_map_identity().has_data;
+      send_fragments(*link_, kMapUpdateType, encode_map_update({}, map));
+    } else if (type == kDiscardMapType) {
+      if (!agent_.get_map_identity().has_data) {
+        agent_.request_restart(true, "its map has no data, and the leader has another");
+      }
+    } else if (type == kControllerIsStoppingType) {
+      has_announced_stop_ = true;
     } else if (type == StartProbe::kType) {
       start_probe(decode<StartProbe>(body));
     } else if (type != kMapUpdateType && type != ValidateStage::kType) {
@@ -73,7 +86,8 @@ class NodeAgent::ControllerLink : public LinkHandler {
   }
 
   void validate_stage(const ValidateStage& request) {
-    agent_.validate_stage(request.pipeline, request.stage_index, [this, id = request.id](std::string error) {
+    const auto map = apply_map_update({}, request.pipeline_map);
+    agent_.validate_stage(map->pipelines.at(0), request.stage_index, [this, id = request.id](std::string error) {
       if (is_connected_) {
         link_->send(StageValidationResult{id, std::move(error)});
       }
@@ -109,17 +123,19 @@ class NodeAgent::ControllerLink : public LinkHandler {
   std::unique_ptr<Link> link_;
   FragmentAssembler assembler_;
   bool is_connected_ = false;
+  bool has_announced_stop_ = false;
   TimePoint connect_time_;
   size_t failure_count_ = 0;
   Timer reconnect_timer_;
 };
 
 NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeConfig& config, uint64_t incarnation,
-                     std::vector<Shard*> shards, StageValidator validate_stage)
+                     std::vector<Shard*> shards, RestartHandler restart_node, StageValidator validate_stage)
     : loop_(loop),
       config_(config),
       node_(config.describe(incarnation)),
       shards_(std::move(shards)),
+      restart_node_(std::move(restart_node)),
       validate_stage_(std::move(validate_stage)),
       stage_monitor_(loop, config.role, std::bind_front(&NodeAgent::validate_stage, this)),
       saved_map_(disk, config.cluster.id, [this] { std::ranges::for_each(links_, &ControllerLink::report_saved_map); }),
@@ -130,13 +146,12 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
       heartbeat_timer_(loop, [this] {
         collect_reports();
         follow_peers_without_leader();
+        saved_map_.retry_failed_write();
       }) {
   heartbeat_.reports.resize(config.has_log() ? shards_.size() : 0);
   heartbeat_.pipeline_usages.resize(config.role == kIngressRole ? shards_.size() : 0);
   send_map_to_shards();
-  for (const Endpoint& endpoint : config.cluster.controllers) {
-    links_.emplace_back(*this, endpoint);
-  }
+  collect_reports();
   heartbeat_timer_.start_periodic(kHeartbeatInterval);
 }
 
@@ -146,14 +161,44 @@ bool NodeAgent::has_leader() const {
   return last_leader_time_ && loop_.get_time() - *last_leader_time_ < Membership::kFailureTimeout;
 }
 
+bool NodeAgent::are_controllers_stopped() const {
+  return std::ranges::none_of(links_, &ControllerLink::is_connected) &&
+         std::ranges::any_of(links_, &ControllerLink::has_announced_stop);
+}
+
 void NodeAgent::request_drain() {
+  if (Controller* controller = shards_.front()->get_controller()) {
+    return shards_.front()->get_loop().post([controller] { controller->announce_stop(); });
+  }
   heartbeat_.is_drain_requested = true;
   collect_reports();
 }
 
+MapIdentity NodeAgent::get_map_identity() const {
+  MapIdentity identity = get_identity(*get_map());
+  identity.has_data |= has_log_entries_;
+  return identity;
+}
+
+bool NodeAgent::changes_node_id(const ClusterMap& map) const {
+  const NodeId id = get_map()->find_incarnation(node_.incarnation);
+  return id != kNoNode && map.find_incarnation(node_.incarnation) != id;
+}
+
+void NodeAgent::request_restart(bool is_map_discarded, std::string_view cause) {
+  if (!std::exchange(is_restarting_, true)) {
+    spdlog::warn("this node restarts: {}", cause);
+    restart_node_(is_map_discarded);
+  }
+}
+
 void NodeAgent::accept_map(std::shared_ptr<const ClusterMap> map) {
-  if (map->cluster_id != config_.cluster.id || map->version <= get_map()->version) {
+  if (is_restarting_ || map->cluster_id != config_.cluster.id ||
+      !get_map_identity().can_advance_to(get_identity(*map))) {
     return;
+  }
+  if (changes_node_id(*map)) {
+    return request_restart(false, "the leader's map does not have its node_id");
   }
   saved_map_.save(std::move(map));
   send_map_to_shards();
@@ -210,25 +255,38 @@ void NodeAgent::collect_reports() {
       if (needs_confirmation) {
         shards_[index]->confirm_map(time);
       }
-      loop_.post(
-          [this, index, report = shards_[index]->get_report(), usage = shards_[index]->get_pipeline_usage()]() mutable {
-            add_report(index, std::move(report), std::move(usage));
-          });
+      Shard& shard = *shards_[index];
+      ShardReport report{shard.get_report(), shard.get_pipeline_usage(), shard.has_log_entries()};
+      if (const Controller* controller = shard.get_controller()) {
+        report.received_heartbeats = controller->list_recent_heartbeats();
+      }
+      loop_.post([this, index, report = std::move(report)]() mutable { add_report(index, std::move(report)); });
     });
   }
 }
 
-void NodeAgent::add_report(size_t shard_index, LogReport report, PipelineUsage usage) {
+void NodeAgent::add_report(size_t shard_index, ShardReport report) {
+  has_log_entries_ |= report.has_log_entries;
   if (config_.has_log()) {
-    heartbeat_.reports[shard_index] = std::move(report);
-  } else if (heartbeat_.stage_error.empty() && !report.role_error.empty()) {
-    heartbeat_.stage_error = std::move(report.role_error);
+    report.log.disk_error = report.log.disk_error.empty() ? get_disk_error() : report.log.disk_error;
+    heartbeat_.reports[shard_index] = std::move(report.log);
+  } else if (heartbeat_.stage_error.empty() && !report.log.role_error.empty()) {
+    heartbeat_.stage_error = std::move(report.log.role_error);
   }
   if (config_.role == kIngressRole) {
-    heartbeat_.pipeline_usages[shard_index] = std::move(usage);
+    heartbeat_.pipeline_usages[shard_index] = std::move(report.usage);
+  }
+  if (shard_index == 0) {
+    heartbeat_.received_heartbeats = std::move(report.received_heartbeats);
   }
   if (--missing_report_count_ == 0) {
     heartbeat_.time_ns = loop_.get_time().time_since_epoch() / 1ns;
+    // NodeHello says whether the log has entries, so the links wait for the first reports.
+    for (size_t index = links_.size(); index < config_.cluster.controllers.size(); ++index) {
+      links_.emplace_back(*this, config_.cluster.controllers[index]);
+    }
+    heartbeat_.map_identity = get_map_identity();
+    ++heartbeat_.sequence;
     const Bytes heartbeat = encode(heartbeat_);
     for (ControllerLink& link : links_) {
       link.send_heartbeat(heartbeat);

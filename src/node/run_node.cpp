@@ -1,45 +1,79 @@
 #include "node/run_node.h"
 
-#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
 
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
 #include "base/heap.h"
 #include "node/admin_server.h"
+#include "node/node_drain.h"
 #include "runtime/stop_signals.h"
 
 namespace eagerpipe {
 namespace {
 
-constexpr Duration kDrainPollInterval = 50ms;
+/// An orderly stop lets a leader resign. It cannot interrupt a log scan, a stage call or a blocked disk, and no data
+/// depends on it.
+constexpr Duration kOrderlyStopTimeout = 1500ms;
 
-/// Also returns true if the drain cannot progress, as when the whole cluster is being stopped.
-bool is_drain_over(Node& node) {
-  const nlohmann::json status = node.get_status();
-  if (!status["has_leader"] || status["node_id"].is_null() || status["role"] == kControllerRole) {
-    return true;
+/// What signals and the node's agent ask of the main thread. A later value overrides an earlier one.
+enum class Command : uint8_t { kRun, kRestart, kDrain, kStop };
+
+class CommandSlot {
+ public:
+  void post_command(Command command) {
+    const std::lock_guard lock(mutex_);
+    command_ = std::max(command_, command);
+    wakeup_.notify_one();
   }
-  const std::shared_ptr<const ClusterMap> map = node.get_map();
-  const NodeId id = status["node_id"];
-  if (!map->has_replacements(id)) {
-    spdlog::warn("too few other {} nodes are up to take over", node.get_config().role);
-    return true;
+
+  /// Waits for a command other than kRun. It returns each kRestart once.
+  Command take_command() {
+    std::unique_lock lock(mutex_);
+    wakeup_.wait(lock, [this] { return command_ != Command::kRun; });
+    return command_ == Command::kRestart ? std::exchange(command_, Command::kRun) : command_;
   }
-  const auto has_streams = [](const nlohmann::json& shard) { return shard["role"].value("stream_count", 0) > 0; };
-  return !status["is_ready"] && map->count_copies(id) == 0 && std::ranges::none_of(status["shards"], has_streams);
+
+  bool wait_for_stop(Duration timeout) {
+    std::unique_lock lock(mutex_);
+    return wakeup_.wait_for(lock, timeout, [this] { return command_ == Command::kStop; });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable wakeup_;
+  Command command_ = Command::kRun;
+};
+
+[[noreturn]] void handle_signals(const StopSignals& signals, const std::shared_ptr<CommandSlot>& commands) {
+  if (signals.wait() != SIGINT) {
+    commands->post_command(Command::kDrain);
+    signals.wait();
+  }
+  commands->post_command(Command::kStop);
+  std::this_thread::sleep_for(kOrderlyStopTimeout);
+  std::_Exit(static_cast<int>(ExitCode::kSuccess));
 }
 
-void drain(Node& node, const StopSignals& signals) {
-  spdlog::info("draining; another signal stops the node at once");
-  node.request_drain();
-  const auto deadline = std::chrono::steady_clock::now() + node.get_config().drain_timeout;
-  while (!is_drain_over(node) && signals.wait_for(kDrainPollInterval) == 0) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      spdlog::warn("the node still has work after node.drain_timeout_s");
-      return;
-    }
+/// Returns whether the node must start again.
+bool run_incarnation(const NodeConfig& config, CommandSlot& commands) {
+  Node node(config, [&commands] { commands.post_command(Command::kRestart); });
+  std::optional<AdminServer> admin_server(std::in_place, node);
+  spdlog::info("node {} runs as {}; shard count {}", config.name, config.role, node.get_config().shard_count);
+  const Command command = commands.take_command();
+  if (command == Command::kRestart) {
+    admin_server.reset();
+    node.stop_for_restart();
+    return true;
   }
+  if (command == Command::kDrain) {
+    drain_before_stop(node, std::bind_front(&CommandSlot::wait_for_stop, &commands));
+  }
+  spdlog::info("stopping");
+  return false;
 }
 
 }  // namespace
@@ -53,14 +87,10 @@ void run_node(NodeConfig config) {
   } else {
     start_heap_purge_threads();
   }
-  Node node(std::move(config));
-  const AdminServer admin_server(node);
-  spdlog::info("node {} runs as {}; shard count {}", node.get_config().name, node.get_config().role,
-               node.get_config().shard_count);
-  if (signals.wait() != SIGINT) {
-    drain(node, signals);
+  const auto commands = std::make_shared<CommandSlot>();
+  std::thread(handle_signals, signals, commands).detach();
+  while (run_incarnation(config, *commands)) {
   }
-  spdlog::info("stopping");
 }
 
 }  // namespace eagerpipe

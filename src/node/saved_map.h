@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "routing/cluster_map.h"
+#include "controller/map_identity.h"
 #include "runtime/disk.h"
 
 namespace eagerpipe {
@@ -15,7 +15,7 @@ namespace eagerpipe {
 class SavedMap {
  public:
   /// Throws Error (kBadConfiguration) if the disk has the map of another cluster. Damaged files count as absent.
-  /// `on_written` is called after each write.
+  /// `on_written` is called after each successful write.
   SavedMap(
       Disk& disk, uint64_t cluster_id, std::function<void()> on_written = [] {});
   ~SavedMap() { disk_.cancel_operations(); }
@@ -24,9 +24,12 @@ class SavedMap {
   const std::shared_ptr<const ClusterMap>& get() const { return map_; }
   /// Writes in the background. Of the maps that arrive during a write, only the last is written.
   void save(std::shared_ptr<const ClusterMap> map);
-  /// The version that was loaded, or whose write ended last. A failed write counts: otherwise no command could be
-  /// acknowledged in a cluster with full disks.
-  uint64_t get_written_version() const { return written_version_; }
+  /// Repeats the last write if it has failed. Call it periodically.
+  void retry_failed_write();
+  /// Of the newest map that is durable.
+  const MapIdentity& get_written_identity() const { return written_identity_; }
+  /// Why the last write has failed; empty if it has not.
+  const std::string& get_error() const { return error_; }
 
  private:
   void load(FileId file);
@@ -34,16 +37,21 @@ class SavedMap {
 
   Disk& disk_;
   std::function<void()> on_written_;
-  uint64_t written_version_ = 0;
+  MapIdentity written_identity_;
+  std::string error_;
   std::shared_ptr<const ClusterMap> map_ = std::make_shared<ClusterMap>();
   /// The file with the newest durable map.
   FileId file_ = 0;
+  /// The file for the next snapshot.
+  FileId spare_file_ = 1;
   /// The map at the end of that file; null if the next write is a snapshot.
   std::shared_ptr<const ClusterMap> written_map_;
   uint64_t file_size_ = 0;
   uint64_t delta_count_ = 0;
   bool is_writing_ = false;
   Bytes record_;
+  /// Null unless `record_` is a snapshot of that map, which a retry then need not encode again.
+  std::shared_ptr<const ClusterMap> snapshot_map_;
   ByteView record_view_;
 };
 

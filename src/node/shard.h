@@ -42,6 +42,8 @@ class Shard {
   }
   /// Without a running log, it has only `role_error`.
   LogReport get_report() const;
+  /// Also before the role has started.
+  bool has_log_entries() const { return log_ != nullptr && log_->get_used_bytes() > 0; }
   /// Empty unless there is a version to prune.
   PipelineUsage get_pipeline_usage() const;
   /// Creates and destroys a stage on this shard. Returns the cause of a failure, or an empty string.

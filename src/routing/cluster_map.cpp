@@ -40,6 +40,13 @@ const PipelineSpec* ClusterMap::find_pipeline(uint32_t pipeline_version) const {
   return pipeline == pipelines.end() ? nullptr : &*pipeline;
 }
 
+bool ClusterMap::has_holders() const {
+  const auto is_assigned = [](const std::vector<PartitionInfo>& partitions) {
+    return !partitions.empty() && partitions.front().epoch > 0;
+  };
+  return is_assigned(ingress_partitions) || is_assigned(sink_partitions);
+}
+
 NodeId ClusterMap::find_incarnation(uint64_t incarnation) const {
   const auto node = std::ranges::find(nodes, incarnation, &NodeInfo::incarnation);
   return node == nodes.end() ? kNoNode : node - nodes.begin();

@@ -30,6 +30,8 @@ struct NodeInfo {
   NodeState state = NodeState::kDown;
   std::vector<Endpoint> shards;
   std::string admin_url;
+  /// It is down, and was draining before. The drain continues if the same incarnation returns.
+  bool was_draining = false;
 
   bool is_running() const { return state == NodeState::kUp || state == NodeState::kDraining; }
   bool operator==(const NodeInfo&) const = default;
@@ -188,6 +190,13 @@ struct ClusterMap {
   std::vector<ConsumerInfo> consumers;
   /// Sorted.
   std::vector<std::string> revoked_credential_ids;
+  /// Chosen at random for a first map, and kept by its successors; 0 if that was made before version 0.3.0. A cluster
+  /// gets a second lineage if a leader with an empty store hears of no map. Their versions are not comparable (I15).
+  uint64_t lineage = 0;
+  /// Rises only once most holders have saved its present value, so it orders the branches of a lineage without a clock.
+  uint64_t ballot = 0;
+  /// A log has had an entry, or a request has edited the map. No map of another lineage replaces this one then.
+  bool has_data = false;
 
   /// CRC-32C of tenant, a zero byte and name, modulo the partition count.
   PartitionId get_partition(std::string_view tenant, std::string_view stream_name) const;
@@ -196,6 +205,8 @@ struct ClusterMap {
   /// Null if the map does not have that version.
   const PipelineSpec* find_pipeline(uint32_t pipeline_version) const;
 
+  /// Whether the partitions of any role are assigned.
+  bool has_holders() const;
   /// kNoNode if no node has that incarnation.
   NodeId find_incarnation(uint64_t incarnation) const;
   /// Whether enough other nodes of its role are up to take over all work of `node`.

@@ -14,8 +14,6 @@ namespace eagerpipe {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
-constexpr size_t kMaxUpdateBytes = 256U << 20;
-constexpr uint32_t kMaxElementCount = 1U << 16;
 
 /// Turns one vector into another.
 template <class T>
@@ -33,8 +31,9 @@ struct VectorDelta {
   }
 
   void apply_to(std::vector<T>& elements) {
-    if (size > kMaxElementCount) {
-      throw FormatError(fmt::format("a cluster map list has {} elements; the limit is {}", size, kMaxElementCount));
+    if (size > elements.size() + changes.size()) {
+      throw FormatError(fmt::format("a cluster map update grows a list from {} to {} elements with {} changes",
+                                    elements.size(), size, changes.size()));
     }
     elements.resize(size);
     for (auto& [index, element] : changes) {
@@ -69,6 +68,11 @@ struct MapDelta {
   VectorDelta<ConsumerInfo> consumers;
   VectorDelta<std::string> revoked_credential_ids;
   Bytes attachment;
+  /// False in an update of a version before 0.3.0, which lacks the fields below.
+  bool has_lineage = false;
+  uint64_t lineage = 0;
+  uint64_t ballot = 0;
+  bool has_data = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -81,6 +85,10 @@ struct MapDelta {
     // An update of version 0.2.0 ends here.
     for (auto& [index, partition] : sink_partitions.changes) {
       serialize_appended(archive, partition.index_offset, partition.history_offset);
+    }
+    serialize_appended(archive, has_lineage, lineage, ballot, has_data);
+    for (auto& [index, node] : nodes.changes) {
+      serialize_appended(archive, node.was_draining);
     }
   }
 
@@ -101,8 +109,8 @@ struct MapDelta {
 /// `source` is the 32-bit decompressed size and a zlib stream, which clients in any language can read.
 Bytes decompress(ByteView source) {
   uLongf size = decode<uint32_t>(source);
-  if (size > kMaxUpdateBytes) {
-    throw FormatError(fmt::format("a cluster map update exceeds {} bytes", kMaxUpdateBytes));
+  if (size > kMaxMapContentBytes) {
+    throw FormatError(fmt::format("a cluster map update exceeds {} bytes", kMaxMapContentBytes));
   }
   const ByteView compressed = source.subspan(sizeof(uint32_t));
   Bytes bytes(size);
@@ -145,6 +153,11 @@ std::shared_ptr<const ClusterMap> apply_delta(const ClusterMap& base, MapDelta d
   delta.pipelines.apply_to(map->pipelines);
   delta.consumers.apply_to(map->consumers);
   delta.revoked_credential_ids.apply_to(map->revoked_credential_ids);
+  if (delta.has_lineage) {
+    map->lineage = delta.lineage;
+    map->ballot = delta.ballot;
+  }
+  map->has_data = delta.has_lineage ? delta.has_data : map->has_holders();
   return map;
 }
 
@@ -159,7 +172,11 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const Pee
                   .ingress_partitions = {base.ingress_partitions, map.ingress_partitions},
                   .sink_partitions = {base.sink_partitions, map.sink_partitions},
                   .consumers = {list_visible_consumers(base, audience), list_visible_consumers(map, audience)},
-                  .attachment = attachment};
+                  .attachment = attachment,
+                  .has_lineage = true,
+                  .lineage = map.lineage,
+                  .ballot = map.ballot,
+                  .has_data = map.has_data};
   if (audience.kind == CredentialKind::kNode) {
     fields.pipelines = {base.pipelines, map.pipelines};
     fields.revoked_credential_ids = {base.revoked_credential_ids, map.revoked_credential_ids};
@@ -172,6 +189,10 @@ Bytes encode_map_update(const ClusterMap& base, const ClusterMap& map, const Pee
   EAGERPIPE_CHECK(compress2(&update[header_bytes], &size, delta.data(), delta.size(), Z_BEST_SPEED) == Z_OK);
   update.resize(header_bytes + size);
   return update;
+}
+
+size_t get_map_content_size(ByteView update) {
+  return decode<uint32_t>(update.subspan(1));
 }
 
 Bytes decode_map_attachment(ByteView update) {

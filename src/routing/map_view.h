@@ -34,9 +34,10 @@ class MapView {
   TimePoint get_confirmation_time() const { return confirmation_time_; }
   void set_confirmation_time(TimePoint time) { confirmation_time_ = time; }
 
-  /// Ignores a map that is not newer. A handler must not destroy its own subscription.
+  /// Ignores a map that is not newer, and any other lineage once the cluster has data. A handler must not destroy its
+  /// own subscription.
   void update(std::shared_ptr<const ClusterMap> map) {
-    if (map->version > map_->version) {
+    if (map->version > map_->version && (map->lineage == map_->lineage || !map_->has_data)) {
       map_ = std::move(map);
       for (const auto& handler : handlers_) {
         handler();

@@ -48,5 +48,13 @@ TEST(MapTransferTest, DamageIsDetected) {
   EXPECT_GT(detected_count, snapshot.size() / 100);
 }
 
+TEST(MapTransferTest, ListOfAnyLengthThatWasEncodedIsDecoded) {
+  ClusterMap map = make_map();
+  for (int id = 0; id < 70'000; ++id) {
+    map.revoked_credential_ids.push_back(std::to_string(id));
+  }
+  EXPECT_TRUE(*apply_map_update({}, encode_map_update({}, map)) == map);
+}
+
 }  // namespace
 }  // namespace eagerpipe

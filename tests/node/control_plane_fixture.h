@@ -46,7 +46,8 @@ struct NodeDisks {
 };
 
 struct TestNode {
-  TestNode(Simulation& simulation, const std::string& name, NodeDisks& disks, std::vector<Bytes>& stored_map)
+  TestNode(Simulation& simulation, const std::string& name, NodeDisks& disks, std::vector<Bytes>& stored_map,
+           NodeAgent::RestartHandler restart_node)
       : process(simulation.add_process(name)),
         config(make_config(name, process.get_endpoint(kTcpPort))),
         incarnation(simulation.generate_random()),
@@ -54,7 +55,7 @@ struct TestNode {
         map_disk(process, disks.map),
         store(process, stored_map),
         shard({process, process, &log_disk, &store, create_stage}, config, 0, incarnation),
-        agent(process, process, map_disk, config, incarnation, {&shard}) {}
+        agent(process, process, map_disk, config, incarnation, {&shard}, std::move(restart_node)) {}
 
   static NodeConfig make_config(const std::string& name, const Endpoint& endpoint) {
     NodeConfig config{.name = name,
@@ -92,7 +93,28 @@ class ControlPlaneTest : public testing::Test {
 
   void start(const std::string& name) {
     nodes.erase(name);
-    nodes.try_emplace(name, simulation, name, disks[name], stored_map);
+    nodes.try_emplace(name, simulation, name, disks[name], stored_map, [this, name](bool is_map_discarded) {
+      simulation.schedule_at(simulation.get_time(), [this, name, is_map_discarded] {
+        get_process(name).kill();
+        nodes.erase(name);
+        if (is_map_discarded) {
+          disks[name] = {};
+        }
+        start(name);
+      });
+    });
+  }
+
+  void start_nodes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      start(name);
+    }
+  }
+
+  void kill_nodes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      get_process(name).kill();
+    }
   }
 
   void create_consumer(const std::string& name) {

@@ -202,5 +202,41 @@ TEST_F(ControlPlaneTest, SendsFirstMapsThroughASlowPortWithoutLosingANode) {
   EXPECT_EQ(nodes.at("sink-199").agent.get_map()->nodes.size(), kSinkCount + 4);
 }
 
+TEST_F(ControlPlaneTest, DrainOutlastsMissedHeartbeatsAndEndsWithTheProcess) {
+  ASSERT_EQ(execute_request("drain_node", {{"name", "ingress-0"}}).status, ExitCode::kSuccess);
+  ASSERT_TRUE(simulation.run_until([this] { return get_map().count_copies(1) == 0; }, 30s));
+  get_process("ingress-0").pause();
+  ASSERT_TRUE(simulation.run_until([this] { return count_running_nodes() == 3; }, 5s));
+  get_process("controller").kill();
+  start("controller");
+  simulation.run_for(3s);
+  get_process("ingress-0").resume();
+  simulation.run_for(30s);
+  EXPECT_EQ(get_map().nodes[1].state, NodeState::kDraining);
+  EXPECT_EQ(get_map().count_copies(1), 0U);
+  get_process("ingress-0").kill();
+  simulation.run_for(1s);
+  start("ingress-0");
+  simulation.run_for(1s);
+  EXPECT_EQ(get_map().nodes[1].state, NodeState::kUp);
+}
+
+TEST_F(ControlPlaneTest, RecoveryOfARoleWithoutRunningNodesHasNoLaterEffect) {
+  const std::vector<std::string> sinks = {"sink-0", "sink-1", "sink-2"};
+  start_nodes(sinks);
+  simulation.run_for(10s);
+  kill_nodes(sinks);
+  simulation.run_for(2s);
+  execute_request("recover");
+  for (const std::string& name : sinks) {
+    start(name);
+    simulation.run_for(2s);
+  }
+  for (const PartitionInfo& partition : get_map().sink_partitions) {
+    EXPECT_EQ(partition.state, PartitionState::kActive);
+    EXPECT_EQ(partition.history, 0U);
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe

@@ -6,6 +6,10 @@ namespace eagerpipe {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
+
+const std::vector<std::string> kOldHolders = {"ingress-0", "ingress-1", "ingress-2"};
+const std::vector<std::string> kNewHolders = {"ingress-3", "ingress-4", "ingress-5"};
 
 class MapHistoryTest : public ControlPlaneTest {
  protected:
@@ -27,6 +31,29 @@ class MapHistoryTest : public ControlPlaneTest {
       names.push_back(consumer.name);
     }
     return names;
+  }
+
+  std::string get_problems() { return execute_request("status").body["problems"].dump(); }
+
+  /// The store and the controller lose their disks, and `names` start before the nodes that have the map.
+  void start_new_map(const std::vector<std::string>& names) {
+    kill_nodes(kOldHolders);
+    restore_store({});
+    start_nodes(names);
+    simulation.run_for(3s);
+    // A second term takes its versions from the clock.
+    restore_store(std::vector(stored_map));
+    simulation.run_for(3s);
+  }
+
+  /// Edits the map on the disk of a stopped node.
+  void edit_saved_map(const std::string& name, const std::function<void(ClusterMap&)>& edit) {
+    SimulatedDisk disk(simulation.add_process("editor"), disks[name].map);
+    SavedMap saved_map(disk, kClusterId);
+    const auto map = std::make_shared<ClusterMap>(*saved_map.get());
+    edit(*map);
+    saved_map.save(map);
+    simulation.run_for(100ms);
   }
 };
 
@@ -154,6 +181,127 @@ TEST_F(MapHistoryTest, MapThatALeaderMadeWithoutAnyHolderYieldsToTheRealOne) {
   }
   simulation.run_for(5s);
   EXPECT_THAT(list_consumers("decode-0"), ElementsAre("reader"));
+}
+
+TEST_F(MapHistoryTest, NewMapWithHoldersAndAHigherVersionYieldsToTheMapWithData) {
+  ASSERT_EQ(create_and_wait("reader"), ExitCode::kSuccess);
+  start_new_map(kNewHolders);
+  ASSERT_GT(nodes.at("ingress-3").agent.get_map()->version, get_map().version);
+  start_nodes(kOldHolders);
+  simulation.run_for(5s);
+  for (const char* name : {"controller", "ingress-0", "ingress-3"}) {
+    EXPECT_THAT(list_consumers(name), ElementsAre("reader")) << name;
+  }
+  EXPECT_EQ(count_running_nodes(), 7);
+  EXPECT_EQ(get_problems(), "[]");
+}
+
+TEST_F(MapHistoryTest, WipedNodeServesUnderItsRealIdentifierAfterANewMapGaveItAnother) {
+  ASSERT_EQ(create_and_wait("reader"), ExitCode::kSuccess);
+  get_process("ingress-2").kill();
+  disks["ingress-2"] = {};
+  start_new_map({"ingress-2", "reassembly-0", "reassembly-1"});
+  start_nodes({"ingress-0", "ingress-1"});
+  simulation.run_for(30s);
+  EXPECT_GT(get_map().count_copies(3), 0U);
+  for (const PartitionInfo& partition : get_map().ingress_partitions) {
+    EXPECT_TRUE(partition.state == PartitionState::kActive && partition.has_complete_backup());
+  }
+}
+
+TEST_F(MapHistoryTest, MapWithoutHoldersTakesNoRequest) {
+  start_new_map({"decode-0", "decode-1", "decode-2"});
+  EXPECT_EQ(create_and_wait("reader"), ExitCode::kUnavailable);
+  EXPECT_EQ(execute_request("revoke_credential", {{"id", "0123456789abcdef"}}).status, ExitCode::kUnavailable);
+  EXPECT_EQ(execute_request("list_consumers").status, ExitCode::kUnavailable);
+  start_nodes(kOldHolders);
+  simulation.run_for(5s);
+  EXPECT_EQ(create_and_wait("reader"), ExitCode::kSuccess);
+}
+
+TEST_F(MapHistoryTest, OfTwoMapsWithDataNeitherReplacesTheOtherUntilTheOperatorChooses) {
+  ASSERT_EQ(create_and_wait("old"), ExitCode::kSuccess);
+  start_new_map(kNewHolders);
+  ASSERT_EQ(create_and_wait("new"), ExitCode::kSuccess);
+  start_nodes(kOldHolders);
+  simulation.run_for(10s);
+  EXPECT_THAT(list_consumers("ingress-0"), ElementsAre("old"));
+  EXPECT_THAT(list_consumers("ingress-3"), ElementsAre("new"));
+  EXPECT_THAT(get_problems(), HasSubstr("ingress-0, ingress-1, ingress-2"));
+  EXPECT_EQ(create_and_wait("third"), ExitCode::kUnavailable);
+
+  kill_nodes(kNewHolders);
+  restore_store({});
+  simulation.run_for(5s);
+  EXPECT_EQ(create_and_wait("third"), ExitCode::kSuccess);
+  EXPECT_THAT(list_consumers("controller"), ElementsAre("old", "third"));
+}
+
+TEST_F(MapHistoryTest, AbandonedMapOfALeaderWhoseClockWasAheadLosesToAcknowledgedEdits) {
+  ASSERT_EQ(create_and_wait("before"), ExitCode::kSuccess);
+  simulation.run_for(1s);
+  kill_nodes({"controller", "ingress-0"});
+  edit_saved_map("ingress-0", [](ClusterMap& map) { map.version = uint64_t{1} << 52; });
+  restore_store(std::vector(stored_map));
+  simulation.run_for(5s);
+  ASSERT_EQ(create_and_wait("after"), ExitCode::kSuccess);
+  start("ingress-0");
+  simulation.run_for(5s);
+  for (const std::string& name : kOldHolders) {
+    EXPECT_THAT(list_consumers(name), ElementsAre("before", "after")) << name;
+  }
+}
+
+TEST_F(MapHistoryTest, RecoveryWithoutAnyHolderDoesNotContinueAnOldStore) {
+  const std::vector<Bytes> backup = stored_map;
+  ASSERT_EQ(create_and_wait("reader"), ExitCode::kSuccess);
+  kill_nodes(kOldHolders);
+  restore_store(backup);
+  simulation.run_for(5s);
+  EXPECT_EQ(execute_request("recover").status, ExitCode::kUnavailable);
+  EXPECT_TRUE(stored_map == backup);
+  start_nodes(kOldHolders);
+  simulation.run_for(5s);
+  EXPECT_THAT(list_consumers(), ElementsAre("reader"));
+}
+
+TEST_F(MapHistoryTest, RecoveryContinuesWithNewNodesIfEveryHolderIsGone) {
+  ASSERT_EQ(create_and_wait("reader"), ExitCode::kSuccess);
+  get_process("controller").kill();
+  kill_nodes(kOldHolders);
+  restore_store(std::vector(stored_map));
+  start_nodes(kNewHolders);
+  for (int step = 0; step < 2; ++step) {
+    simulation.run_for(5s);
+    ASSERT_EQ(execute_request("recover").status, ExitCode::kSuccess);
+  }
+  simulation.run_for(3s);
+  for (const PartitionInfo& partition : nodes.at("ingress-3").agent.get_map()->ingress_partitions) {
+    EXPECT_EQ(partition.state, PartitionState::kActive);
+  }
+}
+
+TEST_F(MapHistoryTest, EditIsNotAcknowledgedUntilFullDisksHaveSavedIt) {
+  ASSERT_EQ(create_and_wait("before"), ExitCode::kSuccess);
+  const auto set_disks_full = [this](bool is_full) {
+    for (const std::string& name : kOldHolders) {
+      nodes.at(name).map_disk.set_faults({.is_full = is_full});
+    }
+  };
+  set_disks_full(true);
+  const AdminReply reply = execute_request("create_consumer", {{"name", "during"}});
+  ASSERT_EQ(reply.status, ExitCode::kUnavailable);
+  EXPECT_THAT(reply.body.dump(), HasSubstr("may have taken effect"));
+  // An exporter must still start.
+  EXPECT_EQ(execute_request("list_consumers").status, ExitCode::kSuccess);
+  EXPECT_EQ(create_and_wait("before"), ExitCode::kSuccess);
+
+  get_process("controller").kill();
+  set_disks_full(false);
+  simulation.run_for(1s);
+  kill_nodes(kOldHolders);
+  start_nodes(kOldHolders);
+  EXPECT_THAT(list_consumers(), ElementsAre("before", "during"));
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ using testing::HasSubstr;
 
 class PipelineVersionTest : public ScriptedClusterTest {
  protected:
-  AdminReply apply_change(int change) {
+  AdminReply apply_change(const nlohmann::json& change) {
     const StageSpec stage = get_map().pipelines.back().stages.front();
     const nlohmann::json arguments = {
         {"role", stage.role}, {"type", stage.type}, {"settings_json", nlohmann::json{{"change", change}}.dump()}};
@@ -89,6 +89,11 @@ TEST_F(PipelineVersionTest, ValidationOutlastsASilentNodeButNeedsARunningOne) {
   cluster_->get_node("stage0-2").stop(false);
   EXPECT_THAT(apply_change(3).body.dump(), HasSubstr("no node of stage stage0 is running"));
   EXPECT_EQ(get_map().pipelines.back().version, 2U);
+}
+
+TEST_F(PipelineVersionTest, SettingsAboveTheControlQueueLimitAreValidated) {
+  start_cluster();
+  EXPECT_EQ(apply_change(std::string(20U << 20, 'x')).status, ExitCode::kSuccess);
 }
 
 TEST_F(PipelineVersionTest, OneNodeThatCannotCreateTheStageRefusesTheVersion) {

@@ -1,0 +1,14 @@
+# Missed heartbeats cancelled `node drain`
+
+**Found by** two model testers. A drained node that paused for 2 s was `up` and held partitions again, after the operator had been
+told that it could be wiped.
+
+**Cause.** One field held both liveness and the request.
+
+**Fix.** The map records `was_draining` for a node that is down, and the same incarnation returns as draining. `--cancel` works on
+such a node too. The command no longer takes `down` for drained, and fails if the node restarts or the drain is cancelled while it
+waits.
+
+**Cost.** One byte per node in the map.
+
+**Tests.** `ControlPlaneTest.DrainOutlastsMissedHeartbeatsAndEndsWithTheProcess`.

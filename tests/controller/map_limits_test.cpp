@@ -1,0 +1,36 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "access/credentials.h"
+#include "base/error.h"
+#include "controller/map_edits.h"
+#include "routing/map_transfer.h"
+
+namespace eagerpipe {
+namespace {
+
+TEST(MapLimitsTest, RevocationsUpToTheLimitAllHoldAfterTheMapIsLoadedAgain) {
+  const CredentialAuthority authority("secret");
+  const auto format_id = [](uint64_t id) { return fmt::format("{:016x}", id); };
+  ClusterMap map{.version = 1};
+  const auto revoke = [&](uint64_t id) {
+    edit_map(map, "revoke_credential", {{"id", format_id(id)}}, {.kind = CredentialKind::kAdmin});
+  };
+  revoke(1);
+  for (uint64_t id = 2; id < 200'000; ++id) {
+    map.revoked_credential_ids.push_back(format_id(id));
+  }
+  revoke(200'000);
+  EXPECT_THAT([&] { revoke(200'001); }, testing::ThrowsMessage<Error>(testing::HasSubstr("the limit is 200000")));
+  const auto loaded_map = apply_map_update({}, encode_map_update({}, map));
+  const auto verify = [&](uint64_t id) {
+    authority.verify(authority.sign({CredentialKind::kTap, format_id(id), "tenant"}), *loaded_map);
+  };
+  EXPECT_THROW(verify(1), Error);
+  EXPECT_THROW(verify(200'000), Error);
+  EXPECT_NO_THROW(verify(200'001));
+}
+
+}  // namespace
+}  // namespace eagerpipe

@@ -1,0 +1,48 @@
+#include "tests/sim/scripted_cluster.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+/// The parameter lists the nodes that only the leading controller cannot reach.
+class ControllerPartitionTest : public ScriptedClusterTest,
+                                public testing::WithParamInterface<std::vector<std::string>> {
+ protected:
+  std::string find_leader() {
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      if (node.get_shard_statuses().front()["is_leader"]) {
+        return node.get_name();
+      }
+    }
+    return "";
+  }
+};
+
+TEST_P(ControllerPartitionTest, ControllerThatHearsAllNodesTakesTheLead) {
+  schedule_.roles = {{"controller", 3}, {"ingress", 5}, {"stage0", 1}, {"sink", 5}};
+  schedule_.partition_count = 20;
+  for (int index = 0; index < 40; ++index) {
+    add_stream(3, 1000, 1s, 2s);
+  }
+  start_cluster();
+  simulation_.run_for(30s);
+  cluster_->start_load();
+  const std::string leader = find_leader();
+  for (const std::string& name : GetParam()) {
+    simulation_.get_fabric().set_partitioned(leader, name, true);
+  }
+  cluster_->on_map_stored = [this] { EXPECT_TRUE(std::ranges::all_of(get_map().nodes, &NodeInfo::is_running)); };
+  EXPECT_TRUE(wait_for_all_results(10s));
+  simulation_.run_for(5s);
+  const std::string new_leader = find_leader();
+  EXPECT_NE(new_leader, leader);
+  simulation_.run_for(40s);
+  EXPECT_EQ(find_leader(), new_leader);
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, ControllerPartitionTest,
+                         testing::Values(std::vector<std::string>{"ingress-0", "ingress-1"},
+                                         std::vector<std::string>{"sink-0", "sink-1"},
+                                         std::vector<std::string>{"stage0-0"}));
+
+}  // namespace
+}  // namespace eagerpipe::sim

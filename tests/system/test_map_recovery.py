@@ -1,0 +1,136 @@
+"""The map after etcd has lost it, and `cluster recover`."""
+
+import signal
+from pathlib import Path
+
+import pytest
+from conftest import ExitCode, parse_lines, run_eagerpipe, wait_until
+from node_processes import get_map_entry, list_data_node_names, list_names, start_node, start_single_member_etcd, wipe_disks
+
+CONFIG = "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 4, controller.count = 1 }\n"
+RECOVER = ("cluster", "recover", "--accept-data-loss")
+
+
+def send_stream(cluster, capture, name):
+    cluster.run("send", "--stream", name, "--chunk-bytes", 500_000, capture)
+    check_results(cluster, capture, name)
+
+
+def check_results(cluster, capture, name):
+    expected = run_eagerpipe("analyze", "--stream", name, "--chunk-bytes", 500_000, capture).stdout
+    assert cluster.read_results(1, "--stream", name) == parse_lines(expected)
+
+
+def swap_disks(cluster, names):
+    """Exchanges each data directory with a second one, which is empty at first."""
+    for name in names:
+        directory = Path(cluster.get_node(name)["data_directory"])
+        spare = directory.with_suffix(".spare")
+        spare.mkdir(exist_ok=True, mode=0o700)
+        previous = directory.rename(directory.with_suffix(".previous"))
+        spare.rename(directory)
+        previous.rename(spare)
+
+
+def stop_processes(processes):
+    for process in processes:
+        process.send_signal(signal.SIGINT)
+    assert [process.wait(60) for process in processes] == [0] * len(processes)
+
+
+def wait_for_problem(cluster, text):
+    wait_until(lambda: text in cluster.run("status", check=False).stdout, f"status says {text!r}")
+
+
+@pytest.fixture
+def cluster_with_second_map(start_cluster, capture):
+    """Runs on empty disks. The spare disks have the first map, a consumer and the stream "first"."""
+    cluster = start_cluster(CONFIG)
+    cluster.run("consumer", "create", "reader")
+    send_stream(cluster, capture, "first")
+    cluster.down()
+    swap_disks(cluster, [node["name"] for node in cluster.get_nodes()])
+    cluster.up()
+    # The versions of a second term exceed those of the first map.
+    cluster.kill("controller-0")
+    cluster.up()
+    return cluster
+
+
+def test_second_map_without_data_yields_to_the_first(cluster_with_second_map, capture):
+    cluster = cluster_with_second_map
+    names = [name for name in list_data_node_names(cluster) if name not in ("ingress-0", "decode-0", "sink-0")]
+    cluster.kill(*names)
+    swap_disks(cluster, names)
+    cluster.up()
+    cluster.wait_until_healthy()
+    assert "reader" in cluster.run("consumer", "list").stdout
+    check_results(cluster, capture, "first")
+    send_stream(cluster, capture, "second")
+
+
+def test_two_maps_with_data_are_reported_and_each_can_be_continued(cluster_with_second_map, capture):
+    cluster = cluster_with_second_map
+    send_stream(cluster, capture, "second")
+    names = list_data_node_names(cluster)
+    cluster.kill(*names)
+    swap_disks(cluster, names)
+    processes = [start_node(cluster, name) for name in names]
+    wait_for_problem(cluster, f"the data of {', '.join(sorted(names))} belongs to another cluster map")
+    stop_processes(processes)
+    for stream_name in ("first", "second"):
+        cluster.down()
+        if stream_name == "second":
+            swap_disks(cluster, names)
+        wipe_disks(cluster, list_names(cluster, "etcd", "controller"))
+        cluster.up()
+        check_results(cluster, capture, stream_name)
+
+
+def test_recover_without_a_running_sink_fails_and_leaves_the_copies(start_cluster, capture):
+    cluster = start_cluster(CONFIG)
+    send_stream(cluster, capture, "first")
+    sinks = list_names(cluster, "sink")
+    for name in sinks:
+        cluster.send_signal(name, signal.SIGSTOP)
+    cluster.kill(*sinks)
+    result = cluster.run(*RECOVER, check=False)
+    assert result.returncode == ExitCode.UNAVAILABLE
+    assert "64 partitions are not recovered, and keep their copies; start their nodes" in result.stderr
+    for name in sinks:
+        start_node(cluster, name)
+        wait_until(lambda name=name: get_map_entry(cluster, name)["state"] == "up", f"{name} is up")
+    cluster.wait_until_healthy()
+    assert {partition["history"] for partition in cluster.request("sink-0", "/map")["sink_partitions"]} == {0}
+    check_results(cluster, capture, "first")
+
+
+def test_one_recover_restores_the_map_and_the_partitions(start_cluster):
+    cluster = start_cluster(CONFIG)
+    cluster.kill("controller-0", "etcd-0", lose_disk=True)
+    cluster.kill("sink-0", "sink-1")
+    start_single_member_etcd(cluster, "etcd-0")
+    start_node(cluster, "controller-0")
+    wait_until(lambda: "a node has map version" in (cluster.directory / "logs/controller-0.log").read_text(), "it waits")
+    assert "may have lost entries: sink-" in cluster.run(*RECOVER).stderr
+    assert cluster.get_status()["partitions"]["sink"]["unavailable_count"] == 0
+
+
+def test_controllers_refuse_separate_etcd_clusters(start_cluster):
+    cluster = start_cluster(CONFIG.replace("controller.count = 1", "controller.count = 3"))
+    cluster.run("consumer", "create", "reader")
+    cluster.kill(*list_names(cluster, "controller"))
+    cluster.kill(*list_names(cluster, "etcd"), lose_disk=True)
+    for name in list_names(cluster, "etcd"):
+        start_single_member_etcd(cluster, name)
+    for name in list_names(cluster, "controller"):
+        start_node(cluster, name)
+    wait_for_problem(cluster, "separate etcd clusters")
+    assert cluster.find_leader() is None
+
+    for process in cluster.background_processes:
+        process.kill()
+        process.wait()
+    wipe_disks(cluster, list_names(cluster, "etcd"))
+    cluster.up()
+    assert "reader" in cluster.run("consumer", "list").stdout
