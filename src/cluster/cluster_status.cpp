@@ -322,18 +322,6 @@ std::vector<std::string> describe_unavailable_partitions(const json& summary) {
   return lines;
 }
 
-std::vector<json> call_role(const AdminClient& client, const json& summary, std::string_view role,
-                            const std::string& request, const json& arguments) {
-  std::vector<json> answers;
-  for (const json& node : summary["nodes"]) {
-    if (node["role"] == role && is_running(node)) {
-      const json shard_answers = client.post_json(node["admin_url"], "/shards/" + request, arguments);
-      std::ranges::copy_if(shard_answers, std::back_inserter(answers), std::not_fn(&json::is_null));
-    }
-  }
-  return answers;
-}
-
 ClusterHealth check_health(const AdminClient& client, const ClusterSnapshot& snapshot) {
   return HealthChecker(client, snapshot).check();
 }

@@ -32,12 +32,6 @@ ClusterSnapshot fetch_cluster_snapshot(const AdminClient& client);
 /// One line for each role and cause in `summary`.
 std::vector<std::string> describe_unavailable_partitions(const nlohmann::json& summary);
 
-/// Posts /shards/`request` to each running node of `role` in `summary`, and returns all shards' answers that are not
-/// null. Throws Error if a node does not answer.
-std::vector<nlohmann::json> call_role(const AdminClient& client, const nlohmann::json& summary, std::string_view role,
-                                      const std::string& request,
-                                      const nlohmann::json& arguments = nlohmann::json::object());
-
 struct ClusterHealth {
   /// kSuccess, kDegraded or kUnavailable.
   ExitCode status = ExitCode::kSuccess;
