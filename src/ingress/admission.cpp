@@ -93,6 +93,13 @@ bool Admission::is_surplus(const IngressStream& stream, const ChunkInfo& chunk) 
   return is_new || !stream.get_rate().covers_arrival(chunk.byte_count, context_.loop.get_time());
 }
 
+Overload Admission::get_overload() const {
+  if (lacks_cpu()) {
+    return Overload::kIngress;
+  }
+  return limiter_.is_limiting() ? shortage_cause_ : Overload::kNone;
+}
+
 bool Admission::lacks_cpu() const {
   const TimePoint now = context_.loop.get_time();
   return cpu_shortage_start_ && now - *cpu_shortage_start_ > kLoadControl.max_refusal_time &&
@@ -150,37 +157,42 @@ void Admission::count_delivered_bytes(uint64_t byte_count) {
   delivered_rate_.add(static_cast<double>(byte_count), context_.loop.get_time());
 }
 
-void Admission::update(size_t stream_count, absl::FunctionRef<uint64_t()> sum_backlog_bytes) {
-  if (!is_enabled_) {
-    return;
+void Admission::run_maintenance(const Streams& streams, Duration next_delay) {
+  if (is_enabled_ && scheduled_time_ >= kLoadControl.interval) {
+    const TimePoint now = context_.loop.get_time();
+    timer_lateness_ = update_time_ ? now - *update_time_ - scheduled_time_ : 0s;
+    update_time_ = now;
+    scheduled_time_ = {};
+    update(streams);
   }
-  stream_count_ = stream_count;
+  scheduled_time_ += next_delay;
+}
+
+void Admission::update(const Streams& streams) {
+  stream_count_ = streams.size();
   update_fair_share();
   const TimePoint now = context_.loop.get_time();
   const double admitted_rate = admitted_rate_.get_rate(now);
   const double delivered_rate = delivered_rate_.get_rate(now);
-  update_interval_ = now - std::exchange(update_time_, now).value_or(now);
   const Duration queue_delay = measure_log_queue_delay();
   std::optional<AdmissionLimiter::Shortage> shortage = measure_ingress_shortage(queue_delay);
+  shortage_cause_ = shortage ? Overload::kIngress : shortage_cause_;
   const Duration threshold = compute_delay_threshold();
-  // Timers become late as the CPU approaches saturation.
-  double queue_ratio =
-      std::max({kThresholdPerTarget * to_seconds(queue_delay) / to_seconds(threshold),
-                to_seconds(update_interval_ - kLoadControl.interval) / to_seconds(kLoadControl.target_delay),
-                cpu_shortage_start_ ? kLoadControl.outlier_ratio : 0});
-  // Stream windows keep a stage's queue short. The rest of it is in this log.
+  // Stream windows keep the queues of the stages, their ports and the sink short. The rest of them is in this log.
   const auto stage = selector_.get_bottleneck();
   const bool is_stage_saturated = stage.utilization > kLoadControl.saturated_utilization;
-  if (is_stage_saturated || from_seconds(stage.standing_delay_s) > threshold) {
-    const double time_scale = to_seconds(threshold) / to_seconds(kLoadControl.target_delay);
-    const double backlog_ratio = static_cast<double>(sum_backlog_bytes()) /
-                                 (delivered_rate * to_seconds(kLoadControl.max_backlog_time) * time_scale + 1);
-    queue_ratio = std::max(queue_ratio, kThresholdPerTarget * backlog_ratio);
-    if (backlog_ratio > 1) {
-      shortage = {.served_rate = delivered_rate, .is_draining = admitted_rate < delivered_rate};
-    }
+  const bool is_stage_short = is_stage_saturated || from_seconds(stage.standing_delay_s) > threshold;
+  const double backlog_ratio = measure_backlog_ratio(streams, is_stage_short);
+  if (backlog_ratio > 1) {
+    shortage = {.served_rate = delivered_rate, .is_draining = admitted_rate < delivered_rate};
+    shortage_cause_ = Overload::kDownstream;
   }
-  // This shard's backlog may build long after a surge has saturated a stage.
+  // Timers become late as the CPU approaches saturation.
+  const double queue_ratio = std::max({kThresholdPerTarget * to_seconds(queue_delay) / to_seconds(threshold),
+                                       kThresholdPerTarget * backlog_ratio,
+                                       to_seconds(timer_lateness_) / to_seconds(kLoadControl.target_delay),
+                                       cpu_shortage_start_ ? kLoadControl.outlier_ratio : 0});
+  // This shard's backlog may reach its threshold long after a surge has begun.
   if (!limiter_.is_limiting() && !is_stage_saturated) {
     overload_start_time_s_ = context_.loop.get_wall_time_s();
   }
@@ -188,6 +200,22 @@ void Admission::update(size_t stream_count, absl::FunctionRef<uint64_t()> sum_ba
   // Refusing a shard's only sender would help no other stream.
   const bool has_contention = contention_time_ > now - kLoadControl.max_retry_delay;
   limiter_.update(has_contention ? shortage : std::nullopt, queue_ratio, admitted_rate, now);
+}
+
+double Admission::measure_backlog_ratio(const Streams& streams, bool is_stage_short) const {
+  const TimePoint now = context_.loop.get_time();
+  const double time_scale = to_seconds(compute_delay_threshold()) / to_seconds(kLoadControl.target_delay);
+  const double threshold_bytes =
+      delivered_rate_.get_rate(now) * to_seconds(kLoadControl.max_backlog_time) * time_scale + 1;
+  if (!is_stage_short) {
+    return 0;
+  }
+  // A replay delays the other streams by no more than the backlog that it causes for its own.
+  int64_t byte_count = 0;
+  for (const auto& [id, stream] : streams) {
+    byte_count += static_cast<int64_t>(stream->get_backlog_bytes()) * (stream->is_recovering() ? -1 : 1);
+  }
+  return static_cast<double>(std::max<int64_t>(byte_count, 0)) / threshold_bytes;
 }
 
 Duration Admission::compute_delay_threshold() const {

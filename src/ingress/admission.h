@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include <absl/functional/function_ref.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "base/rate_meter.h"
 #include "ingress/admission_limiter.h"
@@ -20,6 +20,7 @@ namespace eagerpipe {
 class Admission {
  public:
   using TenantUsages = std::map<std::string, std::shared_ptr<TenantUsage>>;
+  using Streams = absl::flat_hash_map<uint64_t, IngressStream*>;
 
   Admission(const ShardContext& context, const ReplicatedLog& log, const NodeSelector& selector,
             const TenantUsages& tenants, bool is_enabled)
@@ -37,6 +38,7 @@ class Admission {
   bool is_replication_congested(PartitionId partition) const;
 
   bool is_capacity_short() const { return has_shortage_ || limiter_.is_limiting(); }
+  Overload get_overload() const;
   /// The stream has no backlog, and no chunk was admitted in its current refusal period. An overload does not refuse
   /// `chunk`.
   bool is_starved(const IngressStream& stream, const ChunkInfo& chunk) const;
@@ -44,13 +46,13 @@ class Admission {
   void count_admitted_bytes(TenantUsage& tenant, uint64_t byte_count);
   void count_delivered_bytes(uint64_t byte_count);
 
-  /// Called every LoadControl::interval. `sum_backlog_bytes` leaves out the backlog that a failure explains, and is
-  /// called only while a stage is saturated.
-  void update(size_t stream_count, absl::FunctionRef<uint64_t()> sum_backlog_bytes);
+  /// Called by a timer, which is next due in `next_delay`.
+  void run_maintenance(const Streams& streams, Duration next_delay);
 
  private:
+  void update(const Streams& streams);
   /// A thread that waits for a processor looks idle, but its timers are late.
-  bool is_update_late() const { return update_interval_ > kLoadControl.max_backlog_time; }
+  bool is_update_late() const { return kLoadControl.interval + timer_lateness_ > kLoadControl.max_backlog_time; }
   /// CPU time has been short for a while, and not only for bulk transfers.
   bool lacks_cpu() const;
   bool is_tenant_below_share(const TenantUsage& tenant) const;
@@ -61,6 +63,8 @@ class Admission {
   Duration measure_log_queue_delay();
   /// Covers this shard's CPU, ports and disk, and the majority of its backups.
   std::optional<AdmissionLimiter::Shortage> measure_ingress_shortage(Duration queue_delay);
+  /// Returns the backlog that a lack of capacity after ingress explains, as a multiple of its threshold.
+  double measure_backlog_ratio(const Streams& streams, bool is_stage_short) const;
   void update_fair_share();
 
   const ShardContext& context_;
@@ -71,6 +75,8 @@ class Admission {
 
   AdmissionLimiter limiter_;
   bool has_shortage_ = false;
+  /// Of the latest shortage.
+  Overload shortage_cause_ = Overload::kNone;
   /// A wall time, like the creation time that a stream keeps across primaries.
   int64_t overload_start_time_s_ = 0;
   /// Of the streams that have sent a chunk to this shard.
@@ -88,8 +94,9 @@ class Admission {
   std::optional<TimePoint> paced_chunk_time_;
   std::optional<TimePoint> cpu_shortage_start_;
   std::optional<TimePoint> update_time_;
-  /// The time between the latest two updates.
-  Duration update_interval_{};
+  /// The sum of the timer's delays since the latest update, and by how much the one before exceeded that sum.
+  Duration scheduled_time_{};
+  Duration timer_lateness_{};
   /// The stream of the latest chunk, and when that last changed.
   uint64_t last_stream_id_ = 0;
   std::optional<TimePoint> contention_time_;

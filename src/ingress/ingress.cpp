@@ -12,7 +12,6 @@ namespace {
 /// Streams are maintained group by group, so that their barriers are spread. A visit costs several cache misses.
 constexpr Duration kMaintenanceInterval = 10ms;
 constexpr uint64_t kMaintenanceGroupCount = 40;
-constexpr uint64_t kAdmissionIntervalCount = kLoadControl.interval / kMaintenanceInterval;
 /// A log of version 0.1.0 can have a million finished streams to pack.
 constexpr size_t kMaxPackCount = 512;
 constexpr double kMaxQuarantinesPerSecond = 1;
@@ -379,7 +378,8 @@ void Ingress::retry_opening_sessions() {
 
 void Ingress::run_maintenance() {
   // An idle shard wakes less often.
-  maintenance_timer_.start_after(kMaintenanceInterval * (streams_.empty() ? 10 : 1));
+  const Duration next_delay = streams_.empty() ? kLoadControl.interval : kMaintenanceInterval;
+  maintenance_timer_.start_after(next_delay);
   // This reaches the writers behind those that wait for a slow holder, and those whose partition is lost.
   resume_writers(SIZE_MAX);
   ++maintenance_count_;
@@ -400,18 +400,7 @@ void Ingress::run_maintenance() {
       tombstones_.maintain_partition(id);
     }
   }
-  if (maintenance_count_ % kAdmissionIntervalCount == 0) {
-    admission_.update(streams_.size(), [this] { return sum_live_backlog_bytes(); });
-  }
-}
-
-uint64_t Ingress::sum_live_backlog_bytes() const {
-  // A replay delays the other streams by no more than the backlog that it causes for its own.
-  int64_t byte_count = 0;
-  for (const auto& [id, stream] : streams_by_id_) {
-    byte_count += static_cast<int64_t>(stream->get_backlog_bytes()) * (stream->is_recovering() ? -1 : 1);
-  }
-  return static_cast<uint64_t>(std::max<int64_t>(byte_count, 0));
+  admission_.run_maintenance(streams_by_id_, next_delay);
 }
 
 bool Ingress::pack_stream(IngressStream& stream) {

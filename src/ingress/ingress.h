@@ -42,6 +42,7 @@ class Ingress final : public Role, LogHandler {
 
   nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) override;
   std::string describe_impairment() const override;
+  Overload get_overload() const override { return admission_.get_overload(); }
   PipelineUsage get_pipeline_usage() const override;
 
   const ShardContext& get_context() const { return context_; }
@@ -123,7 +124,6 @@ class Ingress final : public Role, LogHandler {
   void retry_opening_sessions();
   void resume_writers(size_t max_retry_count);
   void run_maintenance();
-  uint64_t sum_live_backlog_bytes() const;
   void report_slow_hop(const RouteReset& reset);
   std::vector<NodeSelector::RoutedStream> list_streams(ShardId first_hop);
   /// Replaces a finished stream by its tombstone, if nothing needs it. Returns true if it has destroyed `stream`.

@@ -79,6 +79,7 @@ LogReport Shard::get_report() const {
   }
   LogReport report = log_ == nullptr ? LogReport{} : log_->get_report();
   report.role_error = role_->describe_impairment();
+  report.overload = role_->get_overload();
   return report;
 }
 

@@ -13,6 +13,7 @@
 #include "base/load_control.h"
 #include "eagerpipe/serialization.h"
 #include "replication/partition_lag.h"
+#include "routing/overload.h"
 #include "storage/index_gap.h"
 
 namespace eagerpipe {
@@ -155,11 +156,13 @@ struct LogReport {
   /// The partitions that have this shard as their primary, and a holder that is full.
   std::vector<PartitionSize> blocked_partitions;
   std::vector<BlockedBackfill> blocked_backfills;
+  Overload overload = Overload::kNone;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(positions, synchronized_followers, follower_delays, corrupt_copies, disk_error, role_error, partition_loads,
-            write_delay, last_write_duration, used_fraction, capacity_bytes, blocked_partitions, blocked_backfills);
+            write_delay, last_write_duration, used_fraction, capacity_bytes, blocked_partitions, blocked_backfills,
+            overload);
   }
 };
 

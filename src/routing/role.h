@@ -7,6 +7,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "routing/map_view.h"
+#include "routing/overload.h"
 #include "tracing/chunk_tracer.h"
 #include "transport/transport.h"
 
@@ -47,6 +48,7 @@ class Role {
   virtual nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) = 0;
   /// Why the controller should move this node's partitions to other nodes; usually empty.
   virtual std::string describe_impairment() const { return {}; }
+  virtual Overload get_overload() const { return Overload::kNone; }
   /// Empty except for ingress.
   virtual PipelineUsage get_pipeline_usage() const { return {}; }
 };
