@@ -53,6 +53,7 @@ class ChunkCutter {
 
   /// Bytes that were added and not yet returned in a chunk.
   size_t get_buffered_bytes() const { return end_ - start_; }
+  ByteView peek_buffered_bytes() const { return ByteView(buffer_).subspan(start_, end_ - start_); }
 
  private:
   /// Advances boundary_, and returns whether the chunk that ends there cannot grow.

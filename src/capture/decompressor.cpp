@@ -88,19 +88,24 @@ class ZstdDecompressor final : public Decompressor {
     if (is_between_frames && source.empty()) {
       return 0;
     }
-    ZSTD_inBuffer input{source.data(), source.size(), 0};
     ZSTD_outBuffer output{destination.data(), destination.size(), 0};
-    const size_t status = ZSTD_decompressStream(context_.get(), &output, &input);
-    if (ZSTD_isError(status) != 0) {
-      error = fmt::format("invalid zstd data: {}", ZSTD_getErrorName(status));
-    }
-    is_between_frames = status == 0;
-    source = source.subspan(input.pos);
+    do {
+      // A call that fails does not report its output, so each gets one block, after the previous one is flushed.
+      ZSTD_inBuffer input{source.data(), std::min(source.size(), max_input_bytes_), 0};
+      const size_t status = ZSTD_decompressStream(context_.get(), &output, &input);
+      if (ZSTD_isError(status) != 0) {
+        error = fmt::format("invalid zstd data: {}", ZSTD_getErrorName(status));
+      }
+      is_between_frames = status == 0;
+      max_input_bytes_ = is_between_frames ? kMagicBytes : output.pos == output.size ? 0 : status;
+      source = source.subspan(input.pos);
+    } while (output.pos == 0 && !source.empty() && error.empty());
     return output.pos;
   }
 
  private:
   std::unique_ptr<ZSTD_DCtx, size_t (*)(ZSTD_DCtx*)> context_{ZSTD_createDCtx(), ZSTD_freeDCtx};
+  size_t max_input_bytes_ = kMagicBytes;
 };
 
 }  // namespace

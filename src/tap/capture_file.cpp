@@ -16,7 +16,7 @@ CaptureFile::CaptureFile(const std::string& name, FileDescriptor descriptor, siz
       read_bytes_(read_bytes),
       reader_(
           name_, [this](MutableByteView destination) { return read_raw(destination); }, true),
-      cutter_(max_block_bytes) {}
+      max_block_bytes_(max_block_bytes) {}
 
 size_t CaptureFile::read_raw(MutableByteView destination) {
   const size_t size =
@@ -26,31 +26,38 @@ size_t CaptureFile::read_raw(MutableByteView destination) {
 
 ByteView CaptureFile::peek_block(uint64_t size) {
   size_limit_ = size;
-  while (block_.empty() && !scanner_.has_damage()) {
-    if (const auto part = cutter_.take_part()) {
-      block_ = part->bytes;
-      continue;
-    }
-    size_t read_size = 0;
-    try {
-      read_size = decompression_error_.empty() && !is_overwritten() ? reader_.read(cutter_.get_space(read_bytes_)) : 0;
-    } catch (const FileReadError&) {
-      throw;
-    } catch (const Error& error) {
-      decompression_error_ = error.what();
-    }
-    if (read_size == 0) {
-      cutter_.release_memory();
+  for (bool is_at_end = false; block_.empty();) {
+    block_ = filter_.take_records(max_block_bytes_, is_at_end);
+    follows_damage_ = filter_.follows_damage();
+    if (block_.empty() && is_at_end) {
+      filter_.release_memory();
       break;
     }
-    cutter_.commit(read_size);
+    is_at_end = block_.empty() && !read_input();
   }
   return block_;
+}
+
+bool CaptureFile::read_input() {
+  if (!decompression_error_.empty() || is_overwritten() || filter_.is_stopped()) {
+    return false;
+  }
+  try {
+    const size_t size = reader_.read(filter_.get_space(read_bytes_));
+    filter_.commit(size);
+    return size > 0;
+  } catch (const FileReadError&) {
+    throw;
+  } catch (const Error& error) {
+    decompression_error_ = error.what();
+    return false;
+  }
 }
 
 void CaptureFile::pass_bytes(size_t size, const std::function<size_t(CaptureScanner&, ByteView)>& scan) {
   const size_t valid_bytes = scan(scanner_, block_.first(size));
   fingerprint_.extend(block_.first(valid_bytes), scanner_.get_packet_count(), scanner_.get_first_packet_end());
+  follows_damage_ = false;
   block_ = valid_bytes < size ? ByteView() : block_.subspan(size);
 }
 
@@ -59,16 +66,21 @@ void CaptureFile::pass_bytes(size_t size) {
 }
 
 bool CaptureFile::is_truncated() const {
-  return decompression_error_.empty() && !scanner_.has_damage() &&
-         (cutter_.get_buffered_bytes() > 0 || reader_.is_inside_frame() || fingerprint_.offset == 0);
+  return decompression_error_.empty() && filter_.get_damage().empty() &&
+         (filter_.ends_inside_record() || reader_.is_inside_frame() || fingerprint_.offset == 0);
+}
+
+bool CaptureFile::has_unreadable_packet() const {
+  return !scanner_.get_preamble().empty() &&
+         (!decompression_error_.empty() || filter_.ends_in_damage() || is_truncated());
 }
 
 std::string CaptureFile::describe_damage() const {
   if (!decompression_error_.empty()) {
     return decompression_error_;
   }
-  if (scanner_.has_damage()) {
-    return fmt::format("{}: {}", name_, scanner_.describe_damage());
+  if (!filter_.get_damage().empty()) {
+    return fmt::format("{}: {}", name_, filter_.get_damage());
   }
   if (!is_truncated()) {
     return {};

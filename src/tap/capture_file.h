@@ -4,8 +4,8 @@
 #include <optional>
 #include <string>
 
-#include "capture/chunk_cutter.h"
 #include "capture/input_reader.h"
+#include "capture/record_filter.h"
 #include "tap/capture_scanner.h"
 #include "tap/content_reader.h"
 #include "tap/fingerprint.h"
@@ -20,9 +20,11 @@ class CaptureFile {
   CaptureFile(const CaptureFile&) = delete;
   CaptureFile& operator=(const CaptureFile&) = delete;
 
-  /// Returns the next bytes, which are whole records unless the file is corrupt, without passing them. Returns none
-  /// after the file's first `size` bytes, after damage, or once it is overwritten.
+  /// Returns the next intact records without passing them. Returns none after the file's first `size` bytes, or once it
+  /// is overwritten.
   ByteView peek_block(uint64_t size);
+  /// Damage was skipped just before that block.
+  bool follows_damage() const { return follows_damage_; }
   /// Passes the first `size` bytes of that block. `scan` must give them to the scanner, and return what that does.
   void pass_bytes(size_t size, const std::function<size_t(CaptureScanner& scanner, ByteView bytes)>& scan);
   void pass_bytes(size_t size);
@@ -41,20 +43,26 @@ class CaptureFile {
   /// Further bytes could repair the damage.
   bool is_truncated() const;
   /// A packet, or an unknown number of them, follows the valid records and cannot be read.
-  bool has_unreadable_packet() const { return !scanner_.get_preamble().empty() && !describe_damage().empty(); }
+  bool has_unreadable_packet() const;
+  /// The file ends in zeros, so it must be read again from its start when it changes.
+  bool is_preallocated() const { return filter_.ends_in_zeros(); }
 
  private:
   size_t read_raw(MutableByteView destination);
+  /// Returns false if the filter gets no further byte.
+  bool read_input();
 
   std::string name_;
   FileDescriptor descriptor_;
   ContentReader content_;
   size_t read_bytes_;
   InputReader reader_;
-  ChunkCutter cutter_;
+  RecordFilter filter_;
+  uint32_t max_block_bytes_;
   CaptureScanner scanner_;
   Fingerprint fingerprint_;
   ByteView block_;
+  bool follows_damage_ = false;
   uint64_t size_limit_ = 0;
   std::string decompression_error_;
 };

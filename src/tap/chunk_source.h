@@ -42,6 +42,8 @@ struct InputChunk {
   bool is_last = false;
   /// An earlier sender had this chunk.
   bool may_be_accepted = false;
+  /// An earlier process spooled this chunk, and sent the spool's start to some generation.
+  bool continues_generation = false;
   /// The chunk stands for damaged or missing fragments of a spool. It has no bytes, and their packets are dropped.
   /// `preamble` is that of what follows.
   bool is_gap = false;
@@ -67,6 +69,8 @@ class ChunkSource {
   virtual void rewind() = 0;
   /// The source may forget all before `position`, which is the start or end of a chunk or fragment.
   virtual void release(const InputPosition& /*position*/) {}
+  /// Precedes the release of packets that the cluster has got from this source.
+  virtual void record_acceptance() {}
 
   /// No further chunk comes, although none was the last.
   virtual bool is_exhausted() const { return false; }

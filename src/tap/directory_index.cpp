@@ -163,7 +163,7 @@ int64_t DirectoryIndex::compute_order_time_ns(const File& file) const {
 }
 
 bool DirectoryIndex::update_unlinked_file(File& file) {
-  const std::optional<FileStatus> status = file.sender ? get_file_status(file.sender->get_descriptor()) : std::nullopt;
+  const std::optional<FileStatus> status = get_file_status(file.get_descriptor());
   if (!status) {
     return false;
   }
@@ -287,6 +287,22 @@ void DirectoryIndex::identify_content(File& file) {
     replace_record(file);
   }
   record_content(file, *reader);
+  if (content.get_key() != 0) {
+    file.descriptor = FileDescriptor();
+  } else if (is_followed_ && reader->is_truncated() && !file.descriptor.is_valid()) {
+    keep_open(file, *reader);
+  }
+}
+
+void DirectoryIndex::keep_open(File& file, const CaptureFile& reader) {
+  std::erase_if(open_file_ids_,
+                [this](uint64_t id) { return !find_file(id) || !find_file(id)->descriptor.is_valid(); });
+  if (open_file_ids_.size() == kMaxOpenFileCount) {
+    find_file(open_file_ids_.front())->descriptor = FileDescriptor();
+    open_file_ids_.pop_front();
+  }
+  file.descriptor = FileDescriptor(::fcntl(reader.get_descriptor().get(), F_DUPFD_CLOEXEC, 0));
+  open_file_ids_.push_back(get_record(file).file_id);
 }
 
 DirectoryIndex::File* DirectoryIndex::find_file(uint64_t file_id) {
@@ -295,8 +311,8 @@ DirectoryIndex::File* DirectoryIndex::find_file(uint64_t file_id) {
 }
 
 FileDescriptor DirectoryIndex::open_descriptor(const File& file) const {
-  if (file.sender != nullptr) {
-    return FileDescriptor(::fcntl(file.sender->get_descriptor().get(), F_DUPFD_CLOEXEC, 0));
+  if (file.get_descriptor().is_valid()) {
+    return FileDescriptor(::fcntl(file.get_descriptor().get(), F_DUPFD_CLOEXEC, 0));
   }
   return FileDescriptor(::open((directory_ / get_record(file).name).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <memory>
 #include <unordered_map>
@@ -27,7 +28,7 @@ class DirectoryIndex {
     bool is_status_reliable = true;
     /// It has bytes that the last listing found, and that are not spooled.
     bool is_pending = false;
-    /// It is no longer listed, and `sender` still has it open.
+    /// It is no longer listed, but still open.
     bool is_unlinked = false;
     bool is_damage_reported = false;
     /// It was read to its end, or has failed, since close_input.
@@ -38,6 +39,11 @@ class DirectoryIndex {
     /// Positioned at the end of the record's `sent`, and of its `seen`.
     std::unique_ptr<CaptureFile> sender;
     std::unique_ptr<CaptureFile> counter;
+    /// Open while the file has no packet: a buffering writer may flush it and move it away between two listings.
+    FileDescriptor descriptor{};
+
+    /// Invalid if the file is not open.
+    const FileDescriptor& get_descriptor() const { return sender ? sender->get_descriptor() : descriptor; }
   };
 
   DirectoryIndex(const std::filesystem::path& directory, bool is_followed, FileLedger& ledger, SpoolWriter& writer,
@@ -99,6 +105,7 @@ class DirectoryIndex {
   bool update_file(File& file, const ListedFile& entry);
   /// Reads up to the first packet, which identifies the content even if the file is gone before it is sent.
   void identify_content(File& file);
+  void keep_open(File& file, const CaptureFile& reader);
   /// After a failure the descriptor is invalid, and errno has the cause.
   FileDescriptor open_descriptor(const File& file) const;
   /// Returns whether the file is still open, and has unsent bytes.
@@ -125,6 +132,8 @@ class DirectoryIndex {
   SpoolWriter& writer_;
   Reporter& reporter_;
   std::unordered_map<uint64_t, File> files_;
+  /// The files that may have a `descriptor`, oldest first.
+  std::deque<uint64_t> open_file_ids_;
   /// The listing after which each was gone.
   std::map<uint64_t, uint64_t> gone_listings_by_id_;
   uint64_t listing_number_ = 0;

@@ -246,7 +246,7 @@ class DirectoryReader {
     } else if (const ByteView block = file.counter->peek_block(file.status.size); !block.empty()) {
       file.counter->pass_bytes(block.size());
       index_.record_content(file, *file.counter);
-    } else if (index_.record_end(file, *file.counter) && is_idle(file)) {
+    } else if (index_.record_end(file, *file.counter) && is_idle(file, *file.counter)) {
       file.counter.reset();
     }
   }
@@ -261,22 +261,35 @@ class DirectoryReader {
     }
     CaptureFile& sender = *file.sender;
     if (const ByteView block = sender.peek_block(file.status.size); !block.empty()) {
+      if (sender.follows_damage()) {
+        count_skipped_damage(file);
+      }
       sender.pass_bytes(block.size(), [this](CaptureScanner& scanner, ByteView bytes) {
         return writer_.write_records(scanner, bytes);
       });
       index_.record_content(file, sender);
       set_sent(file, sender.get_fingerprint());
     } else if (index_.record_end(file, sender)) {
-      if (is_idle(file)) {
+      if (is_idle(file, sender)) {
         file.sender.reset();
       }
       index_.finish_file(file);
     }
   }
 
-  bool is_idle(const File& file) const {
+  /// Damage has at least one packet, which is counted already if the file once ended there.
+  void count_skipped_damage(const File& file) {
+    if (const FileRecord& record = index_.get_record(file); record.counted_packet_count <= record.sent.packet_count) {
+      writer_.add_dropped_packets(1);
+      ledger_.update_record(file.record_id,
+                            [](FileRecord& counted) { counted.counted_packet_count = counted.sent.packet_count + 1; });
+    }
+  }
+
+  /// Whether `reader`, which is at the end of `file`, is of no use for later bytes.
+  bool is_idle(const File& file, const CaptureFile& reader) const {
     const Duration age = std::chrono::system_clock::now().time_since_epoch() - Duration(file.status.change_time_ns);
-    return !is_followed_ || age > kIdleFileAge;
+    return !is_followed_ || age > kIdleFileAge || reader.is_preallocated();
   }
 
   bool has_longer_copy(const File& file) const {
@@ -338,7 +351,8 @@ class DirectoryReader {
     }
     set_sent(file, covered);
     if (is_at_end && covered.offset >= reader->get_fingerprint().offset) {
-      file.sender = covered.offset == reader->get_fingerprint().offset && !is_idle(file) ? std::move(reader) : nullptr;
+      file.sender =
+          covered.offset == reader->get_fingerprint().offset && !is_idle(file, *reader) ? std::move(reader) : nullptr;
       index_.finish_file(file);
       return;
     }

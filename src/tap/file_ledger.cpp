@@ -20,7 +20,21 @@ namespace fs = std::filesystem;
 constexpr std::string_view kFileName = "files";
 constexpr std::string_view kReleasedTimeFileName = "cursor-time";
 constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kCommitHeaderBytes = 2 * sizeof(uint32_t);
 constexpr uint64_t kMinCompactionBytes = 256U << 10;
+
+/// Returns the payload of the commit at the start of `bytes`; nothing unless that is intact.
+std::optional<ByteView> parse_commit(ByteView bytes) {
+  uint32_t size = 0;
+  uint32_t crc = 0;
+  if (bytes.size() < kCommitHeaderBytes) {
+    return std::nullopt;
+  }
+  ByteReader{bytes}(size, crc);
+  bytes = bytes.subspan(kCommitHeaderBytes);
+  const bool is_intact = size > 0 && size <= bytes.size() && compute_crc32c(bytes.first(size)) == crc;
+  return is_intact ? std::optional(bytes.first(size)) : std::nullopt;
+}
 
 }  // namespace
 
@@ -36,20 +50,18 @@ FileLedger::FileLedger(const fs::path& spool_directory)
 
 void FileLedger::load() {
   const std::string content = read_file(path_);
-  for (ByteView rest = to_bytes(content); rest.size() >= 2 * sizeof(uint32_t);) {
-    ByteReader reader(rest);
-    uint32_t size = 0;
-    uint32_t crc = 0;
-    reader(size, crc);
-    rest = reader.get_remaining();
-    // A crash leaves an incomplete last commit. Spool detects if more than that is missing.
-    if (size == 0 || size > rest.size() || compute_crc32c(rest.first(size)) != crc) {
-      break;
-    }
-    apply_commit(rest.first(size));
-    rest = rest.subspan(size);
-    file_bytes_ = content.size() - rest.size();
+  while (const std::optional<ByteView> payload = parse_commit(to_bytes(content).subspan(file_bytes_))) {
+    apply_commit(*payload);
+    file_bytes_ += kCommitHeaderBytes + payload->size();
     compacted_bytes_ = compacted_bytes_ == 0 ? file_bytes_ : compacted_bytes_;
+  }
+  // A crash leaves only the last commit incomplete. Spool detects damage to that one.
+  const Bytes version = encode(kFormatVersion);
+  for (size_t index = file_bytes_ + kCommitHeaderBytes;
+       (index = content.find(to_text(version), index + 1)) != std::string::npos;) {
+    if (parse_commit(to_bytes(content).subspan(index - kCommitHeaderBytes))) {
+      throw_ledger_damage(path_.parent_path());
+    }
   }
   // The last commit may be in the page cache only, and its fragments are about to be sent.
   check_file_operation(::fdatasync(file_.get()) == 0, "synchronize", path_);

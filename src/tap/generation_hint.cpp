@@ -46,9 +46,9 @@ void GenerationHint::extend(const InputChunk& chunk) {
   }
 }
 
-GenerationHintStore::GenerationHintStore(fs::path stream_directory, const std::string& cluster_label)
+GenerationHintStore::GenerationHintStore(fs::path stream_directory, const std::string& label)
     : stream_directory_(std::move(stream_directory)),
-      stream_hash_(hash_text(stream_directory_.filename().string() + cluster_label)) {}
+      stream_hash_(hash_text(stream_directory_.filename().string() + label)) {}
 
 fs::path GenerationHintStore::get_path(uint32_t generation, bool is_live) const {
   const uint64_t id = stream_hash_ + generation;

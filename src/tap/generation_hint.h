@@ -35,8 +35,8 @@ struct GenerationHint {
 /// The hints of one stream name in one cluster. PrefixVerifier validates each, so failures are ignored.
 class GenerationHintStore {
  public:
-  /// `stream_directory` is that of the name's spools, in their root.
-  GenerationHintStore(std::filesystem::path stream_directory, const std::string& cluster_label);
+  /// `stream_directory` is that of the name's spools, in their root. `label` names the cluster and the stream.
+  GenerationHintStore(std::filesystem::path stream_directory, const std::string& label);
 
   std::vector<GenerationHint> load_hints(uint32_t generation) const;
   void save_hint(uint32_t generation, const GenerationHint& hint, bool is_live) const;

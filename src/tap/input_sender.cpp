@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "client/stream_checksum.h"
+#include "tap/content_reader.h"
 #include "tap/reporter.h"
 
 namespace eagerpipe {
@@ -57,7 +58,7 @@ void ReadScheduler::run_turns() {
 InputSender::InputSender(TapClient& client, ReadScheduler& scheduler, ChunkSource& source, Options options)
     : scheduler_(scheduler), source_(source), options_(std::move(options)), activity_time_(scheduler.loop_.get_time()) {
   stream_.emplace(client, options_.stream.tenant, options_.stream.name, static_cast<TapStreamHandler&>(*this));
-  stream_->set_exclusive();
+  options_.only_compares ? stream_->set_query() : stream_->set_exclusive();
 }
 
 InputSender::~InputSender() {
@@ -107,6 +108,9 @@ std::string InputSender::describe(std::string_view message) const {
 size_t InputSender::run_turn() {
   try {
     return state_ == State::kVerifying ? verify_fragment() : state_ == State::kSending ? send_chunk() : 0;
+  } catch (const FileReadError& error) {
+    end(Outcome::kUnreadable, error);
+    return 0;
   } catch (const Error& error) {
     end(Outcome::kFailed, error);
     return 0;
@@ -132,13 +136,12 @@ void InputSender::on_opened(const StreamOpened& opened) {
 void InputSender::on_name_in_use(const StreamOpened& opened) {
   const TimePoint now = scheduler_.loop_.get_time();
   is_opening_next_generation_ = false;
-  if (!options_.may_change_name) {
-    return;
-  }
-  if (!rename_time_) {
+  if (options_.only_compares) {
+    rename_time_ = now;
+  } else if (options_.may_change_name && !rename_time_) {
     rename_time_ = now + (create_verifier(opened).has_latest_hint() ? kOwnNameInUseTimeout : kNameInUseTimeout);
   }
-  if (now >= *rename_time_ && !std::exchange(is_leaving_, true)) {
+  if (rename_time_ && now >= *rename_time_ && !std::exchange(is_leaving_, true)) {
     start_verification(opened);
   }
 }
@@ -150,7 +153,7 @@ PrefixVerifier InputSender::create_verifier(const StreamOpened& opened) const {
 
 void InputSender::start_verification(const StreamOpened& opened) {
   source_.rewind();
-  if (opened.generations.empty()) {
+  if (opened.generations.empty() && !is_leaving_) {
     end(Outcome::kFailed,
         Error(ExitCode::kFailure, describe("ingress lists no generations; upgrade the cluster first")));
     return;
@@ -162,8 +165,9 @@ void InputSender::start_verification(const StreamOpened& opened) {
   }
   verifier_ = create_verifier(opened);
   // A file is first read for sending if there is nothing to compare it with.
-  const bool is_new_name = opened.generations.size() == 1 && opened.position.next_sequence == 0;
-  state_ = is_new_name && !options_.is_live ? State::kSending : State::kVerifying;
+  const bool is_new_name =
+      opened.generations.size() == 1 && opened.position.next_sequence == 0 && !options_.earlier_match.generation;
+  state_ = is_new_name && !is_leaving_ && !options_.is_live ? State::kSending : State::kVerifying;
   request_turn();
 }
 
@@ -171,9 +175,10 @@ size_t InputSender::verify_fragment() {
   if (is_leaving_) {
     stream_.reset();
   }
+  const bool is_full = verifier_->has_fragment() && source_.is_full();
   const std::optional<InputChunk> fragment = source_.read_fragment();
   if (!fragment) {
-    handle_idle_source();
+    handle_idle_source(is_full);
     return 0;
   }
   scheduler_.counters.activity_count += fragment->bytes.size();
@@ -182,6 +187,7 @@ size_t InputSender::verify_fragment() {
   }
   inspect_chunk(*fragment);
   verified_position_ = fragment->end;
+  data_end_ = fragment->is_gap && fragment->start.offset == fragment->end.offset ? fragment->start : fragment->end;
   const Verdict verdict = verifier_->add_fragment(*fragment);
   const bool is_listing_compared = options_.is_directory && source_.is_rest_new();
   apply_verdict(verdict == Verdict::kUndecided && is_listing_compared ? verifier_->finish() : verdict);
@@ -189,14 +195,17 @@ size_t InputSender::verify_fragment() {
   return fragment->bytes.size();
 }
 
-void InputSender::handle_idle_source() {
+void InputSender::handle_idle_source(bool is_full) {
   const bool is_rest_new = verifier_->has_fragment() && source_.is_rest_new();
-  const bool is_full = verifier_->has_fragment() && source_.is_full();
+  // Less than a head fills only a full file system.
+  is_full &= verified_position_.offset >= kStreamHeadBytes;
+  const bool is_waiting_futile =
+      (is_full || (is_leaving_ && verified_position_.packet_count > 0)) && !verifier_->has_equal_packet();
   // Files that follow a ledger's history may well be new, so none of them is discarded.
   if (source_.is_exhausted() || !verifier_->needs_input() || (is_rest_new && options_.is_directory) ||
       (is_full && verifier_->has_ledger_history())) {
     apply_verdict(verifier_->finish());
-  } else if ((is_rest_new || is_leaving_) && verifier_->needs_head()) {
+  } else if (is_waiting_futile || (is_rest_new && verifier_->needs_head())) {
     apply_verdict(Verdict::kSendRest);
   } else if (is_full) {
     source_.release(verified_position_);
@@ -213,7 +222,9 @@ void InputSender::apply_verdict(Verdict verdict) {
   if (verdict == Verdict::kUndecided) {
     return;
   }
-  if (verdict != Verdict::kSendRest) {
+  if (verdict == Verdict::kOvertaken) {
+    skip_overtaken_spool();
+  } else if (verdict != Verdict::kSendRest) {
     verdict == Verdict::kShorter ? withhold_input() : source_.release(verified_position_);
     end();
     return;
@@ -222,10 +233,16 @@ void InputSender::apply_verdict(Verdict verdict) {
     end(Outcome::kNameInUse);
     return;
   }
-  report_uncertainty();
+  if (verdict == Verdict::kSendRest) {
+    report_uncertainty();
+  }
   const bool is_continued = match.generation == generation_ && !position_.is_closed;
-  resume_offset_ = std::max(options_.min_offset, is_continued ? match.offset : match.record_offset);
+  resume_offset_ = is_continued ? match.offset : match.record_offset;
   resume_checksum_ = is_continued ? match.checksum : match.record_checksum;
+  if (options_.earlier_match.record_offset > resume_offset_) {
+    resume_offset_ = options_.earlier_match.record_offset;
+    resume_checksum_ = options_.earlier_match.record_checksum;
+  }
   needs_next_generation_ = !is_continued && position_.next_sequence > 0;
   source_.rewind();
   state_ = State::kSending;
@@ -247,10 +264,20 @@ void InputSender::withhold_input() {
                                                               cause, count)});
   }
   const InputPosition& end = verifier_->get_uncompared_end();
-  if (const std::string path = options_.uncompared_inputs.save_input(source_, end); !path.empty()) {
+  if (const std::string path = options_.uncompared_inputs.save_input(source_, end, true); !path.empty()) {
     Reporter::print_notice(fmt::format("{}; what cannot be compared is kept in {}", cause, path));
   }
   source_.release(end);
+}
+
+void InputSender::skip_overtaken_spool() {
+  if (const std::string path = options_.uncompared_inputs.save_input(source_, data_end_, false); !path.empty()) {
+    Reporter::print_notice(
+        describe(fmt::format("the cluster has more of the previous tap's input than its spool, as "
+                             "after a power loss; the spool is not sent again, and is kept in {}",
+                             path)));
+  }
+  source_.release(data_end_);
 }
 
 uint64_t InputSender::count_discarded_packets() const {
@@ -413,6 +440,9 @@ void InputSender::on_accepted(uint64_t next_sequence) {
     scheduler_.counters.accepted_bytes += pending_.front().bytes.size();
     release_memory(pending_.front().bytes.size());
     accepted_checksum_ = pending_.front().header.stream_checksum;
+    if (pending_.front().end.packet_count > 0) {
+      source_.record_acceptance();
+    }
     source_.release(pending_.front().end);
   }
   pending_.empty() && position_.is_closed ? end() : request_turn();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 
@@ -48,7 +49,10 @@ class InputSender final : private TapStreamHandler {
     kFailed,
     /// The generation ended early. Another sender can continue with the source.
     kInterrupted,
-    /// Another tap keeps sending the name. Another sender can continue with the source, under another name.
+    /// A read of the source has failed. Another sender can try again.
+    kUnreadable,
+    /// Another tap keeps sending the name, or `only_compares` is set. Another sender can continue with the source,
+    /// under another name.
     kNameInUse,
   };
 
@@ -64,8 +68,10 @@ class InputSender final : private TapStreamHandler {
     bool may_lack_ledger = false;
     /// Permits kNameInUse; otherwise the sender waits for the other tap.
     bool may_change_name = false;
-    /// Another name has accepted the source up to here.
-    uint64_t min_offset = 0;
+    /// The sender opens no stream. It only releases what the name's generations have.
+    bool only_compares = false;
+    /// What another name has accepted of the source.
+    PrefixVerifier::Match earlier_match;
     GenerationHintStore hint_store;
     UncomparedInputs& uncompared_inputs;
     /// The sender continues after it.
@@ -83,8 +89,10 @@ class InputSender final : private TapStreamHandler {
   std::string describe_wait() const;
   /// The cluster has refused or failed the stream for a while, however the others progress.
   bool is_stalled() const;
-  /// After kNameInUse: the next sender's `min_offset`.
-  uint64_t get_accepted_offset() const { return std::max(options_.min_offset, verifier_->get_match().record_offset); }
+  /// After kNameInUse: the next sender's `earlier_match`.
+  const PrefixVerifier::Match& get_longest_match() const {
+    return std::ranges::max(verifier_->get_match(), options_.earlier_match, {}, &PrefixVerifier::Match::record_offset);
+  }
 
  private:
   friend class ReadScheduler;
@@ -114,10 +122,12 @@ class InputSender final : private TapStreamHandler {
   void start_verification(const StreamOpened& opened);
   PrefixVerifier create_verifier(const StreamOpened& opened) const;
   /// The source has no further fragment now.
-  void handle_idle_source();
+  void handle_idle_source(bool is_full);
   void apply_verdict(PrefixVerifier::Verdict verdict);
   /// Keeps and reports the input that a generation may have.
   void withhold_input();
+  /// Keeps the spool, except for a final gap, which stands for packets that were lost before they were sent.
+  void skip_overtaken_spool();
   uint64_t count_discarded_packets() const;
   void report_uncertainty();
   /// Removes what is before resume_offset_. Returns false if nothing is left. Throws Error if those bytes are not the
@@ -148,6 +158,8 @@ class InputSender final : private TapStreamHandler {
   /// The end of the fragments that the verifier has passed, and of those that a full source had to release unverified.
   InputPosition verified_position_;
   InputPosition discarded_position_;
+  /// As verified_position_, but before the last fragment if that is a gap without bytes.
+  InputPosition data_end_;
   /// Of this input, and as it was last saved.
   GenerationHint hint_;
   GenerationHint saved_hint_;

@@ -63,8 +63,9 @@ class InterfaceCapture {
     for (TimePoint next_count_time; !context.is_stopping;) {
       if (writer.has_space()) {
         wait_for_packets(writer.run_timers());
-        if (read_packets(capture, writer.get_read_bytes()) == 0) {
-          capture.handle_idle_input();
+        const bool is_idle = read_packets(capture, writer.get_read_bytes()) == 0;
+        if (const std::optional<int64_t> time_ns = capture.find_quiet_time_ns(); is_idle && time_ns) {
+          writer.advance_time(*time_ns);
         }
       } else {
         writer.wait_for_release();

@@ -2,19 +2,17 @@
 
 #include <cerrno>
 #include <cstring>
-#include <list>
 #include <thread>
 
 #include <fmt/core.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 
 #include "base/error.h"
 #include "capture/input_reader.h"
 #include "runtime/socket_address.h"
 #include "runtime/socket_options.h"
-#include "tap/stream_capture.h"
+#include "tap/stream_set.h"
 
 namespace eagerpipe {
 namespace {
@@ -22,131 +20,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using CaptureKind = StreamCapture::Kind;
 
-/// The writer of a pipe usually gets the same signal, and then flushes its buffer.
-constexpr Duration kStopGracePeriod = 1s;
-/// How long a stopping tap waits for a writer whose backlog arrives slowly.
-constexpr Duration kMaxBacklogTime = 10s;
-/// More than the kernel buffers of a pipe, or of both ends of a connection, hold.
-constexpr uint64_t kMaxBacklogBytes = 16U << 20;
 constexpr Duration kReconnectInterval = 500ms;
 constexpr size_t kMaxConnectionCount = 256;
-
-/// Reads pipes or connections, each with one capture, into one stream.
-class StreamSet {
- public:
-  StreamSet(const LiveContext& context, CaptureKind kind) : context_(context), kind_(kind) {}
-
-  void add_stream(const std::string& name, InputReader reader) {
-    streams_.push_back({name, std::move(reader), StreamCapture(context_.writer, kind_)});
-  }
-
-  size_t get_size() const { return streams_.size(); }
-
-  /// Waits briefly for input or for `listener`, and spools one read of each stream.
-  void read_streams(int listener = -1) {
-    SpoolWriter& writer = context_.writer;
-    if (context_.is_stopping && !stop_time_) {
-      stop_time_ = Clock::now();
-    }
-    // A stopping tap takes the backlog, which its writers consider delivered, beyond the spool's limit.
-    if (!stop_time_ && !writer.has_space()) {
-      writer.wait_for_release();
-      return;
-    }
-    int timeout_ms = writer.run_timers();
-    requests_.clear();
-    for (const Stream& stream : streams_) {
-      requests_.push_back({.fd = stream.reader.get_descriptor(), .events = POLLIN});
-      timeout_ms = stream.reader.has_buffered_input() || is_grace_over(stream) ? 0 : timeout_ms;
-    }
-    requests_.push_back({.fd = listener, .events = POLLIN});
-    if (::poll(requests_.data(), requests_.size(), timeout_ms) < 0) {
-      return;
-    }
-    auto request = requests_.begin();
-    bool has_partial_record = false;
-    streams_.remove_if([&](Stream& stream) {
-      const bool is_readable = (request++)->revents != 0 || stream.reader.has_buffered_input();
-      const bool has_ended = is_readable ? read_stream(stream) : handle_idle_stream(stream);
-      has_partial_record |= !has_ended && stream.capture.has_partial_record();
-      return has_ended;
-    });
-    writer.set_partial_packet(has_partial_record);
-  }
-
-  void read_to_end() {
-    while (!streams_.empty()) {
-      read_streams();
-    }
-  }
-
- private:
-  struct Stream {
-    std::string name;
-    InputReader reader;
-    StreamCapture capture;
-    /// What was read before the request to stop.
-    uint64_t raw_bytes_at_stop = 0;
-    TimePoint read_time{};
-  };
-
-  /// A writer that is behind may have more in its own buffer, so its period restarts with each read.
-  bool is_grace_over(const Stream& stream) const {
-    return stop_time_ && Clock::now() - kStopGracePeriod >=
-                             (stream.capture.is_current() ? *stop_time_ : std::max(*stop_time_, stream.read_time));
-  }
-
-  /// These return whether the stream has ended.
-  bool read_stream(Stream& stream) {
-    std::optional<size_t> size;
-    try {
-      size = stream.reader.read_once(stream.capture.get_space(context_.writer.get_read_bytes()));
-    } catch (const Error& error) {
-      stream.capture.finish(stop_time_.has_value());
-      context_.reporter.report_failure(error);
-      return true;
-    }
-    if (size == 0) {
-      return finish_stream(stream);
-    }
-    stream.capture.commit(size.value_or(0));
-    stream.capture.write_records();
-    stream.read_time = Clock::now();
-    if (!stop_time_) {
-      stream.raw_bytes_at_stop = stream.reader.get_raw_bytes();
-    } else if (stream.reader.get_raw_bytes() - stream.raw_bytes_at_stop > kMaxBacklogBytes ||
-               (!stream.capture.is_current() && stream.read_time > *stop_time_ + kMaxBacklogTime)) {
-      context_.reporter.report_failure(
-          {ExitCode::kFailure, fmt::format("{:?} is still being written; the rest is not sent", stream.name)});
-      return finish_stream(stream);
-    }
-    return false;
-  }
-
-  bool handle_idle_stream(Stream& stream) {
-    if (is_grace_over(stream)) {
-      return finish_stream(stream);
-    }
-    // Another stream may be behind this one's time.
-    if (streams_.size() == 1 && !stream.reader.is_inside_frame()) {
-      stream.capture.handle_idle_input();
-    }
-    return false;
-  }
-
-  bool finish_stream(Stream& stream) {
-    if (const std::string damage = stream.capture.finish(stop_time_.has_value()); !damage.empty()) {
-      context_.reporter.report_failure({ExitCode::kBadInput, fmt::format("{:?}: {}", stream.name, damage)});
-    }
-    return true;
-  }
-
-  const LiveContext& context_;
-  CaptureKind kind_;
-  std::list<Stream> streams_;
-  std::vector<pollfd> requests_;
-  std::optional<TimePoint> stop_time_;
-};
 
 [[noreturn]] void throw_socket_error(std::string_view action, const Address& address, const char* cause) {
   throw Error(ExitCode::kBadInput, fmt::format("cannot {} {}: {}", action, format_address(address), cause));
@@ -198,16 +73,16 @@ void follow_connections(const LiveContext& context, const Address& address) {
 
 /// The kernel completes a connection before it is accepted, and its sender may then write. So each is read or reported.
 void accept_connections(const LiveContext& context, StreamSet& streams, const FileDescriptor& listener,
-                        const Address& address, size_t max_count) {
+                        const Address& address, bool is_followed, size_t max_count) {
   for (FileDescriptor socket;
+       streams.get_size() < max_count &&
        (socket = FileDescriptor(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC))).is_valid();) {
-    if (streams.get_size() < max_count) {
+    if (is_followed || streams.get_size() == 0) {
       add_connection(streams, std::move(socket), address);
     } else {
       context.reporter.report_failure(
-          {ExitCode::kBadInput,
-           fmt::format("a connection to {} was closed unread: the limit is {}{}", format_address(address), max_count,
-                       max_count == 1 ? " without --follow" : "")});
+          {ExitCode::kBadInput, fmt::format("a connection to {} was closed unread: the limit is 1 without --follow",
+                                            format_address(address))});
     }
   }
 }
@@ -216,8 +91,12 @@ void serve_connections(const LiveContext& context, FileDescriptor listener, cons
   StreamSet streams(context, is_followed ? CaptureKind::kOneOfCaptures : CaptureKind::kOnlyCapture);
   for (bool is_last_round = false; !is_last_round && (is_followed || streams.get_size() == 0);) {
     is_last_round = context.is_stopping;
-    streams.read_streams(listener.get());
-    accept_connections(context, streams, listener, address, is_followed ? kMaxConnectionCount : 1);
+    // Further connections wait in the listener's backlog, and then slow their senders.
+    const size_t max_count = is_last_round || !is_followed ? SIZE_MAX
+                             : context.writer.has_space()  ? kMaxConnectionCount
+                                                           : 0;
+    streams.read_streams(streams.get_size() < max_count ? listener.get() : -1);
+    accept_connections(context, streams, listener, address, is_followed, max_count);
   }
   // The kernel now refuses further senders.
   listener = FileDescriptor();

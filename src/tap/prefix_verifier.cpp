@@ -7,6 +7,9 @@
 namespace eagerpipe {
 namespace {
 
+/// A record's timestamp ends within this many bytes.
+constexpr size_t kPacketTimeEnd = 20;
+
 /// Returns whether `hint` is of the input that ends at `position`, and leaves only accepted bytes in its head.
 bool validate_hint(GenerationHint& hint, const StreamPosition& position) {
   if (have_equal_heads(extend_stream_checksum(0, 0, hint.head), position.stream_checksum)) {
@@ -68,6 +71,15 @@ PrefixVerifier::PrefixVerifier(const std::vector<GenerationState>& generations, 
   }
 }
 
+PrefixVerifier::Continuation PrefixVerifier::Continuation::advance_to(const InputChunk& fragment,
+                                                                      uint64_t end_offset) const {
+  if (end_offset < offset || !fragment.has_offset(offset) || !fragment.has_offset(end_offset)) {
+    return *this;
+  }
+  const ByteView bytes = ByteView(fragment.bytes).subspan(offset - fragment.start.offset, end_offset - offset);
+  return {end_offset, byte_count + bytes.size(), extend_stream_checksum(checksum, byte_count, bytes)};
+}
+
 void PrefixVerifier::add_candidate(uint64_t offset, size_t generation_index) {
   candidates_.emplace(offset, generation_index);
   uint64_t& max_offset = generations_[generation_index].max_end_offset;
@@ -77,6 +89,7 @@ void PrefixVerifier::add_candidate(uint64_t offset, size_t generation_index) {
 PrefixVerifier::Verdict PrefixVerifier::add_fragment(const InputChunk& fragment) {
   if (!start_) {
     start_ = match_.position = sent_end_ = fragment.start;
+    continues_generation_ = fragment.continues_generation;
     is_position_unknown_ = fragment.may_be_accepted && fragment.start.offset > 0;
   }
   end_ = fragment.end;
@@ -93,13 +106,16 @@ PrefixVerifier::Verdict PrefixVerifier::add_fragment(const InputChunk& fragment)
       }
     }
   }
-  const bool is_drop_accepted = compare_candidates(fragment);
+  compare_candidates(fragment);
+  if (continuation_) {
+    continuation_ = continuation_->advance_to(fragment, end_.offset);
+  }
   remove_contradicted_candidates(fragment);
 
   if (fragment.is_last) {
     return closed_offset_ == end_.offset && drop_end_index_ <= match_.position.index ? Verdict::kComplete : finish();
   }
-  if (is_drop_accepted && fragment.may_be_accepted) {
+  if (is_match_inexact_ && fragment.may_be_accepted) {
     return Verdict::kUndecided;
   }
   const bool has_unmatched_generation =
@@ -113,8 +129,7 @@ PrefixVerifier::Verdict PrefixVerifier::add_fragment(const InputChunk& fragment)
   return finish();
 }
 
-bool PrefixVerifier::compare_candidates(const InputChunk& fragment) {
-  bool is_drop_accepted = false;
+void PrefixVerifier::compare_candidates(const InputChunk& fragment) {
   while (!candidates_.empty() && candidates_.begin()->first <= end_.offset) {
     const auto [offset, index] = *candidates_.begin();
     candidates_.erase(candidates_.begin());
@@ -129,23 +144,34 @@ bool PrefixVerifier::compare_candidates(const InputChunk& fragment) {
     }
     const uint64_t checksum = fragment.compute_checksum_at(offset);
     const uint64_t accepted_checksum = generations_[index].position.stream_checksum;
-    if (accepted_checksum == checksum || accepted_checksum == add_drop_to_checksum(checksum)) {
+    if (accepted_checksum == checksum || accepted_checksum == add_drop_to_checksum(checksum) ||
+        (continuation_ && accepted_checksum == continuation_->advance_to(fragment, offset).checksum)) {
       record_match(fragment, index, offset);
-      is_drop_accepted |= accepted_checksum != checksum;
     }
   }
-  return is_drop_accepted;
 }
 
 void PrefixVerifier::remove_contradicted_candidates(const InputChunk& fragment) {
   const uint64_t first_packet_end = fragment.find_first_packet_end();
-  has_packet_in_head_ |= first_packet_end > 0 && first_packet_end <= kStreamHeadBytes;
+  if (first_packet_end > 0) {
+    const RecordPrefix metadata = scan_record_prefix(fragment, first_packet_end - 1 - fragment.start.offset);
+    has_packet_in_head_ = fragment.start.offset + metadata.size + kPacketTimeEnd <= kStreamHeadBytes;
+    preamble_bytes_ = metadata.preamble.size();
+  }
   for (Generation& generation : generations_) {
     generation.is_excluded = generation.is_excluded ||
                              (end_.offset >= kStreamHeadBytes && !has_equal_head(generation)) ||
                              (generation.hint && excludes_later_match(*generation.hint, fragment, first_packet_end));
   }
-  std::erase_if(candidates_, [this](const auto& entry) { return generations_[entry.second].is_excluded; });
+  std::erase_if(candidates_, [this](const auto& entry) {
+    return generations_[entry.second].is_excluded && !may_be_continuation(generations_[entry.second]);
+  });
+}
+
+bool PrefixVerifier::may_be_continuation(const Generation& generation) const {
+  return continuation_ && !generation.hint && generation.generation > match_.generation &&
+         (continuation_->byte_count < kStreamHeadBytes ||
+          have_equal_heads(continuation_->checksum, generation.position.stream_checksum));
 }
 
 void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_index, uint64_t offset) {
@@ -175,6 +201,12 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
     return;
   }
   match_ = match;
+  is_match_inexact_ =
+      generation.position.stream_checksum != match.position.checksum &&
+      (fragment.is_gap || generation.position.stream_checksum == add_drop_to_checksum(fragment.end.checksum));
+  if (has_packets && start_->offset == 0 && !is_directory_) {
+    continuation_ = {record_offset, prefix.preamble.size(), extend_stream_checksum(0, 0, prefix.preamble)};
+  }
   if (!fragment.is_gap) {
     match_.checksum = fragment.compute_checksum_at(offset);
     match_.record_checksum = fragment.compute_checksum_at(record_offset);
@@ -201,6 +233,9 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
   if (has_ledger_history()) {
     return is_ledger_stale() && sent_end_.offset > match_.position.offset ? Verdict::kShorter : Verdict::kSendRest;
   }
+  if (is_overtaken()) {
+    return Verdict::kOvertaken;
+  }
   const auto has_candidate = [this](const auto& predicate) {
     return std::ranges::any_of(candidates_, [&](const auto& entry) { return predicate(generations_[entry.second]); });
   };
@@ -209,8 +244,32 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
         [this](const Generation& generation) { return generation.hint && generation.hint->head.size() > end_.offset; });
     return is_known_head && has_compared_packet_ ? Verdict::kComplete : Verdict::kSendRest;
   }
-  const bool is_shorter = has_candidate([](const Generation& generation) { return !generation.has_lost_data; });
+  const bool is_shorter = has_candidate([this](const Generation& generation) {
+    const bool starts_later = generation.hint && static_cast<int64_t>(generation.hint->offset_difference +
+                                                                      preamble_bytes_ - end_.offset) >= 0;
+    return !generation.has_lost_data && !starts_later &&
+           (!generation.is_excluded || continuation_->byte_count >= kStreamHeadBytes);
+  });
   return is_shorter && match_.record_offset < end_.offset ? Verdict::kShorter : Verdict::kSendRest;
+}
+
+bool PrefixVerifier::is_overtaken() const {
+  const auto latest = std::find_if(generations_.rbegin(), generations_.rend(), [](const Generation& generation) {
+    return !generation.is_excluded && generation.position.byte_count > 0;
+  });
+  if (!continues_generation_ || match_.generation || latest == generations_.rend() || latest->has_lost_data) {
+    return false;
+  }
+  return latest->hint ? latest->max_end_offset > end_.offset
+                      : end_.offset >= kStreamHeadBytes || !latest->position.is_closed;
+}
+
+bool PrefixVerifier::has_equal_packet() const {
+  return has_compared_packet_ && (start_->packet_count > 0 || match_.position.packet_count > 0 || !needs_head() ||
+                                  std::ranges::any_of(candidates_, [this](const auto& entry) {
+                                    const std::optional<GenerationHint>& hint = generations_[entry.second].hint;
+                                    return hint && hint->first_packet_end > 0;
+                                  }));
 }
 
 bool PrefixVerifier::is_ledger_stale() const {

@@ -24,6 +24,8 @@ class PrefixVerifier {
     kComplete,
     /// The input starts like a generation and ends before it. No checksum can tell whether they differ in between.
     kShorter,
+    /// As kShorter, but the generation got its bytes from this spool, whose end a power loss or a restore has removed.
+    kOvertaken,
   };
 
   /// The longest accepted prefix.
@@ -59,6 +61,8 @@ class PrefixVerifier {
   bool needs_input() const;
   /// The head is incomplete or has only metadata, so its checksum cannot tell new input from a repetition.
   bool needs_head() const { return end_.offset < kStreamHeadBytes || !has_packet_in_head_; }
+  /// Some packet is known to equal a generation's, so the input probably repeats that.
+  bool has_equal_packet() const;
   /// An earlier sender had the input, and no generation ends in what is left of it.
   bool is_position_unknown() const { return is_position_unknown_; }
   /// The input is a directory's, and its ledger says that earlier files are sent.
@@ -79,9 +83,20 @@ class PrefixVerifier {
     bool is_excluded = false;
   };
 
+  /// The Python client computes the checksum of a generation from that one's own bytes, including its preamble.
+  struct Continuation {
+    /// In the input.
+    uint64_t offset = 0;
+    uint64_t byte_count = 0;
+    uint64_t checksum = 0;
+
+    Continuation advance_to(const InputChunk& fragment, uint64_t end_offset) const;
+  };
+
+  bool is_overtaken() const;
+  bool may_be_continuation(const Generation& generation) const;
   void add_candidate(uint64_t offset, size_t generation_index);
-  /// Returns whether a generation ends with a drop count after bytes of `fragment`.
-  bool compare_candidates(const InputChunk& fragment);
+  void compare_candidates(const InputChunk& fragment);
   void remove_contradicted_candidates(const InputChunk& fragment);
   void record_match(const InputChunk& fragment, size_t generation_index, uint64_t offset);
   bool has_equal_head(const Generation& generation) const {
@@ -93,6 +108,9 @@ class PrefixVerifier {
   /// A gap has packets but no bytes, so it does not show that the input repeats a hint's head.
   bool has_compared_packet_ = false;
   bool has_packet_in_head_ = false;
+  /// Of the first packet.
+  size_t preamble_bytes_ = 0;
+  bool continues_generation_ = false;
   /// The offsets at which generations could end, with their indexes.
   std::set<std::pair<uint64_t, size_t>> candidates_;
   std::optional<InputPosition> start_;
@@ -101,6 +119,10 @@ class PrefixVerifier {
   InputPosition sent_end_;
   uint64_t drop_end_index_ = 0;
   Match match_;
+  /// The match is in a gap or before a drop count, so a later fragment may end with the generation's checksum.
+  bool is_match_inexact_ = false;
+  /// Starts after the match.
+  std::optional<Continuation> continuation_;
   /// The highest offset at which a closed generation ends.
   std::optional<uint64_t> closed_offset_;
   bool is_open_generation_matched_ = false;

@@ -13,6 +13,7 @@ using Outcome = InputSender::Outcome;
 
 /// Ingress may refuse every attempt at once, as for a lost partition.
 constexpr Duration kInterruptionRetryDelay = 200ms;
+constexpr Duration kReadRetryDelay = 1s;
 
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -66,8 +67,8 @@ void SendStream::advance(SendSession& session) {
   }
   try {
     const ClusterMap& map = session.connection.get_map().get();
-    if (map.version > 0 && !store_.is_cluster_identified()) {
-      store_.identify_cluster(map.cluster_id);
+    if (map.version > 0 && !store_.is_cluster_identified() && !store_.identify_cluster(map.cluster_id)) {
+      thread_.reset();
     }
     start_input();
     const TimePoint now = session.connection.get_loop().get_time();
@@ -114,24 +115,31 @@ void SendStream::start_sender(SendSession& session, PendingSource* spool) {
   const bool is_live = spool != nullptr;
   ChunkSource& source = is_live ? static_cast<ChunkSource&>(*spool) : *file_;
   is_sending_file_ = !is_live;
+  // After a change of name, either name may have the input.
+  const std::string alternate_name = store_.load_alternate_name();
+  const bool uses_alternate_name = is_live && input_.has_default_name;
+  is_comparing_ = !alternate_name.empty() && !earlier_match_ && (!is_live || !spool->has_acceptance());
+  const std::string name =
+      !alternate_name.empty() && uses_alternate_name != is_comparing_ ? alternate_name : input_.stream_name;
   InputSender::Options options{
-      .stream = {context_.location.tenant, input_.stream_name},
+      .stream = {context_.location.tenant, name},
       .max_bytes_per_s = context_.settings.max_bytes_per_s,
       .is_live = is_live,
       .is_directory = is_live && spool->has_ledger(),
-      .min_offset = std::exchange(next_min_offset_, 0),
-      .hint_store = store_.get_hint_store(),
+      .only_compares = is_comparing_,
+      .earlier_match = std::exchange(earlier_match_, std::nullopt).value_or(PrefixVerifier::Match{}),
+      .hint_store = store_.get_hint_store(name),
       .uncompared_inputs = store_.get_uncompared_inputs(),
       .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },
       .handle_end =
           [this](Outcome outcome, const std::optional<Error>& failure) {
             sender_end_ = {outcome, failure};
-            next_min_offset_ = outcome == Outcome::kNameInUse ? sender_->get_accepted_offset() : 0;
+            if (outcome == Outcome::kNameInUse) {
+              earlier_match_ = sender_->get_longest_match();
+            }
             context_.schedule(*this);
           }};
   if (is_live) {
-    const std::string alternate_name = store_.load_alternate_name();
-    options.stream.name = alternate_name.empty() ? input_.stream_name : alternate_name;
     options.may_lack_ledger = thread_ != nullptr && &source == &thread_->get_spool() &&
                               input_.live_input->is_directory() && !store_.is_cursor_migrated();
     options.may_change_name = input_.has_default_name && input_.live_input;
@@ -142,7 +150,16 @@ void SendStream::start_sender(SendSession& session, PendingSource* spool) {
 void SendStream::handle_sender_end(const SenderEnd& sender_end, TimePoint now) {
   const std::string previous_interruption = std::exchange(interruption_, {});
   if (sender_end.outcome == Outcome::kNameInUse) {
-    change_name();
+    if (!is_comparing_) {
+      change_name();
+    }
+  } else if (sender_end.outcome == Outcome::kUnreadable && is_input_running() && !context_.is_stopping &&
+             input_.live_input->kind != LiveInput::Kind::kDirectory) {
+    interruption_ = sender_end.failure->what();
+    retry_time_ = now + kReadRetryDelay;
+    if (interruption_ != previous_interruption) {
+      Reporter::print_notice("waiting: " + interruption_);
+    }
   } else if (sender_end.outcome == Outcome::kInterrupted && input_.live_input) {
     // The input cannot be repeated, so it continues.
     const Error& failure = *sender_end.failure;

@@ -97,7 +97,9 @@ class SendStream {
   std::unique_ptr<InputSender> sender_;
   std::optional<SenderEnd> sender_end_;
   uint32_t name_change_count_ = 0;
-  uint64_t next_min_offset_ = 0;
+  /// Set once the source is compared with the name to which it is not sent.
+  std::optional<PrefixVerifier::Match> earlier_match_;
+  bool is_comparing_ = false;
   bool is_sending_file_ = false;
   bool has_opened_for_input_ = false;
   bool has_ended_ = false;

@@ -45,6 +45,12 @@ void check_spool_operation(bool is_successful, std::string_view action, const fs
   check_file_operation(is_successful, action, path);
 }
 
+void throw_ledger_damage(const fs::path& spool_directory) {
+  throw Error(ExitCode::kFailure, fmt::format("the ledger, the record of sent files, is damaged; delete {} to send the "
+                                              "spool and then every present file, which may repeat some",
+                                              (spool_directory / "files").string()));
+}
+
 Spool::Spool(fs::path directory, Settings settings, const std::optional<Commit>& commit)
     : directory_(std::move(directory)),
       settings_(settings),
@@ -59,10 +65,8 @@ Spool::Spool(fs::path directory, Settings settings, const std::optional<Commit>&
   }
   if (!commit) {
     recover_end(has_progress);
-  } else if (progress_.released.index > commit->position.index) {
-    throw Error(ExitCode::kFailure, fmt::format("the record of sent files in {} is damaged; delete that directory to "
-                                                "send every file again",
-                                                directory_.string()));
+  } else if (std::max(progress_.released.index, progress_.written.index) > commit->position.index) {
+    throw_ledger_damage(directory_);
   } else {
     progress_.released = has_progress || !segments_.empty() ? progress_.released : commit->position;
     progress_.written = commit->position;
@@ -139,19 +143,25 @@ void Spool::recover_end(bool has_progress) {
   }
   was_interrupted_ = progress_.has_ended == 0 && (progress_.written.index > 0 || !segments_.empty());
   const bool may_lack_writes = !has_progress || progress_.boot_hash != get_boot_hash();
-  // A crash cut the last append short. Its gap must not claim the bytes, or a rerun would skip them as accepted.
+  was_accepted_ = progress_.flags == kAcceptedFlag;
   if (was_interrupted_ && !may_lack_writes && progress_.written.index == intact_end.index + 1) {
-    progress_.written.offset = intact_end.offset;
-    progress_.written.checksum = intact_end.checksum;
+    cancel_last_append(intact_end);
   }
   // The number of these packets is unknown, so a gap at the end counts one.
   if (was_interrupted_ && (std::exchange(progress_.has_partial_packet, 0) != 0 || may_lack_writes)) {
-    ++progress_.written.index;
-    ++progress_.written.packet_count;
+    InputPosition& end = progress_.written;
+    known_end_ = end.offset > intact_end.offset ? std::optional(end) : std::nullopt;
+    end = {end.index + 1, end.offset, add_drop_to_checksum(known_end_.value_or(intact_end).checksum),
+           end.packet_count + 1};
   }
-  if (progress_.written.packet_count > intact_end.packet_count && progress_.written.checksum == intact_end.checksum) {
-    progress_.written.checksum = add_drop_to_checksum(intact_end.checksum);
-  }
+}
+
+void Spool::cancel_last_append(const InputPosition& intact_end) {
+  // The gap must not claim the bytes, or a rerun would skip them as accepted.
+  InputPosition& end = progress_.written;
+  end.offset = intact_end.offset;
+  end.checksum =
+      end.packet_count > intact_end.packet_count ? add_drop_to_checksum(intact_end.checksum) : intact_end.checksum;
 }
 
 void Spool::start_writing(std::function<void()> notify) {
@@ -198,6 +208,7 @@ void Spool::append(FragmentHeader header, ByteView preamble, ByteView bytes) {
   segments_.back().end_index = header.end.index;
   used_bytes_ += header.get_fragment_bytes();
   appended_ = header.end;
+  has_appended_last_ = header.is_last != 0;
   is_writer_waiting_ = false;
 }
 
@@ -223,7 +234,18 @@ void Spool::set_partial_packet(bool has_partial_packet) {
 
 void Spool::publish() {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(published_, appended_).index != appended_.index && notify_) {
+  if (is_closed_) {
+    throw SpoolClosedError();
+  }
+  if (std::exchange(published_, appended_).index == appended_.index) {
+    return;
+  }
+  if (has_ledger_) {
+    progress_.written = appended_;
+    progress_.has_ended = has_appended_last_ ? 1 : 0;
+    save_progress();
+  }
+  if (notify_) {
     notify_();
   }
 }
@@ -239,6 +261,11 @@ void Spool::set_new_index(uint64_t index) {
 void Spool::finish_writing() {
   const std::scoped_lock lock(mutex_);
   is_writing_ = false;
+  // A writer that fails has not published its last fragments.
+  if (!has_ledger_) {
+    cancel_last_append(appended_);
+    published_ = appended_ = progress_.written;
+  }
   write_file_ = FileDescriptor();
   remove_paths(take_released_segments());
   if (notify_) {
@@ -351,6 +378,16 @@ void Spool::release(const InputPosition& position) {
   }
   remove_paths(paths);
   space_released_.notify_one();
+}
+
+void Spool::record_acceptance() {
+  const std::scoped_lock lock(mutex_);
+  progress_.flags = has_ledger_ ? 0 : kAcceptedFlag;
+}
+
+bool Spool::has_acceptance() const {
+  const std::scoped_lock lock(mutex_);
+  return progress_.flags == kAcceptedFlag;
 }
 
 bool Spool::has_published_fragments() const {

@@ -24,6 +24,8 @@ class SpoolClosedError : public std::exception {};
 /// As check_file_operation, but it throws NoSpaceError if that is the cause.
 void check_spool_operation(bool is_successful, std::string_view action, const std::filesystem::path& path);
 
+[[noreturn]] void throw_ledger_damage(const std::filesystem::path& spool_directory);
+
 /// What an earlier process left unsent.
 class PendingSource : public ChunkSource {
  public:
@@ -32,6 +34,8 @@ class PendingSource : public ChunkSource {
   /// Deletes what a drained source no longer needs.
   virtual void remove_files() = 0;
   virtual bool has_ledger() const { return false; }
+  /// Without a ledger: whether any process has called record_acceptance.
+  virtual bool has_acceptance() const { return false; }
 };
 
 /// A bounded queue on disk, between the thread that reads a live input and the event loop that sends it. The writer
@@ -98,22 +102,28 @@ class Spool final : public PendingSource {
   std::optional<InputChunk> read_fragment() override;
   void rewind() override;
   void release(const InputPosition& position) override;
+  void record_acceptance() override;
   bool is_exhausted() const override;
   bool is_full() const override;
   bool is_rest_new() const override;
   bool is_drained() const override;
   void remove_files() override;
+  bool has_acceptance() const override;
   bool has_ledger() const override { return has_ledger_; }
 
  private:
+  /// The cluster has accepted packets that it got from this spool.
+  static constexpr uint8_t kAcceptedFlag = 2;
+
   /// Its layout is stored data.
   struct Progress {
     InputPosition released;
-    /// It is stored before the fragment that ends here.
+    /// It is stored before the fragment that ends here; with a ledger, after its commit.
     InputPosition written;
     /// Identifies the kernel's boot, because all that was written survives a crash within one.
     uint32_t boot_hash = 0;
-    uint8_t unused = 0;
+    /// kAcceptedFlag or 0. Version 0.2.0 stored 0 or 1.
+    uint8_t flags = 0;
     uint8_t has_ended = 0;
     uint8_t has_partial_packet = 0;
     uint8_t format_version = 2;
@@ -126,6 +136,8 @@ class Spool final : public PendingSource {
   bool save_progress();
   void recover_segments();
   void recover_end(bool has_progress);
+  /// Makes the fragment that follows `intact_end` a gap.
+  void cancel_last_append(const InputPosition& intact_end);
   void start_segment(uint64_t first_index);
   /// Needs the mutex. Returns the files that the caller must delete.
   std::vector<std::filesystem::path> take_released_segments();
@@ -140,6 +152,9 @@ class Spool final : public PendingSource {
   const bool has_ledger_;
   FileDescriptor progress_file_;
   bool was_interrupted_ = false;
+  bool was_accepted_ = false;
+  /// Set if a gap for an unknown number of packets follows recovered fragments that are missing: the end of those.
+  std::optional<InputPosition> known_end_;
 
   mutable std::mutex mutex_;
   std::condition_variable space_released_;
@@ -151,6 +166,7 @@ class Spool final : public PendingSource {
   std::deque<SpoolSegment> segments_;
   uint64_t used_bytes_ = 0;
   InputPosition appended_;
+  bool has_appended_last_ = false;
   InputPosition published_;
   uint64_t new_index_ = UINT64_MAX;
   /// The last segment, while the writer appends to it.

@@ -34,8 +34,10 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
   if (read_position_.index >= end.index) {
     return std::nullopt;
   }
-  InputChunk chunk{
-      .start = read_position_, .end = read_position_, .may_be_accepted = read_position_.index < sent_index_};
+  InputChunk chunk{.start = read_position_,
+                   .end = read_position_,
+                   .may_be_accepted = read_position_.index < sent_index_,
+                   .continues_generation = was_accepted_};
   if (is_whole_chunk) {
     chunk.bytes.reserve(std::min<uint64_t>(settings_.chunk_bytes, end.offset - read_position_.offset));
   }
@@ -47,6 +49,7 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
                       .dropped_packet_count = gap_end.packet_count - start.packet_count,
                       .is_last = is_last,
                       .may_be_accepted = start.index < sent_index_,
+                      .continues_generation = was_accepted_,
                       .is_gap = true};
   };
   for (Bytes preamble; read_position_.index < end.index;) {
@@ -56,6 +59,9 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
     if (!is_first &&
         (!is_next || (header->data_bytes > 0 && chunk.bytes.size() + header->data_bytes > settings_.chunk_bytes))) {
       break;
+    }
+    if (!header && known_end_ && read_position_.index < known_end_->index) {
+      return make_gap(*known_end_, {}, false);
     }
     if (!header) {
       return make_gap(end, {}, progress.has_ended != 0 && end.index == progress.written.index);
@@ -89,6 +95,11 @@ std::optional<InputChunk> Spool::read_chunk() {
 }
 
 std::optional<InputChunk> Spool::read_fragment() {
+  // A comparison must see all that fills the spool, or it would wait for fragments that no release lets come.
+  if (const std::scoped_lock lock(mutex_);
+      is_writer_waiting_ && !has_ledger_ && read_position_.index >= published_.index) {
+    published_ = appended_;
+  }
   return read_fragments(false);
 }
 

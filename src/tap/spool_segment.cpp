@@ -10,9 +10,9 @@
 #include <fmt/core.h>
 #include <sys/uio.h>
 
-#include "base/error.h"
 #include "base/files.h"
 #include "base/hash.h"
+#include "tap/content_reader.h"
 
 namespace eagerpipe {
 namespace {
@@ -58,9 +58,10 @@ SegmentReader::SegmentReader(const std::filesystem::path& directory, const Spool
 
 size_t SegmentReader::check_read(ssize_t result) const {
   if (result < 0 && file_.is_valid()) {
-    throw Error(ExitCode::kFailure, fmt::format("cannot read {}: {}; run send again, or delete that file to count its "
-                                                "packets as dropped",
-                                                path_.string(), std::strerror(errno)));
+    throw FileReadError(
+        fmt::format("cannot read {}: {}; run send again, or delete that file to count its "
+                    "packets as dropped",
+                    path_.string(), std::strerror(errno)));
   }
   return std::max<ssize_t>(result, 0);
 }

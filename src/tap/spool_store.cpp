@@ -183,8 +183,12 @@ void SpoolStore::add_labels(const fs::path& path) const {
   }
 }
 
-void SpoolStore::identify_cluster(uint64_t cluster_id) {
+bool SpoolStore::identify_cluster(uint64_t cluster_id) {
   cluster_label_ = fmt::format("{}{:016x}", kClusterLabelPrefix, cluster_id);
+  const bool is_ledger_foreign = is_own_path_assumed_ && !fs::exists(own_path_ / cluster_label_);
+  if (is_ledger_foreign) {
+    adopted_paths_.erase(std::exchange(own_path_, {}));
+  }
   for (const Entry& entry : list_entries()) {
     if (adopted_paths_.contains(entry.path)) {
       continue;
@@ -212,6 +216,7 @@ void SpoolStore::identify_cluster(uint64_t cluster_id) {
     } catch (const NoSpaceError&) {  // The labels that it has still identify it, and sending frees space.
     }
   }
+  return !is_ledger_foreign;
 }
 
 fs::path SpoolStore::create_directory() {
@@ -244,6 +249,19 @@ std::shared_ptr<Spool> SpoolStore::create_spool() {
 std::optional<SpoolStore::LedgerSpool> SpoolStore::open_ledger_spool() {
   if (const auto path = std::ranges::find_if(pending_paths_, FileLedger::exists); path != pending_paths_.end()) {
     own_path_ = pending_paths_.extract(path).value();
+  }
+  // The credential may have been rotated, and a ring must be spooled even if the cluster does not answer.
+  if (own_path_.empty() && !is_cluster_identified() && !released_cursor_) {
+    fs::path newest_path;
+    for (const Entry& entry : list_entries()) {
+      if (FileLedger::exists(entry.path) && entry.labels.contains(location_.seeds_label)) {
+        newest_path = std::max(newest_path, entry.path);
+      }
+    }
+    is_own_path_assumed_ = !newest_path.empty() && lock(newest_path);
+    if (is_own_path_assumed_) {
+      adopted_paths_.insert(own_path_ = newest_path);
+    }
   }
   if (own_path_.empty()) {
     for (const Entry& entry : list_entries()) {
@@ -308,7 +326,8 @@ PendingSource* SpoolStore::find_pending_source() {
 
 std::string SpoolStore::load_alternate_name() const {
   const fs::path path = directory_ / ("name-" + cluster_label_);
-  return fs::exists(path) ? read_file(path) : "";
+  std::error_code ignored;
+  return fs::exists(path, ignored) ? read_file(path) : "";
 }
 
 void SpoolStore::save_alternate_name(const std::string& name) const {

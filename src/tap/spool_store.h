@@ -43,12 +43,14 @@ class SpoolStore {
              Reporter& reporter);
 
   /// Takes over the spools of this cluster, whichever credential wrote them, and reports those of no known cluster.
-  void identify_cluster(uint64_t cluster_id);
+  /// Returns false if the open ledger proves to be another cluster's; the input must then start again.
+  bool identify_cluster(uint64_t cluster_id);
   bool is_cluster_identified() const { return !cluster_label_.empty(); }
 
   /// These return the spool for this process's input. They may throw NoSpaceError.
   std::shared_ptr<Spool> create_spool();
-  /// Returns nothing if the cluster must be identified first, to tell which ledger is its own.
+  /// Until the cluster is identified, it assumes that a ledger with its seeds is its own, and returns nothing if all
+  /// ledgers have other seeds.
   std::optional<LedgerSpool> open_ledger_spool();
   /// Whether the ledger starts from a cursor of version 0.1.0, which says what the earlier generations have.
   bool is_cursor_migrated() const { return released_cursor_.has_value(); }
@@ -60,7 +62,9 @@ class SpoolStore {
   std::string load_alternate_name() const;
   void save_alternate_name(const std::string& name) const;
   /// After identify_cluster.
-  GenerationHintStore get_hint_store() const { return {directory_, cluster_label_}; }
+  GenerationHintStore get_hint_store(const std::string& stream_name) const {
+    return {directory_, cluster_label_ + stream_name};
+  }
   UncomparedInputs& get_uncompared_inputs() { return uncompared_inputs_; }
 
  private:
@@ -93,6 +97,7 @@ class SpoolStore {
   std::set<std::filesystem::path> adopted_paths_;
   std::deque<std::unique_ptr<PendingSource>> pending_sources_;
   std::filesystem::path own_path_;
+  bool is_own_path_assumed_ = false;
   std::optional<FileCursor> released_cursor_;
   std::filesystem::file_time_type released_time_;
 };

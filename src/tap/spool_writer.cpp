@@ -70,8 +70,11 @@ void SpoolWriter::add_dropped_packets(uint64_t count) {
 }
 
 void SpoolWriter::advance_time(int64_t time_ns) {
-  append({.time_ns = time_ns});
-  publish();
+  if (const TimePoint now = Clock::now(); now >= next_quiet_time_) {
+    next_quiet_time_ = now + get_quiet_interval();
+    append({.time_ns = time_ns});
+    publish();
+  }
 }
 
 void SpoolWriter::finish(bool is_required) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "base/time.h"
@@ -35,7 +36,7 @@ class SpoolWriter {
   /// pipeline reports them as `analyze` does. The bytes must not exceed a chunk, unless they are one record.
   size_t write_records(CaptureScanner& scanner, ByteView bytes, bool keeps_damage = false);
   void add_dropped_packets(uint64_t count);
-  /// Says that the input has no packet before `time_ns` left.
+  /// Says that the input has no packet before `time_ns` left. Calls within the quiet interval of the last are ignored.
   void advance_time(int64_t time_ns);
   void set_partial_packet(bool has_partial_packet) { spool_.set_partial_packet(has_partial_packet); }
   /// Says that the following fragments did not exist when the tap started; with `includes_earlier`, that none did.
@@ -55,6 +56,7 @@ class SpoolWriter {
   size_t get_read_bytes() const;
   uint32_t get_chunk_bytes() const { return spool_.get_settings().chunk_bytes; }
   Duration get_flush_interval() const { return flush_interval_; }
+  Duration get_quiet_interval() const { return std::max<Duration>(flush_interval_, 1s); }
   uint64_t get_packet_count() const { return state_.end.position.packet_count; }
   uint64_t get_dropped_packet_count() const { return dropped_packet_count_; }
 
@@ -70,6 +72,7 @@ class SpoolWriter {
   uint64_t publication_bytes_;
   InputPosition published_;
   TimePoint publication_time_;
+  TimePoint next_quiet_time_;
   uint64_t dropped_packet_count_ = 0;
   bool has_reported_full_file_system_ = false;
 };

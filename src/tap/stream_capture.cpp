@@ -7,7 +7,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kQuietInterval = 1s;
 /// Covers a capture program's buffering, and the difference between its clock and this host's.
 constexpr Duration kMaxCurrentPacketAge = 10s;
 const Duration kProcessStartTime = std::chrono::system_clock::now().time_since_epoch();
@@ -36,16 +35,23 @@ void StreamCapture::write_records() {
       writer_.mark_as_new(true);
     }
     packet_arrival_time_ = Clock::now();
-    next_quiet_time_ = packet_arrival_time_ + std::max(writer_.get_flush_interval(), kQuietInterval);
   }
 }
 
-void StreamCapture::handle_idle_input() {
+std::optional<int64_t> StreamCapture::find_quiet_time_ns() const {
+  const Duration idle_time = Clock::now() - packet_arrival_time_;
   // A writer that stops inside a record has stalled, and still has packets of the time before.
-  if (const TimePoint now = Clock::now(); is_current_ && !has_partial_record() && now >= next_quiet_time_) {
-    writer_.advance_time(scanner_.get_time_ns() + Duration(now - packet_arrival_time_).count());
-    next_quiet_time_ = now + std::max(writer_.get_flush_interval(), kQuietInterval);
+  const bool is_quiet = is_current_ && !has_partial_record() && idle_time >= writer_.get_quiet_interval();
+  return is_quiet ? std::optional(scanner_.get_time_ns() + idle_time.count()) : std::nullopt;
+}
+
+std::optional<Duration> StreamCapture::find_packet_time() const {
+  if (scanner_.get_packet_count() > 0) {
+    return Duration(scanner_.get_time_ns());
   }
+  CaptureScanner scanner = scanner_;
+  scanner.scan(cutter_.peek_buffered_bytes());
+  return scanner.get_packet_count() > 0 ? std::optional(Duration(scanner.get_first_time_ns())) : std::nullopt;
 }
 
 std::string StreamCapture::finish(bool is_interrupted) {

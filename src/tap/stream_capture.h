@@ -27,8 +27,10 @@ class StreamCapture {
   void commit(size_t size) { cutter_.commit(size); }
   /// Spools the whole records so far.
   void write_records();
-  /// Says that the input has nothing to read now. It advances packet time if that shows that the link is quiet.
-  void handle_idle_input();
+  /// If the input has nothing to read now: the packet time that its link has reached, if that is known to be quiet.
+  std::optional<int64_t> find_quiet_time_ns() const;
+  /// The time of the last spooled packet, or before the first, of a committed one.
+  std::optional<Duration> find_packet_time() const;
   /// Returns why the capture is not intact; empty if it is. With `is_interrupted`, an incomplete last record is no
   /// damage. Either way, one that is left out counts as a dropped packet.
   std::string finish(bool is_interrupted);
@@ -45,7 +47,6 @@ class StreamCapture {
   CaptureScanner scanner_;
   bool is_current_ = false;
   TimePoint packet_arrival_time_;
-  TimePoint next_quiet_time_;
 };
 
 }  // namespace eagerpipe

@@ -29,7 +29,7 @@ fs::path UncomparedInputs::get_path(const Entry& entry) const {
   return directory_ / fmt::format("uncompared-{}-{:016x}.pcap", entry.offset, entry.checksum);
 }
 
-fs::path UncomparedInputs::save_input(ChunkSource& source, const InputPosition& end) {
+fs::path UncomparedInputs::save_input(ChunkSource& source, const InputPosition& end, bool may_be_new) {
   create_durable_directory(directory_);
   const fs::path temporary_path = directory_ / "uncompared.new";
   const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
@@ -51,7 +51,7 @@ fs::path UncomparedInputs::save_input(ChunkSource& source, const InputPosition& 
       write_bytes(fragment->preamble);
     }
     write_bytes(fragment->bytes);
-    entry = {fragment->end.offset, fragment->end.checksum};
+    entry = {fragment->end.offset, fragment->end.checksum, !may_be_new};
   }
   if (entry.offset == 0) {
     ::unlink(temporary_path.c_str());

@@ -15,8 +15,8 @@ class UncomparedInputs {
   explicit UncomparedInputs(std::filesystem::path directory);
 
   /// Copies `source` from its released position to `end`. Returns the file, or an empty path if there is no byte.
-  /// Throws Error.
-  std::filesystem::path save_input(ChunkSource& source, const InputPosition& end);
+  /// Throws Error. Without `may_be_new`, the file counts as an earlier process's.
+  std::filesystem::path save_input(ChunkSource& source, const InputPosition& end, bool may_be_new);
   /// Deletes the files that end in `chunk` with its checksum, because its input has all of their packets.
   void remove_prefixes(const InputChunk& chunk);
   /// The remaining files that this process has saved; with `includes_earlier`, also those of earlier ones.

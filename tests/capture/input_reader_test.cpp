@@ -1,5 +1,7 @@
 #include "capture/input_reader.h"
 
+#include <sstream>
+
 #include <gtest/gtest.h>
 #include <zlib.h>
 #include <zstd.h>
@@ -89,6 +91,30 @@ TEST(InputReader, RefusesCorruptGzip) {
     std::string file = gzip + std::string(20, 0);
     file[offset] ^= 1;
     EXPECT_THROW(read_growing_file(file, file.size()), Error) << "offset " << offset;
+  }
+}
+
+TEST(InputReader, ReturnsAllOutputBeforeAWrongZstdChecksum) {
+  const std::string content = make_content();
+  const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  std::string file(ZSTD_compressBound(content.size()), 0);
+  file.resize(ZSTD_compress2(context.get(), file.data(), file.size(), content.data(), content.size()));
+  file.back() ^= 1;
+  for (const size_t buffer_bytes : {1000, 1'000'000}) {
+    std::istringstream input(file);
+    InputReader reader("input", [&](MutableByteView destination) {
+      return input.read(reinterpret_cast<char*>(destination.data()), std::ssize(destination)).gcount();
+    });
+    Bytes buffer(buffer_bytes);
+    size_t total_bytes = 0;
+    const auto read_all = [&] {
+      while (const size_t size = reader.read(buffer)) {
+        total_bytes += size;
+      }
+    };
+    EXPECT_THROW(read_all(), Error);
+    EXPECT_EQ(total_bytes, content.size());
   }
 }
 

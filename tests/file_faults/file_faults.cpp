@@ -4,6 +4,7 @@
 //   error: a read ends before the offset NUMBER, and fails there with EIO.
 //   stop:  a read that reaches the offset NUMBER removes the fault, and stops the process with SIGSTOP.
 //   sync:  fdatasync removes the fault, and fails with EIO.
+//   write: pwritev fails with EIO.
 #undef _FORTIFY_SOURCE
 
 #include <algorithm>
@@ -17,6 +18,7 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 namespace {
@@ -78,6 +80,14 @@ extern "C" ssize_t read(int descriptor, void* buffer, size_t size) {
 
 extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   return apply_read_fault(descriptor, offset, size) ? ::syscall(SYS_pread64, descriptor, buffer, size, offset) : -1;
+}
+
+extern "C" ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
+  if (find_fault(descriptor).action != "write") {
+    return ::syscall(SYS_pwritev, descriptor, parts, count, offset, 0);
+  }
+  errno = EIO;
+  return -1;
 }
 
 extern "C" int fdatasync(int descriptor) {

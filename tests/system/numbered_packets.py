@@ -73,7 +73,9 @@ def check_delivery(cluster: Cluster, names: list[str], dropped_count: int = 0, e
     """Exactly the queries of `names` must have arrived, each once."""
     delivery = read_delivery(cluster)
     assert delivery.counts == dict.fromkeys(names, 1)
-    assert (delivery.dropped_count, len(delivery.error_messages)) == (dropped_count, error_count)
+    assert (delivery.dropped_count, len(delivery.error_messages)) == (dropped_count, error_count), (
+        f"{delivery.dropped_count} dropped, errors {delivery.error_messages}"
+    )
 
 
 def check_ordered_delivery(cluster: Cluster, names: list[str]) -> None:

@@ -3,6 +3,7 @@
 import gzip
 import os
 import shutil
+import signal
 import socket
 import subprocess
 from collections.abc import Callable
@@ -10,7 +11,18 @@ from pathlib import Path
 
 import pytest
 from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
-from numbered_packets import build_capture, build_records, check_delivery, make_names, read_delivery, wait_for_query
+from file_faults import wait_until_stopped
+from numbered_packets import (
+    PCAP_HEADER,
+    PCAPNG_HEADER,
+    build_capture,
+    build_record,
+    build_records,
+    check_delivery,
+    make_names,
+    read_delivery,
+    wait_for_query,
+)
 from stream_results import SMALL_CLUSTER
 
 
@@ -159,3 +171,49 @@ def test_tcpdump_with_compression(cluster: Cluster, directory: Path) -> None:
     assert tap.wait(TIMEOUT_S) == 0
     chunks = [event["chunk"] for event in cluster.read_results(1, "--event-type", "chunk")]
     assert [sum(chunk[key] for chunk in chunks) for key in ("packet_count", "dropped_packet_count")] == [600, 0]
+
+
+def test_empty_file_that_is_flushed_and_moved_away_is_sent(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    (directory / "buffered.pcap").touch()
+    (directory / "marker.pcap").write_bytes(build_capture(["marker"]))
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    wait_for_query(cluster, "marker")
+    tap.send_signal(signal.SIGSTOP)
+    wait_until_stopped(tap.pid)
+    (directory / "buffered.pcap").write_bytes(build_capture(["buffered"]))
+    (directory / "buffered.pcap").rename(tmp_path / "archived.pcap")
+    tap.send_signal(signal.SIGCONT)
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_delivery(cluster, ["marker", "buffered"])
+
+
+@pytest.mark.parametrize("is_pcapng", [False, True])
+def test_packets_after_damage_are_sent(cluster: Cluster, directory: Path, is_pcapng: bool) -> None:
+    names = make_names("query", 6000)
+    records = [bytearray(build_record(name, is_pcapng=is_pcapng)) for name in names]
+    length_offset = 4 if is_pcapng else 8
+    records[100][length_offset + 3] = 0x7F
+    records[2000][length_offset + 1] = 0x10
+    records[5000] = bytearray(len(records[5000]))
+    header = PCAPNG_HEADER if is_pcapng else PCAP_HEADER
+    for count in (101, 6000, 6000):
+        (directory / "a.pcap").write_bytes(header + b"".join(records[:count]))
+        assert cluster.run("send", directory, check=False).returncode == ExitCode.BAD_INPUT
+    check_delivery(cluster, [name for index, name in enumerate(names) if index not in (100, 2000, 5000)], 3)
+
+
+def test_preallocated_file_is_sent_as_it_is_filled(cluster: Cluster, directory: Path) -> None:
+    names = make_names("query", 100)
+    (directory / "a.pcap").write_bytes(bytes(100_000))
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    for count, partial_bytes in ((10, 0), (20, 4), (30, 30), (100, 0)):
+        tap.send_signal(signal.SIGSTOP)
+        wait_until_stopped(tap.pid)
+        with (directory / "a.pcap").open("r+b") as file:
+            file.write(build_capture(names)[: len(build_capture(names[:count])) + partial_bytes])
+        tap.send_signal(signal.SIGCONT)
+        wait_for_query(cluster, names[count - 1])
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_delivery(cluster, names)

@@ -313,7 +313,13 @@ def test_rerun_that_changes_its_name_repeats_nothing(cluster: Cluster, tmp_path:
     write_input(holder, build_capture(holder_names))
     wait_for_query(cluster, holder_names[-1])
     assert b"from now on" in cluster.run("send", "-", input=build_capture(names), text=False).stderr
-    check_delivery(cluster, names + holder_names)
+    assert finish_tap(holder)[0] == 0
+    for options in ((), ("--stream", "stdin")):
+        for count in (100, 200):
+            cluster.run("send", *options, "-", input=build_capture(names[:count]), text=False)
+    cluster.run("send", "--stream", "stdin", "-", input=build_capture(["explicit"]), text=False)
+    assert "explicit" in read_delivery(cluster, "stdin").counts
+    check_delivery(cluster, [*names, *holder_names, "explicit"])
 
 
 @pytest.mark.parametrize("is_followed", [False, True])

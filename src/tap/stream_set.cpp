@@ -1,0 +1,172 @@
+#include "tap/stream_set.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include <fmt/core.h>
+
+namespace eagerpipe {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// The writer of a pipe usually gets the same signal, and then flushes its buffer.
+constexpr Duration kStopGracePeriod = 1s;
+/// More than the kernel buffers of a pipe, or of both ends of a connection, hold.
+constexpr uint64_t kMaxBacklogBytes = 16U << 20;
+constexpr Duration kMaxBacklogTime = 30s;
+/// Well below the timeouts of flows.
+constexpr Duration kMaxPacketTimeDifference = 20s;
+/// A stream without input for this long holds no other back.
+constexpr Duration kMaxActiveIdleTime = 2s;
+
+}  // namespace
+
+void StreamSet::add_stream(const std::string& name, InputReader reader) {
+  streams_.push_back({name, std::move(reader), StreamCapture(context_.writer, kind_)});
+}
+
+void StreamSet::read_streams(int listener) {
+  SpoolWriter& writer = context_.writer;
+  if (context_.is_stopping && !stop_time_) {
+    stop_time_ = Clock::now();
+    stop_wall_time_ = std::chrono::system_clock::now().time_since_epoch();
+  }
+  // A stopping tap takes the backlog, which its writers consider delivered, beyond the spool's limit.
+  if (!stop_time_ && !writer.has_space()) {
+    const TimePoint start_time = Clock::now();
+    writer.wait_for_release();
+    for (Stream& stream : streams_) {
+      stream.read_time += Clock::now() - start_time;
+      stream.first_read_time += Clock::now() - start_time;
+    }
+    return;
+  }
+  update_holds();
+  int timeout_ms = writer.run_timers();
+  requests_.clear();
+  for (const Stream& stream : streams_) {
+    requests_.push_back({.fd = stream.is_held ? -1 : stream.reader.get_descriptor(), .events = POLLIN});
+    timeout_ms = !stream.is_held && (stream.reader.has_buffered_input() || is_grace_over(stream)) ? 0 : timeout_ms;
+  }
+  requests_.push_back({.fd = listener, .events = POLLIN});
+  if (::poll(requests_.data(), requests_.size(), timeout_ms) < 0) {
+    return;
+  }
+  auto request = requests_.begin();
+  bool has_partial_record = false;
+  for (auto stream = streams_.begin(); stream != streams_.end();) {
+    const bool is_readable = (request++)->revents != 0 || stream->reader.has_buffered_input();
+    bool has_ended = false;
+    if (!stream->is_held && is_readable) {
+      has_ended = read_stream(*stream);
+    } else if (!stream->is_held && is_grace_over(*stream)) {
+      finish_stream(*stream);
+      has_ended = true;
+    }
+    has_partial_record |= !has_ended && stream->capture.has_partial_record();
+    stream = has_ended ? streams_.erase(stream) : std::next(stream);
+  }
+  writer.set_partial_packet(has_partial_record);
+  advance_quiet_time();
+}
+
+void StreamSet::read_to_end() {
+  while (!streams_.empty()) {
+    read_streams();
+  }
+}
+
+void StreamSet::update_holds() {
+  const TimePoint now = Clock::now();
+  Duration earliest_time = Duration::max();
+  Duration earliest_replay_time = Duration::max();
+  const auto is_active = [&](const Stream& stream) {
+    return stream.packet_time && (stream.is_held || now - stream.read_time < kMaxActiveIdleTime);
+  };
+  for (const Stream& stream : streams_ | std::views::filter(is_active)) {
+    earliest_time = std::min(earliest_time, *stream.packet_time);
+    if (*stream.packet_time - stream.first_packet_time >= 2 * (now - stream.first_read_time - kMaxActiveIdleTime)) {
+      earliest_replay_time = std::min(earliest_replay_time, *stream.packet_time);
+    }
+  }
+  for (Stream& stream : streams_ | std::views::filter(is_active)) {
+    const bool is_held =
+        !stream.capture.is_current() && *stream.packet_time - kMaxPacketTimeDifference > earliest_replay_time;
+    if (std::exchange(stream.is_held, is_held)) {
+      stream.read_time = stream.first_read_time = now;
+    }
+    if (is_held) {
+      continue;
+    }
+    if (*stream.packet_time - kMaxPacketTimeDifference > earliest_time &&
+        !std::exchange(has_reported_time_difference_, true)) {
+      Reporter::print_notice(
+          fmt::format("{:?}: the packet times of concurrent connections differ by {:.0f} s, which can "
+                      "split their flows; give each sender a port of its own",
+                      stream.name, to_seconds(*stream.packet_time - earliest_time)));
+    }
+    stream.capture.write_records();
+    stream.packet_time = stream.capture.find_packet_time();
+  }
+}
+
+bool StreamSet::read_stream(Stream& stream) {
+  std::optional<size_t> size;
+  try {
+    size = stream.reader.read_once(stream.capture.get_space(context_.writer.get_read_bytes()));
+  } catch (const Error& error) {
+    stream.capture.finish(stop_time_.has_value());
+    context_.reporter.report_failure(error);
+    return true;
+  }
+  if (size == 0) {
+    finish_stream(stream);
+    return true;
+  }
+  stream.capture.commit(size.value_or(0));
+  stream.read_time = Clock::now();
+  if (!stream.packet_time) {
+    stream.packet_time = stream.capture.find_packet_time();
+    stream.first_packet_time = stream.packet_time.value_or(0s);
+    stream.first_read_time = stream.read_time;
+    update_holds();
+  }
+  if (!stream.is_held) {
+    stream.capture.write_records();
+    stream.packet_time = stream.capture.find_packet_time();
+  }
+  if (!stop_time_) {
+    stream.raw_bytes_at_stop = stream.reader.get_raw_bytes();
+  } else if (stream.reader.get_raw_bytes() - stream.raw_bytes_at_stop > kMaxBacklogBytes ||
+             (has_backlog(stream) && stream.read_time > *stop_time_ + kMaxBacklogTime)) {
+    context_.reporter.report_failure(
+        {ExitCode::kFailure, fmt::format("{:?} is still being written; the rest is not read", stream.name)});
+    finish_stream(stream);
+    return true;
+  }
+  return false;
+}
+
+void StreamSet::finish_stream(Stream& stream) {
+  if (const std::string damage = stream.capture.finish(stop_time_.has_value()); !damage.empty()) {
+    context_.reporter.report_failure({ExitCode::kBadInput, fmt::format("{:?}: {}", stream.name, damage)});
+  }
+}
+
+bool StreamSet::is_grace_over(const Stream& stream) const {
+  return stop_time_ && Clock::now() - kStopGracePeriod >=
+                           (has_backlog(stream) ? std::max(*stop_time_, stream.read_time) : *stop_time_);
+}
+
+void StreamSet::advance_quiet_time() {
+  std::optional<int64_t> time_ns = INT64_MAX;
+  for (const Stream& stream : streams_) {
+    time_ns = stream.reader.is_inside_frame() ? std::nullopt : std::min(time_ns, stream.capture.find_quiet_time_ns());
+  }
+  if (time_ns && !streams_.empty()) {
+    context_.writer.advance_time(*time_ns);
+  }
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include <poll.h>
+
+#include "capture/input_reader.h"
+#include "tap/live_input.h"
+#include "tap/stream_capture.h"
+
+namespace eagerpipe {
+
+/// Reads pipes or connections, each with one capture, into one stream.
+class StreamSet {
+ public:
+  StreamSet(const LiveContext& context, StreamCapture::Kind kind) : context_(context), kind_(kind) {}
+
+  void add_stream(const std::string& name, InputReader reader);
+  size_t get_size() const { return streams_.size(); }
+  /// Waits briefly for input or for `listener`, and spools one read of each stream.
+  void read_streams(int listener = -1);
+  void read_to_end();
+
+ private:
+  struct Stream {
+    std::string name;
+    InputReader reader;
+    StreamCapture capture;
+    /// What was read before the request to stop.
+    uint64_t raw_bytes_at_stop = 0;
+    TimePoint read_time{};
+    /// That of StreamCapture::find_packet_time, and its first value with the time of that read.
+    std::optional<Duration> packet_time{};
+    Duration first_packet_time{};
+    TimePoint first_read_time{};
+    bool is_held = false;
+  };
+
+  /// The stream has one clock, so a later capture would end the flows of an earlier one. This holds a replay back while
+  /// an earlier one is catching up. A live capture is never held, because its writer would drop packets.
+  void update_holds();
+  /// Returns whether the stream has ended.
+  bool read_stream(Stream& stream);
+  void finish_stream(Stream& stream);
+  /// Its packets are from before the request to stop, so its writer may have more of them.
+  bool has_backlog(const Stream& stream) const { return stream.packet_time < stop_wall_time_; }
+  bool is_grace_over(const Stream& stream) const;
+  void advance_quiet_time();
+
+  const LiveContext& context_;
+  StreamCapture::Kind kind_;
+  std::list<Stream> streams_;
+  std::vector<pollfd> requests_;
+  std::optional<TimePoint> stop_time_;
+  Duration stop_wall_time_{};
+  bool has_reported_time_difference_ = false;
+};
+
+}  // namespace eagerpipe
