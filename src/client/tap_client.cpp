@@ -69,11 +69,22 @@ bool TapClient::take_transfer_progress() {
              (stream->unsent_bytes_ || stream->channel_->is_in_transit()) &&
              stream->attempt_count_ <= kMaxProgressAttemptCount;
     };
-    if (const auto& link = entry.second->link; link != nullptr && link->take_acknowledged_bytes() > 0) {
+    if (const uint64_t bytes = count_acknowledged_bytes(entry.first);
+        std::exchange(reported_bytes_[entry.first], bytes) < bytes) {
       has_progress = has_progress || std::ranges::any_of(streams_, is_transferring);
     }
   }
   return has_progress;
+}
+
+uint64_t TapClient::count_acknowledged_bytes(ShardId shard) {
+  const auto entry = links_.find(shard);
+  const bool has_link = entry != links_.end() && entry->second->link != nullptr;
+  return acknowledged_bytes_[shard] += has_link ? entry->second->link->take_acknowledged_bytes() : 0;
+}
+
+TransferWindow& TapClient::get_window(ShardId shard) {
+  return windows_.try_emplace(shard, loop_, [this, shard] { return count_acknowledged_bytes(shard); }).first->second;
 }
 
 void TapClient::reset_links(Duration spread) {
@@ -120,7 +131,15 @@ TapStream::TapStream(TapClient& client, std::string tenant, std::string name, Ta
 }
 
 TapStream::~TapStream() {
+  leave_windows();
   client_.streams_.erase(position_);
+}
+
+void TapStream::leave_windows() {
+  unlink();
+  for (auto& [shard, window] : client_.windows_) {
+    window.remove_sender(*this);
+  }
 }
 
 void TapStream::wake() {
@@ -216,6 +235,7 @@ void TapStream::send_open() {
 }
 
 void TapStream::disconnect(Duration max_delay) {
+  leave_windows();
   channel_.reset();
   state_ = State::kDisconnected;
   timer_.start_after(draw_delay(client_.loop_, 0s, max_delay));
@@ -432,7 +452,8 @@ std::optional<ChunkHeader> TapStream::start_chunk() {
     return std::nullopt;
   }
   const std::optional<TapChunk> chunk = handler_.start_chunk(send_sequence_);
-  if (!chunk) {
+  if (!chunk || (client_.settings_.has_transfer_window && chunk->max_bytes_per_s == 0 &&
+                 !client_.get_window(primary_).try_start(*this, chunk->header.chunk.byte_count))) {
     return std::nullopt;
   }
   if (chunk->header.chunk.is_last) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "client/transfer_window.h"
 #include "protocol/tap_messages.h"
 #include "routing/map_view.h"
 #include "transport/transport.h"
@@ -26,6 +27,8 @@ struct TapSettings {
   /// A stream that awaits a reply for this long after its items are delivered is opened again, which tells it what was
   /// accepted.
   Duration reply_timeout = 4s;
+  /// Unpaced chunks pass a TransferWindow. A load generator, whose chunks are due at given times, needs none.
+  bool has_transfer_window = false;
 };
 
 struct TapChunk {
@@ -90,6 +93,9 @@ class TapClient {
   class IngressLink;
 
   IngressLink& get_link(ShardId shard);
+  TransferWindow& get_window(ShardId shard);
+  /// Over all links that the shard has had.
+  uint64_t count_acknowledged_bytes(ShardId shard);
   void follow_map();
 
   EventLoop& loop_;
@@ -99,13 +105,17 @@ class TapClient {
   TapSettings settings_;
   bool are_replies_dropped_ = false;
   std::map<ShardId, std::unique_ptr<IngressLink>> links_;
+  std::map<ShardId, TransferWindow> windows_;
+  /// The result of count_acknowledged_bytes, and that at the last take_transfer_progress.
+  std::map<ShardId, uint64_t> acknowledged_bytes_;
+  std::map<ShardId, uint64_t> reported_bytes_;
   std::list<TapStream*> streams_;
   MapView::Subscription subscription_;
 };
 
 /// One stream. It opens as soon as the map is known, and after any failure reconnects and resends what is not accepted.
 /// It holds no payload: bytes go from the handler straight into pool buffers.
-class TapStream final : private SenderHandler {
+class TapStream final : private SenderHandler, private TransferWindow::Sender {
  public:
   /// Opens the latest generation of the name, or creates generation 0.
   TapStream(TapClient& client, std::string tenant, std::string name, TapStreamHandler& handler);
@@ -126,6 +136,8 @@ class TapStream final : private SenderHandler {
 
   /// The partition in both roles; valid after on_opened.
   PartitionId get_partition() const { return partition_; }
+  /// The stream is open, and not refused.
+  bool is_sending() const { return state_ == State::kSending; }
   /// What the stream last waited for, such as a busy reason or a link error. Empty since the last acceptance.
   const std::string& get_wait_reason() const { return wait_reason_; }
 
@@ -138,12 +150,15 @@ class TapStream final : private SenderHandler {
   void on_writable() override;
   void on_reply(MessageType type, ByteView body) override;
   void on_sender_closed(bool is_link_lost) override;
+  bool is_in_transit() const override { return state_ == State::kSending && channel_->is_in_transit(); }
+  void on_turn() override { send_chunks(); }
 
   void on_timer();
   void follow_map();
   void connect();
   void send_open();
   void disconnect(Duration max_delay);
+  void leave_windows();
   void retry_connection(std::string reason);
   void end();
   void refuse(const StreamRefused& refusal);

@@ -1,11 +1,16 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
 #include "eagerpipe/bytes.h"
 
 namespace eagerpipe {
+
+/// A pcap header for Ethernet.
+inline constexpr std::array<uint8_t, 24> kEmptyCapture{0xd4, 0xc3, 0xb2, 0xa1, 2, 0, 4, 0, 0, 0, 0, 0,
+                                                       0,    0,    0,    0,    0, 0, 4, 0, 1, 0, 0, 0};
 
 /// A point between two chunks of an input.
 struct InputPosition {

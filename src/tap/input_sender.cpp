@@ -93,7 +93,8 @@ std::string InputSender::describe_wait() const {
 }
 
 bool InputSender::is_stalled() const {
-  return stream_ && !stream_->get_wait_reason().empty() && scheduler_.loop_.get_time() - activity_time_ >= kStallTime;
+  return stream_ && !stream_->is_sending() && !stream_->get_wait_reason().empty() &&
+         scheduler_.loop_.get_time() - activity_time_ >= kStallTime;
 }
 
 void InputSender::record_activity() {
@@ -386,6 +387,11 @@ void InputSender::enqueue_chunk(InputChunk chunk) {
     // The gap may have had a file header.
     chunk.bytes = std::move(chunk.preamble);
     needs_preamble_ = chunk.bytes.empty();
+    // A generation with only this count needs a file header, which no later input may continue.
+    if (needs_preamble_ && position_.byte_count == 0 && source_.is_exhausted()) {
+      chunk.bytes.assign(kEmptyCapture.begin(), kEmptyCapture.end());
+      chunk.is_last = true;
+    }
   } else if ((std::exchange(needs_preamble_, false) || position_.byte_count == 0) && !chunk.preamble.empty()) {
     // It releases nothing, because chunk.start may be inside a fragment.
     enqueue_chunk({.bytes = std::move(chunk.preamble), .end = {.checksum = chunk.start.checksum}});

@@ -25,7 +25,8 @@ std::string get_host_name() {
 
 SendSession::SendSession(const ClientConfig& config, Duration timeout)
     : connection(config, CredentialKind::kTap, timeout),
-      client(connection.get_loop(), connection.get_pool(), connection.get_transport(), connection.get_map()),
+      client(connection.get_loop(), connection.get_pool(), connection.get_transport(), connection.get_map(),
+             {.has_transfer_window = true}),
       scheduler(connection.get_loop()) {}
 
 SendStream::SendStream(const Context& context, SendInput input)
@@ -198,8 +199,9 @@ void SendStream::end(const std::optional<Error>& failure) {
   const bool is_directory = input_.live_input && input_.live_input->is_directory();
   for (const std::filesystem::path& path : store_.get_uncompared_inputs().list_paths(is_directory)) {
     context_.reporter->report_failure(
-        {ExitCode::kBadInput, fmt::format("stream {:?}: the spooled packets in {} are not sent; if they are new, send "
-                                          "that file with another --stream, and then delete it",
+        {ExitCode::kBadInput, fmt::format("stream {:?}: the spooled input in {} is not sent, because it is shorter "
+                                          "than a generation that may have it; "
+                                          "if it is new, send that file with another --stream, and then delete it",
                                           input_.stream_name, path.string())});
   }
   thread_.reset();

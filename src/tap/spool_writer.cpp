@@ -1,7 +1,6 @@
 #include "tap/spool_writer.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include <fmt/core.h>
@@ -17,9 +16,6 @@ using Clock = std::chrono::steady_clock;
 /// Bounds the time until the input notices a request to stop.
 constexpr Duration kMaxWait = 100ms;
 constexpr uint64_t kMaxReadBytes = 256U << 10;
-/// A pcap header for Ethernet.
-constexpr std::array<uint8_t, 24> kEmptyCapture{0xd4, 0xc3, 0xb2, 0xa1, 2, 0, 4, 0, 0, 0, 0, 0,
-                                                0,    0,    0,    0,    0, 0, 4, 0, 1, 0, 0, 0};
 
 }  // namespace
 

@@ -17,6 +17,20 @@ StreamCapture::StreamCapture(SpoolWriter& writer, Kind kind)
     : writer_(writer), kind_(kind), keeps_damage_(kind == Kind::kOnlyCapture), cutter_(writer.get_chunk_bytes()) {
   if (kind == Kind::kInterface) {
     writer_.mark_as_new(true);
+  } else if (kind == Kind::kOneOfCaptures) {
+    filter_.emplace();
+  }
+}
+
+void StreamCapture::commit(size_t size) {
+  if (!filter_) {
+    cutter_.commit(size);
+    return;
+  }
+  filter_->commit(size);
+  for (ByteView records; !(records = filter_->take_records(SIZE_MAX, true)).empty();) {
+    uncounted_damage_count_ += filter_->follows_damage() ? 1 : 0;
+    cutter_.append(records);
   }
 }
 
@@ -26,6 +40,7 @@ void StreamCapture::write_records() {
   while (const auto part = cutter_.take_part()) {
     writer_.write_records(scanner_, part->bytes, keeps_damage_);
   }
+  writer_.add_dropped_packets(std::exchange(uncounted_damage_count_, 0));
   if (scanner_.get_packet_count() > packet_count) {
     const Duration now = std::chrono::system_clock::now().time_since_epoch();
     is_current_ =
@@ -58,8 +73,15 @@ std::string StreamCapture::finish(bool is_interrupted) {
   keeps_damage_ &= !is_interrupted;
   cutter_.finish();
   write_records();
-  if (!keeps_damage_ && scanner_.has_damage() && !scanner_.get_preamble().empty()) {
+  const bool is_cut = filter_ && filter_->ends_inside_record();
+  if (!keeps_damage_ && (is_cut || scanner_.has_damage()) && !scanner_.get_preamble().empty()) {
     writer_.add_dropped_packets(1);
+  }
+  if (filter_ && !filter_->get_damage().empty()) {
+    return filter_->get_damage();
+  }
+  if (is_cut && !is_interrupted) {
+    return "truncated capture: it ends inside a record";
   }
   return is_interrupted && scanner_.is_truncated() ? "" : scanner_.describe_damage();
 }

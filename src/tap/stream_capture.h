@@ -3,6 +3,7 @@
 #include <string>
 
 #include "capture/chunk_cutter.h"
+#include "capture/record_filter.h"
 #include "tap/spool_writer.h"
 
 namespace eagerpipe {
@@ -23,8 +24,8 @@ class StreamCapture {
   StreamCapture(SpoolWriter& writer, Kind kind);
 
   /// Returns memory for the next bytes; commit then says how many were filled.
-  MutableByteView get_space(size_t size) { return cutter_.get_space(size); }
-  void commit(size_t size) { cutter_.commit(size); }
+  MutableByteView get_space(size_t size) { return filter_ ? filter_->get_space(size) : cutter_.get_space(size); }
+  void commit(size_t size);
   /// Spools the whole records so far.
   void write_records();
   /// If the input has nothing to read now: the packet time that its link has reached, if that is known to be quiet.
@@ -37,12 +38,17 @@ class StreamCapture {
 
   /// The last packet arrived when it was captured, so the capture is no replay and has no backlog.
   bool is_current() const { return is_current_; }
-  bool has_partial_record() const { return cutter_.get_buffered_bytes() > 0; }
+  bool has_partial_record() const {
+    return cutter_.get_buffered_bytes() > 0 || (filter_ && filter_->ends_inside_record());
+  }
 
  private:
   SpoolWriter& writer_;
   Kind kind_;
   bool keeps_damage_;
+  /// With kOneOfCaptures, it precedes the cutter.
+  std::optional<RecordFilter> filter_;
+  uint64_t uncounted_damage_count_ = 0;
   ChunkCutter cutter_;
   CaptureScanner scanner_;
   bool is_current_ = false;

@@ -144,6 +144,29 @@ TEST_F(TapClientTest, SlowLinkIsProgressAndCausesNoTimeout) {
   EXPECT_FALSE(tap.take_transfer_progress());
 }
 
+TEST_F(TapClientTest, SlowLinkCompletesSomeChunksBeforeItStartsAll) {
+  constexpr size_t kStreamCount = 100;
+  chunk_count = 1;
+  simulation.get_fabric().set_port("client", 0, {.rate_mbit_s = 1});
+  TapClient windowed_tap(client.process, client.pool, client.transport, map, {.has_transfer_window = true});
+  simulation.run_for(100ms);
+  // The server keeps only its latest link.
+  servers[0].channels.front().receiver->reply(StreamRefused{});
+  simulation.run_for(100ms);
+  std::list<TapStream> streams;
+  for (size_t index = 0; index < kStreamCount; ++index) {
+    streams.emplace_back(windowed_tap, "tenant", "name", *this);
+  }
+  simulation.run_for(1s);
+  for (RecordingChannel& channel : servers[0].channels) {
+    channel.messages.clear();
+    channel.receiver->reply(StreamOpened{});
+  }
+  simulation.run_for(3s);
+  EXPECT_LT(SIZE_MAX - readable_bytes, kStreamCount * kChunkBytes / 4);
+  EXPECT_TRUE(simulation.run_until([&] { return servers[0].channels[kStreamCount].data.size() == kChunkBytes; }, 200s));
+}
+
 TEST_F(TapClientTest, FailsIfIngressForgetsAcceptedChunks) {
   RecordingChannel& channel = accept_stream(0, 0);
   take_sequences(channel);

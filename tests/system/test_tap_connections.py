@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from conftest import TIMEOUT_S, Cluster, wait_until
+from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
 from numbered_packets import PCAP_HEADER, build_capture, build_record, check_delivery, make_names, wait_for_query
 from stream_results import SMALL_CLUSTER
 from test_tap_recovery import Tap, finish_tap, start_tap, write_input
@@ -68,3 +68,13 @@ def test_two_quiet_connections_have_quiet_time(cluster: Cluster) -> None:
         for connection in (first, second):
             connection.sendall(PCAP_HEADER + build_record("query", int(time.time())))
         wait_until(lambda: cluster.run("results", "--event-type", "flow").stdout, "the idle flow has ended")
+
+
+def test_connection_continues_after_a_corrupt_record(cluster: Cluster) -> None:
+    tap = start_listener(cluster)
+    with open_connection(cluster) as connection:
+        connection.sendall(build_capture(["before"]) + b"\xee" * 50 + build_record("after"))
+        wait_for_query(cluster, "after")
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == ExitCode.BAD_INPUT
+    check_delivery(cluster, ["before", "after"], dropped_count=1)
