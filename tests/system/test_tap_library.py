@@ -1,9 +1,11 @@
-"""The C++ library's tap has the protections of `send`."""
+"""The libraries' taps have the protections of `send`."""
 
+import io
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
+import eagerpipe
 import pytest
 from conftest import BUILD_DIRECTORY, TIMEOUT_S, Cluster
 from numbered_packets import build_capture, check_delivery, make_names, wait_for_query
@@ -50,3 +52,21 @@ def test_chunk_above_the_log_limit_leaves_the_tap_usable(cluster: Cluster, tmp_p
     client = start_client(cluster, "chunks", tmp_path, [bytes(60 << 20), build_capture(["query"])])
     assert client.communicate(timeout=TIMEOUT_S)[0] == b"invalid_argument\naccepted\n"
     check_delivery(cluster, ["query"])
+
+
+def test_send_displaces_no_python_tap_between_calls(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "name").write_bytes(build_capture(["waiting"]))
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "name") as tap:
+        tap.send_chunk(build_capture(["first"]))
+        assert "another tap is sending" in cluster.run("send", "--timeout-s", 8, tmp_path / "name", check=False).stderr
+        tap.send_chunk(build_capture(["second"]))
+    check_delivery(cluster, ["first", "second"])
+
+
+def test_send_recognizes_generations_that_python_continued(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 400)
+    for count in (100, 110, 300):
+        eagerpipe.send_file(eagerpipe.Cluster(cluster.directory), "name", io.BytesIO(build_capture(names[:count])))
+    (tmp_path / "name").write_bytes(build_capture(names))
+    cluster.run("send", "--chunk-bytes", 3000, tmp_path / "name")
+    check_delivery(cluster, names)

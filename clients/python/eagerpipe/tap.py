@@ -2,7 +2,9 @@
 
 import os
 import secrets
+import threading
 import time
+import weakref
 from collections.abc import Callable
 from functools import partial
 from typing import BinaryIO, Self
@@ -16,6 +18,7 @@ _OPEN_STREAM, _CHUNK_HEADER, _STREAM_OPENED, _CHUNKS_ACCEPTED, _BUSY, _STREAM_RE
 _LATEST_GENERATION = 0xFFFFFFFF
 _CRC32_PAIR = 1
 _REPLY_TIMEOUT_S = 4.0
+_KEEPALIVE_INTERVAL_S = 0.2
 
 
 class Tap:
@@ -33,7 +36,11 @@ class Tap:
         self._session = 0
         self._is_opened = self._is_open_on_link = False
         self._link: Link | None = None
+        # Between calls, a thread keeps the link open, because ingress would give the name to another tap.
+        self._lock = threading.RLock()
+        self._needs_keepalive = False
         self._run(lambda link: True)
+        threading.Thread(target=_run_keepalive, args=(weakref.ref(self),), daemon=True).start()
 
     def __enter__(self) -> Self:
         return self
@@ -43,10 +50,11 @@ class Tap:
 
     def disconnect(self) -> None:
         """The stream stays open for a later tap."""
-        if self._link:
-            self._link.close()
-        self._link = None
-        self._is_open_on_link = False
+        with self._lock:
+            if self._link:
+                self._link.close()
+            self._link = None
+            self._is_open_on_link = self._needs_keepalive = False
 
     def open_next_generation(self) -> None:
         self.disconnect()
@@ -93,8 +101,23 @@ class Tap:
                     _check_refusal(reply.type, Reader(reply.body))
                 raise
 
-        while not self._cluster.run_with_retries(attempt):
-            pass
+        with self._lock:
+            while not self._cluster.run_with_retries(attempt):
+                pass
+            self._needs_keepalive = not self.position.is_closed
+
+    def _keep_stream_open(self) -> None:
+        """Leaves every refusal to the next call."""
+        with self._lock:
+            if not self._needs_keepalive or (self._link and self._link.inbox):
+                return
+            try:
+                link = self._link or self._connect()
+                if self._is_open_on_link or self._open(link):
+                    link.exchange_frames()
+            except (OSError, Error) as error:
+                self.disconnect()
+                self._needs_keepalive = isinstance(error, OSError)
 
     def _connect(self) -> Link:
         cluster_map = self._cluster.fetch_map("tap")
@@ -139,6 +162,13 @@ def send_file(cluster: Cluster, name: str, file: BinaryIO, chunk_bytes: int = 1_
             preamble = b""
         tap.send_chunk(b"", is_last=True)
         return tap.generation
+
+
+def _run_keepalive(reference: "weakref.ref[Tap]") -> None:
+    while tap := reference():
+        tap._keep_stream_open()
+        del tap
+        time.sleep(_KEEPALIVE_INTERVAL_S)
 
 
 def _read_generation(reader: Reader) -> Generation:

@@ -1,0 +1,127 @@
+"""Inputs that `send` cannot yet deliver exactly once, or count exactly."""
+
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from conftest import TIMEOUT_S, Cluster
+from file_faults import wait_until_stopped
+from numbered_packets import (
+    PCAP_HEADER,
+    build_capture,
+    build_record,
+    build_records,
+    make_names,
+    read_delivery,
+    wait_for_query,
+)
+from stream_results import SMALL_CLUSTER
+from test_tap_connections import open_connection, start_listener
+from test_tap_identity import restore_state, write_capture
+from test_tap_recovery import start_tap, write_input
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    return start_cluster(SMALL_CLUSTER)
+
+
+@pytest.fixture
+def directory(tmp_path: Path) -> Path:
+    (tmp_path / "captures").mkdir()
+    return tmp_path / "captures"
+
+
+def send_pipe(cluster: Cluster, names: list[str], *options: object) -> None:
+    cluster.run("send", *options, "-", input=build_capture(names), text=False, check=False)
+
+
+@pytest.mark.xfail(strict=True, reason="the cluster has no checksum of a directory's single files")
+def test_ring_directory_without_its_ledger_repeats_no_file(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    names = write_capture(directory, 0) + write_capture(directory, 1)
+    cluster.run("send", directory)
+    (directory / "0.pcap").unlink()
+    cluster.run("send", "--spool-directory", tmp_path / "other-host", directory)
+    assert read_delivery(cluster).counts.total() == len(names)
+
+
+@pytest.mark.xfail(strict=True, reason="a comparison from a restored ledger ends when the spool is full")
+def test_restored_ledger_repeats_no_file_beyond_the_spool_size(
+    cluster: Cluster, directory: Path, tmp_path: Path
+) -> None:
+    names = write_capture(directory, 0)
+    cluster.run("send", directory)
+    shutil.copytree(tmp_path / "state", tmp_path / "backup")
+    names += write_capture(directory, 1, 3000)
+    cluster.run("send", directory)
+    restore_state(tmp_path)
+    cluster.run("send", "--spool-bytes", 65_536, directory)
+    assert read_delivery(cluster).counts.total() == len(names)
+
+
+@pytest.mark.xfail(strict=True, reason="the cluster has no checksum at the shorter input's end")
+def test_shorter_input_with_new_packets_is_sent(cluster: Cluster) -> None:
+    names = make_names("query", 1000)
+    send_pipe(cluster, names)
+    send_pipe(cluster, [*names[:600], "new"])
+    assert "new" in read_delivery(cluster).counts
+
+
+@pytest.mark.xfail(strict=True, reason="an input that differs from every generation is sent whole")
+def test_shared_prefix_is_sent_once(cluster: Cluster) -> None:
+    names = make_names("query", 1000)
+    for last_name in ("first", "second"):
+        send_pipe(cluster, [*names, last_name])
+    assert read_delivery(cluster).counts.total() == len(names) + 2
+
+
+@pytest.mark.xfail(strict=True, reason="only the host that sent a generation knows its first 4,096 bytes")
+def test_tiny_shorter_copy_from_another_host_is_not_repeated(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 1000)
+    send_pipe(cluster, names)
+    send_pipe(cluster, names[:3], "--spool-directory", tmp_path / "other-host")
+    assert read_delivery(cluster).counts.total() == len(names)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing records the packets that a ring overwrites while no tap runs")
+def test_ring_overwritten_without_a_tap_is_counted_exactly(cluster: Cluster, directory: Path) -> None:
+    for lap in range(3):
+        for index in range(2):
+            (directory / f"ring{index}").write_bytes(build_capture(make_names(f"lap{lap}-{index}", 10)))
+        if lap != 1:
+            tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory, stderr=subprocess.DEVNULL)
+            wait_for_query(cluster, f"lap{lap}-1-9")
+            tap.terminate()
+            tap.wait(TIMEOUT_S)
+    assert read_delivery(cluster).dropped_count == 20
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel discards a pipe's content with its last reader")
+def test_packets_that_wait_in_a_pipe_at_a_crash_are_counted(cluster: Cluster) -> None:
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(["first"]))
+    wait_for_query(cluster, "first")
+    tap.send_signal(signal.SIGSTOP)
+    wait_until_stopped(tap.pid)
+    write_input(tap, build_records(make_names("waiting", 10)))
+    tap.kill()
+    tap.wait()
+    send_pipe(cluster, ["next"])
+    assert read_delivery(cluster).dropped_count == 10
+
+
+@pytest.mark.xfail(strict=True, reason="a stream has one packet time, and a live connection is not held back")
+def test_replay_beside_a_live_connection_splits_no_flow(cluster: Cluster) -> None:
+    tap = start_listener(cluster)
+    with open_connection(cluster) as replay, open_connection(cluster) as live:
+        for index in range(2):
+            for name, connection, time_s in (("replay", replay, 10**9), ("live", live, int(time.time()))):
+                connection.sendall(PCAP_HEADER * (index == 0) + build_record(f"{name}{index}", time_s) * 1100)
+                wait_for_query(cluster, f"{name}{index}")
+    tap.terminate()
+    tap.wait(TIMEOUT_S)
+    assert len(cluster.read_results(1, "--event-type", "flow")) == 2
