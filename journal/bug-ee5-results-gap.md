@@ -10,4 +10,7 @@
 `--follow`, the notice may concern other streams, so the stream's next sequence decides. The libraries report each deletion
 to their caller. The promise check again permits only a missing prefix.
 
-**Test.** `GapDetector`, `test_results_fails_when_a_deletion_overtakes_it`.
+That alone made a fast `results` fail whenever results expired during its read. So expiry waits for a reader that has advanced
+within 2 s, unless the space is needed.
+
+**Test.** `SpaceTest.ExpiryDoesNotOvertakeAnAdvancingRead`, `GapDetector`, `test_results_fails_when_a_deletion_overtakes_it`.

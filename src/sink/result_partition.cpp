@@ -439,10 +439,10 @@ void ResultPartition::set_unread_bytes(TenantResults& results, uint64_t unread_b
   results.unread_bytes = unread_bytes;
 }
 
-size_t ResultPartition::release_results(Duration retention, size_t max_count) {
+size_t ResultPartition::release_results(Duration retention, EntryIndex max_index, size_t max_count) {
   size_t count = 0;
   for (auto& [tenant, results] : results_) {
-    count += trim_results(tenant, results, retention, max_count - count);
+    count += trim_results(tenant, results, retention, max_index, max_count - count);
   }
   std::erase_if(results_, [this](const auto& entry) {
     EAGERPIPE_CHECK(!entry.second.records.empty() || entry.second.unread_bytes == 0);
@@ -468,7 +468,7 @@ bool ResultPartition::awaits_comparison(const SinkStream& stream) const {
 }
 
 size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& results, Duration retention,
-                                     size_t max_count) {
+                                     EntryIndex max_index, size_t max_count) {
   EntryIndex expired_index = 0;
   for (const auto& [index, time] : results.read_times) {
     if (retention >= 1s && context_.loop.get_time() - time < retention) {
@@ -480,7 +480,7 @@ size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& r
   size_t count = 0;
   for (; count < std::min(records.size(), max_count); ++count) {
     const ResultRecord& record = records[count];
-    if (record.index > expired_index || awaits_comparison(*record.stream) ||
+    if (record.index > std::min(expired_index, max_index) || awaits_comparison(*record.stream) ||
         (ResultPosition{record.sequence, record.piece_index} >= record.stream->logged &&
          append_stream_entry(*record.stream) == 0)) {
       break;

@@ -154,8 +154,8 @@ class ResultPartition : public WaitListHook<> {
   // Releasing. What the log cannot take now is left for a later call.
 
   /// Releases the cursors of deleted consumers, and up to `max_count` results that all consumers have committed at
-  /// least `retention` ago. Returns the number of results.
-  size_t release_results(Duration retention, size_t max_count);
+  /// least `retention` ago, up to `max_index`. Returns the number of results.
+  size_t release_results(Duration retention, EntryIndex max_index, size_t max_count);
   bool has_idle_stream(Duration min_idle_time);
   /// Returns up to `max_count` streams that have been idle for `min_idle_time`, and restarts their idle time.
   std::vector<uint64_t> take_idle_streams(Duration min_idle_time, size_t max_count);
@@ -188,7 +188,8 @@ class ResultPartition : public WaitListHook<> {
   EntryIndex append_entry(EntryHeader header);
   /// Whether the stream's results are kept beyond their retention, for the comparison with a replay.
   bool awaits_comparison(const SinkStream& stream) const;
-  size_t trim_results(const std::string& tenant, TenantResults& results, Duration retention, size_t max_count);
+  size_t trim_results(const std::string& tenant, TenantResults& results, Duration retention, EntryIndex max_index,
+                      size_t max_count);
   static Records::const_iterator find_after(const Records& records, EntryIndex index);
   static uint64_t count_bytes_from(const Records& records, const Records::const_iterator& first);
 

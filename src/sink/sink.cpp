@@ -181,10 +181,14 @@ size_t Sink::release_when_writable(ResultPartition& partition, size_t max_count)
   const PartitionId id = partition.get_id();
   size_t count = 0;
   if (log_.is_writable(id)) {
+    const LogUsage usage = compute_retention_usage(id);
+    EntryIndex max_index = UINT64_MAX;
     for (const auto& [subscription_id, subscription] : subscriptions_) {
       subscription->retry_cursor(id);
+      // Expiry alone is no reason to leave a gap in a read.
+      max_index = is_space_needed(usage) ? max_index : std::min(max_index, subscription->get_active_position(id));
     }
-    count = partition.release_results(scale_retention(settings_.retention, compute_retention_usage(id)), max_count);
+    count = partition.release_results(scale_retention(settings_.retention, usage), max_index, max_count);
     query_finished_streams(partition);
   }
   if (!log_.is_writable(id)) {

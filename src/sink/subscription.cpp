@@ -19,6 +19,7 @@ constexpr size_t kHeaderBytes = 128;
 constexpr size_t kMaxStepCount = 4096;
 constexpr size_t kMaxListSize = 1024;
 constexpr Duration kIsolationTimeout = 2s;
+constexpr Duration kActiveReadTimeout = 2s;
 
 ResultHeader make_result_header(PartitionId partition, const ResultRecord& result) {
   return {{partition, result.index}, result.stream->info, result.sequence,   result.is_last,
@@ -194,6 +195,19 @@ void Subscription::append_cursor(PartitionId partition, PendingCursor& cursor) {
       check_consumer().empty()) {
     cursor.is_appended = sink_.find_partition(partition)->append_cursor(request_.consumer_id, cursor.index);
   }
+}
+
+EntryIndex Subscription::get_active_position(PartitionId partition) const {
+  const auto reader = readers_.find(partition);
+  if (reader == readers_.end() || sink_.get_context().loop.get_time() - advance_time_ > kActiveReadTimeout) {
+    return UINT64_MAX;
+  }
+  for (size_t i = 0; i < transfers_.size(); ++i) {
+    if (const PartitionCursor& cursor = transfers_[i]->header.cursor; cursor.partition == partition) {
+      return cursor.index - 1;
+    }
+  }
+  return reader->second.is_queued ? reader->second.position : UINT64_MAX;
 }
 
 void Subscription::handle_cursor_commit(PartitionId partition, uint64_t consumer_id) {
@@ -378,6 +392,7 @@ void Subscription::start_transfers() {
 
 std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const ResultPartition& partition, Reader& reader) {
   const PartitionId id = partition.get_id();
+  advance_time_ = sink_.get_context().loop.get_time();
   const ResultRecord* result = partition.find_next_result(request_.tenant, reader.position);
   std::optional<ResultsMissing> missing;
   if (std::exchange(reader.is_rolled_back, false)) {

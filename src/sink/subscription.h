@@ -29,6 +29,8 @@ class Subscription final : LinkHandler, SenderHandler {
   }
   /// A reader that has caught up gets `cached_payload`, if that is the whole result, without a read of the log.
   void handle_new_result(PartitionId partition, const ResultRecord& result, const Slice& cached_payload);
+  /// The position in `partition` of a read that is behind and advancing, or else the maximum.
+  EntryIndex get_active_position(PartitionId partition) const;
   void handle_cursor_commit(PartitionId partition, uint64_t consumer_id);
   /// May destroy this object.
   void handle_leadership_proof(PartitionId partition, TimePoint request_time);
@@ -135,6 +137,7 @@ class Subscription final : LinkHandler, SenderHandler {
   /// New results wait until this time. A backlog does not.
   TimePoint next_result_time_;
   Timer result_timer_;
+  TimePoint advance_time_;
 };
 
 }  // namespace eagerpipe

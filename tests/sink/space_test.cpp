@@ -88,6 +88,17 @@ TEST_F(SpaceTest, RetentionStartsAtTheCommit) {
   EXPECT_TRUE(read_retained_results().headers.empty());
 }
 
+TEST_F(SpaceTest, ExpiryDoesNotOvertakeAnAdvancingRead) {
+  log_.capacity_bytes = 1'000'000'000;
+  send_results(open_route(describe_route(1)), 100, 100'000);
+  start_reader();
+  simulation_.run_for(SinkSettings().retention - 5s);
+  simulation_.get_fabric().set_port("sink", 0, {.rate_mbit_s = 4});
+  RecordingReader& reader = start_reader({});
+  ASSERT_TRUE(wait_until([&] { return reader.is_caught_up; }, 60s));
+  EXPECT_EQ(reader.headers.size(), 100);
+}
+
 TEST_F(SpaceTest, HeavyStreamWaitsAloneForItsTenantsConsumer) {
   ScriptedRoute& heavy_route = open_route(describe_route(1));
   send_results(heavy_route, 3000);
