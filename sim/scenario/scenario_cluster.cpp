@@ -156,7 +156,11 @@ void ScenarioCluster::limit_pair_rates(const std::string& host_name) {
 }
 
 void ScenarioCluster::wait_until_ready() {
-  if (!simulation_.run_until([this] { return store_.get_map().version > 0; }, kStartTimeout)) {
+  const auto are_partitions_assigned = [this] {
+    const ClusterMap& map = store_.get_map();
+    return map.version > 0 && map.ingress_partitions.front().epoch > 0 && map.sink_partitions.front().epoch > 0;
+  };
+  if (!simulation_.run_until(are_partitions_assigned, kStartTimeout)) {
     throw Error(ExitCode::kUnavailable, fmt::format("no cluster map was stored in {} s", to_seconds(kStartTimeout)));
   }
   for (SimulatedNode& node : nodes_) {
