@@ -135,6 +135,10 @@ void ResultReader::check_progress() {
     reason = "the sink has not confirmed the consumer's cursors";
   }
   has_new_result_ |= client_.take_transfer_progress();
+  if (shared_progress_count_ != nullptr) {
+    const uint64_t count = *shared_progress_count_ += has_new_result_ ? 1 : 0;
+    has_new_result_ = std::exchange(seen_progress_count_, count) != count;
+  }
   stall_monitor_.update(std::exchange(has_new_result_, false) || !is_waiting_ ? "" : reason, true);
   connection_.stop();
 }

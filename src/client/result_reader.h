@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <set>
@@ -42,6 +43,8 @@ class ResultReader final : private ConsumerHandler {
   /// The positions by which repeated results are recognized. Its indexes are the caller's.
   ProgressMap& get_progress() { return progress_; }
   bool is_caught_up() const { return is_caught_up_; }
+  /// Readers that share a network share `count`, so that none times out while another's results fill that network.
+  void share_progress(std::atomic<uint64_t>& count) { shared_progress_count_ = &count; }
 
  private:
   void on_result(const ResultHeader& header, ByteView lines) override;
@@ -61,6 +64,8 @@ class ResultReader final : private ConsumerHandler {
   Timer progress_timer_;
   bool is_caught_up_ = false;
   bool has_new_result_ = false;
+  std::atomic<uint64_t>* shared_progress_count_ = nullptr;
+  uint64_t seen_progress_count_ = 0;
   bool is_poll_requested_ = false;
   bool has_handler_failed_ = false;
   bool has_reported_lost_partition_ = false;

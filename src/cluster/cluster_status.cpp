@@ -116,6 +116,11 @@ class HealthChecker {
     for (const json& node : snapshot_.summary["nodes"]) {
       const std::string name = node["name"];
       const json* status = snapshot_.find_status(name);
+      for (const std::string other_name : node.value("address_conflicts", json())) {
+        report(ExitCode::kDegraded,
+               "node {} advertises an address of node {}, so peers reach only one of them; check network.advertise",
+               name, other_name);
+      }
       if (node["state"] == "down") {
         report(ExitCode::kDegraded, "node {} is down", name);
       } else if (node["state"] != "removed" && (status == nullptr || (*status)["node_id"].is_null())) {

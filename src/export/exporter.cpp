@@ -110,7 +110,8 @@ class ExportJob {
     reader_.get_progress() = target.get_initial_state().partitions;
   }
 
-  void run(const std::atomic<bool>& is_stopping) {
+  void run(const std::atomic<bool>& is_stopping, std::atomic<uint64_t>& progress_count) {
+    reader_.share_progress(progress_count);
     reader_.run_until([&] {
       if (batch_deadline_ && get_time() >= *batch_deadline_) {
         commit(BatchEnd::kComplete);
@@ -214,6 +215,7 @@ void check_scope(const ExportState& state, const std::string& tenant) {
 void export_results(const ClientConfig& config, const ExportOptions& options, ExportTarget& target,
                     const Predecessors& predecessors, std::atomic<bool>& is_stopping) {
   MissingResultsPolicy policy(options);
+  std::atomic<uint64_t> progress_count = 0;
   std::mutex failure_mutex;
   std::exception_ptr first_failure;
   std::vector<std::jthread> threads;
@@ -221,7 +223,7 @@ void export_results(const ClientConfig& config, const ExportOptions& options, Ex
   for (size_t index = 0; index < options.job_count; ++index) {
     threads.emplace_back([&, index] {
       try {
-        ExportJob(config, options, index, target, predecessors, policy).run(is_stopping);
+        ExportJob(config, options, index, target, predecessors, policy).run(is_stopping, progress_count);
       } catch (const std::exception&) {
         const std::scoped_lock lock(failure_mutex);
         first_failure = first_failure ? first_failure : std::current_exception();

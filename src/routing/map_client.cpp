@@ -17,6 +17,8 @@ constexpr Duration kFirstMessageTimeout = 2s;
 constexpr Duration kMaxTimeoutExtension = 3s;
 /// Between overlapping attempts; the value that RFC 8305 recommends.
 constexpr Duration kAttemptInterval = 250ms;
+/// Handshakes must not add much to the congestion that has delayed the source.
+constexpr Duration kMaxAttemptExtension = 2s;
 constexpr Duration kRetryDelayStep = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
@@ -115,7 +117,7 @@ void MapClient::check_source() {
     const TimePoint input_time = link_->get_input_time();
     const TimePoint deadline =
         (input_time < connect_time_ ? connect_time_ + kFirstMessageTimeout : input_time + kConfirmationTimeout) +
-        std::min(2 * link_->get_answer_delay(), kMaxTimeoutExtension);
+        std::min(2 * transport_.get_answer_delay(), kMaxTimeoutExtension);
     if (loop_.get_time() < deadline) {
       attempts_.clear();
       reconnect_timer_.start_at(deadline);
@@ -130,7 +132,7 @@ void MapClient::start_attempt() {
       std::ranges::count(attempts_, endpoint, &Attempt::get_endpoint) == 0) {
     attempts_.emplace_back(*this, std::move(endpoint));
   }
-  reconnect_timer_.start_after(kAttemptInterval);
+  reconnect_timer_.start_after(kAttemptInterval + std::min(transport_.get_answer_delay(), kMaxAttemptExtension));
 }
 
 void MapClient::follow_source(std::unique_ptr<Link> link) {

@@ -41,8 +41,7 @@ void LinkTimeouts::record_timeout() {
 }
 
 Duration LinkTimeouts::get_progress_timeout(int count) const {
-  const Duration delay = (shared_delay_ != nullptr ? *shared_delay_ : delay_).get();
-  return count * link_timeout_ + std::min(kDelayFactor * delay, kMaxExtension);
+  return count * link_timeout_ + std::min(kDelayFactor * get_network_delay(), kMaxExtension);
 }
 
 Duration LinkTimeouts::get_silence_timeout(bool is_connecting) const {

@@ -38,6 +38,8 @@ class LinkTimeouts {
 
   /// 0 unless the link is adaptive.
   Duration get_answer_delay() const { return delay_.get(); }
+  /// The same, over all links that share the access network.
+  Duration get_network_delay() const { return (shared_delay_ != nullptr ? *shared_delay_ : delay_).get(); }
   /// `count` link timeouts, and what the network's delays add.
   Duration get_progress_timeout(int count) const;
   /// A link `is_connecting` until it has measured a round trip.

@@ -92,7 +92,7 @@ size_t PathOpener::get_needed_count(TimePoint now) const {
   return is_heavy_ ? direct_count_ : 0;
 }
 
-Path* PathOpener::find_path_to_open(TimePoint now, bool is_link_established) {
+Path* PathOpener::find_path_to_open(TimePoint now, bool is_link_established, Duration min_wait_duration) {
   const auto can_open = [&](const Path& path) { return path.state == Path::State::kClosed && now >= path.retry_time; };
   const auto needed_paths = paths_.first(is_link_established ? get_needed_count(now) : 0);
   if (const auto path = std::ranges::find_if(needed_paths, can_open); path != needed_paths.end()) {
@@ -100,7 +100,10 @@ Path* PathOpener::find_path_to_open(TimePoint now, bool is_link_established) {
   }
   const bool is_all_closed =
       std::ranges::all_of(paths_, [](const Path& path) { return path.state == Path::State::kClosed; });
-  if (std::ranges::any_of(paths_, &Path::is_healthy) || (now < next_rescue_time_ && !is_all_closed)) {
+  const auto may_work = [&](const Path& path) {
+    return path.is_healthy() || (path.state != Path::State::kClosed && path.wait_duration < min_wait_duration);
+  };
+  if (std::ranges::any_of(paths_, may_work) || (now < next_rescue_time_ && !is_all_closed)) {
     return nullptr;
   }
   // If every direct path has refused, nothing listens.

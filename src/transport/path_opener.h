@@ -26,8 +26,9 @@ class PathOpener {
   /// they cost throughput unless the two ends have different slow ports. Returns the paths of a failed trial, which the
   /// caller drains. See journal/multi-port-hashing.md.
   std::span<Path> review_cross_paths(TimePoint now, bool is_unbalanced, size_t sent_bytes);
-  /// A closed path that should be opened now, or null.
-  Path* find_path_to_open(TimePoint now, bool is_link_established);
+  /// A closed path that should be opened now, or null. While none is healthy, each open one must first have made no
+  /// progress for `min_wait_duration`.
+  Path* find_path_to_open(TimePoint now, bool is_link_established, Duration min_wait_duration);
   /// A path that the link no longer needs, or null.
   Path* find_path_to_close(TimePoint now);
   /// `best_rate` is that of the link's fastest path, in bytes per second.

@@ -13,8 +13,9 @@ constexpr Duration kStallTimeout = 2 * kTickInterval - 5ms;
 constexpr Duration kPromptAnswerDelay = 20ms;
 /// After this long, any answering path takes the frames of a stalled one.
 constexpr Duration kMaxStallDuration = 400ms;
-/// The most that a client's network adds to the time in which a failed port is noticed.
+/// The most that a client's network adds to the time in which a failed port is noticed, and another is tried.
 constexpr Duration kMaxStallExtension = 2s;
+constexpr Duration kMaxRescueDelay = 4s;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kBalancePeriod = 500ms;
 
@@ -63,7 +64,9 @@ void PeerLink::include_path(size_t index) {
 }
 
 void PeerLink::open_paths() {
-  while (Path* path = opener_->find_path_to_open(context_.loop.get_time(), state_ == State::kOpen)) {
+  // If a client's own network is congested, a connection to another port only adds to that.
+  const Duration min_wait_duration = std::min(4 * timeouts_.get_network_delay(), kMaxRescueDelay);
+  while (Path* path = opener_->find_path_to_open(context_.loop.get_time(), state_ == State::kOpen, min_wait_duration)) {
     include_path(path - all_paths_.data());
     ConnectionHandler& handler = *this;
     path->connection =

@@ -209,6 +209,10 @@ std::vector<PortStatus> Transport::get_port_statuses() const {
   return implementation_->context.port_statuses;
 }
 
+Duration Transport::get_answer_delay() const {
+  return implementation_->context.access_network_delay.get();
+}
+
 bool Transport::is_saturated() const {
   const transport::ShardContext& context = implementation_->context;
   return context.loop.measure_utilization() > kSaturatedUtilization &&

@@ -98,6 +98,8 @@ class Transport {
   const TransportSettings& get_settings() const;
   std::vector<PortStatus> get_port_statuses() const;
   TransportStatus get_status() const;
+  /// The highest Link::get_answer_delay of the links that it has opened, including closed ones.
+  Duration get_answer_delay() const;
   /// The shard's thread has no idle time left, and received data queues up for it.
   bool is_saturated() const;
   /// Returns and clears the highest ratio of a data frame's bytes to its round trip in seconds. Some port is that fast.
