@@ -14,6 +14,17 @@ void write_entries(LogCluster& cluster, PartitionId partition, size_t count) {
   }
 }
 
+TEST(KnownIssue, UnscrubbedDamageAndADiskLossLoseNothing) {
+  LogCluster cluster(1, 3, 1);
+  write_entries(cluster, 0, 2);
+  ASSERT_TRUE(cluster.damage_payload(1, 1));
+  cluster.stop_node(0, true);
+  cluster.get_image(0) = {};
+  cluster.start_node(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.wait_until_fully_replicated()), "fully_replicated");
+  EXPECT_EQ(cluster.get_assignment(0).state, PartitionState::kLost);
+}
+
 TEST(KnownIssue, TwoOldDisksAreDeclaredALoss) {
   LogCluster cluster(1, 3, 1);
   write_entries(cluster, 0, 1);

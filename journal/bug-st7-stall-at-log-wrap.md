@@ -1,0 +1,23 @@
+# ST7: unread results stalled other tenants when the log wrapped
+
+**Found by** a model tester. With unread results in 65% of the capacity of 1 GiB logs on 40 MB/s disks, another tenant's
+streams stalled for 30 to 41 s.
+
+**Cause.** The compactor went strictly oldest first. A run of full segments frees nothing, so writers stopped until all
+of it was copied.
+
+**Failed attempt.** Starting early by a headroom, and giving the writers a share of each copied byte, passed a unit test
+but stalled the real load for 47 s. Each pass still copied 400 MB for 480 MB of new data, more than the disk had to
+spare. The throttled sinks were impaired in turn, and their backfills made it worse.
+
+Freeing segments in any order was rejected: it loses drop records and releases, which void older records.
+
+**Fix.** A segment that is fuller than the mean is retained. Its entry records are copied and the head passes it, so
+records still leave the log in order, but its fragments stay in their file. Recovery reads only the fragments of
+retained segments. The compactor frees the emptiest of the head and the retained segments, so each step frees at least
+the mean share of garbage.
+
+**Cost.** A record type in segment format 3. Retaining stops at five free segments, so a very long run of tiny entries
+is still partly copied.
+
+**Tests.** `RetainedSegmentTest`.
