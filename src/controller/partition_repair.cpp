@@ -51,6 +51,18 @@ void retire_former_holders(const PartitionInfo& before, PartitionInfo& after) {
   }
 }
 
+/// A copy of `copy_epoch` has committed entries that the holders lack. They may have used those indexes again, so no
+/// copy can win a comparison: only a recovery, which merges them all and tells the readers, continues the partition.
+PartitionInfo declare_contradicted(PartitionInfo partition, uint32_t copy_epoch) {
+  partition.state = PartitionState::kLost;
+  partition.epoch = std::max(partition.epoch, copy_epoch);
+  partition.min_copy_epoch = partition.epoch + 1;
+  for (Holder& holder : partition.holders) {
+    holder.state = HolderState::kBackfilling;
+  }
+  return partition;
+}
+
 /// One pass over one role's partitions.
 class Repair {
  public:
@@ -60,7 +72,9 @@ class Repair {
 
   bool repair_all() {
     for (size_t id = 0; id < partitions_.size(); ++id) {
-      if (needs_repair(id)) {
+      if (const auto epoch = contradicting_epochs_.find(id); epoch != contradicting_epochs_.end()) {
+        replace(id, declare_contradicted(partitions_[id], epoch->second));
+      } else if (needs_repair(id)) {
         replace(id, repair(id));
       }
     }
@@ -107,6 +121,10 @@ class Repair {
       if (is_current(position.partition, position.map_epoch)) {
         positions_[{position.partition, reporter}] = &position;
         record_copy(reporter, position);
+        if (position.contradicts_map) {
+          uint32_t& epoch = contradicting_epochs_[position.partition];
+          epoch = std::max(epoch, position.epoch);
+        }
       }
     }
     for (const CorruptCopy& copy : report.corrupt_copies) {
@@ -126,9 +144,10 @@ class Repair {
       }
       PartitionInfo& partition = partitions_[follower.partition];
       for (Holder& holder : partition.holders) {
-        if (holder.shard == follower.shard && (!is_complete(holder) || partition.min_copy_epoch == 0)) {
+        if (holder.shard == follower.shard &&
+            (!is_complete(holder) || (partition.min_copy_epoch == 0 && follower.is_primary_durable))) {
           holder.state = HolderState::kComplete;
-          partition.min_copy_epoch = partition.epoch;
+          partition.min_copy_epoch = follower.is_primary_durable ? partition.epoch : partition.min_copy_epoch;
           is_changed_ = true;
         }
       }
@@ -384,6 +403,8 @@ class Repair {
   const RoleView& view_;
   std::vector<PartitionInfo>& partitions_;
   absl::flat_hash_map<CopyKey, const CopyPosition*> positions_;
+  /// The highest epoch among the copies that contradict the map.
+  std::map<PartitionId, uint32_t> contradicting_epochs_;
   absl::flat_hash_set<CopyKey> corrupt_copies_;
   absl::flat_hash_set<CopyKey> blocked_backfills_;
   const std::map<PartitionId, int64_t> blocked_sizes_ = view_.collect_blocked_sizes();

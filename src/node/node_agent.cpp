@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/log_owner.h"
 #include "routing/message_fragments.h"
 
 namespace eagerpipe {
@@ -148,6 +149,9 @@ NodeAgent::NodeAgent(EventLoop& loop, Network& network, Disk& disk, const NodeCo
         follow_peers_without_leader();
         saved_map_.retry_failed_write();
       }) {
+  if (std::ranges::any_of(shards_, &Shard::had_unidentified_entries)) {
+    verify_node_is_listed(config, *saved_map_.get());
+  }
   heartbeat_.reports.resize(config.has_log() ? shards_.size() : 0);
   heartbeat_.pipeline_usages.resize(config.role == kIngressRole ? shards_.size() : 0);
   send_map_to_shards();

@@ -44,6 +44,8 @@ class Shard {
   LogReport get_report() const;
   /// Also before the role has started.
   bool has_log_entries() const { return log_ != nullptr && log_->get_used_bytes() > 0; }
+  /// See LogShard::had_unidentified_entries. Any thread may call it.
+  bool had_unidentified_entries() const { return log_ != nullptr && log_->had_unidentified_entries(); }
   /// Empty unless there is a version to prune.
   PipelineUsage get_pipeline_usage() const;
   /// Creates and destroys a stage on this shard. Returns the cause of a failure, or an empty string.

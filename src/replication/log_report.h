@@ -50,11 +50,13 @@ struct CopyPosition {
   uint64_t used_bytes = 0;
   /// At least this much of `used_bytes` precedes the end of the gap, so a copy that covers the gap does not need it.
   uint64_t prefix_bytes = 0;
+  /// The partition is active, but its holders lack entries that this copy knows to be committed.
+  bool contradicts_map = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, map_epoch, state, epoch, last_index, committed_index, gap, intact_entry_count,
-            corrupt_entry_count, merged_sources, used_bytes, prefix_bytes);
+            corrupt_entry_count, merged_sources, used_bytes, prefix_bytes, contradicts_map);
   }
 };
 
@@ -133,8 +135,8 @@ struct PartitionSize {
 };
 
 struct LogReport {
-  /// For each partition that is not active and that lists this shard or has entries here. A position of an active
-  /// partition says that its holders lack entries that this copy knows to be committed.
+  /// For each partition that is not active and that lists this shard or has entries here.
+  /// Also for each copy that contradicts the map.
   std::vector<CopyPosition> positions;
   std::vector<SynchronizedFollower> synchronized_followers;
   /// For each link that is not idle.

@@ -334,7 +334,7 @@ class MappedLogShard final : public LogShard {
       report.positions.push_back(
           {partition, assignment.epoch, get_copy_state(copy, was_log_lost), header.epoch, header.last_index,
            header.committed_index, header.gap, copy.get_entry_count() - corrupt_count, corrupt_count,
-           restorer_->list_merged_sources(partition), copy.used_bytes, count_prefix_bytes(copy)});
+           restorer_->list_merged_sources(partition), copy.used_bytes, count_prefix_bytes(copy), is_active});
     }
   }
 

@@ -606,6 +606,31 @@ TEST_F(ObsoleteCopyTest, SuppliesAnEntryWithUnreadDamageAfterAMoveAndADiskLoss) 
   expect_two_complete_copies();
 }
 
+/// Both listed holders lack the committed entries of node 1, as with two old disks or a map of another history.
+class ContradictedMapTest : public CopySafetyTest {
+ protected:
+  void expect_loss_report_and_full_recovery(const Holders& holders) {
+    simulation_.run_for(200ms);
+    lose_disk(0);
+    const LogModel::Partition expected = std::exchange(model_.partitions[0], {});
+    cluster_.assign(0, holders);
+    cluster_.publish_map();
+    ASSERT_TRUE(wait_until_lost());
+    model_.partitions[0] = expected;
+    ASSERT_EQ(cluster_.accept_losses().size(), 1U);
+    expect_two_complete_copies();
+    EXPECT_EQ(list_live_indexes().size(), kEntryCount);
+  }
+};
+
+TEST_F(ContradictedMapTest, UnlistedCopyReportsTheLoss) {
+  expect_loss_report_and_full_recovery({cluster_.make_holder(2), cluster_.make_holder(3)});
+}
+
+TEST_F(ContradictedMapTest, FollowerIsNotOverwritten) {
+  expect_loss_report_and_full_recovery({cluster_.make_holder(2), cluster_.make_holder(1, HolderState::kBackfilling)});
+}
+
 /// The controller impairs node 0 once that reports its full disk.
 class FullDiskTest : public SlowBackfillTest {
  protected:

@@ -48,3 +48,4 @@ def test_log_without_an_identity_is_refused_by_its_entries_and_its_map(start_clu
     data_directory = tmp_path / "archive/cluster/data"
     assert "files of another role" in start_refused_node(cluster, "sink-0", data_directory / "ingress-0")
     assert "files of another role" in start_refused_node(cluster, "ingress-0", data_directory / "sink-0")
+    assert "another name" in start_refused_node(cluster, "sink-0", data_directory / "sink-0", "node.name='renamed'")
