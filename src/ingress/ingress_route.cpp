@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "ingress/ingress.h"
+#include "pipeline/capture_stage.h"
 #include "routing/store_and_forward.h"
 
 namespace eagerpipe {
@@ -16,9 +17,20 @@ constexpr uint64_t kLargeInputBytes = 1U << 20;
 constexpr uint64_t kNegligibleStateRatio = 200;
 /// A higher ratio saves 2% of the CPU time, and doubles the stall after a failure (journal/recovery.md).
 constexpr uint64_t kInputPerCheckpointByte = 10;
-/// Bounds a replay whatever the size of the state (P3). A replay shares its stage with other streams, and so takes
-/// several times as long.
-constexpr Duration kMaxReplayStageTime = 1s;
+/// A stage works for this many times the duration of a checkpoint before the next is due, within limits that hold
+/// whatever the size of the state (P3). The lower one is for the replay after a planned change of a primary.
+constexpr int kStageTimePerCheckpointTime = 3;
+constexpr Duration kMinReplayStageTime = 300ms;
+constexpr Duration kMaxReplayStageTime = 2500ms;
+
+bool needs_bytes(const ChunkBegin& begin, const ClusterMap& map) {
+  if (!begin.chunk.is_quarantined) {
+    return true;
+  }
+  // An earlier stage may change the bytes. Those of the tap pass it by only while the parser has no header to lose.
+  const std::optional<size_t> stage = find_capture_stage(map.pipelines.back());
+  return stage && !begin.bypass.includes_stage(*stage) && (*stage == 0 || begin.chunk.offset == 0);
+}
 
 }  // namespace
 
@@ -94,9 +106,7 @@ bool IngressRoute::begin_section() {
   const ChunkBegin begin = stream_.make_chunk_begin(*chunk);
   output_->set_share(begin.share);
   section_ = ChunkBegin::kType;
-  const bool has_bytes =
-      !begin.chunk.is_quarantined || (controller_.is_capture_parser(0) && !begin.bypass.includes_stage(0));
-  section_bytes_ = has_bytes ? begin.chunk.byte_count : 0;
+  section_bytes_ = needs_bytes(begin, stream_.get_context().map.get()) ? begin.chunk.byte_count : 0;
   sent_bytes_ = 0;
   const bool is_small = WholeChunk::kHeaderBytes + section_bytes_ <= kMaxChannelMessageBytes;
   const Slice bytes =
@@ -206,7 +216,9 @@ bool IngressRoute::is_checkpoint_due() const {
   const bool was_refused = barrier_sequence_ > checkpoint.position.next_sequence;
   const bool ends_comparison = controller_.needs_comparison() && next_sequence_ >= stream_.get_result_count();
   if (((input_bytes >= log.get_capacity_bytes() / 8 || ends_comparison) && !was_refused) || age >= 30s ||
-      replay_time_ >= kMaxReplayStageTime * (was_refused ? 4 : 1)) {
+      replay_time_ >= (was_refused ? kMaxReplayStageTime
+                                   : std::clamp(kStageTimePerCheckpointTime * barrier_duration_, kMinReplayStageTime,
+                                                kMaxReplayStageTime))) {
     return true;
   }
   const uint64_t expected_bytes = was_refused ? barrier_bytes_ : checkpoint.byte_count;
@@ -273,9 +285,11 @@ bool IngressRoute::handle_feedback(const ChannelItem& item) {
     return false;
   }
   if (item.type == BarrierBegin::kType) {
+    barrier_->arrival_time = stream_.get_context().loop.get_time();
     barrier_->writer = log.begin_entry(partition, 0, SpaceClass::kRelease);
   } else if (item.type == SectionEnd::kType) {
     barrier_->is_complete = true;
+    barrier_duration_ = stream_.get_context().loop.get_time() - barrier_->arrival_time;
     barrier_bytes_ = barrier_->checkpoint.byte_count;
   } else {
     Checkpoint& checkpoint = barrier_->checkpoint;

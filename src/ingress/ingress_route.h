@@ -51,6 +51,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
     /// Null before the section arrives, and if the log has no space for it.
     std::unique_ptr<EntryWriter> writer;
     bool is_complete = false;
+    /// When its section began to arrive.
+    TimePoint arrival_time;
   };
 
   void on_writable() override { send_sections(); }
@@ -99,6 +101,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   uint64_t barrier_offset_ = 0;
   uint64_t barrier_bytes_ = 0;
   TimePoint barrier_time_;
+  /// How long the latest checkpoint took to arrive.
+  Duration barrier_duration_{};
   /// By stage index, the time spent on the chunks after the latest barrier. A replay would take the longest of them.
   std::vector<Duration> stage_times_;
   Duration replay_time_{};

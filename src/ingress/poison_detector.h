@@ -40,6 +40,13 @@ class PoisonDetector {
     return was_held ? Action::kQuarantine : Action::kRetry;
   }
 
+  /// Holds the chunk at once, so that one failure in a child process decides (P3).
+  void handle_suspect_call(const SuspectCallReport& report, uint64_t result_count) {
+    if (report.call == StageCall::kChunk && report.sequence >= result_count && !failed_sequence_) {
+      failed_sequence_ = report.sequence;
+    }
+  }
+
   /// The route had begun `begun_count` chunks. Returns true if the stream has lost a hop of that stage before, and
   /// still lacks a result of that route's chunks. That covers a node that could not report its call, as in an OOM kill.
   bool handle_lost_hop(size_t stage_index, uint64_t begun_count) {

@@ -41,8 +41,6 @@ class RouteController {
   bool needs_comparison() const { return log_.get_record().analysis_revision != kAnalysisRevision; }
   /// The stream should take a checkpoint and move, to change its code or to end its isolation.
   bool needs_new_route() const;
-  /// Such a stage needs the file headers of all earlier chunks, also of quarantined ones.
-  bool is_capture_parser(size_t stage_index) const;
 
   // For the stream.
 

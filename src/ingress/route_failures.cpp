@@ -5,6 +5,7 @@
 
 #include "ingress/ingress.h"
 #include "ingress/route_controller.h"
+#include "pipeline/capture_stage.h"
 #include "runtime/random_delay.h"
 
 namespace eagerpipe {
@@ -109,14 +110,10 @@ Action RouteController::diagnose_reset(const RouteReset& reset) {
   return action;
 }
 
-bool RouteController::is_capture_parser(size_t stage_index) const {
-  return ingress_.get_context().map.get().pipelines.back().stages[stage_index].type == "reassembly";
-}
-
 void RouteController::bypass_stage(size_t stage_index, uint64_t sequence) {
   const StageBypass previous = log_.get_bypass(sequence - 1);
   const bool discards_state = previous.kind != StageBypass::Kind::kNone && previous.stage_index == stage_index &&
-                              !is_capture_parser(stage_index);
+                              stage_index != find_capture_stage(ingress_.get_context().map.get().pipelines.back());
   const StageBypass bypass{discards_state ? StageBypass::Kind::kRestart : StageBypass::Kind::kFailure,
                            static_cast<uint8_t>(stage_index)};
   // If the log cannot take the entry now, the next attempt fails in the same way.
@@ -133,6 +130,7 @@ void RouteController::handle_suspect_call(const SuspectCallReport& report) {
   if (!is_new) {
     return;
   }
+  poison_detector_.handle_suspect_call(report, stream_.get_result_count());
   spdlog::warn("isolating stream {:?} at stage {}: {:?}", log_.get_record().info.name, report.stage_index,
                report.message);
   const ShardId hop = report.stage_index + 1U < hops_.size() ? hops_[report.stage_index] : ShardId{};

@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 #include <fmt/format.h>
+#include <nlohmann/json.hpp>
 #include <xxhash.h>
 
 #include "eagerpipe/serialization.h"
@@ -24,6 +25,11 @@ Bytes EventReconciler::write_snapshot() const {
 }
 
 std::optional<EventReconciler::EventKey> EventReconciler::parse_event_key(std::string_view line) {
+  std::string compact_line;
+  if (find_event_type(line).empty()) {
+    // A plugin may write blanks between the tokens.
+    line = compact_line = nlohmann::ordered_json::parse(line, nullptr, false).dump();
+  }
   const std::string_view type = find_event_type(line);
   if (type.empty() || type == "chunk") {
     return std::nullopt;

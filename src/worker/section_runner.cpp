@@ -100,6 +100,10 @@ size_t SectionRunner::handle_data(const Slice& data, ChannelReceiver& input, Tur
       if (is_bypassed()) {
         break;
       }
+      if (precedes_capture_stage_ && chunk_.chunk.is_quarantined && chunk_.chunk.offset == 0) {
+        output.add_data(data);
+        break;
+      }
       output.begin_input(data);
       size = call_stage(StageMethod::kProcess, data.get_bytes(), input, output);
       output.end_input();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pipeline/capture_stage.h"
 #include "routing/section_reader.h"
 #include "worker/route_processor.h"
 
@@ -10,7 +11,8 @@ class SectionRunner {
  public:
   /// The arguments are those of RouteProcessor.
   SectionRunner(StageHost& host, const RouteOpen& route, const PipelineSpec& pipeline, std::function<void()> on_result)
-      : processor_(host, route, pipeline, std::move(on_result)) {}
+      : precedes_capture_stage_(host.get_stage_index() < find_capture_stage(pipeline)),
+        processor_(host, route, pipeline, std::move(on_result)) {}
 
   /// Consumes items until `input` is empty, `output` is full, `max_input_bytes` of data are read, a call continues in
   /// the sandbox, or an excess section ends or is next. Returns that byte count. Throws CallError, or FormatError if
@@ -55,6 +57,7 @@ class SectionRunner {
   /// The type of the open section's begin message, or kDataType between sections.
   MessageType section_ = kDataType;
   bool has_begun_restore_ = false;
+  bool precedes_capture_stage_;
   /// The section's last call has returned, so its end follows the deferred output.
   bool is_section_complete_ = false;
   ChunkBegin chunk_;

@@ -1,4 +1,6 @@
 // Streams finish, and resume in time, whatever their stages do. All times are virtual.
+#include <gtest/gtest-spi.h>
+
 #include "sim/cluster/checksum_stage.h"
 #include "tests/ingress/ingress_fixture.h"
 
@@ -62,6 +64,27 @@ TEST_F(LargeStateTest, StreamResumesWithin10SecondsOfAStageCrash) {
   get_hop(0).stop(true);
   ASSERT_TRUE(wait_for_all_results(60s));
   EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
+}
+
+TEST_F(LargeStateTest, DrainOfEitherPrimaryStallsTheStreamForUnder1Second) {
+  start_stream();
+  for (const std::string_view role : {kSinkRole, kIngressRole}) {
+    const std::string name = get_holder(role, 0).get_name();
+    ASSERT_EQ(execute_request("drain_node", {{"name", name}}).status, ExitCode::kSuccess);
+    ASSERT_TRUE(wait_until([&] { return get_holder(role, 0).get_name() != name; }));
+    simulation_.run_for(5s);
+  }
+  ASSERT_TRUE(wait_for_all_results(60s));
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 1);
+}
+
+TEST_F(StreamProgressTest, CrashingChunkIsQuarantinedAfterOneFailureInAChildProcess) {
+  add_stream(5, 1000, 100ms);
+  schedule_.stages[0].defects = {{"stream0", StageCall::kChunk, 2, Effect::kCrash}};
+  start_cluster();
+  cluster_->start_load();
+  ASSERT_TRUE(wait_for_all_results());
+  EXPECT_EQ(sum_status_field("stage0", "stage_failure_count"), 1);
 }
 
 TEST_F(StreamProgressTest, ChunkOfManyShortCallsFinishes) {
@@ -191,9 +214,15 @@ TEST_F(StreamProgressTest, TapThatMissedItsAcknowledgmentFindsItsStreamAfterMany
   cluster_->start_load();
   simulation_.run_for(900ms);
   cluster_->taps[1]->get_client().set_replies_dropped(true);
+  simulation_.run_for(200ms);
+  cluster_->taps[1]->get_process().pause();
   ASSERT_TRUE(poll_until([&] { return history_->get_result_count() == 4002; }));
-  simulation_.run_for(2s);
+  simulation_.run_for(1s);
+  // A stream gets its tombstone once its tap has gone.
+  cluster_->taps[0].reset();
+  simulation_.run_for(20s);
   cluster_->taps[1]->get_client().set_replies_dropped(false);
+  cluster_->taps[1]->get_process().resume();
   EXPECT_TRUE(wait_for_all_results());
 }
 
@@ -210,6 +239,32 @@ TEST_F(StreamProgressTest, AbandonTimeoutSpansChangesOfThePrimary) {
     restart_node(get_holder(kIngressRole, 0));
   }
   EXPECT_EQ(describe_stream()["state"], "finished");
+}
+
+using StreamKnownIssue = IngressFixture;
+
+TEST_F(StreamKnownIssue, HangingChunkStallsItsStreamForUnder10Seconds) {
+  add_stream(5, 1000, 100ms);
+  schedule_.stages[0].defects = {{"stream0", StageCall::kChunk, 2, Effect::kHang}};
+  start_cluster();
+  cluster_->start_load();
+  ASSERT_TRUE(wait_for_all_results());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_seconds(history_->get_max_stall()), 10), "get_max_stall");
+}
+
+TEST_F(StreamKnownIssue, DrainStallsAStreamWhoseStateTakesSecondsToSendForUnder1Second) {
+  schedule_.stages = {{.snapshot_bytes = 20'000'000}};
+  schedule_.port.rate_mbit_s = 100;
+  schedule_.shard_log_limit_bytes = 256U << 20;
+  add_stream(3, 1000, 15s);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(14s);
+  ASSERT_LT(to_seconds(history_->get_max_stall()), 1);
+  simulation_.run_for(700ms);
+  execute_request("drain_node", {{"name", get_holder(kSinkRole, 0).get_name()}});
+  ASSERT_TRUE(wait_for_all_results());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_seconds(history_->get_max_stall()), 1), "get_max_stall");
 }
 
 }  // namespace

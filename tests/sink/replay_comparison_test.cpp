@@ -2,6 +2,8 @@
 #include <numeric>
 #include <sstream>
 
+#include <gtest/gtest-spi.h>
+
 #include "sink/event_reconciler.h"
 #include "tests/sink/sink_fixture.h"
 
@@ -103,6 +105,17 @@ TEST_F(ReplayComparisonTest, DeletedResultsAreReported) {
   EXPECT_NE(text.find(format_query(2, 1, 1)), std::string::npos) << text;
 }
 
+using ReplayKnownIssue = ReplayComparisonTest;
+
+TEST_F(ReplayKnownIssue, EventOfADeletedResultIsNotRepeated) {
+  const RecordingReader& reader = start_reader();
+  open_route_with_revision(kAnalysisRevision).send_result({}, format_result(0, {1}));
+  simulation_.run_for(SinkSettings().retention + 1min);
+  replay_results({{}, {1}});
+  const std::string& text = reader.texts.at("1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(text.find("rrname"), text.rfind("rrname")), "rrname");
+}
+
 using StreamPositionTest = SinkFixture;
 
 TEST_F(StreamPositionTest, ResultsWhoseStreamEntryWasLostDoNotReturnWithTheNextPrimary) {
@@ -129,7 +142,8 @@ TEST(EventReconcilerTest, SnapshotHasTheUnmatchedEventsOfBothSides) {
 
 TEST(EventReconcilerTest, FlowWithLaterPacketsIsANewEvent) {
   const auto format_flow = [](int last_offset) {
-    return fmt::format(R"({{"event_type":"flow","community_id":"1:a","flow":{{"last_offset":{}}}}})", last_offset);
+    return fmt::format(R"({{"event_type": "flow", "community_id": "1:a", "flow": {{"last_offset": {}}}}})",
+                       last_offset);
   };
   EventReconciler reconciler;
   reconciler.add_stored_line(format_flow(100));

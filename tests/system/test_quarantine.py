@@ -89,6 +89,16 @@ def test_failure_costs_no_packet_of_a_later_chunk(start_cluster, failure, error_
     assert queries == [name for index, name in enumerate(names) if index not in error_sequences]
 
 
+def test_file_header_passes_a_failing_stage_before_reassembly(start_cluster):
+    head, first, second, *rest = CONFIG.split("[[pipeline.stages]]")
+    cluster = start_cluster("[[pipeline.stages]]".join([head, second, first, *rest]))
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "throw_first") as tap:
+        tap.send_chunk(PCAP_HEADER + build_record("quarantined"))
+        tap.send_chunk(build_record("intact"), True)
+
+    assert [event["dns"]["rrname"] for event in cluster.read_results(1, "--event-type", "dns")] == ["intact"]
+
+
 def test_quarantine_works_in_nodes_that_inherit_an_ignored_sigchld(start_cluster, capture):
     cluster = start_cluster(CONFIG)
     cluster.kill(*(node["name"] for node in cluster.get_nodes("poison")))

@@ -89,6 +89,19 @@ def test_oldest_tombstones_make_room_for_new_streams(start_cluster, tmp_path):
     # The oldest stream has lost only its name.
     assert json.loads(cluster.run("stream", "describe", "s0-0").stdout)["state"] == "finished"
 
+    for batch_count in range(15, 21):
+        paths = link_copies(newest[0], f"s{batch_count}-", 2000)
+        if (refusal := cluster.run("send", *(path.name for path in paths), cwd=tmp_path, check=False)).returncode != 0:
+            break
+    assert refusal.returncode != 0 and "raise log.limit_bytes" in refusal.stderr
+    cluster.kill("ingress-0", "ingress-1")
+    for path in cluster.directory.glob("config/ingress-*.toml"):
+        path.write_text(path.read_text().replace(str(8 * MIB), str(16 * MIB)))
+    cluster.up()
+    cluster.run("send", "s0-0", *(path.name for path in paths), cwd=tmp_path)
+    wait_until(lambda: sum_role_field(cluster, "ingress", "stream_count") == 0, "every stream has finished")
+    assert sum_role_field(cluster, "sink", "stored_stream_count") == batch_count * 2000
+
 
 def test_streams_whose_state_grows_together_stay_near_the_state_limit(start_cluster, tmp_path):
     """Each stream reports 1 MiB of state per chunk, and 12 at its end. All start before any has state."""
