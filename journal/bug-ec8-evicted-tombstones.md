@@ -6,12 +6,13 @@
 
 **Cause:** Tombstones beyond a sixth of the capacity were released before their lifetime ended.
 
-**Fix:** They become compact instead: 53 bytes, with a hash for the name, which serve a rerun equally. When those take
-40% of the capacity, new streams of the tenants that have most are refused, and at 45% those of all. It is a refusal and
+**Fix:** They become compact instead: 61 bytes, with a hash for the name, which serve a rerun equally. When those take
+45% of the capacity, new streams of the tenants that have most are refused, and at 50% those of all. It is a refusal and
 not a busy reply, because the space may not return for days. After the lifetime a rerun is still a new stream, as
 documented.
 
-**Other attempts and limits:** Rejected: a Bloom filter, which refuses innocent names and cannot resume.
+**Other attempts and limits:** The first compact form left out the stream identifier, and failed the simulator's audit
+when a tap opened such a stream again. Rejected: a Bloom filter, which refuses innocent names and cannot resume.
 
 **Cost:** The default 1 GiB log holds about 4 million streams per lifetime. `stream list` omits compact tombstones.
 

@@ -225,8 +225,7 @@ IngressStream* Ingress::find_latest_stream(const std::string& tenant, const std:
       (loaded != nullptr && loaded->get_log().get_record().info.generation >= tombstone->info.generation)) {
     return loaded;
   }
-  auto stream = std::make_unique<IngressStream>(*this, partition,
-                                                tombstone->is_compact() ? generate_stream_id() : tombstone->stream_id);
+  auto stream = std::make_unique<IngressStream>(*this, partition, tombstone->stream_id);
   stream->get_log().load_record({.info = {tenant, name, tombstone->info.generation},
                                  .tap_id = tombstone->tap_id,
                                  .session = tombstone->session,
@@ -249,7 +248,7 @@ IngressStream* Ingress::find_loaded_stream(const std::string& tenant, const std:
 }
 
 IngressStream* Ingress::create_stream(PartitionId partition, const StreamRecord& record) {
-  auto stream = std::make_unique<IngressStream>(*this, partition, generate_stream_id());
+  auto stream = std::make_unique<IngressStream>(*this, partition, context_.loop.generate_random() & ~kEntryKindMask);
   return stream->get_log().append_record(record) ? &add_stream(std::move(stream)) : nullptr;
 }
 
@@ -329,6 +328,7 @@ void Ingress::on_partition_lost(PartitionId partition) {
     destroy_stream(*stream);
   }
   tombstones_.drop_partition(partition);
+  leaderships_[partition].sessions.drain([this](TapSession& session) { opening_sessions_.push(session); });
   retry_task_.schedule();
 }
 
@@ -359,6 +359,12 @@ void Ingress::on_committed(PartitionId /*partition*/, const EntryView& entry) {
 
 void Ingress::on_log_writable() {
   resume_writers(kMaxConsecutiveBlockedWrites);
+}
+
+void Ingress::on_leadership_proved(PartitionId partition, TimePoint request_time) {
+  leaderships_[partition].proved_time = request_time;
+  leaderships_[partition].sessions.drain([this](TapSession& session) { opening_sessions_.push(session); });
+  retry_task_.schedule();
 }
 
 void Ingress::resume_writers(size_t max_retry_count) {

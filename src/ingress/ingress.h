@@ -83,6 +83,9 @@ class Ingress final : public Role, LogHandler {
   IngressStream* create_stream(PartitionId partition, const StreamRecord& record);
 
   void retry_when_acquired(TapSession& session) { opening_sessions_.push(session); }
+  void retry_when_proved(TapSession& session, PartitionId partition) { leaderships_[partition].sessions.push(session); }
+  /// See LogHandler::on_leadership_proved.
+  TimePoint get_leadership_time(PartitionId partition) const { return leaderships_[partition].proved_time; }
   void retry_when_writable(TapSession& session) { unwritable_sessions_.push(session); }
   /// Whether the log takes a session's next write now. An excess one may have to wait although the log is writable.
   bool may_write(const TapSession& session, PartitionId partition) {
@@ -101,6 +104,12 @@ class Ingress final : public Role, LogHandler {
   class FeedbackAcceptor;
   using StreamName = std::tuple<std::string, std::string, uint32_t>;
 
+  struct Leadership {
+    TimePoint proved_time = TimePoint::min();
+    /// They wait for a later proof.
+    WaitList<TapSession> sessions;
+  };
+
   /// A part of a quarantined chunk that an administrator is reading.
   struct QuarantineRead {
     std::string request;
@@ -113,9 +122,9 @@ class Ingress final : public Role, LogHandler {
   void prefetch_for_commit(PartitionId partition, uint64_t key, size_t depth) const override;
   void on_committed(PartitionId partition, const EntryView& entry) override;
   void on_log_writable() override;
+  void on_leadership_proved(PartitionId partition, TimePoint request_time) override;
 
   IngressStream* find_loaded_stream(const std::string& tenant, const std::string& name) const;
-  uint64_t generate_stream_id() const { return context_.loop.generate_random() & ~kEntryKindMask; }
   IngressStream& add_stream(std::unique_ptr<IngressStream> stream);
   /// Leaves its pointer in streams_by_partition_.
   void destroy_stream(IngressStream& stream);
@@ -168,6 +177,7 @@ class Ingress final : public Role, LogHandler {
   AcceptedLinks feedback_links_;
 
   WaitList<TapSession> opening_sessions_;
+  std::vector<Leadership> leaderships_{is_primary_.size()};
   FairScheduler<TapSession> unwritable_sessions_{kLoadControl.min_excess_write_percent};
   WaitList<IngressRoute> unwritable_routes_;
   WaitList<StreamLog> unwritten_records_;

@@ -68,6 +68,7 @@ bool TapSession::read_items() {
     channel_->consume(item->bytes.size());
     has_progress = true;
     wait_start_time_.reset();
+    proof_request_time_.reset();
   }
   return true;
 }
@@ -116,6 +117,13 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
   }
   IngressStream* latest = ingress_.find_latest_stream(request.tenant, request.name);
   const uint32_t generation = latest == nullptr ? 0 : latest->get_log().get_record().info.generation;
+  // The answers to these wait for a commit. Any other could come from the outdated state of a replaced primary.
+  const bool is_own_stream =
+      latest == nullptr ? !request.is_reconnect
+                        : latest->get_log().get_record().tap_id == request.tap_id && request.generation == generation;
+  if ((request.is_query || !is_own_stream) && !prove_leadership(partition)) {
+    return Outcome::kWaiting;
+  }
   is_exclusive_ = request.is_query || (request.is_exclusive && !request.is_reconnect);
   if (request.is_query && latest == nullptr) {
     channel_->reply(StreamOpened{.is_in_use = true});
@@ -143,6 +151,17 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
     return reject_invalid(fmt::format("generation {} does not follow generation {}", request.generation, generation));
   }
   return create_stream(request, partition, latest);
+}
+
+bool TapSession::prove_leadership(PartitionId partition) {
+  if (proof_request_time_ && *proof_request_time_ <= ingress_.get_leadership_time(partition)) {
+    return true;
+  }
+  // The request is repeated, because the partition may have been lost and acquired since.
+  const TimePoint request_time = ingress_.get_log().request_leadership_proof(partition);
+  proof_request_time_ = proof_request_time_.value_or(request_time);
+  ingress_.retry_when_proved(*this, partition);
+  return false;
 }
 
 TapSession::Outcome TapSession::wait_for_partition(PartitionId partition) {

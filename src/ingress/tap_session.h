@@ -42,6 +42,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
 
   Outcome handle_item(const ChannelItem& item);
   Outcome open_stream(const OpenStream& request);
+  /// Returns false, and waits, until this shard is known to have led the partition since the current request arrived.
+  bool prove_leadership(PartitionId partition);
   Outcome wait_for_partition(PartitionId partition);
   Outcome create_stream(const OpenStream& request, PartitionId partition, IngressStream* previous);
   Outcome resume_stream(const OpenStream& request, IngressStream& stream);
@@ -83,6 +85,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   uint64_t acknowledged_count_ = 0;
   /// Since when the oldest item has waited for the log.
   std::optional<TimePoint> wait_start_time_;
+  std::optional<TimePoint> proof_request_time_;
   /// Of the chunks that arrive in parts.
   TransferMeter transfer_meter_;
 };

@@ -11,8 +11,8 @@ struct CompactTombstone {
   template <class Archive>
   void serialize(Archive& archive) {
     auto finish_time_s = static_cast<uint32_t>(value.finish_time_s);
-    archive(value.key.tenant_hash, value.key.name_hash, value.info.generation, value.tap_id, finish_time_s,
-            value.final_position, value.is_aborted);
+    archive(value.stream_id, value.key.tenant_hash, value.key.name_hash, value.info.generation, value.tap_id,
+            finish_time_s, value.final_position, value.is_aborted);
     value.finish_time_s = finish_time_s;
   }
 };

@@ -30,7 +30,7 @@ struct Tombstone {
   bool is_aborted = false;
   NameKey key;
 
-  /// A compact tombstone has only `key` in place of the names, and neither `stream_id` nor `session`.
+  /// A compact tombstone has only `key` in place of the names, and no `session`.
   bool is_compact() const { return info.name.empty(); }
 
   template <class Archive>

@@ -18,10 +18,10 @@ constexpr uint64_t kCapacityPerTombstoneByte = 6;
 /// The newest keep their names for `stream list` in any case, up to the capacity divided by this.
 constexpr uint64_t kCapacityPerNamedByte = 14;
 /// With its share of a block.
-constexpr uint64_t kCompactTombstoneBytes = 64;
+constexpr uint64_t kCompactTombstoneBytes = 72;
 /// The fractions of a log at which compact tombstones refuse the new streams of the tenants that have many, and of all.
-constexpr double kLargeTenantFraction = 0.4;
-constexpr double kMaxFraction = 0.45;
+constexpr double kLargeTenantFraction = 0.45;
+constexpr double kMaxFraction = 0.5;
 /// The blocks that one maintenance of a partition releases, and that it compacts.
 constexpr size_t kMaxChangedBlockCount = 256;
 

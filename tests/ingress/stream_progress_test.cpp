@@ -226,6 +226,38 @@ TEST_F(StreamProgressTest, TapThatMissedItsAcknowledgmentFindsItsStreamAfterMany
   EXPECT_TRUE(wait_for_all_results());
 }
 
+/// Records the types of the replies to one request.
+struct ReplyRecorder final : LinkHandler, SenderHandler {
+  void on_link_closed(const LinkError& /*error*/) override {}
+  void on_writable() override {}
+  void on_reply(MessageType type, ByteView /*body*/) override { types.push_back(type); }
+  void on_sender_closed(bool /*is_link_lost*/) override {}
+
+  std::vector<MessageType> types;
+};
+
+TEST_F(StreamProgressTest, PrimaryThatIsCutOffDoesNotReportAStreamAsLost) {
+  start_cluster();
+  simulation_.run_for(1s);
+  SimulatedNode& primary = get_holder(kIngressRole, 0);
+  const auto pause_other_nodes = [&](bool is_paused) {
+    for (SimulatedNode& node : cluster_->get_nodes()) {
+      node.set_paused(is_paused && &node != &primary);
+    }
+  };
+  pause_other_nodes(true);
+  const auto client = cluster_->create_client("tap");
+  ReplyRecorder recorder;
+  const auto link = client->transport.connect(primary.get_endpoint(), Service::kTap, recorder);
+  const auto channel = link->open_channel(1, recorder);
+  channel->send(OpenStream{kDefaultTenant, "unknown", 0, 1, 2, true});
+  simulation_.run_for(200ms);
+  EXPECT_TRUE(recorder.types.empty());
+  pause_other_nodes(false);
+  simulation_.run_for(200ms);
+  EXPECT_EQ(recorder.types, std::vector<MessageType>{StreamRefused::kType});
+}
+
 TEST_F(StreamProgressTest, AbandonTimeoutSpansChangesOfThePrimary) {
   add_stream(2, 1000, 1h);
   schedule_.has_late_consumer = true;

@@ -63,7 +63,8 @@ TEST_F(TombstoneTableTest, FullLogRefusesTheLargestTenantAndForgetsNoStream) {
   size_t count = 0;
   for (; has_space("acme"); ++count) {
     store_tombstone(make_name(count));
-    ASSERT_LT(table_->get_byte_count(), log_.capacity_bytes / 2);
+    // Compact tombstones take up to 45%, and the newest with their names 7%.
+    ASSERT_LT(table_->get_byte_count(), log_.capacity_bytes / 100 * 53);
   }
   EXPECT_TRUE(has_space("other"));
   change_primary();

@@ -10,7 +10,15 @@ import eagerpipe
 import pytest
 from conftest import SOURCE_DIRECTORY, Cluster, wait_until
 from numbered_packets import PCAP_HEADER, build_record, make_names
-from stored_data import CONFIG, export_results, list_node_names, list_streams, restore_archive, store_nodes, write_archive
+from stored_data import (
+    CONFIG,
+    export_results,
+    list_node_names,
+    list_streams,
+    restore_archive,
+    store_nodes,
+    write_archive,
+)
 
 NAMES = make_names("quiet", 8)
 STORED_COUNT = 4
