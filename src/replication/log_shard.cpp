@@ -273,8 +273,9 @@ class MappedLogShard final : public LogShard {
                            !replication::is_of_other_history(store_.get_partition(partition), assignment);
     // A copy that has dropped a corrupt entry may be promoted before its report arrives. The report then demotes it.
     const bool is_primary = is_active && is_first && store_.get_partition(partition).header.gap.is_empty();
-    const bool is_source =
-        assignment.is_restoring && assignment.lists_copy(context_->id) && assignment.holders[0].shard != context_->id;
+    const bool is_replaced = context_->map.get().nodes[context_->id.node].incarnation != context_->incarnation;
+    const bool is_source = !is_replaced && assignment.is_restoring && assignment.lists_copy(context_->id) &&
+                           assignment.holders[0].shard != context_->id;
     primary_->apply_assignment(partition, is_primary ? &assignment : nullptr);
     follower_->apply_assignment(partition, is_active && is_current && !is_first ? &assignment : nullptr);
     restorer_->apply_assignment(partition, assignment.is_restoring && is_first ? &assignment : nullptr);

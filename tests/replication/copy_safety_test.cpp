@@ -686,6 +686,17 @@ TEST_F(CopySafetyTest, BackupDoesNotAcknowledgeForAHolderThatAdvertisesItsAddres
   EXPECT_FALSE(simulation_.run_until([this] { return !cluster_.get_report(0).synchronized_followers.empty(); }, 2s));
 }
 
+TEST_F(CopySafetyTest, ReplacedProcessIsNoRestoreSource) {
+  ++cluster_.get_node_info(1).incarnation;
+  cluster_.set_silent(1, true);
+  ASSERT_TRUE(cluster_.damage_payload(0, 3));
+  cluster_.get_client(0).read_entries(0);
+  simulation_.run_for(100ms);
+  ASSERT_TRUE(cluster_.run_controller_until([this] { return cluster_.get_assignment(0).is_restoring; }));
+  simulation_.run_for(1s);
+  EXPECT_EQ(cluster_.get_report(0).positions.at(0).corrupt_entry_count, 1U);
+}
+
 TEST_F(CopySafetyTest, BlockedReadIsADiskErrorUntilItCompletes) {
   cluster_.get_image(0).are_reads_blocked = true;
   cluster_.get_client(0).read_entries(0);
