@@ -24,7 +24,7 @@ double compute_priority(bool is_established, bool is_tenant_below_share, double 
 
 }  // namespace
 
-std::string_view Admission::check_new_stream(const std::string& tenant) {
+std::string_view Admission::check_new_stream(const std::string& tenant, Duration wait_time) {
   const TimePoint now = context_.loop.get_time();
   const auto usage = tenants_.find(tenant);
   // A tenant below its share displaces the excess of another. A shard without traffic knows no shares.
@@ -33,8 +33,10 @@ std::string_view Admission::check_new_stream(const std::string& tenant) {
     return "the pipeline has no headroom for a new stream";
   }
   // The limiter reacts per chunk, which is too slow for a shard that has CPU time for only a few.
-  if ((lacks_cpu() && (is_update_late() || !is_below_share)) ||
-      !limiter_.try_admit(compute_priority(false, is_below_share, 0), now)) {
+  const bool is_refused = (lacks_cpu() && (is_update_late() || !is_below_share)) ||
+                          !limiter_.try_admit(compute_priority(false, is_below_share, 0), now);
+  // After a failure, the open streams can take tens of seconds to catch up (P3).
+  if (is_refused && wait_time < kLoadControl.max_refusal_time) {
     return kOverloadReason;
   }
   // Charging a second of an average stream keeps the waiting streams from all opening at once.

@@ -27,7 +27,7 @@ class Admission {
       : context_(context), log_(log), selector_(selector), tenants_(tenants), is_enabled_(is_enabled) {}
 
   // These return the reason for a busy reply, or nothing.
-  std::string_view check_new_stream(const std::string& tenant);
+  std::string_view check_new_stream(const std::string& tenant, Duration wait_time);
   std::string_view check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled);
   /// Counts a busy reply of any cause, and returns its retry delay. `byte_rate` is the stream's, or 0 for a new one.
   Duration draw_retry_delay(double byte_rate);

@@ -57,7 +57,7 @@ void update_oldest_waiter(IngressStream& stream, bool is_waiting, TimePoint now)
 
 }  // namespace
 
-std::string_view LogAdmission::check_new_stream(uint64_t tenant_backlog_bytes) const {
+std::string_view LogAdmission::check_new_stream(const std::string& /*tenant*/, uint64_t tenant_backlog_bytes) const {
   const bool has_backlog = tenant_backlog_bytes > log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
   if (log_.get_used_bytes() >
       log_.get_capacity_bytes() / 100 * (has_backlog ? kBackloggedNewStreamUsePercent : kMaxNewStreamUsePercent)) {

@@ -30,7 +30,11 @@ bool is_valid_utf8_name(const std::string& name) {
 
 TapSession::TapSession(Ingress& ingress, uint64_t id, std::unique_ptr<ChannelReceiver> channel,
                        std::string permitted_tenant)
-    : ingress_(ingress), id_(id), channel_(std::move(channel)), permitted_tenant_(std::move(permitted_tenant)) {
+    : ingress_(ingress),
+      id_(id),
+      channel_(std::move(channel)),
+      permitted_tenant_(std::move(permitted_tenant)),
+      creation_time_(ingress.get_context().loop.get_time()) {
   channel_->set_handler(*this);
 }
 
@@ -189,8 +193,10 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
         "the ingress log is full of the tombstones of finished streams; raise log.limit_bytes or lower "
         "ingress.tombstone_lifetime_s on the ingress nodes, and send again");
   }
-  std::string_view reason = ingress_.get_log_admission().check_new_stream(ingress_.get_backlog_bytes(request.tenant));
-  reason = reason.empty() ? ingress_.get_admission().check_new_stream(request.tenant) : reason;
+  std::string_view reason =
+      ingress_.get_log_admission().check_new_stream(request.tenant, ingress_.get_backlog_bytes(request.tenant));
+  const Duration wait_time = ingress_.get_context().loop.get_time() - creation_time_;
+  reason = reason.empty() ? ingress_.get_admission().check_new_stream(request.tenant, wait_time) : reason;
   if (!reason.empty()) {
     return reply_busy(0, reason);
   }

@@ -70,6 +70,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   std::unique_ptr<ChannelReceiver> channel_;
   /// Empty for any.
   std::string permitted_tenant_;
+  TimePoint creation_time_;
   IngressStream* stream_ = nullptr;
   bool is_opened_ = false;
   bool is_exclusive_ = false;
