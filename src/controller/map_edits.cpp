@@ -16,7 +16,10 @@ namespace {
 
 using nlohmann::json;
 
+/// Of the administrators' consumers, and separately of all that tenants own.
 constexpr size_t kMaxConsumerCount = 1000;
+/// A tenant may own one consumer more than this fraction of the tenants' unused ones, so some stay for other tenants.
+constexpr size_t kTenantConsumerDivisor = 8;
 /// Each revocation sends every node a part of the list, which must not delay heartbeats.
 constexpr size_t kMaxRevocationCount = 200'000;
 /// Measuring the map takes a snapshot. This many revocations add far less than kRevocationReserveBytes.
@@ -30,6 +33,19 @@ template <class... Arguments>
 json describe_consumer(const ConsumerInfo& consumer) {
   return {
       {"id", consumer.id}, {"name", consumer.name}, {"tenant", consumer.tenant}, {"owner", get_owner_name(consumer)}};
+}
+
+void check_consumer_limits(const ClusterMap& map, const ConsumerInfo& consumer) {
+  const size_t count = std::ranges::count(map.consumers, consumer.is_tenant_owned, &ConsumerInfo::is_tenant_owned);
+  if (count >= kMaxConsumerCount) {
+    refuse("the cluster has {} consumers with the owner {}, which is the limit", count, get_owner_name(consumer));
+  }
+  const size_t tenant_count = std::ranges::count_if(map.consumers, [&](const ConsumerInfo& other) {
+    return other.is_tenant_owned && other.tenant == consumer.tenant;
+  });
+  if (consumer.is_tenant_owned && tenant_count > (kMaxConsumerCount - count) / kTenantConsumerDivisor) {
+    refuse("tenant {} owns {} consumers, which is its limit; delete the unused ones", consumer.tenant, tenant_count);
+  }
 }
 
 json create_consumer(ClusterMap& map, const json& arguments, const PeerIdentity& caller) {
@@ -51,9 +67,7 @@ json create_consumer(ClusterMap& map, const json& arguments, const PeerIdentity&
     }
     return describe_consumer(*existing);
   }
-  if (map.consumers.size() >= kMaxConsumerCount) {
-    refuse("the cluster has {} consumers, which is the limit", kMaxConsumerCount);
-  }
+  check_consumer_limits(map, consumer);
   consumer.id = ++map.version;
   return describe_consumer(map.consumers.emplace_back(std::move(consumer)));
 }

@@ -70,6 +70,10 @@ bool ResultEditor::read_stored_result(uint64_t sequence) {
 
 bool ResultEditor::begin_result(const ChunkBegin& begin) {
   const bool has_bypass = begin.bypass.kind != StageBypass::Kind::kNone;
+  if (!follows_pieces_) {
+    // Stored pieces have fewer lines than bytes, so no line key repeats.
+    event_index_ = writer_.get_other_variant_bytes(begin.chunk, has_bypass);
+  }
   const bool is_new = writer_.begin_result(begin.chunk, std::exchange(follows_pieces_, false) || has_bypass);
   sequence_ = begin.chunk.sequence;
   if (mode_ == Mode::kWrite) {

@@ -60,6 +60,15 @@ bool ResultWriter::append_whole_result(const ChunkInfo& chunk, const Slice& data
   return true;
 }
 
+ResultPrefix ResultWriter::find_prefix(const ChunkInfo& chunk, bool follows_pieces) const {
+  const ResultVariant variant{pipeline_version_, chunk.is_quarantined, chunk.is_last};
+  const ResultPrefix prefix = stream_.appended.sequence == chunk.sequence ? stream_.prefix : ResultPrefix{};
+  // Stored pieces cannot be withdrawn, so a result of another variant follows them whole.
+  return follows_pieces || prefix.variant != variant
+             ? ResultPrefix{.variant = variant, .other_variant_bytes = prefix.get_end_offset()}
+             : prefix;
+}
+
 bool ResultWriter::begin_result(const ChunkInfo& chunk, bool follows_pieces) {
   if (is_stopped_ || chunk.sequence < sequence_) {
     return false;
@@ -67,12 +76,7 @@ bool ResultWriter::begin_result(const ChunkInfo& chunk, bool follows_pieces) {
   if (chunk.sequence > sequence_) {
     throw FormatError(fmt::format("result {} precedes result {}", chunk.sequence, sequence_));
   }
-  const ResultVariant variant{pipeline_version_, chunk.is_quarantined, chunk.is_last};
-  // Stored pieces cannot be withdrawn, so a result of another variant follows them whole.
-  prefix_ = stream_.appended.sequence == sequence_ ? stream_.prefix : ResultPrefix{};
-  if (follows_pieces || prefix_.variant != variant) {
-    prefix_ = {.variant = variant, .other_variant_bytes = prefix_.get_end_offset()};
-  }
+  prefix_ = find_prefix(chunk, follows_pieces);
   skip_bytes_ = prefix_.byte_count;
   chunk_byte_count_ = chunk.byte_count;
   is_writing_ = true;

@@ -43,6 +43,10 @@ class ResultWriter {
   bool cut_oversized_line();
   /// Abandons the unfinished piece, and ignores all later results.
   void stop();
+  /// The size of the stored pieces of other variants that precede the result of `chunk`.
+  uint64_t get_other_variant_bytes(const ChunkInfo& chunk, bool follows_pieces = false) const {
+    return find_prefix(chunk, follows_pieces).other_variant_bytes;
+  }
   uint32_t get_pipeline_version() const { return pipeline_version_; }
   bool is_stopped() const { return is_stopped_; }
   /// Whether the tenant's unfinished pieces are so large that a replay would take the space that they need to end.
@@ -61,6 +65,7 @@ class ResultWriter {
 
   /// The size that the sizes of pieces are fractions of.
   uint64_t get_capacity_bytes() const;
+  ResultPrefix find_prefix(const ChunkInfo& chunk, bool follows_pieces) const;
   void skip_stored_bytes(Slice& data);
   Wait begin_piece();
   /// Appends a prefix of `data`, or finishes the piece.

@@ -280,7 +280,7 @@ bool SinkRoute::pass_result_item(const ChannelItem& item) {
 }
 
 bool SinkRoute::begin_result(const ChunkBegin& begin) {
-  if (begin.bypass.kind != StageBypass::Kind::kNone) {
+  if (begin.bypass.kind != StageBypass::Kind::kNone || writer_->get_other_variant_bytes(begin.chunk) > 0) {
     require_editor();
   }
   if (editor_ != nullptr && !editor_->read_stored_result(begin.chunk.sequence)) {

@@ -32,5 +32,19 @@ TEST(MapLimitsTest, RevocationsUpToTheLimitAllHoldAfterTheMapIsLoadedAgain) {
   EXPECT_NO_THROW(verify(200'001));
 }
 
+TEST(ConsumerLimitTest, TenantsAtTheirLimitsLeaveConsumersForOthers) {
+  ClusterMap map;
+  const auto create_consumer = [&](CredentialKind kind, const std::string& tenant) {
+    edit_map(map, "create_consumer", {{"name", std::to_string(map.consumers.size())}, {"tenant", tenant}},
+             {.kind = kind, .tenant = tenant});
+  };
+  for (size_t tenant = 0; tenant < 20; ++tenant) {
+    EXPECT_THROW(
+        while (true) { create_consumer(CredentialKind::kConsumer, std::to_string(tenant)); }, Error);
+  }
+  EXPECT_NO_THROW(create_consumer(CredentialKind::kConsumer, "other"));
+  EXPECT_NO_THROW(create_consumer(CredentialKind::kAdmin, ""));
+}
+
 }  // namespace
 }  // namespace eagerpipe

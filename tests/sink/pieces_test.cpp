@@ -101,6 +101,15 @@ TEST_F(PiecesTest, QuarantineAfterPiecesIsDeliveredWhole) {
   EXPECT_EQ(reader.headers.back().result_offset, prefix.size());
 }
 
+TEST_F(PiecesTest, ResultAfterPiecesRepeatsNoEventIndex) {
+  RecordingReader& reader = store_first_pieces();
+  const std::string prefix = reader.texts["1"];
+  open_route(describe_route(1)).send_result({.is_quarantined = true}, "{\"event_index\":0}\n");
+  ASSERT_TRUE(wait_until([&] { return !reader.headers.back().is_partial; }));
+  EXPECT_GE(nlohmann::json::parse(reader.texts["1"].substr(prefix.size()))["event_index"],
+            std::ranges::count(prefix, '\n'));
+}
+
 TEST_F(PiecesTest, OtherPipelineVersionAfterPiecesIsDeliveredWhole) {
   RecordingReader& reader = store_first_pieces();
   const std::string prefix = reader.texts["1"];
