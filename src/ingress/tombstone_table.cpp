@@ -198,7 +198,7 @@ bool TombstoneTable::store_tombstone(PartitionId partition, uint64_t stream_id, 
       stored.session = record.session;
     }
   }
-  write_block(partition, block, std::move(tombstones), *writer, header);
+  write_block(partition, block, tombstones, *writer, header);
   return true;
 }
 
@@ -211,14 +211,14 @@ void TombstoneTable::add_tombstones(PartitionId partition, const Tombstones& tom
     Tombstones merged = read_block(partition, newest);
     merged.insert(merged.end(), tombstones.begin(), tombstones.end());
     if (encode_tombstone_block({merged}).size() <= kMaxEntryMetadataBytes) {
-      return write_block(partition, newest, std::move(merged), writer, std::move(header));
+      return write_block(partition, newest, merged, writer, std::move(header));
     }
   }
   write_block(partition, log_.get_next_index(partition), tombstones, writer, std::move(header));
 }
 
-void TombstoneTable::write_block(PartitionId partition, BlockId block, Tombstones tombstones, EntryWriter& writer,
-                                 EntryHeader header) {
+void TombstoneTable::write_block(PartitionId partition, BlockId block, const Tombstones& tombstones,
+                                 EntryWriter& writer, EntryHeader header) {
   Bytes bytes = encode_tombstone_block({tombstones, partitions_[partition]->clock.take_reading()});
   if (bytes.size() > kMaxEntryMetadataBytes) {
     // A full block of version 0.2.0 has no room for the later fields.

@@ -80,7 +80,7 @@ class TombstoneTable {
   void add_tombstones(PartitionId partition, const std::vector<Tombstone>& tombstones, EntryWriter& writer,
                       EntryHeader header);
   /// Completes `header`, which has the releases of other keys.
-  void write_block(PartitionId partition, BlockId block, std::vector<Tombstone> tombstones, EntryWriter& writer,
+  void write_block(PartitionId partition, BlockId block, const std::vector<Tombstone>& tombstones, EntryWriter& writer,
                    EntryHeader header);
   // These return false if the log cannot take their entries now.
   /// The summary has the floors and a reading of the clock.
