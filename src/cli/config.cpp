@@ -2,6 +2,7 @@
 
 #include "base/diagnostics.h"
 #include "cli/commands.h"
+#include "node/environment_checks.h"
 #include "node/node_config.h"
 
 namespace eagerpipe {
@@ -32,6 +33,10 @@ class SettingPrinter : public SettingVisitor {
 void check_config(const std::filesystem::path& path) {
   ConfigReader reader(path);
   NodeConfig config = read_node_config(reader);
+  // The data path needs no host name, so this does not keep a node from starting.
+  if (config.has_tls()) {
+    verify_certificate_host(config.tls, config.admin_advertised_address.host);
+  }
   SettingPrinter printer;
   config.visit_settings(printer);
   print_diagnostic("{} is valid for node {} of role {}\n", path.string(), config.name, config.role);

@@ -6,6 +6,7 @@
 #include <openssl/sha.h>
 
 #include "access/credentials.h"
+#include "base/diagnostics.h"
 #include "base/files.h"
 #include "node/node_config.h"
 #include "pipeline/stage_registry.h"
@@ -79,6 +80,12 @@ void issue_certificate(const std::filesystem::path& directory, const std::string
   }
   const Certificate authority{read_file(directory / kAuthorityFile), read_file(directory / kAuthorityKeyFile)};
   const Certificate certificate = create_certificate(authority, name, hosts);
+  if (const std::string renewed = renew_expiring_authority(authority); renewed != authority.certificate_pem) {
+    write_private_file(directory / kAuthorityFile, renewed);
+    print_diagnostic(
+        "the authority is renewed; give {} to every node, etcd member and client before its old copy expires\n",
+        (directory / kAuthorityFile).string());
+  }
   const std::filesystem::path tls_directory = (directory / kAuthorityFile).parent_path();
   write_private_file(tls_directory / (name + ".pem"), certificate.certificate_pem);
   write_private_file(tls_directory / (name + ".key"), certificate.private_key_pem);

@@ -7,6 +7,7 @@
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -49,6 +50,21 @@ int64_t verify_certificate(const TlsFiles& files) {
     expiry_time_s = std::min<int64_t>(expiry_time_s, timegm(&time));
   }
   return expiry_time_s;
+}
+
+void verify_certificate_host(const TlsFiles& files, const std::string& admin_host) {
+  const OpenSslPointer<BIO, BIO_free> file(BIO_new_file(files.certificate.c_str(), "r"));
+  const OpenSslPointer<X509, X509_free> certificate(PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr));
+  // The admin client also accepts the common name.
+  if (certificate == nullptr ||
+      (X509_check_ip_asc(certificate.get(), admin_host.c_str(), 0) != 1 &&
+       X509_check_host(certificate.get(), admin_host.c_str(), 0, X509_CHECK_FLAG_ALWAYS_CHECK_SUBJECT, nullptr) != 1)) {
+    throw Error(
+        ExitCode::kBadConfiguration,
+        fmt::format("tls.certificate_file {} does not name {}, the host of admin.advertise, so no command could "
+                    "reach this node; give that host to `cluster certify`",
+                    files.certificate.string(), admin_host));
+  }
 }
 
 bool is_local_address(const SocketAddress& address) {

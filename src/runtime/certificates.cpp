@@ -12,6 +12,7 @@ namespace {
 /// Covers a peer whose clock is behind.
 constexpr int kBackdatedDays = 1;
 constexpr int kValidDays = 3650;
+constexpr int kRenewalDays = 365;
 
 using BioPointer = OpenSslPointer<BIO, BIO_free>;
 using KeyPointer = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
@@ -31,6 +32,13 @@ std::string get_text(const BioPointer& bio) {
   char* data = nullptr;
   const size_t size = BIO_get_mem_data(bio.get(), &data);
   return {data, size};
+}
+
+std::pair<X509Pointer, KeyPointer> load_authority(const Certificate& authority) {
+  X509Pointer issuer(PEM_read_bio_X509(open_text(authority.certificate_pem).get(), nullptr, nullptr, nullptr));
+  KeyPointer key(PEM_read_bio_PrivateKey(open_text(authority.private_key_pem).get(), nullptr, nullptr, nullptr));
+  require_success(issuer != nullptr && key != nullptr && X509_check_private_key(issuer.get(), key.get()));
+  return {std::move(issuer), std::move(key)};
 }
 
 class CertificateBuilder {
@@ -99,15 +107,28 @@ Certificate create_certificate_authority(const std::string& name) {
 
 Certificate create_certificate(const Certificate& authority, const std::string& name,
                                const std::vector<std::string>& hosts) {
-  const X509Pointer issuer(PEM_read_bio_X509(open_text(authority.certificate_pem).get(), nullptr, nullptr, nullptr));
-  const KeyPointer key(PEM_read_bio_PrivateKey(open_text(authority.private_key_pem).get(), nullptr, nullptr, nullptr));
-  require_success(issuer != nullptr && key != nullptr && X509_check_private_key(issuer.get(), key.get()));
+  const auto [issuer, key] = load_authority(authority);
   CertificateBuilder builder(name);
   builder.add_extension(issuer.get(), NID_basic_constraints, "critical,CA:FALSE");
   builder.add_extension(issuer.get(), NID_key_usage, "critical,digitalSignature");
   builder.add_extension(issuer.get(), NID_ext_key_usage, "serverAuth,clientAuth");
   builder.add_alternative_names(hosts);
   return builder.sign(issuer.get(), key.get());
+}
+
+std::string renew_expiring_authority(const Certificate& authority) {
+  const auto [issuer, key] = load_authority(authority);
+  int remaining_days = 0;
+  require_success(ASN1_TIME_diff(&remaining_days, nullptr, nullptr, X509_get0_notAfter(issuer.get())) == 1);
+  if (remaining_days >= kRenewalDays || X509_self_signed(issuer.get(), 0) != 1) {
+    return authority.certificate_pem;
+  }
+  const BioPointer text(BIO_new(BIO_s_mem()));
+  require_success(X509_time_adj_ex(X509_getm_notAfter(issuer.get()), kValidDays, 0, nullptr) &&
+                  X509_sign(issuer.get(), key.get(), EVP_sha256()) > 0 && PEM_write_bio_X509(text.get(), issuer.get()));
+  const BioPointer remainder = open_text(authority.certificate_pem);
+  X509_free(PEM_read_bio_X509(remainder.get(), nullptr, nullptr, nullptr));
+  return get_text(text) + get_text(remainder);
 }
 
 }  // namespace eagerpipe
