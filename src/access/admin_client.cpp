@@ -17,6 +17,14 @@ namespace {
 constexpr Duration kElectionTimeout = 10s;
 constexpr Duration kRetryDelay = 50ms;
 
+/// The leader's refusals use the same words.
+constexpr std::string_view kPossibleEffectNote = "may have taken effect";
+
+/// The server may have received the whole request.
+struct UnansweredRequest : Error {
+  using Error::Error;
+};
+
 ExitCode to_exit_code(int http_status) {
   switch (http_status) {
     case 400:
@@ -63,8 +71,12 @@ nlohmann::json AdminClient::send_request(const std::string& admin_url, const std
   const httplib::Result response =
       arguments.is_null() ? client->Get(path) : client->Post(path, arguments.dump(), "application/json");
   if (!response) {
-    throw Error(ExitCode::kUnreachable,
-                fmt::format("no answer from {}: {}", admin_url, describe_http_error(*client, response.error())));
+    const std::string message =
+        fmt::format("no answer from {}: {}", admin_url, describe_http_error(*client, response.error()));
+    if (response.error() == httplib::Error::Read) {
+      throw UnansweredRequest(ExitCode::kUnreachable, message);
+    }
+    throw Error(ExitCode::kUnreachable, message);
   }
   auto body = nlohmann::json::parse(response->body, nullptr, false);
   if (response->status != 200 || body.is_discarded()) {
@@ -81,6 +93,12 @@ nlohmann::json AdminClient::call_controller(const std::string& name, const nlohm
     throw Error(ExitCode::kBadConfiguration, "the client configuration has no controller_urls");
   }
   const auto deadline = std::chrono::steady_clock::now() + kElectionTimeout;
+  const bool is_edit = name != "status" && name != "list_consumers";
+  bool may_have_effect = false;
+  const auto make_error = [&](ExitCode code, const std::string& message) {
+    return Error(code,
+                 is_edit && may_have_effect ? fmt::format("{}; an attempt {}", message, kPossibleEffectNote) : message);
+  };
   while (true) {
     std::string refusal;
     std::string failure;
@@ -93,8 +111,10 @@ nlohmann::json AdminClient::call_controller(const std::string& name, const nlohm
         return AdminClient(config_, answer_timeout.value_or(timeout_)).post_json(url, "/controller/" + name, arguments);
       } catch (const Error& error) {
         if (error.get_exit_code() != ExitCode::kUnavailable && error.get_exit_code() != ExitCode::kUnreachable) {
-          throw;
+          throw make_error(error.get_exit_code(), error.what());
         }
+        may_have_effect |= dynamic_cast<const UnansweredRequest*>(&error) != nullptr ||
+                           std::string_view(error.what()).ends_with(kPossibleEffectNote);
         std::string& message = error.get_exit_code() == ExitCode::kUnavailable ? refusal : failure;
         if (message.find(error.what()) == std::string::npos) {
           message += (message.empty() ? "" : "; ") + std::string(error.what());
@@ -102,10 +122,11 @@ nlohmann::json AdminClient::call_controller(const std::string& name, const nlohm
       }
     }
     if (refusal.empty()) {
-      throw Error(ExitCode::kUnreachable, fmt::format("no controller is reachable ({})", failure));
+      throw make_error(ExitCode::kUnreachable, fmt::format("no controller is reachable ({})", failure));
     }
     if (std::chrono::steady_clock::now() > deadline) {
-      throw Error(ExitCode::kUnavailable, fmt::format("no controller leads, or the leader is not ready ({})", refusal));
+      throw make_error(ExitCode::kUnavailable,
+                       fmt::format("no controller leads, or the leader is not ready ({})", refusal));
     }
     std::this_thread::sleep_for(kRetryDelay);
   }

@@ -1,6 +1,7 @@
 #include "cluster/cluster_status.h"
 
 #include <algorithm>
+#include <set>
 
 #include <fmt/format.h>
 
@@ -79,6 +80,7 @@ class HealthChecker {
     }
     check_nodes();
     check_partitions();
+    check_controller_count();
     check_controllers();
     for (const auto& [name, status] : snapshot_.statuses) {
       check_machine(name, status);
@@ -166,6 +168,20 @@ class HealthChecker {
     }
   }
 
+  /// Addresses may be translated, so only their number is compared.
+  void check_controller_count() {
+    std::set<std::string> names;
+    for (const json& node : snapshot_.summary["nodes"]) {
+      if (node["role"] == kControllerRole) {
+        names.insert(node["name"]);
+      }
+    }
+    if (const size_t count = client_.get_config().controller_urls.size(); names.size() < count) {
+      report(ExitCode::kDegraded, "only {} of the {} controllers in controller_urls have ever joined", names.size(),
+             count);
+    }
+  }
+
   void check_controllers() {
     std::vector<std::string> leader_names;
     for (const json& node : snapshot_.summary["nodes"]) {
@@ -216,7 +232,10 @@ class HealthChecker {
     }
     if (const std::chrono::seconds remaining(status["certificate"]["remaining_s"].get<int64_t>());
         remaining < kCertificateWarningTime) {
-      report(ExitCode::kDegraded, "the certificate of node {} expires in {} hours", name, remaining / 1h);
+      report(ExitCode::kDegraded,
+             "the certificate of node {} expires in {} hours, or its authority does; run `cluster certify`, and "
+             "install its files with tls/ca.pem",
+             name, remaining / 1h);
     }
   }
 

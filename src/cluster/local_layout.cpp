@@ -1,6 +1,7 @@
 #include "cluster/local_layout.h"
 
 #include <algorithm>
+#include <fstream>
 #include <random>
 
 #include <fmt/format.h>
@@ -13,6 +14,12 @@
 
 namespace eagerpipe {
 namespace {
+
+std::string read_boot_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
 
 constexpr size_t kDefaultPortCount = 4;
 constexpr size_t kSeedsPerRole = 3;
@@ -215,6 +222,8 @@ std::vector<LocalProcess> read_process_file(const std::filesystem::path& directo
   std::vector<LocalProcess> processes;
   try {
     const auto document = nlohmann::json::parse(read_file(path));
+    // After a reboot, another process can have the same pid and start time.
+    const bool is_same_boot = document.value("boot_id", read_boot_id()) == read_boot_id();
     for (const nlohmann::json& entry : document.at("nodes")) {
       processes.push_back({.name = entry.at("name"),
                            .role = entry.at("role"),
@@ -222,7 +231,7 @@ std::vector<LocalProcess> read_process_file(const std::filesystem::path& directo
                            .data_directory = get_data_path(directory, entry.at("name")),
                            .admin_url = entry.at("admin_url"),
                            .peer_url = entry.value("peer_url", ""),
-                           .start_ticks = entry.at("start_ticks")});
+                           .start_ticks = is_same_boot ? entry.at("start_ticks").get<uint64_t>() : 0});
     }
   } catch (const nlohmann::json::exception& error) {
     throw Error(ExitCode::kBadConfiguration, fmt::format("{}: {}", path.string(), error.what()));
@@ -243,7 +252,8 @@ void write_process_file(const std::filesystem::path& directory, const std::vecto
       nodes.back()["peer_url"] = process.peer_url;
     }
   }
-  write_private_file(directory / kProcessFile, nlohmann::ordered_json{{"nodes", nodes}}.dump(2) + "\n");
+  write_private_file(directory / kProcessFile,
+                     nlohmann::ordered_json{{"boot_id", read_boot_id()}, {"nodes", nodes}}.dump(2) + "\n");
 }
 
 }  // namespace eagerpipe

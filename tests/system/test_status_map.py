@@ -4,7 +4,7 @@ import http.server
 import json
 import threading
 
-from conftest import ExitCode, run_eagerpipe, wait_until
+from conftest import ExitCode, is_process_running, run_eagerpipe, wait_until
 from node_processes import get_map_entry
 
 CONFIG = "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 3, controller.count = 3 }\n"
@@ -58,3 +58,22 @@ def test_up_does_not_wait_for_a_removed_node_that_still_runs(start_cluster):
     cluster.kill("sink-2")
     cluster.up()
     assert cluster.request("sink-2", "/status")["is_ready"]
+
+
+def test_down_signals_no_process_of_a_later_boot(start_cluster):
+    cluster = start_cluster(CONFIG)
+    path = cluster.directory / "cluster.json"
+    text = path.read_text()
+    path.write_text(json.dumps(json.loads(text) | {"boot_id": "earlier"}))
+    cluster.run("down")
+    path.write_text(text)
+    assert all(is_process_running(node["pid"]) for node in cluster.get_nodes())
+
+
+def test_status_misses_a_controller_that_has_never_joined(start_cluster):
+    cluster = start_cluster(CONFIG)
+    cluster.wait_until_healthy()
+    path = cluster.directory / "client.toml"
+    url = cluster.get_node("controller-0")["admin_url"].rpartition(":")[0] + ":31000"
+    path.write_text(path.read_text().replace("controller_urls = [", f'controller_urls = ["{url}",'))
+    assert cluster.get_status()["problems"] == ["only 3 of the 4 controllers in controller_urls have ever joined"]
