@@ -18,3 +18,7 @@ failure.
 s.
 
 **Tests.** `ControllerPartitionTest`, for ingress, sink and a stage.
+
+**Failed attempt.** At first the leader sent the list too, and every heartbeat had a counter and the map's identity. Those bytes made
+`SendsFirstMapsThroughASlowPortWithoutLosingANode` fail. Now only standbys send it, the heartbeat's time is its sequence number,
+and the identity is sent when it changes.

@@ -36,3 +36,6 @@ Ordering by time makes a wrong base dangerous, because the newest term always wi
   above the live one. The random offset still keeps their versions distinct.
 - A map message that is delayed through a whole restore and election could be saved after its node has answered the query.
   Closing that needs a durable promise on each node.
+
+The map has since got a [ballot](bug-ec4-abandoned-map-branch.md) against both, and a [lineage](bug-op3-second-map-on-empty-etcd.md),
+because small versions did not keep a new map below the real one.

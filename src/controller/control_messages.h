@@ -2,7 +2,10 @@
 // knows at once who is alive. The leader answers with map updates (kMapUpdateType).
 #pragma once
 
+#include <optional>
 #include <vector>
+
+#include <cereal/types/optional.hpp>
 
 #include "base/load_control.h"
 #include "controller/map_identity.h"
@@ -30,16 +33,19 @@ struct NodeHello {
   uint16_t protocol_version = kNodeProtocolVersion;
   /// Of the map of `map_version`.
   MapIdentity map_identity;
+  /// A map has listed this process.
+  bool was_listed = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(cluster_id, map_version, node, protocol_version);
-    serialize_appended(archive, map_identity);
+    serialize_appended(archive, map_identity, was_listed);
   }
 };
 
 struct HeartbeatId {
   uint64_t incarnation = 0;
+  /// Heartbeat::time_ns, which orders the heartbeats of a process.
   uint64_t sequence = 0;
 
   template <class Archive>
@@ -63,17 +69,17 @@ struct Heartbeat {
   std::string stage_error;
   /// By the node's monotonic clock.
   int64_t time_ns = 0;
-  /// Of the node's newest map.
-  MapIdentity map_identity;
-  /// Counts the heartbeats of this process, from 1.
-  uint64_t sequence = 0;
-  /// From a controller: the latest of each node that it hears, except controllers.
-  std::vector<HeartbeatId> received_heartbeats;
+  /// Of the node's newest map, if it has changed since the previous heartbeat.
+  std::optional<MapIdentity> map_identity;
+  /// From a standby controller: the latest of each node that it hears, except controllers.
+  std::optional<std::vector<HeartbeatId>> received_heartbeats;
+  /// The union of the shards' ShardContext::unreachable_nodes.
+  std::vector<NodeId> unreachable_nodes;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(map_version, is_drain_requested, reports, pipeline_usages, stage_error, time_ns, map_identity, sequence,
-            received_heartbeats);
+    archive(map_version, is_drain_requested, reports, pipeline_usages, stage_error, time_ns, map_identity,
+            received_heartbeats, unreachable_nodes);
   }
 };
 
@@ -171,5 +177,9 @@ inline constexpr MessageType kDiscardMapType = 13;
 
 /// From a controller that an operator stops. It has no fields.
 inline constexpr MessageType kControllerIsStoppingType = 14;
+
+/// From a controller, in answer to NodeHello: another process has taken this one's name in the map. It has no fields.
+/// The process connects to no controller again, so that its outdated disk never displaces its replacement.
+inline constexpr MessageType kProcessIsReplacedType = 15;
 
 }  // namespace eagerpipe

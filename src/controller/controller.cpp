@@ -67,6 +67,7 @@ void Controller::on_elected(const std::vector<Bytes>& updates) {
 }
 
 void Controller::reset_roles() {
+  link_faults_ = {};
   roles_ = {LogRole{.name = kIngressRole, .partitions = &ClusterMap::ingress_partitions},
             LogRole{.name = kSinkRole, .partitions = &ClusterMap::sink_partitions}};
   for (LogRole& role : roles_) {
@@ -118,6 +119,7 @@ void Controller::tick() {
   }
   bool is_changed = update_identity();
   is_changed |= membership_.update_nodes(draft_);
+  link_faults_.update(draft_, membership_);
   for (LogRole& role : roles_) {
     is_changed |= plan_role(role, is_move_round);
   }
@@ -132,9 +134,9 @@ void Controller::tick() {
 
 bool Controller::update_candidacy() {
   const Duration now = membership_.get_time();
-  if (is_leader() && membership_.has_better_peer() &&
+  if (is_leader() && (membership_.has_better_peer() || membership_.is_cut_off(*stored_map_)) &&
       (!handover_time_ || now >= *handover_time_ + kMinHandoverInterval)) {
-    spdlog::warn("another controller hears nodes that this one does not, so this one resigns");
+    spdlog::warn("this controller resigns, so that one that hears more nodes can lead");
     handover_time_ = now;
   }
   const bool is_handing_over = handover_time_ && now < *handover_time_ + kHandoverDuration;
@@ -283,6 +285,7 @@ RoleView Controller::update_role_view(LogRole& role) {
       view.observations[holder.shard.node].has_no_copies = false;
     }
   }
+  link_faults_.add_to_view(view);
   if (role.health.update(view, draft_.*role.partitions, get_exclusion_time(),
                          std::bind_front(&Controller::start_probe, this))) {
     // Its copies may be the only ones, if a failure of their other holder is not yet detected.

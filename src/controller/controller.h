@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/settings.h"
 #include "controller/holder_health.h"
+#include "controller/link_faults.h"
 #include "controller/load_estimator.h"
 #include "controller/map_store.h"
 #include "controller/membership.h"
@@ -48,9 +49,9 @@ class Controller : private MapStoreHandler {
   /// Calls `reply` once the store and a write quorum of nodes have the edits that it depends on, possibly at once.
   void handle_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
                       ReplyHandler reply);
-  /// For the heartbeat of the controller's own node. Empty while it leads, because only the leader reads the lists.
-  std::vector<HeartbeatId> list_recent_heartbeats() const {
-    return is_leader() ? std::vector<HeartbeatId>() : membership_.list_recent_heartbeats();
+  /// For the heartbeat of the controller's own node. Nothing while it leads, because only the leader reads the lists.
+  std::optional<std::vector<HeartbeatId>> list_recent_heartbeats() const {
+    return is_leader() ? std::nullopt : std::optional(membership_.list_recent_heartbeats());
   }
   /// Tells the nodes that an operator stops this controller.
   void announce_stop() { membership_.announce_stop(); }
@@ -154,6 +155,7 @@ class Controller : private MapStoreHandler {
   RoutingSettings routing_;
   Membership membership_;
   std::array<LogRole, 2> roles_;
+  LinkFaults link_faults_;
   Phase phase_ = Phase::kStandby;
   Duration query_time_{};
   /// Its version is above that of `stored_map_` if it has changes.

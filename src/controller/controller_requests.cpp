@@ -237,6 +237,10 @@ std::vector<std::string> Controller::list_problems() const {
       problems.push_back(fmt::format("node {} {}", node.name, member->heartbeat.stage_error));
     }
   }
+  if (phase_ == Phase::kLeading) {
+    std::ranges::move(membership_.list_problems(draft_), std::back_inserter(problems));
+    std::ranges::move(link_faults_.list_problems(draft_), std::back_inserter(problems));
+  }
   return problems;
 }
 

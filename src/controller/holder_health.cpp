@@ -209,8 +209,9 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
              (!view.is_overloaded || compute_served_share(view, partitions, shard) <
                                          kLoadControl.min_holder_weight * view.get_weight(shard))) {
     lower_weight(view, shard, 0, describe_delay());
-  } else if (!report.role_error.empty()) {
-    const bool is_impaired = try_impair(view, shard.node, report.role_error);
+  } else if (!observation.link_error.empty() || (!report.role_error.empty() && !observation.has_cut_off_peer)) {
+    const bool is_impaired =
+        try_impair(view, shard.node, observation.link_error.empty() ? report.role_error : observation.link_error);
     has_unreplaced_failure_ |= !is_impaired;
     if (is_impaired) {
       records_.at(shard.node).still_replicates = true;
@@ -323,6 +324,12 @@ void HolderHealth::apply_probes(RoleView& view, const std::vector<PartitionInfo>
   Record& record = records_.at(node);
   const NodeObservation& observation = view.observations[node];
   record.state = observation.is_impaired ? State::kImpaired : record.state;
+  // A probe reaches no stage node.
+  if (!observation.link_error.empty()) {
+    record.reason = observation.link_error;
+    record.probes.clear();
+    return;
+  }
   std::vector<double> weights;
   for (const PendingProbe& probe : std::exchange(record.probes, {})) {
     const ProbeResult& result = probe->value();

@@ -27,6 +27,7 @@ struct MapIdentity {
   }
 
   bool can_advance_to(const MapIdentity& map) const { return can_join(map) && map.supersedes(*this); }
+  bool operator==(const MapIdentity&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {

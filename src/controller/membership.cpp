@@ -29,6 +29,11 @@ bool is_known_role(const std::string& role, const ClusterMap& map) {
          std::ranges::count(map.pipelines.back().stages, role, &StageSpec::role) > 0;
 }
 
+bool is_removed(const ClusterMap& map, uint64_t incarnation) {
+  const NodeId id = map.find_incarnation(incarnation);
+  return id != kNoNode && map.nodes[id].state == NodeState::kRemoved;
+}
+
 /// Returns whether it changed `node`.
 bool mark_node_down(NodeInfo& node, std::string_view cause) {
   if (!node.is_running()) {
@@ -127,7 +132,7 @@ class Membership::Session : public LinkHandler {
   }
 
   void on_message(MessageType type, ByteView body) override {
-    if (is_checking_exit_) {
+    if (is_checking_exit_ || is_replaced_) {
       return;
     }
     if (member_ == nullptr) {
@@ -157,6 +162,11 @@ class Membership::Session : public LinkHandler {
   }
 
   void handle_hello(const NodeHello& hello) {
+    if (owner_.is_replaced(hello)) {
+      spdlog::warn("an earlier process of node {} still runs", hello.node.name);
+      is_replaced_ = true;
+      return link_->send_message(kProcessIsReplacedType, {});
+    }
     member_ = &owner_.admit(hello);
     member_->session = this;
     member_->map_identity = hello.map_identity;
@@ -174,11 +184,14 @@ class Membership::Session : public LinkHandler {
   }
 
   void handle_heartbeat(Heartbeat heartbeat) {
-    record_map(heartbeat.map_identity);
-    if (member_->node.role == kControllerRole) {
-      owner_.reachability_.record_peer_report(heartbeat.received_heartbeats, owner_.observed_time_);
-    } else {
-      owner_.reachability_.record_heartbeat({member_->node.incarnation, heartbeat.sequence}, owner_.observed_time_);
+    if (heartbeat.map_identity) {
+      record_map(*heartbeat.map_identity);
+    }
+    if (heartbeat.received_heartbeats) {
+      owner_.reachability_.record_peer_report(*heartbeat.received_heartbeats, owner_.observed_time_);
+    } else if (member_->node.role != kControllerRole) {
+      owner_.reachability_.record_heartbeat({member_->node.incarnation, static_cast<uint64_t>(heartbeat.time_ns)},
+                                            owner_.observed_time_);
     }
     const bool confirms_first_map = is_first_map_in_flight() && heartbeat.map_version > 0;
     member_->heartbeat = std::move(heartbeat);
@@ -221,6 +234,7 @@ class Membership::Session : public LinkHandler {
   size_t unanswered_query_count_ = 0;
   bool is_map_requested_ = false;
   bool is_discard_requested_ = false;
+  bool is_replaced_ = false;
   bool is_checking_exit_ = false;
 };
 
@@ -255,6 +269,22 @@ void Membership::send_first_maps() {
   }
 }
 
+bool Membership::is_heard(const Member& member) const {
+  return member.session != nullptr && member.session->is_connected() &&
+         observed_time_ - member.last_heard_time < kSuspicionTimeout;
+}
+
+/// A restored map may list an earlier process instead, but that one does not run.
+bool Membership::is_replaced(const NodeHello& hello) const {
+  const ClusterMap& map = local_map_.get();
+  const auto is_replacement = [&](const NodeInfo& node) {
+    const Member* member = node.name == hello.node.name ? find_member(node) : nullptr;
+    return member != nullptr && node.is_running() && node.incarnation != hello.node.incarnation && is_heard(*member);
+  };
+  return hello.was_listed && hello.cluster_id == cluster_id_ && hello.map_identity.lineage == map.lineage &&
+         hello.map_version <= map.version && std::ranges::any_of(map.nodes, is_replacement);
+}
+
 Membership::Member& Membership::admit(const NodeHello& hello) {
   const NodeInfo& node = hello.node;
   const ClusterMap& map = local_map_.get();
@@ -283,11 +313,18 @@ Membership::Member& Membership::admit(const NodeHello& hello) {
     throw FormatError(fmt::format("node {} cannot join: the map lists {} present and removed nodes, which is the limit",
                                   node.name, map.nodes.size()));
   }
+  if (is_removed(map, node.incarnation) && std::ranges::any_of(map.nodes, is_listed)) {
+    throw FormatError(fmt::format("this process of node {} was removed, and another has its name", node.name));
+  }
   const auto [entry, is_new] = members_.try_emplace(node.name);
   Member& member = entry->second;
   if (member.session != nullptr) {
-    if (member.node.incarnation != node.incarnation && member.session->is_connected() &&
-        observed_time_ - member.last_heard_time < kSuspicionTimeout) {
+    // The map decides, because each controller may hear another of the two processes first.
+    const bool has_priority =
+        !is_removed(map, node.incarnation) &&
+        (map.find_incarnation(node.incarnation) != kNoNode || is_removed(map, member.node.incarnation));
+    if (member.node.incarnation != node.incarnation && is_heard(member) && !has_priority) {
+      member.duplicate_end_time = observed_time_ + kFailureTimeout;
       throw FormatError(fmt::format("another running process has the node name {}", node.name));
     }
     member.session->destroy();
@@ -356,7 +393,52 @@ std::vector<uint64_t> Membership::list_failed_controllers() const {
       incarnations.push_back(member.node.incarnation);
     }
   }
-  return incarnations;
+  return incarnations.empty() || !is_cut_off(local_map_.get(), kLateHeartbeatSilence) ? incarnations
+                                                                                      : std::vector<uint64_t>();
+}
+
+bool Membership::is_cut_off(const ClusterMap& map, Duration min_silence) const {
+  struct Counts {
+    size_t heard = 0;
+    size_t silent = 0;
+  };
+  Counts controllers;
+  Counts others;
+  for (const NodeInfo& node : map.nodes) {
+    Counts& counts = node.role == kControllerRole ? controllers : others;
+    const bool is_silent = get_silence(node) > min_silence;
+    counts.heard += !is_silent && node.state != NodeState::kRemoved ? 1 : 0;
+    counts.silent += is_silent && node.is_running() ? 1 : 0;
+  }
+  // The one that it hears is itself. After its own start, the nodes need time to connect.
+  return observed_time_ > kFailureTimeout && controllers.heard <= 1 && controllers.silent > 0 &&
+         others.silent > others.heard;
+}
+
+std::vector<std::string> Membership::list_problems(const ClusterMap& map) const {
+  std::vector<std::string> problems;
+  for (const NodeInfo& node : map.nodes) {
+    const Member* member = node.is_running() ? find_member(node) : nullptr;
+    if (member != nullptr && observed_time_ < member->duplicate_end_time) {
+      problems.push_back(fmt::format("a second process has the name of node {}, and is refused", node.name));
+    }
+    if (member == nullptr || !member->heartbeat.received_heartbeats) {
+      continue;
+    }
+    std::vector<std::string_view> names;
+    for (const NodeInfo& other : map.nodes) {
+      if (other.is_running() && other.role != kControllerRole &&
+          !std::ranges::binary_search(*member->heartbeat.received_heartbeats, other.incarnation, {},
+                                      &HeartbeatId::incarnation)) {
+        names.push_back(other.name);
+      }
+    }
+    if (!names.empty()) {
+      problems.push_back(
+          fmt::format("node {} gets no heartbeats of {} nodes, such as {}", node.name, names.size(), names.front()));
+    }
+  }
+  return problems;
 }
 
 size_t Membership::count_connected_nodes(std::string_view role, const ClusterMap& map) const {

@@ -46,6 +46,8 @@ class Membership {
     Duration peak_heartbeat_delay = kHeartbeatInterval * 2;
     /// Its link closed and a new connection failed, so the process is gone.
     bool has_exited = false;
+    /// Until then, a refusal of another process with this name is reported.
+    Duration duplicate_end_time{};
     /// Null without a link.
     Session* session = nullptr;
   };
@@ -68,6 +70,10 @@ class Membership {
   Duration get_heartbeat_delay(const Member& member) const;
   /// Most nodes went silent together, so probably this controller is cut off.
   bool is_isolated() const;
+  /// `map` has other running controllers, and this one hears none of them, nor most of the other nodes.
+  bool is_cut_off(const ClusterMap& map, Duration min_silence = kFailureTimeout) const;
+  /// Standbys that miss nodes, and processes that are refused because their name is in use.
+  std::vector<std::string> list_problems(const ClusterMap& map) const;
   /// Another controller hears nodes that this one does not, and more in total.
   bool has_better_peer() const { return reachability_.has_better_peer(observed_time_); }
   std::vector<HeartbeatId> list_recent_heartbeats() const {
@@ -75,7 +81,7 @@ class Membership {
   }
   /// Of the nodes of `role` that can join `map`, whether or not it lists them.
   size_t count_connected_nodes(std::string_view role, const ClusterMap& map) const;
-  /// Their incarnations.
+  /// Their incarnations. Empty while this controller is the one that is cut off.
   std::vector<uint64_t> list_failed_controllers() const;
   size_t get_member_count() const { return members_.size(); }
   /// Time since a name was last heard of for the first time.
@@ -105,6 +111,8 @@ class Membership {
   void announce_stop();
 
  private:
+  bool is_replaced(const NodeHello& hello) const;
+  bool is_heard(const Member& member) const;
   Member& admit(const NodeHello& hello);
   /// To the nodes that have no map.
   void send_first_maps();

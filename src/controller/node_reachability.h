@@ -14,7 +14,7 @@ class NodeReachability {
   void record_heartbeat(HeartbeatId heartbeat, Duration now);
   /// `heartbeats` is a peer's list_recent_heartbeats.
   void record_peer_report(std::span<const HeartbeatId> heartbeats, Duration now);
-  /// The latest heartbeat of each process that this controller hears.
+  /// The latest heartbeat of each process that this controller hears, sorted by incarnation.
   std::vector<HeartbeatId> list_recent_heartbeats(Duration now) const;
 
   /// Whether a peer has just received a heartbeat of that process which this controller lacks.

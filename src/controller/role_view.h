@@ -28,6 +28,10 @@ struct NodeObservation {
   std::vector<double> weights;
   /// It is impaired only because its role cannot serve there, so it may follow until its copies have moved.
   bool still_replicates = false;
+  /// Why routes cannot pass through it; usually empty.
+  std::string link_error;
+  /// A sink that cannot reach it cannot reach others either, which explains its LogReport::role_error.
+  bool has_cut_off_peer = false;
 };
 
 inline bool is_complete(const Holder& holder) {

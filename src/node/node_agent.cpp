@@ -28,6 +28,12 @@ class NodeAgent::ControllerLink : public LinkHandler {
   bool is_connected() const { return is_connected_; }
   bool has_announced_stop() const { return has_announced_stop_; }
 
+  void close() {
+    is_connected_ = false;
+    reconnect_timer_.cancel();
+    link_.reset();
+  }
+
   void send_heartbeat(ByteView heartbeat) {
     if (is_connected_) {
       send_fragments(*link_, Heartbeat::kType, heartbeat);
@@ -51,7 +57,7 @@ class NodeAgent::ControllerLink : public LinkHandler {
     has_announced_stop_ = false;
     connect_time_ = agent_.loop_.get_time();
     link_->send(NodeHello{agent_.config_.cluster.id, agent_.get_map()->version, agent_.node_, kNodeProtocolVersion,
-                          agent_.get_map_identity()});
+                          agent_.get_map_identity(), agent_.node_id_ != kNoNode});
     report_saved_map();
   }
 
@@ -69,6 +75,8 @@ class NodeAgent::ControllerLink : public LinkHandler {
       if (!agent_.get_map_identity().has_data) {
         agent_.request_restart(true, "its map has no data, and the leader has another");
       }
+    } else if (type == kProcessIsReplacedType) {
+      agent_.loop_.post([&agent = agent_] { agent.leave_controllers(); });
     } else if (type == kControllerIsStoppingType) {
       has_announced_stop_ = true;
     } else if (type == StartProbe::kType) {
@@ -185,8 +193,15 @@ MapIdentity NodeAgent::get_map_identity() const {
 }
 
 bool NodeAgent::changes_node_id(const ClusterMap& map) const {
-  const NodeId id = get_map()->find_incarnation(node_.incarnation);
-  return id != kNoNode && map.find_incarnation(node_.incarnation) != id;
+  const NodeId id = map.find_incarnation(node_.incarnation);
+  // If the entry has another process of this name, that has replaced this one, or will be replaced by it.
+  return node_id_ != kNoNode &&
+         (node_id_ >= map.nodes.size() || map.nodes[node_id_].name != node_.name || (id != kNoNode && id != node_id_));
+}
+
+void NodeAgent::leave_controllers() {
+  spdlog::error("another process has replaced this one as node {}; stop this one", node_.name);
+  std::ranges::for_each(links_, &ControllerLink::close);
 }
 
 void NodeAgent::request_restart(bool is_map_discarded, std::string_view cause) {
@@ -204,6 +219,7 @@ void NodeAgent::accept_map(std::shared_ptr<const ClusterMap> map) {
   if (changes_node_id(*map)) {
     return request_restart(false, "the leader's map does not have its node_id");
   }
+  node_id_ = node_id_ == kNoNode ? map->find_incarnation(node_.incarnation) : node_id_;
   saved_map_.save(std::move(map));
   send_map_to_shards();
   report_on_new_map();
@@ -260,7 +276,8 @@ void NodeAgent::collect_reports() {
         shards_[index]->confirm_map(time);
       }
       Shard& shard = *shards_[index];
-      ShardReport report{shard.get_report(), shard.get_pipeline_usage(), shard.has_log_entries()};
+      ShardReport report{shard.get_report(), shard.get_pipeline_usage(), shard.has_log_entries(),
+                         shard.list_unreachable_nodes()};
       if (const Controller* controller = shard.get_controller()) {
         report.received_heartbeats = controller->list_recent_heartbeats();
       }
@@ -271,6 +288,7 @@ void NodeAgent::collect_reports() {
 
 void NodeAgent::add_report(size_t shard_index, ShardReport report) {
   has_log_entries_ |= report.has_log_entries;
+  unreachable_nodes_.merge(report.unreachable_nodes);
   if (config_.has_log()) {
     report.log.disk_error = report.log.disk_error.empty() ? get_disk_error() : report.log.disk_error;
     heartbeat_.reports[shard_index] = std::move(report.log);
@@ -289,8 +307,11 @@ void NodeAgent::add_report(size_t shard_index, ShardReport report) {
     for (size_t index = links_.size(); index < config_.cluster.controllers.size(); ++index) {
       links_.emplace_back(*this, config_.cluster.controllers[index]);
     }
-    heartbeat_.map_identity = get_map_identity();
-    ++heartbeat_.sequence;
+    const MapIdentity identity = get_map_identity();
+    heartbeat_.map_identity =
+        std::exchange(reported_identity_, identity) != identity ? std::optional(identity) : std::nullopt;
+    heartbeat_.unreachable_nodes.assign(unreachable_nodes_.begin(), unreachable_nodes_.end());
+    unreachable_nodes_.clear();
     const Bytes heartbeat = encode(heartbeat_);
     for (ControllerLink& link : links_) {
       link.send_heartbeat(heartbeat);

@@ -42,13 +42,15 @@ class NodeAgent {
     LogReport log;
     PipelineUsage usage;
     bool has_log_entries = false;
-    std::vector<HeartbeatId> received_heartbeats;
+    std::multiset<NodeId> unreachable_nodes;
+    std::optional<std::vector<HeartbeatId>> received_heartbeats;
   };
 
   MapIdentity get_map_identity() const;
   void accept_map(std::shared_ptr<const ClusterMap> map);
   /// The shards keep the NodeId of the first map that lists this process.
   bool changes_node_id(const ClusterMap& map) const;
+  void leave_controllers();
   void request_restart(bool is_map_discarded, std::string_view cause);
   void follow_peers_without_leader();
   void send_map_to_shards();
@@ -79,9 +81,14 @@ class NodeAgent {
   /// When the latest heartbeat that a leader has answered was sent.
   TimePoint map_confirmation_time_;
   Heartbeat heartbeat_;
+  MapIdentity reported_identity_;
   size_t missing_report_count_ = 0;
   bool has_log_entries_ = false;
   bool is_restarting_ = false;
+  /// Of the first map that has listed this process.
+  NodeId node_id_ = kNoNode;
+  /// Of the shards that have reported for the next heartbeat.
+  std::set<NodeId> unreachable_nodes_;
   Timer heartbeat_timer_;
 };
 

@@ -15,10 +15,12 @@ constexpr Duration kControllerStopDelay = 2 * kHeartbeatInterval;
 /// A drain that has begun outlasts a restart of all controllers.
 constexpr Duration kControllerRestartTimeout = 10s;
 
-/// By name, because the copies on the disk are listed before this process has joined.
-NodeId find_node(const ClusterMap& map, const std::string& name) {
-  const auto node = std::ranges::find_if(
-      map.nodes, [&](const NodeInfo& other) { return other.name == name && other.state != NodeState::kRemoved; });
+/// Not by incarnation, because the copies on the disk are listed before this process has joined. An entry of this name
+/// with another address is that of a replacement.
+NodeId find_node(const ClusterMap& map, const NodeInfo& own) {
+  const auto node = std::ranges::find_if(map.nodes, [&](const NodeInfo& other) {
+    return other.name == own.name && other.admin_url == own.admin_url && other.state != NodeState::kRemoved;
+  });
   return node == map.nodes.end() ? kNoNode : node - map.nodes.begin();
 }
 
@@ -47,7 +49,7 @@ class Drain {
   /// Throws Error (kUnavailable) while an event loop is blocked.
   bool is_over() {
     const std::shared_ptr<const ClusterMap> map = node_.get_map();
-    const NodeId id = find_node(*map, node_.get_config().name);
+    const NodeId id = find_node(*map, node_.get_config().describe(0));
     if (id == kNoNode) {
       return true;
     }

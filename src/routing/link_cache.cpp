@@ -1,6 +1,7 @@
 #include "routing/link_cache.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "routing/shard_link.h"
 
@@ -15,19 +16,24 @@ constexpr Duration kExpiryInterval = 10s;
 class LinkCache::Peer final : public LinkHandler {
  public:
   Peer(LinkCache& cache, ShardId shard, uint64_t incarnation)
-      : cache_(cache), shard_(shard), incarnation_(incarnation) {}
+      : cache_(cache),
+        shard_(shard),
+        incarnation_(incarnation),
+        retry_timer_(cache.context_.loop, [this] { request_link(); }) {}
+  ~Peer() override { set_unreachable(false); }
 
   uint64_t get_incarnation() const { return incarnation_; }
 
   /// Whether the link was requested or had a channel since the previous call.
   bool take_usage() {
     const bool has_channels = link_ != nullptr && link_->get_sender_count() > 0;
-    return std::exchange(is_used_, has_channels) || has_channels;
+    return std::exchange(is_used_, has_channels) || has_channels || is_unreachable_;
   }
 
   Link* request_link() {
     is_used_ = true;
     if (link_ == nullptr && cache_.context_.loop.get_time() >= retry_time_) {
+      first_attempt_time_ = first_attempt_time_.value_or(cache_.context_.loop.get_time());
       link_ = connect_to_shard(cache_.context_.transport, cache_.context_.map.get(), shard_, cache_.service_, *this);
     }
     return is_connected_ ? link_.get() : nullptr;
@@ -37,8 +43,17 @@ class LinkCache::Peer final : public LinkHandler {
   static constexpr Duration kMinBackoff = 20ms;
   static constexpr Duration kMaxBackoff = 500ms;
 
+  void set_unreachable(bool is_unreachable) {
+    if (std::exchange(is_unreachable_, is_unreachable) != is_unreachable) {
+      std::multiset<NodeId>& nodes = *cache_.context_.unreachable_nodes;
+      is_unreachable ? nodes.insert(shard_.node) : nodes.erase(nodes.find(shard_.node));
+    }
+  }
+
   void on_connected() override {
     is_connected_ = true;
+    first_attempt_time_.reset();
+    set_unreachable(false);
     backoff_ = kMinBackoff;
     cache_.on_connected_();
   }
@@ -55,6 +70,12 @@ class LinkCache::Peer final : public LinkHandler {
     link_.reset();
     is_connected_ = false;
     retry_time_ = cache_.context_.loop.get_time() + backoff_;
+    if (first_attempt_time_ && cache_.context_.loop.get_time() - *first_attempt_time_ >= kMaxBackoff) {
+      set_unreachable(true);
+    }
+    // Links that have failed together are then reported together, which shows the controller their common end.
+    retry_timer_.start_after(backoff_);
+    cache_.request_second_node(shard_.node);
     backoff_ = std::min(backoff_ * 2, kMaxBackoff);
   }
 
@@ -66,6 +87,10 @@ class LinkCache::Peer final : public LinkHandler {
   bool is_used_ = false;
   TimePoint retry_time_;
   Duration backoff_ = kMinBackoff;
+  /// Of the attempts since the link was last connected.
+  std::optional<TimePoint> first_attempt_time_;
+  bool is_unreachable_ = false;
+  Timer retry_timer_;
 };
 
 LinkCache::LinkCache(const ShardContext& context, Service service, std::function<void()> on_connected,
@@ -91,6 +116,18 @@ Link* LinkCache::request_link(ShardId shard) {
     peer = std::make_unique<Peer>(*this, shard, map.nodes[shard.node].incarnation);
   }
   return peer->request_link();
+}
+
+void LinkCache::request_second_node(NodeId node) {
+  const std::vector<NodeInfo>& nodes = context_.map.get().nodes;
+  const auto has_second_node = [&] {
+    return std::ranges::any_of(peers_, [node](const auto& entry) { return entry.first.node != node; });
+  };
+  for (size_t offset = 1; offset < nodes.size() && !has_second_node(); ++offset) {
+    if (const auto other = static_cast<NodeId>((node + offset) % nodes.size()); nodes[other].role == nodes[node].role) {
+      request_link({other, 0});
+    }
+  }
 }
 
 void LinkCache::drop_stopped_peers() {

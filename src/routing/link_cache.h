@@ -9,7 +9,8 @@
 namespace eagerpipe {
 
 /// One service's outgoing links to other shards. A link opens on demand, reopens with a backoff, and is dropped when
-/// the map says that its peer has stopped, or when it has had no channel and no request for 10 to 20 s.
+/// the map says that its peer has stopped, or when it has had no channel and no request for 10 to 20 s. One that keeps
+/// failing is listed in ShardContext::unreachable_nodes, and is retried without demand until it connects.
 class LinkCache {
  public:
   using MessageHandler = std::function<void(ShardId, MessageType, ByteView)>;
@@ -25,6 +26,8 @@ class LinkCache {
  private:
   class Peer;
 
+  /// If all links lead to `node`, opens one to another node of its role, to show which end of a failed link is faulty.
+  void request_second_node(NodeId node);
   void drop_stopped_peers();
   void drop_unused_peers();
 

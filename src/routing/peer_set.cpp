@@ -1,6 +1,7 @@
 #include "routing/peer_set.h"
 
 #include <algorithm>
+#include <set>
 
 namespace eagerpipe {
 namespace {
@@ -32,7 +33,19 @@ std::vector<ShardId> select_subset(const ClusterMap& map, std::string_view role,
     const size_t window_count =
         std::clamp(producers_per_shard * shards.size() / producer_count, producers_per_shard + 1, shards.size());
     std::ranges::rotate(shards, shards.begin() + rank * shards.size() / producer_count);
+    const std::vector<ShardId> others(shards.begin() + window_count, shards.end());
     shards.resize(window_count);
+    // Streams must have a second node if one drains, or fails while no controller changes the map.
+    std::set<NodeId> up_nodes;
+    const auto add_node = [&](NodeId node) {
+      return map.nodes[node].state == NodeState::kUp && up_nodes.insert(node).second;
+    };
+    std::ranges::for_each(shards, add_node, &ShardId::node);
+    for (const ShardId other : others) {
+      if (up_nodes.size() < 2 && add_node(other.node)) {
+        shards.push_back({other.node, static_cast<uint16_t>(rank % map.nodes[other.node].shards.size())});
+      }
+    }
   }
   return shards;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,6 +25,8 @@ struct ShardContext {
   uint64_t incarnation;
   /// Copies of the context share it.
   std::shared_ptr<ChunkTracer> tracer = std::make_shared<ChunkTracer>(loop);
+  /// Once for each link of a LinkCache that keeps failing to connect. Copies of the context share it.
+  std::shared_ptr<std::multiset<NodeId>> unreachable_nodes = std::make_shared<std::multiset<NodeId>>();
 };
 
 /// The pipeline versions that the streams of some ingress partitions can still need, now or after any failover.

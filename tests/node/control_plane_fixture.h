@@ -58,7 +58,8 @@ struct TestNode {
         agent(process, process, map_disk, config, incarnation, {&shard}, std::move(restart_node)) {}
 
   static NodeConfig make_config(const std::string& name, const Endpoint& endpoint) {
-    NodeConfig config{.name = name,
+    // The machine "ingress-0+new" runs another process of the node "ingress-0".
+    NodeConfig config{.name = name.substr(0, name.find('+')),
                       .role = name.substr(0, name.find('-')),
                       .cluster = {kClusterId, kSecret, {{{"controller.0", kTcpPort}}}},
                       .bind_addresses = endpoint,

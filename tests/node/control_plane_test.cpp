@@ -238,5 +238,33 @@ TEST_F(ControlPlaneTest, RecoveryOfARoleWithoutRunningNodesHasNoLaterEffect) {
   }
 }
 
+/// The parameter says whether the operator removes the node before its replacement starts.
+class ReplacedProcessTest : public ControlPlaneTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ReplacedProcessTest, NeverTakesItsNameBack) {
+  const auto is_listed = [this](const std::string& machine) {
+    const NodeId id = get_map().find_incarnation(nodes.at(machine).incarnation);
+    return id != kNoNode && get_map().nodes[id].is_running();
+  };
+  get_process("ingress-0").pause();
+  simulation.run_for(5s);
+  if (GetParam()) {
+    ASSERT_EQ(execute_request("remove_node", {{"name", "ingress-0"}}).status, ExitCode::kSuccess);
+  }
+  start("ingress-0+new");
+  simulation.run_for(3s);
+  get_process("ingress-0").resume();
+  simulation.run_for(5s);
+  kill_nodes({"controller", "ingress-0+new"});
+  start("controller");
+  simulation.run_for(3s);
+  start("ingress-0+new");
+  simulation.run_for(3s);
+  EXPECT_TRUE(is_listed("ingress-0+new"));
+  EXPECT_FALSE(is_listed("ingress-0"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Removal, ReplacedProcessTest, testing::Bool());
+
 }  // namespace
 }  // namespace eagerpipe

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "tests/sim/scripted_cluster.h"
 
 namespace eagerpipe::sim {
@@ -7,9 +9,11 @@ namespace {
 class ControllerPartitionTest : public ScriptedClusterTest,
                                 public testing::WithParamInterface<std::vector<std::string>> {
  protected:
+  bool is_leader(const std::string& name) { return cluster_->get_node(name).get_shard_statuses().front()["is_leader"]; }
+
   std::string find_leader() {
     for (SimulatedNode& node : cluster_->get_nodes()) {
-      if (node.get_shard_statuses().front()["is_leader"]) {
+      if (is_leader(node.get_name())) {
         return node.get_name();
       }
     }
@@ -43,6 +47,40 @@ INSTANTIATE_TEST_SUITE_P(Roles, ControllerPartitionTest,
                          testing::Values(std::vector<std::string>{"ingress-0", "ingress-1"},
                                          std::vector<std::string>{"sink-0", "sink-1"},
                                          std::vector<std::string>{"stage0-0"}));
+
+using StandbyPartitionTest = ControllerPartitionTest;
+
+TEST_F(StandbyPartitionTest, StandbyThatHearsNoNodeDoesNotTakeOrKeepTheLead) {
+  schedule_.roles.front().node_count = 3;
+  add_stream(3, 1000, 1s);
+  start_cluster();
+  const std::string leader = find_leader();
+  const std::string standby = leader == "controller-0" ? "controller-1" : "controller-0";
+  for (const SimulatedNode& node : cluster_->get_nodes()) {
+    simulation_.get_fabric().set_partitioned(standby, node.get_name(), node.get_name() != standby);
+  }
+  EXPECT_FALSE(simulation_.run_until([&] { return is_leader(standby); }, 40s));
+  std::vector<SimulatedNode*> stopped_nodes;
+  for (SimulatedNode& node : cluster_->get_nodes()) {
+    if (node.get_role() == kControllerRole && node.get_name() != standby) {
+      stopped_nodes.emplace_back(&node)->stop(false);
+    }
+  }
+  ASSERT_TRUE(wait_until([&] { return is_leader(standby); }));
+  std::ranges::for_each(stopped_nodes, &SimulatedNode::start);
+  get_holder(kIngressRole, 0).stop(false);
+  cluster_->start_load();
+  EXPECT_TRUE(wait_for_all_results(10s));
+}
+
+TEST_F(StandbyPartitionTest, StatusNamesAStandbyThatMissesANode) {
+  start_cluster();
+  const std::string standby = find_leader() == "controller-0" ? "controller-1" : "controller-0";
+  simulation_.get_fabric().set_partitioned(standby, "sink-1", true);
+  simulation_.run_for(3s);
+  EXPECT_THAT(execute_request("status").body["problems"],
+              testing::ElementsAre("node " + standby + " gets no heartbeats of 1 nodes, such as sink-1"));
+}
 
 }  // namespace
 }  // namespace eagerpipe::sim

@@ -1,0 +1,77 @@
+#include <gmock/gmock.h>
+
+#include "tests/sim/scripted_cluster.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+/// The parameters are a holder, and the role whose nodes it cannot reach.
+class RolePartitionTest : public ScriptedClusterTest,
+                          public testing::WithParamInterface<std::pair<std::string, std::string>> {
+ protected:
+  void cut_off(const std::string& name, const std::string& role) {
+    for (const SimulatedNode& node : cluster_->get_nodes()) {
+      if (node.get_role() == role) {
+        simulation_.get_fabric().set_partitioned(name, node.get_name(), true);
+      }
+    }
+  }
+};
+
+TEST_P(RolePartitionTest, HolderIsReplacedUntilItReachesTheRoleAgain) {
+  const auto& [name, role] = GetParam();
+  schedule_.partition_count = 12;
+  for (int index = 0; index < 24; ++index) {
+    add_stream(4, 1000, 1s);
+  }
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(1500ms);
+  cut_off(name, role);
+  ASSERT_TRUE(wait_for_all_results(10s));
+  for (int second = 0; second < 60; ++second) {
+    const nlohmann::json impaired_nodes = execute_request("status").body["impaired_nodes"];
+    ASSERT_TRUE(impaired_nodes.size() == 1 && impaired_nodes.contains(name)) << impaired_nodes << " after " << second;
+    simulation_.run_for(1s);
+  }
+  simulation_.get_fabric().heal();
+  simulation_.run_for(15s);
+  const nlohmann::json status = execute_request("status").body;
+  EXPECT_TRUE(status["impaired_nodes"].empty() && status["problems"].empty()) << status;
+}
+
+INSTANTIATE_TEST_SUITE_P(Holders, RolePartitionTest,
+                         testing::Values(std::pair("sink-0", "stage0"), std::pair("ingress-0", "stage0"),
+                                         std::pair("sink-0", "ingress"), std::pair("ingress-0", "sink")));
+
+using StagePartitionTest = RolePartitionTest;
+
+TEST_F(StagePartitionTest, UnreachableStageNodeIsReportedAndImpairsNoHolder) {
+  start_cluster();
+  cut_off("stage0-1", "ingress");
+  simulation_.run_for(10s);
+  const nlohmann::json status = execute_request("status").body;
+  EXPECT_THAT(status["problems"], testing::ElementsAre("node stage0-1 is unreachable for 3 nodes, such as ingress-0"));
+  EXPECT_TRUE(status["impaired_nodes"].empty());
+}
+
+TEST_F(StagePartitionTest, EveryProducerHasASecondNodeOfALargeUnequalStage) {
+  schedule_.roles[2].node_count = 2;
+  schedule_.partition_count = 48;
+  for (int index = 0; index < 48; ++index) {
+    add_stream(2, 1000, 1s);
+  }
+  start_cluster([](NodeConfig& config) {
+    const size_t count =
+        config.name == "stage0-0" ? 16 : (config.name == "stage0-1" || config.role == "ingress" ? 4 : 1);
+    config.shard_count = count;
+    config.transfer_buffer_limit_bytes *= count;
+    config.log.limit_bytes *= count;
+  });
+  cut_off("stage0-0", "ingress");
+  cluster_->start_load();
+  EXPECT_TRUE(wait_for_all_results(10s));
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim
