@@ -26,9 +26,15 @@ std::map<PartitionId, PartitionLag> collect_lags(const RoleView& view, const std
 
 void LaggingPartitions::run_round(const RoleView& view, const std::vector<PartitionInfo>& partitions,
                                   MovePlanner& planner, bool is_catching_up) {
-  // In an overload every stream lags, and no pair has room for one.
-  const auto lags =
-      view.is_overloaded || is_catching_up ? std::map<PartitionId, PartitionLag>() : collect_lags(view, partitions);
+  std::map<PartitionId, PartitionLag> lags;
+  for (const auto& [id, lag] : collect_lags(view, partitions)) {
+    if (lag == PartitionLag::kLongTransfer) {
+      planner.pin_partition(id);
+    } else if (!view.is_overloaded && !is_catching_up) {
+      // In an overload every stream lags, and no pair has room for one.
+      lags[id] = lag;
+    }
+  }
   for (size_t id = 0; id < partitions.size(); ++id) {
     if (planner.is_heavy(id)) {
       searches_.try_emplace(id);

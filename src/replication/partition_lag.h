@@ -11,6 +11,8 @@ enum class PartitionLag : uint8_t {
   kInput,
   /// From the primary to its backup or disk.
   kReplication,
+  /// Neither is known to, but a chunk has been arriving for long. A new primary would need all of it again.
+  kLongTransfer,
 };
 
 }  // namespace eagerpipe

@@ -49,7 +49,10 @@ Duration Primary::get_follower_delay() const {
 }
 
 void Primary::report_lag(PartitionId partition, PartitionLag lag) {
-  lags_[partition] = {lag, context_.loop.get_time()};
+  auto& entry = lags_[partition];
+  if (lag != PartitionLag::kLongTransfer || entry.first == PartitionLag::kNone || entry.first == lag) {
+    entry = {lag, context_.loop.get_time()};
+  }
 }
 
 void Primary::add_to_report(LogReport& report) const {
@@ -62,7 +65,8 @@ void Primary::add_to_report(LogReport& report) const {
   const TimePoint now = context_.loop.get_time();
   for (size_t partition = 0; partition < partitions_.size(); ++partition) {
     const Partition& state = partitions_[partition];
-    if (const auto bytes_per_s = state.epoch == 0 ? 0 : static_cast<uint64_t>(state.byte_rate.get_rate(now))) {
+    if (const auto bytes_per_s = state.epoch == 0 ? 0 : static_cast<uint64_t>(state.byte_rate.get_rate(now));
+        bytes_per_s > 0 || lags_.contains(partition)) {
       const auto lag = lags_.find(partition);
       report.partition_loads.push_back({static_cast<PartitionId>(partition), bytes_per_s,
                                         lag == lags_.end() ? PartitionLag::kNone : lag->second.first});
