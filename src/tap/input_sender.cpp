@@ -26,6 +26,8 @@ constexpr Duration kNameInUseTimeout = 5s;
 /// The other tap may be this host's predecessor, whose failure ingress notices only after up to 30 s on a slow link.
 constexpr Duration kOwnNameInUseTimeout = 40s;
 constexpr Duration kStallTime = 3s;
+constexpr std::string_view kShorterCause = "the input starts like an earlier generation, but is shorter";
+constexpr std::string_view kShorterAdvice = "it is not sent; if it differs, use another --stream";
 
 ExitCode get_exit_code(StreamRefused::Cause cause) {
   switch (cause) {
@@ -198,19 +200,32 @@ size_t InputSender::verify_fragment() {
 
 void InputSender::handle_idle_source(bool is_full) {
   const bool is_rest_new = verifier_->has_fragment() && source_.is_rest_new();
-  // Less than a head fills only a full file system.
-  is_full &= verified_position_.offset >= kStreamHeadBytes;
-  const bool is_waiting_futile =
-      (is_full || (is_leaving_ && verified_position_.packet_count > 0)) && !verifier_->has_equal_packet();
-  // Files that follow a ledger's history may well be new, so none of them is discarded.
-  if (source_.is_exhausted() || !verifier_->needs_input() || (is_rest_new && options_.is_directory) ||
-      (is_full && verifier_->has_ledger_history())) {
+  const bool may_leave =
+      is_leaving_ && !options_.is_directory && verified_position_.packet_count > 0 && !verifier_->has_equal_packet();
+  if (source_.is_exhausted() || !verifier_->needs_input() || (is_rest_new && options_.is_directory)) {
     apply_verdict(verifier_->finish());
-  } else if (is_waiting_futile || (is_rest_new && verifier_->needs_head())) {
+  } else if (may_leave || (is_rest_new && verifier_->needs_head())) {
     apply_verdict(Verdict::kSendRest);
-  } else if (is_full) {
+  } else if (is_full && verified_position_.offset >= kStreamHeadBytes) {  // Less fills only a full file system.
+    handle_full_source();
+  }
+}
+
+void InputSender::handle_full_source() {
+  const std::optional<DryRunResult>& result = options_.dry_run_result;
+  // A pipe cannot be read again. A directory can, so none of its files is discarded before it is compared.
+  if (options_.is_dry_run || (options_.is_directory ? result && verified_position_.offset <= result->accepted_offset
+                                                    : verifier_->has_equal_packet())) {
     source_.release(verified_position_);
     discarded_position_ = verified_position_;
+  } else if (options_.is_directory && !result) {
+    end(Outcome::kNeedsDryRun);
+  } else if (verifier_->has_ledger_history()) {
+    apply_verdict(verifier_->finish());
+  } else if (result && result->is_shorter) {
+    throw Error(ExitCode::kBadInput, describe(fmt::format("{}; {}", kShorterCause, kShorterAdvice)));
+  } else {
+    apply_verdict(Verdict::kSendRest);
   }
 }
 
@@ -221,6 +236,10 @@ void InputSender::apply_verdict(Verdict verdict) {
     source_.release(match.position);
   }
   if (verdict == Verdict::kUndecided) {
+    return;
+  }
+  if (options_.is_dry_run) {
+    end();
     return;
   }
   if (verdict == Verdict::kOvertaken) {
@@ -254,9 +273,9 @@ void InputSender::withhold_input() {
   const std::string cause =
       describe(verifier_->is_ledger_stale()
                    ? "the spool is older than the cluster's stream, which may have its unacknowledged packets"
-                   : "the input starts like an earlier generation, but is shorter");
+                   : kShorterCause);
   if (!options_.is_live) {
-    options_.report_failure({ExitCode::kBadInput, cause + "; it is not sent; if it differs, use another --stream"});
+    options_.report_failure({ExitCode::kBadInput, fmt::format("{}; {}", cause, kShorterAdvice)});
     return;
   }
   if (const uint64_t count = count_discarded_packets()) {
@@ -287,7 +306,6 @@ uint64_t InputSender::count_discarded_packets() const {
 }
 
 void InputSender::report_uncertainty() {
-  const InputPosition& matched = verifier_->get_match().position;
   if (const uint64_t count = count_discarded_packets()) {
     unsent_dropped_count_ = count;
     options_.report_failure(
@@ -297,8 +315,8 @@ void InputSender::report_uncertainty() {
                               "file or with another --stream",
                               unsent_dropped_count_))});
   }
-  if (options_.may_lack_ledger && matched.index == 0 && !verifier_->get_match().generation &&
-      position_.next_sequence > 0) {
+  if (options_.may_lack_ledger && !verifier_->has_ledger_history() &&
+      verifier_->get_match().generation != generation_ && position_.next_sequence > 0) {
     Reporter::print_notice(
         describe("the name has earlier generations, but --spool-directory has no ledger of them; "
                  "any file that they already have is repeated"));

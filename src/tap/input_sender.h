@@ -54,6 +54,15 @@ class InputSender final : private TapStreamHandler {
     /// Another tap keeps sending the name, or `only_compares` is set. Another sender can continue with the source,
     /// under another name.
     kNameInUse,
+    /// A directory's comparison needs more than its spool holds. Another sender can continue with a DryRunResult.
+    kNeedsDryRun,
+  };
+
+  struct DryRunResult {
+    /// The generations have the input up to this offset.
+    uint64_t accepted_offset = 0;
+    /// The input has ended before a generation that may have the rest too.
+    bool is_shorter = true;
   };
 
   struct Options {
@@ -70,6 +79,9 @@ class InputSender final : private TapStreamHandler {
     bool may_change_name = false;
     /// The sender opens no stream. It only releases what the name's generations have.
     bool only_compares = false;
+    /// Needs `only_compares`. The source may be discarded, and kSent means that get_dry_run_result is valid.
+    bool is_dry_run = false;
+    std::optional<DryRunResult> dry_run_result;
     /// What another name has accepted of the source.
     PrefixVerifier::Match earlier_match;
     GenerationHintStore hint_store;
@@ -89,6 +101,7 @@ class InputSender final : private TapStreamHandler {
   std::string describe_wait() const;
   /// The cluster has refused or failed the stream for a while, however the others progress.
   bool is_stalled() const;
+  DryRunResult get_dry_run_result() const { return {verifier_->get_match().offset, verifier_->has_candidates()}; }
   /// After kNameInUse: the next sender's `earlier_match`.
   const PrefixVerifier::Match& get_longest_match() const {
     return std::ranges::max(verifier_->get_match(), options_.earlier_match, {}, &PrefixVerifier::Match::record_offset);
@@ -123,6 +136,7 @@ class InputSender final : private TapStreamHandler {
   PrefixVerifier create_verifier(const StreamOpened& opened) const;
   /// The source has no further fragment now.
   void handle_idle_source(bool is_full);
+  void handle_full_source();
   void apply_verdict(PrefixVerifier::Verdict verdict);
   /// Keeps and reports the input that a generation may have.
   void withhold_input();

@@ -59,6 +59,8 @@ class PrefixVerifier {
   bool has_fragment() const { return start_.has_value(); }
   /// Input that no earlier sender had could still extend the match.
   bool needs_input() const;
+  /// Some generation could end after the input.
+  bool has_candidates() const { return !candidates_.empty(); }
   /// The head is incomplete or has only metadata, so its checksum cannot tell new input from a repetition.
   bool needs_head() const { return end_.offset < kStreamHeadBytes || !has_packet_in_head_; }
   /// Some packet is known to equal a generation's, so the input probably repeats that.

@@ -97,7 +97,9 @@ void SendStream::leave_session() {
 }
 
 void SendStream::start_next_sender(SendSession& session) {
-  if (PendingSource* const source = store_.find_pending_source()) {
+  if (dry_run_ != nullptr) {
+    continue_dry_run(session);
+  } else if (PendingSource* const source = store_.find_pending_source()) {
     start_sender(session, source);
   } else if (!input_.live_input) {
     start_sender(session, nullptr);
@@ -112,40 +114,57 @@ void SendStream::start_next_sender(SendSession& session) {
   }
 }
 
+InputSender::Options SendStream::create_options(const std::string& name, const PendingSource* spool) {
+  return {.stream = {context_.location.tenant, name},
+          .max_bytes_per_s = context_.settings.max_bytes_per_s,
+          .is_live = spool != nullptr,
+          .is_directory = spool != nullptr && spool->has_ledger(),
+          .hint_store = store_.get_hint_store(name),
+          .uncompared_inputs = store_.get_uncompared_inputs(),
+          .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },
+          .handle_end =
+              [this](Outcome outcome, const std::optional<Error>& failure) {
+                sender_end_ = {outcome, failure};
+                if (outcome == Outcome::kNameInUse) {
+                  earlier_match_ = sender_->get_longest_match();
+                } else if (outcome == Outcome::kSent && dry_run_ != nullptr) {
+                  dry_run_results_by_name_[sender_name_] = sender_->get_dry_run_result();
+                }
+                context_.schedule(*this);
+              }};
+}
+
 void SendStream::start_sender(SendSession& session, PendingSource* spool) {
   const bool is_live = spool != nullptr;
-  ChunkSource& source = is_live ? static_cast<ChunkSource&>(*spool) : *file_;
   is_sending_file_ = !is_live;
   // After a change of name, either name may have the input.
   const std::string alternate_name = store_.load_alternate_name();
   const bool uses_alternate_name = is_live && input_.has_default_name;
   is_comparing_ = !alternate_name.empty() && !earlier_match_ && (!is_live || !spool->has_acceptance());
-  const std::string name =
-      !alternate_name.empty() && uses_alternate_name != is_comparing_ ? alternate_name : input_.stream_name;
-  InputSender::Options options{
-      .stream = {context_.location.tenant, name},
-      .max_bytes_per_s = context_.settings.max_bytes_per_s,
-      .is_live = is_live,
-      .is_directory = is_live && spool->has_ledger(),
-      .only_compares = is_comparing_,
-      .earlier_match = std::exchange(earlier_match_, std::nullopt).value_or(PrefixVerifier::Match{}),
-      .hint_store = store_.get_hint_store(name),
-      .uncompared_inputs = store_.get_uncompared_inputs(),
-      .report_failure = [this](const Error& error) { context_.reporter->report_failure(error); },
-      .handle_end =
-          [this](Outcome outcome, const std::optional<Error>& failure) {
-            sender_end_ = {outcome, failure};
-            if (outcome == Outcome::kNameInUse) {
-              earlier_match_ = sender_->get_longest_match();
-            }
-            context_.schedule(*this);
-          }};
-  if (is_live) {
-    options.may_lack_ledger = thread_ != nullptr && &source == &thread_->get_spool() &&
-                              input_.live_input->is_directory() && !store_.is_cursor_migrated();
-    options.may_change_name = input_.has_default_name && input_.live_input;
+  sender_name_ = !alternate_name.empty() && uses_alternate_name != is_comparing_ ? alternate_name : input_.stream_name;
+  InputSender::Options options = create_options(sender_name_, spool);
+  options.only_compares = is_comparing_;
+  options.earlier_match = std::exchange(earlier_match_, std::nullopt).value_or(PrefixVerifier::Match{});
+  options.may_change_name = uses_alternate_name && input_.live_input;
+  if (options.is_directory && thread_ != nullptr && spool == &thread_->get_spool()) {
+    options.may_lack_ledger = !store_.is_cursor_migrated();
+    options.dry_run_result = dry_run_results_by_name_[sender_name_];
   }
+  ChunkSource& source = is_live ? static_cast<ChunkSource&>(*spool) : *file_;
   sender_ = std::make_unique<InputSender>(session.client, session.scheduler, source, std::move(options));
+}
+
+void SendStream::continue_dry_run(SendSession& session) {
+  Spool& spool = dry_run_->get_spool();
+  if (auto& result = dry_run_results_by_name_[sender_name_]; result || spool.is_drained()) {
+    result = result.value_or(InputSender::DryRunResult{});
+    dry_run_.reset();
+    start_next_sender(session);
+  } else if (spool.has_published_fragments()) {
+    InputSender::Options options = create_options(sender_name_, &spool);
+    options.only_compares = options.is_dry_run = true;
+    sender_ = std::make_unique<InputSender>(session.client, session.scheduler, spool, std::move(options));
+  }
 }
 
 void SendStream::handle_sender_end(const SenderEnd& sender_end, TimePoint now) {
@@ -154,6 +173,9 @@ void SendStream::handle_sender_end(const SenderEnd& sender_end, TimePoint now) {
     if (!is_comparing_) {
       change_name();
     }
+  } else if (sender_end.outcome == Outcome::kNeedsDryRun) {
+    dry_run_ = std::make_unique<DryRun>(input_.path, thread_->get_ledger(), thread_->get_spool(), input_.stream_name,
+                                        [this] { context_.schedule(*this); });
   } else if (sender_end.outcome == Outcome::kUnreadable && is_input_running() && !context_.is_stopping &&
              input_.live_input->kind != LiveInput::Kind::kDirectory) {
     interruption_ = sender_end.failure->what();
@@ -192,6 +214,7 @@ void SendStream::end(const std::optional<Error>& failure) {
   has_ended_ = true;
   leave_session();
   file_.reset();
+  dry_run_.reset();
   if (failure) {
     context_.reporter->report_failure(*failure);
   }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "capture/chunk_cutter.h"
 #include "client/cluster_connection.h"
+#include "tap/dry_run.h"
 #include "tap/file_source.h"
 #include "tap/input_sender.h"
 #include "tap/input_thread.h"
@@ -85,6 +87,8 @@ class SendStream {
   void start_next_sender(SendSession& session);
   /// Sends `spool`, or the file if that is null.
   void start_sender(SendSession& session, PendingSource* spool);
+  InputSender::Options create_options(const std::string& name, const PendingSource* spool);
+  void continue_dry_run(SendSession& session);
   void handle_sender_end(const SenderEnd& end, TimePoint now);
   void change_name();
   void end(const std::optional<Error>& failure = {});
@@ -94,7 +98,11 @@ class SendStream {
   SpoolStore store_;
   std::unique_ptr<InputThread> thread_;
   std::unique_ptr<FileSource> file_;
+  std::unique_ptr<DryRun> dry_run_;
+  std::map<std::string, std::optional<InputSender::DryRunResult>> dry_run_results_by_name_;
   std::unique_ptr<InputSender> sender_;
+  /// The stream name of the last sender.
+  std::string sender_name_;
   std::optional<SenderEnd> sender_end_;
   uint32_t name_change_count_ = 0;
   /// Set once the source is compared with the name to which it is not sent.

@@ -1,6 +1,5 @@
 """Inputs that `send` cannot yet deliver exactly once, or count exactly."""
 
-import shutil
 import signal
 import subprocess
 import time
@@ -21,7 +20,7 @@ from numbered_packets import (
 )
 from stream_results import SMALL_CLUSTER
 from test_tap_connections import open_connection, start_listener
-from test_tap_identity import restore_state, write_capture
+from test_tap_identity import write_capture
 from test_tap_recovery import start_tap, write_input
 
 
@@ -46,20 +45,6 @@ def test_ring_directory_without_its_ledger_repeats_no_file(cluster: Cluster, dir
     cluster.run("send", directory)
     (directory / "0.pcap").unlink()
     cluster.run("send", "--spool-directory", tmp_path / "other-host", directory)
-    assert read_delivery(cluster).counts.total() == len(names)
-
-
-@pytest.mark.xfail(strict=True, reason="a comparison from a restored ledger ends when the spool is full")
-def test_restored_ledger_repeats_no_file_beyond_the_spool_size(
-    cluster: Cluster, directory: Path, tmp_path: Path
-) -> None:
-    names = write_capture(directory, 0)
-    cluster.run("send", directory)
-    shutil.copytree(tmp_path / "state", tmp_path / "backup")
-    names += write_capture(directory, 1, 3000)
-    cluster.run("send", directory)
-    restore_state(tmp_path)
-    cluster.run("send", "--spool-bytes", 65_536, directory)
     assert read_delivery(cluster).counts.total() == len(names)
 
 

@@ -107,6 +107,24 @@ def test_restored_spool_sends_exactly_the_new_files(
     check_ordered_delivery(cluster, names)
 
 
+@pytest.mark.parametrize("has_backup", [False, True])
+@pytest.mark.parametrize("keeps_captures", [False, True])
+def test_comparison_beyond_the_spool_size_discards_no_new_file(
+    cluster: Cluster, directory: Path, tmp_path: Path, has_backup: bool, keeps_captures: bool
+) -> None:
+    names = write_capture(directory, 0)
+    cluster.run("send", directory)
+    shutil.copytree(tmp_path / "state", tmp_path / "backup", ignore=None if has_backup else shutil.ignore_patterns("*"))
+    names += write_capture(directory, 1, 3000)
+    cluster.run("send", directory)
+    restore_state(tmp_path)
+    if not keeps_captures:
+        (directory / "1.pcap").unlink()
+    names += write_capture(directory, 2, 4000)
+    cluster.run("send", "--spool-bytes", 65_536, directory)
+    check_ordered_delivery(cluster, names)
+
+
 def test_restored_backlog_is_kept_instead_of_repeated(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
     names = write_capture(directory, 0)
     cluster.run("send", directory)
