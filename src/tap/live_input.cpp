@@ -74,9 +74,11 @@ void follow_connections(const LiveContext& context, const Address& address) {
 /// The kernel completes a connection before it is accepted, and its sender may then write. So each is read or reported.
 void accept_connections(const LiveContext& context, StreamSet& streams, const FileDescriptor& listener,
                         const Address& address, bool is_followed, size_t max_count) {
-  for (FileDescriptor socket;
-       streams.get_size() < max_count &&
-       (socket = FileDescriptor(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC))).is_valid();) {
+  while (streams.get_size() < max_count) {
+    FileDescriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    if (!socket.is_valid()) {
+      return;
+    }
     if (is_followed || streams.get_size() == 0) {
       add_connection(streams, std::move(socket), address);
     } else {

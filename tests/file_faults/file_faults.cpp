@@ -3,6 +3,7 @@
 //   short: a read returns at most NUMBER bytes.
 //   error: a read ends before the offset NUMBER, and fails there with EIO.
 //   stop:  a read that reaches the offset NUMBER removes the fault, and stops the process with SIGSTOP.
+//   terminate: a read removes the fault, and raises SIGTERM twice, as timeout(1) does.
 //   sync:  fdatasync removes the fault, and fails with EIO.
 //   write: pwritev fails with EIO.
 #undef _FORTIFY_SOURCE
@@ -65,6 +66,10 @@ bool apply_read_fault(int descriptor, off_t offset, size_t& size) {
   } else if (fault.action == "stop" && offset + static_cast<off_t>(size) > fault.number) {
     ::unlink(get_fault_path());
     std::raise(SIGSTOP);
+  } else if (fault.action == "terminate") {
+    ::unlink(get_fault_path());
+    std::raise(SIGTERM);
+    std::raise(SIGTERM);
   }
   return true;
 }

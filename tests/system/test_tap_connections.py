@@ -11,11 +11,13 @@ from numbered_packets import PCAP_HEADER, build_capture, build_record, check_del
 from stream_results import SMALL_CLUSTER
 from test_tap_recovery import Tap, finish_tap, start_tap, write_input
 
+STAGES = ['"reassembly"\nsettings.other_timeout_s = 2', '"decode"', '"feature_extraction"', '"classification"']
+SHORT_FLOW_CLUSTER = SMALL_CLUSTER + "".join(f"[[pipeline.stages]]\ntype = {stage}\n" for stage in STAGES)
+
 
 @pytest.fixture
 def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
-    stages = ['"reassembly"\nsettings.other_timeout_s = 2', '"decode"', '"feature_extraction"', '"classification"']
-    return start_cluster(SMALL_CLUSTER + "".join(f"[[pipeline.stages]]\ntype = {stage}\n" for stage in stages))
+    return start_cluster(SHORT_FLOW_CLUSTER)
 
 
 def get_address(cluster: Cluster) -> tuple[str, int]:

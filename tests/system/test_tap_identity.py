@@ -411,3 +411,21 @@ def test_locked_spool_fails_only_its_own_input(cluster: Cluster, directory: Path
     names = write_capture(directory, 1)
     assert cluster.run("send", directory / "0.pcap", directory / "1.pcap", check=False).returncode == 1
     check_delivery(cluster, ["holder", *names])
+
+
+def test_two_signals_at_once_are_one_request(cluster: Cluster, faults: FileFaults) -> None:
+    faults.set_fault("terminate", "pipe:")
+    cluster.run("send", "-", input=build_capture(["query"]), text=False, env=faults.environment)
+    assert not faults.path.exists()
+    check_delivery(cluster, ["query"])
+
+
+def test_wait_is_reported_beside_an_active_stream(cluster: Cluster, directory: Path, tmp_path: Path) -> None:
+    holder = start_tap(cluster, "--stream", "0.pcap", "--spool-directory", tmp_path / "holder")
+    write_input(holder, build_capture(["holder"]))
+    wait_for_query(cluster, "holder")
+    write_capture(directory, 0)
+    write_capture(directory, 1, 50_000)
+    tap = cluster.start("send", "--rate-mbit-s", 0.4, *directory.iterdir(), stderr=subprocess.PIPE, bufsize=0)
+    wait_for_message(tap, "another tap is sending")
+    check_delivery(cluster, ["holder"])

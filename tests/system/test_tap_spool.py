@@ -1,5 +1,6 @@
 """Spools and ledgers after damage, I/O errors, power loss and a full spool."""
 
+import json
 import shutil
 import subprocess
 import time
@@ -178,4 +179,21 @@ def test_ledger_of_another_cluster_with_equal_seeds_is_not_used(
     (label,) = wait_until(lambda: list((tmp_path / "labels").rglob("seeds-*")), "the spool has its labels")
     shutil.copy(label, next((tmp_path / "state").rglob("files")).parent)
     cluster.run("send", directory)
+    check_delivery(cluster, names)
+
+
+def test_killed_rerun_finds_the_end_of_a_later_generation(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 12_000)
+    for count in (100, 6000):
+        cluster.run("send", "-", input=build_capture(names[:count]), text=False)
+    tap = start_tap(cluster, "--rate-mbit-s", 0.001)
+    write_input(tap, build_capture(names))
+    wait_until(lambda: list_segments(tmp_path, names[-1]), "the input is spooled")
+    wait_until(
+        lambda: any(s["generation"] == 2 for s in json.loads(cluster.run("stream", "list", "--format", "json").stdout)),
+        "the comparison has ended",
+    )
+    tap.kill()
+    tap.wait()
+    cluster.run("send", "-", input=build_capture(names), text=False)
     check_delivery(cluster, names)

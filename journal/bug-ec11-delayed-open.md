@@ -1,0 +1,13 @@
+# An exited tap's request superseded a disconnected one
+
+Collected by a model from the earlier journal and manual. The running tap failed at its reconnect.
+
+**Cause.** Any other opening was final, even if nothing followed it.
+
+**Fix.** The refusal has `may_reopen`. `send` and the C++ tap then open the generation exclusively, and continue if its
+checksum is one of their own. Every reconnect now checks that. Making each tap ask twice was rejected, because it changes
+every resume of other clients.
+
+**Cost.** An appended protocol field. The Python tap still raises.
+
+**Test.** `TapRestartTest.OpenOfAnExitedTapDoesNotSupersedeADisconnectedOne`.
