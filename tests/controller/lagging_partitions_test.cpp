@@ -66,6 +66,30 @@ TEST_F(LaggingPartitionsTest, FindsThePrimaryThatTheTapReachesAndKeepsItWhileThe
   EXPECT_NEAR(backlog, 0, 0.01);
 }
 
+TEST_F(LaggingPartitionsTest, PartitionsMoveForLoadOnlyAfterTheirLongTransfers) {
+  const NodeId node = (get_holder(0) + 4) % 8;
+  LogReport report;
+  for (size_t id = 0; id < partitions.size(); ++id) {
+    if (partitions[id].get_primary().node == node) {
+      load.recent[id] = load.expected[id] = 2;
+      report.partition_loads.push_back({.partition = static_cast<PartitionId>(id), .lag = PartitionLag::kLongTransfer});
+    }
+  }
+  const auto has_moved = [&](const PartitionLoad& entry) {
+    return partitions[entry.partition].get_primary().node != node;
+  };
+  for (int round = 0; round < 100; ++round) {
+    std::ranges::fill(reports, std::vector<LogReport>(1));
+    reports[node][0] = report;
+    report_followers_synchronized();
+    repair();
+    balance();
+    ASSERT_TRUE(std::ranges::none_of(report.partition_loads, has_moved));
+  }
+  run_until_stable();
+  EXPECT_TRUE(std::ranges::any_of(report.partition_loads, has_moved));
+}
+
 TEST_F(LaggingPartitionsTest, ReplacesOnlyTheBackupOfASlowPair) {
   const std::pair slow_pair(get_holder(0), get_holder(1));
   get_replication_rate = [=](NodeId primary, NodeId backup) {
