@@ -11,7 +11,7 @@ that remove stored entries:
 
 | Place | Condition |
 | --- | --- |
-| `CopyDropper`, a whole copy | New: both listed processes answer this shard directly that they have verified their copy on the device, in the map's epoch, up to this copy's committed index |
+| `CopyDropper`, a whole copy | New: both listed processes answer this shard directly that their copy is intact, in the map's epoch, up to this copy's committed index |
 | `Follower`, entries that a manifest lacks | New: the manifest reaches the follower's committed index, and the copy is of the map's history |
 | `Primary::start_epoch`, the copy's epoch | New: the copy is of the map's history |
 | `Restorer::adopt_later_history` | Unchanged: only an uncommitted tail, for an offer of a later history |
@@ -25,6 +25,10 @@ holders' indexes pass its own in time. `cluster recover` then merges it.
 
 **Limit.** A sink's indexes jump after a start from disks. An unlisted sink copy that is later than the winner of that
 comparison, and returns only after it, is therefore not recognized by its index.
+
+**Failed attempt.** The holders first read every moved partition from the device at full speed. On 40 MB/s disks that
+took about half of the reads from an exporter, while the waiting copies filled the logs: streams stalled for 35 to 60 s.
+The reads now have the scrubber's rate, and a shard above half of its capacity asks for a proof without them.
 
 **Cost.** After a move, both holders read the partition once, and the old copy's space is freed that much later. It
 stays while one of them is unreachable.

@@ -106,6 +106,9 @@ void CopyDropper::send_claims() {
     if (!link) {
       link = std::make_unique<HolderLink>(*this, shard);
     }
+    // Obsolete copies must not fill the log while they wait: it would refuse data and cause further moves.
+    claims.needs_device_reads =
+        store_.get_used_bytes() < get_space_bytes(store_.get_limit_bytes(), SpaceLimit::kData) / 2;
     link->send_claims(std::move(claims));
   }
 }

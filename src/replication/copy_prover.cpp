@@ -3,13 +3,22 @@
 #include <algorithm>
 
 namespace eagerpipe::replication {
+namespace {
 
-void CopyProver::add_claims(PrimaryLink& link, std::span<const CopyClaim> claims) {
+constexpr double kReadBytesPerS = 4U << 20;
+
+}  // namespace
+
+void CopyProver::add_claims(PrimaryLink& link, const CopyClaims& request) {
   const auto found = std::ranges::find(requesters_, &link, &Requester::link);
   Requester& requester = found != requesters_.end() ? *found : requesters_.emplace_back(Requester{&link});
   requester.claims.clear();
-  for (const CopyClaim& claim : claims) {
-    requester.claims[claim.partition] = claim;
+  for (const CopyClaim& claim : request.claims) {
+    if (request.needs_device_reads) {
+      requester.claims[claim.partition] = claim;
+    } else if (is_claim_valid(claim)) {
+      requester.proofs.claims.push_back(limit_claim(claim));
+    }
   }
   for (const CopyClaim& proof : requester.proofs.claims) {
     requester.claims.erase(proof.partition);
@@ -36,6 +45,11 @@ bool CopyProver::is_claim_valid(const CopyClaim& claim) const {
          store_.describe_disk_error().empty();
 }
 
+CopyClaim CopyProver::limit_claim(CopyClaim claim) const {
+  claim.min_index = std::min(claim.min_index, store_.get_partition(claim.partition).header.last_index);
+  return claim;
+}
+
 void CopyProver::continue_proofs() {
   if (verifier_ && verifier_->is_done()) {
     verifier_.reset();
@@ -56,8 +70,8 @@ void CopyProver::continue_proofs() {
     current_claim_ = requester.claims.extract(requester.claims.begin()).mapped();
     if (const PartitionId partition = current_claim_.partition; is_claim_valid(current_claim_)) {
       const EntryIndex last_index = store_.get_partition(partition).header.last_index;
-      current_claim_.min_index = std::min(current_claim_.min_index, last_index);
-      verifier_.emplace(context_.loop, store_, partition, last_index, [this] { task_.schedule(); });
+      current_claim_ = limit_claim(current_claim_);
+      verifier_.emplace(context_.loop, store_, partition, last_index, kReadBytesPerS, [this] { task_.schedule(); });
     }
   }
 }

@@ -10,15 +10,15 @@
 
 namespace eagerpipe::replication {
 
-/// Proves this shard's copies to the CopyDropper of other shards, by reading them from the device. It reads one
-/// partition at a time, so that replays and consumers wait for few of these reads.
+/// Proves this shard's copies to the CopyDropper of other shards. It reads one partition at a time from the device, at
+/// the scrubber's rate, so that a burst of moves does not take the disk from replays and consumers.
 class CopyProver {
  public:
   CopyProver(const ShardContext& context, LogStore& store, PartitionTable table)
       : context_(context), store_(store), table_(table), task_(context.loop, [this] { continue_proofs(); }) {}
 
-  /// `claims` are all that the link's peer still needs. Those that do not hold at present get no answer.
-  void add_claims(PrimaryLink& link, std::span<const CopyClaim> claims);
+  /// `request` has all that the link's peer still needs. Claims that do not hold at present get no answer.
+  void add_claims(PrimaryLink& link, const CopyClaims& request);
   void remove_link(const PrimaryLink& link);
 
  private:
@@ -30,6 +30,8 @@ class CopyProver {
   };
 
   bool is_claim_valid(const CopyClaim& claim) const;
+  /// Lowers `min_index` to the end of this shard's copy.
+  CopyClaim limit_claim(CopyClaim claim) const;
   void continue_proofs();
   static void send_proofs(Requester& requester);
 

@@ -69,7 +69,7 @@ class Follower final : private PrimaryLinkHandler {
     return get_assignment(partition).epoch == epoch;
   }
   void on_backfill_end(PrimaryLink& link, const SessionIndex& position) override;
-  void on_claims(PrimaryLink& link, std::span<const CopyClaim> claims) override { prover_.add_claims(link, claims); }
+  void on_claims(PrimaryLink& link, const CopyClaims& request) override { prover_.add_claims(link, request); }
   void on_link_lost(PrimaryLink& link) override;
 
   PrimaryLinkHandler& get_handler() { return *this; }

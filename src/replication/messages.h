@@ -148,10 +148,12 @@ struct CopyClaims {
   static constexpr uint8_t kType = 10;
 
   std::vector<CopyClaim> claims;
+  /// False if the sender needs the space. The holder then answers at once, from the damage that it knows.
+  bool needs_device_reads = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(claims);
+    archive(claims, needs_device_reads);
   }
 };
 

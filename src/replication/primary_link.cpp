@@ -178,7 +178,7 @@ void PrimaryLink::on_message(MessageType type, ByteView body) {
       }
     }
   } else if (type == CopyClaims::kType) {
-    handler_.on_claims(*this, decode<CopyClaims>(*message).claims);
+    handler_.on_claims(*this, decode<CopyClaims>(*message));
   } else {
     throw FormatError("unexpected message type " + std::to_string(type) + " from a primary");
   }

@@ -26,7 +26,7 @@ class PrimaryLinkHandler {
   /// `writer` has the whole payload, or is null if that did not fit.
   virtual void on_entry(PrimaryLink& link, const FinishEntry& message, ByteView descriptor, PayloadWriter* writer) = 0;
   virtual void on_backfill_end(PrimaryLink& link, const SessionIndex& position) = 0;
-  virtual void on_claims(PrimaryLink& link, std::span<const CopyClaim> claims) = 0;
+  virtual void on_claims(PrimaryLink& link, const CopyClaims& request) = 0;
   /// The callee destroys the link.
   virtual void on_link_lost(PrimaryLink& link) = 0;
 };

@@ -1,6 +1,7 @@
 #include "replication/restorer.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include <spdlog/spdlog.h>
@@ -360,9 +361,9 @@ std::set<EntryIndex> Restorer::list_corrupt_entries_that_tail_releases(Partition
 }
 
 void Restorer::start_verifier(PartitionId partition, Restore& restore) {
-  restore.verifier =
-      std::make_unique<CopyVerifier>(context_.loop, store_, partition, UINT64_MAX,
-                                     [this, partition, &restore] { advance_restore(partition, restore); });
+  restore.verifier = std::make_unique<CopyVerifier>(
+      context_.loop, store_, partition, UINT64_MAX, std::numeric_limits<double>::infinity(),
+      [this, partition, &restore] { advance_restore(partition, restore); });
 }
 
 /// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed. Only damage

@@ -599,8 +599,11 @@ TEST_F(ObsoleteCopyTest, StaysIfTheListedHoldersLackItsCommittedEntries) {
 }
 
 TEST_F(ObsoleteCopyTest, SuppliesAnEntryWithUnreadDamageAfterAMoveAndADiskLoss) {
+  // Node 1 then has the space to wait for the reads.
+  write_and_commit({.key = 1, .releases = kEarlierEntries});
+  simulation_.run_for(200ms);
   ASSERT_TRUE(cluster_.damage_payload(2, 3));
-  EXPECT_EQ(list_holders({cluster_.make_holder(0), cluster_.make_holder(2)}), kEntryCount);
+  EXPECT_EQ(list_holders({cluster_.make_holder(0), cluster_.make_holder(2)}), kEntryCount / 2 + 1);
   lose_disk(0);
   cluster_.start_node(0);
   expect_two_complete_copies();
