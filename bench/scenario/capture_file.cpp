@@ -19,7 +19,7 @@ CaptureFile read_capture_file(const std::filesystem::path& path) {
   std::optional<double> first_timestamp_s;
   double time_s = 0;
   size_t offset = 0;
-  while (offset + CaptureFramer::kPrefixBytes <= file.bytes.size()) {
+  while (offset + framer.get_prefix_bytes() <= file.bytes.size()) {
     const uint8_t* prefix = &file.bytes[offset];
     const CaptureFramer::Record record = framer.measure(prefix);
     if (record.kind == CaptureFramer::Kind::kInvalid) {

@@ -40,28 +40,28 @@ void ChunkCutter::release_memory() {
   buffer_.shrink_to_fit();
 }
 
-bool ChunkCutter::scan_records() {
-  while (!is_damaged_ && end_ - boundary_ >= CaptureFramer::kPrefixBytes) {
-    const uint8_t* const prefix = &buffer_[boundary_];
-    const CaptureFramer::Record record = framer_.measure(prefix);
-    if (record.kind == CaptureFramer::Kind::kInvalid) {
-      is_damaged_ = true;
-    } else if (const size_t size = taken_bytes_ + boundary_ - start_; size > 0 && size + record.size > chunk_bytes_) {
+bool ChunkCutter::scan_records(CaptureReader::InputState open_state) {
+  ByteView input = peek_buffered_bytes().subspan(reader_.get_input_bytes() - offset_);
+  for (CaptureReader::Item item;; next_extent_.reset()) {
+    if (!next_extent_) {
+      if (!reader_.read_item(input, is_finished_ ? CaptureReader::InputState::kEnded : open_state, item)) {
+        return false;
+      }
+      next_extent_ = Extent{item.get_end_offset(), std::max(item.record.size, 1U), item.outcome.has_value()};
+    }
+    if (next_extent_->end_offset <= offset_ + boundary_ - start_) {
+      continue;
+    }
+    const size_t size = taken_bytes_ + boundary_ - start_;
+    if (size > 0 && size + next_extent_->required_bytes > chunk_bytes_) {
       return true;
-    } else if (record.size > end_ - boundary_) {
-      break;
-    } else {
-      framer_.advance(record, prefix);
-      boundary_ += record.size;
+    }
+    const size_t end = start_ + next_extent_->end_offset - offset_;
+    boundary_ = next_extent_->is_record ? end : std::min(end, boundary_ + chunk_bytes_ - size);
+    if (boundary_ < end) {
+      return true;
     }
   }
-  is_damaged_ |= is_finished_;
-  if (is_damaged_) {  // What follows is not whole records, so any cut will do.
-    boundary_ =
-        std::max(boundary_, std::min(end_, start_ + chunk_bytes_ - std::min<size_t>(taken_bytes_, chunk_bytes_)));
-    return boundary_ < end_;
-  }
-  return false;
 }
 
 ChunkCutter::Chunk ChunkCutter::cut(bool is_last) {
@@ -74,7 +74,7 @@ ChunkCutter::Chunk ChunkCutter::cut(bool is_last) {
 }
 
 std::optional<ChunkCutter::Chunk> ChunkCutter::take_chunk() {
-  if (scan_records()) {
+  if (scan_records(CaptureReader::InputState::kOpen)) {
     return cut(false);
   }
   if (is_finished_ && !has_returned_last_) {
@@ -86,6 +86,9 @@ std::optional<ChunkCutter::Chunk> ChunkCutter::take_chunk() {
 std::optional<ChunkCutter::Chunk> ChunkCutter::take_part() {
   if (auto chunk = take_chunk()) {
     return chunk;
+  }
+  if (scan_records(CaptureReader::InputState::kPaused)) {
+    return cut(false);
   }
   if (boundary_ == start_) {
     return std::nullopt;

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "eagerpipe/bytes.h"
-#include "stages/reassembly/capture_framer.h"
+#include "stages/reassembly/capture_reader.h"
 
 namespace eagerpipe {
 
@@ -13,8 +13,8 @@ inline constexpr uint32_t kDefaultChunkBytes = 4'000'000;
 /// Cuts a capture into chunks at record boundaries, as its bytes arrive.
 ///
 /// A chunk is the longest run of whole records of at most `chunk_bytes`; a larger record is a chunk of its own. The
-/// cuts do not depend on how the bytes arrive. Input that is not a capture, or follows a corrupt record, is cut every
-/// `chunk_bytes` and passed on, so that the reassembly stage reports it.
+/// cuts do not depend on how the bytes arrive. Damage, and input that is not a capture, is cut anywhere
+/// and passed on, so that the reassembly stage reports it.
 ///
 /// The bytes of a returned chunk are valid until the next call of get_space() or append().
 class ChunkCutter {
@@ -57,11 +57,21 @@ class ChunkCutter {
 
  private:
   /// Advances boundary_, and returns whether the chunk that ends there cannot grow.
-  bool scan_records();
+  bool scan_records(CaptureReader::InputState open_state);
   Chunk cut(bool is_last);
 
   uint32_t chunk_bytes_;
-  CaptureFramer framer_;
+  /// A record or damage that reader_ has returned.
+  struct Extent {
+    uint64_t end_offset = 0;
+    /// The space that it needs in a chunk that is not empty.
+    uint32_t required_bytes = 0;
+    bool is_record = false;
+  };
+
+  CaptureReader reader_;
+  /// It starts at boundary_.
+  std::optional<Extent> next_extent_;
   Bytes buffer_;
   /// Indexes into buffer_: the current chunk's start, the end of its whole records, and the end of the input.
   size_t start_ = 0;
@@ -70,7 +80,6 @@ class ChunkCutter {
   /// What take_part has returned of the current chunk.
   size_t taken_bytes_ = 0;
   uint64_t offset_ = 0;
-  bool is_damaged_ = false;
   bool is_finished_ = false;
   bool has_returned_last_ = false;
 };

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "stages/reassembly/capture_parser.h"
+#include "stages/reassembly/capture_reader.h"
 
 namespace eagerpipe {
 
@@ -11,7 +11,7 @@ class RecordFilter {
  public:
   /// Returns `size` bytes to read input into; commit then says how many were filled.
   MutableByteView get_space(size_t size);
-  void commit(size_t size) { end_ += size; }
+  void commit(size_t size);
   void release_memory();
 
   /// Returns consecutive records of at most `max_bytes`, or one; none if it needs more input. They are valid until the
@@ -23,31 +23,37 @@ class RecordFilter {
   /// Further input is useless: the file is no capture, or has only the zeros of a preallocation left.
   bool is_stopped() const;
   /// The input so far ends in damage, or else inside a record or in zeros, which a writer may still replace.
-  bool ends_in_damage() const { return is_searching_; }
-  bool ends_inside_record() const { return start_ < end_; }
-  bool ends_in_zeros() const { return zero_bytes_ > 0; }
+  bool ends_in_damage() const { return has_skipped_ && !ends_in_zeros(); }
+  bool ends_inside_record() const { return returned_offset_ < end_offset_; }
+  bool ends_in_zeros() const;
   /// Describes the first damage; empty if there is none.
-  const std::string& get_damage() const { return damage_; }
+  std::string get_damage() const { return has_passed_damage_ || !ends_in_zeros() ? damage_ : ""; }
 
  private:
-  enum class Check : uint8_t { kValid, kInvalid, kIncomplete };
+  struct Record {
+    uint64_t offset = 0;
+    uint64_t end_offset = 0;
+    bool is_pcap_packet = false;
+  };
 
-  ByteView get_bytes(size_t index) const { return ByteView(buffer_).subspan(index, end_ - index); }
-  /// `is_strict` accepts only what packet data is unlikely to resemble.
-  Check check_record(ByteView bytes, bool is_strict, CaptureFramer::Record& record) const;
-  /// Moves start_ past zeros and damage. Returns false if it needs more input.
-  bool find_record(bool is_at_end);
-  void begin_search();
+  ByteView get_bytes(uint64_t offset, uint64_t end_offset) const {
+    return ByteView(buffer_).subspan(offset - buffer_offset_, end_offset - offset);
+  }
+  std::optional<Record> read_record(bool is_at_end);
 
-  CaptureParser parser_;
+  CaptureReader reader_;
+  /// It was read, but not yet returned.
+  std::optional<Record> next_record_;
+  /// Has the input from buffer_offset_ to end_offset_.
   Bytes buffer_;
-  /// Indexes into buffer_, which starts at `buffer_offset_` of the input.
-  size_t start_ = 0;
-  size_t end_ = 0;
   uint64_t buffer_offset_ = 0;
-  /// The zeros that were skipped since the last record.
-  uint64_t zero_bytes_ = 0;
-  bool is_searching_ = false;
+  uint64_t end_offset_ = 0;
+  /// The end of the last record that was returned, and of the last byte that is not 0.
+  uint64_t returned_offset_ = 0;
+  uint64_t nonzero_end_offset_ = 0;
+  /// There is damage after returned_offset_; before it.
+  bool has_skipped_ = false;
+  bool has_passed_damage_ = false;
   bool follows_damage_ = false;
   std::string damage_;
 };

@@ -2,14 +2,14 @@
 
 #include <string>
 
-#include "stages/reassembly/capture_parser.h"
+#include "stages/reassembly/capture_reader.h"
 
 namespace eagerpipe {
 
 /// Follows the chunks of one capture file, as a ChunkCutter cuts them, to learn what the tap must know about it.
 class CaptureScanner {
  public:
-  /// Returns the length of the whole, valid records at the start of `chunk`; 0 for every chunk after damage.
+  /// Returns the index in `chunk` at which its last whole record ends, or 0.
   size_t scan(ByteView chunk);
 
   /// After the last chunk: why the input is not an intact capture; empty if it is.
@@ -26,21 +26,19 @@ class CaptureScanner {
   /// The offset after the first packet; 0 before it.
   uint64_t get_first_packet_end() const { return first_packet_end_; }
   /// Some bytes were not whole, valid records.
-  bool has_damage() const { return !damaged_prefix_.empty(); }
+  bool has_damage() const { return !damage_.empty() || reader_.get_offset() < reader_.get_input_bytes(); }
 
  private:
-  bool scan_record(CaptureFramer::Record record, const uint8_t* bytes);
+  void scan_record(const CaptureReader::Item& item);
 
-  CaptureParser parser_;
+  CaptureReader reader_;
   Bytes preamble_;
   int64_t time_ns_ = 0;
   int64_t first_time_ns_ = 0;
   uint64_t packet_count_ = 0;
   uint64_t first_packet_end_ = 0;
-  uint64_t valid_bytes_ = 0;
-  /// The first bytes after the valid records, up to CaptureFramer::kPrefixBytes.
-  Bytes damaged_prefix_;
-  bool is_block_corrupt_ = false;
+  /// The first one.
+  std::string damage_;
 };
 
 }  // namespace eagerpipe

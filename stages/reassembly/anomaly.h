@@ -22,6 +22,7 @@ enum class Anomaly : uint8_t {
   kTcpBufferEvicted,
   kFlowEvicted,
   kTimeOutlier,
+  kFragmentUnverified,
 };
 
 inline constexpr auto kAnomalyNames = std::to_array<std::string_view>({
@@ -39,6 +40,7 @@ inline constexpr auto kAnomalyNames = std::to_array<std::string_view>({
     "stream.buffer_evicted",
     "flow.evicted",
     "capture.time_outlier",
+    "defrag.unverified",
 });
 
 }  // namespace eagerpipe

@@ -5,7 +5,6 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint32_t kPcapHeaderBytes = 24;
 constexpr uint32_t kSectionBlockType = 0x0a0d0d0a;
 constexpr uint32_t kByteOrderMagic = 0x1a2b3c4d;
 constexpr uint32_t kMinSectionBlockBytes = 28;
@@ -55,10 +54,10 @@ CaptureFramer::Record CaptureFramer::measure_other(const uint8_t* prefix) const 
     if (file.format_ == CaptureFormat::kPcapng) {
       return check_block_size(Kind::kPcapngSection, file.load<uint32_t>(prefix + 4), kMinSectionBlockBytes);
     }
-    // A packet's timestamp can equal a magic number and version. Its captured length is then where a header has the
-    // time zone, which writers set to 0.
-    if (file.is_pcap() && (!is_pcap() || load_native<uint32_t>(prefix + 8) == 0)) {
-      return {Kind::kPcapHeader, kPcapHeaderBytes};
+    // A packet's timestamp can equal a magic number and version. Its lengths are then where a header has the time zone
+    // and the number of significant digits, which is far below the size of an IP header.
+    if (file.is_pcap() && (!is_pcap() || !is_plausible(prefix) || load<uint32_t>(prefix + 12) < 20)) {
+      return {Kind::kPcapHeader, kPcapFileHeaderBytes};
     }
   }
   if (format_ == CaptureFormat::kPcapng) {
@@ -67,10 +66,28 @@ CaptureFramer::Record CaptureFramer::measure_other(const uint8_t* prefix) const 
   return is_pcap() ? measure_pcap_packet(prefix) : Record{};
 }
 
+bool CaptureFramer::has_magic_number(const uint8_t* prefix) {
+  return load_native<uint32_t>(prefix) == kSectionBlockType ||
+         get_pcap_format(load_native<uint32_t>(prefix)) != CaptureFormat::kUnknown ||
+         get_pcap_format(load_big_endian<uint32_t>(prefix)) != CaptureFormat::kUnknown;
+}
+
+bool CaptureFramer::is_plausible_block(const uint8_t* header) const {
+  const auto size = load<uint32_t>(header + 4);
+  return load<uint32_t>(header) - 1 < kPacketBlockType && size >= kPrefixBytes && size <= kMaxPlausibleBytes &&
+         size % 4 == 0;
+}
+
 std::string CaptureFramer::describe_invalid_record(const uint8_t* prefix) const {
   if (is_pcap()) {
-    return fmt::format("corrupt pcap record: its captured length {} exceeds the limit of {} bytes",
-                       load<uint32_t>(prefix + 8), kMaxCaptureRecordBytes);
+    const auto captured_bytes = load<uint32_t>(prefix + 8);
+    if (captured_bytes == 0) {
+      return "corrupt pcap record: its timestamp and captured length are 0";
+    }
+    const bool is_above_limit = captured_bytes > kMaxCaptureRecordBytes;
+    return fmt::format("corrupt pcap record: its captured length {} exceeds {} of {} bytes", captured_bytes,
+                       is_above_limit ? "the limit" : "its original length",
+                       is_above_limit ? kMaxCaptureRecordBytes : load<uint32_t>(prefix + 12));
   }
   if (format_ == CaptureFormat::kPcapng || parse_file_header(prefix).format_ == CaptureFormat::kPcapng) {
     return fmt::format("corrupt pcapng block: its length is too short, not a multiple of 4, or above {} bytes",

@@ -17,8 +17,13 @@ enum class CaptureFormat : uint8_t { kUnknown, kPcapng, kPcapMicroseconds, kPcap
 /// Finds the record boundaries of pcap and pcapng files, which may be concatenated in any order.
 class CaptureFramer {
  public:
-  /// No record is shorter, and this many bytes determine a record's size.
+  /// No record is shorter, and outside a pcap file this many bytes determine a record's size.
   static constexpr size_t kPrefixBytes = 12;
+  /// The same within a pcap file. Each `header` parameter points to so many bytes.
+  static constexpr size_t kHeaderBytes = 16;
+  static constexpr uint32_t kPcapFileHeaderBytes = 24;
+  /// Twice the largest snapshot length of the common writers.
+  static constexpr uint32_t kMaxPlausibleBytes = 512U << 10;
 
   enum class Kind : uint8_t { kInvalid, kPcapHeader, kPcapPacket, kPcapngSection, kPcapngBlock };
 
@@ -27,7 +32,9 @@ class CaptureFramer {
     uint32_t size = 0;
   };
 
-  /// Describes the record that starts with the kPrefixBytes at `prefix`.
+  size_t get_prefix_bytes() const { return is_pcap() ? kHeaderBytes : kPrefixBytes; }
+
+  /// Describes the record that starts with the get_prefix_bytes() at `prefix`.
   Record measure(const uint8_t* prefix) const {
     if (is_pcap() && !may_be_file_header(prefix)) [[likely]] {
       return measure_pcap_packet(prefix);
@@ -45,6 +52,55 @@ class CaptureFramer {
   /// Explains why measure() returned kInvalid.
   std::string describe_invalid_record(const uint8_t* prefix) const;
 
+  /// Reads 4 bytes.
+  static bool has_magic_number(const uint8_t* prefix);
+
+  static bool is_file_header(const uint8_t* header) {
+    return may_be_file_header(header) && CaptureFramer().measure_other(header).kind != Kind::kInvalid;
+  }
+
+  /// False for a pcapng block whose leading and trailing lengths differ. `bytes` has all of `record`.
+  static bool has_matching_lengths(Record record, const uint8_t* bytes) {
+    return record.kind < Kind::kPcapngSection || std::memcmp(bytes + 4, bytes + record.size - 4, 4) == 0;
+  }
+
+  /// Whether `header` starts an ordinary packet or block of the current file. Valid records need not be plausible.
+  bool is_plausible(const uint8_t* header) const {
+    if (!is_pcap()) {
+      return format_ == CaptureFormat::kPcapng && is_plausible_block(header);
+    }
+    const auto wire_bytes = load<uint32_t>(header + 12);
+    return load<uint32_t>(header + 4) < get_ticks_per_second() && load<uint32_t>(header + 8) - 1 < wire_bytes &&
+           wire_bytes <= kMaxPlausibleBytes;
+  }
+
+  /// Whether the pcap packet at `header` is within an hour of `seconds`.
+  bool has_time_near(const uint8_t* header, uint32_t seconds) const {
+    return load<uint32_t>(header) - seconds + 3600 <= 2 * 3600;
+  }
+
+  /// Like has_time_near, but a timestamp as small as a record's other fields proves nothing.
+  bool has_recognizable_time(const uint8_t* header, uint32_t seconds) const {
+    return has_time_near(header, seconds) && seconds > get_ticks_per_second();
+  }
+
+  /// Whether `header` is what usually follows a packet with the timestamp `seconds`, which pcapng ignores.
+  bool is_likely_successor(const uint8_t* header, uint32_t seconds) const {
+    return (is_pcap() ? has_time_near(header, seconds) : load<uint32_t>(header) == kPacketBlockType) &&
+           is_plausible(header);
+  }
+
+  /// Whether `header` is unlikely to occur outside a capture: a file header, or a pcap packet near `seconds`.
+  bool is_recognizable(const uint8_t* header, uint32_t seconds) const {
+    return (is_pcap() && has_recognizable_time(header, seconds) && is_plausible(header)) || is_file_header(header);
+  }
+
+  int64_t get_pcap_time_ns(const uint8_t* header) const {
+    const int64_t tick_ns = format_ == CaptureFormat::kPcapNanoseconds ? 1 : 1000;
+    return load<uint32_t>(header) * int64_t{1'000'000'000} + load<uint32_t>(header + 4) * tick_ns;
+  }
+
+  bool is_pcap() const { return format_ >= CaptureFormat::kPcapMicroseconds; }
   CaptureFormat get_format() const { return format_; }
   uint32_t get_pcap_record_header_bytes() const { return format_ == CaptureFormat::kPcapModified ? 24 : 16; }
 
@@ -60,7 +116,14 @@ class CaptureFramer {
   }
 
  private:
-  bool is_pcap() const { return format_ >= CaptureFormat::kPcapMicroseconds; }
+  static constexpr uint32_t kPacketBlockType = 6;
+  /// Some writers count a link-layer header only in the captured length.
+  static constexpr uint64_t kMaxExcessBytes = 256;
+
+  uint32_t get_ticks_per_second() const {
+    return format_ == CaptureFormat::kPcapNanoseconds ? 1'000'000'000 : 1'000'000;
+  }
+  bool is_plausible_block(const uint8_t* header) const;
 
   /// Every magic number starts with one of these byte pairs.
   static bool may_be_file_header(const uint8_t* prefix) {
@@ -70,7 +133,9 @@ class CaptureFramer {
 
   Record measure_pcap_packet(const uint8_t* prefix) const {
     const auto captured_bytes = load<uint32_t>(prefix + 8);
-    if (captured_bytes > kMaxCaptureRecordBytes) {
+    const auto wire_bytes = load<uint32_t>(prefix + 12);
+    if (captured_bytes > kMaxCaptureRecordBytes || (wire_bytes > 0 && captured_bytes > wire_bytes + kMaxExcessBytes) ||
+        (captured_bytes == 0 && load_native<uint32_t>(prefix) == 0)) {
       return {};
     }
     return {Kind::kPcapPacket, get_pcap_record_header_bytes() + captured_bytes};

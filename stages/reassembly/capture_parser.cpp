@@ -53,9 +53,6 @@ CaptureParser::Outcome CaptureParser::parse_other(CaptureFramer::Record record, 
     interfaces_ = {Interface{.link_type = static_cast<uint16_t>(framer_.load<uint32_t>(bytes + 20))}};
     return Outcome::kMetadata;
   }
-  if (framer_.load<uint32_t>(bytes + record.size - 4) != record.size) {
-    return Outcome::kLengthMismatch;
-  }
   if (record.kind == Kind::kPcapngSection) {
     interfaces_.clear();
     return Outcome::kMetadata;
@@ -92,6 +89,8 @@ bool CaptureParser::read_options(ByteView options, Handler handle_option) const 
 
 CaptureParser::Outcome CaptureParser::parse_interface_block(ByteView body) {
   if (interfaces_.size() >= kMaxInterfaceCount) {
+    framer_ = {};
+    interfaces_.clear();
     return Outcome::kTooManyInterfaces;
   }
   // Even a corrupt description takes its index, so that later interfaces keep theirs.

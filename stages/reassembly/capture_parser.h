@@ -31,8 +31,8 @@ class CaptureParser {
     kUnknownInterface,
     /// The block's contents are corrupt, but the next block's position is known.
     kCorruptContents,
+    /// The rest of the file cannot be read.
     kTooManyInterfaces,
-    kLengthMismatch,
   };
 
   static constexpr size_t kMaxInterfaceCount = 65'536;
@@ -42,10 +42,17 @@ class CaptureParser {
   /// `record` is get_framer().measure(bytes), and all its bytes are present. Sets `packet` if it returns kPacket.
   Outcome parse(CaptureFramer::Record record, const uint8_t* bytes, CapturedPacket& packet) {
     if (record.kind == CaptureFramer::Kind::kPcapPacket && !interfaces_.empty()) [[likely]] {
-      parse_pcap_packet({bytes, record.size}, packet);
+      packet = parse_pcap_packet({bytes, record.size});
       return Outcome::kPacket;
     }
     return parse_other(record, bytes, packet);
+  }
+
+  CapturedPacket parse_pcap_packet(ByteView record) const {
+    const ByteView bytes = record.subspan(framer_.get_pcap_record_header_bytes());
+    return {bytes, std::max<uint32_t>(framer_.load<uint32_t>(&record[12]), bytes.size()),
+            interfaces_.empty() ? uint16_t{UINT16_MAX} : interfaces_[0].link_type,
+            framer_.get_pcap_time_ns(record.data())};
   }
 
   /// The packets that pcapng blocks have declared as dropped since the last call.
@@ -92,15 +99,6 @@ class CaptureParser {
       archive(time_offset_s, snapshot_length, link_type, time_resolution);
     }
   };
-
-  void parse_pcap_packet(ByteView record, CapturedPacket& packet) const {
-    const int64_t tick_ns = framer_.get_format() == CaptureFormat::kPcapNanoseconds ? 1 : 1000;
-    packet.bytes = record.subspan(framer_.get_pcap_record_header_bytes());
-    packet.wire_bytes = std::max<uint32_t>(framer_.load<uint32_t>(&record[12]), packet.bytes.size());
-    packet.link_type = interfaces_[0].link_type;
-    packet.time_ns =
-        framer_.load<uint32_t>(record.data()) * int64_t{1'000'000'000} + framer_.load<uint32_t>(&record[4]) * tick_ns;
-  }
 
   Outcome parse_other(CaptureFramer::Record record, const uint8_t* bytes, CapturedPacket& packet);
   Outcome parse_interface_block(ByteView body);

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "stages/reassembly/flow_key.h"
@@ -11,6 +12,9 @@
 namespace eagerpipe {
 
 /// Reassembles IPv4 and IPv6 fragments. The oldest datagram is dropped first, by timeout or at the state limit.
+///
+/// A sender reuses an identification long before the timeout (RFC 4963), so the fragments that are left of an earlier
+/// datagram must not be joined to a later one.
 class FragmentTable {
  public:
   struct Datagram {
@@ -26,7 +30,7 @@ class FragmentTable {
   /// Drops the datagrams whose deadline is at or before `clock_ns`.
   void expire(uint64_t clock_ns, StreamContext& context) {
     while (!entries_.empty() && entries_.front().deadline_ns <= clock_ns) {
-      drop_oldest(Anomaly::kFragmentIncomplete, context);
+      drop_entry(entries_.begin(), Anomaly::kFragmentIncomplete, context);
     }
   }
 
@@ -36,20 +40,42 @@ class FragmentTable {
   void load(ByteReader& reader, uint8_t version);
 
  private:
-  struct Entry {
-    /// The ports hold the fragment identification.
-    FlowKey key;
-    uint64_t deadline_ns = 0;
+  struct FragmentSet {
     /// 0 until the last fragment arrives.
     uint32_t total_bytes = 0;
     PacketOrigin origin;
     SegmentBuffer fragments;
 
-    size_t get_state_bytes() const { return 320 + fragments.get_state_bytes(); }
+    /// Returns false if `fragment` differs from stored bytes.
+    bool add_fragment(const DecodedPacket& fragment, const PacketOrigin& fragment_origin);
     bool is_complete() const;
     Datagram concatenate() const;
+    void save(ByteWriter& writer) const;
+    void load(ByteReader& reader, uint8_t version);
+  };
+
+  struct Entry {
+    /// The ports hold the fragment identification.
+    FlowKey key;
+    uint64_t deadline_ns = 0;
+    /// StreamContext's clock at the last fragment.
+    uint64_t last_clock_ns = 0;
+    /// The datagrams of the same hosts that have started and been completed since the last fragment.
+    uint32_t later_datagram_count = 0;
+    /// An interruption had enough packets to use every identification.
+    bool may_have_wrapped = false;
+    FragmentSet all;
+    /// The fragments since the last interruption, which may be those of a new datagram. Empty without one.
+    FragmentSet recent;
+
+    size_t get_state_bytes() const {
+      return 512 + all.fragments.get_state_bytes() + recent.fragments.get_state_bytes();
+    }
   };
   using Entries = std::list<Entry>;
+
+  /// A FlowKey without the identification, the offset of the last fragment, and the identification.
+  using OrderKey = std::tuple<std::array<uint64_t, 6>, uint64_t, uint32_t>;
 
   struct KeyLess {
     bool operator()(const FlowKey& left, const FlowKey& right) const {
@@ -57,12 +83,28 @@ class FragmentTable {
     }
   };
 
-  void drop_oldest(Anomaly reason, StreamContext& context);
-  void erase(Entries::iterator entry);
+  struct Indexes {
+    std::map<FlowKey, Entries::iterator, KeyLess> by_key;
+    std::map<OrderKey, Entries::iterator> by_order;
+  };
 
-  /// In order of first arrival.
+  static OrderKey make_order_key(const FlowKey& key, uint64_t offset);
+  /// Whether the fragments before `entry.recent`, to which `fragment` was just added, belong to another datagram.
+  static bool has_stale_fragments(const Entry& entry, const DecodedPacket& fragment, StreamContext& context);
+
+  /// Removes the entry of `key`, or returns a new one. `position` is set to its successor in entries_.
+  Entry take_entry(const FlowKey& key, Entries::iterator& position, const StreamContext& context);
+  /// Returns false if the table already has the entry's key.
+  bool insert_entry(Entries::iterator position, Entry entry);
+  Entry remove_entry(Entries::iterator position);
+  void drop_entry(Entries::iterator position, Anomaly reason, StreamContext& context);
+  /// Counts the complete datagram `entry` in the earlier entries of its hosts.
+  void age_earlier_entries(const Entry& entry, StreamContext& context);
+
+  /// In order of their deadlines.
   Entries entries_;
-  std::map<FlowKey, Entries::iterator, KeyLess> entries_by_key_;
+  /// Null until the first entry.
+  std::unique_ptr<Indexes> indexes_;
   size_t state_bytes_ = 0;
 };
 

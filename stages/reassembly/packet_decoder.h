@@ -85,7 +85,12 @@ DecodeStatus decode_packet(uint16_t link_type, PacketBytes frame, DecodedPacket&
 /// Continues with the reassembled payload of the datagram that the fragment in `packet` completed.
 DecodeStatus decode_reassembled(PacketBytes datagram, DecodedPacket& packet);
 
+/// `segment` is the TCP or UDP header and payload of a datagram with the addresses and the protocol of `packet`.
+bool has_valid_checksum(const DecodedPacket& packet, ByteView segment);
+
 /// `packet` is a TCP segment. The result is false if it is truncated.
-bool has_valid_tcp_checksum(const DecodedPacket& packet);
+inline bool has_valid_tcp_checksum(const DecodedPacket& packet) {
+  return has_valid_checksum(packet, {packet.tcp_header, std::to_address(packet.payload.get_captured().end())});
+}
 
 }  // namespace eagerpipe

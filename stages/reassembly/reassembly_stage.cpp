@@ -4,7 +4,7 @@
 
 #include <fmt/core.h>
 
-#include "stages/reassembly/capture_parser.h"
+#include "stages/reassembly/capture_reader.h"
 #include "stages/reassembly/flow_tracker.h"
 #include "stages/reassembly/fragment_table.h"
 #include "stages/reassembly/time_jump_buffer.h"
@@ -12,8 +12,9 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 3;
-constexpr size_t kPrefixBytes = CaptureFramer::kPrefixBytes;
+using InputState = CaptureReader::InputState;
+
+constexpr uint8_t kSnapshotVersion = 4;
 /// With a size of 0, it marks a held packet of a quarantined chunk, of which only the time remains.
 constexpr uint16_t kQuarantinedLinkType = UINT16_MAX;
 
@@ -43,6 +44,12 @@ class ReassemblyProcessor final : public StreamProcessor {
   void begin_chunk(const ChunkInfo& chunk, StageOutput& output) override {
     context_.begin_call({}, output);
     has_finished_chunk_ = false;
+    if (chunk.is_quarantined) {  // A whole record that still waits is not this chunk's.
+      ByteView input;
+      for (CaptureReader::Item item; reader_.read_item(input, InputState::kPaused, item);) {
+        handle_item(item);
+      }
+    }
     is_quarantined_ = chunk.is_quarantined;
     has_input_ = false;
     if (is_quarantined_) {
@@ -58,10 +65,7 @@ class ReassemblyProcessor final : public StreamProcessor {
       return 0;
     }
     ByteView rest = input;
-    while (!rest.empty() && !output.is_full()) {
-      const size_t size = partial_.empty() ? consume_record(rest) : 0;
-      rest = rest.subspan(size > 0 ? size : extend_partial(rest));
-    }
+    read_items(rest, InputState::kOpen, output);
     return input.size() - rest.size();
   }
 
@@ -70,8 +74,11 @@ class ReassemblyProcessor final : public StreamProcessor {
     if (context_.drain_backlog() && !has_finished_chunk_) {
       // A stage before this one gets no bytes of a quarantined chunk.
       if (is_quarantined_ && !has_input_ && chunk.byte_count > 0) {
-        partial_ = Bytes();
-        offset_ = chunk.offset + chunk.byte_count;
+        reader_.skip_to(chunk.offset + chunk.byte_count);
+      }
+      const InputState open_state = chunk.time_ns > 0 || is_quarantined_ ? InputState::kPaused : InputState::kOpen;
+      if (ByteView input; !read_items(input, chunk.is_last ? InputState::kEnded : open_state, output)) {
+        return false;
       }
       if (chunk.time_ns > 0 || chunk.is_last) {
         release_held_packets(chunk.time_ns > 0 ? chunk.time_ns : kMaxTimeNs);
@@ -92,17 +99,17 @@ class ReassemblyProcessor final : public StreamProcessor {
   void write_snapshot(Bytes& snapshot) const override {
     snapshot.reserve(snapshot.size() + get_state_bytes() / 2);
     ByteWriter writer(snapshot);
-    writer(kSnapshotVersion, offset_, is_skipping_, partial_, parser_, context_);
+    writer(kSnapshotVersion, reader_, context_);
     fragments_.save(writer);
     flows_.save(writer);
-    parser_.save_drop_counters(writer);
+    reader_.save_extension(writer);
     held_packets_.save(writer);
     writer(file_packet_count_);
   }
 
   size_t get_state_bytes() const override {
-    return sizeof *this + partial_.size() + parser_.get_state_bytes() + fragments_.get_state_bytes() +
-           flows_.get_state_bytes() + held_packets_.get_state_bytes();
+    return sizeof *this + reader_.get_state_bytes() + fragments_.get_state_bytes() + flows_.get_state_bytes() +
+           held_packets_.get_state_bytes();
   }
 
  private:
@@ -112,97 +119,43 @@ class ReassemblyProcessor final : public StreamProcessor {
       throw FormatError(fmt::format("reassembly snapshot has version {}; expected 1 to {}", version, kSnapshotVersion));
     }
     ByteReader reader(snapshot.subspan(1));
-    reader(offset_, is_skipping_, partial_, parser_, context_);
+    reader(reader_, context_);
     fragments_.load(reader, version);
     flows_.load(reader, version);
-    if (version >= 2) {
-      parser_.load_drop_counters(reader);
-    }
+    reader_.load_extension(reader, version);
     held_packets_.load(reader, version);
     if (version >= 3) {
       reader(file_packet_count_);
     }
-    if (partial_.size() >= get_required_bytes(partial_)) {
-      throw FormatError("reassembly snapshot holds a whole capture record as a partial one");
-    }
   }
 
-  /// How many bytes consume_record needs, as far as `bytes` tell.
-  size_t get_required_bytes(ByteView bytes) const {
-    return bytes.size() < kPrefixBytes
-               ? kPrefixBytes
-               : std::max<size_t>(parser_.get_framer().measure(bytes.data()).size, kPrefixBytes);
-  }
-
-  /// Copies a record that straddles calls, and handles it once it is whole. Returns the size taken from `input`.
-  size_t extend_partial(ByteView input) {
-    const size_t size = std::min(get_required_bytes(partial_) - partial_.size(), input.size());
-    append_bytes(partial_, input.first(size));
-    if (const size_t consumed_bytes = consume_record(partial_); consumed_bytes > 0) {
-      partial_ = Bytes(partial_.begin() + static_cast<ptrdiff_t>(consumed_bytes), partial_.end());
-      // While skipping, one byte is consumed. If the others all came from `input`, parsing in place can resume.
-      if (partial_.size() <= size) {
-        return size - std::exchange(partial_, {}).size();
+  /// Returns false, if the output is full, to be called again.
+  bool read_items(ByteView& input, InputState state, const StageOutput& output) {
+    for (CaptureReader::Item item; reader_.read_item(input, state, item);) {
+      __builtin_prefetch(input.data() + std::min<size_t>(64, input.size()));  // The next packet's headers.
+      handle_item(item);
+      if (output.is_full()) {
+        return false;
       }
     }
-    return size;
+    return true;
   }
 
-  /// Handles the record at the start of `bytes` and returns its size, or returns 0 if it is incomplete.
-  size_t consume_record(ByteView bytes) {
-    if (bytes.size() < kPrefixBytes) {
-      return 0;
-    }
-    const CaptureFramer::Record record = parser_.get_framer().measure(bytes.data());
-    if (record.kind == CaptureFramer::Kind::kInvalid) [[unlikely]] {
-      if (!is_skipping_) {
-        skip_to_next_file(parser_.get_framer().describe_invalid_record(bytes.data()));
-      }
-      ++offset_;
-      return 1;
-    }
-    if (record.size > bytes.size()) {
-      return 0;
-    }
-    // The next record's headers.
-    __builtin_prefetch(bytes.data() + record.size);
-    __builtin_prefetch(bytes.data() + std::min<size_t>(record.size + 64, bytes.size()));
-    CapturedPacket packet;
-    if (const auto outcome = parser_.parse(record, bytes.data(), packet); outcome == CaptureParser::Outcome::kPacket) {
-      handle_packet(packet);
-    } else {
-      handle_other_record(outcome);
-      if (record.kind == CaptureFramer::Kind::kPcapHeader || record.kind == CaptureFramer::Kind::kPcapngSection) {
-        file_packet_count_ = 0;
-      }
-    }
-    offset_ += record.size;
-    return record.size;
-  }
-
-  void handle_other_record(CaptureParser::Outcome outcome) {
-    using enum CaptureParser::Outcome;
-    is_skipping_ = false;
-    if (outcome == kUnknownInterface) {
+  void handle_item(const CaptureReader::Item& item) {
+    if (item.outcome == CaptureParser::Outcome::kPacket) [[likely]] {
+      handle_packet(item.packet, item.offset);
+    } else if (item.outcome == CaptureParser::Outcome::kUnknownInterface) {
       ++packet_count_;
       context_.count_undecoded(Anomaly::kUnknownInterface, 1);
-    } else if (outcome == kCorruptContents) {
-      emit_error(fmt::format("corrupt pcapng block at offset {}: its contents exceed its length", offset_));
-    } else if (outcome == kTooManyInterfaces) {
-      skip_to_next_file(fmt::format("pcapng section has more than {} interfaces", CaptureParser::kMaxInterfaceCount));
-    } else if (outcome == kLengthMismatch) {
-      skip_to_next_file("corrupt pcapng block: its leading and trailing lengths differ");
+    } else if (item.outcome && item.record.kind != CaptureFramer::Kind::kPcapngBlock) {
+      file_packet_count_ = 0;
+    }
+    if (!item.damage.empty()) [[unlikely]] {
+      emit_error(item.damage);
     }
   }
 
-  void skip_to_next_file(std::string_view cause) {
-    emit_error(fmt::format("{} (offset {}); input is skipped until the next file header", cause, offset_));
-    emit_capture_drops();
-    parser_ = {};
-    is_skipping_ = true;
-  }
-
-  void handle_packet(CapturedPacket packet) {
+  void handle_packet(CapturedPacket packet, uint64_t offset) {
     if (is_quarantined_) [[unlikely]] {
       // Its time still ends the flows that are due, one of which may be what makes a later stage fail.
       packet = {.link_type = kQuarantinedLinkType, .time_ns = packet.time_ns};
@@ -214,13 +167,13 @@ class ReassemblyProcessor final : public StreamProcessor {
       release_held_packets(packet.time_ns == CapturedPacket::kNoTime ? kMaxTimeNs : packet.time_ns);
     }
     if (is_quarantined_ || !held_packets_.is_empty() || is_time_jump(packet.time_ns)) [[unlikely]] {
-      held_packets_.add_packet(packet, offset_);
+      held_packets_.add_packet(packet, offset);
       release_held_packets(std::nullopt);
       return;
     }
     packet.time_ns = packet.time_ns == CapturedPacket::kNoTime ? context_.get_time_ns() : packet.time_ns;
     advance_time(packet.time_ns);
-    decode_and_track(packet, offset_);
+    decode_and_track(packet, offset);
   }
 
   bool is_time_jump(int64_t time_ns) const { return time_ns - context_.get_time_ns() >= TimeJumpBuffer::kMinJumpNs; }
@@ -278,9 +231,13 @@ class ReassemblyProcessor final : public StreamProcessor {
   }
 
   void advance_time(int64_t time_ns) {
-    context_.observe_time(time_ns);
+    const int64_t max_time_ns = context_.get_time_ns() + context_.get_settings().get_max_timeout_ns();
+    context_.observe_time(std::min(time_ns, max_time_ns));
     flows_.expire();
     fragments_.expire(context_.get_clock_ns(), context_);
+    if (time_ns > max_time_ns) [[unlikely]] {
+      context_.skip_time(time_ns);
+    }
     if (context_.are_anomalies_due()) [[unlikely]] {
       context_.emit_anomalies();
     }
@@ -295,41 +252,29 @@ class ReassemblyProcessor final : public StreamProcessor {
     }
     fragments_.expire(UINT64_MAX, context_);
     context_.emit_anomalies();
-    if (is_skipping_) {
-      return true;
-    }
-    if (offset_ == 0 && partial_.size() < kPrefixBytes) {
-      emit_error(fmt::format("not a pcap or pcapng capture: it has only {} bytes", partial_.size()));
-    } else if (!partial_.empty()) {
-      emit_error(
-          fmt::format("truncated capture: it ends {} bytes into the record at offset {}", partial_.size(), offset_));
+    if (reader_.get_input_bytes() == 0) {
+      emit_error(kEmptyCaptureMessage);
     }
     return true;
   }
 
   void emit_capture_drops() {
-    if (const uint64_t count = parser_.take_dropped_packet_count(); count > 0) {
+    if (const uint64_t count = reader_.take_dropped_packet_count(); count > 0) {
       context_.emit(CaptureDropsRecord{count});
     }
   }
 
   void emit_error(std::string_view message) { context_.emit(ErrorRecord{context_.get_time_ns()}, to_bytes(message)); }
 
-  /// The stream offset of the current record.
-  uint64_t offset_ = 0;
   uint32_t packet_count_ = 0;
-  /// After damage, until the next file header.
-  bool is_skipping_ = false;
   bool has_finished_chunk_ = false;
   /// The current chunk gives only its file headers, its interfaces and its packets' times.
   bool is_quarantined_ : 1 = false;
   bool has_input_ : 1 = false;
   /// The packets since the last file header, up to 2.
   uint8_t file_packet_count_ = 2;
-  /// The start of the current record, if it did not arrive whole.
-  Bytes partial_;
   TimeJumpBuffer held_packets_;
-  CaptureParser parser_;
+  CaptureReader reader_;
   StreamContext context_;
   FlowTracker flows_;
   FragmentTable fragments_;

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string_view>
 
 namespace eagerpipe {
 
 inline constexpr uint64_t kSecondNs = 1'000'000'000;
+/// Linux's default.
+inline constexpr uint64_t kFragmentTimeoutNs = 30 * kSecondNs;
 
 struct ReassemblySettings {
   /// Off by default: decode uses a small part of the payload, and the rest would cross the network for nothing (see
@@ -15,6 +18,11 @@ struct ReassemblySettings {
   uint64_t other_timeout_ns = 60 * kSecondNs;
   /// Per stream. Each kind of state has a fixed share, so that a flood of one kind evicts only that kind.
   uint64_t max_state_bytes = 128U << 20;
+
+  /// No flow, fragment or anomaly count is kept longer without a packet.
+  int64_t get_max_timeout_ns() const {
+    return static_cast<int64_t>(std::max({tcp_timeout_ns, other_timeout_ns, kFragmentTimeoutNs}));
+  }
 
   uint64_t get_max_flow_bytes() const { return max_state_bytes / 16 * 12; }
   uint64_t get_max_out_of_order_bytes() const { return max_state_bytes / 16 * 3; }

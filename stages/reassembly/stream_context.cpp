@@ -73,7 +73,7 @@ void StreamContext::save(ByteWriter& writer) const {
 void StreamContext::load(ByteReader& reader) {
   std::vector<uint64_t> counts;
   reader(time_ns_, clock_ns_, anomaly_deadline_ns_, late_packet_count_, counts);
-  if (time_ns_ < 0 || time_ns_ > kMaxTimeNs || clock_ns_ > INT64_MAX || counts.size() > anomaly_counts_.size()) {
+  if (time_ns_ < 0 || time_ns_ > kMaxTimeNs || clock_ns_ > kMaxClockNs || counts.size() > anomaly_counts_.size()) {
     throw FormatError("the packet time or the number of anomaly counters is out of range");
   }
   std::ranges::copy(counts, anomaly_counts_.begin());

@@ -71,13 +71,17 @@ class StreamContext {
   /// `time_ns` is in [0, kMaxTimeNs].
   void observe_time(int64_t time_ns) {
     if (time_ns >= time_ns_) [[likely]] {
-      clock_ns_ = std::min<uint64_t>(clock_ns_ + (time_ns - time_ns_), INT64_MAX);
+      clock_ns_ = std::min<uint64_t>(clock_ns_ + (time_ns - time_ns_), kMaxClockNs);
       time_ns_ = time_ns;
       late_packet_count_ = 0;
     } else {
       observe_late_time(time_ns);
     }
   }
+
+  /// Advances packet time but not the clock, whose range wrong timestamps would exhaust. Nothing may wait for the
+  /// clock.
+  void skip_time(int64_t time_ns) { time_ns_ = time_ns; }
 
   void count_anomaly(Anomaly anomaly, uint64_t count = 1);
 
@@ -96,6 +100,9 @@ class StreamContext {
   void load(ByteReader& reader);
 
  private:
+  /// Adding kMaxTimeNs cannot overflow it. Snapshots before version 4 can have a clock of INT64_MAX.
+  static constexpr uint64_t kMaxClockNs = (uint64_t{3} << 62) - 1;
+
   void add_to_backlog(RecordType type, ByteView body, ByteView tail);
   void observe_late_time(int64_t time_ns);
 

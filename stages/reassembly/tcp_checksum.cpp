@@ -32,28 +32,27 @@ namespace {
   return sum;
 }
 
-[[gnu::always_inline]] inline bool verify_checksum(const DecodedPacket& packet) {
-  const ByteView segment(packet.tcp_header, std::to_address(packet.payload.get_captured().end()));
-  const uint64_t pseudo_header_sum =
-      sum_words({packet.addresses, packet.ip_version == 4 ? 8U : 32U}) + __builtin_bswap32(segment.size() + kTcp);
+[[gnu::always_inline]] inline bool verify_checksum(const DecodedPacket& packet, ByteView segment) {
+  const uint64_t pseudo_header_sum = sum_words({packet.addresses, packet.ip_version == 4 ? 8U : 32U}) +
+                                     __builtin_bswap32(segment.size() + packet.protocol);
   return (pseudo_header_sum + sum_words(segment)) % 0xffff == 0;
 }
 
 #ifdef __x86_64__
-[[gnu::target("avx2")]] bool verify_checksum_with_avx2(const DecodedPacket& packet) {
-  return verify_checksum(packet);
+[[gnu::target("avx2")]] bool verify_checksum_with_avx2(const DecodedPacket& packet, ByteView segment) {
+  return verify_checksum(packet, segment);
 }
 #endif
 
 }  // namespace
 
-bool has_valid_tcp_checksum(const DecodedPacket& packet) {
+bool has_valid_checksum(const DecodedPacket& packet, ByteView segment) {
 #ifdef __x86_64__
   if (__builtin_cpu_supports("avx2")) {
-    return verify_checksum_with_avx2(packet);
+    return verify_checksum_with_avx2(packet, segment);
   }
 #endif
-  return verify_checksum(packet);
+  return verify_checksum(packet, segment);
 }
 
 }  // namespace eagerpipe

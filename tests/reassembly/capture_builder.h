@@ -84,6 +84,17 @@ inline std::string make_udp_frame(const std::string& payload, uint16_t source_po
   return make_frame(make_ipv4(kUdp, make_udp(source_port, 9000, payload)));
 }
 
+/// Fills in the TCP or UDP checksum of an Ethernet frame with an IPv4 header.
+inline std::string add_checksum(std::string frame) {
+  const uint8_t protocol = frame[23];
+  const std::string covered = encode16(protocol) + encode16(frame.size() - 34) + frame.substr(26) + '\0';
+  uint32_t sum = 0;
+  for (size_t index = 0; index + 1 < covered.size(); index += 2) {
+    sum += static_cast<uint8_t>(covered[index]) << 8 | static_cast<uint8_t>(covered[index + 1]);
+  }
+  return frame.replace(protocol == kTcp ? 50 : 40, 2, encode16(0xffff - sum % 0xffff));
+}
+
 struct PcapFormat {
   uint32_t link_type = 1;
   bool is_big_endian = false;

@@ -193,5 +193,22 @@ TEST(Flow, TimesOutAgainAfterTimestampInFuture) {
   EXPECT_THAT(report.anomaly_counts, ElementsAre(Pair("capture.time_reset", 1)));
 }
 
+TEST(Flow, TimesOutAfterManyPeriodsDated1970) {
+  PcapBuilder pcap;
+  for (int64_t period_index = 0; period_index < 24; ++period_index) {
+    pcap.seconds = period_index % 2 == 0 ? 1 : kStartSeconds + 1000 * period_index;
+    for (int index = 0; index < 300; ++index) {
+      pcap.advance(1).add(make_udp_frame("busy"));
+    }
+  }
+  pcap.add(make_udp_frame("idle", 2001));
+  for (int index = 0; index < 100; ++index) {
+    pcap.advance(1).add(make_udp_frame("busy"));
+  }
+  const ReportedFlow flow = reassemble(pcap.bytes).flows.back();
+  EXPECT_EQ(flow.reason, FlowEndReason::kTimeout);
+  EXPECT_EQ(flow.time_ns, flow.counters.end_ns + 60'000'000'000);
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -92,15 +92,6 @@ TEST(Tcp, KeepsZeroBytesThatAreFollowedOrAcknowledged) {
                       make_zeros(4) + "ab" + make_zeros(1));
 }
 
-std::string add_checksum(std::string frame) {
-  const std::string covered = encode16(kTcp) + encode16(frame.size() - 34) + frame.substr(26) + '\0';
-  uint32_t sum = 0;
-  for (size_t index = 0; index + 1 < covered.size(); index += 2) {
-    sum += static_cast<uint8_t>(covered[index]) << 8 | static_cast<uint8_t>(covered[index + 1]);
-  }
-  return frame.replace(50, 2, encode16(0xffff - sum % 0xffff));
-}
-
 TEST(Tcp, PrefersARetransmissionToASegmentWithAWrongChecksum) {
   PcapBuilder pcap;
   pcap.add(add_checksum(make_tcp_frame(kToServer, kSyn, 99))).add(make_tcp_frame(kToClient, kSyn | kAck, 99, "", 100));

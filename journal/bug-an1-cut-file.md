@@ -1,0 +1,28 @@
+# AN1: a cut file discards the intact file after it
+
+**Found by.** A model tester.
+
+**Symptom.** A file that ended inside a record was followed by another, as when `tcpdump -w -` is restarted in one pipe. The
+second file had no events. With exactly 24 bytes missing, there was no error either.
+
+**Cause.** The cut record took the next header as its data, and the search for a header began after that. The stage, the
+chunk cutter, the scanner and the record filter each had their own framing loop, and three of them never resumed within a
+file.
+
+**Fix.** All four use `CaptureReader`. If no likely header follows a record, or none has arrived yet, it looks for a file
+header or a packet header with a near timestamp inside the record. If there is one, the bytes after the record decide between
+a cut and a packet that carries a capture. A header that starts in the last bytes is found in a copy of those 15 bytes;
+waiting instead would delay every packet that ends in a line feed. `find_aligned_cut` handles a cut that leaves the framing
+valid.
+
+**Rejected and failed.** Searching backwards only after an invalid header analyzes the cut packet with foreign bytes, and
+misses aligned cuts. Trusting every embedded header would let any host change the stream's link type. The property tests
+found three mistakes in the first version: a timestamp near 0 counted as evidence, a wrong length that ended at the input's
+end counted as confirmed, and equal timestamps skipped the check for aligned cuts.
+
+**Remaining ambiguity.** After an aligned cut the bytes are a valid capture, so either reading can be wrong. A packet without
+a valid checksum that ends in a header of its own file's format, in the middle of its payload, gives an `error` event and a
+gap of those bytes.
+
+**Test.** `CaptureDamage.*`, of which two cut and damage a file at every offset for 36 pairs of formats, and
+`RecordFilter.*`.

@@ -1,0 +1,104 @@
+#include "stages/reassembly/aligned_cut.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "stages/reassembly/packet_decoder.h"
+
+namespace eagerpipe {
+namespace {
+
+using Kind = CaptureFramer::Kind;
+
+/// No writer is restarted in less time.
+constexpr int64_t kMinRestartNs = 100'000;
+
+/// Returns the index of the first whole pcap file header in a packet's data, or record.size().
+size_t find_pcap_header(ByteView record, size_t data_index) {
+  // Each magic number has the byte 0xa1 first or last.
+  for (size_t index = data_index; (index = to_text(record).find('\xa1', index)) != std::string_view::npos; ++index) {
+    const size_t start = record[index - 1] == 0xb2 ? index - 3 : index;
+    for (const size_t candidate : {start, index}) {
+      if (candidate >= data_index && candidate + CaptureFramer::kPcapFileHeaderBytes <= record.size() &&
+          CaptureFramer::is_file_header(&record[candidate])) {
+        return candidate;
+      }
+    }
+  }
+  return record.size();
+}
+
+/// Whether the packet's sender put the file header at `header` there.
+bool is_sent_as_payload(const CapturedPacket& captured, const uint8_t* header) {
+  constexpr size_t kUdpHeaderBytes = 8;
+  DecodedPacket packet;
+  if (decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet) != DecodeStatus::kDecoded ||
+      (packet.protocol != kTcp && packet.protocol != kUdp)) {
+    return false;
+  }
+  const ByteView payload = packet.payload.get_captured();
+  const uint8_t* const transport = packet.protocol == kTcp ? packet.tcp_header : payload.data() - kUdpHeaderBytes;
+  return header == payload.data() || std::memcmp(header - 4, "\r\n\r\n", 4) == 0 ||
+         has_valid_checksum(packet, {transport, std::to_address(payload.end())});
+}
+
+bool has_ip_header(const CapturedPacket& captured) {
+  DecodedPacket packet;
+  decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet);
+  return packet.ip_version != 0;
+}
+
+/// Whether the file whose header is at `index` continues after `record`.
+std::optional<bool> is_cut_at(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record, size_t index) {
+  CaptureParser inner_parser;
+  CapturedPacket last_inner;
+  size_t end = index;
+  while (end < record.size) {
+    const CaptureFramer::Record inner = inner_parser.get_framer().measure(&bytes[end]);
+    if ((inner.kind != Kind::kPcapHeader && inner.kind != Kind::kPcapPacket) || end + inner.size > record.size) {
+      return false;
+    }
+    inner_parser.parse(inner, &bytes[end], last_inner);
+    end += inner.size;
+  }
+  const ByteView next = bytes.subspan(end);
+  const CaptureFramer::Record next_if_intact = parser.get_framer().measure(next.data());
+  const CaptureFramer::Record next_if_cut = inner_parser.get_framer().measure(next.data());
+  if (next_if_intact.kind != Kind::kPcapPacket || !inner_parser.get_framer().is_plausible(next.data())) {
+    return false;
+  }
+  if (next.size() < std::max(next_if_intact.size, next_if_cut.size)) {
+    return std::nullopt;
+  }
+  const CapturedPacket outer = parser.parse_pcap_packet(bytes.first(end));
+  const CapturedPacket if_intact = parser.parse_pcap_packet(next.first(next_if_intact.size));
+  const CapturedPacket if_cut = inner_parser.parse_pcap_packet(next.first(next_if_cut.size));
+  // Any host can send such a packet, so only the next record can show that the link type or the format has changed.
+  if (if_intact.link_type != if_cut.link_type) {
+    return !has_ip_header(if_intact) && has_ip_header(if_cut);
+  }
+  if (parser.get_framer().get_format() != inner_parser.get_framer().get_format()) {
+    return !parser.get_framer().is_plausible(next.data()) || (!has_ip_header(if_intact) && has_ip_header(if_cut)) ||
+           (if_intact.time_ns < outer.time_ns - kMinRestartNs && if_cut.time_ns >= outer.time_ns);
+  }
+  const int64_t inner_interval_ns = if_cut.time_ns - last_inner.time_ns;
+  const bool continues_inner_file =
+      last_inner.time_ns == CapturedPacket::kNoTime ||
+      (inner_interval_ns >= 0 && inner_interval_ns < std::abs(if_intact.time_ns - outer.time_ns));
+  return continues_inner_file && !is_sent_as_payload(outer, &bytes[index]);
+}
+
+}  // namespace
+
+std::optional<size_t> find_aligned_cut(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record) {
+  const CaptureFramer& framer = parser.get_framer();
+  const int64_t interval_ns = framer.get_pcap_time_ns(&bytes[record.size]) - framer.get_pcap_time_ns(bytes.data());
+  if (interval_ns > 0 && interval_ns < kMinRestartNs) {
+    return record.size;
+  }
+  const size_t index = find_pcap_header(bytes.first(record.size), framer.get_pcap_record_header_bytes());
+  const std::optional<bool> is_cut = index < record.size ? is_cut_at(parser, bytes, record, index) : false;
+  return is_cut.has_value() ? std::optional(*is_cut ? index : record.size) : std::nullopt;
+}
+
+}  // namespace eagerpipe

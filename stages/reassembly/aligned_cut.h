@@ -1,0 +1,16 @@
+#pragma once
+
+#include <optional>
+
+#include "stages/reassembly/capture_parser.h"
+
+namespace eagerpipe {
+
+/// If a pcap file lacks exactly as many bytes as the next file's header and first records have, the framing stays
+/// valid: the cut packet looks like one that carries a capture. Its contents and the timestamps tell the two apart.
+///
+/// `bytes` start with the packet `record` and the next record's header. Returns the index at which the next file
+/// starts, record.size if the packet is intact, or nothing if the answer needs all of the next record.
+std::optional<size_t> find_aligned_cut(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record);
+
+}  // namespace eagerpipe
