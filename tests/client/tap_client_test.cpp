@@ -148,7 +148,10 @@ TEST_F(TapClientTest, SlowLinkCompletesSomeChunksBeforeItStartsAll) {
   constexpr size_t kStreamCount = 100;
   chunk_count = 1;
   simulation.get_fabric().set_port("client", 0, {.rate_mbit_s = 1});
-  TapClient windowed_tap(client.process, client.pool, client.transport, map, {.has_transfer_window = true});
+  // The fixture's small pool would bound the chunks by itself.
+  BufferPool pool(128U << 20, false);
+  Transport transport(client.process, client.process, pool, {}, "credential");
+  TapClient windowed_tap(client.process, pool, transport, map, {.has_transfer_window = true});
   simulation.run_for(100ms);
   // The server keeps only its latest link.
   servers[0].channels.front().receiver->reply(StreamRefused{});
