@@ -70,6 +70,15 @@ def test_send_file_sends_only_what_the_generations_lack(cluster):
         assert read_delivery(cluster, stream_name).counts == Counter([*names, "other"])
 
 
+def test_send_file_recognizes_a_generation_that_the_command_has_continued(cluster, tmp_path):
+    names = make_names("a", 300)
+    for count in (100, 200):
+        (tmp_path / "stream").write_bytes(build_capture(names[:count]))
+        cluster.run("send", tmp_path / "stream")
+    send_names(eagerpipe.Cluster(cluster.directory), "stream", names)
+    assert read_delivery(cluster).counts == Counter(names)
+
+
 def test_tap_displaces_no_running_tap(cluster, capture):
     running_tap = cluster.start("send", "--rate-mbit-s", 0.1, "--chunk-bytes", 2000, capture)
     wait_until(lambda: cluster.run("results").stdout, "the tap runs")

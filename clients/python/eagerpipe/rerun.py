@@ -57,10 +57,14 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
     for number, position, has_lost_data in generations:
         for start in sorted(starts, reverse=True):
             end = start.offset + max(0, position.byte_count - len(start.preamble))
-            if _compute_checksum(file, start, min(position.byte_count, _HEAD_BYTES)) >> 32 != position.checksum >> 32:
-                continue
-            is_shorter |= end > size and not has_lost_data
-            if end <= size and _compute_checksum(file, start, position.byte_count) == position.checksum:
+            # `send` continues the checksum of the whole input in a later generation.
+            ranges = [
+                (first, byte_count)
+                for first, byte_count in {(start, position.byte_count), (_Start(), end)}
+                if _compute_checksum(file, first, min(byte_count, _HEAD_BYTES)) >> 32 == position.checksum >> 32
+            ]
+            is_shorter |= bool(ranges) and end > size and not has_lost_data
+            if end <= size and any(_compute_checksum(file, *bounds) == position.checksum for bounds in ranges):
                 if end >= max(starts).offset and (prefix.end < size or prefix.generation is None):
                     prefix = AcceptedPrefix(end, number, start.preamble[position.byte_count :])
                 if end < size and (position.is_closed or number != generations[-1].number):
