@@ -70,6 +70,14 @@ class ExpiringTable {
     return evicted_count;
   }
 
+  /// Calls `handle_entry(key, entry)` in an unspecified order.
+  template <class Handler>
+  void visit_entries(Handler&& handle_entry) const {
+    for (const auto& [key, entry] : entries_) {
+      handle_entry(key, entry);
+    }
+  }
+
   size_t get_state_bytes() const { return entries_.size() * kEntryBytes * 3 / 2; }
 
   void save(ByteWriter& writer) const {

@@ -8,13 +8,14 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 1;
+constexpr uint8_t kSnapshotVersion = 2;
 
 class FeatureProcessor final : public RecordProcessor<FeatureProcessor> {
  public:
   FeatureProcessor(const HostSettings& settings, Bytes& added_fields, ByteView snapshot)
       : hosts_(settings), added_fields_(added_fields) {
-    read_snapshot(snapshot, kSnapshotVersion, [this](ByteReader& reader) { reader(hosts_); });
+    const uint8_t version = snapshot.empty() ? kSnapshotVersion : std::clamp<uint8_t>(snapshot[0], 1, kSnapshotVersion);
+    read_snapshot(snapshot, version, [&](ByteReader& reader) { hosts_.load_state(reader, version); });
   }
 
   void process_record(const RecordView& record, StageOutput& output) {
@@ -35,7 +36,11 @@ class FeatureProcessor final : public RecordProcessor<FeatureProcessor> {
     }
   }
 
-  void write_snapshot(Bytes& snapshot) const override { ByteWriter{snapshot}(kSnapshotVersion, hosts_); }
+  void write_snapshot(Bytes& snapshot) const override {
+    ByteWriter writer(snapshot);
+    writer(kSnapshotVersion);
+    hosts_.save_state(writer);
+  }
 
   size_t get_state_bytes() const override { return sizeof *this + hosts_.get_state_bytes(); }
 

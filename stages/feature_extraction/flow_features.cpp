@@ -10,7 +10,8 @@ using enum Feature;
 
 enum AddressScope : uint8_t { kGlobalScope = 0, kPrivateScope = 1, kGroupScope = 2 };
 
-AddressScope get_server_scope(const FlowIdentity& identity) {
+AddressScope get_server_scope(const FlowSummary& flow) {
+  const FlowIdentity& identity = flow.identity;
   const IpAddress& address = identity.server_address;
   if (identity.ip_version == 6) {
     const bool is_private = (address[0] & 0xfe) == 0xfc || (address[0] == 0xfe && address[1] >> 6 == 2) ||
@@ -20,8 +21,10 @@ AddressScope get_server_scope(const FlowIdentity& identity) {
   const bool is_private = address[0] == 10 || address[0] == 127 || (address[0] == 172 && address[1] >> 4 == 1) ||
                           (address[0] == 192 && address[1] == 168) || (address[0] == 169 && address[1] == 254) ||
                           (address[0] == 100 && address[1] >> 6 == 1);
-  // The netmask is unknown, so a private address that ends in 255 counts as a broadcast address.
-  const bool is_group = address[0] >= 224 || (is_private && address[3] == 255);
+  // The netmask is unknown, so a private address that ends in 255 counts as a broadcast address, unless it is a TCP
+  // peer or a sender.
+  const bool is_host = identity.protocol == kTcp || flow.counters.directions[kToClient].packet_count > 0;
+  const bool is_group = address[0] >= 224 || (is_private && address[3] == 255 && !is_host);
   return is_group ? kGroupScope : is_private ? kPrivateScope : kGlobalScope;
 }
 
@@ -76,7 +79,7 @@ void set_time_features(const FlowCounters& counters, FeatureVector& features) {
 bool is_probe(const FlowSummary& flow) {
   constexpr uint16_t kFirstEphemeralPort = 32768;
   const auto& [client, server] = flow.counters.directions;
-  if (client.packet_count == 0 || get_server_scope(flow.identity) == kGroupScope) {
+  if (client.packet_count == 0 || get_server_scope(flow) == kGroupScope) {
     return false;
   }
   if (flow.identity.protocol == kTcp) {
@@ -94,7 +97,7 @@ FeatureVector compute_flow_features(const DecodedFlowRecord& flow) {
   set_feature(features, kIpProtocol, identity.protocol);
   set_feature(features, kClientPort, identity.client_port);
   set_feature(features, kServerPort, identity.server_port);
-  set_feature(features, kServerScope, get_server_scope(identity));
+  set_feature(features, kServerScope, get_server_scope(flow.summary));
   set_feature(features, kAppProtocol, static_cast<uint8_t>(flow.app_protocol));
   set_feature(features, kIsMidstream, identity.is_midstream);
   set_feature(features, kEventCount, flow.event_count);

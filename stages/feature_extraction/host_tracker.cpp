@@ -39,20 +39,28 @@ struct FlowKeys {
   uint64_t client_and_port;
 };
 
+/// Whether the registries of country codes use `label` for a class of domains, as in co.uk.
+bool is_registry_label(std::string_view label) {
+  constexpr auto kLabels = std::to_array<std::string_view>(
+      {"ac",  "ad", "biz", "co", "com", "ed", "edu", "gen", "go",  "gob", "gov", "gr",  "gv",  "id",
+       "ind", "lg", "ltd", "me", "mil", "ne", "net", "nhs", "nom", "or",  "org", "plc", "sch", "web"});
+  return std::ranges::any_of(kLabels, [&](std::string_view other) { return equals_ignoring_case(label, other); });
+}
+
 /// Returns the size of the labels before the registered domain, which is taken to be the last two labels, or three
 /// for endings like co.uk.
 size_t get_subdomain_size(std::string_view name) {
   const auto remove_label = [&name] {
     const size_t dot = name.rfind('.');
-    const size_t size = name.size() - (dot + 1);
+    const std::string_view label = name.substr(dot + 1);
     name = name.substr(0, dot == std::string_view::npos ? 0 : dot);
-    return size;
+    return label;
   };
-  const size_t top_level_size = remove_label();
-  if (remove_label() <= 3 && top_level_size == 2) {
-    // A tunnel under a short domain such as t.co has data in the third label, and must keep one counter.
+  const size_t top_level_size = remove_label().size();
+  if (const std::string_view second_level = remove_label(); top_level_size == 2 && is_registry_label(second_level)) {
+    // Some countries sell these labels. A tunnel under one has data in the third label, and must keep one counter.
     const std::string_view subdomain = name;
-    return remove_label() < kMinLongSubdomainBytes ? name.size() : subdomain.size();
+    return remove_label().size() < kMinLongSubdomainBytes ? name.size() : subdomain.size();
   }
   return name.size();
 }
@@ -71,8 +79,13 @@ void ConnectionPeriod::add_interval(uint32_t interval_ms) {
 void HostTracker::add_flow_start(const FlowStartRecord& start) {
   const uint32_t now_s = to_table_seconds(start.time_ns);
   const auto now_ms = static_cast<uint32_t>(start.time_ns / 1'000'000);
-  auto& entry = periods_.find_or_insert(FlowKeys(start.identity).get_service_key(), now_s, settings_.max_period_s + 1);
+  auto& entry = periods_.find_or_insert(FlowKeys(start.identity).get_service_key(), now_s,
+                                        std::max(settings_.max_period_s + 1, kFlowDelayS));
   ConnectionPeriod& period = entry.value;
+  // The entry outlives a short max_period_s, so that its flows still find it when they end.
+  if (std::abs(int64_t{now_s} - entry.start_s) > settings_.max_period_s) {
+    period = {.last_start_ms = now_ms};
+  }
   if (const auto interval_ms = static_cast<int32_t>(now_ms - period.last_start_ms);
       entry.start_s != now_s && interval_ms >= kMinIntervalMs) {
     period.add_interval(interval_ms);
@@ -83,9 +96,10 @@ void HostTracker::add_flow_start(const FlowStartRecord& start) {
 
 void HostTracker::add_flow(const DecodedFlowRecord& flow, FeatureVector& features) {
   const uint32_t now_s = to_table_seconds(flow.summary.time_ns);
+  const uint32_t end_s = to_table_seconds(flow.summary.counters.end_ns);
   const FlowKeys keys(flow.summary.identity);
 
-  ClientActivity& client = clients_.find_or_insert(keys.client, now_s, settings_.window_s).value;
+  ClientActivity& client = clients_.find_or_insert(keys.client, end_s, now_s);
   client.flow_count += flow.is_final() ? 1 : 0;
   client.servers.add(keys.client_and_server);
   client.ports.add(keys.client_and_port);
@@ -94,10 +108,11 @@ void HostTracker::add_flow(const DecodedFlowRecord& flow, FeatureVector& feature
   set_feature(features, Feature::kClientPortCount, client.ports.estimate_count());
 
   const bool is_counted = flow.is_final() && is_probe(flow.summary);
+  const uint32_t probe_s = is_counted ? to_table_seconds(flow.summary.counters.start_ns) : end_s;
   set_feature(features, Feature::kProbedPortCount,
-              count_probe(keys.client_and_server, keys.client_and_port, is_counted, now_s));
+              count_probe(keys.client_and_server, keys.client_and_port, is_counted, probe_s, now_s));
   set_feature(features, Feature::kProbedHostCount,
-              count_probe(keys.client_and_port, keys.client_and_server, is_counted, now_s));
+              count_probe(keys.client_and_port, keys.client_and_server, is_counted, probe_s, now_s));
 
   const ConnectionPeriod* const period = periods_.find(keys.get_service_key(), now_s);
   const uint32_t repeat_count = period != nullptr ? period->repeat_count : 0;
@@ -110,11 +125,11 @@ void HostTracker::add_flow(const DecodedFlowRecord& flow, FeatureVector& feature
   }
 }
 
-uint32_t HostTracker::count_probe(uint64_t key, uint64_t item, bool is_counted, uint32_t now_s) {
+uint32_t HostTracker::count_probe(uint64_t key, uint64_t item, bool is_counted, uint32_t packet_s, uint32_t now_s) {
   if (is_counted) {
-    probes_.find_or_insert(key, now_s, settings_.window_s).value.add(item);
+    probes_.find_or_insert(key, packet_s, now_s).add(item);
   }
-  const DistinctCounter* const counter = probes_.find(key, now_s);
+  const DistinctCounter* const counter = probes_.find(key, packet_s, now_s);
   return counter != nullptr ? counter->estimate_count() : 0;
 }
 
@@ -146,6 +161,18 @@ size_t HostTracker::enforce_limits(int64_t time_ns) {
 size_t HostTracker::get_state_bytes() const {
   return clients_.get_state_bytes() + probes_.get_state_bytes() + periods_.get_state_bytes() +
          domains_.get_state_bytes();
+}
+
+void HostTracker::save_state(ByteWriter& writer) const {
+  clients_.save_state(writer);
+  probes_.save_state(writer);
+  writer(periods_, domains_);
+}
+
+void HostTracker::load_state(ByteReader& reader, uint8_t version) {
+  clients_.load_state(reader, version);
+  probes_.load_state(reader, version);
+  reader(periods_, domains_);
 }
 
 }  // namespace eagerpipe

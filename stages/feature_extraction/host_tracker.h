@@ -3,6 +3,7 @@
 #include "eagerpipe/analysis_records.h"
 #include "stages/events/expiring_table.h"
 #include "stages/feature_extraction/distinct_counter.h"
+#include "stages/feature_extraction/window_table.h"
 
 namespace eagerpipe {
 
@@ -37,7 +38,8 @@ struct ConnectionPeriod {
 class HostTracker {
  public:
   /// `settings` must outlive the tracker.
-  explicit HostTracker(const HostSettings& settings) : settings_(settings) {}
+  explicit HostTracker(const HostSettings& settings)
+      : settings_(settings), clients_(settings.window_s), probes_(settings.window_s) {}
 
   /// Periods come from flow starts, which are in time order. Flows end in the order of their timeouts.
   void add_flow_start(const FlowStartRecord& start);
@@ -53,19 +55,17 @@ class HostTracker {
 
   size_t get_state_bytes() const;
 
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(clients_, probes_, periods_, domains_);
-  }
+  void save_state(ByteWriter& writer) const;
+  void load_state(ByteReader& reader, uint8_t version);
 
  private:
   /// Adds `item` to the counter `key` of probes_ if `is_counted`, and returns that counter's estimate.
-  uint32_t count_probe(uint64_t key, uint64_t item, bool is_counted, uint32_t now_s);
+  uint32_t count_probe(uint64_t key, uint64_t item, bool is_counted, uint32_t packet_s, uint32_t now_s);
 
   const HostSettings& settings_;
-  ExpiringTable<ClientActivity> clients_;
+  WindowTable<ClientActivity> clients_;
   /// The ports for each client and server, and the servers for each client and port.
-  ExpiringTable<DistinctCounter> probes_;
+  WindowTable<DistinctCounter> probes_;
   ExpiringTable<ConnectionPeriod> periods_;
   /// The long subdomains for each client and domain.
   ExpiringTable<DistinctCounter> domains_;

@@ -106,5 +106,77 @@ TEST(Features, ReportEvictionsFromFullTables) {
   EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/count"), "[5, 5]"_json);
 }
 
+uint32_t start_probe(RecordScript& script, const FlowIdentity& identity) {
+  const uint32_t flow = script.start_flow(identity);
+  script.get_counters(flow).directions[kToServer] = {.packet_count = 1, .tcp_flags = kSyn};
+  return flow;
+}
+
+// A closed port's flow ends 30 s after its RST, and a filtered port's 300 s after its SYN.
+TEST(Features, CountProbesByTheirPacketsWhateverTheirTimeouts) {
+  for (const uint32_t closed_index : {0, 20, 39}) {
+    RecordScript script;
+    for (uint16_t port = 1; port <= 40; ++port) {
+      start_probe(script, make_identity(kTcp, port));
+      script.advance_time(5);
+    }
+    script.end_flow(closed_index);
+    script.advance_time(200);
+    for (uint32_t index = 0; index < 40; ++index) {
+      script.advance_time(5);
+      if (index != closed_index) {
+        script.end_flow(index);
+      }
+    }
+    const nlohmann::json features = get_last_features(AnalysisPipeline().run(script));
+    EXPECT_NEAR(features["probed_port_count"].get<double>(), 40, 6) << closed_index;
+    EXPECT_EQ(features["client_flow_count"], 40) << closed_index;
+  }
+}
+
+TEST(Features, CountNoProbesOfDifferentWindowsThatEndTogether) {
+  RecordScript script;
+  for (uint16_t port = 1; port <= 8; ++port) {
+    start_probe(script, make_identity(kTcp, port));
+    script.advance_time(30);
+  }
+  for (uint32_t index = 0; index < 8; ++index) {
+    script.end_flow(index);
+  }
+  const Events events = AnalysisPipeline({.feature_extraction = {{"window_s", 60}}}).run(script);
+  EXPECT_EQ(collect_values(events, "flow", "/features/values/43"), "[1, 2, 1, 2, 1, 2, 1, 2]"_json);
+}
+
+TEST(Features, KeepAShortPeriodUntilItsFlowTimesOut) {
+  RecordScript script;
+  for (int index = 0; index < 3; ++index) {
+    script.start_flow(make_identity(kTcp, 443));
+    script.advance_time(30);
+  }
+  script.advance_time(270);
+  script.end_flow(2);
+  const Events events = AnalysisPipeline({.feature_extraction = {{"max_period_s", 60}}}).run(script);
+  EXPECT_EQ(get_last_features(events)["repeat_count"], 2);
+}
+
+TEST(Features, TakeNoTcpPeerOrSenderForABroadcastAddress) {
+  RecordScript script;
+  script.end_flow(start_probe(script, make_identity(kTcp, 1, "10.0.0.1", "10.1.0.255")));
+  script.end_flow(start_probe(script, make_identity(kUdp, 2, "10.0.0.1", "10.1.0.255")));
+  const uint32_t flow = start_probe(script, make_identity(kUdp, 3, "10.0.0.1", "10.1.0.255"));
+  script.add_payload(flow, kToClient, "reply");
+  script.end_flow(flow);
+  EXPECT_EQ(collect_values(AnalysisPipeline().run(script), "flow", "/features/values/3"), "[1, 2, 1]"_json);
+}
+
+TEST(Features, CountSubdomainsOfAShortDomainUnderACountryCode) {
+  RecordScript script;
+  const uint32_t flow = script.start_flow(make_identity(kUdp, 53));
+  for (const char* suffix : {".1.qxz.zz", ".2.qxz.zz"}) {
+    script.add_payload(flow, kToServer, make_dns_query(std::string(30, 'x') + suffix));
+  }
+  EXPECT_EQ(collect_values(AnalysisPipeline().run(script), "dns", "/dns/long_subdomain_count"), "[1, 2]"_json);
+}
+
 }  // namespace
 }  // namespace eagerpipe
