@@ -9,6 +9,7 @@
 #include "stages/classification/xgboost_model.h"
 #include "stages/events/expiring_table.h"
 #include "stages/events/settings_reader.h"
+#include "stages/events/text.h"
 
 namespace eagerpipe {
 namespace {
@@ -45,7 +46,11 @@ uint64_t hash_suppression_key(const AlertRule& rule, const RuleInput& input) {
     if (const auto* const number = std::get_if<double>(&value)) {
       hash = XXH3_64bits_withSeed(number, sizeof *number, hash);
     } else if (const auto* const text = std::get_if<std::string_view>(&value)) {
-      hash = XXH3_64bits_withSeed(text->data(), text->size(), hash);
+      // Values that conditions cannot tell apart are equal.
+      std::string normalized(attribute.get_format() == RuleAttribute::Format::kHostName ? remove_trailing_dot(*text)
+                                                                                        : *text);
+      std::ranges::transform(normalized, normalized.begin(), to_lowercase);
+      hash = XXH3_64bits_withSeed(normalized.data(), normalized.size(), hash);
     } else if (const auto* const address = std::get_if<ByteView>(&value)) {
       hash = XXH3_64bits_withSeed(address->data(), address->size(), hash);
     }
@@ -187,7 +192,8 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     if (!is_valid_custom_event(name, json_object)) {
       write_error(
           event.time_ns,
-          fmt::format("a plugin's event \"{}\" has a reserved or invalid type, or is not a JSON object on one line",
+          fmt::format("a plugin's event \"{}\" has a reserved or invalid type, or is not a JSON object on one line "
+                      "within the limits for nesting and numbers",
                       name),
           output);
       return;

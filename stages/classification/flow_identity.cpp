@@ -7,10 +7,6 @@
 namespace eagerpipe {
 namespace {
 
-bool is_icmp(const FlowIdentity& flow) {
-  return flow.protocol == kIcmp || flow.protocol == kIcmpv6;
-}
-
 void write_encapsulation(const FlowIdentity& flow, JsonWriter& json) {
   if (flow.vlan_ids[0] != 0 || flow.vlan_ids[1] != 0) {
     json.write_key("vlan").begin_array();

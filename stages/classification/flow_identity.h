@@ -7,6 +7,11 @@
 
 namespace eagerpipe {
 
+/// The port members of such a flow have its type and code, and its ports in results and rules are 0.
+inline bool is_icmp(const FlowIdentity& flow) {
+  return flow.protocol == kIcmp || flow.protocol == kIcmpv6;
+}
+
 /// The value of `proto`: the IANA keyword, or three digits, as in EVE.
 std::string_view get_ip_protocol_name(uint8_t protocol);
 

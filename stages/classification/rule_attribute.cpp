@@ -7,9 +7,13 @@
 namespace eagerpipe {
 namespace {
 
+RuleValue get_flow_id(const RuleInput& input, size_t /*index*/) {
+  return static_cast<double>(input.identity.flow_id);
+}
+
 template <auto Member>
-RuleValue get_identity_number(const RuleInput& input, size_t /*index*/) {
-  return static_cast<double>(input.identity.*Member);
+RuleValue get_port(const RuleInput& input, size_t /*index*/) {
+  return is_icmp(input.identity) ? 0.0 : static_cast<double>(input.identity.*Member);
 }
 
 template <auto Member>
@@ -83,11 +87,11 @@ std::string_view RuleAttribute::get_dns_type() const {
 
 std::optional<RuleAttribute> RuleAttribute::find(std::string_view name, EventType event_type, bool is_alert_rule) {
   std::vector<RuleAttribute> attributes{
-      {"flow_id", Type::kNumber, get_identity_number<&FlowIdentity::flow_id>},
+      {"flow_id", Type::kNumber, get_flow_id},
       {"src_ip", Type::kAddress, get_address<&FlowIdentity::client_address>},
-      {"src_port", Type::kNumber, get_identity_number<&FlowIdentity::client_port>},
+      {"src_port", Type::kNumber, get_port<&FlowIdentity::client_port>},
       {"dest_ip", Type::kAddress, get_address<&FlowIdentity::server_address>},
-      {"dest_port", Type::kNumber, get_identity_number<&FlowIdentity::server_port>},
+      {"dest_port", Type::kNumber, get_port<&FlowIdentity::server_port>},
       {"proto", Type::kText, get_ip_protocol},
       {"app_proto", Type::kText, get_app_protocol, 0, Format::kAppProtocol},
   };

@@ -257,6 +257,50 @@ bool can_match(const Conditions& conditions, const ClassificationRange& range) {
              : std::ranges::any_of(values, [&](std::string_view value) { return satisfies_all(conditions, value); });
 }
 
+/// Whether `decode` can detect `app_protocol` over `ip_protocol`.
+bool can_carry(uint8_t ip_protocol, AppProtocol app_protocol) {
+  using enum AppProtocol;
+  constexpr std::array kTcpOnly{kHttp, kHttp2, kTls,    kSsh,   kFtp,   kSmtp,  kPop3, kImap, kSmb, kDcerpc,
+                                kRdp,  kRfb,   kTelnet, kMysql, kPgsql, kRedis, kMqtt, kIrc,  kRtsp};
+  constexpr std::array kUdpOnly{kMdns, kLlmnr, kQuic,   kDtls, kDhcp, kNtp,
+                                kSnmp, kSsdp,  kSyslog, kTftp, kIke,  kWireguard};
+  return app_protocol == kUnknown || (ip_protocol == kTcp && std::ranges::count(kUdpOnly, app_protocol) == 0) ||
+         (ip_protocol == kUdp && std::ranges::count(kTcpOnly, app_protocol) == 0);
+}
+
+/// A flow keeps its first app_proto when another protocol starts in it, as after CONNECT, STARTTLS or STUN.
+bool can_have_event(uint8_t ip_protocol, AppProtocol app_protocol, EventType event_type) {
+  using enum AppProtocol;
+  const bool is_http = app_protocol == kHttp || app_protocol == kHttp2;
+  switch (event_type) {
+    case EventType::kFlow:
+      return true;
+    case EventType::kDns:
+      return app_protocol == kDns || app_protocol == kMdns || app_protocol == kLlmnr;
+    case EventType::kHttp:
+      return is_http;
+    case EventType::kSsh:
+      return is_http || app_protocol == kSsh;
+    case EventType::kLogin:
+      return is_http || app_protocol == kFtp || app_protocol == kSmtp || app_protocol == kPop3 || app_protocol == kImap;
+    default:
+      return app_protocol != kUnknown && (event_type != EventType::kQuic || ip_protocol == kUdp);
+  }
+}
+
+/// True for a condition on an attribute that the protocols do not determine.
+bool accepts_protocols(const RuleCondition& condition, uint8_t ip_protocol, AppProtocol app_protocol) {
+  const FlowIdentity identity{.protocol = ip_protocol};
+  const std::string_view name = condition.get_attribute().get_name();
+  if (name == "ip_protocol" || name == "app_protocol") {
+    return condition.matches_value(
+        static_cast<double>(name == "ip_protocol" ? ip_protocol : static_cast<uint8_t>(app_protocol)));
+  }
+  const bool is_determined =
+      name == "proto" || name == "app_proto" || (is_icmp(identity) && (name == "src_port" || name == "dest_port"));
+  return !is_determined || condition.matches({.identity = identity, .app_protocol = app_protocol});
+}
+
 }  // namespace
 
 std::string find_operand_error(const RuleAttribute& attribute, Test test, const std::string& operand,
@@ -299,6 +343,22 @@ std::string find_contradiction(std::span<const RuleCondition> conditions, const 
     }
   }
   return {};
+}
+
+std::string find_protocol_contradiction(std::span<const RuleCondition> conditions, EventType event_type) {
+  for (uint32_t ip_protocol = 0; ip_protocol <= UINT8_MAX; ++ip_protocol) {
+    for (size_t index = 0; index < kAppProtocolNames.size(); ++index) {
+      const auto app_protocol = static_cast<AppProtocol>(index);
+      if (can_carry(ip_protocol, app_protocol) && can_have_event(ip_protocol, app_protocol, event_type) &&
+          std::ranges::all_of(conditions, [&](const RuleCondition& condition) {
+            return accepts_protocols(condition, ip_protocol, app_protocol);
+          })) {
+        return {};
+      }
+    }
+  }
+  return fmt::format("no {} event satisfies the conditions on proto, app_proto and ports together",
+                     get_enumerator_name(kEventTypeNames, event_type));
 }
 
 }  // namespace eagerpipe

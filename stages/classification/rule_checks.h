@@ -25,4 +25,7 @@ std::string find_operand_error(const RuleAttribute& attribute, RuleCondition::Te
 /// Checks that the `conditions` of one rule can hold together.
 std::string find_contradiction(std::span<const RuleCondition> conditions, const ClassificationRange& range);
 
+/// Checks that an event of `event_type` can have the protocols and ports that `conditions` require.
+std::string find_protocol_contradiction(std::span<const RuleCondition> conditions, EventType event_type);
+
 }  // namespace eagerpipe

@@ -17,10 +17,6 @@ bool is_text_less(std::string_view left, std::string_view right) {
              : std::ranges::lexicographical_compare(left, right, {}, to_lowercase, to_lowercase);
 }
 
-std::string_view remove_trailing_dot(std::string_view name) {
-  return name.substr(0, name.size() - (name.ends_with('.') ? 1 : 0));
-}
-
 }  // namespace
 
 std::optional<AddressRange> AddressRange::parse(const std::string& text) {

@@ -192,6 +192,9 @@ std::vector<RuleCondition> parse_conditions(const toml::table& rule, const RuleS
     }
     add_implied_dns_type(*when, scope, conditions);
     scope.require_no_error(find_contradiction(conditions, scope.range), *when);
+    if (scope.revision > SettingsRevision::kUncheckedProtocols) {
+      scope.require_no_error(find_protocol_contradiction(conditions, scope.event_type), *when);
+    }
   }
   return conditions;
 }

@@ -10,7 +10,9 @@ enum class SettingsRevision : uint8_t {
   /// The default if `revision` is absent. Rules replace the default rules, and are not checked for whether they
   /// can match. Operands are literal, and a missing value fails every condition. A model uses all trees, unweighted.
   kOriginal = 1,
-  kCurrent = 2,
+  /// It means the same as kCurrent, but accepts a rule whose protocols exclude each other or its event types.
+  kUncheckedProtocols = 2,
+  kCurrent = 3,
 };
 
 }  // namespace eagerpipe

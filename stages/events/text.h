@@ -28,6 +28,10 @@ constexpr bool contains_ignoring_case(std::string_view text, std::string_view pa
   return part.empty() || !std::ranges::search(text, part, {}, to_lowercase, to_lowercase).empty();
 }
 
+constexpr std::string_view remove_trailing_dot(std::string_view name) {
+  return name.substr(0, name.size() - (name.ends_with('.') ? 1 : 0));
+}
+
 /// Removes leading and trailing spaces and tabs.
 constexpr std::string_view trim_blanks(std::string_view text) {
   while (text.starts_with(' ') || text.starts_with('\t')) {

@@ -91,5 +91,17 @@ TEST(CommunityId, MatchesTheSpecificationInBothDirections) {
             compute_id(make_identity(kTcp, 50000, "::1", "::1", 80)));
 }
 
+TEST(ResultLines, IncludeNoPluginEventThatADatabaseCannotStore) {
+  RecordScript script;
+  for (const std::string& value :
+       std::vector<std::string>{"1e-99", "1E+300", "1e-99999", "0e9999999999", "0." + std::string(20'000, '1'),
+                                std::string(50'000, '[') + std::string(50'000, ']')}) {
+    script.add_record(CustomEventRecord{.event_type_size = 4}, R"(mine{"a":)" + value + "}");
+  }
+  const auto stage = create_classification_stage("{}");
+  const Events events = parse_events(testing::StageDriver(*stage).run_chunks(script.make_chunks()));
+  EXPECT_EQ(collect_values(events, "error", "/event_index"), "[2, 3, 4, 5]"_json);
+}
+
 }  // namespace
 }  // namespace eagerpipe

@@ -343,5 +343,53 @@ TEST(Alerts, HaveTheTimesOfTheFlowThatRaisedThem) {
   EXPECT_EQ(collect_values(events, "alert", "/flow"), nlohmann::json::array({nullptr, expected}));
 }
 
+TEST(UrlRedaction, ReplacesNestedPasswordsAndKeys) {
+  for (const auto& [prefix, suffix] :
+       std::vector<std::pair<std::string, std::string>>{{"/a?source=ftp://bob:", "@a.test/b&c=d@e"},
+                                                        {"/a?source=ftp%3A%2F%2Fbob%3A", "%40a.test%2Fb"},
+                                                        {"/a?source=ftp%253A%252F%252Fbob%253A", "%2540a.test"},
+                                                        {"http://a.test:80/proxy/http://bob:", "@b.test/"},
+                                                        {"/a?proxy=bob:", "@a.test:8080"},
+                                                        {"bob:", "@a.test:443"},
+                                                        {"/a?next=%252Fb%253Fpassword%253D", ""},
+                                                        {"/a?author=bob&auth=", "&keyword=b"},
+                                                        {"/a?to=mailto:bob@a.test&key=", ""},
+                                                        {"/a?user[pw]=", ""},
+                                                        {"/a;jsessionid=", ""}}) {
+    EXPECT_EQ(redact_passwords((prefix + "hunter2").append(suffix)), (prefix + "REDACTED").append(suffix));
+  }
+  EXPECT_EQ(redact_passwords("ftp://bob:a%2Fb&c=d@a.test/"), "ftp://bob:REDACTED@a.test/");
+}
+
+TEST(Alerts, TakeNoIcmpTypeOrCodeForAPort) {
+  RecordScript script;
+  script.end_flow(script.start_flow(make_identity(kIcmp, 13, "10.0.0.1", "10.0.0.2", 3)));
+  for (const char* condition : {"dest_port = 13", "src_port = 3"}) {
+    EXPECT_EQ(list_signature_ids(run_with_rules(make_alert_rule("flow", condition), script)), "[]"_json);
+  }
+}
+
+TEST(Alerts, AreSuppressedByNamesAsConditionsCompareThem) {
+  const Events events = run_with_rules(kAlertHead + "event = 'tls'\nsuppress_by = ['sni']",
+                                       make_client_hello_script({"a.test", "A.Test", "a.test.", "b.test"}));
+  EXPECT_EQ(collect_values(events, "alert", "/src_port"), "[50000, 50003]"_json);
+}
+
+TEST(Alerts, AreRefusedIfNoEventOfTheirTypesHasTheProtocol) {
+  for (const auto& [event_type, condition] :
+       std::vector<std::pair<std::string, std::string>>{{"http", "app_proto = 'dns'"},
+                                                        {"dns", "app_proto = 'http'"},
+                                                        {"quic", "proto = 'TCP'"},
+                                                        {"flow", "proto = 'ICMP', dest_port = 13"},
+                                                        {"flow", "proto = 'UDP', app_proto = 'ssh'"}}) {
+    nlohmann::json settings = make_settings(make_alert_rule(event_type, condition));
+    EXPECT_THAT(get_error(settings), ::testing::HasSubstr("line 6")) << condition;
+    settings["revision"] = 2;
+    EXPECT_EQ(get_error(settings), "") << "a stored pipeline version must still load";
+  }
+  EXPECT_EQ(get_error(make_settings(make_alert_rule("tls", "app_proto = 'smtp'"))), "");
+  EXPECT_EQ(get_error(make_settings(make_alert_rule("login", "app_proto = 'http2'"))), "");
+}
+
 }  // namespace
 }  // namespace eagerpipe
