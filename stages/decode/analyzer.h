@@ -23,6 +23,18 @@ struct DecodeScratch {
   QuicDecryptor quic_decryptor;
 };
 
+inline void swap_endpoints(FlowIdentity& identity) {
+  std::swap(identity.client_address, identity.server_address);
+  std::swap(identity.client_port, identity.server_port);
+}
+
+/// The last payload of `direction` ended within what may be the record header of a ClientHello.
+struct PartialTlsHeader {
+  uint8_t size = 0;
+  uint8_t direction = 0;
+  std::array<uint8_t, 2> record_length{};
+};
+
 /// What decode knows of a flow, whatever its protocol. A snapshot holds its bytes, so any value of a member is safe.
 struct FlowDescription {
   enum class Phase : uint8_t {
@@ -46,7 +58,7 @@ struct FlowDescription {
 
   FlowIdentity identity;
   uint32_t first_sequence_number = 0;
-  uint32_t reserved = 0;
+  PartialTlsHeader partial_tls_header;
   uint32_t event_count = 0;
   AppProtocol app_protocol = AppProtocol::kUnknown;
   Phase phase = Phase::kNoFlow;
@@ -58,15 +70,15 @@ struct FlowDescription {
     return static_cast<Direction>(direction ^ (flags & kIsReversed));
   }
 
+  bool has_group_address() const { return identity.server_address[0] >= (identity.ip_version == 4 ? 224 : 255); }
+
   /// Exchanges the analyzer's client and server, and those of `identity` unless a TCP handshake or a multicast or
   /// broadcast address has fixed them.
   void reverse_roles() {
     flags ^= kIsReversed;
-    const bool has_group_address = identity.server_address[0] >= (identity.ip_version == 4 ? 224 : 255);
-    if ((identity.is_midstream != 0 || identity.protocol != kTcp) && !has_group_address) {
+    if ((identity.is_midstream != 0 || identity.protocol != kTcp) && !has_group_address()) {
       flags ^= kIsIdentitySwapped;
-      std::swap(identity.client_address, identity.server_address);
-      std::swap(identity.client_port, identity.server_port);
+      swap_endpoints(identity);
     }
   }
 };
@@ -81,6 +93,8 @@ struct AnalyzerContext {
   StageOutput& output;
   FlowDescription& flow;
   MirrorFilter& mirror_filter;
+  /// Of the stream's latest payload, which is later than time_ns while a flow ends.
+  int64_t stream_time_ns = 0;
   int64_t time_ns = 0;
   /// The TCP sequence number after the current payload or gap, and the acknowledgment number of its segment.
   int64_t end_sequence_number = TcpPositionRecord::kUnknown;
@@ -91,6 +105,18 @@ struct AnalyzerContext {
   const FlowSummary* final_summary = nullptr;
   /// An analyzer that stops can leave the rest of the payload here, for the protocol that it starts.
   ByteView tunneled_payload;
+  /// Whether the caller resumes the payload's last deferred_bytes when the output has space again.
+  bool can_defer = false;
+  size_t deferred_bytes = 0;
+  /// The client of the current message is the server of `flow.identity`.
+  bool is_message_reversed = false;
+
+  /// A compressed message can give an event thousands of times its size. An analyzer of such messages calls this
+  /// between them, and returns at once if the result is true.
+  bool defer_if_full(ByteView remaining_payload) {
+    deferred_bytes = can_defer && output.is_full() ? remaining_payload.size() : 0;
+    return deferred_bytes > 0;
+  }
 
   /// The sequence number of the last `remaining_bytes` of the current payload or gap.
   int64_t get_sequence_number(uint64_t remaining_bytes) const {
@@ -106,10 +132,13 @@ struct AnalyzerContext {
   }
 
   void emit_event(EventType type, ByteView fields, int64_t event_time_ns) {
-    const EventRecord record{
+    EventRecord record{
         .time_ns = event_time_ns, .event_type = type, .app_protocol = flow.app_protocol, .identity = flow.identity};
+    if (is_message_reversed) {
+      swap_endpoints(record.identity);
+    }
     if (flow.identity.protocol != kTcp ||
-        !mirror_filter.is_copy(record, fields, flow.first_sequence_number, flow.event_count)) {
+        !mirror_filter.is_copy(record, fields, flow.first_sequence_number, flow.event_count, stream_time_ns)) {
       write_record(output, record, fields);
     }
     ++flow.event_count;
@@ -137,14 +166,16 @@ struct AnalyzerContext {
 /// then finished and released. `serialize(archive, version)` saves or loads its state in that snapshot version.
 struct AnalyzerDefaults {
   bool process(Direction /*direction*/, ByteView /*payload*/, AnalyzerContext& /*context*/) { return true; }
+  /// Continues `process` with the bytes that it deferred.
+  bool resume(Direction /*direction*/, ByteView /*payload*/, AnalyzerContext& /*context*/) { return true; }
   bool skip(Direction /*direction*/, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) { return false; }
   /// Precedes the direction's first payload if that may not be the start of its data. The acknowledgment number is that
   /// of the last segment that was passed over, if any.
   void lose_start(Direction /*direction*/, Loss /*loss*/, int64_t /*acknowledgment_number*/) {}
   /// Emits what is still pending.
   void finish(AnalyzerContext& /*context*/) {}
-  /// Whether a TLS ClientHello may come next, as after STARTTLS or CONNECT.
-  bool accepts_tls() const { return true; }
+  /// Whether a TLS ClientHello may come next in `direction`, as after STARTTLS or CONNECT.
+  bool accepts_tls(Direction /*direction*/) const { return true; }
   /// Counts sizes, not capacities, so that it is the same after a snapshot.
   size_t get_buffered_bytes() const { return 0; }
 };

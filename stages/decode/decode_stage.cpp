@@ -7,7 +7,7 @@
 namespace eagerpipe {
 namespace {
 
-constexpr uint8_t kSnapshotVersion = 4;
+constexpr uint8_t kSnapshotVersion = 5;
 /// Far above the flow count of `reassembly`. It bounds the table for damaged input.
 constexpr uint32_t kMaxFlowIndex = 1U << 23;
 
@@ -26,7 +26,9 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     const uint8_t version = snapshot.empty() ? kSnapshotVersion : std::clamp<uint8_t>(snapshot[0], 1, kSnapshotVersion);
     read_snapshot(snapshot, version, [&](ByteReader& reader) {
       uint32_t index_count = 0;
-      reader(last_payload_ns_, mirror_filter_, index_count);
+      reader(last_payload_ns_);
+      mirror_filter_.load_state(reader, version, last_payload_ns_);
+      reader(index_count);
       reader.require(index_count);
       flows_.resize(index_count);
       for (FlowDecoder& flow : flows_) {
@@ -41,6 +43,12 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
 
   void begin_chunk(const ChunkInfo& /*chunk*/, StageOutput& /*output*/) override { position_.reset(); }
 
+  size_t process(ByteView input, StageOutput& output) override {
+    return resume_payload(output) ? RecordProcessor::process(input, output) : 0;
+  }
+
+  bool finish_chunk(const ChunkInfo& /*chunk*/, StageOutput& output) override { return resume_payload(output); }
+
   void process_record(const RecordView& record, StageOutput& output) {
     switch (record.type) {
       case RecordType::kFlowStart:
@@ -50,10 +58,10 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
       case RecordType::kPayload:
       case RecordType::kGap:
         process_bytes(record, output);
-        if (!settings_.forwards_payload) {
-          return;
+        if (!deferred_) {
+          finish_bytes(record, output);
         }
-        break;
+        return;
       case RecordType::kFlowUpdate:
         write_flow({.summary = record.get_body<FlowUpdateRecord>().summary}, output);
         return;
@@ -70,17 +78,24 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
 
   void write_snapshot(Bytes& snapshot) const override {
     ByteWriter writer(snapshot);
-    writer(kSnapshotVersion, last_payload_ns_, mirror_filter_, static_cast<uint32_t>(flows_.size()));
+    writer(kSnapshotVersion, last_payload_ns_);
+    mirror_filter_.save_state(writer);
+    writer(static_cast<uint32_t>(flows_.size()));
     for (const FlowDecoder& flow : flows_) {
       flow.save(writer, kSnapshotVersion);
     }
   }
 
   size_t get_state_bytes() const override {
-    return sizeof *this + flows_.capacity() * sizeof(FlowDecoder) + buffered_bytes_;
+    return sizeof *this + flows_.capacity() * sizeof(FlowDecoder) + buffered_bytes_ + mirror_filter_.get_state_bytes();
   }
 
  private:
+  struct DeferredPayload {
+    Bytes record;
+    size_t remaining_bytes = 0;
+  };
+
   void start_flow(const FlowStartRecord& start) {
     if (start.flow_index >= kMaxFlowIndex) {
       throw std::runtime_error("a flow starts with the invalid flow_index " + std::to_string(start.flow_index));
@@ -103,7 +118,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   template <class Operation>
   void update_flow(uint32_t flow_index, int64_t time_ns, StageOutput& output, Operation&& operation) {
     if (FlowDecoder* const flow = find_flow(flow_index)) {
-      AnalyzerContext context{scratch_, output, flow->get_description(), mirror_filter_, time_ns};
+      AnalyzerContext context{scratch_, output, flow->get_description(), mirror_filter_, last_payload_ns_, time_ns};
       buffered_bytes_ -= flow->get_buffered_bytes();
       operation(*flow, context);
       buffered_bytes_ += flow->get_buffered_bytes();
@@ -129,10 +144,42 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     update_flow(payload.flow_index, payload.time_ns, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
       const ByteView bytes = record.get_tail<PayloadRecord>();
       const bool has_syn = apply_position(payload.flow_index, bytes.size(), context);
+      context.can_defer = true;
       flow.process_payload(static_cast<Direction>(payload.direction & 1), bytes, has_syn, context);
+      if (context.deferred_bytes > 0) {
+        deferred_ = std::make_unique<DeferredPayload>(
+            DeferredPayload{{record.bytes.begin(), record.bytes.end()}, context.deferred_bytes});
+      }
     });
-    if (buffered_bytes_ > settings_.max_buffered_bytes) {
+  }
+
+  /// Continues the deferred payload, if any. Returns false if the output is full again before its end.
+  bool resume_payload(StageOutput& output) {
+    if (!deferred_) {
+      return true;
+    }
+    const RecordView record{RecordType::kPayload, deferred_->record};
+    const auto payload = record.get_body<PayloadRecord>();
+    update_flow(payload.flow_index, payload.time_ns, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
+      context.can_defer = true;
+      flow.resume_payload(static_cast<Direction>(payload.direction & 1), record.bytes.last(deferred_->remaining_bytes),
+                          context);
+      deferred_->remaining_bytes = context.deferred_bytes;
+    });
+    if (deferred_->remaining_bytes == 0) {
+      finish_bytes(record, output);
+      deferred_.reset();
+    }
+    return !deferred_;
+  }
+
+  /// Follows all events of `record`, so that the output does not depend on where a payload was deferred.
+  void finish_bytes(const RecordView& record, StageOutput& output) {
+    if (record.type == RecordType::kPayload && buffered_bytes_ > settings_.max_buffered_bytes) {
       evict_largest_buffers(output);
+    }
+    if (settings_.forwards_payload) {
+      output.write(record.bytes);
     }
   }
 
@@ -194,6 +241,8 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   MirrorFilter mirror_filter_;
   /// It and its segment's records are in one chunk, so it is no part of a snapshot.
   std::optional<TcpPositionRecord> position_;
+  /// The payload that filled the output. Null between chunks.
+  std::unique_ptr<DeferredPayload> deferred_;
   size_t flow_count_ = 0;
   size_t buffered_bytes_ = 0;
   /// The time of events that a GapRecord causes, since it has none.

@@ -28,7 +28,12 @@ bool DnsAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext
   if (side.is_searching && starts_with_whole_message(payload)) {
     side.partial = Bytes();
   }
-  while (!payload.empty()) {
+  return resume(direction, payload, context);
+}
+
+bool DnsAnalyzer::resume(Direction direction, ByteView payload, AnalyzerContext& context) {
+  Side& side = sides_[direction];
+  while (!payload.empty() && !context.defer_if_full(payload)) {
     side.time_ns = context.time_ns;
     append_bytes(side.partial, take_prefix(payload, get_missing_size(side.partial)));
     const ByteView partial = side.partial;

@@ -8,12 +8,13 @@ namespace eagerpipe {
 class DnsAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView payload, AnalyzerContext& context);
+  bool resume(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
   void lose_start(Direction direction, Loss /*loss*/, int64_t /*acknowledgment_number*/) {
     sides_[direction].is_searching = true;
   }
   void finish(AnalyzerContext& context);
-  bool accepts_tls() const { return false; }
+  bool accepts_tls(Direction /*direction*/) const { return false; }
   size_t get_buffered_bytes() const { return sides_[0].partial.size() + sides_[1].partial.size(); }
 
   template <class Archive>

@@ -6,6 +6,11 @@ namespace eagerpipe {
 
 inline constexpr size_t kDnsHeaderBytes = 12;
 
+/// kToServer for a query. `message` has at least kDnsHeaderBytes.
+inline Direction get_dns_direction(ByteView message) {
+  return (message[2] & 0x80) == 0 ? kToServer : kToClient;
+}
+
 /// Whether `message` starts with a header whose opcode and counts DNS can have.
 bool has_dns_header(ByteView message);
 

@@ -19,7 +19,7 @@ class DtlsAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView datagram, AnalyzerContext& context);
   void finish(AnalyzerContext& context);
-  bool accepts_tls() const { return false; }
+  bool accepts_tls(Direction /*direction*/) const { return false; }
   size_t get_buffered_bytes() const { return fragments_.get_buffered_bytes(); }
 
   template <class Archive>

@@ -59,6 +59,9 @@ void FlowDecoder::process_payload(Direction direction, ByteView payload, bool ha
   if (payload.empty()) {
     return;
   }
+  if (is_tcp && (description_.partial_tls_header.size > 0 || payload.size() < kClientHelloStartBytes)) [[unlikely]] {
+    detect_split_client_hello(direction, payload, context);
+  }
   if (description_.phase == Phase::kDetecting) {
     detect(direction, payload, has_syn, context);
   } else {
@@ -67,7 +70,17 @@ void FlowDecoder::process_payload(Direction direction, ByteView payload, bool ha
   }
 }
 
+void FlowDecoder::resume_payload(Direction direction, ByteView payload, AnalyzerContext& context) {
+  direction = description_.convert_direction(direction);
+  if (!visit_analyzer([&](auto& analyzer) { return analyzer.resume(direction, payload, context); })) {
+    stop_analyzer(context);
+  }
+}
+
 void FlowDecoder::process_gap(Direction direction, uint64_t gap_bytes, AnalyzerContext& context) {
+  if (description_.partial_tls_header.direction == direction) {
+    description_.partial_tls_header = {};
+  }
   if (description_.phase == Phase::kDetecting && !has_analyzer()) {
     set_analyzer<PendingDetection>();
   }
@@ -129,6 +142,9 @@ void FlowDecoder::load(ByteReader& reader, uint8_t version) {
   if (version < 2 && description_.phase > Phase::kDetecting) {
     description_.flags |= FlowDescription::kHasPayload << kToServer | FlowDescription::kHasPayload << kToClient;
   }
+  if (version < 5 || description_.partial_tls_header.size >= kClientHelloStartBytes) {
+    description_.partial_tls_header = {};
+  }
   if (is_analyzer_present) {
     int32_t index = 0;
     reader(index);
@@ -153,10 +169,10 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
   ByteView start = has_prefix ? skip_proxy_header(prefix) : payload;
   const bool is_at_start = !pending.is_past_start[direction];
   const bool is_in_proxy_header = is_at_start && get_proxy_header_bytes(to_text(start)) > start.size();
+  const bool is_after_loss = !has_syn || (description_.flags & FlowDescription::kHasLostSegment) != 0;
   // After lost bytes, a request from the server or a response from the client is text in a body. Exchanging the roles
   // for it would also hide every real message of the connection.
   const auto ignore_body_text = [&](const Detection& candidate) {
-    const bool is_after_loss = !has_syn || (description_.flags & FlowDescription::kHasLostSegment) != 0;
     const bool is_body_text = identity.protocol == kTcp && candidate.protocol == AppProtocol::kHttp &&
                               candidate.direction != direction && is_after_loss &&
                               has_certain_server(identity, has_syn);
@@ -175,35 +191,17 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
       }
     }
   }
+  if (detection.protocol == AppProtocol::kUnknown && !is_in_proxy_header && identity.protocol == kTcp) {
+    detection.protocol = pending.detect_in_lines(identity, direction, payload, is_after_loss);
+    start = detection.protocol == AppProtocol::kUnknown ? start : ByteView(prefix);
+  }
 
   if (detection.protocol != AppProtocol::kUnknown) {
+    if (has_line_detection(detection.protocol)) {
+      pending.restart_at_line(other_direction, pending.partial_lines[other_direction]);
+    }
     start_analyzer(detection, direction);
-    for (const Direction sender : {kToServer, kToClient}) {
-      if (const Loss loss = pending.losses[sender]; loss != Loss::kNone) {
-        const int64_t acknowledgment_number =
-            pending.is_past_start[sender] ? pending.prefix_acknowledgments[sender] : TcpPositionRecord::kUnknown;
-        visit_analyzer([&](auto& analyzer) {
-          analyzer.lose_start(description_.convert_direction(sender), loss, acknowledgment_number);
-        });
-      }
-    }
-    const auto analyze_prefix = [&](Direction sender, ByteView bytes, int64_t end_sequence_number) {
-      AnalyzerContext earlier_context = context;
-      earlier_context.time_ns =
-          pending.prefix_times_ns[sender] == 0 ? context.time_ns : pending.prefix_times_ns[sender];
-      earlier_context.end_sequence_number = end_sequence_number;
-      earlier_context.acknowledgment_number = pending.prefix_acknowledgments[sender];
-      earlier_context.idle_ms = 0;
-      analyze(sender, bytes, earlier_context);
-    };
-    if (has_prefix || !pending.prefixes[other_direction].empty()) {
-      const ByteView earlier_bytes = take_prefix(start, start.size() - std::min(start.size(), payload.size()));
-      analyze_prefix(other_direction, pending.prefixes[other_direction], TcpPositionRecord::kUnknown);
-      analyze_prefix(direction, earlier_bytes, context.get_sequence_number(start.size()));
-    } else {
-      switch_analyzer(direction, start, false, context);
-    }
-    analyze(direction, start, context);
+    replay_start(pending, direction, start, payload.size(), context);
   } else if (identity.protocol == kTcp) {
     // A prefix has only its first segment's time, which is wrong for a message that starts in a later segment.
     const bool may_have_later_message =
@@ -219,6 +217,37 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
     }
     (stored != nullptr ? **stored : set_analyzer<PendingDetection>()) = std::move(pending);
   }
+}
+
+void FlowDecoder::replay_start(const PendingDetection& pending, Direction direction, ByteView start,
+                               size_t payload_bytes, AnalyzerContext& context) {
+  const auto other_direction = static_cast<Direction>(direction ^ 1);
+  for (const Direction sender : {kToServer, kToClient}) {
+    if (const Loss loss = pending.losses[sender]; loss != Loss::kNone) {
+      const int64_t acknowledgment_number =
+          pending.is_past_start[sender] ? pending.prefix_acknowledgments[sender] : TcpPositionRecord::kUnknown;
+      visit_analyzer([&](auto& analyzer) {
+        analyzer.lose_start(description_.convert_direction(sender), loss, acknowledgment_number);
+      });
+    }
+  }
+  const auto analyze_prefix = [&](Direction sender, ByteView bytes, int64_t end_sequence_number) {
+    AnalyzerContext earlier_context = context;
+    earlier_context.time_ns = pending.prefix_times_ns[sender] == 0 ? context.time_ns : pending.prefix_times_ns[sender];
+    earlier_context.end_sequence_number = end_sequence_number;
+    earlier_context.acknowledgment_number = pending.prefix_acknowledgments[sender];
+    earlier_context.idle_ms = 0;
+    earlier_context.can_defer = false;
+    analyze(sender, bytes, earlier_context);
+  };
+  if (!pending.prefixes[direction].empty() || !pending.prefixes[other_direction].empty()) {
+    const ByteView earlier_bytes = take_prefix(start, start.size() - std::min(start.size(), payload_bytes));
+    analyze_prefix(other_direction, pending.prefixes[other_direction], TcpPositionRecord::kUnknown);
+    analyze_prefix(direction, earlier_bytes, context.get_sequence_number(start.size()));
+  } else {
+    switch_analyzer(direction, start, false, context);
+  }
+  analyze(direction, start, context);
 }
 
 void FlowDecoder::start_analyzer(const Detection& detection, Direction direction) {
@@ -267,25 +296,69 @@ void FlowDecoder::start_analyzer(const Detection& detection, Direction direction
   }
 }
 
+void FlowDecoder::detect_split_client_hello(Direction direction, ByteView payload, AnalyzerContext& context) {
+  PartialTlsHeader& partial = description_.partial_tls_header;
+  if (partial.size > 0 ? partial.direction != direction : !accepts_tls(direction)) {
+    return;
+  }
+  // The bytes that are still to come are assumed to match. The record's minor version has no effect.
+  std::array<uint8_t, kClientHelloStartBytes> start{
+      22, 3, 0, partial.record_length[0], partial.record_length[1], kClientHelloType};
+  const size_t earlier_bytes = std::exchange(partial, {}).size;
+  const ByteView added = take_prefix(payload, start.size() - earlier_bytes);
+  std::ranges::copy(added, &start[earlier_bytes]);
+  if (!starts_with_client_hello(start)) {
+    return;
+  }
+  if (const size_t size = earlier_bytes + added.size(); size < start.size()) {
+    partial = {static_cast<uint8_t>(size), direction, {start[3], start[4]}};
+    return;
+  }
+  description_.phase == Phase::kDetecting ? start_analyzer({AppProtocol::kTls, kToServer}, direction)
+                                          : start_tls_analyzer(direction, context);
+  analyze(direction, ByteView(start).first(earlier_bytes), context);
+}
+
+bool FlowDecoder::accepts_tls(Direction direction) const {
+  return !has_analyzer() || visit_analyzer([&](const auto& analyzer) {
+    return analyzer.accepts_tls(description_.convert_direction(direction));
+  });
+}
+
+void FlowDecoder::start_tls_analyzer(Direction direction, AnalyzerContext& context) {
+  require_analyzer<TlsAnalyzer>(context);
+  description_.flags ^= description_.convert_direction(direction) == kToClient ? FlowDescription::kIsReversed : 0;
+}
+
 void FlowDecoder::switch_analyzer(Direction direction, ByteView payload, bool is_tunneled, AnalyzerContext& context) {
+  if (description_.phase == Phase::kDnsDatagrams) {
+    return;
+  }
   if (description_.identity.protocol != kTcp) {
-    // WebRTC starts DTLS after STUN.
-    if (!has_analyzer() && description_.phase == Phase::kAnalyzing &&
-        get_dtls_handshake_type(payload) == kClientHelloType) {
-      set_analyzer<DtlsAnalyzer>();
+    // STUN, DTLS and QUIC can share their ports (RFC 9443).
+    if (get_dtls_handshake_type(payload) == kClientHelloType) {
+      require_analyzer<DtlsAnalyzer>(context);
+    } else if (const std::optional<QuicPacket> packet = take_quic_packet(payload); packet && packet->is_initial) {
+      require_analyzer<QuicAnalyzer>(context);
     }
   } else if (is_tunneled && starts_with_ssh_banner(payload)) {
     set_analyzer<SshAnalyzer>();
-  } else if (starts_with_client_hello(payload) &&
-             (!has_analyzer() || visit_analyzer([](const auto& analyzer) { return analyzer.accepts_tls(); }))) {
-    stop_analyzer(context);
-    set_analyzer<TlsAnalyzer>();
-    description_.flags ^= description_.convert_direction(direction) == kToClient ? FlowDescription::kIsReversed : 0;
+  } else if (const AppProtocol protocol = is_tunneled ? detect_login_protocol(to_text(payload)) : AppProtocol::kUnknown;
+             protocol != AppProtocol::kUnknown) {
+    set_analyzer<LoginAnalyzer>().set_tunneled_protocol(protocol);
+  } else if (starts_with_client_hello(payload) && accepts_tls(direction)) {
+    start_tls_analyzer(direction, context);
   }
 }
 
 void FlowDecoder::analyze(Direction direction, ByteView payload, AnalyzerContext& context) {
   if (description_.phase == Phase::kDnsDatagrams) {
+    // Two hosts that query each other from port 53 have one flow.
+    const int identity_direction =
+        direction ^ ((description_.flags & FlowDescription::kIsIdentitySwapped) != 0 ? 1 : 0);
+    context.is_message_reversed = payload.size() >= kDnsHeaderBytes &&
+                                  get_dns_direction(payload) != identity_direction &&
+                                  !description_.has_group_address() && starts_as_dns_message(payload);
     decode_dns_message(payload, context);
     return;
   }

@@ -29,6 +29,8 @@ class FlowDecoder {
 
   /// `has_syn` is that of the TcpPositionRecord.
   void process_payload(Direction direction, ByteView payload, bool has_syn, AnalyzerContext& context);
+  /// Continues with the `deferred_bytes` of the previous call's context.
+  void resume_payload(Direction direction, ByteView payload, AnalyzerContext& context);
   void process_gap(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
 
   /// Emits pending events and releases the analyzer's buffers. The flow keeps its protocol.
@@ -53,8 +55,16 @@ class FlowDecoder {
 
   /// Analyzes the payload, and the bytes kept before it, if it reveals the protocol.
   void detect(Direction direction, ByteView payload, bool has_syn, AnalyzerContext& context);
+  /// Gives the new analyzer what `pending` has kept, and then `start`, which ends with the payload of `payload_bytes`.
+  void replay_start(const PendingDetection& pending, Direction direction, ByteView start, size_t payload_bytes,
+                    AnalyzerContext& context);
   void start_analyzer(const Detection& detection, Direction direction);
-  /// Replaces the analyzer if `payload` starts TLS, DTLS or, if `is_tunneled`, SSH within the detected protocol.
+  /// Starts the TLS analyzer if `payload` continues a ClientHello whose record header began in earlier segments.
+  void detect_split_client_hello(Direction direction, ByteView payload, AnalyzerContext& context);
+  bool accepts_tls(Direction direction) const;
+  void start_tls_analyzer(Direction direction, AnalyzerContext& context);
+  /// Replaces the analyzer if `payload` starts TLS, DTLS, QUIC or, if `is_tunneled`, SSH or a login within the detected
+  /// protocol.
   void switch_analyzer(Direction direction, ByteView payload, bool is_tunneled, AnalyzerContext& context);
   void analyze(Direction direction, ByteView payload, AnalyzerContext& context);
 
@@ -67,6 +77,15 @@ class FlowDecoder {
   template <class Type>
   Type& set_analyzer() {
     return *analyzer_.emplace<std::unique_ptr<Type>>(std::make_unique<Type>());
+  }
+
+  /// Keeps an analyzer of Type, and finishes any other.
+  template <class Type>
+  void require_analyzer(AnalyzerContext& context) {
+    if (!std::holds_alternative<std::unique_ptr<Type>>(analyzer_)) {
+      stop_analyzer(context);
+      set_analyzer<Type>();
+    }
   }
 
   FlowDescription description_;

@@ -108,7 +108,7 @@ void Http2Analyzer::process(Direction direction, ByteView payload, bool& has_rep
     append_bytes(side.frame, take_prefix(payload, size - std::min(size, side.frame.size())));
     return side.frame.size() >= size;
   };
-  while (!side.is_stopped) {
+  while (!side.is_stopped && !context.defer_if_full(payload)) {
     side.unused_bytes -= take_prefix(payload, side.unused_bytes).size();
     if (side.frame.empty() && side.block_stream_id == 0) {
       side.block_time_ns = context.time_ns;

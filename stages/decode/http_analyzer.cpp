@@ -1,5 +1,6 @@
 #include "stages/decode/http_analyzer.h"
 
+#include "stages/decode/login_analyzer.h"
 #include "stages/decode/ssh_analyzer.h"
 #include "stages/decode/tls_analyzer.h"
 #include "stages/events/text.h"
@@ -49,6 +50,7 @@ void HttpAnalyzer::Side::note_loss(Loss loss, int64_t sequence_number) {
     message.loss_sequence_number = sequence_number;
   }
   message.preceding_loss = std::max(message.preceding_loss, loss);
+  message.follows_omitted_body = false;
 }
 
 void HttpAnalyzer::Side::mark_start(std::string_view input, const AnalyzerContext& context) {
@@ -96,15 +98,20 @@ bool HttpAnalyzer::process(Direction direction, ByteView payload, AnalyzerContex
   if (direction == kToServer) {
     begin_client_segment(context);
   }
-  std::string_view input = to_text(payload);
   if (side.phase == Phase::kStartLine) {
     // What was kept of unparsed bytes must not become the start of this segment's method.
     if (side.message.preceding_loss != Loss::kNone && !side.lines.get_partial_line().empty() &&
-        starts_with_unmistakable_request(input)) {
+        starts_with_unmistakable_request(to_text(payload))) {
       side.lines.clear();
     }
     side.can_start_message = true;
   }
+  return resume(direction, payload, context);
+}
+
+bool HttpAnalyzer::resume(Direction direction, ByteView payload, AnalyzerContext& context) {
+  Side& side = sides_[direction];
+  std::string_view input = to_text(payload);
   while (!input.empty() && side.phase != Phase::kUpgraded) {
     if (side.is_in_body()) {
       input.remove_prefix(side.skip_body(input.size()));
@@ -124,7 +131,24 @@ bool HttpAnalyzer::process(Direction direction, ByteView payload, AnalyzerContex
     }
   }
   // The request of an upgrade can be captured after its response.
-  return sides_[kToClient].phase != Phase::kUpgraded || matcher_.has_waiting_response();
+  return sides_[kToClient].phase != Phase::kUpgraded || matcher_.has_waiting_response() || context.deferred_bytes > 0;
+}
+
+bool HttpAnalyzer::accepts_tls(Direction direction) const {
+  // Outside a tunnel, what a server sends between heads is a body of unknown length.
+  return sides_[direction].phase == Phase::kStartLine && (direction == kToServer || has_connect_request_);
+}
+
+bool HttpAnalyzer::starts_tunneled_protocol(Direction direction, std::string_view input,
+                                            const FlowDescription& flow) const {
+  const bool is_ssh = starts_with_ssh_banner(to_bytes(input));
+  if (sides_[direction].can_start_message && (is_ssh || starts_with_client_hello(to_bytes(input)))) {
+    return true;
+  }
+  // After a loss, a line may be part of a body. A flow has one login event.
+  return (flow.flags & FlowDescription::kHasLostSegment) == 0 &&
+         (is_ssh ||
+          (direction == kToServer && !has_reported_login_ && detect_login_protocol(input) != AppProtocol::kUnknown));
 }
 
 bool HttpAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context) {
@@ -155,7 +179,6 @@ void HttpAnalyzer::finish(AnalyzerContext& context) {
     const auto& directions = summary->counters.directions;
     if (((directions[kToServer].tcp_flags | directions[kToClient].tcp_flags) & kRst) == 0) {
       ending.is_complete = summary->state == FlowState::kClosed || summary->reason == FlowEndReason::kTimeout;
-      ending.idle_ns = get_elapsed_ns(summary->counters.end_ns, summary->time_ns);
     }
     ending.response_loss = get_trailing_response_loss(*summary, context.flow);
   }
@@ -199,11 +222,11 @@ size_t HttpAnalyzer::get_buffered_bytes() const {
 
 bool HttpAnalyzer::read_start_line(Direction direction, std::string_view& input, AnalyzerContext& context) {
   Side& side = sides_[direction];
+  if (has_connect_request_ && side.lines.get_partial_line().empty() &&
+      starts_tunneled_protocol(direction, input, context.flow)) {
+    return false;
+  }
   if (side.lines.get_partial_line().empty() && side.can_start_message) {
-    if (has_connect_request_ &&
-        (starts_with_client_hello(to_bytes(input)) || starts_with_ssh_banner(to_bytes(input)))) {
-      return false;
-    }
     if (direction == kToClient && side.message.preceding_loss == Loss::kNone &&
         (context.flow.app_protocol == AppProtocol::kHttp2 || starts_with_http2_settings(to_bytes(input)))) {
       begin_http2(kToClient);
@@ -256,6 +279,7 @@ void HttpAnalyzer::read_possible_body(Direction direction, std::string_view& inp
     if (context.acknowledgment_number != kUnknown &&
         (direction == kToServer ? !is_refused : matcher_.has_waiting_response())) {
       side.note_loss(Loss::kPossible, side.message.sequence_number);
+      side.message.follows_omitted_body = true;
     }
   } else if (may_be_start_line && !starts_with_http_request(text) && text.size() < kMaxUndecidedBytes &&
              text.find('\n') == std::string::npos) {
@@ -404,7 +428,7 @@ void HttpAnalyzer::close_open_field(Direction direction, AnalyzerContext& contex
 // This and the next function have the rules of RFC 9112, section 6.3.
 void HttpAnalyzer::end_request_head(AnalyzerContext& context) {
   Side& side = sides_[kToServer];
-  matcher_.add_request(take_head(side.message), context);
+  matcher_.add_request(take_head(side.message), sides_[kToClient].end_sequence_number, context);
   side.begin_body();
   if (awaits_continue_ && side.phase != Phase::kStartLine) {
     side.phase = Phase::kPossibleBody;
@@ -466,7 +490,7 @@ void HttpAnalyzer::load_version1(ByteReader& reader) {
   uint32_t request_count = 0;
   reader(request_count);
   reader.require(request_count);
-  std::vector<HttpMessage> requests(request_count);
+  std::list<HttpMessage> requests(request_count);
   for (HttpMessage& request : requests) {
     reader(request.time_ns, request.fields.bytes);
   }

@@ -16,10 +16,11 @@ namespace eagerpipe {
 class HttpAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView payload, AnalyzerContext& context);
+  bool resume(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
   void lose_start(Direction direction, Loss loss, int64_t acknowledgment_number);
   void finish(AnalyzerContext& context);
-  bool accepts_tls() const { return sides_[kToServer].phase == Phase::kStartLine; }
+  bool accepts_tls(Direction direction) const;
   size_t get_buffered_bytes() const;
 
   template <class Archive>
@@ -40,6 +41,9 @@ class HttpAnalyzer : public AnalyzerDefaults {
     if (version >= 3) {
       archive(client_acknowledgment_number_, is_before_first_segment_);
       sides_[kToServer].message.serialize_version3(archive);
+    }
+    if (version >= 5) {
+      archive(sides_[kToServer].message.follows_omitted_body, sides_[kToClient].message.follows_omitted_body);
     }
   }
 
@@ -98,6 +102,8 @@ class HttpAnalyzer : public AnalyzerDefaults {
   void read_header_line(Direction direction, std::string_view& input, AnalyzerContext& context);
   void read_chunk_line(Direction direction, std::string_view& input, AnalyzerContext& context);
 
+  /// Whether `input`, at the start of a line, is another protocol inside a CONNECT tunnel.
+  bool starts_tunneled_protocol(Direction direction, std::string_view input, const FlowDescription& flow) const;
   /// Records what precedes the client's current segment, which applies to a request that starts it.
   void begin_client_segment(AnalyzerContext& context);
   /// Notes bytes that are no part of a message.

@@ -7,8 +7,9 @@
 namespace eagerpipe {
 namespace {
 
-/// Limits each queue.
+/// Limits each queue. Requests whose responses the server has yet to send have kMaxPipelineBytes instead.
 constexpr size_t kMaxWaitingCount = 256;
+constexpr size_t kMaxPipelineBytes = 8U << 20;
 /// Bounds the delay of a busy connection's tentative events, which then lose their response fields.
 constexpr int64_t kMaxEventDelayNs = 10'000'000'000;
 /// A pause is conclusive if it is this long, and also this many times as long as the server took to respond.
@@ -43,14 +44,22 @@ HttpMatcher::RequestKind get_request_kind(const HttpMessage& request) {
   return equals_ignoring_case(method, "HEAD") ? kHead : equals_ignoring_case(method, "CONNECT") ? kConnect : kOther;
 }
 
+size_t get_request_bytes(const HttpMessage& request) {
+  return sizeof request + std::max(request.fields.bytes.size(), HttpFields::kTypicalBytes);
+}
+
 void append_inferred_boundary(Bytes& fields, ListedName<kInferredBoundaryNames> message_name) {
   append_field(fields, FieldId::kHttpInferredBoundary, message_name.text);
 }
 
 }  // namespace
 
-void HttpMatcher::add_request(HttpMessage request, AnalyzerContext& context) {
-  if (requests_.size() >= kMaxWaitingCount) {
+void HttpMatcher::add_request(HttpMessage request, int64_t response_end_sequence_number, AnalyzerContext& context) {
+  // If the client has received more than the capture has, the oldest request's response may never come.
+  if (requests_.size() >= kMaxWaitingCount &&
+      (request_bytes_ >= kMaxPipelineBytes ||
+       !is_at_most(request.acknowledgment_number,
+                   std::max(response_end_sequence_number, requests_.front().acknowledgment_number)))) {
     if (requests_.front().preceding_loss != Loss::kNone) {
       lose_alignment(context);
     }
@@ -60,6 +69,7 @@ void HttpMatcher::add_request(HttpMessage request, AnalyzerContext& context) {
   const int64_t previous_acknowledgment =
       requests_.empty() ? last_request_acknowledgment_ : requests_.back().acknowledgment_number;
   has_pipelining_ |= is_at_most(request.acknowledgment_number, previous_acknowledgment);
+  request_bytes_ += get_request_bytes(request);
   requests_.push_back(std::move(request));
   match_messages(context);
 }
@@ -94,8 +104,9 @@ void HttpMatcher::refute_unverified_requests(AnalyzerContext& context) {
   if (!has_unverified_requests()) {
     return;
   }
-  for (HttpMessage& request : requests_) {
-    request.is_refuted |= is_unverified(request.sequence_number);
+  for (auto request = requests_.rbegin(); request != requests_.rend() && is_unverified(request->sequence_number);
+       ++request) {
+    request->is_refuted = true;
   }
   const auto is_refuted = [&](const DelayedEvent& event) { return is_unverified(event.sequence_number); };
   if (std::erase_if(delayed_events_, is_refuted) > 0) {
@@ -104,7 +115,29 @@ void HttpMatcher::refute_unverified_requests(AnalyzerContext& context) {
   end_unverified_requests(context);
 }
 
+void HttpMatcher::count_request_bytes() {
+  request_bytes_ = 0;
+  for (const HttpMessage& request : requests_) {
+    request_bytes_ += get_request_bytes(request);
+  }
+}
+
+void HttpMatcher::confirm_omitted_bodies() {
+  const auto confirm_message = [this](HttpMessage& message) {
+    if (message.follows_omitted_body && state_ == State::kAligned) {
+      message.preceding_loss = Loss::kNone;
+    }
+  };
+  if (!requests_.empty() && requests_.front().sequence_number == answered_sequence_number_) {
+    confirm_message(requests_.front());
+  }
+  if (!responses_.empty() && is_head_answered_) {
+    confirm_message(responses_.front());
+  }
+}
+
 void HttpMatcher::match_messages(AnalyzerContext& context) {
+  confirm_omitted_bodies();
   while (!requests_.empty() && !responses_.empty()) {
     const HttpMessage& request = requests_.front();
     HttpMessage& response = responses_.front();
@@ -129,13 +162,16 @@ void HttpMatcher::match_messages(AnalyzerContext& context) {
       emit_delayed_events(delayed_events_.size(), true, context);
       state_ = State::kAligned;
     }
+    const RequestKind request_kind = get_request_kind(request);
     // A wrong guess about HEAD would make the parser skip the responses that disprove it.
     if (state_ == State::kAligned && responses_.size() == 1) {
-      answered_request_kind_ = get_request_kind(request);
+      answered_request_kind_ = request_kind;
     }
     complete_oldest_request(evidence, std::move(response.fields.bytes), context);
     answered_sequence_number_ = response.acknowledgment_number;
+    is_head_answered_ = request_kind == RequestKind::kHead;
     responses_.erase(responses_.begin());
+    confirm_omitted_bodies();
   }
 }
 
@@ -218,10 +254,12 @@ void HttpMatcher::lose_alignment(AnalyzerContext& context) {
 
 void HttpMatcher::complete_oldest_request(Evidence evidence, Bytes response_fields, AnalyzerContext& context) {
   HttpMessage& request = requests_.front();
+  request_bytes_ -= get_request_bytes(request);
+  is_head_answered_ = false;
   has_request_loss_ |= request.preceding_loss != Loss::kNone;
   if (evidence == Evidence::kRefuted) [[unlikely]] {
     context.report_anomaly("http.ambiguous_request");
-    requests_.erase(requests_.begin());
+    requests_.pop_front();
     return;
   }
   const bool is_doubtful = evidence == Evidence::kDoubtful;
@@ -260,7 +298,7 @@ void HttpMatcher::complete_oldest_request(Evidence evidence, Bytes response_fiel
   last_request_acknowledgment_ = request.acknowledgment_number;
   answered_sequence_number_ = TcpPositionRecord::kUnknown;
   has_unmatched_response_ = false;
-  requests_.erase(requests_.begin());
+  requests_.pop_front();
 }
 
 void HttpMatcher::resolve_doubtful_events(AnalyzerContext& context) {
@@ -313,9 +351,8 @@ void HttpMatcher::finish(const Ending& ending, AnalyzerContext& context) {
   const bool has_surplus_response =
       responses_.empty() ? ending.response_loss == Loss::kCertain
                          : is_at_most(responses_.front().acknowledgment_number, ending.request_end_sequence_number);
-  const bool is_drained = (ending.is_complete || is_conclusive_pause(ending.idle_ns)) && !has_surplus_response &&
-                          !can_hide_response(response_loss, context);
-  // A pause before the first unanswered request is as good as one at the end.
+  const bool is_drained = ending.is_complete && !has_surplus_response && !can_hide_response(response_loss, context);
+  // A client that sends a request after a pause was not waiting for a response.
   const bool keeps_responses =
       requests_.empty() ? (has_pipelining_ ? is_balanced : is_drained)
                         : !has_pipelining_ && is_conclusive_pause(requests_.front().idle_ms * int64_t{1'000'000}) &&
@@ -332,10 +369,7 @@ void HttpMatcher::finish(const Ending& ending, AnalyzerContext& context) {
 }
 
 size_t HttpMatcher::get_buffered_bytes() const {
-  size_t size = 0;
-  for (const HttpMessage& request : requests_) {
-    size += sizeof request + std::max(request.fields.bytes.size(), HttpFields::kTypicalBytes);
-  }
+  size_t size = request_bytes_;
   for (const HttpMessage& response : responses_) {
     size += sizeof response + response.fields.bytes.size();
   }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <list>
 #include <vector>
+
+#include <cereal/types/list.hpp>
 
 #include "stages/decode/http_syntax.h"
 
@@ -35,6 +38,9 @@ struct HttpMessage {
   uint16_t idle_ms = 0;
   RequestStart start = RequestStart::kAfterReply;
   bool is_refuted = false;
+  /// The only cause of preceding_loss is that the previous head announced a body, which may be this message. The other
+  /// direction can still show that no body followed.
+  bool follows_omitted_body = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -67,17 +73,16 @@ class HttpMatcher {
 
   /// What the parser knows when the connection's last bytes have been read.
   struct Ending {
-    /// No response is still to come.
+    /// No response is still to come. Silence at the end of a capture does not show that: the server may have stalled.
     bool is_complete = false;
-    /// Otherwise, how long the connection has been idle.
-    int64_t idle_ns = 0;
     /// Whether responses are missing after the last one.
     Loss response_loss = Loss::kNone;
     /// Where the last request ends, if that is known.
     int64_t request_end_sequence_number = TcpPositionRecord::kUnknown;
   };
 
-  void add_request(HttpMessage request, AnalyzerContext& context);
+  /// `response_end_sequence_number` follows the server's last captured payload.
+  void add_request(HttpMessage request, int64_t response_end_sequence_number, AnalyzerContext& context);
   void add_response(HttpMessage response, AnalyzerContext& context);
   /// Parsing has resumed at `sequence_number` after a loss. The requests from there on are unverified until the client
   /// receives more or a gap comes. Text that is not HTTP before then refutes them, because a body has such text.
@@ -97,8 +102,9 @@ class HttpMatcher {
   size_t get_buffered_bytes() const;
 
   /// Takes over the state of a version 1 snapshot.
-  void restore_requests(std::vector<HttpMessage> requests, uint32_t skipped_response_count) {
+  void restore_requests(std::list<HttpMessage> requests, uint32_t skipped_response_count) {
     requests_ = std::move(requests);
+    count_request_bytes();
     skipped_response_count_ = skipped_response_count;
   }
 
@@ -106,6 +112,7 @@ class HttpMatcher {
   void serialize(Archive& archive, uint8_t version) {
     archive(requests_, responses_, delayed_events_, last_request_acknowledgment_, last_response_acknowledgment_,
             response_delay_ns_, skipped_response_count_, state_, has_pipelining_, has_unmatched_response_);
+    count_request_bytes();
     if (version < 3) {
       response_delay_ns_ = 0;  // Version 2 had a time here.
       return;
@@ -119,6 +126,12 @@ class HttpMatcher {
     }
     if (version >= 4) {
       archive(has_request_loss_, has_anchor_, answered_request_kind_);
+    }
+    if (version >= 5) {
+      archive(is_head_answered_);
+      const auto serialize_message = [&](HttpMessage& message) { archive(message.follows_omitted_body); };
+      std::ranges::for_each(requests_, serialize_message);
+      std::ranges::for_each(responses_, serialize_message);
     }
   }
 
@@ -149,6 +162,9 @@ class HttpMatcher {
     }
   };
 
+  void count_request_bytes();
+  /// Withdraws the loss before each oldest message if the last pair shows that the announced body was not sent.
+  void confirm_omitted_bodies();
   /// Decides on waiting messages until either kind runs out.
   void match_messages(AnalyzerContext& context);
   bool is_unverified(int64_t sequence_number) const {
@@ -173,9 +189,11 @@ class HttpMatcher {
   void emit_delayed_events(size_t count, bool keeps_responses, AnalyzerContext& context);
 
   /// Oldest first. Between calls, one of the first two is empty.
-  std::vector<HttpMessage> requests_;
+  std::list<HttpMessage> requests_;
   std::vector<HttpMessage> responses_;
   std::vector<DelayedEvent> delayed_events_;
+  /// The memory of requests_.
+  size_t request_bytes_ = 0;
   /// Of the last request that was completed, and of the last response that was added.
   int64_t last_request_acknowledgment_ = TcpPositionRecord::kUnknown;
   int64_t last_response_acknowledgment_ = TcpPositionRecord::kUnknown;
@@ -195,6 +213,8 @@ class HttpMatcher {
   /// A response to a lost request has come since the last completed request.
   bool has_unmatched_response_ = false;
   bool has_doubtful_event_ = false;
+  /// The last completed request was HEAD, and had a response.
+  bool is_head_answered_ = false;
   /// A loss preceded some completed request, and some pair was an anchor. Neither is ever reset.
   bool has_request_loss_ = false;
   bool has_anchor_ = false;

@@ -75,8 +75,11 @@ std::optional<RequestLine> parse_request_start(std::string_view text) {
     return parse_request_line(text.substr(0, end));
   }
   const std::string_view url = text.substr(method.size() + 1);
-  const bool is_request =
-      is_likely_method(method) && (url.starts_with('/') || starts_with_ignoring_case(url, "http://"));
+  // RTSP and ICAP have the same syntax, with schemes of their own.
+  const std::string_view scheme = get_method_characters(url);
+  const bool is_absolute = !scheme.empty() && url.substr(scheme.size()).starts_with("://") &&
+                           !starts_with_ignoring_case(scheme, "rtsp") && !starts_with_ignoring_case(scheme, "icap");
+  const bool is_request = is_likely_method(method) && (url.starts_with('/') || is_absolute);
   return is_request ? std::optional(RequestLine{method, url}) : std::nullopt;
 }
 

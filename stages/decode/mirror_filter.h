@@ -1,12 +1,13 @@
 #pragma once
 
 #include <algorithm>
-#include <vector>
+#include <memory>
 
+#include <cereal/types/memory.hpp>
 #include <xxhash.h>
 
 #include "eagerpipe/analysis_records.h"
-#include "eagerpipe/serialization.h"
+#include "stages/events/expiring_table.h"
 
 namespace eagerpipe {
 
@@ -17,52 +18,66 @@ class MirrorFilter {
  public:
   /// Whether a flow with the same endpoints and first sequence number, but another VLAN or tunnel, just had this event
   /// at this `event_index`.
-  bool is_copy(const EventRecord& event, ByteView fields, uint32_t first_sequence_number, uint32_t event_index) {
+  bool is_copy(const EventRecord& event, ByteView fields, uint32_t first_sequence_number, uint32_t event_index,
+               int64_t stream_time_ns) {
     const FlowIdentity& flow = event.identity;
     const FlowIdentity connection{.flow_id = uint64_t{first_sequence_number} << 32 | event_index,
                                   .client_address = flow.client_address,
                                   .server_address = flow.server_address,
                                   .client_port = flow.client_port,
                                   .server_port = flow.server_port};
-    const Entry entry{XXH3_64bits_withSeed(fields.data(), fields.size(), XXH3_64bits(&connection, sizeof connection)),
-                      uint64_t{flow.tunnel_id} << 32 | std::bit_cast<uint32_t>(flow.vlan_ids),
+    const uint64_t fingerprint =
+        XXH3_64bits_withSeed(fields.data(), fields.size(), XXH3_64bits(&connection, sizeof connection));
+    const Entry entry{uint64_t{flow.tunnel_id} << 32 | std::bit_cast<uint32_t>(flow.vlan_ids),
                       static_cast<uint64_t>(event.time_ns)};
-    const bool has_original = std::ranges::any_of(entries_, [&](const Entry& other) {
-      return other.fingerprint == entry.fingerprint && other.network != entry.network &&
-             std::max(entry.time_ns, other.time_ns) - std::min(entry.time_ns, other.time_ns) <= kMaxDelayNs;
-    });
+    const Entry* const other = entries_ ? entries_->find(fingerprint, to_table_seconds(stream_time_ns)) : nullptr;
+    const bool has_original = other != nullptr && other->network != entry.network &&
+                              std::max(entry.time_ns, other->time_ns) - std::min(entry.time_ns, other->time_ns) <=
+                                  kMaxDelayS * uint64_t{1'000'000'000};
     if (!has_original) {
-      if (entries_.size() >= kMaxEntryCount) {
-        entries_.erase(entries_.begin());
-      }
-      entries_.push_back(entry);
+      add_entry(fingerprint, entry, stream_time_ns);
     }
     return has_original;
   }
 
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(entries_);
+  size_t get_state_bytes() const { return entries_ ? sizeof *entries_ + entries_->get_state_bytes() : 0; }
+
+  void save_state(ByteWriter& writer) const { writer(entries_); }
+
+  void load_state(ByteReader& reader, uint8_t version, int64_t stream_time_ns) {
+    if (version >= 5) {
+      reader(entries_);
+      return;
+    }
+    uint32_t entry_count = 0;
+    for (reader(entry_count); entry_count > 0; --entry_count) {
+      uint64_t fingerprint = 0;
+      Entry entry;
+      reader(fingerprint, entry.network, entry.time_ns);
+      add_entry(fingerprint, entry, stream_time_ns);
+    }
   }
 
  private:
-  /// Copies of a packet are a router's latency apart.
-  static constexpr size_t kMaxEntryCount = 8;
-  static constexpr uint64_t kMaxDelayNs = 1'000'000'000;
+  static constexpr size_t kMaxEntryCount = 4096;
+  static constexpr uint32_t kMaxDelayS = 10;
 
   struct Entry {
-    uint64_t fingerprint = 0;
     uint64_t network = 0;
     uint64_t time_ns = 0;
-
-    template <class Archive>
-    void serialize(Archive& archive) {
-      archive(fingerprint, network, time_ns);
-    }
   };
 
-  /// The stream's latest events, oldest first.
-  std::vector<Entry> entries_;
+  void add_entry(uint64_t fingerprint, const Entry& entry, int64_t stream_time_ns) {
+    if (!entries_) {
+      entries_ = std::make_unique<ExpiringTable<Entry>>();
+    }
+    const uint32_t now_s = to_table_seconds(stream_time_ns);
+    entries_->find_or_insert(fingerprint, now_s, 0) = {now_s, kMaxDelayS + 1, entry};
+    entries_->enforce_limits(now_s, kMaxEntryCount);
+  }
+
+  /// The stream's latest events, by fingerprint. Null before the first.
+  std::unique_ptr<ExpiringTable<Entry>> entries_;
 };
 
 }  // namespace eagerpipe

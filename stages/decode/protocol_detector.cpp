@@ -3,6 +3,8 @@
 #include "stages/decode/dns_message.h"
 #include "stages/decode/dtls_analyzer.h"
 #include "stages/decode/http2_analyzer.h"
+#include "stages/decode/login_analyzer.h"
+#include "stages/decode/ssh_analyzer.h"
 #include "stages/decode/tls_analyzer.h"
 #include "stages/decode/wire_reader.h"
 #include "stages/events/text.h"
@@ -38,6 +40,8 @@ constexpr auto kTcpSignatures = std::to_array<Signature>({
     {kTelnet, "\xff\xfd?\xff"},
     {kTelnet, "\xff", 0, 23},
     {kPop3, "+OK "},
+    {kPop3, "+OK", 0, 110},
+    {kPop3, "USER ", 0, 110},
     {kImap, "* OK "},
     {kImap, "* PREAUTH "},
     {kMysql, "?\0\0\0\n?."sv},
@@ -115,8 +119,26 @@ AppProtocol match_first_line(std::string_view text) {
   return kUnknown;
 }
 
-Direction get_dns_direction(ByteView message) {
-  return (message[2] & 0x80) == 0 ? kToServer : kToClient;
+/// The protocol with line detection whose usual port is `port`.
+AppProtocol get_line_protocol(uint16_t port) {
+  constexpr std::array<std::pair<uint16_t, AppProtocol>, 6> kPorts{
+      {{21, kFtp}, {22, kSsh}, {25, kSmtp}, {110, kPop3}, {143, kImap}, {587, kSmtp}}};
+  const auto* const match = std::ranges::find(kPorts, port, &std::pair<uint16_t, AppProtocol>::first);
+  return match == kPorts.end() ? kUnknown : match->second;
+}
+
+/// A SOCKS proxy can send its reply and the server's first bytes in one segment.
+std::string_view skip_socks_reply(std::string_view text) {
+  for (const std::string_view reply : {"\0Z??????"sv, "\5\0\0\1??????"sv, "\5\0\0\4??????????????????"sv}) {
+    if (matches_pattern(text, reply)) {
+      return text.substr(reply.size());
+    }
+  }
+  return text;
+}
+
+bool is_line_character(char character) {
+  return static_cast<uint8_t>(character) >= ' ' || character == '\r' || character == '\t' || character == '\x1b';
 }
 
 /// Reads the tag and the length of a BER element, and returns the length.
@@ -244,6 +266,42 @@ Detection detect_protocol(const FlowIdentity& flow, ByteView bytes) {
   }
   const AppProtocol protocol = match_signatures(kTcpSignatures, flow, to_text(bytes));
   return {protocol == kUnknown ? match_first_line(to_text(bytes)) : protocol};
+}
+
+bool has_line_detection(AppProtocol protocol) {
+  return protocol == kSsh || protocol == kFtp || protocol == kSmtp || protocol == kPop3 || protocol == kImap;
+}
+
+AppProtocol PendingDetection::detect_in_lines(const FlowIdentity& flow, Direction direction, ByteView payload,
+                                              bool is_after_loss) {
+  constexpr size_t kMaxPartialLineBytes = 256;
+  const AppProtocol port_protocol = get_line_protocol(flow.server_port);
+  if (is_after_loss && port_protocol == kUnknown) {
+    return kUnknown;
+  }
+  std::string joined = std::exchange(partial_lines[direction], {});
+  std::string_view text =
+      joined.empty() ? skip_socks_reply(to_text(payload)) : std::string_view(joined.append(to_text(payload)));
+  while (!text.empty()) {
+    const size_t end = std::ranges::find_if_not(text, is_line_character) - text.begin();
+    if (end == text.size()) {
+      partial_lines[direction] = text.substr(0, kMaxPartialLineBytes);
+    }
+    if (end == text.size() || text[end] != '\n') {
+      break;
+    }
+    AppProtocol protocol = starts_with_ssh_banner(to_bytes(text)) ? kSsh
+                           : direction == kToServer               ? detect_login_protocol(text)
+                                                                  : kUnknown;
+    // POP3 shares USER with FTP, and AUTH with SMTP.
+    protocol = port_protocol == kPop3 && (protocol == kFtp || protocol == kSmtp) ? kPop3 : protocol;
+    if (protocol != kUnknown && (!is_after_loss || protocol == port_protocol)) {
+      restart_at_line(direction, text);
+      return protocol;
+    }
+    text.remove_prefix(end + 1);
+  }
+  return kUnknown;
 }
 
 }  // namespace eagerpipe

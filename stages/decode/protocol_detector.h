@@ -21,6 +21,9 @@ Detection detect_protocol(const FlowIdentity& flow, ByteView bytes);
 /// Detects the protocols that can start at a later TCP segment: after a gap, a mid-stream start or a proxy handshake.
 Detection detect_protocol_at_segment(const FlowIdentity& flow, ByteView segment);
 
+/// Whether PendingDetection::detect_in_lines can return `protocol`.
+bool has_line_detection(AppProtocol protocol);
+
 /// The state of a flow whose protocol is not yet detected: the first bytes of each direction.
 struct PendingDetection : AnalyzerDefaults {
   static constexpr size_t kMaxPrefixBytes = 64;
@@ -34,6 +37,18 @@ struct PendingDetection : AnalyzerDefaults {
   std::array<bool, 2> is_past_start{};
   /// What precedes each direction's prefix, or its next payload if is_past_start.
   std::array<Loss, 2> losses{};
+  /// The text without a line end at the end of each direction.
+  std::array<std::string, 2> partial_lines;
+
+  /// Detects SSH or a protocol with logins at any line of the text that starts the TCP segment `payload`. The
+  /// direction's prefix is then the bytes from that line on. After a loss a line may be part of a body, so the server's
+  /// port must confirm it.
+  AppProtocol detect_in_lines(const FlowIdentity& flow, Direction direction, ByteView payload, bool is_after_loss);
+
+  void restart_at_line(Direction direction, std::string_view text) {
+    prefixes[direction].assign(text.begin(), text.end());
+    prefix_times_ns[direction] = 0;
+  }
 
   void lose_start(Direction direction, Loss loss, int64_t /*acknowledgment_number*/ = TcpPositionRecord::kUnknown) {
     losses[direction] = std::max(losses[direction], loss);
@@ -48,16 +63,25 @@ struct PendingDetection : AnalyzerDefaults {
   bool skip(Direction direction, uint64_t /*gap_bytes*/, AnalyzerContext& /*context*/) {
     lose_start(direction, is_past_start[direction] ? Loss::kPossible : Loss::kCertain);
     leave_start(direction);
+    partial_lines[direction].clear();
     return true;
   }
 
-  size_t get_buffered_bytes() const { return prefixes[0].size() + prefixes[1].size(); }
+  size_t get_buffered_bytes() const {
+    return prefixes[0].size() + prefixes[1].size() + partial_lines[0].size() + partial_lines[1].size();
+  }
 
   template <class Archive>
   void serialize(Archive& archive, uint8_t version) {
     archive(prefixes[0], prefixes[1], is_past_start[0], is_past_start[1]);
     if (version >= 2) {
       archive(losses, prefix_times_ns, prefix_acknowledgments);
+    }
+    if (version >= 5) {
+      archive(partial_lines);
+    } else {
+      std::ranges::transform(prefixes, partial_lines.begin(),
+                             [](ByteView prefix) { return to_text(prefix).substr(to_text(prefix).rfind('\n') + 1); });
     }
   }
 };

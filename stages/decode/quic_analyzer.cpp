@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include "stages/decode/wire_reader.h"
-
 namespace eagerpipe {
 namespace {
 
@@ -18,6 +16,18 @@ void skip_ack_frame(WireReader& reader, bool has_ecn_counts) {
   }
 }
 
+/// The low six bits of an ACK frame's type are flags.
+enum GoogleFrameType : uint8_t { kGooglePingFrame = 7, kGoogleCryptoFrame = 8, kGoogleAckFrame = 0x40 };
+
+void skip_google_ack_frame(WireReader& reader, uint32_t type) {
+  constexpr std::array<size_t, 4> kNumberBytes{1, 2, 4, 6};
+  reader.read_bytes(kNumberBytes[type >> 2 & 3] + 2);  // Largest acknowledged, and delay.
+  const size_t further_block_count = (type & 0x20) != 0 ? reader.read_integer(1) : 0;
+  reader.read_bytes(kNumberBytes[type & 3] + further_block_count * (1 + kNumberBytes[type & 3]));
+  const size_t timestamp_count = reader.read_integer(1);
+  reader.read_bytes(timestamp_count == 0 ? 0 : 2 + 3 * timestamp_count);
+}
+
 }  // namespace
 
 bool QuicAnalyzer::process(Direction direction, ByteView datagram, AnalyzerContext& context) {
@@ -29,7 +39,8 @@ bool QuicAnalyzer::process(Direction direction, ByteView datagram, AnalyzerConte
       if (std::exchange(direction, kToServer) != kToServer) {
         context.flow.reverse_roles();
       }
-      read_frames(*frames, context.time_ns);
+      packet->version->has_google_frames ? read_google_frames(*frames, context.time_ns)
+                                         : read_frames(*frames, context.time_ns);
       emit_client_hello_if_complete(context);
     }
   }
@@ -72,18 +83,30 @@ void QuicAnalyzer::read_frames(ByteView frames, int64_t time_ns) {
       case kAckEcnFrame:
         skip_ack_frame(reader, type == kAckEcnFrame);
         break;
-      case kCryptoFrame: {
-        const uint64_t offset = reader.read_varint();
-        add_crypto_data(offset, reader.read_bytes(reader.read_varint()), time_ns);
+      case kCryptoFrame:
+        read_crypto_frame(reader, time_ns);
         break;
-      }
       default:
         return;
     }
   }
 }
 
-void QuicAnalyzer::add_crypto_data(uint64_t offset, ByteView data, int64_t time_ns) {
+void QuicAnalyzer::read_google_frames(ByteView frames, int64_t time_ns) {
+  for (WireReader reader(frames); reader.has_remaining();) {
+    if (const uint32_t type = reader.read_integer(1); type == kGoogleCryptoFrame || type == kCryptoFrame) {
+      read_crypto_frame(reader, time_ns);
+    } else if ((type & 0xc0) == kGoogleAckFrame) {
+      skip_google_ack_frame(reader, type);
+    } else if (type != kPaddingFrame && type != kGooglePingFrame) {
+      return;
+    }
+  }
+}
+
+void QuicAnalyzer::read_crypto_frame(WireReader& reader, int64_t time_ns) {
+  uint64_t offset = reader.read_varint();
+  ByteView data = reader.read_bytes(reader.read_varint());
   offset += take_prefix(data, crypto_offset_ - std::min<uint64_t>(offset, crypto_offset_)).size();
   crypto_data_.add_fragment(offset - crypto_offset_, data, time_ns);
 }

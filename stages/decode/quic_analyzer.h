@@ -4,6 +4,7 @@
 
 #include "stages/decode/analyzer.h"
 #include "stages/decode/handshake_buffer.h"
+#include "stages/decode/wire_reader.h"
 
 namespace eagerpipe {
 
@@ -13,7 +14,7 @@ class QuicAnalyzer : public AnalyzerDefaults {
  public:
   bool process(Direction direction, ByteView datagram, AnalyzerContext& context);
   void finish(AnalyzerContext& context);
-  bool accepts_tls() const { return false; }
+  bool accepts_tls(Direction /*direction*/) const { return false; }
   size_t get_buffered_bytes() const { return crypto_data_.get_buffered_bytes(); }
 
   template <class Archive>
@@ -28,7 +29,8 @@ class QuicAnalyzer : public AnalyzerDefaults {
  private:
   std::optional<ByteView> decrypt(const QuicPacket& packet, QuicDecryptor& decryptor);
   void read_frames(ByteView frames, int64_t time_ns);
-  void add_crypto_data(uint64_t offset, ByteView data, int64_t time_ns);
+  void read_google_frames(ByteView frames, int64_t time_ns);
+  void read_crypto_frame(WireReader& reader, int64_t time_ns);
   void emit_client_hello_if_complete(AnalyzerContext& context);
   void restart_crypto_stream(uint32_t offset);
 

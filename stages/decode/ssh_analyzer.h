@@ -15,7 +15,7 @@ class SshAnalyzer : public AnalyzerDefaults {
   bool process(Direction direction, ByteView payload, AnalyzerContext& context);
   bool skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
   void finish(AnalyzerContext& context);
-  bool accepts_tls() const { return false; }
+  bool accepts_tls(Direction /*direction*/) const { return false; }
   size_t get_buffered_bytes() const;
 
   template <class Archive>

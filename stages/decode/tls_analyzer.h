@@ -6,9 +6,12 @@
 
 namespace eagerpipe {
 
+/// A record header and the type of a handshake message.
+inline constexpr size_t kClientHelloStartBytes = 6;
+
 /// Whether `payload` starts with a TLS handshake record that starts a ClientHello.
 inline bool starts_with_client_hello(ByteView payload) {
-  return payload.size() >= 6 && payload[0] == 22 && payload[1] == 3 && payload[2] <= 4 &&
+  return payload.size() >= kClientHelloStartBytes && payload[0] == 22 && payload[1] == 3 && payload[2] <= 4 &&
          payload[5] == kClientHelloType;
 }
 
@@ -20,7 +23,7 @@ class TlsAnalyzer : public AnalyzerDefaults {
     return direction == kToClient;
   }
   void finish(AnalyzerContext& context);
-  bool accepts_tls() const { return false; }
+  bool accepts_tls(Direction /*direction*/) const { return false; }
   size_t get_buffered_bytes() const { return handshake_.size(); }
 
   template <class Archive>

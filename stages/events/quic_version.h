@@ -18,6 +18,8 @@ struct QuicVersion {
   const QuicSalt* salt = nullptr;
   /// It has the packet types and key labels of RFC 9369.
   bool is_like_version2 = false;
+  /// Its frames have the types and formats of Google QUIC.
+  bool has_google_frames = false;
 };
 
 inline constexpr QuicSalt kQuicDraft21Salt{0x7f, 0xbc, 0xdb, 0x0e, 0x7c, 0x66, 0xbb, 0xe9, 0x19, 0x3a,
@@ -50,8 +52,8 @@ inline constexpr auto kQuicVersions = std::to_array<QuicVersion>({
     {0xfaceb001, 0xfaceb001, &kQuicDraft21Salt},
     {0xfaceb002, 0xfaceb0ff, &kQuicDraft23Salt},
     // Google's versions with TLS.
-    {0x54303530, 0x54303530, &kQuicGoogleT050Salt},
-    {0x54303531, 0x54303531, &kQuicGoogleT051Salt},
+    {0x54303530, 0x54303530, &kQuicGoogleT050Salt, false, true},
+    {0x54303531, 0x54303531, &kQuicGoogleT051Salt, false, true},
 });
 
 /// Returns null for an unknown `number`.

@@ -115,5 +115,49 @@ TEST(DecodeStage, RejectsWrongSettingsAndSnapshots) {
   EXPECT_THROW(create_decode_stage("{}")->create_processor({}, 1, Bytes{1, 0}), std::runtime_error);
 }
 
+TEST(DecodeStage, PausesBetweenTheDnsMessagesOfASegmentWhenTheOutputIsFull) {
+  const std::string answer = make_dns_answer(std::string(60, 'a') + ".test", {20, make_dns_record(5, "\xc0\x0c")});
+  std::string answers;
+  while (answers.size() < 60'000) {
+    answers += encode_vector(answer, 2);
+  }
+  RecordScript script;
+  script.add_payload(script.start_flow(make_identity(kTcp, 53)), kToClient, answers);
+  const auto stage = create_decode_stage("{}");
+  testing::StageDriver driver(*stage, {.full_output_bytes = 10'000});
+  EXPECT_TRUE(driver.run_chunks(script.make_chunks()) == testing::StageDriver(*stage).run_chunks(script.make_chunks()));
+  EXPECT_LT(driver.max_call_output_bytes, 20'000U);
+}
+
+TEST(DecodeStage, GivesEachDnsDatagramItsOwnClient) {
+  const std::string query = make_dns_query("a.test");
+  const std::string answer = make_dns_answer("a.test", {});
+  const Events events = decode_flow(make_identity(kUdp, 53, "10.0.0.1", "10.0.0.2", 53),
+                                    {{kToServer, query}, {kToClient, query}, {kToServer, answer}, {kToClient, answer}});
+  EXPECT_EQ(collect_values(events, "dns", "/src_ip"), R"(["10.0.0.1", "10.0.0.2", "10.0.0.2", "10.0.0.1"])"_json);
+}
+
+TEST(DecodeStage, DropsMirroredEventsOfABusyStreamAndALateCopy) {
+  RecordScript script;
+  for (const uint16_t vlan_id : {10, 20}) {
+    for (uint16_t port = 1000; port < 1100; ++port) {
+      FlowIdentity identity = make_identity(kTcp, port);
+      identity.vlan_ids[0] = vlan_id;
+      script.add_payload(script.start_flow(identity), kToServer, make_tls_record(make_client_hello("a.test")));
+    }
+    script.advance_time(3);
+  }
+  EXPECT_EQ(select_events(AnalysisPipeline().run(script), "tls").size(), 100U);
+}
+
+TEST(DecodeStage, ReadsTheFramesOfGoogleQuicVersions) {
+  // PING, an ACK with one block and no timestamp, and CRYPTO.
+  const std::string frames = "\7\x40\1\0\0\1\0\x08"s + make_crypto_frame(0, make_client_hello("a.test")).substr(1);
+  for (const uint32_t version : {0x54303530, 0x54303531}) {
+    const Events events = decode_flow(make_identity(kUdp, 443), {{kToServer, QuicInitial{version}.protect(frames)}});
+    EXPECT_EQ(collect_values(events, "quic", "/quic/sni"), R"(["a.test"])"_json);
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe

@@ -1,3 +1,4 @@
+#include "stages/decode/decode_stage.h"
 #include "tests/decode/conversation.h"
 #include "tests/decode/http_messages.h"
 
@@ -83,6 +84,20 @@ TEST(Http2, ContinuesAfterAGapOnlyWithinData) {
                                      {kToServer, make_headers(7, "\x82\xbe"), 15}});
   EXPECT_EQ(list_exchanges(events), R"([["/1",null], ["/2",null]])"_json);
   EXPECT_EQ(collect_values(events, "anomaly", "/anomaly/event"), R"(["http2.unreadable_headers"])"_json);
+}
+
+TEST(Http2, PausesWithinASegmentWhenTheOutputIsFull) {
+  const std::string indexed_path = encode_hpack_integer(0x20, 0x1f, 65'536) + "\x82\x44" + encode_huffman_zeros(8000);
+  std::string requests = make_preface() + make_headers(1, indexed_path);
+  for (uint32_t index = 0; index < 1000; ++index) {
+    requests += make_headers(3 + 2 * index, "\x82\xbe");
+  }
+  RecordScript script;
+  script.add_payload(script.start_flow(make_identity(kTcp, 80)), kToServer, requests);
+  const auto stage = create_decode_stage(R"({"forward_payload": true})");
+  testing::StageDriver driver(*stage, {.full_output_bytes = 10'000});
+  EXPECT_TRUE(driver.run_chunks(script.make_chunks()) == testing::StageDriver(*stage).run_chunks(script.make_chunks()));
+  EXPECT_LT(driver.max_call_output_bytes, 50'000U);
 }
 
 }  // namespace

@@ -261,5 +261,39 @@ TEST(HttpPairing, ForwardsRequestsAfterARefusedExpectation) {
   EXPECT_EQ(list_statuses(flow.close()), "[417, 200]"_json);
 }
 
+TEST(HttpPairing, KeepsStatusesAfterAPipelinedHeadThatIsCapturedLate) {
+  FlowScript flow(kTcp, 80);
+  const size_t index = flow.send(kToServer, make_request("HEAD /401") + make_request("GET /402"));
+  flow.send(kToClient, make_response(401, "Content-Length: 20\r\n") + make_response(402));
+  std::swap(flow.frames[index], flow.frames[index + 1]);
+  EXPECT_EQ(list_statuses(flow.close()), "[401, 402]"_json);
+}
+
+// The first response answers a request from before the capture, and the server owes the second when the capture ends.
+TEST(HttpPairing, TakesNoStallAtTheEndOfTheCaptureForAPause) {
+  FlowScript flow(kTcp, 80);
+  flow.send(kToServer, make_request("GET /401"));
+  flow.frames.clear();
+  flow.send(kToServer, make_request("GET /402"));
+  flow.send(kToClient, make_response(401));
+  FlowScript other(kUdp, 4444);
+  other.time_us = 3'000'000;
+  flow.frames.push_back(other.frames.at(other.send(kToServer, "x")));
+  EXPECT_EQ(list_statuses(flow.frames), "[null]"_json);
+}
+
+TEST(HttpPairing, KeepsEveryStatusOfADeepPipeline) {
+  FlowScript flow(kTcp, 80);
+  std::vector<int> statuses;
+  for (int index = 0; index < 1000; ++index) {
+    statuses.push_back(400 + index % 100);
+    flow.send(kToServer, make_request("GET /"));
+  }
+  for (const int status : statuses) {
+    flow.send(kToClient, make_response(status));
+  }
+  EXPECT_TRUE(list_statuses(flow.close()) == nlohmann::json(statuses));
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -182,12 +182,14 @@ TEST(Http, ReportsARequestLineThatTheSnapshotLengthCut) {
 }
 
 TEST(Http, KeepsStatusesAlignedPastThePipelineLimit) {
+  // With their bookkeeping, 256 of these requests just reach 8 MiB.
+  const std::string field = "User-Agent: " + std::string(32'700, 'a') + "\r\n";
   std::vector<Segment> segments{{kToServer}, {kToClient}};
   for (int index = 0; index < 300; ++index) {
-    segments[0].payload += make_request("GET /" + std::to_string(200 + index));
+    segments[0].payload += make_request("GET /" + std::to_string(200 + index), field);
     segments[1].payload += make_response(200 + index);
   }
-  const nlohmann::json exchanges = list_exchanges(decode_flow(make_identity(kTcp, 80), segments));
+  const nlohmann::json exchanges = list_exchanges(decode_flow(make_identity(kTcp, 80), segments, 60'000));
   ASSERT_EQ(exchanges.size(), 300U);
   EXPECT_EQ(exchanges[43], R"(["/243",null])"_json);
   EXPECT_EQ(exchanges[44], R"(["/244",244])"_json);

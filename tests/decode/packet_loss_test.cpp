@@ -359,5 +359,27 @@ TEST(PacketLoss, CompleteConversationsHaveEveryStatusAndDisturbedOnesSurviveSnap
   }
 }
 
+TEST(PacketLoss, ALaggingDirectionChangesNoHttpValue) {
+  constexpr size_t kSourceHostOffset = 29;
+  const auto list_values = [](const Frames& frames) {
+    const nlohmann::json values = collect_values(analyze_capture_once(encode_pcap(frames)), "http", "/http");
+    std::map<std::string, nlohmann::json> values_by_url;
+    for (const nlohmann::json& http : values) {
+      values_by_url[http.at("url")] = http;
+    }
+    return nlohmann::json(values_by_url);
+  };
+  for (uint64_t seed = 0; seed < read_variable("EAGERPIPE_LOSS_SEED_COUNT", 60); ++seed) {
+    Frames frames = ConversationGenerator(seed, {}).generate();
+    const nlohmann::json expected = list_values(frames);
+    for (TimedFrame& frame : frames) {
+      const bool is_delayed = frame.time_us > 3000 && frame.bytes[kSourceHostOffset] == (seed % 2 == 0 ? 1 : 2);
+      frame.time_us += is_delayed ? static_cast<int64_t>(1500 + seed % 29 * 1000) : 0;
+    }
+    std::ranges::stable_sort(frames, {}, &TimedFrame::time_us);
+    EXPECT_EQ(nlohmann::json::diff(expected, list_values(frames)).dump(), "[]") << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -1,0 +1,123 @@
+// Protocols and messages that the first bytes of a flow do not identify.
+#include "tests/decode/conversation.h"
+#include "tests/decode/http_messages.h"
+
+namespace eagerpipe {
+namespace {
+
+/// A message that starts with ">" is the client's, and one with "<" is the server's.
+std::vector<Segment> make_segments(const std::vector<std::string>& messages) {
+  std::vector<Segment> segments;
+  segments.reserve(messages.size());
+  for (const std::string& message : messages) {
+    segments.push_back({message[0] == '>' ? kToServer : kToClient, message.substr(1)});
+  }
+  return segments;
+}
+
+nlohmann::json list_logins(uint16_t port, const std::vector<std::string>& messages) {
+  return collect_values(decode_tcp_flow(port, make_segments(messages), "login"), "login", "/login/mechanism");
+}
+
+TEST(LateDetection, FindsALoginAfterOtherLinesOnAnyPort) {
+  const std::string greeting = "<220 " + std::string(100, '=') + "\r\n";
+  for (const auto& messages : std::vector<std::vector<std::string>>{
+           {greeting, ">OPTS UTF8 ON\r\n", "<200 Set\r\n", ">USER a\r\n", ">PASS b\r\n"},
+           {greeting, ">HOST a.test\r\nUSER a\r\nPASS b\r\n"},
+           {"<+OK\r\n", ">CAPA\r\n", "<+OK\r\nUSER\r\n.\r\n", ">USER a\r\n", ">PASS b\r\n"},
+           {">a1 ID NIL\r\n", ">a2 LOGIN a b\r\n"}}) {
+    EXPECT_EQ(list_logins(4444, messages), R"(["password"])"_json) << messages[1];
+  }
+}
+
+TEST(LateDetection, TakesALineAfterALossForACommandOnlyOnItsPort) {
+  for (const uint16_t port : {21, 110, 80}) {
+    FlowIdentity identity = make_identity(kTcp, port);
+    identity.is_midstream = 1;
+    const Events events = decode_flow(identity, make_segments({">text\r\n", ">USER a\r\nPASS b\r\n"}));
+    EXPECT_EQ(select_events(events, "login").size(), port == 80 ? 0U : 1U) << port;
+  }
+}
+
+TEST(LateDetection, FindsALoginAfterAMessageButNotInIt) {
+  for (std::vector<std::string> messages :
+       std::vector<std::vector<std::string>>{{">EHLO a\r\nDATA\r\n", "<530 Authenticate\r\n"},
+                                             {">EHLO a\r\nDATA\r\n", "<354 Continue\r\n", ">AUTH LOGIN\r\n.\r\n"},
+                                             {">EHLO a\r\nDATA\r\n", ">Subject: a\r\n\r\nAUTH LOGIN\r\n.\r\n"},
+                                             {">EHLO a\r\nBDAT 13 LAST\r\nAUTH LOGIN\r\nx"}}) {
+    messages.emplace_back(">AUTH PLAIN AGEAYg==\r\n");
+    EXPECT_EQ(list_logins(587, messages), R"(["sasl_plain"])"_json) << messages[1];
+  }
+  for (const auto& messages : std::vector<std::vector<std::string>>{
+           {"<* OK a\r\n", ">1 APPEND a {13+}\r\nx LOGIN a b\r\n\r\n2 AUTHENTICATE PLAIN\r\n"},
+           {"<* OK a\r\n", ">1 APPEND a {300}\r\n", "<1 BAD State\r\n", ">2 AUTHENTICATE PLAIN\r\n"}}) {
+    EXPECT_EQ(list_logins(143, messages), R"(["sasl_plain"])"_json) << messages[1];
+  }
+}
+
+TEST(LateDetection, FindsAnFtpLoginAfterAGapOrInsideConnect) {
+  const Segment login{kToServer, "USER a\r\nPASS b\r\n"};
+  for (const auto& segments :
+       std::vector<std::vector<Segment>>{{{kToClient, "220 FTP\r\n"}, {kToServer, login.payload, 6}},
+                                         {{kToServer, make_request("CONNECT a.test:21")},
+                                          {kToClient, make_response(200, "") + "220 a\r\n"},
+                                          login}}) {
+    EXPECT_EQ(select_events(decode_flow(make_identity(kTcp, 4444), segments), "login").size(), 1U);
+  }
+}
+
+TEST(LateDetection, FindsBothSshBannersAfterANoticeOrSocks) {
+  const std::string socks_reply = "<\5\0\0\1\0\0\0\0\0\0"s;
+  for (const auto& messages : std::vector<std::vector<std::string>>{
+           {"<" + std::string(70, 'n') + "\r\n", "<SSH-2.0-Server\r\n", ">SSH-2.0-Client\r\n"},
+           {"<" + std::string(70, 'n') + "\r\nSSH-2.", ">SSH-2.0-Client\r\n", "<0-Server\r\n"},
+           {">\5\1\0"s, "<\5\0"s, socks_reply, "<SSH-2.0-Server\r\n", ">SSH-2.0-Client\r\n"},
+           {">\5\1\0"s, "<\5\0"s, socks_reply + "SSH-2.0-Server\r\n", ">SSH-2.0-Client\r\n"}}) {
+    const Events events = decode_flow(make_identity(kTcp, 1080), make_segments(messages));
+    EXPECT_EQ(collect_values(events, "ssh", "/ssh/server/software_version"), R"(["Server"])"_json);
+    EXPECT_EQ(collect_values(events, "ssh", "/ssh/client/software_version"), R"(["Client"])"_json);
+  }
+}
+
+TEST(LateDetection, FindsAClientHelloWhoseRecordHeaderIsSplit) {
+  for (std::vector<std::string> messages :
+       std::vector<std::vector<std::string>>{{">" + make_request("CONNECT a.test:443"), "<" + make_response(200, "")},
+                                             {">EHLO a\r\n", ">STARTTLS\r\n", "<220 Ready\r\n"},
+                                             {">\5\1\0"s, "<\5\0"s}}) {
+    messages.push_back(">" + make_tls_record(make_client_hello("a.test")));
+    EXPECT_EQ(collect_values(decode_tcp_flow(4444, make_segments(messages), "tls"), "tls", "/tls/sni"),
+              R"(["a.test"])"_json);
+  }
+}
+
+TEST(LateDetection, TakesNoResponseBodyForAClientHello) {
+  const std::string body = make_tls_record(make_client_hello("a.test"));
+  for (const std::string& framing : {"Content-Length: " + std::to_string(body.size()) + "\r\n", ""s}) {
+    const Events events = decode_flow(make_identity(kTcp, 80),
+                                      make_segments({">" + make_request("GET /1"), "<" + make_response(200, framing),
+                                                     "<" + body, ">" + make_request("GET /2")}));
+    EXPECT_EQ(list_exchanges(events), R"([["/1",200], ["/2",null]])"_json);
+    EXPECT_TRUE(select_events(events, "tls").empty());
+  }
+}
+
+TEST(LateDetection, FindsAFirstRequestWithALongAbsoluteUrl) {
+  for (const std::string scheme : {"https", "ftp"}) {
+    const Segment request{kToServer, make_request("GET " + scheme + "://a.test/" + std::string(2000, 'a'))};
+    EXPECT_EQ(select_events(decode_flow(make_identity(kTcp, 3128), {request}, 1400), "http").size(), 1U);
+  }
+}
+
+TEST(LateDetection, FindsQuicAndDtlsAfterStun) {
+  const Segment stun{kToServer, "\0\1\0\0\x21\x12\xa4\x42twelve bytes"s};
+  const Segment quic{kToServer, QuicInitial().protect(make_crypto_frame(0, make_client_hello("quic.test")))};
+  const Segment dtls{kToServer, make_dtls_client_hello("dtls.test")};
+  for (const auto& segments : std::vector<std::vector<Segment>>{{stun, quic, dtls}, {stun, dtls, quic}}) {
+    const Events events = decode_flow(make_identity(kUdp, 443), segments);
+    EXPECT_EQ(collect_values(events, "quic", "/quic/sni"), R"(["quic.test"])"_json);
+    EXPECT_EQ(collect_values(events, "tls", "/tls/sni"), R"(["dtls.test"])"_json);
+  }
+}
+
+}  // namespace
+}  // namespace eagerpipe
