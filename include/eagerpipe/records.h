@@ -154,10 +154,10 @@ struct DirectionCounters {
   /// Reassembled TCP bytes or concatenated UDP payloads, forwarded or not. Excludes gap_bytes.
   uint64_t payload_bytes = 0;
   uint64_t gap_bytes = 0;
-  /// Both saturate at 65,535, and are 0 without a packet.
+  /// Both saturate at 65,535 (see LargeSizes), and are 0 without a packet.
   uint16_t min_packet_size = 0;
   uint16_t max_packet_size = 0;
-  /// Shannon entropy of up to 256 leading bytes of the direction's first payload, in 1/1,000 bit per byte.
+  /// Shannon entropy of up to 256 leading bytes of the direction's payload, in 1/1,000 bit per byte.
   uint16_t entropy_millibits = 0;
   /// The union of the TcpFlag values seen.
   uint8_t tcp_flags = 0;
@@ -180,6 +180,27 @@ struct FlowCounters {
   std::array<int16_t, 8> first_payload_sizes{};
   std::array<DirectionCounters, 2> directions;
 };
+
+/// The values of FlowCounters that saturate. If one does, this is the tail of the flow's FlowUpdateRecord,
+/// FlowEndRecord and DecodedFlowRecord.
+struct LargeSizes {
+  /// Indexed by Direction.
+  std::array<uint32_t, 2> min_packet_sizes{};
+  std::array<uint32_t, 2> max_packet_sizes{};
+  std::array<int32_t, 8> first_payload_sizes{};
+};
+
+/// Returns the sizes in a flow record's `tail`, or without one those of its `counters`.
+inline LargeSizes get_large_sizes(const FlowCounters& counters, ByteView tail = {}) {
+  const auto& [client, server] = counters.directions;
+  LargeSizes sizes{
+      {client.min_packet_size, server.min_packet_size}, {client.max_packet_size, server.max_packet_size}, {}};
+  std::ranges::copy(counters.first_payload_sizes, sizes.first_payload_sizes.begin());
+  if (tail.size() >= sizeof sizes) {
+    std::memcpy(&sizes, tail.data(), sizeof sizes);
+  }
+  return sizes;
+}
 
 /// As in Suricata: established once both directions were seen, closed after a TCP RST or both FINs.
 enum class FlowState : uint8_t { kNew, kEstablished, kClosed };

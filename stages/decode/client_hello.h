@@ -4,13 +4,13 @@
 
 #include "stages/events/digest.h"
 #include "stages/events/json_writer.h"
+#include "stages/events/tls_limits.h"
 
 namespace eagerpipe {
 
 inline constexpr uint8_t kClientHelloType = 1;
 /// A handshake message starts with its type and a 24-bit size.
 inline constexpr size_t kHandshakeHeaderBytes = 4;
-inline constexpr size_t kMaxClientHelloBytes = 64U << 10;
 
 /// The values are the first character of a JA4 fingerprint.
 enum class HelloTransport : char { kTcp = 't', kQuic = 'q', kDtls = 'd' };

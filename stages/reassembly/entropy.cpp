@@ -7,7 +7,6 @@
 namespace eagerpipe {
 namespace {
 
-constexpr size_t kSampleBytes = 256;
 constexpr int kFractionBits = 20;
 
 /// Returns n * log2(n) in fixed point. Each squaring of the mantissa yields one bit of the logarithm.
@@ -28,8 +27,8 @@ constexpr uint32_t compute_n_log_n(uint32_t n) {
 
 /// Element n is what raising a count from n to n + 1 adds to the sum of n * log2(n).
 constexpr auto kIncrements = [] {
-  std::array<uint32_t, kSampleBytes> increments{};
-  for (uint32_t n = 0; n < kSampleBytes; ++n) {
+  std::array<uint32_t, kEntropySampleBytes> increments{};
+  for (uint32_t n = 0; n < kEntropySampleBytes; ++n) {
     increments[n] = compute_n_log_n(n + 1) - compute_n_log_n(n);
   }
   return increments;
@@ -38,7 +37,7 @@ constexpr auto kIncrements = [] {
 }  // namespace
 
 uint16_t compute_entropy_millibits(ByteView bytes) {
-  const size_t size = std::min(bytes.size(), kSampleBytes);
+  const size_t size = std::min(bytes.size(), kEntropySampleBytes);
   std::array<uint8_t, 256> counts{};
   // size * entropy = size * log2(size) - the sum of count * log2(count).
   uint32_t scaled_entropy = 0;

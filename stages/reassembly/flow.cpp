@@ -15,6 +15,7 @@ constexpr size_t kWordCount = sizeof(FlowFields) / sizeof(uint64_t);
 constexpr size_t kVersion1WordCount = offsetof(FlowFields, networks) / sizeof(uint64_t);
 constexpr size_t kNibbleBytes = (kWordCount + 1) / 2;
 static_assert(sizeof(FlowFields) % sizeof(uint64_t) == 0 && std::has_unique_object_representations_v<FlowFields>);
+constexpr uint8_t kExtensionBit = 4;
 
 void write_packed(const FlowFields& fields, ByteWriter& writer) {
   std::array<uint8_t, kNibbleBytes + sizeof fields> packed;
@@ -29,6 +30,69 @@ void write_packed(const FlowFields& fields, ByteWriter& writer) {
     packed[index / 2] |= byte_count << (index % 2 * 4);
   }
   writer.write(packed.data(), size);
+}
+
+/// Converts the bytes that TcpDirection starts with in snapshots before version 4.
+void convert_released_directions(Flow& flow) {
+  struct ReleasedFields {
+    uint32_t base_sequence;
+    uint8_t is_started;
+    uint8_t has_valid_checksum;
+    uint8_t has_lost_segment;
+    uint8_t may_be_padded;
+    uint64_t acknowledged_offset;
+  };
+  static_assert(sizeof(ReleasedFields) == offsetof(TcpDirection, forwarded_offset));
+  for (const Direction direction : {kToServer, kToClient}) {
+    TcpDirection& tcp = flow.tcp[direction];
+    const auto fields = load_native<ReleasedFields>(reinterpret_cast<const uint8_t*>(&tcp));
+    const uint8_t flags = flow.counters.directions[direction].tcp_flags;
+    const uint64_t next_offset = flow.get_next_offset(direction);
+    tcp = {.base_sequence = fields.base_sequence,
+           .is_started = fields.is_started,
+           .is_confirmed = fields.is_started,
+           .has_valid_checksum = fields.has_valid_checksum,
+           .has_lost_segment = fields.has_lost_segment,
+           .may_be_padded = fields.may_be_padded,
+           .has_fin = (flags & kFin) != 0,
+           .acknowledged = {static_cast<uint32_t>(std::max(fields.acknowledged_offset, next_offset) - next_offset)},
+           .forwarded_offset = tcp.forwarded_offset,
+           .filter = tcp.filter};
+    if (const auto& buffer = flow.out_of_order[direction]; buffer && !buffer->get_segments().empty()) {
+      const auto& [offset, last] = *buffer->get_segments().rbegin();
+      tcp.sent.lead_bytes =
+          std::max<uint64_t>(offset + last.size + tcp.has_fin - next_offset, tcp.acknowledged.lead_bytes);
+    }
+    flow.is_reset |= (flags & kRst) != 0 ? 1 : 0;
+  }
+}
+
+/// Returns null while no size of `flow` is saturated.
+LargeSizes* find_large_sizes(Flow& flow, bool is_saturated) {
+  if (is_saturated && !flow.ensure_extension().large_sizes) [[unlikely]] {
+    flow.extension->large_sizes = get_large_sizes(flow.counters);
+  }
+  return flow.extension && flow.extension->large_sizes ? &*flow.extension->large_sizes : nullptr;
+}
+
+/// `bytes` follow the direction's payload, which is shorter than the sample.
+void update_entropy(Flow& flow, Direction direction, ByteView bytes) {
+  DirectionCounters& sent = flow.counters.directions[direction];
+  const Bytes stored = flow.extension ? std::exchange(flow.extension->leading_bytes[direction], {}) : Bytes();
+  // A hash has no job before its first block is full.
+  const ByteView earlier = sent.payload_bytes < kSha256BlockBytes
+                               ? ByteView(flow.hashes[direction].block).first(sent.payload_bytes)
+                               : ByteView(stored);
+  if (earlier.size() != sent.payload_bytes) {  // Snapshots before version 4 lack them.
+    return;
+  }
+  std::array<uint8_t, kEntropySampleBytes> sample;
+  const size_t size = std::min(earlier.size() + bytes.size(), sample.size());
+  std::copy_n(bytes.begin(), size - earlier.size(), std::ranges::copy(earlier, sample.begin()).out);
+  sent.entropy_millibits = compute_entropy_millibits({sample.data(), size});
+  if (size >= kSha256BlockBytes && size < sample.size()) {
+    flow.ensure_extension().leading_bytes[direction].assign(sample.begin(), sample.begin() + size);
+  }
 }
 
 FlowFields read_packed(ByteReader& reader, size_t word_count) {
@@ -63,12 +127,17 @@ void Flow::count_packet(Direction direction, const DecodedPacket& packet, const 
   counters.start_ns = std::min(counters.start_ns, time_ns);
   counters.end_ns = std::max(counters.end_ns, time_ns);
   counters.first_offset = std::min(counters.first_offset, origin.first_offset);
-  counters.last_offset = origin.last_offset;
+  counters.last_offset = std::max(counters.last_offset, origin.last_offset);
 
   uint64_t size = origin.wire_bytes;
   if (origin.record_count > 1) [[unlikely]] {  // Fragments count as simultaneous packets of their mean size.
     size /= origin.record_count;
     counters.min_interval_us = 0;
+  }
+  if (LargeSizes* const sizes = find_large_sizes(*this, size > UINT16_MAX)) [[unlikely]] {
+    uint32_t& min_size = sizes->min_packet_sizes[direction];
+    min_size = sent.packet_count == 0 ? size : std::min<uint64_t>(min_size, size);
+    sizes->max_packet_sizes[direction] = std::max<uint64_t>(sizes->max_packet_sizes[direction], size);
   }
   const auto saturated_size = static_cast<uint16_t>(std::min<uint64_t>(size, UINT16_MAX));
   sent.min_packet_size = sent.packet_count == 0 ? saturated_size : std::min(sent.min_packet_size, saturated_size);
@@ -77,18 +146,29 @@ void Flow::count_packet(Direction direction, const DecodedPacket& packet, const 
   sent.byte_count += origin.wire_bytes;
   sent.packet_size_square_sum += size * origin.wire_bytes;
   sent.tcp_flags |= packet.tcp_flags;
+}
 
-  if (first_payload_count < counters.first_payload_sizes.size() && packet.payload.get_size() > 0 &&
-      !packet.may_have_padding_only()) {
-    const int payload_size = static_cast<int>(std::min<size_t>(packet.payload.get_size(), INT16_MAX));
-    counters.first_payload_sizes[first_payload_count++] = direction == kToServer ? payload_size : -payload_size;
+void Flow::count_payload_size(Direction direction, size_t size) {
+  if (first_payload_count >= counters.first_payload_sizes.size() || size == 0) {
+    return;
   }
+  const int sign = direction == kToServer ? 1 : -1;
+  if (LargeSizes* const sizes = find_large_sizes(*this, size > INT16_MAX)) [[unlikely]] {
+    sizes->first_payload_sizes[first_payload_count] = sign * static_cast<int>(std::min<size_t>(size, INT32_MAX));
+  }
+  counters.first_payload_sizes[first_payload_count++] = sign * static_cast<int>(std::min<size_t>(size, INT16_MAX));
+}
+
+ByteView Flow::get_record_tail() const {
+  return extension && extension->large_sizes
+             ? ByteView(reinterpret_cast<const uint8_t*>(&*extension->large_sizes), sizeof(LargeSizes))
+             : ByteView();
 }
 
 void Flow::count_payload(Direction direction, ByteView bytes, StreamContext& context) {
   DirectionCounters& sent = counters.directions[direction];
-  if (sent.payload_bytes == 0) {
-    sent.entropy_millibits = compute_entropy_millibits(bytes);
+  if (sent.payload_bytes < kEntropySampleBytes) {
+    update_entropy(*this, direction, bytes);
   }
   sent.payload_bytes += bytes.size();
   context.get_hasher().add(hashes[direction], bytes, &context, context.get_input_after(bytes));
@@ -123,12 +203,16 @@ void Flow::save(ByteWriter& writer) const {
   write_packed(*this, writer);
   hashes[kToServer].save(writer);
   hashes[kToClient].save(writer);
-  const uint8_t buffer_mask = (out_of_order[kToServer] ? 1 : 0) | (out_of_order[kToClient] ? 2 : 0);
+  const uint8_t buffer_mask =
+      (out_of_order[kToServer] ? 1 : 0) | (out_of_order[kToClient] ? 2 : 0) | (extension ? kExtensionBit : 0);
   writer.write(&buffer_mask, sizeof buffer_mask);
   for (const auto& buffer : out_of_order) {
     if (buffer) {
       buffer->save(writer);
     }
+  }
+  if (extension) {
+    extension->save(writer);
   }
 }
 
@@ -152,6 +236,11 @@ void Flow::load(ByteReader& reader, uint8_t version) {
       out_of_order[direction] = std::make_unique<SegmentBuffer>();
       out_of_order[direction]->load(reader, version);
     }
+  }
+  if (version < 4) {
+    convert_released_directions(*this);
+  } else if ((buffer_mask & kExtensionBit) != 0) {
+    ensure_extension().load(reader);
   }
 }
 

@@ -2,30 +2,13 @@
 
 #include <memory>
 
-#include "stages/reassembly/flow_key.h"
-#include "stages/reassembly/payload_filter.h"
+#include "stages/reassembly/flow_extension.h"
 #include "stages/reassembly/payload_hasher.h"
 #include "stages/reassembly/segment_buffer.h"
 #include "stages/reassembly/stream_context.h"
+#include "stages/reassembly/tcp_direction.h"
 
 namespace eagerpipe {
-
-/// Offsets count the direction's payload and gap bytes from 0.
-struct TcpDirection {
-  /// The sequence number of offset 0. Until is_started, the last number that the receiver acknowledged.
-  uint32_t base_sequence = 0;
-  uint8_t is_started = 0;
-  /// The capture has this sender's checksums, so a wrong one is not just left to offloading.
-  uint8_t has_valid_checksum = 0;
-  uint8_t has_lost_segment = 0;
-  /// A segment of this direction had only what may be padding, so a short segment with data may end in padding too.
-  uint8_t may_be_padded = 0;
-  /// The highest offset that the receiver acknowledged.
-  uint64_t acknowledged_offset = 0;
-  /// The end of the last PayloadRecord.
-  uint64_t forwarded_offset = 0;
-  TcpPayloadFilter filter;
-};
 
 /// The part of a flow that a snapshot stores as words. It has no pointers and no implicit padding.
 struct FlowFields {
@@ -48,7 +31,8 @@ struct FlowFields {
   uint8_t first_payload_count = 0;
   /// See FlowTable.
   uint8_t is_outside_group = 0;
-  uint8_t reserved = 0;
+  /// No packet shows that the endpoints ignored the last RST.
+  uint8_t is_reset = 0;
   FlowCounters counters;
   std::array<TcpDirection, 2> tcp;
   /// FlowKey::network of the packets from each endpoint of the key; the key's own until that endpoint sends one.
@@ -61,6 +45,7 @@ struct Flow : FlowFields {
   Flow* next_in_group = nullptr;
   /// Null while empty.
   std::array<std::unique_ptr<SegmentBuffer>, 2> out_of_order;
+  std::unique_ptr<FlowExtension> extension;
   std::array<Sha256State, 2> hashes;
 
   /// The offset of the next byte in sequence order.
@@ -68,13 +53,29 @@ struct Flow : FlowFields {
     return counters.directions[direction].payload_bytes + counters.directions[direction].gap_bytes;
   }
 
+  bool has_received_data(Direction direction) const {
+    return get_next_offset(direction) > 0 || out_of_order[direction];
+  }
+
   Direction get_direction(uint8_t source_index) const { return static_cast<Direction>(source_index ^ client_index); }
 
-  bool is_closed() const {
-    const uint8_t client_flags = counters.directions[kToServer].tcp_flags;
-    const uint8_t server_flags = counters.directions[kToClient].tcp_flags;
-    return ((client_flags | server_flags) & kRst) != 0 || (client_flags & server_flags & kFin) != 0;
+  bool is_closed() const { return is_reset != 0 || (tcp[kToServer].is_finished() && tcp[kToClient].is_finished()); }
+
+  bool has_candidates() const { return extension && !extension->candidates.empty(); }
+  size_t get_extension_bytes() const { return extension ? extension->get_state_bytes() : 0; }
+
+  FlowExtension& ensure_extension() {
+    if (!extension) {
+      extension = std::make_unique<FlowExtension>();
+    }
+    return *extension;
   }
+
+  /// The tail of the flow's FlowUpdateRecord and FlowEndRecord.
+  ByteView get_record_tail() const;
+
+  /// Counts a packet with payload that no earlier one had.
+  void count_payload_size(Direction direction, size_t size);
 
   /// Updates the counters, except those of the reassembled payload.
   void count_packet(Direction direction, const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns);

@@ -30,6 +30,12 @@ struct FlowKey {
   }
 };
 
+inline uint64_t get_key_network(const DecodedPacket& packet) {
+  // The two directions of a GTP-U tunnel have different TEIDs.
+  const uint64_t tunnel_id = packet.tunnel_type == TunnelType::kGtpu ? 0 : packet.tunnel_id;
+  return std::bit_cast<uint32_t>(packet.vlan_ids) | tunnel_id << 32;
+}
+
 /// Endpoint `source_index` of the key is the packet's source. `ports` are the source's and the destination's.
 [[gnu::always_inline]] inline FlowKey make_flow_key(const DecodedPacket& packet, std::array<uint16_t, 2> ports,
                                                     size_t source_index) {
@@ -40,12 +46,10 @@ struct FlowKey {
     const uint8_t* const address = packet.addresses + 16 * index;
     return FlowKey::Address{load_native<uint64_t>(address), load_native<uint64_t>(address + 8)};
   };
-  // The two directions of a GTP-U tunnel have different TEIDs.
-  const uint64_t tunnel_id = packet.tunnel_type == TunnelType::kGtpu ? 0 : packet.tunnel_id;
   const uint32_t port_pair = std::rotl(ports[0] | uint32_t{ports[1]} << 16, static_cast<int>(16 * source_index));
   return {{load_address(source_index), load_address(source_index ^ 1)},
           port_pair | uint64_t{packet.protocol} << 32 | uint64_t{packet.ip_version} << 48,
-          std::bit_cast<uint32_t>(packet.vlan_ids) | tunnel_id << 32};
+          get_key_network(packet)};
 }
 
 /// The capture records that one decoded packet came from: several if it was fragmented.

@@ -3,13 +3,14 @@
 #include <optional>
 #include <tuple>
 
+#include "stages/reassembly/tcp_connection.h"
 #include "stages/reassembly/tcp_reassembler.h"
 
 namespace eagerpipe {
 namespace {
 
-/// Above the data in flight of most connections, and a thousandth of the sequence space.
-constexpr uint64_t kMaxSequenceDistance = 1U << 22;
+/// So many flows outside groups are ranked on each side of a packet's sequence number.
+constexpr int kNeighborCount = 4;
 constexpr uint64_t kTunnelEntropyMask = uint64_t{0xff} << 32;
 
 /// The greatest one selects the flow.
@@ -30,21 +31,74 @@ std::optional<Rank> rank_flow(const Flow& flow, uint64_t network, uint8_t source
   return Rank{is_in_sequence, is_same_network, difference == 0, -static_cast<int64_t>(distance), flow.serial_number};
 }
 
+using DirectionKey = FlowTable::DirectionKey;
+
+enum NetworkMatch : uint8_t { kExactNetwork, kNetworkWithoutEntropy, kAnyNetwork };
+
+DirectionKey make_direction_key(const FlowKey& endpoints, uint8_t source_index, NetworkMatch match, uint64_t network,
+                                uint32_t sequence_number, uint64_t serial_number) {
+  constexpr std::array<uint64_t, 3> kMasks{UINT64_MAX, ~kTunnelEntropyMask, 0};
+  const FlowKey key{endpoints.addresses, endpoints.transport, network & kMasks[match]};
+  return {std::bit_cast<std::array<uint64_t, 6>>(key), source_index, match, sequence_number, serial_number};
+}
+
+/// Calls `handle_key(DirectionKey)` for each way in which a packet can find `flow`.
+template <class Handler>
+void visit_direction_keys(const Flow& flow, Handler handle_key) {
+  for (const uint8_t source_index : {0, 1}) {
+    const Direction direction = flow.get_direction(source_index);
+    const uint32_t sequence_number =
+        flow.key.get_protocol() == kTcp ? flow.tcp[direction].base_sequence + flow.get_next_offset(direction) : 0;
+    const auto visit_key = [&](NetworkMatch match) {
+      handle_key(make_direction_key(flow.key, source_index, match, flow.networks[source_index], sequence_number,
+                                    flow.serial_number));
+    };
+    visit_key(flow.counters.directions[direction].packet_count == 0 ? kAnyNetwork : kExactNetwork);
+    if (flow.tunnel_type == TunnelType::kGre) {
+      visit_key(kNetworkWithoutEntropy);
+    }
+  }
+}
+
 }  // namespace
 
 Flow* FlowTable::select_flow(Flow* first, const FlowKey& key, uint8_t source_index, const DecodedPacket& packet) const {
-  if (outside_groups_) {
-    if (const auto position = outside_groups_->find(key); position != outside_groups_->end()) {
-      return *position;
-    }
-  }
   Flow* best_flow = nullptr;
   std::optional<Rank> best_rank;
-  for (Flow* flow = first; flow != nullptr; flow = flow->next_in_group) {
-    if (const auto rank = rank_flow(*flow, key.network, source_index, packet); rank > best_rank) {
+  const auto consider_flow = [&](Flow* flow) {
+    if (const auto rank = rank_flow(*flow, key.network, source_index, packet);
+        rank > best_rank && flow->key.has_same_endpoints(key)) {
       best_flow = flow;
       best_rank = rank;
     }
+  };
+  for (Flow* flow = first; flow != nullptr; flow = flow->next_in_group) {
+    consider_flow(flow);
+  }
+  if (!outside_groups_) {
+    return best_flow;
+  }
+  const auto consider_neighbors = [&](NetworkMatch match, uint32_t sequence_number, uint64_t serial_number, int count) {
+    auto next = outside_groups_->lower_bound(
+        make_direction_key(key, source_index, match, key.network, sequence_number, serial_number));
+    for (auto previous = next; count > 0; --count) {
+      if (next != outside_groups_->end()) {
+        consider_flow((next++)->second);
+      }
+      if (previous != outside_groups_->begin()) {
+        consider_flow((--previous)->second);
+      }
+    }
+  };
+  if (const auto next = outside_groups_->lower_bound(make_direction_key(key, 0, kExactNetwork, 0, 0, 0));
+      next == outside_groups_->end() || !next->second->key.has_same_endpoints(key)) {
+    return best_flow;
+  }
+  for (const NetworkMatch match : {kExactNetwork, kNetworkWithoutEntropy, kAnyNetwork}) {
+    consider_neighbors(match, get_data_sequence(packet), UINT64_MAX, kNeighborCount);
+    // Sequence numbers wrap.
+    consider_neighbors(match, 0, 0, 1);
+    consider_neighbors(match, UINT32_MAX, UINT64_MAX, 1);
   }
   return best_flow;
 }
@@ -67,14 +121,16 @@ bool FlowTable::insert(Flow& flow) {
     flow.is_outside_group = 1;
   }
   if (!outside_groups_) {
-    outside_groups_ = std::make_unique<FlowSet<true>>();
+    outside_groups_ = std::make_unique<std::map<DirectionKey, Flow*>>();
   }
-  return outside_groups_->insert(&flow).second;
+  bool is_new = true;
+  visit_direction_keys(flow, [&](const DirectionKey& key) { is_new &= outside_groups_->emplace(key, &flow).second; });
+  return is_new;
 }
 
 void FlowTable::erase(Flow& flow) {
   if (flow.is_outside_group != 0) {
-    outside_groups_->erase(&flow);
+    visit_direction_keys(flow, [&](const DirectionKey& key) { outside_groups_->erase(key); });
     if (outside_groups_->empty()) {
       outside_groups_.reset();
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include <absl/container/flat_hash_set.h>
 
 #include "stages/reassembly/flow.h"
@@ -13,59 +15,71 @@ namespace eagerpipe {
 /// select one. The selection does not depend on the order of the group, which a snapshot does not keep.
 class FlowTable {
  public:
+  /// Orders the directions of the flows outside groups: the endpoints and the identifiers, the source index, which
+  /// identifiers a packet must have, the expected sequence number, and the flow's serial number.
+  using DirectionKey = std::tuple<std::array<uint64_t, 6>, uint8_t, uint8_t, uint32_t, uint64_t>;
+
   /// Endpoint `source_index` of `key` sent `packet`. Returns null if it belongs to no flow.
   Flow* find(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet) const {
     const auto position = groups_.find(key);
     Flow* const first = position == groups_.end() ? nullptr : *position;
-    if (first != nullptr && first->next_in_group == nullptr && first->networks[source_index] == key.network)
-        [[likely]] {
+    if (first != nullptr && first->next_in_group == nullptr && first->networks[source_index] == key.network &&
+        !outside_groups_) [[likely]] {
       return first;
     }
     return first == nullptr && !outside_groups_ ? nullptr : select_flow(first, key, source_index, packet);
   }
 
-  /// Returns false if `flow` can be in no group and another such flow has its key.
+  /// Returns false if `flow` can be in no group and another such flow has its endpoints and serial number.
   bool insert(Flow& flow);
+  /// Since `flow` was inserted, only change_flow has altered its identifiers and sequence numbers.
   void erase(Flow& flow);
 
+  /// Calls `change()`, which may alter anything of `flow` but its endpoints and its position in the table.
+  template <class Change>
+  void change_flow(Flow& flow, Change change) {
+    if (flow.is_outside_group != 0) [[unlikely]] {
+      erase(flow);
+    }
+    change();
+    if (flow.is_outside_group != 0) [[unlikely]] {
+      insert(flow);
+    }
+  }
+
+  size_t get_index_bytes() const { return outside_groups_ ? outside_groups_->size() * 128 : 0; }
   void reserve(size_t flow_count) { groups_.reserve(flow_count); }
   void prefetch(const Flow& flow) const { groups_.prefetch(&flow); }
 
  private:
-  /// Bounds the time of a search. Further flows with the same endpoints are found by their whole key alone.
+  /// Bounds the time of a search. Further flows with the same endpoints are in an ordered index, which is slower.
   static constexpr size_t kMaxGroupSize = 16;
 
   /// Abseil's hash has a seed that differs between processes.
-  template <bool kUsesNetwork>
   struct KeyHash {
     using is_transparent = void;
     size_t operator()(const FlowKey& key) const {
-      const size_t hash = absl::HashOf(key.addresses[0][0], key.addresses[0][1], key.addresses[1][0],
-                                       key.addresses[1][1], key.transport);
-      return kUsesNetwork ? absl::HashOf(hash, key.network) : hash;
+      return absl::HashOf(key.addresses[0][0], key.addresses[0][1], key.addresses[1][0], key.addresses[1][1],
+                          key.transport);
     }
     size_t operator()(const Flow* flow) const { return (*this)(flow->key); }
   };
 
-  template <bool kUsesNetwork>
   struct KeyEqual {
     using is_transparent = void;
     bool operator()(const Flow* flow, const FlowKey& key) const {
       prefetch_flow(*flow);
-      return flow->key.has_same_endpoints(key) && (!kUsesNetwork || flow->key.network == key.network);
+      return flow->key.has_same_endpoints(key);
     }
     bool operator()(const Flow* left, const Flow* right) const { return left == right || (*this)(left, right->key); }
   };
 
-  template <bool kUsesNetwork>
-  using FlowSet = absl::flat_hash_set<Flow*, KeyHash<kUsesNetwork>, KeyEqual<kUsesNetwork>>;
-
   Flow* select_flow(Flow* first, const FlowKey& key, uint8_t source_index, const DecodedPacket& packet) const;
 
   /// The first flow of each group.
-  FlowSet<false> groups_;
+  absl::flat_hash_set<Flow*, KeyHash, KeyEqual> groups_;
   /// Null while empty.
-  std::unique_ptr<FlowSet<true>> outside_groups_;
+  std::unique_ptr<std::map<DirectionKey, Flow*>> outside_groups_;
 };
 
 }  // namespace eagerpipe

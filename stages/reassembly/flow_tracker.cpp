@@ -6,6 +6,7 @@
 #include <xxhash.h>
 
 #include "stages/reassembly/server_ports.h"
+#include "stages/reassembly/tcp_connection.h"
 
 namespace eagerpipe {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 /// Also the longest time for which a timer is set, so that a close never has to move one.
 constexpr uint64_t kClosedTimeoutNs = 30 * kSecondNs;
 constexpr uint64_t kUpdateIntervalNs = 60 * kSecondNs;
+/// With so many segments that contradict a connection and none that continues it, it has ended.
+constexpr size_t kMaxCandidateCount = 16;
 
 /// An ICMP request and its reply get mirrored ports, so they form one flow. Other messages are one-way.
 std::array<uint16_t, 2> get_key_ports(const DecodedPacket& packet) {
@@ -32,6 +35,10 @@ uint8_t get_source_index(const DecodedPacket& packet, std::array<uint16_t, 2> po
   return std::memcmp(packet.addresses, packet.addresses + address_bytes, address_bytes) > 0 ? 1 : 0;
 }
 
+bool is_initial_syn(const CandidateSegment& candidate) {
+  return (candidate.decode_segment().tcp_flags & (kSyn | kAck)) == kSyn;
+}
+
 uint64_t compute_first_flow_id(const StreamInfo& stream) {
   const Bytes identity = encode(stream);
   return XXH3_64bits(identity.data(), identity.size());
@@ -42,6 +49,18 @@ uint64_t compute_first_flow_id(const StreamInfo& stream) {
 FlowTracker::FlowTracker(const StreamInfo& stream, StreamContext& context)
     : context_(context), tcp_(context), first_flow_id_(compute_first_flow_id(stream)) {}
 
+template <class Change>
+void FlowTracker::change_flow(Flow& flow, Change change) {
+  tcp_.set_keeps_unacknowledged_bytes(extension_bytes_ < context_.get_settings().max_state_bytes / 16);
+  extension_bytes_ -= flow.get_extension_bytes();
+  flows_.change_flow(flow, change);
+  if (const size_t size = flow.get_extension_bytes(); size > 0) {
+    extension_bytes_ += size;
+  } else {
+    flow.extension.reset();
+  }
+}
+
 void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
   const auto ports = get_key_ports(packet);
   const uint8_t source_index = get_source_index(packet, ports);
@@ -50,15 +69,96 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
   Flow* const found = flows_.find(key, source_index, packet);
   Flow& flow = found == nullptr ? create_flow(key, source_index, packet, time_ns) : *found;
   flow.is_recently_used = found == nullptr ? 0 : 1;
-  if ((packet.tcp_flags & kSyn) != 0 &&
-      TcpReassembler::is_new_connection(flow, flow.get_direction(source_index), packet)) {
-    emit_flow_end(flow, FlowEndReason::kTcpReuse);
-    flow = Flow{{.key = key, .index = flow.index, .is_outside_group = flow.is_outside_group}, flow.next_in_group};
-    start_flow(flow, source_index, packet, time_ns);
+  change_flow(flow, [&] {
+    if (flow.has_candidates() || classify_segment(flow, flow.get_direction(source_index), packet) !=
+                                     SegmentClass::kCurrentConnection) [[unlikely]] {
+      add_disputed_segment(flow, source_index, packet, origin, time_ns);
+    } else {
+      track_packet(flow, source_index, packet, origin, time_ns);
+    }
+  });
+  if (flow.last_packet_clock_ns - flow.last_update_clock_ns >= kUpdateIntervalNs && !flow.is_closed() &&
+      !flow.has_candidates()) [[unlikely]] {
+    flow.last_update_clock_ns = flow.last_packet_clock_ns;
+    context_.emit(FlowUpdateRecord{summarize(flow, FlowEndReason::kNone)}, flow.get_record_tail());
   }
+  while (get_flow_bytes() > context_.get_settings().get_max_flow_bytes()) [[unlikely]] {
+    evict_flow();
+  }
+}
 
+template <class Predicate>
+void FlowTracker::resolve_candidates(Flow& flow, Predicate is_accepted) {
+  const std::vector<CandidateSegment> candidates = std::exchange(flow.ensure_extension().candidates, {});
+  // The predicate sees the flow as the candidates found it.
+  std::vector<bool> verdicts;
+  std::ranges::transform(candidates, std::back_inserter(verdicts), is_accepted);
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const CandidateSegment& candidate = candidates[index];
+    const DecodedPacket packet = candidate.decode_segment();
+    const Direction direction = flow.get_direction(candidate.source_index);
+    if (classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection) {
+      if (!verdicts[index]) {
+        flow.count_packet(direction, packet, candidate.origin, candidate.time_ns);
+        tcp_.count_stray_segment(packet);
+        continue;
+      }
+      // A server may answer a repeated SYN with a new number.
+      if (answers_own_syn(flow, direction, packet) && !flow.has_received_data(direction) && !flow.is_closed()) {
+        flow.tcp[direction].is_started = 0;
+      } else {
+        restart_flow(flow, candidate.source_index, packet, candidate.time_ns);
+      }
+    }
+    track_packet(flow, candidate.source_index, packet, candidate.origin, candidate.time_ns);
+  }
+}
+
+void FlowTracker::add_disputed_segment(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
+                                       const PacketOrigin& origin, int64_t time_ns) {
+  const auto get_verdict = [&](const CandidateSegment& candidate) {
+    return judge_candidate(flow, candidate, flow.get_direction(source_index), packet);
+  };
+  CandidateVerdict verdict = CandidateVerdict::kUndecided;
+  for (const CandidateSegment& candidate : flow.ensure_extension().candidates) {
+    verdict = std::max(verdict, get_verdict(candidate));
+  }
+  if (verdict != CandidateVerdict::kUndecided) {
+    // Without any answer so far, each SYN was an attempt of its own.
+    const bool accepts_each_syn = verdict == CandidateVerdict::kConfirmed && flow.get_state() == FlowState::kNew;
+    resolve_candidates(flow, [&](const CandidateSegment& candidate) {
+      return get_verdict(candidate) == CandidateVerdict::kConfirmed || (accepts_each_syn && is_initial_syn(candidate));
+    });
+  }
+  const SegmentClass segment_class = classify_segment(flow, flow.get_direction(source_index), packet);
+  if (segment_class != SegmentClass::kCurrentConnection) {
+    flow.last_packet_clock_ns = context_.get_clock_ns();
+  }
+  if (segment_class == SegmentClass::kCandidate) {
+    flow.ensure_extension().candidates.push_back(CandidateSegment::copy_packet(packet, source_index, origin, time_ns));
+    if (flow.extension->candidates.size() >= kMaxCandidateCount) {
+      resolve_candidates(flow, [](const CandidateSegment&) { return true; });
+    }
+    return;
+  }
+  if (segment_class == SegmentClass::kNewConnection) {
+    resolve_candidates(flow, [](const CandidateSegment&) { return false; });
+    restart_flow(flow, source_index, packet, time_ns);
+  }
+  track_packet(flow, source_index, packet, origin, time_ns);
+}
+
+void FlowTracker::restart_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns) {
+  emit_flow_end(flow, FlowEndReason::kTcpReuse);
+  const FlowKey key{flow.key.addresses, flow.key.transport, get_key_network(packet)};
+  flow = Flow{{.key = key, .index = flow.index, .is_outside_group = flow.is_outside_group}, flow.next_in_group};
+  start_flow(flow, source_index, packet, time_ns);
+}
+
+void FlowTracker::track_packet(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
+                               const PacketOrigin& origin, int64_t time_ns) {
   const Direction direction = flow.get_direction(source_index);
-  flow.networks[source_index] = key.network;
+  flow.networks[source_index] = get_key_network(packet);
   // The clock bounds what a wrong timestamp can claim.
   const int64_t idle_ns = std::min(time_ns - flow.counters.end_ns,
                                    static_cast<int64_t>(context_.get_clock_ns() - flow.last_packet_clock_ns));
@@ -70,14 +170,10 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
   } else {
     add_datagram(flow, direction, packet.payload, time_ns);
   }
-  if (flow.last_packet_clock_ns - flow.last_update_clock_ns >= kUpdateIntervalNs && !flow.is_closed()) [[unlikely]] {
-    flow.last_update_clock_ns = flow.last_packet_clock_ns;
-    context_.emit(FlowUpdateRecord{summarize(flow, FlowEndReason::kNone)});
-  }
 }
 
 Flow& FlowTracker::create_flow(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns) {
-  while ((timers_.size() + 1) * kFlowStateBytes > context_.get_settings().get_max_flow_bytes()) {
+  while (get_flow_bytes() + kFlowStateBytes > context_.get_settings().get_max_flow_bytes()) {
     evict_flow();
   }
   auto owner = std::make_unique_for_overwrite<Flow>();
@@ -111,6 +207,7 @@ void FlowTracker::start_flow(Flow& flow, uint8_t source_index, const DecodedPack
 
 void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payload, int64_t time_ns) {
   DirectionCounters& sent = flow.counters.directions[direction];
+  flow.count_payload_size(direction, payload.get_size());
   sent.gap_bytes += payload.get_missing_bytes();
   if (payload.get_captured().empty()) {
     return;
@@ -123,7 +220,12 @@ void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payl
 }
 
 FlowSummary FlowTracker::summarize(const Flow& flow, FlowEndReason reason) const {
-  const uint64_t due_clock_ns = reason == FlowEndReason::kTimeout ? get_deadline_ns(flow) : context_.get_clock_ns();
+  uint64_t due_clock_ns = context_.get_clock_ns();
+  if (reason == FlowEndReason::kTimeout) {
+    due_clock_ns = std::min(get_deadline_ns(flow), due_clock_ns);
+  } else if (reason == FlowEndReason::kTcpReuse) {
+    due_clock_ns = flow.last_packet_clock_ns;
+  }
   return {.time_ns = context_.convert_clock_to_time(due_clock_ns),
           .flow_index = flow.index,
           .state = flow.get_state(),
@@ -136,12 +238,19 @@ void FlowTracker::emit_flow_end(Flow& flow, FlowEndReason reason) {
   tcp_.finish_flow(flow);
   PayloadHasher& hasher = context_.get_hasher();
   context_.emit(FlowEndRecord{summarize(flow, reason),
-                              {hasher.finish(flow.hashes[kToServer]), hasher.finish(flow.hashes[kToClient])}});
+                              {hasher.finish(flow.hashes[kToServer]), hasher.finish(flow.hashes[kToClient])}},
+                flow.get_record_tail());
 }
 
 void FlowTracker::remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason) {
-  emit_flow_end(*flow, reason);
+  if (flow->has_candidates()) [[unlikely]] {  // A SYN that nothing contradicts is an attempt to connect.
+    const uint64_t last_packet_clock_ns = flow->last_packet_clock_ns;
+    change_flow(*flow, [&] { resolve_candidates(*flow, is_initial_syn); });
+    flow->last_packet_clock_ns = last_packet_clock_ns;
+  }
+  extension_bytes_ -= flow->get_extension_bytes();
   flows_.erase(*flow);
+  emit_flow_end(*flow, reason);
   free_indexes_.push_back(flow->index);
   if (timers_.empty()) {  // An idle stream keeps nothing of its busiest time.
     flows_ = decltype(flows_)();
@@ -203,7 +312,7 @@ void FlowTracker::fire_timer() {
   if (get_deadline_ns(*flow) <= context_.get_clock_ns()) {
     remove_flow(std::move(flow), FlowEndReason::kTimeout);
   } else {
-    tcp_.skip_lost_bytes(*flow);
+    change_flow(*flow, [&] { tcp_.skip_lost_bytes(*flow); });
     set_timer(std::move(flow));
   }
 }
@@ -241,9 +350,10 @@ void FlowTracker::load(ByteReader& reader, uint8_t version) {
     timer.flow->load(reader, version);
     claim_index(timer.flow->index);
     if (!flows_.insert(*timer.flow)) {
-      throw FormatError("a flow key occurs twice");
+      throw FormatError("a flow's serial number occurs twice");
     }
     tcp_.add_restored_flow(*timer.flow);
+    extension_bytes_ += timer.flow->get_extension_bytes();
   }
   if (!std::is_heap(timers_.begin(), timers_.end(), std::greater())) {
     throw FormatError("the flow timers are out of order");

@@ -31,7 +31,7 @@ class FlowTracker {
   bool shut_down_flow();
 
   bool has_flows() const { return !timers_.empty(); }
-  size_t get_state_bytes() const { return timers_.size() * kFlowStateBytes + tcp_.get_state_bytes(); }
+  size_t get_state_bytes() const { return get_flow_bytes() + tcp_.get_state_bytes(); }
 
   void save(ByteWriter& writer) const;
   void load(ByteReader& reader, uint8_t version);
@@ -39,7 +39,6 @@ class FlowTracker {
  private:
   /// A Flow and its share of the heap and the hash table. Eviction depends on this constant.
   static constexpr size_t kFlowStateBytes = 640;
-  static_assert(sizeof(Flow) + 48 <= kFlowStateBytes);
 
   struct Timer {
     uint64_t clock_ns = 0;
@@ -51,6 +50,27 @@ class FlowTracker {
       return clock_ns != other.clock_ns ? clock_ns > other.clock_ns : serial_number > other.serial_number;
     }
   };
+
+  static_assert(sizeof(Flow) + sizeof(Timer) + 2 * sizeof(Flow*) <= kFlowStateBytes);
+
+  size_t get_flow_bytes() const {
+    return timers_.size() * kFlowStateBytes + extension_bytes_ + flows_.get_index_bytes();
+  }
+
+  /// Calls `change()`, and updates what depends on the state of `flow`.
+  template <class Change>
+  void change_flow(Flow& flow, Change change);
+
+  /// Handles a TCP segment that contradicts `flow`, or that follows one which did.
+  void add_disputed_segment(Flow& flow, uint8_t source_index, const DecodedPacket& packet, const PacketOrigin& origin,
+                            int64_t time_ns);
+  /// Adds the candidates to a new connection if `is_accepted(candidate)`, or else counts them in the current one.
+  template <class Predicate>
+  void resolve_candidates(Flow& flow, Predicate is_accepted);
+  /// Ends the connection of `flow`, and starts that of `packet` in its place.
+  void restart_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
+  void track_packet(Flow& flow, uint8_t source_index, const DecodedPacket& packet, const PacketOrigin& origin,
+                    int64_t time_ns);
 
   Flow& create_flow(const FlowKey& key, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
 
@@ -74,6 +94,7 @@ class FlowTracker {
   TcpReassembler tcp_;
   /// With the flows' indexes, these are 0 to timers_.size() + free_indexes_.size() - 1.
   std::vector<uint32_t> free_indexes_;
+  size_t extension_bytes_ = 0;
   uint64_t first_flow_id_;
   uint64_t started_flow_count_ = 0;
   uint64_t timer_count_ = 0;

@@ -84,7 +84,7 @@ std::optional<FragmentTable::Datagram> FragmentTable::add(const DecodedPacket& f
     return entry.all.concatenate();
   }
   insert_entry(position, std::move(entry));
-  while (state_bytes_ > context.get_settings().get_max_fragment_bytes()) {
+  while (indexes_->state_bytes > context.get_settings().get_max_fragment_bytes()) {
     drop_entry(entries_.begin(), Anomaly::kFragmentEvicted, context);
   }
   return std::nullopt;
@@ -138,7 +138,7 @@ bool FragmentTable::insert_entry(Entries::iterator position, Entry entry) {
     indexes_ = std::make_unique<Indexes>();
   }
   position = entries_.insert(position, std::move(entry));
-  state_bytes_ += position->get_state_bytes();
+  indexes_->state_bytes += position->get_state_bytes();
   indexes_->by_order.emplace(make_order_key(position->key, position->all.origin.last_offset), position);
   return indexes_->by_key.emplace(position->key, position).second;
 }
@@ -146,7 +146,7 @@ bool FragmentTable::insert_entry(Entries::iterator position, Entry entry) {
 FragmentTable::Entry FragmentTable::remove_entry(Entries::iterator position) {
   Entry entry = std::move(*position);
   entries_.erase(position);
-  state_bytes_ -= entry.get_state_bytes();
+  indexes_->state_bytes -= entry.get_state_bytes();
   indexes_->by_key.erase(entry.key);
   indexes_->by_order.erase(make_order_key(entry.key, entry.all.origin.last_offset));
   return entry;

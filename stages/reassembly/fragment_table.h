@@ -34,7 +34,7 @@ class FragmentTable {
     }
   }
 
-  size_t get_state_bytes() const { return state_bytes_; }
+  size_t get_state_bytes() const { return indexes_ ? indexes_->state_bytes : 0; }
 
   void save(ByteWriter& writer) const;
   void load(ByteReader& reader, uint8_t version);
@@ -86,6 +86,8 @@ class FragmentTable {
   struct Indexes {
     std::map<FlowKey, Entries::iterator, KeyLess> by_key;
     std::map<OrderKey, Entries::iterator> by_order;
+    /// Of all entries.
+    size_t state_bytes = 0;
   };
 
   static OrderKey make_order_key(const FlowKey& key, uint64_t offset);
@@ -105,7 +107,6 @@ class FragmentTable {
   Entries entries_;
   /// Null until the first entry.
   std::unique_ptr<Indexes> indexes_;
-  size_t state_bytes_ = 0;
 };
 
 }  // namespace eagerpipe

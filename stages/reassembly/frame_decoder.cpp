@@ -45,16 +45,68 @@ NextLayer parse_ppp(PacketBytes bytes) {
   return protocol == 0x281 ? NextLayer{kEtherMpls, header_bytes} : NextLayer{};
 }
 
-/// MPLS does not name its payload, so the first nibble decides (RFC 4928). A pseudowire's control word starts with 0.
+bool is_vlan_tag(uint16_t type) {
+  return type == kEtherVlan || type == kEtherServiceVlan || type == kEtherQinq9100 || type == kEtherQinq9200 ||
+         type == kEtherQinq9300;
+}
+
+NextLayer parse_header(uint16_t type, PacketBytes bytes, const DecodedPacket& packet);
+
+/// Weighs the evidence that `bytes` are an IP packet; 0 if there is none.
+int score_ip_packet(PacketBytes bytes) {
+  // Padding, a frame check sequence, or a tap's trailer.
+  constexpr size_t kMaxTrailerBytes = 32;
+  const int version = has_bytes(bytes, 20) ? bytes[0] >> 4 : 0;
+  if (version != 6 && (version != 4 || bytes[0] < 0x45)) {
+    return 0;
+  }
+  const size_t total_bytes = version == 4 ? load16(bytes, 2) : 40 + load16(bytes, 4);
+  const uint8_t protocol = bytes[version == 4 ? 9 : 6];
+  uint32_t sum = 0;
+  for (size_t index = 0; version == 4 && index < size_t{4} * (bytes[0] & 0x0f) && has_bytes(bytes, index + 2);
+       index += 2) {
+    sum += load16(bytes, index);
+  }
+  return (protocol == kTcp || protocol == kUdp ? 1 : 0) + (bytes.get_size() - total_bytes <= kMaxTrailerBytes ? 1 : 0) +
+         (bytes.get_size() == total_bytes ? 1 : 0) + (sum > 0 && sum % 0xffff == 0 ? 3 : 0);
+}
+
+int score_ethernet_frame(PacketBytes bytes) {
+  constexpr uint16_t kEtherArp = 0x0806;
+  constexpr int kKnownTypeScore = 2;
+  size_t index = 12;
+  while (has_bytes(bytes, index + 2) && is_vlan_tag(load16(bytes, index))) {
+    index += 4;
+  }
+  if (!has_bytes(bytes, index + 2 + kMinLayerBytes)) {
+    return 0;
+  }
+  const uint16_t type = load16(bytes, index);
+  const PacketBytes payload = bytes.skip(index + 2);
+  if (type == kEtherIpv4 || type == kEtherIpv6) {
+    return payload[0] >> 4 == (type == kEtherIpv4 ? 4 : 6) ? kKnownTypeScore + score_ip_packet(payload) : 0;
+  }
+  const bool is_known = type == kEtherArp || type == kEtherPppoe || type == kEtherMpls || type == kEtherMplsMulticast ||
+                        parse_header(type, payload, {}).header_bytes > 0;
+  return is_known ? kKnownTypeScore : 0;
+}
+
+/// MPLS does not name its payload, and an Ethernet address can start like an IP header or a pseudowire's control word
+/// (RFC 8469).
 NextLayer parse_mpls(PacketBytes bytes) {
   if ((bytes[2] & 1) == 0) {
     return {kEtherMpls, 4};
   }
-  const int nibble = bytes[4] >> 4;
-  if (nibble == 4 || nibble == 6) {
+  const PacketBytes payload = bytes.skip(4);
+  const int ip_score = score_ip_packet(payload);
+  const int frame_score = score_ethernet_frame(payload);
+  const int control_word_score = payload[0] >> 4 == 0 ? score_ethernet_frame(payload.skip(4)) : 0;
+  if (ip_score > 0 && ip_score >= frame_score) {
     return {kEtherIpv4, 4};
   }
-  return {kEtherBridged, load16(bytes, 4) == 0 ? 8U : 4U};
+  const bool has_control_word =
+      control_word_score == frame_score ? load16(payload, 0) == 0 : control_word_score > frame_score;
+  return {kEtherBridged, has_control_word ? 8U : 4U};
 }
 
 NextLayer parse_llc(PacketBytes bytes) {
@@ -71,14 +123,23 @@ NextLayer skip_tag(PacketBytes bytes, size_t size) {
 }
 
 /// Only a data frame without encryption or aggregation has an LLC header next.
-NextLayer parse_wireless(PacketBytes bytes, bool is_padded) {
-  const bool has_qos = (bytes[0] & 0x80) != 0;
-  const size_t qos_index = (bytes[1] & 3) == 3 ? 30 : 24;
-  const size_t header_bytes = qos_index + (has_qos ? 2 : 0) + (has_qos && (bytes[1] & 0x80) != 0 ? 4 : 0);
-  if ((bytes[0] & 0x4f) != 0x08 || (bytes[1] & 0x40) != 0) {
+NextLayer parse_frame_control(uint8_t type, uint8_t flags, bool is_padded) {
+  const bool has_qos = (type & 0x80) != 0;
+  const size_t qos_index = (flags & 3) == 3 ? 30 : 24;
+  const size_t header_bytes = qos_index + (has_qos ? 2 : 0) + (has_qos && (flags & 0x80) != 0 ? 4 : 0);
+  if ((type & 0x4f) != 0x08 || (flags & 0x40) != 0) {
     return {};
   }
   return {kEtherLlc, is_padded ? round_up_to_word(header_bytes) : header_bytes};
+}
+
+NextLayer parse_wireless(PacketBytes bytes, const DecodedPacket& packet) {
+  const NextLayer next = parse_frame_control(bytes[0], bytes[1], packet.has_padded_wireless_header);
+  const bool has_llc_header =
+      next.header_bytes > 0 && has_bytes(bytes, next.header_bytes + 2) && load16(bytes, next.header_bytes) == 0xaaaa;
+  // Cisco's CAPWAP swaps the bytes of the frame control field.
+  return has_llc_header || packet.tunnel_type != TunnelType::kCapwap ? next
+                                                                     : parse_frame_control(bytes[1], bytes[0], false);
 }
 
 /// Cisco's Inter-Switch Link puts a 26-byte header, with a fixed multicast address, before the frame.
@@ -95,7 +156,7 @@ NextLayer parse_header(uint16_t type, PacketBytes bytes, const DecodedPacket& pa
     case kEtherPpp:
       return parse_ppp(bytes);
     case kEtherWireless:
-      return parse_wireless(bytes, packet.has_padded_wireless_header);
+      return parse_wireless(bytes, packet);
     case kEtherVnTag:
     case kEtherHsr:
     case kEtherRedundancyTag:
@@ -120,11 +181,6 @@ NextLayer parse_header(uint16_t type, PacketBytes bytes, const DecodedPacket& pa
     default:
       return type <= kMaxIeee8023Length || type == kEtherJumboLlc ? parse_llc(bytes) : NextLayer{};
   }
-}
-
-bool is_vlan_tag(uint16_t type) {
-  return type == kEtherVlan || type == kEtherServiceVlan || type == kEtherQinq9100 || type == kEtherQinq9200 ||
-         type == kEtherQinq9300;
 }
 
 }  // namespace

@@ -139,8 +139,8 @@ DecodeStatus decode_juniper_ethernet(PacketBytes frame, DecodedPacket& packet) {
 
 /// It can also have Cisco's framing.
 DecodeStatus decode_ppp_hdlc(PacketBytes frame, DecodedPacket& packet) {
-  return (frame[0] & 0x7f) == 0x0f ? decode_typed_header(4, 2, frame, packet)
-                                   : decode_ether_type(kEtherPpp, frame, packet);
+  return has_bytes(frame, 1) && (frame[0] & 0x7f) == 0x0f ? decode_typed_header(4, 2, frame, packet)
+                                                          : decode_ether_type(kEtherPpp, frame, packet);
 }
 
 DecodeStatus decode_pflog(PacketBytes frame, DecodedPacket& packet) {
@@ -223,9 +223,9 @@ DecodeStatus decode_link_type(uint16_t link_type, PacketBytes frame, DecodedPack
     case kLinkMpls:
       return decode_ether_type(kEtherMpls, frame, packet);
     case kLinkPpp:
-      return decode_ether_type(kEtherPpp, frame, packet);
+      return decode_ppp_hdlc(frame, packet);
     case kLinkPppWithDirection:
-      return decode_after(1, kEtherPpp, frame, packet);
+      return has_bytes(frame, 1) ? decode_ppp_hdlc(frame.skip(1), packet) : kTruncatedHeader;
     case kLinkPppoe:
       return decode_ether_type(kEtherPppoe, frame, packet);
     case kLinkRaw:

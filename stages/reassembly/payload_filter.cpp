@@ -6,6 +6,7 @@
 
 #include "stages/events/proxy_header.h"
 #include "stages/events/quic_version.h"
+#include "stages/events/tls_limits.h"
 #include "stages/reassembly/byte_order.h"
 
 namespace eagerpipe {
@@ -29,7 +30,13 @@ uint64_t get_encrypted_prefix_bytes(ByteView bytes) {
   if (!is_tls) {
     return 0;
   }
-  return bytes[0] == 22 && bytes[5] == 1 ? kClientHelloPrefixBytes : kOtherTlsPrefixBytes;
+  if (bytes[0] != 22 || bytes[5] != 1) {
+    return kOtherTlsPrefixBytes;
+  }
+  const uint64_t hello_bytes =
+      bytes.size() >= 9 ? load_big_endian<uint32_t>(&bytes[5]) & 0xffffff : kMaxClientHelloBytes;
+  // Two of them, and as much as a third for their record headers.
+  return std::max(kClientHelloPrefixBytes, 3 * std::min<uint64_t>(hello_bytes, kMaxClientHelloBytes));
 }
 
 /// `name` is lowercase letters and punctuation.
@@ -164,10 +171,10 @@ bool is_datagram_decodable(ByteView payload, uint64_t packet_count) {
   if (payload.size() < 12) {
     return false;
   }
-  // Each of a DNS header's four record counts is below 256 in a datagram. An error response may have no record.
-  const bool is_dns_error = (payload[2] & 0x80) != 0 && (payload[3] & 0x0f) != 0;
+  // Each of a DNS header's four record counts is below 256 in a datagram. A response may have no record.
+  const bool is_response = (payload[2] & 0x80) != 0;
   const bool may_be_dns = (payload[4] | payload[6] | payload[8] | payload[10]) == 0 &&
-                          ((payload[5] | payload[7] | payload[11]) != 0 || is_dns_error);
+                          ((payload[5] | payload[7] | payload[9] | payload[11]) != 0 || is_response);
   const bool is_quic_long_header =
       (payload[0] & 0x80) != 0 && find_quic_version(load_big_endian<uint32_t>(&payload[1])) != nullptr;
   const bool is_dtls_handshake = payload[0] == 22 && payload[1] == 0xfe;

@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
+#include "stages/reassembly/tcp_connection.h"
+
 namespace eagerpipe {
 namespace {
-
-/// The largest window that window scaling allows (RFC 7323).
-constexpr int64_t kMaxWindowBytes = int64_t{1} << 30;
 
 /// A tap with several queues can record an acknowledgment before its data, but not by this much.
 constexpr uint64_t kCaptureReorderingNs = kSecondNs;
@@ -19,48 +18,11 @@ constexpr size_t kMaxPayloadRecordBytes = 64U << 10;
 /// Padded acknowledgments do not advance the sequence number, so a longer run of such segments is data.
 constexpr size_t kMaxPaddingRunLength = 16;
 
+/// Of a direction's unacknowledged bytes, at least this many and at most twice as many are kept.
+constexpr size_t kMinComparedBytes = 4096;
+
 using Arrival = SegmentBuffer::Arrival;
 using Validity = SegmentBuffer::Validity;
-
-uint32_t get_data_sequence(const DecodedPacket& packet) {
-  return packet.sequence_number + ((packet.tcp_flags & kSyn) != 0 ? 1 : 0);
-}
-
-/// How far `sequence_number` is after the direction's next byte.
-int64_t get_distance(const Flow& flow, Direction direction, uint32_t sequence_number) {
-  return static_cast<int32_t>(sequence_number - flow.tcp[direction].base_sequence -
-                              static_cast<uint32_t>(flow.get_next_offset(direction)));
-}
-
-bool has_received_data(const Flow& flow, Direction direction) {
-  return flow.get_next_offset(direction) > 0 || flow.out_of_order[direction];
-}
-
-/// Until the direction has data, a SYN fixes its start. Without a SYN, the start is the first segment's, unless that
-/// segment was reordered or was a keep-alive, which is one byte early.
-void choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) {
-  TcpDirection& tcp = flow.tcp[direction];
-  const uint32_t sequence_number = get_data_sequence(packet);
-  const bool has_seen_syn = (flow.counters.directions[direction].tcp_flags & kSyn) != 0;
-  const int64_t distance = get_distance(flow, direction, sequence_number);
-  const bool is_better_start =
-      (packet.tcp_flags & kSyn) != 0 || (!has_seen_syn && packet.payload.get_size() > 0 && distance <= 1);
-  if (tcp.is_started == 0 || (is_better_start && distance != 0)) {
-    tcp.is_started = 1;
-    tcp.base_sequence = sequence_number;
-    tcp.acknowledged_offset = 0;
-  }
-}
-
-void record_acknowledgment(Flow& flow, Direction direction, uint32_t acknowledgment_number) {
-  TcpDirection& tcp = flow.tcp[direction];
-  const int64_t distance = get_distance(flow, direction, acknowledgment_number);
-  if (tcp.is_started == 0) [[unlikely]] {
-    tcp.base_sequence = acknowledgment_number;
-  } else if (distance > 0 && distance < kMaxWindowBytes) {
-    tcp.acknowledged_offset = std::max(tcp.acknowledged_offset, flow.get_next_offset(direction) + distance);
-  }
-}
 
 /// In the numbering of TcpPositionRecord.
 int64_t extend_acknowledgment(const Flow& flow, Direction sender, const DecodedPacket& packet) {
@@ -69,7 +31,7 @@ int64_t extend_acknowledgment(const Flow& flow, Direction sender, const DecodedP
   }
   const Direction direction = get_opposite(sender);
   return static_cast<int64_t>(flow.tcp[direction].base_sequence + flow.get_next_offset(direction) +
-                              get_distance(flow, direction, packet.acknowledgment_number));
+                              get_unwrapped_distance(flow, direction, packet.acknowledgment_number));
 }
 
 /// For TcpPositionRecord. The silence may be the capture's if the segment acknowledges bytes that were not captured,
@@ -92,6 +54,52 @@ Validity get_validity(const TcpDirection& tcp, const DecodedPacket& packet) {
   return is_verified && !has_valid_tcp_checksum(packet) ? Validity::kWrongChecksum : Validity::kValid;
 }
 
+uint64_t get_acknowledged_offset(const Flow& flow, Direction direction) {
+  return flow.get_next_offset(direction) + flow.tcp[direction].acknowledged.get_believed_bytes();
+}
+
+/// Keeps only the last `size` bytes.
+void trim_unacknowledged_bytes(Flow& flow, Direction direction, size_t size) {
+  if (flow.extension) {
+    if (Bytes& bytes = flow.extension->unacknowledged_bytes[direction]; bytes.size() > size) {
+      bytes = Bytes(bytes.end() - static_cast<ptrdiff_t>(size), bytes.end());
+    }
+  }
+}
+
+void keep_unacknowledged_bytes(Flow& flow, Direction direction, ByteView bytes) {
+  Bytes& kept = flow.ensure_extension().unacknowledged_bytes[direction];
+  if (kept.size() + bytes.size() > 2 * kMinComparedBytes) {
+    bytes = bytes.last(std::min(bytes.size(), kMinComparedBytes));
+    kept.erase(kept.begin(), kept.end() - static_cast<ptrdiff_t>(kMinComparedBytes - bytes.size()));
+  }
+  append_bytes(kept, bytes);
+}
+
+/// Whether `bytes`, which start `repeated_bytes` before the direction's next byte, differ from unacknowledged ones.
+bool differs_from_unacknowledged_bytes(const Flow& flow, Direction direction, ByteView bytes, size_t repeated_bytes) {
+  ByteView kept = flow.extension ? ByteView(flow.extension->unacknowledged_bytes[direction]) : ByteView();
+  kept = kept.last(std::min(kept.size(), repeated_bytes));
+  bytes = bytes.subspan(std::min(bytes.size(), repeated_bytes - kept.size()));
+  const size_t size = std::min(kept.size(), bytes.size());
+  return !std::ranges::equal(kept.first(size), bytes.first(size));
+}
+
+/// Whether the first buffered segment, which follows an unacknowledged hole, is not the sender's.
+bool is_stray_segment(const Flow& flow, Direction direction, uint64_t hole_bytes, bool is_final, bool can_wait,
+                      bool has_waited) {
+  const PositionClaim& sent = flow.tcp[direction].sent;
+  const SegmentBuffer& buffer = *flow.out_of_order[direction];
+  const bool is_contradicted = sent.lead_bytes <= hole_bytes &&
+                               buffer.get_segments().begin()->second.arrival.validity != Validity::kPossiblePadding;
+  if (hole_bytes <= kMaxSequenceDistance) {
+    return is_contradicted && is_final;
+  }
+  // It must be gone before the sender gets there.
+  return can_wait ? is_contradicted && has_waited && buffer.get_covered_bytes() <= kMaxPayloadRecordBytes
+                  : is_contradicted || sent.is_doubtful != 0;
+}
+
 enum class PaddingVerdict : uint8_t { kUndecided, kPadding, kData };
 
 /// The first buffered segment may be padding. It is data if the sender continued after it or the receiver took it.
@@ -106,7 +114,7 @@ PaddingVerdict judge_padding(const Flow& flow, Direction direction) {
     }
     end += segment.size;
     if (segment.arrival.validity != Validity::kPossiblePadding || ++run_length > kMaxPaddingRunLength ||
-        flow.tcp[direction].acknowledged_offset == end + fin_size) {
+        get_acknowledged_offset(flow, direction) == end + fin_size) {
       return PaddingVerdict::kData;
     }
   }
@@ -142,21 +150,11 @@ uint64_t TcpReassembler::get_sequence_distance(const Flow& flow, Direction direc
                   has_opposite_position ? measure(opposite, packet.acknowledgment_number) : 0);
 }
 
-bool TcpReassembler::is_new_connection(const Flow& flow, Direction direction, const DecodedPacket& packet) {
-  const TcpDirection& tcp = flow.tcp[direction];
-  const bool has_other_start = tcp.is_started != 0 && tcp.base_sequence != get_data_sequence(packet);
-  if ((packet.tcp_flags & kAck) == 0) {
-    return has_other_start || flow.is_closed();
-  }
-  // The new connection's SYN was not captured. Before any data, a server may answer a repeated SYN with a new number.
-  return has_other_start && (flow.is_closed() || has_received_data(flow, direction));
-}
-
 template <class GetArrival>
 void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes, int64_t idle_ns,
                              GetArrival get_arrival) {
+  TcpDirection& tcp = flow.tcp[direction];
   if (!bytes.get_captured().empty()) {
-    TcpDirection& tcp = flow.tcp[direction];
     const uint64_t offset = flow.get_next_offset(direction);
     // The length prefix of a DNS message can look like a TLS record header.
     const bool is_unfiltered =
@@ -167,9 +165,9 @@ void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes,
       const Arrival arrival = get_arrival();
       const int64_t time_ns = arrival.time_ns < 0 ? flow.counters.end_ns : arrival.time_ns;
       const uint8_t has_syn = (flow.counters.directions[direction].tcp_flags & kSyn) != 0 ? 1 : 0;
-      context_.emit(TcpPositionRecord{time_ns, static_cast<int64_t>(tcp.base_sequence + selected_offset),
-                                      arrival.acknowledgment_number, flow.index, has_syn, tcp.has_lost_segment,
-                                      get_idle_ms(flow, direction, arrival, idle_ns)});
+      context_.emit(TcpPositionRecord{
+          time_ns, static_cast<int64_t>(tcp.base_sequence + selected_offset), arrival.acknowledgment_number, flow.index,
+          has_syn, static_cast<uint8_t>(tcp.has_lost_segment), get_idle_ms(flow, direction, arrival, idle_ns)});
       if (selected_offset > tcp.forwarded_offset) {
         context_.emit(GapRecord{selected_offset - tcp.forwarded_offset, flow.index, direction});
       }
@@ -179,23 +177,38 @@ void TcpReassembler::deliver(Flow& flow, Direction direction, PacketBytes bytes,
     flow.count_payload(direction, bytes.get_captured(), context_);
   }
   flow.counters.directions[direction].gap_bytes += bytes.get_missing_bytes();
+  const bool is_acknowledged = std::cmp_greater_equal(tcp.acknowledged.get_believed_bytes(), bytes.get_size());
+  tcp.shift_claims(static_cast<int64_t>(bytes.get_size()));
+  tcp.has_fin &= tcp.sent.lead_bytes > 0 ? 1 : 0;
+  if (bytes.get_missing_bytes() == 0 && !is_acknowledged && keeps_unacknowledged_bytes_) {
+    keep_unacknowledged_bytes(flow, direction, bytes.get_captured());
+  } else {
+    trim_unacknowledged_bytes(flow, direction, 0);
+  }
 }
 
 void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns,
                                  int64_t idle_ns) {
-  if ((packet.tcp_flags & kRst) != 0) {  // Its payload is a diagnostic, and its numbers may be arbitrary.
+  if ((packet.tcp_flags & kRst) != 0) {  // Its payload is a diagnostic.
+    record_reset(flow, direction, packet);
     return;
   }
+  const auto size = static_cast<int64_t>(packet.payload.get_size());
+  if ((packet.tcp_flags & kAck) != 0) {
+    if (!record_acknowledgment(flow, direction, packet)) [[unlikely]] {
+      count_stray_segment(packet);
+      return;
+    }
+    const int64_t distance = get_distance(flow, get_opposite(direction), packet.acknowledgment_number);
+    trim_unacknowledged_bytes(flow, get_opposite(direction), std::max<int64_t>(-distance, 0));
+  }
   TcpDirection& tcp = flow.tcp[direction];
-  if (!has_received_data(flow, direction)) {
+  if (!flow.has_received_data(direction)) {
     choose_start(flow, direction, packet);
     tcp.has_valid_checksum = tcp.has_valid_checksum != 0 || has_valid_tcp_checksum(packet) ? 1 : 0;
   }
-  if ((packet.tcp_flags & kAck) != 0) {
-    record_acknowledgment(flow, get_opposite(direction), packet.acknowledgment_number);
-  }
-  const auto size = static_cast<int64_t>(packet.payload.get_size());
   if (size == 0) {
+    record_sent_position(flow, direction, packet, 0);
     return;
   }
   if (flow.out_of_order[get_opposite(direction)]) [[unlikely]] {  // What this segment acknowledges was sent before it.
@@ -206,24 +219,37 @@ void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedP
     return;
   }
   const uint64_t next_offset = flow.get_next_offset(direction);
-  const int64_t distance = get_distance(flow, direction, get_data_sequence(packet));
+  const int64_t distance = get_unwrapped_distance(flow, direction, get_data_sequence(packet));
   const int64_t repeated_bytes = std::max<int64_t>(-distance, 0);
   const uint64_t offset = next_offset + distance + repeated_bytes;
   const Validity validity = get_validity(tcp, packet);
   const auto get_arrival = [&] {
     return Arrival{context_.get_clock_ns(), time_ns, extend_acknowledgment(flow, direction, packet), validity};
   };
+  record_sent_position(flow, direction, packet, validity == Validity::kPossiblePadding ? 0 : size);
   if (distance == 0 && !flow.out_of_order[direction] && validity == Validity::kValid) [[likely]] {
+    flow.count_payload_size(direction, size);
     deliver(flow, direction, packet.payload, idle_ns, get_arrival);
     return;
   }
-  // A keep-alive repeats the byte before the next one, even before offset 0.
-  const bool is_before_start = static_cast<uint64_t>(repeated_bytes) > next_offset + 1;
-  if (std::abs(distance) >= kMaxWindowBytes || is_before_start) {
-    context_.count_anomaly(Anomaly::kTcpOutOfWindow);
+  // A keep-alive has any value for the byte before the next one, even before offset 0.
+  const bool is_keep_alive = size == 1 && repeated_bytes == 1;
+  if (static_cast<uint64_t>(repeated_bytes) > next_offset + 1) {
+    count_stray_segment(packet);
+  } else if (validity == Validity::kValid && !is_keep_alive &&
+             differs_from_unacknowledged_bytes(flow, direction, packet.payload.get_captured(), repeated_bytes)) {
+    context_.count_anomaly(Anomaly::kTcpConflict);
   }
-  if (repeated_bytes < size && distance < kMaxWindowBytes) {
-    buffer_segment(flow, direction, offset, packet.payload.skip(repeated_bytes), get_arrival());
+  if (repeated_bytes < size &&
+      buffer_segment(flow, direction, offset, packet.payload.skip(repeated_bytes), get_arrival()) &&
+      validity != Validity::kPossiblePadding && tcp.sent.is_doubtful == 0) {
+    flow.count_payload_size(direction, size);
+  }
+}
+
+void TcpReassembler::count_stray_segment(const DecodedPacket& packet) {
+  if (packet.payload.get_size() > 0) {
+    context_.count_anomaly(Anomaly::kTcpOutOfWindow);
   }
 }
 
@@ -248,18 +274,23 @@ bool TcpReassembler::add_padded_segment(Flow& flow, Direction direction, const D
   return true;
 }
 
-void TcpReassembler::buffer_segment(Flow& flow, Direction direction, uint64_t offset, PacketBytes bytes,
+bool TcpReassembler::buffer_segment(Flow& flow, Direction direction, uint64_t offset, PacketBytes bytes,
                                     const Arrival& arrival) {
   auto& buffer = flow.out_of_order[direction];
   if (!buffer) {
     buffer = std::make_unique<SegmentBuffer>();
   }
   buffered_bytes_ -= buffer->get_state_bytes();
+  const uint64_t covered_bytes = buffer->get_covered_bytes();
   if (!buffer->insert(offset, bytes, arrival)) {
     context_.count_anomaly(Anomaly::kTcpConflict);
   }
   buffered_bytes_ += buffer->get_state_bytes();
+  // Data can replace as many bytes of padding.
+  const bool is_new = buffer->get_covered_bytes() > covered_bytes ||
+                      (flow.tcp[direction].may_be_padded != 0 && bytes.get_size() <= DecodedPacket::kMaxPaddingBytes);
   release_segments(flow, direction, false);
+  return is_new;
 }
 
 SegmentBuffer::Segment TcpReassembler::take_first_segment(SegmentBuffer& buffer) {
@@ -275,7 +306,7 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
     return;
   }
   const uint64_t max_bytes = context_.get_settings().get_max_out_of_order_bytes();
-  const uint64_t acknowledged_offset = flow.tcp[direction].acknowledged_offset;
+  const uint64_t acknowledged_offset = get_acknowledged_offset(flow, direction);
   while (!buffer->get_segments().empty()) {
     const auto& [offset, first] = *buffer->get_segments().begin();
     const bool is_over_limit =
@@ -302,6 +333,12 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
     }
     if (const uint64_t hole_bytes = offset - flow.get_next_offset(direction); hole_bytes > 0) {
       const bool is_acknowledged = acknowledged_offset >= offset;
+      if (acknowledged_offset <= offset &&
+          is_stray_segment(flow, direction, hole_bytes, is_final, can_wait, has_waited)) {
+        context_.count_anomaly(Anomaly::kTcpOutOfWindow);
+        take_first_segment(*buffer);
+        continue;
+      }
       if (can_wait && !(is_acknowledged && has_waited)) {
         return;
       }
@@ -310,6 +347,7 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
       }
       flow.counters.directions[direction].gap_bytes += hole_bytes;
       flow.tcp[direction].has_lost_segment = 1;
+      flow.tcp[direction].shift_claims(static_cast<int64_t>(hole_bytes));
     }
     const SegmentBuffer::Segment segment = take_first_segment(*buffer);
     deliver(flow, direction, segment.get_bytes(), 0, [&] { return segment.arrival; });
@@ -319,12 +357,18 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
 
 void TcpReassembler::finish_flow(Flow& flow) {
   for (const Direction direction : {kToServer, kToClient}) {
+    const TcpDirection& tcp = flow.tcp[direction];
+    if (!tcp.is_finished() && !flow.out_of_order[direction] &&
+        (tcp.sent.is_doubtful | tcp.acknowledged.is_doubtful) != 0) {
+      context_.count_anomaly(Anomaly::kTcpOutOfWindow);
+    }
     release_segments(flow, direction, true);
+    const int64_t sent_bytes = tcp.sent.get_believed_bytes();
+    const int64_t lead_bytes =
+        tcp.is_finished() && sent_bytes > 0 ? sent_bytes : std::max(sent_bytes, tcp.acknowledged.get_believed_bytes());
     // A FIN takes one sequence number, whether it was captured or not.
-    const uint64_t acknowledged_offset = flow.tcp[direction].acknowledged_offset;
-    if (const uint64_t next_offset = flow.get_next_offset(direction); acknowledged_offset > next_offset + 1) {
-      DirectionCounters& sent = flow.counters.directions[direction];
-      sent.gap_bytes += acknowledged_offset - next_offset - ((sent.tcp_flags & kFin) != 0 ? 1 : 0);
+    if (lead_bytes > 1) {
+      flow.counters.directions[direction].gap_bytes += lead_bytes - (tcp.is_finished() ? 1 : 0);
     }
   }
 }

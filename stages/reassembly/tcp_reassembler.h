@@ -10,15 +10,18 @@ class TcpReassembler {
  public:
   explicit TcpReassembler(StreamContext& context) : context_(context) {}
 
-  /// Whether `packet`, which has the SYN flag, belongs to a later connection than `flow`.
-  static bool is_new_connection(const Flow& flow, Direction direction, const DecodedPacket& packet);
-
   /// How far the numbers of `packet` are from those that `flow` expects; above 2^31 if they cannot be compared or if
   /// a SYN contradicts them.
   static uint64_t get_sequence_distance(const Flow& flow, Direction direction, const DecodedPacket& packet);
 
   /// Call it after Flow::count_packet. `idle_ns` is the time since the flow's previous packet.
   void add_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns, int64_t idle_ns);
+
+  /// For a segment that does not fit its flow's sequence numbers.
+  void count_stray_segment(const DecodedPacket& packet);
+
+  /// Delivered bytes are kept until their acknowledgment, to detect a retransmission that differs. That needs memory.
+  void set_keeps_unacknowledged_bytes(bool is_enabled) { keeps_unacknowledged_bytes_ = is_enabled; }
 
   /// Skips the holes that the receiver acknowledged and that the capture has not filled in time.
   void skip_lost_bytes(Flow& flow) {
@@ -40,7 +43,8 @@ class TcpReassembler {
   /// Adds a short segment as its data and its possible padding. Returns false, for the caller to add it, unless it has
   /// both.
   bool add_padded_segment(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t time_ns);
-  void buffer_segment(Flow& flow, Direction direction, uint64_t offset, PacketBytes bytes,
+  /// Returns whether some of `bytes` are new.
+  bool buffer_segment(Flow& flow, Direction direction, uint64_t offset, PacketBytes bytes,
                       const SegmentBuffer::Arrival& arrival);
 
   /// Delivers buffered segments up to the first hole that can still be filled.
@@ -53,7 +57,8 @@ class TcpReassembler {
   void deliver(Flow& flow, Direction direction, PacketBytes bytes, int64_t idle_ns, GetArrival get_arrival);
 
   StreamContext& context_;
-  size_t buffered_bytes_ = 0;
+  uint32_t buffered_bytes_ = 0;
+  bool keeps_unacknowledged_bytes_ = true;
 };
 
 /// Emits `bytes` as one PayloadRecord or, above the size of the largest IP datagram, as several. In a TCP flow, they

@@ -204,6 +204,13 @@ DecodeStatus enter_unmarked_tunnel(TunnelType tunnel_type, uint32_t tunnel_id, u
   return status;
 }
 
+/// An authentication header and an origin indication may come first (RFC 4380, section 5.1.1).
+DecodeStatus decode_teredo(PacketBytes bytes, DecodedPacket& packet) {
+  size_t header_bytes = load16(bytes, 0) == 1 ? 13 + bytes[2] + bytes[3] : 0;
+  header_bytes += has_bytes(bytes, header_bytes + 2) && load16(bytes, header_bytes) == 0 ? 8 : 0;
+  return enter_unmarked_tunnel(TunnelType::kTeredo, 0, kEtherIpv6, bytes, header_bytes, packet);
+}
+
 /// For the tunnels whose replies come from their port.
 DecodeStatus decode_two_way_tunnel(uint16_t port, PacketBytes bytes, DecodedPacket& packet) {
   switch (port) {
@@ -213,8 +220,8 @@ DecodeStatus decode_two_way_tunnel(uint16_t port, PacketBytes bytes, DecodedPack
       return decode_l2tp(bytes, packet);
     case kCapwapPort:
       return decode_capwap(bytes, packet);
-    case kTeredoPort:  // An origin indication may come first.
-      return enter_unmarked_tunnel(TunnelType::kTeredo, 0, kEtherIpv6, bytes, load16(bytes, 0) == 0 ? 8 : 0, packet);
+    case kTeredoPort:
+      return decode_teredo(bytes, packet);
     default:
       return kDecoded;
   }

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/files.h"
+#include "eagerpipe/features.h"
 #include "eagerpipe/serialization.h"
 #include "stages/decode/decode_stage.h"
 #include "stages/reassembly/reassembly_stage.h"
@@ -11,6 +12,19 @@
 
 namespace eagerpipe::testing {
 namespace {
+
+/// Release 0.1.0 computed the entropy of a direction's first packet, and did not keep the bytes.
+Events remove_earlier_entropy(Events events, uint32_t offset) {
+  for (auto& event : events) {
+    if (event.contains("features") && event["flow"]["first_offset"] < offset) {
+      for (const Feature feature : {Feature::kEntropyToserver, Feature::kEntropyToclient}) {
+        auto& value = event["features"]["values"][static_cast<size_t>(feature)];
+        value = value.is_null();
+      }
+    }
+  }
+  return events;
+}
 
 TEST(Version1Snapshot, ContinuesWithTheResultOfAnUninterruptedRun) {
   const auto file = read_file(EAGERPIPE_SOURCE_DIRECTORY "/tests/decode/version1_snapshots.bin");
@@ -38,7 +52,8 @@ TEST(Version1Snapshot, ContinuesWithTheResultOfAnUninterruptedRun) {
     for (const TestChunk& chunk : make_chunks(capture.substr(offset), 50)) {
       outputs.push_back(decode_driver.run_chunk(reassembly_driver.run_chunk(chunk)));
     }
-    EXPECT_EQ(nlohmann::json::diff(expected, remove_chunk_positions(classify_records(outputs))).dump(), "[]") << offset;
+    const Events actual = remove_earlier_entropy(remove_chunk_positions(classify_records(outputs)), offset);
+    EXPECT_EQ(nlohmann::json::diff(remove_earlier_entropy(expected, offset), actual).dump(), "[]") << offset;
   }
   EXPECT_EQ(earlier_outputs.size(), 25U);
 }

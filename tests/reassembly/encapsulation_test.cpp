@@ -263,5 +263,37 @@ TEST(Fragments, DoesNotJoinFragmentsAcrossTimeout) {
   EXPECT_THAT(report.anomaly_counts, ElementsAre(Pair("defrag.incomplete", 2)));
 }
 
+TEST(Encapsulation, DecodesAPseudowireWithAnyDestinationAddress) {
+  for (uint32_t first_byte = 0; first_byte < 256; ++first_byte) {
+    for (const std::string& control_word : {std::string(), encode32(7), encode32(0x00330007)}) {
+      for (std::string frame : {make_inner_frame(), make_vlan_frame(5)}) {
+        SCOPED_TRACE(first_byte);
+        frame.replace(0, 6, encode16(first_byte << 8) + encode32(0x5e000101)).insert(0, control_word);
+        expect_inner_flow(make_ethernet(0x8847) + encode32(0x20140) + frame);
+      }
+    }
+  }
+}
+
+TEST(Encapsulation, DecodesCapwapWithSwappedFrameControl) {
+  for (const uint16_t frame_control : {0x0108, 0x0208, 0x0908}) {
+    expect_inner_flow(
+        make_frame(wrap_in_udp(5247, encode32(0x00100300) + encode32(0) + encode16(frame_control) + make_zeros(22) +
+                                         encode32(0xaaaa0300) + encode32(0x0800) + make_inner_packet())));
+  }
+}
+
+TEST(Encapsulation, DecodesTeredoWithAuthenticationHeader) {
+  const std::string packet = make_ipv6(kUdp, make_udp(40000, 9000, "inner"), {7, 8});
+  const std::string authentication = encode32(0x00010203) + "idKEYnonce678" + encode8(0);
+  expect_inner_flow(make_frame(wrap_in_udp(3544, authentication + packet)));
+  expect_inner_flow(make_frame(wrap_in_udp(3544, authentication + make_zeros(8) + packet)));
+}
+
+TEST(Encapsulation, DecodesCiscoFramingInThePppLinkTypes) {
+  expect_inner_flow(encode32(0x0f000800) + make_inner_packet(), 9);
+  expect_inner_flow(encode8(1) + encode32(0x0f000800) + make_inner_packet(), 204);
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

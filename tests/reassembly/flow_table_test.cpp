@@ -92,5 +92,19 @@ TEST(FlowTable, SeparatesMoreVlansThanAGroupHolds) {
   EXPECT_EQ(list_payloads(connections), expected);
 }
 
+TEST(FlowTable, JoinsTheDirectionsOfMoreConnectionsThanAGroupHolds) {
+  for (const bool has_tagged_replies : {false, true}) {
+    std::vector<std::vector<std::string>> connections;
+    std::vector<std::string> expected;
+    for (uint16_t vlan_id = 1; vlan_id < 200; ++vlan_id) {
+      const std::string name = std::to_string(vlan_id);
+      const uint16_t reply_vlan_id = has_tagged_replies ? 1000 + vlan_id : 0;
+      connections.push_back(make_connection(name, (vlan_id - 100) * 1'234'567U - 2, {vlan_id, reply_vlan_id}));
+      expected.push_back(name + name);
+    }
+    EXPECT_EQ(list_payloads(connections), expected);
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -1,3 +1,4 @@
+#include <numeric>
 #include <random>
 
 #include <gmock/gmock.h>
@@ -21,7 +22,7 @@ TEST(Flow, AccumulatesSizesIntervalsAndEntropy) {
   EXPECT_EQ(sent.packet_size_square_sum, 46 * 46 + 43 * 43);
   EXPECT_EQ(sent.min_packet_size, 43);
   EXPECT_EQ(sent.max_packet_size, 46);
-  EXPECT_EQ(sent.entropy_millibits, 1000);
+  EXPECT_EQ(sent.entropy_millibits, 1522);
   EXPECT_EQ(flow.counters.directions[kToClient].entropy_millibits, 0);
   EXPECT_EQ(flow.counters.min_interval_us, 1'000'000);
   EXPECT_EQ(flow.counters.max_interval_us, 3'000'000);
@@ -208,6 +209,18 @@ TEST(Flow, TimesOutAfterManyPeriodsDated1970) {
   const ReportedFlow flow = reassemble(pcap.bytes).flows.back();
   EXPECT_EQ(flow.reason, FlowEndReason::kTimeout);
   EXPECT_EQ(flow.time_ns, flow.counters.end_ns + 60'000'000'000);
+}
+
+TEST(Flow, EntropyDoesNotDependOnSegmentation) {
+  std::string payload(512, '\0');
+  std::iota(payload.begin(), payload.end(), 0);
+  for (size_t size = 1; size < 300; ++size) {
+    PcapBuilder pcap;
+    for (size_t offset = 0; offset < payload.size(); offset += size) {
+      pcap.add(make_tcp_frame(kToServer, kPsh, offset, payload.substr(offset, size)));
+    }
+    ASSERT_EQ(reassemble(pcap.bytes).flows.at(0).counters.directions[kToServer].entropy_millibits, 8000) << size;
+  }
 }
 
 }  // namespace

@@ -22,11 +22,11 @@ std::string forward_segments(const std::vector<std::string>& segments, std::stri
 
 TEST(PayloadFilter, ForwardsPrefixOfEncryptedProtocols) {
   const std::string bulk(50'000, 'x');
-  const std::string client_hello = encode32(0x16030102) + encode16(0x0001);
+  const std::string client_hello = encode32(0x16030102) + encode16(0x0001) + encode8(0) + encode16(508);
   EXPECT_EQ(forward_segments({client_hello, bulk, bulk}).size(), 32768);
   EXPECT_EQ(forward_segments({encode32(0x16030302) + encode16(0x0002), bulk}).size(), 512);
   EXPECT_EQ(forward_segments({"SSH-2.0-x\r\n", bulk}).size(), 1024);
-  EXPECT_EQ(forward_segments({client_hello, bulk}, R"({"forward_payload": "all"})").size(), 50'006);
+  EXPECT_EQ(forward_segments({client_hello, bulk}, R"({"forward_payload": "all"})").size(), 50'009);
 }
 
 TEST(PayloadFilter, OmitsHttpBodiesOfKnownLength) {
@@ -62,6 +62,18 @@ TEST(PayloadFilter, ForwardsLateDatagramsOnlyIfDnsOrQuicHandshake) {
   EXPECT_FALSE(is_datagram_decodable(to_bytes(short_header), 9));
   EXPECT_TRUE(is_datagram_decodable(to_bytes(encode8(0xc0) + encode32(1) + short_header), 9));
   EXPECT_TRUE(is_datagram_decodable(to_bytes(encode32(0x12340100) + encode32(0x10000) + make_zeros(9)), 9));
+}
+
+TEST(PayloadFilter, ForwardsAllOfTheLargestClientHello) {
+  const std::string head = encode32(0x16030140) + encode8(0) + encode32(0x01010000);
+  const std::string half(33'000, 'x');
+  for (const size_t size : {6, 9}) {
+    EXPECT_EQ(forward_segments({head.substr(0, size), head.substr(size) + half, half}).size(), 66'009);
+  }
+}
+
+TEST(PayloadFilter, ForwardsALateDnsResponseWithoutRecords) {
+  EXPECT_TRUE(is_datagram_decodable(to_bytes(encode32(0x1234a800) + make_zeros(8)), 9));
 }
 
 }  // namespace

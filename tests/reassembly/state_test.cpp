@@ -118,5 +118,76 @@ TEST(Settings, NamesWrongSetting) {
   }
 }
 
+/// Packets of few hosts with arbitrary flags, numbers, sizes, tags, fragmentation and times.
+std::string make_random_capture(std::mt19937_64& random) {
+  const auto is_chosen = [&](uint64_t divisor) { return random() % divisor == 0; };
+  const uint64_t port_count = 1 + random() % 100;
+  const uint64_t vlan_count = is_chosen(3) ? 40 : 1;
+  std::map<uint64_t, std::array<uint32_t, 2>> numbers_by_flow;
+  PcapBuilder pcap;
+  for (int index = 0; index < 1500; ++index) {
+    const uint16_t port = 40000 + random() % (vlan_count > 1 ? 2 : port_count);
+    const uint16_t vlan_id = 1 + random() % vlan_count;
+    const size_t sender = random() % 2;
+    auto& numbers = numbers_by_flow[uint64_t{port} << 16 | vlan_id];
+    const std::string payload(random() % (is_chosen(500) ? 80'000
+                                          : is_chosen(4) ? 600
+                                                         : 8),
+                              static_cast<char>(random() % 3));
+    const auto distort_number = [&](uint32_t number) {
+      return static_cast<uint32_t>(is_chosen(8) ? random() : is_chosen(4) ? number + random() % 2000 - 1000 : number);
+    };
+    const std::array<uint16_t, 2> ports{port, 80};
+    const uint8_t protocol = is_chosen(5) ? kUdp : kTcp;
+    const uint8_t flags = is_chosen(6) ? random() % 32 : uint64_t{kAck};
+    const uint32_t sequence_number = distort_number(numbers[sender]);
+    const std::string transport = protocol == kUdp ? make_udp(ports[sender], ports[sender ^ 1], payload)
+                                                   : make_tcp(ports[sender], ports[sender ^ 1], flags, sequence_number,
+                                                              distort_number(numbers[sender ^ 1]), payload);
+    numbers[sender] = is_chosen(50) ? random() : numbers[sender] + (protocol == kTcp ? payload.size() : 0);
+    const auto add_packet = [&](const std::string& data, uint16_t fragment_field, uint16_t id) {
+      const Hosts hosts = sender == 0 ? Hosts{1, 2} : Hosts{2, 1};
+      pcap.add(make_ethernet(0x8100) + encode16(vlan_id) + encode16(0x0800) +
+                   make_ipv4(protocol, data, hosts, fragment_field, id),
+               is_chosen(20) ? 30 + random() % 50 : SIZE_MAX);
+    };
+    if (is_chosen(5)) {
+      const uint16_t id = random() % 8;
+      for (uint64_t count = 1 + random() % 3; count > 0; --count) {
+        is_chosen(2) ? add_packet(transport.substr(0, 8), 0x2000, id) : add_packet(transport.substr(8), 1, id);
+      }
+    } else {
+      add_packet(transport, 0, 0);
+    }
+    pcap.advance(is_chosen(300) ? static_cast<int64_t>(random() % 1000) - 400 : is_chosen(20) ? 1 : 0);
+    if (is_chosen(200)) {
+      pcap.bytes.resize(pcap.bytes.size() - random() % 40);
+      pcap.bytes += is_chosen(2) ? PcapBuilder().bytes : make_zeros(random() % 100);
+    }
+  }
+  return pcap.bytes;
+}
+
+// reassemble compares the output with that of a run which is restored after each chunk.
+TEST(State, EveryStateIsRestoredWithEqualLaterOutput) {
+  constexpr size_t kMinLimitBytes = 65'536;
+  constexpr size_t kMaxPacketBytes = 81'000;
+  std::map<std::string, uint64_t> anomaly_counts;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const bool is_limited = seed % 2 == 0;
+    const std::string capture = make_random_capture(random);
+    auto report =
+        reassemble(make_chunks(capture, 200 + random() % 1000), is_limited ? R"({"max_state_bytes": 65536})" : "{}");
+    // One partial record and the packets after a time jump come on top.
+    EXPECT_TRUE(!is_limited || report.max_state_bytes <= kMinLimitBytes + 2 * kMaxPacketBytes);
+    anomaly_counts.merge(report.anomaly_counts);
+  }
+  for (const char* name : {"flow.evicted", "defrag.evicted", "stream.buffer_evicted"}) {
+    EXPECT_TRUE(anomaly_counts.contains(name)) << name;
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

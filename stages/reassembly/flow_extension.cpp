@@ -1,0 +1,73 @@
+#include "stages/reassembly/flow_extension.h"
+
+#include "stages/reassembly/capture_parser.h"
+
+namespace eagerpipe {
+namespace {
+
+size_t get_address_pair_bytes(uint8_t ip_version) {
+  return ip_version == 4 ? 8 : 32;
+}
+
+}  // namespace
+
+CandidateSegment CandidateSegment::copy_packet(const DecodedPacket& packet, uint8_t source_index,
+                                               const PacketOrigin& origin, int64_t time_ns) {
+  Bytes bytes(packet.addresses, packet.addresses + get_address_pair_bytes(packet.ip_version));
+  append_bytes(bytes, {packet.tcp_header, std::to_address(packet.payload.get_captured().end())});
+  const uint32_t size = size_t{4} * (packet.tcp_header[12] >> 4) + packet.payload.get_size();
+  return {std::move(bytes),  size,         packet.vlan_ids, packet.tunnel_id, packet.tunnel_type,
+          packet.ip_version, source_index, origin,          time_ns};
+}
+
+DecodedPacket CandidateSegment::decode_segment() const {
+  DecodedPacket packet{.addresses = bytes.data(),
+                       .vlan_ids = vlan_ids,
+                       .tunnel_id = tunnel_id,
+                       .tunnel_type = tunnel_type,
+                       .ip_version = ip_version,
+                       .protocol = kTcp};
+  const size_t address_bytes = get_address_pair_bytes(ip_version);
+  if (bytes.size() < address_bytes || bytes.size() - address_bytes > size ||
+      decode_reassembled({ByteView(bytes).subspan(address_bytes), size}, packet) != DecodeStatus::kDecoded) {
+    throw FormatError("a flow's candidate segment has no valid TCP header");
+  }
+  return packet;
+}
+
+size_t FlowExtension::get_state_bytes() const {
+  constexpr size_t kOverheadBytes = 256;
+  constexpr size_t kCandidateOverheadBytes = 128;
+  size_t size = leading_bytes[0].size() + leading_bytes[1].size() + unacknowledged_bytes[0].size() +
+                unacknowledged_bytes[1].size() + (large_sizes ? sizeof(LargeSizes) : 0);
+  for (const CandidateSegment& candidate : candidates) {
+    size += kCandidateOverheadBytes + candidate.bytes.size();
+  }
+  return size == 0 ? 0 : kOverheadBytes + size;
+}
+
+void FlowExtension::save(ByteWriter& writer) const {
+  writer(candidates, leading_bytes[0], leading_bytes[1], unacknowledged_bytes[0], unacknowledged_bytes[1],
+         large_sizes.has_value());
+  if (large_sizes) {
+    writer.write(&*large_sizes, sizeof(LargeSizes));
+  }
+}
+
+void FlowExtension::load(ByteReader& reader) {
+  bool has_large_sizes = false;
+  reader(candidates, leading_bytes[0], leading_bytes[1], unacknowledged_bytes[0], unacknowledged_bytes[1],
+         has_large_sizes);
+  if (has_large_sizes) {
+    reader.read(&large_sizes.emplace(), sizeof(LargeSizes));
+  }
+  for (const CandidateSegment& candidate : candidates) {
+    candidate.decode_segment();
+    if (candidate.source_index > 1 || candidate.time_ns < 0 || candidate.time_ns > kMaxTimeNs ||
+        static_cast<size_t>(candidate.tunnel_type) >= kTunnelTypeNames.size()) {
+      throw FormatError("a candidate segment's source index, time or tunnel type is out of range");
+    }
+  }
+}
+
+}  // namespace eagerpipe

@@ -1,0 +1,186 @@
+#include "stages/reassembly/tcp_connection.h"
+
+#include <algorithm>
+
+namespace eagerpipe {
+namespace {
+
+using Evidence = PositionClaim::Evidence;
+
+/// The largest window that window scaling allows (RFC 7323), and the largest without it.
+constexpr int64_t kMaxWindowBytes = int64_t{1} << 30;
+constexpr int64_t kUnscaledWindowBytes = 65'535;
+/// Bounds the data that was in flight when the capture of a direction began.
+constexpr int64_t kMaxEarlyBytes = int64_t{1} << 28;
+
+/// How far `sequence_number` is from the nearest position that the direction is known to have.
+int64_t get_deviation(const Flow& flow, Direction direction, uint32_t sequence_number) {
+  const TcpDirection& tcp = flow.tcp[direction];
+  const int64_t distance = get_unwrapped_distance(flow, direction, sequence_number);
+  return std::min({std::abs(distance), std::abs(distance - tcp.sent.get_believed_bytes()),
+                   std::abs(distance - tcp.acknowledged.get_believed_bytes())});
+}
+
+bool has_position(const Flow& flow, Direction direction) {
+  return flow.tcp[direction].is_started != 0 || flow.tcp[direction].base_sequence != 0;
+}
+
+}  // namespace
+
+int64_t get_unwrapped_distance(const Flow& flow, Direction direction, uint32_t sequence_number) {
+  const int64_t distance = get_distance(flow, direction, sequence_number);
+  const bool has_wrapped =
+      distance < -kMaxEarlyBytes &&
+      (distance <= -kMaxWindowBytes || std::cmp_greater(-distance - kMaxEarlyBytes, flow.get_next_offset(direction)));
+  return has_wrapped ? distance + (int64_t{1} << 32) : distance;
+}
+
+bool answers_own_syn(const Flow& flow, Direction direction, const DecodedPacket& packet) {
+  const TcpDirection& client = flow.tcp[get_opposite(direction)];
+  const uint32_t acknowledged_bytes = packet.acknowledgment_number - client.base_sequence;
+  return (packet.tcp_flags & (kSyn | kAck)) == (kSyn | kAck) &&
+         acknowledged_bytes <= std::min<uint64_t>(flow.get_next_offset(get_opposite(direction)), kUnscaledWindowBytes);
+}
+
+SegmentClass classify_segment(const Flow& flow, Direction direction, const DecodedPacket& packet) {
+  using enum SegmentClass;
+  const uint8_t flags = packet.tcp_flags & (kSyn | kRst | kAck);
+  if (flags == kAck) [[likely]] {
+    // A capture can miss much of one direction, but not this much of both. The handshake may be what it missed.
+    const Direction opposite = get_opposite(direction);
+    const bool is_foreign =
+        get_deviation(flow, direction, packet.sequence_number) > kMaxSequenceDistance &&
+        get_deviation(flow, opposite, packet.acknowledgment_number) > kMaxSequenceDistance &&
+        has_position(flow, direction) && has_position(flow, opposite) &&
+        std::max<uint32_t>(get_distance(flow, direction, packet.sequence_number),
+                           get_distance(flow, opposite, packet.acknowledgment_number)) >= kMaxWindowBytes;
+    return is_foreign ? kCandidate : kCurrentConnection;
+  }
+  if ((flags & (kSyn | kRst)) != kSyn) {
+    return kCurrentConnection;
+  }
+  const TcpDirection& tcp = flow.tcp[direction];
+  const bool has_other_start = tcp.is_started != 0 && tcp.base_sequence != get_data_sequence(packet);
+  if (flow.is_closed() && (flags == kSyn || (has_other_start && !answers_own_syn(flow, direction, packet)))) {
+    return kNewConnection;
+  }
+  return has_other_start ? kCandidate : kCurrentConnection;
+}
+
+CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candidate, Direction direction,
+                                 const DecodedPacket& packet) {
+  using enum CandidateVerdict;
+  const DecodedPacket held = candidate.decode_segment();
+  const Direction held_direction = flow.get_direction(candidate.source_index);
+  const bool is_reply = direction != held_direction;
+  if (is_reply ? (packet.tcp_flags & kAck) == 0 : (packet.tcp_flags & kSyn) != 0) {
+    return kUndecided;
+  }
+  const uint32_t number = is_reply ? packet.acknowledgment_number : packet.sequence_number;
+  const int64_t distance = static_cast<int32_t>(number - get_data_sequence(held));
+  const int64_t deviation = get_deviation(flow, held_direction, number);
+  const bool is_current = classify_segment(flow, direction, packet) == SegmentClass::kCurrentConnection;
+  const bool is_syn = (held.tcp_flags & kSyn) != 0;
+  if (is_syn && distance >= 0 && std::cmp_less_equal(distance, held.payload.get_size()) &&
+      (deviation > 0 || !is_current)) {
+    return kConfirmed;
+  }
+  if (deviation <= kMaxSequenceDistance) {
+    return is_current && (packet.tcp_flags & kSyn) == 0 ? kRejected : kUndecided;
+  }
+  // Stray segments come in runs, so only a reply confirms one.
+  return std::abs(distance) <= kMaxSequenceDistance && (is_syn || (is_reply && !is_current)) ? kConfirmed : kUndecided;
+}
+
+/// A SYN fixes the start. Without a SYN, the start is the first segment's, unless that segment was reordered, was a
+/// keep-alive, which is one byte early, or belonged to another connection.
+void choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) {
+  TcpDirection& tcp = flow.tcp[direction];
+  const int64_t distance = get_distance(flow, direction, get_data_sequence(packet));
+  const bool is_far = std::abs(distance) > kMaxSequenceDistance;
+  const bool has_seen_syn = (flow.counters.directions[direction].tcp_flags & kSyn) != 0;
+  const bool is_better_start = is_far ? tcp.is_confirmed == 0 : packet.payload.get_size() > 0 && distance <= 1;
+  if (tcp.is_started != 0 && (has_seen_syn || !is_better_start)) {
+    return;
+  }
+  if (tcp.is_started == 0 || is_far) {
+    tcp.is_confirmed = !is_far && has_position(flow, direction) ? 1 : 0;
+    tcp.has_fin = 0;
+    tcp.acknowledged = tcp.sent = {};
+  }
+  tcp.shift_claims(distance);
+  tcp.is_started = 1;
+  tcp.base_sequence = get_data_sequence(packet);
+}
+
+void record_reset(Flow& flow, Direction direction, const DecodedPacket& packet) {
+  const TcpDirection& tcp = flow.tcp[direction];
+  // A RST that answers a segment has that segment's acknowledgment number, which can be a window behind.
+  const int64_t distance = get_unwrapped_distance(flow, direction, packet.sequence_number);
+  const int64_t lead_bytes = std::max<int64_t>(tcp.sent.lead_bytes, tcp.acknowledged.lead_bytes);
+  if (tcp.is_started == 0 || flow.tcp[get_opposite(direction)].is_started == 0 ||
+      (distance >= -kMaxSequenceDistance && distance <= lead_bytes + kUnscaledWindowBytes)) {
+    flow.is_reset = 1;
+    flow.tcp[kToServer].has_data_after_reset = flow.tcp[kToClient].has_data_after_reset = 0;
+  }
+}
+
+bool record_acknowledgment(Flow& flow, Direction sender, const DecodedPacket& packet) {
+  const Direction direction = get_opposite(sender);
+  TcpDirection& tcp = flow.tcp[direction];
+  if (tcp.is_started == 0) [[unlikely]] {
+    tcp.base_sequence = packet.acknowledgment_number;
+    return true;
+  }
+  const int64_t distance = get_unwrapped_distance(flow, direction, packet.acknowledgment_number);
+  const bool is_near = std::abs(distance) <= kMaxSequenceDistance;
+  const bool has_data = packet.payload.get_size() > 0 && !packet.may_have_padding_only();
+  const bool is_syn = (packet.tcp_flags & kSyn) != 0;
+  // A host that still has an earlier connection answers a SYN with that one's numbers (RFC 9293, section 3.5.1).
+  if ((flow.counters.directions[direction].tcp_flags & (kSyn | kPsh | kAck)) == kSyn && tcp.is_confirmed == 0 &&
+      tcp.sent.lead_bytes == 0 && distance != 0 && packet.acknowledgment_number != tcp.base_sequence) [[unlikely]] {
+    return is_syn || (is_near && has_data);
+  }
+  tcp.is_confirmed |= is_near ? 1 : 0;
+  if (distance > 0 || tcp.acknowledged.lead_bytes > 0) [[unlikely]] {
+    const bool is_newest =
+        has_data && get_distance(flow, sender, packet.sequence_number) == flow.tcp[sender].sent.lead_bytes;
+    tcp.acknowledged.record_position(distance,
+                                     is_syn      ? Evidence::kWeak
+                                     : is_newest ? Evidence::kConclusive
+                                                 : Evidence::kStrong,
+                                     tcp.sent);
+  }
+  if (tcp.has_data_after_reset != 0 && distance >= 0 && is_near) [[unlikely]] {  // Both endpoints ignored the RST.
+    flow.is_reset = 0;
+  }
+  return true;
+}
+
+void record_sent_position(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t data_bytes) {
+  TcpDirection& tcp = flow.tcp[direction];
+  const bool is_fin = (packet.tcp_flags & kFin) != 0;
+  const int64_t end =
+      get_unwrapped_distance(flow, direction, get_data_sequence(packet)) + data_bytes + (is_fin ? 1 : 0);
+  if (flow.is_reset != 0 && data_bytes > 0 && end > 0) {
+    tcp.has_data_after_reset = 1;
+  }
+  const uint32_t lead_bytes = tcp.sent.lead_bytes;
+  const bool has_fin_position = tcp.is_finished() && lead_bytes > 0;
+  if ((has_fin_position &&
+       (tcp.acknowledged.lead_bytes == lead_bytes || end > lead_bytes + (is_fin ? kMaxSequenceDistance : 0))) ||
+      (is_fin && end < -kUnscaledWindowBytes)) {
+    return;
+  }
+  const bool may_be_repeated = data_bytes > 0 || (packet.tcp_flags & kSyn) != 0;
+  tcp.sent.record_position(end,
+                           is_fin            ? Evidence::kConclusive
+                           : may_be_repeated ? Evidence::kWeak
+                                             : Evidence::kStrong,
+                           tcp.acknowledged);
+  if (is_fin || tcp.sent.lead_bytes != lead_bytes) {
+    tcp.has_fin = is_fin ? 1 : 0;
+  }
+}
+
+}  // namespace eagerpipe

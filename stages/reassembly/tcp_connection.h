@@ -1,0 +1,51 @@
+// Judges a segment's numbers and flags: which connection it belongs to, and how far that one has got.
+#pragma once
+
+#include "stages/reassembly/flow.h"
+
+namespace eagerpipe {
+
+inline uint32_t get_data_sequence(const DecodedPacket& packet) {
+  return packet.sequence_number + ((packet.tcp_flags & kSyn) != 0 ? 1 : 0);
+}
+
+/// How far `sequence_number` is after the direction's next byte, from -2^31 to 2^31.
+inline int64_t get_distance(const Flow& flow, Direction direction, uint32_t sequence_number) {
+  return static_cast<int32_t>(sequence_number - flow.tcp[direction].base_sequence -
+                              static_cast<uint32_t>(flow.get_next_offset(direction)));
+}
+
+/// Like get_distance, but a number that is too far behind for a retransmission has wrapped, and is ahead.
+int64_t get_unwrapped_distance(const Flow& flow, Direction direction, uint32_t sequence_number);
+
+enum class SegmentClass : uint8_t {
+  kCurrentConnection,
+  /// It contradicts the flow's numbers, and only later packets show whether an endpoint accepts it.
+  kCandidate,
+  kNewConnection,
+};
+
+SegmentClass classify_segment(const Flow& flow, Direction direction, const DecodedPacket& packet);
+
+/// Whether `packet` is a SYN-ACK for the SYN of `flow`.
+bool answers_own_syn(const Flow& flow, Direction direction, const DecodedPacket& packet);
+
+enum class CandidateVerdict : uint8_t { kUndecided, kRejected, kConfirmed };
+
+/// What `packet`, of `direction`, shows about an earlier candidate.
+CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candidate, Direction direction,
+                                 const DecodedPacket& packet);
+
+/// Until the direction has data, sets the sequence number of its offset 0.
+void choose_start(Flow& flow, Direction direction, const DecodedPacket& packet);
+
+/// `packet` has the RST flag.
+void record_reset(Flow& flow, Direction direction, const DecodedPacket& packet);
+
+/// `packet` has the ACK flag. Returns false if its receiver discards it.
+bool record_acknowledgment(Flow& flow, Direction sender, const DecodedPacket& packet);
+
+/// `data_bytes` excludes possible padding.
+void record_sent_position(Flow& flow, Direction direction, const DecodedPacket& packet, int64_t data_bytes);
+
+}  // namespace eagerpipe
