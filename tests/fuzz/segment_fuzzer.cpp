@@ -71,7 +71,7 @@ class ImageBuilder {
   }
 
   void add_item() {
-    switch (draw(8)) {
+    switch (draw(10)) {
       case 0:
         start_segment();
         break;
@@ -99,6 +99,15 @@ class ImageBuilder {
       case 7:
         append_bytes(*file_, take_bytes(draw(100)));
         break;
+      case 8:
+        add_record(LogRecordType::kRetention, {view_object(RetentionRecord{draw(8), draw(255)})});
+        break;
+      case 9: {
+        const LogPosition position = make_position(header_.sequence, draw(255) % file_->size());
+        add_record(LogRecordType::kSummary,
+                   {encode(RecordSummary{0, {{position, draw(10), draw(2), draw(kPartitionCount - 1)}}})});
+        break;
+      }
       default: {
         const size_t distance = draw(255) % file_->size();
         (*file_)[file_->size() - 1 - distance] ^= draw(255);
