@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 namespace eagerpipe::transport {
 namespace {
 
@@ -36,8 +38,9 @@ size_t get_reserved_descriptor_count(DescriptorUsage descriptors) {
   return std::min(descriptors.limit / 4, kMaxReservedDescriptorCount);
 }
 
-TenantAccount::TenantAccount(EventLoop& loop, Usage& total_usage)
+TenantAccount::TenantAccount(EventLoop& loop, std::string tenant, Usage& total_usage)
     : loop_(loop),
+      tenant_(std::move(tenant)),
       total_usage_(total_usage),
       request_task_(
           loop, [this] { resume_requests(); }, Task::Phase::kFlush) {}
@@ -101,8 +104,12 @@ void TenantAccount::resume_requests() {
 }
 
 std::string TenantAccount::report_limit(Resource resource) {
-  report_end_times_[resource] = loop_.get_time() + kReportDuration;
-  return std::string("the tenant has ") + kLimitDescriptions[static_cast<size_t>(resource)];
+  const std::string description = kLimitDescriptions[static_cast<size_t>(resource)];
+  if (report_end_times_.insert_or_assign(resource, loop_.get_time() + kReportDuration).second) {
+    spdlog::warn("refusing or closing links of {}, which has {}",
+                 tenant_.empty() ? "the administrator" : "tenant " + tenant_, description);
+  }
+  return "the tenant has " + description;
 }
 
 std::shared_ptr<TenantAccount> TenantAccounts::get_account(const PeerIdentity& peer) {
@@ -111,7 +118,7 @@ std::shared_ptr<TenantAccount> TenantAccounts::get_account(const PeerIdentity& p
   }
   std::shared_ptr<TenantAccount>& account = accounts_[peer.tenant];
   if (account == nullptr) {
-    account = std::make_shared<TenantAccount>(loop_, total_usage_);
+    account = std::make_shared<TenantAccount>(loop_, peer.tenant, total_usage_);
   }
   return account;
 }

@@ -28,7 +28,7 @@ class TenantAccount {
  public:
   using Usage = std::array<size_t, kResourceCount>;
 
-  TenantAccount(EventLoop& loop, Usage& total_usage);
+  TenantAccount(EventLoop& loop, std::string tenant, Usage& total_usage);
 
   /// `descriptors` are those of the new connection.
   bool can_add_connection(DescriptorUsage descriptors) const;
@@ -45,7 +45,7 @@ class TenantAccount {
   /// The work of a request grows with its reply.
   void charge_reply(size_t bytes) { request_cost_ += bytes; }
 
-  /// Lists the limit in TransportStatus for a while. Returns its description.
+  /// Logs the limit, and lists it in TransportStatus for a while. Returns its description.
   std::string report_limit(Resource resource);
 
  private:
@@ -57,6 +57,7 @@ class TenantAccount {
   void resume_requests();
 
   EventLoop& loop_;
+  std::string tenant_;
   Usage usage_{};
   Usage& total_usage_;
   std::map<Resource, TimePoint> report_end_times_;

@@ -1,3 +1,7 @@
+#include <gtest/gtest-spi.h>
+
+#include "bench/check/report.h"
+#include "sim/scenario/simulated_scenario.h"
 #include "tests/sim/scripted_cluster.h"
 
 namespace eagerpipe::sim {
@@ -42,6 +46,38 @@ TEST_F(ReplayMemoryTest, ManyStreamsThatReadTheLogAtOnceStayWithinTheBufferLimit
   simulation_.get_fabric().set_port("stage0-0", 0, {.rate_mbit_s = 100});
   EXPECT_TRUE(wait_for_all_results());
   EXPECT_FALSE(get_holder(kIngressRole, 0).has_exceeded_buffer_limit());
+}
+
+/// One of three ingress nodes with four 8 Mb/s ports pauses for 3 s. The others' ports are then 65% utilized.
+bench::Report simulate_pause_with_slow_ports(int seed) {
+  auto scenario = nlohmann::json::parse(
+      bench::read_scenario_text(EAGERPIPE_SOURCE_DIRECTORY "/bench/scenarios/faults/pause_node.json", {}));
+  scenario.merge_patch(nlohmann::json::parse(R"({
+    "duration_s": 30, "partition_count": 128,
+    "nodes": {"ingress": {"count": 3, "port_rates_mbit_s": [8, 8, 8, 8], "worker_count": 2}},
+    "taps": {"site_count": 4, "max_catch_up_factor": 6},
+    "stream_classes": [{"name": "small", "count": 100, "total_mbit_s": 20, "max_chunk_bytes": 128000,
+                        "flush_interval_ms": 1000}],
+    "faults": [{"action": "pause_node", "at_s": 7, "duration_s": 3,
+                "target": {"roles": ["ingress"], "select": "busiest"}}],
+    "pass_criteria": [{"metric": "lost_chunk_count", "max": 0}, {"metric": "max_stall_s", "max": 10}]})"));
+  scenario["seed"] = seed;
+  return bench::create_report(simulate_scenario(scenario.dump()));
+}
+
+TEST(SlowPortsTest, QueuesOfAFailoverCauseNoLastingStall) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    const bench::Report report = simulate_pause_with_slow_ports(seed);
+    EXPECT_TRUE(report["passed"]) << bench::format_report(report);
+  }
+}
+
+TEST(KnownIssue, BacklogOfAFailoverOnSlowPortsDelaysUnaffectedStreams) {
+  double min_ratio = 1;
+  for (int seed = 1; seed <= 10 && min_ratio >= 0.8; ++seed) {
+    min_ratio = simulate_pause_with_slow_ports(seed)["metrics"]["min_unaffected_throughput_ratio"];
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(min_ratio, 0.8), "min_ratio");
 }
 
 }  // namespace
