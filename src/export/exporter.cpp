@@ -127,7 +127,7 @@ class ExportJob {
       commit(BatchEnd::kComplete);
     }
     reader_.get_client().set_paused(true);
-    const TimePoint deadline = get_time() + kConfirmationTimeout;
+    const TimePoint deadline = get_time() + kConfirmationTimeout + 2 * connection_.get_transport().get_answer_delay();
     reader_.run_until([&] { return !reader_.get_client().has_unconfirmed_commits() || get_time() >= deadline; });
     reader_.check_no_partition_lost();
     if (is_once_ && !reader_.is_caught_up()) {
