@@ -128,8 +128,11 @@ TEST(Pipeline, ReportsRequestOfMirroredConnectionOnce) {
     int delay_s;
     int expected_request_count;
   };
-  for (const Copy& copy :
-       {Copy{2, 100, "/a", 0, 1}, {2, 999, "/a", 0, 2}, {2, 100, "/b", 0, 2}, {2, 100, "/a", 2, 2}}) {
+  for (const Copy& copy : {Copy{2, 100, "/a", 0, 1},
+                           {2, 999, "/a", 0, 2},
+                           {2, 100, "/b", 0, 2},
+                           {2, 100, "/a", 2, 1},
+                           {2, 100, "/a", 11, 2}}) {
     PcapBuilder pcap;
     for (const Copy& connection : {Copy{1, 100, "/a", 0}, copy}) {
       const std::string request = "GET " + connection.path + " HTTP/1.1\r\n\r\n";
