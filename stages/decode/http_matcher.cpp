@@ -348,9 +348,11 @@ void HttpMatcher::finish(const Ending& ending, AnalyzerContext& context) {
     surplus_response_count_ += is_at_most(response.acknowledgment_number, ending.request_end_sequence_number) ? 1 : 0;
   }
   const bool is_balanced = ending.is_complete && ending.response_loss == Loss::kNone && responses_.empty();
+  // A leftover response may answer a request that was lost at the end, unless bytes lost after it can hold that answer.
   const bool has_surplus_response =
       responses_.empty() ? ending.response_loss == Loss::kCertain
-                         : is_at_most(responses_.front().acknowledgment_number, ending.request_end_sequence_number);
+                         : ending.response_loss != Loss::kNone ||
+                               is_at_most(responses_.front().acknowledgment_number, ending.request_end_sequence_number);
   const bool is_drained = ending.is_complete && !has_surplus_response && !can_hide_response(response_loss, context);
   // A client that sends a request after a pause was not waiting for a response.
   const bool keeps_responses =

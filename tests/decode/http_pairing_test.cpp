@@ -295,5 +295,12 @@ TEST(HttpPairing, KeepsEveryStatusOfADeepPipeline) {
   EXPECT_TRUE(list_statuses(flow.close()) == nlohmann::json(statuses));
 }
 
+// No captured payload follows either loss, and r3 alone could answer the lost request.
+TEST(HttpPairing, OmitsStatusesOfALateStartWhoseLastExchangeIsLost) {
+  Frames frames = make_connection({"Q1", "Q2", "r1", "q3", "r2", "Q4", "r3", "R4"});
+  frames.erase(frames.begin(), frames.begin() + 3);
+  EXPECT_EQ(list_statuses(frames), "[null]"_json);
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -306,7 +306,10 @@ void check_seeds(const std::function<Frames(uint64_t)>& generate, uint64_t defau
       }
     }
   }
-  // Omitting everything would satisfy the property too.
+  // Omitting everything would satisfy the property too. The shares are averages, which single seeds need not reach.
+  if (seed_count < default_seed_count) {
+    return;
+  }
   for (const auto& [name, complete_count] : complete_counts) {
     std::cout << name << ": " << counts[name] << " of " << complete_count << '\n';
     // A late start misses most of the short DNS and TLS connections.
