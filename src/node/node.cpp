@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "base/heap.h"
+#include "pipeline/pipeline_config.h"
 #include "pipeline/stage_registry.h"
 
 namespace eagerpipe {
@@ -85,6 +86,20 @@ void add_counters(json& sum, const json& addend) {
       sum[name] = (sum.contains(name) ? sum[name].get<uint64_t>() : 0) + value.get<uint64_t>();
     }
   }
+}
+
+/// Gives a caller of the admin API the defaults of a configuration file.
+json complete_pipeline_request(json arguments) {
+  json& stages = arguments.at("stages");
+  PipelineSpec pipeline;
+  for (const json& stage : stages) {
+    pipeline.stages.push_back({stage.at("role"), stage.at("type"), stage.at("settings_json")});
+  }
+  add_default_settings(pipeline);
+  for (size_t index = 0; index < pipeline.stages.size(); ++index) {
+    stages.at(index)["settings_json"] = pipeline.stages[index].settings_json;
+  }
+  return arguments;
 }
 
 }  // namespace
@@ -264,10 +279,11 @@ json Node::call_controller(const std::string& name, const json& arguments, const
   }
   const auto promise = std::make_shared<std::promise<AdminReply>>();
   Shard& shard = *shards_.front().shard;
-  shard.get_loop().post([=, &shard] {
-    shard.get_controller()->handle_request(name, arguments, caller,
-                                           [promise](AdminReply reply) { promise->set_value(std::move(reply)); });
-  });
+  shard.get_loop().post(
+      [=, &shard, request = name == "apply_pipeline" ? complete_pipeline_request(arguments) : arguments] {
+        shard.get_controller()->handle_request(name, request, caller,
+                                               [promise](AdminReply reply) { promise->set_value(std::move(reply)); });
+      });
   AdminReply reply = wait_for_result(promise->get_future(), name == "apply_pipeline" ? 90s : 5s);
   if (reply.status != ExitCode::kSuccess) {
     throw Error(reply.status, reply.body["error"]);

@@ -78,9 +78,18 @@ void apply_payload_declarations(PipelineSpec& pipeline) {
   };
   for (size_t index = 0; index < pipeline.stages.size(); ++index) {
     const std::vector<std::string> readers = list_payload_readers(pipeline, index);
-    if (pipeline.stages[index].type == kReassembly && !readers.empty() &&
+    StageSpec& stage = pipeline.stages[index];
+    if ((stage.type == kReassembly || stage.type == kDecode) && !readers.empty() &&
         std::ranges::all_of(readers, needs_no_payload)) {
-      set_default_forwarding(pipeline.stages[index], "decodable");
+      set_default_forwarding(stage, stage.type == kDecode ? json(false) : json("decodable"));
+    }
+  }
+}
+
+void forward_payload_by_default(PipelineSpec& pipeline) {
+  for (size_t index = 0; index < pipeline.stages.size(); ++index) {
+    if (pipeline.stages[index].type == kDecode && !list_payload_readers(pipeline, index).empty()) {
+      set_default_forwarding(pipeline.stages[index], true);
     }
   }
 }

@@ -12,6 +12,9 @@ namespace eagerpipe {
 /// std::invalid_argument if a plugin cannot be loaded, or cannot get the payload that it needs.
 void apply_payload_declarations(PipelineSpec& pipeline);
 
+/// Unless its settings say otherwise, makes `decode` forward payload to a plugin that follows it. Loads no plugin.
+void forward_payload_by_default(PipelineSpec& pipeline);
+
 /// Returns the stage with index `stage_index` as it is to be created. Unless its settings say otherwise, `reassembly`
 /// forwards all payload if its payload records reach a plugin.
 StageSpec resolve_stage_spec(const PipelineSpec& pipeline, size_t stage_index);

@@ -97,9 +97,6 @@ StageSpec parse_stage(const toml::table& table, const std::filesystem::path& bas
   }
   if (table.contains("settings")) {
     stage.settings_json = convert_settings(get_table(table.at("settings"), "pipeline.stages.settings"), base_directory);
-    if (stage.type == "classification") {
-      stage.settings_json = add_classification_revision(stage.settings_json);
-    }
   }
   return stage;
 }
@@ -122,6 +119,7 @@ PipelineSpec parse_stages(const toml::table& table, const std::filesystem::path&
   } catch (const std::invalid_argument& error) {
     throw_config_error(table.source(), error.what());
   }
+  add_default_settings(pipeline);
   return pipeline;
 }
 
@@ -154,6 +152,15 @@ PipelineSpec read_pipeline_config(const std::filesystem::path& path) {
     throw Error(ExitCode::kBadConfiguration, fmt::format("{} has no [[pipeline.stages]] table", path.string()));
   }
   return parse_pipeline_config(document, path.parent_path());
+}
+
+void add_default_settings(PipelineSpec& pipeline) {
+  forward_payload_by_default(pipeline);
+  for (StageSpec& stage : pipeline.stages) {
+    if (stage.type == "classification") {
+      stage.settings_json = add_classification_revision(stage.settings_json);
+    }
+  }
 }
 
 }  // namespace eagerpipe

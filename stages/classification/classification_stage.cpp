@@ -284,10 +284,11 @@ std::unique_ptr<Stage> create_classification_stage(std::string_view settings_jso
 }
 
 std::string add_classification_revision(std::string_view settings_json) {
-  nlohmann::json settings = nlohmann::json::parse(settings_json);
-  if (settings.contains("rules") || settings.contains("model")) {
-    settings.emplace("revision", SettingsRevision::kCurrent);
+  nlohmann::json settings = nlohmann::json::parse(settings_json, nullptr, false);
+  if (!settings.contains("rules") && !settings.contains("model")) {
+    return std::string(settings_json);
   }
+  settings.emplace("revision", SettingsRevision::kCurrent);
   return settings.dump();
 }
 

@@ -5,6 +5,7 @@
 #include "capture/chunk_cutter.h"
 #include "eagerpipe/stage_testing.h"
 #include "pipeline/local_pipeline.h"
+#include "pipeline/pipeline_config.h"
 #include "pipeline/stage_registry.h"
 #include "tests/reassembly/capture_builder.h"
 #include "traffic/traffic_generator.h"
@@ -148,6 +149,19 @@ TEST(Pipeline, ReportsRequestOfMirroredConnectionOnce) {
 TEST(Pipeline, NamesUnknownStageType) {
   EXPECT_THAT([] { create_stage({.type = "dekode"}); },
               ::testing::ThrowsMessage<std::invalid_argument>(::testing::HasSubstr("dekode")));
+}
+
+TEST(Pipeline, GetsCurrentDefaultsButKeepsExplicitSettings) {
+  PipelineSpec pipeline{.stages = {{.type = "decode", .settings_json = "{}"},
+                                   {.type = "/plugins/a.so"},
+                                   {.type = "classification", .settings_json = R"({"rules":""})"},
+                                   {.type = "classification", .settings_json = R"({"revision":1,"rules":""})"},
+                                   {.type = "classification", .settings_json = "{"}}};
+  add_default_settings(pipeline);
+  EXPECT_EQ(pipeline.stages[0].settings_json, R"({"forward_payload":true})");
+  EXPECT_EQ(pipeline.stages[2].settings_json, R"({"revision":3,"rules":""})");
+  EXPECT_EQ(pipeline.stages[3].settings_json, R"({"revision":1,"rules":""})");
+  EXPECT_EQ(pipeline.stages[4].settings_json, "{");
 }
 
 }  // namespace

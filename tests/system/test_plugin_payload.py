@@ -1,5 +1,6 @@
 """A plugin gets the payload that it needs under default settings, and its builds coexist in a node."""
 
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -75,3 +76,22 @@ def test_node_runs_new_build_with_its_own_variables_and_drops_the_old_stage(tmp_
         lambda: cluster.request("plugin-0", "/status")["shards"][0]["role"]["pipeline_version_count"] == 1,
         "the node has dropped version 1",
     )
+
+
+def test_admin_api_gives_a_pipeline_the_defaults_of_a_file(tmp_path, capture, start_cluster):
+    config = write_pipeline(tmp_path / "pipeline.toml", "undeclared", "decode")
+    assert get_payload_share(analyze(capture, "--config", config)) == 1
+    cluster = start_cluster(SMALL_CLUSTER + config.read_text())
+    stages = [
+        {"role": stage.get("role", stage["type"]), "type": stage["type"], "settings_json": "{}"}
+        for stage in tomllib.loads(config.read_text())["pipeline"]["stages"]
+    ]
+    stages[-1]["settings_json"] = '{"rules": ""}'
+    map_version = cluster.request("controller-0", "/controller/status", {})["map_version"]
+    cluster.request("controller-0", "/controller/apply_pipeline", {"stages": stages})
+    for node in cluster.get_nodes("ingress"):
+        wait_until(lambda node=node: cluster.request(node["name"], "/status")["map_version"] > map_version, "the map")
+    cluster.run("send", capture)
+    events = cluster.read_results(1)
+    assert get_payload_share(events) == 1
+    assert "web" in {event["classification"]["label"] for event in events if "classification" in event}
