@@ -78,7 +78,7 @@ bool run_incarnation(const NodeConfig& config, CommandSlot& commands) {
 
 }  // namespace
 
-void run_node(NodeConfig config) {
+void run_node(const NodeConfig& config) {
   const StopSignals signals;
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();

@@ -5,9 +5,18 @@ from pathlib import Path
 
 import pytest
 from conftest import ExitCode, parse_lines, run_eagerpipe, wait_until
-from node_processes import get_map_entry, list_data_node_names, list_names, start_node, start_single_member_etcd, wipe_disks
+from node_processes import (
+    get_map_entry,
+    list_data_node_names,
+    list_names,
+    start_node,
+    start_single_member_etcd,
+    wipe_disks,
+)
 
-CONFIG = "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 4, controller.count = 1 }\n"
+CONFIG = (
+    "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 4, controller.count = 1 }\n"
+)
 RECOVER = ("cluster", "recover", "--accept-data-loss")
 
 
@@ -111,7 +120,9 @@ def test_one_recover_restores_the_map_and_the_partitions(start_cluster):
     cluster.kill("sink-0", "sink-1")
     start_single_member_etcd(cluster, "etcd-0")
     start_node(cluster, "controller-0")
-    wait_until(lambda: "a node has map version" in (cluster.directory / "logs/controller-0.log").read_text(), "it waits")
+    wait_until(
+        lambda: "a node has map version" in (cluster.directory / "logs/controller-0.log").read_text(), "it waits"
+    )
     assert "may have lost entries: sink-" in cluster.run(*RECOVER).stderr
     assert cluster.get_status()["partitions"]["sink"]["unavailable_count"] == 0
 

@@ -11,7 +11,9 @@ import pytest
 from conftest import PROGRAM, wait_until
 from node_processes import get_map_entry, list_names, start_node
 
-CONFIG = "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 3, controller.count = 1 }\n"
+CONFIG = (
+    "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 3, controller.count = 1 }\n"
+)
 NO_DRAIN_TIMEOUT = "node.drain_timeout_s=3600"
 
 
@@ -69,7 +71,9 @@ def test_sigint_stops_a_node_whose_start_is_blocked(start_cluster):
     (cluster.directory / cluster.get_node("sink-0")["data_directory"] / "log/1").mkdir()
     read_end, write_end = os.pipe()
     os.write(write_end, bytes(fcntl.fcntl(write_end, fcntl.F_GETPIPE_SZ)))
-    node = subprocess.Popen([PROGRAM, "node", "run", "--config", cluster.directory / "config/sink-0.toml"], stderr=write_end)
+    node = subprocess.Popen(
+        [PROGRAM, "node", "run", "--config", cluster.directory / "config/sink-0.toml"], stderr=write_end
+    )
     cluster.background_processes.append(node)
 
     def has_blocked_sigint():

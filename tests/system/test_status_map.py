@@ -7,7 +7,9 @@ import threading
 from conftest import ExitCode, is_process_running, run_eagerpipe, wait_until
 from node_processes import get_map_entry
 
-CONFIG = "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 3, controller.count = 3 }\n"
+CONFIG = (
+    "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 3, controller.count = 3 }\n"
+)
 
 
 def test_status_judges_the_newest_map_of_any_node(start_cluster, tmp_path):
