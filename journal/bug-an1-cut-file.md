@@ -24,5 +24,15 @@ end counted as confirmed, and equal timestamps skipped the check for aligned cut
 a valid checksum that ends in a header of its own file's format, in the middle of its payload, gives an `error` event and a
 gap of those bytes.
 
+**Cost.** CPU seconds of `analyze`, median (range) of five alternating runs on a loaded machine. They include the other fixes
+of the built-in stages, and two readers; a node runs one. The search for aligned cuts is 18% of the first profile, with
+`memchr` as with vectors.
+
+| Traffic | Before | After |
+| --- | --- | --- |
+| Mixed, 300 MB | 0.21 (0.20 to 0.24) | 0.37 (0.25 to 0.40) |
+| Minimum packets, 100 MB | 0.19 (0.18 to 0.23) | 0.37 (0.25 to 0.43) |
+| One-packet flows, 20 MB | 1.06 (0.96 to 1.18) | 0.99 (0.80 to 1.12) |
+
 **Test.** `CaptureDamage.*`, of which two cut and damage a file at every offset for 36 pairs of formats, and
 `RecordFilter.*`.

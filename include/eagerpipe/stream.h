@@ -36,12 +36,20 @@ struct ChunkInfo {
   bool is_last = false;
   /// The chunk made a stage fail. The first stage gets none of its bytes and reports an `error` event.
   bool is_quarantined = false;
+  /// With `is_last`: the input was empty, or the rest of it could not be read. The result has an `error` event.
+  bool is_input_damaged = false;
 
   bool operator==(const ChunkInfo&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(sequence, offset, byte_count, dropped_packet_count, time_ns, is_last, is_quarantined);
+    // Earlier releases read this byte as is_last.
+    uint8_t end_kind = !is_last ? 0 : is_input_damaged ? 2 : 1;
+    archive(sequence, offset, byte_count, dropped_packet_count, time_ns, end_kind, is_quarantined);
+    if constexpr (Archive::is_loading::value) {
+      is_last = end_kind != 0;
+      is_input_damaged = end_kind == 2;
+    }
   }
 };
 

@@ -85,6 +85,7 @@ void run_analyze(const AnalyzeOptions& options) {
       info.offset = chunk->offset;
       info.byte_count = chunk->bytes.size();
       info.is_last = chunk->is_last;
+      info.is_input_damaged = info.is_last && (read_error || info.offset + info.byte_count == 0);
       pipeline->process_chunk(stream, info, chunk->bytes, [&](ByteView part) { printer.print(part); });
       ++info.sequence;
       continue;

@@ -45,6 +45,7 @@ struct InputChunk {
   uint64_t dropped_packet_count = 0;
   int64_t time_ns = 0;
   bool is_last = false;
+  bool is_input_damaged = false;
   /// An earlier sender had this chunk.
   bool may_be_accepted = false;
   /// An earlier process spooled this chunk, and sent the spool's start to some generation.

@@ -88,6 +88,7 @@ std::optional<InputChunk> FileSource::read_chunk() {
                                  .packet_count = file_->scanner.get_packet_count()};
   chunk.bytes = file_->cutter.extract_bytes(*cut);
   if (chunk.is_last) {
+    chunk.is_input_damaged = !damage_.empty() || chunk.end.offset == 0;
     if (const std::string damage = file_->scanner.describe_damage(); damage_.empty() && !damage.empty()) {
       damage_ = path_ + ": " + damage;
     }

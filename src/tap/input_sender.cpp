@@ -421,7 +421,8 @@ void InputSender::enqueue_chunk(InputChunk chunk) {
       .byte_count = static_cast<uint32_t>(chunk.bytes.size()),
       .dropped_packet_count = static_cast<uint32_t>(std::min<uint64_t>(unsent_dropped_count_, UINT32_MAX)),
       .time_ns = chunk.time_ns,
-      .is_last = chunk.is_last};
+      .is_last = chunk.is_last,
+      .is_input_damaged = chunk.is_input_damaged};
   unsent_dropped_count_ -= info.dropped_packet_count;
   position_ = {.next_sequence = info.sequence + 1,
                .byte_count = info.offset + info.byte_count,

@@ -21,7 +21,7 @@ struct FragmentHeader {
   uint32_t preamble_bytes = 0;
   uint32_t data_bytes = 0;
   uint8_t is_last = 0;
-  uint8_t unused = 0;
+  uint8_t is_input_damaged = 0;
   uint16_t format_version = 2;
   /// CRC-32C of the preamble and the bytes.
   uint32_t data_crc = 0;

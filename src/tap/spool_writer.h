@@ -41,6 +41,8 @@ class SpoolWriter {
   void set_partial_packet(bool has_partial_packet) { spool_.set_partial_packet(has_partial_packet); }
   /// Says that the following fragments did not exist when the tap started; with `includes_earlier`, that none did.
   void mark_as_new(bool includes_earlier) { spool_.set_new_index(includes_earlier ? 0 : state_.end.position.index); }
+  /// See ChunkInfo::is_input_damaged.
+  void mark_input_as_damaged() { is_input_damaged_ = true; }
   /// Ends the generation, if one has begun or `is_required`.
   void finish(bool is_required);
 
@@ -74,6 +76,7 @@ class SpoolWriter {
   TimePoint publication_time_;
   TimePoint next_quiet_time_;
   uint64_t dropped_packet_count_ = 0;
+  bool is_input_damaged_ = false;
   bool has_reported_full_file_system_ = false;
 };
 

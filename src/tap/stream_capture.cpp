@@ -69,10 +69,13 @@ std::optional<Duration> StreamCapture::find_packet_time() const {
   return scanner.get_packet_count() > 0 ? std::optional(Duration(scanner.get_first_time_ns())) : std::nullopt;
 }
 
-std::string StreamCapture::finish(bool is_interrupted) {
+std::string StreamCapture::finish(bool is_interrupted, bool has_read_error) {
   keeps_damage_ &= !is_interrupted;
   cutter_.finish();
   write_records();
+  if (keeps_damage_ && (has_read_error || scanner_.is_truncated())) {
+    writer_.mark_input_as_damaged();
+  }
   const bool is_cut = filter_ && filter_->ends_inside_record();
   if (!keeps_damage_ && (is_cut || scanner_.has_damage()) && !scanner_.get_preamble().empty()) {
     writer_.add_dropped_packets(1);

@@ -34,7 +34,7 @@ class StreamCapture {
   std::optional<Duration> find_packet_time() const;
   /// Returns why the capture is not intact; empty if it is. With `is_interrupted`, an incomplete last record is no
   /// damage. Either way, one that is left out counts as a dropped packet.
-  std::string finish(bool is_interrupted);
+  std::string finish(bool is_interrupted, bool has_read_error = false);
 
   /// The last packet arrived when it was captured, so the capture is no replay and has no backlog.
   bool is_current() const { return is_current_; }

@@ -116,7 +116,7 @@ bool StreamSet::read_stream(Stream& stream) {
   try {
     size = stream.reader.read_once(stream.capture.get_space(context_.writer.get_read_bytes()));
   } catch (const Error& error) {
-    stream.capture.finish(stop_time_.has_value());
+    stream.capture.finish(stop_time_.has_value(), true);
     context_.reporter.report_failure(error);
     return true;
   }

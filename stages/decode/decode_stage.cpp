@@ -63,11 +63,13 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
         }
         return;
       case RecordType::kFlowUpdate:
-        write_flow({.summary = record.get_body<FlowUpdateRecord>().summary}, output);
+        write_flow({.summary = record.get_body<FlowUpdateRecord>().summary}, record.get_tail<FlowUpdateRecord>(),
+                   output);
         return;
       case RecordType::kFlowEnd: {
         const auto end = record.get_body<FlowEndRecord>();
-        write_flow({.summary = end.summary, .payload_sha256 = end.payload_sha256}, output);
+        write_flow({.summary = end.summary, .payload_sha256 = end.payload_sha256}, record.get_tail<FlowEndRecord>(),
+                   output);
         return;
       }
       default:
@@ -199,16 +201,17 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     return position_->has_syn != 0;
   }
 
-  void write_flow(DecodedFlowRecord record, StageOutput& output) {
+  void write_flow(DecodedFlowRecord record, ByteView tail, StageOutput& output) {
+    LargeSizes sizes = get_large_sizes(record.summary.counters, tail);
     const FlowSummary& summary = record.summary;
     update_flow(summary.flow_index, summary.counters.end_ns, output, [&](FlowDecoder& flow, AnalyzerContext& context) {
       if (record.is_final()) {
         context.final_summary = &summary;
         flow.stop_analyzer(context);
       }
-      flow.complete_record(record);
+      flow.complete_record(record, sizes);
     });
-    write_record(output, record);
+    write_record(output, record, {reinterpret_cast<const uint8_t*>(&sizes), tail.empty() ? 0 : sizeof sizes});
     if (record.is_final() && find_flow(summary.flow_index) != nullptr) {
       flows_[summary.flow_index] = {};
       if (--flow_count_ == 0) {

@@ -102,7 +102,7 @@ size_t FlowDecoder::get_buffered_bytes() const {
   return visit_analyzer([](const auto& analyzer) { return sizeof analyzer + analyzer.get_buffered_bytes(); });
 }
 
-void FlowDecoder::complete_record(DecodedFlowRecord& record) const {
+void FlowDecoder::complete_record(DecodedFlowRecord& record, LargeSizes& sizes) const {
   record.app_protocol = description_.app_protocol;
   record.event_count = description_.event_count;
   if ((description_.flags & FlowDescription::kIsIdentitySwapped) != 0) {
@@ -110,6 +110,10 @@ void FlowDecoder::complete_record(DecodedFlowRecord& record) const {
     record.summary.identity = description_.identity;
     std::swap(counters.directions[kToServer], counters.directions[kToClient]);
     std::swap(record.payload_sha256[kToServer], record.payload_sha256[kToClient]);
+    std::ranges::reverse(sizes.min_packet_sizes);
+    std::ranges::reverse(sizes.max_packet_sizes);
+    std::ranges::transform(sizes.first_payload_sizes, sizes.first_payload_sizes.begin(),
+                           [](int32_t size) { return -std::max(size, -INT32_MAX); });
     for (int16_t& size : counters.first_payload_sizes) {
       size = static_cast<int16_t>(-std::max<int>(size, -INT16_MAX));
     }

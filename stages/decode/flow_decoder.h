@@ -37,7 +37,7 @@ class FlowDecoder {
   void stop_analyzer(AnalyzerContext& context);
 
   /// Adds what decode knows to `record`, and swaps its directions if the content showed that the client is the server.
-  void complete_record(DecodedFlowRecord& record) const;
+  void complete_record(DecodedFlowRecord& record, LargeSizes& sizes) const;
 
   /// The analyzer and its buffers.
   size_t get_buffered_bytes() const;

@@ -25,7 +25,7 @@ class FeatureProcessor final : public RecordProcessor<FeatureProcessor> {
       enforce_limits(start.time_ns, output);
     } else if (record.type == DecodedFlowRecord::kType) {
       FlowFeaturesRecord result{record.get_body<DecodedFlowRecord>()};
-      result.features = compute_flow_features(result.flow);
+      result.features = compute_flow_features(result.flow, record.get_tail<DecodedFlowRecord>());
       hosts_.add_flow(result.flow, result.features);
       write_record(output, result);
       enforce_limits(result.flow.summary.time_ns, output);

@@ -36,7 +36,8 @@ double compute_deviation(double mean, uint64_t square_sum, uint64_t count) {
   return std::sqrt(std::max(0.0, static_cast<double>(square_sum) / static_cast<double>(count) - mean * mean));
 }
 
-void set_direction_features(const FlowSummary& flow, Direction direction, FeatureVector& features) {
+void set_direction_features(const FlowSummary& flow, const LargeSizes& sizes, Direction direction,
+                            FeatureVector& features) {
   const DirectionCounters& counters = flow.counters.directions[direction];
   const auto set = [&](Feature toserver_feature, auto value) {
     set_feature(features, offset_feature(toserver_feature, direction), static_cast<double>(value));
@@ -48,8 +49,8 @@ void set_direction_features(const FlowSummary& flow, Direction direction, Featur
     const double mean = static_cast<double>(counters.byte_count) / static_cast<double>(counters.packet_count);
     set(kSizeMeanToserver, mean);
     set(kSizeDeviationToserver, compute_deviation(mean, counters.packet_size_square_sum, counters.packet_count));
-    set(kSizeMinToserver, counters.min_packet_size);
-    set(kSizeMaxToserver, counters.max_packet_size);
+    set(kSizeMinToserver, sizes.min_packet_sizes[direction]);
+    set(kSizeMaxToserver, sizes.max_packet_sizes[direction]);
   }
   if (counters.payload_bytes > 0) {
     set(kEntropyToserver, counters.entropy_millibits);
@@ -89,7 +90,8 @@ bool is_probe(const FlowSummary& flow) {
   return flow.identity.protocol == kUdp && server.packet_count == 0 && flow.identity.server_port < kFirstEphemeralPort;
 }
 
-FeatureVector compute_flow_features(const DecodedFlowRecord& flow) {
+FeatureVector compute_flow_features(const DecodedFlowRecord& flow, ByteView tail) {
+  const LargeSizes sizes = get_large_sizes(flow.summary.counters, tail);
   const FlowIdentity& identity = flow.summary.identity;
   const FlowCounters& counters = flow.summary.counters;
   FeatureVector features;
@@ -102,17 +104,16 @@ FeatureVector compute_flow_features(const DecodedFlowRecord& flow) {
   set_feature(features, kIsMidstream, identity.is_midstream);
   set_feature(features, kEventCount, flow.event_count);
   set_feature(features, kIsProbe, is_probe(flow.summary) ? 1 : 0);
-  set_direction_features(flow.summary, kToServer, features);
-  set_direction_features(flow.summary, kToClient, features);
+  set_direction_features(flow.summary, sizes, kToServer, features);
+  set_direction_features(flow.summary, sizes, kToClient, features);
   set_time_features(counters, features);
 
   const double upload_bytes = features[static_cast<size_t>(kPayloadBytesToserver)];
   if (const double total = upload_bytes + features[static_cast<size_t>(kPayloadBytesToclient)]; total > 0) {
     set_feature(features, kUploadPermille, 1000 * upload_bytes / total);
   }
-  for (size_t index = 0; index < counters.first_payload_sizes.size() && counters.first_payload_sizes[index] != 0;
-       ++index) {
-    set_feature(features, offset_feature(kPayloadSize0, index), counters.first_payload_sizes[index]);
+  for (size_t index = 0; index < sizes.first_payload_sizes.size() && sizes.first_payload_sizes[index] != 0; ++index) {
+    set_feature(features, offset_feature(kPayloadSize0, index), sizes.first_payload_sizes[index]);
   }
   return features;
 }

@@ -15,7 +15,7 @@ inline void set_feature(FeatureVector& features, Feature feature, double value) 
 /// from a UDP port below the ephemeral and traceroute ranges.
 bool is_probe(const FlowSummary& flow);
 
-/// Returns the features that depend on the flow alone. The others are missing.
-FeatureVector compute_flow_features(const DecodedFlowRecord& flow);
+/// Returns the features that depend on the flow alone. The others are missing. `tail` is the record's.
+FeatureVector compute_flow_features(const DecodedFlowRecord& flow, ByteView tail);
 
 }  // namespace eagerpipe

@@ -1,6 +1,7 @@
 #include "stages/reassembly/aligned_cut.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "stages/reassembly/packet_decoder.h"
@@ -13,15 +14,24 @@ using Kind = CaptureFramer::Kind;
 /// No writer is restarted in less time.
 constexpr int64_t kMinRestartNs = 100'000;
 
+/// Whether one of the 16 positions from `bytes` has the bytes that all magic numbers share. Reads 19 bytes.
+bool may_have_magic_number(const uint8_t* bytes) {
+  using Vector [[gnu::vector_size(16)]] = uint8_t;
+  const auto load_vector = [&](size_t index) { return load_native<Vector>(bytes + index); };
+  const auto words = std::bit_cast<std::array<uint64_t, 2>>(((load_vector(0) == 0xa1) & (load_vector(1) == 0xb2)) |
+                                                            ((load_vector(3) == 0xa1) & (load_vector(2) == 0xb2)));
+  return (words[0] | words[1]) != 0;
+}
+
 /// Returns the index of the first whole pcap file header in a packet's data, or record.size().
 size_t find_pcap_header(ByteView record, size_t data_index) {
-  // Each magic number has the byte 0xa1 first or last.
-  for (size_t index = data_index; (index = to_text(record).find('\xa1', index)) != std::string_view::npos; ++index) {
-    const size_t start = record[index - 1] == 0xb2 ? index - 3 : index;
-    for (const size_t candidate : {start, index}) {
-      if (candidate >= data_index && candidate + CaptureFramer::kPcapFileHeaderBytes <= record.size() &&
-          CaptureFramer::is_file_header(&record[candidate])) {
-        return candidate;
+  const auto has_space = [&](size_t index) { return index + CaptureFramer::kPcapFileHeaderBytes <= record.size(); };
+  for (size_t start = data_index; has_space(start); start += 16) {
+    if (may_have_magic_number(&record[start])) [[unlikely]] {
+      for (size_t index = start; index < start + 16 && has_space(index); ++index) {
+        if (CaptureFramer::is_file_header(&record[index])) {
+          return index;
+        }
       }
     }
   }

@@ -53,6 +53,7 @@ class CaptureReader {
   uint64_t get_offset() const { return offset_; }
   /// The bytes that were taken from the input.
   uint64_t get_input_bytes() const { return offset_ + get_buffered().size(); }
+  bool is_within_damage() const { return is_searching_; }
   /// Only a file header can end the current damage.
   bool needs_file_header() const { return is_searching_ && get_framer().get_format() == CaptureFormat::kUnknown; }
   const CaptureFramer& get_framer() const { return parser_.get_framer(); }

@@ -16,8 +16,9 @@ CandidateSegment CandidateSegment::copy_packet(const DecodedPacket& packet, uint
   Bytes bytes(packet.addresses, packet.addresses + get_address_pair_bytes(packet.ip_version));
   append_bytes(bytes, {packet.tcp_header, std::to_address(packet.payload.get_captured().end())});
   const uint32_t size = size_t{4} * (packet.tcp_header[12] >> 4) + packet.payload.get_size();
-  return {std::move(bytes),  size,         packet.vlan_ids, packet.tunnel_id, packet.tunnel_type,
-          packet.ip_version, source_index, origin,          time_ns};
+  return {
+      std::move(bytes),          size,         packet.vlan_ids, packet.tunnel_id, packet.tunnel_type, packet.ip_version,
+      packet.has_tunnel_entropy, source_index, origin,          time_ns};
 }
 
 DecodedPacket CandidateSegment::decode_segment() const {
@@ -26,7 +27,8 @@ DecodedPacket CandidateSegment::decode_segment() const {
                        .tunnel_id = tunnel_id,
                        .tunnel_type = tunnel_type,
                        .ip_version = ip_version,
-                       .protocol = kTcp};
+                       .protocol = kTcp,
+                       .has_tunnel_entropy = has_tunnel_entropy};
   const size_t address_bytes = get_address_pair_bytes(ip_version);
   if (bytes.size() < address_bytes || bytes.size() - address_bytes > size ||
       decode_reassembled({ByteView(bytes).subspan(address_bytes), size}, packet) != DecodeStatus::kDecoded) {

@@ -18,6 +18,7 @@ struct CandidateSegment {
   uint32_t tunnel_id = 0;
   TunnelType tunnel_type = TunnelType::kNone;
   uint8_t ip_version = 0;
+  bool has_tunnel_entropy = false;
   /// The endpoint of the flow's key that sent it.
   uint8_t source_index = 0;
   PacketOrigin origin;
@@ -31,7 +32,8 @@ struct CandidateSegment {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(bytes, size, vlan_ids[0], vlan_ids[1], tunnel_id, tunnel_type, ip_version, source_index, origin, time_ns);
+    archive(bytes, size, vlan_ids[0], vlan_ids[1], tunnel_id, tunnel_type, ip_version, has_tunnel_entropy, source_index,
+            origin, time_ns);
   }
 };
 

@@ -87,6 +87,14 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
   }
 }
 
+bool FlowTracker::continues_connection(const DecodedPacket& packet) const {
+  const auto ports = get_key_ports(packet);
+  const uint8_t source_index = get_source_index(packet, ports);
+  const Flow* const flow = flows_.find(make_flow_key(packet, ports, source_index), source_index, packet);
+  return flow != nullptr && packet.protocol == kTcp && packet.payload.get_size() > 0 && !flow->is_closed() &&
+         get_distance(*flow, flow->get_direction(source_index), packet.sequence_number) == 0;
+}
+
 template <class Predicate>
 void FlowTracker::resolve_candidates(Flow& flow, Predicate is_accepted) {
   const std::vector<CandidateSegment> candidates = std::exchange(flow.ensure_extension().candidates, {});
@@ -202,7 +210,8 @@ void FlowTracker::start_flow(Flow& flow, uint8_t source_index, const DecodedPack
   flow.icmp_code = static_cast<uint8_t>(packet.destination_port);
   flow.counters.start_ns = flow.counters.end_ns = time_ns;
   flow.counters.first_offset = UINT64_MAX;
-  context_.emit(FlowStartRecord{time_ns, flow.index, packet.sequence_number, flow.get_identity(first_flow_id_)});
+  context_.emit(FlowStartRecord{time_ns, flow.index, packet.sequence_number, flow.get_identity(first_flow_id_)},
+                to_bytes(packet.has_tunnel_entropy ? "\1" : ""));
 }
 
 void FlowTracker::add_datagram(Flow& flow, Direction direction, PacketBytes payload, int64_t time_ns) {

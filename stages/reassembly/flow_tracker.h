@@ -20,6 +20,9 @@ class FlowTracker {
 
   void add_packet(const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns);
 
+  /// Whether `packet` has the next bytes of an open TCP flow.
+  bool continues_connection(const DecodedPacket& packet) const;
+
   /// Ends the flows that timed out.
   void expire() {
     while (!timers_.empty() && timers_.front().clock_ns <= context_.get_clock_ns()) [[unlikely]] {

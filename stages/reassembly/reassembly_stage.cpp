@@ -86,7 +86,7 @@ class ReassemblyProcessor final : public StreamProcessor {
       if (std::min(chunk.time_ns, kMaxTimeNs) > context_.get_time_ns()) {
         advance_time(std::min(chunk.time_ns, kMaxTimeNs));
       }
-      has_finished_chunk_ = !chunk.is_last || finish_stream(output);
+      has_finished_chunk_ = !chunk.is_last || finish_stream(chunk, output);
       if (has_finished_chunk_) {
         emit_capture_drops();
         context_.emit(ChunkSummaryRecord{context_.get_time_ns(), std::exchange(packet_count_, 0),
@@ -163,8 +163,12 @@ class ReassemblyProcessor final : public StreamProcessor {
       ++packet_count_;
     }
     // A jump is expected between files, and the next file may be long in coming, so its second packet decides.
-    if (file_packet_count_ < 2 && ++file_packet_count_ == 2) [[unlikely]] {
-      release_held_packets(packet.time_ns == CapturedPacket::kNoTime ? kMaxTimeNs : packet.time_ns);
+    if (file_packet_count_ < 2) [[unlikely]] {
+      if (held_packets_.get_packet_count() <= file_packet_count_ && contradicts_pause(packet)) {
+        file_packet_count_ = 2;
+      } else if (++file_packet_count_ == 2) {
+        release_held_packets(packet.time_ns == CapturedPacket::kNoTime ? kMaxTimeNs : packet.time_ns);
+      }
     }
     if (is_quarantined_ || !held_packets_.is_empty() || is_time_jump(packet.time_ns)) [[unlikely]] {
       held_packets_.add_packet(packet, offset);
@@ -174,6 +178,14 @@ class ReassemblyProcessor final : public StreamProcessor {
     packet.time_ns = packet.time_ns == CapturedPacket::kNoTime ? context_.get_time_ns() : packet.time_ns;
     advance_time(packet.time_ns);
     decode_and_track(packet, offset);
+  }
+
+  /// Whether `captured` has the next bytes of a TCP flow that its timestamp would end.
+  bool contradicts_pause(const CapturedPacket& captured) const {
+    DecodedPacket packet;
+    return std::cmp_greater_equal(captured.time_ns - context_.get_time_ns(), context_.get_settings().tcp_timeout_ns) &&
+           decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet) == DecodeStatus::kDecoded &&
+           flows_.continues_connection(packet);
   }
 
   bool is_time_jump(int64_t time_ns) const { return time_ns - context_.get_time_ns() >= TimeJumpBuffer::kMinJumpNs; }
@@ -244,7 +256,7 @@ class ReassemblyProcessor final : public StreamProcessor {
   }
 
   /// Returns false, if the output is full, to be called again.
-  bool finish_stream(const StageOutput& output) {
+  bool finish_stream(const ChunkInfo& chunk, const StageOutput& output) {
     while (flows_.shut_down_flow()) {
       if (output.is_full()) {
         return false;
@@ -252,8 +264,9 @@ class ReassemblyProcessor final : public StreamProcessor {
     }
     fragments_.expire(UINT64_MAX, context_);
     context_.emit_anomalies();
-    if (reader_.get_input_bytes() == 0) {
-      emit_error(kEmptyCaptureMessage);
+    if (const uint64_t size = reader_.get_input_bytes(); chunk.is_input_damaged && !reader_.is_within_damage()) {
+      emit_error(size == 0 ? std::string(kEmptyCaptureMessage)
+                           : fmt::format("truncated capture: it cannot be read or decompressed after offset {}", size));
     }
     return true;
   }

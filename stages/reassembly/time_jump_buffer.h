@@ -32,6 +32,7 @@ class TimeJumpBuffer {
   };
 
   bool is_empty() const { return packets_.empty(); }
+  size_t get_packet_count() const { return packets_.size(); }
   int64_t get_first_time_ns() const { return packets_.front().time_ns; }
   size_t get_state_bytes() const { return state_bytes_; }
 

@@ -72,8 +72,21 @@ TEST(CaptureFormat, AppliesSnapshotLengthToSimplePacketBlock) {
 }
 
 TEST(CaptureFormat, ReportsInputThatIsNoCaptureOnce) {
-  for (const std::string& input : {std::string(), std::string("short"), std::string(5000, 'x')}) {
+  for (const std::string& input : {std::string("short"), std::string(5000, 'x')}) {
     EXPECT_THAT(reassemble(input).errors, ElementsAre(HasSubstr("not a pcap or pcapng capture")));
+  }
+}
+
+TEST(CaptureFormat, StreamWithoutInputIsNoDamage) {
+  EXPECT_THAT(reassemble(std::string()).errors, IsEmpty());
+}
+
+TEST(CaptureFormat, ReportsInputThatTheTapFoundDamagedOnce) {
+  const std::string capture = PcapBuilder().add(make_udp_frame("data")).bytes;
+  for (const size_t size : {size_t{0}, capture.size() - 1, capture.size()}) {
+    const std::vector<TestChunk> chunks{{{.is_last = true, .is_input_damaged = true}, capture.substr(0, size)}};
+    EXPECT_THAT(reassemble(chunks).errors,
+                ElementsAre(HasSubstr(size == 0 ? "not a pcap or pcapng capture" : "truncated capture")));
   }
 }
 

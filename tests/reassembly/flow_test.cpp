@@ -223,5 +223,15 @@ TEST(Flow, EntropyDoesNotDependOnSegmentation) {
   }
 }
 
+TEST(Flow, FutureTimestampsAtTheStartOfAFileEndNoConnectionThatTheyContinue) {
+  PcapBuilder pcap;
+  for (uint32_t index = 0; index < 8; ++index) {
+    pcap.bytes += index == 2 ? PcapBuilder().bytes : "";
+    pcap.seconds = kStartSeconds + (index >= 2 && index < 6 ? 3600 : 0);
+    pcap.add(make_tcp_frame(kToServer, kPsh, index, "x"));
+  }
+  EXPECT_EQ(reassemble(pcap.bytes).flows.size(), 1);
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

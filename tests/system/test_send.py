@@ -1,9 +1,11 @@
 """Sends files through real clusters."""
 
 import gzip
+import os
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -88,6 +90,19 @@ def test_largest_chunk_is_accepted(start_cluster, tmp_path):
     events = cluster.read_results(1)
     assert [chunk["bytes"] for chunk in get_chunks(events)] == [64 << 20]
     assert events == analyze(path, "--chunk-bytes", 64 << 20)
+
+
+def test_compressed_input_that_is_cut_between_records_has_an_error_event(cluster, capture, tmp_path):
+    path = tmp_path / "cut.gz"
+    path.write_bytes(gzip.compress(capture.read_bytes(), 1)[:-8])
+    assert cluster.run("send", path, check=False).returncode == ExitCode.BAD_INPUT
+    fifo = tmp_path / "pipe"
+    os.mkfifo(fifo)
+    writer = threading.Thread(target=fifo.write_bytes, args=[path.read_bytes()], daemon=True)
+    writer.start()
+    assert cluster.run("send", fifo, check=False).returncode == ExitCode.BAD_INPUT
+    errors = [event for event in cluster.read_results(2) if event["event_type"] == "error"]
+    assert sorted(event["stream_name"] for event in errors) == ["cut.gz", "pipe"]
 
 
 def test_damaged_inputs_are_reported_and_affect_no_other_stream(cluster, capture, tmp_path):

@@ -175,8 +175,7 @@ class Scenario:
         is_count_partial = self.ring_kind == "unpaced" and ("at least" in stderr or "cannot be counted" in stderr)
         is_counted = missing_count == delivery.dropped_count or is_count_partial
         print(f"{self.name}: {len(self.names)} packets, {missing_count} missing, {delivery.dropped_count} dropped")
-        # `stream close` may end a generation that a killed tap had only opened.
-        errors = [message for message in delivery.error_messages if "it has only 0 bytes" not in message]
+        errors = delivery.error_messages
         if (exit_code, extra_count, errors) == (expected_exit_code, 0, []) and is_counted:
             return "" if self.ring_kind or missing_count == 0 else f"{self.name}: {missing_count} packets are dropped"
         counts = f"{missing_count} missing, {delivery.dropped_count} dropped, {extra_count} extra"

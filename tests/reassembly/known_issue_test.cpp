@@ -1,0 +1,34 @@
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "tests/reassembly/reassembly_report.h"
+
+namespace eagerpipe::testing {
+namespace {
+
+TEST(KnownIssue, LongRunOfFutureTimestampsEndsNoFlow) {
+  PcapBuilder pcap;
+  pcap.add(make_udp_frame("x")).advance(3600);
+  for (int index = 0; index < 2000; ++index) {
+    pcap.add(make_udp_frame("x"));
+  }
+  const size_t flow_count = reassemble(pcap.advance(-3600).add(make_udp_frame("x")).bytes).flows.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow_count, 1), "flow_count");
+}
+
+TEST(KnownIssue, WriterThatStallsBetweenRecordsSplitsNoFlow) {
+  const std::string capture = PcapBuilder().add(make_udp_frame("x")).bytes;
+  const auto report = reassemble({{{.time_ns = (kStartSeconds + 100) * 1'000'000'000}, capture},
+                                  {{.sequence = 1, .is_last = true}, capture.substr(24)}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.flows.size(), 1), "flows.size()");
+}
+
+TEST(KnownIssue, ConflictFarBehindTheNextByteIsCounted) {
+  PcapBuilder pcap;
+  pcap.add(make_tcp_frame(kToServer, kPsh, 0, std::string(20'000, 'a'))).add(make_tcp_frame(kToServer, kPsh, 0, "bb"));
+  const auto report = reassemble(pcap.bytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report.anomaly_counts.contains("stream.conflicting_overlap")), "conflicting");
+}
+
+}  // namespace
+}  // namespace eagerpipe::testing
