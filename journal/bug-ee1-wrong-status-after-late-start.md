@@ -14,8 +14,11 @@ pause before a request confirms them.
 **Failed attempt.** [http-pairing.md](http-pairing.md) blamed the stall for these seeds. Removing that rule alone left
 both failing; their packets showed the first cause.
 
-**Cost.** 4,315 statuses instead of 4,322 in the 60 default seeds. A flow that began before the capture and is still
-open at its end loses the statuses since its last pause.
+**Second failed attempt.** Never trusting silence at the end cost 66 of the 547 statuses in the public captures. It counts
+again if the connection was also idle before its first captured request, and has lost nothing: a capture that starts
+within a pipeline sees a response first, or sees the request at once.
+
+**Cost.** None in the public captures, which keep all 547 statuses.
 
 **Tests.** `HttpPairing.OmitsStatusesOfALateStartWhoseLastExchangeIsLost`, `TakesNoStallAtTheEndOfTheCaptureForAPause`.
 The seeded test also requires a status for 10% of the requests, which these two seeds never had (8 of 357, 5 of 196).

@@ -18,7 +18,9 @@ struct EventRecord {
   int64_t time_ns = 0;
   EventType event_type = EventType::kDns;
   AppProtocol app_protocol = AppProtocol::kUnknown;
-  std::array<uint8_t, 6> reserved{};
+  /// 1 if the low 8 bits of the flow's tunnel_id are NVGRE's entropy.
+  uint8_t has_tunnel_entropy = 0;
+  std::array<uint8_t, 5> reserved{};
   FlowIdentity identity;
 };
 
@@ -32,7 +34,9 @@ struct DecodedFlowRecord {
   /// The number of EventRecords of this flow so far.
   uint32_t event_count = 0;
   AppProtocol app_protocol = AppProtocol::kUnknown;
-  std::array<uint8_t, 3> reserved{};
+  /// 1 if the low 8 bits of the flow's tunnel_id are NVGRE's entropy.
+  uint8_t has_tunnel_entropy = 0;
+  std::array<uint8_t, 2> reserved{};
 
   bool is_final() const { return summary.reason != FlowEndReason::kNone; }
 };

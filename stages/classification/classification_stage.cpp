@@ -10,6 +10,7 @@
 #include "stages/events/expiring_table.h"
 #include "stages/events/settings_reader.h"
 #include "stages/events/text.h"
+#include "stages/events/tunnel_network.h"
 
 namespace eagerpipe {
 namespace {
@@ -39,7 +40,8 @@ struct Classifier {
 /// Depends on the signature_id, not on the rule's position, so that suppression survives a change of the rules.
 uint64_t hash_suppression_key(const AlertRule& rule, const RuleInput& input) {
   const FlowIdentity& flow = input.identity;
-  const std::array<uint32_t, 4> scope{rule.signature_id, flow.tunnel_id, flow.vlan_ids[0], flow.vlan_ids[1]};
+  const std::array<uint32_t, 4> scope{rule.signature_id, get_tunnel_network(flow, input.has_tunnel_entropy),
+                                      flow.vlan_ids[0], flow.vlan_ids[1]};
   uint64_t hash = XXH3_64bits(&scope, sizeof scope);
   for (const RuleAttribute& attribute : rule.suppress_by) {
     const RuleValue value = attribute.get_value(input);
@@ -143,14 +145,19 @@ class ClassificationProcessor final : public RecordProcessor<ClassificationProce
     const std::string_view name = get_enumerator_name(kEventTypeNames, event.event_type);
     write_field_object(name, fields, begin_flow_line(event.time_ns, name, event.identity));
     end_line(output);
-    const RuleInput input{.identity = event.identity, .app_protocol = event.app_protocol, .fields = fields};
+    const RuleInput input{.identity = event.identity,
+                          .app_protocol = event.app_protocol,
+                          .fields = fields,
+                          .has_tunnel_entropy = event.has_tunnel_entropy != 0};
     write_alerts(event.event_type, input, event.time_ns, nullptr, output);
   }
 
   void write_flow(const FlowFeaturesRecord& record, StageOutput& output) {
     const FlowSummary& summary = record.flow.summary;
-    RuleInput input{
-        .identity = summary.identity, .app_protocol = record.flow.app_protocol, .features = &record.features};
+    RuleInput input{.identity = summary.identity,
+                    .app_protocol = record.flow.app_protocol,
+                    .features = &record.features,
+                    .has_tunnel_entropy = record.flow.has_tunnel_entropy != 0};
     const Classification classification = classifier_.classify(input);
     const std::string_view name = record.flow.is_final() ? "flow" : "flow_update";
     write_flow_members(record, classification, begin_flow_line(summary.time_ns, name, summary.identity));

@@ -14,6 +14,7 @@ struct RuleInput {
   ByteView fields;
   std::string_view label;
   double score = 0;
+  bool has_tunnel_entropy = false;
 };
 
 /// Missing, a number, text, or an IP address. The views point into the RuleInput.

@@ -23,6 +23,9 @@ struct DecodeScratch {
   QuicDecryptor quic_decryptor;
 };
 
+/// A shorter silence is no evidence that a connection is idle.
+inline constexpr int64_t kMinPauseNs = 1'000'000'000;
+
 inline void swap_endpoints(FlowIdentity& identity) {
   std::swap(identity.client_address, identity.server_address);
   std::swap(identity.client_port, identity.server_port);
@@ -54,6 +57,9 @@ struct FlowDescription {
     kHasPayload = 4,
     /// The capture lacks a TCP segment, or the SYN of one direction.
     kHasLostSegment = 16,
+    kHasTunnelEntropy = 32,
+    /// The capture began at least kMinPauseNs before the flow, whose first payload is the client's.
+    kStartsAfterPause = 64,
   };
 
   FlowIdentity identity;
@@ -70,6 +76,7 @@ struct FlowDescription {
     return static_cast<Direction>(direction ^ (flags & kIsReversed));
   }
 
+  bool has_tunnel_entropy() const { return (flags & kHasTunnelEntropy) != 0; }
   bool has_group_address() const { return identity.server_address[0] >= (identity.ip_version == 4 ? 224 : 255); }
 
   /// Exchanges the analyzer's client and server, and those of `identity` unless a TCP handshake or a multicast or
@@ -132,8 +139,11 @@ struct AnalyzerContext {
   }
 
   void emit_event(EventType type, ByteView fields, int64_t event_time_ns) {
-    EventRecord record{
-        .time_ns = event_time_ns, .event_type = type, .app_protocol = flow.app_protocol, .identity = flow.identity};
+    EventRecord record{.time_ns = event_time_ns,
+                       .event_type = type,
+                       .app_protocol = flow.app_protocol,
+                       .has_tunnel_entropy = static_cast<uint8_t>(flow.has_tunnel_entropy()),
+                       .identity = flow.identity};
     if (is_message_reversed) {
       swap_endpoints(record.identity);
     }

@@ -28,6 +28,9 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
       uint32_t index_count = 0;
       reader(last_payload_ns_);
       mirror_filter_.load_state(reader, version, last_payload_ns_);
+      if (version >= 5) {
+        reader(first_flow_ns_);
+      }
       reader(index_count);
       reader.require(index_count);
       flows_.resize(index_count);
@@ -52,7 +55,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   void process_record(const RecordView& record, StageOutput& output) {
     switch (record.type) {
       case RecordType::kFlowStart:
-        start_flow(record.get_body<FlowStartRecord>());
+        start_flow(record.get_body<FlowStartRecord>(), !record.get_tail<FlowStartRecord>().empty());
         break;
       case RecordType::kTcpPosition:
       case RecordType::kPayload:
@@ -82,7 +85,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     ByteWriter writer(snapshot);
     writer(kSnapshotVersion, last_payload_ns_);
     mirror_filter_.save_state(writer);
-    writer(static_cast<uint32_t>(flows_.size()));
+    writer(first_flow_ns_, static_cast<uint32_t>(flows_.size()));
     for (const FlowDecoder& flow : flows_) {
       flow.save(writer, kSnapshotVersion);
     }
@@ -98,7 +101,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     size_t remaining_bytes = 0;
   };
 
-  void start_flow(const FlowStartRecord& start) {
+  void start_flow(const FlowStartRecord& start, bool has_tunnel_entropy) {
     if (start.flow_index >= kMaxFlowIndex) {
       throw std::runtime_error("a flow starts with the invalid flow_index " + std::to_string(start.flow_index));
     }
@@ -109,6 +112,10 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
     }
     flows_.resize(std::max<size_t>(flows_.size(), start.flow_index + 1));
     flows_[start.flow_index] = FlowDecoder(start);
+    first_flow_ns_ = std::min(first_flow_ns_, start.time_ns);
+    flows_[start.flow_index].get_description().flags =
+        (has_tunnel_entropy ? FlowDescription::kHasTunnelEntropy : 0) |
+        (get_elapsed_ns(first_flow_ns_, start.time_ns) >= kMinPauseNs ? FlowDescription::kStartsAfterPause : 0);
     ++flow_count_;
   }
 
@@ -250,6 +257,7 @@ class DecodeProcessor final : public RecordProcessor<DecodeProcessor> {
   size_t buffered_bytes_ = 0;
   /// The time of events that a GapRecord causes, since it has none.
   int64_t last_payload_ns_ = 0;
+  int64_t first_flow_ns_ = INT64_MAX;
 };
 
 class DecodeStage final : public Stage {

@@ -45,6 +45,9 @@ void FlowDecoder::process_payload(Direction direction, ByteView payload, bool ha
   const uint8_t payload_flag = FlowDescription::kHasPayload << direction;
   const bool is_first = (std::exchange(description_.flags, description_.flags | payload_flag) & payload_flag) == 0;
   const bool is_tcp = description_.identity.protocol == kTcp;
+  if ((description_.flags & (FlowDescription::kHasPayload << kToServer)) == 0) {
+    description_.flags &= ~FlowDescription::kStartsAfterPause;
+  }
   if (is_first && is_tcp && !has_syn) {
     if (description_.phase == Phase::kDetecting && !has_analyzer()) {
       set_analyzer<PendingDetection>();
@@ -104,6 +107,7 @@ size_t FlowDecoder::get_buffered_bytes() const {
 
 void FlowDecoder::complete_record(DecodedFlowRecord& record, LargeSizes& sizes) const {
   record.app_protocol = description_.app_protocol;
+  record.has_tunnel_entropy = static_cast<uint8_t>(description_.has_tunnel_entropy());
   record.event_count = description_.event_count;
   if ((description_.flags & FlowDescription::kIsIdentitySwapped) != 0) {
     FlowCounters& counters = record.summary.counters;

@@ -179,6 +179,10 @@ void HttpAnalyzer::finish(AnalyzerContext& context) {
     const auto& directions = summary->counters.directions;
     if (((directions[kToServer].tcp_flags | directions[kToClient].tcp_flags) & kRst) == 0) {
       ending.is_complete = summary->state == FlowState::kClosed || summary->reason == FlowEndReason::kTimeout;
+      if ((context.flow.flags & (FlowDescription::kStartsAfterPause | FlowDescription::kHasLostSegment)) ==
+          FlowDescription::kStartsAfterPause) {
+        ending.idle_ns = get_elapsed_ns(summary->counters.end_ns, summary->time_ns);
+      }
     }
     ending.response_loss = get_trailing_response_loss(*summary, context.flow);
   }

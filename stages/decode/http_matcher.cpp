@@ -12,8 +12,7 @@ constexpr size_t kMaxWaitingCount = 256;
 constexpr size_t kMaxPipelineBytes = 8U << 20;
 /// Bounds the delay of a busy connection's tentative events, which then lose their response fields.
 constexpr int64_t kMaxEventDelayNs = 10'000'000'000;
-/// A pause is conclusive if it is this long, and also this many times as long as the server took to respond.
-constexpr int64_t kMinPauseNs = 1'000'000'000;
+/// A pause is conclusive if it lasts kMinPauseNs, and also this many times as long as the server took to respond.
 constexpr int64_t kPauseFactor = 4;
 
 /// False if either number is unknown.
@@ -353,7 +352,8 @@ void HttpMatcher::finish(const Ending& ending, AnalyzerContext& context) {
       responses_.empty() ? ending.response_loss == Loss::kCertain
                          : ending.response_loss != Loss::kNone ||
                                is_at_most(responses_.front().acknowledgment_number, ending.request_end_sequence_number);
-  const bool is_drained = ending.is_complete && !has_surplus_response && !can_hide_response(response_loss, context);
+  const bool is_drained = (ending.is_complete || is_conclusive_pause(ending.idle_ns)) && !has_surplus_response &&
+                          !can_hide_response(response_loss, context);
   // A client that sends a request after a pause was not waiting for a response.
   const bool keeps_responses =
       requests_.empty() ? (has_pipelining_ ? is_balanced : is_drained)

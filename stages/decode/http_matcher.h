@@ -73,8 +73,11 @@ class HttpMatcher {
 
   /// What the parser knows when the connection's last bytes have been read.
   struct Ending {
-    /// No response is still to come. Silence at the end of a capture does not show that: the server may have stalled.
+    /// No response is still to come.
     bool is_complete = false;
+    /// Otherwise, how long the connection has been idle. That may be a stall within a pipeline, so it is 0 unless the
+    /// connection was also idle before its first captured request, and has lost nothing since.
+    int64_t idle_ns = 0;
     /// Whether responses are missing after the last one.
     Loss response_loss = Loss::kNone;
     /// Where the last request ends, if that is known.

@@ -21,7 +21,7 @@ class FeatureProcessor final : public RecordProcessor<FeatureProcessor> {
   void process_record(const RecordView& record, StageOutput& output) {
     if (record.type == FlowStartRecord::kType) {
       const auto start = record.get_body<FlowStartRecord>();
-      hosts_.add_flow_start(start);
+      hosts_.add_flow_start(start, !record.get_tail<FlowStartRecord>().empty());
       enforce_limits(start.time_ns, output);
     } else if (record.type == DecodedFlowRecord::kType) {
       FlowFeaturesRecord result{record.get_body<DecodedFlowRecord>()};

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "stages/events/text.h"
+#include "stages/events/tunnel_network.h"
 #include "stages/feature_extraction/flow_features.h"
 
 namespace eagerpipe {
@@ -20,15 +21,15 @@ uint64_t hash_value(const Value& value, uint64_t seed) {
   return XXH3_64bits_withSeed(&value, sizeof value, seed);
 }
 
-uint64_t hash_client(const FlowIdentity& flow) {
-  return hash_value(flow.client_address,
-                    uint64_t{flow.tunnel_id} << 32 | uint64_t{flow.vlan_ids[0]} << 16 | flow.vlan_ids[1]);
+uint64_t hash_client(const FlowIdentity& flow, bool has_tunnel_entropy) {
+  return hash_value(flow.client_address, uint64_t{get_tunnel_network(flow, has_tunnel_entropy)} << 32 |
+                                             uint64_t{flow.vlan_ids[0]} << 16 | flow.vlan_ids[1]);
 }
 
 /// Hashes that identify the client together with other parts of a flow.
 struct FlowKeys {
-  explicit FlowKeys(const FlowIdentity& flow)
-      : client(hash_client(flow)),
+  FlowKeys(const FlowIdentity& flow, bool has_tunnel_entropy)
+      : client(hash_client(flow, has_tunnel_entropy)),
         client_and_server(hash_value(flow.server_address, client)),
         client_and_port(hash_value(uint32_t{flow.protocol} << 16 | flow.server_port, client)) {}
 
@@ -76,10 +77,10 @@ void ConnectionPeriod::add_interval(uint32_t interval_ms) {
   ++repeat_count;
 }
 
-void HostTracker::add_flow_start(const FlowStartRecord& start) {
+void HostTracker::add_flow_start(const FlowStartRecord& start, bool has_tunnel_entropy) {
   const uint32_t now_s = to_table_seconds(start.time_ns);
   const auto now_ms = static_cast<uint32_t>(start.time_ns / 1'000'000);
-  auto& entry = periods_.find_or_insert(FlowKeys(start.identity).get_service_key(), now_s,
+  auto& entry = periods_.find_or_insert(FlowKeys(start.identity, has_tunnel_entropy).get_service_key(), now_s,
                                         std::max(settings_.max_period_s + 1, kFlowDelayS));
   ConnectionPeriod& period = entry.value;
   // The entry outlives a short max_period_s, so that its flows still find it when they end.
@@ -97,7 +98,7 @@ void HostTracker::add_flow_start(const FlowStartRecord& start) {
 void HostTracker::add_flow(const DecodedFlowRecord& flow, FeatureVector& features) {
   const uint32_t now_s = to_table_seconds(flow.summary.time_ns);
   const uint32_t end_s = to_table_seconds(flow.summary.counters.end_ns);
-  const FlowKeys keys(flow.summary.identity);
+  const FlowKeys keys(flow.summary.identity, flow.has_tunnel_entropy != 0);
 
   ClientActivity& client = clients_.find_or_insert(keys.client, end_s, now_s);
   client.flow_count += flow.is_final() ? 1 : 0;
@@ -144,7 +145,7 @@ void HostTracker::add_dns_query(const EventRecord& event, std::string_view name,
   std::ranges::transform(name, lowercase_name.begin(), to_lowercase);
   const size_t domain_offset = std::min(subdomain_size, name.size());
   const uint64_t key = XXH3_64bits_withSeed(lowercase_name.data() + domain_offset, name.size() - domain_offset,
-                                            hash_client(event.identity));
+                                            hash_client(event.identity, event.has_tunnel_entropy != 0));
   DistinctCounter& subdomains = domains_.find_or_insert(key, to_table_seconds(event.time_ns), settings_.window_s).value;
   subdomains.add(XXH3_64bits(lowercase_name.data(), domain_offset));
   append_field(fields, FieldId::kDnsSubdomainLength, static_cast<uint32_t>(subdomain_size));

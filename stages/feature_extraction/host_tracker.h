@@ -42,7 +42,7 @@ class HostTracker {
       : settings_(settings), clients_(settings.window_s), probes_(settings.window_s) {}
 
   /// Periods come from flow starts, which are in time order. Flows end in the order of their timeouts.
-  void add_flow_start(const FlowStartRecord& start);
+  void add_flow_start(const FlowStartRecord& start, bool has_tunnel_entropy);
 
   /// Counts `flow` if it has ended, and sets its host features.
   void add_flow(const DecodedFlowRecord& flow, FeatureVector& features);

@@ -302,5 +302,17 @@ TEST(HttpPairing, OmitsStatusesOfALateStartWhoseLastExchangeIsLost) {
   EXPECT_EQ(list_statuses(frames), "[null]"_json);
 }
 
+TEST(HttpPairing, KeepsTheStatusOfAnOpenConnectionThatIsIdleAtBothEndsOfTheCapture) {
+  FlowScript flow(kTcp, 80);
+  FlowScript other(kUdp, 4444);
+  flow.frames = {other.frames.at(other.send(kToServer, "x"))};
+  flow.time_us = 2'000'000;
+  flow.send(kToServer, make_request("GET /401"));
+  flow.send(kToClient, make_response(401));
+  other.time_us = 4'000'000;
+  flow.frames.push_back(other.frames.at(other.send(kToServer, "x")));
+  EXPECT_EQ(list_statuses(flow.frames), "[401]"_json);
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing
