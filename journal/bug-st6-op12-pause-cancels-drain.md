@@ -12,3 +12,6 @@ waits.
 **Cost.** One byte per node in the map.
 
 **Tests.** `ControlPlaneTest.DrainOutlastsMissedHeartbeatsAndEndsWithTheProcess`.
+
+The command also believed another node that answered at a copied `admin.advertise`
+(`test_drain_does_not_report_the_state_of_another_node`).

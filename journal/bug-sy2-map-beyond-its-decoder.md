@@ -12,3 +12,5 @@ is ever dropped.
 **Cost.** A cluster that reaches the limit cannot revoke more credentials.
 
 **Tests.** `MapTransferTest.ListOfAnyLengthThatWasEncodedIsDecoded`, `MapLimitsTest` (which checks the oldest revocation too).
+
+`cluster init` had the same mistake, and now checks the size too (`test_init_refuses_a_map_that_etcd_could_not_store`).

@@ -46,8 +46,13 @@ NodeConfig wait_for_node_config(const NodeOptions& options) {
 }
 
 /// `drain_version` is the first map version with the drain. Throws Error if the drain has ended otherwise.
-bool is_drained(const AdminClient& client, const std::string& admin_url, uint64_t drain_version) {
+bool is_drained(const AdminClient& client, const std::string& name, const std::string& admin_url,
+                uint64_t drain_version) {
   const nlohmann::json status = client.get_json(admin_url, "/status");
+  if (status["name"] != name) {
+    throw Error(ExitCode::kFailure, fmt::format("node {} keeps draining, but node {} answers at its admin.advertise {}",
+                                                name, status["name"].get<std::string>(), admin_url));
+  }
   const nlohmann::json summary = client.get_json(admin_url, "/summary");
   if (status["node_id"].is_null() || status["map_version"] < drain_version) {
     return false;
@@ -68,7 +73,7 @@ void drain_node(const NodeOptions& options) {
     return;
   }
   const auto deadline = std::chrono::steady_clock::now() + from_seconds(options.timeout_s);
-  while (!is_drained(client, answer.at("admin_url"), answer.at("map_version"))) {
+  while (!is_drained(client, options.name, answer.at("admin_url"), answer.at("map_version"))) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw Error(ExitCode::kFailure, fmt::format("node {} still has work after {} s, and keeps draining", options.name,
                                                   options.timeout_s));

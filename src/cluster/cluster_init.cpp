@@ -8,6 +8,7 @@
 #include "access/credentials.h"
 #include "base/diagnostics.h"
 #include "base/files.h"
+#include "controller/pipeline_versions.h"
 #include "node/node_config.h"
 #include "pipeline/stage_registry.h"
 #include "routing/consumer_access.h"
@@ -43,11 +44,18 @@ void init_cluster(const std::filesystem::path& directory, const ClusterInitOptio
     throw Error(ExitCode::kFailure, fmt::format("{} already has a cluster", directory.string()));
   }
   check_pipeline(options.pipeline);
-  create_durable_directory(directory);
   ClusterIdentity identity{.secret = options.secret.empty() ? generate_random_hex(kSecretBytes) : options.secret};
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(to_bytes(identity.secret).data(), identity.secret.size(), digest.data());
   identity.id = decode<uint64_t>(digest);
+  ClusterMap map{.cluster_id = identity.id, .pipelines = {options.pipeline}};
+  map.ingress_partitions.resize(options.partition_count);
+  map.sink_partitions.resize(options.partition_count);
+  const Bytes snapshot = encode_map_update({}, map);
+  if (const std::string excess = describe_excess_size(snapshot); !excess.empty()) {
+    throw Error(ExitCode::kBadConfiguration, "with this pipeline, " + excess);
+  }
+  create_durable_directory(directory);
   ClientConfig client = options.client;
   for (const Address& address : options.controllers) {
     identity.controllers.push_back({address});
@@ -65,10 +73,7 @@ void init_cluster(const std::filesystem::path& directory, const ClusterInitOptio
     write_private_file(directory / kAuthorityKeyFile, certificate.private_key_pem);
     client.ca_file = kAuthorityFile;
   }
-  ClusterMap map{.cluster_id = identity.id, .pipelines = {options.pipeline}};
-  map.ingress_partitions.resize(options.partition_count);
-  map.sink_partitions.resize(options.partition_count);
-  write_private_file(directory / kInitialMapFile, to_text(encode_map_update({}, map)));
+  write_private_file(directory / kInitialMapFile, to_text(snapshot));
   write_private_file(directory / kClientFile, format_client_config(client));
   write_private_file(directory / kClusterFile, format_cluster_identity(identity));
 }

@@ -36,7 +36,8 @@ bool is_valid_successor(const StageSpec& next, const StageSpec& current) {
   return next.role == current.role && (next.type == current.type || (next.is_plugin() && current.is_plugin()));
 }
 
-/// Empty if the map of `snapshot` can be stored, and loaded even after all of its other lists have grown.
+}  // namespace
+
 std::string describe_excess_size(ByteView snapshot) {
   constexpr size_t kMaxContentBytes = kMaxMapContentBytes / 2;
   if (snapshot.size() > kMaxStoredMapBytes) {
@@ -47,8 +48,6 @@ std::string describe_excess_size(ByteView snapshot) {
              ? fmt::format("the uncompressed map has {} bytes; the limit is {}", size, kMaxContentBytes)
              : "";
 }
-
-}  // namespace
 
 PipelineSpec parse_next_pipeline(const PipelineSpec& current, const nlohmann::json& arguments) {
   PipelineSpec pipeline{.version = current.version};

@@ -7,6 +7,9 @@
 
 namespace eagerpipe {
 
+/// Empty if the map of `snapshot` can be stored, and loaded even after all of its other lists have grown.
+std::string describe_excess_size(ByteView snapshot);
+
 /// Returns the version that the `arguments` of apply_pipeline make of `current`, which is `current` itself if they
 /// change nothing. Throws Error (kBadInput) or nlohmann::json::exception.
 PipelineSpec parse_next_pipeline(const PipelineSpec& current, const nlohmann::json& arguments);

@@ -2,10 +2,11 @@
 
 import http.server
 import json
+import random
 import threading
 
 from conftest import ExitCode, is_process_running, run_eagerpipe, wait_until
-from node_processes import get_map_entry
+from node_processes import get_map_entry, start_node
 
 CONFIG = (
     "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 3, controller.count = 3 }\n"
@@ -79,3 +80,29 @@ def test_status_misses_a_controller_that_has_never_joined(start_cluster):
     url = cluster.get_node("controller-0")["admin_url"].rpartition(":")[0] + ":31000"
     path.write_text(path.read_text().replace("controller_urls = [", f'controller_urls = ["{url}",'))
     assert cluster.get_status()["problems"] == ["only 3 of the 4 controllers in controller_urls have ever joined"]
+
+
+def test_drain_does_not_report_the_state_of_another_node(start_cluster):
+    cluster = start_cluster(CONFIG.replace("sink.count = 3", "sink.count = 4"))
+    cluster.run("node", "drain", "sink-3")
+    cluster.kill("sink-0")
+    url = cluster.get_node("sink-3")["admin_url"]
+    start_node(cluster, "sink-0", f'admin.advertise="{url.removeprefix("http://")}"')
+    wait_until(lambda: get_map_entry(cluster, "sink-0")["admin_url"] == url, "sink-0 has joined")
+    assert "node sink-3 answers" in cluster.run("node", "drain", "sink-0", check=False).stderr
+
+
+def test_init_refuses_a_map_that_etcd_could_not_store(tmp_path):
+    (tmp_path / "rules").write_text("# " + random.Random(1).randbytes(9 << 20).hex() + "\n")
+    (tmp_path / "init.toml").write_text("""
+        cluster = { controllers = ["127.0.0.1:7400"], controller_admin_addresses = ["127.0.0.1:7300"] }
+        pipeline.stages = [
+            { type = "reassembly" },
+            { type = "decode" },
+            { type = "feature_extraction" },
+            { type = "classification", settings.rules_file = "rules" },
+        ]
+    """)
+    arguments = ("--cluster", tmp_path / "cluster", "--config", tmp_path / "init.toml")
+    result = run_eagerpipe("cluster", "init", *arguments, check=False)
+    assert result.returncode == ExitCode.BAD_CONFIGURATION and "the compressed map has" in result.stderr, result.stderr
