@@ -188,7 +188,8 @@ bool RouteController::record_slow_hop(ShardId hop) {
 }
 
 void RouteController::add_suspect(ShardId shard) {
-  if (shard.is_valid() && std::ranges::count(excluded_shards_, shard) == 0) {
+  if (shard.is_valid()) {
+    std::erase(excluded_shards_, shard);
     excluded_shards_.insert(excluded_shards_.begin(), shard);
     excluded_shards_.resize(std::min(excluded_shards_.size(), kMaxExcludedShardCount));
   }

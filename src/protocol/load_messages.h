@@ -46,10 +46,12 @@ struct LoadReport {
   StageSummary downstream;
   /// False if the stage state is at its limit in this shard, or on every route from it.
   bool has_room_for_state = true;
+  /// False if the shard reaches no shard of the next stage, so that every route through it fails.
+  bool has_next_hop = true;
 
   void serialize(auto& archive) {
     archive(run_queue, port_capacity, input_delay_s, output_delay_s, filler_speed, demand, heavy_demand, input_ratio,
-            stream_count, new_stream_count, producer_count, downstream, has_room_for_state);
+            stream_count, new_stream_count, producer_count, downstream, has_room_for_state, has_next_hop);
   }
 };
 

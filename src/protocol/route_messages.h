@@ -91,7 +91,7 @@ struct RouteOpen {
   /// One shard per stage: the chosen one up to the receiver, and after it the previous route's, which is kept if
   /// usable. Empty for a route that leads straight to the sink, like that of an aborted stream.
   std::vector<ShardId> hops;
-  /// Shards to avoid while there is an alternative.
+  /// Shards to avoid while there is an alternative, the latest first.
   std::vector<ShardId> suspects;
   /// These stages run the whole route in a child process, including its restore and its snapshots.
   StageSet isolated_stages = 0;

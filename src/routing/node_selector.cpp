@@ -83,6 +83,7 @@ void NodeSelector::end_interval() {
   // The handlers may call list_connected, so this is a copy.
   const PeerLoads connected = peers_.list_connected();
   const std::vector<PeerLoad*> peers(connected.begin(), connected.end());
+  disconnected_time_ = peers.empty() ? disconnected_time_ + elapsed : 0s;
   double mean_link_rate = 0;
   for (const PeerLoad* peer : peers) {
     mean_link_rate += peer->weight > 0 ? peer->link.served_rate / static_cast<double>(peers.size()) : 0;

@@ -50,6 +50,8 @@ class NodeSelector {
   double get_pipeline_load() const { return bottleneck_.utilization; }
   /// Returns whether no connected shard has room for more stage state, in itself and in the stages after it.
   bool is_pipeline_full() const { return is_pipeline_full_; }
+  /// Returns false once no shard has been connected for longer than a reconnection takes.
+  bool has_reachable_shard() const { return disconnected_time_ < kLoadControl.ejection_time; }
   /// Returns the lowest standing delay of the links to the shards that get load.
   float get_output_delay_s() const { return output_delay_s_; }
   nlohmann::json describe_peers() const;
@@ -69,6 +71,7 @@ class NodeSelector {
   PeerSet peers_;
   StageSummary bottleneck_;
   bool is_pipeline_full_ = false;
+  Duration disconnected_time_{};
   float output_delay_s_ = 0;
   TimePoint interval_start_;
   /// A decaying maximum of this shard's timer delays. If its machine is short of CPU, the peers' may be too.

@@ -125,6 +125,15 @@ bool is_overloaded(const PeerLoad& peer) {
          (run_queue.capacity > 0 && peer.report.demand > run_queue.capacity);
 }
 
+/// Keeps the shards of the nodes that have no suspect, or else of the node whose latest suspect is the oldest.
+void avoid_suspect_nodes(Peers& options, const std::vector<ShardId>& suspects) {
+  const auto find_age = [&](const PeerLoad* peer) {
+    return std::ranges::find(suspects, peer->shard.node, &ShardId::node) - suspects.begin();
+  };
+  const auto max_age = find_age(std::ranges::max(options, {}, find_age));
+  std::erase_if(options, [&](const PeerLoad* peer) { return find_age(peer) < max_age; });
+}
+
 /// Returns the first of `options` whose load per weight would be within the tolerance of the lowest. Producers decide
 /// at the same time from the same reports, so they must not all take the lowest.
 PeerLoad& choose_by_load(const Peers& options, double rate, double mean_stream_rate) {
@@ -156,6 +165,7 @@ void convert_unmeasured_demand(PeerLoads peers, LoadReport& report) {
 
 void assign_weights(PeerLoads peers) {
   Peers usable(peers.begin(), peers.end());
+  prefer_peers(usable, [](const PeerLoad& peer) { return peer.report.has_next_hop; });
   prefer_peers(usable, [](const PeerLoad& peer) { return !peer.is_draining; });
   prefer_peers(usable, [](const PeerLoad& peer) { return peer.is_healthy; });
   const auto get_full_speed_capacity = [](const PeerLoad& peer) {
@@ -234,10 +244,15 @@ PeerLoad& choose_shard(PeerLoads peers, const RouteOpen& route, size_t stage_ind
            std::ranges::count(route.suspects, peer.shard) == 0 &&
            (route.keeps_healthy_hops || (peer.is_silent() && peer.link.has_standing_delay()));
   });
+  prefer_peers(options, [](const PeerLoad& peer) { return peer.report.has_next_hop; });
   prefer_peers(options, [](const PeerLoad& peer) { return !peer.is_draining; });
   // A suspect may only have asked for a move, have been busy, or have been blamed by a producer with slow ports.
   prefer_peers(options, [](const PeerLoad& peer) { return peer.is_healthy; });
   prefer_peers(options, [&](const PeerLoad& peer) { return policy == kStaticHash || peer.weight > 0; });
+  // A planned move has one suspect. After repeated failures the cause is probably common to a node's shards.
+  if (route.suspects.size() > 1) {
+    avoid_suspect_nodes(options, route.suspects);
+  }
   prefer_peers(options, [&](const PeerLoad& peer) { return std::ranges::count(route.suspects, peer.shard) == 0; });
   if (policy != kStaticHash) {
     prefer_peers(options, [&](const PeerLoad& peer) { return fits_link(peer, rate) && !is_stalling(peers, peer); });

@@ -28,7 +28,7 @@ bool has_changed(const LoadReport& previous, const LoadReport& current) {
          differs(previous.downstream.survivor_utilization, current.downstream.survivor_utilization, 1) ||
          (previous.input_ratio > 0) != (current.input_ratio > 0) || previous.stream_count != current.stream_count ||
          previous.new_stream_count != current.new_stream_count ||
-         previous.has_room_for_state != current.has_room_for_state ||
+         previous.has_room_for_state != current.has_room_for_state || previous.has_next_hop != current.has_next_hop ||
          differs(previous.input_delay_s, current.input_delay_s, target_s);
 }
 
@@ -120,6 +120,7 @@ void Worker::report_load() {
   report_.output_delay_s = selector_ ? selector_->get_output_delay_s() : 0;
   report_.downstream = selector_ ? selector_->get_bottleneck() : StageSummary{};
   report_.has_room_for_state = !is_state_full_ && !(selector_ && selector_->is_pipeline_full());
+  report_.has_next_hop = !selector_ || selector_->has_reachable_shard();
   if (has_changed(sent_report_, report_)) {
     sent_report_ = report_;
     producer_links_.visit_links([this](Link& link) { link.send(report_); });

@@ -155,6 +155,21 @@ TEST_F(StagePlacementTest, VerySlowShardIsWorseThanASuspectAndIsEjectedWithoutAS
   EXPECT_TRUE(should_eject(peers_, loads_[1], 0s));
 }
 
+TEST_F(StagePlacementTest, RepeatedFailuresAvoidEveryShardOfTheLatestSuspectsNode) {
+  for (const uint16_t index : {0, 1, 2}) {
+    loads_[index].shard = {0, index};
+    loads_[index].report.demand = 0;
+  }
+  const auto choose_node = [&](std::vector<ShardId> suspects) {
+    const RouteOpen route{.hops = {ShardId{}}, .suspects = std::move(suspects)};
+    return choose_shard(peers_, route, 0, RoutingSettings::NodePolicy::kBoundedLoad).shard.node;
+  };
+  EXPECT_EQ(choose_node({{0, 0}}), 0);
+  EXPECT_EQ(choose_node({{0, 1}, {0, 0}}), 3);
+  EXPECT_EQ(choose_node({{0, 1}, {3, 0}}), 3);
+  EXPECT_EQ(choose_node({{3, 0}, {0, 1}}), 0);
+}
+
 TEST_F(StagePlacementTest, OtherShardsOfANodeMakeRoomForAStreamAboveTheShare) {
   loads_[1].shard = {0, 1};
   loads_[0].report.demand = loads_[0].report.heavy_demand = 900;
