@@ -38,6 +38,8 @@ OverloadNotice combine_notices(std::span<const OverloadNotice> notices, size_t p
 
 bool MovePlanner::end_interval(const OverloadNotice& notice) {
   budget_ = std::min(1.0, budget_ + to_seconds(kLoadControl.interval) / to_seconds(kLoadControl.estimate_lifetime));
+  urgent_budget_ =
+      std::min(1.0, urgent_budget_ + to_seconds(kLoadControl.interval) / to_seconds(kLoadControl.smoothing_time));
   notice_ = notice;
   excess_time_ = notice.excess_fraction > 0 ? excess_time_ + kLoadControl.interval : 0s;
   // The reports and notices take two intervals to show the previous moves.
@@ -45,7 +47,7 @@ bool MovePlanner::end_interval(const OverloadNotice& notice) {
     return false;
   }
   excess_time_ = {};
-  return notice.is_urgent || budget_ >= notice.excess_fraction;
+  return notice.is_urgent ? urgent_budget_ > 0 || notice.excess_fraction >= 1 : budget_ >= notice.excess_fraction;
 }
 
 std::vector<size_t> MovePlanner::select_streams(std::span<const double> fractions, double leaving_fraction) {
@@ -70,7 +72,11 @@ std::vector<size_t> MovePlanner::select_streams(std::span<const double> fraction
       excess -= fraction;
     }
   }
-  budget_ = std::max(0.0, budget_ - (notice_.is_urgent ? 0 : initial_excess - excess));
+  if (!notice_.is_urgent) {
+    budget_ = std::max(0.0, budget_ - (initial_excess - excess));
+  } else if (notice_.excess_fraction < 1) {
+    urgent_budget_ -= initial_excess - excess;
+  }
   return indexes;
 }
 

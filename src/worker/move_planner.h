@@ -28,6 +28,9 @@ class MovePlanner {
   Duration excess_time_{};
   /// The fraction of the shard's demand that may move without urgency. It refills in LoadControl::estimate_lifetime.
   double budget_ = 1;
+  /// The same for urgent moves, except those that empty the shard. It refills in LoadControl::smoothing_time. Each move
+  /// loads its target, so without a limit shards would pass a delay to each other indefinitely.
+  double urgent_budget_ = 1;
 };
 
 }  // namespace eagerpipe

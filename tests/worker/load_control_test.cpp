@@ -42,6 +42,12 @@ TEST(MovePlannerTest, BudgetLimitsMovesThatDoNotRemoveTheExcess) {
   EXPECT_LE(run_planner({.excess_fraction = 0.105}, std::vector(100, 0.01), 30s).size(), 200U);
 }
 
+TEST(MovePlannerTest, BudgetLimitsUrgentMovesUnlessTheShardMustBecomeEmpty) {
+  const std::vector<double> fractions(100, 0.01);
+  EXPECT_LE(run_planner({.excess_fraction = 0.305, .is_urgent = true}, fractions, 30s).size(), 900U);
+  EXPECT_THAT(run_planner({.excess_fraction = 1, .is_urgent = true}, fractions, 3s), testing::SizeIs(1000));
+}
+
 TEST(MovePlannerTest, StreamsThatAreLeavingCountAgainstTheExcess) {
   MovePlanner planner;
   planner.end_interval({.excess_fraction = 0.105});
