@@ -133,6 +133,7 @@ bool MovePlanner::separates_heavy_partitions(PartitionId id, Direction direction
 
 void MovePlanner::move_misplaced_partitions() {
   const bool separates_zones = has_several_zones(view_);
+  std::vector<PartitionId> draining_primaries;
   for (size_t id = 0; id < partitions_.size(); ++id) {
     if (!is_stable(id)) {
       continue;
@@ -140,21 +141,54 @@ void MovePlanner::move_misplaced_partitions() {
     const ShardId primary = partitions_[id].holders[0].shard;
     const ShardId backup = partitions_[id].holders[1].shard;
     const bool is_draining = !view_.is_eligible(backup.node);
-    const bool is_urgent = is_draining || view_.get_pair_state(primary.node, backup.node) != PairState::kHealthy;
+    const bool is_urgent = view_.get_pair_state(primary.node, backup.node) != PairState::kHealthy;
     if (!is_draining && !view_.is_eligible(primary.node)) {
-      if (has_budget(primary, kTransmit, true) || has_budget(backup, kTransmit, true)) {
-        swap_holders(id);
-      }
+      draining_primaries.push_back(id);
+    } else if (is_draining) {
+      replace_draining_backup(id);
     } else if ((is_urgent || (separates_zones && view_.is_same_zone(primary.node, backup.node))) &&
                has_budget(backup, kReceive, is_urgent)) {
       const auto target = layout_.choose_backup(partitions_[id].holders, get_load(id), [&](ShardId shard) {
-        return is_draining ? has_budget(shard, kReceive, true)
-                           : (is_urgent || !view_.is_same_zone(primary.node, shard.node)) &&
-                                 may_become_backup(id, shard, is_urgent);
+        return (is_urgent || !view_.is_same_zone(primary.node, shard.node)) && may_become_backup(id, shard, is_urgent);
       });
       if (target) {
         move_backup(id, *target);
       }
+    }
+  }
+  drain_primaries(draining_primaries);
+}
+
+void MovePlanner::replace_draining_backup(PartitionId id) {
+  const auto has_receive_budget = [this](ShardId shard) { return has_budget(shard, kReceive, true); };
+  if (has_receive_budget(partitions_[id].holders[1].shard)) {
+    if (const auto target = layout_.choose_backup(partitions_[id].holders, get_load(id), has_receive_budget)) {
+      move_backup(id, *target);
+    }
+  }
+}
+
+/// A primary can only pass to its backup. Beside an empty node, as in a rolling restart, one shard may be the backup of
+/// all. So beyond its share a shard takes them only as fast as they get new backups, to which it passes them on.
+void MovePlanner::drain_primaries(std::span<const PartitionId> ids) {
+  const auto exceeds_share = [this](ShardId shard, double added_load) {
+    return layout_.get_level(shard, kTransmit) + layout_.compute_level(shard, kTransmit, added_load) >
+           1 + kLoadControl.imbalance_tolerance;
+  };
+  std::set<ShardId> reviewed_shards;
+  for (const PartitionId id : ids) {
+    const ShardId primary = partitions_[id].holders[0].shard;
+    const ShardId backup = partitions_[id].holders[1].shard;
+    if (reviewed_shards.insert(backup).second && exceeds_share(backup, 0)) {
+      shed_load(backup, kTransmit, 1);
+    }
+    if (!exceeds_share(backup, get_load(id))) {
+      if (has_budget(primary, kTransmit, true) || has_budget(backup, kTransmit, true)) {
+        swap_holders(id);
+      }
+    } else if (has_budget(backup, kTransmit, true) && has_budget(primary, kReceive, true)) {
+      swap_holders(id);
+      replace_draining_backup(id);
     }
   }
 }

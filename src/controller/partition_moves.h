@@ -65,6 +65,8 @@ class MovePlanner {
   bool separates_heavy_partitions(PartitionId id, Direction direction, ShardId source, ShardId target);
   /// The allowed shard that can become the backup of a heavy partition, and has the least load that it cannot shed.
   std::optional<ShardId> choose_heavy_backup(PartitionId id, absl::FunctionRef<bool(ShardId)> is_allowed);
+  void replace_draining_backup(PartitionId id);
+  void drain_primaries(std::span<const PartitionId> ids);
   void separate_heavy_partitions(ShardId source, Direction direction, double level);
   void swap_holders(PartitionId id);
   void move_backup(PartitionId id, ShardId target);
