@@ -73,13 +73,14 @@ struct Heartbeat {
   std::optional<MapIdentity> map_identity;
   /// From a standby controller: the latest of each node that it hears, except controllers.
   std::optional<std::vector<HeartbeatId>> received_heartbeats;
-  /// The union of the shards' ShardContext::unreachable_nodes.
+  /// The union of the shards' ShardContext::unreachable_nodes, and that of their slow_nodes.
   std::vector<NodeId> unreachable_nodes;
+  std::vector<NodeId> slow_nodes;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(map_version, is_drain_requested, reports, pipeline_usages, stage_error, time_ns, map_identity,
-            received_heartbeats, unreachable_nodes);
+            received_heartbeats, unreachable_nodes, slow_nodes);
   }
 };
 

@@ -285,6 +285,11 @@ RoleView Controller::update_role_view(LogRole& role) {
       view.observations[holder.shard.node].has_no_copies = false;
     }
   }
+  if (view.has_reported_overload(Overload::kDownstream)) {
+    // A shard's limit comes and goes during one overload.
+    downstream_overload_end_time_ = membership_.get_time() + kLoadControl.move_cooldown;
+  }
+  view.is_downstream_overloaded = membership_.get_time() < downstream_overload_end_time_;
   link_faults_.add_to_view(view);
   if (role.health.update(view, draft_.*role.partitions, get_exclusion_time(),
                          std::bind_front(&Controller::start_probe, this))) {

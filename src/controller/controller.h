@@ -156,6 +156,7 @@ class Controller : private MapStoreHandler {
   Membership membership_;
   std::array<LogRole, 2> roles_;
   LinkFaults link_faults_;
+  Duration downstream_overload_end_time_{};
   Phase phase_ = Phase::kStandby;
   Duration query_time_{};
   /// Its version is above that of `stored_map_` if it has changes.

@@ -74,6 +74,23 @@ double compute_served_share(const RoleView& view, const std::vector<PartitionInf
   return std::max(primary_load, copy_load / 2) * view.sum_weights() / static_cast<double>(partitions.size());
 }
 
+/// An idle shard keeps weight 1 however slow its node's disk or ports are, so it does not count.
+double compute_mean_used_weight(const RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
+                                std::span<const double> weights) {
+  std::vector<double> used_weights;
+  for (size_t index = 0; index < weights.size(); ++index) {
+    bool is_used = weights[index] < 1;
+    for (size_t id = 0; id < partitions.size() && !is_used; ++id) {
+      is_used = view.load->get_recent(id) > view.load->idle_load &&
+                partitions[id].lists_copy({node, static_cast<uint16_t>(index)});
+    }
+    if (is_used) {
+      used_weights.push_back(weights[index]);
+    }
+  }
+  return used_weights.empty() ? 1 : compute_mean(used_weights);
+}
+
 /// What a shard with weight 1 writes, receives and sends.
 double compute_full_bytes_per_s(const RoleView& view, size_t partition_count) {
   const double role_bytes_per_s = view.load->partition_bytes_per_s * static_cast<double>(partition_count);
@@ -107,7 +124,9 @@ bool HolderHealth::update(RoleView& view, const std::vector<PartitionInfo>& part
     // It carries what is left of the link's load, and `achieved_fraction` of the whole load again.
     const double factor =
         end->achieved_fraction == 0 ? 0 : (pair_health_.compute_served_fraction(view) + end->achieved_fraction) / 2;
-    lower_weight(view, end->shard, view.get_weight(end->shard) * factor, "a probe shows that it delays replication");
+    const std::string reason = "a probe shows that it delays replication";
+    lower_weight(view, end->shard, view.get_weight(end->shard) * factor, reason);
+    impair_if_slow(view, partitions, end->shard.node, reason);
   }
   for (const auto& [node, record] : records_) {
     review_probes(view, partitions, node, delays, start_probe);
@@ -215,6 +234,7 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
     has_unreplaced_failure_ |= !is_impaired;
     if (is_impaired) {
       records_.at(shard.node).still_replicates = true;
+      records_.at(shard.node).slow_peer = observation.slow_peer;
     }
   } else if (slow_time == kLoadControl.ejection_time) {
     const double served_share = compute_served_share(view, partitions, shard);
@@ -238,6 +258,11 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
       }
       const double weight = factor * std::min(served_share, view.get_weight(shard));
       lower_weight(view, shard, std::max(weight, kMinWeight), describe_delay());
+      // With a short delay, planned moves empty the shard. An impairment would start all of its backfills at once,
+      // which makes other shards the next outliers.
+      if (delay >= kLoadControl.interval) {
+        impair_if_slow(view, partitions, shard.node, describe_delay());
+      }
     }
   }
 }
@@ -256,8 +281,16 @@ void HolderHealth::lower_weight(RoleView& view, ShardId shard, double weight, co
     record.probes.clear();
     spdlog::info("shard {} of node {} has weight {:.2f}: {}", shard.index, node.name, weight, reason);
   }
-  if (weight == 0 || compute_mean(record.weights) < kLoadControl.min_holder_weight) {
-    has_unreplaced_failure_ |= !try_impair(view, shard.node, reason) && weight == 0;
+  if (weight == 0) {
+    has_unreplaced_failure_ |= !try_impair(view, shard.node, reason);
+  }
+}
+
+void HolderHealth::impair_if_slow(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
+                                  const std::string& reason) {
+  if (view.nodes[node].is_running() && !view.observations[node].is_impaired &&
+      compute_mean_used_weight(view, partitions, node, get_weights(node)) < kLoadControl.min_holder_weight) {
+    try_impair(view, node, reason);
   }
 }
 
@@ -283,6 +316,10 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
   Record& record = records_.at(node);
   Exclusion& exclusion = record.exclusion;
   const bool is_impaired = view.observations[node].is_impaired;
+  if (!is_impaired) {
+    record.slow_peer = kNoNode;
+    record.path_probe = nullptr;
+  }
   if (!view.nodes[node].is_running() || (!is_impaired && record.weights.empty())) {
     record.required_bytes_per_s = 0;
     return;
@@ -293,21 +330,24 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
   record.still_replicates = record.still_replicates && find_max_follower_delay(view, node) < kLoadControl.ejection_time;
   // The other node's failure may be why this one fails its probes. The exclusion bounds how often the two alternate.
   const bool must_yield = has_unreplaced_failure_ && !has_new_impairment_ && now_ >= exclusion.end_time;
+  const bool is_input_refused = view.has_reported_overload(Overload::kIngress);
   const bool is_spare_needed =
-      record.state == State::kSpare && (has_unreplaced_failure_ || !are_all_others_healthy(view, node));
+      record.state == State::kSpare &&
+      (has_unreplaced_failure_ || (is_input_refused && record.down_count < 2) || !are_all_others_healthy(view, node));
   // A first fault may have been brief, and the other nodes cannot wait out its exclusion.
-  const bool is_capacity_needed = is_impaired && view.is_overloaded &&
-                                  delays.median_delay > kLoadControl.target_delay &&
-                                  exclusion.duration == kLoadControl.min_holder_exclusion &&
-                                  now_ >= exclusion.end_time - exclusion.duration + 2 * kLoadControl.ejection_time;
+  const bool is_capacity_needed =
+      is_impaired && (is_input_refused || (view.is_overloaded && delays.median_delay > kLoadControl.target_delay)) &&
+      exclusion.duration == kLoadControl.min_holder_exclusion &&
+      now_ >= exclusion.end_time - exclusion.duration + 2 * kLoadControl.ejection_time;
   exclusion.end_time = is_spare_needed || is_capacity_needed ? std::min(exclusion.end_time, now_) : exclusion.end_time;
   if (is_impaired && (count_expendable_nodes(view) < 0 || must_yield)) {
     readmit(view, node, "its role has too few other nodes");
   } else if (!record.probes.empty() && std::ranges::all_of(record.probes, &std::optional<ProbeResult>::has_value)) {
     apply_probes(view, partitions, node);
-  } else if (exclusion.is_probe_due(now_) && !has_delayed_shard(view, node)) {
+  } else if (review_path(view, node, delays.max_delay, start_probe) && exclusion.is_probe_due(now_) &&
+             !has_delayed_shard(view, node)) {
     exclusion.record_probe(now_);
-    if (is_impaired && view.is_overloaded && record.weights.empty()) {
+    if (is_impaired && view.lacks_capacity() && record.weights.empty()) {
       exclusion.next_probe_time = now_ + 2 * kLoadControl.ejection_time;
     }
     // The filler in flight adds to the delay of the streams that a node still serves, so it gets less then.
@@ -318,6 +358,21 @@ void HolderHealth::review_probes(RoleView& view, const std::vector<PartitionInfo
       record.probes[index] = start_probe({node, static_cast<uint16_t>(index)}, request);
     }
   }
+}
+
+bool HolderHealth::review_path(const RoleView& view, NodeId node, Duration max_delay, const ProbeStarter& start_probe) {
+  Record& record = records_.at(node);
+  if (record.slow_peer == kNoNode || !view.nodes[record.slow_peer].is_running() ||
+      (record.path_probe && *record.path_probe &&
+       record.path_probe->value().bytes_per_s >= ProbeRequest::kMinBytesPerS)) {
+    return true;
+  }
+  if (record.exclusion.is_probe_due(now_)) {
+    record.exclusion.record_probe(now_);
+    record.path_probe =
+        start_probe({node, 0}, {{record.slow_peer}, 1, 0, std::max(max_delay, kLoadControl.heartbeat_interval)});
+  }
+  return false;
 }
 
 void HolderHealth::apply_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node) {
@@ -350,7 +405,7 @@ void HolderHealth::apply_probes(RoleView& view, const std::vector<PartitionInfo>
   }
   // A node that is barely worth having would soon be impaired again, so only an overloaded role takes it back.
   if (observation.is_impaired &&
-      compute_mean(weights) < kLoadControl.min_holder_weight * (view.is_overloaded ? 1 : 2)) {
+      compute_mean(weights) < kLoadControl.min_holder_weight * (view.lacks_capacity() ? 1 : 2)) {
     return;
   }
   // A probe is also limited by its peers' spare capacity, so it gives no lower weight to a node that was only down.

@@ -52,6 +52,9 @@ class HolderHealth {
     double required_bytes_per_s = 0;
     /// One per shard.
     std::vector<PendingProbe> probes;
+    /// The other end of the slow path that has impaired it. The shards' probes sum all paths, so this one has its own.
+    NodeId slow_peer = kNoNode;
+    PendingProbe path_probe;
 
     template <class Archive>
     void serialize(Archive& archive) {
@@ -73,10 +76,14 @@ class HolderHealth {
   void review_shard(RoleView& view, const std::vector<PartitionInfo>& partitions, const RoleDelays& delays,
                     ShardId shard, Duration elapsed);
   void lower_weight(RoleView& view, ShardId shard, double weight, const std::string& reason);
+  void impair_if_slow(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
+                      const std::string& reason);
   /// Does nothing if the role cannot lose another node.
   bool try_impair(RoleView& view, NodeId node, const std::string& reason);
   void review_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node,
                      const RoleDelays& delays, const ProbeStarter& start_probe);
+  /// Returns false while the node has a slow path that has not passed a probe.
+  bool review_path(const RoleView& view, NodeId node, Duration max_delay, const ProbeStarter& start_probe);
   void apply_probes(RoleView& view, const std::vector<PartitionInfo>& partitions, NodeId node);
   void readmit(RoleView& view, NodeId node, std::string_view reason);
 

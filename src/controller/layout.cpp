@@ -62,7 +62,9 @@ size_t Layout::get_distance(ShardId first, ShardId second) const {
 
 bool Layout::has_room(ShardId source, ShardId target) const {
   const double copy_fraction = view_.get_used_fraction(source) / std::max(get_usage(source).copy_count, 1);
-  return view_.get_used_fraction(target) + copy_fraction <= kMaxTargetUsedFraction;
+  const double used_fraction = view_.get_used_fraction(target) + copy_fraction;
+  return used_fraction <= kMaxTargetUsedFraction ||
+         (used_fraction < 1 && view_.get_weight(source) < kLoadControl.min_holder_weight);
 }
 
 std::optional<ShardId> Layout::choose_primary() const {

@@ -60,7 +60,8 @@ class Layout {
   /// The number of steps between two shards along the ring.
   size_t get_distance(ShardId first, ShardId second) const;
 
-  /// Whether `target` can take a copy of the mean size on `source`, and keep room for new data.
+  /// Whether `target` can take a copy of the mean size on `source`, and keep room for new data. The copy of a very
+  /// slow shard only has to fit.
   bool has_room(ShardId source, ShardId target) const;
 
   std::optional<ShardId> choose_primary() const;

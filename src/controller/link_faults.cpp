@@ -7,6 +7,36 @@ namespace {
 
 /// A node that has failed is declared down first, and an attempt that failed for lack of CPU is repeated.
 constexpr Duration kMinFaultDuration = kLoadControl.ejection_time;
+/// By then the ingress end of a feedback link has been replaced, unless its role cannot lose it.
+constexpr Duration kSinkReplacementDelay = 3 * kMinFaultDuration;
+
+/// Whether the CPU, ports or backups of a node delay it on other links too. HolderHealth and admission handle that.
+bool has_own_delay(const Membership& membership, const NodeInfo& node) {
+  const Membership::Member* member = membership.find_member(node);
+  const auto has_late_follower = [](const LogReport& report) {
+    // An entry waits for up to two writes.
+    return std::ranges::any_of(report.follower_delays, [&](const FollowerDelay& follower) {
+      return follower.delay > kLoadControl.heartbeat_interval + 2 * report.last_write_duration;
+    });
+  };
+  return member == nullptr || membership.get_heartbeat_delay(*member) > kLoadControl.heartbeat_interval ||
+         std::ranges::any_of(member->heartbeat.reports, has_late_follower);
+}
+
+std::vector<bool> find_nodes_in_service(const ClusterMap& map) {
+  std::vector<bool> is_in_service(map.nodes.size());
+  for (size_t id = 0; id < map.nodes.size(); ++id) {
+    is_in_service[id] = map.nodes[id].role != kIngressRole && map.nodes[id].role != kSinkRole;
+  }
+  for (const auto* partitions : {&map.ingress_partitions, &map.sink_partitions}) {
+    for (const PartitionInfo& partition : *partitions) {
+      if (const ShardId primary = partition.get_primary(); primary.is_valid()) {
+        is_in_service[primary.node] = true;
+      }
+    }
+  }
+  return is_in_service;
+}
 
 }  // namespace
 
@@ -14,23 +44,37 @@ void LinkFaults::update(const ClusterMap& map, const Membership& membership) {
   now_ = membership.get_time();
   const auto previous_times = std::exchange(start_times_, {});
   start_times_by_end_.clear();
+  slow_pairs_.clear();
+  is_in_service_ = find_nodes_in_service(map);
+  const auto is_running = [&](NodeId id) { return id < map.nodes.size() && map.nodes[id].is_running(); };
+  const auto may_have_slow_path = [&](NodeId id) {
+    return is_in_service_[id] && !has_own_delay(membership, map.nodes[id]);
+  };
   for (size_t id = 0; id < map.nodes.size(); ++id) {
     const Membership::Member* member = map.nodes[id].is_running() ? membership.find_member(map.nodes[id]) : nullptr;
     if (member == nullptr) {
       continue;
     }
     for (const NodeId peer : member->heartbeat.unreachable_nodes) {
-      if (peer >= map.nodes.size() || !map.nodes[peer].is_running()) {
-        continue;
-      }
-      const std::pair pair(static_cast<NodeId>(id), peer);
-      const Duration start_time = previous_times.contains(pair) ? previous_times.at(pair) : now_;
-      start_times_[pair] = start_time;
-      for (const auto& [end, other_end] : {pair, std::pair(pair.second, pair.first)}) {
-        Duration& time = start_times_by_end_[end].try_emplace(other_end, start_time).first->second;
-        time = std::min(time, start_time);
+      if (is_running(peer)) {
+        record_fault({id, peer}, previous_times);
       }
     }
+    for (const NodeId peer : member->heartbeat.slow_nodes) {
+      if (is_running(peer) && may_have_slow_path(id) && may_have_slow_path(peer)) {
+        record_fault({id, peer}, previous_times);
+        slow_pairs_.emplace(id, peer);
+      }
+    }
+  }
+}
+
+void LinkFaults::record_fault(Pair pair, const std::map<Pair, Duration>& previous_times) {
+  const Duration start_time = previous_times.contains(pair) ? previous_times.at(pair) : now_;
+  start_times_[pair] = start_time;
+  for (const auto& [end, other_end] : {pair, Pair(pair.second, pair.first)}) {
+    Duration& time = start_times_by_end_[end].try_emplace(other_end, start_time).first->second;
+    time = std::min(time, start_time);
   }
 }
 
@@ -70,20 +114,44 @@ void LinkFaults::add_to_view(RoleView& view) const {
       }
     }
   }
+  add_feedback_faults(view);
+}
+
+void LinkFaults::add_feedback_faults(RoleView& view) const {
+  const bool is_sink_view = view.role == kSinkRole;
+  for (const auto& [pair, start_time] : start_times_) {
+    const auto [node, peer] = is_sink_view ? pair : Pair(pair.second, pair.first);
+    NodeObservation& observation = view.observations[node];
+    if (view.nodes[pair.first].role != kSinkRole || !is_in_service_[node] || !is_in_service_[peer]) {
+      continue;
+    }
+    const bool is_slow = slow_pairs_.contains(pair);
+    observation.slow_peer = peer;
+    // An ingress node reports by itself that a sink cannot reach it.
+    const bool is_due = is_sink_view
+                            ? now_ - start_time >= kSinkReplacementDelay
+                            : is_slow && now_ - start_time >= kMinFaultDuration && !observation.has_cut_off_peer;
+    if (is_due && observation.link_error.empty()) {
+      observation.link_error =
+          fmt::format("its path to node {} is {}", view.nodes[peer].name, is_slow ? "very slow" : "down");
+    }
+  }
 }
 
 std::vector<std::string> LinkFaults::list_problems(const ClusterMap& map) const {
-  std::map<NodeId, std::vector<NodeId>> reporters_by_node;
+  // The key is the peer, and whether it is only slow.
+  std::map<std::pair<NodeId, bool>, std::vector<NodeId>> reporters_by_node;
   for (const auto& [pair, start_time] : start_times_) {
     if (now_ - start_time >= kMinFaultDuration) {
-      reporters_by_node[pair.second].push_back(pair.first);
+      reporters_by_node[{pair.second, slow_pairs_.contains(pair)}].push_back(pair.first);
     }
   }
   std::vector<std::string> problems;
   problems.reserve(reporters_by_node.size());
-  for (const auto& [node, reporters] : reporters_by_node) {
-    problems.push_back(fmt::format("node {} is unreachable for {} nodes, such as {}", map.nodes[node].name,
-                                   reporters.size(), map.nodes[reporters.front()].name));
+  for (const auto& [key, reporters] : reporters_by_node) {
+    problems.push_back(fmt::format("node {} {} {} nodes, such as {}", map.nodes[key.first].name,
+                                   key.second ? "has a very slow path from" : "is unreachable for", reporters.size(),
+                                   map.nodes[reporters.front()].name));
   }
   return problems;
 }

@@ -16,7 +16,9 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
   MovePlanner planner(view, partitions);
   planner.relieve_full_shards();
   planner.move_misplaced_partitions();
-  lagging_partitions_.run_round(view, partitions, planner, remaining_catch_up_time_ > 0s);
+  // A new primary makes its streams replay, which takes the capacity that a stage lacks, and adds none that is needed.
+  const bool is_stage_overloaded = view.is_downstream_overloaded && !view.lacks_capacity();
+  lagging_partitions_.run_round(view, partitions, planner, remaining_catch_up_time_ > 0s || is_stage_overloaded);
   const Layout& layout = planner.get_layout();
   std::vector<ShardId> shards = layout.get_eligible_shards();
   if (shard_count_ != shards.size()) {
@@ -32,6 +34,7 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
       const double deviation = get_level(shard) - level;
       trigger.rest_time = planner.is_moving(shard) ? 0s : trigger.rest_time + kLoadControl.move_interval;
       update_trigger(trigger, view, shard, deviation, layout.compute_level(shard, direction, 1));
+      trigger.is_active &= !is_stage_overloaded || trigger.weight < 1 || view.congested_shards.contains(shard);
       if (!trigger.is_active) {
         continue;
       }

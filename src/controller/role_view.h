@@ -32,6 +32,8 @@ struct NodeObservation {
   std::string link_error;
   /// A sink that cannot reach it cannot reach others either, which explains its LogReport::role_error.
   bool has_cut_off_peer = false;
+  /// A holder of the other role to which its path is very slow or down.
+  NodeId slow_peer = kNoNode;
 };
 
 inline bool is_complete(const Holder& holder) {
@@ -82,6 +84,17 @@ struct RoleView {
   std::set<ShardId> delayed_shards;
   /// The PartitionInfo::index_offset of a partition that starts from its disks now.
   uint64_t index_offset = 0;
+  /// Admission has recently limited the input for lack of a stage's or the sink's capacity.
+  bool is_downstream_overloaded = false;
+
+  bool has_reported_overload(Overload overload) const {
+    return std::ranges::any_of(observations, [overload](const NodeObservation& observation) {
+      return std::ranges::count(observation.reports, overload, &LogReport::overload) > 0;
+    });
+  }
+
+  /// Whether the role itself is short of capacity, by its delays or by admission.
+  bool lacks_capacity() const { return is_overloaded || has_reported_overload(Overload::kIngress); }
 
   /// Whether `node` may get more partitions.
   bool is_eligible(NodeId node) const {

@@ -277,7 +277,7 @@ void NodeAgent::collect_reports() {
       }
       Shard& shard = *shards_[index];
       ShardReport report{shard.get_report(), shard.get_pipeline_usage(), shard.has_log_entries(),
-                         shard.list_unreachable_nodes()};
+                         shard.list_unreachable_nodes(), shard.list_slow_nodes()};
       if (const Controller* controller = shard.get_controller()) {
         report.received_heartbeats = controller->list_recent_heartbeats();
       }
@@ -288,6 +288,7 @@ void NodeAgent::collect_reports() {
 
 void NodeAgent::add_report(size_t shard_index, ShardReport report) {
   has_log_entries_ |= report.has_log_entries;
+  slow_nodes_.merge(report.slow_nodes);
   unreachable_nodes_.merge(report.unreachable_nodes);
   if (config_.has_log()) {
     report.log.disk_error = report.log.disk_error.empty() ? get_disk_error() : report.log.disk_error;
@@ -312,6 +313,8 @@ void NodeAgent::add_report(size_t shard_index, ShardReport report) {
         std::exchange(reported_identity_, identity) != identity ? std::optional(identity) : std::nullopt;
     heartbeat_.unreachable_nodes.assign(unreachable_nodes_.begin(), unreachable_nodes_.end());
     unreachable_nodes_.clear();
+    heartbeat_.slow_nodes.assign(slow_nodes_.begin(), slow_nodes_.end());
+    slow_nodes_.clear();
     const Bytes heartbeat = encode(heartbeat_);
     for (ControllerLink& link : links_) {
       link.send_heartbeat(heartbeat);

@@ -43,6 +43,7 @@ class NodeAgent {
     PipelineUsage usage;
     bool has_log_entries = false;
     std::multiset<NodeId> unreachable_nodes;
+    std::multiset<NodeId> slow_nodes;
     std::optional<std::vector<HeartbeatId>> received_heartbeats;
   };
 
@@ -89,6 +90,7 @@ class NodeAgent {
   NodeId node_id_ = kNoNode;
   /// Of the shards that have reported for the next heartbeat.
   std::set<NodeId> unreachable_nodes_;
+  std::set<NodeId> slow_nodes_;
   Timer heartbeat_timer_;
 };
 

@@ -46,6 +46,7 @@ class Shard {
   std::multiset<NodeId> list_unreachable_nodes() const {
     return context_ ? *context_->unreachable_nodes : std::multiset<NodeId>();
   }
+  std::multiset<NodeId> list_slow_nodes() const { return context_ ? *context_->slow_nodes : std::multiset<NodeId>(); }
   /// Also before the role has started.
   bool has_log_entries() const { return log_ != nullptr && log_->get_used_bytes() > 0; }
   /// See LogShard::had_unidentified_entries. Any thread may call it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/load_control.h"
 #include "routing/shard_link.h"
 
 namespace eagerpipe {
@@ -10,6 +11,10 @@ namespace {
 
 /// Partitions and streams move, so without an expiry a shard would collect links to a whole role.
 constexpr Duration kExpiryInterval = 10s;
+constexpr Duration kProgressInterval = kLoadControl.heartbeat_interval;
+constexpr Duration kMaxPathDelay = 2 * kLoadControl.min_hop_timeout;
+/// A path that has recovered is unlisted before the controller would act on it.
+constexpr Duration kMaxSlowTime = kLoadControl.ejection_time + 2 * kProgressInterval;
 
 }  // namespace
 
@@ -20,7 +25,10 @@ class LinkCache::Peer final : public LinkHandler {
         shard_(shard),
         incarnation_(incarnation),
         retry_timer_(cache.context_.loop, [this] { request_link(); }) {}
-  ~Peer() override { set_unreachable(false); }
+  ~Peer() override {
+    set_unreachable(false);
+    set_slow(false);
+  }
 
   uint64_t get_incarnation() const { return incarnation_; }
 
@@ -28,6 +36,17 @@ class LinkCache::Peer final : public LinkHandler {
   bool take_usage() {
     const bool has_channels = link_ != nullptr && link_->get_sender_count() > 0;
     return std::exchange(is_used_, has_channels) || has_channels || is_unreachable_;
+  }
+
+  /// A link on a very slow path times out and connects again, and its delay then grows from zero. Neither is progress.
+  void review_progress() {
+    const Duration previous_delay = std::exchange(path_delay_, is_connected_ ? link_->get_path_delay() : 0s);
+    if (is_connected_ ? path_delay_ > kMaxPathDelay : slow_time_ > 0s) {
+      slow_time_ = std::min(slow_time_ + kProgressInterval, kMaxSlowTime);
+    } else if (path_delay_ < previous_delay + kProgressInterval / 2) {
+      slow_time_ -= std::min(slow_time_, kProgressInterval);
+    }
+    set_slow(slow_time_ >= kLoadControl.ejection_time && !is_unreachable_);
   }
 
   Link* request_link() {
@@ -43,12 +62,15 @@ class LinkCache::Peer final : public LinkHandler {
   static constexpr Duration kMinBackoff = 20ms;
   static constexpr Duration kMaxBackoff = 500ms;
 
-  void set_unreachable(bool is_unreachable) {
-    if (std::exchange(is_unreachable_, is_unreachable) != is_unreachable) {
-      std::multiset<NodeId>& nodes = *cache_.context_.unreachable_nodes;
-      is_unreachable ? nodes.insert(shard_.node) : nodes.erase(nodes.find(shard_.node));
+  void update_listing(std::multiset<NodeId>& nodes, bool& is_listed, bool has_fault) const {
+    if (std::exchange(is_listed, has_fault) != has_fault) {
+      has_fault ? nodes.insert(shard_.node) : nodes.erase(nodes.find(shard_.node));
     }
   }
+  void set_unreachable(bool is_unreachable) {
+    update_listing(*cache_.context_.unreachable_nodes, is_unreachable_, is_unreachable);
+  }
+  void set_slow(bool is_slow) { update_listing(*cache_.context_.slow_nodes, is_slow_, is_slow); }
 
   void on_connected() override {
     is_connected_ = true;
@@ -90,6 +112,11 @@ class LinkCache::Peer final : public LinkHandler {
   /// Of the attempts since the link was last connected.
   std::optional<TimePoint> first_attempt_time_;
   bool is_unreachable_ = false;
+  bool is_slow_ = false;
+  /// At the previous review.
+  Duration path_delay_{};
+  /// The time without progress less the time with it.
+  Duration slow_time_{};
   Timer retry_timer_;
 };
 
@@ -100,7 +127,13 @@ LinkCache::LinkCache(const ShardContext& context, Service service, std::function
       on_connected_(std::move(on_connected)),
       on_message_(std::move(on_message)),
       map_subscription_(context.map, [this] { drop_stopped_peers(); }),
-      expiry_timer_(context.loop, [this] { drop_unused_peers(); }) {
+      expiry_timer_(context.loop, [this] { drop_unused_peers(); }),
+      progress_timer_(context.loop, [this] {
+        for (const auto& [shard, peer] : peers_) {
+          peer->review_progress();
+        }
+      }) {
+  progress_timer_.start_periodic(kLoadControl.heartbeat_interval);
   expiry_timer_.start_periodic(kExpiryInterval);
 }
 

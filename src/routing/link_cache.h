@@ -11,6 +11,7 @@ namespace eagerpipe {
 /// One service's outgoing links to other shards. A link opens on demand, reopens with a backoff, and is dropped when
 /// the map says that its peer has stopped, or when it has had no channel and no request for 10 to 20 s. One that keeps
 /// failing is listed in ShardContext::unreachable_nodes, and is retried without demand until it connects.
+/// One whose path is very slow is listed in ShardContext::slow_nodes.
 class LinkCache {
  public:
   using MessageHandler = std::function<void(ShardId, MessageType, ByteView)>;
@@ -38,6 +39,7 @@ class LinkCache {
   std::map<ShardId, std::unique_ptr<Peer>> peers_;
   MapView::Subscription map_subscription_;
   Timer expiry_timer_;
+  Timer progress_timer_;
 };
 
 /// One service's accepted links.

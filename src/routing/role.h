@@ -27,6 +27,8 @@ struct ShardContext {
   std::shared_ptr<ChunkTracer> tracer = std::make_shared<ChunkTracer>(loop);
   /// Once for each link of a LinkCache that keeps failing to connect. Copies of the context share it.
   std::shared_ptr<std::multiset<NodeId>> unreachable_nodes = std::make_shared<std::multiset<NodeId>>();
+  /// The same for each link that is connected, but whose path has nearly stalled.
+  std::shared_ptr<std::multiset<NodeId>> slow_nodes = std::make_shared<std::multiset<NodeId>>();
 };
 
 /// The pipeline versions that the streams of some ingress partitions can still need, now or after any failover.

@@ -296,4 +296,13 @@ Duration FrameSender::get_queue_delay() const {
   return delay;
 }
 
+Duration FrameSender::get_path_delay() const {
+  const TimePoint now = context_.loop.get_time();
+  Duration delay{};
+  for (const Window* window : {&control_window_, &data_window_}) {
+    delay = window->frames.empty() ? delay : std::max(delay, now - window->frames.front().send_time);
+  }
+  return delay;
+}
+
 }  // namespace eagerpipe::transport

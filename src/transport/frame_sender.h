@@ -76,6 +76,7 @@ class FrameSender {
   /// Returns and clears the count of data bytes sent.
   size_t take_sent_bytes() { return std::exchange(sent_bytes_, 0); }
   Duration get_queue_delay() const;
+  Duration get_path_delay() const;
   Duration get_network_delay() const { return network_delay_; }
   double get_burst_rate() const;
   uint64_t take_acknowledged_bytes() { return std::exchange(acknowledged_bytes_, 0); }

@@ -61,6 +61,7 @@ class PeerLink::Handle final : public Link {
 
   const PeerIdentity& get_peer() const override { return link_.peer_; }
   Duration get_queue_delay() const override { return link_.sender_.get_queue_delay(); }
+  Duration get_path_delay() const override { return link_.sender_.get_path_delay(); }
   Duration get_network_delay() const override { return link_.sender_.get_network_delay(); }
   double get_burst_rate() const override { return link_.sender_.get_burst_rate(); }
   uint64_t take_acknowledged_bytes() override { return link_.sender_.take_acknowledged_bytes(); }

@@ -98,6 +98,7 @@ void Worker::run_maintenance() {
   load_current_stage();
   stages_.drop_unused_versions(context_.map.get().pipelines.back().version);
   measure_backpressure();
+  leave_slow_sink_paths();
   shed_state();
   rotate_sandboxes();
   control_load();
@@ -160,6 +161,19 @@ void Worker::rotate_sandboxes() {
   }
   for (WorkerRoute* route : std::span(holders).first(std::min(waiting_count, holders.size()))) {
     move_request_count_ += route->request_move(false, true) ? 1 : 0;
+  }
+}
+
+void Worker::leave_slow_sink_paths() {
+  if (!sink_links_ || context_.slow_nodes->empty()) {
+    return;
+  }
+  for (const auto& [id, route] : routes_) {
+    if (context_.slow_nodes->contains(route->get_next_hop().node)) {
+      route->report_upstream(RouteReset{.cause = RouteReset::Cause::kHopSlow,
+                                        .suspect = context_.id,
+                                        .message = "the path from the last stage to the sink is very slow"});
+    }
   }
 }
 

@@ -61,6 +61,8 @@ class Worker final : public Role {
   void shed_state();
   /// For each route that waits for a child process, asks one of the oldest routes that have one to release it.
   void rotate_sandboxes();
+  /// No selector watches the links to the sinks. Only another node of this stage avoids a slow one.
+  void leave_slow_sink_paths();
   void measure_backpressure();
   std::vector<WorkerRoute*> sort_routes_by_rate() const;
   nlohmann::json get_status() const;

@@ -265,6 +265,27 @@ TEST_F(HolderHealthTest, ImpairsANodeWithLongWritesAlthoughItServesMoreThanItsSh
   EXPECT_THAT(list_impaired_nodes_after(2s), ElementsAre(2));
 }
 
+TEST_F(HolderHealthTest, ShortDelayLowersAWeightButImpairsNoNode) {
+  start_role(8);
+  reports[2][0].write_delay = 40ms;
+  const RoleView view = run_for(9s);
+  EXPECT_FALSE(view.observations[2].is_impaired);
+  EXPECT_LT(view.get_weight({2, 0}), kLoadControl.min_holder_weight);
+  reports[2][0].write_delay = 400ms;
+  EXPECT_THAT(list_impaired_nodes_after(2s), ElementsAre(2));
+}
+
+TEST_F(HolderHealthTest, SpareReturnsWhenAnotherNodeRefusesInputForLackOfItsOwnCapacity) {
+  start_role(3);
+  stop_node(0);
+  run_for(1s);
+  nodes[0].state = NodeState::kUp;
+  reports[1][0].overload = Overload::kDownstream;
+  EXPECT_THAT(list_impaired_nodes_after(1s), ElementsAre(0));
+  reports[1][0].overload = Overload::kIngress;
+  EXPECT_THAT(list_impaired_nodes_after(200ms), IsEmpty());
+}
+
 TEST_F(HolderHealthTest, ForgetsARemovedNode) {
   start_role(3);
   reports[0][0].disk_error = "no space";

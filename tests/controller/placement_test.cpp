@@ -160,6 +160,36 @@ TEST_F(PlacementTest, DrainsANodeWithoutEverHavingFewerThanTwoCompleteCopies) {
   EXPECT_EQ(count_copies()[1], 0);
 }
 
+TEST_F(PlacementTest, DrainBesideAnEmptyNodeDoesNotConcentrateThePrimaries) {
+  for (const int backfill_round_count : {1, 8}) {
+    nodes.clear();
+    reports.clear();
+    partitions.clear();
+    start(2, 512);
+    add_node();
+    nodes[0].state = NodeState::kDraining;
+    for (int round = 0; round < 20 * backfill_round_count; ++round) {
+      balance();
+      ASSERT_LT(count_primaries()[1], 0.65 * 512) << "round " << round;
+      if (round % backfill_round_count == 0) {
+        report_followers_synchronized();
+        repair();
+      }
+    }
+    EXPECT_EQ(count_copies()[0], 0);
+  }
+}
+
+TEST_F(PlacementTest, CopyThatNearlyFillsAVerySlowShardMovesToAnEmptyOne) {
+  start(3, 1);
+  weights[1] = 0.01;
+  reports[0][0].used_fraction = reports[1][0].used_fraction = 0.9;
+  for (int round = 0; round < 4; ++round) {
+    balance();
+  }
+  EXPECT_EQ(partitions[0].holders.back().shard.node, 2);
+}
+
 TEST_F(PlacementTest, SlowPairOnlyChangesThePairing) {
   start(6, kPartitionCount);
   slow_pairs[{1, 2}] = PairState::kSlow;
