@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/files.h"
 #include "eagerpipe/analysis_records.h"
@@ -389,6 +390,10 @@ TEST(Alerts, AreRefusedIfNoEventOfTheirTypesHasTheProtocol) {
   }
   EXPECT_EQ(get_error(make_settings(make_alert_rule("tls", "app_proto = 'smtp'"))), "");
   EXPECT_EQ(get_error(make_settings(make_alert_rule("login", "app_proto = 'http2'"))), "");
+}
+
+TEST(KnownIssue, SecretWithAnUnlistedNameIsRedacted) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(redact_passwords("/login?p=hunter2"), "/login?p=REDACTED"), "p=REDACTED");
 }
 
 }  // namespace

@@ -384,5 +384,26 @@ TEST(PacketLoss, ALaggingDirectionChangesNoHttpValue) {
   }
 }
 
+TEST(PacketLoss, ReorderingAfterTheHandshakeLosesNoRequestOrStatus) {
+  const auto list_sorted_exchanges = [](const Frames& frames) {
+    nlohmann::json exchanges = nlohmann::json::object();
+    for (const nlohmann::json& exchange : list_exchanges(analyze_capture_once(encode_pcap(frames)))) {
+      exchanges[exchange[0].get<std::string>()] = exchange[1];
+    }
+    return exchanges;
+  };
+  for (uint64_t seed = 0; seed < read_variable("EAGERPIPE_LOSS_SEED_COUNT", 60); ++seed) {
+    const Frames frames = ConversationGenerator(seed, {}).generate();
+    Frames reordered = frames;
+    std::mt19937_64 random(~seed);
+    for (TimedFrame& frame : reordered) {
+      frame.time_us += frame.time_us > 3000 && random() % 5 == 0 ? static_cast<int64_t>(random() % 10'000) : 0;
+    }
+    std::ranges::stable_sort(reordered, {}, &TimedFrame::time_us);
+    EXPECT_EQ(nlohmann::json::diff(list_sorted_exchanges(frames), list_sorted_exchanges(reordered)).dump(), "[]")
+        << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

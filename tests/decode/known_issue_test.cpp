@@ -1,0 +1,42 @@
+// Each capture lacks what a decoder would need to give the expected result.
+#include <gtest/gtest-spi.h>
+
+#include "tests/decode/capture_script.h"
+#include "tests/decode/conversation.h"
+#include "tests/decode/http_messages.h"
+
+namespace eagerpipe::testing {
+namespace {
+
+TEST(KnownIssue, BodyAfterALostExchangeGivesNoEvent) {
+  const std::string body = make_request("GET /body");
+  FlowScript flow(kTcp, 80);
+  flow.send(kToServer,
+            make_request("PUT /", "Expect: 100-continue\r\nContent-Length: " + std::to_string(body.size()) + "\r\n"));
+  flow.send(kToClient, make_response(100, ""));
+  flow.frames.resize(3);
+  flow.send(kToServer, body);
+  flow.send(kToClient, make_response(200));
+  const Events events = select_events(analyze_capture(encode_pcap(flow.close())), "http");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 0U), "Which is: 1");
+}
+
+TEST(KnownIssue, MirroredDatagramGivesOneEvent) {
+  RecordScript script;
+  for (const uint16_t vlan_id : {10, 20}) {
+    FlowIdentity identity = make_identity(kUdp, 53);
+    identity.vlan_ids[0] = vlan_id;
+    script.add_payload(script.start_flow(identity), kToServer, make_dns_query("a.test"));
+  }
+  const Events events = select_events(AnalysisPipeline().run(script), "dns");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(events.size(), 1U), "Which is: 2");
+}
+
+TEST(KnownIssue, Http2RequestAfterALostHeaderGivesAnEvent) {
+  const Events events = decode_flow(make_identity(kTcp, 80), {{kToServer, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"},
+                                                              {kToServer, make_http2_frame(1, 4, 3, "\x82\x84"), 11}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(select_events(events, "http").size(), 1U), "Which is: 0");
+}
+
+}  // namespace
+}  // namespace eagerpipe::testing
