@@ -263,6 +263,10 @@ class HealthChecker {
                stream["name"].get<std::string>(), stream["tenant"].get<std::string>(), stream["stall_s"].get<double>(),
                stream["reason"].get<std::string>());
       }
+      for (const json& limit : role.contains("limited_tenants") ? role["limited_tenants"] : json()) {
+        health_.warnings.push_back(fmt::format("node {} refuses chunks of tenant {}: {}", name,
+                                               limit["tenant"].get<std::string>(), limit["reason"].get<std::string>()));
+      }
       const json& log = shard["log"];
       if (const std::string error = log.is_null() ? "" : log["disk_error"]; !error.empty()) {
         report(ExitCode::kDegraded, "the disk of node {} fails: {}", name, error);

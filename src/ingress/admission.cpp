@@ -22,6 +22,27 @@ double compute_priority(bool is_established, bool is_tenant_below_share, double 
          ((is_established ? 1 : 0) + ((is_tenant_below_share ? 1 : 0) + rank) / 2);
 }
 
+void update_start_time(std::optional<TimePoint>& start_time, bool is_active, TimePoint now) {
+  start_time = is_active ? std::optional(start_time.value_or(now)) : std::nullopt;
+}
+
+/// A condition that began at `start_time` has outlasted a burst, and placement has not removed it.
+bool is_lasting(std::optional<TimePoint> start_time, TimePoint now) {
+  return start_time && now - *start_time > kLoadControl.max_refusal_time;
+}
+
+/// The backlog that shows a lack of capacity although no stage reports one. A bulk transfer always has a backlog. So
+/// has a stream that waits for a failed node or a full sink, so only the part from before its latest result counts.
+uint64_t compute_paced_backlog_bytes(const IngressStream& stream, TimePoint now) {
+  const Duration stall_time = stream.get_stall_time();
+  if (stall_time == 0s || !stream.get_rate().is_paced()) {
+    return 0;
+  }
+  const Duration age = now - stream.get_log().find_chunk(stream.get_result_count())->arrival_time;
+  return static_cast<uint64_t>(static_cast<double>(stream.get_backlog_bytes()) *
+                               (1 - to_seconds(stall_time) / to_seconds(age)));
+}
+
 }  // namespace
 
 std::string_view Admission::check_new_stream(const std::string& tenant, Duration wait_time) {
@@ -29,14 +50,17 @@ std::string_view Admission::check_new_stream(const std::string& tenant, Duration
   const auto usage = tenants_.find(tenant);
   // A tenant below its share displaces the excess of another. A shard without traffic knows no shares.
   const bool is_below_share = usage == tenants_.end() ? fair_share_ > 0 : is_tenant_below_share(*usage->second);
-  if (is_enabled_ && !is_below_share && selector_.get_bottleneck().survivor_utilization >= 1) {
+  // After a failure, the open streams can take tens of seconds to catch up (P3).
+  const bool is_overdue = wait_time >= kLoadControl.max_refusal_time;
+  const StageSummary stage = selector_.get_bottleneck();
+  const bool has_lost_headroom = stage.survivor_utilization == stage.utilization;
+  if (is_enabled_ && !is_below_share && stage.survivor_utilization >= 1 && !(is_overdue && has_lost_headroom)) {
     return "the pipeline has no headroom for a new stream";
   }
   // The limiter reacts per chunk, which is too slow for a shard that has CPU time for only a few.
   const bool is_refused = (lacks_cpu() && (is_update_late() || !is_below_share)) ||
                           !limiter_.try_admit(compute_priority(false, is_below_share, 0), now);
-  // After a failure, the open streams can take tens of seconds to catch up (P3).
-  if (is_refused && wait_time < kLoadControl.max_refusal_time) {
+  if (is_refused && !is_overdue) {
     return kOverloadReason;
   }
   // Charging a second of an average stream keeps the waiting streams from all opening at once.
@@ -44,7 +68,7 @@ std::string_view Admission::check_new_stream(const std::string& tenant, Duration
   return {};
 }
 
-std::string_view Admission::check_chunk(const IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled) {
+std::string_view Admission::check_chunk(IngressStream& stream, const ChunkInfo& chunk, bool is_backup_stalled) {
   if (is_backup_stalled && log_.get_standing_delay() > kLoadControl.averaging_time) {
     // The rate that a log serves during a failure is not its capacity, and a limit from it would outlast the failure.
     limiter_ = {};
@@ -57,8 +81,14 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
   const TimePoint now = context_.loop.get_time();
   const StreamLog& log = stream.get_log();
   const bool is_established = stream.get_rate().covers_arrival(chunk.byte_count, now);
-  if (is_established && log.get_accepted_position().next_sequence == chunk.sequence) {
+  const bool is_queued = chunk.sequence > log.get_accepted_position().next_sequence;
+  if (is_established && !is_queued) {
     paced_chunk_time_ = now;
+  }
+  queued_chunk_time_ = is_queued ? now : queued_chunk_time_;
+  // A refused stream catches up like a bulk transfer.
+  if (!limiter_.is_limiting()) {
+    stream.get_rate().record_header(chunk.sequence, is_queued);
   }
   min_creation_time_s_ = std::min<int64_t>(min_creation_time_s_, log.get_record().creation_time_s);
   if (last_stream_id_ != log.get_id()) {
@@ -66,7 +96,7 @@ std::string_view Admission::check_chunk(const IngressStream& stream, const Chunk
     last_stream_id_ = log.get_id();
   }
   // A starved shard takes one chunk per stream at a time.
-  if (is_update_late() && lacks_cpu() && chunk.sequence > log.get_accepted_position().next_sequence) {
+  if (is_update_late() && lacks_cpu() && is_queued) {
     return kOverloadReason;
   }
   if (!limiter_.is_limiting() || chunk.byte_count == 0 || is_starved(stream, chunk)) {
@@ -85,14 +115,24 @@ bool Admission::is_tenant_below_share(const TenantUsage& tenant) const {
 }
 
 bool Admission::is_surplus(const IngressStream& stream, const ChunkInfo& chunk) const {
-  if (!limiter_.is_limiting() || stream.is_recovering()) {
+  if (!limiter_.is_limiting() || (stream.is_recovering() && shortage_cause_ != Overload::kDownstream)) {
     return false;
   }
+  return is_new(stream) || !stream.get_rate().covers_arrival(chunk.byte_count, context_.loop.get_time());
+}
+
+bool Admission::must_yield(const IngressStream& stream) const {
+  // A shard whose new streams did not yield would see no backlog, and starve those of the other shards.
+  return (get_overload() == Overload::kDownstream || backlog_start_time_ ||
+          selector_.get_bottleneck().utilization > 1) &&
+         is_new(stream);
+}
+
+bool Admission::is_new(const IngressStream& stream) const {
   // The streams that opened just before an overload have probably caused it, unless no stream is older.
   const int64_t creation_time_s = stream.get_log().get_record().creation_time_s;
-  const bool is_new = (overload_start_time_s_ - creation_time_s) * 1s <= kLoadControl.max_refusal_time &&
-                      creation_time_s > min_creation_time_s_;
-  return is_new || !stream.get_rate().covers_arrival(chunk.byte_count, context_.loop.get_time());
+  return (overload_start_time_s_ - creation_time_s) * 1s <= kLoadControl.max_refusal_time &&
+         creation_time_s > min_creation_time_s_;
 }
 
 Overload Admission::get_overload() const {
@@ -104,8 +144,7 @@ Overload Admission::get_overload() const {
 
 bool Admission::lacks_cpu() const {
   const TimePoint now = context_.loop.get_time();
-  return cpu_shortage_start_ && now - *cpu_shortage_start_ > kLoadControl.max_refusal_time &&
-         paced_chunk_time_ > now - kLoadControl.established_rate_lifetime;
+  return is_lasting(cpu_shortage_start_, now) && paced_chunk_time_ > now - kLoadControl.established_rate_lifetime;
 }
 
 bool Admission::is_replication_congested(PartitionId partition) const {
@@ -159,7 +198,7 @@ void Admission::count_delivered_bytes(uint64_t byte_count) {
   delivered_rate_.add(static_cast<double>(byte_count), context_.loop.get_time());
 }
 
-void Admission::run_maintenance(const Streams& streams, Duration next_delay) {
+void Admission::run_maintenance(const IngressStreams& streams, Duration next_delay) {
   if (is_enabled_ && scheduled_time_ >= kLoadControl.interval) {
     const TimePoint now = context_.loop.get_time();
     timer_lateness_ = update_time_ ? now - *update_time_ - scheduled_time_ : 0s;
@@ -170,9 +209,10 @@ void Admission::run_maintenance(const Streams& streams, Duration next_delay) {
   scheduled_time_ += next_delay;
 }
 
-void Admission::update(const Streams& streams) {
+void Admission::update(const IngressStreams& streams) {
   stream_count_ = streams.size();
   update_fair_share();
+  update_backlog_trend();
   const TimePoint now = context_.loop.get_time();
   const double admitted_rate = admitted_rate_.get_rate(now);
   const double delivered_rate = delivered_rate_.get_rate(now);
@@ -185,7 +225,11 @@ void Admission::update(const Streams& streams) {
   const bool is_stage_saturated = stage.utilization > kLoadControl.saturated_utilization;
   const bool is_stage_short = is_stage_saturated || from_seconds(stage.standing_delay_s) > threshold;
   const double backlog_ratio = measure_backlog_ratio(streams, is_stage_short);
-  if (backlog_ratio > 1) {
+  update_start_time(backlog_start_time_, kThresholdPerTarget * backlog_ratio > 1, now);
+  // Placement gets the time to remove a backlog whose cause no stage reports.
+  const bool is_backlog_lasting = is_lasting(backlog_start_time_, now);
+  const bool is_backlog_growing = now - drain_time_ > kLoadControl.max_refusal_time;
+  if (backlog_ratio > 1 ? is_stage_short || is_backlog_lasting : is_backlog_lasting && is_backlog_growing) {
     shortage = {.served_rate = delivered_rate, .is_draining = admitted_rate < delivered_rate};
     shortage_cause_ = Overload::kDownstream;
   }
@@ -195,28 +239,46 @@ void Admission::update(const Streams& streams) {
                                        to_seconds(timer_lateness_) / to_seconds(kLoadControl.target_delay),
                                        cpu_shortage_start_ ? kLoadControl.outlier_ratio : 0});
   // This shard's backlog may reach its threshold long after a surge has begun.
-  if (!limiter_.is_limiting() && !is_stage_saturated) {
+  if (!limiter_.is_limiting() && !is_stage_saturated && !backlog_start_time_ && !log_queue_start_time_) {
     overload_start_time_s_ = context_.loop.get_wall_time_s();
   }
   has_shortage_ = shortage.has_value();
   // Refusing a shard's only sender would help no other stream.
   const bool has_contention = contention_time_ > now - kLoadControl.max_retry_delay;
-  limiter_.update(has_contention ? shortage : std::nullopt, queue_ratio, admitted_rate, now);
+  // A delay that grows as fast as the time is a failed backup or disk. A limit from the rate that is served meanwhile
+  // would outlast the failure.
+  const TimePoint entry_time = now - log_.get_standing_delay();
+  const bool is_log_stalled = entry_time - std::exchange(oldest_entry_time_, entry_time) < kLoadControl.target_delay &&
+                              now - entry_time > kLoadControl.averaging_time && !limiter_.is_limiting();
+  limiter_.update(has_contention && !is_log_stalled ? shortage : std::nullopt, queue_ratio, admitted_rate, now);
 }
 
-double Admission::measure_backlog_ratio(const Streams& streams, bool is_stage_short) const {
+double Admission::measure_backlog_ratio(const IngressStreams& streams, bool is_stage_short) const {
   const TimePoint now = context_.loop.get_time();
   const double time_scale = to_seconds(compute_delay_threshold()) / to_seconds(kLoadControl.target_delay);
   const double threshold_bytes =
       delivered_rate_.get_rate(now) * to_seconds(kLoadControl.max_backlog_time) * time_scale + 1;
-  if (!is_stage_short) {
+  // A visit of each stream costs several cache misses.
+  if (!is_stage_short && kThresholdPerTarget * backlog_bytes_ < threshold_bytes) {
     return 0;
   }
-  // A replay delays the other streams by no more than the backlog that it causes for its own.
+  // An overload makes hops look slow, and the streams that are rerouted for that never catch up by themselves.
+  const bool is_recovery_excused =
+      get_overload() != Overload::kDownstream && now - drain_time_ < 2 * kLoadControl.max_refusal_time;
   int64_t byte_count = 0;
+  uint64_t largest_bytes = 0;
   for (const auto& [id, stream] : streams) {
-    byte_count += static_cast<int64_t>(stream->get_backlog_bytes()) * (stream->is_recovering() ? -1 : 1);
+    if (stream->is_recovering() && is_recovery_excused) {
+      // A replay delays the other streams by no more than the backlog that it causes for its own.
+      byte_count -= static_cast<int64_t>(stream->get_backlog_bytes());
+      continue;
+    }
+    const uint64_t bytes = is_stage_short ? stream->get_backlog_bytes() : compute_paced_backlog_bytes(*stream, now);
+    byte_count += static_cast<int64_t>(bytes);
+    largest_bytes = std::max(largest_bytes, bytes);
   }
+  // One stream can exceed the core that computes it, however much capacity is free.
+  byte_count -= static_cast<int64_t>(is_stage_short ? 0 : largest_bytes);
   return static_cast<double>(std::max<int64_t>(byte_count, 0)) / threshold_bytes;
 }
 
@@ -238,16 +300,33 @@ Duration Admission::measure_log_queue_delay() {
 std::optional<AdmissionLimiter::Shortage> Admission::measure_ingress_shortage(Duration queue_delay) {
   const TimePoint now = context_.loop.get_time();
   const bool is_cpu_short = context_.transport.is_saturated();
-  cpu_shortage_start_ =
-      is_cpu_short || is_update_late() ? std::optional(cpu_shortage_start_.value_or(now)) : std::nullopt;
+  update_start_time(cpu_shortage_start_, is_cpu_short || is_update_late(), now);
   // Bulk transfers always keep the log's queue full, which is a shortage only if it delays a paced stream.
   const Duration excess_delay = queue_delay - compute_delay_threshold();
-  if (!is_cpu_short && (excess_delay <= 0s || paced_chunk_time_ < now - kLoadControl.max_refusal_time)) {
+  // Flow control can hold the queue of saturated ports below the threshold, and the rest of it is at the taps.
+  update_start_time(log_queue_start_time_,
+                    queue_delay > kLoadControl.target_delay && queued_chunk_time_ > now - kLoadControl.max_retry_delay,
+                    now);
+  if (!is_cpu_short && ((excess_delay <= 0s && !is_lasting(log_queue_start_time_, now)) ||
+                        paced_chunk_time_ < now - kLoadControl.max_refusal_time)) {
     return std::nullopt;
   }
   // Credit slows the taps, so what the shard admits is what it can serve. A queue that stays short is not growing.
   return {{.served_rate = admitted_rate_.get_rate(now),
            .is_draining = !is_cpu_short && excess_delay <= kLoadControl.max_log_delay - kLoadControl.target_delay}};
+}
+
+void Admission::update_backlog_trend() {
+  backlog_bytes_ = 0;
+  for (const auto& [name, usage] : tenants_) {
+    backlog_bytes_ += static_cast<double>(usage->backlog_bytes);
+  }
+  constexpr double kWeight = 1.0 * kLoadControl.interval / kLoadControl.max_retry_delay;
+  mean_backlog_bytes_ = std::lerp(mean_backlog_bytes_, backlog_bytes_, kWeight);
+  slow_backlog_bytes_ = std::lerp(slow_backlog_bytes_, mean_backlog_bytes_, kWeight);
+  const TimePoint now = context_.loop.get_time();
+  const double growth_rate = (mean_backlog_bytes_ - slow_backlog_bytes_) / to_seconds(kLoadControl.max_retry_delay);
+  drain_time_ = growth_rate <= kLoadControl.share_tolerance * admitted_rate_.get_rate(now) ? now : drain_time_;
 }
 
 void Admission::update_fair_share() {

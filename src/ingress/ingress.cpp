@@ -78,7 +78,7 @@ Ingress::Ingress(const ShardContext& context, ReplicatedLog& log, const IngressS
                  .on_ejected = [this](const RouteReset& reset) { report_slow_hop(reset); },
                  .list_streams = [this](ShardId shard) { return list_streams(shard); }}),
       admission_(context_, log, selector_, tenant_usages_, settings.is_admission_enabled),
-      log_admission_(context_, log, selector_, settings.is_admission_enabled),
+      log_admission_(context_, log, selector_, tenant_usages_, settings.is_admission_enabled),
       tombstones_(context.loop, log, is_primary_.size(), settings.tombstone_lifetime),
       tap_links_(context.transport, Service::kTap,
                  {.on_channel =
@@ -406,6 +406,7 @@ void Ingress::run_maintenance() {
       tombstones_.maintain_partition(id);
     }
   }
+  log_admission_.run_maintenance(streams_by_id_);
   admission_.run_maintenance(streams_by_id_, next_delay);
 }
 

@@ -237,6 +237,7 @@ bool IngressStream::begin_chunk(const ChunkHeader& header, const Slice& payload)
   }
   const TimePoint now = get_context().loop.get_time();
   ingress_.get_admission().count_admitted_bytes(*tenant_usage_, header.chunk.byte_count);
+  ingress_.get_log_admission().count_admitted_bytes(header.chunk.byte_count);
   rate_.record_arrival(header.chunk.byte_count, now);
   demand_.record_chunk(header.chunk.byte_count, now);
   update_tenant_usage();
@@ -350,6 +351,8 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
     begin.share.is_excess =
         is_recovering_ || is_tap_catching_up_ || !rate_.take_live_bytes(begin.chunk.byte_count, now);
   }
+  begin.share.is_excess |=
+      ingress_.get_routing_settings().is_recovery_paced && ingress_.get_admission().must_yield(*this);
   begin.share.weight = compute_weight(
       rate_.get_established_rate() * (is_recovering_ ? kLoadControl.backlog_weight_factor : 1),
       begin.chunk.byte_count +

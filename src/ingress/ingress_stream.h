@@ -3,6 +3,8 @@
 #include <optional>
 #include <string>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/rate_meter.h"
 #include "ingress/demand_estimator.h"
 #include "ingress/forward_cache.h"
@@ -112,6 +114,7 @@ class IngressStream {
   uint64_t get_backlog_bytes() const;
   bool is_recovering() const { return is_recovering_; }
   const StreamRate& get_rate() const { return rate_; }
+  StreamRate& get_rate() { return rate_; }
   double get_byte_rate() const { return rate_.get_recent_rate(get_context().loop.get_time()); }
   /// The bytes per second for which stages plan, or 0 if they are not known yet.
   double get_demand() const { return demand_.get_rate(get_context().loop.get_time()); }
@@ -160,5 +163,8 @@ class IngressStream {
 
   RouteController routes_;
 };
+
+/// By stream identifier.
+using IngressStreams = absl::flat_hash_map<uint64_t, IngressStream*>;
 
 }  // namespace eagerpipe

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <nlohmann/json.hpp>
+
 #include "runtime/random_delay.h"
 #include "storage/log_space.h"
 
@@ -12,6 +14,7 @@ namespace {
 constexpr Duration kReserveIdleTimeout = 4s;
 /// Several retry delays of a busy reply.
 constexpr Duration kMaxReserveStartDelay = 2s;
+constexpr Duration kMaxRouteOpenTime = 2s;
 /// Suspended streams resume one at a time, so that load reports show the state of each before the next.
 constexpr Duration kResumeInterval = 500ms;
 /// A stream needs this many times its retained bytes to be free, so that small ones still pass a log that is filling.
@@ -28,11 +31,19 @@ constexpr uint64_t kCapacityPerNegligibleBacklog = 32;
 constexpr uint64_t kCapacityPerNegligibleGrowth = 64;
 /// A tenant with a backlog may retain this many times the log's free space, so that some remains for the others.
 constexpr uint64_t kTenantBytesPerFreeByte = 2;
+/// Once backlogs and blocked bytes leave only the state reserve, a tenant needs this many times its backlog to be free.
+constexpr uint64_t kFreeBytesPerBacklogByte = 16;
+/// Blocked bytes are measured only while more than this part of the capacity is used, because that visits every stream.
+constexpr uint64_t kCapacityPerNegligibleUsage = 4;
 
 constexpr std::string_view kStateFullReason = "a stage has no memory for more state; see worker.state_limit_bytes";
 
 uint64_t get_free_bytes(const LogUsage& usage) {
   return usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
+}
+
+uint64_t get_unreserved_bytes(const ReplicatedLog& log) {
+  return log.get_capacity_bytes() - get_state_reserve_bytes(log);
 }
 
 /// The time since the stream's last admitted chunk, as a fraction of that of its tenant's oldest waiter.
@@ -43,6 +54,11 @@ double compute_relative_wait(const IngressStream& stream, TimePoint now) {
     return 1;
   }
   return to_seconds(now - arrival_time) / to_seconds(now - oldest.arrival_time);
+}
+
+/// A shorter wait gets down to half of a share. Freed space would otherwise go to whichever tap retries first (P3).
+double compute_share_factor(const IngressStream& stream, TimePoint now) {
+  return (1 + compute_relative_wait(stream, now)) / 2;
 }
 
 void update_oldest_waiter(IngressStream& stream, bool is_waiting, TimePoint now) {
@@ -57,7 +73,10 @@ void update_oldest_waiter(IngressStream& stream, bool is_waiting, TimePoint now)
 
 }  // namespace
 
-std::string_view LogAdmission::check_new_stream(const std::string& /*tenant*/, uint64_t tenant_backlog_bytes) const {
+std::string_view LogAdmission::check_new_stream(const std::string& tenant, uint64_t tenant_backlog_bytes) const {
+  if (const std::string_view reason = check_blocked_tenant(tenant, true); !reason.empty()) {
+    return reason;
+  }
   const bool has_backlog = tenant_backlog_bytes > log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
   if (log_.get_used_bytes() >
       log_.get_capacity_bytes() / 100 * (has_backlog ? kBackloggedNewStreamUsePercent : kMaxNewStreamUsePercent)) {
@@ -78,10 +97,105 @@ std::string_view LogAdmission::check_chunk(IngressStream& stream, const ChunkInf
   }
   std::string_view reason = limits_backlog_ ? check_backlog(stream) : "";
   reason = reason.empty() ? check_route(stream) : reason;
+  reason = reason.empty() ? check_blocked_bytes(stream) : reason;
+  reason = reason.empty() ? check_first_chunk(stream, chunk) : reason;
+  reason = reason.empty() && limits_backlog_ ? check_total_backlog(stream, chunk.byte_count) : reason;
   reason = reason.empty() ? check_retained_bytes(stream, chunk.byte_count) : reason;
   // More space would not end the stall of a stream that has a backlog.
   update_oldest_waiter(stream, reason == kLogFullReason && !stream.has_pending_chunk(), context_.loop.get_time());
   return reason;
+}
+
+void LogAdmission::run_maintenance(const IngressStreams& streams) {
+  if (log_.get_used_bytes() <= log_.get_capacity_bytes() / kCapacityPerNegligibleUsage) {
+    blocked_ = {};
+  } else if (const TimePoint now = context_.loop.get_time(); now >= next_measurement_time_) {
+    next_measurement_time_ = now + kLoadControl.interval;
+    blocked_.measure_streams(streams);
+    if (exceeds_blocked_share(blocked_.get_total())) {
+      blocked_.abandon_stalled_chunks(streams);
+    }
+  }
+}
+
+nlohmann::json LogAdmission::describe_limited_tenants() const {
+  nlohmann::json tenants = nlohmann::json::array();
+  for (const auto& [tenant, blocked] : blocked_.get_tenants()) {
+    if (exceeds_blocked_share(blocked)) {
+      tenants.push_back({{"tenant", tenant}, {"reason", blocked.reason}});
+    }
+  }
+  return tenants;
+}
+
+bool LogAdmission::exceeds_blocked_limit(uint64_t extra_bytes) const {
+  const uint64_t total_bytes = blocked_.get_total().byte_count;
+  const double holder_factor = static_cast<double>(estimate_holder_bytes(total_bytes, log_.get_used_bytes())) /
+                               static_cast<double>(total_bytes + 1);
+  return holder_factor * static_cast<double>(total_bytes + extra_bytes) >
+         static_cast<double>(get_unreserved_bytes(log_));
+}
+
+std::string_view LogAdmission::check_blocked_tenant(const std::string& tenant, bool is_new_stream) const {
+  const BlockedBytes blocked = blocked_.get_tenant(tenant);
+  const bool may_block_more = blocked.byte_count > log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog ||
+                              (is_new_stream && blocked.reason == kSinkFullReason);
+  const bool is_log_nearly_full =
+      log_.get_used_bytes() > log_.get_capacity_bytes() / 100 * kBackloggedNewStreamUsePercent;
+  return may_block_more && is_log_nearly_full && exceeds_blocked_limit(0) ? blocked.reason : "";
+}
+
+std::string_view LogAdmission::check_blocked_bytes(const IngressStream& stream) const {
+  const std::string& tenant = stream.get_log().get_record().info.tenant;
+  if (!exceeds_blocked_share(blocked_.get_tenant(tenant))) {
+    return {};
+  }
+  const BlockedBytes blocked = compute_blocked_bytes(stream);
+  return blocked.byte_count > 0 ? blocked.reason : check_blocked_tenant(tenant, stream.get_result_count() == 0);
+}
+
+/// A sink without space for the tenant refuses a new stream's route, which shows that its chunk would be blocked too.
+std::string_view LogAdmission::check_first_chunk(IngressStream& stream, const ChunkInfo& chunk) const {
+  RouteController& routes = stream.get_routes();
+  if (chunk.sequence > 0 || !exceeds_blocked_share(blocked_.get_total()) || is_attached(routes.get_state())) {
+    return {};
+  }
+  if (routes.get_state() != RouteState::kIdle && routes.get_problem() == kSinkFullReason) {
+    return kSinkFullReason;
+  }
+  routes.request_route();
+  // A route may fail to attach for other reasons, or wait for the chunk.
+  return context_.loop.get_time() - stream.get_rate().get_arrival_time() < kMaxRouteOpenTime ? kLogFullReason : "";
+}
+
+/// Any backlog may become blocked, which ingress learns only after it has accepted the chunks.
+std::string_view LogAdmission::check_total_backlog(const IngressStream& stream, uint64_t chunk_bytes) const {
+  const LogUsage usage = log_.get_usage(stream.get_log().get_partition());
+  const uint64_t tenant_bytes = stream.get_tenant_usage().backlog_bytes;
+  const uint64_t blocked_bytes = blocked_.get_tenant(stream.get_log().get_record().info.tenant).backlog_bytes;
+  if (tenant_bytes <= blocked_bytes ||
+      kFreeBytesPerBacklogByte * (tenant_bytes - blocked_bytes + chunk_bytes) <= get_free_bytes(usage)) {
+    return {};
+  }
+  uint64_t total_bytes = blocked_.get_total().byte_count - blocked_.get_total().backlog_bytes;
+  for (const auto& [name, tenant] : tenants_) {
+    total_bytes += tenant->backlog_bytes;
+  }
+  const double limit_bytes =
+      static_cast<double>(get_unreserved_bytes(log_)) * compute_share_factor(stream, context_.loop.get_time());
+  return static_cast<double>(estimate_holder_bytes(total_bytes, usage.used_bytes)) > limit_bytes ? kLogFullReason : "";
+}
+
+/// A holder backs up about as much as it leads, so its other primaries may add as much again, within what they use.
+uint64_t LogAdmission::estimate_holder_bytes(uint64_t own_bytes, uint64_t used_bytes) const {
+  const double recent_bytes = admitted_rate_.get_rate(context_.loop.get_time()) * to_seconds(kUsageReportDelayMs * 1ms);
+  uint64_t retained_bytes = 0;
+  for (const auto& [name, tenant] : tenants_) {
+    retained_bytes += tenant->retained_bytes;
+  }
+  const uint64_t other_bytes =
+      used_bytes - std::min(used_bytes, get_payload_charge(std::max(retained_bytes, own_bytes)));
+  return own_bytes + std::min(own_bytes, other_bytes + static_cast<uint64_t>(recent_bytes));
 }
 
 std::string_view LogAdmission::check_route(const IngressStream& stream) {
@@ -101,19 +215,12 @@ std::string_view LogAdmission::check_route(const IngressStream& stream) {
 
 std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes) {
   const StreamLog& log = stream.get_log();
-  if (log.count_quarantined_bytes() > log_.get_capacity_bytes() / 4) {
-    return "the stream's quarantined chunks fill a quarter of the ingress log; see `quarantine delete`";
-  }
   const uint64_t reserve_bytes = get_state_reserve_bytes(log_);
-  if (stream.get_routes().get_poison_detector().has_failing_snapshot() && log.get_retained_bytes() > reserve_bytes) {
-    return "a stage cannot write the stream's snapshot, so its chunks stay in the ingress log; see `stream close`";
-  }
   const uint64_t retained_bytes = log.get_retained_bytes();
   const LogUsage usage = log_.get_usage(log.get_partition());
   const TenantUsage& tenant = stream.get_tenant_usage();
-  // A shorter wait gets down to half of the share. Freed space would otherwise go to whichever tap retries first (P3).
   const double share_bytes = static_cast<double>(kTenantBytesPerFreeByte * get_free_bytes(usage)) *
-                             (1 + compute_relative_wait(stream, context_.loop.get_time())) / 2;
+                             compute_share_factor(stream, context_.loop.get_time());
   const bool exceeds_tenant_share = tenant.backlog_bytes > usage.capacity_bytes / kCapacityPerNegligibleBacklog &&
                                     static_cast<double>(tenant.retained_bytes) > share_bytes;
   const uint64_t needed_bytes = std::max(kEntryReservationBytes + get_payload_charge(chunk_bytes),

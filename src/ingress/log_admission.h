@@ -3,13 +3,13 @@
 #include <optional>
 #include <string_view>
 
-#include "ingress/ingress_stream.h"
+#include "ingress/admission.h"
+#include "ingress/blocked_space.h"
 #include "routing/node_selector.h"
 
 namespace eagerpipe {
 
 inline constexpr std::string_view kLogFullReason = "the ingress log is full";
-inline constexpr std::string_view kSinkFullReason = "the sink's log is full";
 inline constexpr std::string_view kAbortedReason = "the stream was aborted, and its chunks without a result are lost";
 
 /// The log space that only small streams and one large stream per shard may use, so that this one can finish.
@@ -21,8 +21,9 @@ inline uint64_t get_state_reserve_bytes(const ReplicatedLog& log) {
 class LogAdmission {
  public:
   /// If `limits_backlog` is false, the backlog of one stream may fill the log.
-  LogAdmission(const ShardContext& context, const ReplicatedLog& log, const NodeSelector& selector, bool limits_backlog)
-      : context_(context), log_(log), selector_(selector), limits_backlog_(limits_backlog) {}
+  LogAdmission(const ShardContext& context, const ReplicatedLog& log, const NodeSelector& selector,
+               const Admission::TenantUsages& tenants, bool limits_backlog)
+      : context_(context), log_(log), selector_(selector), tenants_(tenants), limits_backlog_(limits_backlog) {}
 
   // These return the reason for a busy reply, or nothing.
   std::string_view check_new_stream(const std::string& tenant, uint64_t tenant_backlog_bytes) const;
@@ -30,10 +31,19 @@ class LogAdmission {
 
   /// The space that a chunk of `stream` takes after check_chunk has admitted it.
   SpaceClass get_space_class(const IngressStream& stream) const;
+  void count_admitted_bytes(uint64_t byte_count) {
+    admitted_rate_.add(static_cast<double>(byte_count), context_.loop.get_time());
+  }
   /// The stream has finished or is small again, so another may use the state reserve.
   void release_reserve(uint64_t stream_id);
 
+  void run_maintenance(const IngressStreams& streams);
+  /// The tenants whose blocked bytes are at their limit, each with its `tenant` and `reason`.
+  nlohmann::json describe_limited_tenants() const;
+
  private:
+  static constexpr int kUsageReportDelayMs = 100;
+
   /// The stream that may use the state reserve, until its checkpoints have returned what it took, another retains more,
   /// or `reserve_end_time_`.
   struct ReserveUser {
@@ -53,6 +63,18 @@ class LogAdmission {
     bool has_ended_once = false;
   };
 
+  /// Whether the blocked bytes of all tenants and `extra_bytes` more would reach into a holder's state reserve.
+  bool exceeds_blocked_limit(uint64_t extra_bytes) const;
+  /// A tenant may block as much as remains below that limit, so the sum over any number of tenants stays below it.
+  bool exceeds_blocked_share(const BlockedBytes& tenant) const {
+    return tenant.byte_count > 0 && exceeds_blocked_limit(tenant.byte_count);
+  }
+  /// Covers the streams that are not blocked yet.
+  std::string_view check_blocked_tenant(const std::string& tenant, bool is_new_stream) const;
+  std::string_view check_blocked_bytes(const IngressStream& stream) const;
+  std::string_view check_first_chunk(IngressStream& stream, const ChunkInfo& chunk) const;
+  std::string_view check_total_backlog(const IngressStream& stream, uint64_t chunk_bytes) const;
+  uint64_t estimate_holder_bytes(uint64_t own_bytes, uint64_t used_bytes) const;
   std::string_view check_backlog(const IngressStream& stream) const;
   std::string_view check_route(const IngressStream& stream);
   std::string_view check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes);
@@ -63,7 +85,12 @@ class LogAdmission {
   const ShardContext& context_;
   const ReplicatedLog& log_;
   const NodeSelector& selector_;
+  const Admission::TenantUsages& tenants_;
   bool limits_backlog_;
+  /// A holder's other primaries may have admitted as much, which its usage does not show yet.
+  RateMeter<kUsageReportDelayMs> admitted_rate_;
+  BlockedSpace blocked_;
+  TimePoint next_measurement_time_;
   TimePoint next_resume_time_;
   ReserveUser reserve_user_;
   TimePoint reserve_end_time_;

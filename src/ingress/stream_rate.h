@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <utility>
 
 #include "base/load_control.h"
 #include "base/rate_meter.h"
@@ -32,6 +33,15 @@ class StreamRate {
   /// Whether the established rate covers a chunk from the tap. A tap that has stalled may make up for that time.
   bool covers_arrival(uint64_t byte_count, TimePoint now) const {
     return to_seconds(now - covered_time_) * get_tolerated_rate() > static_cast<double>(byte_count);
+  }
+
+  /// The tap mostly sends a chunk when it is due, and has no other waiting.
+  bool is_paced() const { return waiting_header_fraction_ < 0.5; }
+
+  /// `is_queued` says that the chunk before `sequence` is not accepted yet. A repeated header has waited too.
+  void record_header(uint64_t sequence, bool is_queued) {
+    const bool is_repeated = std::exchange(header_count_, sequence + 1) > sequence;
+    waiting_header_fraction_ = std::lerp(waiting_header_fraction_, is_queued || is_repeated ? 1 : 0, kHeaderWeight);
   }
 
   void record_arrival(uint64_t byte_count, TimePoint now) {
@@ -67,11 +77,14 @@ class StreamRate {
 
  private:
   static constexpr int kTimeConstantMs = 2000;
+  static constexpr double kHeaderWeight = 0.1;
 
   double get_tolerated_rate() const { return established_byte_rate_ * kLoadControl.established_rate_tolerance; }
 
   RateMeter<kTimeConstantMs> recent_;
   double established_byte_rate_ = 0;
+  uint64_t header_count_ = 0;
+  double waiting_header_fraction_ = 0;
   TimePoint open_time_;
   TimePoint update_time_;
   TimePoint arrival_time_;

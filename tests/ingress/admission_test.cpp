@@ -18,5 +18,32 @@ TEST_F(AdmissionTest, ShardWhoseLastStreamHasEndedOpensTheNextAtOnce) {
   EXPECT_EQ(count_busy_replies(), 0);
 }
 
+TEST_F(AdmissionTest, PausedBackupLeavesNoLimitBehind) {
+  add_stream(12, 20'000, 100ms);
+  add_stream(12, 20'000, 100ms);
+  add_stream(1, 10'000, {}, 2200ms);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(1s);
+  get_holder(kIngressRole, 1).set_paused(true);
+  ASSERT_TRUE(wait_until([&] { return history_->is_stream_complete(0) && history_->is_stream_complete(1); }));
+  EXPECT_TRUE(wait_for_all_results(500ms));
+}
+
+TEST_F(AdmissionTest, BulkTransfersThatEachFillOneCoreAreNoOverload) {
+  schedule_.roles[2].node_count = 8;
+  schedule_.stages = {{.cost_ns_per_byte = 100}};
+  schedule_.shard_log_limit_bytes = 1U << 30;
+  add_stream(400, 250'000);
+  add_stream(400, 250'000);
+  for (int index = 0; index < 8; ++index) {
+    add_stream(5, 10'000, 100ms, index * 1s);
+  }
+  start_cluster();
+  cluster_->start_load();
+  ASSERT_TRUE(poll_until([&] { return history_->is_complete(true); }, 60s));
+  EXPECT_EQ(count_busy_replies(), 0);
+}
+
 }  // namespace
 }  // namespace eagerpipe::sim

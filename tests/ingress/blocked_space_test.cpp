@@ -1,0 +1,88 @@
+// Log space that only a consumer, a tap or an operator can free is bounded, in virtual time.
+#include "tests/ingress/ingress_fixture.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+class BlockedSpaceTest : public IngressFixture {
+ protected:
+  static constexpr Duration kFillTime = 60s;
+
+  BlockedSpaceTest() {
+    // Each holder has the entries of two primaries.
+    schedule_.roles[1].node_count = 2;
+    schedule_.partition_count = 8;
+  }
+
+  /// Runs the other tenants' streams for kFillTime, and then one of the default tenant, which alone has a consumer.
+  void expect_default_tenant_to_continue() {
+    add_stream(1, 500'000, {}, kFillTime);
+    start_cluster();
+    cluster_->start_load();
+    double max_used_fraction = 0;
+    bool is_tenant_named = false;
+    EXPECT_TRUE(poll_until(
+        [&] {
+          const nlohmann::json log = get_holder(kIngressRole, 0).get_shard_statuses()[0]["log"];
+          max_used_fraction =
+              std::max(max_used_fraction, log["used_bytes"].get<double>() / log["capacity_bytes"].get<double>());
+          is_tenant_named |= !send_stream_request("status")["limited_tenants"].empty();
+          return history_->is_complete(false);
+        },
+        kFillTime + 3s));
+    EXPECT_LT(max_used_fraction, 1);
+    EXPECT_TRUE(is_tenant_named);
+  }
+};
+
+TEST_F(BlockedSpaceTest, BacklogsOfManyTenantsWithoutConsumers) {
+  add_stream(60, 100'000).tenant = "filler";
+  schedule_.roles[3].node_count = 2;
+  for (int index = 0; index < 16 * 6; ++index) {
+    add_stream(10, 100'000, {}, (1 + index / 6) * 3s).tenant = "tenant" + std::to_string(index / 6);
+  }
+  expect_default_tenant_to_continue();
+  ASSERT_TRUE(cluster_->start_other_consumers());
+  EXPECT_TRUE(poll_until([&] { return history_->is_complete(true); }, 120s));
+}
+
+TEST_F(BlockedSpaceTest, ChunksOfStreamsWithFailingSnapshots) {
+  schedule_.stages = {{}};
+  for (int index = 0; index < 8; ++index) {
+    StreamPlan& stream = add_stream(100, 50'000, 300ms, index * 3s);
+    stream.tenant = "other";
+    stream.may_need_abort = true;
+    schedule_.stages[0].defects.push_back({stream.name, StageCall::kSnapshot, 0, StageDefect::Effect::kCrash});
+  }
+  expect_default_tenant_to_continue();
+}
+
+TEST_F(BlockedSpaceTest, QuarantinedChunksOfManyStreams) {
+  schedule_.stages = {{.poison_interval = 1}};
+  for (int index = 0; index < 8; ++index) {
+    add_stream(30, 150'000, 2s, index * 250ms).tenant = "other";
+  }
+  expect_default_tenant_to_continue();
+}
+
+TEST_F(BlockedSpaceTest, SimultaneousUnfinishedChunksOfOneTenant) {
+  for (int index = 0; index < 60; ++index) {
+    StreamPlan& stream = add_stream(1, 200'000);
+    stream.tenant = "other";
+    stream.is_suspended = true;
+  }
+  expect_default_tenant_to_continue();
+}
+
+TEST_F(BlockedSpaceTest, StalledChunksThatFillTheLogAreAbandoned) {
+  schedule_.partition_count = 1;
+  add_stream(1, 4'000'000).is_suspended = true;
+  start_cluster();
+  cluster_->start_load();
+  EXPECT_TRUE(poll_until([&] { return sum_status_field(kIngressRole, "chunk_count") > 1; }, 12s));
+  cluster_->taps[0]->resume_streams(true);
+  EXPECT_TRUE(wait_for_all_results());
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim

@@ -1,0 +1,74 @@
+// A surge gets busy replies, whichever resource it exceeds, and starves no stream.
+#include <gtest/gtest.h>
+
+#include "bench/check/report.h"
+#include "sim/scenario/simulated_scenario.h"
+
+namespace eagerpipe::sim {
+namespace {
+
+using nlohmann::json;
+
+/// A second tenant adds 160 Mb/s for 24 s to the 12 Mb/s of the first. `patch` limits a resource.
+json create_surge_scenario(std::string_view patch) {
+  json scenario =
+      json::parse(bench::read_scenario_text(EAGERPIPE_SOURCE_DIRECTORY "/bench/scenarios/faults/crash_node.json", {}));
+  for (json& role : scenario["nodes"]) {
+    role["port_rates_mbit_s"] = {500};
+  }
+  scenario.merge_patch(json::parse(R"({
+    "duration_s": 32, "drain_timeout_s": 60, "partition_count": 256, "faults": [],
+    "nodes": {"ingress": {"count": 3, "log_limit_bytes": 1073741824}},
+    "stream_classes": [
+      {"name": "steady", "tenant": "steady", "count": 48, "total_mbit_s": 12, "max_chunk_bytes": 100000,
+       "flush_interval_ms": 1000},
+      {"name": "surge", "tenant": "surge", "count": 24, "total_mbit_s": 160, "max_chunk_bytes": 100000,
+       "flush_interval_ms": 1000, "active_interval_s": [7, 31]}]})"));
+  scenario.merge_patch(json::parse(patch));
+  return scenario;
+}
+
+bench::Report measure_groups(const json& scenario) {
+  return bench::create_report(simulate_scenario(scenario.dump()))["metrics"]["groups"];
+}
+
+TEST(OverloadTest, SurgeBeyondStagePortsIsRefusedAndDelaysNoOtherTenant) {
+  const bench::Report groups =
+      measure_groups(create_surge_scenario(R"({"nodes": {"feature_extraction": {"port_rates_mbit_s": [30]}}})"));
+  EXPECT_GT(groups["surge"]["busy_reply_count"], 0);
+  EXPECT_EQ(groups["steady"]["busy_reply_count"], 0);
+  EXPECT_LT(groups["steady"]["p90_latency_ms"].get<double>(), 500);
+}
+
+TEST(OverloadTest, SurgeBeyondSinkPortsIsRefused) {
+  const bench::Report groups = measure_groups(create_surge_scenario(R"({
+    "nodes": {"sink": {"port_rates_mbit_s": [5]}}, "stages": {"costs": {"classification": {"result_bytes": 10000}}}})"));
+  EXPECT_GT(groups["surge"]["busy_reply_count"], 0);
+  EXPECT_EQ(groups["steady"]["busy_reply_count"], 0);
+}
+
+TEST(OverloadTest, SurgeOfLargeChunksBeyondStageCpuStarvesNoStream) {
+  json scenario = create_surge_scenario(R"({"stages": {"costs": {"decode": {"ns_per_byte": 250}}}})");
+  scenario["stream_classes"][1]["max_chunk_bytes"] = 1'000'000;
+  // With one partition the controller has nothing to balance.
+  scenario["partition_count"] = 1;
+  EXPECT_LT(measure_groups(scenario)["surge"]["max_stall_s"].get<double>(), 10);
+}
+
+TEST(OverloadTest, SurgeBeyondSlowIngressPortsIsRefused) {
+  const bench::Report groups =
+      measure_groups(create_surge_scenario(R"({"nodes": {"ingress": {"count": 2, "port_rates_mbit_s": [60]}}})"));
+  EXPECT_GT(groups["surge"]["busy_reply_count"], 0);
+}
+
+TEST(OverloadTest, NewStreamsOpenWhileTheSurvivorOfAStageIsSaturated) {
+  json scenario =
+      json::parse(bench::read_scenario_text(EAGERPIPE_SOURCE_DIRECTORY "/bench/scenarios/lasting/lost_stage.json", {}));
+  // The survivor is 97% busy.
+  scenario.merge_patch(json::parse(
+      R"({"duration_s": 28, "drain_timeout_s": 60, "stages": {"costs": {"decode": {"ns_per_byte": 54}}}})"));
+  EXPECT_LT(measure_groups(scenario)["brief"]["max_stall_s"].get<double>(), 10);
+}
+
+}  // namespace
+}  // namespace eagerpipe::sim
