@@ -9,7 +9,7 @@ after `decode` got no payload. A stored version of 0.1.0 kept the first two faul
 
 **Fix.** The admin API adds the same defaults. It loads no plugin, so it forwards payload unless the caller says
 otherwise. A stored version must keep its meaning for replays ([rule-revisions.md](rule-revisions.md)), so it changes
-only with the next `pipeline apply`.
+only with the next `pipeline apply`. Until then `status` has a warning.
 
 **Cost.** A caller that relies on the old meaning must send `"revision": 1`.
 

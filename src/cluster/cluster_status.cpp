@@ -213,6 +213,9 @@ class HealthChecker {
       return;
     }
     const json leader = client_.post_json(url, "/controller/status");
+    for (const json& warning : leader.value("warnings", json())) {
+      health_.warnings.push_back(warning);
+    }
     for (const json& problem : leader["problems"]) {
       report(ExitCode::kDegraded, "{}", problem.get<std::string>());
     }

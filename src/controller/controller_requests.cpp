@@ -30,6 +30,23 @@ std::string describe_request(std::string_view name, const nlohmann::json& argume
                      caller.tenant.empty() ? "" : " of tenant " + caller.tenant, name, format_log_value(arguments));
 }
 
+/// A model can have megabytes, so this searches the settings instead of parsing them. JSON escapes quotes within
+/// values.
+std::vector<std::string> list_pipeline_warnings(const PipelineSpec& pipeline) {
+  std::vector<std::string> warnings;
+  for (const StageSpec& stage : pipeline.stages) {
+    const auto has_text = [&](std::string_view text) { return stage.settings_json.find(text) != std::string::npos; };
+    if (stage.type == "classification" && (has_text(R"("model":)") || has_text(R"("rules":)")) &&
+        (!has_text(R"("revision":)") || has_text(R"("revision":1)"))) {
+      warnings.push_back(
+          fmt::format("stage {} has settings of revision 1: rules replace the default rules, and a model ignores "
+                      "best_iteration and dropout weights; run `pipeline apply` without `revision`",
+                      stage.role));
+    }
+  }
+  return warnings;
+}
+
 }  // namespace
 
 void Controller::handle_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
@@ -198,6 +215,8 @@ nlohmann::json Controller::get_status() const {
   return {{"map_version", stored_map_->version},
           {"pipeline_versions", pipeline_versions},
           {"problems", list_problems()},
+          {"warnings", stored_map_->pipelines.empty() ? std::vector<std::string>()
+                                                      : list_pipeline_warnings(stored_map_->pipelines.back())},
           {"connected_node_count", membership_.get_member_count()},
           {"is_recovering_map", phase_ != Phase::kLeading},
           {"recovering_partition_count", recovering_count},

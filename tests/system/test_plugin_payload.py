@@ -95,3 +95,8 @@ def test_admin_api_gives_a_pipeline_the_defaults_of_a_file(tmp_path, capture, st
     events = cluster.read_results(1)
     assert get_payload_share(events) == 1
     assert "web" in {event["classification"]["label"] for event in events if "classification" in event}
+
+    assert not any("revision 1" in warning for warning in cluster.get_status()["warnings"])
+    stages[-1]["settings_json"] = '{"rules": "", "revision": 1}'
+    cluster.request("controller-0", "/controller/apply_pipeline", {"stages": stages})
+    assert any("revision 1" in warning for warning in cluster.get_status()["warnings"])
