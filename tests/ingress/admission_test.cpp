@@ -30,6 +30,21 @@ TEST_F(AdmissionTest, PausedBackupLeavesNoLimitBehind) {
   EXPECT_TRUE(wait_for_all_results(500ms));
 }
 
+TEST_F(AdmissionTest, NewStreamOpensDuringALastingOverload) {
+  schedule_.roles[2].node_count = 1;
+  schedule_.stages = {{.cost_ns_per_byte = 500}};
+  schedule_.shard_log_limit_bytes = 1U << 30;
+  // Twice the stage's capacity for 20 s.
+  for (int index = 0; index < 20; ++index) {
+    add_stream(200, 20'000, 100ms, index * 5ms);
+  }
+  add_stream(1, 1000, {}, 5s);
+  start_cluster();
+  cluster_->start_load();
+  EXPECT_TRUE(poll_until([&] { return history_->is_stream_complete(20); }, 15s));
+  EXPECT_GT(count_busy_replies(), 0);
+}
+
 TEST_F(AdmissionTest, BulkTransfersThatEachFillOneCoreAreNoOverload) {
   schedule_.roles[2].node_count = 8;
   schedule_.stages = {{.cost_ns_per_byte = 100}};

@@ -61,14 +61,5 @@ TEST(OverloadTest, SurgeBeyondSlowIngressPortsIsRefused) {
   EXPECT_GT(groups["surge"]["busy_reply_count"], 0);
 }
 
-TEST(OverloadTest, NewStreamsOpenWhileTheSurvivorOfAStageIsSaturated) {
-  json scenario =
-      json::parse(bench::read_scenario_text(EAGERPIPE_SOURCE_DIRECTORY "/bench/scenarios/lasting/lost_stage.json", {}));
-  // The survivor is 97% busy.
-  scenario.merge_patch(json::parse(
-      R"({"duration_s": 28, "drain_timeout_s": 60, "stages": {"costs": {"decode": {"ns_per_byte": 54}}}})"));
-  EXPECT_LT(measure_groups(scenario)["brief"]["max_stall_s"].get<double>(), 10);
-}
-
 }  // namespace
 }  // namespace eagerpipe::sim
