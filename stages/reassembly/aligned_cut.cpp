@@ -13,6 +13,8 @@ using Kind = CaptureFramer::Kind;
 
 /// No writer is restarted in less time.
 constexpr int64_t kMinRestartNs = 100'000;
+/// Two files can overlap in time. A capture that a packet carries is usually older than this.
+constexpr int64_t kMaxOverlapNs = 1'000'000'000;
 
 /// Whether one of the 16 positions from `bytes` has the bytes that all magic numbers share. Reads 19 bytes.
 bool may_have_magic_number(const uint8_t* bytes) {
@@ -24,9 +26,9 @@ bool may_have_magic_number(const uint8_t* bytes) {
 }
 
 /// Returns the index of the first whole pcap file header in a packet's data, or record.size().
-size_t find_pcap_header(ByteView record, size_t data_index) {
+size_t find_pcap_header(ByteView record) {
   const auto has_space = [&](size_t index) { return index + CaptureFramer::kPcapFileHeaderBytes <= record.size(); };
-  for (size_t start = data_index; has_space(start); start += 16) {
+  for (size_t start = CaptureFramer::kHeaderBytes; has_space(start); start += 16) {
     if (may_have_magic_number(&record[start])) [[unlikely]] {
       for (size_t index = start; index < start + 16 && has_space(index); ++index) {
         if (CaptureFramer::is_file_header(&record[index])) {
@@ -50,12 +52,6 @@ bool is_sent_as_payload(const CapturedPacket& captured, const uint8_t* header) {
   const uint8_t* const transport = packet.protocol == kTcp ? packet.tcp_header : payload.data() - kUdpHeaderBytes;
   return header == payload.data() || std::memcmp(header - 4, "\r\n\r\n", 4) == 0 ||
          has_valid_checksum(packet, {transport, std::to_address(payload.end())});
-}
-
-bool has_ip_header(const CapturedPacket& captured) {
-  DecodedPacket packet;
-  decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet);
-  return packet.ip_version != 0;
 }
 
 /// Whether the file whose header is at `index` continues after `record`.
@@ -94,11 +90,17 @@ std::optional<bool> is_cut_at(const CaptureParser& parser, ByteView bytes, Captu
   const int64_t inner_interval_ns = if_cut.time_ns - last_inner.time_ns;
   const bool continues_inner_file =
       last_inner.time_ns == CapturedPacket::kNoTime ||
-      (inner_interval_ns >= 0 && inner_interval_ns < std::abs(if_intact.time_ns - outer.time_ns));
+      (inner_interval_ns >= 0 && inner_interval_ns < kMaxOverlapNs + std::abs(if_intact.time_ns - outer.time_ns));
   return continues_inner_file && !is_sent_as_payload(outer, &bytes[index]);
 }
 
 }  // namespace
+
+bool has_ip_header(const CapturedPacket& captured) {
+  DecodedPacket packet;
+  decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet);
+  return packet.ip_version != 0;
+}
 
 std::optional<size_t> find_aligned_cut(const CaptureParser& parser, ByteView bytes, CaptureFramer::Record record) {
   const CaptureFramer& framer = parser.get_framer();
@@ -106,7 +108,7 @@ std::optional<size_t> find_aligned_cut(const CaptureParser& parser, ByteView byt
   if (interval_ns > 0 && interval_ns < kMinRestartNs) {
     return record.size;
   }
-  const size_t index = find_pcap_header(bytes.first(record.size), framer.get_pcap_record_header_bytes());
+  const size_t index = find_pcap_header(bytes.first(record.size));
   const std::optional<bool> is_cut = index < record.size ? is_cut_at(parser, bytes, record, index) : false;
   return is_cut.has_value() ? std::optional(*is_cut ? index : record.size) : std::nullopt;
 }

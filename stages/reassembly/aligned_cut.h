@@ -6,6 +6,9 @@
 
 namespace eagerpipe {
 
+/// Evidence that `captured` was read at the right position and with the right link type.
+bool has_ip_header(const CapturedPacket& captured);
+
 /// If a pcap file lacks exactly as many bytes as the next file's header and first records have, the framing stays
 /// valid: the cut packet looks like one that carries a capture. Its contents and the timestamps tell the two apart.
 ///

@@ -86,10 +86,16 @@ CaptureReader::Decision CaptureReader::judge_record(ByteView bytes, Record recor
   const uint32_t seconds = framer.load<uint32_t>(bytes.data());
   // A header that is itself cut or damaged can claim megabytes, for which a live input must not wait.
   const bool is_suspect = bytes.size() >= kHeaderBytes && !framer.is_plausible(bytes.data());
-  if (is_suspect && find_inner_record(bytes, record, state) == Answer::kYes &&
-      (scanned_bytes_ < kHeaderBytes || record.kind == Kind::kPcapHeader ||
-       (record.kind == Kind::kPcapPacket && record.size > CaptureFramer::kMaxPlausibleBytes))) [[unlikely]] {
-    return {Action::kSkipCut, scanned_bytes_, record};
+  if (is_suspect) [[unlikely]] {
+    // A record that may yet be skipped by one byte is not searched to its end, which would take quadratic time.
+    const bool is_searched_whole = record.kind == Kind::kPcapHeader ||
+                                   (record.kind == Kind::kPcapPacket &&
+                                    record.size > CaptureFramer::kMaxPlausibleBytes && state != InputState::kEnded);
+    const Record head{record.kind, std::min<uint32_t>(record.size, 2 * kHeaderBytes)};
+    if (find_inner_record(bytes, is_searched_whole ? record : head, state) == Answer::kYes &&
+        (is_searched_whole || scanned_bytes_ < kHeaderBytes)) {
+      return {Action::kSkipCut, scanned_bytes_, record};
+    }
   }
   if (record.size > bytes.size()) {
     return {state == InputState::kEnded ? Action::kSkipCut : Action::kWait, 1, record};
@@ -163,6 +169,13 @@ CaptureReader::Answer CaptureReader::check_record_start(ByteView bytes, InputSta
   // A packet's header is often plausible when it is read a byte too early.
   for (size_t index = 1; index < kHeaderBytes && index + kHeaderBytes <= bytes.size(); ++index) {
     if (framer.is_recognizable(&bytes[index], last_seconds_)) {
+      return Answer::kNo;
+    }
+  }
+  if (record.size <= bytes.size()) {
+    const CapturedPacket packet = parser_.parse_pcap_packet(bytes.first(record.size));
+    const bool has_usual_lengths = packet.bytes.size() == packet.wire_bytes && packet.wire_bytes % 256 != 0;
+    if (!has_usual_lengths && !has_ip_header(packet)) {
       return Answer::kNo;
     }
   }
