@@ -14,7 +14,8 @@ that opens on a delayed link starts with a small window. The stall is now about 
 
 **Still open.** The survivors' ports are saturated for 2 s while the backlog drains, and a frame then takes up to 0.8 s. Unaffected
 streams often miss 80% of a one-second window with its 0.5 s of grace: in 9 of 12 simulated seeds (0.60 to 0.82), and in 2 of 12 with
-one port of the same total rate. Under 5% of the bytes are duplicates in that time.
+one port of the same total rate. Under 5% of the bytes are duplicates in that time. On real processes, five of six runs kept
+80% (0.73 to 0.97), and no unaffected stream fell below it over five seconds in the four that were examined for that.
 
 | Tried for that, in the simulator | Seeds under 80% |
 | --- | --- |
