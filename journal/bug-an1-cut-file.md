@@ -20,6 +20,9 @@ misses aligned cuts. Trusting every embedded header would let any host change th
 found three mistakes in the first version: a timestamp near 0 counted as evidence, a wrong length that ended at the input's
 end counted as confirmed, and equal timestamps skipped the check for aligned cuts.
 
+Ten times as many seeds found misaligned headers that passed as records. One with a distant timestamp now needs an IP header
+or usual lengths. They also found a cut within the longer header of the modified format, which was parsed as a packet.
+
 **Remaining ambiguity.** After an aligned cut the bytes are a valid capture, so either reading can be wrong. A packet without
 a valid checksum that ends in a header of its own file's format, in the middle of its payload, gives an `error` event and a
 gap of those bytes.

@@ -128,7 +128,7 @@ CaptureReader::Decision CaptureReader::judge_aligned_record(ByteView bytes, Reco
       return {};
     }
     if (size && *size < record.size) {
-      return {Action::kReadCut, *size, record};
+      return {*size < get_framer().get_pcap_record_header_bytes() ? Action::kSkipCut : Action::kReadCut, *size, record};
     }
   }
   return {Action::kRead, record.size, record};

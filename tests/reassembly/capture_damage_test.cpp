@@ -68,7 +68,7 @@ std::vector<size_t> list_lost_packets(const ReassemblyReport& report, const Test
 }
 
 TEST(CaptureDamage, CutAtAnyOffsetCostsNoPacketOfTheNextFile) {
-  for (uint64_t seed = 0; seed < kFormatCount * kFormatCount; ++seed) {
+  for (uint64_t seed = 0; seed < 2 * kFormatCount * kFormatCount; ++seed) {
     std::mt19937_64 random(seed);
     const TestFile first = make_file(seed % kFormatCount, kFirstPort, kStartSeconds, random);
     const int64_t start_s = kStartSeconds + std::array{0, 5, 100'000}[random() % 3];
