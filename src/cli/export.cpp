@@ -111,8 +111,15 @@ void run_export(const ExportCommandOptions& options) {
   exporter.subscription = {.consumer_id = consumer.id, .tenant = consumer.tenant};
   const ExportSource source = bind_source(exporter.subscription, *target);
   // This list follows the storing of the source, so of two exporters that start together, one sees the other.
-  const ExportSources predecessors =
+  ExportSources predecessors =
       select_predecessors(list_sources(options.destination, map.cluster_id), consumer, map.consumers);
+  // A copy of this consumer's state under another name says nothing about what the destination has.
+  std::erase_if(predecessors, [&](const auto& entry) {
+    return !is_valid_name(entry.first) || entry.second->consumer_id == source.consumer_id;
+  });
+  for (const auto& [name, predecessor] : predecessors) {
+    print_diagnostic("eagerpipe: skipping what consumer {} has exported to this destination\n", name);
+  }
   exporter.is_first_consumer = source.consumer_id == consumer.id;
   catch_stop_signals();
   export_results(config, exporter, *target, Predecessors(predecessors, open_consumer_target), get_stop_flag());

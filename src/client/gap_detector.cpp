@@ -22,7 +22,8 @@ bool is_successor(const std::optional<ResultHeader>& previous, const ResultHeade
 }  // namespace
 
 void GapDetector::check_result(const ResultHeader& header) {
-  if (std::exchange(is_after_deletion_, false) && !is_successor(previous_result_, header)) {
+  if (std::exchange(is_after_deletion_, false) && (previous_result_ || !is_start_unknown_) &&
+      !is_successor(previous_result_, header)) {
     throw_gap_error();
   }
   previous_result_ = header;
@@ -33,6 +34,7 @@ void GapDetector::check_missing_results(const ResultsMissing& missing, bool is_c
   if (missing.cause != ResultsMissing::Cause::kDeleted) {
     return;
   }
+  is_start_unknown_ |= !is_caught_up;
   if (is_caught_up && has_stream_filter_) {
     is_after_deletion_ = true;
   } else if (is_caught_up || started_tenants_.contains({missing.cursor.partition, missing.stream.tenant})) {

@@ -25,6 +25,8 @@ class GapDetector {
   /// next result then decides.
   std::optional<ResultHeader> previous_result_;
   bool is_after_deletion_ = false;
+  /// A deletion preceded the read, so the first result may have any sequence.
+  bool is_start_unknown_ = false;
 };
 
 }  // namespace eagerpipe

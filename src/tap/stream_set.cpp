@@ -86,6 +86,9 @@ void StreamSet::update_holds() {
   };
   for (const Stream& stream : streams_ | std::views::filter(is_active)) {
     earliest_time = std::min(earliest_time, *stream.packet_time);
+    // Only the recent rate counts, so a sender that has caught up with its backlog soon holds nobody.
+    stream.first_packet_time =
+        std::max(stream.first_packet_time, *stream.packet_time - 2 * (now - stream.first_read_time));
     if (*stream.packet_time - stream.first_packet_time >= 2 * (now - stream.first_read_time - kMaxActiveIdleTime)) {
       earliest_replay_time = std::min(earliest_replay_time, *stream.packet_time);
     }

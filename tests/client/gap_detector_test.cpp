@@ -29,5 +29,15 @@ TEST(GapDetector, NextResultOfAFollowedStreamDecides) {
   EXPECT_THROW(detector.check_result(make_result(8)), Error);
 }
 
+TEST(GapDetector, FirstResultHasAKnownSequenceOnlyWithoutAnEarlierDeletion) {
+  GapDetector detector(true);
+  GapDetector late_detector(true);
+  late_detector.check_missing_results({}, false);
+  late_detector.check_missing_results({}, true);
+  detector.check_missing_results({}, true);
+  EXPECT_NO_THROW(late_detector.check_result(make_result(5)));
+  EXPECT_THROW(detector.check_result(make_result(5)), Error);
+}
+
 }  // namespace
 }  // namespace eagerpipe

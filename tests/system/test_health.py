@@ -1,8 +1,10 @@
 """`status`, `top`, `config check` and the metrics report what does not work."""
 
+import os
 import shutil
 import signal
 import subprocess
+import time
 import tomllib
 import urllib.error
 import urllib.request
@@ -107,6 +109,7 @@ def test_dropped_packet_is_counted(start_cluster, capture, tmp_path):
     directory = tmp_path / "rotated"
     directory.mkdir()
     (directory / "0.pcap").write_bytes(capture.read_bytes()[:-1])
+    os.utime(directory / "0.pcap", (time.time() - 7200,) * 2)  # No writer will complete it.
     generate_capture(directory / "1.pcap", 100_000, seed=7)
     cluster.run("send", directory, check=False)
     assert sum_ingress_metric(cluster, "ingress_dropped_packet_total") == 1
