@@ -84,7 +84,7 @@ void StreamSet::update_holds() {
   const auto is_active = [&](const Stream& stream) {
     return stream.packet_time && (stream.is_held || now - stream.read_time < kMaxActiveIdleTime);
   };
-  for (const Stream& stream : streams_ | std::views::filter(is_active)) {
+  for (Stream& stream : streams_ | std::views::filter(is_active)) {
     earliest_time = std::min(earliest_time, *stream.packet_time);
     // Only the recent rate counts, so a sender that has caught up with its backlog soon holds nobody.
     stream.first_packet_time =
