@@ -19,6 +19,8 @@ class CaptureScanner {
 
   /// The current file header or section header, and its interface descriptions.
   const Bytes& get_preamble() const { return preamble_; }
+  /// Follows a repeated preamble, so that the capture's cumulative drop counters continue.
+  Bytes encode_drop_counters() const { return reader_.encode_drop_counters(); }
   /// Of the latest and of the first packet; 0 before the first.
   int64_t get_time_ns() const { return time_ns_; }
   int64_t get_first_time_ns() const { return first_time_ns_; }

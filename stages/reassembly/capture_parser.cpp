@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "eagerpipe/serialization.h"
+
 namespace eagerpipe {
 namespace {
 
@@ -20,7 +22,9 @@ enum OptionCode : uint16_t {
   kInterfaceDropsOption = 5,
   kSystemDropsOption = 7,
   kTimeResolutionOption = 9,
-  kTimeOffsetOption = 14
+  kTimeOffsetOption = 14,
+  /// A code for local use: an interface's packet_block_drop_count and reported_drop_count.
+  kDropCountersOption = 0xe9d0
 };
 
 }  // namespace
@@ -130,9 +134,33 @@ void CaptureParser::report_drop_total(Interface& interface, uint64_t total) {
 void CaptureParser::parse_statistics_block(ByteView body) {
   constexpr size_t kFixedBytes = 12;
   if (body.size() >= kFixedBytes && framer_.load<uint32_t>(body.data()) < interfaces_.size()) {
-    report_drop_total(interfaces_[framer_.load<uint32_t>(body.data())],
-                      sum_drop_options(body.subspan(kFixedBytes), {kInterfaceDropsOption, kSystemDropsOption}));
+    Interface& interface = interfaces_[framer_.load<uint32_t>(body.data())];
+    const ByteView options = body.subspan(kFixedBytes);
+    read_options(options, [&](uint16_t code, ByteView value) {
+      if (code == kDropCountersOption && value.size() == 16) {
+        interface.packet_block_drop_count = framer_.load<uint64_t>(value.data());
+        interface.reported_drop_count = framer_.load<uint64_t>(&value[8]);
+      }
+    });
+    report_drop_total(interface, sum_drop_options(options, {kInterfaceDropsOption, kSystemDropsOption}));
   }
+}
+
+Bytes CaptureParser::encode_drop_counters() const {
+  constexpr uint32_t kBlockBytes = 48;
+  Bytes blocks;
+  // Loading a native value converts it to the section's byte order.
+  const auto append_fields = [&](auto... values) {
+    ByteWriter{blocks}(framer_.load<decltype(values)>(encode(values).data())...);
+  };
+  for (uint32_t index = 0; index < interfaces_.size(); ++index) {
+    if (const Interface& interface = interfaces_[index]; interface.reported_drop_count > 0) {
+      append_fields(uint32_t{kStatisticsBlock}, kBlockBytes, index, uint64_t{0}, uint16_t{kDropCountersOption},
+                    uint16_t{16}, interface.packet_block_drop_count, interface.reported_drop_count,
+                    uint32_t{kEndOfOptions}, kBlockBytes);
+    }
+  }
+  return blocks;
 }
 
 CaptureParser::Outcome CaptureParser::parse_packet_block(ByteView body, bool is_obsolete_type, CapturedPacket& packet) {

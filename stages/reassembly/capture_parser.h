@@ -58,6 +58,9 @@ class CaptureParser {
   /// The packets that pcapng blocks have declared as dropped since the last call.
   uint64_t take_dropped_packet_count() { return std::exchange(dropped_packet_count_, 0); }
 
+  /// Statistics blocks that, after the section's header and interfaces, give another parser this one's drop counters.
+  Bytes encode_drop_counters() const;
+
   size_t get_state_bytes() const { return interfaces_.size() * sizeof(Interface); }
 
   template <class Archive>

@@ -58,6 +58,7 @@ class CaptureReader {
   bool needs_file_header() const { return is_searching_ && get_framer().get_format() == CaptureFormat::kUnknown; }
   const CaptureFramer& get_framer() const { return parser_.get_framer(); }
   uint64_t take_dropped_packet_count() { return parser_.take_dropped_packet_count(); }
+  Bytes encode_drop_counters() const { return parser_.encode_drop_counters(); }
   size_t get_state_bytes() const { return get_buffered().size() + parser_.get_state_bytes(); }
 
   /// The part that every snapshot version starts with.

@@ -1,6 +1,7 @@
 """`send --listen --follow` with many or concurrent senders."""
 
 import socket
+import struct
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -62,6 +63,35 @@ def test_concurrent_replays_of_different_times_split_no_flow(cluster: Cluster) -
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == 0
     assert len(cluster.read_results(1, "--event-type", "flow")) == 2
+
+
+def build_block(byte_order: str, block_type: int, body: bytes) -> bytes:
+    body += bytes(-len(body) % 4)
+    size = struct.pack(byte_order + "I", len(body) + 12)
+    return struct.pack(byte_order + "I", block_type) + size + body + size
+
+
+@pytest.mark.parametrize("byte_orders", ["<<", "<>"])
+def test_drop_counters_of_concurrent_connections_count_once(cluster: Cluster, byte_orders: str) -> None:
+    tap = start_listener(cluster)
+    with open_connection(cluster) as first, open_connection(cluster) as second:
+        for drop_total in (10, 20, 30):
+            for connection, order in zip((first, second), byte_orders, strict=True):
+                name = f"query{drop_total}-{connection.fileno()}"
+                frame = build_record(name, 0)[16:]
+                prefix = struct.pack(order + "III", 0, *divmod(time.time_ns() // 1000, 1 << 32))
+                blocks = [
+                    (0x0A0D0D0A, struct.pack(order + "IHHq", 0x1A2B3C4D, 1, 0, -1)),
+                    (1, struct.pack(order + "HHI", PCAP_HEADER[20], 0, 0)),
+                    (5, prefix + struct.pack(order + "HHQI", 5, 8, drop_total, 0)),
+                    (6, prefix + struct.pack(order + "II", len(frame), len(frame)) + frame),
+                ][0 if drop_total == 10 else 2 :]
+                connection.sendall(b"".join(build_block(order, *block) for block in blocks))
+                wait_for_query(cluster, name)
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    events = cluster.read_results(1, "--event-type", "chunk")
+    assert sum(event["chunk"]["dropped_packet_count"] for event in events) == 60
 
 
 def test_two_quiet_connections_have_quiet_time(cluster: Cluster) -> None:
