@@ -26,7 +26,7 @@ std::string describe_missing_results(const ResultsMissing& missing) {
                                                  stream.tenant, fmt::gmtime(missing.wall_time_s)));
     case ResultsMissing::Cause::kRecovered:
       return fmt::format(
-          "sink partition {} was recovered with data loss, or restored from a backup: earlier results may be missing, "
+          "partition {} was recovered with data loss, or restored from a backup: earlier results may be missing, "
           "or may come again",
           missing.cursor.partition);
     default:

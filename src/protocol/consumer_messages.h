@@ -25,7 +25,7 @@ struct PartitionCursor {
   }
 };
 
-/// The credential's tenant restricts the results further.
+/// The credential's tenant restricts the results further. Without any appended field, the client gets no pieces.
 struct Subscribe {
   static constexpr uint8_t kType = 1;
 
@@ -132,9 +132,8 @@ struct ResultsMissing {
   enum class Cause : uint8_t {
     /// The sink has deleted the results of `stream.tenant` up to `cursor`, which it had stored by `wall_time_s`.
     kDeleted,
-    /// The partition was recovered or restored with a possible loss of data. Results before `cursor` may be missing,
-    /// and lost ones
-    /// that ingress could compute again come after it.
+    /// The sink or ingress partition was recovered or restored with a possible loss of data. Results before `cursor`
+    /// may be missing, and lost ones that ingress could compute again come after it.
     kRecovered,
     /// All or part of each result of `stream` from `first_sequence` to `last_sequence` is lost.
     kLost,

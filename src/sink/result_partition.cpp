@@ -15,6 +15,9 @@ using Kind = SinkEntryKind;
 
 /// An entry has four releases, and a fence needs one for its predecessor.
 constexpr size_t kStreamCountPerFence = 3;
+/// A fence lists up to this many ended streams, and all partitions' lists take at most this part of a log's capacity.
+constexpr uint64_t kMaxEndedStreamCount = 64;
+constexpr uint64_t kEndedStreamsDivisor = 16;
 
 uint64_t get_log_bytes(uint64_t payload_bytes, size_t entry_count = 1) {
   return payload_bytes + entry_count * kEntryChargeBytes;
@@ -68,7 +71,7 @@ void ResultPartition::load_entry(const EntryView& entry) {
   const Kind kind = get_sink_entry_kind(entry.key);
   if (entry.metadata.empty()) {
     if (kind == Kind::kTrim) {
-      trims_[entry.key] = {.last_index = entry.index};
+      trims_.try_emplace(entry.key, TrimEntry{.last_index = entry.index});
     }
   } else if (kind == Kind::kStream) {
     const auto state = decode<StreamEntry>(entry.metadata);
@@ -84,9 +87,31 @@ void ResultPartition::load_entry(const EntryView& entry) {
     EntryIndex& cursor = cursors_[entry.key >> kConsumerIdShift];
     cursor = std::max(cursor, decode<EntryIndex>(entry.metadata));
   } else if (kind == Kind::kTrim) {
-    trims_[entry.key] = decode<TrimEntry>(entry.metadata);
+    load_trims(entry);
   } else if (kind == Kind::kPartitionFence) {
-    fence_ = std::max(fence_, decode<StreamEpoch>(entry.metadata));
+    auto fence = decode<FenceEntry>(entry.metadata);
+    fence_ = {std::max(fence_.epoch, fence.epoch), std::move(fence.ended_streams)};
+  } else if (kind == Kind::kIngressRecovery) {
+    ingress_history_ = std::max(ingress_history_, decode<uint64_t>(entry.metadata));
+    ingress_recovery_index_ = entry.index;
+    last_gap_index_ = std::max(last_gap_index_, entry.index);
+  }
+}
+
+void ResultPartition::load_trims(const EntryView& entry) {
+  for (ByteReader reader(entry.metadata); !reader.get_remaining().empty();) {
+    TrimEntry trim;
+    reader(trim);
+    trim_blocks_.add_tenant(entry.key, trim.tenant);
+    trims_[get_tenant_key(trim.tenant, Kind::kTrim)] = trim;
+  }
+}
+
+void ResultPartition::record_ingress_recovery() {
+  const uint64_t history = context_.map.get().ingress_partitions[id_].history;
+  if (history > ingress_history_ &&
+      append_entry({.key = static_cast<uint64_t>(Kind::kIngressRecovery), .metadata = encode(history)}) != 0) {
+    ingress_history_ = history;
   }
 }
 
@@ -163,6 +188,10 @@ ResultPartition::Commit ResultPartition::apply(const EntryView& entry) {
     update_accounts();
     return {.consumer_id = entry.key >> kConsumerIdShift};
   }
+  if (kind == Kind::kIngressRecovery) {
+    load_entry(entry);
+    return {.has_new_gap = true};
+  }
   if (kind == Kind::kStream) {
     SinkStream* stream = find_stream(entry.key);
     if (stream != nullptr) {
@@ -203,6 +232,15 @@ const ResultRecord& ResultPartition::add_record(SinkStream& stream, const EntryV
   records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset,
                      static_cast<uint32_t>(entry.payload_bytes), result.wall_time_s, result.position.piece_index,
                      result.is_last, result.is_partial(), result.continues_line, follows_lost_results});
+  if (result.position.piece_index == 0 && result.is_partial()) {
+    split_results_[{stream.id, result.position.sequence}] = {{{0, entry.index}}};
+  } else if (result.position.piece_index > 0) {
+    const auto split = split_results_.find({stream.id, result.position.sequence});
+    if (split != split_results_.end() && split->second.piece_indexes.size() == result.position.piece_index) {
+      split->second.piece_indexes[result.result_offset] = entry.index;
+      split->second.is_complete = !result.is_partial();
+    }
+  }
   set_unread_bytes(results, results.unread_bytes + get_log_bytes(entry.payload_bytes));
   return records.back();
 }
@@ -239,6 +277,10 @@ SinkStream& ResultPartition::get_stream(uint64_t stream_id, const StreamInfo& in
     stream.info = info;
     stream.first_index = log_.get_next_index(id_);
     stream.tenant = &accounts_.get_account(info.tenant);
+    if (const auto ended = std::ranges::find(fence_.ended_streams, stream_id, &EndedStream::id);
+        ended != fence_.ended_streams.end()) {
+      advance_stream(stream, {ended->result_count}, {}, true);
+    }
     stream.expected.emplace();
     stream.tenant->stream_entry_bytes += get_stream_entry_bytes(info);
     stream_entry_bytes_[info.tenant] += get_stream_entry_bytes(info);
@@ -346,13 +388,24 @@ const ResultRecord* ResultPartition::find_next_result(const std::string& tenant,
   return next;
 }
 
+const SplitResult* ResultPartition::find_split_result(const ResultRecord& piece) const {
+  const auto split = split_results_.find({piece.stream->id, piece.sequence});
+  if (split == split_results_.end()) {
+    return nullptr;
+  }
+  const ResultPosition next{piece.sequence, static_cast<uint32_t>(split->second.piece_indexes.size())};
+  return split->second.is_complete || piece.stream->committed == next ? &split->second : nullptr;
+}
+
 std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& tenant, EntryIndex index) const {
   if (index >= last_gap_index_) {
     return std::nullopt;
   }
   std::optional<ResultsMissing> next;
-  if (index < recovery_index_) {
-    next = {.cause = ResultsMissing::Cause::kRecovered, .cursor = {id_, recovery_index_}};
+  for (const EntryIndex recovery_index : {recovery_index_, ingress_recovery_index_}) {
+    if (index < recovery_index && (!next || recovery_index < next->cursor.index)) {
+      next = {.cause = ResultsMissing::Cause::kRecovered, .cursor = {id_, recovery_index}};
+    }
   }
   const uint64_t tenant_key = get_tenant_key(tenant, Kind::kTrim);
   for (const auto& [key, trim] : trims_) {
@@ -467,6 +520,11 @@ bool ResultPartition::awaits_comparison(const SinkStream& stream) const {
           (!stream.is_compared && context_.loop.get_time() - load_time_ < kFullLogTimeout));
 }
 
+bool ResultPartition::starts_unread_result(const ResultRecord& record, EntryIndex index) const {
+  const SplitResult* split = record.is_partial && record.piece_index == 0 ? find_split_result(record) : nullptr;
+  return split != nullptr && split->is_complete && split->piece_indexes.rbegin()->second > index;
+}
+
 size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& results, Duration retention,
                                      EntryIndex max_index, size_t max_count) {
   EntryIndex expired_index = 0;
@@ -476,11 +534,12 @@ size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& r
     }
     expired_index = index;
   }
+  max_index = std::min(max_index, expired_index);
   Records& records = results.records;
   size_t count = 0;
   for (; count < std::min(records.size(), max_count); ++count) {
     const ResultRecord& record = records[count];
-    if (record.index > std::min(expired_index, max_index) || awaits_comparison(*record.stream) ||
+    if (record.index > max_index || starts_unread_result(record, max_index) || awaits_comparison(*record.stream) ||
         (ResultPosition{record.sequence, record.piece_index} >= record.stream->logged &&
          append_stream_entry(*record.stream) == 0)) {
       break;
@@ -491,9 +550,17 @@ size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& r
   }
   const TrimEntry trim{tenant, records[count - 1].index, records[count - 1].wall_time_s};
   const uint64_t key = get_tenant_key(tenant, Kind::kTrim);
-  if (append_entry({key, encode(trim), {{get_tenant_key(tenant, Kind::kResult), trim.last_index + 1}}}) == 0) {
+  const uint64_t block_key = trim_blocks_.choose_block(tenant);
+  const Bytes metadata = trim_blocks_.encode_block(block_key, trim, trims_);
+  EntryHeader header{block_key, metadata, {{get_tenant_key(tenant, Kind::kResult), trim.last_index + 1}}};
+  if (block_key != key) {
+    // A trim of version 0.1.0 is in no block.
+    header.releases.push_back({key, log_.get_next_index(id_)});
+  }
+  if (append_entry(std::move(header)) == 0) {
     return 0;
   }
+  trim_blocks_.add_tenant(block_key, tenant);
   trims_[key] = trim;
   results.read_times.erase(results.read_times.begin(), results.read_times.upper_bound(trim.last_index));
   last_gap_index_ = std::max(last_gap_index_, trim.last_index);
@@ -502,6 +569,7 @@ size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& r
     stream.retained_bytes -= get_log_bytes(records.front().byte_count);
     update_idle_list(stream);
     first_lost_sequences_.erase(records.front().index);
+    split_results_.erase({stream.id, records.front().sequence});
   }
   return count;
 }
@@ -545,22 +613,32 @@ std::vector<uint64_t> ResultPartition::take_unrouted_streams(size_t max_count) {
 void ResultPartition::release_streams(const FinishedStreams& finished) {
   std::vector<const SinkStream*> streams;
   // A former ingress primary may still have a route for a stream that its successor has finished.
-  StreamEpoch fence = std::max(fence_, StreamEpoch{finished.epoch.partition_epoch, 0});
+  FenceEntry fence{std::max(fence_.epoch, StreamEpoch{finished.epoch.partition_epoch, 0}), fence_.ended_streams};
   for (const uint64_t stream_id : std::set(finished.stream_ids.begin(), finished.stream_ids.end())) {
     // A former ingress primary does not know the streams that its successor has created.
     if (const SinkStream* stream = find_stream(stream_id);
         stream != nullptr && stream->is_linked() && stream->epoch < finished.epoch) {
       streams.push_back(stream);
-      fence = std::max(fence, stream->epoch);
+      fence.epoch = std::max(fence.epoch, stream->epoch);
     }
   }
-  const Bytes metadata = encode(fence);
+  const uint64_t list_bytes =
+      log_.get_capacity_bytes() / kEndedStreamsDivisor / context_.map.get().sink_partitions.size();
+  const uint64_t max_ended_count = std::min(kMaxEndedStreamCount, list_bytes / sizeof(EndedStream));
   for (std::span rest(streams); !rest.empty();) {
     const auto batch = rest.first(std::min(rest.size(), kStreamCountPerFence));
-    EntryHeader header{.key = static_cast<uint64_t>(Kind::kPartitionFence), .metadata = metadata};
+    EntryHeader header{.key = static_cast<uint64_t>(Kind::kPartitionFence)};
     for (const SinkStream* stream : batch) {
       header.releases.push_back({stream->id, log_.get_next_index(id_)});
+      if (stream->is_ended) {
+        fence.ended_streams.push_back({stream->id, stream->committed.sequence});
+      }
     }
+    while (fence.ended_streams.size() > max_ended_count) {
+      fence.ended_streams.erase(fence.ended_streams.begin());
+    }
+    const Bytes metadata = encode(fence);
+    header.metadata = metadata;
     if (append_entry(std::move(header)) == 0) {
       return;
     }

@@ -11,6 +11,7 @@
 #include "routing/role.h"
 #include "sink/result_space.h"
 #include "sink/sink_entries.h"
+#include "sink/trim_blocks.h"
 
 namespace eagerpipe {
 
@@ -70,6 +71,13 @@ struct ResultRecord {
   bool follows_lost_results;
 };
 
+/// A result in pieces, all of whose committed pieces are retained.
+struct SplitResult {
+  /// The index of each piece, by its offset in the result.
+  std::map<uint64_t, EntryIndex> piece_indexes;
+  bool is_complete = false;
+};
+
 /// One tenant's committed results in one partition. It exists at least as long as the tenant has streams there.
 struct TenantResults {
   TenantAccount* account = nullptr;
@@ -94,6 +102,7 @@ class ResultPartition : public WaitListHook<> {
     /// The result's bytes, or empty if they must be read from the log.
     Slice cached_payload;
     uint64_t consumer_id = 0;
+    bool has_new_gap = false;
   };
 
   /// The members that appending and committing a result use are within this many bytes.
@@ -118,7 +127,7 @@ class ResultPartition : public WaitListHook<> {
   SinkStream& get_stream(uint64_t stream_id, const StreamInfo& info);
   size_t get_stream_count() const { return streams_.size(); }
   /// Routes up to this epoch are refused, whatever their stream.
-  StreamEpoch get_fence() const { return fence_; }
+  StreamEpoch get_fence() const { return fence_.epoch; }
   void set_route(SinkStream& stream, SinkRoute* route);
   /// Returns 0 if the log cannot take the entry now.
   EntryIndex append_stream_entry(SinkStream& stream);
@@ -134,6 +143,8 @@ class ResultPartition : public WaitListHook<> {
 
   /// The first committed result after `index`. It is valid until the next commit or release.
   const ResultRecord* find_next_result(const std::string& tenant, EntryIndex index) const;
+  /// The result of which `piece` is a part; null if a piece is deleted or lost.
+  const SplitResult* find_split_result(const ResultRecord& piece) const;
   /// The deletion or recovery with the lowest cursor after `index`.
   std::optional<ResultsMissing> find_next_gap(const std::string& tenant, EntryIndex index) const;
   /// Whether `index` is one that the partition has skipped at a start from its disks. A reader with that cursor has had
@@ -161,6 +172,8 @@ class ResultPartition : public WaitListHook<> {
   std::vector<uint64_t> take_idle_streams(Duration min_idle_time, size_t max_count);
   void release_streams(const FinishedStreams& finished);
 
+  /// Logs the latest recovery of the ingress partition, unless that is done or the log cannot take the entry now.
+  void record_ingress_recovery();
   /// Every few seconds, returns the next `max_count` streams that have neither a route nor their last result.
   std::vector<uint64_t> take_unrouted_streams(size_t max_count);
 
@@ -174,6 +187,7 @@ class ResultPartition : public WaitListHook<> {
   /// The index above which the current history continued when the map's `offset` was set.
   EntryIndex get_start_index(uint64_t PartitionInfo::*offset) const;
   void load_entry(const EntryView& entry);
+  void load_trims(const EntryView& entry);
   void load_result(const EntryView& entry);
   void bound_old_trims();
   /// Completes `entry`. The header's metadata is valid until this thread's next call.
@@ -188,6 +202,8 @@ class ResultPartition : public WaitListHook<> {
   EntryIndex append_entry(EntryHeader header);
   /// Whether the stream's results are kept beyond their retention, for the comparison with a replay.
   bool awaits_comparison(const SinkStream& stream) const;
+  /// Whether `record` starts a complete result that ends after `index`. A reader may need all its pieces at once.
+  bool starts_unread_result(const ResultRecord& record, EntryIndex index) const;
   size_t trim_results(const std::string& tenant, TenantResults& results, Duration retention, EntryIndex max_index,
                       size_t max_count);
   static Records::const_iterator find_after(const Records& records, EntryIndex index);
@@ -202,7 +218,10 @@ class ResultPartition : public WaitListHook<> {
   EntryIndex committed_index_ = 0;
   /// The index at which the latest recovery has started a new history; 0 if there was none.
   EntryIndex recovery_index_ = 0;
-  StreamEpoch fence_;
+  FenceEntry fence_;
+  /// The ingress history in the newest appended entry, and the index of the newest committed one.
+  uint64_t ingress_history_ = 0;
+  EntryIndex ingress_recovery_index_ = 0;
   /// When take_unrouted_streams continues, and from which identifier.
   TimePoint unrouted_scan_time_;
   uint64_t unrouted_scan_id_ = 0;
@@ -214,8 +233,11 @@ class ResultPartition : public WaitListHook<> {
   std::map<std::string, uint64_t> stream_entry_bytes_;
   /// By tenant.
   std::map<std::string, TenantResults> results_;
-  /// The newest trim of each tenant, by its entry's key.
+  /// The newest trim of each tenant, by its tenant key.
   std::map<uint64_t, TrimEntry> trims_;
+  TrimBlocks trim_blocks_;
+  /// By stream identifier and sequence.
+  std::map<std::pair<uint64_t, uint64_t>, SplitResult> split_results_;
   /// The highest index of a trim or recovery. A reader from there on misses nothing.
   EntryIndex last_gap_index_ = 0;
   /// By the index of a result that follows lost ones, the first lost sequence.

@@ -68,9 +68,11 @@ void Sink::apply_map() {
     shard_count += node.role == kSinkRole && node.is_running() ? node.shards.size() : 0;
   }
   result_interval_ = std::min<Duration>(kResultIntervalPerShard * shard_count, kMaxResultInterval);
-  if (accounts_.set_consumers(context_.map.get().consumers)) {
-    for (const auto& partition : partitions_) {
-      if (partition != nullptr) {
+  const bool have_consumers_changed = accounts_.set_consumers(context_.map.get().consumers);
+  for (const auto& partition : partitions_) {
+    if (partition != nullptr) {
+      partition->record_ingress_recovery();
+      if (have_consumers_changed) {
         partition->update_accounts();
       }
     }
@@ -98,6 +100,7 @@ void Sink::report_later(SinkRoute& route) {
 
 void Sink::on_partition_acquired(PartitionId id) {
   partitions_[id] = std::make_unique<ResultPartition>(context_, log_, accounts_, id);
+  partitions_[id]->record_ingress_recovery();
   retry_task_.schedule();
 }
 
@@ -144,6 +147,8 @@ void Sink::on_committed(PartitionId id, const EntryView& entry) {
       subscription->handle_new_result(id, *commit.result, commit.cached_payload);
     } else if (commit.consumer_id != 0) {
       subscription->handle_cursor_commit(id, commit.consumer_id);
+    } else if (commit.has_new_gap) {
+      subscription->handle_new_gap(id);
     }
   }
   if (commit.consumer_id != 0 && is_space_needed(compute_retention_usage(id))) {
@@ -188,6 +193,7 @@ size_t Sink::release_when_writable(ResultPartition& partition, size_t max_count)
       // Expiry alone is no reason to leave a gap in a read.
       max_index = is_space_needed(usage) ? max_index : std::min(max_index, subscription->get_active_position(id));
     }
+    partition.record_ingress_recovery();
     count = partition.release_results(scale_retention(settings_.retention, usage), max_index, max_count);
     query_finished_streams(partition);
   }

@@ -19,10 +19,11 @@ enum class SinkEntryKind : uint8_t {
   kResult = 1,
   /// The metadata is the consumer's committed EntryIndex.
   kCursor = 2,
+  /// The metadata is the TrimEntry of one or more tenants.
   kTrim = 3,
-  /// Releases finished streams. The metadata is the StreamEpoch up to which the partition refuses every route, so that
-  /// a late route cannot create one of them again.
   kPartitionFence = 4,
+  /// The metadata is a PartitionInfo::history of the ingress partition. Readers learn of that recovery at this index.
+  kIngressRecovery = 5,
 };
 
 inline constexpr int kConsumerIdShift = 3;
@@ -148,6 +149,30 @@ struct TrimEntry {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(tenant, last_index, wall_time_s);
+  }
+};
+
+struct EndedStream {
+  uint64_t id = 0;
+  uint64_t result_count = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(id, result_count);
+  }
+};
+
+/// Releases finished streams.
+struct FenceEntry {
+  /// The partition refuses every route up to this epoch, so that a late route cannot create one of them again.
+  StreamEpoch epoch;
+  /// The latest released streams, oldest first. A recovery of ingress can bring them back with a newer epoch.
+  std::vector<EndedStream> ended_streams;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(epoch);
+    serialize_appended(archive, ended_streams);
   }
 };
 

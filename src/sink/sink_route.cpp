@@ -200,8 +200,9 @@ bool SinkRoute::claim_stream() {
   stream.epoch = open_->epoch;
   stream.pipeline_version = std::max(stream.pipeline_version, open_->pipeline_version);
   stream.analysis_revision = open_->analysis_revision;
-  if (assignment.history != 0 && stream.appended.sequence < open_->result_count) {
-    // The fence entry records the results that a recovery has lost as committed, so that the stream continues.
+  const bool is_recovered = assignment.history != 0 || context.map.get().ingress_partitions[partition_id_].history != 0;
+  if (is_recovered && stream.appended.sequence < open_->result_count) {
+    // The fence entry records lost or forgotten results as committed, so that the stream continues.
     stream.appended = {open_->result_count};
     stream.prefix = {};
   }

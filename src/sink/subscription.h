@@ -29,6 +29,7 @@ class Subscription final : LinkHandler, SenderHandler {
   }
   /// A reader that has caught up gets `cached_payload`, if that is the whole result, without a read of the log.
   void handle_new_result(PartitionId partition, const ResultRecord& result, const Slice& cached_payload);
+  void handle_new_gap(PartitionId partition);
   /// The position in `partition` of a read that is behind and advancing, or else the maximum.
   EntryIndex get_active_position(PartitionId partition) const;
   void handle_cursor_commit(PartitionId partition, uint64_t consumer_id);
@@ -56,6 +57,8 @@ class Subscription final : LinkHandler, SenderHandler {
     ResultHeader header;
     /// It precedes the header, or replaces it if it advances the cursor.
     std::unique_ptr<ResultsMissing> missing;
+    /// Of a joined result: see SplitResult.
+    std::map<uint64_t, EntryIndex> piece_indexes;
     uint64_t read_offset = 0;
     /// The next unsent bytes, for which the channel has room. Only the last transfer has more bytes than these.
     uint64_t reserved_bytes = 0;
@@ -71,6 +74,13 @@ class Subscription final : LinkHandler, SenderHandler {
     TimePoint request_time;
     /// The cursor's index if it was outside the partition's indexes, and otherwise 0.
     EntryIndex unknown_index = 0;
+  };
+
+  /// A reader whose next piece cannot be joined now. It counts as queued.
+  struct JoinWait {
+    /// When the result last had space to grow.
+    TimePoint progress_time;
+    ResultPosition committed;
   };
 
   struct PendingCursor {
@@ -111,6 +121,10 @@ class Subscription final : LinkHandler, SenderHandler {
   void start_transfers();
   /// Moves `reader` past the partition's next result or gap. Returns what to send for it, which may be nothing.
   std::unique_ptr<Transfer> advance_reader(const ResultPartition& partition, Reader& reader);
+  /// Whether a reader that gets whole results must stay before `result`, so that its cursor lets no piece be deleted.
+  bool must_wait_for_pieces(const ResultPartition& partition, const ResultRecord* result) const;
+  /// Continues the readers that need not wait any more. Returns why one of the others never can, or nothing.
+  std::string check_join_waits();
   void start_read(Transfer& transfer);
   template <class Message>
   void send_partition_list(std::set<PartitionId>& partitions);
@@ -120,6 +134,9 @@ class Subscription final : LinkHandler, SenderHandler {
   std::unique_ptr<Link> link_;
   std::unique_ptr<ChannelSender> channel_;
   Subscribe request_;
+  /// The request has no optional field, so the client may be of version 0.1.0, which takes each piece for a result.
+  bool joins_pieces_ = false;
+  std::map<PartitionId, JoinWait> join_waits_;
 
   absl::flat_hash_map<PartitionId, Reader> readers_;
   absl::flat_hash_map<PartitionId, UnprovedRead> unproved_reads_;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "sink/sink_entries.h"
 #include "tests/sink/sink_fixture.h"
 
@@ -33,6 +35,27 @@ class MissingResultsTest : public SinkFixture {
     log_.backup_bytes = log_.capacity_bytes;
     simulation_.run_for(1s);
     log_.backup_bytes = 0;
+  }
+
+  /// Streams 1 to `stream_count` end with their first result, and ingress confirms that.
+  void finish_and_release_streams(uint64_t stream_count) {
+    for (uint64_t number = 1; number <= stream_count; ++number) {
+      ScriptedRoute& route = open_route(describe_route(number));
+      route.send_result({.is_last = true}, "0\n");
+      ASSERT_TRUE(wait_until([&] { return route.progress.committed_count == 1; }));
+      finished_stream_ids_.insert(route.open.stream_id);
+    }
+    routes_.clear();
+    consume_results();
+    delete_committed_results();
+    ASSERT_TRUE(wait_until([&] { return get_status()["stored_stream_count"] == 0; }, 1min));
+    simulation_.run_for(1s);
+  }
+
+  void recover_ingress() {
+    ++ingress_history_;
+    set_map(0);
+    simulation_.run_for(100ms);
   }
 
   void recover_partition(const std::function<bool(EntryIndex)>& is_lost) {
@@ -178,6 +201,82 @@ TEST_F(MissingResultsTest, CursorBeyondTheEndIsNotServed) {
   simulation_.run_for(1s);
   EXPECT_FALSE(reader.is_caught_up);
   EXPECT_EQ(reader.client.count_unavailable_partitions(), 1);
+}
+
+TEST_F(MissingResultsTest, EachReaderIsToldOfAnIngressRecoveryOnce) {
+  const RecordingReader& following_reader = read_retained_results();
+  recover_ingress();
+  store_results(0, 1);
+  reload_partition();
+  simulation_.run_for(10s);
+  ASSERT_EQ(following_reader.missing_results.size(), 1);
+  const ResultsMissing& notice = following_reader.missing_results[0];
+  EXPECT_EQ(notice.cause, Cause::kRecovered);
+  EXPECT_EQ(following_reader.headers.size(), 1);
+  EXPECT_EQ(read_retained_results().missing_results.size(), 1);
+  EXPECT_TRUE(read_retained_results({.start_cursors = {notice.cursor}}).missing_results.empty());
+  recover_ingress();
+  EXPECT_EQ(following_reader.missing_results.size(), 2);
+}
+
+TEST_F(MissingResultsTest, ReleasedStreamThatARecoveryBringsBackHasEnded) {
+  finish_and_release_streams(10);
+  reload_partition();
+  recover_ingress();
+  const RouteAttached attached = open_route(describe_route(1)).attached.value();
+  EXPECT_EQ(attached.committed_count, 1);
+  EXPECT_TRUE(attached.is_ended);
+}
+
+TEST_F(MissingResultsTest, ForgottenStreamThatARecoveryBringsBackContinuesAtItsCheckpoint) {
+  recover_ingress();
+  store_results(5, 6);
+  EXPECT_EQ(read_retained_results().texts["1"], "5\n");
+}
+
+TEST_F(MissingResultsTest, DeletionsOfManyTenantsShareEntries) {
+  constexpr size_t kTenantCount = 200;
+  consumers_[0].tenant.clear();
+  set_map(0);
+  const RecordingReader& consumer = start_reader({.subscription = {kConsumerId}});
+  for (uint64_t sequence = 0; sequence < 2; ++sequence) {
+    for (size_t number = 1; number <= kTenantCount; ++number) {
+      open_route(describe_route(number, fmt::format("tenant{}", number))).send_result({.sequence = sequence}, "0\n");
+    }
+    simulation_.run_for(1s);
+    delete_committed_results();
+    reload_partition();
+  }
+  const auto is_trim = [](const auto& entry) { return get_sink_entry_kind(entry.second.key) == SinkEntryKind::kTrim; };
+  EXPECT_LE(std::ranges::count_if(log_.entries, is_trim), kTenantCount / 20);
+  ASSERT_EQ(consumer.headers.size(), 2 * kTenantCount);
+  const std::vector<ResultsMissing> notices = read_retained_results().missing_results;
+  ASSERT_EQ(notices.size(), kTenantCount);
+  for (size_t index = 0; index < kTenantCount; ++index) {
+    EXPECT_EQ(notices[index].stream.tenant, consumer.headers[kTenantCount + index].stream.tenant);
+    EXPECT_EQ(notices[index].cursor.index, consumer.headers[kTenantCount + index].cursor.index);
+  }
+}
+
+using SinkKnownIssue = MissingResultsTest;
+
+TEST_F(SinkKnownIssue, StreamThatARecoveryBringsBackAfterManyLaterOnesHasEnded) {
+  finish_and_release_streams(100);
+  recover_ingress();
+  const RouteAttached attached = open_route(describe_route(1)).attached.value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(attached.is_ended), "is_ended");
+}
+
+TEST_F(SinkKnownIssue, FormerTenantTakesNoLogSpace) {
+  finish_and_release_streams(1);
+  consumers_.clear();
+  set_map(0);
+  log_.backup_bytes = log_.capacity_bytes;
+  simulation_.run_for(1min);
+  const auto names_tenant = [](const auto& entry) {
+    return to_text(entry.second.metadata).find("acme") != std::string_view::npos;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::none_of(log_.entries, names_tenant)), "names_tenant");
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "sink/sink_entries.h"
 #include "tests/sink/sink_fixture.h"
 
@@ -180,6 +182,17 @@ TEST_F(PiecesTest, MalformedInputThatTheTimerReadsClosesOnlyItsRoute) {
   ASSERT_TRUE(wait_until([&] { return route.reset.has_value(); }));
   EXPECT_EQ(route.reset->message, "result 5 precedes result 1");
   EXPECT_EQ(open_route(describe_route(1)).attached->committed_count, 1);
+}
+
+using PiecesKnownIssue = PiecesTest;
+
+TEST_F(PiecesKnownIssue, ReaderWithOnlyItsCursorGetsTheRestOfACutLine) {
+  RecordingReader& first_reader = start_reader();
+  const std::string line = std::string(600'000, 'x') + "\n";
+  open_route(describe_route(1)).send_result({}, line);
+  ASSERT_TRUE(wait_until([&] { return first_reader.headers.size() == 2; }));
+  const std::string text = read_retained_results({.start_cursors = {first_reader.headers[0].cursor}}).texts["1"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(text == line), "text == line");
 }
 
 }  // namespace

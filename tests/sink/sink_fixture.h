@@ -159,6 +159,7 @@ class SinkFixture : public testing::Test, LinkHandler {
     map->sink_partitions[0].history = history;
     map->sink_partitions[0].index_offset = index_offset;
     map->ingress_partitions = {{1, PartitionState::kActive, {{.shard = kIngress}}}};
+    map->ingress_partitions[0].history = ingress_history_;
     map->consumers = consumers_;
     map_.update(std::move(map));
   }
@@ -218,6 +219,7 @@ class SinkFixture : public testing::Test, LinkHandler {
   nlohmann::json get_status() { return sink_->handle_request("status", {}); }
 
   std::vector<ConsumerInfo> consumers_{{kConsumerId, "archive", "acme"}};
+  uint64_t ingress_history_ = 0;
   Simulation simulation_{1};
   TestProcess node_{simulation_, "sink"};
   TestProcess peer_{simulation_, "peer"};
