@@ -234,6 +234,9 @@ void ConsumerClient::select_partitions() {
     // A crash may have come between storing the cursor and committing it.
     partition.requested_commit_index = partition.is_selected && filter.consumer_id != 0 ? cursor.index : 0;
   }
+  for (auto& [id, lines] : std::exchange(options_.unfinished_lines, {})) {
+    partitions_.at(id).unfinished_lines = std::move(lines);
+  }
   if (lagging_partition_count_ == 0) {
     handler_.on_caught_up();
   }
@@ -312,13 +315,16 @@ void ConsumerClient::deliver_result(ShardId shard, const ResultHeader& header, B
   if (header.is_partial || header.piece_index > 0) {
     deliver_piece(header, lines);
   } else {
+    // A recovery may have lost the end of a line.
+    partition.unfinished_lines.erase(header.stream_id);
     advance_cursor(header.cursor);
     handler_.on_result(header, lines);
   }
 }
 
 void ConsumerClient::deliver_piece(ResultHeader header, ByteView piece) {
-  auto unfinished_line = unfinished_lines_.extract(header.stream_id);
+  UnfinishedLines& unfinished_lines = partitions_[header.cursor.partition].unfinished_lines;
+  auto unfinished_line = unfinished_lines.extract(header.stream_id);
   std::string_view text = to_text(piece);
   const bool has_previous_piece = unfinished_line && unfinished_line.mapped().sequence == header.sequence &&
                                   unfinished_line.mapped().piece_index + 1 == header.piece_index;
@@ -339,7 +345,7 @@ void ConsumerClient::deliver_piece(ResultHeader header, ByteView piece) {
   }
   const size_t line_bytes = header.is_partial ? text.rfind('\n') + 1 : text.size();
   if (const ByteView rest = to_bytes(text.substr(line_bytes)); !rest.empty()) {
-    unfinished_lines_[header.stream_id] = {header.sequence, header.piece_index, {rest.begin(), rest.end()}};
+    unfinished_lines[header.stream_id] = {header.sequence, header.piece_index, {rest.begin(), rest.end()}};
   }
   header.byte_count = line_bytes;
   header.continues_line = false;

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "client/partition_progress.h"
 #include "protocol/consumer_messages.h"
 #include "routing/map_view.h"
 #include "transport/transport.h"
@@ -22,6 +23,8 @@ struct ConsumerOptions {
   /// A partition starts at its cursor here, or at the oldest retained result. If the consumer has committed a later
   /// cursor, it starts there, unless the subscription ignores committed cursors.
   std::vector<PartitionCursor> start_cursors;
+  /// What get_unfinished_lines returned at those cursors.
+  std::map<PartitionId, UnfinishedLines> unfinished_lines;
 };
 
 /// A handler must not destroy its client.
@@ -54,6 +57,8 @@ class ConsumerClient {
 
   /// Returns the cursors that results and ResultsMissing have advanced since the last call.
   std::vector<PartitionCursor> take_advanced_cursors();
+  /// What the client has received up to the partition's cursor, and has not delivered.
+  const UnfinishedLines& get_unfinished_lines(PartitionId id) const { return partitions_.at(id).unfinished_lines; }
   /// Lets the sink delete results up to `cursors`. The client repeats the request until the sink confirms it.
   void commit_cursors(const std::vector<PartitionCursor>& cursors);
   bool has_unconfirmed_commits() const;
@@ -81,13 +86,7 @@ class ConsumerClient {
     uint64_t delivered_index = 0;
     uint64_t requested_commit_index = 0;
     uint64_t confirmed_commit_index = 0;
-  };
-
-  /// The start of a line that the piece after `piece_index` continues.
-  struct UnfinishedLine {
-    uint64_t sequence = 0;
-    uint32_t piece_index = 0;
-    Bytes bytes;
+    UnfinishedLines unfinished_lines;
   };
 
   void select_partitions();
@@ -113,8 +112,6 @@ class ConsumerClient {
   /// Indexed by PartitionId; empty until the map is known.
   std::vector<Partition> partitions_;
   std::vector<PartitionId> advanced_partitions_;
-  /// By stream identifier.
-  std::map<uint64_t, UnfinishedLine> unfinished_lines_;
   size_t lagging_partition_count_ = 0;
   bool has_received_data_ = false;
   bool is_paused_ = false;

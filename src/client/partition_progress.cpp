@@ -16,7 +16,7 @@ size_t PartitionProgress::add_result(const ResultHeader& header, size_t byte_cou
   if (header.stream_id == 0) {
     return 0;
   }
-  auto stream = std::ranges::find(streams, header.stream_id, &StreamPosition::stream_id);
+  auto stream = std::ranges::find(streams, header.stream_id, &ReadPosition::stream_id);
   if (stream == streams.end()) {
     stream = streams.insert(stream, {.stream_id = header.stream_id});
   }
@@ -30,15 +30,15 @@ size_t PartitionProgress::add_result(const ResultHeader& header, size_t byte_cou
   if (header.is_last) {
     stream->is_ended = true;
     std::rotate(stream, stream + 1, streams.end());
-    if (std::ranges::count_if(streams, &StreamPosition::is_ended) > kMaxEndedStreamCount) {
-      streams.erase(std::ranges::find_if(streams, &StreamPosition::is_ended));
+    if (std::ranges::count_if(streams, &ReadPosition::is_ended) > kMaxEndedStreamCount) {
+      streams.erase(std::ranges::find_if(streams, &ReadPosition::is_ended));
     }
   }
   return std::clamp(stored_bytes, header.result_offset, end_offset) - header.result_offset;
 }
 
 uint64_t PartitionProgress::get_next_sequence(uint64_t stream_id) const {
-  const auto stream = std::ranges::find(streams, stream_id, &StreamPosition::stream_id);
+  const auto stream = std::ranges::find(streams, stream_id, &ReadPosition::stream_id);
   return stream == streams.end() ? 0 : stream->sequence;
 }
 

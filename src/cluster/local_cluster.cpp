@@ -5,6 +5,7 @@
 #include <ranges>
 #include <thread>
 
+#include <absl/strings/str_replace.h>
 #include <spdlog/spdlog.h>
 
 #include "access/credentials.h"
@@ -15,6 +16,7 @@
 #include "cluster/local_layout.h"
 #include "cluster/process.h"
 #include "node/node_config.h"
+#include "routing/consumer_access.h"
 
 namespace eagerpipe {
 namespace {
@@ -90,6 +92,28 @@ std::string find_unmet_condition(const ClusterSnapshot& snapshot, const std::vec
     }
   }
   return "";
+}
+
+/// Version 0.1.0 gave the client file's consumer credential a random identifier, which no node can tell from a
+/// tenant's.
+void upgrade_reader_credential(const std::filesystem::path& directory, ClientConfig config) {
+  const auto old = config.credentials.find(CredentialKind::kConsumer);
+  if (old == config.credentials.end() || !config.credentials.contains(CredentialKind::kAdmin) ||
+      is_administrator_reader(parse_credential(old->second).value())) {
+    return;
+  }
+  const std::string old_credential = old->second;
+  const std::string credential =
+      CredentialAuthority(read_cluster_identity(directory / kClusterFile).secret)
+          .sign({CredentialKind::kConsumer, std::string(kAdministratorReaderId), config.tenant});
+  config.credentials = {{CredentialKind::kConsumer, credential}};
+  try {
+    AdminClient(config).list_consumers();
+  } catch (const Error&) {  // It may be revoked.
+    return;
+  }
+  write_private_file(directory / kClientFile,
+                     absl::StrReplaceAll(read_file(directory / kClientFile), {{old_credential, credential}}));
 }
 
 }  // namespace
@@ -251,6 +275,9 @@ void LocalCluster::start_all(Duration timeout, const std::function<bool()>& is_c
   } catch (...) {
     stop_processes([this](const LocalProcess& process) { return started_names_.contains(process.name); });
     throw;
+  }
+  if (!(is_cancelled && is_cancelled())) {
+    upgrade_reader_credential(directory_, client_config_);
   }
 }
 

@@ -25,7 +25,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
 constexpr std::string_view kBatchExtension = ".batch";
 constexpr std::string_view kStatePrefix = ".eagerpipe-";
 
@@ -37,15 +37,18 @@ struct State {
   std::string batch_name;
   std::map<PartitionId, uint64_t> cursors;
   // Format version 1 ends here.
-  std::map<PartitionId, std::vector<StreamPosition>> stream_positions;
+  std::map<PartitionId, std::vector<ReadPosition>> stream_positions;
   /// The committed size of each open batch's hidden file.
   std::map<std::string, uint64_t> open_batches;
   std::optional<ExportSource> source;
+  // Format version 2 ends here.
+  std::map<PartitionId, UnfinishedLines> unfinished_lines;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(format_version, cluster_id, file_number, batch_name, cursors);
     serialize_appended(archive, stream_positions, open_batches, source);
+    serialize_appended(archive, unfinished_lines);
   }
 };
 
@@ -121,7 +124,8 @@ class DirectoryTarget final : public ExportTarget {
     recover_batches();
     initial_state_.source = state_.source;
     for (const auto& [partition, index] : state_.cursors) {
-      initial_state_.partitions[partition] = {index, state_.stream_positions[partition]};
+      initial_state_.partitions[partition] = {index, state_.stream_positions[partition],
+                                              state_.unfinished_lines[partition]};
     }
   }
 
@@ -220,6 +224,7 @@ class DirectoryTarget final : public ExportTarget {
     for (const auto& [partition, progress] : changes) {
       state_.cursors[partition] = progress.index;
       state_.stream_positions[partition] = progress.streams;
+      state_.unfinished_lines[partition] = progress.unfinished_lines;
     }
     if (file) {
       state_.open_batches[file->get_path().filename()] = file->get_size();

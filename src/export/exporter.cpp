@@ -33,8 +33,7 @@ class MissingResultsPolicy {
         break;
       case ResultsMissing::Cause::kRecovered:
         print_once(has_reported_recovery_,
-                   "sink partitions were recovered with data loss, or restored from a backup; results that they held "
-                   "and that were not yet "
+                   "partitions were recovered with data loss, or restored from a backup; results that were not yet "
                    "exported may be missing");
         break;
       case ResultsMissing::Cause::kLost:
@@ -82,6 +81,9 @@ ConsumerOptions make_consumer_options(const ExportOptions& options, size_t job_i
   consumer.subscription.ignores_committed_cursors = true;
   for (const auto& [partition, partition_progress] : progress) {
     consumer.start_cursors.push_back({partition, partition_progress.index});
+    if (partition % options.job_count == job_index) {
+      consumer.unfinished_lines[partition] = partition_progress.unfinished_lines;
+    }
   }
   return consumer;
 }
@@ -162,7 +164,8 @@ class ExportJob {
     const std::vector<PartitionCursor> cursors = reader_.get_client().take_advanced_cursors();
     ProgressMap changes;
     for (const PartitionCursor& cursor : cursors) {
-      changes[cursor.partition] = {cursor.index, reader_.get_progress()[cursor.partition].streams};
+      changes[cursor.partition] = {cursor.index, reader_.get_progress()[cursor.partition].streams,
+                                   reader_.get_client().get_unfinished_lines(cursor.partition)};
     }
     writer_->commit(changes, end);
     reader_.get_client().commit_cursors(cursors);

@@ -160,7 +160,7 @@ class PostgresqlTarget final : public ExportTarget {
         partitions.push_back(partition);
         indexes.push_back(progress.index);
         record_index(partition, progress.index);
-        const Bytes bytes = encode(progress.streams);
+        const Bytes bytes = encode(progress.streams, progress.unfinished_lines);
         positions.push_back(absl::BytesToHexString(std::string(to_text(bytes))));
       }
       const char* const statement =
@@ -194,7 +194,9 @@ class PostgresqlTarget final : public ExportTarget {
       progress.index = std::stoull(PQgetvalue(rows.get(), row, 1));
       if (PQgetisnull(rows.get(), row, 2) == 0) {
         const std::string bytes = absl::HexStringToBytes(PQgetvalue(rows.get(), row, 2));
-        progress.streams = decode<std::vector<StreamPosition>>(to_bytes(bytes));
+        ByteReader reader(to_bytes(bytes));
+        reader(progress.streams);
+        serialize_appended(reader, progress.unfinished_lines);
       }
     }
   }

@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import subprocess
+import tomllib
 from pathlib import Path
 from typing import Any
 
@@ -184,6 +185,41 @@ def test_result_larger_than_the_sinks_log_is_exported_once(start_cluster, tmp_pa
     exporter.wait()
     export_once(cluster, destination)
     assert read_events() == analyze(path)
+
+
+@pytest.mark.parametrize("kind", ["files", "postgresql"])
+def test_line_larger_than_the_sinks_log_outlasts_restarts_of_its_exporter(start_cluster, tmp_path, request, kind):
+    log_bytes = 8 << 20
+    stage = f'[[pipeline.stages]]\ntype = "synthetic"\nsettings.result_bytes = {log_bytes}'
+    cluster = start_cluster(f"{SMALL_CLUSTER}log_limit_bytes = {log_bytes}\n{stage}")
+    destination, read_events = select_destination(request, tmp_path, kind)
+    cluster.run("consumer", "create", "archive")
+    path = generate_capture(tmp_path / "capture", 1000)
+    cluster.run("send", path)
+
+    def export_retained_pieces() -> list[Any]:
+        assert "lost" not in export_once(cluster, destination)
+        return read_events()
+
+    expected = analyze(path, "--config", cluster.directory.with_suffix(".toml"))
+    assert wait_until(export_retained_pieces, "the line is exported", TIMEOUT_S) == expected
+
+
+def test_up_gives_the_client_file_of_the_first_release_access_to_its_consumers(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER)
+    client_path = cluster.directory / "client.toml"
+    current_text = client_path.read_text()
+    # Release 0.1.0 wrote a credential with a random identifier, and its exporter reads with that.
+    issued = tomllib.loads(cluster.run("credential", "issue", "--kind", "consumer", "--tenant", "default").stdout)
+    old_text = current_text.replace(cluster.get_client_config()["credentials"]["consumer"], issued["credentials"]["consumer"])
+    client_path.write_text(old_text)
+    cluster.up()
+    assert client_path.read_text() == current_text
+
+    cluster.run("credential", "revoke", "0" * 16)
+    client_path.write_text(old_text)
+    cluster.up()
+    assert client_path.read_text() == old_text
 
 
 def test_database_without_utf8_is_refused_before_any_export(start_cluster, database):
