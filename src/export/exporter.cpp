@@ -26,10 +26,10 @@ class MissingResultsPolicy {
       : accepts_missing_results_(options.accepts_missing_results), is_first_consumer_(options.is_first_consumer) {}
 
   /// Reports `missing` on stderr, or throws Error (kUnavailable).
-  void handle(const ResultsMissing& missing) {
+  void handle(const ResultsMissing& missing, const Predecessors& predecessors) {
     switch (missing.cause) {
       case ResultsMissing::Cause::kDeleted:
-        handle_deletion(missing);
+        handle_deletion(missing, is_first_consumer_ && !predecessors.includes_tenant(missing.stream.tenant));
         break;
       case ResultsMissing::Cause::kRecovered:
         print_once(has_reported_recovery_,
@@ -49,8 +49,8 @@ class MissingResultsPolicy {
     }
   }
 
-  void handle_deletion(const ResultsMissing& missing) {
-    if (is_first_consumer_ && missing.cursor.index > missing.committed_index) {
+  void handle_deletion(const ResultsMissing& missing, bool is_first_consumer) {
+    if (is_first_consumer && missing.cursor.index > missing.committed_index) {
       print_once(
           has_reported_start_,
           "the export starts at the oldest retained result; older ones were deleted before the consumer existed");
@@ -60,8 +60,8 @@ class MissingResultsPolicy {
         "results are missing from the destination, and the sink has deleted them: the destination's cursor of "
         "partition {} is behind, because {}",
         missing.cursor.partition,
-        is_first_consumer_ ? "the destination is new or was restored from a backup"
-                           : "the consumer was deleted for a while or the destination was restored from a backup");
+        is_first_consumer ? "the destination is new or was restored from a backup"
+                          : "the consumer was deleted for a while or the destination was restored from a backup");
     if (!accepts_missing_results_) {
       throw Error(ExitCode::kUnavailable, message + "; use --accept-missing to continue with the retained results");
     }
@@ -104,7 +104,7 @@ class ExportJob {
             },
             [this, &predecessors, &policy](const ResultsMissing& missing) {
               if (!predecessors.has_exported(missing.stream.tenant, missing.cursor)) {
-                policy.handle(missing);
+                policy.handle(missing, predecessors);
               }
               schedule_commit(kMaxCommitDelay);
             }) {

@@ -66,6 +66,10 @@ std::vector<const PartitionProgress*> Predecessors::list_progress(const std::str
   return list;
 }
 
+bool Predecessors::includes_tenant(const std::string& tenant) const {
+  return std::ranges::any_of(targets_, [&](const auto& target) { return includes_scope(target.first, tenant); });
+}
+
 bool Predecessors::has_exported(const std::string& tenant, const PartitionCursor& cursor) const {
   return std::ranges::any_of(list_progress(tenant, cursor.partition),
                              [&](const PartitionProgress* progress) { return cursor.index <= progress->index; });

@@ -21,6 +21,8 @@ class Predecessors {
   Predecessors(const ExportSources& sources,
                const std::function<std::unique_ptr<ExportTarget>(const std::string& consumer_name)>& open_target);
 
+  /// Whether an earlier consumer has exported the results of `tenant` to the destination.
+  bool includes_tenant(const std::string& tenant) const;
   /// Whether the destination has the results of `tenant` up to `cursor`.
   bool has_exported(const std::string& tenant, const PartitionCursor& cursor) const;
   /// Also true for a result that a recovery has repeated.

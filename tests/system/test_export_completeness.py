@@ -101,6 +101,16 @@ def test_new_and_restored_destinations_get_the_retained_results(start_cluster, t
     assert group_by_stream(read_exported_files(tmp_path / "new")) == group_by_stream(expected)
 
 
+def test_successor_fails_for_results_that_were_deleted_after_its_predecessor(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER, "--set", "sink.retention_s=0")
+    cluster.run("export", "--consumer", "former", "--once", "--to", tmp_path / "output")
+    cluster.run("consumer", "delete", "former")
+    send_stream(cluster, "a")
+    cluster.run("export", "--consumer", "other", "--once", "--to", tmp_path / "other")
+    wait_until_results_are_deleted(cluster)
+    assert "--accept-missing" in export_once(cluster, tmp_path / "output", exit_code=ExitCode.UNAVAILABLE)
+
+
 def test_deleted_results_fail_only_a_destination_that_should_have_them(start_cluster, tmp_path):
     cluster = start_cluster(SMALL_CLUSTER, "--set", "sink.retention_s=0")
     other_export = ("export", "--consumer", "other", "--once", "--to", tmp_path / "other")
@@ -199,6 +209,8 @@ def test_line_larger_than_the_sinks_log_outlasts_restarts_of_its_exporter(start_
 
     def export_retained_pieces() -> list[Any]:
         assert "lost" not in export_once(cluster, destination)
+        if kind == "postgresql":  # The line lacks the fields that read_events compares with the columns.
+            return parse_lines(request.getfixturevalue("database").query("SELECT event FROM eagerpipe_events"))
         return read_events()
 
     expected = analyze(path, "--config", cluster.directory.with_suffix(".toml"))
@@ -211,7 +223,9 @@ def test_up_gives_the_client_file_of_the_first_release_access_to_its_consumers(s
     current_text = client_path.read_text()
     # Release 0.1.0 wrote a credential with a random identifier, and its exporter reads with that.
     issued = tomllib.loads(cluster.run("credential", "issue", "--kind", "consumer", "--tenant", "default").stdout)
-    old_text = current_text.replace(cluster.get_client_config()["credentials"]["consumer"], issued["credentials"]["consumer"])
+    old_text = current_text.replace(
+        cluster.get_client_config()["credentials"]["consumer"], issued["credentials"]["consumer"]
+    )
     client_path.write_text(old_text)
     cluster.up()
     assert client_path.read_text() == current_text
