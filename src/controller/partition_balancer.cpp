@@ -16,6 +16,7 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
   MovePlanner planner(view, partitions);
   planner.relieve_full_shards();
   planner.move_misplaced_partitions();
+  freeze_recently_swapped(partitions, planner);
   // A new primary makes its streams replay, which takes the capacity that a stage lacks, and adds none that is needed.
   const bool is_stage_overloaded = view.is_downstream_overloaded && !view.lacks_capacity();
   lagging_partitions_.run_round(view, partitions, planner, remaining_catch_up_time_ > 0s || is_stage_overloaded);
@@ -55,6 +56,21 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
     }
   }
   return planner.has_moved();
+}
+
+void PartitionBalancer::freeze_recently_swapped(const std::vector<PartitionInfo>& partitions, MovePlanner& planner) {
+  primary_cooldowns_.resize(partitions.size());
+  for (size_t id = 0; id < partitions.size(); ++id) {
+    auto& [primary, cooldown] = primary_cooldowns_[id];
+    const ShardId previous = std::exchange(primary, partitions[id].get_primary());
+    cooldown -= std::min(cooldown, kLoadControl.move_interval);
+    if (previous.is_valid() && previous != primary && planner.is_heavy(id)) {
+      cooldown = kLoadControl.partition_smoothing_time;
+    }
+    if (cooldown > 0s) {
+      planner.freeze_partition(id);
+    }
+  }
 }
 
 void PartitionBalancer::update_trigger(Trigger& trigger, const RoleView& view, ShardId shard, double deviation,

@@ -32,12 +32,16 @@ class PartitionBalancer {
     double previous_moved_level = 0;
   };
 
+  /// Each new primary discards the chunks in transfer and makes the streams replay, so frequent changes starve some.
+  void freeze_recently_swapped(const std::vector<PartitionInfo>& partitions, MovePlanner& planner);
   /// `granularity` is the level of one mean partition.
   void update_trigger(Trigger& trigger, const RoleView& view, ShardId shard, double deviation,
                       double granularity) const;
 
   std::array<std::map<ShardId, Trigger>, 2> triggers_;
   LaggingPartitions lagging_partitions_;
+  /// By partition: its primary in the previous round, and for how much longer it keeps that one.
+  std::vector<std::pair<ShardId, Duration>> primary_cooldowns_;
   size_t shard_count_ = 0;
   Duration remaining_catch_up_time_{};
 };

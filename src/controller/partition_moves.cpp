@@ -82,8 +82,9 @@ bool MovePlanner::is_heavy(PartitionId id) const {
 bool MovePlanner::is_stable(PartitionId id) const {
   const PartitionInfo& partition = partitions_[id];
   return partition.state == PartitionState::kActive && partition.holders.size() == 2 &&
-         std::ranges::all_of(partition.holders,
-                             [this](const Holder& holder) { return is_complete(holder) && view_.is_healthy(holder); });
+         !frozen_partitions_.contains(id) && std::ranges::all_of(partition.holders, [this](const Holder& holder) {
+           return is_complete(holder) && view_.is_healthy(holder);
+         });
 }
 
 /// A swap copies nothing, so it always has the larger budget. The smaller budget admits at least two partitions.

@@ -26,11 +26,13 @@ class MovePlanner {
   double compute_reachable_level(Direction direction);
 
   bool is_heavy(PartitionId id) const;
-  /// Whether it has two complete and healthy holders, and no move in progress.
+  /// Whether it has two complete and healthy holders and no move in progress, and is not frozen.
   bool is_stable(PartitionId id) const;
 
   /// Keeps moves for load from taking the partition off shards that are neither congested nor very slow.
   void pin_partition(PartitionId id);
+  /// Keeps all later moves of this round from changing the partition.
+  void freeze_partition(PartitionId id) { frozen_partitions_.insert(id); }
   /// These move a stable heavy partition, to a shard that has few others. They return false if there is none.
   bool try_promote_backup(PartitionId id);
   bool try_replace_backup(PartitionId id, const std::set<NodeId>& excluded_nodes);
@@ -76,6 +78,7 @@ class MovePlanner {
   std::vector<PartitionInfo>& partitions_;
   Layout layout_;
   std::map<ShardId, Shard> shards_;
+  std::set<PartitionId> frozen_partitions_;
   bool has_moved_ = false;
 };
 

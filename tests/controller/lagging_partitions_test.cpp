@@ -120,6 +120,14 @@ TEST_F(LaggingPartitionsTest, BacksOffForAStreamThatSaturatesAnyPair) {
   EXPECT_LE(run_for(300s), 10U);
 }
 
+TEST_F(LaggingPartitionsTest, KeepsANewPrimaryForSeveralSeconds) {
+  get_input_rate = [](NodeId /*primary*/) { return 20; };
+  const NodeId first_primary = get_holder(0);
+  run_for(1s);
+  ASSERT_NE(get_holder(0), first_primary);
+  EXPECT_EQ(run_for(7s), 0U);
+}
+
 TEST_F(LaggingPartitionsTest, MovesNothingInAnOverload) {
   get_input_rate = [](NodeId /*primary*/) { return 20; };
   is_overloaded = true;
