@@ -50,8 +50,8 @@ std::string_view Admission::check_new_stream(const std::string& tenant, Duration
   const auto usage = tenants_.find(tenant);
   // A tenant below its share displaces the excess of another. A shard without traffic knows no shares.
   const bool is_below_share = usage == tenants_.end() ? fair_share_ > 0 : is_tenant_below_share(*usage->second);
-  // After a failure, the open streams can take tens of seconds to catch up (P3).
-  const bool is_overdue = wait_time >= kLoadControl.max_refusal_time;
+  // After a failure, the open streams can take tens of seconds to catch up (P3). A refusal adds its retry delay.
+  const bool is_overdue = wait_time + kLoadControl.max_retry_delay >= kLoadControl.max_refusal_time;
   const StageSummary stage = selector_.get_bottleneck();
   const bool has_lost_headroom = stage.survivor_utilization == stage.utilization;
   if (is_enabled_ && !is_below_share && stage.survivor_utilization >= 1 && !(is_overdue && has_lost_headroom)) {
