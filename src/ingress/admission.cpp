@@ -123,9 +123,7 @@ bool Admission::is_surplus(const IngressStream& stream, const ChunkInfo& chunk) 
 
 bool Admission::must_yield(const IngressStream& stream) const {
   // A shard whose new streams did not yield would see no backlog, and starve those of the other shards.
-  return (get_overload() == Overload::kDownstream || backlog_start_time_ ||
-          selector_.get_bottleneck().utilization > 1) &&
-         is_new(stream);
+  return (get_overload() == Overload::kDownstream || backlog_start_time_) && is_new(stream);
 }
 
 bool Admission::is_new(const IngressStream& stream) const {
@@ -139,7 +137,11 @@ Overload Admission::get_overload() const {
   if (lacks_cpu()) {
     return Overload::kIngress;
   }
-  return limiter_.is_limiting() ? shortage_cause_ : Overload::kNone;
+  if (limiter_.is_limiting()) {
+    return shortage_cause_;
+  }
+  // The survivors of a stage failure start no limit, but a partition move would restart their replays.
+  return selector_.get_bottleneck().utilization > 1 ? Overload::kDownstream : Overload::kNone;
 }
 
 bool Admission::lacks_cpu() const {
@@ -263,8 +265,8 @@ double Admission::measure_backlog_ratio(const IngressStreams& streams, bool is_s
     return 0;
   }
   // An overload makes hops look slow, and the streams that are rerouted for that never catch up by themselves.
-  const bool is_recovery_excused =
-      get_overload() != Overload::kDownstream && now - drain_time_ < 2 * kLoadControl.max_refusal_time;
+  const bool is_recovery_excused = !(limiter_.is_limiting() && shortage_cause_ == Overload::kDownstream) &&
+                                   now - drain_time_ < 2 * kLoadControl.max_refusal_time;
   int64_t byte_count = 0;
   uint64_t largest_bytes = 0;
   for (const auto& [id, stream] : streams) {
