@@ -103,10 +103,15 @@ std::string_view Admission::check_chunk(IngressStream& stream, const ChunkInfo& 
     return {};
   }
   const bool is_below_share = is_tenant_below_share(stream.get_tenant_usage());
+  const bool is_surplus_chunk = is_surplus(stream, chunk);
+  // Refusals of the other tenants lower the fair share, until this one is above it too.
+  if (is_below_share && !is_surplus_chunk) {
+    return {};
+  }
   // Identifiers are random and constant, so the same streams are refused throughout, whatever their rates. Their taps
   // then send only headers, and the other streams see no busy reply.
   const double priority =
-      compute_priority(!is_surplus(stream, chunk), is_below_share, std::ldexp(static_cast<double>(log.get_id()), -64));
+      compute_priority(!is_surplus_chunk, is_below_share, std::ldexp(static_cast<double>(log.get_id()), -64));
   return limiter_.try_admit(priority, now) ? "" : kOverloadReason;
 }
 

@@ -1,0 +1,11 @@
+# EC26: an overload starves a stream on other seeds
+
+**Found by.** A model developer, in an earlier round.
+
+**Symptom.** `AdmissionStarvesNoStream` stalled for 10 s on 18 of 60 seeds during this round.
+
+**Cause.** Not admission, which did not limit in the traced seed. The only partition changed its primary every 2 to 3 s, and each change
+discarded all unfinished chunks. Without planned moves, 0 of 60 seeds failed.
+
+**Failed.** Suppressing only the lag reports, suspending moves while admission limits, and bounding the simulator's port reservations
+left at least 17 failures each.
