@@ -9,3 +9,8 @@ discarded all unfinished chunks. Without planned moves, 0 of 60 seeds failed.
 
 **Failed.** Suppressing only the lag reports, suspending moves while admission limits, and bounding the simulator's port reservations
 left at least 17 failures each.
+
+**Fix.** The controller keeps a heavy partition's new primary for several seconds. All 60 seeds then pass, with stalls of up to 8.9 s.
+
+**Open.** Before that fix, `ResultsStarveNoFenceAndNoReleaseInSinkLog` exceeded its 5.5 s on 4 of 60 seeds, and seed 59 did not finish in 60 s.
+This was not examined.
