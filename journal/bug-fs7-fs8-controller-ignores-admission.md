@@ -13,5 +13,5 @@ returned 0.15 s after it was up, and real processes stalled for 7.1 s.
 
 **Cost.** An imbalance of ingress or sink stays while a stage is overloaded.
 
-**Tests.** `MoveRemedyTest.NoPartitionMovesForLoadWhileAStageIsOverloaded`,
+**Tests.** `MoveRemedyTest.BalancingPausesWhileAStageIsOverloaded`,
 `HolderHealthTest.SpareReturnsWhenAnotherNodeRefusesInputForLackOfItsOwnCapacity`.
