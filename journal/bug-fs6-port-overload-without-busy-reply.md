@@ -19,6 +19,7 @@ is 1.2 instead of 2.1 s. Probably taps send the bytes of refused chunks, because
 the queue's target did not matter.
 
 **Open.** With saturated sink ports the surge is refused, but the other tenant still waited 12 to 19 s in the simulator, largely for the
-consumer's link. A tenant below its share can still get busy replies for its new streams, for up to 4 s.
+consumer's link. With sink ports of 5 Mb/s the throughput collapses, and both tenants are refused (`OverloadKnownIssue`).
+A tenant below its share can still get busy replies for its new streams, for up to 4 s.
 
 **Tests.** `OverloadTest.SurgeBeyond*`. `AdmissionTest.BulkTransfersThatEachFillOneCoreAreNoOverload` is their control.
