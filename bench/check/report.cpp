@@ -162,13 +162,21 @@ Report describe_traffic(const History& history) {
 
 Report describe_faults(const RunAnalysis& run) {
   Report faults = Report::array();
+  // Those that no fault so far has affected.
+  std::vector<uint32_t> spared_streams;
   for (size_t index = 0; index < run.history.faults.size(); ++index) {
     const FaultRecord& record = run.history.faults[index];
+    if (index == 0) {
+      spared_streams = record.unaffected_streams;
+    }
+    std::erase_if(spared_streams,
+                  [&](uint32_t stream) { return !std::ranges::binary_search(record.unaffected_streams, stream); });
     faults.push_back({{"action", get_action_name(run.scenario.faults[index].action)},
                       {"at_s", to_json(run.scenario.faults[index].interval_s.begin)},
                       {"applied_s", to_json(record.applied_s)},
                       {"target_nodes", record.target_nodes},
                       {"unaffected_stream_count", record.unaffected_streams.size()},
+                      {"spared_stream_count", spared_streams.size()},
                       {"time_to_full_replication_s", to_json(compute_time_to_full_replication_s(run, index))}});
   }
   return faults;

@@ -90,7 +90,11 @@ NodeEnvironment Cluster::create_environment(const RolePlan& role, size_t index) 
 void Cluster::handle_defect_exit(SimulatedNode& node, const StageDefect& defect) {
   constexpr Duration kMaxRestartDelay = 4s;
   spdlog::info("the defect for {} ends {}", defect.stream_name, node.get_name());
-  if (++defect_exit_counts_[defect.stream_name] > schedule_.max_defect_exit_count) {
+  // A node that one defect has blocked later runs another's buffered input.
+  const auto& stages = store_.get_map().pipelines.back().stages;
+  const size_t stage_index = std::ranges::find(stages, node.get_role(), &StageSpec::role) - stages.begin();
+  const size_t earlier_exit_count = defect_exit_counts_[defect.stream_name]++;
+  if (earlier_exit_count / schedule_.stages.at(stage_index).defects.size() >= schedule_.max_defect_exit_count) {
     history_.report_violation("P3", fmt::format("the defect for {} has ended {} nodes", defect.stream_name,
                                                 defect_exit_counts_[defect.stream_name]));
   }

@@ -323,9 +323,7 @@ class ScheduleGenerator {
       stream.may_need_abort = defect.may_stop_stream();
       schedule_.stages[draw(0, schedule_.stages.size() - 1)].defects.push_back(defect);
     }
-    // Two defects of one stage exceed its budget: a node that one has blocked later runs the other's buffered input.
-    const auto is_within_budget = [](const StagePlan& stage) { return stage.defects.size() <= 1; };
-    if (std::ranges::all_of(schedule_.stages, is_within_budget) && draw(0, 2) > 0) {
+    if (draw(0, 2) > 0) {
       schedule_.max_defect_exit_count = 1;
       for (Fault& fault : schedule_.faults) {
         fault.kind = choose({FaultKind::kChangePipeline, FaultKind::kDrainNode, FaultKind::kRestartTap});

@@ -185,7 +185,8 @@ struct Schedule {
   std::vector<Fault> faults;
   /// The consumer starts when the faults have ended, so that the sink retains every result through them.
   bool has_late_consumer = false;
-  /// How many nodes one StageDefect may end. There is no limit if a fault can delay or lose the node's report.
+  /// How many nodes one StageDefect may end, per defect of its stage. There is no limit if a fault can delay or lose
+  /// the node's report.
   size_t max_defect_exit_count = SIZE_MAX;
   size_t max_open_file_count = 0;
   Profile profile = Profile::kGeneral;

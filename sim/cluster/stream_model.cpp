@@ -34,7 +34,7 @@ bool StreamModel::match_result(uint64_t sequence, ByteView lines) {
   const auto pipeline_version = decode<uint32_t>(lines.last(kTrailerBytes));
   // A stream that cannot reach a checkpoint replays earlier chunks with its new version.
   const bool may_follow_replay = plan_->may_need_abort && pipeline_version > state_.pipeline_version;
-  if (may_follow_replay && to_text(lines).starts_with(kEventPrefix)) {
+  if (may_follow_replay && to_text(lines).starts_with(kEventPrefix) && find_event_type(to_text(lines)) == "error") {
     // The sink reports that it has deleted their results.
     lines = lines.subspan(to_text(lines).find('\n') + 1);
   }

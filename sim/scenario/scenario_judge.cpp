@@ -38,12 +38,13 @@ bench::Report add_latency_criteria(GeneratedScenario& generated, std::vector<std
 }
 
 bool has_kept_promises(const bench::Report& report) {
-  // The throughput of unaffected streams has no samples if the faults hit every stream.
+  // The throughput of unaffected streams has no samples without a fault, or if the faults hit every stream.
+  const bool may_lack_samples = report["faults"].empty() || report["faults"].back()["spared_stream_count"] == 0;
   return report["invalid_reasons"].empty() && report["failure_reasons"].empty() &&
-         std::all_of(report["criteria"].begin(), report["criteria"].end(), [](const bench::Report& criterion) {
+         std::all_of(report["criteria"].begin(), report["criteria"].end(), [&](const bench::Report& criterion) {
            return criterion["passed"] == true || criterion["metric"] == "p99_latency_ms" ||
                   (criterion["metric"].get<std::string>().ends_with("throughput_ratio") &&
-                   criterion["has_samples"] == false);
+                   criterion["has_samples"] == false && may_lack_samples);
          });
 }
 

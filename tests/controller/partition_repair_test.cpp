@@ -94,6 +94,19 @@ TEST_F(PartitionRepairTest, NeverPromotesAHolderWithAGap) {
   EXPECT_EQ(partitions[0].get_primary().node, 0);
 }
 
+TEST_F(PartitionRepairTest, NeverPromotesABackfillingHolderWithAGapAndTheHighestEpoch) {
+  stop_node(1);
+  repair();
+  stop_node(0);
+  repair();
+  report_position(2, CopyState::kIncomplete, 9, 9, 9);
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kWaiting);
+  nodes[0].state = NodeState::kUp;
+  repair();
+  EXPECT_EQ(partitions[0].get_primary().node, 0);
+}
+
 TEST_F(PartitionRepairTest, DemotesARestartedPrimaryToUnverified) {
   restart_node(0);
   repair();

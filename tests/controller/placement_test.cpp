@@ -363,7 +363,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SkewBalanceTest, testing::Range<uint64_t>(0, 20)
 TEST_F(ByteBalanceTest, CorrectsOnlyLargeDeviationsWhileTheRoleIsOverloaded) {
   start_skew(1);
   is_overloaded = true;
-  run_for(10s);
+  EXPECT_LT(run_for(10s), kPartitionCount / 10);
   EXPECT_THAT(compute_imbalance(sum_rates(1)), DoubleNear(1.22, 0.1));
   EXPECT_EQ(run_for(10s), 0U);
   is_overloaded = false;

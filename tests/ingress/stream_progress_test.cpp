@@ -21,6 +21,50 @@ TEST_F(StreamProgressTest, IsolationOfALiveStreamEnds) {
   EXPECT_TRUE(wait_for_all_results());
 }
 
+TEST_F(StreamProgressTest, NewPrimaryIsolatesNothingAtHopsThatRun) {
+  add_stream(40, 1000, 100ms);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(1001ms);
+  get_holder(kIngressRole, 0).stop(false);
+  EXPECT_FALSE(poll_until([&] { return sum_status_field("stage0", "isolated_route_count") > 0; }, 5s));
+  EXPECT_TRUE(wait_for_all_results());
+}
+
+TEST_F(StreamProgressTest, HangingChunkThatIsForwardedButNotAcceptedCostsOneNode) {
+  add_stream(3, 1000, 1s);
+  schedule_.stages[0].defects = {{"stream0", StageCall::kChunk, 1, Effect::kHang}};
+  schedule_.max_defect_exit_count = 1;
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(900ms);
+  SimulatedNode& hop = get_hop(0);
+  const uint64_t incarnation = hop.get_incarnation();
+  SimulatedNode& primary = get_holder(kIngressRole, 0);
+  simulation_.get_fabric().set_blocked(get_holder(kIngressRole, 1).get_name(), primary.get_name(), true);
+  simulation_.run_for(200ms);
+  ASSERT_EQ(describe_stream()["accepted_count"], 1);
+  primary.stop(false);
+  EXPECT_TRUE(wait_for_all_results(90s));
+  EXPECT_TRUE(wait_until([&] { return hop.get_incarnation() != incarnation; }));
+  simulation_.run_for(2s);
+}
+
+TEST_F(StreamProgressTest, DrainOfEachNodeInTurnStallsAStreamForUnder1Second) {
+  add_stream(500, 1000, 100ms);
+  start_cluster();
+  cluster_->start_load();
+  for (const SimulatedNode& node : cluster_->get_nodes()) {
+    for (const bool is_cancelled : {false, true}) {
+      ASSERT_EQ(execute_request("drain_node", {{"name", node.get_name()}, {"cancel", is_cancelled}}).status,
+                ExitCode::kSuccess);
+      simulation_.run_for(2s);
+    }
+  }
+  ASSERT_TRUE(wait_for_all_results());
+  EXPECT_LT(to_seconds(history_->get_max_stall()), 1);
+}
+
 TEST_F(StreamProgressTest, IsolatedStreamsTakeTurnsInTheChildProcesses) {
   schedule_.roles[2].node_count = 1;
   for (int index = 0; index < 3; ++index) {
@@ -297,6 +341,36 @@ TEST_F(StreamKnownIssue, DrainStallsAStreamWhoseStateTakesSecondsToSendForUnder1
   execute_request("drain_node", {{"name", get_holder(kSinkRole, 0).get_name()}});
   ASSERT_TRUE(wait_for_all_results());
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_seconds(history_->get_max_stall()), 1), "get_max_stall");
+}
+
+// The chunk that has ended the first node without a report may be of any of them.
+TEST_F(StreamKnownIssue, EveryStreamInFlightAtALostPluginHopIsIsolated) {
+  constexpr uint64_t kStreamCount = 40;
+  schedule_.roles[2].node_count = 1;
+  for (uint64_t index = 0; index < kStreamCount; ++index) {
+    add_stream(2, 1000, 2s);
+  }
+  start_cluster([](NodeConfig& config) {
+    for (PipelineSpec& pipeline : config.initial_map.pipelines) {
+      pipeline.stages[0].type = "/checksum.so";
+    }
+  });
+  cluster_->start_load();
+  simulation_.run_for(1900ms);
+  SimulatedNode& hop = get_hop(0);
+  hop.set_paused(true);
+  simulation_.run_for(200ms);
+  hop.stop(false);
+  hop.start();
+  uint64_t isolated_count = 0;
+  uint64_t previous_count = 0;
+  ASSERT_TRUE(wait_until([&] {
+    const uint64_t count = sum_status_field("stage0", "isolated_route_count");
+    isolated_count += count - std::min(count, std::exchange(previous_count, count));
+    return history_->is_complete(true);
+  }));
+  ASSERT_GT(isolated_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(isolated_count, kStreamCount), "Which is: 32");
 }
 
 }  // namespace

@@ -126,11 +126,15 @@ TEST_F(ProbeTest, NewLeaderDoesNotCountAnExpiredFailure) {
   }
 }
 
-TEST_F(ProbeTest, NewLeaderProbesNodeWithoutPartitionsIfTheAttachmentHasAnotherFormat) {
+class UnknownAttachmentTest : public ProbeTest, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(AbsentOrOtherFormat, UnknownAttachmentTest, testing::Values(0, 1));
+
+TEST_P(UnknownAttachmentTest, NewLeaderProbesNodeWithoutPartitions) {
   pause_first_ingress();
   set_disk_faults({.is_full = true});
   simulation.run_for(2s);
-  stored_map = {encode_map_update({}, get_map(), kNodeAudience, encode(uint8_t{0}))};
+  stored_map = {encode_map_update({}, get_map(), kNodeAudience, Bytes(GetParam(), 0))};
   restart_controller();
   EXPECT_FALSE(wait_for_partitions(30s));
   set_disk_faults({});
@@ -151,6 +155,21 @@ TEST_F(ProbeTest, PairThatIsCutOffSharesNoPartitionUntilItPassesAProbe) {
   EXPECT_FALSE(simulation.run_until(is_paired, 200s));
   simulation.get_fabric().heal();
   EXPECT_TRUE(simulation.run_until(is_paired, 8s));
+}
+
+TEST_F(ProbeTest, NoNodeIsImpairedWhileAllStartWithLateTimers) {
+  const std::vector<std::string> names = {"controller", "ingress-0", "ingress-1", "ingress-2"};
+  kill_nodes(names);
+  start_nodes(names);
+  for (size_t round = 0; round < 40; ++round) {
+    get_process(names[round % names.size()]).pause();
+    simulation.run_for(300ms);
+    get_process(names[round % names.size()]).resume();
+    const AdminReply reply = execute_request("status");
+    EXPECT_TRUE(reply.status != ExitCode::kSuccess || reply.body.at("impaired_nodes").empty()) << round << reply.body;
+  }
+  EXPECT_EQ(execute_request("status").status, ExitCode::kSuccess);
+  EXPECT_EQ(count_running_nodes(), names.size());
 }
 
 TEST_F(ProbeTest, OnlyARepeatedRestartIsHeldDown) {

@@ -181,5 +181,22 @@ TEST_F(HungHopTest, RouteThatEndsWithoutAReportKeepsIt) {
   expect_only_first_hop_exits();
 }
 
+TEST_F(HungHopTest, ReconnectOfTheTapKeepsIt) {
+  cluster_->taps[0]->get_process().refresh_time();
+  cluster_->taps[0]->get_client().reset_links(20ms);
+  expect_only_first_hop_exits();
+}
+
+TEST_F(HungHopTest, NewPrimaryContinuesTheIsolatedReplay) {
+  ASSERT_TRUE(wait_until([&] {
+    return std::ranges::any_of(cluster_->get_nodes(), [&](SimulatedNode& node) {
+      return node.get_role() == "stage0" && &node != hops_[0] &&
+             node.get_shard_statuses()[0]["role"]["isolated_route_count"] == 1;
+    });
+  }));
+  get_holder(kIngressRole, 0).stop(false);
+  expect_only_first_hop_exits();
+}
+
 }  // namespace
 }  // namespace eagerpipe::sim

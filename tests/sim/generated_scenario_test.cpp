@@ -59,7 +59,9 @@ TEST(ScenarioGeneratorTest, SeedDeterminesAValidScenarioAndSeedsCoverTheRanges) 
 
 TEST(GeneratedScenarioTest, SampleDeliversEveryResultOnceWithinItsBufferLimits) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
-    const bench::Report metrics = simulate_document(generate_scenario(seed).scenario)["metrics"];
+    const bench::Report report = simulate_document(generate_scenario(seed).scenario);
+    EXPECT_TRUE(has_kept_promises(report)) << "seed " << seed << ": " << report["criteria"];
+    const bench::Report& metrics = report["metrics"];
     for (const char* name : {"lost_chunk_count", "duplicate_result_count", "order_violation_count",
                              "incorrect_result_count", "unanswered_chunk_count", "buffer_limit_violation_count"}) {
       EXPECT_EQ(metrics[name], 0) << name << " of seed " << seed;
@@ -82,6 +84,15 @@ TEST(ScenarioJudgeTest, TellsHighLatencyFromABrokenPromise) {
             std::pair(true, false));
   EXPECT_EQ(judge_faults(R"([{"at_s": 2, "action": "pause_node", "duration_s": 11, "target": {"roles": ["decode"]}}])"),
             std::pair(false, false));
+}
+
+TEST(ScenarioJudgeTest, ThroughputMayLackSamplesOnlyIfEveryStreamWasAffected) {
+  auto report = bench::Report::parse(R"({"invalid_reasons": [], "failure_reasons": [],
+      "faults": [{"spared_stream_count": 5}, {"spared_stream_count": 0}],
+      "criteria": [{"metric": "min_spared_throughput_ratio", "passed": false, "has_samples": false}]})");
+  EXPECT_TRUE(has_kept_promises(report));
+  report["faults"][1]["spared_stream_count"] = 1;
+  EXPECT_FALSE(has_kept_promises(report));
 }
 
 TEST(SimulatedFaultTest, SlowPairLimitsTheRateBetweenItsNodes) {

@@ -13,7 +13,7 @@ import tarfile
 import tempfile
 import tomllib
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -112,7 +112,8 @@ def restore_archive(archive_path: Path, cluster: Cluster, directory: Path, map_s
         for host, port in (address.split(":") for address in manifest["addresses"]):
             reservation = reservations.enter_context(socket.socket())
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            reservation.bind((host, int(port)))
+            with suppress(OSError):  # Another program's listener on all addresses fails a node's handshake instead.
+                reservation.bind((host, int(port)))
         cluster.up()
         yield manifest
 

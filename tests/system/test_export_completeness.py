@@ -188,9 +188,13 @@ def test_result_larger_than_the_sinks_log_is_exported_once(start_cluster, tmp_pa
     # Another process continues the result, and no file becomes complete by its age or size.
     export_once(cluster, destination)
     exporter = cluster.start("export", "--consumer", "archive", "--to", destination, "--rotate-interval-s", 3600)
-    wait_until(
-        lambda: cluster.run("results", "--event-type", "chunk", check=False).stdout.count('"is_last":true'), "the end"
-    )
+
+    def has_last_result() -> bool:
+        result = cluster.run("results", "--event-type", "chunk", check=False)
+        assert result.returncode == 0 or "deleted some during this read" in result.stderr, result.stderr
+        return '"is_last":true' in result.stdout
+
+    wait_until(has_last_result, "the end")
     exporter.kill()
     exporter.wait()
     export_once(cluster, destination)

@@ -1,9 +1,10 @@
 """Checks the promises of docs/guarantees.md against what clients record while real processes fail under load.
 
-EAGERPIPE_FAULT_SEED and EAGERPIPE_FAULT_DURATION_S set the random faults. Stalls are always printed (pytest -s), and
-are compared with their limits only if EAGERPIPE_CHECK_STALLS is set, because a loaded machine also causes them.
+EAGERPIPE_FAULT_SEED and EAGERPIPE_FAULT_DURATION_S set the random faults. Stalls are always printed (pytest -s). They
+may exceed their limits by 20 s unless EAGERPIPE_CHECK_STALLS is set, because a loaded machine also causes them.
 """
 
+import fcntl
 import os
 import random
 import signal
@@ -13,6 +14,7 @@ import time
 from collections import Counter
 from contextlib import nullcontext
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from conftest import PROGRAM, is_process_running, wait_until
@@ -23,7 +25,7 @@ from recorded_load import STREAM_OPENED as OPENED
 
 SEED = int(os.environ.get("EAGERPIPE_FAULT_SEED", 1))
 DURATION_S = float(os.environ.get("EAGERPIPE_FAULT_DURATION_S", 25))
-SHOULD_CHECK_STALLS = "EAGERPIPE_CHECK_STALLS" in os.environ
+STALL_MARGIN_S = 0 if "EAGERPIPE_CHECK_STALLS" in os.environ else 20
 RETENTION_S = 120
 BUFFER_LIMIT_BYTES = 16 << 20
 MIN_FLAT_MEMORY_LIFETIME_S = 600
@@ -47,6 +49,14 @@ def start_load(start_cluster):
     yield start
     for load in loads:
         load.abort()
+
+
+@pytest.fixture
+def lock_cpu_saturation():
+    """Keeps the test that saturates a core from running beside the one that permits no busy reply."""
+    with open(__file__) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
 
 
 def check_replies(name: str, stream: StreamRecord) -> None:
@@ -126,7 +136,7 @@ def check_promises(record: Record, max_stall_s: float) -> None:
     check_results(record)
     stall_s, where = max(measure_longest_stall(record, name) for name in ("results --follow", "c++"))
     check_memory(record)
-    assert not SHOULD_CHECK_STALLS or stall_s <= max_stall_s, f"P3: {where}"
+    assert stall_s <= max_stall_s + STALL_MARGIN_S, f"P3: {where}"
 
 
 def test_promises_hold_under_random_faults(start_load):
@@ -156,7 +166,7 @@ def test_streams_open_and_end_after_the_controllers_stop_during_moves(start_load
     check_promises(load.finish(), max_stall_s=10)
 
 
-def test_rolling_restart_causes_no_busy_reply(start_load):
+def test_rolling_restart_causes_no_busy_reply(lock_cpu_saturation, start_load):
     cluster, load = start_load(CONFIG, max_stream_duration_s=6)
     for node in cluster.get_nodes():
         print(f"{time.strftime('%T')} restart of {node['name']}")
@@ -181,7 +191,7 @@ def test_full_log_causes_busy_replies_and_loses_nothing(start_load):
     check_promises(load.finish(), max_stall_s=10)
 
 
-def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(start_load):
+def test_ingress_without_cpu_causes_busy_replies_and_loses_nothing(lock_cpu_saturation, start_load):
     cluster, load = start_load(CONFIG, max_stream_duration_s=6)
     start_time, cpus = time.monotonic(), {max(os.sched_getaffinity(0))}
     names = [node["name"] for node in cluster.get_nodes("ingress")]
@@ -238,3 +248,14 @@ def test_check_permits_only_the_absence_of_expired_results(sequences, is_correct
     record.deliveries["retained"] = {"stream": [Delivery(sequence, b"a", 0) for sequence in sequences]}
     with nullcontext() if is_correct else pytest.raises(AssertionError, match="P2"):
         check_results(record)
+
+
+@pytest.mark.parametrize("leaked_bytes_per_s", [0, 100_000])
+def test_check_finds_a_leak(leaked_bytes_per_s):
+    record = Record({})
+    record.samples["node", 1] = [
+        SimpleNamespace(time=time_s, resident_bytes=50e6 + leaked_bytes_per_s * time_s, buffers={"peak_bytes": 1})
+        for time_s in range(MIN_FLAT_MEMORY_LIFETIME_S + 1)
+    ]
+    with pytest.raises(AssertionError, match="node") if leaked_bytes_per_s else nullcontext():
+        check_memory(record)

@@ -37,10 +37,13 @@ def run_scenario(scenario: Path, directory: Path, *arguments: object) -> dict[st
     output = result.stdout + result.stderr
     assert path.stat().st_size > 0, output
     report: dict[str, Any] = json.loads(path.read_text())
-    assert all(criterion["passed"] for criterion in report["criteria"]), output
+    failed_metrics = {criterion["metric"] for criterion in report["criteria"] if not criterion["passed"]}
     assert not report["failure_reasons"], output
     assert all("scheduling delay" in reason for reason in report["invalid_reasons"]), output
     assert result.returncode == (2 if report["invalid_reasons"] else 0)
+    if report["invalid_reasons"] and failed_metrics == {"min_unaffected_throughput_ratio"}:
+        pytest.skip(f"the load generator was late, so the throughput cannot be judged: {report['invalid_reasons']}")
+    assert not failed_metrics, output
     return report
 
 

@@ -1,0 +1,126 @@
+"""Known issues of streams, plugins and readers. Only the check that calls `pytest.fail` is expected to fail."""
+
+import shutil
+import subprocess
+from contextlib import suppress
+
+import eagerpipe
+import pytest
+from conftest import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_eagerpipe, wait_until
+from numbered_packets import PCAP_HEADER, build_capture, build_record
+from stream_results import SMALL_CLUSTER, generate_capture
+from test_export_completeness import CHUNK_OPTIONS, recover_from_loss_of_sink_disks, send_until_result_count
+from test_stage_faults import format_config, wait_for_log_line
+from test_stream_requests import CONFIG, describe_stream, send_query
+
+
+def mark_known_issue(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
+def format_stages(**types: object) -> str:
+    return "".join(f'[[pipeline.stages]]\nrole = "{role}"\ntype = "{name}"\n' for role, name in types.items())
+
+
+@mark_known_issue("only a stream's first chunk passes a failing stage before reassembly")
+def test_later_file_header_passes_a_failing_stage_before_reassembly(start_cluster):
+    stages = {name: name for name in ("reassembly", "decode", "feature_extraction", "classification")}
+    cluster = start_cluster(
+        SMALL_CLUSTER + format_stages(poison=BUILD_DIRECTORY / "tests/libpoison_plugin.so", **stages)
+    )
+    header_of_other_link_type = PCAP_HEADER[:20] + (113).to_bytes(4, "little")
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "throw_finish") as tap:
+        for chunk in (header_of_other_link_type, b"", b"", build_capture(["quarantined"])):
+            tap.send_chunk(chunk)
+        tap.send_chunk(build_record("intact"), True)
+    if not cluster.read_results(1, "--event-type", "dns"):
+        pytest.fail("the query after the quarantined chunk has no event")
+
+
+@mark_known_issue("a new stream takes the newest pipeline version before its factory has returned")
+def test_new_stream_flows_while_the_new_factory_runs(start_cluster, tmp_path):
+    config = format_config(600, node_count=1)
+    cluster = start_cluster(config)
+    gate_path, config_path = tmp_path / "gate", tmp_path / "next.toml"
+    config_path.write_text(config.replace('.so"\n', f'.so"\nsettings.gate_path = "{gate_path}"\n'))
+    send_query(cluster, "before")
+    cluster.run("pipeline", "apply", config_path)
+    wait_for_log_line(cluster, "waits in its factory")
+    version = cluster.request("poison-0", "/status")["map_version"]
+    names = [node["name"] for node in cluster.get_nodes("ingress")]
+    wait_until(lambda: min(cluster.request(name, "/status")["map_version"] for name in names) >= version, "it is known")
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "new") as tap:
+        tap.send_chunk(build_capture(["query"]), True)
+    early_result = None
+    with suppress(subprocess.TimeoutExpired):
+        early_result = cluster.run("results", "--wait-streams", 1, timeout=5)
+    gate_path.touch()
+    assert cluster.read_results(1)
+    if not early_result:
+        pytest.fail("the stream has waited for the factory")
+
+
+@mark_known_issue("restored ingress disks do not know the generations since their backup")
+def test_generation_is_not_used_again_after_a_restore_of_the_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(CONFIG)
+    cluster.down()
+    subprocess.run(["cp", "-a", cluster.directory / "data", tmp_path / "backup"], check=True)
+    cluster.up()
+    send_query(cluster, "first", is_last=True)
+    generation = describe_stream(cluster)["generation"]
+    cluster.down()
+    shutil.rmtree(cluster.directory / "data")
+    (tmp_path / "backup").rename(cluster.directory / "data")
+    cluster.up()
+    send_query(cluster, "second", is_last=True)
+    if describe_stream(cluster)["generation"] == generation:
+        pytest.fail("two inputs have the same line keys")
+
+
+@mark_known_issue("the dynamic linker checks symbol versions against the loaded library of the same name")
+def test_plugin_builds_load_together_if_their_library_adds_a_symbol_version(tmp_path, capture):
+    sources, plugins = SOURCE_DIRECTORY / "tests/upgrade_plugin", {}
+    for number in (1, 2):
+        directory = tmp_path / str(number)
+        directory.mkdir()
+        (directory / "versions").write_text(f"BUILD_{number} {{ global: *; }};")
+        compiler = [
+            "c++",
+            "-std=c++20",
+            "-shared",
+            "-fPIC",
+            f"-DBUILD_NUMBER={number}",
+            f"-I{SOURCE_DIRECTORY}/include",
+        ]
+        for arguments in (
+            [sources / "upgrade_library.cpp", "-olibupgrade.so", "-Wl,-soname,libupgrade.so,--version-script=versions"],
+            [sources / "upgrade_plugin.cpp", "-oplugin.so", "-L.", "-lupgrade", f"-Wl,-rpath,{directory}"],
+        ):
+            subprocess.run([*compiler, *arguments], cwd=directory, check=True)
+        plugins[f"build{number}"] = directory / "plugin.so"
+    config_path = tmp_path / "pipeline.toml"
+    last_stages = {name: name for name in ("feature_extraction", "classification")}
+    config_path.write_text(format_stages(reassembly="reassembly", decode="decode", **plugins, **last_stages))
+    result = run_eagerpipe("analyze", "--config", config_path, capture, check=False)
+    if "BUILD_2" in result.stderr:
+        pytest.fail(result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+@mark_known_issue("a library reader's cursors do not hold the positions of the streams")
+def test_reader_that_restarts_with_its_cursors_gets_no_result_again_after_a_recovery(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER)
+    path, cursors = generate_capture(tmp_path / "open", 1_000_000), {}
+
+    def read_sequences() -> set[int]:
+        results = eagerpipe.read_results(eagerpipe.Cluster(cluster.directory), cursors=cursors, on_missing=print)
+        return {result.sequence for result in results}
+
+    send_until_result_count(cluster, path, 3)
+    earlier_sequences = read_sequences()
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")))
+    recover_from_loss_of_sink_disks(cluster)
+    cluster.run("send", *CHUNK_OPTIONS, path)
+    cluster.read_results(1)
+    if repeated_sequences := earlier_sequences & read_sequences():
+        pytest.fail(f"the results {repeated_sequences} came again")
