@@ -63,6 +63,30 @@ PartitionInfo declare_contradicted(PartitionInfo partition, uint32_t copy_epoch)
   return partition;
 }
 
+/// An unlisted copy that is later than two complete and current holders is from after a backup that they were restored
+/// from. It must not replace what they have committed since. Its shard reports it once the partition is active.
+void remove_diverged_copies(const PartitionInfo& partition, std::vector<ReportedCopy>& copies) {
+  size_t current_count = 0;
+  std::pair<uint32_t, uint64_t> latest_position;
+  for (const auto& [shard, position] : copies) {
+    const auto holder = std::ranges::find(partition.holders, shard, &Holder::shard);
+    if (holder != partition.holders.end() && was_complete(*holder) && position != nullptr &&
+        position->state == CopyState::kUsable && position->epoch >= partition.min_copy_epoch &&
+        position->intact_entry_count > 0) {
+      ++current_count;
+      latest_position = std::max(latest_position, {position->epoch, position->last_index});
+    }
+  }
+  if (current_count < 2 || partition.is_restoring) {
+    return;
+  }
+  std::erase_if(copies, [&](const ReportedCopy& copy) {
+    const auto retired = std::ranges::find(partition.retired_holders, copy.shard, &RetiredHolder::shard);
+    return std::ranges::count(partition.holders, copy.shard, &Holder::shard) == 0 && retired->last_epoch == 0 &&
+           copy.position != nullptr && std::pair(copy.position->epoch, copy.position->last_index) > latest_position;
+  });
+}
+
 /// One pass over one role's partitions.
 class Repair {
  public:
@@ -337,7 +361,8 @@ class Repair {
   /// For a partition that is not active and has no survivor. One that is lost stays so until it is active.
   void apply_verdict(PartitionId id, PartitionInfo& partition) {
     using enum CopyVerdict::Action;
-    const std::vector<ReportedCopy> copies = list_reported_copies(id);
+    std::vector<ReportedCopy> copies = list_reported_copies(id);
+    remove_diverged_copies(partition, copies);
     const auto [action, shard] = compare_copies(view_, partition, copies);
     if (action == kDeclareLost) {
       partition.state = PartitionState::kLost;

@@ -62,29 +62,40 @@ bool CopyDropper::is_ahead_of_holders(PartitionId partition) const {
   return copy != copies_.end() && copy->second.is_ahead_of_holders;
 }
 
+bool CopyDropper::are_holders_empty(PartitionId partition) const {
+  const auto copy = copies_.find(partition);
+  return copy != copies_.end() && std::ranges::all_of(copy->second.proofs, [](const HolderProof& proof) {
+           return proof.is_proved && !proof.claim.has_entries;
+         });
+}
+
 bool CopyDropper::is_copy_obsolete(PartitionId partition) const {
   const PartitionInfo& assignment = get_assignment(partition);
   const PartitionCopy& copy = store_.get_partition(partition);
   return (copy.header != CopyHeader{} || copy.get_entry_count() > 0) && !assignment.lists_copy(context_.id) &&
-         !is_of_other_history(copy, assignment) && assignment.state == PartitionState::kActive &&
-         assignment.holders.size() >= 2 && std::ranges::all_of(assignment.holders, [](const Holder& holder) {
-           return holder.state == HolderState::kComplete;
-         });
+         assignment.state == PartitionState::kActive && assignment.holders.size() >= 2 &&
+         std::ranges::all_of(assignment.holders,
+                             [](const Holder& holder) { return holder.state == HolderState::kComplete; });
 }
 
 void CopyDropper::apply_assignment(PartitionId partition) {
+  const PartitionInfo& assignment = get_assignment(partition);
+  if (is_diverged(partition) &&
+      (diverged_histories_.at(partition) != assignment.history || assignment.get_primary() == context_.id)) {
+    diverged_histories_.erase(partition);
+  }
   if (!is_copy_obsolete(partition)) {
     copies_.erase(partition);
     return;
   }
-  const PartitionInfo& assignment = get_assignment(partition);
   const PartitionCopy& stored = store_.get_partition(partition);
   const EntryIndex committed_index = stored.get_entry_count() > 0 ? stored.header.committed_index : 0;
   const auto create_proof = [&](const Holder& holder) {
     return HolderProof{holder.shard, {partition, assignment.epoch, holder.incarnation, committed_index}};
   };
   if (ObsoleteCopy& copy = copies_[partition]; copy.proofs[0].claim.epoch != assignment.epoch) {
-    copy = {{create_proof(assignment.holders[0]), create_proof(assignment.holders[1])}};
+    copy = {{create_proof(assignment.holders[0]), create_proof(assignment.holders[1])},
+            is_of_other_history(stored, assignment)};
     send_task_.schedule();
   }
 }
@@ -122,11 +133,12 @@ void CopyDropper::apply_proof(ShardId shard, const CopyClaim& claim) {
   for (HolderProof& proof : copy.proofs) {
     if (proof.shard == shard && proof.claim.epoch == claim.epoch) {
       proof.is_proved = true;
+      proof.claim.has_entries = claim.has_entries;
       copy.is_ahead_of_holders |= claim.min_index < proof.claim.min_index;
     }
   }
   if (std::ranges::all_of(copy.proofs, &HolderProof::is_proved) && !copy.is_ahead_of_holders &&
-      !std::exchange(copy.is_drop_queued, true)) {
+      !is_diverged(claim.partition) && !std::exchange(copy.is_drop_queued, true)) {
     steps_.add_step([this, claim](int64_t& budget) { return drop_copy(claim.partition, claim.epoch, budget); },
                     StepQueue::Priority::kLow);
   }

@@ -24,6 +24,13 @@ class CopyDropper {
   void run_tick() { send_claims(); }
   /// Whether a listed holder's copy ends before the committed index of this shard's obsolete one.
   bool is_ahead_of_holders(PartitionId partition) const;
+  /// Whether both listed holders have proved to have no live entry, so that a recovery can discard none.
+  bool are_holders_empty(PartitionId partition) const;
+  /// Keeps the copy even after the holders' epoch and indexes have passed its own, until a recovery or a comparison
+  /// uses it.
+  void mark_diverged(PartitionId partition) { diverged_histories_[partition] = get_assignment(partition).history; }
+  bool is_diverged(PartitionId partition) const { return diverged_histories_.contains(partition); }
+  size_t count_diverged_copies() const { return diverged_histories_.size(); }
 
  private:
   class HolderLink;
@@ -51,6 +58,8 @@ class CopyDropper {
   StepQueue& steps_;
   const PartitionTable table_;
   std::map<PartitionId, ObsoleteCopy> copies_;
+  /// The PartitionInfo::history that each diverged copy was marked in.
+  std::map<PartitionId, uint64_t> diverged_histories_;
   std::map<ShardId, std::unique_ptr<HolderLink>> links_;
   Task send_task_;
 };

@@ -46,7 +46,9 @@ bool CopyProver::is_claim_valid(const CopyClaim& claim) const {
 }
 
 CopyClaim CopyProver::limit_claim(CopyClaim claim) const {
-  claim.min_index = std::min(claim.min_index, store_.get_partition(claim.partition).header.last_index);
+  const PartitionCopy& copy = store_.get_partition(claim.partition);
+  claim.min_index = std::min(claim.min_index, copy.header.last_index);
+  claim.has_entries = copy.get_entry_count() > 0;
   return claim;
 }
 

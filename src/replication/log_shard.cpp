@@ -200,6 +200,11 @@ class MappedLogShard final : public LogShard {
 
  private:
   std::string describe_disk_error() const {
+    if (dropper_ && dropper_->count_diverged_copies() > 0) {
+      return "its copies of " + std::to_string(dropper_->count_diverged_copies()) +
+             " partitions have diverged: they have committed entries that the holders lack, as after a restore of the "
+             "other nodes from a backup; to give those entries up, start the node with an empty data directory";
+    }
     const SegmentLog& segments = store_.get_segments();
     return write_meter_.get_delay() >= kLoadControl.holder_stall_delay && !segments.has_write_failed()
                ? "a log write does not complete"
@@ -269,7 +274,8 @@ class MappedLogShard final : public LogShard {
     const Holder* holder = find_own_holder(assignment);
     const bool is_current = holder != nullptr && holder->incarnation == context_->incarnation;
     const bool is_first = is_current && holder == assignment.holders.data();
-    const bool is_active = assignment.state == PartitionState::kActive &&
+    dropper_->apply_assignment(partition);
+    const bool is_active = assignment.state == PartitionState::kActive && !dropper_->is_diverged(partition) &&
                            !replication::is_of_other_history(store_.get_partition(partition), assignment);
     // A copy that has dropped a corrupt entry may be promoted before its report arrives. The report then demotes it.
     const bool is_primary = is_active && is_first && store_.get_partition(partition).header.gap.is_empty();
@@ -280,7 +286,6 @@ class MappedLogShard final : public LogShard {
     follower_->apply_assignment(partition, is_active && is_current && !is_first ? &assignment : nullptr);
     restorer_->apply_assignment(partition, assignment.is_restoring && is_first ? &assignment : nullptr);
     restore_source_->apply_assignment(partition, is_source ? &assignment : nullptr);
-    dropper_->apply_assignment(partition);
   }
 
   void handle_disk_progress() {
@@ -303,15 +308,34 @@ class MappedLogShard final : public LogShard {
     restorer_->run_tick();
     restore_source_->run_tick();
     dropper_->run_tick();
+    for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
+      if (is_ahead_of_holders(partition) && has_two_other_complete_holders(partition)) {
+        dropper_->mark_diverged(partition);
+      }
+    }
     steps_.retry_blocked_steps();
     store_.get_reader().sample_progress(replication::Primary::kTickInterval);
     write_meter_.sample(store_.get_segments(), replication::Primary::kTickInterval);
   }
 
   /// Whether the holders of an active partition lack entries that this copy knows to be committed.
-  bool contradicts_map(PartitionId partition) const {
+  bool is_ahead_of_holders(PartitionId partition) const {
     return follower_->is_ahead_of_primary(partition) || dropper_->is_ahead_of_holders(partition) ||
            replication::is_of_other_history(store_.get_partition(partition), get_assignments()[partition]);
+  }
+
+  bool has_two_other_complete_holders(PartitionId partition) const {
+    const PartitionInfo& assignment = get_assignments()[partition];
+    return assignment.state == PartitionState::kActive && assignment.has_complete_backup() &&
+           assignment.holders[0].shard != context_->id && assignment.holders[1].shard != context_->id;
+  }
+
+  /// Whether this copy makes the active partition lost. The recovery would prefer it to whatever two other holders have
+  /// committed at the same indexes, so it yields to them unless they have no entry.
+  bool contradicts_map(PartitionId partition) const {
+    return dropper_->is_diverged(partition)
+               ? dropper_->are_holders_empty(partition)
+               : is_ahead_of_holders(partition) && !has_two_other_complete_holders(partition);
   }
 
   void add_copy_to_report(PartitionId partition, LogReport& report) const {
@@ -326,9 +350,12 @@ class MappedLogShard final : public LogShard {
     // A failing disk may never make the position durable. Its copy is still a source, and must not block the others.
     const bool is_settled =
         copy.end_position <= store_.get_segments().get_durable_position() || !report.disk_error.empty();
+    // A diverged copy could win the comparison after a mere restart of the holders.
+    const bool is_candidate =
+        copy.get_entry_count() > 0 && (!dropper_->is_diverged(partition) || assignment.state == PartitionState::kLost);
     if (is_active ? contradicts_map(partition)
-                  : (assignment.lists_copy(context_->id) || copy.get_entry_count() > 0) &&
-                        !primary_->is_acquired(partition) && is_settled) {
+                  : (assignment.lists_copy(context_->id) || is_candidate) && !primary_->is_acquired(partition) &&
+                        is_settled) {
       const CopyHeader& header = copy.header;
       const bool was_log_lost = store_.get_loss_marker().is_set();
       const size_t corrupt_count = copy.get_corrupt_indexes().size();

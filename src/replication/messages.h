@@ -136,10 +136,12 @@ struct CopyClaim {
   /// Of the holder.
   uint64_t incarnation = 0;
   EntryIndex min_index = 0;
+  /// In a proof: whether the holder's copy has a live entry.
+  bool has_entries = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, incarnation, min_index);
+    archive(partition, epoch, incarnation, min_index, has_entries);
   }
 };
 

@@ -634,6 +634,41 @@ TEST_F(ContradictedMapTest, FollowerIsNotOverwritten) {
   expect_loss_report_and_full_recovery({cluster_.make_holder(2), cluster_.make_holder(1, HolderState::kBackfilling)});
 }
 
+/// Nodes 2 and 3 have continued from an earlier state, as after a restore of a backup. Node 1 has kept its disk.
+class DivergedCopyTest : public CopySafetyTest {
+ protected:
+  void SetUp() override {
+    CopySafetyTest::SetUp();
+    simulation_.run_for(200ms);
+    lose_disk(0);
+    cluster_.stop_node(1, false);
+    model_.partitions[0] = {};
+    cluster_.assign(0, {cluster_.make_holder(2), cluster_.make_holder(3)});
+    cluster_.publish_map();
+    ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+    for (size_t i = 0; i < 2; ++i) {
+      write_and_commit({.payload_bytes = 100});
+    }
+    cluster_.start_node(1);
+    cluster_.run_controller_until([] { return false; }, 2s);
+  }
+};
+
+TEST_F(DivergedCopyTest, IsKeptAndReportedWhileTheHoldersContinue) {
+  ASSERT_EQ(cluster_.get_assignment(0).state, PartitionState::kActive);
+  // The holders' indexes pass those of the copy.
+  for (size_t i = 0; i < kEntryCount; ++i) {
+    write_and_commit({.payload_bytes = 100});
+  }
+  restart_node(2);
+  restart_node(3);
+  expect_two_complete_copies();
+  simulation_.run_for(2s);
+  EXPECT_EQ(list_live_indexes().size(), kEntryCount + 2);
+  EXPECT_EQ(cluster_.get_process(1).log->get_status()["entry_count"], kEntryCount);
+  EXPECT_THAT(cluster_.get_report(1).disk_error, HasSubstr("diverged"));
+}
+
 /// The controller impairs node 0 once that reports its full disk.
 class FullDiskTest : public SlowBackfillTest {
  protected:
