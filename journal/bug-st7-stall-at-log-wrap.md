@@ -17,7 +17,13 @@ records still leave the log in order, but its fragments stay in their file. Reco
 retained segments. The compactor frees the emptiest of the head and the retained segments, so each step frees at least
 the mean share of garbage.
 
-**Cost.** A record type in segment format 3. Retaining stops at five free segments, so a very long run of tiny entries
-is still partly copied.
+**Cost.** A record type in segment format 3. A segment of tiny entries is retained only while five segments are free,
+so a very long run of those is still partly copied.
 
-**Tests.** `RetainedSegmentTest`.
+**Second cause.** One run on loaded cores still stalled for 24.8 s. At first the limit of five applied to every segment,
+but the writers stop only at three. Once they had outrun the compactor, it copied the whole run of full segments again.
+Slowing one disk to 15 MB/s for 6 s at the wrap reproduced that (23.2 s): a sink stayed at 61 of 64 segments while it
+copied 200 MB, was impaired, and its backfills filled the other two logs. A segment with few records is now retained down
+to three free ones.
+
+**Tests.** `RetainedSegmentTest`, `LogStoreTest.FullSegmentsAreRetainedAfterTheWritersHaveUsedAllFreeSegments`.

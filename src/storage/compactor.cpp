@@ -11,7 +11,9 @@ namespace {
 constexpr size_t kSmallSegmentCount = 8;
 /// A segment with at most this fraction of live bytes is freed early.
 constexpr size_t kSparseDivisor = 64;
-/// Retaining a segment takes the space of its entry records and frees none, so it stops before the writers would.
+/// Retaining a segment takes the space of its entry records and frees none. If those are charged more than this
+/// fraction of it, it needs kMinRetentionFreeSegmentCount free segments.
+constexpr size_t kFewRecordsDivisor = 16;
 constexpr size_t kMinRetentionFreeSegmentCount = 5;
 /// Extents are read this many bytes at a time, or one at a time if they are larger.
 constexpr size_t kReadAheadBytes = 128U << 10;
@@ -95,11 +97,18 @@ std::optional<Compactor::Victim> Compactor::choose_emptiest_segment(bool is_head
       live_bytes = segment.live_bytes;
     }
   }
-  // A file that is larger than a segment is left from a higher limit.
-  const bool may_retain =
-      is_head_durable && segments_.get_segment(head_sequence).durable_bytes <= segments_.get_segment_bytes() &&
-      segments_.get_max_segment_count() >= segments_.get_segment_count() + kMinRetentionFreeSegmentCount;
+  const bool may_retain = is_head_durable && can_retain_segment(segments_.get_segment(head_sequence));
   return may_retain && live_bytes > compute_mean_live_bytes() ? Victim{head_sequence, true} : victim;
+}
+
+bool Compactor::can_retain_segment(const Segment& segment) const {
+  // Writers that have reached the reserve would otherwise wait until a whole run of full segments is copied.
+  const bool has_few_records =
+      segment.entry_ids.size() * kEntryChargeBytes <= segments_.get_segment_bytes() / kFewRecordsDivisor;
+  const size_t min_free_count = has_few_records ? kReservedSegmentCount : kMinRetentionFreeSegmentCount;
+  // A file that is larger than a segment is left from a higher limit.
+  return segment.durable_bytes <= segments_.get_segment_bytes() &&
+         segments_.get_max_segment_count() >= segments_.get_segment_count() + min_free_count;
 }
 
 uint64_t Compactor::compute_mean_live_bytes() const {

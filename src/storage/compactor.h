@@ -15,6 +15,8 @@ namespace eagerpipe {
 class Compactor {
  public:
   static constexpr int64_t kStartFreeSegmentCount = 8;
+  /// The writers leave this many free: the compactor may fill them before the segment that it copies is free.
+  static constexpr int64_t kReservedSegmentCount = 3;
 
   /// Segments up to `damaged_sequence` are freed at once, so that the next recovery does not meet the damage again.
   Compactor(EventLoop& loop, LogStore& store, uint64_t damaged_sequence);
@@ -44,6 +46,7 @@ class Compactor {
   std::optional<Victim> choose_victim();
   /// `is_head_durable` says whether the head may be chosen.
   std::optional<Victim> choose_emptiest_segment(bool is_head_durable);
+  bool can_retain_segment(const Segment& segment) const;
   uint64_t compute_mean_live_bytes() const;
   void plan_moves();
   void plan_entry(const EntryPointer& entry);

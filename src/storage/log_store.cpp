@@ -12,8 +12,6 @@
 namespace eagerpipe {
 namespace {
 
-/// Left to the compactor: it may fill them before the segment that it copies is free.
-constexpr int64_t kReservedSegmentCount = 3;
 /// A fragment is never split between segments, so this bounds the unused end of a segment.
 constexpr size_t kMinFragmentsPerSegment = 16;
 constexpr size_t kMaxSpareEntryCount = 8192;
@@ -147,7 +145,7 @@ void LogStore::commit(PartitionId partition, EntryIndex index, absl::FunctionRef
 }
 
 bool LogStore::is_writable() const {
-  return segments_.has_buffer_space() && segments_.get_free_segment_count() > kReservedSegmentCount;
+  return segments_.has_buffer_space() && segments_.get_free_segment_count() > Compactor::kReservedSegmentCount;
 }
 
 std::string LogStore::describe_disk_error() const {

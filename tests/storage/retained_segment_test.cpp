@@ -38,6 +38,28 @@ TEST_F(RetainedSegmentTest, LogWrapsWithoutCopyingFullSegments) {
   EXPECT_EQ(count_intact_entries(), kEntryCount);
 }
 
+TEST_F(LogStoreTest, FullSegmentsAreRetainedAfterTheWritersHaveUsedAllFreeSegments) {
+  // These first segments are a third live, so the compactor reads them.
+  for (uint64_t bytes = 0; bytes < kLimitBytes / 64; bytes += 60'000) {
+    write_entry(20'000);
+    write_entry(40'000, {.releases = {{0, get_header(1).last_index + 1}}}, 1);
+    commit_all(1);
+  }
+  for (uint64_t bytes = 0; bytes < kLimitBytes / 2; bytes += 20'000) {
+    write_entry(20'000);
+  }
+  commit_all();
+  image_.are_reads_blocked = true;
+  while (wait_until_durable() && store_->is_writable()) {
+    write_entry(20'000, {.releases = {{0, get_header(1).last_index + 1}}}, 1);
+    commit_all(1);
+  }
+  image_.are_reads_blocked = false;
+  write_garbage(kLimitBytes);
+  EXPECT_LT(store_->get_copied_bytes(), kLimitBytes / 8);
+  EXPECT_LE(image_.get_total_bytes(), kLimitBytes);
+}
+
 TEST_F(RetainedSegmentTest, SpaceOfReleasedEntriesIsReused) {
   write_garbage(kLimitBytes);
   write_entry(kEntryBytes, {.releases = {{1, kEntryCount}, {2, kEntryCount}}});
