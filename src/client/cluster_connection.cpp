@@ -25,6 +25,8 @@ ClusterConnection::ClusterConnection(const ClientConfig& config, CredentialKind 
                     last_error_ = error.message;
                     if (error.is_refused) {
                       fail(ExitCode::kAccessDenied, error.message);
+                    } else if (is_lineage_replaced()) {
+                      fail(ExitCode::kUnavailable, error.message);
                     }
                   }),
       first_contact_timeout_(std::min(timeout, kFirstContactTimeout)),

@@ -35,6 +35,8 @@ class ClusterConnection {
   BufferPool& get_pool() { return pool_; }
   Transport& get_transport() { return transport_; }
   MapView& get_map() { return map_; }
+  /// Whether the run has failed with kUnavailable because the cluster has other data now. A new connection reaches it.
+  bool is_lineage_replaced() const { return map_client_.is_lineage_replaced(); }
   /// Why the map is not known; empty once it is.
   std::string describe_missing_map() const;
 

@@ -156,6 +156,12 @@ void MapClient::on_message(MessageType type, ByteView body) {
     }
   } else if (type != kMapIsCurrentType) {
     LinkHandler::on_message(type, body);
+  } else if (!body.empty() && view_.get().has_data && decode<uint64_t>(body) != view_.get().lineage) {
+    is_lineage_replaced_ = true;
+    if (handle_error_) {
+      handle_error_(
+          {.message = "the cluster now has a map of another lineage, as after a start with other data directories"});
+    }
   }
 }
 

@@ -17,7 +17,8 @@ namespace eagerpipe {
 class MapClient : private LinkHandler {
  public:
   /// Called after each failed attempt or lost link, while the client continues. It must not destroy the client.
-  /// `error.is_refused` means that the credential or protocol version was refused.
+  /// `error.is_refused` means that the credential or protocol version was refused. It is also called once
+  /// is_lineage_replaced is true.
   using ErrorHandler = std::function<void(const LinkError& error)>;
 
   /// Returns the shard for the next attempt. `has_answered` tells whether the previous one sent anything.
@@ -32,6 +33,8 @@ class MapClient : private LinkHandler {
 
   /// When any part of a message last arrived from a source.
   TimePoint get_input_time() const { return link_ == nullptr ? TimePoint() : link_->get_input_time(); }
+  /// Whether a leader has confirmed another lineage with data. The view cannot follow it, so the owner needs a new one.
+  bool is_lineage_replaced() const { return is_lineage_replaced_; }
 
  private:
   class Attempt;
@@ -57,6 +60,7 @@ class MapClient : private LinkHandler {
   FragmentAssembler assembler_;
   size_t failure_count_ = 0;
   bool has_answered_ = false;
+  bool is_lineage_replaced_ = false;
   /// Starts the next attempt. That replaces the source, if it does not confirm in time that it follows a controller.
   Timer reconnect_timer_;
 };

@@ -16,7 +16,8 @@ class MapServer::Session : public LinkHandler {
   /// Confirmations must not queue up on a slow link, where they would arrive stale and delay the next update.
   void confirm_map() {
     if (!link_->has_unacknowledged_messages()) {
-      link_->send_message(kMapIsCurrentType, {});
+      const ClusterMap& map = server_.view_.get();
+      link_->send_message(kMapIsCurrentType, map.has_data ? encode(map.lineage) : Bytes());
     }
   }
 

@@ -42,7 +42,8 @@ struct FollowMap {
 /// Service::kMap and Service::kControl: an update, in fragments.
 inline constexpr MessageType kMapUpdateType = 2;
 
-/// Service::kMap, to the client, periodically while the node hears from a leading controller. It has no fields.
+/// Service::kMap, to the client, periodically while the node hears from a leading controller. It has
+/// the lineage of the node's map if that has data, and otherwise no fields.
 inline constexpr MessageType kMapIsCurrentType = 3;
 
 /// Encodes each map at most twice, as a delta and as a snapshot, however many links follow it.

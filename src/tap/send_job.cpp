@@ -55,7 +55,13 @@ std::optional<Error> SendJob::run() {
     try {
       run_session();
     } catch (const Error& error) {
+      const bool is_lineage_replaced = session_ != nullptr && session_->connection.is_lineage_replaced();
       set_session(nullptr);
+      if (is_lineage_replaced && has_live_input_) {
+        context_.reporter->report_failure(
+            Error(error.get_exit_code(), fmt::format("{}; the input continues there", error.what())));
+        continue;
+      }
       // A credential that never worked is a mistake, and one that stops working is being rotated.
       if (error.get_exit_code() != ExitCode::kAccessDenied || cluster_id_ == 0 || !is_input_running()) {
         throw;

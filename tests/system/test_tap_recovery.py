@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 from conftest import PROGRAM, SOURCE_DIRECTORY, TIMEOUT_S, Cluster, ExitCode, run_eagerpipe, wait_until
+from node_processes import wipe_disks
 from numbered_packets import (
     PCAP_HEADER,
     build_capture,
@@ -154,6 +155,21 @@ def test_revoked_tap_spools_until_its_file_has_a_new_credential(cluster: Cluster
     assert finish_tap(tap)[0] == 0
     check_delivery(cluster, ["before", "during"])
     assert {event["generation"] for event in cluster.read_results(1, "--all-tenants")} == {0}
+
+
+def test_running_tap_continues_in_a_cluster_with_new_data_directories(cluster: Cluster) -> None:
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(["before"]))
+    wait_for_query(cluster, "before")
+    cluster.run("consumer", "create", "first")
+    cluster.down()
+    wipe_disks(cluster, [node["name"] for node in cluster.get_nodes()])
+    cluster.up()
+    cluster.run("consumer", "create", "second")
+    write_input(tap, build_records(["after"]))
+    wait_for_query(cluster, "after")
+    # The chunk that the first disks had accepted is lost.
+    assert finish_tap(tap)[0] == ExitCode.UNAVAILABLE
 
 
 @pytest.mark.parametrize(("command", "exit_code"), [("close", 0), ("abort", ExitCode.UNAVAILABLE)])
