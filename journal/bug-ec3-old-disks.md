@@ -3,7 +3,7 @@
 **Found by** a model's review of the restore ([copy safety](copy-safety.md)). Both cases exceed the failure budget.
 
 **Fixed part.** A third copy with later committed entries used to be overwritten or dropped if it returned after the
-comparison. It now makes the partition lost, within the limit that [OP1](bug-op1-copy-dropped-on-map.md) names.
+comparison. It is now kept and reported, within the limit that [OP1](bug-op1-copy-dropped-on-map.md) names.
 
 **Failed attempt.** Counting every restarted holder as one that may have acknowledged a damaged tail declares the loss.
 It also loses partitions within the budget, where a power loss leaves the same two disks. Four tests failed, among them

@@ -24,7 +24,11 @@ holders reports its position, and the controller declares the partition lost. Me
 holders' indexes pass its own in time. `cluster recover` then merges it.
 
 **Limit.** A sink's indexes jump after a start from disks. An unlisted sink copy that is later than the winner of that
-comparison, and returns only after it, is therefore not recognized by its index.
+comparison, and returns only after it, is therefore not recognized by its index. It is recognized by its keys: a release
+takes all earlier entries of a key, so a holder that has an earlier one, and lacks the copy's newest, never had that.
+The copy stays hidden if the holders have released those earlier entries too. Storing the winner's last index in the map
+was rejected, because the next start from disks overwrites it. Beside two holders with entries, such a copy is
+[reported, and no longer a loss](bug-ro3-diverged-copy.md).
 
 **Failed attempt.** The holders first read every moved partition from the device at full speed. On 40 MB/s disks that
 took about half of the reads from an exporter, while the waiting copies filled the logs: streams stalled for 35 to 60 s.

@@ -185,7 +185,8 @@ class Repair {
       if (position.state == CopyState::kEmpty && retired->incarnation != view_.nodes[shard.node].incarnation) {
         is_changed_ |= !std::exchange(retired->is_erased, true);
       }
-    } else if (partition.epoch > 0 && partition.state != PartitionState::kActive && !partition.lists_copy(shard)) {
+    } else if (partition.epoch > 0 && (partition.state != PartitionState::kActive || position.contradicts_map) &&
+               !partition.lists_copy(shard)) {
       // A node that was down when it was unlisted still has its copy.
       partition.retired_holders.push_back({shard});
       is_changed_ = true;

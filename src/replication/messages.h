@@ -128,6 +128,16 @@ struct PrimaryUpdate {
   }
 };
 
+struct KeyedIndex {
+  uint64_t key = 0;
+  EntryIndex index = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(key, index);
+  }
+};
+
 /// Asks a holder of `epoch` to prove that its copy is intact and reaches `min_index`. The proof repeats it, with
 /// a lower `min_index` if the holder's complete copy ends there.
 struct CopyClaim {
@@ -138,10 +148,12 @@ struct CopyClaim {
   EntryIndex min_index = 0;
   /// In a proof: whether the holder's copy has a live entry.
   bool has_entries = false;
+  /// The asker's newest committed entries, one per key. A proof keeps those that the holder has never had.
+  std::vector<KeyedIndex> entries;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, incarnation, min_index, has_entries);
+    archive(partition, epoch, incarnation, min_index, has_entries, entries);
   }
 };
 

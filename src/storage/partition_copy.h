@@ -51,6 +51,8 @@ class PartitionCopy {
   EntryPointer find_entry(EntryIndex index) const;
   /// The first live entry after `index`, or null.
   EntryPointer find_next_entry(EntryIndex index) const;
+  /// Whether `key` has a live entry below `index`.
+  bool has_entry_before(uint64_t key, EntryIndex index) const;
   /// Returns the indexes of the live entries whose payloads are lost.
   const absl::btree_set<EntryIndex>& get_corrupt_indexes() const { return corrupt_indexes_; }
   /// Whether a live entry may be missing or is corrupt.

@@ -598,6 +598,26 @@ TEST_F(ObsoleteCopyTest, StaysIfTheListedHoldersLackItsCommittedEntries) {
   EXPECT_EQ(list_holders({cluster_.make_holder(2), cluster_.make_holder(3)}), kEntryCount);
 }
 
+TEST_F(ObsoleteCopyTest, StaysIfOldDisksHaveSkippedTheIndexOfItsCommittedEntry) {
+  const std::map<NodeId, DiskImage> old_images = {{0, cluster_.get_image(0)}, {2, cluster_.get_image(2)}};
+  const LogModel::Partition old_model = model_.partitions[0];
+  write_and_commit({.payload_bytes = 100});
+  write_and_commit({.payload_bytes = 100});
+  simulation_.run_for(200ms);
+  model_.partitions[0] = old_model;
+  cluster_.stop_node(1, false);
+  for (const auto& [node, image] : old_images) {
+    cluster_.stop_node(node, true);
+    cluster_.get_image(node) = image;
+    cluster_.start_node(node);
+  }
+  cluster_.set_index_offset(0, 1'000'000);
+  cluster_.assign(0, {cluster_.make_holder(0), cluster_.make_holder(2)});
+  cluster_.start_node(1);
+  EXPECT_EQ(list_holders({cluster_.make_holder(0), cluster_.make_holder(2)}), kEntryCount + 2);
+  EXPECT_THAT(cluster_.get_report(1).disk_error, HasSubstr("diverged"));
+}
+
 TEST_F(ObsoleteCopyTest, SuppliesAnEntryWithUnreadDamageAfterAMoveAndADiskLoss) {
   // Node 1 then has the space to wait for the reads.
   write_and_commit({.key = 1, .releases = kEarlierEntries});

@@ -57,6 +57,9 @@ class LogCluster {
   void add_retired_holder(PartitionId partition, const RetiredHolder& holder) {
     map_.ingress_partitions[partition].retired_holders.push_back(holder);
   }
+  void set_index_offset(PartitionId partition, uint64_t offset) {
+    map_.ingress_partitions[partition].index_offset = offset;
+  }
   /// Each running node gets the map after its own random delay.
   void publish_map(Duration max_delay = 1ms);
   void deliver_map(NodeId node);
