@@ -97,12 +97,24 @@ void run_export(const ExportCommandOptions& options) {
   const ExportSources sources = list_sources(options.destination, map.cluster_id);
   ConsumerInfo consumer = select_consumer(options, config, map, sources);
   // A refused command must not end a running exporter, nor create a consumer, which would fill the sink.
-  select_predecessors(sources, consumer, map.consumers);
-  const auto open_consumer_target = [&](const std::string& name) {
-    return open_target(options, {map.cluster_id, name});
+  const auto own_source = sources.find(consumer.name);
+  const uint64_t first_id =
+      own_source != sources.end() && own_source->second ? own_source->second->consumer_id : consumer.id;
+  const auto select_others = [&](const ExportSources& candidates) {
+    ExportSources others = select_predecessors(candidates, consumer, map.consumers);
+    // A copy of this consumer's state under another name says nothing about what the destination has.
+    std::erase_if(others, [&](const auto& entry) {
+      return !is_valid_name(entry.first) || entry.second->consumer_id == first_id;
+    });
+    return others;
   };
-  const std::unique_ptr<ExportTarget> target = open_consumer_target(consumer.name);
+  const ExportSources other_sources = select_others(sources);
+  const std::unique_ptr<ExportTarget> target = open_target(options, {map.cluster_id, consumer.name});
   check_scope(target->get_initial_state(), consumer.tenant);
+  const Predecessors predecessors(other_sources, [&](const std::string& name) {
+    print_diagnostic("eagerpipe: skipping what consumer {} has exported to this destination\n", name);
+    return open_target(options, {map.cluster_id, name, true});
+  });
   if (consumer.id == 0) {
     consumer = AdminClient(config).create_consumer(consumer.name, consumer.tenant);
     print_diagnostic("eagerpipe: created consumer {} for {}; the sink keeps results for it until it is deleted\n",
@@ -111,18 +123,12 @@ void run_export(const ExportCommandOptions& options) {
   exporter.subscription = {.consumer_id = consumer.id, .tenant = consumer.tenant};
   const ExportSource source = bind_source(exporter.subscription, *target);
   // This list follows the storing of the source, so of two exporters that start together, one sees the other.
-  ExportSources predecessors =
-      select_predecessors(list_sources(options.destination, map.cluster_id), consumer, map.consumers);
-  // A copy of this consumer's state under another name says nothing about what the destination has.
-  std::erase_if(predecessors, [&](const auto& entry) {
-    return !is_valid_name(entry.first) || entry.second->consumer_id == source.consumer_id;
-  });
-  for (const auto& [name, predecessor] : predecessors) {
-    print_diagnostic("eagerpipe: skipping what consumer {} has exported to this destination\n", name);
+  if (select_others(list_sources(options.destination, map.cluster_id)).size() > other_sources.size()) {
+    throw Error(ExitCode::kFailure, "another consumer has begun to export to this destination; start the export again");
   }
   exporter.is_first_consumer = source.consumer_id == consumer.id;
   catch_stop_signals();
-  export_results(config, exporter, *target, Predecessors(predecessors, open_consumer_target), get_stop_flag());
+  export_results(config, exporter, *target, predecessors, get_stop_flag());
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

@@ -101,6 +101,9 @@ void ResultReader::on_result(const ResultHeader& header, ByteView lines) {
 }
 
 void ResultReader::on_results_missing(const ResultsMissing& missing) {
+  if (missing.is_rollback()) {
+    progress_[missing.cursor.partition].streams.clear();
+  }
   ResultsMissing unread = missing;
   if (missing.cause == ResultsMissing::Cause::kLost) {
     unread.first_sequence =

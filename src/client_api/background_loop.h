@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -22,17 +21,19 @@ class BackgroundLoop {
   [[nodiscard]] std::unique_lock<std::mutex> lock_connection();
 
  private:
-  void run_between_calls();
+  void start_thread();
+  void stop_thread();
+  void run_between_calls(const std::stop_token& stop_token);
 
   ClusterConnection& connection_;
   std::function<void()> prepare_run_;
   std::mutex mutex_;
-  std::condition_variable stop_condition_;
   /// A call has begun since the thread last started to wait.
   bool has_new_call_ = false;
   std::atomic<bool> is_caller_waiting_ = false;
-  bool is_stopping_ = false;
-  std::thread thread_;
+  /// A forked process shares the sockets with its parent, so it gets a thread only when it makes a call.
+  bool is_forked_ = false;
+  std::jthread thread_;
 };
 
 }  // namespace eagerpipe

@@ -52,8 +52,11 @@ class Tap::Implementation final : private TapStreamHandler {
   void start_next_generation() {
     const auto lock = background_loop_->lock_connection();
     connection_.check_no_failure();
-    stream_.open_next_generation();
-    wait_for_reply();
+    // Another tap may have created and filled the requested generation.
+    do {
+      stream_.open_next_generation();
+      wait_for_reply();
+    } while (opened_.position.next_sequence > 0);
   }
 
   const StreamOpened& get_opened() const { return opened_; }

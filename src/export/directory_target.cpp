@@ -10,6 +10,7 @@
 #include <cereal/types/optional.hpp>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -108,7 +109,12 @@ class DirectoryTarget final : public ExportTarget {
         state_{.cluster_id = key.cluster_id} {
     create_durable_directory(state_path_);
     lock_ = lock_directory(state_path_, LockMode::kFailIfLocked);
-    if (!lock_.is_valid()) {
+    const bool is_exclusive = lock_.is_valid();
+    if (!is_exclusive && key.is_predecessor) {
+      lock_ = FileDescriptor(::open(state_path_.c_str(), O_RDONLY | O_CLOEXEC));
+    }
+    const auto share_lock = [this] { return ::flock(lock_.get(), LOCK_SH | LOCK_NB) == 0; };
+    if (!is_exclusive && !(key.is_predecessor && share_lock())) {
       check_file_operation(errno == EWOULDBLOCK, "use the directory", state_path_);
       throw Error(ExitCode::kFailure,
                   fmt::format("another process exports consumer {} to {}", consumer_name_, directory.string()));
@@ -121,7 +127,10 @@ class DirectoryTarget final : public ExportTarget {
       throw Error(ExitCode::kUsage, fmt::format("{} has the results of another cluster's consumer {}",
                                                 directory.string(), consumer_name_));
     }
-    recover_batches();
+    if (is_exclusive) {
+      recover_batches();
+      check_file_operation(!key.is_predecessor || share_lock(), "lock", state_path_);
+    }
     initial_state_.source = state_.source;
     for (const auto& [partition, index] : state_.cursors) {
       initial_state_.partitions[partition] = {index, state_.stream_positions[partition],

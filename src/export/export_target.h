@@ -56,6 +56,8 @@ class ExportTarget {
 struct ExportKey {
   uint64_t cluster_id = 0;
   std::string consumer_name;
+  /// Nothing is exported under this name, so several successors may open it.
+  bool is_predecessor = false;
 };
 
 /// By name, the consumers of one cluster that have a source or cursors in a destination.

@@ -152,6 +152,8 @@ struct ResultsMissing {
   int64_t wall_time_s = 0;
   uint64_t stream_id = 0;
 
+  /// The partition was restored from a backup and started at `wall_time_s`, so its streams can use sequences again.
+  bool is_rollback() const { return cause == Cause::kRecovered && wall_time_s != 0; }
   bool advances_cursor() const { return cause != Cause::kLost; }
 
   template <class Archive>

@@ -428,7 +428,8 @@ ResultsMissing ResultPartition::describe_rollback(EntryIndex index) const {
   const ResultRecord* next = find_next_result("", index);
   return {.cause = ResultsMissing::Cause::kRecovered,
           .cursor = {id_, std::min(get_start_index(&PartitionInfo::index_offset),
-                                   next == nullptr ? UINT64_MAX : next->index - 1)}};
+                                   next == nullptr ? UINT64_MAX : next->index - 1)},
+          .wall_time_s = static_cast<int64_t>(context_.map.get().sink_partitions[id_].index_offset / (1s / 1us))};
 }
 
 std::optional<ResultsMissing> ResultPartition::find_lost_results(const ResultRecord& result) const {

@@ -1,6 +1,10 @@
 // Sends each file that a line of stdin names, with send_file or as one chunk, and prints the outcome of the call.
+// The line "next" starts a generation, and "fork" continues in a child process.
 #include <fstream>
 #include <iostream>
+
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include "eagerpipe/client.h"
 
@@ -15,14 +19,21 @@ int main(int argc, char** argv) try {
   }
   for (std::string path; std::getline(std::cin, path);) {
     try {
-      if (std::ifstream file(path, std::ios::binary); tap) {
+      if (path == "next") {
+        tap->start_next_generation();
+      } else if (path == "fork") {
+        if (int status = 0; fork() != 0) {
+          _exit(wait(&status) > 0 && status == 0 ? 0 : 1);
+        }
+        alarm(60);
+      } else if (std::ifstream file(path, std::ios::binary); tap) {
         tap->send_chunk(eagerpipe::to_bytes(std::string(std::istreambuf_iterator<char>(file), {})));
       } else {
         eagerpipe::send_file(options, argv[2], path);
       }
-      std::cout << "accepted\n";
+      std::cout << "accepted\n" << std::flush;
     } catch (const std::invalid_argument&) {
-      std::cout << "invalid_argument\n";
+      std::cout << "invalid_argument\n" << std::flush;
     }
   }
 } catch (const std::exception& error) {

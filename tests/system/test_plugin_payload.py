@@ -87,8 +87,8 @@ def test_admin_api_gives_a_pipeline_the_defaults_of_a_file(tmp_path, capture, st
         for stage in tomllib.loads(config.read_text())["pipeline"]["stages"]
     ]
     stages[-1]["settings_json"] = '{"rules": ""}'
-    map_version = cluster.request("controller-0", "/controller/status", {})["map_version"]
-    cluster.request("controller-0", "/controller/apply_pipeline", {"stages": stages})
+    map_version = cluster.request(cluster.find_leader(), "/controller/status", {})["map_version"]
+    cluster.request(cluster.find_leader(), "/controller/apply_pipeline", {"stages": stages})
     for node in cluster.get_nodes("ingress"):
         wait_until(lambda node=node: cluster.request(node["name"], "/status")["map_version"] > map_version, "the map")
     cluster.run("send", capture)
@@ -98,5 +98,5 @@ def test_admin_api_gives_a_pipeline_the_defaults_of_a_file(tmp_path, capture, st
 
     assert not any("revision 1" in warning for warning in cluster.get_status()["warnings"])
     stages[-1]["settings_json"] = '{"rules": "", "revision": 1}'
-    cluster.request("controller-0", "/controller/apply_pipeline", {"stages": stages})
+    cluster.request(cluster.find_leader(), "/controller/apply_pipeline", {"stages": stages})
     assert any("revision 1" in warning for warning in cluster.get_status()["warnings"])

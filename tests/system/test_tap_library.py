@@ -70,3 +70,23 @@ def test_send_recognizes_generations_that_python_continued(cluster: Cluster, tmp
     (tmp_path / "name").write_bytes(build_capture(names))
     cluster.run("send", "--chunk-bytes", 3000, tmp_path / "name")
     check_delivery(cluster, names)
+
+
+def test_tap_continues_in_a_forked_process(cluster: Cluster, tmp_path: Path) -> None:
+    client = start_client(cluster, "chunks", tmp_path, [build_capture(["before"])])
+    wait_for_query(cluster, "before")
+    (tmp_path / "after").write_bytes(build_capture(["after"]))
+    client.communicate(b"fork\n%s\n" % bytes(tmp_path / "after"), TIMEOUT_S)
+    assert client.returncode == 0
+    check_delivery(cluster, ["before", "after"])
+
+
+def test_next_generation_is_not_that_of_another_tap(cluster: Cluster, tmp_path: Path) -> None:
+    python_client = eagerpipe.Cluster(cluster.directory)
+    eagerpipe.send_file(python_client, "name", io.BytesIO(build_capture(["first"])))
+    client = start_client(cluster, "chunks", tmp_path, [b""])
+    assert client.stdout.readline() == b"invalid_argument\n"
+    eagerpipe.send_file(python_client, "name", io.BytesIO(build_capture(["second"])))
+    (tmp_path / "third").write_bytes(build_capture(["third"]))
+    assert client.communicate(b"next\n%s\n" % bytes(tmp_path / "third"), TIMEOUT_S)[0] == b"accepted\n" * 2
+    check_delivery(cluster, ["first", "second", "third"])

@@ -77,8 +77,8 @@ class _Subscription:
         self._headers: WeakKeyDictionary[Link, _Header] = WeakKeyDictionary()
         # The start of a line that was cut, by the stream name, generation, sequence and piece that continue it.
         self._unfinished_lines: dict[tuple[str, int, int, int], bytes] = {}
-        # The sequence and result offset that each stream has reached. A recovery repeats results with new cursors.
-        self._stream_positions: dict[int, tuple[int, int]] = {}
+        # By partition, each stream's sequence and result offset. A recovery repeats results with new cursors.
+        self._stream_positions: dict[int, dict[int, tuple[int, int]]] = defaultdict(dict)
         self._ended_streams: dict[int, deque[int]] = defaultdict(deque)
 
     def is_caught_up(self) -> bool:
@@ -128,6 +128,8 @@ class _Subscription:
         if index > self._cursors.get(partition, 0):
             tenant, stream_name = reader.read_string(), reader.read_string()
             self._on_missing(MissingResults(cause, partition, tenant, stream_name, *reader.read_numbers("IQQ")))
+            if cause == "recovered" and reader.read_number("q"):  # A restored stream can use its sequences again.
+                self._stream_positions.pop(partition, None)
             if cause != "lost":
                 self._cursors[partition] = index
 
@@ -144,15 +146,15 @@ class _Subscription:
     def _remove_repeated_bytes(self, header: _Header) -> bytes | None:
         """Returns None if the reader has had all of the piece."""
         result, piece = header.result, bytes(header.received_bytes)
-        position = self._stream_positions.get(header.stream_id, (0, 0))
+        position = self._stream_positions[header.partition].get(header.stream_id, (0, 0))
         end = (result.sequence, header.result_offset + len(piece)) if result.is_partial else (result.sequence + 1, 0)
         if end <= position:
             return None
-        self._stream_positions[header.stream_id] = end
+        self._stream_positions[header.partition][header.stream_id] = end
         if result.is_last:
             (ended_streams := self._ended_streams[header.partition]).append(header.stream_id)
             if len(ended_streams) > _MAX_ENDED_STREAM_COUNT:
-                self._stream_positions.pop(ended_streams.popleft(), None)
+                self._stream_positions[header.partition].pop(ended_streams.popleft(), None)
         known_bytes = position[1] - header.result_offset if position[0] == result.sequence else 0
         return piece[known_bytes - 1 :].partition(b"\n")[2] if known_bytes > 0 else piece
 

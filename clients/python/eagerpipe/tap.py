@@ -57,6 +57,11 @@ class Tap:
             self._is_open_on_link = self._needs_keepalive = False
 
     def open_next_generation(self) -> None:
+        self._request_next_generation()
+        while self.position.next_sequence > 0:  # Another tap has created it.
+            self._request_next_generation()
+
+    def _request_next_generation(self) -> None:
         self.disconnect()
         self.generation += 1
         self._is_opened = False
@@ -154,7 +159,7 @@ def send_file(cluster: Cluster, name: str, file: BinaryIO, chunk_bytes: int = 1_
                 break
             if prefix.generation is not None and prefix.end == file.seek(0, os.SEEK_END):
                 return prefix.generation
-            tap.open_next_generation()
+            tap._request_next_generation()
         file.seek(prefix.end)
         preamble = prefix.missing_preamble
         for data in iter(partial(file.read, chunk_bytes), b""):
