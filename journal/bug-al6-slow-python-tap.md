@@ -11,3 +11,6 @@ data kept arriving. The client's own timeouts also expired during a transfer.
 so a client does not take it for silent.
 
 **Test.** `WireTest.ClientWhoseAnswersFollowItsDataKeepsItsLink`.
+
+The Python client reads while it writes, and its timeouts restart whenever a frame arrives or is acknowledged.
+Test: `test_chunk_may_take_longer_than_every_timeout`.

@@ -1,0 +1,15 @@
+# What the fixes of 0.3.0 cost
+
+Three alternating runs of ab4c5db (0.2.0) and 698f65b on an idle VM with 32 AMD EPYC vCPUs, by the method of
+docs/performance.md. Every run passed all criteria of `kinsale`. Capacity, `send` and `export` were not measured.
+
+| Measure | 0.2.0 | 698f65b |
+| --- | --- | --- |
+| Core-s/GB at 10 Gb/s | 7.22, 7.50, 7.70 | 8.09, 8.08, 8.37 |
+| Core-s/GB at 14 Gb/s | 6.45, 6.26, 6.23 | 6.97, 7.24, 7.30 |
+| p99 ms at 10 Gb/s | 47.4, 48.6, 49.6 | 50.8, 50.2, 52.5 |
+| p99 ms at 14 Gb/s | 56.2, 54.9, 54.1 | 58.8, 60.3, 61.5 |
+| `analyze` of 2 GB, CPU s | 1.33, 1.21, 1.27 | 1.91, 1.96, 2.30 |
+
+Half of the increase is in reassembly, which now validates each record's framing and confirms TCP numbers. The fixes were not
+measured one by one.
