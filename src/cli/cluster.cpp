@@ -112,6 +112,13 @@ void recover_cluster(const ClusterOptions& options) {
                             "their role, and repeat the command if they stay unavailable",
                             inactive_count));
   }
+  if (const size_t count = wait_for_partitions(client, "stalled_partition_count", kComparisonTime)) {
+    throw Error(
+        ExitCode::kUnavailable,
+        fmt::format(
+            "the loss is accepted in {} partitions, but {} stay unavailable until a second node of their role runs",
+            partition_count, count));
+  }
   print_diagnostic("{} partitions continue with the data that is left\n", partition_count);
 }
 

@@ -47,6 +47,20 @@ std::vector<std::string> list_pipeline_warnings(const PipelineSpec& pipeline) {
   return warnings;
 }
 
+bool has_unconfirmed_node(const RoleView& view) {
+  for (size_t id = 0; id < view.nodes.size(); ++id) {
+    if (view.nodes[id].role == view.role && view.nodes[id].is_running() && !view.observations[id].is_confirmed) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// A holder that is down stays listed only if its role has no replacement.
+bool lacks_running_backup(const std::vector<NodeInfo>& nodes, const PartitionInfo& partition) {
+  return partition.state == PartitionState::kActive && !nodes[partition.holders.back().shard.node].is_running();
+}
+
 }  // namespace
 
 void Controller::handle_request(std::string_view name, const nlohmann::json& arguments, const PeerIdentity& caller,
@@ -172,10 +186,16 @@ nlohmann::json Controller::force_recovery() {
     throw Error(ExitCode::kUnavailable, "the leader waits for more nodes to connect");
   }
   // The partitions of the nodes that this marks as down or restarted need a comparison of their copies first.
-  const bool is_complete = !membership_.update_nodes(draft_, true) && !was_recovering;
+  bool is_complete = !membership_.update_nodes(draft_, true) && !was_recovering;
   if (!was_recovering) {
     for (LogRole& role : roles_) {
-      for (const AcceptedLoss& loss : accept_partition_losses(update_role_view(role), draft_.*role.partitions)) {
+      const RoleView view = update_role_view(role);
+      // A node that has failed unnoticed would become a restorer, and the loss could then not be withdrawn.
+      if (has_unconfirmed_node(view)) {
+        is_complete = false;
+        continue;
+      }
+      for (const AcceptedLoss& loss : accept_partition_losses(view, draft_.*role.partitions)) {
         losses.push_back({{"role", role.name}, {"partition", loss.partition}, {"copies", loss.description}});
       }
     }
@@ -193,7 +213,11 @@ nlohmann::json Controller::get_status() const {
   nlohmann::json slow_pairs = nlohmann::json::array();
   size_t recovering_count = 0;
   size_t inactive_count = 0;
+  size_t stalled_count = 0;
   for (const LogRole& role : roles_) {
+    stalled_count += std::ranges::count_if((*stored_map_).*role.partitions, [this](const PartitionInfo& partition) {
+      return lacks_running_backup(stored_map_->nodes, partition);
+    });
     recovering_count += std::ranges::count_if((*stored_map_).*role.partitions, &PartitionInfo::is_loss_accepted);
     inactive_count += std::ranges::count_if((*stored_map_).*role.partitions, [](const PartitionInfo& partition) {
       return partition.state != PartitionState::kActive;
@@ -221,6 +245,7 @@ nlohmann::json Controller::get_status() const {
           {"is_recovering_map", phase_ != Phase::kLeading},
           {"recovering_partition_count", recovering_count},
           {"inactive_partition_count", inactive_count},
+          {"stalled_partition_count", stalled_count},
           {"impaired_nodes", impaired_nodes},
           {"shard_weights", shard_weights},
           {"slow_pairs", slow_pairs}};

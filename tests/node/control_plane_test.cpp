@@ -238,6 +238,17 @@ TEST_F(ControlPlaneTest, RecoveryOfARoleWithoutRunningNodesHasNoLaterEffect) {
   }
 }
 
+TEST_F(ControlPlaneTest, RecoveryDoesNotCountOnANodeWhoseFailureIsNotYetDetected) {
+  start_nodes({"sink-0", "sink-1", "sink-2"});
+  simulation.run_for(10s);
+  get_process("sink-2").pause();
+  kill_nodes({"sink-0", "sink-1"});
+  simulation.run_for(300ms);
+  execute_request("recover");
+  simulation.run_for(2s);
+  EXPECT_EQ(std::ranges::count(get_map().sink_partitions, 1U, &PartitionInfo::history), 0);
+}
+
 /// The parameter says whether the operator removes the node before its replacement starts.
 class ReplacedProcessTest : public ControlPlaneTest, public testing::WithParamInterface<bool> {};
 

@@ -114,6 +114,16 @@ def test_recover_without_a_running_sink_fails_and_leaves_the_copies(start_cluste
     check_results(cluster, capture, "first")
 
 
+def test_recover_with_one_running_sink_asks_for_a_second(start_cluster):
+    cluster = start_cluster(CONFIG)
+    cluster.kill("sink-0", "sink-1", "sink-2", lose_disk=True)
+    result = cluster.run(*RECOVER, check=False)
+    assert result.returncode == ExitCode.UNAVAILABLE
+    assert "until a second node of their role runs" in result.stderr
+    cluster.up()
+    cluster.wait_until_healthy()
+
+
 def test_one_recover_restores_the_map_and_the_partitions(start_cluster):
     cluster = start_cluster(CONFIG)
     cluster.kill("controller-0", "etcd-0", lose_disk=True)
