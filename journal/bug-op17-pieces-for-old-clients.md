@@ -11,8 +11,7 @@ pieces, so the sink now deletes no piece of a complete result before every consu
 **Rejected.** Refusing all such subscribers, because a client of 0.2.0 may omit the fields too. Only a result that the log
 cannot hold is refused, after 20 s and without a loss.
 
-**Cost.** Such a client of 0.2.0 needs one more byte in Subscribe for a result above the log's space. A consumer should change
-from one kind of client to the other when it has committed what it has read, because a cursor between two pieces means
-different things to them.
+**Cost.** Such a client of 0.2.0 needs one more byte in Subscribe for a result above the log's space. The first version
+lost pieces at a change of client (bug-rl1-client-upgrade-skips-pieces.md).
 
 **Tests.** `WholeResultsTest`.

@@ -50,7 +50,10 @@ ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log
       last_gap_index_(recovery_index_) {
   // Results go last, because they need their streams' entries, which may follow them.
   log.visit_entries(id, [this](const EntryView& entry) { load_entry(entry); });
-  log.visit_entries(id, [this](const EntryView& entry) { load_result(entry); });
+  log.visit_entries(id, [this](const EntryView& entry) {
+    load_result(entry);
+    load_join_entry(entry);
+  });
   bound_old_trims();
   for (const auto& [key, trim] : trims_) {
     last_gap_index_ = std::max(last_gap_index_, trim.last_index);
@@ -105,6 +108,28 @@ void ResultPartition::load_trims(const EntryView& entry) {
     trim_blocks_.add_tenant(entry.key, trim.tenant);
     trims_[get_tenant_key(trim.tenant, Kind::kTrim)] = trim;
   }
+}
+
+void ResultPartition::load_join_entry(const EntryView& entry) {
+  if (get_sink_entry_kind(entry.key) == Kind::kJoin && !entry.metadata.empty()) {
+    const auto join = decode<JoinEntry>(entry.metadata);
+    if (const auto split = split_results_.find({join.stream_id, join.sequence}); split != split_results_.end()) {
+      split->second.joining_consumer_ids.insert(join.consumer_id);
+    }
+  }
+}
+
+bool ResultPartition::append_join_entry(const ResultRecord& first_piece, uint64_t consumer_id) {
+  const auto writer = log_.begin_release_entry(id_);
+  const Bytes metadata = encode(JoinEntry{first_piece.stream->id, first_piece.sequence, consumer_id});
+  return writer != nullptr && writer->finish({.key = get_join_key(first_piece.index), .metadata = metadata}) != 0;
+}
+
+bool ResultPartition::release_join_entries(const ResultRecord& record) {
+  const SplitResult* split = record.is_partial && record.piece_index == 0 ? find_split_result(record) : nullptr;
+  const uint64_t key = get_join_key(record.index);
+  return split == nullptr || split->joining_consumer_ids.empty() ||
+         append_entry({.key = key, .releases = {{key, log_.get_next_index(id_) + 1}}}) != 0;
 }
 
 void ResultPartition::record_ingress_recovery() {
@@ -201,6 +226,7 @@ ResultPartition::Commit ResultPartition::apply(const EntryView& entry) {
     return {.stream = stream};
   }
   if (kind != Kind::kResult) {
+    load_join_entry(entry);
     return {};
   }
   const auto result = decode<ResultEntry>(entry.metadata);
@@ -542,7 +568,8 @@ size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& r
     const ResultRecord& record = records[count];
     if (record.index > max_index || starts_unread_result(record, max_index) || awaits_comparison(*record.stream) ||
         (ResultPosition{record.sequence, record.piece_index} >= record.stream->logged &&
-         append_stream_entry(*record.stream) == 0)) {
+         append_stream_entry(*record.stream) == 0) ||
+        !release_join_entries(record)) {
       break;
     }
   }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/containers.h"
@@ -76,6 +77,8 @@ struct SplitResult {
   /// The index of each piece, by its offset in the result.
   std::map<uint64_t, EntryIndex> piece_indexes;
   bool is_complete = false;
+  /// Of the committed join entries.
+  std::set<uint64_t> joining_consumer_ids;
 };
 
 /// One tenant's committed results in one partition. It exists at least as long as the tenant has streams there.
@@ -145,6 +148,8 @@ class ResultPartition : public WaitListHook<> {
   const ResultRecord* find_next_result(const std::string& tenant, EntryIndex index) const;
   /// The result of which `piece` is a part; null if a piece is deleted or lost.
   const SplitResult* find_split_result(const ResultRecord& piece) const;
+  /// Returns false if the log cannot take the entry now.
+  bool append_join_entry(const ResultRecord& first_piece, uint64_t consumer_id);
   /// The deletion or recovery with the lowest cursor after `index`.
   std::optional<ResultsMissing> find_next_gap(const std::string& tenant, EntryIndex index) const;
   /// Whether `index` is one that the partition has skipped at a start from its disks. A reader with that cursor has had
@@ -187,6 +192,7 @@ class ResultPartition : public WaitListHook<> {
   /// The index above which the current history continued when the map's `offset` was set.
   EntryIndex get_start_index(uint64_t PartitionInfo::*offset) const;
   void load_entry(const EntryView& entry);
+  void load_join_entry(const EntryView& entry);
   void load_trims(const EntryView& entry);
   void load_result(const EntryView& entry);
   void bound_old_trims();
@@ -204,6 +210,8 @@ class ResultPartition : public WaitListHook<> {
   bool awaits_comparison(const SinkStream& stream) const;
   /// Whether `record` starts a complete result that ends after `index`. A reader may need all its pieces at once.
   bool starts_unread_result(const ResultRecord& record, EntryIndex index) const;
+  /// Of the result that `record` starts. Returns false if the log cannot take the release now.
+  bool release_join_entries(const ResultRecord& record);
   size_t trim_results(const std::string& tenant, TenantResults& results, Duration retention, EntryIndex max_index,
                       size_t max_count);
   static Records::const_iterator find_after(const Records& records, EntryIndex index);

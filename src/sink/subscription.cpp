@@ -432,7 +432,7 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const Resul
   if (!reader.is_queued) {
     return nullptr;
   }
-  if (must_wait_for_pieces(partition, result)) {
+  if (index == result_index && must_wait_for_pieces(partition, result)) {
     join_waits_.try_emplace(id, JoinWait{advance_time_, result->stream->committed});
     return nullptr;
   }
@@ -447,10 +447,16 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const Resul
     transfer->header = make_result_header(id, *result);
     missing = request_.accepts_missing_results ? partition.find_lost_results(*result) : std::nullopt;
   }
-  if (joins_pieces_ && is_result && is_piece(*result)) {
-    const SplitResult* split = partition.find_split_result(*result);
-    if (split == nullptr || result->is_partial) {
-      return nullptr;
+  const bool is_result_piece = is_result && is_piece(*result);
+  const SplitResult* split = is_result_piece ? find_joined_result(partition, *result) : nullptr;
+  if (is_result_piece && (split == nullptr ? joins_pieces_ : result->is_partial)) {
+    return nullptr;
+  }
+  if (split != nullptr) {
+    const ResultRecord& first_piece = *partition.find_next_result("", split->piece_indexes.begin()->second - 1);
+    missing = request_.accepts_missing_results ? partition.find_lost_results(first_piece) : std::nullopt;
+    if (missing) {
+      missing->cursor.index = index;
     }
     transfer->piece_indexes = split->piece_indexes;
     transfer->header.byte_count += std::exchange(transfer->header.result_offset, 0);
@@ -464,21 +470,33 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const Resul
   return transfer;
 }
 
+const SplitResult* Subscription::find_joined_result(const ResultPartition& partition, const ResultRecord& piece) const {
+  const SplitResult* split = partition.find_split_result(piece);
+  return split != nullptr && (joins_pieces_ || split->joining_consumer_ids.contains(request_.consumer_id)) ? split
+                                                                                                           : nullptr;
+}
+
 bool Subscription::must_wait_for_pieces(const ResultPartition& partition, const ResultRecord* result) const {
-  if (!joins_pieces_ || result == nullptr || !is_piece(*result) ||
+  if (result == nullptr || !is_piece(*result) ||
       (!request_.stream_name.empty() && request_.stream_name != result->stream->info.name)) {
     return false;
   }
   const SplitResult* split = partition.find_split_result(*result);
-  // A reader without a committed cursor starts at the oldest result that is retained whole.
-  return split == nullptr ? partition.get_cursor(request_.consumer_id) != 0 : !split->is_complete;
+  if (split == nullptr || !split->is_complete) {
+    // A reader without a committed cursor starts at the oldest result that is retained whole.
+    return joins_pieces_ && (split != nullptr || partition.get_cursor(request_.consumer_id) != 0);
+  }
+  // Any consumer that has no piece yet may continue the destination of one that joins them.
+  const std::set<uint64_t>& consumer_ids = split->joining_consumer_ids;
+  return request_.consumer_id != 0 && !consumer_ids.contains(request_.consumer_id) &&
+         (joins_pieces_ || (result->piece_index == 0 && !consumer_ids.empty()));
 }
 
 std::string Subscription::check_join_waits() {
   const TimePoint now = sink_.get_context().loop.get_time();
   for (auto position = join_waits_.begin(); position != join_waits_.end();) {
     auto& [id, wait] = *position++;
-    const ResultPartition& partition = *sink_.find_partition(id);
+    ResultPartition& partition = *sink_.find_partition(id);
     const ResultRecord* piece = partition.find_next_result(request_.tenant, readers_.at(id).position);
     if (!must_wait_for_pieces(partition, piece)) {
       ready_partitions_.push_back(id);
@@ -489,11 +507,14 @@ std::string Subscription::check_join_waits() {
     const SinkStream& stream = *piece->stream;
     const bool has_space = find_space_shortage(sink_.get_log().get_usage(id), *stream.tenant, stream.retained_bytes,
                                                SpaceRequest::kResumeRoute, now) == SpaceShortage::kNone;
-    if (partition.find_split_result(*piece) != nullptr && (has_space || stream.committed != wait.committed)) {
+    const SplitResult* split = piece->piece_index == 0 ? partition.find_split_result(*piece) : nullptr;
+    if (split != nullptr && split->is_complete) {
+      wait.is_entry_appended = wait.is_entry_appended || partition.append_join_entry(*piece, request_.consumer_id);
+    } else if (split != nullptr && (has_space || stream.committed != wait.committed)) {
       wait = {now, stream.committed};
     } else if (now - wait.progress_time > kJoinTimeout) {
       return fmt::format(
-          "the sink cannot hold all pieces of result {} of stream {:?} at once; read with a client of version 0.2.0 or "
+          "the sink cannot join the pieces of result {} of stream {:?}; read with a client of version 0.2.0 or "
           "later, or send the optional fields of Subscribe to get results in pieces",
           piece->sequence, stream.info.name);
     }

@@ -81,6 +81,7 @@ class Subscription final : LinkHandler, SenderHandler {
     /// When the result last had space to grow.
     TimePoint progress_time;
     ResultPosition committed;
+    bool is_entry_appended = false;
   };
 
   struct PendingCursor {
@@ -121,7 +122,9 @@ class Subscription final : LinkHandler, SenderHandler {
   void start_transfers();
   /// Moves `reader` past the partition's next result or gap. Returns what to send for it, which may be nothing.
   std::unique_ptr<Transfer> advance_reader(const ResultPartition& partition, Reader& reader);
-  /// Whether a reader that gets whole results must stay before `result`, so that its cursor lets no piece be deleted.
+  /// The result of `piece` if this subscription gets it joined, and otherwise null.
+  const SplitResult* find_joined_result(const ResultPartition& partition, const ResultRecord& piece) const;
+  /// A reader passes no piece of a result to be joined until that is complete, and its consumer's JoinEntry committed.
   bool must_wait_for_pieces(const ResultPartition& partition, const ResultRecord* result) const;
   /// Continues the readers that need not wait any more. Returns why one of the others never can, or nothing.
   std::string check_join_waits();

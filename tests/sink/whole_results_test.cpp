@@ -1,4 +1,6 @@
 // Subscribers that send none of the optional fields of Subscribe, and so may not know pieces.
+#include <gtest/gtest-spi.h>
+
 #include "tests/sink/sink_fixture.h"
 
 namespace eagerpipe {
@@ -83,6 +85,17 @@ class WholeResultsTest : public SinkFixture {
     simulation_.run_for(1s);
   }
 
+  /// Returns the cursor of a minimal reader that has stopped after stream 2's result, before any commit.
+  PartitionCursor read_until_between_pieces(uint64_t consumer_id = kConsumerId) {
+    store_interleaved_results();
+    reader_.emplace(peer_, node_.process.get_endpoint(1), consumer_id);
+    simulation_.run_for(1s);
+    const PartitionCursor cursor = reader_->headers.at(0).cursor;
+    reader_.reset();
+    reload_partition();
+    return cursor;
+  }
+
   const std::string kSplitResult = create_lines(400'000);
   std::optional<MinimalReader> reader_;
 };
@@ -122,6 +135,46 @@ TEST_F(WholeResultsTest, ResultLargerThanTheLogIsRefusedAndKept) {
   simulation_.run_for(1s);
   open_route(describe_route(1)).send_result({}, text);
   EXPECT_TRUE(wait_until([&] { return successor.texts["1"] == text; }));
+}
+
+TEST_F(WholeResultsTest, UpgradedClientGetsThePiecesBeforeItsCursor) {
+  const PartitionCursor cursor = read_until_between_pieces();
+  RecordingReader& reader = read_retained_results({.subscription = {kConsumerId}, .start_cursors = {cursor}});
+  EXPECT_TRUE(reader.texts == (std::map<std::string, std::string>{{"1", kSplitResult}}));
+  log_.backup_bytes = log_.capacity_bytes / 2;
+  // Two streams, the cursor and the trim.
+  EXPECT_TRUE(wait_until([&] { return log_.entries.size() == 4; }));
+}
+
+// An exporter skips what precedes its predecessor's cursor.
+TEST_F(WholeResultsTest, SucceedingConsumerGetsTheResultAfterItsPredecessorsCursor) {
+  const PartitionCursor cursor = read_until_between_pieces();
+  consumers_ = {{kConsumerId + 1, "successor"}};
+  set_map(0);
+  RecordingReader& reader = read_retained_results({.subscription = {kConsumerId + 1}});
+  ASSERT_EQ(reader.headers.size(), 2);
+  EXPECT_GT(reader.headers[1].cursor.index, cursor.index);
+  EXPECT_TRUE(reader.texts["1"] == kSplitResult);
+}
+
+TEST_F(WholeResultsTest, ConsumerThatHasCommittedAPieceDoesNotGetItAgain) {
+  store_interleaved_results();
+  const PartitionCursor cursor = readers_.front().headers.front().cursor;
+  RecordingReader& first_reader = start_reader({.subscription = {kConsumerId}, .start_cursors = {cursor}});
+  first_reader.client.set_paused(true);
+  simulation_.run_for(1s);
+  readers_.clear();
+  const MinimalReader& reader = start_minimal_reader();
+  EXPECT_TRUE(wait_until([&] { return !reader.refusal.empty(); }, 1min));
+  EXPECT_EQ(std::ranges::count(reader.texts, kSplitResult), 0);
+}
+
+using WholeResultsKnownIssue = WholeResultsTest;
+
+TEST_F(WholeResultsKnownIssue, UpgradedClientWithoutAConsumerGetsThePiecesBeforeItsCursor) {
+  const PartitionCursor cursor = read_until_between_pieces(0);
+  const std::string text = read_retained_results({.start_cursors = {cursor}}).texts["1"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(text == kSplitResult), "kSplitResult");
 }
 
 }  // namespace
