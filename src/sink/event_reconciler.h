@@ -9,6 +9,7 @@
 #include <absl/container/btree_set.h>
 
 #include "eagerpipe/bytes.h"
+#include "sink/flow_id_map.h"
 
 namespace eagerpipe {
 
@@ -33,8 +34,14 @@ class EventReconciler {
   uint64_t take_deleted_result_count() { return std::exchange(deleted_result_count_, 0); }
   /// Whether a stored result has the event of `line`, which is in a new result. A stored event matches only once.
   bool match_new_line(std::string_view line) { return match_line(line, Match::kUpToPosition); }
+  /// The `flow_id` that `line` must have in a new result, if that is not its own.
+  std::optional<uint64_t> translate_flow_id(std::string_view line);
+  /// Follows the last line of each result, replayed or new.
+  void finish_result();
 
-  bool is_empty() const { return stored_events_.empty() && missing_lines_.empty() && deleted_result_count_ == 0; }
+  bool is_empty() const {
+    return stored_events_.empty() && flow_ids_.is_empty() && missing_lines_.empty() && deleted_result_count_ == 0;
+  }
   /// Empty if is_empty.
   Bytes write_snapshot() const;
 
@@ -45,25 +52,34 @@ class EventReconciler {
     uint64_t identity = 0;
     /// The stream offset or the time of the last packet that the event describes.
     uint64_t position = 0;
+    uint64_t flow_id = 0;
 
     auto operator<=>(const EventKey&) const = default;
 
     template <class Archive>
     void serialize(Archive& archive) {
-      archive(identity, position);
+      archive(identity, position, flow_id);
     }
+  };
+
+  struct Event {
+    EventKey key;
+    /// Of the `community_id`. Only an event with that and a `flow_id` has it.
+    std::optional<uint64_t> endpoints_hash;
+    bool ends_flow = false;
   };
 
   /// The positions that match that of a stored event.
   enum class Match : uint8_t { kEqualPosition, kUpToPosition, kAnyPosition };
 
-  static std::optional<EventKey> parse_event_key(std::string_view line);
+  static std::optional<Event> parse_event(std::string_view line);
   /// Removes the stored event that `line` matches, if there is one.
   bool match_line(std::string_view line, Match match);
 
   /// The stored events that no line has matched yet.
   absl::btree_multiset<EventKey> stored_events_;
   std::vector<std::string> missing_lines_;
+  FlowIdMap flow_ids_;
   uint64_t deleted_result_count_ = 0;
 };
 

@@ -106,6 +106,7 @@ ResultEditor::Wait ResultEditor::append(Slice& data) {
 }
 
 ResultEditor::Wait ResultEditor::finish_result(TimePoint arrival_time) {
+  reconciler_.finish_result();
   output_ += lines_.take_unfinished_line();
   const Wait wait = flush_output();
   return wait == Wait::kNone ? writer_.finish_result(arrival_time) : wait;
@@ -119,6 +120,9 @@ void ResultEditor::handle_line(std::string_view line) {
     output_.append(line).push_back('\n');
     replace_integer_field(output_, line_offset, R"("sequence":)", sequence_);
     replace_integer_field(output_, line_offset, R"("event_index":)", event_index_++);
+    if (const std::optional<uint64_t> flow_id = reconciler_.translate_flow_id(line)) {
+      replace_integer_field(output_, line_offset, R"("flow_id":)", *flow_id);
+    }
   }
 }
 

@@ -1,5 +1,7 @@
 // A replay by other code than that of the stored results gives each event once.
+#include <map>
 #include <numeric>
+#include <set>
 #include <sstream>
 
 #include <gtest/gtest-spi.h>
@@ -24,6 +26,10 @@ std::string format_result(uint64_t sequence, const std::vector<int>& names, std:
   }
   return text + fmt::format(R"({{"event_type":"chunk","sequence":{},"event_index":{}}})", sequence, names.size()) +
          '\n';
+}
+
+std::string format_flow_event(std::string_view type, char flow_name, int flow_id) {
+  return fmt::format(R"({{"event_type":"{}","flow_id":{},"community_id":"{}"}})", type, flow_id, flow_name) + '\n';
 }
 
 class ReplayComparisonTest : public SinkFixture {
@@ -105,6 +111,37 @@ TEST_F(ReplayComparisonTest, DeletedResultsAreReported) {
   EXPECT_NE(text.find(format_query(2, 1, 1)), std::string::npos) << text;
 }
 
+TEST_F(ReplayComparisonTest, EachFlowKeepsOneIdentifierIfTheReplayNumbersThemDifferently) {
+  // Only the stored results have the flow x, and only the replay has y.
+  open_route_with_revision(0).send_result(
+      {}, format_flow_event("http", 'a', 1) + format_flow_event("flow", 'x', 2) + format_flow_event("http", 'b', 3) +
+              format_flow_event("http", 'c', 4) + format_flow_event("http", 'd', 6));
+  simulation_.run_for(1s);
+  ScriptedRoute& route = open_route_with_revision(0);
+  route.send_result({}, format_flow_event("http", 'a', 1) + format_flow_event("http", 'b', 2) +
+                            format_flow_event("http", 'y', 4) + format_flow_event("http", 'd', 5));
+  route.send_result({.sequence = 1}, format_flow_event("http", 'c', 3) + format_flow_event("http", 'e', 6));
+  uint64_t sequence = 2;
+  for (int flow_id = 1; const char flow_name : std::string_view("abcydef")) {
+    route.send_result({.sequence = sequence++},
+                      format_flow_event("flow", flow_name, flow_id) + format_flow_event("alert", flow_name, flow_id));
+    ++flow_id;
+  }
+  simulation_.run_for(1s);
+
+  std::map<std::string, uint64_t> flow_ids;
+  std::set<uint64_t> distinct_ids;
+  std::istringstream lines(read_retained_results().texts["1"]);
+  for (std::string line; std::getline(lines, line);) {
+    const auto event = nlohmann::json::parse(line);
+    const uint64_t flow_id = event["flow_id"];
+    EXPECT_EQ(flow_ids.emplace(event["community_id"], flow_id).first->second, flow_id) << line;
+    distinct_ids.insert(flow_id);
+  }
+  EXPECT_EQ(flow_ids.size(), 8);
+  EXPECT_EQ(distinct_ids.size(), 8);
+}
+
 using ReplayKnownIssue = ReplayComparisonTest;
 
 TEST_F(ReplayKnownIssue, EventOfADeletedResultIsNotRepeated) {
@@ -138,6 +175,20 @@ TEST(EventReconcilerTest, SnapshotHasTheUnmatchedEventsOfBothSides) {
   EXPECT_EQ(restored.take_missing_lines(), std::vector{format_query(2, 0, 0)});
   EXPECT_TRUE(restored.match_new_line(format_query(1, 1, 0)));
   EXPECT_TRUE(restored.write_snapshot().empty());
+}
+
+TEST(EventReconcilerTest, SnapshotHasAFlowIdentifierUntilItsFlowEnds) {
+  EventReconciler reconciler;
+  reconciler.add_stored_line(format_flow_event("http", 'a', 1));
+  reconciler.add_stored_line(format_flow_event("http", 'b', 3));
+  reconciler.add_replayed_line(format_flow_event("http", 'a', 1));
+  reconciler.add_replayed_line(format_flow_event("http", 'b', 2));
+  reconciler.finish_result();
+  EventReconciler restored(reconciler.write_snapshot());
+  EXPECT_EQ(restored.translate_flow_id(format_flow_event("flow", 'b', 2)), 3);
+  EXPECT_GT(restored.translate_flow_id(format_flow_event("flow", 'c', 3)), 3);
+  restored.finish_result();
+  EXPECT_TRUE(restored.is_empty());
 }
 
 TEST(EventReconcilerTest, FlowWithLaterPacketsIsANewEvent) {
