@@ -213,6 +213,12 @@ void Http2Analyzer::add_exchange(Exchange exchange, AnalyzerContext& context) {
     exchanges_.erase(other);
     return;
   }
+  // Clients open streams in ascending order. A response whose request is gone must not displace a waiting request.
+  if (!exchange.is_request && std::ranges::any_of(exchanges_, [&](const Exchange& waiting) {
+        return waiting.is_request && waiting.stream_id > exchange.stream_id;
+      })) {
+    return;
+  }
   exchanges_.push_back(std::move(exchange));
   if (const Exchange& oldest = exchanges_.front(); exchanges_.size() > kMaxExchangeCount) {
     if (oldest.is_request) {

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/files.h"
 #include "tests/analysis_support/record_script.h"
@@ -41,6 +42,17 @@ TEST(XgboostModel, PredictsWhatXgboostPredicts) {
     }
   }
   EXPECT_GE(row_count, 80U);
+}
+
+// Training with `missing = 1e9`, and that value instead of each NaN, writes the same file.
+TEST(KnownIssue, ModelTrainedWithAnotherMissingValueTreatsItAsMissing) {
+  XgboostModel model(read_file(kModelDirectory / "binary_xgboost2.json"), SettingsRevision::kCurrent);
+  const auto predict_score = [&](float value) {
+    FeatureVector features;
+    features.fill(value);
+    return model.predict(features).score;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(predict_score(1e9F), predict_score(NAN)), "predict_score");
 }
 
 TEST(XgboostModel, OfTheOriginalRevisionUsesEveryTreeWithoutAWeight) {

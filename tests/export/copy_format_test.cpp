@@ -1,5 +1,6 @@
 #include "export/copy_format.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace eagerpipe {
@@ -20,6 +21,14 @@ TEST(CopyFormat, JsonWhitespaceIsNoDelimiter) {
   std::string row = "a\t";
   append_json_column(row, "[1,\t2]\r");
   EXPECT_EQ(row, "a\t[1, 2] \n");
+}
+
+// Release 0.2.0 stored such events of plugins. PostgreSQL refuses the number, and with it the whole COPY.
+TEST(KnownIssue, NumberBeyondTheRangeOfJsonbIsNotCopiedAsANumber) {
+  const std::string line = R"({"event_type":"custom","custom":{"value":1e-99999}})";
+  std::string row;
+  append_json_column(row, line);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(row, line + '\n'), "1e-99999");
 }
 
 }  // namespace
