@@ -206,7 +206,8 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
 
   if (detection.protocol != AppProtocol::kUnknown) {
     if (has_line_detection(detection.protocol)) {
-      pending.restart_at_line(other_direction, pending.partial_lines[other_direction]);
+      pending.restart_at_line(other_direction,
+                              pending.ssh_banners[other_direction] + pending.partial_lines[other_direction]);
     }
     start_analyzer(detection, direction);
     replay_start(pending, direction, start, payload.size(), context);
@@ -351,7 +352,8 @@ void FlowDecoder::switch_analyzer(Direction direction, ByteView payload, bool is
     }
   } else if (is_tunneled && starts_with_ssh_banner(payload)) {
     set_analyzer<SshAnalyzer>();
-  } else if (const AppProtocol protocol = is_tunneled ? detect_login_protocol(to_text(payload)) : AppProtocol::kUnknown;
+  } else if (const AppProtocol protocol =
+                 is_tunneled ? detect_unconfirmed_login_protocol(to_text(payload)) : AppProtocol::kUnknown;
              protocol != AppProtocol::kUnknown) {
     set_analyzer<LoginAnalyzer>().set_tunneled_protocol(protocol);
   } else if (starts_with_client_hello(payload) && accepts_tls(direction)) {

@@ -47,6 +47,32 @@ AppProtocol detect_login_protocol(std::string_view text) {
   return has_tag && is_imap_command ? kImap : kUnknown;
 }
 
+AppProtocol detect_unconfirmed_login_protocol(std::string_view text) {
+  const AppProtocol protocol = detect_login_protocol(text);
+  std::string_view line = text.substr(0, text.find('\n'));
+  if (protocol == AppProtocol::kUnknown || !line.ends_with('\r')) {
+    return AppProtocol::kUnknown;
+  }
+  const std::string_view tag = take_word(line);
+  const bool is_word = tag.size() > 2 && tag.find_first_of("0123456789") == std::string_view::npos;
+  const bool is_log_field = tag.find_first_of("-/[<=") != std::string_view::npos || std::ranges::count(tag, '.') > 1;
+  return protocol == AppProtocol::kImap && (is_word || is_log_field) ? AppProtocol::kUnknown : protocol;
+}
+
+bool is_setup_command(std::string_view line) {
+  return is_one_of(take_word(line), {"AUTH", "CLNT", "HELP", "HOST", "LANG", "NOOP", "OPTS", "STLS"}) ||
+         is_one_of(take_word(line), {"AUTHENTICATE", "ID", "NOOP", "STARTTLS"});
+}
+
+AppProtocol detect_greeting_protocol(std::string_view line) {
+  using enum AppProtocol;
+  const std::string_view first = take_word(line);
+  if (first == "220" || first.starts_with("220-")) {
+    return kFtp;
+  }
+  return first == "+OK" ? kPop3 : first == "*" && is_one_of(take_word(line), {"OK"}) ? kImap : kUnknown;
+}
+
 bool LoginAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext& context) {
   for (std::string_view input = to_text(payload); !input.empty();) {
     if (direction == kToClient) {

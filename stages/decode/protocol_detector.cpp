@@ -16,6 +16,9 @@ using namespace std::string_view_literals;
 using enum AppProtocol;
 
 constexpr uint16_t kDnsPort = 53;
+constexpr size_t kMaxPartialLineBytes = 256;
+/// The lengths of an SSH packet and of its padding, and the type SSH_MSG_KEXINIT.
+constexpr std::string_view kSshKeyExchangePattern = "\0\0???\x14"sv;
 
 struct Signature {
   AppProtocol protocol;
@@ -272,9 +275,29 @@ bool has_line_detection(AppProtocol protocol) {
   return protocol == kSsh || protocol == kFtp || protocol == kSmtp || protocol == kPop3 || protocol == kImap;
 }
 
+bool PendingDetection::confirm_ssh_banner(Direction direction, std::string_view line, AppProtocol port_protocol) {
+  ssh_banners[direction].clear();
+  if (!starts_with_ssh_banner(to_bytes(line))) {
+    return false;
+  }
+  ssh_banners[direction].assign(line.substr(0, kMaxPartialLineBytes)).back() = '\n';
+  return port_protocol == kSsh || !has_other_text[direction] || !ssh_banners[direction ^ 1].empty();
+}
+
+AppProtocol PendingDetection::detect_command(std::string_view line, AppProtocol port_protocol) const {
+  const AppProtocol protocol = detect_login_protocol(line);
+  // POP3 shares USER with FTP, and AUTH with SMTP.
+  if ((protocol == kFtp || protocol == kSmtp) && (port_protocol == kPop3 || greeting_protocol == kPop3)) {
+    return kPop3;
+  }
+  if (protocol == port_protocol || (protocol == kSmtp ? kFtp : protocol) == greeting_protocol) {
+    return protocol;
+  }
+  return has_other_text[kToServer] ? kUnknown : detect_unconfirmed_login_protocol(line);
+}
+
 AppProtocol PendingDetection::detect_in_lines(const FlowIdentity& flow, Direction direction, ByteView payload,
                                               bool is_after_loss) {
-  constexpr size_t kMaxPartialLineBytes = 256;
   const AppProtocol port_protocol = get_line_protocol(flow.server_port);
   if (is_after_loss && port_protocol == kUnknown) {
     return kUnknown;
@@ -283,6 +306,10 @@ AppProtocol PendingDetection::detect_in_lines(const FlowIdentity& flow, Directio
   std::string_view text =
       joined.empty() ? skip_socks_reply(to_text(payload)) : std::string_view(joined.append(to_text(payload)));
   while (!text.empty()) {
+    if (!is_after_loss && !ssh_banners[direction].empty() && matches_pattern(text, kSshKeyExchangePattern)) {
+      restart_at_line(direction, ssh_banners[direction].append(text));
+      return kSsh;
+    }
     const size_t end = std::ranges::find_if_not(text, is_line_character) - text.begin();
     if (end == text.size()) {
       partial_lines[direction] = text.substr(0, kMaxPartialLineBytes);
@@ -290,16 +317,20 @@ AppProtocol PendingDetection::detect_in_lines(const FlowIdentity& flow, Directio
     if (end == text.size() || text[end] != '\n') {
       break;
     }
-    AppProtocol protocol = starts_with_ssh_banner(to_bytes(text)) ? kSsh
-                           : direction == kToServer               ? detect_login_protocol(text)
-                                                                  : kUnknown;
-    // POP3 shares USER with FTP, and AUTH with SMTP.
-    protocol = port_protocol == kPop3 && (protocol == kFtp || protocol == kSmtp) ? kPop3 : protocol;
+    const std::string_view line = text.substr(0, end + 1);
+    const AppProtocol protocol = confirm_ssh_banner(direction, line, port_protocol) ? kSsh
+                                 : direction == kToServer ? detect_command(line, port_protocol)
+                                                          : kUnknown;
     if (protocol != kUnknown && (!is_after_loss || protocol == port_protocol)) {
       restart_at_line(direction, text);
       return protocol;
     }
-    text.remove_prefix(end + 1);
+    const std::string_view content = line.substr(0, line.find_last_not_of("\r\n") + 1);
+    has_other_text[direction] |= !content.empty() && !is_setup_command(content);
+    if (direction == kToClient && greeting_protocol == kUnknown) {
+      greeting_protocol = detect_greeting_protocol(content);
+    }
+    text.remove_prefix(line.size());
   }
   return kUnknown;
 }

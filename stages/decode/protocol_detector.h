@@ -39,11 +39,21 @@ struct PendingDetection : AnalyzerDefaults {
   std::array<Loss, 2> losses{};
   /// The text without a line end at the end of each direction.
   std::array<std::string, 2> partial_lines;
+  /// A direction has had a line that is no command, so its later lines may belong to a text file or a log.
+  std::array<bool, 2> has_other_text{};
+  /// A direction's last line, if that is an SSH banner that nothing has confirmed yet.
+  std::array<std::string, 2> ssh_banners;
+  /// See detect_greeting_protocol.
+  AppProtocol greeting_protocol = AppProtocol::kUnknown;
 
   /// Detects SSH or a protocol with logins at any line of the text that starts the TCP segment `payload`. The
   /// direction's prefix is then the bytes from that line on. After a loss a line may be part of a body, so the server's
-  /// port must confirm it.
+  /// port must confirm it. After other text, the port or the peer must.
   AppProtocol detect_in_lines(const FlowIdentity& flow, Direction direction, ByteView payload, bool is_after_loss);
+
+  /// Both take a `line` with its line end. `port_protocol` is the one that is usual on the server's port.
+  bool confirm_ssh_banner(Direction direction, std::string_view line, AppProtocol port_protocol);
+  AppProtocol detect_command(std::string_view line, AppProtocol port_protocol) const;
 
   void restart_at_line(Direction direction, std::string_view text) {
     prefixes[direction].assign(text.begin(), text.end());
@@ -68,7 +78,8 @@ struct PendingDetection : AnalyzerDefaults {
   }
 
   size_t get_buffered_bytes() const {
-    return prefixes[0].size() + prefixes[1].size() + partial_lines[0].size() + partial_lines[1].size();
+    return prefixes[0].size() + prefixes[1].size() + partial_lines[0].size() + partial_lines[1].size() +
+           ssh_banners[0].size() + ssh_banners[1].size();
   }
 
   template <class Archive>
@@ -78,8 +89,9 @@ struct PendingDetection : AnalyzerDefaults {
       archive(losses, prefix_times_ns, prefix_acknowledgments);
     }
     if (version >= 5) {
-      archive(partial_lines);
+      archive(partial_lines, has_other_text[0], has_other_text[1], ssh_banners, greeting_protocol);
     } else {
+      has_other_text = is_past_start;
       std::ranges::transform(prefixes, partial_lines.begin(),
                              [](ByteView prefix) { return to_text(prefix).substr(to_text(prefix).rfind('\n') + 1); });
     }

@@ -30,6 +30,36 @@ TEST(LateDetection, FindsALoginAfterOtherLinesOnAnyPort) {
   }
 }
 
+TEST(LateDetection, TakesNoLineOfOrdinaryTextForALoginOrABanner) {
+  for (const auto& messages : std::vector<std::vector<std::string>>{
+           {"># nginx.conf\nuser www-data;\n"},
+           {">Server started\r\n", ">User login failed: alice\r\n"},
+           {">Admin login failed: alice\r\n"},
+           {">web1 login failed: alice\n"},
+           {">Transcript\r\nEHLO a\r\nAUTH LOGIN\r\na1 LOGIN a b\r\n"},
+           {"<220 Ready\r\n", ">Admin login failed: alice\r\n"},
+           {"<Banners\r\nSSH-2.0-First\r\nSSH-2.0-Second\r\nend\r\n", ">Thanks\r\n"}}) {
+    const Events events = decode_tcp_flow(4444, make_segments(messages), "login");
+    EXPECT_EQ(collect_values(events, "flow", "/app_proto"), R"(["failed"])"_json) << messages[0];
+    EXPECT_TRUE(select_events(events, "alert").empty()) << messages[0];
+  }
+  EXPECT_TRUE(list_logins(3128, {">" + make_request("CONNECT a.test:514"), "<" + make_response(200, ""),
+                                 ">Admin login failed: alice\r\n"})
+                  .empty());
+}
+
+TEST(LateDetection, FindsALoginAfterOtherTextIfThePortOrTheGreetingConfirmsIt) {
+  const std::string commands = ">help me\nfirst login a b\n";
+  EXPECT_EQ(list_logins(143, {commands}), R"(["password"])"_json);
+  EXPECT_EQ(list_logins(4444, {"<Notice\r\n* OK\r\n", commands}), R"(["password"])"_json);
+}
+
+TEST(LateDetection, FindsAnSshBannerAfterANoticeIfAKeyExchangeFollows) {
+  const Events events = decode_flow(make_identity(kTcp, 4444),
+                                    make_segments({"<Notice\r\nSSH-2.0-Server\r\n", "<\0\0\4\x34\7\x14random"s}));
+  EXPECT_EQ(collect_values(events, "ssh", "/ssh/server/software_version"), R"(["Server"])"_json);
+}
+
 TEST(LateDetection, TakesALineAfterALossForACommandOnlyOnItsPort) {
   for (const uint16_t port : {21, 110, 80}) {
     FlowIdentity identity = make_identity(kTcp, port);
