@@ -23,9 +23,16 @@ end counted as confirmed, and equal timestamps skipped the check for aligned cut
 Ten times as many seeds found misaligned headers that passed as records. One with a distant timestamp now needs an IP header
 or usual lengths. They also found a cut within the longer header of the modified format, which was parsed as a packet.
 
+1,500 seeds of the cut property found two more losses, both in big-endian files. A cut two bytes before the end of a record
+header put the next magic number into the original length, which stayed plausible; the search for aligned cuts began only
+after that header, so one packet vanished without an error. It now begins after the timestamp. And a pcapng block that
+lacked only its last byte was completed by an equal first byte of the next magic number, which cost that whole file; the
+copy of the last 15 bytes was kept only for pcap. Each has a test of its own.
+
 **Remaining ambiguity.** After an aligned cut the bytes are a valid capture, so either reading can be wrong. A packet without
 a valid checksum that ends in a header of its own file's format, in the middle of its payload, gives an `error` event and a
-gap of those bytes.
+gap of those bytes. An aligned cut at a payload's start hides the next file's first packets:
+`KnownIssue.AlignedCutAtThePayloadStartCostsNoPacketOfTheNextFile` also shows that an intact capture has the same bytes.
 
 **Cost.** CPU seconds of `analyze`, median (range) of five alternating runs on a loaded machine. They include the other fixes
 of the built-in stages, and two readers; a node runs one. The search for aligned cuts is 18% of the first profile, with

@@ -25,10 +25,12 @@ bool may_have_magic_number(const uint8_t* bytes) {
   return (words[0] | words[1]) != 0;
 }
 
-/// Returns the index of the first whole pcap file header in a packet's data, or record.size().
+/// Returns the index of the first whole pcap file header after a packet's timestamp, or record.size().
 size_t find_pcap_header(ByteView record) {
+  // A magic number in place of the last bytes of a length can leave that length valid.
+  constexpr size_t kTimestampBytes = 8;
   const auto has_space = [&](size_t index) { return index + CaptureFramer::kPcapFileHeaderBytes <= record.size(); };
-  for (size_t start = CaptureFramer::kHeaderBytes; has_space(start); start += 16) {
+  for (size_t start = kTimestampBytes; has_space(start); start += 16) {
     if (may_have_magic_number(&record[start])) [[unlikely]] {
       for (size_t index = start; index < start + 16 && has_space(index); ++index) {
         if (CaptureFramer::is_file_header(&record[index])) {

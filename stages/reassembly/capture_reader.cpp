@@ -70,7 +70,7 @@ CaptureReader::Decision CaptureReader::decide_action(ByteView bytes, InputState 
   if (bytes.size() < framer.get_prefix_bytes()) {
     return {state == InputState::kEnded && !bytes.empty() ? Action::kSkipCut : Action::kWait, bytes.size()};
   }
-  if (framer.is_pcap() && !framer.is_likely_successor(bytes.data(), last_seconds_)) [[unlikely]] {
+  if (bytes.size() >= kHeaderBytes && !framer.is_likely_successor(bytes.data(), last_seconds_)) [[unlikely]] {
     if (const size_t size = find_record_in_tail(bytes); size > 0) {
       if (const Answer answer = check_continuation(bytes, last_seconds_, state); answer != Answer::kYes) {
         return {answer == Answer::kNo ? Action::kRewind : Action::kWait, size};
@@ -263,7 +263,7 @@ void CaptureReader::apply_decision(Decision decision, ByteView bytes, Item& item
       is_searching_ = true;
     }
   }
-  if (!is_searching_ && get_framer().is_pcap()) {
+  if (!is_searching_ && item.bytes.size() >= tail_.size()) {
     std::ranges::copy(item.bytes.last(tail_.size()), tail_.begin());
   } else {
     tail_ = {};
@@ -306,9 +306,8 @@ void CaptureReader::load(ByteReader& reader) {
 
 void CaptureReader::save_extension(ByteWriter& writer) const {
   writer(last_seconds_);
-  if (get_framer().is_pcap()) {
-    writer.write(tail_.data(), tail_.size());
-  } else {
+  writer.write(tail_.data(), tail_.size());
+  if (!get_framer().is_pcap()) {
     parser_.save_drop_counters(writer);
   }
 }
@@ -316,10 +315,9 @@ void CaptureReader::save_extension(ByteWriter& writer) const {
 void CaptureReader::load_extension(ByteReader& reader, uint8_t version) {
   if (version >= 4) {
     reader(last_seconds_);
-  }
-  if (version >= 4 && get_framer().is_pcap()) {
     reader.read(tail_.data(), tail_.size());
-  } else if (version >= 2) {
+  }
+  if (version >= 4 ? !get_framer().is_pcap() : version >= 2) {
     parser_.load_drop_counters(reader);
   }
 }

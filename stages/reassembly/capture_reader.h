@@ -108,7 +108,7 @@ class CaptureReader {
   uint32_t scanned_bytes_ = 0;
   /// The timestamp of the last pcap packet.
   uint32_t last_seconds_ = 0;
-  /// The end of the previous pcap record. A header that starts there is too short to be recognized within that record.
+  /// The end of the previous record. A header that starts there is too short to be recognized within that record.
   std::array<uint8_t, CaptureFramer::kHeaderBytes - 1> tail_{};
   bool is_searching_ = false;
 };

@@ -85,6 +85,34 @@ TEST(CaptureDamage, CutAtAnyOffsetCostsNoPacketOfTheNextFile) {
   }
 }
 
+TEST(CaptureDamage, AlignedCutWithinARecordHeaderCostsNoPacketOfTheNextFile) {
+  constexpr size_t kHeaderBytes = 16;
+  for (const bool is_big_endian : {false, true}) {
+    PcapBuilder next({.is_big_endian = is_big_endian});
+    const size_t second_offset = next.advance(5).add(make_udp_frame("a")).bytes.size();
+    next.add(make_udp_frame("b"));
+    for (size_t size = 12; size < kHeaderBytes; ++size) {
+      // The cut record's length ends it exactly at the next file's second record.
+      const std::string frame = make_zeros(size + second_offset - kHeaderBytes);
+      const std::string first = PcapBuilder({.is_big_endian = is_big_endian}).add(make_udp_frame("x")).add(frame).bytes;
+      const auto report = reassemble(first.substr(0, first.size() - frame.size() - kHeaderBytes + size) + next.bytes);
+      EXPECT_EQ(report.errors.size(), 1) << size;
+      EXPECT_EQ(report.flows.at(0).payloads[kToServer], "xab") << size;
+    }
+  }
+}
+
+TEST(CaptureDamage, MagicNumberThatCompletesACutBlockCostsNoPacketOfTheNextFile) {
+  PcapngBuilder first;
+  first.add_section(true).add_interface(1).add_packet(0, kStartSeconds * 1'000'000,
+                                                      make_udp_frame(std::string(138, 'x')));
+  const std::string next = PcapBuilder().add(make_udp_frame("a", kSecondPort)).bytes;
+  ASSERT_EQ(first.bytes.back(), next.front());
+  const auto report = reassemble(first.bytes + next.substr(1));
+  EXPECT_EQ(report.errors.size(), 1);
+  EXPECT_EQ(report.flows.at(1).payloads[kToServer], "a");
+}
+
 TEST(CaptureDamage, DamageAtAnyOffsetCostsNoPacketOfTheNextFile) {
   for (uint64_t seed = 0; seed < kFormatCount * kFormatCount; ++seed) {
     std::mt19937_64 random(seed);
