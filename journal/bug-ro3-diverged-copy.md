@@ -12,7 +12,8 @@ after a restart of the holders. Its node reports it as a disk error, so `status`
 partitions. A comparison also ignores an unlisted copy that is later than two complete, current holders. Dropping the
 copy, as 0.2.0 did, was rejected: it may be the last one of its entries.
 
-**Limits.** If both holders have no live entry, the partition is still declared lost; that recovery discards nothing.
+**Limits.** If both holders have no live entry, and the map's epoch has reached the copy's, the partition is still
+declared lost: two emptied disks look the same. That recovery discards nothing.
 The mark lasts as long as the process. The copy's entries are not merged with those of the holders.
 
 **Cost.** The operator has to empty that node's data directory.

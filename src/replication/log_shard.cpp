@@ -333,9 +333,12 @@ class MappedLogShard final : public LogShard {
   /// Whether this copy makes the active partition lost. The recovery would prefer it to whatever two other holders have
   /// committed at the same indexes, so it yields to them unless they have no entry.
   bool contradicts_map(PartitionId partition) const {
-    return dropper_->is_diverged(partition)
-               ? dropper_->are_holders_empty(partition)
-               : is_ahead_of_holders(partition) && !has_two_other_complete_holders(partition);
+    if (!dropper_->is_diverged(partition)) {
+      return is_ahead_of_holders(partition) && !has_two_other_complete_holders(partition);
+    }
+    // A later epoch shows that the map was restored too, so the holders lack nothing that it has promised.
+    return dropper_->are_holders_empty(partition) &&
+           store_.get_partition(partition).header.epoch <= get_assignments()[partition].epoch;
   }
 
   void add_copy_to_report(PartitionId partition, LogReport& report) const {

@@ -689,6 +689,30 @@ TEST_F(DivergedCopyTest, IsKeptAndReportedWhileTheHoldersContinue) {
   EXPECT_THAT(cluster_.get_report(1).disk_error, HasSubstr("diverged"));
 }
 
+TEST_F(CopySafetyTest, CopyOfAnEpochAfterARestoredMapLeavesEmptyHoldersActive) {
+  const uint32_t restored_epoch = cluster_.get_assignment(0).epoch;
+  for (const NodeId node : {2, 3}) {
+    cluster_.stop_node(node, false);
+  }
+  cluster_.set_epoch(0, restored_epoch + 10);
+  cluster_.publish_map();
+  simulation_.run_for(200ms);
+  write_and_commit({.payload_bytes = 100});
+  write_and_commit({.payload_bytes = 100});
+  lose_disk(0);
+  cluster_.stop_node(1, false);
+  model_.partitions[0] = {};
+  cluster_.set_epoch(0, restored_epoch);
+  for (const NodeId node : {1, 2, 3}) {
+    cluster_.start_node(node);
+  }
+  cluster_.assign(0, {cluster_.make_holder(2), cluster_.make_holder(3)});
+  cluster_.publish_map();
+  cluster_.run_controller_until([] { return false; }, 2s);
+  EXPECT_EQ(cluster_.get_assignment(0).state, PartitionState::kActive);
+  EXPECT_THAT(cluster_.get_report(1).disk_error, HasSubstr("diverged"));
+}
+
 /// The controller impairs node 0 once that reports its full disk.
 class FullDiskTest : public SlowBackfillTest {
  protected:

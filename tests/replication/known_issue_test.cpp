@@ -1,5 +1,6 @@
 // Each test states the desired behavior in a check that is expected to fail.
 #include <gtest/gtest-spi.h>
+#include <nlohmann/json.hpp>
 
 #include "storage/segment_format.h"
 #include "tests/replication/log_cluster.h"
@@ -39,6 +40,18 @@ TEST(KnownIssue, TwoOldDisksAreDeclaredALoss) {
   }
   cluster.run_controller_until([] { return false; }, 2s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_assignment(0).state, PartitionState::kLost), "kLost");
+}
+
+TEST(KnownIssue, LaterThirdCopyIsKeptIfTheOldDisksHaveNoEntryOfItsKey) {
+  LogCluster cluster(1, 4, 1);
+  write_entries(cluster, 0, 2);
+  cluster.get_simulation().run_for(200ms);
+  cluster.get_model().partitions[0] = {};
+  cluster.set_index_offset(0, 1'000'000);
+  cluster.assign(0, {cluster.make_holder(2), cluster.make_holder(3)});
+  cluster.publish_map();
+  cluster.get_simulation().run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_process(1).log->get_status()["entry_count"], 2), "entry_count");
 }
 
 TEST(KnownIssue, CopiesThatLackDifferentSegmentsContinueWithoutARecovery) {

@@ -57,6 +57,7 @@ class LogCluster {
   void add_retired_holder(PartitionId partition, const RetiredHolder& holder) {
     map_.ingress_partitions[partition].retired_holders.push_back(holder);
   }
+  void set_epoch(PartitionId partition, uint32_t epoch) { map_.ingress_partitions[partition].epoch = epoch; }
   void set_index_offset(PartitionId partition, uint64_t offset) {
     map_.ingress_partitions[partition].index_offset = offset;
   }
