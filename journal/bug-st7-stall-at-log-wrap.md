@@ -24,6 +24,7 @@ so a very long run of those is still partly copied.
 but the writers stop only at three. Once they had outrun the compactor, it copied the whole run of full segments again.
 Slowing one disk to 15 MB/s for 6 s at the wrap reproduced that (23.2 s): a sink stayed at 61 of 64 segments while it
 copied 200 MB, was impaired, and its backfills filled the other two logs. A segment with few records is now retained down
-to three free ones.
+to three free ones. With the slowed disk, three of four runs then stayed within 10 s. The fourth stalled for 12.0 s with
+under 60 MB copied per sink, so not for that reason; its cause is not isolated.
 
 **Tests.** `RetainedSegmentTest`, `LogStoreTest.FullSegmentsAreRetainedAfterTheWritersHaveUsedAllFreeSegments`.
