@@ -1,17 +1,18 @@
-# A client of 0.1.0 took each piece for a result
+# A client of 0.1.0 takes each piece for a result (open)
 
-**Found by** a model tester: the old exporter numbered each piece's rows from 0, so 13,600 of 31,903 rows repeated a key.
+**Found by** a model tester: the PostgreSQL exporter of 0.1.0 numbered each piece's rows from 0, so 13,600 of 31,903 rows
+repeated a key.
 
-**Cause.** The sink sent pieces to every subscriber.
+**Cause.** The sink sends pieces to every subscriber, and 0.1.0 ignores the header fields that describe them.
 
-**Fix.** A subscriber that sends no optional field gets the pieces joined. Its reader waits before the first piece until the
-last is committed, and then reads across the entries, with no copy in memory. Other streams' results can lie between the
-pieces, so the sink now deletes no piece of a complete result before every consumer has committed the last.
+**Failed attempt.** A subscriber without the optional fields of Subscribe got the pieces joined. Its reader waited before the
+first piece until the last was committed, and the sink deleted no piece before every consumer had committed the last. That
+caused a [silent loss](bug-rl1-client-upgrade-skips-pieces.md) and a [deadlock](bug-rl6-old-reader-deadlocks-sink.md). Both
+are worse than repeated keys, so it was reverted before any release had it. Every subscriber gets pieces, as in 0.2.0.
 
-**Rejected.** Refusing all such subscribers, because a client of 0.2.0 may omit the fields too. Only a result that the log
-cannot hold is refused, after 20 s and without a loss.
+**Rejected.** Refusing all such subscribers, because a client written for 0.2.0 may omit the fields too.
 
-**Cost.** Such a client of 0.2.0 needs one more byte in Subscribe for a result above the log's space. The first version
-lost pieces at a change of client (bug-rl1-client-upgrade-skips-pieces.md).
+**Not tried.** Reserving space to complete one result at a time, with no other result between its pieces. That still cannot
+join a result that exceeds the log.
 
-**Tests.** `WholeResultsTest`.
+**Test.** `PiecesKnownIssue.ReaderWithoutOptionalFieldsGetsWholeResults` is expected to fail.

@@ -1,18 +1,17 @@
 # Upgrading an exporter of 0.1.0 skipped pieces
 
-**Found by** a model tester, in the fix that joins pieces: the new exporter continued the old one's destination, and 28,529 of
-82,959 events were missing, with exit status 0.
+**Found by** a model tester, in the unreleased attempt to [join pieces for old clients](bug-op17-pieces-for-old-clients.md):
+the new exporter continued the old one's destination, and 28,529 of 82,959 events were missing, with exit status 0.
 
 **Cause.** Another stream's result gave the joining reader a cursor between two pieces. For a reader of pieces, that cursor
 says that the first was delivered. This had been judged a narrow window, but an orderly stop suffices.
 
-**Fix.** Before a consumer passes a first piece in this way, the sink commits an entry that says so. Any later client of
-that consumer gets the result joined. So does every consumer that has had none of its pieces, since it may continue the same
-destination. A consumer that has had a piece is refused a joined result, which would repeat it.
+**Failed attempt.** A new kind of log entry recorded that a consumer gets a result joined, so that its later clients did too.
+A reader without a consumer, which the sink cannot identify, still lost pieces, and the
+[deadlock](bug-rl6-old-reader-deadlocks-sink.md) was not addressed.
 
-**Cost.** One entry and about 0.2 s per consumer and joined result.
+**Fix.** Joining and that entry kind were removed, so a cursor means the same to every client.
 
-**Open.** The sink cannot identify a reader without a consumer. If that stores its cursors and changes its kind of client
-between two pieces, it misses or repeats the earlier ones. Refusing all interleaved results would stop such readers altogether.
+**Cost.** A client of 0.1.0 takes each piece for a result again.
 
-**Tests.** `WholeResultsTest`; `WholeResultsKnownIssue.*` is expected to fail.
+**Test.** `PiecesKnownIssue.ReaderWithoutOptionalFieldsGetsWholeResults` reports it if joining returns.

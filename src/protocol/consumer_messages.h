@@ -25,7 +25,7 @@ struct PartitionCursor {
   }
 };
 
-/// The credential's tenant restricts the results further. Without any appended field, the client gets no pieces.
+/// The credential's tenant restricts the results further.
 struct Subscribe {
   static constexpr uint8_t kType = 1;
 

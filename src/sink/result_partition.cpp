@@ -50,10 +50,7 @@ ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log
       last_gap_index_(recovery_index_) {
   // Results go last, because they need their streams' entries, which may follow them.
   log.visit_entries(id, [this](const EntryView& entry) { load_entry(entry); });
-  log.visit_entries(id, [this](const EntryView& entry) {
-    load_result(entry);
-    load_join_entry(entry);
-  });
+  log.visit_entries(id, [this](const EntryView& entry) { load_result(entry); });
   bound_old_trims();
   for (const auto& [key, trim] : trims_) {
     last_gap_index_ = std::max(last_gap_index_, trim.last_index);
@@ -108,28 +105,6 @@ void ResultPartition::load_trims(const EntryView& entry) {
     trim_blocks_.add_tenant(entry.key, trim.tenant);
     trims_[get_tenant_key(trim.tenant, Kind::kTrim)] = trim;
   }
-}
-
-void ResultPartition::load_join_entry(const EntryView& entry) {
-  if (get_sink_entry_kind(entry.key) == Kind::kJoin && !entry.metadata.empty()) {
-    const auto join = decode<JoinEntry>(entry.metadata);
-    if (const auto split = split_results_.find({join.stream_id, join.sequence}); split != split_results_.end()) {
-      split->second.joining_consumer_ids.insert(join.consumer_id);
-    }
-  }
-}
-
-bool ResultPartition::append_join_entry(const ResultRecord& first_piece, uint64_t consumer_id) {
-  const auto writer = log_.begin_release_entry(id_);
-  const Bytes metadata = encode(JoinEntry{first_piece.stream->id, first_piece.sequence, consumer_id});
-  return writer != nullptr && writer->finish({.key = get_join_key(first_piece.index), .metadata = metadata}) != 0;
-}
-
-bool ResultPartition::release_join_entries(const ResultRecord& record) {
-  const SplitResult* split = record.is_partial && record.piece_index == 0 ? find_split_result(record) : nullptr;
-  const uint64_t key = get_join_key(record.index);
-  return split == nullptr || split->joining_consumer_ids.empty() ||
-         append_entry({.key = key, .releases = {{key, log_.get_next_index(id_) + 1}}}) != 0;
 }
 
 void ResultPartition::record_ingress_recovery() {
@@ -226,7 +201,6 @@ ResultPartition::Commit ResultPartition::apply(const EntryView& entry) {
     return {.stream = stream};
   }
   if (kind != Kind::kResult) {
-    load_join_entry(entry);
     return {};
   }
   const auto result = decode<ResultEntry>(entry.metadata);
@@ -258,15 +232,6 @@ const ResultRecord& ResultPartition::add_record(SinkStream& stream, const EntryV
   records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset,
                      static_cast<uint32_t>(entry.payload_bytes), result.wall_time_s, result.position.piece_index,
                      result.is_last, result.is_partial(), result.continues_line, follows_lost_results});
-  if (result.position.piece_index == 0 && result.is_partial()) {
-    split_results_[{stream.id, result.position.sequence}] = {{{0, entry.index}}};
-  } else if (result.position.piece_index > 0) {
-    const auto split = split_results_.find({stream.id, result.position.sequence});
-    if (split != split_results_.end() && split->second.piece_indexes.size() == result.position.piece_index) {
-      split->second.piece_indexes[result.result_offset] = entry.index;
-      split->second.is_complete = !result.is_partial();
-    }
-  }
   set_unread_bytes(results, results.unread_bytes + get_log_bytes(entry.payload_bytes));
   return records.back();
 }
@@ -414,15 +379,6 @@ const ResultRecord* ResultPartition::find_next_result(const std::string& tenant,
   return next;
 }
 
-const SplitResult* ResultPartition::find_split_result(const ResultRecord& piece) const {
-  const auto split = split_results_.find({piece.stream->id, piece.sequence});
-  if (split == split_results_.end()) {
-    return nullptr;
-  }
-  const ResultPosition next{piece.sequence, static_cast<uint32_t>(split->second.piece_indexes.size())};
-  return split->second.is_complete || piece.stream->committed == next ? &split->second : nullptr;
-}
-
 std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& tenant, EntryIndex index) const {
   if (index >= last_gap_index_) {
     return std::nullopt;
@@ -547,11 +503,6 @@ bool ResultPartition::awaits_comparison(const SinkStream& stream) const {
           (!stream.is_compared && context_.loop.get_time() - load_time_ < kFullLogTimeout));
 }
 
-bool ResultPartition::starts_unread_result(const ResultRecord& record, EntryIndex index) const {
-  const SplitResult* split = record.is_partial && record.piece_index == 0 ? find_split_result(record) : nullptr;
-  return split != nullptr && split->is_complete && split->piece_indexes.rbegin()->second > index;
-}
-
 size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& results, Duration retention,
                                      EntryIndex max_index, size_t max_count) {
   EntryIndex expired_index = 0;
@@ -561,15 +512,13 @@ size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& r
     }
     expired_index = index;
   }
-  max_index = std::min(max_index, expired_index);
   Records& records = results.records;
   size_t count = 0;
   for (; count < std::min(records.size(), max_count); ++count) {
     const ResultRecord& record = records[count];
-    if (record.index > max_index || starts_unread_result(record, max_index) || awaits_comparison(*record.stream) ||
+    if (record.index > std::min(expired_index, max_index) || awaits_comparison(*record.stream) ||
         (ResultPosition{record.sequence, record.piece_index} >= record.stream->logged &&
-         append_stream_entry(*record.stream) == 0) ||
-        !release_join_entries(record)) {
+         append_stream_entry(*record.stream) == 0)) {
       break;
     }
   }
@@ -597,7 +546,6 @@ size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& r
     stream.retained_bytes -= get_log_bytes(records.front().byte_count);
     update_idle_list(stream);
     first_lost_sequences_.erase(records.front().index);
-    split_results_.erase({stream.id, records.front().sequence});
   }
   return count;
 }

@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/containers.h"
@@ -72,15 +71,6 @@ struct ResultRecord {
   bool follows_lost_results;
 };
 
-/// A result in pieces, all of whose committed pieces are retained.
-struct SplitResult {
-  /// The index of each piece, by its offset in the result.
-  std::map<uint64_t, EntryIndex> piece_indexes;
-  bool is_complete = false;
-  /// Of the committed join entries.
-  std::set<uint64_t> joining_consumer_ids;
-};
-
 /// One tenant's committed results in one partition. It exists at least as long as the tenant has streams there.
 struct TenantResults {
   TenantAccount* account = nullptr;
@@ -146,10 +136,6 @@ class ResultPartition : public WaitListHook<> {
 
   /// The first committed result after `index`. It is valid until the next commit or release.
   const ResultRecord* find_next_result(const std::string& tenant, EntryIndex index) const;
-  /// The result of which `piece` is a part; null if a piece is deleted or lost.
-  const SplitResult* find_split_result(const ResultRecord& piece) const;
-  /// Returns false if the log cannot take the entry now.
-  bool append_join_entry(const ResultRecord& first_piece, uint64_t consumer_id);
   /// The deletion or recovery with the lowest cursor after `index`.
   std::optional<ResultsMissing> find_next_gap(const std::string& tenant, EntryIndex index) const;
   /// Whether `index` is one that the partition has skipped at a start from its disks. A reader with that cursor has had
@@ -192,7 +178,6 @@ class ResultPartition : public WaitListHook<> {
   /// The index above which the current history continued when the map's `offset` was set.
   EntryIndex get_start_index(uint64_t PartitionInfo::*offset) const;
   void load_entry(const EntryView& entry);
-  void load_join_entry(const EntryView& entry);
   void load_trims(const EntryView& entry);
   void load_result(const EntryView& entry);
   void bound_old_trims();
@@ -208,10 +193,6 @@ class ResultPartition : public WaitListHook<> {
   EntryIndex append_entry(EntryHeader header);
   /// Whether the stream's results are kept beyond their retention, for the comparison with a replay.
   bool awaits_comparison(const SinkStream& stream) const;
-  /// Whether `record` starts a complete result that ends after `index`. A reader may need all its pieces at once.
-  bool starts_unread_result(const ResultRecord& record, EntryIndex index) const;
-  /// Of the result that `record` starts. Returns false if the log cannot take the release now.
-  bool release_join_entries(const ResultRecord& record);
   size_t trim_results(const std::string& tenant, TenantResults& results, Duration retention, EntryIndex max_index,
                       size_t max_count);
   static Records::const_iterator find_after(const Records& records, EntryIndex index);
@@ -244,8 +225,6 @@ class ResultPartition : public WaitListHook<> {
   /// The newest trim of each tenant, by its tenant key.
   std::map<uint64_t, TrimEntry> trims_;
   TrimBlocks trim_blocks_;
-  /// By stream identifier and sequence.
-  std::map<std::pair<uint64_t, uint64_t>, SplitResult> split_results_;
   /// The highest index of a trim or recovery. A reader from there on misses nothing.
   EntryIndex last_gap_index_ = 0;
   /// By the index of a result that follows lost ones, the first lost sequence.

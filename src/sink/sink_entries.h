@@ -24,7 +24,6 @@ enum class SinkEntryKind : uint8_t {
   kPartitionFence = 4,
   /// The metadata is a PartitionInfo::history of the ingress partition. Readers learn of that recovery at this index.
   kIngressRecovery = 5,
-  kJoin = 6,
 };
 
 inline constexpr int kConsumerIdShift = 3;
@@ -152,22 +151,6 @@ struct TrimEntry {
     archive(tenant, last_index, wall_time_s);
   }
 };
-
-/// Says that a consumer gets a result in pieces joined, so a cursor of it between the pieces has passed none of them.
-struct JoinEntry {
-  uint64_t stream_id = 0;
-  uint64_t sequence = 0;
-  uint64_t consumer_id = 0;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(stream_id, sequence, consumer_id);
-  }
-};
-
-inline uint64_t get_join_key(EntryIndex first_piece_index) {
-  return first_piece_index * (kEntryKindMask + 1) | static_cast<uint64_t>(SinkEntryKind::kJoin);
-}
 
 struct EndedStream {
   uint64_t id = 0;

@@ -20,12 +20,6 @@ constexpr size_t kMaxStepCount = 4096;
 constexpr size_t kMaxListSize = 1024;
 constexpr Duration kIsolationTimeout = 2s;
 constexpr Duration kActiveReadTimeout = 2s;
-/// Exceeds the time in which running consumers free the space that they can.
-constexpr Duration kJoinTimeout = 20s;
-
-bool is_piece(const ResultRecord& result) {
-  return result.is_partial || result.piece_index > 0;
-}
 
 ResultHeader make_result_header(PartitionId partition, const ResultRecord& result) {
   return {{partition, result.index}, result.stream->info, result.sequence,   result.is_last,
@@ -46,9 +40,7 @@ Subscription::Subscription(Sink& sink, uint64_t id, std::unique_ptr<Link> link)
 
 void Subscription::on_message(MessageType type, ByteView body) {
   if (type == Subscribe::kType && channel_ == nullptr) {
-    auto request = decode<Subscribe>(body);
-    joins_pieces_ = body.size() == encode(request.consumer_id, request.tenant, request.stream_name).size();
-    subscribe(std::move(request));
+    subscribe(decode<Subscribe>(body));
   } else if (type == ReadPartitions::kType && channel_ != nullptr) {
     std::ranges::for_each(decode<ReadPartitions>(body).cursors, [this](const auto& cursor) { start_reading(cursor); });
   } else if (type == CommitCursors::kType && request_.consumer_id != 0) {
@@ -100,11 +92,9 @@ void Subscription::refuse(const std::string& message) {
 }
 
 void Subscription::run_maintenance() {
-  for (const std::string& error : {check_consumer(), check_join_waits()}) {
-    if (!error.empty()) {
-      refuse(error);
-      return;
-    }
+  if (const std::string error = check_consumer(); !error.empty()) {
+    refuse(error);
+    return;
   }
   for (auto& [partition, cursor] : pending_cursors_) {
     append_cursor(partition, cursor);
@@ -241,9 +231,8 @@ void Subscription::handle_new_result(PartitionId partition, const ResultRecord& 
     return;
   }
   // New results leave half of the credit to the partitions that have a backlog.
-  if (cached_payload.size() != result.byte_count || result.follows_lost_results ||
-      (joins_pieces_ && is_piece(result)) || !request_.stream_name.empty() || !caught_up_partitions_.empty() ||
-      !unavailable_partitions_.empty() ||
+  if (cached_payload.size() != result.byte_count || result.follows_lost_results || !request_.stream_name.empty() ||
+      !caught_up_partitions_.empty() || !unavailable_partitions_.empty() ||
       get_transfer_room_bytes() <= result.byte_count + (ready_partitions_.empty() ? 0 : get_transfer_charge())) {
     queue_reader(partition, reader->second);
     return;
@@ -313,7 +302,6 @@ void Subscription::drop_partition(PartitionId partition) {
       transfers_.push_back(std::move(transfer));
     }
   }
-  join_waits_.erase(partition);
   caught_up_partitions_.erase(partition);
   unavailable_partitions_.insert(partition);
   task_.schedule();
@@ -432,10 +420,6 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const Resul
   if (!reader.is_queued) {
     return nullptr;
   }
-  if (index == result_index && must_wait_for_pieces(partition, result)) {
-    join_waits_.try_emplace(id, JoinWait{advance_time_, result->stream->committed});
-    return nullptr;
-  }
   ready_partitions_.push_back(id);
   reader.position = index;
   const bool is_result = index == result_index;
@@ -447,22 +431,6 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const Resul
     transfer->header = make_result_header(id, *result);
     missing = request_.accepts_missing_results ? partition.find_lost_results(*result) : std::nullopt;
   }
-  const bool is_result_piece = is_result && is_piece(*result);
-  const SplitResult* split = is_result_piece ? find_joined_result(partition, *result) : nullptr;
-  if (is_result_piece && (split == nullptr ? joins_pieces_ : result->is_partial)) {
-    return nullptr;
-  }
-  if (split != nullptr) {
-    const ResultRecord& first_piece = *partition.find_next_result("", split->piece_indexes.begin()->second - 1);
-    missing = request_.accepts_missing_results ? partition.find_lost_results(first_piece) : std::nullopt;
-    if (missing) {
-      missing->cursor.index = index;
-    }
-    transfer->piece_indexes = split->piece_indexes;
-    transfer->header.byte_count += std::exchange(transfer->header.result_offset, 0);
-    transfer->header.piece_index = 0;
-    transfer->header.continues_line = false;
-  }
   if (missing) {
     missing->committed_index = partition.get_cursor(request_.consumer_id);
     transfer->missing = std::make_unique<ResultsMissing>(std::move(*missing));
@@ -470,70 +438,12 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const Resul
   return transfer;
 }
 
-const SplitResult* Subscription::find_joined_result(const ResultPartition& partition, const ResultRecord& piece) const {
-  const SplitResult* split = partition.find_split_result(piece);
-  return split != nullptr && (joins_pieces_ || split->joining_consumer_ids.contains(request_.consumer_id)) ? split
-                                                                                                           : nullptr;
-}
-
-bool Subscription::must_wait_for_pieces(const ResultPartition& partition, const ResultRecord* result) const {
-  if (result == nullptr || !is_piece(*result) ||
-      (!request_.stream_name.empty() && request_.stream_name != result->stream->info.name)) {
-    return false;
-  }
-  const SplitResult* split = partition.find_split_result(*result);
-  if (split == nullptr || !split->is_complete) {
-    // A reader without a committed cursor starts at the oldest result that is retained whole.
-    return joins_pieces_ && (split != nullptr || partition.get_cursor(request_.consumer_id) != 0);
-  }
-  // Any consumer that has no piece yet may continue the destination of one that joins them.
-  const std::set<uint64_t>& consumer_ids = split->joining_consumer_ids;
-  return request_.consumer_id != 0 && !consumer_ids.contains(request_.consumer_id) &&
-         (joins_pieces_ || (result->piece_index == 0 && !consumer_ids.empty()));
-}
-
-std::string Subscription::check_join_waits() {
-  const TimePoint now = sink_.get_context().loop.get_time();
-  for (auto position = join_waits_.begin(); position != join_waits_.end();) {
-    auto& [id, wait] = *position++;
-    ResultPartition& partition = *sink_.find_partition(id);
-    const ResultRecord* piece = partition.find_next_result(request_.tenant, readers_.at(id).position);
-    if (!must_wait_for_pieces(partition, piece)) {
-      ready_partitions_.push_back(id);
-      join_waits_.erase(PartitionId{id});
-      schedule_results();
-      continue;
-    }
-    const SinkStream& stream = *piece->stream;
-    const bool has_space = find_space_shortage(sink_.get_log().get_usage(id), *stream.tenant, stream.retained_bytes,
-                                               SpaceRequest::kResumeRoute, now) == SpaceShortage::kNone;
-    const SplitResult* split = piece->piece_index == 0 ? partition.find_split_result(*piece) : nullptr;
-    if (split != nullptr && split->is_complete) {
-      wait.is_entry_appended = wait.is_entry_appended || partition.append_join_entry(*piece, request_.consumer_id);
-    } else if (split != nullptr && (has_space || stream.committed != wait.committed)) {
-      wait = {now, stream.committed};
-    } else if (now - wait.progress_time > kJoinTimeout) {
-      return fmt::format(
-          "the sink cannot join the pieces of result {} of stream {:?}; read with a client of version 0.2.0 or "
-          "later, or send the optional fields of Subscribe to get results in pieces",
-          piece->sequence, stream.info.name);
-    }
-  }
-  return {};
-}
-
 void Subscription::start_read(Transfer& transfer) {
   if (transfer.header.byte_count == 0) {
     task_.schedule();
     return;
   }
-  PartitionCursor cursor = transfer.header.cursor;
-  uint64_t offset = transfer.read_offset;
-  if (!transfer.piece_indexes.empty()) {
-    const auto piece = std::prev(transfer.piece_indexes.upper_bound(offset));
-    offset -= piece->first;
-    cursor.index = piece->second;
-  }
+  const PartitionCursor cursor = transfer.header.cursor;
   const auto handle_bytes = [this, &transfer](const Slice& bytes) {
     if (bytes.empty()) {
       drop_partition(transfer.header.cursor.partition);
@@ -545,7 +455,8 @@ void Subscription::start_read(Transfer& transfer) {
     task_.schedule();
     transfer.read.reset();
   };
-  transfer.read = sink_.get_log().read(cursor.partition, cursor.index, offset, transfer.reserved_bytes, handle_bytes);
+  transfer.read =
+      sink_.get_log().read(cursor.partition, cursor.index, transfer.read_offset, transfer.reserved_bytes, handle_bytes);
 }
 
 void Subscription::on_reply(MessageType type, ByteView /*body*/) {

@@ -57,8 +57,6 @@ class Subscription final : LinkHandler, SenderHandler {
     ResultHeader header;
     /// It precedes the header, or replaces it if it advances the cursor.
     std::unique_ptr<ResultsMissing> missing;
-    /// Of a joined result: see SplitResult.
-    std::map<uint64_t, EntryIndex> piece_indexes;
     uint64_t read_offset = 0;
     /// The next unsent bytes, for which the channel has room. Only the last transfer has more bytes than these.
     uint64_t reserved_bytes = 0;
@@ -74,14 +72,6 @@ class Subscription final : LinkHandler, SenderHandler {
     TimePoint request_time;
     /// The cursor's index if it was outside the partition's indexes, and otherwise 0.
     EntryIndex unknown_index = 0;
-  };
-
-  /// A reader whose next piece cannot be joined now. It counts as queued.
-  struct JoinWait {
-    /// When the result last had space to grow.
-    TimePoint progress_time;
-    ResultPosition committed;
-    bool is_entry_appended = false;
   };
 
   struct PendingCursor {
@@ -122,12 +112,6 @@ class Subscription final : LinkHandler, SenderHandler {
   void start_transfers();
   /// Moves `reader` past the partition's next result or gap. Returns what to send for it, which may be nothing.
   std::unique_ptr<Transfer> advance_reader(const ResultPartition& partition, Reader& reader);
-  /// The result of `piece` if this subscription gets it joined, and otherwise null.
-  const SplitResult* find_joined_result(const ResultPartition& partition, const ResultRecord& piece) const;
-  /// A reader passes no piece of a result to be joined until that is complete, and its consumer's JoinEntry committed.
-  bool must_wait_for_pieces(const ResultPartition& partition, const ResultRecord* result) const;
-  /// Continues the readers that need not wait any more. Returns why one of the others never can, or nothing.
-  std::string check_join_waits();
   void start_read(Transfer& transfer);
   template <class Message>
   void send_partition_list(std::set<PartitionId>& partitions);
@@ -137,9 +121,6 @@ class Subscription final : LinkHandler, SenderHandler {
   std::unique_ptr<Link> link_;
   std::unique_ptr<ChannelSender> channel_;
   Subscribe request_;
-  /// The request has no optional field, so the client may be of version 0.1.0, which takes each piece for a result.
-  bool joins_pieces_ = false;
-  std::map<PartitionId, JoinWait> join_waits_;
 
   absl::flat_hash_map<PartitionId, Reader> readers_;
   absl::flat_hash_map<PartitionId, UnprovedRead> unproved_reads_;

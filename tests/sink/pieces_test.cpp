@@ -195,5 +195,46 @@ TEST_F(PiecesKnownIssue, ReaderWithOnlyItsCursorGetsTheRestOfACutLine) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(text == line), "text == line");
 }
 
+/// Records the result headers of partition 0. Like a client of 0.1.0, it sends no optional field of Subscribe.
+class MinimalReader final : LinkHandler, ReceiverHandler {
+ public:
+  MinimalReader(TestProcess& process, const Endpoint& sink, uint64_t consumer_id)
+      : link_(process.transport.connect(sink, Service::kConsumer, *this)) {
+    link_->send_message(Subscribe::kType, encode(consumer_id, std::string(), std::string()));
+    link_->send(ReadPartitions{{{0, 0}}});
+  }
+
+  std::vector<ResultHeader> headers;
+
+ private:
+  void on_channel(std::unique_ptr<ChannelReceiver> channel) override {
+    channel_ = std::move(channel);
+    channel_->set_handler(*this);
+  }
+
+  void on_readable() override {
+    while (const ChannelItem* item = channel_->peek()) {
+      if (item->type == ResultHeader::kType) {
+        headers.push_back(decode<ResultHeader>(item->bytes.get_bytes()));
+      }
+      channel_->consume(item->bytes.size());
+    }
+  }
+
+  void on_message(MessageType /*type*/, ByteView /*body*/) override {}
+  void on_link_closed(const LinkError& /*error*/) override {}
+  void on_receiver_closed(bool /*is_link_lost*/) override {}
+
+  std::unique_ptr<Link> link_;
+  std::unique_ptr<ChannelReceiver> channel_;
+};
+
+TEST_F(PiecesKnownIssue, ReaderWithoutOptionalFieldsGetsWholeResults) {
+  MinimalReader reader(peer_, node_.process.get_endpoint(1), kConsumerId);
+  open_route(describe_route(1)).send_result({.is_last = true}, create_lines(400'000));
+  ASSERT_TRUE(wait_until([&] { return !reader.headers.empty() && reader.headers.back().is_last; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reader.headers.size(), 1), "reader.headers.size()");
+}
+
 }  // namespace
 }  // namespace eagerpipe
