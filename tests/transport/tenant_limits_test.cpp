@@ -80,6 +80,18 @@ TEST_F(TenantLimitsTest, OnePausedReaderKeepsItsLink) {
   EXPECT_FALSE(server.links.front().error.has_value());
 }
 
+TEST_F(TenantLimitsTest, ReaderThatIsSilentFor20SecondsKeepsItsLink) {
+  TestNode& reader = add_client("acme");
+  reader.connect(server, Service::kConsumer);
+  simulation.run_for(1s);
+  reader.process.pause();
+  server.links.front().open(1, 10'000'000);
+  simulation.run_for(20s);
+  ASSERT_FALSE(server.links.front().error.has_value());
+  reader.process.resume();
+  EXPECT_TRUE(simulation.run_until([&] { return reader.received_bytes == 10'000'000; }, 10s));
+}
+
 TEST_F(TenantLimitsTest, UnusedCreditLeavesInputMemoryToOthersAndIsTakenBack) {
   add_inactive_links(120, Service::kTap);
   send_on_inactive_links({.kind = FrameKind::kControl}, view_object(RecordHeader{0, 1, RecordKind::kOpenChannel}));
