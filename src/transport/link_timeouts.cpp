@@ -23,6 +23,7 @@ void PeakDelay::tick(Duration elapsed) {
 void LinkTimeouts::make_adaptive(PeakDelay* shared_delay) {
   is_adaptive_ = true;
   shared_delay_ = shared_delay;
+  initial_timeout_ = get_progress_timeout(1);
 }
 
 void LinkTimeouts::record_answer_delay(Duration delay) {
@@ -37,7 +38,8 @@ void LinkTimeouts::record_answer_delay(Duration delay) {
 }
 
 void LinkTimeouts::record_timeout() {
-  record_answer_delay(2 * get_progress_timeout(1) / kDelayFactor);
+  // Links that are lost together double the shared timeout once, not once each.
+  record_answer_delay(2 * std::min(initial_timeout_, get_progress_timeout(1)) / kDelayFactor);
 }
 
 Duration LinkTimeouts::get_progress_timeout(int count) const {

@@ -47,6 +47,8 @@ class LinkTimeouts {
 
  private:
   Duration link_timeout_;
+  /// get_progress_timeout(1) at the time of make_adaptive.
+  Duration initial_timeout_{};
   PeakDelay delay_;
   PeakDelay* shared_delay_ = nullptr;
   bool is_adaptive_ = false;

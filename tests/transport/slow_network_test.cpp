@@ -84,6 +84,18 @@ TEST_F(SlowNetworkTest, TapOnAFastNetworkNoticesADeadNodeWithinTwoSeconds) {
   EXPECT_TRUE(simulation.run_until([&] { return link.error.has_value(); }, 2s));
 }
 
+TEST_F(SlowNetworkTest, TimeoutsOfSimultaneouslyLostLinksDoNotCompound) {
+  TestNode& server = add_node();
+  TestNode& client = add_client(100);
+  for (uint64_t key = 0; key < 8; ++key) {
+    client.connect(server, Service::kTap).open(key, kEndless);
+  }
+  simulation.run_for(1s);
+  simulation.get_fabric().set_partitioned(client.name, server.name, true);
+  const auto has_error = [](const TestLink& link) { return link.error.has_value(); };
+  EXPECT_TRUE(simulation.run_until([&] { return std::ranges::all_of(client.links, has_error); }, 5s));
+}
+
 TEST_F(SlowNetworkTest, BothEndsOfASlowLinkNoticeAPartition) {
   TestNode& server = add_node();
   TestNode& client = add_client(0.256, 300ms);
