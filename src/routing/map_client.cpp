@@ -115,9 +115,12 @@ MapClient::~MapClient() = default;
 void MapClient::check_source() {
   if (link_ != nullptr) {
     const TimePoint input_time = link_->get_input_time();
+    const bool is_new_source = input_time < connect_time_;
+    // A new source's handshake has just measured the network. An older delay would add up over all stale sources.
+    const Duration answer_delay = is_new_source ? link_->get_answer_delay() : transport_.get_answer_delay();
     const TimePoint deadline =
-        (input_time < connect_time_ ? connect_time_ + kFirstMessageTimeout : input_time + kConfirmationTimeout) +
-        std::min(2 * transport_.get_answer_delay(), kMaxTimeoutExtension);
+        (is_new_source ? connect_time_ + kFirstMessageTimeout : input_time + kConfirmationTimeout) +
+        std::min(2 * answer_delay, kMaxTimeoutExtension);
     if (loop_.get_time() < deadline) {
       attempts_.clear();
       reconnect_timer_.start_at(deadline);

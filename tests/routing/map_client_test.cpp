@@ -52,6 +52,22 @@ TEST_F(MapClientTest, OpensOneLinkToSoleSeedThatAnswersLate) {
   EXPECT_TRUE(simulation.run_until([&] { return map.get().version == 1; }, 100ms));
 }
 
+TEST_F(MapClientTest, EarlierOutageDoesNotExtendTheWaitForEachStaleSource) {
+  MapView new_map;
+  new_map.update(std::make_shared<ClusterMap>(ClusterMap{.version = 2}));
+  Seed current_seed(simulation, "current-seed", new_map);
+  seeds.front().process.pause();
+  const MapClient map_client(client.process, client.transport, map,
+                             [&, index = size_t{0}](bool /*has_answered*/) mutable {
+                               index += map.get().version == 1 ? 1 : 0;
+                               return (index < 3 ? seeds[index] : current_seed).process.get_endpoint(1);
+                             });
+  simulation.run_for(3s);
+  seeds.front().process.resume();
+  ASSERT_TRUE(simulation.run_until([&] { return map.get().version == 1; }, 1s));
+  EXPECT_TRUE(simulation.run_until([&] { return map.get().version == 2; }, 8s));
+}
+
 TEST_F(MapClientTest, ReceivesAMapWhoseTransferOutlastsEveryTimeout) {
   ClusterMap large_map{.version = 2};
   for (int index = 0; index < 5000; ++index) {
