@@ -15,4 +15,5 @@ impairs a node for a slow path. Of eight earlier failures among the seeds 73000x
 Seed 99 is within the failure budget. The probable cause is that the replays of several roles together take the survivors' spare
 capacity, and that no backlog moves to the restarted nodes. No fix for that was tried.
 
-**Test.** `KnownIssue.SlowNodesDuringAFailoverOfEveryRoleKeepTheStallLimit` is expected to fail.
+**Test.** `KnownIssue.FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit` is expected to fail. It is a scripted reduction of seed 99: one node of
+every role crashes, the surviving ports of one stage are 91% busy, and a heavy stream stalls for 12.7 s.

@@ -11,3 +11,7 @@
 
 Two related limits could be removed, and were not attempted: the Python client's 3 s to notice a silent primary, and the loop iteration
 that loading a partition blocks.
+
+**Tests**, both expected to fail. `LoadKnownIssue.PlannedMoveAvoidsANodeThatHasJustFailedSilently` starts the move with a drain: the stream
+stalls for 1.1 s, and for 12 ms without the failure. `LoadKnownIssue.NodeWithoutCpuTimeForTwoSecondsKeepsItsPartition` shows the second
+row. The other limits have no test.

@@ -1,17 +1,118 @@
+// Open defects of load control. Each test asserts that its last check fails.
 #include <gtest/gtest-spi.h>
 
 #include "bench/check/report.h"
-#include "sim/scenario/scenario_generator.h"
 #include "sim/scenario/simulated_scenario.h"
 
 namespace eagerpipe::sim {
 namespace {
 
-TEST(KnownIssue, SlowNodesDuringAFailoverOfEveryRoleKeepTheStallLimit) {
-  nlohmann::json scenario = generate_scenario(99).scenario;
-  scenario["duration_s"] = 22;
-  const bench::Report report = bench::create_report(simulate_scenario(scenario.dump(), {}, spdlog::level::off));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report["passed"]) << bench::summarize_report(report), "(max 10, FAILED)");
+/// Also checks that the defect affects only timing.
+bench::Report run_patched_scenario(std::string_view patch) {
+  auto scenario = nlohmann::json::parse(
+      bench::read_scenario_text(EAGERPIPE_SOURCE_DIRECTORY "/bench/scenarios/faults/crash_node.json", {}));
+  scenario.merge_patch(nlohmann::json::parse(patch));
+  bench::Report report = bench::create_report(simulate_scenario(scenario.dump(), {}, spdlog::level::off));
+  for (const char* metric :
+       {"lost_chunk_count", "duplicate_result_count", "order_violation_count", "incorrect_result_count"}) {
+    EXPECT_EQ(report["metrics"][metric], 0) << metric;
+  }
+  return report;
+}
+
+// The surviving feature_extraction ports are 91% busy.
+TEST(KnownIssue, FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit) {
+  const bench::Report report = run_patched_scenario(R"({
+    "duration_s": 20, "ramp_s": 2, "partition_count": 256,
+    "nodes": {
+      "ingress": {"count": 5, "port_rates_mbit_s": [24, 24, 24, 24], "log_limit_bytes": 1073741824},
+      "reassembly": {"count": 3, "port_rates_mbit_s": [140, 140]},
+      "decode": {"count": 6, "port_rates_mbit_s": [100, 100]},
+      "feature_extraction": {"count": 3, "port_rates_mbit_s": [70]},
+      "classification": {"count": 3, "port_rates_mbit_s": [400]}},
+    "stages": {
+      "costs": {"reassembly": {"ns_per_byte": 44}, "decode": {"ns_per_byte": 105},
+       "feature_extraction": {"ns_per_byte": 19}, "classification": {"ns_per_byte": 78}}},
+    "stream_classes": [
+      {"name": "small", "count": 300, "total_mbit_s": 110, "max_chunk_bytes": 128000, "flush_interval_ms": 1000},
+      {"name": "elephant", "count": 3, "total_mbit_s": 18, "max_chunk_bytes": 128000, "flush_interval_ms": 1000}],
+    "faults": [
+      {"at_s": 7, "action": "crash_node", "restart_after_s": 4, "target": {"roles": ["ingress", "reassembly",
+       "decode", "feature_extraction", "classification", "sink"], "select": "busiest_never_failed"}}]})");
+  const double stall_s = report["metrics"]["max_stall_s"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+}
+
+TEST(KnownIssue, IngressCpuOverloadStarvesNoStream) {
+  const bench::Report report = run_patched_scenario(R"({
+    "duration_s": 15, "drain_timeout_s": 60, "partition_count": 128,
+    "nodes": {
+      "ingress": {"count": 3, "port_rates_mbit_s": [1000], "log_limit_bytes": 1073741824}},
+    "stream_classes": [
+      {"name": "small", "count": 100, "total_mbit_s": 10, "max_chunk_bytes": 128000, "flush_interval_ms": 1000},
+      {"name": "elephant", "count": 4, "total_mbit_s": 30, "max_chunk_bytes": 400000, "flush_interval_ms": 1000}],
+    "faults": [
+      {"at_s": 2, "action": "slow_cpu", "cost_factor": 300, "target": {"roles": ["ingress"], "select": "first",
+       "nodes_per_role": 3}}]})");
+  ASSERT_GT(report["metrics"]["busy_reply_count"], 0);
+  const double stall_s = report["metrics"]["max_stall_s"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+}
+
+// After both faults, the load is at most two thirds of each role's port capacity.
+TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
+  const bench::Report report = run_patched_scenario(R"({
+    "duration_s": 14, "ramp_s": 3, "partition_count": 128,
+    "nodes": {
+      "ingress": {"count": 8, "port_rates_mbit_s": [12, 12, 12, 12]},
+      "reassembly": {"count": 4, "port_rates_mbit_s": [12, 12, 12, 12]},
+      "decode": {"count": 4, "port_rates_mbit_s": [12, 12, 12, 12]},
+      "feature_extraction": {"count": 4, "port_rates_mbit_s": [12, 12, 12, 12]},
+      "classification": {"count": 4, "port_rates_mbit_s": [12, 12, 12, 12]},
+      "sink": {"count": 4, "port_rates_mbit_s": [12, 12, 12, 12]}},
+    "stream_classes": [
+      {"name": "small", "count": 500, "total_mbit_s": 66, "max_chunk_bytes": 20000, "flush_interval_ms": 1000,
+       "rate_distribution": {"type": "lognormal", "sigma": 1}},
+      {"name": "elephant", "count": 8, "total_mbit_s": 30, "max_chunk_bytes": 20000, "flush_interval_ms": 1000}],
+    "faults": [
+      {"at_s": 5, "action": "set_port_rate", "rate_factor": 0.45, "target": {"roles": ["ingress", "reassembly",
+       "decode", "feature_extraction", "classification", "sink"], "select": "busiest_never_failed"}},
+      {"at_s": 6, "action": "set_port_rate", "rate_factor": 0.6, "target": {"roles": ["ingress", "reassembly",
+       "decode", "feature_extraction", "classification", "sink"], "select": "busiest_never_failed"}}]})");
+  const double busy_reply_count = report["metrics"]["busy_reply_count"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(busy_reply_count, 0), "busy_reply_count");
+}
+
+// The first fault only causes a busy reply. Without it, the stream has caught up 6 s after the second.
+TEST(KnownIssue, RecentlyRefusedHeavyStreamLeavesASlowIngressNode) {
+  const bench::Report report = run_patched_scenario(R"({
+    "duration_s": 40, "drain_timeout_s": 60, "partition_count": 128, "warmup_s": 1,
+    "stream_classes": [
+      {"name": "small", "count": 50, "total_mbit_s": 5, "max_chunk_bytes": 128000, "flush_interval_ms": 1000},
+      {"name": "elephant", "count": 1, "total_mbit_s": 60, "max_chunk_bytes": 400000, "flush_interval_ms": 1000,
+       "tenant": "heavy"}],
+    "faults": [
+      {"at_s": 2, "action": "slow_cpu", "cost_factor": 200, "duration_s": 10, "target": {"roles": ["ingress"],
+       "select": "first", "nodes_per_role": 4}},
+      {"at_s": 30, "action": "set_port_rate", "rate_factor": 0.25, "target": {"roles": ["ingress"],
+       "select": "busiest"}}],
+    "pass_criteria": [
+      {"metric": "max_latency_ms", "group": "elephant", "interval_s": [36, 40], "max": 500}]})");
+  ASSERT_GT(report["metrics"]["groups"]["elephant"]["busy_reply_count"], 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report["passed"]) << bench::summarize_report(report), "(max 500, FAILED)");
+}
+
+TEST(KnownIssue, HeavyStreamLeavesASlowPairBeforeItLagsBy1Second) {
+  const bench::Report report = run_patched_scenario(R"({
+    "duration_s": 14, "partition_count": 128,
+    "stream_classes": [
+      {"name": "small", "count": 50, "total_mbit_s": 5, "max_chunk_bytes": 128000, "flush_interval_ms": 1000},
+      {"name": "elephant", "count": 1, "total_mbit_s": 30, "max_chunk_bytes": 400000, "flush_interval_ms": 1000}],
+    "faults": [
+      {"at_s": 3, "action": "slow_pair", "rate_mbit_s": 10, "target": {"roles": ["reassembly", "decode"],
+       "select": "busiest_never_failed"}}]})");
+  const double latency_ms = report["metrics"]["groups"]["elephant"]["max_latency_ms"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency_ms, 1000), "latency_ms");
 }
 
 }  // namespace
