@@ -9,7 +9,8 @@ connected but had no current map.
 
 **Fix.** The wait for a new source's first message follows that link's own delay, which its handshake has just measured.
 
-**Cost.** The wait for the previous source and the interval between attempts still follow the shared delay, because handshakes add to
-a real congestion. So this case remains slower than in 0.2.0.
+**Open.** The wait for the previous source (up to 3 s more) and the interval between attempts still follow the shared delay, because handshakes add to
+a real congestion. Two runs on real processes stall for 8.6 and 8.8 s, against 5.9 s in 0.2.0. The order of sources is random, and each further stale one adds 2 s,
+so over 10 s remains possible. Asking several sources at once would remove that, and was not tried.
 
-**Test.** `MapClientTest.EarlierOutageDoesNotExtendTheWaitForEachStaleSource`.
+**Tests.** `StaleSourceTest.EarlierOutageDoesNotExtendTheWaitForEachSource`. `MapClientKnownIssue.PassesFourStaleSourcesWithin10SecondsAfterAnOutage` is expected to fail.

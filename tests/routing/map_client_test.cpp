@@ -1,5 +1,7 @@
 #include "routing/map_client.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "routing/map_server.h"
 #include "tests/client/client_fixture.h"
 
@@ -52,20 +54,37 @@ TEST_F(MapClientTest, OpensOneLinkToSoleSeedThatAnswersLate) {
   EXPECT_TRUE(simulation.run_until([&] { return map.get().version == 1; }, 100ms));
 }
 
-TEST_F(MapClientTest, EarlierOutageDoesNotExtendTheWaitForEachStaleSource) {
-  MapView new_map;
-  new_map.update(std::make_shared<ClusterMap>(ClusterMap{.version = 2}));
-  Seed current_seed(simulation, "current-seed", new_map);
-  seeds.front().process.pause();
-  const MapClient map_client(client.process, client.transport, map,
-                             [&, index = size_t{0}](bool /*has_answered*/) mutable {
-                               index += map.get().version == 1 ? 1 : 0;
-                               return (index < 3 ? seeds[index] : current_seed).process.get_endpoint(1);
-                             });
-  simulation.run_for(3s);
-  seeds.front().process.resume();
-  ASSERT_TRUE(simulation.run_until([&] { return map.get().version == 1; }, 1s));
-  EXPECT_TRUE(simulation.run_until([&] { return map.get().version == 2; }, 8s));
+class StaleSourceTest : public MapClientTest {
+ protected:
+  /// Returns the seconds until the client has a new map. Its first source answers after 3 s and then sends nothing, and
+  /// the next `stale_source_count` connect but lack that map.
+  double measure_update_delay(size_t stale_source_count) {
+    MapView new_map;
+    new_map.update(std::make_shared<ClusterMap>(ClusterMap{.version = 2}));
+    Seed current_seed(simulation, "current-seed", new_map);
+    seeds.front().process.pause();
+    const MapClient map_client(
+        client.process, client.transport, map, [&, index = size_t{0}](bool /*has_answered*/) mutable {
+          index += map.get().version == 1 ? 1 : 0;
+          return (index <= stale_source_count ? seeds[index] : current_seed).process.get_endpoint(1);
+        });
+    simulation.run_for(3s);
+    seeds.front().process.resume();
+    const TimePoint start_time = simulation.get_time();
+    EXPECT_TRUE(simulation.run_until([&] { return map.get().version == 2; }, 30s));
+    return to_seconds(simulation.get_time() - start_time);
+  }
+};
+
+TEST_F(StaleSourceTest, EarlierOutageDoesNotExtendTheWaitForEachSource) {
+  EXPECT_LT(measure_update_delay(2), 8);
+}
+
+using MapClientKnownIssue = StaleSourceTest;
+
+TEST_F(MapClientKnownIssue, PassesFourStaleSourcesWithin10SecondsAfterAnOutage) {
+  const double delay_s = measure_update_delay(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_s, 10), "delay_s");
 }
 
 TEST_F(MapClientTest, ReceivesAMapWhoseTransferOutlastsEveryTimeout) {
