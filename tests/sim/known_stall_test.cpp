@@ -8,11 +8,11 @@ namespace eagerpipe::sim {
 namespace {
 
 /// Also checks that the defect affects only timing.
-bench::Report run_patched_scenario(std::string_view patch) {
+bench::Report run_patched_scenario(std::string_view patch, spdlog::level::level_enum log_level = spdlog::level::off) {
   auto scenario = nlohmann::json::parse(
       bench::read_scenario_text(EAGERPIPE_SOURCE_DIRECTORY "/bench/scenarios/faults/crash_node.json", {}));
   scenario.merge_patch(nlohmann::json::parse(patch));
-  bench::Report report = bench::create_report(simulate_scenario(scenario.dump(), {}, spdlog::level::off));
+  bench::Report report = bench::create_report(simulate_scenario(scenario.dump(), {}, log_level));
   for (const char* metric :
        {"lost_chunk_count", "duplicate_result_count", "order_violation_count", "incorrect_result_count"}) {
     EXPECT_EQ(report["metrics"][metric], 0) << metric;
@@ -83,23 +83,24 @@ TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(busy_reply_count, 0), "busy_reply_count");
 }
 
-// The first fault only causes a busy reply. Without it, the stream has caught up 6 s after the second.
-TEST(KnownIssue, RecentlyRefusedHeavyStreamLeavesASlowIngressNode) {
+// The first fault only causes a busy reply. Without it, the controller logs the stream's lag after the second.
+TEST(KnownIssue, RecentlyRefusedHeavyStreamReportsItsSlowIngressNode) {
+  testing::internal::CaptureStderr();
   const bench::Report report = run_patched_scenario(R"({
-    "duration_s": 40, "drain_timeout_s": 60, "partition_count": 128, "warmup_s": 1,
+    "duration_s": 32, "drain_timeout_s": 60, "partition_count": 8, "warmup_s": 1,
     "stream_classes": [
-      {"name": "small", "count": 50, "total_mbit_s": 5, "max_chunk_bytes": 128000, "flush_interval_ms": 1000},
+      {"name": "small", "count": 10, "total_mbit_s": 1, "max_chunk_bytes": 128000, "flush_interval_ms": 1000},
       {"name": "elephant", "count": 1, "total_mbit_s": 60, "max_chunk_bytes": 400000, "flush_interval_ms": 1000,
        "tenant": "heavy"}],
     "faults": [
-      {"at_s": 2, "action": "slow_cpu", "cost_factor": 200, "duration_s": 10, "target": {"roles": ["ingress"],
+      {"at_s": 2, "action": "slow_cpu", "cost_factor": 600, "duration_s": 6, "target": {"roles": ["ingress"],
        "select": "first", "nodes_per_role": 4}},
-      {"at_s": 30, "action": "set_port_rate", "rate_factor": 0.25, "target": {"roles": ["ingress"],
-       "select": "busiest"}}],
-    "pass_criteria": [
-      {"metric": "max_latency_ms", "group": "elephant", "interval_s": [36, 40], "max": 500}]})");
+      {"at_s": 20, "action": "set_port_rate", "rate_factor": 0.25, "target": {"roles": ["ingress"],
+       "select": "busiest"}}]})",
+                                                    spdlog::level::info);
+  const bool has_lag_report = testing::internal::GetCapturedStderr().find(" lags at ") != std::string::npos;
   ASSERT_GT(report["metrics"]["groups"]["elephant"]["busy_reply_count"], 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report["passed"]) << bench::summarize_report(report), "(max 500, FAILED)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_lag_report), "has_lag_report");
 }
 
 TEST(KnownIssue, HeavyStreamLeavesASlowPairBeforeItLagsBy1Second) {
