@@ -62,6 +62,8 @@ void convert_released_directions(Flow& flow) {
       const auto& [offset, last] = *buffer->get_segments().rbegin();
       tcp.sent.lead_bytes =
           std::max<uint64_t>(offset + last.size + tcp.has_fin - next_offset, tcp.acknowledged.lead_bytes);
+    } else if (tcp.has_fin != 0) {
+      tcp.sent.lead_bytes = std::max<uint64_t>(1, tcp.acknowledged.lead_bytes);
     }
     flow.is_reset |= (flags & kRst) != 0 ? 1 : 0;
   }

@@ -25,6 +25,17 @@ bool has_position(const Flow& flow, Direction direction) {
   return flow.tcp[direction].is_started != 0 || flow.tcp[direction].base_sequence != 0;
 }
 
+/// Whether a buffered segment starts at most kMaxSequenceDistance after `distance` from the direction's next byte.
+bool precedes_buffered_segment(const Flow& flow, Direction direction, int64_t distance) {
+  if (!flow.out_of_order[direction]) {
+    return false;
+  }
+  const uint64_t offset = flow.get_next_offset(direction) + std::max<int64_t>(distance, 0);
+  const auto& segments = flow.out_of_order[direction]->get_segments();
+  const auto next = segments.lower_bound(offset);
+  return next != segments.end() && next->first - offset <= kMaxSequenceDistance;
+}
+
 }  // namespace
 
 int64_t get_unwrapped_distance(const Flow& flow, Direction direction, uint32_t sequence_number) {
@@ -170,6 +181,11 @@ void record_sent_position(Flow& flow, Direction direction, const DecodedPacket& 
   if ((has_fin_position &&
        (tcp.acknowledged.lead_bytes == lead_bytes || end > lead_bytes + (is_fin ? kMaxSequenceDistance : 0))) ||
       (is_fin && end < -kUnscaledWindowBytes)) {
+    return;
+  }
+  // The retransmission for a hole can be a whole window behind the claim, and does not dispute it.
+  if (data_bytes > 0 && !is_fin && end + kMaxSequenceDistance < lead_bytes && tcp.sent.is_doubtful == 0 &&
+      precedes_buffered_segment(flow, direction, end)) [[unlikely]] {
     return;
   }
   const bool may_be_repeated = data_bytes > 0 || (packet.tcp_flags & kSyn) != 0;

@@ -1,3 +1,5 @@
+#include "stages/reassembly/tcp_connection.h"
+
 #include <gmock/gmock.h>
 
 #include "tests/reassembly/reassembly_report.h"
@@ -65,6 +67,33 @@ TEST(TcpConnection, AcknowledgmentOfAnEarlierConnectionIsNoGap) {
                                                   make_tcp_frame(kToServer, kRst, number)})),
                 ElementsAre("||0"));
   }
+}
+
+TEST(TcpConnection, RetransmissionsFarBeforeAFinDoNotWithdrawIt) {
+  Connection connection;
+  for (int index = 0; index < 80; ++index) {
+    connection.send_segment(kToServer, std::string(60'000, 'x'));
+  }
+  std::vector<std::string>& frames = connection.close_connection().frames;
+  // The second and the third data segment follow the client's FIN.
+  std::rotate(frames.begin() + 4, frames.begin() + 6, frames.end() - 2);
+  EXPECT_EQ(reassemble_frames(frames).flows.at(0).state, FlowState::kClosed);
+}
+
+TEST(TcpConnection, FinInAVersion3SnapshotOutlastsItsSendersNextAcknowledgment) {
+  Flow saved{};
+  saved.counters.directions[kToServer].tcp_flags = kFin | kAck;
+  Bytes snapshot;
+  ByteWriter writer(snapshot);
+  saved.save(writer);
+  ByteReader reader(snapshot);
+  Flow flow{};
+  flow.load(reader, 3);
+  DecodedPacket packet{};
+  packet.tcp_flags = kAck;
+  packet.sequence_number = 1;
+  record_sent_position(flow, kToServer, packet, 0);
+  EXPECT_TRUE(flow.tcp[kToServer].is_finished());
 }
 
 TEST(TcpConnection, StraySegmentAtAnyIndexChangesNoPayloadOrGap) {
