@@ -134,7 +134,7 @@ TapSession::Outcome TapSession::open_stream(const OpenStream& request) {
     return Outcome::kHandled;
   }
   if (request.is_query || (is_exclusive_ && latest != nullptr && latest->check_in_use(request.tap_id))) {
-    reply_opened(latest->get_log(), true);
+    reply_opened(latest->get_log(), true, !request.is_query && latest->get_tap() == nullptr);
     return Outcome::kHandled;
   }
   // The tap's earlier request may have created a higher generation than it named.
@@ -285,10 +285,10 @@ uint32_t TapSession::get_max_chunk_bytes() const {
   return std::min<uint64_t>(kMaxChunkBytes, ingress_.get_log().get_capacity_bytes() / 10 * 9);
 }
 
-void TapSession::reply_opened(const StreamLog& log, bool is_in_use) {
+void TapSession::reply_opened(const StreamLog& log, bool is_in_use, bool is_reserved) {
   channel_->reply(StreamOpened{log.get_record().info.generation, log.get_accepted_position(), is_in_use,
                                is_exclusive_ ? ingress_.list_generations(log) : std::vector<GenerationState>(), true,
-                               get_max_chunk_bytes()});
+                               get_max_chunk_bytes(), is_reserved});
 }
 
 TapSession::Outcome TapSession::add_small_chunk(Slice message, TimePoint arrival_time) {

@@ -48,7 +48,7 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   Outcome create_stream(const OpenStream& request, PartitionId partition, IngressStream* previous);
   Outcome resume_stream(const OpenStream& request, IngressStream& stream);
   uint32_t get_max_chunk_bytes() const;
-  void reply_opened(const StreamLog& log, bool is_in_use);
+  void reply_opened(const StreamLog& log, bool is_in_use, bool is_reserved = false);
   /// `payload` is all of the chunk's bytes, or empty if they follow.
   Outcome begin_chunk(const ChunkHeader& header, TimePoint arrival_time, const Slice& payload = {});
   Outcome add_small_chunk(Slice message, TimePoint arrival_time);

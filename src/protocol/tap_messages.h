@@ -118,6 +118,8 @@ struct StreamOpened {
   bool accepts_small_chunks = false;
   /// The limit of ChunkInfo::byte_count, which a small log lowers.
   uint32_t max_chunk_bytes = kMaxChunkBytes;
+  /// With `is_in_use`: no tap is connected, and ingress only waits for the previous one to reconnect.
+  bool is_reserved = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -125,6 +127,7 @@ struct StreamOpened {
     serialize_appended(archive, is_in_use, generations);
     serialize_appended(archive, accepts_small_chunks);
     serialize_appended(archive, max_chunk_bytes);
+    serialize_appended(archive, is_reserved);
   }
 };
 

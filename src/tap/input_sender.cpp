@@ -141,6 +141,9 @@ void InputSender::on_name_in_use(const StreamOpened& opened) {
   is_opening_next_generation_ = false;
   if (options_.only_compares) {
     rename_time_ = now;
+  } else if (opened.is_reserved) {
+    // Each change of the primary renews the reservation, which is no evidence of another tap.
+    return;
   } else if (options_.may_change_name && !rename_time_) {
     rename_time_ = now + (create_verifier(opened).has_latest_hint() ? kOwnNameInUseTimeout : kNameInUseTimeout);
   }

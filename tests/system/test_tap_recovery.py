@@ -202,6 +202,26 @@ def test_two_sites_with_one_default_name_both_deliver(cluster: Cluster, tmp_path
     assert streams == {("stdin", 0), (f"stdin@{socket.gethostname()}", 0)}
 
 
+def test_only_tap_keeps_its_default_name_while_ingress_restarts(cluster: Cluster, tmp_path: Path) -> None:
+    tap = start_tap(cluster, "--spool-directory", tmp_path / "first")
+    write_input(tap, build_capture(["first"]))
+    wait_for_query(cluster, "first")
+    cluster.down()
+    tap.kill()
+    tap.wait()
+    # Like the state of an earlier release, a new spool does not name the open generation.
+    tap = start_tap(cluster, "--spool-directory", tmp_path / "second")
+    write_input(tap, build_capture(["second"]))
+    cluster.up()
+    # Each start reserves the name for 4 s, and a tap tolerates another tap for 5 s.
+    time.sleep(2)
+    cluster.down()
+    cluster.up()
+    wait_for_query(cluster, "second")
+    assert finish_tap(tap)[0] == 0
+    assert {event["stream_name"] for event in cluster.read_results(1)} == {"stdin"}
+
+
 def test_reruns_of_files_with_one_name_and_of_a_grown_file(cluster: Cluster, tmp_path: Path) -> None:
     names = make_names("grown", 300)
     contents = [
