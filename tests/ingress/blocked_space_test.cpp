@@ -26,7 +26,11 @@ class BlockedSpaceTest : public IngressFixture {
           const nlohmann::json log = get_holder(kIngressRole, 0).get_shard_statuses()[0]["log"];
           max_used_fraction =
               std::max(max_used_fraction, log["used_bytes"].get<double>() / log["capacity_bytes"].get<double>());
-          is_tenant_named |= !send_stream_request("status")["limited_tenants"].empty();
+          // Like `status`, this asks every node, because balancing decides which one leads a tenant's partitions.
+          for (const size_t holder_index : {0, 1}) {
+            const nlohmann::json status = get_holder(kIngressRole, holder_index).get_shard_statuses()[0];
+            is_tenant_named |= !status.at("role").at("limited_tenants").empty();
+          }
           return history_->is_complete(false);
         },
         kFillTime + 3s));
