@@ -131,7 +131,16 @@ def test_top_and_histograms_show_a_slow_disk(start_cluster, tmp_path):
 
     wait_until(shows_sink_commit, "the longest wait is the sink's commit")
     labels = '{queue="backup",role="sink"}'
-    sum_s, count = (read_metric(cluster, "sink-0", f"chunk_wait_seconds_{part}{labels}") for part in ("sum", "count"))
+    # Chunks are sampled, so a single node may have no wait.
+    lines = "".join(cluster.request(node["name"], "/metrics") for node in cluster.get_nodes("sink")).splitlines()
+    sum_s, count = (
+        sum(
+            float(line.split()[-1])
+            for line in lines
+            if line.startswith(f"eagerpipe_chunk_wait_seconds_{part}{labels} ")
+        )
+        for part in ("sum", "count")
+    )
     assert sum_s / count > 0.1
 
 
