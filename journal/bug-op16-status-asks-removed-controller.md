@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Tests.** `test_status_ignores_the_address_of_a_removed_controller`.
+
+The case then still failed in some runs, because `status` reported a standby that had just started as missing the nodes'
+heartbeats. That report now waits for one failure timeout. Test: `StatusGivesNodesTimeToReachARestartedStandby`.

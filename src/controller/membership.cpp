@@ -195,6 +195,7 @@ class Membership::Session : public LinkHandler {
     }
     const bool confirms_first_map = is_first_map_in_flight() && heartbeat.map_version > 0;
     member_->heartbeat = std::move(heartbeat);
+    member_->first_heartbeat_time = member_->first_heartbeat_time.value_or(owner_.observed_time_);
     Duration& peak_delay = member_->peak_heartbeat_delay;
     peak_delay -= peak_delay / (kLoadControl.min_holder_exclusion / kHeartbeatInterval);
     peak_delay = std::clamp(owner_.get_heartbeat_delay(*member_), peak_delay, kFailureTimeout);
@@ -422,7 +423,9 @@ std::vector<std::string> Membership::list_problems(const ClusterMap& map) const 
     if (member != nullptr && observed_time_ < member->duplicate_end_time) {
       problems.push_back(fmt::format("a second process has the name of node {}, and is refused", node.name));
     }
-    if (member == nullptr || !member->heartbeat.received_heartbeats) {
+    // After a controller's start, the nodes need time to connect.
+    if (member == nullptr || !member->heartbeat.received_heartbeats ||
+        observed_time_ - member->first_heartbeat_time.value_or(observed_time_) < kFailureTimeout) {
       continue;
     }
     std::vector<std::string_view> names;

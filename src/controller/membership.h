@@ -41,6 +41,7 @@ class Membership {
     std::optional<MapIdentity> queried_map;
     /// Of its latest MapSaved.
     MapIdentity saved_map;
+    std::optional<Duration> first_heartbeat_time;
     Duration last_heard_time{};
     /// The decaying maximum of its heartbeats' delays. It starts high, because a process that starts is busy.
     Duration peak_heartbeat_delay = kHeartbeatInterval * 2;

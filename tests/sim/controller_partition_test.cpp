@@ -74,6 +74,19 @@ TEST_F(StandbyPartitionTest, StandbyThatHearsNoNodeDoesNotTakeOrKeepTheLead) {
   EXPECT_TRUE(wait_for_all_results(10s));
 }
 
+TEST_F(StandbyPartitionTest, StatusGivesNodesTimeToReachARestartedStandby) {
+  start_cluster();
+  const std::string name = find_leader() == "controller-0" ? "controller-1" : "controller-0";
+  SimulatedNode& standby = *std::ranges::find(cluster_->get_nodes(), name, &SimulatedNode::get_name);
+  standby.stop(false);
+  simulation_.run_for(10s);
+  standby.start();
+  for (int step = 0; step < 100; ++step) {
+    simulation_.run_for(20ms);
+    ASSERT_THAT(execute_request("status").body["problems"].dump(), testing::Not(testing::HasSubstr("no heartbeats")));
+  }
+}
+
 TEST_F(StandbyPartitionTest, StatusNamesAStandbyThatMissesANode) {
   start_cluster();
   const std::string standby = find_leader() == "controller-0" ? "controller-1" : "controller-0";
