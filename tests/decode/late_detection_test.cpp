@@ -1,4 +1,6 @@
 // Protocols and messages that the first bytes of a flow do not identify.
+#include <gtest/gtest-spi.h>
+
 #include "tests/decode/conversation.h"
 #include "tests/decode/http_messages.h"
 
@@ -52,6 +54,11 @@ TEST(LateDetection, FindsALoginAfterOtherTextIfThePortOrTheGreetingConfirmsIt) {
   const std::string commands = ">help me\nfirst login a b\n";
   EXPECT_EQ(list_logins(143, {commands}), R"(["password"])"_json);
   EXPECT_EQ(list_logins(4444, {"<Notice\r\n* OK\r\n", commands}), R"(["password"])"_json);
+}
+
+TEST(KnownIssue, TypedLoginOnAnUnusualPortIsFoundWithoutTheGreeting) {
+  const auto logins = list_logins(4444, {">help me\nfirst login a b\n"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(logins, R"(["password"])"_json), "logins");
 }
 
 TEST(LateDetection, FindsAnSshBannerAfterANoticeIfAKeyExchangeFollows) {

@@ -1,5 +1,6 @@
 // I13: no copy is given up while it is needed, and recovery combines all copies entry by entry.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "storage/scrubber.h"
@@ -711,6 +712,34 @@ TEST_F(CopySafetyTest, CopyOfAnEpochAfterARestoredMapLeavesEmptyHoldersActive) {
   cluster_.run_controller_until([] { return false; }, 2s);
   EXPECT_EQ(cluster_.get_assignment(0).state, PartitionState::kActive);
   EXPECT_THAT(cluster_.get_report(1).disk_error, HasSubstr("diverged"));
+}
+
+using DivergedCopyKnownIssue = DivergedCopyTest;
+
+TEST_F(DivergedCopyKnownIssue, DivergedCopySurvivesARestartOfItsNode) {
+  for (size_t i = 0; i < kEntryCount; ++i) {
+    write_and_commit({.payload_bytes = 100});
+  }
+  ASSERT_EQ(cluster_.get_process(1).log->get_status()["entry_count"], kEntryCount);
+  restart_node(1);
+  cluster_.run_controller_until([] { return false; }, 5s);
+  const size_t entry_count = cluster_.get_process(1).log->get_status()["entry_count"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry_count, kEntryCount), "entry_count");
+}
+
+using CopySafetyKnownIssue = CopySafetyTest;
+
+TEST_F(CopySafetyKnownIssue, DivergedCopyLeavesAnEmptyPartitionActive) {
+  simulation_.run_for(200ms);
+  lose_disk(0);
+  cluster_.stop_node(1, false);
+  model_.partitions[0] = {};
+  cluster_.assign(0, {cluster_.make_holder(2), cluster_.make_holder(3)});
+  cluster_.publish_map();
+  ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+  cluster_.start_node(1);
+  cluster_.run_controller_until([] { return false; }, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster_.get_assignment(0).state, PartitionState::kLost), "kLost");
 }
 
 /// The controller impairs node 0 once that reports its full disk.

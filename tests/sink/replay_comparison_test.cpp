@@ -153,6 +153,23 @@ TEST_F(ReplayKnownIssue, EventOfADeletedResultIsNotRepeated) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(text.find("rrname"), text.rfind("rrname")), "rrname");
 }
 
+TEST_F(ReplayKnownIssue, FlowWhoseStoredEventIsReplayedLaterKeepsOneIdentifier) {
+  open_route_with_revision(0).send_result({}, format_flow_event("http", 'a', 2));
+  simulation_.run_for(1s);
+  ScriptedRoute& route = open_route_with_revision(0);
+  route.send_result({}, format_flow_event("alert", 'a', 1));
+  route.send_result({.sequence = 1}, format_flow_event("dns", 'a', 1));
+  route.send_result({.sequence = 2}, format_flow_event("http", 'a', 1));
+  simulation_.run_for(1s);
+
+  std::set<uint64_t> flow_ids;
+  std::istringstream lines(read_retained_results().texts["1"]);
+  for (std::string line; std::getline(lines, line);) {
+    flow_ids.insert(nlohmann::json::parse(line).at("flow_id").get<uint64_t>());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow_ids, std::set<uint64_t>{2}), "{ 1, 2 }");
+}
+
 using StreamPositionTest = SinkFixture;
 
 TEST_F(StreamPositionTest, ResultsWhoseStreamEntryWasLostDoNotReturnWithTheNextPrimary) {
