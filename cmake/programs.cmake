@@ -7,6 +7,8 @@ endif()
 if(EAGERPIPE_IS_OPTIMIZED AND EAGERPIPE_LTO)
   add_compile_options(-flto -ffat-lto-objects)
   add_link_options($<IF:$<BOOL:$<TARGET_PROPERTY:EAGERPIPE_USES_LTO>>,-flto=auto,-fno-lto>)
+  # The linker would keep only one of the inline functions of two types with one name.
+  add_link_options(-Werror=odr)
 endif()
 
 function(eagerpipe_use_huge_page_heap program)

@@ -20,7 +20,7 @@ inline bool is_moving(const PartitionInfo& partition) {
 }
 
 /// A shard transmits the bytes of its primaries twice, and receives and writes those of all its copies.
-enum Direction : uint8_t { kTransmit, kReceive };
+enum LoadDirection : uint8_t { kTransmit, kReceive };
 
 /// Sums one role's partitions per shard, as they will be when the moves in progress have ended, and chooses shards.
 class Layout {
@@ -30,7 +30,7 @@ class Layout {
   static constexpr size_t kFollowerDistance = 4;
 
   struct Usage {
-    /// By Direction, in the unit of RoleLoad.
+    /// By LoadDirection, in the unit of RoleLoad.
     std::array<double, 2> loads{};
     int copy_count = 0;
     /// Into get_eligible_shards(), if the shard is eligible.
@@ -49,12 +49,12 @@ class Layout {
   const std::vector<ShardId>& get_eligible_shards() const { return eligible_shards_; }
   const Usage& get_usage(ShardId shard) const { return usages_[shard.node][shard.index]; }
   /// The share of a shard with weight 1.
-  double get_full_load(Direction direction) const { return direction == kReceive ? 2 * full_load_ : full_load_; }
+  double get_full_load(LoadDirection direction) const { return direction == kReceive ? 2 * full_load_ : full_load_; }
   /// A level is a load in multiples of the shard's share.
-  double compute_level(ShardId shard, Direction direction, double load) const {
+  double compute_level(ShardId shard, LoadDirection direction, double load) const {
     return load / view_.get_weight(shard) / get_full_load(direction);
   }
-  double get_level(ShardId shard, Direction direction) const {
+  double get_level(ShardId shard, LoadDirection direction) const {
     return compute_level(shard, direction, get_usage(shard).loads[direction]);
   }
   /// The number of steps between two shards along the ring.

@@ -26,7 +26,7 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
     shard_count_ = shards.size();
     triggers_ = {};
   }
-  for (const Direction direction : {kTransmit, kReceive}) {
+  for (const LoadDirection direction : {kTransmit, kReceive}) {
     const auto get_level = [&](ShardId shard) { return layout.get_level(shard, direction); };
     std::ranges::stable_sort(shards, std::greater{}, get_level);
     const double level = planner.compute_reachable_level(direction);

@@ -60,7 +60,7 @@ MovePlanner::MovePlanner(const RoleView& view, std::vector<PartitionInfo>& parti
   }
 }
 
-double MovePlanner::compute_reachable_level(Direction direction) {
+double MovePlanner::compute_reachable_level(LoadDirection direction) {
   const auto get_min_level = [&](ShardId shard) {
     return layout_.compute_level(shard, direction, shards_[shard].max_loads[direction]);
   };
@@ -88,13 +88,13 @@ bool MovePlanner::is_stable(PartitionId id) const {
 }
 
 /// A swap copies nothing, so it always has the larger budget. The smaller budget admits at least two partitions.
-bool MovePlanner::has_budget(ShardId shard, Direction direction, bool is_urgent) {
+bool MovePlanner::has_budget(ShardId shard, LoadDirection direction, bool is_urgent) {
   const double share = is_urgent || direction == kTransmit ? kLoadControl.urgent_move_budget : kLoadControl.move_budget;
   return shards_[shard].moved_loads[direction] <
          std::max(share * layout_.get_full_load(direction), 2 * share / kLoadControl.move_budget);
 }
 
-bool MovePlanner::may_take_load(ShardId shard, Direction direction, bool is_urgent) {
+bool MovePlanner::may_take_load(ShardId shard, LoadDirection direction, bool is_urgent) {
   return view_.is_eligible(shard.node) && !view_.congested_shards.contains(shard) &&
          has_budget(shard, direction, is_urgent);
 }
@@ -116,7 +116,7 @@ bool MovePlanner::is_near(ShardId primary, ShardId target) const {
 
 /// The margin keeps an error in the partition's load from moving it back. No such move undoes a separation of heavy
 /// partitions.
-bool MovePlanner::lowers_maximum(PartitionId id, Direction direction, ShardId source, ShardId target) {
+bool MovePlanner::lowers_maximum(PartitionId id, LoadDirection direction, ShardId source, ShardId target) {
   const double increase = layout_.compute_level(target, direction, get_load(id));
   const double margin = std::min(increase, kLoadControl.imbalance_tolerance);
   return get_load(id) >= kLoadControl.min_move_load * view_.get_weight(source) &&
@@ -126,7 +126,7 @@ bool MovePlanner::lowers_maximum(PartitionId id, Direction direction, ShardId so
           separates_heavy_partitions(id, direction, source, target));
 }
 
-bool MovePlanner::separates_heavy_partitions(PartitionId id, Direction direction, ShardId source, ShardId target) {
+bool MovePlanner::separates_heavy_partitions(PartitionId id, LoadDirection direction, ShardId source, ShardId target) {
   return layout_.compute_level(target, direction, shards_[target].coarse_loads[direction] + get_load(id)) +
              kLoadControl.imbalance_tolerance <
          layout_.compute_level(source, direction, shards_[source].coarse_loads[direction]);
@@ -233,7 +233,7 @@ void MovePlanner::relieve_full_shards() {
 }
 
 /// The target may exceed `level` afterwards, until it has shed light partitions in its turn.
-void MovePlanner::separate_heavy_partitions(ShardId source, Direction direction, double level) {
+void MovePlanner::separate_heavy_partitions(ShardId source, LoadDirection direction, double level) {
   const Shard& state = shards_[source];
   for (const PartitionId id : state.partitions[direction]) {
     if (!is_heavy(id) || state.is_moving_heavy_partition ||
@@ -272,7 +272,7 @@ std::optional<ShardId> MovePlanner::choose_heavy_backup(PartitionId id, absl::Fu
 }
 
 void MovePlanner::pin_partition(PartitionId id) {
-  for (const Direction direction : {kTransmit, kReceive}) {
+  for (const LoadDirection direction : {kTransmit, kReceive}) {
     const ShardId shard =
         direction == kTransmit ? partitions_[id].holders.front().shard : partitions_[id].holders.back().shard;
     if (!view_.congested_shards.contains(shard) && view_.get_weight(shard) > 2 * kLoadControl.min_holder_weight) {
@@ -301,7 +301,7 @@ bool MovePlanner::try_replace_backup(PartitionId id, const std::set<NodeId>& exc
   return target.has_value();
 }
 
-void MovePlanner::shed_load(ShardId source, Direction direction, double level) {
+void MovePlanner::shed_load(ShardId source, LoadDirection direction, double level) {
   separate_heavy_partitions(source, direction, std::max(level, 1.0));
   const bool is_urgent = view_.congested_shards.contains(source);
   std::vector<PartitionId> ids = shards_[source].partitions[direction];
@@ -331,7 +331,7 @@ void MovePlanner::shed_load(ShardId source, Direction direction, double level) {
   }
 }
 
-void MovePlanner::attract_load(ShardId target, Direction direction, double level) {
+void MovePlanner::attract_load(ShardId target, LoadDirection direction, double level) {
   // A primary can swap only with its backup. A copy comes from the nearest primaries, so that it needs few new links.
   std::vector<PartitionId> ids =
       direction == kTransmit ? shards_[target].partitions[kReceive] : std::vector<PartitionId>();
@@ -377,7 +377,7 @@ void MovePlanner::move_backup(PartitionId id, ShardId target) {
   layout_.add(partition, get_load(id));
 }
 
-void MovePlanner::record_move(PartitionId id, Direction direction, ShardId source, ShardId target) {
+void MovePlanner::record_move(PartitionId id, LoadDirection direction, ShardId source, ShardId target) {
   for (const auto& [shard, sign] : {std::pair(source, -1), std::pair(target, 1)}) {
     Shard& state = shards_[shard];
     state.moved_loads[direction] += std::max(get_load(id), kLoadControl.min_move_load);

@@ -23,7 +23,7 @@ class MovePlanner {
   /// Whether `shard` takes part in a move of this round, or in a backfill.
   bool is_moving(ShardId shard) { return shards_[shard].is_moving; }
   /// The level at which the shards can meet. It is below 1 if single partitions keep some shards above it.
-  double compute_reachable_level(Direction direction);
+  double compute_reachable_level(LoadDirection direction);
 
   bool is_heavy(PartitionId id) const;
   /// Whether it has two complete and healthy holders and no move in progress, and is not frozen.
@@ -41,8 +41,8 @@ class MovePlanner {
   /// Moves copies off shards that refuse data, as far as others have room. Often only more data would free their space.
   void relieve_full_shards();
   /// These stop when the shard has reached `level`.
-  void shed_load(ShardId source, Direction direction, double level);
-  void attract_load(ShardId target, Direction direction, double level);
+  void shed_load(ShardId source, LoadDirection direction, double level);
+  void attract_load(ShardId target, LoadDirection direction, double level);
 
  private:
   struct Shard {
@@ -59,20 +59,20 @@ class MovePlanner {
   };
 
   double get_load(PartitionId id) const { return view_.load->get_expected(id); }
-  bool has_budget(ShardId shard, Direction direction, bool is_urgent);
-  bool may_take_load(ShardId shard, Direction direction, bool is_urgent);
+  bool has_budget(ShardId shard, LoadDirection direction, bool is_urgent);
+  bool may_take_load(ShardId shard, LoadDirection direction, bool is_urgent);
   bool may_become_backup(PartitionId id, ShardId target, bool is_urgent);
   bool is_near(ShardId primary, ShardId target) const;
-  bool lowers_maximum(PartitionId id, Direction direction, ShardId source, ShardId target);
-  bool separates_heavy_partitions(PartitionId id, Direction direction, ShardId source, ShardId target);
+  bool lowers_maximum(PartitionId id, LoadDirection direction, ShardId source, ShardId target);
+  bool separates_heavy_partitions(PartitionId id, LoadDirection direction, ShardId source, ShardId target);
   /// The allowed shard that can become the backup of a heavy partition, and has the least load that it cannot shed.
   std::optional<ShardId> choose_heavy_backup(PartitionId id, absl::FunctionRef<bool(ShardId)> is_allowed);
   void replace_draining_backup(PartitionId id);
   void drain_primaries(std::span<const PartitionId> ids);
-  void separate_heavy_partitions(ShardId source, Direction direction, double level);
+  void separate_heavy_partitions(ShardId source, LoadDirection direction, double level);
   void swap_holders(PartitionId id);
   void move_backup(PartitionId id, ShardId target);
-  void record_move(PartitionId id, Direction direction, ShardId source, ShardId target);
+  void record_move(PartitionId id, LoadDirection direction, ShardId source, ShardId target);
 
   const RoleView& view_;
   std::vector<PartitionInfo>& partitions_;

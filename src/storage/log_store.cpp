@@ -168,7 +168,7 @@ void LogStore::write_partition_record(PartitionId partition) {
   PartitionCopy& copy = partitions_[partition];
   const CopyHeader& header = copy.header;
   const PartitionRecord record{header.last_index, header.committed_index, header.epoch, partition, copy.has_holes()};
-  const GapRecord gap{header.gap.first_index, header.gap.last_index, header.gap.last_epoch};
+  const SegmentGapRecord gap{header.gap.first_index, header.gap.last_index, header.gap.last_epoch};
   copy.record_position = segments_.append_record(
       LogRecordType::kPartition, {view_object(record), copy.has_holes() ? view_object(gap) : ByteView{}});
   copy.end_position = segments_.get_end_position();

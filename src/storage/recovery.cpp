@@ -343,8 +343,8 @@ class LogScanner {
   void set_header(ByteView body, LogPosition position) {
     const auto record = read_object<PartitionRecord>(body);
     IndexGap gap = record.has_holes != 0 ? IndexGap::make_unbounded() : IndexGap{};
-    if (body.size() >= sizeof record + sizeof(GapRecord)) {
-      const auto stored = read_object<GapRecord>(body.subspan(sizeof record));
+    if (body.size() >= sizeof record + sizeof(SegmentGapRecord)) {
+      const auto stored = read_object<SegmentGapRecord>(body.subspan(sizeof record));
       gap = {stored.first_index, stored.last_index, static_cast<uint32_t>(stored.last_epoch)};
     }
     PartitionCopy& partition = get_partition(record.partition);

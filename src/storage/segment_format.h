@@ -121,12 +121,12 @@ struct PartitionRecord {
   EntryIndex committed_index = 0;
   uint32_t epoch = 0;
   PartitionId partition = 0;
-  /// If set, an entry without its fragments is corrupt rather than released, and a GapRecord follows.
+  /// If set, an entry without its fragments is corrupt rather than released, and a SegmentGapRecord follows.
   uint16_t has_holes = 0;
 };
 
 /// An IndexGap. A partition record that has holes and lacks this has an unbounded gap.
-struct GapRecord {
+struct SegmentGapRecord {
   EntryIndex first_index = 0;
   EntryIndex last_index = 0;
   uint64_t last_epoch = 0;

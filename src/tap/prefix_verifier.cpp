@@ -45,7 +45,7 @@ bool excludes_later_match(const GenerationHint& hint, const InputChunk& fragment
 
 }  // namespace
 
-RecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size) {
+CaptureRecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size) {
   CaptureScanner scanner;
   scanner.scan(chunk.preamble);
   const size_t size = scanner.scan(ByteView(chunk.bytes).first(std::min(max_size, chunk.bytes.size())));
@@ -154,7 +154,7 @@ void PrefixVerifier::compare_candidates(const InputChunk& fragment) {
 void PrefixVerifier::remove_contradicted_candidates(const InputChunk& fragment) {
   const uint64_t first_packet_end = fragment.find_first_packet_end();
   if (first_packet_end > 0) {
-    const RecordPrefix metadata = scan_record_prefix(fragment, first_packet_end - 1 - fragment.start.offset);
+    const CaptureRecordPrefix metadata = scan_record_prefix(fragment, first_packet_end - 1 - fragment.start.offset);
     has_packet_in_head_ = fragment.start.offset + metadata.size + kPacketTimeEnd <= kStreamHeadBytes;
     preamble_bytes_ = metadata.preamble.size();
   }
@@ -185,7 +185,7 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
   if (generation.position.is_closed) {
     closed_offset_ = std::max(closed_offset_.value_or(0), offset);
   }
-  const RecordPrefix prefix = scan_record_prefix(fragment, offset - fragment.start.offset);
+  const CaptureRecordPrefix prefix = scan_record_prefix(fragment, offset - fragment.start.offset);
   const uint64_t record_offset = offset == fragment.end.offset ? offset : fragment.start.offset + prefix.size;
   const bool is_at_end =
       offset == fragment.end.offset && generation.position.stream_checksum != fragment.start.checksum;

@@ -132,12 +132,12 @@ class PrefixVerifier {
 };
 
 /// The whole records at the start of a chunk.
-struct RecordPrefix {
+struct CaptureRecordPrefix {
   size_t size = 0;
   /// What a stream needs if it starts after them.
   Bytes preamble;
 };
 
-RecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size);
+CaptureRecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size);
 
 }  // namespace eagerpipe

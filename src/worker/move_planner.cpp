@@ -36,7 +36,7 @@ OverloadNotice combine_notices(std::span<const OverloadNotice> notices, size_t p
           find_agreed_value(&OverloadNotice::is_urgent)};
 }
 
-bool MovePlanner::end_interval(const OverloadNotice& notice) {
+bool StreamMovePlanner::end_interval(const OverloadNotice& notice) {
   budget_ = std::min(1.0, budget_ + to_seconds(kLoadControl.interval) / to_seconds(kLoadControl.estimate_lifetime));
   urgent_budget_ =
       std::min(1.0, urgent_budget_ + to_seconds(kLoadControl.interval) / to_seconds(kLoadControl.smoothing_time));
@@ -50,7 +50,7 @@ bool MovePlanner::end_interval(const OverloadNotice& notice) {
   return notice.is_urgent ? urgent_budget_ > 0 || notice.excess_fraction >= 1 : budget_ >= notice.excess_fraction;
 }
 
-std::vector<size_t> MovePlanner::select_streams(std::span<const double> fractions, double leaving_fraction) {
+std::vector<size_t> StreamMovePlanner::select_streams(std::span<const double> fractions, double leaving_fraction) {
   const double initial_excess = notice_.excess_fraction - leaving_fraction;
   double excess = initial_excess;
   // A move has a fixed cost, which a stream with a negligible part of the excess does not repay. An overloaded shard

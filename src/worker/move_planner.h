@@ -14,7 +14,7 @@ OverloadNotice combine_notices(std::span<const OverloadNotice> notices, size_t p
 
 /// Decides when a stage shard moves streams to other shards, and which. The shard decides instead of its producers,
 /// because only it knows all its streams, and each producer would move the same excess.
-class MovePlanner {
+class StreamMovePlanner {
  public:
   /// Called every interval with the combined notice. Returns whether select_streams should be called now.
   bool end_interval(const OverloadNotice& notice);

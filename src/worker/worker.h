@@ -85,7 +85,7 @@ class Worker final : public Role {
   LoadReport report_;
   LoadReport sent_report_;
   CapacityEstimator capacity_estimator_;
-  MovePlanner move_planner_;
+  StreamMovePlanner move_planner_;
   /// The notices and filler of the current interval.
   std::vector<OverloadNotice> notices_;
   PortStatus measured_port_bytes_;

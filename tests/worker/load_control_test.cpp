@@ -10,7 +10,7 @@ namespace {
 
 /// Repeats `notice` for `duration`, and returns the indexes of all streams that were selected.
 std::vector<size_t> run_planner(const OverloadNotice& notice, const std::vector<double>& fractions, Duration duration) {
-  MovePlanner planner;
+  StreamMovePlanner planner;
   std::vector<size_t> indexes;
   for (Duration time{}; time < duration; time += kLoadControl.interval) {
     if (planner.end_interval(notice)) {
@@ -49,7 +49,7 @@ TEST(MovePlannerTest, BudgetLimitsUrgentMovesUnlessTheShardMustBecomeEmpty) {
 }
 
 TEST(MovePlannerTest, StreamsThatAreLeavingCountAgainstTheExcess) {
-  MovePlanner planner;
+  StreamMovePlanner planner;
   planner.end_interval({.excess_fraction = 0.105});
   EXPECT_THAT(planner.select_streams(std::vector(90, 0.01), 0.08), testing::SizeIs(2));
 }
