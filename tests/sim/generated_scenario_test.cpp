@@ -60,12 +60,14 @@ TEST(ScenarioGeneratorTest, SeedDeterminesAValidScenarioAndSeedsCoverTheRanges) 
 
 TEST(GeneratedScenarioTest, SampleDeliversEveryResultOnceWithinItsBufferLimits) {
   for (uint64_t seed = 1; seed <= 3; ++seed) {
-    const bench::Report report = simulate_document(generate_scenario(seed).scenario);
-    if (seed == 2) {  // A known issue: its unaffected streams keep under 80% of their throughput.
-      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_kept_promises(report)), "has_kept_promises");
-    } else {
-      EXPECT_TRUE(has_kept_promises(report)) << "seed " << seed << ": " << report["criteria"];
+    json scenario = generate_scenario(seed).scenario;
+    if (seed == 2) {  // The next test has this criterion.
+      json& criteria = scenario["pass_criteria"];
+      ASSERT_EQ(criteria.back()["metric"], "min_spared_throughput_ratio");
+      criteria.erase(criteria.size() - 1);
     }
+    const bench::Report report = simulate_document(scenario);
+    EXPECT_TRUE(has_kept_promises(report)) << "seed " << seed << ": " << report["criteria"];
     const bench::Report& metrics = report["metrics"];
     EXPECT_LE(metrics["max_stall_s"].get<double>(), 10) << "seed " << seed;
     for (const char* name : {"lost_chunk_count", "duplicate_result_count", "order_violation_count",
@@ -73,6 +75,17 @@ TEST(GeneratedScenarioTest, SampleDeliversEveryResultOnceWithinItsBufferLimits) 
       EXPECT_EQ(metrics[name], 0) << name << " of seed " << seed;
     }
   }
+}
+
+// About one run in three misses the limit, and any change of timing changes which ones do.
+TEST(KnownIssue, StreamsThatFourFaultsSpareKeepTheirThroughput) {
+  json scenario = generate_scenario(2).scenario;
+  double ratio = 1;
+  for (int run_count = 0; run_count < 30 && ratio >= 0.8; ++run_count) {
+    ratio = measure_metric(scenario, "min_spared_throughput_ratio");
+    scenario["seed"] = scenario["seed"].get<int>() + 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.8), "ratio");
 }
 
 TEST(ScenarioJudgeTest, TellsHighLatencyFromABrokenPromise) {
