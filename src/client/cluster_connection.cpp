@@ -57,6 +57,12 @@ void ClusterConnection::run() {
   check_no_failure();
 }
 
+void ClusterConnection::reopen_after_fork() {
+  loop_.release_inherited_descriptors();
+  loop_.open_descriptors();
+  tcp_network_.get_resolver().restart_lookups();
+}
+
 void ClusterConnection::check_no_failure() const {
   if (failure_) {
     std::rethrow_exception(failure_);

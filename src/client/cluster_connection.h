@@ -31,6 +31,9 @@ class ClusterConnection {
     fail(std::make_exception_ptr(Error(exit_code, message)));
   }
 
+  /// In a forked process: leaves every socket to the parent. The links then fail, and their owners connect again.
+  void reopen_after_fork();
+
   EpollLoop& get_loop() { return loop_; }
   BufferPool& get_pool() { return pool_; }
   Transport& get_transport() { return transport_; }

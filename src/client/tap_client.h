@@ -127,6 +127,8 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   void set_exclusive() { request_.is_exclusive = true; }
   /// Before the stream opens: it only gets on_name_in_use, with the name's generations.
   void set_query() { request_.is_query = true; }
+  /// In a forked process: its next OpenStream supersedes those that the parent's copy has sent since.
+  void skip_sessions() { request_.session += 1U << 20; }
   /// Says that the handler has a new chunk, or more bytes of the started one.
   void wake();
   /// Loads the state that sending a chunk needs, besides this object.

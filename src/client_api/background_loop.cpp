@@ -25,8 +25,9 @@ LoopRegistry& get_registry() {
 
 }  // namespace
 
-BackgroundLoop::BackgroundLoop(ClusterConnection& connection, std::function<void()> prepare_run)
-    : connection_(connection), prepare_run_(std::move(prepare_run)) {
+BackgroundLoop::BackgroundLoop(ClusterConnection& connection, std::function<void()> prepare_run,
+                               std::function<void()> handle_fork)
+    : connection_(connection), prepare_run_(std::move(prepare_run)), handle_fork_(std::move(handle_fork)) {
   static const int error = pthread_atfork(
       [] {
         get_registry().mutex.lock();
@@ -50,6 +51,10 @@ BackgroundLoop::~BackgroundLoop() {
   const std::scoped_lock lock(get_registry().mutex);
   get_registry().loops.erase(this);
   stop_thread();
+  if (is_forked_) {
+    // Destroying the connection would otherwise close the parent's links, and remove its sockets from its loop.
+    connection_.get_loop().release_inherited_descriptors();
+  }
 }
 
 void BackgroundLoop::start_thread() {
@@ -69,6 +74,8 @@ void BackgroundLoop::stop_thread() {
 std::unique_lock<std::mutex> BackgroundLoop::lock_connection() {
   if (is_forked_) {
     const std::scoped_lock registry_lock(get_registry().mutex);
+    connection_.reopen_after_fork();
+    handle_fork_();
     is_forked_ = false;
     start_thread();
   }

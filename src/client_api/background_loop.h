@@ -13,8 +13,9 @@ namespace eagerpipe {
 /// failovers however rarely it calls.
 class BackgroundLoop {
  public:
-  /// `prepare_run` precedes each run of the loop on that thread.
-  BackgroundLoop(ClusterConnection& connection, std::function<void()> prepare_run);
+  /// `prepare_run` precedes each run of the loop on that thread, and `handle_fork` a forked process's first call.
+  BackgroundLoop(
+      ClusterConnection& connection, std::function<void()> prepare_run, std::function<void()> handle_fork = [] {});
   ~BackgroundLoop();
 
   /// The caller alone uses the connection and the state of its handlers while it holds the result.
@@ -27,11 +28,12 @@ class BackgroundLoop {
 
   ClusterConnection& connection_;
   std::function<void()> prepare_run_;
+  std::function<void()> handle_fork_;
   std::mutex mutex_;
   /// A call has begun since the thread last started to wait.
   bool has_new_call_ = false;
   std::atomic<bool> is_caller_waiting_ = false;
-  /// A forked process shares the sockets with its parent, so it gets a thread only when it makes a call.
+  /// The connection's descriptors are the parent process's. The first call replaces them, and starts the thread.
   bool is_forked_ = false;
   std::jthread thread_;
 };

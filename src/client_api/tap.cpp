@@ -25,7 +25,8 @@ class Tap::Implementation final : private TapStreamHandler {
     stream_.set_exclusive();
     progress_timer_.start_periodic(250ms);
     wait_for_reply();
-    background_loop_.emplace(connection_, [this] { connection_.check_no_failure(); });
+    background_loop_.emplace(
+        connection_, [this] { connection_.check_no_failure(); }, [this] { stream_.skip_sessions(); });
   }
 
   void send_chunk(ByteView bytes, bool is_last) {

@@ -3,10 +3,12 @@
 #include <cstring>
 #include <thread>
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include "base/error.h"
 
@@ -34,6 +36,7 @@ EpollLoop::Watch::Watch(EpollLoop& loop, int descriptor, uint32_t events, std::f
           loop, [this, handler = std::move(handler)] { handler(ready_events_); }, Task::Phase::kEvents) {
   epoll_event event{.events = events, .data = {.ptr = this}};
   check_result(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_ADD, descriptor_, &event), "epoll_ctl");
+  loop_.watches_.push(*this);
 }
 
 EpollLoop::Watch::~Watch() {
@@ -41,13 +44,31 @@ EpollLoop::Watch::~Watch() {
   epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr);
 }
 
-EpollLoop::EpollLoop()
-    : epoll_(check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-      wake_event_(check_result(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
-      // Each write to an edge-triggered eventfd is an event, so the counter needs no read.
-      wake_watch_(*this, wake_event_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { run_posted_functions(); }),
-      random_(generate_seed()) {
+EpollLoop::EpollLoop() {
+  open_descriptors();
   refresh_time();
+}
+
+void EpollLoop::open_descriptors() {
+  epoll_ = FileDescriptor(check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
+  // post signals only the first function of a queue, so an inherited queue needs a signal.
+  wake_event_ =
+      FileDescriptor(check_result(eventfd(posted_functions_.empty() ? 0 : 1, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"));
+  // Each write to an edge-triggered eventfd is an event, so the counter needs no read.
+  wake_watch_.emplace(*this, wake_event_.get(), EPOLLIN | EPOLLET, [this](uint32_t) { run_posted_functions(); });
+  // Link ids must differ from those of a parent process.
+  random_.seed(generate_seed());
+}
+
+void EpollLoop::release_inherited_descriptors() noexcept {
+  epoll_ = FileDescriptor();
+  wake_watch_.reset();
+  watches_.drain([this](Watch& watch) {
+    // The descriptor's owner closes its number later, so that stays in use.
+    dup3(wake_event_.get(), watch.descriptor_, O_CLOEXEC);
+    watch.ready_events_ = EPOLLHUP;
+    watch.task_.schedule();
+  });
 }
 
 void EpollLoop::run() {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <random>
 
+#include "base/containers.h"
 #include "base/file_descriptor.h"
 #include "runtime/event_loop.h"
 #include "runtime/poll_batcher.h"
@@ -14,7 +16,7 @@ class EpollLoop final : public EventLoop {
  public:
   /// Reports the epoll events of a file descriptor, which must stay open while the watch exists. The handler may
   /// destroy the watch.
-  class Watch {
+  class Watch : public WaitListHook<> {
    public:
     /// `events` is a mask such as EPOLLIN. Throws Error if epoll refuses `descriptor`, as it does a regular file.
     Watch(EpollLoop& loop, int descriptor, uint32_t events, std::function<void(uint32_t events)> handler);
@@ -36,6 +38,12 @@ class EpollLoop final : public EventLoop {
   /// Thread-safe. Ends the current or the next run, after the functions that were posted before.
   void stop();
 
+  /// In a forked process: drops the epoll instance and the watched descriptors, which the parent still uses. Each watch
+  /// gets EPOLLHUP in the next run, and its descriptor is no longer a socket.
+  void release_inherited_descriptors() noexcept;
+  /// Lets the loop run again after that. Throws Error.
+  void open_descriptors();
+
   TimePoint refresh_time() override { return time_ = std::chrono::steady_clock::now(); }
   int64_t get_wall_time_s() const override;
   uint64_t generate_random() override { return random_(); }
@@ -49,9 +57,10 @@ class EpollLoop final : public EventLoop {
   void poll_events(TimePoint deadline);
   void run_posted_functions();
 
+  WaitList<Watch> watches_;
   FileDescriptor epoll_;
   FileDescriptor wake_event_;
-  Watch wake_watch_;
+  std::optional<Watch> wake_watch_;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_functions_;
   std::mt19937_64 random_;

@@ -52,6 +52,17 @@ HostResolver::~HostResolver() {
   owner_->resolver = nullptr;
 }
 
+void HostResolver::restart_lookups() {
+  owner_->resolver = nullptr;
+  owner_ = std::make_shared<Owner>();
+  owner_->resolver = this;
+  for (const auto& [name, host] : hosts_) {
+    if (host.is_lookup_running) {
+      start_lookup(name);
+    }
+  }
+}
+
 void HostResolver::start_lookup(const std::string& name) {
   const auto post_result = [owner = owner_, name](const SocketAddress& result) {
     const std::lock_guard lock(owner->mutex);

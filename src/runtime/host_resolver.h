@@ -40,6 +40,9 @@ class HostResolver {
   HostResolver& operator=(const HostResolver&) = delete;
   ~HostResolver();
 
+  /// In a forked process, which has none of its parent's lookup threads.
+  void restart_lookups();
+
   /// The last time at which the first lookup of some host was running.
   TimePoint get_first_lookup_time() const { return first_lookup_count_ > 0 ? loop_.get_time() : first_lookup_time_; }
 

@@ -20,7 +20,7 @@ class TcpNetwork final : public Network {
   std::unique_ptr<Listener> listen(size_t port_index, const Address& address, AcceptHandler handler) override;
   /// A host name is resolved on another thread, so that a slow name server does not block the loop.
   std::unique_ptr<Socket> connect(size_t port_index, const Address& address) override;
-  const HostResolver& get_resolver() const { return resolver_; }
+  HostResolver& get_resolver() { return resolver_; }
 
  private:
   EpollLoop& loop_;

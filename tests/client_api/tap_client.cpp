@@ -1,12 +1,10 @@
 // Sends each file that a line of stdin names, with send_file or as one chunk, and prints the outcome of the call.
-// The line "next" starts a generation, and "fork" continues in a child process.
+// The line "next" starts a generation, and handle_fork_command describes other lines.
 #include <fstream>
 #include <iostream>
 
-#include <sys/wait.h>
-#include <unistd.h>
-
 #include "eagerpipe/client.h"
+#include "fork_commands.h"
 
 int main(int argc, char** argv) try {
   if (argc != 4) {
@@ -21,11 +19,8 @@ int main(int argc, char** argv) try {
     try {
       if (path == "next") {
         tap->start_next_generation();
-      } else if (path == "fork") {
-        if (int status = 0; fork() != 0) {
-          _exit(wait(&status) > 0 && status == 0 ? 0 : 1);
-        }
-        alarm(60);
+      } else if (path.starts_with("fork")) {
+        handle_fork_command(path, tap);
       } else if (std::ifstream file(path, std::ios::binary); tap) {
         tap->send_chunk(eagerpipe::to_bytes(std::string(std::istreambuf_iterator<char>(file), {})));
       } else {

@@ -1,5 +1,6 @@
 """The client configuration and the map service."""
 
+import os
 import random
 import ssl
 import threading
@@ -26,6 +27,10 @@ _ACTIVE, _LOST = 0, 2
 # A paused node or a dead port never answers. These bound the time for which it delays other attempts.
 _NEXT_ADDRESS_DELAY_S = 0.25
 _PRIMARY_CHECK_INTERVAL_S = 0.5
+
+# A forked process must not inherit it from a thread that holds it.
+_map_lock = threading.Lock()
+os.register_at_fork(before=_map_lock.acquire, after_in_parent=_map_lock.release, after_in_child=_map_lock.release)
 
 
 @dataclass(frozen=True)
@@ -66,7 +71,6 @@ class Cluster:
         tenant_credential = self._credentials.get("tap") or self._credentials.get("consumer")
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
         self._map = ClusterMap(0, [], [])
-        self._map_lock = threading.Lock()
         self._tls = None
         if "ca_file" in config:
             # The authority signs for this cluster only.
@@ -102,7 +106,7 @@ class Cluster:
         update = _try_addresses(
             _shuffle(nodes) + _shuffle(self._seeds), lambda source: self._fetch_snapshot(source, credential_kind)
         )
-        with self._map_lock:
+        with _map_lock:
             self._map = _decode_newer_snapshot(update, self._map.version) or self._map
             return self._map
 

@@ -19,6 +19,9 @@ _LATEST_GENERATION = 0xFFFFFFFF
 _CRC32_PAIR = 1
 _REPLY_TIMEOUT_S = 4.0
 _KEEPALIVE_INTERVAL_S = 0.2
+_FORK_SESSION_INCREMENT = 1 << 20
+
+_taps: "weakref.WeakSet[Tap]" = weakref.WeakSet()
 
 
 class Tap:
@@ -38,9 +41,9 @@ class Tap:
         self._link: Link | None = None
         # Between calls, a thread keeps the link open, because ingress would give the name to another tap.
         self._lock = threading.RLock()
-        self._needs_keepalive = False
+        self._needs_keepalive = self._has_thread = self._is_forked = False
+        _taps.add(self)
         self._run(lambda link: True)
-        threading.Thread(target=_run_keepalive, args=(weakref.ref(self),), daemon=True).start()
 
     def __enter__(self) -> Self:
         return self
@@ -107,9 +110,21 @@ class Tap:
                 raise
 
         with self._lock:
+            if self._is_forked:  # This copy supersedes the sessions that the parent's has opened since the fork.
+                self._session += _FORK_SESSION_INCREMENT
+                self._is_forked = False
             while not self._cluster.run_with_retries(attempt):
                 pass
             self._needs_keepalive = not self.position.is_closed
+            if not self._has_thread:
+                threading.Thread(target=_run_keepalive, args=(weakref.ref(self),), daemon=True).start()
+                self._has_thread = True
+
+    def _handle_fork(self) -> None:
+        """The child has none of the threads that may hold the lock, and must leave the socket to the parent."""
+        self._lock = threading.RLock()
+        self._has_thread, self._is_forked = False, True
+        self.disconnect()
 
     def _keep_stream_open(self) -> None:
         """Leaves every refusal to the next call."""
@@ -167,6 +182,14 @@ def send_file(cluster: Cluster, name: str, file: BinaryIO, chunk_bytes: int = 1_
             preamble = b""
         tap.send_chunk(b"", is_last=True)
         return tap.generation
+
+
+def _handle_fork() -> None:
+    for tap in _taps:
+        tap._handle_fork()
+
+
+os.register_at_fork(after_in_child=_handle_fork)
 
 
 def _run_keepalive(reference: "weakref.ref[Tap]") -> None:

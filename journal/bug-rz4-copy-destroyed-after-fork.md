@@ -1,0 +1,21 @@
+# RZ4: a client hung or crashed after `fork`
+
+**Found by** a model tester, as the rest of [RL3](bug-rl3-hang-after-fork.md).
+
+**Symptom.** A C++ `Tap` or `Consumer` hung if the other process destroyed its copy. Writing the tests showed two more: a parent that
+kept its copy crashed after a restart of the cluster, and a Python `Tap` hung in the child.
+
+**Cause.** Both processes used one epoll instance and the same sockets. A destructor removed the sockets from that instance and wrote
+CloseLink to them. The parent's thread got events whose pointers were the child's. In Python, the child inherited the lock of the
+keepalive thread, and not the thread.
+
+**Fix.** Inherited descriptors belong to the parent. The child releases them in its destructor or at its first call, and then connects
+again with its own epoll instance, random numbers and host lookups. Its tap skips 2^20 session numbers, because the parent's thread may
+have reconnected since the fork. Ingress then refuses the parent's copy, whose thread ends.
+
+**Rejected.** Skipping only `EPOLL_CTL_DEL` in another process leaves the shared sockets and events. Releasing the descriptors in the
+fork handler would run in every `fork` before an `exec`, on objects that another thread may be changing.
+
+**Cost.** A child's first call needs new connections.
+
+**Tests.** tests/system/test_library_fork.py; all five failed before.
