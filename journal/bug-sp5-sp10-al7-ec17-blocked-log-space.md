@@ -13,8 +13,11 @@ blocked, a first chunk waits until the sink has taken its route, and chunks with
 
 **Failed.** Without the route's check, the reported case still failed; each new tenant could add a chunk. Counting each byte twice for
 the holder's other primaries throttled a tenant with one suspended chunk, so the estimate is now limited by what the others use.
+The route's check first had a timeout of 2 s, and covered only chunk 0. The case then failed in 3 of 6 runs on starved cores, with logs at
+126%: routes took longer to reach the sink, and a second chunk took the state reserve. The check now lasts until the route attaches, covers
+every chunk before the first result, and also applies in a log that is 90% full, whose blocked bytes may not be known yet.
 
 **Cost.** Backlogs fill about two thirds of a log before busy replies. Streams that were open before the sink filled can still add
-a chunk each until the log is 90% full.
+a chunk each until the log is 90% full. While space is short, a new stream gets a busy reply until its route attaches.
 
 **Tests.** `BlockedSpaceTest`.

@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kReserveIdleTimeout = 4s;
 /// Several retry delays of a busy reply.
 constexpr Duration kMaxReserveStartDelay = 2s;
-constexpr Duration kMaxRouteOpenTime = 2s;
 /// Suspended streams resume one at a time, so that load reports show the state of each before the next.
 constexpr Duration kResumeInterval = 500ms;
 /// A stream needs this many times its retained bytes to be free, so that small ones still pass a log that is filling.
@@ -98,7 +97,7 @@ std::string_view LogAdmission::check_chunk(IngressStream& stream, const ChunkInf
   std::string_view reason = limits_backlog_ ? check_backlog(stream) : "";
   reason = reason.empty() ? check_route(stream) : reason;
   reason = reason.empty() ? check_blocked_bytes(stream) : reason;
-  reason = reason.empty() ? check_first_chunk(stream, chunk) : reason;
+  reason = reason.empty() ? check_new_route(stream) : reason;
   reason = reason.empty() && limits_backlog_ ? check_total_backlog(stream, chunk.byte_count) : reason;
   reason = reason.empty() ? check_retained_bytes(stream, chunk.byte_count) : reason;
   // More space would not end the stall of a stream that has a backlog.
@@ -140,9 +139,7 @@ std::string_view LogAdmission::check_blocked_tenant(const std::string& tenant, b
   const BlockedBytes blocked = blocked_.get_tenant(tenant);
   const bool may_block_more = blocked.byte_count > log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog ||
                               (is_new_stream && blocked.reason == kSinkFullReason);
-  const bool is_log_nearly_full =
-      log_.get_used_bytes() > log_.get_capacity_bytes() / 100 * kBackloggedNewStreamUsePercent;
-  return may_block_more && is_log_nearly_full && exceeds_blocked_limit(0) ? blocked.reason : "";
+  return may_block_more && is_log_nearly_full() && exceeds_blocked_limit(0) ? blocked.reason : "";
 }
 
 std::string_view LogAdmission::check_blocked_bytes(const IngressStream& stream) const {
@@ -154,18 +151,21 @@ std::string_view LogAdmission::check_blocked_bytes(const IngressStream& stream) 
   return blocked.byte_count > 0 ? blocked.reason : check_blocked_tenant(tenant, stream.get_result_count() == 0);
 }
 
-/// A sink without space for the tenant refuses a new stream's route, which shows that its chunk would be blocked too.
-std::string_view LogAdmission::check_first_chunk(IngressStream& stream, const ChunkInfo& chunk) const {
+/// A sink without space for the tenant refuses a new stream's route, so only an attached route shows that its chunks
+/// will not be blocked too.
+std::string_view LogAdmission::check_new_route(IngressStream& stream) const {
   RouteController& routes = stream.get_routes();
-  if (chunk.sequence > 0 || !exceeds_blocked_share(blocked_.get_total()) || is_attached(routes.get_state())) {
+  if (stream.get_result_count() > 0 || is_attached(routes.get_state()) ||
+      !(exceeds_blocked_share(blocked_.get_total()) || is_log_nearly_full())) {
     return {};
   }
-  if (routes.get_state() != RouteState::kIdle && routes.get_problem() == kSinkFullReason) {
-    return kSinkFullReason;
-  }
   routes.request_route();
-  // A route may fail to attach for other reasons, or wait for the chunk.
-  return context_.loop.get_time() - stream.get_rate().get_arrival_time() < kMaxRouteOpenTime ? kLogFullReason : "";
+  const std::string& problem = routes.get_problem();
+  return problem.empty() ? std::string_view("the ingress log is filling, and the stream has no route yet") : problem;
+}
+
+bool LogAdmission::is_log_nearly_full() const {
+  return log_.get_used_bytes() > log_.get_capacity_bytes() / 100 * kBackloggedNewStreamUsePercent;
 }
 
 /// Any backlog may become blocked, which ingress learns only after it has accepted the chunks.

@@ -72,7 +72,8 @@ class LogAdmission {
   /// Covers the streams that are not blocked yet.
   std::string_view check_blocked_tenant(const std::string& tenant, bool is_new_stream) const;
   std::string_view check_blocked_bytes(const IngressStream& stream) const;
-  std::string_view check_first_chunk(IngressStream& stream, const ChunkInfo& chunk) const;
+  std::string_view check_new_route(IngressStream& stream) const;
+  bool is_log_nearly_full() const;
   std::string_view check_total_backlog(const IngressStream& stream, uint64_t chunk_bytes) const;
   uint64_t estimate_holder_bytes(uint64_t own_bytes, uint64_t used_bytes) const;
   std::string_view check_backlog(const IngressStream& stream) const;

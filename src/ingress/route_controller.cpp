@@ -78,6 +78,7 @@ void RouteController::recover(std::vector<ShardId> hops) {
 void RouteController::request_route() {
   is_suspended_ = false;
   if (state_ == kIdle) {
+    is_lazy_ = false;
     restart_route();
   }
 }

@@ -46,7 +46,7 @@ class RouteController {
 
   /// Continues a stream that was loaded from the log.
   void recover(std::vector<ShardId> hops);
-  /// A chunk has begun.
+  /// A chunk has begun, or waits for the route.
   void request_route();
   /// Replaces the route, if there is one, without a delay.
   void restart_route();

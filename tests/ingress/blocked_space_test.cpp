@@ -14,11 +14,22 @@ class BlockedSpaceTest : public IngressFixture {
     schedule_.partition_count = 8;
   }
 
+  /// The first fills the sink. The others start one after the other.
+  void add_tenants_without_consumers() {
+    add_stream(60, 100'000).tenant = "filler";
+    schedule_.roles[3].node_count = 2;
+    for (int index = 0; index < 16 * 6; ++index) {
+      add_stream(10, 100'000, {}, (1 + index / 6) * 3s).tenant = "tenant" + std::to_string(index / 6);
+    }
+  }
+
   /// Runs the other tenants' streams for kFillTime, and then one of the default tenant, which alone has a consumer.
-  void expect_default_tenant_to_continue() {
+  void expect_default_tenant_to_continue(const std::function<void()>& inject_fault = [] {}) {
     add_stream(1, 500'000, {}, kFillTime);
     start_cluster();
     cluster_->start_load();
+    const TimePoint deadline = simulation_.get_time() + kFillTime + 3s;
+    inject_fault();
     double max_used_fraction = 0;
     bool is_tenant_named = false;
     EXPECT_TRUE(poll_until(
@@ -33,19 +44,30 @@ class BlockedSpaceTest : public IngressFixture {
           }
           return history_->is_complete(false);
         },
-        kFillTime + 3s));
+        deadline - simulation_.get_time()));
     EXPECT_LT(max_used_fraction, 1);
     EXPECT_TRUE(is_tenant_named);
   }
 };
 
 TEST_F(BlockedSpaceTest, BacklogsOfManyTenantsWithoutConsumers) {
-  add_stream(60, 100'000).tenant = "filler";
-  schedule_.roles[3].node_count = 2;
-  for (int index = 0; index < 16 * 6; ++index) {
-    add_stream(10, 100'000, {}, (1 + index / 6) * 3s).tenant = "tenant" + std::to_string(index / 6);
-  }
+  add_tenants_without_consumers();
   expect_default_tenant_to_continue();
+  ASSERT_TRUE(cluster_->start_other_consumers());
+  EXPECT_TRUE(poll_until([&] { return history_->is_complete(true); }, 120s));
+}
+
+// Ingress learns of the full sink only from a route that reaches it.
+TEST_F(BlockedSpaceTest, BacklogsOfTenantsWhoseRoutesOpenLate) {
+  add_tenants_without_consumers();
+  schedule_.roles[2].node_count = 1;
+  expect_default_tenant_to_continue([this] {
+    simulation_.run_for(2900ms);
+    SimulatedNode& stage = cluster_->get_node("stage0-0");
+    stage.stop(false);
+    simulation_.run_for(kFillTime - 10s);
+    stage.start();
+  });
   ASSERT_TRUE(cluster_->start_other_consumers());
   EXPECT_TRUE(poll_until([&] { return history_->is_complete(true); }, 120s));
 }
