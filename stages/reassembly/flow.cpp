@@ -243,6 +243,9 @@ void Flow::load(ByteReader& reader, uint8_t version) {
     convert_released_directions(*this);
   } else if ((buffer_mask & kExtensionBit) != 0) {
     ensure_extension().load(reader);
+    if (has_waiting_segments() && key.get_protocol() != kTcp) {
+      throw FormatError("a flow of another protocol has TCP segments");
+    }
   }
 }
 

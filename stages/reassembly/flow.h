@@ -62,6 +62,8 @@ struct Flow : FlowFields {
   bool is_closed() const { return is_reset != 0 || (tcp[kToServer].is_finished() && tcp[kToClient].is_finished()); }
 
   bool has_candidates() const { return extension && !extension->candidates.empty(); }
+  bool has_early_segments() const { return extension && !extension->early_segments.empty(); }
+  bool has_waiting_segments() const { return has_candidates() || has_early_segments(); }
   size_t get_extension_bytes() const { return extension ? extension->get_state_bytes() : 0; }
 
   FlowExtension& ensure_extension() {

@@ -9,6 +9,14 @@ size_t get_address_pair_bytes(uint8_t ip_version) {
   return ip_version == 4 ? 8 : 32;
 }
 
+void verify_candidate(const CandidateSegment& candidate) {
+  candidate.decode_segment();
+  if (candidate.source_index > 1 || candidate.time_ns < 0 || candidate.time_ns > kMaxTimeNs ||
+      static_cast<size_t>(candidate.tunnel_type) >= kTunnelTypeNames.size()) {
+    throw FormatError("a candidate segment's source index, time or tunnel type is out of range");
+  }
+}
+
 }  // namespace
 
 CandidateSegment CandidateSegment::copy_packet(const DecodedPacket& packet, uint8_t source_index,
@@ -42,15 +50,17 @@ size_t FlowExtension::get_state_bytes() const {
   constexpr size_t kCandidateOverheadBytes = 128;
   size_t size = leading_bytes[0].size() + leading_bytes[1].size() + unacknowledged_bytes[0].size() +
                 unacknowledged_bytes[1].size() + (large_sizes ? sizeof(LargeSizes) : 0);
-  for (const CandidateSegment& candidate : candidates) {
-    size += kCandidateOverheadBytes + candidate.bytes.size();
+  for (const auto* const segments : {&candidates, &early_segments}) {
+    for (const CandidateSegment& segment : *segments) {
+      size += kCandidateOverheadBytes + segment.bytes.size();
+    }
   }
   return size == 0 ? 0 : kOverheadBytes + size;
 }
 
 void FlowExtension::save(ByteWriter& writer) const {
-  writer(candidates, leading_bytes[0], leading_bytes[1], unacknowledged_bytes[0], unacknowledged_bytes[1],
-         large_sizes.has_value());
+  writer(candidates, early_segments, leading_bytes[0], leading_bytes[1], unacknowledged_bytes[0],
+         unacknowledged_bytes[1], large_sizes.has_value());
   if (large_sizes) {
     writer.write(&*large_sizes, sizeof(LargeSizes));
   }
@@ -58,18 +68,13 @@ void FlowExtension::save(ByteWriter& writer) const {
 
 void FlowExtension::load(ByteReader& reader) {
   bool has_large_sizes = false;
-  reader(candidates, leading_bytes[0], leading_bytes[1], unacknowledged_bytes[0], unacknowledged_bytes[1],
-         has_large_sizes);
+  reader(candidates, early_segments, leading_bytes[0], leading_bytes[1], unacknowledged_bytes[0],
+         unacknowledged_bytes[1], has_large_sizes);
   if (has_large_sizes) {
     reader.read(&large_sizes.emplace(), sizeof(LargeSizes));
   }
-  for (const CandidateSegment& candidate : candidates) {
-    candidate.decode_segment();
-    if (candidate.source_index > 1 || candidate.time_ns < 0 || candidate.time_ns > kMaxTimeNs ||
-        static_cast<size_t>(candidate.tunnel_type) >= kTunnelTypeNames.size()) {
-      throw FormatError("a candidate segment's source index, time or tunnel type is out of range");
-    }
-  }
+  std::ranges::for_each(candidates, verify_candidate);
+  std::ranges::for_each(early_segments, verify_candidate);
 }
 
 }  // namespace eagerpipe

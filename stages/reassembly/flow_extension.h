@@ -40,6 +40,9 @@ struct CandidateSegment {
 /// The state that a flow needs only at times.
 struct FlowExtension {
   std::vector<CandidateSegment> candidates;
+  /// One direction's segments of the next connection. They wait while the other direction, which may lag in the
+  /// capture, can still have packets of the current one.
+  std::vector<CandidateSegment> early_segments;
   /// A direction's payload, while it is longer than its hash's partial block and shorter than the entropy sample.
   std::array<Bytes, 2> leading_bytes;
   /// The last bytes before a TCP direction's next one, until they are acknowledged.

@@ -16,6 +16,8 @@ constexpr uint64_t kClosedTimeoutNs = 30 * kSecondNs;
 constexpr uint64_t kUpdateIntervalNs = 60 * kSecondNs;
 /// With so many segments that contradict a connection and none that continues it, it has ended.
 constexpr size_t kMaxCandidateCount = 16;
+/// Bounds the time for each early segment.
+constexpr size_t kMaxEarlySegmentCount = 1024;
 
 /// An ICMP request and its reply get mirrored ports, so they form one flow. Other messages are one-way.
 std::array<uint16_t, 2> get_key_ports(const DecodedPacket& packet) {
@@ -70,15 +72,15 @@ void FlowTracker::add_packet(const DecodedPacket& packet, const PacketOrigin& or
   Flow& flow = found == nullptr ? create_flow(key, source_index, packet, time_ns) : *found;
   flow.is_recently_used = found == nullptr ? 0 : 1;
   change_flow(flow, [&] {
-    if (flow.has_candidates() || classify_segment(flow, flow.get_direction(source_index), packet) !=
-                                     SegmentClass::kCurrentConnection) [[unlikely]] {
+    if (flow.has_waiting_segments() || classify_segment(flow, flow.get_direction(source_index), packet) !=
+                                           SegmentClass::kCurrentConnection) [[unlikely]] {
       add_disputed_segment(flow, source_index, packet, origin, time_ns);
     } else {
       track_packet(flow, source_index, packet, origin, time_ns);
     }
   });
   if (flow.last_packet_clock_ns - flow.last_update_clock_ns >= kUpdateIntervalNs && !flow.is_closed() &&
-      !flow.has_candidates()) [[unlikely]] {
+      !flow.has_waiting_segments()) [[unlikely]] {
     flow.last_update_clock_ns = flow.last_packet_clock_ns;
     context_.emit(FlowUpdateRecord{summarize(flow, FlowEndReason::kNone)}, flow.get_record_tail());
   }
@@ -104,6 +106,9 @@ void FlowTracker::resolve_candidates(Flow& flow, Predicate is_accepted) {
   for (size_t index = 0; index < candidates.size(); ++index) {
     const CandidateSegment& candidate = candidates[index];
     const DecodedPacket packet = candidate.decode_segment();
+    if (add_beside_early_segments(flow, candidate.source_index, packet, candidate.origin, candidate.time_ns)) {
+      continue;
+    }
     const Direction direction = flow.get_direction(candidate.source_index);
     if (classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection) {
       if (!verdicts[index]) {
@@ -115,7 +120,8 @@ void FlowTracker::resolve_candidates(Flow& flow, Predicate is_accepted) {
       if (answers_own_syn(flow, direction, packet) && !flow.has_received_data(direction) && !flow.is_closed()) {
         flow.tcp[direction].is_started = 0;
       } else {
-        restart_flow(flow, candidate.source_index, packet, candidate.time_ns);
+        flow.ensure_extension().early_segments.push_back(candidate);
+        continue;
       }
     }
     track_packet(flow, candidate.source_index, packet, candidate.origin, candidate.time_ns);
@@ -124,8 +130,11 @@ void FlowTracker::resolve_candidates(Flow& flow, Predicate is_accepted) {
 
 void FlowTracker::add_disputed_segment(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
                                        const PacketOrigin& origin, int64_t time_ns) {
+  if (add_beside_early_segments(flow, source_index, packet, origin, time_ns)) {
+    return;
+  }
   const auto get_verdict = [&](const CandidateSegment& candidate) {
-    return judge_candidate(flow, candidate, flow.get_direction(source_index), packet);
+    return judge_candidate(flow, candidate, flow.get_direction(source_index), packet, time_ns);
   };
   CandidateVerdict verdict = CandidateVerdict::kUndecided;
   for (const CandidateSegment& candidate : flow.ensure_extension().candidates) {
@@ -137,6 +146,9 @@ void FlowTracker::add_disputed_segment(Flow& flow, uint8_t source_index, const D
     resolve_candidates(flow, [&](const CandidateSegment& candidate) {
       return get_verdict(candidate) == CandidateVerdict::kConfirmed || (accepts_each_syn && is_initial_syn(candidate));
     });
+    if (add_beside_early_segments(flow, source_index, packet, origin, time_ns)) {
+      return;
+    }
   }
   const SegmentClass segment_class = classify_segment(flow, flow.get_direction(source_index), packet);
   if (segment_class != SegmentClass::kCurrentConnection) {
@@ -151,9 +163,50 @@ void FlowTracker::add_disputed_segment(Flow& flow, uint8_t source_index, const D
   }
   if (segment_class == SegmentClass::kNewConnection) {
     resolve_candidates(flow, [](const CandidateSegment&) { return false; });
-    restart_flow(flow, source_index, packet, time_ns);
+    flow.ensure_extension().early_segments.push_back(
+        CandidateSegment::copy_packet(packet, source_index, origin, time_ns));
+    return;
   }
   track_packet(flow, source_index, packet, origin, time_ns);
+}
+
+bool FlowTracker::add_beside_early_segments(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
+                                            const PacketOrigin& origin, int64_t time_ns) {
+  while (flow.has_early_segments()) {
+    std::vector<CandidateSegment>& segments = flow.extension->early_segments;
+    const bool is_early = source_index == segments.front().source_index;
+    if (std::abs(time_ns - segments.front().time_ns) >= kCaptureReorderingNs ||
+        segments.size() >= kMaxEarlySegmentCount ||
+        flow.get_extension_bytes() > context_.get_settings().get_max_held_bytes() ||
+        (!is_early && answers_next_connection(flow, segments.front(), packet))) {
+      release_early_segments(flow);
+      continue;
+    }
+    if (is_early) {
+      flow.last_packet_clock_ns = context_.get_clock_ns();
+      segments.push_back(CandidateSegment::copy_packet(packet, source_index, origin, time_ns));
+    } else {
+      track_packet(flow, source_index, packet, origin, time_ns);
+    }
+    return true;
+  }
+  return false;
+}
+
+void FlowTracker::release_early_segments(Flow& flow) {
+  std::vector<CandidateSegment> segments = std::exchange(flow.extension->early_segments, {});
+  const CandidateSegment& first = segments.front();
+  const uint64_t last_packet_clock_ns = flow.last_packet_clock_ns;
+  resolve_candidates(flow, [](const CandidateSegment&) { return false; });
+  restart_flow(flow, first.source_index, first.decode_segment(), first.time_ns);
+  track_packet(flow, first.source_index, first.decode_segment(), first.origin, first.time_ns);
+  auto next = segments.begin() + 1;
+  for (; next != segments.end() && !flow.has_early_segments(); ++next) {
+    add_disputed_segment(flow, next->source_index, next->decode_segment(), next->origin, next->time_ns);
+  }
+  // They belong to yet another connection.
+  std::move(next, segments.end(), std::back_inserter(flow.ensure_extension().early_segments));
+  flow.last_packet_clock_ns = flow.last_update_clock_ns = last_packet_clock_ns;
 }
 
 void FlowTracker::restart_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns) {
@@ -252,9 +305,16 @@ void FlowTracker::emit_flow_end(Flow& flow, FlowEndReason reason) {
 }
 
 void FlowTracker::remove_flow(std::unique_ptr<Flow> flow, FlowEndReason reason) {
-  if (flow->has_candidates()) [[unlikely]] {  // A SYN that nothing contradicts is an attempt to connect.
+  while (flow->has_waiting_segments()) [[unlikely]] {
     const uint64_t last_packet_clock_ns = flow->last_packet_clock_ns;
-    change_flow(*flow, [&] { resolve_candidates(*flow, is_initial_syn); });
+    // A SYN that nothing contradicts is an attempt to connect.
+    const auto is_attempt = [&](const CandidateSegment& candidate) {
+      return is_initial_syn(candidate) &&
+             (flow->is_closed() || flow->counters.last_offset < candidate.origin.last_offset);
+    };
+    change_flow(*flow, [&] {
+      flow->has_early_segments() ? release_early_segments(*flow) : resolve_candidates(*flow, is_attempt);
+    });
     flow->last_packet_clock_ns = last_packet_clock_ns;
   }
   extension_bytes_ -= flow->get_extension_bytes();
@@ -318,6 +378,10 @@ std::unique_ptr<Flow> FlowTracker::pop_timer() {
 
 void FlowTracker::fire_timer() {
   std::unique_ptr<Flow> flow = pop_timer();
+  while (flow->has_early_segments() && context_.get_clock_ns() - flow->last_packet_clock_ns >= kCaptureReorderingNs)
+      [[unlikely]] {
+    change_flow(*flow, [&] { release_early_segments(*flow); });
+  }
   if (get_deadline_ns(*flow) <= context_.get_clock_ns()) {
     remove_flow(std::move(flow), FlowEndReason::kTimeout);
   } else {

@@ -70,6 +70,12 @@ class FlowTracker {
   /// Adds the candidates to a new connection if `is_accepted(candidate)`, or else counts them in the current one.
   template <class Predicate>
   void resolve_candidates(Flow& flow, Predicate is_accepted);
+  /// Handles a TCP segment of a flow with early segments. Returns false, for the caller to add it, after releasing
+  /// them.
+  bool add_beside_early_segments(Flow& flow, uint8_t source_index, const DecodedPacket& packet,
+                                 const PacketOrigin& origin, int64_t time_ns);
+  /// Starts the connection of the early segments.
+  void release_early_segments(Flow& flow);
   /// Ends the connection of `flow`, and starts that of `packet` in its place.
   void restart_flow(Flow& flow, uint8_t source_index, const DecodedPacket& packet, int64_t time_ns);
   void track_packet(Flow& flow, uint8_t source_index, const DecodedPacket& packet, const PacketOrigin& origin,

@@ -25,6 +25,12 @@ bool has_position(const Flow& flow, Direction direction) {
   return flow.tcp[direction].is_started != 0 || flow.tcp[direction].base_sequence != 0;
 }
 
+/// Whether the SYN `packet` starts a direction that lags in the capture, and that the other one has acknowledged.
+bool is_acknowledged_syn(const Flow& flow, Direction direction, const DecodedPacket& packet) {
+  return flow.counters.directions[direction].packet_count == 0 && has_position(flow, direction) &&
+         flow.tcp[direction].base_sequence - get_data_sequence(packet) <= kMaxSequenceDistance;
+}
+
 /// Whether a buffered segment starts at most kMaxSequenceDistance after `distance` from the direction's next byte.
 bool precedes_buffered_segment(const Flow& flow, Direction direction, int64_t distance) {
   if (!flow.out_of_order[direction]) {
@@ -72,47 +78,75 @@ SegmentClass classify_segment(const Flow& flow, Direction direction, const Decod
   }
   const TcpDirection& tcp = flow.tcp[direction];
   const bool has_other_start = tcp.is_started != 0 && tcp.base_sequence != get_data_sequence(packet);
-  if (flow.is_closed() && (flags == kSyn || (has_other_start && !answers_own_syn(flow, direction, packet)))) {
+  if (flow.is_closed() && (flags == kSyn ? !is_acknowledged_syn(flow, direction, packet)
+                                         : has_other_start && !answers_own_syn(flow, direction, packet))) {
     return kNewConnection;
   }
   return has_other_start ? kCandidate : kCurrentConnection;
 }
 
 CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candidate, Direction direction,
-                                 const DecodedPacket& packet) {
+                                 const DecodedPacket& packet, int64_t time_ns) {
   using enum CandidateVerdict;
   const DecodedPacket held = candidate.decode_segment();
   const Direction held_direction = flow.get_direction(candidate.source_index);
   const bool is_reply = direction != held_direction;
+  const bool is_current = classify_segment(flow, direction, packet) == SegmentClass::kCurrentConnection;
+  if (is_reply && !is_current && (packet.tcp_flags & (kSyn | kAck)) == kSyn &&
+      (held.tcp_flags & (kSyn | kAck)) == (kSyn | kAck) && held.acknowledgment_number == get_data_sequence(packet)) {
+    return kConfirmed;
+  }
   if (is_reply ? (packet.tcp_flags & kAck) == 0 : (packet.tcp_flags & kSyn) != 0) {
     return kUndecided;
   }
   const uint32_t number = is_reply ? packet.acknowledgment_number : packet.sequence_number;
   const int64_t distance = static_cast<int32_t>(number - get_data_sequence(held));
   const int64_t deviation = get_deviation(flow, held_direction, number);
-  const bool is_current = classify_segment(flow, direction, packet) == SegmentClass::kCurrentConnection;
   const bool is_syn = (held.tcp_flags & kSyn) != 0;
   if (is_syn && distance >= 0 && std::cmp_less_equal(distance, held.payload.get_size()) &&
       (deviation > 0 || !is_current)) {
     return kConfirmed;
   }
   if (deviation <= kMaxSequenceDistance) {
-    return is_current && (packet.tcp_flags & kSyn) == 0 ? kRejected : kUndecided;
+    const bool may_lag = is_reply && is_syn && std::abs(time_ns - candidate.time_ns) < kCaptureReorderingNs;
+    return is_current && (packet.tcp_flags & kSyn) == 0 && !may_lag ? kRejected : kUndecided;
   }
   // Stray segments come in runs, so only a reply confirms one.
   return std::abs(distance) <= kMaxSequenceDistance && (is_syn || (is_reply && !is_current)) ? kConfirmed : kUndecided;
 }
 
+bool answers_next_connection(const Flow& flow, const CandidateSegment& first, const DecodedPacket& packet) {
+  const Direction leading_direction = flow.get_direction(first.source_index);
+  const bool has_acknowledgment = (packet.tcp_flags & kAck) != 0;
+  const int64_t distance =
+      static_cast<int32_t>(packet.acknowledgment_number - get_data_sequence(first.decode_segment()));
+  // If both connections have the same numbers, the order in the capture decides.
+  if (const Direction direction = get_opposite(leading_direction); (packet.tcp_flags & kSyn) != 0) {
+    return (has_acknowledgment && distance == 0) ||
+           classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection ||
+           !(answers_own_syn(flow, direction, packet) || is_acknowledged_syn(flow, direction, packet));
+  }
+  return has_acknowledgment &&
+         std::abs(distance) <= get_deviation(flow, leading_direction, packet.acknowledgment_number);
+}
+
 /// A SYN fixes the start. Without a SYN, the start is the first segment's, unless that segment was reordered, was a
 /// keep-alive, which is one byte early, or belonged to another connection.
-void choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) {
+bool choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) {
   TcpDirection& tcp = flow.tcp[direction];
   const int64_t distance = get_distance(flow, direction, get_data_sequence(packet));
   const bool is_far = std::abs(distance) > kMaxSequenceDistance;
   const bool has_seen_syn = (flow.counters.directions[direction].tcp_flags & kSyn) != 0;
-  const bool is_better_start = is_far ? tcp.is_confirmed == 0 : packet.payload.get_size() > 0 && distance <= 1;
+  const bool has_payload = packet.payload.get_size() > 0;
+  const bool may_be_keep_alive = !has_seen_syn && (packet.tcp_flags & kFin) == 0 && packet.may_have_padding_only();
+  if (may_be_keep_alive && (has_position(flow, direction) ? distance == -1 : has_payload)) {
+    return false;
+  }
+  const bool is_better_start = is_far        ? tcp.is_confirmed == 0
+                               : has_payload ? distance <= 1
+                                             : distance == 1 && tcp.has_fin == 0;
   if (tcp.is_started != 0 && (has_seen_syn || !is_better_start)) {
-    return;
+    return true;
   }
   if (tcp.is_started == 0 || is_far) {
     tcp.is_confirmed = !is_far && has_position(flow, direction) ? 1 : 0;
@@ -122,6 +156,7 @@ void choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) 
   tcp.shift_claims(distance);
   tcp.is_started = 1;
   tcp.base_sequence = get_data_sequence(packet);
+  return true;
 }
 
 void record_reset(Flow& flow, Direction direction, const DecodedPacket& packet) {

@@ -5,6 +5,9 @@
 
 namespace eagerpipe {
 
+/// A tap with several queues can record one direction later than the other, but not by this much.
+inline constexpr int64_t kCaptureReorderingNs = kSecondNs;
+
 inline uint32_t get_data_sequence(const DecodedPacket& packet) {
   return packet.sequence_number + ((packet.tcp_flags & kSyn) != 0 ? 1 : 0);
 }
@@ -34,10 +37,14 @@ enum class CandidateVerdict : uint8_t { kUndecided, kRejected, kConfirmed };
 
 /// What `packet`, of `direction`, shows about an earlier candidate.
 CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candidate, Direction direction,
-                                 const DecodedPacket& packet);
+                                 const DecodedPacket& packet, int64_t time_ns);
 
-/// Until the direction has data, sets the sequence number of its offset 0.
-void choose_start(Flow& flow, Direction direction, const DecodedPacket& packet);
+/// Whether `packet` belongs to the next connection of `flow`, whose other endpoint has sent `first`, and not to the
+/// current one.
+bool answers_next_connection(const Flow& flow, const CandidateSegment& first, const DecodedPacket& packet);
+
+/// Until the direction has data, sets the sequence number of its offset 0. Returns false if `packet` precedes that.
+bool choose_start(Flow& flow, Direction direction, const DecodedPacket& packet);
 
 /// `packet` has the RST flag.
 void record_reset(Flow& flow, Direction direction, const DecodedPacket& packet);

@@ -7,9 +7,6 @@
 namespace eagerpipe {
 namespace {
 
-/// A tap with several queues can record an acknowledgment before its data, but not by this much.
-constexpr uint64_t kCaptureReorderingNs = kSecondNs;
-
 /// One direction's share of the stream's out-of-order limit.
 constexpr uint64_t kDirectionShareDivisor = 3;
 
@@ -204,7 +201,10 @@ void TcpReassembler::add_segment(Flow& flow, Direction direction, const DecodedP
   }
   TcpDirection& tcp = flow.tcp[direction];
   if (!flow.has_received_data(direction)) {
-    choose_start(flow, direction, packet);
+    if (!choose_start(flow, direction, packet)) {
+      tcp.may_be_padded |= size > 1 ? 1 : 0;
+      return;
+    }
     tcp.has_valid_checksum = tcp.has_valid_checksum != 0 || has_valid_tcp_checksum(packet) ? 1 : 0;
   }
   if (size == 0) {

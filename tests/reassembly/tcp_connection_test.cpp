@@ -1,5 +1,7 @@
 #include "stages/reassembly/tcp_connection.h"
 
+#include <ranges>
+
 #include <gmock/gmock.h>
 
 #include "tests/reassembly/reassembly_report.h"
@@ -149,6 +151,123 @@ TEST(TcpConnection, ReusedPortsOfAnOpenFlowStartANewOne) {
     const auto report = reassemble_frames(frames);
     EXPECT_THAT(describe_flows(report), ElementsAre("ask|reply|0", "ask|reply|0")) << missed_count;
     EXPECT_EQ(report.flows.at(0).counters.directions[kToServer].packet_count, 4);
+  }
+}
+
+/// Moves each frame of `direction` behind the other direction's frames among the next `lag_count`.
+std::vector<std::string> delay_direction(const std::vector<std::string>& frames, Direction direction,
+                                         size_t lag_count) {
+  constexpr size_t kSourceHostOffset = 29;
+  std::multimap<size_t, std::string> frames_by_index;
+  for (size_t index = 0; index < frames.size(); ++index) {
+    const bool is_delayed = frames[index][kSourceHostOffset] == 1 + direction;
+    frames_by_index.emplace(2 * index + (is_delayed ? 2 * lag_count + 1 : 0), frames[index]);
+  }
+  const auto delayed_frames = std::views::values(frames_by_index);
+  return {delayed_frames.begin(), delayed_frames.end()};
+}
+
+TEST(TcpConnection, LaggingDirectionChangesNoConnectionOnReusedPorts) {
+  for (uint64_t seed = 0; seed < 4000; ++seed) {
+    std::mt19937_64 random(seed);
+    std::vector<std::string> frames;
+    std::vector<std::string> descriptions;
+    std::vector<uint64_t> packet_counts;
+    std::array<uint32_t, 2> numbers{};
+    // Initial sequence numbers follow a clock, or are random.
+    const uint32_t max_step = random() % 2 == 0 ? 100'000 : 0xf0000000;
+    for (size_t connection_count = 2 + random() % 2; descriptions.size() < connection_count;) {
+      Connection connection(numbers[kToServer] + 1000 + random() % max_step,
+                            numbers[kToClient] + 1000 + random() % max_step);
+      std::array<std::string, 2> payloads;
+      for (size_t count = 1 + random() % 12; count > 0; --count) {
+        connection.exchange_messages();
+        payloads[kToServer] += "ask";
+        payloads[kToClient] += "reply";
+      }
+      const uint64_t ending = random() % 4;
+      if (ending < 2) {
+        connection.send_segment(static_cast<Direction>(ending), "", random() % 2 == 0 ? kRst : kRst | kAck);
+      } else if (ending == 2) {
+        connection.close_connection();
+      }
+      numbers = connection.next_numbers;
+      frames.insert(frames.end(), connection.frames.begin(), connection.frames.end());
+      descriptions.push_back(payloads[kToServer] + "|" + payloads[kToClient] + "|0");
+      packet_counts.push_back(connection.frames.size());
+    }
+    const auto direction = static_cast<Direction>(random() % 2);
+    const size_t lag_count = random() % frames.size();
+    const auto report = reassemble_frames(delay_direction(frames, direction, lag_count));
+    SCOPED_TRACE(::testing::Message() << "seed " << seed << ", direction " << int{direction} << ", lag " << lag_count);
+    ASSERT_EQ(describe_flows(report), descriptions);
+    for (size_t index = 0; index < packet_counts.size(); ++index) {
+      const auto& [client, server] = report.flows[index].counters.directions;
+      ASSERT_EQ(client.packet_count + server.packet_count, packet_counts[index]) << index;
+    }
+  }
+}
+
+TEST(TcpConnection, EachSegmentOfInterleavedConnectionsCountsOnce) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw_number = [&] { return static_cast<uint32_t>(random() % 3 * 0x50000000 + random() % 3); };
+    PcapBuilder pcap;
+    for (int index = 0; index < 200; ++index) {
+      const uint8_t flags = std::array<uint8_t, 6>{kSyn, kSyn | kAck, kAck, kAck, kFin | kAck, kRst}[random() % 6];
+      const Direction direction = random() % (2 + seed % 30) == 0 ? kToClient : kToServer;
+      const uint32_t sequence_number = draw_number();
+      const uint32_t acknowledgment_number = draw_number();
+      pcap.add(
+          make_tcp_frame(direction, flags, sequence_number, std::string(random() % 2, 'x'), acknowledgment_number));
+      pcap.advance(random() % 40 == 0 ? 1 : 0);
+    }
+    // `reassemble` compares the flows' packets with the capture's, and the output with that after each snapshot.
+    ASSERT_EQ(reassemble(pcap.bytes).packet_count, 200) << seed;
+  }
+}
+
+TEST(TcpConnection, RetryOfARefusedSynMayHaveTheSameNumber) {
+  std::vector<std::string> frames = Connection().exchange_messages().frames;
+  frames.insert(frames.begin(), {frames[0], make_tcp_frame(kToClient, kRst | kAck, 0, "", 1001)});
+  EXPECT_THAT(describe_flows(reassemble_frames(frames)), ElementsAre("||0", "ask|reply|0"));
+}
+
+TEST(TcpConnection, LaggingSynBelongsToAConnectionThatIsAlreadyReset) {
+  const Connection connection = Connection().exchange_messages().send_segment(kToClient, "", kRst | kAck);
+  EXPECT_THAT(describe_flows(reassemble_frames(delay_direction(connection.frames, kToServer, 10))),
+              ElementsAre("ask|reply|0"));
+}
+
+TEST(TcpConnection, UnansweredSynOnReusedPortsHasItsOwnTimeout) {
+  std::vector<std::string> frames = Connection().exchange_messages().close_connection().frames;
+  const size_t pause_index = frames.size() + 1;
+  const Connection second = Connection(0x90000000, 0x20000000).exchange_messages();
+  frames.insert(frames.end(), second.frames.begin(), second.frames.end());
+  const auto report = reassemble_frames(frames, pause_index);
+  EXPECT_THAT(describe_flows(report), ElementsAre("ask|reply|0", "ask|reply|0"));
+  EXPECT_EQ(report.flows.at(0).reason, FlowEndReason::kTcpReuse);
+}
+
+TEST(TcpConnection, KeepAlivesAtTheStartOfACaptureAreNoPayloadOrGap) {
+  // Without a byte, with a zero byte, and with Ethernet padding.
+  for (const size_t size : {0, 1, 6}) {
+    const std::string keep_alive = make_tcp_frame(kToServer, kAck, 99, make_zeros(size), 500);
+    const std::string acknowledgment = make_tcp_frame(kToServer, kAck, 100, "", 500);
+    const std::string reply = make_tcp_frame(kToClient, kAck, 500, "", 100);
+    for (const auto& start : std::vector<std::vector<std::string>>{{keep_alive},
+                                                                   {keep_alive, keep_alive},
+                                                                   {keep_alive, reply},
+                                                                   {reply, keep_alive},
+                                                                   {keep_alive, acknowledgment},
+                                                                   {acknowledgment, keep_alive}}) {
+      for (const std::string payload : {"", "ask"}) {
+        std::vector<std::string> frames = start;
+        frames.push_back(make_tcp_frame(kToServer, kPsh | kFin | kAck, 100, payload, 500));
+        frames.push_back(make_tcp_frame(kToServer, kAck, 101 + payload.size(), "", 501));
+        EXPECT_THAT(describe_flows(reassemble_frames(frames)), ElementsAre(payload + "||0")) << size;
+      }
+    }
   }
 }
 
