@@ -17,4 +17,9 @@ test showed that it lost the server's banner when the client's was its first lin
 **Cost.** Up to 256 bytes of state for each direction with an unconfirmed banner. A login that is typed by hand on an unusual
 port is missed if the capture lacks the greeting.
 
+**Later.** The rule about tags was wrong both ways; see RZ5a and RZ5d.
+
+**No fix is possible** for the typed login without port or greeting. `help me`, then `first login a b`, is also a chat message
+or a text file, byte for byte, and the tests require no event for `web1 login failed: alice`, which has the same syntax.
+
 **Tests.** `LateDetection.TakesNoLineOfOrdinaryTextForALoginOrABanner`. The two tests after it check what must still be found.

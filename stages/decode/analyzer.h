@@ -112,6 +112,8 @@ struct AnalyzerContext {
   const FlowSummary* final_summary = nullptr;
   /// An analyzer that stops can leave the rest of the payload here, for the protocol that it starts.
   ByteView tunneled_payload;
+  /// Set with it if that protocol has logins.
+  AppProtocol tunneled_protocol = AppProtocol::kUnknown;
   /// Whether the caller resumes the payload's last deferred_bytes when the output has space again.
   bool can_defer = false;
   size_t deferred_bytes = 0;

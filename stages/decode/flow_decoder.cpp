@@ -200,7 +200,7 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
     }
   }
   if (detection.protocol == AppProtocol::kUnknown && !is_in_proxy_header && identity.protocol == kTcp) {
-    detection.protocol = pending.detect_in_lines(identity, direction, payload, is_after_loss);
+    detection.protocol = pending.detect_in_lines(identity, direction, payload, is_after_loss, context.time_ns);
     start = detection.protocol == AppProtocol::kUnknown ? start : ByteView(prefix);
   }
 
@@ -210,6 +210,10 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
                               pending.ssh_banners[other_direction] + pending.partial_lines[other_direction]);
     }
     start_analyzer(detection, direction);
+    if (pending.login_detector.emit_earlier_login(detection.protocol, context)) {
+      stop_analyzer(context);
+      return;
+    }
     replay_start(pending, direction, start, payload.size(), context);
   } else if (identity.protocol == kTcp) {
     // A prefix has only its first segment's time, which is wrong for a message that starts in a later segment.
@@ -352,10 +356,8 @@ void FlowDecoder::switch_analyzer(Direction direction, ByteView payload, bool is
     }
   } else if (is_tunneled && starts_with_ssh_banner(payload)) {
     set_analyzer<SshAnalyzer>();
-  } else if (const AppProtocol protocol =
-                 is_tunneled ? detect_unconfirmed_login_protocol(to_text(payload)) : AppProtocol::kUnknown;
-             protocol != AppProtocol::kUnknown) {
-    set_analyzer<LoginAnalyzer>().set_tunneled_protocol(protocol);
+  } else if (is_tunneled && context.tunneled_protocol != AppProtocol::kUnknown) {
+    set_analyzer<LoginAnalyzer>().set_tunneled_protocol(std::exchange(context.tunneled_protocol, {}));
   } else if (starts_with_client_hello(payload) && accepts_tls(direction)) {
     start_tls_analyzer(direction, context);
   }

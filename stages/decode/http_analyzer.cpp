@@ -1,6 +1,5 @@
 #include "stages/decode/http_analyzer.h"
 
-#include "stages/decode/login_analyzer.h"
 #include "stages/decode/ssh_analyzer.h"
 #include "stages/decode/tls_analyzer.h"
 #include "stages/events/text.h"
@@ -139,16 +138,25 @@ bool HttpAnalyzer::accepts_tls(Direction direction) const {
   return sides_[direction].phase == Phase::kStartLine && (direction == kToServer || has_connect_request_);
 }
 
-bool HttpAnalyzer::starts_tunneled_protocol(Direction direction, std::string_view input,
-                                            const FlowDescription& flow) const {
-  const bool is_ssh = starts_with_ssh_banner(to_bytes(input));
-  if (sides_[direction].can_start_message && (is_ssh || starts_with_client_hello(to_bytes(input)))) {
+bool HttpAnalyzer::starts_tunneled_protocol(Direction direction, std::string_view input, AnalyzerContext& context) {
+  // After a loss, a line may be part of a body.
+  const bool is_complete = (context.flow.flags & FlowDescription::kHasLostSegment) == 0;
+  const bool can_start_message = sides_[direction].can_start_message;
+  if (has_connect_request_ && (((can_start_message || is_complete) && starts_with_ssh_banner(to_bytes(input))) ||
+                               (can_start_message && starts_with_client_hello(to_bytes(input))))) {
     return true;
   }
-  // After a loss, a line may be part of a body. A flow has one login event.
-  return (flow.flags & FlowDescription::kHasLostSegment) == 0 &&
-         (is_ssh ||
-          (direction == kToServer && !has_reported_login_ && detect_login_protocol(input) != AppProtocol::kUnknown));
+  // A flow has one login event. The server's greeting can be captured before the CONNECT request.
+  if (!is_complete || has_reported_login_ ||
+      !(has_connect_request_ || (direction == kToClient && matcher_.has_waiting_response()))) {
+    return false;
+  }
+  const size_t line_bytes = input.find('\n') + 1;
+  const AppProtocol protocol = login_detector_.add_line(direction, input.substr(0, line_bytes),
+                                                        get_line_protocol(tunnel_port_), context.time_ns);
+  has_reported_login_ = login_detector_.emit_earlier_login(protocol, context);
+  context.tunneled_protocol = has_reported_login_ ? AppProtocol::kUnknown : protocol;
+  return context.tunneled_protocol != AppProtocol::kUnknown;
 }
 
 bool HttpAnalyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context) {
@@ -226,8 +234,7 @@ size_t HttpAnalyzer::get_buffered_bytes() const {
 
 bool HttpAnalyzer::read_start_line(Direction direction, std::string_view& input, AnalyzerContext& context) {
   Side& side = sides_[direction];
-  if (has_connect_request_ && side.lines.get_partial_line().empty() &&
-      starts_tunneled_protocol(direction, input, context.flow)) {
+  if (side.lines.get_partial_line().empty() && starts_tunneled_protocol(direction, input, context)) {
     return false;
   }
   if (side.lines.get_partial_line().empty() && side.can_start_message) {
@@ -367,7 +374,12 @@ bool HttpAnalyzer::begin_request(std::string_view line, AnalyzerContext& context
   side.phase = Phase::kHeaders;
   side.framing = Framing::kUnspecified;
   awaits_continue_ = false;
-  has_connect_request_ |= equals_ignoring_case(request_line->method, "CONNECT");
+  if (equals_ignoring_case(request_line->method, "CONNECT")) {
+    has_connect_request_ = true;
+    const std::string_view port = request_line->url.substr(request_line->url.rfind(':') + 1);
+    tunnel_port_ = parse_integer<uint16_t>(port).value_or(0);
+    login_detector_ = {.greeting_protocol = login_detector_.greeting_protocol};
+  }
   if (request_line->version == kSimpleHttpVersion) {
     end_request_head(context);
   }

@@ -7,6 +7,7 @@
 #include "stages/decode/http2_analyzer.h"
 #include "stages/decode/http_matcher.h"
 #include "stages/decode/line_reader.h"
+#include "stages/decode/login_detector.h"
 
 namespace eagerpipe {
 
@@ -43,7 +44,8 @@ class HttpAnalyzer : public AnalyzerDefaults {
       sides_[kToServer].message.serialize_version3(archive);
     }
     if (version >= 5) {
-      archive(sides_[kToServer].message.follows_omitted_body, sides_[kToClient].message.follows_omitted_body);
+      archive(sides_[kToServer].message.follows_omitted_body, sides_[kToClient].message.follows_omitted_body,
+              login_detector_, tunnel_port_);
     }
   }
 
@@ -103,7 +105,7 @@ class HttpAnalyzer : public AnalyzerDefaults {
   void read_chunk_line(Direction direction, std::string_view& input, AnalyzerContext& context);
 
   /// Whether `input`, at the start of a line, is another protocol inside a CONNECT tunnel.
-  bool starts_tunneled_protocol(Direction direction, std::string_view input, const FlowDescription& flow) const;
+  bool starts_tunneled_protocol(Direction direction, std::string_view input, AnalyzerContext& context);
   /// Records what precedes the client's current segment, which applies to a request that starts it.
   void begin_client_segment(AnalyzerContext& context);
   /// Notes bytes that are no part of a message.
@@ -127,6 +129,9 @@ class HttpAnalyzer : public AnalyzerDefaults {
   HttpMatcher matcher_;
   /// Null until a direction continues with HTTP/2.
   std::unique_ptr<Http2Analyzer> http2_;
+  /// For the lines of a CONNECT tunnel, whose target has `tunnel_port_`.
+  LoginDetector login_detector_;
+  uint16_t tunnel_port_ = 0;
   /// Where the first interim response since the last final one starts.
   int64_t interim_sequence_number_ = TcpPositionRecord::kUnknown;
   /// Of the client's last segment.

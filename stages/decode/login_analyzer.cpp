@@ -3,75 +3,6 @@
 #include "stages/events/text.h"
 
 namespace eagerpipe {
-namespace {
-
-std::string_view take_word(std::string_view& line) {
-  const std::string_view word = line.substr(0, line.find(' '));
-  line.remove_prefix(std::min(word.size() + 1, line.size()));
-  return word;
-}
-
-bool is_one_of(std::string_view word, std::initializer_list<std::string_view> candidates) {
-  return std::ranges::any_of(candidates,
-                             [&](std::string_view candidate) { return equals_ignoring_case(word, candidate); });
-}
-
-}  // namespace
-
-AppProtocol detect_login_protocol(std::string_view text) {
-  using enum AppProtocol;
-  if (text.find('\n') == std::string_view::npos) {
-    return kUnknown;
-  }
-  std::string_view rest = text.substr(0, text.find_first_of("\r\n"));
-  const std::string_view first = take_word(rest);
-  const std::string_view second = take_word(rest);
-  if ((is_one_of(first, {"EHLO", "HELO"}) && !second.empty() && rest.empty()) ||
-      (is_one_of(first, {"AUTH"}) && is_one_of(second, {"PLAIN", "LOGIN"}))) {
-    return kSmtp;
-  }
-  // IRC's USER has four arguments.
-  if ((is_one_of(first, {"USER"}) && !second.empty() && rest.empty()) ||
-      (is_one_of(first, {"FEAT", "SYST"}) && second.empty()) ||
-      (is_one_of(first, {"OPTS"}) && is_one_of(second, {"UTF8"}))) {
-    return kFtp;
-  }
-  if (is_one_of(first, {"CAPA"}) && second.empty()) {
-    return kPop3;
-  }
-  const bool has_tag = !first.empty() && first.find_first_of(":*+\"(){%") == std::string_view::npos;
-  const bool has_two_arguments = std::ranges::count(rest, ' ') == 1 || rest.ends_with('"') || rest.ends_with('}');
-  const bool is_imap_command = (is_one_of(second, {"CAPABILITY"}) && rest.empty()) ||
-                               (is_one_of(second, {"LOGIN"}) && has_two_arguments) ||
-                               (is_one_of(second, {"AUTHENTICATE"}) && is_one_of(take_word(rest), {"PLAIN", "LOGIN"}));
-  return has_tag && is_imap_command ? kImap : kUnknown;
-}
-
-AppProtocol detect_unconfirmed_login_protocol(std::string_view text) {
-  const AppProtocol protocol = detect_login_protocol(text);
-  std::string_view line = text.substr(0, text.find('\n'));
-  if (protocol == AppProtocol::kUnknown || !line.ends_with('\r')) {
-    return AppProtocol::kUnknown;
-  }
-  const std::string_view tag = take_word(line);
-  const bool is_word = tag.size() > 2 && tag.find_first_of("0123456789") == std::string_view::npos;
-  const bool is_log_field = tag.find_first_of("-/[<=") != std::string_view::npos || std::ranges::count(tag, '.') > 1;
-  return protocol == AppProtocol::kImap && (is_word || is_log_field) ? AppProtocol::kUnknown : protocol;
-}
-
-bool is_setup_command(std::string_view line) {
-  return is_one_of(take_word(line), {"AUTH", "CLNT", "HELP", "HOST", "LANG", "NOOP", "OPTS", "STLS"}) ||
-         is_one_of(take_word(line), {"AUTHENTICATE", "ID", "NOOP", "STARTTLS"});
-}
-
-AppProtocol detect_greeting_protocol(std::string_view line) {
-  using enum AppProtocol;
-  const std::string_view first = take_word(line);
-  if (first == "220" || first.starts_with("220-")) {
-    return kFtp;
-  }
-  return first == "+OK" ? kPop3 : first == "*" && is_one_of(take_word(line), {"OK"}) ? kImap : kUnknown;
-}
 
 bool LoginAnalyzer::process(Direction direction, ByteView payload, AnalyzerContext& context) {
   for (std::string_view input = to_text(payload); !input.empty();) {
@@ -149,7 +80,8 @@ bool LoginAnalyzer::process_command(std::string_view line, AnalyzerContext& cont
   const bool is_sasl = is_one_of(command, {"AUTH", "AUTHENTICATE"});
   if (is_one_of(command, {"USER"})) {
     is_anonymous_ = protocol == AppProtocol::kFtp && is_one_of(argument, {"anonymous", "ftp"});
-  } else if (is_one_of(command, {"PASS", "LOGIN"}) && !argument.empty() && !is_anonymous_) {
+  } else if (is_one_of(command, {protocol == AppProtocol::kImap ? "LOGIN" : "PASS"}) && !argument.empty() &&
+             !is_anonymous_) {
     context.emit_login("password", context.time_ns);
     return false;
   } else if (is_sasl && is_one_of(argument, {"PLAIN"})) {

@@ -5,19 +5,6 @@
 
 namespace eagerpipe {
 
-/// Returns FTP, POP3, IMAP or SMTP if `text` starts with a whole line that its clients send at or before a login.
-AppProtocol detect_login_protocol(std::string_view text);
-
-/// Like detect_login_protocol, for a line that neither a port nor a greeting confirms. It must be written as programs
-/// write commands: with CRLF, and with a generated IMAP tag.
-AppProtocol detect_unconfirmed_login_protocol(std::string_view text);
-
-/// Whether `line` is a command that can precede a login, but identifies no protocol.
-bool is_setup_command(std::string_view line);
-
-/// Returns the protocol whose servers greet with `line`. It is FTP for SMTP, which has the same greeting.
-AppProtocol detect_greeting_protocol(std::string_view line);
-
 /// Emits a `login` event for the first FTP, POP3, IMAP or SMTP command that sends a password in the clear. The event
 /// never has the password.
 class LoginAnalyzer : public AnalyzerDefaults {

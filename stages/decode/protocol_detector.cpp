@@ -3,7 +3,6 @@
 #include "stages/decode/dns_message.h"
 #include "stages/decode/dtls_analyzer.h"
 #include "stages/decode/http2_analyzer.h"
-#include "stages/decode/login_analyzer.h"
 #include "stages/decode/ssh_analyzer.h"
 #include "stages/decode/tls_analyzer.h"
 #include "stages/decode/wire_reader.h"
@@ -120,14 +119,6 @@ AppProtocol match_first_line(std::string_view text) {
     return kFtp;
   }
   return kUnknown;
-}
-
-/// The protocol with line detection whose usual port is `port`.
-AppProtocol get_line_protocol(uint16_t port) {
-  constexpr std::array<std::pair<uint16_t, AppProtocol>, 6> kPorts{
-      {{21, kFtp}, {22, kSsh}, {25, kSmtp}, {110, kPop3}, {143, kImap}, {587, kSmtp}}};
-  const auto* const match = std::ranges::find(kPorts, port, &std::pair<uint16_t, AppProtocol>::first);
-  return match == kPorts.end() ? kUnknown : match->second;
 }
 
 /// A SOCKS proxy can send its reply and the server's first bytes in one segment.
@@ -277,27 +268,17 @@ bool has_line_detection(AppProtocol protocol) {
 
 bool PendingDetection::confirm_ssh_banner(Direction direction, std::string_view line, AppProtocol port_protocol) {
   ssh_banners[direction].clear();
+  const bool follows_text = has_text[direction];
+  has_text[direction] |= line.find_first_not_of("\r\n") != std::string_view::npos;
   if (!starts_with_ssh_banner(to_bytes(line))) {
     return false;
   }
   ssh_banners[direction].assign(line.substr(0, kMaxPartialLineBytes)).back() = '\n';
-  return port_protocol == kSsh || !has_other_text[direction] || !ssh_banners[direction ^ 1].empty();
-}
-
-AppProtocol PendingDetection::detect_command(std::string_view line, AppProtocol port_protocol) const {
-  const AppProtocol protocol = detect_login_protocol(line);
-  // POP3 shares USER with FTP, and AUTH with SMTP.
-  if ((protocol == kFtp || protocol == kSmtp) && (port_protocol == kPop3 || greeting_protocol == kPop3)) {
-    return kPop3;
-  }
-  if (protocol == port_protocol || (protocol == kSmtp ? kFtp : protocol) == greeting_protocol) {
-    return protocol;
-  }
-  return has_other_text[kToServer] ? kUnknown : detect_unconfirmed_login_protocol(line);
+  return port_protocol == kSsh || !follows_text || !ssh_banners[direction ^ 1].empty();
 }
 
 AppProtocol PendingDetection::detect_in_lines(const FlowIdentity& flow, Direction direction, ByteView payload,
-                                              bool is_after_loss) {
+                                              bool is_after_loss, int64_t time_ns) {
   const AppProtocol port_protocol = get_line_protocol(flow.server_port);
   if (is_after_loss && port_protocol == kUnknown) {
     return kUnknown;
@@ -318,17 +299,12 @@ AppProtocol PendingDetection::detect_in_lines(const FlowIdentity& flow, Directio
       break;
     }
     const std::string_view line = text.substr(0, end + 1);
-    const AppProtocol protocol = confirm_ssh_banner(direction, line, port_protocol) ? kSsh
-                                 : direction == kToServer ? detect_command(line, port_protocol)
-                                                          : kUnknown;
+    const AppProtocol protocol = confirm_ssh_banner(direction, line, port_protocol)
+                                     ? kSsh
+                                     : login_detector.add_line(direction, line, port_protocol, time_ns);
     if (protocol != kUnknown && (!is_after_loss || protocol == port_protocol)) {
       restart_at_line(direction, text);
       return protocol;
-    }
-    const std::string_view content = line.substr(0, line.find_last_not_of("\r\n") + 1);
-    has_other_text[direction] |= !content.empty() && !is_setup_command(content);
-    if (direction == kToClient && greeting_protocol == kUnknown) {
-      greeting_protocol = detect_greeting_protocol(content);
     }
     text.remove_prefix(line.size());
   }

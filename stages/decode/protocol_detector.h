@@ -4,7 +4,7 @@
 
 #include <cereal/types/array.hpp>
 
-#include "stages/decode/analyzer.h"
+#include "stages/decode/login_detector.h"
 
 namespace eagerpipe {
 
@@ -39,21 +39,20 @@ struct PendingDetection : AnalyzerDefaults {
   std::array<Loss, 2> losses{};
   /// The text without a line end at the end of each direction.
   std::array<std::string, 2> partial_lines;
-  /// A direction has had a line that is no command, so its later lines may belong to a text file or a log.
-  std::array<bool, 2> has_other_text{};
+  /// A direction has had a line, so a later SSH banner may belong to a text file or a log.
+  std::array<bool, 2> has_text{};
   /// A direction's last line, if that is an SSH banner that nothing has confirmed yet.
   std::array<std::string, 2> ssh_banners;
-  /// See detect_greeting_protocol.
-  AppProtocol greeting_protocol = AppProtocol::kUnknown;
+  LoginDetector login_detector;
 
   /// Detects SSH or a protocol with logins at any line of the text that starts the TCP segment `payload`. The
   /// direction's prefix is then the bytes from that line on. After a loss a line may be part of a body, so the server's
   /// port must confirm it. After other text, the port or the peer must.
-  AppProtocol detect_in_lines(const FlowIdentity& flow, Direction direction, ByteView payload, bool is_after_loss);
+  AppProtocol detect_in_lines(const FlowIdentity& flow, Direction direction, ByteView payload, bool is_after_loss,
+                              int64_t time_ns);
 
-  /// Both take a `line` with its line end. `port_protocol` is the one that is usual on the server's port.
+  /// `line` has its line end. `port_protocol` is the one that is usual on the server's port.
   bool confirm_ssh_banner(Direction direction, std::string_view line, AppProtocol port_protocol);
-  AppProtocol detect_command(std::string_view line, AppProtocol port_protocol) const;
 
   void restart_at_line(Direction direction, std::string_view text) {
     prefixes[direction].assign(text.begin(), text.end());
@@ -89,9 +88,10 @@ struct PendingDetection : AnalyzerDefaults {
       archive(losses, prefix_times_ns, prefix_acknowledgments);
     }
     if (version >= 5) {
-      archive(partial_lines, has_other_text[0], has_other_text[1], ssh_banners, greeting_protocol);
+      archive(partial_lines, has_text[0], has_text[1], ssh_banners, login_detector);
     } else {
-      has_other_text = is_past_start;
+      has_text = is_past_start;
+      login_detector.has_other_text = is_past_start[kToServer];
       std::ranges::transform(prefixes, partial_lines.begin(),
                              [](ByteView prefix) { return to_text(prefix).substr(to_text(prefix).rfind('\n') + 1); });
     }

@@ -16,6 +16,18 @@ constexpr bool equals_ignoring_case(std::string_view left, std::string_view righ
   return std::ranges::equal(left, right, {}, to_lowercase, to_lowercase);
 }
 
+constexpr bool is_one_of(std::string_view word, std::initializer_list<std::string_view> candidates) {
+  return std::ranges::any_of(candidates,
+                             [&](std::string_view candidate) { return equals_ignoring_case(word, candidate); });
+}
+
+/// Removes the text up to the first space, and that space, from `line`, and returns the text.
+constexpr std::string_view take_word(std::string_view& line) {
+  const std::string_view word = line.substr(0, line.find(' '));
+  line.remove_prefix(std::min(word.size() + 1, line.size()));
+  return word;
+}
+
 constexpr bool starts_with_ignoring_case(std::string_view text, std::string_view prefix) {
   return equals_ignoring_case(text.substr(0, prefix.size()), prefix);
 }

@@ -38,6 +38,10 @@ TEST(LateDetection, TakesNoLineOfOrdinaryTextForALoginOrABanner) {
            {">Server started\r\n", ">User login failed: alice\r\n"},
            {">Admin login failed: alice\r\n"},
            {">web1 login failed: alice\n"},
+           {">web1 login failed: alice\r\n", ">web2 login failed: bob\r\n", "<OK\r\n"},
+           {">db LOGIN ok \"alice\"\r\n", ">db LOGOUT\r\n"},
+           {">missing capability\r\n", ">Server started\r\n", ">web1 login failed: alice\r\n"},
+           {">auth login failed for alice\r\n"},
            {">Transcript\r\nEHLO a\r\nAUTH LOGIN\r\na1 LOGIN a b\r\n"},
            {"<220 Ready\r\n", ">Admin login failed: alice\r\n"},
            {"<Banners\r\nSSH-2.0-First\r\nSSH-2.0-Second\r\nend\r\n", ">Thanks\r\n"}}) {
@@ -45,9 +49,39 @@ TEST(LateDetection, TakesNoLineOfOrdinaryTextForALoginOrABanner) {
     EXPECT_EQ(collect_values(events, "flow", "/app_proto"), R"(["failed"])"_json) << messages[0];
     EXPECT_TRUE(select_events(events, "alert").empty()) << messages[0];
   }
-  EXPECT_TRUE(list_logins(3128, {">" + make_request("CONNECT a.test:514"), "<" + make_response(200, ""),
-                                 ">Admin login failed: alice\r\n"})
-                  .empty());
+  for (const std::string name : {"Admin", "web1"}) {
+    EXPECT_TRUE(list_logins(3128, {">" + make_request("CONNECT a.test:514"), "<" + make_response(200, ""),
+                                   ">" + name + " login failed: alice\r\n"})
+                    .empty());
+  }
+  EXPECT_TRUE(list_logins(4444, {">User alice has connected\r\nLogin failed\r\n"}).empty());
+}
+
+TEST(LateDetection, ReportsAnImapLoginAtItsOwnTimeOnceALaterLineConfirmsIt) {
+  for (const std::string confirmation : {">efgh SELECT INBOX\r\n", "<* OK Ready\r\n", "<Notice\r\n* OK\r\n"}) {
+    const auto segments = make_segments({">abcd LOGIN a b\r\n", confirmation, ">ijkl LOGIN a c\r\n"});
+    const Events events = decode_flow(make_identity(kTcp, 4444), segments);
+    const Events expected = decode_flow(make_identity(kTcp, 143), segments);
+    ASSERT_EQ(select_events(events, "login").size(), 1U) << confirmation;
+    EXPECT_EQ(collect_values(events, "login", "/timestamp"), collect_values(expected, "login", "/timestamp"));
+    EXPECT_EQ(collect_values(events, "flow", "/app_proto"), R"(["imap"])"_json);
+  }
+}
+
+TEST(LateDetection, FindsALoginInsideConnectIfTheTargetPortOrTheGreetingConfirmsIt) {
+  const std::string request = ">" + make_request("CONNECT a.test:4444");
+  const std::string response = "<" + make_response(200, "");
+  for (const auto& messages : std::vector<std::vector<std::string>>{
+           {">" + make_request("CONNECT a.test:143"), ">abcd LOGIN a b\r\n"},
+           {request, response, "<* OK Ready\r\n", ">abcd LOGIN a b\r\n", ">efgh LOGIN a c\r\n"},
+           {response, "<* OK Ready\r\n", request, ">abcd LOGIN a b\r\n"},
+           {request, ">abcd LOGIN a b\r\n", response, "<* OK Ready\r\n", ">efgh LOGIN a c\r\n"},
+           {request, ">abcd CAPABILITY\r\n", ">efgh LOGIN a b\r\n"},
+           {request, response, "<* OK Ready\r\n", ">help me\n", ">first login a b\n"},
+           {request, response, "<220 Ready\r\n", ">user a\n", ">pass b\n"}}) {
+    EXPECT_EQ(select_events(decode_flow(make_identity(kTcp, 3128), make_segments(messages)), "login").size(), 1U)
+        << nlohmann::json(messages);
+  }
 }
 
 TEST(LateDetection, FindsALoginAfterOtherTextIfThePortOrTheGreetingConfirmsIt) {
