@@ -253,8 +253,12 @@ class HealthChecker {
   }
 
   void check_shards(const std::string& name, const json& status) {
+    std::set<json> reported_limits;
     for (const json& shard : status["shards"]) {
       for (const json& limit : shard["transport"].value("reached_limits", json())) {
+        if (!reported_limits.insert(limit).second) {
+          continue;
+        }
         const std::string tenant = limit["tenant"];
         health_.warnings.push_back(fmt::format("node {} refuses or closes links of {}, which has {}", name,
                                                tenant.empty() ? "the administrator" : "tenant " + tenant,

@@ -1,6 +1,7 @@
 #include "transport/tenant_accounts.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -32,6 +33,18 @@ size_t subtract_or_zero(size_t minuend, size_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
 }
 
+std::shared_ptr<std::atomic<size_t>> get_process_connection_count(const std::string& tenant) {
+  static std::mutex mutex;
+  static std::map<std::string, std::shared_ptr<std::atomic<size_t>>> counts;
+  const std::lock_guard lock(mutex);
+  const auto [entry, is_new] = counts.try_emplace(tenant, std::make_shared<std::atomic<size_t>>());
+  std::shared_ptr<std::atomic<size_t>> count = entry->second;
+  if (is_new) {
+    std::erase_if(counts, [](const auto& other) { return other.second.use_count() == 1; });
+  }
+  return count;
+}
+
 }  // namespace
 
 size_t get_reserved_descriptor_count(DescriptorUsage descriptors) {
@@ -42,11 +55,12 @@ TenantAccount::TenantAccount(EventLoop& loop, std::string tenant, Usage& total_u
     : loop_(loop),
       tenant_(std::move(tenant)),
       total_usage_(total_usage),
+      process_connection_count_(get_process_connection_count(tenant_)),
       request_task_(
           loop, [this] { resume_requests(); }, Task::Phase::kFlush) {}
 
 bool TenantAccount::can_add_connection(DescriptorUsage descriptors) const {
-  return descriptors.used_count + get_usage(Resource::kConnections) / 16 <
+  return descriptors.used_count + *process_connection_count_ / 16 <
          descriptors.limit - get_reserved_descriptor_count(descriptors);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -54,12 +55,22 @@ class TenantAccount {
 
   size_t get_usage(Resource resource) const { return usage_[static_cast<size_t>(resource)]; }
   size_t get_total_usage(Resource resource) const { return total_usage_[static_cast<size_t>(resource)]; }
+  /// `change` is modulo 2^64.
+  void add_usage(Resource resource, size_t change) {
+    usage_[static_cast<size_t>(resource)] += change;
+    total_usage_[static_cast<size_t>(resource)] += change;
+    if (resource == Resource::kConnections) {
+      *process_connection_count_ += change;
+    }
+  }
   void resume_requests();
 
   EventLoop& loop_;
   std::string tenant_;
   Usage usage_{};
   Usage& total_usage_;
+  /// The tenant's connections to all shards, which share the descriptors of the process.
+  std::shared_ptr<std::atomic<size_t>> process_connection_count_;
   std::map<Resource, TimePoint> report_end_times_;
   size_t request_cost_ = 0;
   /// When the previous request of this iteration began.
@@ -80,8 +91,7 @@ class ResourceCharge {
   size_t get_amount() const { return amount_; }
   void set_amount(size_t amount) {
     if (account_ != nullptr) {
-      account_->usage_[static_cast<size_t>(resource_)] += amount - amount_;
-      account_->total_usage_[static_cast<size_t>(resource_)] += amount - amount_;
+      account_->add_usage(resource_, amount - amount_);
     }
     amount_ = amount;
   }
