@@ -24,7 +24,8 @@ TEST(TenantAccounts, ConnectionsOfAllShardsCountAgainstOneLimit) {
     }
   }
   EXPECT_NEAR(descriptors.used_count, 3072.0 * 16 / 17, 1);
-  EXPECT_TRUE(shards[0].get_account({.kind = CredentialKind::kTap, .tenant = "second"})->can_add_connection(descriptors));
+  EXPECT_TRUE(
+      shards[0].get_account({.kind = CredentialKind::kTap, .tenant = "second"})->can_add_connection(descriptors));
 
   charges.pop_front();
   EXPECT_TRUE(shards[3].get_account(first)->can_add_connection(descriptors));
