@@ -301,21 +301,33 @@ void RouteController::review_lag() {
 }
 
 void RouteController::handle_move_request(const MoveRequest& request) {
+  // A checkpoint would have to wait for the sink too, so a stream that must leave its hop replays instead.
+  if (is_waiting_for_sink_ && request.is_sandbox_needed) {
+    return transition_with_deadline(kBackoff, kLoadControl.move_cooldown);
+  }
+  if (is_waiting_for_sink_ && can_drain(request.shard)) {
+    add_suspect(request.shard);
+    return restart_route();
+  }
   if (state_ != kReplaying && state_ != kStreaming) {
     return;
   }
   NodeSelector& selector = ingress_.get_selector();
   if (request.is_state_full && selector.is_pipeline_full()) {
     is_suspended_ = true;
-  } else if (request.is_sandbox_needed && is_waiting_for_sink_) {
-    // A checkpoint would have to wait for the sink too.
-    transition_with_deadline(kBackoff, kLoadControl.move_cooldown);
   } else if (request.is_state_full || request.is_sandbox_needed ||
              selector.has_move_target(request.shard, stream_.get_demand())) {
     move_request_ = request;
     begin_move();
     advance();
   }
+}
+
+bool RouteController::can_drain(ShardId hop) const {
+  // The hop's map may be newer, and have more nodes.
+  const ClusterMap& map = ingress_.get_context().map.get();
+  return hop.node < map.nodes.size() && map.nodes[hop.node].state == NodeState::kDraining &&
+         map.has_replacements(hop.node);
 }
 
 void RouteController::advance() {

@@ -92,6 +92,8 @@ class RouteController {
   /// Asks for another first hop if the stream's backlog does not shrink.
   void review_lag();
   void finish_move();
+  /// The node of `hop` is draining, and another can take over.
+  bool can_drain(ShardId hop) const;
 
   bool has_old_pipeline() const;
   /// Only after a recovery. No stage can run the stream, so its route only asks the sink for its position.
