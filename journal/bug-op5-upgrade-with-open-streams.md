@@ -19,8 +19,8 @@ checkpoint, because that is each stream under load. (2) Releasing held packets a
 difference of one release. (3) Refusing only if compared results are deleted: ingress has the checkpoint and the sink
 has the results, so no node can tell before the cluster runs, and by then the earlier release cannot read the data. That
 case stays open: if a consumer has committed the results and the old sink has deleted them, the stream gets an `error`
-event that says so (`EventOfADeletedResultIsNotRepeated` is expected to fail). A flow that the old code ended and the
-new code continues with more packets gets a second `flow` event, because suppressing it would drop those packets.
+event that says so (`EventOfADeletedResultIsNotRepeated` is expected to fail). RZ6 has the flows that the two
+releases end at different packets.
 
 **Cost:** One more checkpoint and route per open stream at the upgrade. A sink stream entry grows by about 55 bytes. A
 stream with an unmatched stored event has its lines scanned until it ends.

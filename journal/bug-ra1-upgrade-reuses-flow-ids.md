@@ -15,11 +15,13 @@ reaches. The pairs are in the checkpoint until their flows end; equal ones are d
 **Rejected without building.** Skipping serial numbers when an old snapshot loads misses streams without a checkpoint, and
 gives each open flow two identifiers. Adding an offset to all later flows would make the sink edit the stream forever.
 
-**Limits.** A flow whose stored event the new code writes only later can have another identifier in the events before that one.
-Plugins and rules see the untranslated identifier.
+**Second fix.** Pairing by matched events alone gave a flow two identifiers if the new code wrote its stored event only later. A
+flow without a pair now takes the identifier of a stored flow with its endpoints, VLAN and tunnel that has no pair and has not ended.
+
+**Limits.** Plugins and rules see the untranslated identifier.
 
 **Cost.** About 33 bytes of checkpoint for each renumbered flow. The sink scans the stream's lines while it has one, or a stored
 flow that the replay lacks. Speed was not measured.
 
 **Tests.** `ReplayComparisonTest.EachFlowKeepsOneIdentifierIfTheReplayNumbersThemDifferently`,
-`EventReconcilerTest.SnapshotHasAFlowIdentifierUntilItsFlowEnds`.
+`FlowWhoseStoredEventIsReplayedLaterKeepsOneIdentifier`, `EventReconcilerTest.SnapshotHasAFlowIdentifierUntilItsFlowEnds`.

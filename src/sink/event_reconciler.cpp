@@ -9,11 +9,29 @@
 #include "protocol/event_lines.h"
 
 namespace eagerpipe {
+namespace {
+
+/// 0 if `text` is no time.
+int64_t parse_time_us(std::string_view text) {
+  absl::Time time;
+  return absl::ParseTime("%Y-%m-%dT%H:%M:%E*S%z", std::string(text), &time, nullptr) ? absl::ToUnixMicros(time) : 0;
+}
+
+uint64_t hash_network(std::string_view line) {
+  uint64_t hash = 0;
+  for (const std::string_view prefix : {R"("vlan":[)", R"("encapsulation":{)"}) {
+    const std::string_view rest = line.substr(std::min(line.find(prefix), line.size()));
+    hash = XXH3_64bits_withSeed(rest.data(), std::min(rest.find_first_of("]}"), rest.size()), hash);
+  }
+  return hash;
+}
+
+}  // namespace
 
 EventReconciler::EventReconciler(ByteView snapshot) {
   if (!snapshot.empty()) {
     std::vector<EventKey> keys;
-    ByteReader{snapshot}(keys, missing_lines_, deleted_result_count_, flow_ids_);
+    ByteReader{snapshot}(keys, missing_lines_, deleted_result_count_, flow_ids_, counted_packets_);
     stored_events_.insert(keys.begin(), keys.end());
   }
 }
@@ -21,7 +39,7 @@ EventReconciler::EventReconciler(ByteView snapshot) {
 Bytes EventReconciler::write_snapshot() const {
   return is_empty() ? Bytes()
                     : encode(std::vector(stored_events_.begin(), stored_events_.end()), missing_lines_,
-                             deleted_result_count_, flow_ids_);
+                             deleted_result_count_, flow_ids_, counted_packets_);
 }
 
 std::optional<EventReconciler::Event> EventReconciler::parse_event(std::string_view line) {
@@ -45,25 +63,36 @@ std::optional<EventReconciler::Event> EventReconciler::parse_event(std::string_v
         find_string_field(object, R"("url":")"), find_string_field(object, R"("event":")")}) {
     key.identity = XXH3_64bits_withSeed(part.data(), part.size(), key.identity);
   }
-  if (absl::Time time;
-      key.position == 0 &&
-      absl::ParseTime("%Y-%m-%dT%H:%M:%E*S%z", std::string(find_event_interval(line, type).end), &time, nullptr)) {
-    key.position = static_cast<uint64_t>(absl::ToUnixMicros(time));
-  }
-  Event event{.key = key};
+  const EventInterval interval = find_event_interval(line, type);
+  const int64_t time_us = parse_time_us(interval.end);
+  key.position = key.position == 0 ? time_us : key.position;
+  Event event{key, type == "alert" ? parse_time_us(interval.start) : key.position, time_us};
+  const uint64_t endpoints_hash = XXH3_64bits(community_id.data(), community_id.size());
+  const uint64_t network_hash = hash_network(line);
   if (flow_id && !community_id.empty()) {
-    event.endpoints_hash = XXH3_64bits(community_id.data(), community_id.size());
-    event.ends_flow = type == "flow";
+    event.connection.emplace(endpoints_hash, network_hash);
+  }
+  if (type == "flow" && !community_id.empty()) {
+    event.flow = {.flow_id = key.flow_id,
+                  .endpoints_hash = endpoints_hash,
+                  .network_hash = network_hash,
+                  .first_offset = find_integer_field(line, R"("first_offset":)").value_or(key.position),
+                  .last_offset = key.position,
+                  .end_time_us = time_us,
+                  .counts = CountedPackets::parse_counts(line)};
   }
   return event;
 }
 
 void EventReconciler::add_stored_line(std::string_view line) {
-  if (const std::optional<Event> event = parse_event(line)) {
+  const std::optional<Event> event = parse_event(line);
+  if (event && event->flow) {
+    counted_packets_.add_flow(*event->flow);
+  } else if (event) {
     stored_events_.insert(event->key);
-    if (event->endpoints_hash) {
-      flow_ids_.add_stored_flow(event->key.flow_id, *event->endpoints_hash);
-    }
+  }
+  if (event && event->connection) {
+    flow_ids_.add_stored_flow(event->key.flow_id, *event->connection);
   }
 }
 
@@ -80,15 +109,51 @@ void EventReconciler::finish_replay() {
 }
 
 std::optional<uint64_t> EventReconciler::translate_flow_id(std::string_view line) {
-  const std::optional<Event> event = flow_ids_.is_empty() ? std::nullopt : parse_event(line);
-  if (!event || !event->endpoints_hash) {
+  const std::optional<Event> event =
+      flow_ids_.is_empty() && counted_packets_.is_empty() ? std::nullopt : parse_event(line);
+  if (!event || !event->connection) {
     return std::nullopt;
   }
-  const uint64_t flow_id = flow_ids_.translate_id(event->key.flow_id, *event->endpoints_hash);
-  if (event->ends_flow) {
+  // A flow has one `flow` event, whatever the times are.
+  const int64_t time_us = event->flow ? INT64_MAX : event->time_us;
+  const uint64_t flow_id = flow_ids_.translate_id(event->key.flow_id, *event->connection, [&](uint64_t stored_id) {
+    return counted_packets_.ends_before(stored_id, time_us);
+  });
+  if (event->flow) {
     flow_ids_.end_flow(event->key.flow_id);
   }
   return flow_id == event->key.flow_id ? std::nullopt : std::optional(flow_id);
+}
+
+std::optional<std::string> EventReconciler::subtract_counted_packets(std::string_view line) {
+  const std::optional<Event> event = counted_packets_.is_empty() ? std::nullopt : parse_event(line);
+  if (!event || !event->flow) {
+    return std::nullopt;
+  }
+  const CountedPackets::Overlap overlap = remove_overlap(*event->flow);
+  return overlap.stored_ids.empty() ? std::nullopt : std::optional(CountedPackets::format_rest(line, overlap));
+}
+
+CountedPackets::Overlap EventReconciler::remove_overlap(const CountedPackets::Flow& flow) {
+  CountedPackets::Overlap overlap = counted_packets_.remove_overlap(flow);
+  for (const uint64_t stored_id : overlap.stored_ids) {
+    flow_ids_.add_pair(flow.flow_id, stored_id);
+    flow_ids_.claim_stored_flow(stored_id);
+  }
+  return overlap;
+}
+
+bool EventReconciler::match_flow(const CountedPackets::Flow& flow, Match match) {
+  if (const std::optional<uint64_t> stored_id = counted_packets_.remove_equal_flow(flow)) {
+    flow_ids_.add_pair(flow.flow_id, *stored_id);
+    flow_ids_.claim_stored_flow(*stored_id);
+  } else if (match == Match::kUpToPosition && counted_packets_.has_all_packets(flow)) {
+    remove_overlap(flow);
+  } else {
+    return false;
+  }
+  flow_ids_.end_flow(flow.flow_id);
+  return true;
 }
 
 void EventReconciler::finish_result() {
@@ -98,25 +163,27 @@ void EventReconciler::finish_result() {
 }
 
 bool EventReconciler::match_line(std::string_view line, Match match) {
-  const std::optional<Event> event = stored_events_.empty() ? std::nullopt : parse_event(line);
+  const std::optional<Event> event =
+      stored_events_.empty() && counted_packets_.is_empty() ? std::nullopt : parse_event(line);
   if (!event) {
     return false;
+  }
+  if (event->flow) {
+    return match_flow(*event->flow, match);
   }
   const EventKey& key = event->key;
   // Flows in different VLANs can have events that differ only in `flow_id`.
   auto stored = stored_events_.find(key);
   if (stored == stored_events_.end()) {
-    stored = stored_events_.lower_bound({key.identity, match == Match::kAnyPosition ? 0 : key.position});
+    const uint64_t min_position = match == Match::kEqualPosition ? key.position : event->min_position;
+    stored = stored_events_.lower_bound({key.identity, match == Match::kAnyPosition ? 0 : min_position});
   }
   if (stored == stored_events_.end() || stored->identity != key.identity ||
       (match == Match::kEqualPosition && stored->position != key.position)) {
     return false;
   }
-  if (event->endpoints_hash) {
+  if (event->connection) {
     flow_ids_.add_pair(key.flow_id, stored->flow_id);
-  }
-  if (event->ends_flow) {
-    flow_ids_.end_flow(key.flow_id);
   }
   stored_events_.erase(stored);
   return true;

@@ -9,6 +9,7 @@
 #include <absl/container/btree_set.h>
 
 #include "eagerpipe/bytes.h"
+#include "sink/counted_packets.h"
 #include "sink/flow_id_map.h"
 
 namespace eagerpipe {
@@ -36,11 +37,15 @@ class EventReconciler {
   bool match_new_line(std::string_view line) { return match_line(line, Match::kUpToPosition); }
   /// The `flow_id` that `line` must have in a new result, if that is not its own.
   std::optional<uint64_t> translate_flow_id(std::string_view line);
+  /// Follows translate_flow_id. If stored events have counted some packets of the flow that `line` ends, returns the
+  /// event of the others.
+  std::optional<std::string> subtract_counted_packets(std::string_view line);
   /// Follows the last line of each result, replayed or new.
   void finish_result();
 
   bool is_empty() const {
-    return stored_events_.empty() && flow_ids_.is_empty() && missing_lines_.empty() && deleted_result_count_ == 0;
+    return stored_events_.empty() && counted_packets_.is_empty() && flow_ids_.is_empty() && missing_lines_.empty() &&
+           deleted_result_count_ == 0;
   }
   /// Empty if is_empty.
   Bytes write_snapshot() const;
@@ -64,9 +69,14 @@ class EventReconciler {
 
   struct Event {
     EventKey key;
-    /// Of the `community_id`. Only an event with that and a `flow_id` has it.
-    std::optional<uint64_t> endpoints_hash;
-    bool ends_flow = false;
+    /// A stored event from this position on can be the same one. The alert of a flow covers all its packets.
+    uint64_t min_position = 0;
+    /// Of the last packet.
+    int64_t time_us = 0;
+    /// Only an event with a `community_id` and a `flow_id` has it.
+    std::optional<FlowIdMap::Connection> connection;
+    /// Only a `flow` event has it.
+    std::optional<CountedPackets::Flow> flow;
   };
 
   /// The positions that match that of a stored event.
@@ -75,9 +85,13 @@ class EventReconciler {
   static std::optional<Event> parse_event(std::string_view line);
   /// Removes the stored event that `line` matches, if there is one.
   bool match_line(std::string_view line, Match match);
+  bool match_flow(const CountedPackets::Flow& flow, Match match);
+  /// Removes what stored events have counted of `flow`.
+  CountedPackets::Overlap remove_overlap(const CountedPackets::Flow& flow);
 
-  /// The stored events that no line has matched yet.
+  /// The stored events that no line has matched yet, apart from `flow` events, and those.
   absl::btree_multiset<EventKey> stored_events_;
+  CountedPackets counted_packets_;
   std::vector<std::string> missing_lines_;
   FlowIdMap flow_ids_;
   uint64_t deleted_result_count_ = 0;

@@ -117,10 +117,12 @@ void ResultEditor::handle_line(std::string_view line) {
     reconciler_.add_replayed_line(line);
   } else if (mode_ == Mode::kWrite && !reconciler_.match_new_line(line)) {
     const size_t line_offset = output_.size();
-    output_.append(line).push_back('\n');
+    const std::optional<uint64_t> flow_id = reconciler_.translate_flow_id(line);
+    const std::optional<std::string> rest = reconciler_.subtract_counted_packets(line);
+    output_.append(rest ? *rest : line).push_back('\n');
     replace_integer_field(output_, line_offset, R"("sequence":)", sequence_);
     replace_integer_field(output_, line_offset, R"("event_index":)", event_index_++);
-    if (const std::optional<uint64_t> flow_id = reconciler_.translate_flow_id(line)) {
+    if (flow_id) {
       replace_integer_field(output_, line_offset, R"("flow_id":)", *flow_id);
     }
   }

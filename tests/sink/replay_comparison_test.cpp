@@ -1,6 +1,7 @@
 // A replay by other code than that of the stored results gives each event once.
 #include <map>
 #include <numeric>
+#include <random>
 #include <set>
 #include <sstream>
 
@@ -153,7 +154,7 @@ TEST_F(ReplayKnownIssue, EventOfADeletedResultIsNotRepeated) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(text.find("rrname"), text.rfind("rrname")), "rrname");
 }
 
-TEST_F(ReplayKnownIssue, FlowWhoseStoredEventIsReplayedLaterKeepsOneIdentifier) {
+TEST_F(ReplayComparisonTest, FlowWhoseStoredEventIsReplayedLaterKeepsOneIdentifier) {
   open_route_with_revision(0).send_result({}, format_flow_event("http", 'a', 2));
   simulation_.run_for(1s);
   ScriptedRoute& route = open_route_with_revision(0);
@@ -167,7 +168,124 @@ TEST_F(ReplayKnownIssue, FlowWhoseStoredEventIsReplayedLaterKeepsOneIdentifier) 
   for (std::string line; std::getline(lines, line);) {
     flow_ids.insert(nlohmann::json::parse(line).at("flow_id").get<uint64_t>());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flow_ids, std::set<uint64_t>{2}), "{ 1, 2 }");
+  EXPECT_EQ(flow_ids, std::set<uint64_t>{2});
+}
+
+/// The results of code that ends the flows of mirrored connections at random packets. Packet n belongs to the copy
+/// n % kCopyCount, and has the offset n + 1, that many bytes, and that time in microseconds.
+class FlowSplitter {
+ public:
+  static constexpr uint64_t kCopyCount = 2;
+  static constexpr uint64_t kPacketsPerChunk = 8;
+
+  /// `is_reversed` takes the other endpoint for the client.
+  FlowSplitter(uint64_t seed, bool is_reversed) : random_(seed), is_reversed_(is_reversed) {}
+
+  /// Each packet has a query.
+  std::string process_chunk(uint64_t sequence, bool is_last) {
+    std::string text;
+    for (uint64_t index = sequence * kPacketsPerChunk; index < (sequence + 1) * kPacketsPerChunk; ++index) {
+      nlohmann::ordered_json& flow = flows_[index % kCopyCount];
+      // The copies have equal packets, so they end together.
+      if (index % kCopyCount == 0 && random_() % 6 == 0) {
+        text += end_flows();
+      }
+      if (flow.is_null()) {
+        flow = begin_flow(index);
+      }
+      const std::string direction = (index / kCopyCount % 2 == 0) != is_reversed_ ? "toserver" : "toclient";
+      for (const auto& [counter, count] :
+           {std::pair("/flow/pkts_" + direction, uint64_t{1}), std::pair("/flow/bytes_" + direction, index + 1),
+            std::pair("/flow_payload/" + direction + "/length", index / kCopyCount)}) {
+        const nlohmann::ordered_json::json_pointer pointer(counter);
+        flow[pointer] = flow.value(pointer, uint64_t{0}) + count;
+      }
+      flow["flow"]["last_offset"] = index + 1;
+      flow["flow"]["end"] = format_time(index);
+      text += nlohmann::ordered_json{{"timestamp", format_time(index)}, {"event_type", "dns"},
+                                     {"flow_id", flow["flow_id"]},      {"vlan", flow["vlan"]},
+                                     {"community_id", "1:a"},           {"dns", {{"id", index}}}}
+                  .dump() +
+              '\n';
+    }
+    return is_last ? text + end_flows() : text;
+  }
+
+ private:
+  static std::string format_time(uint64_t index) { return fmt::format("2024-05-01T00:00:00.{:06}+0000", index + 1); }
+
+  nlohmann::ordered_json begin_flow(uint64_t index) {
+    return {{"event_type", "flow"},
+            {"flow_id", ++flow_count_},
+            {"vlan", {index % kCopyCount}},
+            {"src_port", is_reversed_ ? 2 : 1},
+            {"dest_port", is_reversed_ ? 1 : 2},
+            {"community_id", "1:a"},
+            {"flow", {{"start", format_time(index)}, {"first_offset", index + 1}}}};
+  }
+
+  std::string end_flows() {
+    std::string text;
+    for (nlohmann::ordered_json& flow : flows_) {
+      text += flow.is_null() ? "" : std::exchange(flow, {}).dump() + '\n';
+    }
+    return text;
+  }
+
+  std::mt19937_64 random_;
+  bool is_reversed_;
+  uint64_t flow_count_ = 0;
+  std::array<nlohmann::ordered_json, kCopyCount> flows_;
+};
+
+TEST_F(ReplayComparisonTest, EachPacketCountsOnceIfTheReplayEndsFlowsElsewhere) {
+  constexpr uint64_t kChunkCount = 6;
+  const RecordingReader& reader = start_reader();
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    for (const bool is_replay : {false, true}) {
+      RouteOpen open = describe_route(seed);
+      open.analysis_revision = 0;
+      ScriptedRoute& route = open_route(open);
+      FlowSplitter splitter(2 * seed + (is_replay ? 1 : 0), is_replay && seed % 2 == 0);
+      for (uint64_t sequence = 0; sequence < (is_replay ? kChunkCount : 1 + seed % (kChunkCount - 1)); ++sequence) {
+        const bool is_last = sequence + 1 == kChunkCount;
+        route.send_result({.sequence = sequence, .is_last = is_last}, splitter.process_chunk(sequence, is_last));
+      }
+      simulation_.run_for(1s);
+    }
+    // By VLAN and source port: the packets, the bytes and the payload bytes.
+    using Totals = std::map<std::pair<uint64_t, uint64_t>, std::array<uint64_t, 3>>;
+    Totals expected_totals;
+    Totals totals;
+    std::set<uint64_t> ended_ids;
+    std::set<uint64_t> query_flow_ids;
+    const std::string& text = reader.texts.at(std::to_string(seed));
+    SCOPED_TRACE(fmt::format("seed {}:\n{}", seed, text));
+    std::istringstream lines(text);
+    uint64_t query_count = 0;
+    for (std::string line; std::getline(lines, line);) {
+      const auto event = nlohmann::json::parse(line);
+      ASSERT_FALSE(ended_ids.contains(event["flow_id"])) << line;
+      if (event["event_type"] == "dns") {
+        const uint64_t index = query_count++;
+        ASSERT_EQ(event["dns"]["id"], index);
+        query_flow_ids.insert(event["flow_id"].get<uint64_t>());
+        auto& total = expected_totals[{event["vlan"][0], 1 + index / FlowSplitter::kCopyCount % 2}];
+        total = {total[0] + 1, total[1] + index + 1, total[2] + index / FlowSplitter::kCopyCount};
+        continue;
+      }
+      ended_ids.insert(event["flow_id"].get<uint64_t>());
+      for (const std::string name : {"toserver", "toclient"}) {
+        auto& total = totals[{event["vlan"][0], event[name == "toserver" ? "src_port" : "dest_port"]}];
+        total[0] += event["flow"].value("pkts_" + name, 0);
+        total[1] += event["flow"].value("bytes_" + name, 0);
+        total[2] += event["flow_payload"].value(name, nlohmann::json::object()).value("length", 0);
+      }
+    }
+    ASSERT_EQ(query_count, kChunkCount * FlowSplitter::kPacketsPerChunk);
+    ASSERT_EQ(totals, expected_totals);
+    ASSERT_TRUE(std::ranges::includes(ended_ids, query_flow_ids));
+  }
 }
 
 using StreamPositionTest = SinkFixture;
@@ -206,6 +324,34 @@ TEST(EventReconcilerTest, SnapshotHasAFlowIdentifierUntilItsFlowEnds) {
   EXPECT_GT(restored.translate_flow_id(format_flow_event("flow", 'c', 3)), 3);
   restored.finish_result();
   EXPECT_TRUE(restored.is_empty());
+}
+
+TEST(EventReconcilerTest, ContinuedFlowRepeatsNoAlertOrPacketOfEitherDirectionsVlan) {
+  const auto format_flow = [](int flow_id, int first_offset, int last_offset, int request_count, int reply_count) {
+    return fmt::format(R"({{"event_type":"flow","flow_id":{0},"vlan":[{0}],"community_id":"1:a","flow":{{)"
+                       R"("pkts_toserver":{1},"pkts_toclient":{2},"first_offset":{3},"last_offset":{4}}},)"
+                       R"("flow_payload":{{"toserver":{{"sha256":"00"}}}}}})",
+                       flow_id, request_count, reply_count, first_offset, last_offset);
+  };
+  const auto format_alert = [](int end_s) {
+    return fmt::format(R"({{"event_type":"alert","community_id":"1:a","alert":{{"signature_id":1}},)"
+                       R"("flow":{{"start":"2024-05-01T00:00:00+0000","end":"2024-05-01T00:00:{}+0000"}}}})",
+                       end_s);
+  };
+  EventReconciler stored;
+  for (const std::string& line : {format_flow(1, 10, 50, 3, 0), format_flow(2, 20, 40, 0, 2), format_alert(10)}) {
+    stored.add_stored_line(line);
+  }
+  EventReconciler reconciler(stored.write_snapshot());
+  const std::string line = format_flow(1, 10, 90, 4, 5);
+  ASSERT_FALSE(reconciler.match_new_line(line));
+  EXPECT_GT(reconciler.translate_flow_id(line), 2);
+  const auto rest = nlohmann::json::parse(reconciler.subtract_counted_packets(line).value_or("{}"));
+  EXPECT_EQ(rest.at("flow")["pkts_toserver"], 1);
+  EXPECT_EQ(rest.at("flow")["pkts_toclient"], 3);
+  EXPECT_EQ(rest.at("flow")["excluded_flow_ids"], nlohmann::json({1, 2}));
+  EXPECT_FALSE(rest.at("flow_payload")["toserver"].contains("sha256"));
+  EXPECT_TRUE(reconciler.match_new_line(format_alert(20)));
 }
 
 TEST(EventReconcilerTest, FlowWithLaterPacketsIsANewEvent) {
