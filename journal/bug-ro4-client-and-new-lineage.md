@@ -9,9 +9,12 @@ progress, and blamed the nodes' addresses.
 cause. `send` with live input reports it, and continues on a new connection. Changing the map under a running client was
 rejected: its cursors, epochs and consumer belong to the old data.
 
-**Limit.** Clients keep waiting while the new lineage has no data. The real disks may still return then, and input would
-leave two lineages with data. Any new tap or consumer ends the wait.
+**The rest.** While the new lineage had no data, clients still blamed the addresses. MapIsCurrent now always names the lineage, and says
+whether it has data. The client names the empty data directories and both remedies. It keeps waiting on purpose: the real disks may
+still return, and its input would leave two lineages with data. Any new tap or consumer ends the wait. A client whose own map had no
+data ignored the other lineage, and waited until that reached its version; it now fails in the same way.
 
-**Cost.** 8 bytes in each confirmation.
+**Cost.** 9 bytes in each confirmation.
 
-**Test.** `test_running_tap_continues_in_a_cluster_with_new_data_directories`.
+**Tests.** `test_running_tap_continues_in_a_cluster_with_new_data_directories`,
+`test_running_clients_name_empty_data_directories_and_continue_with_the_real_ones`.

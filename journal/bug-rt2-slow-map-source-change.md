@@ -9,8 +9,12 @@ connected but had no current map.
 
 **Fix.** The wait for a new source's first message follows that link's own delay, which its handshake has just measured.
 
-**Open.** The wait for the previous source (up to 3 s more) and the interval between attempts still follow the shared delay, because handshakes add to
-a real congestion. Two runs on real processes stall for 8.6 and 8.8 s, against 5.9 s in 0.2.0. The order of sources is random, and each further stale one adds 2 s,
-so over 10 s remains possible. Asking several sources at once would remove that, and was not tried.
+**The rest.** Each stale source still cost 2 s, after up to 3.7 s for the previous source, so four of them exceeded 10 s. A node confirms its map
+with every heartbeat, so a new source now gets the same 700 ms as an old one. After 8 sources without a confirmation the wait is 2 s again,
+because then the cluster probably has no leader, and all its clients are searching.
 
-**Tests.** `StaleSourceTest.EarlierOutageDoesNotExtendTheWaitForEachSource`. `MapClientKnownIssue.PassesFourStaleSourcesWithin10SecondsAfterAnOutage` is expected to fail.
+**Rejected.** Asking several sources at once would send a slow link each map several times.
+
+**Cost.** Up to 5 more handshakes per client while no controller leads.
+
+**Tests.** `StaleSourceTest`, `MapClientTest.ChangesItsSourceRarelyWhileNoNodeHasALeader`.

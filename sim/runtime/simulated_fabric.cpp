@@ -73,6 +73,7 @@ class SimulatedFabric::Connection : public std::enable_shared_from_this<Connecti
   }
 
   std::array<End, 2> ends;
+  bool is_silenced = false;
 
  private:
   void accept();
@@ -302,7 +303,8 @@ void SimulatedFabric::Connection::schedule_transmit(size_t side) {
 void SimulatedFabric::Connection::deliver(size_t side) {
   End& end = ends[side];
   End& peer = ends[1 - side];
-  if (end.arrived_position <= end.delivered_position || !fabric_.is_reachable(end.attachment, peer.attachment)) {
+  if (is_silenced || end.arrived_position <= end.delivered_position ||
+      !fabric_.is_reachable(end.attachment, peer.attachment)) {
     return;
   }
   const bool is_syn = std::exchange(end.delivered_position, end.arrived_position) == 0;
@@ -369,6 +371,12 @@ void SimulatedFabric::set_partitioned(const std::string& first_name, const std::
                                       bool is_partitioned) {
   set_blocked(first_name, second_name, is_partitioned);
   set_blocked(second_name, first_name, is_partitioned);
+}
+
+void SimulatedFabric::silence_connections(const std::string& host_name) {
+  visit_connections([host = &get_host(host_name)](Connection& connection) {
+    connection.is_silenced |= connection.ends[0].attachment.host == host || connection.ends[1].attachment.host == host;
+  });
 }
 
 void SimulatedFabric::reset_connections(const std::string& host_name, size_t port_index) {

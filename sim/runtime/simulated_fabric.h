@@ -98,6 +98,8 @@ class SimulatedFabric {
   void set_blocked(const std::string& source_name, const std::string& destination_name, bool is_blocked);
   /// The same in both directions.
   void set_partitioned(const std::string& first_name, const std::string& second_name, bool is_partitioned);
+  /// The host's current connections deliver nothing any more, as behind a firewall that has lost its state.
+  void silence_connections(const std::string& host_name);
   /// Both ends of each connection of the host, or of each one on that port, get a reset.
   void reset_connections(const std::string& host_name, size_t port_index = SIZE_MAX);
   /// Ends every drop and partition.

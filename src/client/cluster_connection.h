@@ -40,6 +40,8 @@ class ClusterConnection {
   MapView& get_map() { return map_; }
   /// Whether the run has failed with kUnavailable because the cluster has other data now. A new connection reaches it.
   bool is_lineage_replaced() const { return map_client_.is_lineage_replaced(); }
+  /// The nodes have lost their data, which may still return; see MapClient::is_cluster_empty.
+  bool is_cluster_empty() const { return map_client_.is_cluster_empty(); }
   /// Why the map is not known; empty once it is.
   std::string describe_missing_map() const;
 

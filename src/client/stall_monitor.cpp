@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kFirstReportDelay = 3s;
 constexpr Duration kReportInterval = 15s;
+/// Storing data there would keep the previous data directories from being used again.
+constexpr std::string_view kEmptyClusterCause =
+    "the cluster has started with empty data directories; start its nodes with the previous ones, or restart this "
+    "client to use the empty cluster";
 
 }  // namespace
 
@@ -27,7 +31,9 @@ void StallMonitor::update(const std::string& reason, bool may_time_out) {
     deadline_ = now + timeout_;
   }
   const std::string missing_map = connection_.describe_missing_map();
-  const std::string& cause = missing_map.empty() ? reason : missing_map;
+  const std::string_view cause = connection_.is_cluster_empty() ? kEmptyClusterCause
+                                 : missing_map.empty()          ? std::string_view(reason)
+                                                                : missing_map;
   if (timeout_ > 0s && now >= deadline_) {
     connection_.fail(missing_map.empty() ? ExitCode::kUnavailable : ExitCode::kUnreachable,
                      fmt::format("no progress for {:g} s: {}", to_seconds(timeout_), cause));

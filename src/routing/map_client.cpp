@@ -12,7 +12,10 @@ namespace {
 /// A node that is cut off from the controllers keeps its links, but its map is old. The timeout is half of the time in
 /// which the controllers detect a silent failure, so the client has a working source when the resulting map appears.
 constexpr Duration kConfirmationTimeout = 700ms;
+/// After kMaxShortWaitCount new sources without a confirmation, the cluster probably has no leader or is overloaded,
+/// and each further source gets this time for its first message.
 constexpr Duration kFirstMessageTimeout = 2s;
+constexpr size_t kMaxShortWaitCount = 8;
 /// The most that a slow network adds to both timeouts. A source that has failed must be replaced within P3's limit.
 constexpr Duration kMaxTimeoutExtension = 3s;
 /// Between overlapping attempts; the value that RFC 8305 recommends.
@@ -112,6 +115,12 @@ MapClient::MapClient(EventLoop& loop, Transport& transport, MapView& view, std::
 
 MapClient::~MapClient() = default;
 
+Duration MapClient::get_first_message_timeout() const {
+  // Any source has a first map, so a late one is only slow.
+  return view_.get().version > 0 && unconfirmed_source_count_ <= kMaxShortWaitCount ? kConfirmationTimeout
+                                                                                    : kFirstMessageTimeout;
+}
+
 void MapClient::check_source() {
   if (link_ != nullptr) {
     const TimePoint input_time = link_->get_input_time();
@@ -119,7 +128,7 @@ void MapClient::check_source() {
     // A new source's handshake has just measured the network. An older delay would add up over all stale sources.
     const Duration answer_delay = is_new_source ? link_->get_answer_delay() : transport_.get_answer_delay();
     const TimePoint deadline =
-        (is_new_source ? connect_time_ + kFirstMessageTimeout : input_time + kConfirmationTimeout) +
+        (is_new_source ? connect_time_ + get_first_message_timeout() : input_time + kConfirmationTimeout) +
         std::min(2 * answer_delay, kMaxTimeoutExtension);
     if (loop_.get_time() < deadline) {
       attempts_.clear();
@@ -145,7 +154,8 @@ void MapClient::follow_source(std::unique_ptr<Link> link) {
   attempts_.clear();
   assembler_ = {};
   link_->send(FollowMap{view_.get().version});
-  reconnect_timer_.start_after(kFirstMessageTimeout);
+  ++unconfirmed_source_count_;
+  reconnect_timer_.start_after(get_first_message_timeout());
 }
 
 void MapClient::on_message(MessageType type, ByteView body) {
@@ -159,7 +169,19 @@ void MapClient::on_message(MessageType type, ByteView body) {
     }
   } else if (type != kMapIsCurrentType) {
     LinkHandler::on_message(type, body);
-  } else if (!body.empty() && view_.get().has_data && decode<uint64_t>(body) != view_.get().lineage) {
+  } else {
+    unconfirmed_source_count_ = 0;
+    if (!body.empty()) {
+      check_lineage(decode<ConfirmedLineage>(body));
+    }
+  }
+}
+
+void MapClient::check_lineage(const ConfirmedLineage& confirmed) {
+  // The source has sent any map that the view can follow before this confirmation.
+  const bool is_other_lineage = view_.get().version > 0 && confirmed.lineage != view_.get().lineage;
+  is_cluster_empty_ = is_other_lineage && !confirmed.has_data;
+  if (is_other_lineage && confirmed.has_data) {
     is_lineage_replaced_ = true;
     if (handle_error_) {
       handle_error_(

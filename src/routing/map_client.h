@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "routing/map_transfer.h"
 #include "routing/map_view.h"
 #include "routing/message_fragments.h"
 #include "transport/transport.h"
@@ -35,10 +36,14 @@ class MapClient : private LinkHandler {
   TimePoint get_input_time() const { return link_ == nullptr ? TimePoint() : link_->get_input_time(); }
   /// Whether a leader has confirmed another lineage with data. The view cannot follow it, so the owner needs a new one.
   bool is_lineage_replaced() const { return is_lineage_replaced_; }
+  /// Whether the last confirmation was of another lineage without data, which the view's own may still replace.
+  bool is_cluster_empty() const { return is_cluster_empty_; }
 
  private:
   class Attempt;
 
+  Duration get_first_message_timeout() const;
+  void check_lineage(const ConfirmedLineage& confirmed);
   void start_attempt();
   /// Starts an attempt unless the source is making progress.
   void check_source();
@@ -59,7 +64,10 @@ class MapClient : private LinkHandler {
   TimePoint connect_time_;
   FragmentAssembler assembler_;
   size_t failure_count_ = 0;
+  /// The sources that have connected since the last confirmation.
+  size_t unconfirmed_source_count_ = 0;
   bool has_answered_ = false;
+  bool is_cluster_empty_ = false;
   bool is_lineage_replaced_ = false;
   /// Starts the next attempt. That replaces the source, if it does not confirm in time that it follows a controller.
   Timer reconnect_timer_;

@@ -17,7 +17,9 @@ class MapServer::Session : public LinkHandler {
   void confirm_map() {
     if (!link_->has_unacknowledged_messages()) {
       const ClusterMap& map = server_.view_.get();
-      link_->send_message(kMapIsCurrentType, map.has_data ? encode(map.lineage) : Bytes());
+      link_->send_message(kMapIsCurrentType, client_version_ == kNotFollowing || map.version == 0
+                                                 ? Bytes()
+                                                 : encode(ConfirmedLineage{map.lineage, map.has_data}));
     }
   }
 

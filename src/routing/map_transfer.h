@@ -42,9 +42,19 @@ struct FollowMap {
 /// Service::kMap and Service::kControl: an update, in fragments.
 inline constexpr MessageType kMapUpdateType = 2;
 
-/// Service::kMap, to the client, periodically while the node hears from a leading controller. It has
-/// the lineage of the node's map if that has data, and otherwise no fields.
+/// Service::kMap, to the client, periodically while the node hears from a leading controller. It has a
+/// ConfirmedLineage once the node has answered FollowMap, and no fields before.
 inline constexpr MessageType kMapIsCurrentType = 3;
+
+struct ConfirmedLineage {
+  uint64_t lineage = 0;
+  bool has_data = false;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(lineage, has_data);
+  }
+};
 
 /// Encodes each map at most twice, as a delta and as a snapshot, however many links follow it.
 class MapSender {

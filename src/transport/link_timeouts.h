@@ -36,6 +36,7 @@ class LinkTimeouts {
   void record_timeout();
   void tick(Duration elapsed) { delay_.tick(elapsed); }
 
+  bool is_adaptive() const { return is_adaptive_; }
   /// 0 unless the link is adaptive.
   Duration get_answer_delay() const { return delay_.get(); }
   /// The same, over all links that share the access network.

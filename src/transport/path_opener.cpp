@@ -22,7 +22,7 @@ constexpr Duration kTrialInterval = 20s;
 
 }  // namespace
 
-std::vector<Path> create_paths(size_t local_count, size_t remote_count) {
+std::vector<Path> create_paths(size_t local_count, size_t remote_count, bool needs_spare) {
   std::vector<Path> paths(std::min(local_count * remote_count, kMaxPathCount));
   const size_t direct_count = std::max(local_count, remote_count);
   for (size_t i = 0; i < paths.size(); ++i) {
@@ -30,6 +30,9 @@ std::vector<Path> create_paths(size_t local_count, size_t remote_count) {
     const size_t shifted_port = port + i / direct_count;
     paths[i].local_port = local_count < remote_count ? shifted_port % local_count : port;
     paths[i].remote_port = local_count < remote_count ? port : shifted_port % remote_count;
+  }
+  if (needs_spare && paths.size() == 1) {
+    paths.emplace_back();
   }
   return paths;
 }

@@ -8,8 +8,9 @@
 namespace eagerpipe::transport {
 
 /// Creates the paths between `local_count` and `remote_count` ports. The first max(local_count, remote_count) are the
-/// direct paths, which use every port. The rest are cross pairs.
-std::vector<Path> create_paths(size_t local_count, size_t remote_count);
+/// direct paths, which use every port. The rest are cross pairs. With `needs_spare`, a sole pair gets a second path, so
+/// that a new connection can be tried while the first stays open.
+std::vector<Path> create_paths(size_t local_count, size_t remote_count, bool needs_spare = false);
 
 /// Decides, on the connecting side, which paths of a link have a connection: one while the link is light, the direct
 /// paths while it is heavy, all while its ports are unequal, and more while none is healthy.

@@ -99,7 +99,8 @@ PeerLink::PeerLink(ShardContext& context, Hello hello, std::vector<Path> paths, 
 PeerLink::PeerLink(ShardContext& context, const Endpoint& endpoint, Service service, LinkHandler& handler,
                    ShardIdentity expected_shard)
     : PeerLink(context, create_hello(context, service, expected_shard),
-               create_paths(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount))) {
+               create_paths(context.port_statuses.size(), std::min(endpoint.size(), kMaxPortCount),
+                            is_client_service(service))) {
   handler_ = &handler;
   endpoint_ = endpoint;
   if (service == Service::kTap || service == Service::kConsumer) {

@@ -88,6 +88,8 @@ class PeerLink final : private ConnectionHandler {
 
   void include_path(size_t index);
   void open_paths();
+  void open_path(Path& path);
+  void replace_silent_connection();
   void establish_path(Path& path);
   void close_path(Path& path);
   void ping(Path& path);
@@ -105,6 +107,8 @@ class PeerLink final : private ConnectionHandler {
   Duration get_data_idle_duration() const;
   size_t count_connections() const;
   bool has_healthy_path() const;
+  /// On the connecting side: the link has two paths for its only pair of ports.
+  bool has_spare_path() const;
   bool is_awaiting_answer() const;
 
   ShardContext& context_;
@@ -156,6 +160,8 @@ class PeerLink final : private ConnectionHandler {
   /// Since the last tick, bytes arrived or nothing was awaited.
   bool has_heard_peer_ = true;
   Duration silence_duration_{};
+  /// Its value when a connection was last replaced in this silence.
+  Duration replacement_silence_duration_{};
   /// As Link::get_input_time.
   TimePoint input_time_;
   LinkTimeouts timeouts_{context_.settings.link_timeout};

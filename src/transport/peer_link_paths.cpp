@@ -65,20 +65,49 @@ void PeerLink::include_path(size_t index) {
 
 void PeerLink::open_paths() {
   // If a client's own network is congested, a connection to another port only adds to that.
-  const Duration min_wait_duration = std::min(4 * timeouts_.get_network_delay(), kMaxRescueDelay);
+  // A spare path reaches no other port, so only replace_silent_connection opens it.
+  const Duration min_wait_duration =
+      has_spare_path() ? Duration::max() : std::min(4 * timeouts_.get_network_delay(), kMaxRescueDelay);
   while (Path* path = opener_->find_path_to_open(context_.loop.get_time(), state_ == State::kOpen, min_wait_duration)) {
-    include_path(path - all_paths_.data());
-    ConnectionHandler& handler = *this;
-    path->connection =
-        std::make_unique<Connection>(context_.network.connect(path->local_port, endpoint_[path->remote_port]), false,
-                                     context_.port_statuses[path->local_port], handler);
-    path->connection->attach(handler, path - paths_.data(), hello_.has_checksums);
-    path->state = Path::State::kConnecting;
-    path->has_progress = true;
-    ++hello_.connection_number;
-    hello_.path_index = path - paths_.data();
-    hello_.port_index = path->local_port;
-    path->connection->queue_handshake(encode(hello_));
+    open_path(*path);
+  }
+}
+
+bool PeerLink::has_spare_path() const {
+  return all_paths_.size() > context_.port_statuses.size() * endpoint_.size();
+}
+
+void PeerLink::open_path(Path& path) {
+  include_path(&path - all_paths_.data());
+  ConnectionHandler& handler = *this;
+  path.connection = std::make_unique<Connection>(context_.network.connect(path.local_port, endpoint_[path.remote_port]),
+                                                 false, context_.port_statuses[path.local_port], handler);
+  path.connection->attach(handler, &path - paths_.data(), hello_.has_checksums);
+  path.state = Path::State::kConnecting;
+  path.has_progress = true;
+  path.connection_number = ++hello_.connection_number;
+  hello_.path_index = &path - paths_.data();
+  hello_.port_index = path.local_port;
+  path.connection->queue_handshake(encode(hello_));
+}
+
+/// TCP backs off during an outage, and a firewall may drop established connections. A new connection is affected by
+/// neither. The link keeps its frames, and its oldest connection in case the network is only congested.
+void PeerLink::replace_silent_connection() {
+  replacement_silence_duration_ = std::min(replacement_silence_duration_, silence_duration_);
+  if (silence_duration_ - replacement_silence_duration_ <
+      context_.settings.link_timeout + 4 * sender_.get_base_round_trip() +
+          std::min(4 * timeouts_.get_answer_delay(), kMaxStallExtension)) {
+    return;
+  }
+  replacement_silence_duration_ = silence_duration_;
+  Path& replaced_path = *std::ranges::max_element(all_paths_, {}, [](const Path& path) {
+    return std::tuple(path.connection == nullptr, !path.is_established(), path.connection_number);
+  });
+  close_path(replaced_path);
+  open_path(replaced_path);
+  for (Path& path : paths_) {
+    ping(path);
   }
 }
 
@@ -329,6 +358,9 @@ void PeerLink::check_liveness(Duration elapsed) {
       timeouts_.record_timeout();
     }
     return abort({.message = fmt::format("{} did not answer for {} ms", peer_name_, timeout / 1ms)});
+  }
+  if (opener_ && timeouts_.is_adaptive() && state_ < State::kClosing) {
+    replace_silent_connection();
   }
   // Only the connecting side can open another path, so it must notice a dead one before the other side gives up.
   // A grant can be lost with its path, so a link without credit asks sooner.

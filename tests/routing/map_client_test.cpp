@@ -1,7 +1,5 @@
 #include "routing/map_client.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "routing/map_server.h"
 #include "tests/client/client_fixture.h"
 
@@ -80,11 +78,19 @@ TEST_F(StaleSourceTest, EarlierOutageDoesNotExtendTheWaitForEachSource) {
   EXPECT_LT(measure_update_delay(2), 8);
 }
 
-using MapClientKnownIssue = StaleSourceTest;
+TEST_F(StaleSourceTest, PassesFourStaleSourcesWithin10SecondsAfterAnOutage) {
+  EXPECT_LT(measure_update_delay(4), 10);
+}
 
-TEST_F(MapClientKnownIssue, PassesFourStaleSourcesWithin10SecondsAfterAnOutage) {
-  const double delay_s = measure_update_delay(4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_s, 10), "delay_s");
+TEST_F(MapClientTest, ChangesItsSourceRarelyWhileNoNodeHasALeader) {
+  size_t attempt_count = 0;
+  const MapClient map_client(client.process, client.transport, map, [&](bool /*has_answered*/) {
+    return seeds[attempt_count++ % seeds.size()].process.get_endpoint(1);
+  });
+  simulation.run_for(10s);
+  const size_t early_attempt_count = attempt_count;
+  simulation.run_for(20s);
+  EXPECT_LE(attempt_count - early_attempt_count, 10);
 }
 
 TEST_F(MapClientTest, ReceivesAMapWhoseTransferOutlastsEveryTimeout) {

@@ -56,8 +56,9 @@ def finish_tap(tap: Tap) -> tuple[int, str]:
 
 def wait_for_message(tap: Tap, text: str) -> None:
     assert tap.stderr is not None
-    line = b""
+    line, deadline = b"", time.monotonic() + TIMEOUT_S
     while text.encode() not in line:
+        assert time.monotonic() < deadline, f"{line} instead of {text}"
         assert select.select([tap.stderr], [], [], TIMEOUT_S)[0] and (line := tap.stderr.readline()), text
 
 
@@ -170,6 +171,27 @@ def test_running_tap_continues_in_a_cluster_with_new_data_directories(cluster: C
     wait_for_query(cluster, "after")
     # The chunk that the first disks had accepted is lost.
     assert finish_tap(tap)[0] == ExitCode.UNAVAILABLE
+
+
+def test_running_clients_name_empty_data_directories_and_continue_with_the_real_ones(cluster: Cluster) -> None:
+    tap = start_tap(cluster)
+    reader = cluster.start("results", "--follow", stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+    write_input(tap, build_capture(["before"]))
+    wait_for_query(cluster, "before")
+    cluster.run("consumer", "create", "first")
+    cluster.down()
+    data_directory, saved_directory = cluster.directory / "data", cluster.directory / "saved"
+    data_directory.rename(saved_directory)
+    cluster.up()
+    write_input(tap, build_records(["after"]))
+    for client in (tap, reader):
+        wait_for_message(client, "empty data directories")
+    cluster.down()
+    shutil.rmtree(data_directory)
+    saved_directory.rename(data_directory)
+    cluster.up()
+    assert finish_tap(tap)[0] == 0
+    check_delivery(cluster, ["before", "after"])
 
 
 @pytest.mark.parametrize(("command", "exit_code"), [("close", 0), ("abort", ExitCode.UNAVAILABLE)])

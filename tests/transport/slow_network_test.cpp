@@ -96,6 +96,50 @@ TEST_F(SlowNetworkTest, TimeoutsOfSimultaneouslyLostLinksDoNotCompound) {
   EXPECT_TRUE(simulation.run_until([&] { return std::ranges::all_of(client.links, has_error); }, 5s));
 }
 
+/// The parameter is the server's port count.
+class OutageTest : public SlowNetworkTest, public testing::WithParamInterface<size_t> {
+ protected:
+  /// An answer after a pause gives both ends long timeouts.
+  void SetUp() override {
+    client.connect(server, Service::kTap).open(1, kEndless);
+    simulation.run_for(2s);
+    for (const Duration pause : {1s, 5s}) {
+      simulation.get_fabric().set_partitioned(client.name, server.name, true);
+      simulation.run_for(pause);
+      simulation.get_fabric().set_partitioned(client.name, server.name, false);
+      simulation.run_for(1s);
+    }
+  }
+
+  bool wait_for_upload(Duration timeout) {
+    const uint64_t expected_bytes = server.received_bytes + 5'000'000;
+    return simulation.run_until([&] { return server.received_bytes > expected_bytes; }, timeout);
+  }
+
+  TestNode& server = add_node({.port_count = GetParam()});
+  TestNode& client = add_client(100);
+};
+
+INSTANTIATE_TEST_SUITE_P(Ports, OutageTest, testing::Values(1, 4));
+
+TEST_P(OutageTest, LinkContinuesSoonAfterAFirewallDropsItsConnections) {
+  for (int count = 0; count < 3; ++count) {
+    simulation.get_fabric().silence_connections(client.name);
+    ASSERT_TRUE(wait_for_upload(5s));
+  }
+  expect_no_link_error();
+}
+
+// TCP's backoff keeps the connections and handshakes of the outage silent after it.
+TEST_P(OutageTest, LinkContinuesSoonAfterALongOutage) {
+  simulation.get_fabric().set_partitioned(client.name, server.name, true);
+  simulation.run_for(15s);
+  simulation.get_fabric().silence_connections(client.name);
+  simulation.get_fabric().set_partitioned(client.name, server.name, false);
+  EXPECT_TRUE(wait_for_upload(5s));
+  expect_no_link_error();
+}
+
 TEST_F(SlowNetworkTest, BothEndsOfASlowLinkNoticeAPartition) {
   TestNode& server = add_node();
   TestNode& client = add_client(0.256, 300ms);
