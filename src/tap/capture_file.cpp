@@ -71,7 +71,7 @@ bool CaptureFile::is_truncated() const {
 }
 
 bool CaptureFile::has_unreadable_packet() const {
-  return !scanner_.get_preamble().empty() &&
+  return !scanner_.get_headers().empty() &&
          (!decompression_error_.empty() || filter_.ends_in_damage() || is_truncated());
 }
 

@@ -32,10 +32,16 @@ void CaptureScanner::scan_record(const CaptureReader::Item& item) {
       first_packet_end_ = item.get_end_offset();
     }
   } else if (item.record.kind != CaptureFramer::Kind::kPcapngBlock) {
-    preamble_.assign(item.bytes.begin(), item.bytes.end());
+    headers_.assign(item.bytes.begin(), item.bytes.end());
   } else if (reader_.get_framer().load<uint32_t>(item.bytes.data()) == kInterfaceBlockType) {
-    append_bytes(preamble_, item.bytes);
+    append_bytes(headers_, item.bytes);
   }
+}
+
+Bytes CaptureScanner::encode_preamble() const {
+  Bytes preamble = headers_;
+  append_bytes(preamble, reader_.encode_drop_counters());
+  return preamble;
 }
 
 bool CaptureScanner::is_truncated() const {

@@ -18,9 +18,9 @@ class CaptureScanner {
   bool is_truncated() const;
 
   /// The current file header or section header, and its interface descriptions.
-  const Bytes& get_preamble() const { return preamble_; }
-  /// Follows a repeated preamble, so that the capture's cumulative drop counters continue.
-  Bytes encode_drop_counters() const { return reader_.encode_drop_counters(); }
+  const Bytes& get_headers() const { return headers_; }
+  /// What a stream needs to continue the capture here: the headers, and then its cumulative drop counters.
+  Bytes encode_preamble() const;
   /// Of the latest and of the first packet; 0 before the first.
   int64_t get_time_ns() const { return time_ns_; }
   int64_t get_first_time_ns() const { return first_time_ns_; }
@@ -34,7 +34,7 @@ class CaptureScanner {
   void scan_record(const CaptureReader::Item& item);
 
   CaptureReader reader_;
-  Bytes preamble_;
+  Bytes headers_;
   int64_t time_ns_ = 0;
   int64_t first_time_ns_ = 0;
   uint64_t packet_count_ = 0;

@@ -39,7 +39,7 @@ struct InputChunk {
   Bytes bytes;
   InputPosition start;
   InputPosition end;
-  /// The file header and interface descriptions that a stream needs if it starts with this chunk.
+  /// What a stream needs if it starts with this chunk; see CaptureScanner::encode_preamble.
   Bytes preamble;
   /// As in ChunkInfo.
   uint64_t dropped_packet_count = 0;

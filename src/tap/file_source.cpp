@@ -81,7 +81,7 @@ std::optional<InputChunk> FileSource::read_chunk() {
     }
     size > 0 ? file_->cutter.commit(size) : file_->cutter.finish();
   }
-  InputChunk chunk{.start = file_->position, .preamble = file_->scanner.get_preamble(), .is_last = cut->is_last};
+  InputChunk chunk{.start = file_->position, .preamble = file_->scanner.encode_preamble(), .is_last = cut->is_last};
   file_->scanner.scan(cut->bytes);
   chunk.end = file_->position = {.offset = cut->offset + cut->bytes.size(),
                                  .checksum = extend_stream_checksum(chunk.start.checksum, cut->offset, cut->bytes),

@@ -66,6 +66,7 @@ void follow_connections(const LiveContext& context, const Address& address) {
     }
     streams.read_to_end();
     for (const TimePoint end = Clock::now() + kReconnectInterval; Clock::now() < end && !context.is_stopping;) {
+      streams.advance_quiet_time();
       std::this_thread::sleep_for(std::chrono::milliseconds(context.writer.run_timers()));
     }
   }

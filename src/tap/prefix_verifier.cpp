@@ -49,7 +49,7 @@ CaptureRecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size)
   CaptureScanner scanner;
   scanner.scan(chunk.preamble);
   const size_t size = scanner.scan(ByteView(chunk.bytes).first(std::min(max_size, chunk.bytes.size())));
-  return {size, scanner.get_preamble()};
+  return {size, scanner.encode_preamble(), scanner.get_headers().size()};
 }
 
 PrefixVerifier::PrefixVerifier(const std::vector<GenerationState>& generations, const HintLoader& load_hints,
@@ -191,7 +191,7 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
       offset == fragment.end.offset && generation.position.stream_checksum != fragment.start.checksum;
   // Unrelated captures have equal headers.
   const bool has_packets =
-      record_offset > prefix.preamble.size() || (is_at_end ? fragment.end : fragment.start).packet_count > 0;
+      record_offset > prefix.header_bytes || (is_at_end ? fragment.end : fragment.start).packet_count > 0;
   const Match match{generation.generation, offset, record_offset,
                     is_at_end && has_packets ? fragment.end : fragment.start};
   const auto get_rank = [](const Match& entry) {
@@ -214,7 +214,10 @@ void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_
   is_open_generation_matched_ = has_packets && !generation.position.is_closed;
   for (size_t index = generation_index + 1; has_packets && index < generations_.size(); ++index) {
     const uint64_t end_offset = record_offset + generations_[index].position.byte_count;
-    add_candidate(end_offset - std::min<uint64_t>(end_offset, prefix.preamble.size()), index);
+    // Version 0.2.0 sent no drop counters.
+    for (const size_t preamble_bytes : {prefix.preamble.size(), prefix.header_bytes}) {
+      add_candidate(end_offset - std::min<uint64_t>(end_offset, preamble_bytes), index);
+    }
     // A generation that starts with a file's own header needs no preamble.
     if (is_directory_) {
       add_candidate(end_offset, index);

@@ -136,6 +136,8 @@ struct CaptureRecordPrefix {
   size_t size = 0;
   /// What a stream needs if it starts after them.
   Bytes preamble;
+  /// The size of the preamble without its drop counters.
+  size_t header_bytes = 0;
 };
 
 CaptureRecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size);

@@ -33,26 +33,22 @@ void SpoolWriter::set_commit(std::function<void(const State&)> commit, uint64_t 
 }
 
 size_t SpoolWriter::write_records(CaptureScanner& scanner, ByteView bytes, bool keeps_damage) {
-  Bytes preamble = scanner.get_preamble();
-  const Bytes drop_counters = scanner.encode_drop_counters();
+  Bytes preamble = scanner.encode_preamble();
   const uint64_t prior_packet_count = scanner.get_packet_count();
   const size_t valid_bytes = scanner.scan(bytes);
   bytes = keeps_damage ? bytes : bytes.first(valid_bytes);
   if (bytes.empty()) {
     return 0;
   }
-  if (!preamble.empty() && (preamble != state_.preamble || (drop_counters_ && *drop_counters_ != drop_counters))) {
+  if (!preamble.empty() && preamble != state_.preamble) {
     // The sender adds the preamble of a generation's first chunk, which keeps it out of the checksum.
     if (!state_.preamble.empty()) {
-      Bytes section_start = preamble;
-      append_bytes(section_start, drop_counters);
-      append({}, section_start);
+      append({}, preamble);
     }
     state_.preamble = std::move(preamble);
   }
   append({}, bytes, scanner.get_packet_count() - prior_packet_count);
-  state_.preamble = scanner.get_preamble();
-  drop_counters_ = scanner.encode_drop_counters();
+  state_.preamble = scanner.encode_preamble();
   return valid_bytes;
 }
 

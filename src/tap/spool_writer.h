@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <optional>
 
 #include "base/time.h"
 #include "tap/capture_scanner.h"
@@ -70,8 +69,6 @@ class SpoolWriter {
 
   Spool& spool_;
   State state_;
-  /// Of the capture that this process has written last.
-  std::optional<Bytes> drop_counters_;
   Duration flush_interval_;
   std::function<void(const State&)> commit_;
   uint64_t publication_bytes_;

@@ -77,7 +77,7 @@ std::string StreamCapture::finish(bool is_interrupted, bool has_read_error) {
     writer_.mark_input_as_damaged();
   }
   const bool is_cut = filter_ && filter_->ends_inside_record();
-  if (!keeps_damage_ && (is_cut || scanner_.has_damage()) && !scanner_.get_preamble().empty()) {
+  if (!keeps_damage_ && (is_cut || scanner_.has_damage()) && !scanner_.get_headers().empty()) {
     writer_.add_dropped_packets(1);
   }
   if (filter_ && !filter_->get_damage().empty()) {

@@ -19,11 +19,14 @@ constexpr Duration kMaxBacklogTime = 30s;
 constexpr Duration kMaxPacketTimeDifference = 20s;
 /// A stream without input for this long holds no other back.
 constexpr Duration kMaxActiveIdleTime = 2s;
+/// A capture whose first packet precedes its connection by more than this is an upload.
+constexpr Duration kMaxLiveStartDelay = 2s;
 
 }  // namespace
 
 void StreamSet::add_stream(const std::string& name, InputReader reader) {
-  streams_.push_back({name, std::move(reader), StreamCapture(context_.writer, kind_)});
+  streams_.push_back({name, std::move(reader), StreamCapture(context_.writer, kind_),
+                      std::chrono::system_clock::now().time_since_epoch()});
 }
 
 void StreamSet::read_streams(int listener) {
@@ -63,6 +66,9 @@ void StreamSet::read_streams(int listener) {
     } else if (!stream->is_held && is_grace_over(*stream)) {
       finish_stream(*stream);
       has_ended = true;
+    }
+    if (has_ended) {
+      record_end(*stream);
     }
     has_partial_record |= !has_ended && stream->capture.has_partial_record();
     stream = has_ended ? streams_.erase(stream) : std::next(stream);
@@ -124,6 +130,7 @@ bool StreamSet::read_stream(Stream& stream) {
     return true;
   }
   if (size == 0) {
+    stream.has_left = stream.capture.is_current() && !stream.capture.has_partial_record();
     finish_stream(stream);
     return true;
   }
@@ -133,11 +140,15 @@ bool StreamSet::read_stream(Stream& stream) {
     stream.packet_time = stream.capture.find_packet_time();
     stream.first_packet_time = stream.packet_time.value_or(0s);
     stream.first_read_time = stream.read_time;
+    may_get_backlog_ |= stream.packet_time && *stream.packet_time < stream.open_wall_time - kMaxLiveStartDelay;
     update_holds();
   }
   if (!stream.is_held) {
     stream.capture.write_records();
     stream.packet_time = stream.capture.find_packet_time();
+  }
+  if (stream.packet_time) {
+    stream.clock.record_read(stream.read_time, *stream.packet_time, stream.capture.has_partial_record());
   }
   if (!stop_time_) {
     stream.raw_bytes_at_stop = stream.reader.get_raw_bytes();
@@ -157,6 +168,18 @@ void StreamSet::finish_stream(Stream& stream) {
   }
 }
 
+void StreamSet::record_end(const Stream& stream) {
+  if (stream.packet_time) {
+    may_get_backlog_ |= !stream.has_left;
+    leave_time_ = Clock::now();
+    leave_packet_time_ = Duration(stream.capture.find_quiet_time_ns().value_or(stream.packet_time->count()));
+  }
+}
+
+bool StreamSet::has_backlog(const Stream& stream) const {
+  return stream.packet_time < stop_wall_time_ && !stream.clock.has_sent_until(*stop_time_);
+}
+
 bool StreamSet::is_grace_over(const Stream& stream) const {
   return stop_time_ && Clock::now() - kStopGracePeriod >=
                            (has_backlog(stream) ? std::max(*stop_time_, stream.read_time) : *stop_time_);
@@ -169,6 +192,10 @@ void StreamSet::advance_quiet_time() {
   }
   if (time_ns && !streams_.empty()) {
     context_.writer.advance_time(*time_ns);
+  } else if (streams_.empty() && leave_time_ && !may_get_backlog_) {
+    if (const Duration idle_time = Clock::now() - *leave_time_; idle_time >= context_.writer.get_quiet_interval()) {
+      context_.writer.advance_time((leave_packet_time_ + idle_time).count());
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "capture/input_reader.h"
 #include "tap/live_input.h"
+#include "tap/sender_clock.h"
 #include "tap/stream_capture.h"
 
 namespace eagerpipe {
@@ -21,12 +22,16 @@ class StreamSet {
   /// Waits briefly for input or for `listener`, and spools one read of each stream.
   void read_streams(int listener = -1);
   void read_to_end();
+  /// Lets idle flows end if every sender is quiet or has left. read_streams calls it.
+  void advance_quiet_time();
 
  private:
   struct Stream {
     std::string name;
     InputReader reader;
     StreamCapture capture;
+    Duration open_wall_time{};
+    SenderClock clock{};
     /// What was read before the request to stop.
     uint64_t raw_bytes_at_stop = 0;
     TimePoint read_time{};
@@ -35,6 +40,8 @@ class StreamSet {
     Duration first_packet_time{};
     TimePoint first_read_time{};
     bool is_held = false;
+    /// It has ended in order, and its sender had nothing else to send.
+    bool has_left = false;
   };
 
   /// The stream has one clock, so a later capture would end the flows of an earlier one. This holds a replay back while
@@ -44,9 +51,9 @@ class StreamSet {
   bool read_stream(Stream& stream);
   void finish_stream(Stream& stream);
   /// Its packets are from before the request to stop, so its writer may have more of them.
-  bool has_backlog(const Stream& stream) const { return stream.packet_time < stop_wall_time_; }
+  bool has_backlog(const Stream& stream) const;
+  void record_end(const Stream& stream);
   bool is_grace_over(const Stream& stream) const;
-  void advance_quiet_time();
 
   const LiveContext& context_;
   StreamCapture::Kind kind_;
@@ -55,6 +62,11 @@ class StreamSet {
   std::optional<TimePoint> stop_time_;
   Duration stop_wall_time_{};
   bool has_reported_time_difference_ = false;
+  /// Some sender has uploaded earlier packets or lost its connection, so a time without streams may not be quiet.
+  bool may_get_backlog_ = false;
+  /// When the last sender left, and the packet time then.
+  std::optional<TimePoint> leave_time_;
+  Duration leave_packet_time_{};
 };
 
 }  // namespace eagerpipe

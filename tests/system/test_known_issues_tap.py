@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from conftest import TIMEOUT_S, Cluster, wait_until
+from conftest import TIMEOUT_S, Cluster
 from file_faults import wait_until_stopped
 from numbered_packets import (
     PCAP_HEADER,
@@ -19,7 +19,7 @@ from numbered_packets import (
     wait_for_query,
 )
 from stream_results import SMALL_CLUSTER
-from test_tap_connections import SHORT_FLOW_CLUSTER, open_connection, start_listener
+from test_tap_connections import open_connection, start_listener
 from test_tap_identity import write_capture
 from test_tap_recovery import start_tap, write_input
 
@@ -110,12 +110,3 @@ def test_replay_beside_a_live_connection_splits_no_flow(cluster: Cluster) -> Non
     tap.terminate()
     tap.wait(TIMEOUT_S)
     assert len(cluster.read_results(1, "--event-type", "flow")) == 2
-
-
-@pytest.mark.xfail(strict=True, reason="a listener without a connection has no quiet time")
-def test_idle_flow_ends_after_its_sender_disconnects(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(SHORT_FLOW_CLUSTER)
-    start_listener(cluster)
-    with open_connection(cluster) as connection:
-        connection.sendall(PCAP_HEADER + build_record("query", int(time.time())))
-    wait_until(lambda: cluster.run("results", "--event-type", "flow").stdout, "the idle flow has ended", timeout_s=8)

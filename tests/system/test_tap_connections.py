@@ -102,6 +102,33 @@ def test_two_quiet_connections_have_quiet_time(cluster: Cluster) -> None:
         wait_until(lambda: cluster.run("results", "--event-type", "flow").stdout, "the idle flow has ended")
 
 
+def test_idle_flow_ends_after_its_sender_disconnects(cluster: Cluster) -> None:
+    start_listener(cluster)
+    with open_connection(cluster) as connection:
+        connection.sendall(PCAP_HEADER + build_record("query", int(time.time())))
+    wait_until(lambda: cluster.run("results", "--event-type", "flow").stdout, "the idle flow has ended", timeout_s=8)
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_sender_that_returns_with_a_backlog_splits_no_flow(cluster: Cluster, is_reset: bool) -> None:
+    """It uploads files, or its live connection has failed."""
+    tap = start_listener(cluster)
+    with open_connection(cluster) as connection:
+        time_s = int(time.time())
+        records = [build_record("query", time_s - age_s) for age_s in range(0 if is_reset else 5, -1, -1)]
+        connection.sendall(PCAP_HEADER + b"".join(records))
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_reset, 0))
+    time.sleep(5)
+    with open_connection(cluster) as connection:
+        connection.sendall(PCAP_HEADER + build_record("last", time_s + 1))
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.recv(1) == b""
+    tap.terminate()
+    tap.wait(TIMEOUT_S)
+    flows = cluster.read_results(1, "--event-type", "flow")
+    assert [event["flow"]["pkts_toserver"] for event in flows] == [len(records) + 1]
+
+
 def test_connection_continues_after_a_corrupt_record(cluster: Cluster) -> None:
     tap = start_listener(cluster)
     with open_connection(cluster) as connection:

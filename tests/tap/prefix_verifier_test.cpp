@@ -54,7 +54,7 @@ Outcome verify(const std::vector<GenerationState>& generations, ByteView input, 
     const ChunkCutter::Chunk cut = cutter.take_chunk().value();
     InputChunk chunk{.bytes = {cut.bytes.begin(), cut.bytes.end()},
                      .start = position,
-                     .preamble = scanner.get_preamble(),
+                     .preamble = scanner.encode_preamble(),
                      .is_last = cut.is_last};
     scanner.scan(cut.bytes);
     chunk.end =

@@ -1,10 +1,12 @@
 """Finds how much of a capture the generations of a stream have accepted, as in docs/tap.md."""
 
+import copy
 import os
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import BinaryIO, Literal, NamedTuple
 
+from .drop_counters import DropCounters
 from .encoding import Error
 
 _HEAD_BYTES = 4096
@@ -44,16 +46,20 @@ class AcceptedPrefix(NamedTuple):
     missing_preamble: bytes = b""
 
 
-class _Start(NamedTuple):
-    """A generation starts with the file, or with its headers and what follows an earlier one's last whole record."""
+@dataclass(frozen=True, order=True)
+class _Start:
+    """A generation starts with the file, or with `preamble` and what follows an earlier one's last whole record."""
 
     offset: int = 0
     preamble: bytes = b""
+    # The preamble's two parts.
+    headers: bytes = field(default=b"", compare=False)
+    drop_counters: DropCounters = field(default=DropCounters(b""), compare=False)
 
 
 def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> AcceptedPrefix:
     size = file.seek(0, os.SEEK_END)
-    starts, prefix, is_shorter = [_Start()], AcceptedPrefix(), False
+    starts, prefix, is_shorter = {_Start()}, AcceptedPrefix(), False
     for number, position, has_lost_data in generations:
         for start in sorted(starts, reverse=True):
             end = start.offset + max(0, position.byte_count - len(start.preamble))
@@ -68,7 +74,9 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
                 if end >= max(starts).offset and (prefix.end < size or prefix.generation is None):
                     prefix = AcceptedPrefix(end, number, start.preamble[position.byte_count :])
                 if end < size and (position.is_closed or number != generations[-1].number):
-                    starts.append(_skip_whole_records(file, start, end))
+                    next_start = _skip_whole_records(file, start, end)
+                    # Version 0.2.0 of `send` sent no drop counters.
+                    starts |= {next_start, replace(next_start, preamble=next_start.headers)}
                 break
     if is_shorter and prefix.end < size:
         raise Error(
@@ -101,13 +109,18 @@ def _measure_record(head: bytes, preamble: bytes) -> tuple[int, int | None]:
 
 
 def _skip_whole_records(file: BinaryIO, start: _Start, end: int) -> _Start:
-    offset, preamble = start
+    offset, headers, drop_counters = start.offset, start.headers, copy.deepcopy(start.drop_counters)
     while offset < end:
         file.seek(offset)
-        size, block_type = _measure_record(head := file.read(12), preamble)
+        size, block_type = _measure_record(head := file.read(12), headers)
         if offset + size > end:
             break
-        if block_type in (_SECTION_BLOCK, _INTERFACE_BLOCK):
-            preamble = (preamble if block_type == _INTERFACE_BLOCK else b"") + head + file.read(size - len(head))
+        if block_type is not None:
+            block = head + file.read(size - len(head))
+            if block_type == _SECTION_BLOCK:
+                headers, drop_counters = block, DropCounters(block)
+            elif block_type == _INTERFACE_BLOCK:
+                headers += block
+            drop_counters.read_block(block_type, block[8:-4])
         offset += size
-    return _Start(offset, preamble)
+    return _Start(offset, headers + drop_counters.encode(), headers, drop_counters)
