@@ -16,13 +16,22 @@ beyond their retention until it has a new checkpoint.
 
 **Other attempts and limits:** Rejected without building: (1) Refusing every open stream with results after its
 checkpoint, because that is each stream under load. (2) Releasing held packets at the end of the replay, which knows one
-difference of one release. (3) Refusing only if compared results are deleted: ingress has the checkpoint and the sink
-has the results, so no node can tell before the cluster runs, and by then the earlier release cannot read the data. That
-case stays open: if a consumer has committed the results and the old sink has deleted them, the stream gets an `error`
-event that says so (`EventOfADeletedResultIsNotRepeated` is expected to fail). RZ6 has the flows that the two
-releases end at different packets.
+difference of one release. RZ6 has the flows that the two releases end at different packets.
 
-**Cost:** One more checkpoint and route per open stream at the upgrade. A sink stream entry grows by about 55 bytes. A
+**Deleted results:** Without them or the old code, nothing shows which events the old release had written, so no replay is exact.
+The first fix only wrote an `error` event. It assumed that no refusal is possible, because ingress has the checkpoint and the sink
+has the results. But a node writes nothing before a map lists it, and a new leader already begins with a phase in which it changes
+nothing. So each node with a log of an earlier release sends its streams' checkpoints or deleted counts, and the leader stays in that
+phase if a deleted result follows a checkpoint. A check by the sink alone was rejected: it can only estimate the checkpoint's age, and
+the step that makes the upgrade exact leaves no trace in its log. `cluster recover` ends the refusal, because a stream that fails
+under the old release never gets a checkpoint. That, and a `pipeline apply` that repairs a failing stream, remain inexact and
+reported (`EventOfADeletedResultIsNotRepeated` is expected to fail).
+
+With the builds of 0.1.0 and 0.2.0, after a stop and after SIGKILL, the refusal left every file of the nodes unchanged, the old release ran again,
+and the second upgrade had each event once.
+
+**Cost:** The first start after an upgrade needs a holder of every partition, instead of half of the holders. One more checkpoint and route per open stream at the upgrade. A sink stream entry grows by about 55 bytes. A
 stream with an unmatched stored event has its lines scanned until it ends.
 
-**Test:** `tests/sink/replay_comparison_test.cpp`; `test_open_stream_upgrade.py`, with data that each release wrote.
+**Test:** `tests/sink/replay_comparison_test.cpp`; `test_open_stream_upgrade.py`, with data that each release wrote;
+`test_refused_upgrade.py`.

@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include "access/credentials.h"
+#include "base/diagnostics.h"
 #include "base/files.h"
 #include "cluster/cluster_init.h"
 #include "cluster/cluster_status.h"
@@ -89,6 +90,19 @@ std::string find_unmet_condition(const ClusterSnapshot& snapshot, const std::vec
     if (partitions["waiting_count"] > 0 ||
         snapshot.sum_shards(role, "log", "primary_partition_count") < partitions["active_count"]) {
       return fmt::format("not every {} partition is served", role);
+    }
+  }
+  return "";
+}
+
+/// Empty unless the leader refuses to upgrade the data of an earlier release.
+std::string fetch_upgrade_refusal(const AdminClient& client, const std::vector<LocalProcess>& processes) {
+  for (const LocalProcess& process : processes) {
+    try {
+      if (process.role == kControllerRole) {
+        return client.post_json(process.admin_url, "/controller/status").value("upgrade_refusal", "");
+      }
+    } catch (const Error&) {  // It is a standby, or has not started.
     }
   }
   return "";
@@ -239,6 +253,7 @@ void LocalCluster::wait_until_ready(Duration timeout, const std::function<bool()
   const AdminClient client(client_config_, 1s);
   const auto deadline = Clock::now() + timeout;
   std::optional<TimePoint> serving_time;
+  std::string printed_refusal;
   while (!(is_cancelled && is_cancelled())) {
     // A process that was killed just before may end only now.
     start_missing_processes();
@@ -255,6 +270,14 @@ void LocalCluster::wait_until_ready(Duration timeout, const std::function<bool()
       }
     } catch (const Error& error) {
       unmet_condition = error.what();
+    }
+    if (const std::string refusal = unmet_condition.empty() ? "" : fetch_upgrade_refusal(client, processes_);
+        !refusal.empty()) {
+      // The nodes run until the timeout, so that `cluster recover` can reach them.
+      unmet_condition = "the upgrade is refused";
+      if (std::exchange(printed_refusal, refusal) != refusal) {
+        print_diagnostic("{}\n", refusal);
+      }
     }
     if (!unmet_condition.empty() && Clock::now() > deadline) {
       throw Error(ExitCode::kUnavailable,

@@ -2,9 +2,11 @@
 // knows at once who is alive. The leader answers with map updates (kMapUpdateType).
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
+#include <cereal/types/map.hpp>
 #include <cereal/types/optional.hpp>
 
 #include "base/load_control.h"
@@ -182,5 +184,28 @@ inline constexpr MessageType kControllerIsStoppingType = 14;
 /// From a controller, in answer to NodeHello: another process has taken this one's name in the map. It has no fields.
 /// The process connects to no controller again, so that its outdated disk never displaces its replacement.
 inline constexpr MessageType kProcessIsReplacedType = 15;
+
+/// From a node whose log an earlier release has written, in fragments: directly after NodeHello, until a map lists it.
+struct OpenStreams {
+  static constexpr uint8_t kType = 16;
+
+  /// By stream identifier: the chunks before the checkpoint in an ingress log, and the results that a sink has deleted.
+  std::map<uint64_t, uint64_t> checkpoint_counts;
+  std::map<uint64_t, uint64_t> deleted_counts;
+
+  /// Both counts only grow, so the later copy of a partition has the higher ones.
+  void merge_counts(const OpenStreams& other) {
+    for (const auto counts : {&OpenStreams::checkpoint_counts, &OpenStreams::deleted_counts}) {
+      for (const auto& [stream_id, count] : other.*counts) {
+        (this->*counts)[stream_id] = std::max((this->*counts)[stream_id], count);
+      }
+    }
+  }
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(checkpoint_counts, deleted_counts);
+  }
+};
 
 }  // namespace eagerpipe

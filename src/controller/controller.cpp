@@ -6,6 +6,7 @@
 
 #include "controller/map_history.h"
 #include "controller/partition_repair.h"
+#include "controller/upgrade_check.h"
 
 namespace eagerpipe {
 namespace {
@@ -206,6 +207,7 @@ bool Controller::have_holders_applied_map() const {
 void Controller::start_query(Phase phase) {
   phase_ = phase;
   query_time_ = membership_.get_time();
+  upgrade_refusal_.clear();
   draft_ = *stored_map_;
   fail_replies();
   membership_.query_map_versions();
@@ -224,19 +226,34 @@ bool Controller::confirm_history() {
     }
     return false;
   }
-  if (phase_ == Phase::kRestoring && has_restore_quorum(draft_, membership_)) {
+  if (phase_ == Phase::kRestoring && has_restore_quorum(draft_, membership_) && confirm_upgrade()) {
     end_restore();
     store_draft();
     return false;
   }
-  if (phase_ == Phase::kQuerying && has_read_quorum(draft_, membership_)) {
+  if (phase_ == Phase::kQuerying && has_read_quorum(draft_, membership_) && confirm_upgrade()) {
     start_term();
   }
   return phase_ == Phase::kLeading;
 }
 
+bool Controller::confirm_upgrade() {
+  if (!is_map_of_earlier_release(draft_)) {
+    return true;
+  }
+  if (!has_upgrade_quorum(draft_, membership_)) {
+    return false;
+  }
+  const std::string previous_refusal = std::exchange(upgrade_refusal_, describe_upgrade_refusal(membership_));
+  if (!upgrade_refusal_.empty() && upgrade_refusal_ != previous_refusal) {
+    spdlog::error("{}", upgrade_refusal_);
+  }
+  return upgrade_refusal_.empty();
+}
+
 void Controller::start_term() {
   phase_ = Phase::kLeading;
+  upgrade_refusal_.clear();
   if (draft_.version > 0) {
     // The stored map is ahead if it is of another lineage.
     draft_.version = std::max(draft_.version, stored_map_->version);

@@ -115,6 +115,8 @@ class Controller : private MapStoreHandler {
   /// Advances `phase_` to kLeading, and restores the map from the nodes if the store has lost it. Returns whether the
   /// draft can be used.
   bool confirm_history();
+  /// Whether the draft may be changed, which ends the way back to an earlier release. Sets `upgrade_refusal_`.
+  bool confirm_upgrade();
   void start_query(Phase phase);
   void start_term();
   void end_restore();
@@ -159,6 +161,8 @@ class Controller : private MapStoreHandler {
   Duration downstream_overload_end_time_{};
   Phase phase_ = Phase::kStandby;
   Duration query_time_{};
+  /// Empty unless confirm_upgrade refuses.
+  std::string upgrade_refusal_;
   /// Its version is above that of `stored_map_` if it has changes.
   ClusterMap draft_;
   std::shared_ptr<const ClusterMap> stored_map_;

@@ -243,6 +243,7 @@ nlohmann::json Controller::get_status() const {
                                                       : list_pipeline_warnings(stored_map_->pipelines.back())},
           {"connected_node_count", membership_.get_member_count()},
           {"is_recovering_map", phase_ != Phase::kLeading},
+          {"upgrade_refusal", upgrade_refusal_},
           {"recovering_partition_count", recovering_count},
           {"inactive_partition_count", inactive_count},
           {"stalled_partition_count", stalled_count},
@@ -270,7 +271,9 @@ std::vector<std::string> Controller::list_problems() const {
   if (std::string conflict = describe_map_conflict(); !conflict.empty()) {
     problems.push_back(std::move(conflict));
   }
-  if (phase_ == Phase::kRestoring) {
+  if (!upgrade_refusal_.empty()) {
+    problems.push_back(upgrade_refusal_);
+  } else if (phase_ == Phase::kRestoring) {
     problems.emplace_back("etcd has lost the map, and the leader waits for more ingress and sink nodes");
   } else if (phase_ == Phase::kQuerying) {
     problems.emplace_back("the leader waits for more ingress and sink nodes to confirm that etcd has the newest map");

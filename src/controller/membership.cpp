@@ -151,10 +151,12 @@ class Membership::Session : public LinkHandler {
       if (const PendingProbe probe = owner_.probes_[answer.id].lock()) {
         *probe = std::move(answer.result);
       }
-    } else if (type != Heartbeat::kType && type != kMapUpdateType) {
+    } else if (type != Heartbeat::kType && type != kMapUpdateType && type != OpenStreams::kType) {
       LinkHandler::on_message(type, body);
     } else if (const auto whole_body = assembler_.add_fragment(body); whole_body && type == Heartbeat::kType) {
       handle_heartbeat(decode<Heartbeat>(*whole_body));
+    } else if (whole_body && type == OpenStreams::kType) {
+      member_->open_streams = decode<OpenStreams>(*whole_body);
     } else if (whole_body) {
       owner_.fetched_map_ = apply_map_update({}, *whole_body);
       is_map_requested_ = false;
@@ -581,6 +583,14 @@ MapIdentity Membership::merge_map_identities(uint64_t lineage) const {
     }
   }
   return merged;
+}
+
+OpenStreams Membership::merge_open_streams() const {
+  OpenStreams streams;
+  for (const auto& [name, member] : members_) {
+    streams.merge_counts(member.open_streams);
+  }
+  return streams;
 }
 
 void Membership::discard_foreign_maps(const ClusterMap& map) {

@@ -41,6 +41,7 @@ class Membership {
     std::optional<MapIdentity> queried_map;
     /// Of its latest MapSaved.
     MapIdentity saved_map;
+    OpenStreams open_streams;
     std::optional<Duration> first_heartbeat_time;
     Duration last_heard_time{};
     /// The decaying maximum of its heartbeats' delays. It starts high, because a process that starts is busy.
@@ -105,6 +106,7 @@ class Membership {
   std::shared_ptr<const ClusterMap> fetch_superseding_map(const ClusterMap& base);
   /// The maximum of each field over the connected nodes that have a map of `lineage`.
   MapIdentity merge_map_identities(uint64_t lineage) const;
+  OpenStreams merge_open_streams() const;
   /// Sends kDiscardMapType to each node without data that cannot join `map`.
   void discard_foreign_maps(const ClusterMap& map);
   /// The connected nodes with data that cannot join `map`.

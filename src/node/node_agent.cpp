@@ -58,6 +58,13 @@ class NodeAgent::ControllerLink : public LinkHandler {
     connect_time_ = agent_.loop_.get_time();
     link_->send(NodeHello{agent_.config_.cluster.id, agent_.get_map()->version, agent_.node_, kNodeProtocolVersion,
                           agent_.get_map_identity(), agent_.node_id_ != kNoNode});
+    if (agent_.node_id_ == kNoNode && std::ranges::any_of(agent_.shards_, &Shard::had_unidentified_entries)) {
+      OpenStreams streams;
+      for (const Shard* shard : agent_.shards_) {
+        streams.merge_counts(shard->get_open_streams());
+      }
+      send_fragments(*link_, OpenStreams::kType, encode(streams));
+    }
     report_saved_map();
   }
 

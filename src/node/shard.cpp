@@ -1,6 +1,7 @@
 #include "node/shard.h"
 
 #include "node/log_owner.h"
+#include "node/open_streams.h"
 
 namespace eagerpipe {
 namespace {
@@ -33,6 +34,9 @@ Shard::Shard(ShardEnvironment environment, const NodeConfig& config, uint16_t in
   if (config.has_log()) {
     log_ = open_log_shard(get_loop(), pool_, *environment_.disk, config.log, config.shard_count,
                           create_log_owner(config, index));
+  }
+  if (had_unidentified_entries()) {
+    open_streams_ = list_open_streams(*log_, config.role);
   }
   transport_.listen(config.get_bind_endpoint(index),
                     [this](Service service, const std::string& credential) {

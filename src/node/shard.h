@@ -51,6 +51,8 @@ class Shard {
   bool has_log_entries() const { return log_ != nullptr && log_->get_used_bytes() > 0; }
   /// See LogShard::had_unidentified_entries. Any thread may call it.
   bool had_unidentified_entries() const { return log_ != nullptr && log_->had_unidentified_entries(); }
+  /// Of such a log, when it was opened. Any thread may call it.
+  const OpenStreams& get_open_streams() const { return open_streams_; }
   /// Empty unless there is a version to prune.
   PipelineUsage get_pipeline_usage() const;
   /// Creates and destroys a stage on this shard. Returns the cause of a failure, or an empty string.
@@ -76,6 +78,7 @@ class Shard {
   std::optional<Controller> controller_;
   std::optional<ShardContext> context_;
   std::unique_ptr<LogShard> log_;
+  OpenStreams open_streams_;
   std::unique_ptr<Role> role_;
 };
 

@@ -91,6 +91,24 @@ class MappedLogShard final : public LogShard {
 
   bool had_unidentified_entries() const override { return had_unidentified_entries_; }
 
+  void visit_recovered_entries(const std::function<void(const EntryView&)>& visitor) const override {
+    for (size_t partition = 0; partition < store_.get_partition_count(); ++partition) {
+      const PartitionCopy::Entries& entries = store_.get_partition(partition).get_entries();
+      std::map<uint64_t, EntryIndex> released_ends;
+      for (const auto& [index, entry] : entries) {
+        for (size_t release_index = 0; release_index < entry->fields.release_count; ++release_index) {
+          const Release release = entry->get_release(release_index);
+          released_ends[release.key] = std::max(released_ends[release.key], release.end_index);
+        }
+      }
+      for (const auto& [index, entry] : entries) {
+        if (index >= released_ends[entry->fields.key]) {
+          visitor(entry->get_view());
+        }
+      }
+    }
+  }
+
   LogReport get_report() const override {
     LogReport report;
     report.disk_error = describe_disk_error();

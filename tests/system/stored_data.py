@@ -93,7 +93,9 @@ def list_node_names(cluster: Cluster) -> list[str]:
 
 
 @contextmanager
-def restore_archive(archive_path: Path, cluster: Cluster, directory: Path, map_source: str) -> Iterator[dict[str, Any]]:
+def restore_archive(
+    archive_path: Path, cluster: Cluster, directory: Path, map_source: str, should_start: bool = True
+) -> Iterator[dict[str, Any]]:
     """Replaces the data of `cluster`, which keeps its own addresses and secret, and yields the manifest.
 
     Only the map in `map_source`, "etcd" or "disks", is restored, because either would make up for the other.
@@ -114,7 +116,8 @@ def restore_archive(archive_path: Path, cluster: Cluster, directory: Path, map_s
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             with suppress(OSError):  # Another program's listener on all addresses fails a node's handshake instead.
                 reservation.bind((host, int(port)))
-        cluster.up()
+        if should_start:
+            cluster.up()
         yield manifest
 
 
@@ -201,10 +204,12 @@ def store_nodes(cluster: Cluster, directory: Path, manifest: dict[str, Any]) -> 
     (directory / "manifest.json").write_text(json.dumps(manifest, separators=(",", ":")))
 
 
-def write_archive(archive_path: Path, write_data: Callable[[Cluster, Path], None] = write_stored_data) -> None:
+def write_archive(
+    archive_path: Path, write_data: Callable[[Cluster, Path], None] = write_stored_data, *up_arguments: str
+) -> None:
     with tempfile.TemporaryDirectory() as root, closing(Cluster(Path(root, "cluster"))) as cluster:
         Path(root, "up.toml").write_text(CONFIG)
-        cluster.up("--config", Path(root, "up.toml"))
+        cluster.up("--config", Path(root, "up.toml"), *up_arguments)
         Path(root, "archive").mkdir()
         write_data(cluster, Path(root, "archive"))
         with tarfile.open(archive_path, "x:xz") as archive:

@@ -1,0 +1,93 @@
+"""An upgrade that cannot compare a stream's replay with its results is refused before it changes any data.
+
+Run as a program with the build of 0.2.0, this module writes its two archives into a directory; see docs/testing.md.
+"""
+
+import subprocess
+import sys
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from conftest import SOURCE_DIRECTORY, TIMEOUT_S, Cluster, wait_until
+from stored_data import (
+    CONFIG,
+    export_results,
+    list_node_names,
+    list_streams,
+    restore_archive,
+    store_nodes,
+    write_archive,
+)
+from test_open_stream_upgrade import NAMES, STORED_COUNT, send_queries
+
+ARCHIVE_DIRECTORY = SOURCE_DIRECTORY / "tests/stored_data"
+REFUSED_ARCHIVE = "0.2.0-deleted-results.tar.xz"
+RESTARTED_ARCHIVE = "0.2.0-deleted-results-restarted.tar.xz"
+
+
+def read_node_files(directory: Path) -> dict[Path, bytes]:
+    paths = [path for path in directory.glob("data/[cis]*/**/*") if path.is_file()]
+    return {path.relative_to(directory): path.read_bytes() for path in paths}
+
+
+def finish_stream(cluster: Cluster, directory: Path) -> list[dict[str, Any]]:
+    """Returns the events that the archive's export has not had."""
+    send_queries(cluster, range(STORED_COUNT, len(NAMES)))
+    wait_until(lambda: list_streams(cluster)[0]["state"] == "finished", "the stream has finished")
+    return export_results(cluster, "archive", directory / "export")
+
+
+def test_refusal_changes_no_data_and_ends_at_a_recovery(start_cluster, tmp_path):
+    cluster = start_cluster(CONFIG)
+    directory = tmp_path / "archive"
+    with restore_archive(ARCHIVE_DIRECTORY / REFUSED_ARCHIVE, cluster, directory, "disks", should_start=False):
+        up = cluster.start("up", "--detach", stderr=subprocess.PIPE, text=True)
+        assert "for 1 open streams, the sink has deleted results" in up.stderr.readline()
+        assert (
+            "run the previous release again" in cluster.request("controller-0", "/controller/status", {})["problems"][0]
+        )
+        archived_files = read_node_files(directory / "cluster")
+        assert any("segment" in path.name for path in archived_files)
+        assert archived_files.items() <= read_node_files(cluster.directory).items()
+
+        wait_until(
+            lambda: cluster.run("cluster", "recover", "--accept-data-loss", check=False).returncode == 0, "recovery"
+        )
+        assert up.wait(TIMEOUT_S) == 0
+    (error,) = (event["error"] for event in finish_stream(cluster, directory) if event["event_type"] == "error")
+    assert "were deleted before they could be compared" in error["message"]
+
+
+def test_upgrade_after_the_named_step_has_each_event_once(start_cluster, tmp_path):
+    cluster = start_cluster(CONFIG)
+    with restore_archive(ARCHIVE_DIRECTORY / RESTARTED_ARCHIVE, cluster, tmp_path / "archive", "disks") as manifest:
+        cluster.wait_until_healthy()
+    events = manifest["events"] + finish_stream(cluster, tmp_path / "archive")
+    assert [event["dns"]["rrname"] for event in events if event["event_type"] == "dns"] == NAMES
+    assert "error" not in {event["event_type"] for event in events}
+
+
+def write_deleted_results(cluster: Cluster, directory: Path, should_restart: bool) -> None:
+    """With `should_restart`, it then does what the refusal says."""
+    cluster.run("consumer", "create", "archive")
+    send_queries(cluster, range(1))
+    wait_until(lambda: list_streams(cluster)[0]["checkpoint_count"] == 1, "the first chunk has a checkpoint")
+    send_queries(cluster, range(1, STORED_COUNT))
+    wait_until(lambda: list_streams(cluster)[0]["result_count"] == STORED_COUNT, "each chunk has its result")
+    manifest = {"events": export_results(cluster, "archive", directory / "export"), "addresses": []}
+    manifest["cluster_id"] = cluster.request("controller-0", "/summary")["cluster_id"]
+    wait_until(lambda: not cluster.run("results", check=False).stdout, "the results are deleted")
+    assert list_streams(cluster)[0]["checkpoint_count"] == 1, "nothing is left to replay; run this again"
+    cluster.kill(*list_node_names(cluster))
+    if should_restart:
+        cluster.up()
+        wait_until(lambda: list_streams(cluster)[0]["checkpoint_count"] == STORED_COUNT, "a checkpoint", timeout_s=60)
+        cluster.kill(*list_node_names(cluster))
+    store_nodes(cluster, directory, manifest)
+
+
+if __name__ == "__main__":
+    for name in (REFUSED_ARCHIVE, RESTARTED_ARCHIVE):
+        write_data = partial(write_deleted_results, should_restart=name == RESTARTED_ARCHIVE)
+        write_archive(Path(sys.argv[1], name), write_data, "--set", "sink.retention_s=0")
