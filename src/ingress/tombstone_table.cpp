@@ -101,8 +101,13 @@ void TombstoneTable::set_block(PartitionId partition, BlockId block, Bytes bytes
     const std::optional<Tombstone> latest = find_latest(partition, tombstone.key);
     const bool is_live = !is_expired(partition, tombstone.finish_time_s);
     Location& location = state.latest_by_name[hash_key(tombstone.key)];
+    const uint32_t highest_generation = std::max(location.generation, tombstone.info.generation);
     if (latest.has_value() == is_live ? tombstone.info.generation >= location.generation : is_live) {
       location = {block, tombstone.info.generation};
+    }
+    if (location.generation < highest_generation) {
+      uint32_t& hidden_generation = state.hidden_generations[hash_key(tombstone.key)];
+      hidden_generation = std::max(hidden_generation, highest_generation);
     }
   }
 }
@@ -143,8 +148,10 @@ std::optional<Tombstone> TombstoneTable::find_latest(PartitionId partition, cons
 uint32_t TombstoneTable::get_unused_generation(PartitionId partition, const NameKey& key) const {
   const Partition& state = *partitions_[partition];
   const auto latest = state.latest_by_name.find(hash_key(key));
-  return std::max(state.floors.get_floor(key.tenant_hash, static_cast<uint32_t>(key.name_hash)),
-                  latest == state.latest_by_name.end() ? 0 : latest->second.generation + 1);
+  const auto hidden = state.hidden_generations.find(hash_key(key));
+  return std::max({state.floors.get_floor(key.tenant_hash, static_cast<uint32_t>(key.name_hash)),
+                   latest == state.latest_by_name.end() ? 0 : latest->second.generation + 1,
+                   hidden == state.hidden_generations.end() ? 0 : hidden->second + 1});
 }
 
 void TombstoneTable::visit_tombstones(PartitionId partition,
@@ -270,6 +277,11 @@ bool TombstoneTable::release_block(PartitionId partition, BlockId block) {
   for (const Tombstone& tombstone : read_block(partition, block)) {
     floors.raise_floor(tombstone.key.tenant_hash, static_cast<uint32_t>(tombstone.key.name_hash),
                        tombstone.info.generation + 1);
+    auto& hidden_generations = partitions_[partition]->hidden_generations;
+    if (const auto hidden = hidden_generations.find(hash_key(tombstone.key));
+        hidden != hidden_generations.end() && hidden->second <= tombstone.info.generation) {
+      hidden_generations.erase(hidden);
+    }
   }
   floors.limit_size(
       std::clamp(log_.get_capacity_bytes() / kCapacityPerFloor / partitions_.size(), kMinFloorCount, kMaxFloorCount));

@@ -73,6 +73,8 @@ class TombstoneTable {
     BlocksByAge compact_blocks;
     /// The key is a 64-bit hash of the NameKey, with a seed that no tenant knows.
     absl::flat_hash_map<size_t, Location> latest_by_name;
+    /// Of the names whose entry there has a live generation below an expired one, until `floors` covers that one.
+    absl::flat_hash_map<size_t, uint32_t> hidden_generations;
     GenerationFloors floors;
   };
 

@@ -77,6 +77,21 @@ TEST_F(TombstoneTableTest, FullLogRefusesTheLargestTenantAndForgetsNoStream) {
   EXPECT_TRUE(has_space("acme"));
 }
 
+// A quarantined chunk delays the tombstone of its generation until it is deleted.
+TEST_F(TombstoneTableTest, LateTombstoneOfAnEarlierGenerationHidesNoLaterOne) {
+  const auto get_unused_generation = [&] { return table_->get_unused_generation(0, make_name_key("acme", "site")); };
+  store_tombstone("site", 1);
+  advance_time(kLifetime / 2);
+  store_tombstone("keeps the block");
+  advance_time(kLifetime / 2 + 1h);
+  store_tombstone("site", 0);
+  EXPECT_EQ(get_unused_generation(), 2);
+  change_primary();
+  EXPECT_EQ(get_unused_generation(), 2);
+  advance_time(kLifetime + 1h);
+  EXPECT_EQ(get_unused_generation(), 2);
+}
+
 TEST_F(TombstoneTableTest, GenerationsOfExpiredTombstonesStayUsed) {
   constexpr uint32_t kNameCount = 500;
   for (uint32_t index = 0; index < kNameCount; ++index) {
