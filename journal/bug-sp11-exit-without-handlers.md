@@ -7,7 +7,7 @@
 **Cause:** Without a report from the node, isolation needed a second lost hop.
 
 **Fix:** After the first lost hop of a plugin stage, ingress isolates the streams that had a chunk in flight, until that
-chunk has its result. A shard does so for 32 streams at once; beyond that, the second lost hop still decides.
+chunk has its result. That is limited to [32 streams per shard of the stage](bug-pc4-isolation-stalls-streams.md); beyond that, the second lost hop still decides.
 
 **Other attempts and limits:** Rejected: isolating all such streams, because a silent failure would queue thousands for
 64 child processes; and a supervising process, whose report would arrive after the reroute.

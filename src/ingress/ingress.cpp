@@ -15,10 +15,19 @@ constexpr uint64_t kMaintenanceGroupCount = 40;
 /// A log of version 0.1.0 can have a million finished streams to pack.
 constexpr size_t kMaxPackCount = 512;
 constexpr double kMaxQuarantinesPerSecond = 1;
-/// That is 32 at once, half of the default worker.max_sandbox_count.
+/// For each shard of a stage. That is 32 at once, half of the default worker.max_sandbox_count.
 constexpr double kMaxPreventiveIsolationsPerSecond = 3.2;
 /// Several heartbeats.
 constexpr Duration kImpairmentReportTime = 1s;
+
+/// Of the nodes that are up, and at least 1.
+size_t count_shards(const ClusterMap& map, std::string_view role) {
+  size_t shard_count = 0;
+  for (const NodeInfo& node : map.nodes) {
+    shard_count += node.role == role && node.state == NodeState::kUp ? node.shards.size() : 0;
+  }
+  return std::max<size_t>(shard_count, 1);
+}
 
 bool admit_event(RateMeter<10000>& meter, double max_rate, TimePoint now) {
   if (meter.get_rate(now) >= max_rate) {
@@ -112,8 +121,12 @@ bool Ingress::admit_quarantine() {
   return admit_event(quarantine_rate_, kMaxQuarantinesPerSecond, context_.loop.get_time());
 }
 
-bool Ingress::admit_preventive_isolation() {
-  return admit_event(preventive_isolation_rate_, kMaxPreventiveIsolationsPerSecond, context_.loop.get_time());
+bool Ingress::admit_preventive_isolation(const std::string& stage_role) {
+  const ClusterMap& map = context_.map.get();
+  // Every ingress primary isolates streams after the same loss, and they share the stage's child processes.
+  const size_t primary_count = std::min(count_shards(map, kIngressRole), map.ingress_partitions.size());
+  const double share = static_cast<double>(count_shards(map, stage_role)) / static_cast<double>(primary_count);
+  return admit_event(preventive_isolation_rate_, kMaxPreventiveIsolationsPerSecond * share, context_.loop.get_time());
 }
 
 uint64_t Ingress::get_unused_generation(const std::string& tenant, const std::string& name) const {

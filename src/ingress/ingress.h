@@ -59,7 +59,7 @@ class Ingress final : public Role, LogHandler {
   /// Limits the rate of quarantines, so that a broken stage does not discard whole streams at once.
   bool admit_quarantine();
   /// Limits the streams that one lost hop isolates without evidence, so that they need not wait for child processes.
-  bool admit_preventive_isolation();
+  bool admit_preventive_isolation(const std::string& stage_role);
   /// No reroute avoids the path from a sink primary to this shard, so the partitions have to move.
   void report_unreachable_from_sink();
 

@@ -230,7 +230,8 @@ void IngressStream::set_tap(TapSession* tap) {
 bool IngressStream::begin_chunk(const ChunkHeader& header, const Slice& payload) {
   // The end of a stream frees its space, so it must not need any (I14).
   const bool is_end = header.chunk.is_last && header.chunk.byte_count == 0;
-  const SpaceClass space = is_end ? SpaceClass::kRelease : ingress_.get_log_admission().get_space_class(*this);
+  const SpaceClass space =
+      is_end ? SpaceClass::kRelease : ingress_.get_log_admission().get_space_class(*this, header.chunk.byte_count);
   const bool is_whole = payload.size() == header.chunk.byte_count;
   if (is_whole ? !log_.append_chunk(header, payload, space) : !log_.begin_chunk(header, space)) {
     return false;
@@ -363,8 +364,10 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
 }
 
 bool IngressStream::is_held(uint64_t sequence) const {
-  return routes_.is_waiting_for_sink() ||
-         routes_.get_poison_detector().is_held(sequence, result_count_, log_.get_accepted_position().next_sequence);
+  const uint64_t accepted_count = log_.get_accepted_position().next_sequence;
+  // A route can give up its child process only between chunks, and a tap may take any time for one.
+  return routes_.is_waiting_for_sink() || (log_.get_record().isolated_stages != 0 && sequence >= accepted_count) ||
+         routes_.get_poison_detector().is_held(sequence, result_count_, accepted_count);
 }
 
 uint64_t IngressStream::get_backlog_bytes() const {

@@ -20,8 +20,11 @@ constexpr Duration kResumeInterval = 500ms;
 constexpr uint64_t kFreeBytesPerRetainedByte = 32;
 /// Percentages of the log's capacity for chunks. Bursts and failovers can fill it with entries that only more input
 /// frees, so the stream that uses the state reserve may go on into the space for checkpoints, and a tenant without a
-/// backlog may still open streams.
-constexpr uint64_t kMaxReserveUsePercent = 126;
+/// backlog may still open streams. What lies above that stream's limit is for the chunks that must pass a log that
+/// is full of stage state.
+constexpr uint64_t kMaxSmallTenantUsePercent = 126;
+constexpr uint64_t kMaxEmptyChunkUsePercent = 123;
+constexpr uint64_t kMaxReserveUsePercent = 120;
 constexpr uint64_t kMaxNewStreamUsePercent = 115;
 constexpr uint64_t kBackloggedNewStreamUsePercent = 90;
 /// A smaller share of the log's capacity does not count as a backlog.
@@ -35,6 +38,8 @@ constexpr uint64_t kFreeBytesPerBacklogByte = 16;
 /// Blocked bytes are measured only while more than this part of the capacity is used, because that visits every stream.
 constexpr uint64_t kCapacityPerNegligibleUsage = 4;
 
+constexpr std::string_view kStateFillsLogReason =
+    "the stage state of its open streams fills the ingress log; see `stream close` and log.limit_bytes";
 constexpr std::string_view kStateFullReason = "a stage has no memory for more state; see worker.state_limit_bytes";
 
 uint64_t get_free_bytes(const LogUsage& usage) {
@@ -77,8 +82,12 @@ std::string_view LogAdmission::check_new_stream(const std::string& tenant, uint6
     return reason;
   }
   const bool has_backlog = tenant_backlog_bytes > log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
-  if (log_.get_used_bytes() >
-      log_.get_capacity_bytes() / 100 * (has_backlog ? kBackloggedNewStreamUsePercent : kMaxNewStreamUsePercent)) {
+  const auto usage = tenants_.find(tenant);
+  const bool is_small = usage == tenants_.end() || is_small_tenant(*usage->second);
+  const uint64_t max_percent = has_backlog ? kBackloggedNewStreamUsePercent
+                               : is_small  ? kMaxSmallTenantUsePercent
+                                           : kMaxNewStreamUsePercent;
+  if (log_.get_used_bytes() > log_.get_capacity_bytes() / 100 * max_percent) {
     return kLogFullReason;
   }
   if (selector_.is_pipeline_full()) {
@@ -122,6 +131,13 @@ nlohmann::json LogAdmission::describe_limited_tenants() const {
   for (const auto& [tenant, blocked] : blocked_.get_tenants()) {
     if (exceeds_blocked_share(blocked)) {
       tenants.push_back({{"tenant", tenant}, {"reason", blocked.reason}});
+    }
+  }
+  for (const auto& [tenant, usage] : tenants_) {
+    const uint64_t state_bytes = usage->retained_bytes - std::min(usage->retained_bytes, usage->backlog_bytes);
+    if (log_.get_used_bytes() > log_.get_capacity_bytes() && !exceeds_blocked_share(blocked_.get_tenant(tenant)) &&
+        state_bytes > log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog) {
+      tenants.push_back({{"tenant", tenant}, {"reason", kStateFillsLogReason}});
     }
   }
   return tenants;
@@ -229,6 +245,9 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
     release_reserve(log.get_id());
     return {};
   }
+  if (may_exceed_capacity(stream, chunk_bytes)) {
+    return {};
+  }
   if (stream.get_routes().is_waiting_for_sink() ||
       usage.used_bytes + chunk_bytes > usage.capacity_bytes / 100 * kMaxReserveUsePercent) {
     return kLogFullReason;
@@ -238,6 +257,21 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
   }
   reserve_user_.has_started = true;
   return {};
+}
+
+bool LogAdmission::is_small_tenant(const TenantUsage& tenant) const {
+  return tenant.retained_bytes <= log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
+}
+
+/// Another tenant's state must not stop a tenant that has little, nor the empty chunks that let flows time out.
+bool LogAdmission::may_exceed_capacity(const IngressStream& stream, uint64_t chunk_bytes) const {
+  const LogUsage usage = log_.get_usage(stream.get_log().get_partition());
+  const auto is_below = [&](uint64_t percent) {
+    return usage.used_bytes + chunk_bytes <= usage.capacity_bytes / 100 * percent;
+  };
+  return !stream.has_pending_chunk() && !stream.get_routes().is_waiting_for_sink() &&
+         ((is_small_tenant(stream.get_tenant_usage()) && is_below(kMaxSmallTenantUsePercent)) ||
+          (chunk_bytes == 0 && is_below(kMaxEmptyChunkUsePercent)));
 }
 
 /// What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log
@@ -319,8 +353,11 @@ std::string_view LogAdmission::check_backlog(const IngressStream& stream) const 
   return {};
 }
 
-SpaceClass LogAdmission::get_space_class(const IngressStream& stream) const {
-  return stream.get_log().get_id() == reserve_user_.stream_id && context_.loop.get_time() < reserve_end_time_
+SpaceClass LogAdmission::get_space_class(const IngressStream& stream, uint64_t chunk_bytes) const {
+  const StreamLog& log = stream.get_log();
+  const bool uses_reserve = log.get_id() == reserve_user_.stream_id && context_.loop.get_time() < reserve_end_time_;
+  return uses_reserve || (!log_.has_space(log.get_partition(), get_reservation_charge(chunk_bytes)) &&
+                          may_exceed_capacity(stream, chunk_bytes))
              ? SpaceClass::kRelease
              : SpaceClass::kData;
 }

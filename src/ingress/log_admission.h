@@ -30,7 +30,7 @@ class LogAdmission {
   std::string_view check_chunk(IngressStream& stream, const ChunkInfo& chunk);
 
   /// The space that a chunk of `stream` takes after check_chunk has admitted it.
-  SpaceClass get_space_class(const IngressStream& stream) const;
+  SpaceClass get_space_class(const IngressStream& stream, uint64_t chunk_bytes) const;
   void count_admitted_bytes(uint64_t byte_count) {
     admitted_rate_.add(static_cast<double>(byte_count), context_.loop.get_time());
   }
@@ -38,7 +38,7 @@ class LogAdmission {
   void release_reserve(uint64_t stream_id);
 
   void run_maintenance(const IngressStreams& streams);
-  /// The tenants whose blocked bytes are at their limit, each with its `tenant` and `reason`.
+  /// The tenants whose blocked bytes or stage state are at their limit, each with its `tenant` and `reason`.
   nlohmann::json describe_limited_tenants() const;
 
  private:
@@ -79,6 +79,8 @@ class LogAdmission {
   std::string_view check_backlog(const IngressStream& stream) const;
   std::string_view check_route(const IngressStream& stream);
   std::string_view check_retained_bytes(const IngressStream& stream, uint64_t chunk_bytes);
+  bool is_small_tenant(const TenantUsage& tenant) const;
+  bool may_exceed_capacity(const IngressStream& stream, uint64_t chunk_bytes) const;
   bool try_claim_reserve(const IngressStream& stream, uint64_t chunk_bytes);
   /// Returns whether the reserve's user may send now.
   bool update_backoff(const IngressStream& stream, const LogUsage& usage);

@@ -96,13 +96,19 @@ void RouteController::handle_abort() {
 void RouteController::handle_commit() {
   if (state_ == kQueued && !deadline_timer_.is_active()) {
     open_route();
+  } else if (state_ == kIdle && log_.get_accepted_position().next_sequence > stream_.get_result_count()) {
+    restart_route();
   }
 }
 
 void RouteController::open_route() {
   const ShardContext& context = ingress_.get_context();
   const ClusterMap& map = context.map.get();
-  const bool has_no_chunk = log_.find_chunk(log_.get_checkpoint().position.next_sequence) == nullptr;
+  const uint64_t first_sequence = log_.get_checkpoint().position.next_sequence;
+  // An isolated route sends only accepted chunks.
+  const bool has_no_chunk = log_.get_record().isolated_stages != 0
+                                ? log_.get_accepted_position().next_sequence == first_sequence
+                                : log_.find_chunk(first_sequence) == nullptr;
   const bool may_wait = is_suspended_ ? !stream_.has_pending_chunk() : is_lazy_ && has_no_chunk && !has_old_code();
   if (may_wait && !stream_.needs_sink_position() && !log_.get_appended_position().is_closed) {
     transition(kIdle);

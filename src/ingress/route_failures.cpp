@@ -90,9 +90,10 @@ Action RouteController::diagnose_reset(const RouteReset& reset) {
   if (reset.cause == Cause::kHopLost && !is_waiting_for_sink_) {
     const bool is_repeated = poison_detector_.handle_lost_hop(stage_index, route_->get_begun_count());
     // A plugin can end its process without a report, and must not end a second node then.
-    const bool may_be_cause = route_->get_begun_count() > stream_.get_result_count() &&
-                              ingress_.get_context().map.get().pipelines.back().stages[stage_index].is_plugin();
-    if (stream_.has_pending_chunk() && (is_repeated || (may_be_cause && ingress_.admit_preventive_isolation()))) {
+    const StageSpec& stage = ingress_.get_context().map.get().pipelines.back().stages[stage_index];
+    const bool may_be_cause = route_->get_begun_count() > stream_.get_result_count() && stage.is_plugin();
+    if (stream_.has_pending_chunk() &&
+        (is_repeated || (may_be_cause && ingress_.admit_preventive_isolation(stage.role)))) {
       isolate_stage(stage_index, route_->get_begun_count());
     }
   }

@@ -100,6 +100,37 @@ TEST_F(BlockedSpaceTest, SimultaneousUnfinishedChunksOfOneTenant) {
   expect_default_tenant_to_continue();
 }
 
+TEST_F(BlockedSpaceTest, StateOfOpenStreamsLeavesSpaceForOtherTenantsAndForEmptyChunks) {
+  const auto snapshot_bytes = static_cast<uint32_t>(schedule_.shard_log_limit_bytes / 24);
+  schedule_.stages = {{.snapshot_bytes = snapshot_bytes, .has_growing_snapshot = true}};
+  // Its tap reports quiet time, which lets the flows of a real stream end.
+  StreamPlan& quiet = add_stream(kFillTime / 1s + 10, 0, 1s);
+  quiet.chunks.front().byte_count = snapshot_bytes;
+  quiet.tenant = "other";
+  for (int index = 0; index < 40; ++index) {
+    StreamPlan& stream = add_stream(5, snapshot_bytes / 4, 100ms, 1s);
+    stream.chunks.back().due_time = 1h;
+    stream.tenant = "other";
+  }
+  add_stream(20, 4000, 1s, kFillTime - 20s);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(kFillTime + 3s);
+
+  EXPECT_TRUE(history_->is_complete(false));
+  uint64_t quiet_count = 0;
+  for (const size_t holder_index : {0, 1}) {
+    SimulatedNode& node = get_holder(kIngressRole, holder_index);
+    const nlohmann::json status = node.get_shard_statuses()[0];
+    EXPECT_GT(status["log"]["used_bytes"], status["log"]["capacity_bytes"]);
+    EXPECT_EQ(status["role"]["limited_tenants"].size(), 1);
+    const nlohmann::json streams =
+        node.send_role_request("streams", {{"tenant", "other"}, {"name", "stream0"}}).front();
+    quiet_count += streams.empty() ? 0 : streams[0]["accepted_count"].get<uint64_t>();
+  }
+  EXPECT_GT(quiet_count, kFillTime / 1s);
+}
+
 TEST_F(BlockedSpaceTest, StalledChunksThatFillTheLogAreAbandoned) {
   schedule_.partition_count = 1;
   add_stream(1, 4'000'000).is_suspended = true;

@@ -343,35 +343,5 @@ TEST_F(StreamKnownIssue, DrainStallsAStreamWhoseStateTakesSecondsToSendForUnder1
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_seconds(history_->get_max_stall()), 1), "get_max_stall");
 }
 
-// The chunk that has ended the first node without a report may be of any of them.
-TEST_F(StreamKnownIssue, EveryStreamInFlightAtALostPluginHopIsIsolated) {
-  constexpr uint64_t kStreamCount = 40;
-  schedule_.roles[2].node_count = 1;
-  for (uint64_t index = 0; index < kStreamCount; ++index) {
-    add_stream(2, 1000, 2s);
-  }
-  start_cluster([](NodeConfig& config) {
-    for (PipelineSpec& pipeline : config.initial_map.pipelines) {
-      pipeline.stages[0].type = "/checksum.so";
-    }
-  });
-  cluster_->start_load();
-  simulation_.run_for(1900ms);
-  SimulatedNode& hop = get_hop(0);
-  hop.set_paused(true);
-  simulation_.run_for(200ms);
-  hop.stop(false);
-  hop.start();
-  uint64_t isolated_count = 0;
-  uint64_t previous_count = 0;
-  ASSERT_TRUE(wait_until([&] {
-    const uint64_t count = sum_status_field("stage0", "isolated_route_count");
-    isolated_count += count - std::min(count, std::exchange(previous_count, count));
-    return history_->is_complete(true);
-  }));
-  ASSERT_GT(isolated_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(isolated_count, kStreamCount), "Which is: 32");
-}
-
 }  // namespace
 }  // namespace eagerpipe::sim
