@@ -8,6 +8,23 @@ namespace {
 constexpr size_t kHeaderBytes = CaptureFramer::kHeaderBytes;
 /// More zeros than this are not a hole in the file, but its unwritten end.
 constexpr uint64_t kMaxHoleBytes = 16U << 20;
+constexpr uint32_t kObsoletePacketBlock = 2;
+constexpr uint32_t kSimplePacketBlock = 3;
+constexpr uint32_t kPacketBlock = 6;
+
+/// Where the packet data of an incomplete pcapng block ends by its own length field, or 0 if it has none or that does
+/// not fit into `block_bytes`.
+size_t find_packet_data_end(const CaptureFramer& framer, ByteView block, size_t block_bytes) {
+  const auto type = framer.load<uint32_t>(block.data());
+  if (type == kSimplePacketBlock) {
+    return std::min(block_bytes, size_t{12} + framer.load<uint32_t>(&block[8]));
+  }
+  if ((type != kPacketBlock && type != kObsoletePacketBlock) || block.size() < 24) {
+    return 0;
+  }
+  const size_t data_end = size_t{28} + framer.load<uint32_t>(&block[20]);
+  return data_end < block_bytes ? data_end : 0;
+}
 
 }  // namespace
 
@@ -45,10 +62,38 @@ bool RecordFilter::ends_in_zeros() const {
   return nonzero_end_offset_ <= returned_offset_ && end_offset_ >= returned_offset_ + kHeaderBytes;
 }
 
+bool RecordFilter::has_wrong_block_length() {
+  const CaptureFramer& framer = reader_.get_framer();
+  const uint64_t block_offset = reader_.get_offset();
+  const ByteView block = get_bytes(block_offset, end_offset_);
+  if (framer.get_format() != CaptureFormat::kPcapng || block.size() < kHeaderBytes) {
+    return false;
+  }
+  const size_t block_bytes = framer.measure(block.data()).size;
+  if (block_bytes <= block.size()) {
+    return false;
+  }
+  const size_t min_start = std::max<size_t>(find_packet_data_end(framer, block, block_bytes), 1);
+  // Blocks are found by their trailing lengths, so each byte is searched once.
+  for (size_t end = std::max(block_offset + min_start + kHeaderBytes, searched_offset_ + 1) - block_offset;
+       end <= block.size(); ++end) {
+    const size_t size = framer.load<uint32_t>(&block[end - 4]);
+    if (size >= kHeaderBytes && size <= end - min_start && framer.load<uint32_t>(&block[end - size + 4]) == size &&
+        framer.is_plausible(&block[end - size])) {
+      return true;
+    }
+    searched_offset_ = block_offset + end;
+  }
+  return false;
+}
+
 std::optional<RecordFilter::Record> RecordFilter::read_record(bool is_at_end) {
   using InputState = CaptureReader::InputState;
   ByteView input = get_bytes(reader_.get_input_bytes(), end_offset_);
-  for (CaptureReader::Item item; reader_.read_item(input, is_at_end ? InputState::kPaused : InputState::kOpen, item);) {
+  const InputState state = is_finished_ ? InputState::kEnded : is_at_end ? InputState::kPaused : InputState::kOpen;
+  for (CaptureReader::Item item;
+       reader_.read_item(input, state, item) || (state == InputState::kPaused && has_wrong_block_length() &&
+                                                 reader_.read_item(input, InputState::kEnded, item));) {
     if (item.outcome && item.damage.empty()) {
       return Record{item.offset, item.get_end_offset(), item.record.kind == CaptureFramer::Kind::kPcapPacket};
     }

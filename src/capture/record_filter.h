@@ -13,6 +13,8 @@ class RecordFilter {
   MutableByteView get_space(size_t size);
   void commit(size_t size);
   void release_memory();
+  /// No further input comes, so no record waits for any.
+  void finish() { is_finished_ = true; }
 
   /// Returns consecutive records of at most `max_bytes`, or one; none if it needs more input. They are valid until the
   /// next get_space. With `is_at_end`, the file has no further byte now.
@@ -40,6 +42,9 @@ class RecordFilter {
     return ByteView(buffer_).subspan(offset - buffer_offset_, end_offset - offset);
   }
   std::optional<Record> read_record(bool is_at_end);
+  /// Whether the reader waits for the rest of a pcapng block, and a whole block follows that one's packet data. A
+  /// packet may carry blocks, but nothing after it does, so the block's length is wrong.
+  bool has_wrong_block_length();
 
   CaptureReader reader_;
   /// It was read, but not yet returned.
@@ -51,6 +56,9 @@ class RecordFilter {
   /// The end of the last record that was returned, and of the last byte that is not 0.
   uint64_t returned_offset_ = 0;
   uint64_t nonzero_end_offset_ = 0;
+  /// has_wrong_block_length has found no block that ends at or before this offset.
+  uint64_t searched_offset_ = 0;
+  bool is_finished_ = false;
   /// There is damage after returned_offset_; before it.
   bool has_skipped_ = false;
   bool has_passed_damage_ = false;

@@ -456,6 +456,9 @@ std::optional<ChunkHeader> TapStream::start_chunk() {
                  !client_.get_window(primary_).try_start(*this, chunk->header.chunk.byte_count))) {
     return std::nullopt;
   }
+  if (chunk->input_mapping != nullptr) {
+    channel_->send(*chunk->input_mapping);
+  }
   if (chunk->header.chunk.is_last) {
     last_sequence_ = send_sequence_;
     last_checksum_ = chunk->header.stream_checksum;

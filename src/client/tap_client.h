@@ -35,6 +35,8 @@ struct TapChunk {
   ChunkHeader header;
   /// Paces this attempt, except the bytes that a lost connection had already sent; 0 sends as fast as credit allows.
   double max_bytes_per_s = 0;
+  /// Precedes the header if it is not null. Ingress must have listed StreamOpened::input_mappings.
+  const InputMapping* input_mapping = nullptr;
 };
 
 /// Owns a stream's data. The handler may destroy its stream in on_accepted and on_refused only.

@@ -171,7 +171,7 @@ bool Tap::skip_accepted_input(std::istream& input) const {
     }
     checksum = extend_stream_checksum(checksum, offset, to_bytes(buffer));
   }
-  return checksum == position.stream_checksum;
+  return position.stream_checksum == checksum || position.stream_checksum == add_drop_to_checksum(checksum);
 }
 
 void Tap::send_chunk(ByteView bytes, bool is_last) {

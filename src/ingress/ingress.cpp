@@ -199,16 +199,17 @@ void Ingress::list_finished_streams(FinishedStreamsQuery query, ChannelReceiver&
   channel.reply(finished);
 }
 
-std::vector<GenerationState> Ingress::list_generations(const StreamLog& latest) const {
+void Ingress::list_generations(const StreamLog& latest, StreamOpened& reply) const {
   const StreamInfo& name = latest.get_record().info;
-  std::map<uint32_t, GenerationState> states;
+  std::map<uint32_t, std::pair<GenerationState, InputMapping>> states;
   if (name.generation > 0) {
     const NameKey key = make_name_key(name.tenant, name.name);
     tombstones_.visit_tombstones(latest.get_partition(), [&](const Tombstone& tombstone) {
       const StreamInfo& info = tombstone.info;
       if (tombstone.key == key && info.generation < name.generation &&
           !tombstones_.is_expired(latest.get_partition(), tombstone.finish_time_s)) {
-        states[info.generation] = {info.generation, tombstone.final_position, tombstone.is_aborted};
+        states[info.generation] = {{info.generation, tombstone.final_position, tombstone.is_aborted},
+                                   tombstone.input_mapping};
       }
     });
   }
@@ -216,13 +217,16 @@ std::vector<GenerationState> Ingress::list_generations(const StreamLog& latest) 
   for (auto position = streams_.lower_bound({name.tenant, name.name, 0}); position != end; ++position) {
     const IngressStream& stream = *position->second;
     const uint32_t generation = std::get<2>(position->first);
-    states[generation] = {generation, stream.get_log().get_accepted_position(), stream.has_lost_data()};
+    states[generation] = {{generation, stream.get_log().get_accepted_position(), stream.has_lost_data()},
+                          stream.get_log().get_record().input_mapping};
   }
   while (states.size() > StreamOpened::kMaxGenerationCount) {
     states.erase(states.begin());
   }
-  const auto values = std::views::values(states);
-  return {values.begin(), values.end()};
+  for (const auto& [state, mapping] : std::views::values(states)) {
+    reply.generations.push_back(state);
+    reply.input_mappings.push_back(mapping);
+  }
 }
 
 IngressStream* Ingress::find_latest_stream(const std::string& tenant, const std::string& name) {
@@ -244,7 +248,8 @@ IngressStream* Ingress::find_latest_stream(const std::string& tenant, const std:
                                  .session = tombstone->session,
                                  .finish_time_s = tombstone->finish_time_s,
                                  .final_position = tombstone->final_position,
-                                 .is_aborted = tombstone->is_aborted});
+                                 .is_aborted = tombstone->is_aborted,
+                                 .input_mapping = tombstone->input_mapping});
   stream->get_log().finish_loading();
   IngressStream& restored = add_stream(std::move(stream));
   restored.recover();

@@ -73,8 +73,8 @@ class Ingress final : public Role, LogHandler {
   }
   /// Null if the name has no stream here. A finished stream is restored from its tombstone, until it is packed again.
   IngressStream* find_latest_stream(const std::string& tenant, const std::string& name);
-  /// The generations of a name that this shard remembers, oldest first and ending with `latest`.
-  std::vector<GenerationState> list_generations(const StreamLog& latest) const;
+  /// Adds the generations of a name that this shard remembers to `reply`, oldest first and ending with `latest`.
+  void list_generations(const StreamLog& latest, StreamOpened& reply) const;
   const TombstoneTable& get_tombstones() const { return tombstones_; }
   /// No stream of the name that this shard has forgotten or lost has had this generation, or a higher one.
   uint64_t get_unused_generation(const std::string& tenant, const std::string& name) const;

@@ -87,6 +87,10 @@ TapSession::Outcome TapSession::handle_item(const ChannelItem& item) {
   if (item.type == ChunkHeader::kType && is_opened_) {
     return begin_chunk(decode<ChunkHeader>(item.bytes.get_bytes()), item.arrival_time);
   }
+  if (item.type == InputMapping::kType && is_opened_) {
+    next_mapping_ = decode<InputMapping>(item.bytes.get_bytes());
+    return Outcome::kHandled;
+  }
   if (item.type == OpenStream::kType && stream_ == nullptr) {
     if (!channel_->begin_request()) {
       return Outcome::kWaiting;
@@ -286,9 +290,16 @@ uint32_t TapSession::get_max_chunk_bytes() const {
 }
 
 void TapSession::reply_opened(const StreamLog& log, bool is_in_use, bool is_reserved) {
-  channel_->reply(StreamOpened{log.get_record().info.generation, log.get_accepted_position(), is_in_use,
-                               is_exclusive_ ? ingress_.list_generations(log) : std::vector<GenerationState>(), true,
-                               get_max_chunk_bytes(), is_reserved});
+  StreamOpened reply{.generation = log.get_record().info.generation,
+                     .position = log.get_accepted_position(),
+                     .is_in_use = is_in_use,
+                     .accepts_small_chunks = true,
+                     .max_chunk_bytes = get_max_chunk_bytes(),
+                     .is_reserved = is_reserved};
+  if (is_exclusive_) {
+    ingress_.list_generations(log, reply);
+  }
+  channel_->reply(reply);
 }
 
 TapSession::Outcome TapSession::add_small_chunk(Slice message, TimePoint arrival_time) {
@@ -307,6 +318,7 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   stream_->abandon_chunk();
   const StreamPosition& position = stream_->get_log().get_appended_position();
   if (is_discarding_ && chunk.sequence > position.next_sequence) {
+    next_mapping_.reset();
     return Outcome::kHandled;
   }
   if (position.is_closed || chunk.is_quarantined) {
@@ -330,6 +342,13 @@ TapSession::Outcome TapSession::begin_chunk(const ChunkHeader& header, TimePoint
   }
   if (!ingress_.may_write(*this, stream_->get_log().get_partition())) {
     return wait_until_writable();
+  }
+  if (const auto mapping = std::exchange(next_mapping_, std::nullopt);
+      mapping && *mapping != stream_->get_log().get_record().input_mapping) {
+    stream_->get_log().update_record([&](StreamRecord& record) { record.input_mapping = *mapping; });
+    if (!log.is_writable(stream_->get_log().get_partition())) {
+      return wait_until_writable();
+    }
   }
   stream_->get_verifier().begin_chunk(checksum_kind_, position.stream_checksum, header);
   if (verify_data(payload) == Outcome::kDestroyed) {

@@ -84,6 +84,8 @@ class TapSession final : public WaitListHook<>, public FairFlow, ReceiverHandler
   /// The time of the latest busy reply.
   std::optional<TimePoint> busy_time_;
   uint64_t acknowledged_count_ = 0;
+  /// It is stored when the next chunk is admitted.
+  std::optional<InputMapping> next_mapping_;
   /// Since when the oldest item has waited for the log.
   std::optional<TimePoint> wait_start_time_;
   std::optional<TimePoint> proof_request_time_;

@@ -30,7 +30,14 @@ Bytes encode_tombstone_block(const TombstoneBlock& block) {
   for (const Tombstone& tombstone : block.tombstones) {
     tombstone.is_compact() ? compact.push_back({tombstone}) : named.push_back(tombstone);
   }
-  return encode(named, compact, block.clock_reading);
+  std::vector<InputMapping> mappings;
+  for (size_t index = 0; index < named.size(); ++index) {
+    if (named[index].input_mapping != InputMapping{}) {
+      mappings.resize(index);
+      mappings.push_back(named[index].input_mapping);
+    }
+  }
+  return encode(named, compact, block.clock_reading, mappings);
 }
 
 TombstoneBlock decode_tombstone_block(ByteView bytes) {
@@ -39,7 +46,11 @@ TombstoneBlock decode_tombstone_block(ByteView bytes) {
   ByteReader reader(bytes);
   reader(block.tombstones);
   serialize_appended(reader, compact, block.clock_reading);
-  for (Tombstone& tombstone : block.tombstones) {
+  std::vector<InputMapping> mappings;
+  serialize_appended(reader, mappings);
+  mappings.resize(block.tombstones.size());
+  for (auto mapping = mappings.begin(); Tombstone & tombstone : block.tombstones) {
+    tombstone.input_mapping = *mapping++;
     tombstone.key = make_name_key(tombstone.info.tenant, tombstone.info.name);
   }
   for (CompactTombstone& tombstone : compact) {

@@ -29,8 +29,9 @@ struct Tombstone {
   StreamPosition final_position;
   bool is_aborted = false;
   NameKey key;
+  InputMapping input_mapping;
 
-  /// A compact tombstone has only `key` in place of the names, and no `session`.
+  /// A compact tombstone has only `key` in place of the names, and no `session` or `input_mapping`.
   bool is_compact() const { return info.name.empty(); }
 
   template <class Archive>

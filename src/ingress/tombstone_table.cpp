@@ -186,7 +186,8 @@ bool TombstoneTable::store_tombstone(PartitionId partition, uint64_t stream_id, 
                             get_time_s(partition),
                             record.final_position,
                             record.is_aborted,
-                            make_name_key(record.info.tenant, record.info.name)};
+                            make_name_key(record.info.tenant, record.info.name),
+                            record.input_mapping};
   const EntryIndex index = log_.get_next_index(partition);
   const EntryHeader header{.releases = {{make_ingress_key(stream_id, IngressEntryKind::kRecord), index},
                                         {make_ingress_key(stream_id, IngressEntryKind::kQuarantine), index}}};

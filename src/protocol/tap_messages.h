@@ -74,6 +74,29 @@ struct SmallChunk : ChunkHeader {
   static constexpr size_t kHeaderBytes = 42;
 };
 
+/// Which part of its input a tap has sent to a generation. Ingress only stores it, from the next chunk on, so that a
+/// tap on any host can compare its input with the generation. This is stored data.
+struct InputMapping {
+  static constexpr uint8_t kType = 8;
+
+  /// The input's offset after its first packet, or 0, and the low half of its checksum there.
+  uint32_t first_packet_end = 0;
+  uint32_t first_packet_checksum = 0;
+  /// The input's offset of the generation's first record.
+  uint64_t start_offset = 0;
+  /// The input's offset minus the generation's, after the chunk.
+  uint64_t offset_difference = 0;
+  /// The checksum covers bytes after `start_offset` that the tap has lost.
+  bool has_gap = false;
+
+  bool operator==(const InputMapping&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(first_packet_end, first_packet_checksum, start_offset, offset_difference, has_gap);
+  }
+};
+
 /// The end of a stream's accepted chunks.
 struct StreamPosition {
   uint64_t next_sequence = 0;
@@ -120,6 +143,9 @@ struct StreamOpened {
   uint32_t max_chunk_bytes = kMaxChunkBytes;
   /// With `is_in_use`: no tap is connected, and ingress only waits for the previous one to reconnect.
   bool is_reserved = false;
+  /// One for each of `generations`, with the default value if ingress has none. Version 0.2.0 sends no list, and does
+  /// not understand InputMapping.
+  std::vector<InputMapping> input_mappings;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -128,6 +154,7 @@ struct StreamOpened {
     serialize_appended(archive, accepts_small_chunks);
     serialize_appended(archive, max_chunk_bytes);
     serialize_appended(archive, is_reserved);
+    serialize_appended(archive, input_mappings);
   }
 };
 

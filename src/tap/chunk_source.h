@@ -75,6 +75,8 @@ class ChunkSource {
   virtual void rewind() = 0;
   /// The source may forget all before `position`, which is the start or end of a chunk or fragment.
   virtual void release(const InputPosition& /*position*/) {}
+  /// What this and earlier processes have released, if the source remembers it.
+  virtual InputPosition get_released_position() const { return {}; }
   /// Precedes the release of packets that the cluster has got from this source.
   virtual void record_acceptance() {}
 

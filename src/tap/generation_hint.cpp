@@ -7,7 +7,6 @@
 
 #include "base/file_descriptor.h"
 #include "client/stream_checksum.h"
-#include "protocol/tap_messages.h"
 
 namespace eagerpipe {
 namespace {
@@ -37,9 +36,10 @@ void GenerationHint::extend(const InputChunk& chunk) {
   if (chunk.start.offset <= head.size() && end_offset > head.size()) {
     append_bytes(head, ByteView(chunk.bytes).subspan(head.size() - chunk.start.offset, end_offset - head.size()));
   }
-  if (first_packet_end == 0) {
-    first_packet_end = chunk.find_first_packet_end();
-    first_packet_checksum = first_packet_end == 0 ? 0 : chunk.compute_checksum_at(first_packet_end);
+  if (const uint64_t offset = mapping.first_packet_end == 0 ? chunk.find_first_packet_end() : 0;
+      offset > 0 && offset <= UINT32_MAX) {
+    mapping.first_packet_end = offset;
+    mapping.first_packet_checksum = chunk.compute_checksum_at(offset);
   }
   if (!have_equal_heads(checksum, chunk.end.checksum)) {
     checksum = chunk.end.checksum;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/tap_messages.h"
 #include "tap/chunk_source.h"
 
 namespace eagerpipe {
@@ -13,11 +14,8 @@ namespace eagerpipe {
 struct GenerationHint {
   /// Of the input, when the hint was saved.
   uint64_t checksum = 0;
-  /// The input's offset minus the generation's.
-  uint64_t offset_difference = 0;
-  /// The offset after the input's first packet, or 0, and the checksum there. Metadata may fill the whole head.
-  uint64_t first_packet_end = 0;
-  uint64_t first_packet_checksum = 0;
+  /// The cluster has it too, unless the generation's tombstone is compact.
+  InputMapping mapping;
   /// The input's first bytes, at most kStreamHeadBytes.
   Bytes head;
 
@@ -28,7 +26,7 @@ struct GenerationHint {
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(checksum, offset_difference, first_packet_end, first_packet_checksum, head);
+    archive(checksum, mapping, head);
   }
 };
 

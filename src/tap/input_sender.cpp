@@ -28,6 +28,7 @@ constexpr Duration kOwnNameInUseTimeout = 40s;
 constexpr Duration kStallTime = 3s;
 constexpr std::string_view kShorterCause = "the input starts like an earlier generation, but is shorter";
 constexpr std::string_view kShorterAdvice = "it is not sent; if it differs, use another --stream";
+constexpr std::string_view kLostDataAdvice = "to deliver it, send the input with another --stream";
 
 ExitCode get_exit_code(StreamRefused::Cause cause) {
   switch (cause) {
@@ -125,6 +126,7 @@ void InputSender::on_opened(const StreamOpened& opened) {
   rename_time_.reset();
   const bool is_created = std::exchange(is_opening_next_generation_, false) && opened.position.next_sequence == 0;
   generation_ = opened.generation;
+  may_send_mappings_ |= !opened.input_mappings.empty();
   position_ = opened.position;
   accepted_checksum_ = position_.stream_checksum;
   unstarted_sequence_ = position_.next_sequence;
@@ -154,7 +156,7 @@ void InputSender::on_name_in_use(const StreamOpened& opened) {
 
 PrefixVerifier InputSender::create_verifier(const StreamOpened& opened) const {
   return {opened.generations, [this](uint32_t generation) { return options_.hint_store.load_hints(generation); },
-          options_.is_directory};
+          options_.is_directory, opened.input_mappings};
 }
 
 void InputSender::start_verification(const StreamOpened& opened) {
@@ -164,12 +166,18 @@ void InputSender::start_verification(const StreamOpened& opened) {
         Error(ExitCode::kFailure, describe("ingress lists no generations; upgrade the cluster first")));
     return;
   }
-  if (opened.generations.back().has_lost_data) {
+  verifier_ = create_verifier(opened);
+  if (verifier_->has_lost_released_input(source_.get_released_position()) && !options_.is_dry_run) {
+    options_.report_failure(
+        {ExitCode::kUnavailable,
+         describe(fmt::format("generation {} has lost accepted data, which this tap has released and does not send "
+                              "again; {}",
+                              opened.generations.back().generation, kLostDataAdvice))});
+  } else if (!opened.generations.empty() && opened.generations.back().has_lost_data) {
     Reporter::print_notice(describe(
         fmt::format("generation {} lost data; input after its first {} bytes is sent again where this tap still has it",
                     opened.generation, opened.position.byte_count)));
   }
-  verifier_ = create_verifier(opened);
   // A file is first read for sending if there is nothing to compare it with.
   const bool is_new_name =
       opened.generations.size() == 1 && opened.position.next_sequence == 0 && !options_.earlier_match.generation;
@@ -245,6 +253,7 @@ void InputSender::apply_verdict(Verdict verdict) {
     end();
     return;
   }
+  report_incomplete_generation();
   if (verdict == Verdict::kOvertaken) {
     skip_overtaken_spool();
   } else if (verdict != Verdict::kSendRest) {
@@ -260,6 +269,10 @@ void InputSender::apply_verdict(Verdict verdict) {
     report_uncertainty();
   }
   const bool is_continued = match.generation == generation_ && !position_.is_closed;
+  const InputMapping continued = is_continued ? verifier_->get_latest_mapping() : InputMapping{};
+  hint_.mapping = continued.first_packet_end > 0 ? continued : hint_.mapping;
+  hint_.mapping.start_offset = continued.start_offset;
+  hint_.mapping.has_gap = continued.has_gap;
   resume_offset_ = is_continued ? match.offset : match.record_offset;
   resume_checksum_ = is_continued ? match.checksum : match.record_checksum;
   if (options_.earlier_match.record_offset > resume_offset_) {
@@ -270,6 +283,15 @@ void InputSender::apply_verdict(Verdict verdict) {
   source_.rewind();
   state_ = State::kSending;
   request_turn();
+}
+
+void InputSender::report_incomplete_generation() {
+  if (const std::optional<uint32_t> generation = verifier_->find_incomplete_generation()) {
+    options_.report_failure({ExitCode::kUnavailable,
+                             describe(fmt::format("generation {} lacks a part of this input, which was lost and is not "
+                                                  "sent again, because the cluster has what follows it; {}",
+                                                  *generation, kLostDataAdvice))});
+  }
 }
 
 void InputSender::withhold_input() {
@@ -360,8 +382,12 @@ size_t InputSender::send_chunk() {
     is_opening_next_generation_ = true;
     stream_->open_next_generation();
   } else {
+    if (position_.byte_count == 0) {
+      hint_.mapping.start_offset = chunk->start.offset;
+    }
+    hint_.mapping.has_gap |= chunk->is_gap && chunk->end.offset > chunk->start.offset;
     enqueue_chunk(std::move(*chunk));
-    save_hint(pending_.back().end.offset);
+    save_hint();
   }
   request_turn();
   return byte_count;
@@ -393,8 +419,11 @@ void InputSender::inspect_chunk(const InputChunk& chunk) {
   options_.uncompared_inputs.remove_prefixes(chunk);
 }
 
-void InputSender::save_hint(uint64_t end_offset) {
-  hint_.offset_difference = end_offset - position_.byte_count;
+void InputSender::save_hint() {
+  hint_.mapping.offset_difference = pending_.back().end.offset - position_.byte_count;
+  if (may_send_mappings_ && hint_.mapping != saved_hint_.mapping) {
+    pending_.back().mapping = hint_.mapping;
+  }
   if (hint_ != saved_hint_) {
     saved_hint_ = hint_;
     options_.hint_store.save_hint(generation_, hint_, options_.is_live);
@@ -451,7 +480,7 @@ std::optional<TapChunk> InputSender::start_chunk(uint64_t sequence) {
   unread_ = chunk.bytes;
   unstarted_sequence_ = std::max(unstarted_sequence_, sequence + 1);
   request_turn();
-  return TapChunk{chunk.header, options_.max_bytes_per_s};
+  return TapChunk{chunk.header, options_.max_bytes_per_s, chunk.mapping ? &*chunk.mapping : nullptr};
 }
 
 size_t InputSender::read_chunk(MutableByteView destination) {

@@ -116,6 +116,8 @@ class InputSender final : private TapStreamHandler {
     ChunkHeader header;
     Bytes bytes;
     InputPosition end;
+    /// Set if the chunk changes the generation's.
+    std::optional<InputMapping> mapping;
   };
 
   void on_opened(const StreamOpened& opened) override;
@@ -149,8 +151,9 @@ class InputSender final : private TapStreamHandler {
   bool skip_accepted_bytes(InputChunk& chunk) const;
   /// Follows each read of the source.
   void inspect_chunk(const InputChunk& chunk);
-  /// `end_offset` is the input's after the pending chunks.
-  void save_hint(uint64_t end_offset);
+  /// Follows the last pending chunk, and gives it the generation's new mapping.
+  void save_hint();
+  void report_incomplete_generation();
   void record_activity();
   void enqueue_chunk(InputChunk chunk);
   void release_memory(size_t byte_count);
@@ -177,6 +180,7 @@ class InputSender final : private TapStreamHandler {
   /// Of this input, and as it was last saved.
   GenerationHint hint_;
   GenerationHint saved_hint_;
+  bool may_send_mappings_ = false;
 
   uint64_t resume_offset_ = 0;
   /// The checksum at resume_offset_ during the comparison.

@@ -38,9 +38,9 @@ bool excludes_later_match(const GenerationHint& hint, const InputChunk& fragment
                         extend_stream_checksum(0, 0, ByteView(hint.head).first(head_end)))) {
     return true;
   }
-  return first_packet_end > 0 && hint.first_packet_end > 0 &&
-         (first_packet_end != hint.first_packet_end ||
-          fragment.compute_checksum_at(first_packet_end) != hint.first_packet_checksum);
+  return first_packet_end > 0 && hint.mapping.first_packet_end > 0 &&
+         (first_packet_end != hint.mapping.first_packet_end ||
+          static_cast<uint32_t>(fragment.compute_checksum_at(first_packet_end)) != hint.mapping.first_packet_checksum);
 }
 
 }  // namespace
@@ -53,20 +53,27 @@ CaptureRecordPrefix scan_record_prefix(const InputChunk& chunk, size_t max_size)
 }
 
 PrefixVerifier::PrefixVerifier(const std::vector<GenerationState>& generations, const HintLoader& load_hints,
-                               bool is_directory)
+                               bool is_directory, const std::vector<InputMapping>& mappings)
     : is_directory_(is_directory) {
   for (const GenerationState& state : generations) {
     Generation& generation = generations_.emplace_back(Generation{state});
-    add_candidate(state.position.byte_count, generations_.size() - 1);
-    if (state.position.byte_count == 0) {
-      continue;
-    }
-    for (GenerationHint& hint : load_hints(state.generation)) {
+    const size_t index = generations_.size() - 1;
+    const uint64_t byte_count = state.position.byte_count;
+    add_candidate(byte_count, index);
+    for (GenerationHint& hint : byte_count == 0 ? std::vector<GenerationHint>() : load_hints(state.generation)) {
       if (validate_hint(hint, state.position)) {
-        add_candidate(state.position.byte_count + hint.offset_difference, generations_.size() - 1);
+        add_candidate(byte_count + hint.mapping.offset_difference, index);
         generation.hint = std::move(hint);
+        generation.is_from_this_host = true;
         break;
       }
+    }
+    if (index < mappings.size() && mappings[index] != InputMapping{} && (byte_count > 0 || state.has_lost_data)) {
+      if (byte_count > 0) {
+        add_candidate(byte_count + mappings[index].offset_difference, index);
+      }
+      generation.hint = generation.hint.value_or(GenerationHint{});
+      generation.hint->mapping = mappings[index];
     }
   }
 }
@@ -156,6 +163,7 @@ void PrefixVerifier::remove_contradicted_candidates(const InputChunk& fragment) 
   if (first_packet_end > 0) {
     const CaptureRecordPrefix metadata = scan_record_prefix(fragment, first_packet_end - 1 - fragment.start.offset);
     has_packet_in_head_ = fragment.start.offset + metadata.size + kPacketTimeEnd <= kStreamHeadBytes;
+    has_compared_first_packet_ = true;
     preamble_bytes_ = metadata.preamble.size();
   }
   for (Generation& generation : generations_) {
@@ -175,7 +183,8 @@ bool PrefixVerifier::may_be_continuation(const Generation& generation) const {
 }
 
 void PrefixVerifier::record_match(const InputChunk& fragment, size_t generation_index, uint64_t offset) {
-  const Generation& generation = generations_[generation_index];
+  Generation& generation = generations_[generation_index];
+  generation.match_offset = offset;
   is_position_unknown_ = false;
   // A generation has one end, so its other candidates must not make the input seem shorter than it. A spool that has
   // released its start was compared with the earlier generations before.
@@ -245,12 +254,17 @@ PrefixVerifier::Verdict PrefixVerifier::finish() const {
   if (end_.offset < kStreamHeadBytes) {
     const bool is_known_head = has_candidate(
         [this](const Generation& generation) { return generation.hint && generation.hint->head.size() > end_.offset; });
-    return is_known_head && has_compared_packet_ ? Verdict::kComplete : Verdict::kSendRest;
+    if (is_known_head && has_compared_packet_) {
+      return Verdict::kComplete;
+    }
   }
   const bool is_shorter = has_candidate([this](const Generation& generation) {
-    const bool starts_later = generation.hint && static_cast<int64_t>(generation.hint->offset_difference +
+    const bool starts_later = generation.hint && static_cast<int64_t>(generation.hint->mapping.offset_difference +
                                                                       preamble_bytes_ - end_.offset) >= 0;
-    return !generation.has_lost_data && !starts_later &&
+    // Without the whole head, only the first packet can be compared.
+    const bool has_equal_start = end_.offset >= kStreamHeadBytes || (has_compared_first_packet_ && generation.hint &&
+                                                                     generation.hint->mapping.first_packet_end > 0);
+    return has_equal_start && !generation.has_lost_data && !starts_later &&
            (!generation.is_excluded || continuation_->byte_count >= kStreamHeadBytes);
   });
   return is_shorter && match_.record_offset < end_.offset ? Verdict::kShorter : Verdict::kSendRest;
@@ -263,15 +277,16 @@ bool PrefixVerifier::is_overtaken() const {
   if (!continues_generation_ || match_.generation || latest == generations_.rend() || latest->has_lost_data) {
     return false;
   }
-  return latest->hint ? latest->max_end_offset > end_.offset
-                      : end_.offset >= kStreamHeadBytes || !latest->position.is_closed;
+  return latest->is_from_this_host || (latest->hint && end_.offset >= kStreamHeadBytes)
+             ? latest->max_end_offset > end_.offset
+             : end_.offset >= kStreamHeadBytes || !latest->position.is_closed;
 }
 
 bool PrefixVerifier::has_equal_packet() const {
   return has_compared_packet_ && (start_->packet_count > 0 || match_.position.packet_count > 0 || !needs_head() ||
                                   std::ranges::any_of(candidates_, [this](const auto& entry) {
                                     const std::optional<GenerationHint>& hint = generations_[entry.second].hint;
-                                    return hint && hint->first_packet_end > 0;
+                                    return hint && hint->mapping.first_packet_end > 0;
                                   }));
 }
 
@@ -283,12 +298,53 @@ bool PrefixVerifier::is_ledger_stale() const {
          });
 }
 
+std::optional<uint32_t> PrefixVerifier::find_incomplete_generation() const {
+  if (!start_ || start_->offset > 0 || sent_end_.index > start_->index) {
+    return std::nullopt;
+  }
+  // A match shows only where a generation ends. Its mapping says what it has before that.
+  std::vector<const Generation*> matches;
+  for (const Generation& generation : generations_) {
+    if (generation.match_offset) {
+      matches.push_back(&generation);
+    }
+  }
+  const auto get_mapping = [](const Generation* entry) { return entry->hint ? entry->hint->mapping : InputMapping{}; };
+  for (const Generation* generation : matches) {
+    const InputMapping mapping = get_mapping(generation);
+    const uint64_t end_offset = std::max(*generation->match_offset, mapping.start_offset);
+    const auto covers_end = [&](const Generation* other) {
+      return get_mapping(other).start_offset <= end_offset && end_offset < *other->match_offset;
+    };
+    // An abort can end a generation before its gap.
+    if ((mapping.has_gap && end_offset == generation->position.byte_count + mapping.offset_difference) ||
+        (generation->has_lost_data && !generation->is_excluded && end_offset < match_.record_offset &&
+         std::ranges::none_of(matches, covers_end))) {
+      return generation->generation;
+    }
+  }
+  return std::nullopt;
+}
+
+bool PrefixVerifier::has_lost_released_input(const InputPosition& position) const {
+  if (generations_.empty() || !generations_.back().has_lost_data || position.packet_count == 0) {
+    return false;
+  }
+  const StreamPosition& end = generations_.back().position;
+  const InputMapping mapping = get_latest_mapping();
+  if (end.byte_count == 0) {
+    return mapping != InputMapping{} && mapping.start_offset < position.offset;
+  }
+  return end.stream_checksum != position.checksum &&
+         (mapping.has_gap || end.byte_count + mapping.offset_difference < position.offset);
+}
+
 GenerationHint PrefixVerifier::find_hint(const InputPosition& position) const {
   for (auto generation = generations_.rbegin(); generation != generations_.rend(); ++generation) {
     GenerationHint hint = generation->hint.value_or(GenerationHint{});
     hint.head.resize(std::min<uint64_t>(hint.head.size(), position.offset));
     if (have_equal_heads(extend_stream_checksum(0, 0, hint.head), position.checksum)) {
-      hint.first_packet_end = position.packet_count > 0 ? hint.first_packet_end : 0;
+      hint.mapping.first_packet_end = position.packet_count > 0 ? hint.mapping.first_packet_end : 0;
       return hint;
     }
   }

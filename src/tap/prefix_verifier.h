@@ -46,8 +46,9 @@ class PrefixVerifier {
   using HintLoader = std::function<std::vector<GenerationHint>(uint32_t generation)>;
 
   /// With `is_directory`, the input is all that a ledger has ever spooled, and a last fragment only ends a generation.
+  /// `mappings` is StreamOpened::input_mappings.
   PrefixVerifier(const std::vector<GenerationState>& generations, const HintLoader& load_hints,
-                 bool is_directory = false);
+                 bool is_directory = false, const std::vector<InputMapping>& mappings = {});
 
   Verdict add_fragment(const InputChunk& fragment);
   /// Decides although no fragment was the last.
@@ -72,13 +73,21 @@ class PrefixVerifier {
   /// A generation continues that history beyond the match, as after the spool directory was restored or cloned.
   bool is_ledger_stale() const;
   /// This host has sent the latest generation.
-  bool has_latest_hint() const { return !generations_.empty() && generations_.back().hint.has_value(); }
+  bool has_latest_hint() const { return !generations_.empty() && generations_.back().is_from_this_host; }
+  InputMapping get_latest_mapping() const { return generations_.back().hint.value_or(GenerationHint{}).mapping; }
+  /// For an input that is compared from its start: a generation that lacks a part of it, although the match is later.
+  std::optional<uint32_t> find_incomplete_generation() const;
+  /// The latest generation has lost accepted chunks of an input whose source has released all before `position`.
+  bool has_lost_released_input(const InputPosition& position) const;
   /// What is known of the input before `position`, which a spool has released.
   GenerationHint find_hint(const InputPosition& position) const;
 
  private:
   struct Generation : GenerationState {
     std::optional<GenerationHint> hint;
+    bool is_from_this_host = false;
+    /// Where it ends in the input.
+    std::optional<uint64_t> match_offset;
     /// The highest of its candidates so far.
     uint64_t max_end_offset = 0;
     /// It cannot end after the last fragment.
@@ -109,6 +118,7 @@ class PrefixVerifier {
   std::vector<Generation> generations_;
   /// A gap has packets but no bytes, so it does not show that the input repeats a hint's head.
   bool has_compared_packet_ = false;
+  bool has_compared_first_packet_ = false;
   bool has_packet_in_head_ = false;
   /// Of the first packet.
   size_t preamble_bytes_ = 0;

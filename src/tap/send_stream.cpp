@@ -104,7 +104,7 @@ void SendStream::start_next_sender(SendSession& session) {
   } else if (!input_.live_input) {
     start_sender(session, nullptr);
   } else if (thread_ != nullptr && thread_->get_spool().is_drained()) {
-    end();
+    has_sent_input_ || thread_->get_spool().get_released_position().packet_count == 0 ? end() : check_ledger(session);
   } else if (thread_ != nullptr) {
     // A directory may have nothing new, and must then create no generation. Other input opens its stream at once.
     const bool opens_early = !input_.live_input->is_directory() && !std::exchange(has_opened_for_input_, true);
@@ -112,6 +112,14 @@ void SendStream::start_next_sender(SendSession& session) {
       start_sender(session, &thread_->get_spool());
     }
   }
+}
+
+void SendStream::check_ledger(SendSession& session) {
+  const std::string alternate_name = input_.has_default_name ? store_.load_alternate_name() : "";
+  sender_name_ = alternate_name.empty() ? input_.stream_name : alternate_name;
+  InputSender::Options options = create_options(sender_name_, &thread_->get_spool());
+  options.only_compares = is_comparing_ = has_sent_input_ = true;
+  sender_ = std::make_unique<InputSender>(session.client, session.scheduler, thread_->get_spool(), std::move(options));
 }
 
 InputSender::Options SendStream::create_options(const std::string& name, const PendingSource* spool) {
@@ -144,6 +152,7 @@ void SendStream::start_sender(SendSession& session, PendingSource* spool) {
   sender_name_ = !alternate_name.empty() && uses_alternate_name != is_comparing_ ? alternate_name : input_.stream_name;
   InputSender::Options options = create_options(sender_name_, spool);
   options.only_compares = is_comparing_;
+  has_sent_input_ |= thread_ != nullptr && spool == &thread_->get_spool();
   options.earlier_match = std::exchange(earlier_match_, std::nullopt).value_or(PrefixVerifier::Match{});
   options.may_change_name = uses_alternate_name && input_.live_input;
   if (options.is_directory && thread_ != nullptr && spool == &thread_->get_spool()) {

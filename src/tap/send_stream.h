@@ -87,6 +87,8 @@ class SendStream {
   void start_next_sender(SendSession& session);
   /// Sends `spool`, or the file if that is null.
   void start_sender(SendSession& session, PendingSource* spool);
+  /// For a directory with nothing new: asks whether the cluster has lost what the ledger counts as sent.
+  void check_ledger(SendSession& session);
   InputSender::Options create_options(const std::string& name, const PendingSource* spool);
   void continue_dry_run(SendSession& session);
   void handle_sender_end(const SenderEnd& end, TimePoint now);
@@ -110,6 +112,8 @@ class SendStream {
   bool is_comparing_ = false;
   bool is_sending_file_ = false;
   bool has_opened_for_input_ = false;
+  /// Some sender has had the spool of this process's input.
+  bool has_sent_input_ = false;
   bool has_ended_ = false;
   /// Why the input cannot start, and why the last sender was interrupted.
   std::string input_wait_;

@@ -102,6 +102,7 @@ class Spool final : public PendingSource {
   std::optional<InputChunk> read_fragment() override;
   void rewind() override;
   void release(const InputPosition& position) override;
+  InputPosition get_released_position() const override;
   void record_acceptance() override;
   bool is_exhausted() const override;
   bool is_full() const override;
@@ -143,8 +144,8 @@ class Spool final : public PendingSource {
   std::vector<std::filesystem::path> take_released_segments();
   void synchronize(bool includes_fragments);
 
-  /// The next intact header, if it is published.
-  std::optional<FragmentHeader> find_header(uint64_t end_index);
+  /// The next intact header with an index from `min_index` on and below `end_index`.
+  std::optional<FragmentHeader> find_header(uint64_t min_index, uint64_t end_index);
   std::optional<InputChunk> read_fragments(bool is_whole_chunk);
 
   const std::filesystem::path directory_;

@@ -5,8 +5,8 @@
 
 namespace eagerpipe {
 
-std::optional<FragmentHeader> Spool::find_header(uint64_t end_index) {
-  for (uint64_t index = read_position_.index; index < end_index;) {
+std::optional<FragmentHeader> Spool::find_header(uint64_t min_index, uint64_t end_index) {
+  for (uint64_t index = min_index; index < end_index;) {
     std::unique_lock lock(mutex_);
     const auto next = std::ranges::upper_bound(segments_, index, {}, &SpoolSegment::end_index);
     if (next == segments_.end()) {
@@ -52,9 +52,11 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
                       .continues_generation = was_accepted_,
                       .is_gap = true};
   };
+  // A segment's reader has passed its damaged fragment, but would start again after a search in an earlier segment.
+  uint64_t damaged_index = 0;
   for (Bytes preamble; read_position_.index < end.index;) {
     const bool is_first = read_position_.index == chunk.start.index;
-    const std::optional<FragmentHeader> header = find_header(end.index);
+    const std::optional<FragmentHeader> header = find_header(std::max(read_position_.index, damaged_index), end.index);
     const bool is_next = header && header->start.index == read_position_.index;
     if (!is_first &&
         (!is_next || (header->data_bytes > 0 && chunk.bytes.size() + header->data_bytes > settings_.chunk_bytes))) {
@@ -67,6 +69,7 @@ std::optional<InputChunk> Spool::read_fragments(bool is_whole_chunk) {
       return make_gap(end, {}, progress.has_ended != 0 && end.index == progress.written.index);
     }
     if (!reader_->read_data(*header, preamble, chunk.bytes)) {
+      damaged_index = header->start.index;
       continue;
     }
     if (!is_next) {
@@ -102,6 +105,11 @@ std::optional<InputChunk> Spool::read_fragment() {
     published_ = appended_;
   }
   return read_fragments(false);
+}
+
+InputPosition Spool::get_released_position() const {
+  const std::scoped_lock lock(mutex_);
+  return progress_.released;
 }
 
 void Spool::rewind() {

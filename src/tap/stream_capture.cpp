@@ -28,6 +28,10 @@ void StreamCapture::commit(size_t size) {
     return;
   }
   filter_->commit(size);
+  append_filtered_records();
+}
+
+void StreamCapture::append_filtered_records() {
   for (ByteView records; !(records = filter_->take_records(SIZE_MAX, true)).empty();) {
     uncounted_damage_count_ += filter_->follows_damage() ? 1 : 0;
     cutter_.append(records);
@@ -71,6 +75,10 @@ std::optional<Duration> StreamCapture::find_packet_time() const {
 
 std::string StreamCapture::finish(bool is_interrupted, bool has_read_error) {
   keeps_damage_ &= !is_interrupted;
+  if (filter_ && !is_interrupted) {
+    filter_->finish();
+    append_filtered_records();
+  }
   cutter_.finish();
   write_records();
   if (keeps_damage_ && (has_read_error || scanner_.is_truncated())) {

@@ -43,6 +43,8 @@ class StreamCapture {
   }
 
  private:
+  void append_filtered_records();
+
   SpoolWriter& writer_;
   Kind kind_;
   bool keeps_damage_;

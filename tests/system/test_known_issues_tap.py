@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import eagerpipe
 import pytest
 from conftest import TIMEOUT_S, Cluster
 from file_faults import wait_until_stopped
@@ -64,11 +65,12 @@ def test_shared_prefix_is_sent_once(cluster: Cluster) -> None:
     assert read_delivery(cluster).counts.total() == len(names) + 2
 
 
-@pytest.mark.xfail(strict=True, reason="only the host that sent a generation knows its first 4,096 bytes")
-def test_tiny_shorter_copy_from_another_host_is_not_repeated(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.xfail(strict=True, reason="only `send` tells the cluster a generation's first packet")
+def test_tiny_shorter_copy_of_a_library_stream_is_not_repeated(cluster: Cluster) -> None:
     names = make_names("query", 1000)
-    send_pipe(cluster, names)
-    send_pipe(cluster, names[:3], "--spool-directory", tmp_path / "other-host")
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "stdin") as tap:
+        tap.send_chunk(build_capture(names), is_last=True)
+    send_pipe(cluster, names[:3])
     assert read_delivery(cluster).counts.total() == len(names)
 
 

@@ -7,6 +7,7 @@ import socket
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import eagerpipe
@@ -216,3 +217,21 @@ def test_cursors_of_another_cluster_are_refused(cluster, start_cluster):
     new_cluster.read_results(3)
     with pytest.raises(eagerpipe.Error, match="from another cluster"):
         list(eagerpipe.read_results(eagerpipe.Cluster(new_cluster.directory), cursors=cursors))
+
+
+def test_concurrent_taps_share_their_map_requests(cluster, monkeypatch):
+    """Each request takes a whole map, which on a slow link crowds out the taps' data and handshakes."""
+    request_count = 0
+    send_message = Link.send_message
+
+    def send_slowly(link, *arguments):
+        nonlocal request_count
+        request_count += 1
+        time.sleep(1)
+        send_message(link, *arguments)
+
+    monkeypatch.setattr(Link, "send_message", send_slowly)
+    client = eagerpipe.Cluster(cluster.directory)
+    with ThreadPoolExecutor(20) as executor:
+        list(executor.map(lambda index: eagerpipe.Tap(client, f"name{index}").disconnect(), range(20)))
+    assert request_count < 10

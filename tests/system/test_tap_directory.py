@@ -217,3 +217,12 @@ def test_preallocated_file_is_sent_as_it_is_filled(cluster: Cluster, directory: 
     tap.terminate()
     assert tap.wait(TIMEOUT_S) == 0
     check_delivery(cluster, names)
+
+
+def test_wrong_block_length_costs_only_its_own_packet(cluster: Cluster, directory: Path) -> None:
+    names = make_names("query", 100)
+    blocks = [bytearray(build_record(name, is_pcapng=True)) for name in names]
+    blocks[10][6] = 0x40
+    (directory / "0.pcapng").write_bytes(PCAPNG_HEADER + b"".join(blocks))
+    assert cluster.run("send", directory, check=False).returncode == ExitCode.BAD_INPUT
+    check_delivery(cluster, names[:10] + names[11:], dropped_count=1)

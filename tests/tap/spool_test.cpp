@@ -153,6 +153,16 @@ TEST_F(SpoolTest, DamageLosesOnlyTheDamagedFragmentsAndCountsTheirPackets) {
   }
 }
 
+TEST_F(SpoolTest, DamageOnBothSidesOfASegmentBoundaryLosesTwoFragments) {
+  append_fragments(*open_spool(), 0, 12);
+  const std::vector<fs::path> segments = list_segments();
+  flip_bit(segments.at(0), fs::file_size(segments[0]) - 1);
+  flip_bit(segments.at(1), kFragmentBytes);
+  const Content content = read_content(*open_spool());
+  EXPECT_EQ(content.indexes.size(), 10);
+  EXPECT_EQ(content.dropped_packet_count, 2 * kFragmentPacketCount);
+}
+
 TEST_F(SpoolTest, CountsAnUnknownLossAfterAReboot) {
   append_fragments(*open_spool(), 0, 2);
   // The boot's hash follows the two positions, and the checksum is last.

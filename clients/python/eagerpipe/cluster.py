@@ -71,6 +71,8 @@ class Cluster:
         tenant_credential = self._credentials.get("tap") or self._credentials.get("consumer")
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
         self._map = ClusterMap(0, [], [])
+        self._map_requests: dict[tuple[int, str], Future[ClusterMap]] = {}
+        self._next_map_time = 0.0
         self._tls = None
         if "ca_file" in config:
             # The authority signs for this cluster only.
@@ -80,9 +82,7 @@ class Cluster:
     def connect(self, addresses: tuple[Address, ...], service: Service, credential_kind: str) -> Link:
         if not (credential := self._credentials.get(credential_kind) or self._credentials.get("admin")):
             raise Error(f"the client configuration has no credentials.{credential_kind}")
-        return _try_addresses(
-            _shuffle(addresses), partial(Link, service=service, credential=credential, tls=self._tls), close_link
-        )
+        return _try_addresses(_shuffle(addresses), partial(Link, service=service, credential=credential, tls=self._tls))
 
     def connect_to_primary(self, cluster_map: ClusterMap, service: Service, partition: int) -> Link:
         """Raises ConnectionError without waiting for the timeout if a newer map replaces a silent primary."""
@@ -100,12 +100,32 @@ class Cluster:
         return attempt.result()
 
     def fetch_map(self, credential_kind: str) -> ClusterMap:
+        """Concurrent callers share one request, so that many taps do not fill a slow link with maps."""
+        with _map_lock:
+            key = (os.getpid(), credential_kind)  # A forked process has no thread for its parent's request.
+            if (request := self._map_requests.get(key)) is None or request.done():
+                request = self._map_requests[key] = run_in_thread(partial(self._request_map, credential_kind))
+        return request.result()
+
+    def _request_map(self, credential_kind: str) -> ClusterMap:
         """Asks any seed, so a retry does not depend on one whose map is outdated, and then any known primary."""
+        time.sleep(max(0, self._next_map_time - time.monotonic()))
         partitions = self._map.ingress_partitions + self._map.sink_partitions
         nodes = list({partition.primary[0] for partition in partitions if partition.primary})
-        update = _try_addresses(
-            _shuffle(nodes) + _shuffle(self._seeds), lambda source: self._fetch_snapshot(source, credential_kind)
-        )
+        sources = _shuffle(nodes) + _shuffle(self._seeds)
+        while True:
+            # Only the handshakes overlap, because a map can take seconds.
+            link = _try_addresses(sources, lambda source: self.connect((source,), Service.MAP, credential_kind))
+            start_time = time.monotonic()
+            try:
+                with closing(link):
+                    update = _fetch_snapshot(link)
+                break
+            except OSError:
+                if not (sources := [source for source in sources if source != link.address]):
+                    raise
+        # Maps take at most half of the link's time.
+        self._next_map_time = 2 * time.monotonic() - start_time
         with _map_lock:
             self._map = _decode_newer_snapshot(update, self._map.version) or self._map
             return self._map
@@ -125,16 +145,16 @@ class Cluster:
         if elapsed_s > self.timeout_s:
             raise Error(f"no progress for {self.timeout_s} s: {cause}") from cause
 
-    def _fetch_snapshot(self, seed: Address, credential_kind: str) -> bytes:
-        with closing(self.connect((seed,), Service.MAP, credential_kind)) as link:
-            link.send_message(_FOLLOW_MAP, pack("Q", 0))
-            update = b""
-            while True:
-                message = link.wait_for_message(SILENCE_TIMEOUT_S)
-                if message.type == _MAP_FRAGMENT:
-                    is_last, update = message.body[0], update + message.body[1:]
-                    if is_last:
-                        return update
+
+def _fetch_snapshot(link: Link) -> bytes:
+    link.send_message(_FOLLOW_MAP, pack("Q", 0))
+    update = b""
+    while True:
+        message = link.wait_for_message(SILENCE_TIMEOUT_S)
+        if message.type == _MAP_FRAGMENT:
+            is_last, update = message.body[0], update + message.body[1:]
+            if is_last:
+                return update
 
 
 def draw_retry_delay_s() -> float:
@@ -145,19 +165,15 @@ def _shuffle(addresses: Sequence[Address]) -> list[Address]:
     return random.sample(addresses, len(addresses))
 
 
-def _try_addresses(
-    addresses: Sequence[Address],
-    function: Callable[[Address], T],
-    discard: Callable[[Future[T]], None] = lambda _attempt: None,
-) -> T:
-    """Returns the first result of overlapping attempts, last address first. `discard` gets the others at their end."""
+def _try_addresses(addresses: Sequence[Address], connect: Callable[[Address], Link]) -> Link:
+    """Returns the first link of overlapping attempts, last address first, and closes the others."""
     untried_addresses = list(addresses)
-    attempts: set[Future[T]] = set()
+    attempts: set[Future[Link]] = set()
     last_error: OSError = ConnectionError("the client configuration has no seeds")
     try:
         while untried_addresses or attempts:
             if untried_addresses:
-                attempts.add(run_in_thread(partial(function, untried_addresses.pop())))
+                attempts.add(run_in_thread(partial(connect, untried_addresses.pop())))
             for attempt in wait(attempts, _NEXT_ADDRESS_DELAY_S, FIRST_COMPLETED).done:
                 attempts.remove(attempt)
                 try:
@@ -167,7 +183,7 @@ def _try_addresses(
         raise last_error
     finally:
         for attempt in attempts:
-            attempt.add_done_callback(discard)
+            attempt.add_done_callback(close_link)
 
 
 def run_in_thread(function: Callable[[], T]) -> Future[T]:

@@ -32,10 +32,21 @@ class Position:
         return Position(self.next_sequence + 1, self.byte_count + len(data), checksum, is_last)
 
 
+class InputMapping(NamedTuple):
+    """Which part of its input `send` has given to a generation; see docs/protocol.md."""
+
+    first_packet_end: int = 0
+    first_packet_checksum: int = 0
+    start_offset: int = 0
+    offset_difference: int = 0
+    has_gap: bool = False
+
+
 class Generation(NamedTuple):
     number: int
     position: Position
     has_lost_data: bool
+    mapping: InputMapping = InputMapping()
 
 
 class AcceptedPrefix(NamedTuple):
@@ -44,6 +55,8 @@ class AcceptedPrefix(NamedTuple):
     end: int = 0
     generation: int | None = None
     missing_preamble: bytes = b""
+    # The generation's checksum includes a drop count, so no rerun could compare what is added to it.
+    ends_in_drop: bool = False
 
 
 @dataclass(frozen=True, order=True)
@@ -60,29 +73,56 @@ class _Start:
 def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> AcceptedPrefix:
     size = file.seek(0, os.SEEK_END)
     starts, prefix, is_shorter = {_Start()}, AcceptedPrefix(), False
-    for number, position, has_lost_data in generations:
-        for start in sorted(starts, reverse=True):
-            end = start.offset + max(0, position.byte_count - len(start.preamble))
+    is_match_lost = False
+    for number, position, has_lost_data, mapping in generations:
+        candidates = [
+            (start, start.offset + max(0, position.byte_count - len(start.preamble)))
+            for start in sorted(starts, reverse=True)
+        ]
+        # Only the mapping finds the end of a generation that has a gap, or that continues no known one.
+        mapped_end = (position.byte_count + mapping.offset_difference) % (1 << 64)
+        mapped = (_Start(), mapped_end) if all(end != mapped_end for _, end in candidates) else None
+        for start, end in candidates + ([mapped] if mapped and position.byte_count > 0 else []):
             # `send` continues the checksum of the whole input in a later generation.
             ranges = [
                 (first, byte_count)
                 for first, byte_count in {(start, position.byte_count), (_Start(), end)}
                 if _compute_checksum(file, first, min(byte_count, _HEAD_BYTES)) >> 32 == position.checksum >> 32
             ]
-            is_shorter |= bool(ranges) and end > size and not has_lost_data
-            if end <= size and any(_compute_checksum(file, *bounds) == position.checksum for bounds in ranges):
-                if end >= max(starts).offset and (prefix.end < size or prefix.generation is None):
-                    prefix = AcceptedPrefix(end, number, start.preamble[position.byte_count :])
-                if end < size and (position.is_closed or number != generations[-1].number):
-                    next_start = _skip_whole_records(file, start, end)
-                    # Version 0.2.0 of `send` sent no drop counters.
-                    starts |= {next_start, replace(next_start, preamble=next_start.headers)}
-                break
+            is_shorter |= end > size and not has_lost_data and (bool(ranges) or _has_equal_start(file, size, mapping))
+            checksums = {_compute_checksum(file, *bounds) for bounds in ranges if end <= size}
+            ends_in_drop = position.checksum in map(_add_drop_to_checksum, checksums)
+            if position.checksum not in checksums and not ends_in_drop:
+                continue
+            if end == mapped_end and (mapping.has_gap or (mapped and is_match_lost)):
+                raise Error(
+                    f"the stream has lost a part of the file before byte {end}, and has what follows; use another name"
+                )
+            if end >= max(starts).offset and (prefix.end < size or prefix.generation is None):
+                prefix = AcceptedPrefix(end, number, start.preamble[position.byte_count :], ends_in_drop)
+                is_match_lost = has_lost_data
+            if end < size and (position.is_closed or number != generations[-1].number):
+                next_start = _skip_whole_records(file, start, end)
+                # Version 0.2.0 of `send` sent no drop counters.
+                starts |= {next_start, replace(next_start, preamble=next_start.headers)}
+            break
     if is_shorter and prefix.end < size:
         raise Error(
             "the file starts like a longer input of this stream, so the two cannot be compared; use another name"
         )
     return prefix
+
+
+def _has_equal_start(file: BinaryIO, size: int, mapping: InputMapping) -> bool:
+    """A file without a whole head can be compared only up to its first packet."""
+    return (
+        0 < mapping.first_packet_end <= size < _HEAD_BYTES
+        and _compute_checksum(file, _Start(), mapping.first_packet_end) & 0xFFFFFFFF == mapping.first_packet_checksum
+    )
+
+
+def _add_drop_to_checksum(checksum: int) -> int:
+    return checksum >> 32 << 32 | (checksum + 1) & 0xFFFFFFFF
 
 
 def _compute_checksum(file: BinaryIO, start: _Start, byte_count: int) -> int:

@@ -11,7 +11,7 @@ from typing import BinaryIO, Self
 
 from .cluster import Cluster
 from .encoding import Error, Reader, pack, pack_string
-from .rerun import Generation, Position, find_accepted_prefix
+from .rerun import Generation, InputMapping, Position, find_accepted_prefix
 from .transport import DATA_TYPE, Link, Service
 
 _OPEN_STREAM, _CHUNK_HEADER, _STREAM_OPENED, _CHUNKS_ACCEPTED, _BUSY, _STREAM_REFUSED = range(1, 7)
@@ -157,7 +157,7 @@ class Tap:
                 raise ConnectionError(f"another tap is sending stream {self._name!r}")
             if self._is_opened and position not in (self.position, self._unconfirmed_end):
                 raise Error(f"stream {self._name!r} was changed while the tap was disconnected")
-            self._generations = opened.read_list(partial(_read_generation, opened))
+            self._generations = _read_generations(opened)
             self.generation, self.position = generation, position
             self._is_opened = self._is_open_on_link = True
         return self._is_open_on_link
@@ -170,9 +170,11 @@ def send_file(cluster: Cluster, name: str, file: BinaryIO, chunk_bytes: int = 1_
             generations = {generation.number: generation for generation in tap._generations}
             generations.setdefault(tap.generation, Generation(tap.generation, tap.position, False))
             prefix = find_accepted_prefix(file, list(generations.values()))
-            if prefix.generation == tap.generation and not tap.position.is_closed:
+            is_whole = prefix.end == file.seek(0, os.SEEK_END)
+            may_continue = not tap.position.is_closed and (is_whole or not prefix.ends_in_drop)
+            if prefix.generation == tap.generation and may_continue:
                 break
-            if prefix.generation is not None and prefix.end == file.seek(0, os.SEEK_END):
+            if prefix.generation is not None and is_whole:
                 return prefix.generation
             tap._request_next_generation()
         file.seek(prefix.end)
@@ -199,8 +201,17 @@ def _run_keepalive(reference: "weakref.ref[Tap]") -> None:
         time.sleep(_KEEPALIVE_INTERVAL_S)
 
 
-def _read_generation(reader: Reader) -> Generation:
-    return Generation(reader.read_number("I"), Position(*reader.read_numbers("QQQ?")), *reader.read_numbers("?"))
+def _read_generations(opened: Reader) -> list[Generation]:
+    generations = opened.read_list(
+        lambda: Generation(opened.read_number("I"), Position(*opened.read_numbers("QQQ?")), *opened.read_numbers("?"))
+    )
+    for layout in "?I?":  # Version 0.2.0 ends within these fields.
+        if not opened.is_at_end():
+            opened.read_number(layout)
+    mappings = [] if opened.is_at_end() else opened.read_list(lambda: InputMapping(*opened.read_numbers("IIQQ?")))
+    for index, mapping in enumerate(mappings):
+        generations[index] = generations[index]._replace(mapping=mapping)
+    return generations
 
 
 def _check_refusal(reply_type: int, reader: Reader) -> None:

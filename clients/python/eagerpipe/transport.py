@@ -73,6 +73,7 @@ class Link:
     """Has at most one channel in each direction. A failure that a retry may fix raises OSError."""
 
     def __init__(self, address: Address, service: Service, credential: str, tls: ssl.SSLContext | None) -> None:
+        self.address = address
         self.inbox: deque[Message] = deque()
         self._end: Exception | None = None
         self._received_counts = {FrameKind.CONTROL: 0, FrameKind.DATA: 0}

@@ -1,0 +1,26 @@
+# PE3, PO4: a rerun took a generation's end for proof of all before it
+
+**Found by** two model testers.
+
+**Symptom.** After spool damage (PE3) or `stream abort` (PO4), a rerun of the whole input exited 0 although the cluster lacked a part. A
+directory did the same after an abort. On another host, a rerun after spool damage repeated everything: 2,100 events of 1,200 packets.
+
+**Cause.** A generation's checksum covers the input from its start, also the bytes that the generation never got. Where it ends in the
+input was known only to the host that sent it.
+
+**Fix.** `send` gives ingress an InputMapping: where the generation starts and ends in the input, and whether it has a gap. It is in the
+stream's record and in its tombstone, so every host finds the generation's end. A rerun that passes a gap, or the range between an aborted
+generation and its successor, exits 11 and names the remedy; Python's `send_file` raises an error. A tap whose spool or ledger has released
+more than the latest generation has kept does the same, and a directory with nothing new now asks for that.
+
+**Rejected.** Sending the missing part: a gap's packets are already counted as dropped, a pipe's spool has released the range by the verdict, and
+a ledger does not know which files an offset has. Padding the gap, so that offsets stay equal: pcap has no record without a
+packet. Comparing the checksum after every record: a million records would match by chance once in 4,000 times, and skip input.
+
+**Limit.** A compact tombstone has no mapping, so only the sending host then finds the end of a generation with a gap.
+
+**Cost.** 25 bytes per stream record and named tombstone, one more log entry per generation of `send`, and a round trip for a directory with nothing new.
+
+**Also fixed.** A query for a name without generations read beyond an empty list.
+
+**Tests.** tests/system/test_tap_incomplete_generations.py.

@@ -1,0 +1,15 @@
+# Python's map requests filled a slow link
+
+**Found by** a model's check of the clients on slow links. 200 Python taps on 20 Mb/s with a 600 ms round trip and TLS downloaded 287 MB of maps,
+and 64 of them gave up. A reader on 256 kb/s with TLS downloaded 9.5 MB for 1.1 MB of results, in 299 s.
+
+**Cause.** Each connecting tap fetched a whole map every 0.5 s, from another source every 0.25 s, and a reader did while any link was missing.
+
+**Fix.** The callers of one `Cluster` share a request, only its handshakes overlap, and a pause as long as a transfer follows it. The taps now
+finish in 99 s with 14 MB, and the reader in 55 s with 1.8 MB.
+
+**Limit.** A Python link's silence timeout is fixed at 3 s. Of 20 concurrent taps on 256 kb/s with TLS, 14 finish (none before); `send` delivers all 20.
+
+**Cost.** A source that answers its handshake and then sends no map costs 3 s instead of 0.25 s.
+
+**Test.** `test_concurrent_taps_share_their_map_requests`.

@@ -1,0 +1,125 @@
+"""Reruns, on any host, of an input of which the cluster has only parts."""
+
+import io
+import json
+from collections.abc import Callable
+from pathlib import Path
+
+import eagerpipe
+import pytest
+from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
+from numbered_packets import build_capture, build_records, check_delivery, make_names, read_delivery, wait_for_query
+from stream_results import SMALL_CLUSTER
+from test_tap_identity import write_capture
+from test_tap_recovery import finish_tap, leave_spool, list_segments, start_tap, wait_for_message, write_input
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    return start_cluster(SMALL_CLUSTER)
+
+
+def send_from_other_host(cluster: Cluster, tmp_path: Path, names: list[str]) -> tuple[int, str]:
+    path = tmp_path / "stdin"
+    path.write_bytes(build_capture(names))
+    result = cluster.run("send", "--spool-directory", tmp_path / f"host{len(names)}", path, check=False)
+    return result.returncode, result.stderr
+
+
+def send_with_python(cluster: Cluster, names: list[str]) -> None:
+    eagerpipe.send_file(eagerpipe.Cluster(cluster.directory), "stdin", io.BytesIO(build_capture(names)))
+
+
+def damage_packet(tmp_path: Path, name: str) -> None:
+    (segment,) = list_segments(tmp_path, name)
+    segment.write_bytes(segment.read_bytes().replace(name.encode(), name.upper().encode()))
+
+
+def abort_with_loss(cluster: Cluster, stream_name: str, add_input: Callable[[], object]) -> None:
+    """The chunks of `add_input` are accepted, and get no result."""
+
+    def count_accepted_bytes() -> int:
+        return sum(s["accepted_bytes"] for s in json.loads(cluster.run("stream", "list", "--format", "json").stdout))
+
+    accepted_bytes = count_accepted_bytes()
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("decode")))
+    add_input()
+    wait_until(lambda: count_accepted_bytes() > accepted_bytes, "the input is accepted")
+    cluster.run("stream", "abort", stream_name)
+    cluster.up()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_tiny_shorter_copy_from_another_host_is_not_repeated(cluster: Cluster, tmp_path: Path, restarts: bool) -> None:
+    names = make_names("query", 1000)
+    cluster.run("send", "-", input=build_capture(names), text=False)
+    check_delivery(cluster, names)
+    if restarts:
+        cluster.down()
+        cluster.up()
+    assert send_from_other_host(cluster, tmp_path, names[:3])[0] == ExitCode.BAD_INPUT
+    with pytest.raises(eagerpipe.Error, match="longer input"):
+        send_with_python(cluster, names[:3])
+    assert send_from_other_host(cluster, tmp_path, ["other", *names[1:2]])[0] == 0
+    assert read_delivery(cluster).counts == dict.fromkeys([*names, "other"], 1) | {names[1]: 2}
+
+
+def test_rerun_after_a_gap_reports_it_and_repeats_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    before, lost, after, rest = (make_names(name, 100) for name in ("before", "lost", "after", "rest"))
+    leave_spool(cluster, tmp_path, [before, lost, after])
+    damage_packet(tmp_path, lost[-1])
+    cluster.run("send", "-", input=build_capture(["next"]), text=False)
+    with pytest.raises(eagerpipe.Error, match="has lost a part"):
+        send_with_python(cluster, before + lost + after + rest)
+    exit_code, stderr = send_from_other_host(cluster, tmp_path, before + lost + after + rest)
+    assert (exit_code, "lacks a part of this input" in stderr) == (ExitCode.UNAVAILABLE, True)
+    check_delivery(cluster, [*before, *after, "next", *rest], dropped_count=len(lost))
+
+
+def test_rerun_after_an_abort_reports_the_lost_part(cluster: Cluster, tmp_path: Path) -> None:
+    before, lost, after = (make_names(name, 100) for name in ("before", "lost", "after"))
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(before))
+    wait_for_query(cluster, before[-1])
+    abort_with_loss(cluster, "stdin", lambda: write_input(tap, build_records(lost)))
+    wait_for_message(tap, "next generation")
+    write_input(tap, build_records(after))
+    assert finish_tap(tap)[0] == ExitCode.UNAVAILABLE
+    with pytest.raises(eagerpipe.Error, match="has lost a part"):
+        send_with_python(cluster, before + lost + after)
+    exit_code, stderr = send_from_other_host(cluster, tmp_path, before + lost + after)
+    assert (exit_code, "lacks a part of this input" in stderr) == (ExitCode.UNAVAILABLE, True)
+    check_delivery(cluster, before + after, error_count=1)
+
+
+def test_directory_reports_that_an_abort_has_discarded_its_files(cluster: Cluster, tmp_path: Path) -> None:
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    names = write_capture(directory, 0)
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    wait_for_query(cluster, names[-1])
+
+    def send_last_file() -> None:
+        write_capture(directory, 1)
+        tap.terminate()
+        assert tap.wait(TIMEOUT_S) == 0
+
+    abort_with_loss(cluster, "captures", send_last_file)
+    for has_new_file in (False, True):
+        names += write_capture(directory, 2) if has_new_file else []
+        result = cluster.run("send", directory, check=False)
+        assert (result.returncode, "has lost accepted data" in result.stderr) == (ExitCode.UNAVAILABLE, True)
+    cluster.run("send", directory)
+    check_delivery(cluster, names, error_count=1)
+
+
+def test_python_continues_a_generation_that_ends_in_a_drop(cluster: Cluster) -> None:
+    names = make_names("query", 300)
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(names[:200]) + build_records(names[200:201])[:20])
+    wait_for_query(cluster, names[199])
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    for count in (250, 300, 300):
+        send_with_python(cluster, names[:count])
+    check_delivery(cluster, names, dropped_count=1)
