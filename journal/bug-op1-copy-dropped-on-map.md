@@ -28,7 +28,7 @@ comparison, and returns only after it, is therefore not recognized by its index.
 takes all earlier entries of a key, so a holder that has an earlier one, and lacks the copy's newest, never had that.
 The copy stays hidden if the holders have released those earlier entries too. Storing the winner's last index in the map
 was rejected, because the next start from disks overwrites it. Beside two holders with entries, such a copy is
-[reported, and no longer a loss](bug-ro3-diverged-copy.md).
+[reported, and no longer a loss](bug-ro3-diverged-copy.md). [Branches](bug-rz3-abandoned-branch.md) have since replaced the keys.
 
 **Failed attempt.** The holders first read every moved partition from the device at full speed. On 40 MB/s disks that
 took about half of the reads from an exporter, while the waiting copies filled the logs: streams stalled for 35 to 60 s.

@@ -16,6 +16,8 @@ copy, as 0.2.0 did, was rejected: it may be the last one of its entries.
 declared lost: two emptied disks look the same. That recovery discards nothing.
 The mark lasts as long as the process. The copy's entries are not merged with those of the holders.
 
+[Branches](bug-rz3-abandoned-branch.md) have since replaced the rule for comparisons, and removed the first two limits.
+
 **Cost.** The operator has to empty that node's data directory.
 
 **Test.** `DivergedCopyTest`.

@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "replication/branch_rank.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -165,6 +166,21 @@ CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& part
 }
 
 }  // namespace
+
+void hide_abandoned_copies(const PartitionInfo& partition, std::span<ReportedCopy> copies) {
+  static const CopyPosition kUnknownPosition{.state = CopyState::kUnknown};
+  static const CopyPosition kDamagedPosition{.state = CopyState::kDamaged};
+  const auto get_rank = [&](const ReportedCopy& copy) {
+    return copy.position != nullptr ? get_branch_rank(*copy.position, partition) : -1;
+  };
+  const ReportedCopy current = std::ranges::max(copies, {}, get_rank);
+  for (ReportedCopy& copy : copies) {
+    if (copy.position != nullptr && get_rank(copy) < get_rank(current) &&
+        find_abandoned_fork(*copy.position, current.position->branches)) {
+      copy.position = copy.position->state == CopyState::kDamaged ? &kDamagedPosition : &kUnknownPosition;
+    }
+  }
+}
 
 CopyVerdict compare_copies(const RoleView& view, const PartitionInfo& partition, std::span<const ReportedCopy> copies) {
   if (std::ranges::any_of(copies, [&](const ReportedCopy& copy) { return is_report_due(view, copy); })) {

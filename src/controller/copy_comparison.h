@@ -31,6 +31,10 @@ struct CopyVerdict {
   ShardId shard;
 };
 
+/// Replaces the position of each copy of an abandoned branch by that of a log without the partition. Its epoch and its
+/// indexes say nothing about the map's branch, even if they are higher (I15).
+void hide_abandoned_copies(const PartitionInfo& partition, std::span<ReportedCopy> copies);
+
 CopyVerdict compare_copies(const RoleView& view, const PartitionInfo& partition, std::span<const ReportedCopy> copies);
 
 /// Says what a recovery that accepts the loss keeps, and what it may lose.

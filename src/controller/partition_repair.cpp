@@ -5,8 +5,10 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "controller/copy_comparison.h"
 #include "controller/layout.h"
+#include "replication/branch_rank.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -63,28 +65,19 @@ PartitionInfo declare_contradicted(PartitionInfo partition, uint32_t copy_epoch)
   return partition;
 }
 
-/// An unlisted copy that is later than two complete and current holders is from after a backup that they were restored
-/// from. It must not replace what they have committed since. Its shard reports it once the partition is active.
-void remove_diverged_copies(const PartitionInfo& partition, std::vector<ReportedCopy>& copies) {
-  size_t current_count = 0;
-  std::pair<uint32_t, uint64_t> latest_position;
-  for (const auto& [shard, position] : copies) {
-    const auto holder = std::ranges::find(partition.holders, shard, &Holder::shard);
-    if (holder != partition.holders.end() && was_complete(*holder) && position != nullptr &&
-        position->state == CopyState::kUsable && position->epoch >= partition.min_copy_epoch &&
-        position->intact_entry_count > 0) {
-      ++current_count;
-      latest_position = std::max(latest_position, {position->epoch, position->last_index});
-    }
-  }
-  if (current_count < 2 || partition.is_restoring) {
+/// `winner` is the position of holders[0]. A branch that no second holder has had continues, so that a series of
+/// restarts cannot push the last replicated one out of the path.
+void start_branch(PartitionInfo& partition, const CopyPosition& winner) {
+  const BranchPath& path = winner.branches;
+  if (path.size() > 1 && !is_branch_replicated(path.back(), winner.committed_index, partition)) {
+    partition.parent_branch_id = path[path.size() - 2].id;
+    partition.branch_id = path.back().id;
     return;
   }
-  std::erase_if(copies, [&](const ReportedCopy& copy) {
-    const auto retired = std::ranges::find(partition.retired_holders, copy.shard, &RetiredHolder::shard);
-    return std::ranges::count(partition.holders, copy.shard, &Holder::shard) == 0 && retired->last_epoch == 0 &&
-           copy.position != nullptr && std::pair(copy.position->epoch, copy.position->last_index) > latest_position;
-  });
+  // An incarnation is random, and no backup contains a running one.
+  const Holder& primary = partition.holders[0];
+  partition.parent_branch_id = path.empty() ? 0 : path.back().id;
+  partition.branch_id = compute_crc32c(encode(primary.shard, primary.incarnation, partition.epoch)) | 1U;
 }
 
 /// One pass over one role's partitions.
@@ -363,7 +356,7 @@ class Repair {
   void apply_verdict(PartitionId id, PartitionInfo& partition) {
     using enum CopyVerdict::Action;
     std::vector<ReportedCopy> copies = list_reported_copies(id);
-    remove_diverged_copies(partition, copies);
+    hide_abandoned_copies(partition, copies);
     const auto [action, shard] = compare_copies(view_, partition, copies);
     if (action == kDeclareLost) {
       partition.state = PartitionState::kLost;
@@ -379,17 +372,19 @@ class Repair {
       }
     } else if (action == kActivate) {
       const size_t winner = find_or_add_holder(partition, shard);
-      const uint64_t committed_index =
-          std::ranges::find(copies, shard, &ReportedCopy::shard)->position->committed_index;
+      const CopyPosition& winner_position = *std::ranges::find(copies, shard, &ReportedCopy::shard)->position;
       for (Holder& holder : partition.holders) {
         const CopyPosition* position = std::ranges::find(copies, holder.shard, &ReportedCopy::shard)->position;
         const bool may_be_complete = was_complete(holder) && !partition.is_giving_up_entries() && position != nullptr &&
-                                     position->state == CopyState::kUsable && position->last_index >= committed_index;
+                                     position->state == CopyState::kUsable &&
+                                     position->last_index >= winner_position.committed_index;
         holder.state = may_be_complete ? HolderState::kUnverified : HolderState::kBackfilling;
       }
       partition.holders[winner].state = HolderState::kComplete;
       partition.index_offset = std::max(partition.index_offset, view_.index_offset);
-      activate(id, partition, winner);
+      move_to_front(partition, winner);
+      start_branch(partition, winner_position);
+      activate(id, partition, 0);
     }
   }
 

@@ -6,24 +6,6 @@
 #include "routing/shard_link.h"
 
 namespace eagerpipe::replication {
-namespace {
-
-/// For CopyClaim::entries.
-std::vector<KeyedIndex> list_newest_committed_entries(const PartitionCopy& copy) {
-  constexpr size_t kMaxVisitedCount = 32;
-  std::vector<KeyedIndex> newest;
-  const PartitionCopy::Entries& entries = copy.get_entries();
-  auto entry = entries.upper_bound(copy.header.committed_index);
-  for (size_t count = 0; count < kMaxVisitedCount && entry != entries.begin(); ++count) {
-    const EntryFields& fields = (--entry)->second->fields;
-    if (const KeyedIndex item{fields.key, fields.index}; std::ranges::count(newest, item.key, &KeyedIndex::key) == 0) {
-      newest.push_back(item);
-    }
-  }
-  return newest;
-}
-
-}  // namespace
 
 class CopyDropper::HolderLink final : private LinkHandler {
  public:
@@ -109,12 +91,7 @@ void CopyDropper::apply_assignment(PartitionId partition) {
   const PartitionCopy& stored = store_.get_partition(partition);
   const EntryIndex committed_index = stored.get_entry_count() > 0 ? stored.header.committed_index : 0;
   const auto create_proof = [&](const Holder& holder) {
-    CopyClaim claim{partition, assignment.epoch, holder.incarnation, committed_index};
-    // A recovery may have given up any entry of an earlier history, and a copy with a gap may have abandoned ones.
-    if (stored.header.epoch >= assignment.history_epoch && stored.header.gap.is_empty()) {
-      claim.entries = list_newest_committed_entries(stored);
-    }
-    return HolderProof{holder.shard, std::move(claim)};
+    return HolderProof{holder.shard, {partition, assignment.epoch, holder.incarnation, committed_index}};
   };
   if (ObsoleteCopy& copy = copies_[partition]; copy.proofs[0].claim.epoch != assignment.epoch) {
     copy = {{create_proof(assignment.holders[0]), create_proof(assignment.holders[1])},
@@ -157,7 +134,8 @@ void CopyDropper::apply_proof(ShardId shard, const CopyClaim& claim) {
     if (proof.shard == shard && proof.claim.epoch == claim.epoch) {
       proof.is_proved = true;
       proof.claim.has_entries = claim.has_entries;
-      copy.is_ahead_of_holders |= claim.min_index < proof.claim.min_index || !claim.entries.empty();
+      copy.is_ahead_of_holders |= is_ahead_of_holder(store_.get_partition(claim.partition),
+                                                     get_assignment(claim.partition), claim.branches, claim.min_index);
     }
   }
   if (std::ranges::all_of(copy.proofs, &HolderProof::is_proved) && !copy.is_ahead_of_holders &&

@@ -22,12 +22,12 @@ class CopyDropper {
   void apply_assignment(PartitionId partition);
   /// Reconnects, and repeats the claims that are not yet proved.
   void run_tick() { send_claims(); }
-  /// Whether a listed holder's copy ends before the committed index of this shard's obsolete one.
+  /// Whether a listed holder lacks committed entries of this shard's obsolete copy.
   bool is_ahead_of_holders(PartitionId partition) const;
   /// Whether both listed holders have proved to have no live entry, so that a recovery can discard none.
   bool are_holders_empty(PartitionId partition) const;
-  /// Keeps the copy even after the holders' epoch and indexes have passed its own, until a recovery or a comparison
-  /// uses it.
+  /// Keeps the verdict through later epochs, until a recovery or a comparison uses the copy. The next process reaches
+  /// it again from the branches.
   void mark_diverged(PartitionId partition) { diverged_histories_[partition] = get_assignment(partition).history; }
   bool is_diverged(PartitionId partition) const { return diverged_histories_.contains(partition); }
   size_t count_diverged_copies() const { return diverged_histories_.size(); }

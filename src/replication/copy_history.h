@@ -21,4 +21,17 @@ inline bool is_of_other_history(const PartitionCopy& copy, const PartitionInfo& 
   return first_uncommitted != entries.begin() && std::prev(first_uncommitted)->second->fields.epoch > assignment.epoch;
 }
 
+/// Whether the holder of `assignment` that has `current_path` and `last_index` lacks live entries that `copy` knows to
+/// be committed. Such a copy does not follow or get dropped.
+inline bool is_ahead_of_holder(const PartitionCopy& copy, const PartitionInfo& assignment,
+                               const BranchPath& current_path, EntryIndex last_index) {
+  const std::optional<EntryIndex> fork_index = find_abandoned_fork(copy.header, current_path);
+  // A recovery may have given up any entry of an earlier history.
+  if (!fork_index || copy.header.epoch < assignment.history_epoch) {
+    return last_index < copy.header.committed_index && copy.get_entry_count() > 0;
+  }
+  const EntryPointer entry = copy.find_next_entry(*fork_index);
+  return entry != nullptr && entry->fields.index <= copy.header.committed_index;
+}
+
 }  // namespace eagerpipe::replication

@@ -49,10 +49,7 @@ CopyClaim CopyProver::limit_claim(CopyClaim claim) const {
   const PartitionCopy& copy = store_.get_partition(claim.partition);
   claim.min_index = std::min(claim.min_index, copy.header.last_index);
   claim.has_entries = copy.get_entry_count() > 0;
-  // A sink's indexes skip ahead, so its last index proves little. But a release also takes the key's earlier entries.
-  std::erase_if(claim.entries, [&](const KeyedIndex& entry) {
-    return copy.find_entry(entry.index) != nullptr || !copy.has_entry_before(entry.key, entry.index);
-  });
+  claim.branches = copy.header.branches;
   return claim;
 }
 

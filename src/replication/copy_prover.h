@@ -30,7 +30,7 @@ class CopyProver {
   };
 
   bool is_claim_valid(const CopyClaim& claim) const;
-  /// Lowers `min_index` to the end of this shard's copy.
+  /// Lowers `min_index` to the end of this shard's copy, and describes that copy.
   CopyClaim limit_claim(CopyClaim claim) const;
   void continue_proofs();
   static void send_proofs(Requester& requester);

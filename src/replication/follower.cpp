@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/copy_history.h"
+
 namespace eagerpipe::replication {
 namespace {
 
@@ -176,7 +178,7 @@ void Follower::start_session(PrimaryLink& link, Manifest manifest) {
   const PartitionCopy& copy = store_.get_partition(partition);
   const bool is_trusted = is_listed_complete(partition) && !copy.has_holes();
   Partition& state = partitions_[partition];
-  if (manifest.last_index < copy.header.committed_index && copy.get_entry_count() > 0) {
+  if (is_ahead_of_holder(copy, get_assignment(partition), manifest.branches, manifest.last_index)) {
     state = {.epoch = manifest.epoch, .session = manifest.session, .is_ahead_of_primary = true};
     return;
   }

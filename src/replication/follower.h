@@ -32,7 +32,7 @@ class Follower final : private PrimaryLinkHandler {
   void handle_disk_progress();
   /// Reports the space, and ends the sessions whose copies have become corrupt before the map lists them as complete.
   void run_tick();
-  /// Whether this epoch's manifest ends before the copy's committed index. Such a manifest is not answered.
+  /// Whether this epoch's manifest lacks committed entries of the copy. Such a manifest is not answered.
   bool is_ahead_of_primary(PartitionId partition) const { return partitions_[partition].is_ahead_of_primary; }
 
  private:

@@ -88,7 +88,8 @@ std::shared_ptr<Session> FollowerLink::start_session(PartitionId partition, uint
                         .last_index = header.last_index,
                         .copy_epoch = header.epoch,
                         .gap = header.gap,
-                        .is_erased = transfers_.store.get_loss_marker().is_set()};
+                        .is_erased = transfers_.store.get_loss_marker().is_set(),
+                        .branches = header.branches};
   transfers_.steps.add_step([this, &copy, session, fields, next_index = EntryIndex{0}](int64_t& budget) mutable {
     // A session ends before its link is closed or destroyed.
     if (session->has_ended) {

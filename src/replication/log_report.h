@@ -14,6 +14,7 @@
 #include "eagerpipe/serialization.h"
 #include "replication/partition_lag.h"
 #include "routing/overload.h"
+#include "storage/branch_path.h"
 #include "storage/index_gap.h"
 
 namespace eagerpipe {
@@ -31,7 +32,7 @@ enum class CopyState : uint8_t {
   kUnknown,
 };
 
-/// A copy, which is durable unless its disk fails. The highest (epoch, last_index) wins (I7).
+/// A copy, which is durable unless its disk fails. The highest (epoch, last_index) that is not abandoned wins (I7).
 struct CopyPosition {
   PartitionId partition = 0;
   /// The partition's epoch in the map that this shard had. The position cannot change unless the partition is active.
@@ -52,11 +53,12 @@ struct CopyPosition {
   uint64_t prefix_bytes = 0;
   /// The partition is active, but its holders lack entries that this copy knows to be committed.
   bool contradicts_map = false;
+  BranchPath branches;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, map_epoch, state, epoch, last_index, committed_index, gap, intact_entry_count,
-            corrupt_entry_count, merged_sources, used_bytes, prefix_bytes, contradicts_map);
+            corrupt_entry_count, merged_sources, used_bytes, prefix_bytes, contradicts_map, branches);
   }
 };
 

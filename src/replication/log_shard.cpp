@@ -327,7 +327,8 @@ class MappedLogShard final : public LogShard {
     restore_source_->run_tick();
     dropper_->run_tick();
     for (size_t partition = 0; partition < get_assignments().size(); ++partition) {
-      if (is_ahead_of_holders(partition) && has_two_other_complete_holders(partition)) {
+      if (get_assignments()[partition].state == PartitionState::kActive && is_ahead_of_holders(partition) &&
+          (!is_promised_by_map(partition) || has_two_other_complete_holders(partition))) {
         dropper_->mark_diverged(partition);
       }
     }
@@ -344,13 +345,23 @@ class MappedLogShard final : public LogShard {
 
   bool has_two_other_complete_holders(PartitionId partition) const {
     const PartitionInfo& assignment = get_assignments()[partition];
-    return assignment.state == PartitionState::kActive && assignment.has_complete_backup() &&
-           assignment.holders[0].shard != context_->id && assignment.holders[1].shard != context_->id;
+    return assignment.has_complete_backup() && assignment.holders[0].shard != context_->id &&
+           assignment.holders[1].shard != context_->id;
+  }
+
+  /// Whether the map counts on this copy's entries. The holders of another branch never had to have them.
+  bool is_promised_by_map(PartitionId partition) const {
+    const PartitionInfo& assignment = get_assignments()[partition];
+    return assignment.get_primary() == context_->id ||
+           find_branch(store_.get_partition(partition).header.branches, assignment.branch_id) != nullptr;
   }
 
   /// Whether this copy makes the active partition lost. The recovery would prefer it to whatever two other holders have
   /// committed at the same indexes, so it yields to them unless they have no entry.
   bool contradicts_map(PartitionId partition) const {
+    if (!is_promised_by_map(partition)) {
+      return false;
+    }
     if (!dropper_->is_diverged(partition)) {
       return is_ahead_of_holders(partition) && !has_two_other_complete_holders(partition);
     }
@@ -371,19 +382,17 @@ class MappedLogShard final : public LogShard {
     // A failing disk may never make the position durable. Its copy is still a source, and must not block the others.
     const bool is_settled =
         copy.end_position <= store_.get_segments().get_durable_position() || !report.disk_error.empty();
-    // A diverged copy could win the comparison after a mere restart of the holders.
-    const bool is_candidate =
-        copy.get_entry_count() > 0 && (!dropper_->is_diverged(partition) || assignment.state == PartitionState::kLost);
     if (is_active ? contradicts_map(partition)
-                  : (assignment.lists_copy(context_->id) || is_candidate) && !primary_->is_acquired(partition) &&
-                        is_settled) {
+                  : (assignment.lists_copy(context_->id) || copy.get_entry_count() > 0) &&
+                        !primary_->is_acquired(partition) && is_settled) {
       const CopyHeader& header = copy.header;
       const bool was_log_lost = store_.get_loss_marker().is_set();
       const size_t corrupt_count = copy.get_corrupt_indexes().size();
-      report.positions.push_back(
-          {partition, assignment.epoch, get_copy_state(copy, was_log_lost), header.epoch, header.last_index,
-           header.committed_index, header.gap, copy.get_entry_count() - corrupt_count, corrupt_count,
-           restorer_->list_merged_sources(partition), copy.used_bytes, count_prefix_bytes(copy), is_active});
+      report.positions.push_back({partition, assignment.epoch, get_copy_state(copy, was_log_lost), header.epoch,
+                                  header.last_index, header.committed_index, header.gap,
+                                  copy.get_entry_count() - corrupt_count, corrupt_count,
+                                  restorer_->list_merged_sources(partition), copy.used_bytes, count_prefix_bytes(copy),
+                                  is_active, header.branches});
     }
   }
 

@@ -26,14 +26,16 @@ bool ManifestScan::visit_entries(const Manifest& manifest, int64_t& budget, Visi
 ManifestComparison::ManifestComparison(const PartitionCopy& copy, Manifest manifest, bool is_trusted)
     : copy_(copy),
       manifest_(std::move(manifest)),
-      trusted_index_(is_trusted ? std::min(copy.header.committed_index, manifest_.last_index) : 0) {}
+      fork_index_(find_abandoned_fork(copy.header, manifest_.branches)),
+      trusted_index_(is_trusted && !fork_index_ ? std::min(copy.header.committed_index, manifest_.last_index) : 0) {}
 
 bool ManifestComparison::compare_entries(int64_t& budget) {
   const PartitionCopy::Entries& entries = copy_.get_entries();
   auto first_unkept = entries.upper_bound(kept_index_);
   const bool has_ended = scan_.visit_entries(manifest_, budget, [&](EntryIndex index, uint32_t epoch) {
     const auto own = first_unkept == entries.end() || first_unkept->first == index ? first_unkept : entries.find(index);
-    const bool has_entry = own != entries.end() && own->second->fields.epoch == epoch;
+    const bool has_entry =
+        own != entries.end() && own->second->fields.epoch == epoch && index <= fork_index_.value_or(index);
     if (has_entry && !own->second->is_corrupt) {
       if (own != first_unkept) {
         dropped_ranges_.push_back({kept_index_ + 1, index});
@@ -60,7 +62,8 @@ bool ManifestComparison::compare_entries(int64_t& budget) {
 
 CopyHeader ManifestComparison::get_header() const {
   const EntryIndex committed_index = std::max(manifest_.committed_index, trusted_index_);
-  return {copy_.header.epoch, gap_, std::max({committed_index, kept_index_, gap_.last_index}), committed_index};
+  return {fork_index_ ? 0 : copy_.header.epoch, gap_, std::max({committed_index, kept_index_, gap_.last_index}),
+          committed_index, manifest_.branches};
 }
 
 }  // namespace eagerpipe::replication

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -39,12 +40,14 @@ class ManifestComparison {
   /// They cover each entry that is not in the manifest or is corrupt, and no other live entry.
   std::vector<IndexRange>& get_dropped_ranges() { return dropped_ranges_; }
   std::vector<IndexRange> take_missing_ranges() { return scan_.take_ranges(); }
-  /// The copy's header once the ranges are dropped. Its epoch is still the old one.
+  /// The copy's header once the ranges are dropped. Its epoch is still the old one, or 0 if that is abandoned.
   CopyHeader get_header() const;
 
  private:
   const PartitionCopy& copy_;
   const Manifest manifest_;
+  /// Set if the copy is of an abandoned branch, whose later entries can have the manifest's indexes and epochs.
+  const std::optional<EntryIndex> fork_index_;
   const EntryIndex trusted_index_;
   ManifestScan scan_;
   std::vector<IndexRange> dropped_ranges_;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/identifiers.h"
+#include "storage/branch_path.h"
 #include "storage/entry_header.h"
 #include "storage/index_gap.h"
 #include "transport/link.h"
@@ -83,10 +84,12 @@ struct Manifest {
   IndexGap gap;
   /// The sender has lost records of its log, so an earlier process of it may have acknowledged any entry.
   bool is_erased = false;
+  BranchPath branches;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, session, committed_index, last_index, runs, is_last_part, copy_epoch, gap, is_erased);
+    archive(partition, epoch, session, committed_index, last_index, runs, is_last_part, copy_epoch, gap, is_erased,
+            branches);
   }
 };
 
@@ -128,16 +131,6 @@ struct PrimaryUpdate {
   }
 };
 
-struct KeyedIndex {
-  uint64_t key = 0;
-  EntryIndex index = 0;
-
-  template <class Archive>
-  void serialize(Archive& archive) {
-    archive(key, index);
-  }
-};
-
 /// Asks a holder of `epoch` to prove that its copy is intact and reaches `min_index`. The proof repeats it, with
 /// a lower `min_index` if the holder's complete copy ends there.
 struct CopyClaim {
@@ -148,12 +141,12 @@ struct CopyClaim {
   EntryIndex min_index = 0;
   /// In a proof: whether the holder's copy has a live entry.
   bool has_entries = false;
-  /// The asker's newest committed entries, one per key. A proof keeps those that the holder has never had.
-  std::vector<KeyedIndex> entries;
+  /// In a proof: those of the holder's copy.
+  BranchPath branches;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, epoch, incarnation, min_index, has_entries, entries);
+    archive(partition, epoch, incarnation, min_index, has_entries, branches);
   }
 };
 

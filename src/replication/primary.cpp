@@ -211,6 +211,11 @@ void Primary::start_epoch(PartitionId partition, const PartitionInfo& assignment
   // The followers drop what the manifest lacks, so a gap here would remove their copies of its entries.
   EAGERPIPE_CHECK(header.gap.is_empty());
   header.epoch = assignment.epoch;
+  if (find_branch(header.branches, assignment.branch_id) == nullptr) {
+    // An empty path stands for the root.
+    header.branches.resize(std::max<size_t>(header.branches.size(), 1));
+    header.branches.push_back({assignment.branch_id, assignment.epoch, header.last_index});
+  }
   // Lost entries may have had any index of an earlier history or offset.
   header.last_index = std::max(header.last_index, (assignment.history << kHistoryIndexShift) + assignment.index_offset);
   store_.set_header(partition, header);

@@ -6,6 +6,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/branch_rank.h"
+
 namespace eagerpipe::replication {
 namespace {
 
@@ -32,6 +34,24 @@ EntryIndex compute_valid_index(const IndexGap& gap, const Manifest& offer) {
 bool continues_tail(const CopyHeader& header, const Manifest& offer) {
   return offer.copy_epoch == header.epoch && offer.committed_index <= header.last_index &&
          offer.gap.last_index <= header.last_index;
+}
+
+/// An offer of an abandoned branch keeps only its shared entries. It may have released others, so its gap is unbounded.
+void remove_abandoned_entries(Manifest& offer, const CopyHeader& header, const PartitionInfo& assignment) {
+  const CopyHeader source{offer.copy_epoch, offer.gap, offer.last_index, offer.committed_index, offer.branches};
+  const std::optional<EntryIndex> fork_index = find_abandoned_fork(source, header.branches);
+  if (!fork_index || get_branch_rank(source, assignment) >= get_branch_rank(header, assignment)) {
+    return;
+  }
+  std::erase_if(offer.runs, [&](const EntryRun& run) { return run.first_index > *fork_index; });
+  if (!offer.runs.empty()) {
+    EntryRun& run = offer.runs.back();
+    run.count = std::min<uint64_t>(run.count, *fork_index + 1 - run.first_index);
+  }
+  offer.committed_index = std::min(offer.committed_index, *fork_index);
+  offer.last_index = std::min(offer.last_index, *fork_index);
+  offer.copy_epoch = 0;
+  offer.gap = IndexGap::make_unbounded();
 }
 
 }  // namespace
@@ -85,6 +105,7 @@ void Restorer::add_offer(PrimaryLink& link, Manifest manifest) {
   if (manifest.copy_epoch < get_assignment(partition).history_epoch && !accepts_loss(partition)) {
     manifest = {.partition = partition, .session = manifest.session, .is_erased = manifest.is_erased};
   }
+  remove_abandoned_entries(manifest, store_.get_partition(partition).header, get_assignment(partition));
   const ShardId source = link.get_primary().primary;
   std::optional<Merge>& merge = restore->second.merge;
   if (merge && merge->source == source) {
@@ -225,11 +246,12 @@ bool Restorer::adopt_later_history(const Manifest& offer) {
   const IndexGap gap = IndexGap{1, end.last_index, end.last_epoch}.intersect({shared_index + 1, UINT64_MAX});
   // In this order no crash leaves a copy that conceals a missing entry, or has a foreign one in its new history.
   if (old.last_index > shared_index) {
-    store_.set_header(partition, {old.epoch, {shared_index + 1, old.last_index}, old.last_index, old.committed_index});
+    store_.set_header(
+        partition, {old.epoch, {shared_index + 1, old.last_index}, old.last_index, old.committed_index, old.branches});
     store_.drop_entries(partition, shared_index + 1, UINT64_MAX);
   }
   store_.set_header(partition, {offer.copy_epoch, gap, std::max(offer.last_index, shared_index),
-                                std::max(offer.committed_index, old.committed_index)});
+                                std::max(offer.committed_index, old.committed_index), offer.branches});
   return true;
 }
 

@@ -132,6 +132,9 @@ struct PartitionInfo {
   uint64_t index_offset = 0;
   /// The `index_offset` with which `history` began.
   uint64_t history_offset = 0;
+  /// The Branch::id of the last start from disks, and of the branch that it continues (I15).
+  uint32_t branch_id = 0;
+  uint32_t parent_branch_id = 0;
 
   /// Invalid unless the partition is active.
   ShardId get_primary() const { return state == PartitionState::kActive ? holders[0].shard : ShardId{}; }

@@ -90,6 +90,11 @@ struct MapDelta {
     for (auto& [index, node] : nodes.changes) {
       serialize_appended(archive, node.was_draining);
     }
+    for (VectorDelta<PartitionInfo>* partitions : {&ingress_partitions, &sink_partitions}) {
+      for (auto& [index, partition] : partitions->changes) {
+        serialize_appended(archive, partition.branch_id, partition.parent_branch_id);
+      }
+    }
   }
 
   struct Extensions {

@@ -49,6 +49,13 @@ uint64_t fit_limit(uint64_t limit_bytes, uint64_t previous_limit_bytes, uint64_t
   return needed_bytes;
 }
 
+/// Partition records are not charged, and a heartbeat can contain the branches of all copies. A copy needs its own
+/// branch and the parent.
+size_t compute_max_branch_count(uint64_t limit_bytes, size_t partition_count) {
+  const uint64_t budget_bytes = std::min<uint64_t>(limit_bytes / 32, 1U << 20);
+  return std::clamp<uint64_t>(budget_bytes / sizeof(Branch) / partition_count, 2, 16);
+}
+
 }  // namespace
 
 LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit_bytes, uint64_t preallocated_bytes,
@@ -102,6 +109,9 @@ LogStore::~LogStore() {
 
 void LogStore::set_header(PartitionId partition, const CopyHeader& header) {
   partitions_[partition].header = header;
+  BranchPath& branches = partitions_[partition].header.branches;
+  const size_t max_count = compute_max_branch_count(limit_bytes_, partitions_.size());
+  branches.erase(branches.begin(), branches.end() - static_cast<ptrdiff_t>(std::min(branches.size(), max_count)));
   write_partition_record(partition);
 }
 
@@ -169,8 +179,11 @@ void LogStore::write_partition_record(PartitionId partition) {
   const CopyHeader& header = copy.header;
   const PartitionRecord record{header.last_index, header.committed_index, header.epoch, partition, copy.has_holes()};
   const SegmentGapRecord gap{header.gap.first_index, header.gap.last_index, header.gap.last_epoch};
+  const ByteView branches(reinterpret_cast<const uint8_t*>(header.branches.data()),
+                          header.branches.size() * sizeof(Branch));
   copy.record_position = segments_.append_record(
-      LogRecordType::kPartition, {view_object(record), copy.has_holes() ? view_object(gap) : ByteView{}});
+      LogRecordType::kPartition,
+      {view_object(record), copy.has_holes() || !branches.empty() ? view_object(gap) : ByteView{}, branches});
   copy.end_position = segments_.get_end_position();
   copy.logged_header = header;
   copy.has_logged_holes = copy.has_holes();

@@ -58,12 +58,6 @@ EntryPointer PartitionCopy::find_entry(EntryIndex index) const {
   return recent == recent_entries_.end() || recent->index != index ? nullptr : recent->entry;
 }
 
-bool PartitionCopy::has_entry_before(uint64_t key, EntryIndex index) const {
-  move_recent_entries();
-  const auto first = indexes_by_key_.lower_bound({key, 0});
-  return first != indexes_by_key_.end() && *first < std::pair(key, index);
-}
-
 EntryPointer PartitionCopy::find_next_entry(EntryIndex index) const {
   // Even `end` reads a node of the tree, which is a cache miss.
   if (index < max_tree_index_) {

@@ -9,6 +9,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/prefetch.h"
+#include "storage/branch_path.h"
 #include "storage/entry.h"
 #include "storage/index_gap.h"
 
@@ -21,6 +22,7 @@ struct CopyHeader {
   EntryIndex last_index = 0;
   /// The releases of the entries up to here are applied.
   EntryIndex committed_index = 0;
+  BranchPath branches;
 
   bool operator==(const CopyHeader&) const = default;
 };
@@ -51,8 +53,6 @@ class PartitionCopy {
   EntryPointer find_entry(EntryIndex index) const;
   /// The first live entry after `index`, or null.
   EntryPointer find_next_entry(EntryIndex index) const;
-  /// Whether `key` has a live entry below `index`.
-  bool has_entry_before(uint64_t key, EntryIndex index) const;
   /// Returns the indexes of the live entries whose payloads are lost.
   const absl::btree_set<EntryIndex>& get_corrupt_indexes() const { return corrupt_indexes_; }
   /// Whether a live entry may be missing or is corrupt.

@@ -349,6 +349,9 @@ class LogScanner {
     }
     PartitionCopy& partition = get_partition(record.partition);
     partition.header = {record.epoch, gap, record.last_index, record.committed_index};
+    for (size_t offset = sizeof record + sizeof(SegmentGapRecord); offset < body.size(); offset += sizeof(Branch)) {
+      partition.header.branches.push_back(read_object<Branch>(body.subspan(offset)));
+    }
     partition.record_position = position;
     partition.has_logged_holes = record.has_holes != 0;
   }

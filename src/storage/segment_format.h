@@ -18,8 +18,8 @@
 namespace eagerpipe {
 
 inline constexpr uint32_t kSegmentMagic = 0x474c5045;  // "EPLG"
-/// Version 2 is a subset without labels, retention records and summaries. Version 1 also has no padding records, and
-/// fragments of at most 64 KiB.
+/// Version 2 is a subset without labels, branches, retention records and summaries. Version 1 also has no padding
+/// records, and fragments of at most 64 KiB.
 inline constexpr uint32_t kSegmentFormatVersion = 3;
 inline constexpr size_t kMaxSegmentBytes = 64U << 20;
 /// A fragment is verified as a whole, so this bounds what a small read costs.
@@ -115,13 +115,14 @@ struct EntryRecord {
   EntryIndex committed_index = 0;
 };
 
-/// A partition's position. Later entry records raise the indexes.
+/// A partition's position. Later entry records raise the indexes. A SegmentGapRecord follows if the copy has holes or
+/// branches, and then each Branch.
 struct PartitionRecord {
   EntryIndex last_index = 0;
   EntryIndex committed_index = 0;
   uint32_t epoch = 0;
   PartitionId partition = 0;
-  /// If set, an entry without its fragments is corrupt rather than released, and a SegmentGapRecord follows.
+  /// If set, an entry without its fragments is corrupt rather than released.
   uint16_t has_holes = 0;
 };
 

@@ -1,6 +1,5 @@
 // I13: no copy is given up while it is needed, and recovery combines all copies entry by entry.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "storage/scrubber.h"
@@ -612,11 +611,21 @@ TEST_F(ObsoleteCopyTest, StaysIfOldDisksHaveSkippedTheIndexOfItsCommittedEntry) 
     cluster_.get_image(node) = image;
     cluster_.start_node(node);
   }
-  cluster_.set_index_offset(0, 1'000'000);
+  cluster_.start_branch(0, 1'000'000);
   cluster_.assign(0, {cluster_.make_holder(0), cluster_.make_holder(2)});
   cluster_.start_node(1);
   EXPECT_EQ(list_holders({cluster_.make_holder(0), cluster_.make_holder(2)}), kEntryCount + 2);
   EXPECT_THAT(cluster_.get_report(1).disk_error, HasSubstr("diverged"));
+}
+
+TEST_F(CopySafetyTest, LaterThirdCopyIsKeptIfTheOldDisksHaveNoEntryOfItsKey) {
+  simulation_.run_for(200ms);
+  model_.partitions[0] = {};
+  cluster_.start_branch(0, 1'000'000);
+  cluster_.assign(0, {cluster_.make_holder(2), cluster_.make_holder(3)});
+  cluster_.publish_map();
+  simulation_.run_for(2s);
+  EXPECT_EQ(cluster_.get_process(1).log->get_status()["entry_count"], kEntryCount);
 }
 
 TEST_F(ObsoleteCopyTest, SuppliesAnEntryWithUnreadDamageAfterAMoveAndADiskLoss) {
@@ -664,6 +673,7 @@ class DivergedCopyTest : public CopySafetyTest {
     lose_disk(0);
     cluster_.stop_node(1, false);
     model_.partitions[0] = {};
+    cluster_.start_branch(0);
     cluster_.assign(0, {cluster_.make_holder(2), cluster_.make_holder(3)});
     cluster_.publish_map();
     ASSERT_TRUE(cluster_.wait_until_fully_replicated());
@@ -714,32 +724,30 @@ TEST_F(CopySafetyTest, CopyOfAnEpochAfterARestoredMapLeavesEmptyHoldersActive) {
   EXPECT_THAT(cluster_.get_report(1).disk_error, HasSubstr("diverged"));
 }
 
-using DivergedCopyKnownIssue = DivergedCopyTest;
-
-TEST_F(DivergedCopyKnownIssue, DivergedCopySurvivesARestartOfItsNode) {
+TEST_F(DivergedCopyTest, DivergedCopySurvivesARestartOfItsNode) {
   for (size_t i = 0; i < kEntryCount; ++i) {
     write_and_commit({.payload_bytes = 100});
   }
   ASSERT_EQ(cluster_.get_process(1).log->get_status()["entry_count"], kEntryCount);
   restart_node(1);
   cluster_.run_controller_until([] { return false; }, 5s);
-  const size_t entry_count = cluster_.get_process(1).log->get_status()["entry_count"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry_count, kEntryCount), "entry_count");
+  EXPECT_EQ(cluster_.get_process(1).log->get_status()["entry_count"], kEntryCount);
+  EXPECT_THAT(cluster_.get_report(1).disk_error, HasSubstr("diverged"));
 }
 
-using CopySafetyKnownIssue = CopySafetyTest;
-
-TEST_F(CopySafetyKnownIssue, DivergedCopyLeavesAnEmptyPartitionActive) {
+TEST_F(CopySafetyTest, DivergedCopyLeavesAnEmptyPartitionActive) {
   simulation_.run_for(200ms);
   lose_disk(0);
   cluster_.stop_node(1, false);
   model_.partitions[0] = {};
+  cluster_.start_branch(0);
   cluster_.assign(0, {cluster_.make_holder(2), cluster_.make_holder(3)});
   cluster_.publish_map();
   ASSERT_TRUE(cluster_.wait_until_fully_replicated());
   cluster_.start_node(1);
   cluster_.run_controller_until([] { return false; }, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster_.get_assignment(0).state, PartitionState::kLost), "kLost");
+  EXPECT_EQ(cluster_.get_assignment(0).state, PartitionState::kActive);
+  EXPECT_THAT(cluster_.get_report(1).disk_error, HasSubstr("diverged"));
 }
 
 /// The controller impairs node 0 once that reports its full disk.

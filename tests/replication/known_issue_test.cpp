@@ -42,18 +42,6 @@ TEST(KnownIssue, TwoOldDisksAreDeclaredALoss) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_assignment(0).state, PartitionState::kLost), "kLost");
 }
 
-TEST(KnownIssue, LaterThirdCopyIsKeptIfTheOldDisksHaveNoEntryOfItsKey) {
-  LogCluster cluster(1, 4, 1);
-  write_entries(cluster, 0, 2);
-  cluster.get_simulation().run_for(200ms);
-  cluster.get_model().partitions[0] = {};
-  cluster.set_index_offset(0, 1'000'000);
-  cluster.assign(0, {cluster.make_holder(2), cluster.make_holder(3)});
-  cluster.publish_map();
-  cluster.get_simulation().run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_process(1).log->get_status()["entry_count"], 2), "entry_count");
-}
-
 TEST(KnownIssue, CopiesThatLackDifferentSegmentsContinueWithoutARecovery) {
   LogCluster cluster(1, 3, 1);
   write_entries(cluster, 0, 10);

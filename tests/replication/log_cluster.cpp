@@ -62,6 +62,27 @@ void LogCluster::stop_node(NodeId node, bool is_power_lost) {
   nodes_[node].process.reset();
 }
 
+LogCluster::Backup LogCluster::create_backup() const {
+  Backup backup{.assignments = map_.ingress_partitions, .expected_partitions = model_.partitions};
+  for (const Node& node : nodes_) {
+    backup.images.push_back(node.image);
+  }
+  return backup;
+}
+
+void LogCluster::restore_backup(const Backup& backup) {
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    if (is_running(node)) {
+      stop_node(node, false);
+    }
+    nodes_[node].image = backup.images[node];
+  }
+  // Maps that are in transit must not reach the next processes.
+  simulation_.run_for(100ms);
+  map_.ingress_partitions = backup.assignments;
+  model_.partitions = backup.expected_partitions;
+}
+
 bool LogCluster::damage_payload(NodeId node, uint64_t seed) {
   const Bytes prefix = generate_payload(seed, 0, 16);
   bool is_found = false;

@@ -28,6 +28,12 @@ struct LogProcess {
 /// Simulated nodes with the production log and transport. The test, or run_controller, edits the map.
 class LogCluster {
  public:
+  struct Backup {
+    std::vector<DiskImage> images;
+    std::vector<PartitionInfo> assignments;
+    std::map<PartitionId, LogModel::Partition> expected_partitions;
+  };
+
   /// Partition p starts on nodes p and p + 1, modulo `node_count`.
   LogCluster(uint64_t seed, size_t node_count, size_t partition_count,
              uint64_t limit_bytes = LogSettings::kMinShardLimitBytes);
@@ -44,6 +50,10 @@ class LogCluster {
 
   void start_node(NodeId node);
   void stop_node(NodeId node, bool is_power_lost);
+  /// Of the running cluster.
+  Backup create_backup() const;
+  /// Stops the running nodes, and replaces all disks, the map's partitions and the model.
+  void restore_backup(const Backup& backup);
   /// Flips a bit in the payload of the entry with that seed. Returns false if the node's disk lacks it.
   bool damage_payload(NodeId node, uint64_t seed);
   /// The same for the record of the entry at `index`, of any partition.
@@ -58,8 +68,11 @@ class LogCluster {
     map_.ingress_partitions[partition].retired_holders.push_back(holder);
   }
   void set_epoch(PartitionId partition, uint32_t epoch) { map_.ingress_partitions[partition].epoch = epoch; }
-  void set_index_offset(PartitionId partition, uint64_t offset) {
-    map_.ingress_partitions[partition].index_offset = offset;
+  /// As the controller does when the partition starts from its disks. Follow it with `assign`.
+  void start_branch(PartitionId partition, uint64_t index_offset = 0) {
+    PartitionInfo& assignment = map_.ingress_partitions[partition];
+    assignment.parent_branch_id = std::exchange(assignment.branch_id, assignment.epoch);
+    assignment.index_offset = index_offset;
   }
   /// Each running node gets the map after its own random delay.
   void publish_map(Duration max_delay = 1ms);

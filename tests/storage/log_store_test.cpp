@@ -214,6 +214,23 @@ TEST_F(LogStoreTest, DamagedRecordGivesAllPartitionsHolesUntilTheyAreRestored) {
   EXPECT_TRUE(has_payload(2, 2, 5000));
 }
 
+TEST_F(LogStoreTest, LatestBranchesThatFitTheLimitSurviveARestart) {
+  CopyHeader header{.epoch = 20};
+  for (uint32_t id = 1; id <= 20; ++id) {
+    header.branches.push_back({id, id, 10ULL * id});
+  }
+  store_->set_header(0, header);
+  // 1/32 of the limit has room for four branches of each partition.
+  store_->ensure_partition_count(4096);
+  store_->set_header(1, header);
+  ASSERT_TRUE(wait_until_durable());
+  restart();
+  header.branches.erase(header.branches.begin(), header.branches.end() - 16);
+  EXPECT_EQ(get_header(0), header);
+  header.branches.erase(header.branches.begin(), header.branches.end() - 4);
+  EXPECT_EQ(get_header(1), header);
+}
+
 TEST_F(LogStoreTest, DamagedEntryRecordCostsOnlyThatEntry) {
   write_entry(100);
   const LogPosition position = write_entry(100)->record_position;
