@@ -3,14 +3,22 @@
 **Found by** a model's review of the restore ([copy safety](copy-safety.md)). Both cases exceed the failure budget.
 
 **Fixed part.** A third copy with later committed entries used to be overwritten or dropped if it returned after the
-comparison. It is now kept and reported, within the limit that [OP1](bug-op1-copy-dropped-on-map.md) names.
+comparison. It is now kept and reported, by its [branch](bug-rz3-abandoned-branch.md).
+
+The map exposed only disks of an earlier epoch, so snapshots of two running holders passed, however old they were. A busy primary's
+heartbeat now has its committed index. The leader keeps it in memory, and stores it in the map when the partition loses its last
+complete holder. Copies that end below it are lost, and continue if the real disks return. It costs 8 bytes per busy partition in a
+heartbeat and per partition in the map, and no map version. Storing it periodically was rejected: every busy partition would be sent
+to every node and client each time, and a window would remain.
 
 **Failed attempt.** Counting every restarted holder as one that may have acknowledged a damaged tail declares the loss.
 It also loses partitions within the budget, where a power loss leaves the same two disks. Four tests failed, among them
 `DamagedEntryThatARestartedBackupNeverGotIsNoLoss`.
 
-**Why the rest has no fix.** Two old disks are byte for byte the disks of a cluster that lost power at that moment. Only
+**Why the rest has no fix.** What remains are the commits since the last heartbeat, and disks that are replaced while the leader stops too.
+Two old disks are byte for byte the disks of a cluster that lost power at that moment. Only
 a third durable record of each commit could tell them apart. That is a third holder, or the controller on the data path,
 which I12 forbids.
 
-**Test.** `KnownIssue.TwoOldDisksAreDeclaredALoss`.
+**Tests.** `OldDisksTest`, `PartitionRepairTest.DisksThatEndBelowAReportedCommit…`; open:
+`KnownIssue.TwoOldDisksAreDeclaredALoss`.

@@ -302,6 +302,8 @@ RoleView Controller::update_role_view(LogRole& role) {
       view.observations[holder.shard.node].has_no_copies = false;
     }
   }
+  update_committed_indexes(view, draft_.*role.partitions, role.committed_indexes);
+  view.committed_indexes = role.committed_indexes;
   if (view.has_reported_overload(Overload::kDownstream)) {
     // A shard's limit comes and goes during one overload.
     downstream_overload_end_time_ = membership_.get_time() + kLoadControl.move_cooldown;

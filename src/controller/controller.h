@@ -76,6 +76,8 @@ class Controller : private MapStoreHandler {
     PartitionBalancer balancer;
     /// The first map version that showed its assignment, or the latest failure, restart or impairment of a node.
     uint64_t failure_version = 0;
+    /// For RoleView::committed_indexes.
+    std::vector<uint64_t> committed_indexes;
   };
 
   /// What a write quorum must have saved before a reply; nothing if `version` is 0.

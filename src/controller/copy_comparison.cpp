@@ -135,7 +135,7 @@ CopyVerdict compare_accepting_loss(const RoleView& view, const PartitionInfo& pa
 CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& partition,
                                  std::span<const ReportedCopy> copies) {
   const ReportedCopy* latest = find_latest_copy(view, partition, copies, false);
-  uint64_t committed_index = 0;
+  uint64_t committed_index = partition.min_last_index;
   for (const auto& [shard, position] : copies) {
     if (position != nullptr && position->epoch >= partition.history_epoch) {
       committed_index = std::max(committed_index, position->committed_index);

@@ -243,6 +243,9 @@ class Repair {
       activate(id, partition, *survivor);
     } else if (partition.state == PartitionState::kActive) {
       partition.state = PartitionState::kWaiting;
+      if (!view_.committed_indexes.empty()) {
+        partition.min_last_index = std::max(partition.min_last_index, view_.committed_indexes[id]);
+      }
     } else if (partition.holders == partitions_[id].holders) {
       apply_verdict(id, partition);
     }
@@ -278,6 +281,7 @@ class Repair {
     partition.state = PartitionState::kActive;
     if (partition.is_giving_up_entries()) {
       partition.history_epoch = partition.min_copy_epoch = partition.epoch;
+      partition.min_last_index = 0;
     }
     partition.is_restoring = partition.is_loss_accepted = false;
     replace_followers(id, partition);
@@ -489,6 +493,21 @@ bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
 
 bool repair_partitions(const RoleView& view, std::vector<PartitionInfo>& partitions) {
   return Repair(view, partitions).repair_all();
+}
+
+void update_committed_indexes(const RoleView& view, const std::vector<PartitionInfo>& partitions,
+                              std::vector<uint64_t>& indexes) {
+  indexes.resize(partitions.size());
+  view.visit_reports([&](ShardId reporter, const LogReport& report) {
+    for (const PartitionLoad& load : report.partition_loads) {
+      if (load.partition < partitions.size() && partitions[load.partition].get_primary() == reporter) {
+        indexes[load.partition] = std::max(indexes[load.partition], load.committed_index);
+      }
+    }
+  });
+  for (size_t id = 0; id < partitions.size(); ++id) {
+    indexes[id] = partitions[id].is_loss_accepted ? 0 : indexes[id];
+  }
 }
 
 std::vector<AcceptedLoss> accept_partition_losses(const RoleView& view, std::vector<PartitionInfo>& partitions) {

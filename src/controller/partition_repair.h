@@ -14,6 +14,10 @@ bool assign_partitions(const RoleView& view, std::vector<PartitionInfo>& partiti
 /// Applies the logs' reports, replaces failed holders, promotes survivors, and ends moves whose backfill has ended.
 bool repair_partitions(const RoleView& view, std::vector<PartitionInfo>& partitions);
 
+/// Raises `indexes` to what the primaries report, and forgets those that a recovery may give up.
+void update_committed_indexes(const RoleView& view, const std::vector<PartitionInfo>& partitions,
+                              std::vector<uint64_t>& indexes);
+
 struct AcceptedLoss {
   PartitionId partition = 0;
   /// What each listed node has left.

@@ -86,6 +86,8 @@ struct RoleView {
   uint64_t index_offset = 0;
   /// Admission has recently limited the input for lack of a stage's or the sink's capacity.
   bool is_downstream_overloaded = false;
+  /// By partition, the highest that a primary has reported to this leader. It may be empty.
+  std::span<const uint64_t> committed_indexes;
 
   bool has_reported_overload(Overload overload) const {
     return std::ranges::any_of(observations, [overload](const NodeObservation& observation) {

@@ -119,10 +119,11 @@ struct PartitionLoad {
   PartitionId partition = 0;
   uint64_t bytes_per_s = 0;
   PartitionLag lag = PartitionLag::kNone;
+  uint64_t committed_index = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(partition, bytes_per_s, lag);
+    archive(partition, bytes_per_s, lag, committed_index);
   }
 };
 

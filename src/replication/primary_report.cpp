@@ -69,7 +69,8 @@ void Primary::add_to_report(LogReport& report) const {
         bytes_per_s > 0 || lags_.contains(partition)) {
       const auto lag = lags_.find(partition);
       report.partition_loads.push_back({static_cast<PartitionId>(partition), bytes_per_s,
-                                        lag == lags_.end() ? PartitionLag::kNone : lag->second.first});
+                                        lag == lags_.end() ? PartitionLag::kNone : lag->second.first,
+                                        store_.get_partition(partition).header.committed_index});
     }
     if (const LogUsage usage = get_usage(partition); state.epoch != 0 && usage.used_bytes >= usage.capacity_bytes) {
       report.blocked_partitions.push_back(

@@ -92,7 +92,7 @@ struct MapDelta {
     }
     for (VectorDelta<PartitionInfo>* partitions : {&ingress_partitions, &sink_partitions}) {
       for (auto& [index, partition] : partitions->changes) {
-        serialize_appended(archive, partition.branch_id, partition.parent_branch_id);
+        serialize_appended(archive, partition.branch_id, partition.parent_branch_id, partition.min_last_index);
       }
     }
   }

@@ -182,6 +182,33 @@ TEST_F(PartitionRepairTest, StartFromDisksRaisesTheIndexOffset) {
   EXPECT_EQ(partitions[0].history_offset, 0U);
 }
 
+TEST_F(PartitionRepairTest, DisksThatEndBelowAReportedCommitAreLostUntilARecovery) {
+  std::vector<uint64_t> committed_indexes;
+  reports[0][0].partition_loads = {{.partition = 0, .committed_index = 10}};
+  update_committed_indexes(make_view(), partitions, committed_indexes);
+  reports[0][0] = {};
+  restart_node(0);
+  restart_node(1);
+  RoleView view = make_view();
+  view.committed_indexes = committed_indexes;
+  repair_partitions(view, partitions);
+  // A new leader has only the map.
+  report_position(0, CopyState::kUsable, 1, 9, 8);
+  report_position(1, CopyState::kUsable, 1, 9, 8);
+  repair_until_stable();
+  ASSERT_EQ(get_state(), PartitionState::kLost);
+
+  ASSERT_EQ(accept_partition_losses(make_view(), partitions).size(), 1U);
+  update_committed_indexes(make_view(), partitions, committed_indexes);
+  EXPECT_THAT(committed_indexes, ElementsAre(0));
+  repair_until_stable();
+  report_position(partitions[0].holders[0].shard.node, CopyState::kUsable, partitions[0].epoch, 9, 8);
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kActive);
+  EXPECT_EQ(partitions[0].history, 1U);
+  EXPECT_EQ(partitions[0].min_last_index, 0U);
+}
+
 TEST_F(PartitionRepairTest, OverrideKeepsTheHistoryOfAPartitionThatHasLostNothing) {
   restart_both_holders();
   ASSERT_EQ(accept_partition_losses(make_view(), partitions).size(), 1U);

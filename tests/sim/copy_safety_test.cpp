@@ -104,6 +104,47 @@ TEST_F(ClusterCopySafetyTest, RestartDoesNotConcealTwoWipesBeforeTheFirstSynchro
   EXPECT_TRUE(wait_until([&] { return get_map().sink_partitions[0].state == PartitionState::kLost; }));
 }
 
+/// Both holders of a role return with snapshots of their running disks, which lack later commits of the same epoch.
+class OldDisksTest : public ScriptedClusterTest, public testing::WithParamInterface<std::string_view> {
+ protected:
+  const PartitionInfo& get_partition() {
+    return (GetParam() == kIngressRole ? get_map().ingress_partitions : get_map().sink_partitions)[0];
+  }
+};
+
+TEST_P(OldDisksTest, AreDeclaredALossUntilTheRealDisksReturn) {
+  schedule_.mode = FaultMode::kBeyondBudget;
+  add_stream(4, 1000, 2s);
+  start_cluster();
+  cluster_->start_load();
+  ASSERT_TRUE(wait_until([&] { return history_->get_result_count() == 1; }));
+  const std::array nodes{&get_holder(GetParam(), 0), &get_holder(GetParam(), 1)};
+  const std::array old_disks{nodes[0]->get_disk(), nodes[1]->get_disk()};
+  const uint32_t epoch = get_partition().epoch;
+  ASSERT_TRUE(wait_until([&] { return history_->get_result_count() == 3; }));
+  simulation_.run_for(500ms);
+  ASSERT_EQ(get_partition().epoch, epoch);
+  history_->permit_loss(std::string(GetParam()));
+  const auto replace_disks = [&](auto disks) {
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      nodes[index]->stop(false);
+      std::swap(nodes[index]->get_disk(), disks[index]);
+    }
+    std::ranges::for_each(nodes, [](SimulatedNode* node) { node->start(); });
+    return disks;
+  };
+  const auto wait_for_state = [&](PartitionState state) {
+    return wait_until([&] { return get_partition().state == state; }, 10s);
+  };
+  const auto real_disks = replace_disks(old_disks);
+  ASSERT_TRUE(wait_for_state(PartitionState::kLost));
+  replace_disks(real_disks);
+  ASSERT_TRUE(wait_for_all_results());
+  EXPECT_EQ(get_partition().history, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, OldDisksTest, testing::Values(kIngressRole, kSinkRole));
+
 TEST_F(ClusterCopySafetyTest, RecoveryThatLosesTheCheckpointOfAVersionChangeAbortsTheStream) {
   schedule_.mode = FaultMode::kBeyondBudget;
   std::vector<ChunkPlan>& chunks = add_stream(3, 1000).chunks;
