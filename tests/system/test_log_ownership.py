@@ -6,7 +6,8 @@ import shutil
 from pathlib import Path
 
 from conftest import SOURCE_DIRECTORY, Cluster, ExitCode, parse_lines, run_eagerpipe
-from stored_data import CONFIG
+from stored_data import CONFIG, restore_archive
+from stream_results import group_by_stream
 
 
 def read_log_files(data_directory: Path) -> dict[Path, bytes]:
@@ -33,6 +34,10 @@ def test_log_of_another_role_or_name_is_refused(start_cluster, capture):
     assert "files of ingress node ingress-0" in start_refused_node(cluster, "sink-0", data_directory / "ingress-0")
     message = start_refused_node(cluster, "sink-0", data_directory / "sink-0", "node.name='renamed'")
     assert "files of sink node sink-0" in message
+    other_path = cluster.directory / "other.toml"
+    other_path.write_text(re.sub(r"(?m)^id = .*", "id = '1234'", (cluster.directory / "cluster.toml").read_text()))
+    message = start_refused_node(cluster, "sink-0", data_directory / "sink-0", f"node.cluster_file='{other_path}'")
+    assert "0000000000001234" in message
     cluster.up()
     cluster.wait_until_healthy()
     assert parse_lines(cluster.run("results").stdout) == events
@@ -44,8 +49,18 @@ def test_log_without_an_identity_is_refused_by_its_entries_and_its_map(start_clu
     shutil.unpack_archive(SOURCE_DIRECTORY / "tests/stored_data/0.1.0.tar.xz", tmp_path / "archive")
     cluster_id = json.loads((tmp_path / "archive/manifest.json").read_text())["cluster_id"]
     identity_path = cluster.directory / "cluster.toml"
-    identity_path.write_text(re.sub(r"(?m)^id = .*", f"id = '{cluster_id}'", identity_path.read_text()))
+    identity = identity_path.read_text()
+    identity_path.write_text(re.sub(r"(?m)^id = .*", f"id = '{cluster_id}'", identity))
     data_directory = tmp_path / "archive/cluster/data"
     assert "files of another role" in start_refused_node(cluster, "sink-0", data_directory / "ingress-0")
     assert "files of another role" in start_refused_node(cluster, "ingress-0", data_directory / "sink-0")
     assert "another name" in start_refused_node(cluster, "sink-0", data_directory / "sink-0", "node.name='renamed'")
+
+    # Each node now starts on its own directory, as the refused nodes have left it.
+    refused_path = Path(shutil.make_archive(str(tmp_path / "refused"), "tar", tmp_path / "archive"))
+    identity_path.write_text(identity)
+    cluster.up()
+    with restore_archive(refused_path, cluster, tmp_path / "restored", "disks") as manifest:
+        streams = group_by_stream(parse_lines(cluster.run("results", "--all-tenants").stdout))
+    expected = group_by_stream(manifest["events"])
+    assert {key: streams[key][: len(events)] for key, events in expected.items()} == expected

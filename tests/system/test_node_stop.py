@@ -44,14 +44,18 @@ def test_drain_outlasts_the_pause_of_another_node(start_cluster, paused_name):
     assert get_map_entry(cluster, "sink-0")["copy_count"] == 0
 
 
-def test_drain_that_leaves_copies_fails(start_cluster):
+def test_drain_that_leaves_copies_fails(start_cluster, capture):
     cluster = start_cluster(CONFIG)
+    cluster.run("send", capture)
+    events = cluster.read_results(1)
     (node,) = restart_as_children(cluster, ["sink-0"], "node.drain_timeout_s=1")
     wait_until(lambda: get_map_entry(cluster, "sink-0")["primary_count"] > 10, "sink-0 has partitions")
     cluster.kill("sink-1")
     node.terminate()
     assert node.wait(60) == 1
     assert "keep its disk" in (cluster.directory / "logs/sink-0.log").read_text()
+    cluster.up()
+    assert cluster.read_results(1) == events
 
 
 @pytest.mark.parametrize("groups", [[["controller"], ["sink"]], [["sink"], ["controller"]], [["controller", "sink"]]])

@@ -4,9 +4,10 @@ import http.server
 import json
 import random
 import threading
+import tomllib
 
 from conftest import ExitCode, is_process_running, run_eagerpipe, wait_until
-from node_processes import get_map_entry, start_node
+from node_processes import get_map_entry, list_data_node_names, list_names, start_node
 
 CONFIG = (
     "cluster.partition_count = 64\nnodes = { count = 1, ingress.count = 2, sink.count = 3, controller.count = 3 }\n"
@@ -49,6 +50,26 @@ def test_status_ignores_the_address_of_a_removed_controller(start_cluster):
     path.write_text(path.read_text().replace(address, address.split(":")[0] + ":31000"))
     cluster.up()
     cluster.wait_until_healthy()
+
+
+def test_status_is_healthy_between_the_restarts_of_a_controller_move(start_cluster, capture):
+    cluster = start_cluster(CONFIG)
+    cluster.run("send", capture)
+    events = cluster.read_results(1)
+    config_path, cluster_path = cluster.directory / "config/controller-2.toml", cluster.directory / "cluster.toml"
+    (old_address,) = tomllib.loads(config_path.read_text())["network"]["bind"]
+    new_address = old_address.split(":")[0] + ":31000"
+    cluster_path.write_text(cluster_path.read_text().replace(f'"{old_address}"', f'"{old_address}", "{new_address}"'))
+    config_path.write_text(config_path.read_text().replace(old_address, new_address))
+    for name in [*list_data_node_names(cluster), *list_names(cluster, "controller")]:
+        cluster.kill(name)
+        cluster.up()
+        cluster.wait_until_healthy()
+
+    cluster.kill("controller-0", "controller-1")
+    wait_until(lambda: cluster.find_leader() == "controller-2", "the moved controller leads")
+    cluster.run("consumer", "create", "reader")
+    assert cluster.read_results(1) == events
 
 
 def test_up_does_not_wait_for_a_removed_node_that_still_runs(start_cluster):
