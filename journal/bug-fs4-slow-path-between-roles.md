@@ -15,6 +15,9 @@ latter if ingress cannot lose a node. It returns after a probe of that path. A l
 restarts at zero. The time without progress now accumulates across connections. The link's queue delay was not used: it includes waits
 for credit, and a replay lengthens it on a healthy link.
 
+A later change of message sizes exposed a gap: a peer that connected again was listed as neither unreachable nor slow until the next
+review, which restarted the sink's 3 s. It is now listed at once.
+
 **Cost.** One slow path takes a whole holder out of service. A holder with slow paths to a stage passes its probe, which reaches no stage, so that
 fault recurs at doubling intervals. A path that is too slow for its load, but acknowledges within 0.8 s, is left to admission.
 

@@ -46,7 +46,7 @@ class LinkCache::Peer final : public LinkHandler {
     } else if (path_delay_ < previous_delay + kProgressInterval / 2) {
       slow_time_ -= std::min(slow_time_, kProgressInterval);
     }
-    set_slow(slow_time_ >= kLoadControl.ejection_time && !is_unreachable_);
+    update_slow_listing();
   }
 
   Link* request_link() {
@@ -71,11 +71,14 @@ class LinkCache::Peer final : public LinkHandler {
     update_listing(*cache_.context_.unreachable_nodes, is_unreachable_, is_unreachable);
   }
   void set_slow(bool is_slow) { update_listing(*cache_.context_.slow_nodes, is_slow_, is_slow); }
+  void update_slow_listing() { set_slow(slow_time_ >= kLoadControl.ejection_time && !is_unreachable_); }
 
   void on_connected() override {
     is_connected_ = true;
     first_attempt_time_.reset();
     set_unreachable(false);
+    // A heartbeat that lists the peer as neither would restart the controller's wait.
+    update_slow_listing();
     backoff_ = kMinBackoff;
     cache_.on_connected_();
   }
