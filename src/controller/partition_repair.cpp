@@ -271,8 +271,12 @@ class Repair {
     if (node.is_running() && node.incarnation != holder.incarnation) {
       holder.incarnation = node.incarnation;
       holder.state = was_complete(holder) ? HolderState::kUnverified : HolderState::kBackfilling;
-      // A node has fewer shards than before only if it has lost its disk.
-      holder.shard.index %= node.shards.size();
+      // A node has fewer shards than before only if it has lost its disk. The new shard has never been complete, so a
+      // comparison judges the retired one.
+      if (holder.shard.index >= node.shards.size()) {
+        holder.shard.index %= node.shards.size();
+        holder.state = HolderState::kBackfilling;
+      }
     }
   }
 

@@ -170,6 +170,17 @@ TEST_F(PartitionRepairTest, LosesThePartitionWithoutAUsableCopyUntilTheOperatorO
   EXPECT_EQ(partitions[0].history, 1U);
 }
 
+TEST_F(PartitionRepairTest, HolderThatRestartsWithFewerShardsCountsAsErased) {
+  partitions[0].holders[1].shard.index = 1;
+  restart_both_holders();
+  report_position(0, CopyState::kEmpty, 0, 0, 0);
+  report_position(1, CopyState::kEmpty, 0, 0, 0);
+  // Node 2 has kept the copy that it had handed over.
+  report_position(2, CopyState::kUsable, 1, 5, 5);
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kLost);
+}
+
 TEST_F(PartitionRepairTest, StartFromDisksRaisesTheIndexOffset) {
   restart_both_holders();
   report_position(0, CopyState::kUsable, 1, 9, 8);
