@@ -6,8 +6,6 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kHeaderBytes = CaptureFramer::kHeaderBytes;
-/// More zeros than this are not a hole in the file, but its unwritten end.
-constexpr uint64_t kMaxHoleBytes = 16U << 20;
 constexpr uint32_t kObsoletePacketBlock = 2;
 constexpr uint32_t kSimplePacketBlock = 3;
 constexpr uint32_t kPacketBlock = 6;
@@ -97,26 +95,39 @@ std::optional<RecordFilter::Record> RecordFilter::read_record(bool is_at_end) {
     if (item.outcome && item.damage.empty()) {
       return Record{item.offset, item.get_end_offset(), item.record.kind == CaptureFramer::Kind::kPcapPacket};
     }
-    has_skipped_ = true;
-    if (damage_.empty()) {
-      damage_ = item.damage;
+    if (!has_skipped_) {
+      return Record{item.offset, item.offset + std::max<uint64_t>(item.record.size, kHeaderBytes), false, item.damage,
+                    true};
     }
   }
   return std::nullopt;
+}
+
+bool RecordFilter::may_be_partial(const Record& record, bool is_at_end) const {
+  const bool has_zeros_after = !is_at_end || end_offset_ >= record.end_offset + kHeaderBytes;
+  if (!record.is_damaged) {
+    return record.is_pcap_packet && nonzero_end_offset_ < record.end_offset && has_zeros_after;
+  }
+  // The trailing length of a whole pcapng block has zeros, but not only.
+  return !is_finished_ && record.offset < nonzero_end_offset_ && record.end_offset <= end_offset_ &&
+         nonzero_end_offset_ + (has_zeros_after ? 1 : sizeof(uint32_t)) <= record.end_offset;
 }
 
 ByteView RecordFilter::take_records(size_t max_bytes, bool is_at_end) {
   size_t size = 0;
   for (;; next_record_.reset()) {
     next_record_ = next_record_ ? next_record_ : read_record(is_at_end);
-    if (!next_record_) {
+    if (!next_record_ || may_be_partial(*next_record_, is_at_end)) {
       break;
     }
-    const auto [offset, end_offset, is_pcap_packet] = *next_record_;
-    // In a preallocated file, a record that ends in the zeros may be written only in part.
-    const bool may_be_partial =
-        is_pcap_packet && nonzero_end_offset_ < end_offset && (!is_at_end || end_offset_ >= end_offset + kHeaderBytes);
-    if (may_be_partial || (size > 0 && (has_skipped_ || size + end_offset - offset > max_bytes))) {
+    if (next_record_->is_damaged) {
+      has_skipped_ = true;
+      damage_ = damage_.empty() ? next_record_->damage : damage_;
+      continue;
+    }
+    const uint64_t offset = next_record_->offset;
+    const uint64_t end_offset = next_record_->end_offset;
+    if (size > 0 && (has_skipped_ || size + end_offset - offset > max_bytes)) {
       break;
     }
     if (size == 0) {

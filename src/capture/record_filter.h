@@ -9,6 +9,9 @@ namespace eagerpipe {
 /// Returns the intact records of a capture file as its bytes arrive, and skips the damage between them.
 class RecordFilter {
  public:
+  /// More zeros than this are not a hole in the file, but its unwritten end.
+  static constexpr uint64_t kMaxHoleBytes = 16U << 20;
+
   /// Returns `size` bytes to read input into; commit then says how many were filled.
   MutableByteView get_space(size_t size);
   void commit(size_t size);
@@ -36,18 +39,23 @@ class RecordFilter {
     uint64_t offset = 0;
     uint64_t end_offset = 0;
     bool is_pcap_packet = false;
+    /// With `is_damaged`, this is the start of damage, and end_offset is what its header claims.
+    std::string damage;
+    bool is_damaged = false;
   };
 
   ByteView get_bytes(uint64_t offset, uint64_t end_offset) const {
     return ByteView(buffer_).subspan(offset - buffer_offset_, end_offset - offset);
   }
   std::optional<Record> read_record(bool is_at_end);
+  /// In a preallocated file, a record that ends in the zeros may be written only in part.
+  bool may_be_partial(const Record& record, bool is_at_end) const;
   /// Whether the reader waits for the rest of a pcapng block, and a whole block follows that one's packet data. A
   /// packet may carry blocks, but nothing after it does, so the block's length is wrong.
   bool has_wrong_block_length();
 
   CaptureReader reader_;
-  /// It was read, but not yet returned.
+  /// It was read, but not yet returned or skipped.
   std::optional<Record> next_record_;
   /// Has the input from buffer_offset_ to end_offset_.
   Bytes buffer_;

@@ -1,12 +1,23 @@
 #include "tap/capture_file.h"
 
 #include <algorithm>
+#include <utility>
 
 #include <fmt/core.h>
 
 #include "base/error.h"
 
 namespace eagerpipe {
+namespace {
+
+/// That of gzip is the longest.
+constexpr size_t kMaxTrailerBytes = 8;
+/// The high bytes of its size field.
+constexpr size_t kMaxTrailerZeroCount = 3;
+/// Above a block of zstd.
+constexpr size_t kMaxFinalOutputBytes = 256U << 10;
+
+}  // namespace
 
 CaptureFile::CaptureFile(const std::string& name, FileDescriptor descriptor, size_t read_bytes,
                          uint32_t max_block_bytes)
@@ -19,9 +30,31 @@ CaptureFile::CaptureFile(const std::string& name, FileDescriptor descriptor, siz
       max_block_bytes_(max_block_bytes) {}
 
 size_t CaptureFile::read_raw(MutableByteView destination) {
-  const size_t size =
-      std::min<uint64_t>(destination.size(), size_limit_ - std::min(size_limit_, content_.get_offset()));
-  return size == 0 ? 0 : content_.read_bytes(destination.first(size), true);
+  const uint64_t offset = content_.get_offset();
+  if (offset >= size_limit_) {
+    return 0;
+  }
+  if (offset == zero_end_) {
+    const uint64_t max_offset = std::min(size_limit_, offset + RecordFilter::kMaxHoleBytes + 1);
+    const std::optional<uint64_t> nonzero_end =
+        content_.find_nonzero_end(std::min(offset + destination.size(), max_offset), max_offset);
+    written_end_ = nonzero_end.value_or(written_end_);
+    zero_end_ = nonzero_end.value_or(max_offset);
+  }
+  size_t size = std::min<uint64_t>(destination.size(), std::min(zero_end_, size_limit_) - offset);
+  if (offset < written_end_) {
+    return content_.read_bytes(destination.first(size), true);
+  }
+  size = reader_.is_compressed() ? std::min(size, std::exchange(permitted_zero_count_, 0)) : size;
+  std::ranges::fill(destination.first(size), 0);
+  content_.skip_zeros(size);
+  return size;
+}
+
+bool CaptureFile::is_preallocated() const {
+  // check_overwritten notices if fewer zeros are filled, provided that they were read.
+  return filter_.ends_in_zeros() || has_unwritten_frame_ || zero_end_ - written_end_ >= ContentReader::kWindowBytes ||
+         (zero_end_ > written_end_ && content_.get_offset() < zero_end_);
 }
 
 ByteView CaptureFile::peek_block(uint64_t size) {
@@ -39,11 +72,15 @@ ByteView CaptureFile::peek_block(uint64_t size) {
 }
 
 bool CaptureFile::read_input() {
-  if (!decompression_error_.empty() || is_overwritten() || filter_.is_stopped()) {
+  if (!decompression_error_.empty() || has_unwritten_frame_ || is_overwritten() || filter_.is_stopped()) {
     return false;
   }
   try {
-    const size_t size = reader_.read(filter_.get_space(read_bytes_));
+    size_t size = reader_.read(filter_.get_space(read_bytes_));
+    if (size == 0 && reader_.is_inside_frame() && content_.get_offset() >= written_end_ &&
+        content_.get_offset() < zero_end_) {
+      size = decompress_final_zeros();
+    }
     filter_.commit(size);
     return size > 0;
   } catch (const FileReadError&) {
@@ -52,6 +89,32 @@ bool CaptureFile::read_input() {
     decompression_error_ = error.what();
     return false;
   }
+}
+
+size_t CaptureFile::decompress_final_zeros() {
+  const uint64_t zero_count = zero_end_ - written_end_;
+  const uint64_t end_offset = zero_count < ContentReader::kWindowBytes ? zero_end_ : written_end_ + kMaxTrailerBytes;
+  const MutableByteView output = filter_.get_space(kMaxFinalOutputBytes);
+  size_t size = 0;
+  try {
+    for (size_t count = 0; count < end_offset - written_end_ && reader_.is_inside_frame() && size < output.size();
+         ++count) {
+      permitted_zero_count_ = 1;
+      for (size_t part = 1; part > 0 && size < output.size(); size += part) {
+        part = reader_.read(output.subspan(size));
+      }
+    }
+    has_unwritten_frame_ = reader_.is_inside_frame();
+  } catch (const FileReadError&) {
+    throw;
+  } catch (const Error&) {
+    if (size == 0 && zero_count <= kMaxTrailerZeroCount) {
+      throw;
+    }
+    has_unwritten_frame_ = true;
+  }
+  permitted_zero_count_ = 0;
+  return has_unwritten_frame_ ? 0 : size;
 }
 
 void CaptureFile::pass_bytes(size_t size, const std::function<size_t(CaptureScanner&, ByteView)>& scan) {
@@ -67,11 +130,13 @@ void CaptureFile::pass_bytes(size_t size) {
 
 bool CaptureFile::is_truncated() const {
   return decompression_error_.empty() && filter_.get_damage().empty() &&
-         (filter_.ends_inside_record() || reader_.is_inside_frame() || fingerprint_.offset == 0);
+         (filter_.ends_inside_record() || reader_.is_inside_frame() || has_unwritten_frame_ ||
+          fingerprint_.offset == 0);
 }
 
 bool CaptureFile::has_unreadable_packet() const {
-  return !scanner_.get_headers().empty() &&
+  const bool has_only_zeros = filter_.ends_in_zeros() && !reader_.is_compressed();
+  return !scanner_.get_headers().empty() && !has_only_zeros &&
          (!decompression_error_.empty() || filter_.ends_in_damage() || is_truncated());
 }
 

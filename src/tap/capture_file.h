@@ -36,6 +36,10 @@ class CaptureFile {
   bool is_overwritten() const { return content_.is_overwritten(); }
   const FileDescriptor& get_descriptor() const { return descriptor_; }
 
+  /// The reader has reached zeros that a writer may fill, so the file must be read again from its start when it
+  /// changes.
+  bool is_preallocated() const;
+
   // These apply once peek_block has returned nothing.
 
   /// Why the file so far is not an intact capture; empty if it is.
@@ -44,13 +48,13 @@ class CaptureFile {
   bool is_truncated() const;
   /// A packet, or an unknown number of them, follows the valid records and cannot be read.
   bool has_unreadable_packet() const;
-  /// The file ends in zeros, so it must be read again from its start when it changes.
-  bool is_preallocated() const { return filter_.ends_in_zeros(); }
 
  private:
   size_t read_raw(MutableByteView destination);
   /// Returns false if the filter gets no further byte.
   bool read_input();
+  /// Any number of zeros can be valid compressed data, so the final ones count only if they end the frame.
+  size_t decompress_final_zeros();
 
   std::string name_;
   FileDescriptor descriptor_;
@@ -64,6 +68,13 @@ class CaptureFile {
   ByteView block_;
   bool follows_damage_ = false;
   uint64_t size_limit_ = 0;
+  /// The file's bytes before written_end_ are final. Those from there to zero_end_ were 0, and may be unwritten.
+  uint64_t written_end_ = 0;
+  uint64_t zero_end_ = 0;
+  /// The zeros that read_raw may give to a decompressor.
+  size_t permitted_zero_count_ = 0;
+  /// The decompressor got zeros that did not end its frame.
+  bool has_unwritten_frame_ = false;
   std::string decompression_error_;
 };
 

@@ -10,7 +10,7 @@
 namespace eagerpipe {
 namespace {
 
-constexpr size_t kWindowBytes = 4096;
+constexpr size_t kSearchBytes = 256U << 10;
 
 }  // namespace
 
@@ -35,10 +35,42 @@ size_t ContentReader::read_bytes(MutableByteView destination, bool is_size_known
   if (check_overwritten()) {
     return 0;
   }
+  advance(bytes);
+  return bytes.size();
+}
+
+void ContentReader::advance(ByteView bytes) {
   append_bytes(tail_, bytes.last(std::min(bytes.size(), kWindowBytes)));
   tail_.erase(tail_.begin(), tail_.end() - static_cast<ptrdiff_t>(std::min(tail_.size(), kWindowBytes)));
   offset_ += bytes.size();
-  return bytes.size();
+}
+
+void ContentReader::skip_zeros(size_t size) {
+  head_.resize(std::min(head_.size() + size, kWindowBytes));
+  advance(Bytes(size));
+}
+
+std::optional<uint64_t> ContentReader::find_nonzero_end(uint64_t preferred_offset, uint64_t max_offset) const {
+  Bytes buffer;
+  const auto search = [&](uint64_t offset, uint64_t end_offset) -> std::optional<uint64_t> {
+    buffer.resize(end_offset - offset);
+    // The regular reads handle a truncation or an error where it is, after they have returned all before it.
+    try {
+      if (read_at(offset, buffer) < buffer.size()) {
+        return end_offset;
+      }
+    } catch (const FileReadError&) {
+      return end_offset;
+    }
+    const size_t index = to_text(buffer).find_last_not_of('\0');
+    return index == std::string_view::npos ? std::nullopt : std::optional(offset + index + 1);
+  };
+  std::optional<uint64_t> nonzero_end =
+      search(preferred_offset - std::min<uint64_t>(preferred_offset - offset_, kWindowBytes), preferred_offset);
+  for (uint64_t offset = offset_; !nonzero_end && offset < max_offset; offset += kSearchBytes) {
+    nonzero_end = search(offset, std::min(offset + kSearchBytes, max_offset));
+  }
+  return nonzero_end;
 }
 
 bool ContentReader::has_bytes(uint64_t offset, ByteView bytes) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/error.h"
@@ -18,12 +19,20 @@ class FileReadError : public Error {
 /// the content that it started with. Methods throw FileReadError.
 class ContentReader {
  public:
+  /// check_overwritten compares so many of the first and of the last bytes that were read.
+  static constexpr size_t kWindowBytes = 4096;
+
   /// Reads `descriptor`, which must outlive it, from its start. Messages call the file `name`.
   ContentReader(std::string name, const FileDescriptor& descriptor) : name_(std::move(name)), descriptor_(descriptor) {}
 
   /// Fills `destination` unless the file ends first, and returns the number of bytes; 0 once the file is overwritten.
   /// With `is_size_known`, the file had these bytes, so an earlier end is a truncation.
   size_t read_bytes(MutableByteView destination, bool is_size_known);
+  /// Passes bytes that find_nonzero_end has found to be 0. A writer may have filled them since.
+  void skip_zeros(size_t size);
+  /// Looks ahead. Returns the offset after some byte that is not 0, preferably near `preferred_offset`, or nothing if
+  /// there are only zeros up to `max_offset`. A writer that writes in order has finished all before that byte.
+  std::optional<uint64_t> find_nonzero_end(uint64_t preferred_offset, uint64_t max_offset) const;
   /// Reads the file to tell whether it no longer has the bytes that were read.
   bool check_overwritten();
   bool is_overwritten() const { return is_overwritten_; }
@@ -31,6 +40,7 @@ class ContentReader {
 
  private:
   size_t read_at(uint64_t offset, MutableByteView destination) const;
+  void advance(ByteView bytes);
   bool has_bytes(uint64_t offset, ByteView bytes) const;
 
   std::string name_;

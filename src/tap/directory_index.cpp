@@ -233,6 +233,11 @@ bool DirectoryIndex::update_file(File& file, const ListedFile& entry) {
   const std::string old_name = record.name;
   ledger_.update_record(record_id, [&](FileRecord& changed) { changed.name = entry.name; });
   const bool was_readable = file.retry_time <= Clock::now();
+  for (std::unique_ptr<CaptureFile>* reader : {&file.sender, &file.counter}) {
+    if (*reader != nullptr && (*reader)->is_preallocated()) {
+      reader->reset();
+    }
+  }
   try {
     if (has_shrunk || (file.sender && file.sender->check_overwritten()) ||
         (file.counter && file.counter->check_overwritten())) {

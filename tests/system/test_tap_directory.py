@@ -219,6 +219,26 @@ def test_preallocated_file_is_sent_as_it_is_filled(cluster: Cluster, directory: 
     check_delivery(cluster, names)
 
 
+@pytest.mark.parametrize("file_format", ["pcap", "pcapng", "gzip"])
+def test_preallocated_file_of_a_buffering_writer(cluster: Cluster, directory: Path, file_format: str) -> None:
+    names = make_names("query", 3000)
+    is_pcapng = file_format == "pcapng"
+    records = [build_record(name, is_pcapng=is_pcapng) for name in names]
+    content = (PCAPNG_HEADER if is_pcapng else PCAP_HEADER) + b"".join(records)
+    content = gzip.compress(content) if file_format == "gzip" else content
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory)
+    with (directory / "capture").open("wb", buffering=0) as file:
+        file.truncate(1 << 20)
+        for part in range(5):
+            file.write(content[file.tell() : len(content) * (part + 1) // 5 + 3])
+            wait_for_query(cluster, names[part * 600 + 300])
+        wait_for_query(cluster, names[-1])
+        file.truncate()
+    tap.terminate()
+    assert tap.wait(TIMEOUT_S) == 0
+    check_delivery(cluster, names)
+
+
 def test_wrong_block_length_costs_only_its_own_packet(cluster: Cluster, directory: Path) -> None:
     names = make_names("query", 100)
     blocks = [bytearray(build_record(name, is_pcapng=True)) for name in names]
