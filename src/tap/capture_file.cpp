@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include "base/error.h"
@@ -16,18 +17,51 @@ constexpr size_t kMaxTrailerBytes = 8;
 constexpr size_t kMaxTrailerZeroCount = 3;
 /// Above a block of zstd.
 constexpr size_t kMaxFinalOutputBytes = 256U << 10;
+/// More consecutive packets from before a capture's first are not just out of order.
+constexpr size_t kMaxEarlyPacketCount = 1000;
 
 }  // namespace
 
 CaptureFile::CaptureFile(const std::string& name, FileDescriptor descriptor, size_t read_bytes,
                          uint32_t max_block_bytes)
-    : name_(fmt::format("{:?}", name)),
+    : path_(name),
+      name_(fmt::format("{:?}", name)),
       descriptor_(std::move(descriptor)),
       content_(name_, descriptor_),
       read_bytes_(read_bytes),
       reader_(
           name_, [this](MutableByteView destination) { return read_raw(destination); }, true),
       max_block_bytes_(max_block_bytes) {}
+
+void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
+  if (tail.key == 0 || tail.end_offset > size || content_.compute_tail_checksum(tail.end_offset) != tail.checksum) {
+    return;
+  }
+  CaptureFile file(path_, FileDescriptor(::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)), read_bytes_, 1);
+  uint64_t last_new_offset = 0;
+  size_t early_count = 0;
+  for (ByteView record; early_count < kMaxEarlyPacketCount && file.fingerprint_.get_key() != tail.key &&
+                        !(record = file.peek_block(size)).empty();) {
+    const uint64_t offset = file.fingerprint_.offset;
+    const uint64_t packet_count = file.fingerprint_.packet_count;
+    file.pass_bytes(record.size());
+    if (file.fingerprint_.packet_count > packet_count) {
+      early_count = file.scanner_.get_time_ns() < file.scanner_.get_first_time_ns() ? early_count + 1 : 0;
+      last_new_offset = early_count == 0 ? offset : last_new_offset;
+    }
+  }
+  // A writer that has changed what the search had read is not finished either.
+  if (file.fingerprint_.get_key() != tail.key && (early_count > 0 || file.is_overwritten())) {
+    new_capture_end_ = last_new_offset;
+  }
+}
+
+std::optional<FileTail> CaptureFile::compute_tail() const {
+  if (reader_.is_compressed() || fingerprint_.get_key() == 0 || new_capture_end_) {
+    return std::nullopt;
+  }
+  return FileTail{fingerprint_.get_key(), written_end_, content_.compute_tail_checksum(written_end_)};
+}
 
 size_t CaptureFile::read_raw(MutableByteView destination) {
   const uint64_t offset = content_.get_offset();
@@ -53,12 +87,16 @@ size_t CaptureFile::read_raw(MutableByteView destination) {
 
 bool CaptureFile::is_preallocated() const {
   // check_overwritten notices if fewer zeros are filled, provided that they were read.
-  return filter_.ends_in_zeros() || has_unwritten_frame_ || zero_end_ - written_end_ >= ContentReader::kWindowBytes ||
+  return new_capture_end_ || filter_.ends_in_zeros() || has_unwritten_frame_ ||
+         zero_end_ - written_end_ >= ContentReader::kWindowBytes ||
          (zero_end_ > written_end_ && content_.get_offset() < zero_end_);
 }
 
 ByteView CaptureFile::peek_block(uint64_t size) {
   size_limit_ = size;
+  if (fingerprint_.offset >= new_capture_end_.value_or(UINT64_MAX)) {
+    return {};
+  }
   for (bool is_at_end = false; block_.empty();) {
     block_ = filter_.take_records(max_block_bytes_, is_at_end);
     follows_damage_ = filter_.follows_damage();
@@ -68,7 +106,7 @@ ByteView CaptureFile::peek_block(uint64_t size) {
     }
     is_at_end = block_.empty() && !read_input();
   }
-  return block_;
+  return block_.first(std::min<uint64_t>(block_.size(), new_capture_end_.value_or(UINT64_MAX) - fingerprint_.offset));
 }
 
 bool CaptureFile::read_input() {
@@ -129,18 +167,25 @@ void CaptureFile::pass_bytes(size_t size) {
 }
 
 bool CaptureFile::is_truncated() const {
+  if (new_capture_end_) {
+    return true;
+  }
   return decompression_error_.empty() && filter_.get_damage().empty() &&
          (filter_.ends_inside_record() || reader_.is_inside_frame() || has_unwritten_frame_ ||
           fingerprint_.offset == 0);
 }
 
 bool CaptureFile::has_unreadable_packet() const {
-  const bool has_only_zeros = filter_.ends_in_zeros() && !reader_.is_compressed();
+  const bool has_only_zeros = filter_.ends_in_zeros() && !reader_.is_compressed() && !new_capture_end_;
   return !scanner_.get_headers().empty() && !has_only_zeros &&
          (!decompression_error_.empty() || filter_.ends_in_damage() || is_truncated());
 }
 
 std::string CaptureFile::describe_damage() const {
+  if (new_capture_end_) {
+    return fmt::format("{}: truncated capture: the file has an older capture's packets after offset {}", name_,
+                       *new_capture_end_);
+  }
   if (!decompression_error_.empty()) {
     return decompression_error_;
   }

@@ -20,6 +20,10 @@ class CaptureFile {
   CaptureFile(const CaptureFile&) = delete;
   CaptureFile& operator=(const CaptureFile&) = delete;
 
+  /// Before the first read. If the file's first `size` bytes still end in `tail`, but start with another capture, the
+  /// reader ends before the old capture's packets, and before the last new one, which may have old bytes.
+  void exclude_old_capture(const FileTail& tail, uint64_t size);
+
   /// Returns the next intact records without passing them. Returns none after the file's first `size` bytes, or once it
   /// is overwritten.
   ByteView peek_block(uint64_t size);
@@ -36,7 +40,7 @@ class CaptureFile {
   bool is_overwritten() const { return content_.is_overwritten(); }
   const FileDescriptor& get_descriptor() const { return descriptor_; }
 
-  /// The reader has reached zeros that a writer may fill, so the file must be read again from its start when it
+  /// The reader has reached bytes that a writer may replace, so the file must be read again from its start when it
   /// changes.
   bool is_preallocated() const;
 
@@ -48,6 +52,8 @@ class CaptureFile {
   bool is_truncated() const;
   /// A packet, or an unknown number of them, follows the valid records and cannot be read.
   bool has_unreadable_packet() const;
+  /// Nothing if the file is compressed, has no packet, or ends in an old capture.
+  std::optional<FileTail> compute_tail() const;
 
  private:
   size_t read_raw(MutableByteView destination);
@@ -56,6 +62,7 @@ class CaptureFile {
   /// Any number of zeros can be valid compressed data, so the final ones count only if they end the frame.
   size_t decompress_final_zeros();
 
+  std::string path_;
   std::string name_;
   FileDescriptor descriptor_;
   ContentReader content_;
@@ -75,6 +82,8 @@ class CaptureFile {
   size_t permitted_zero_count_ = 0;
   /// The decompressor got zeros that did not end its frame.
   bool has_unwritten_frame_ = false;
+  /// The fingerprint's offset at which exclude_old_capture ends the reader.
+  std::optional<uint64_t> new_capture_end_;
   std::string decompression_error_;
 };
 

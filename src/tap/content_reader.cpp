@@ -7,10 +7,13 @@
 
 #include <fmt/core.h>
 
+#include "base/hash.h"
+
 namespace eagerpipe {
 namespace {
 
 constexpr size_t kSearchBytes = 256U << 10;
+constexpr size_t kTailChecksumBytes = 32;
 
 }  // namespace
 
@@ -71,6 +74,12 @@ std::optional<uint64_t> ContentReader::find_nonzero_end(uint64_t preferred_offse
     nonzero_end = search(offset, std::min(offset + kSearchBytes, max_offset));
   }
   return nonzero_end;
+}
+
+uint32_t ContentReader::compute_tail_checksum(uint64_t end_offset) const {
+  Bytes bytes(std::min<uint64_t>(end_offset, kTailChecksumBytes));
+  bytes.resize(read_at(end_offset - bytes.size(), bytes));
+  return compute_crc32c(bytes);
 }
 
 bool ContentReader::has_bytes(uint64_t offset, ByteView bytes) const {

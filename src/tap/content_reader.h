@@ -33,6 +33,8 @@ class ContentReader {
   /// Looks ahead. Returns the offset after some byte that is not 0, preferably near `preferred_offset`, or nothing if
   /// there are only zeros up to `max_offset`. A writer that writes in order has finished all before that byte.
   std::optional<uint64_t> find_nonzero_end(uint64_t preferred_offset, uint64_t max_offset) const;
+  /// The CRC-32C of the last few bytes before `end_offset`, which may be anywhere in the file.
+  uint32_t compute_tail_checksum(uint64_t end_offset) const;
   /// Reads the file to tell whether it no longer has the bytes that were read.
   bool check_overwritten();
   bool is_overwritten() const { return is_overwritten_; }

@@ -330,7 +330,9 @@ std::unique_ptr<CaptureFile> DirectoryIndex::open_file(File& file, size_t read_b
     throw FileReadError(fmt::format("cannot read {:?}: {}", path.string(), std::strerror(errno)));
   }
   if (has_file_id(descriptor, directory_, record.file_id)) {
-    return std::make_unique<CaptureFile>(path, std::move(descriptor), read_bytes, writer_.get_chunk_bytes());
+    auto reader = std::make_unique<CaptureFile>(path, std::move(descriptor), read_bytes, writer_.get_chunk_bytes());
+    reader->exclude_old_capture(record.tail, file.status.size);
+    return reader;
   }
   is_listing_stale_ = true;
   file.is_pending = false;
@@ -365,8 +367,10 @@ bool DirectoryIndex::record_end(File& file, const CaptureFile& reader) {
     is_listing_stale_ = true;
     return false;
   }
+  const std::optional<FileTail> tail = reader.compute_tail();
   ledger_.update_record(file.record_id, [&](FileRecord& record) {
     record.is_seen = true;
+    record.tail = tail.value_or(record.tail);
     record.damage = reader.describe_damage();
     record.is_truncated = reader.is_truncated();
     record.has_unreadable_packet = reader.has_unreadable_packet();
@@ -376,7 +380,8 @@ bool DirectoryIndex::record_end(File& file, const CaptureFile& reader) {
 
 void DirectoryIndex::replace_record(File& file) {
   const FileRecord& record = get_record(file);
-  const uint64_t record_id = ledger_.add_record({.name = record.name, .file_id = record.file_id, .is_seen = true});
+  const uint64_t record_id =
+      ledger_.add_record({.name = record.name, .file_id = record.file_id, .is_seen = true, .tail = record.tail});
   retire_record(std::exchange(file.record_id, record_id));
   // With the old content's listed size, the new record would appear to have lost bytes.
   if (const FileDescriptor descriptor = open_descriptor(file); has_file_id(descriptor, directory_, record.file_id)) {

@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kFileName = "files";
 constexpr std::string_view kReleasedTimeFileName = "cursor-time";
 constexpr uint32_t kFormatVersion = 1;
+/// Set in the stored id of a record that a FileTail follows. Version 0.2.0 has none.
+constexpr uint64_t kTailFlag = uint64_t{1} << 63;
 constexpr size_t kCommitHeaderBytes = 2 * sizeof(uint32_t);
 constexpr uint64_t kMinCompactionBytes = 256U << 10;
 
@@ -92,6 +94,10 @@ void FileLedger::apply_commit(ByteView payload) {
     uint64_t id = 0;
     std::optional<FileRecord> record;
     reader(id, record);
+    if ((id & kTailFlag) != 0 && record) {
+      reader(record->tail);
+    }
+    id &= ~kTailFlag;
     if (records_.contains(id)) {
       extract_record(id);
     }
@@ -108,7 +114,12 @@ Bytes FileLedger::encode_commit(const std::set<uint64_t>& ids) const {
   writer(kFormatVersion, header_.writer_state, header_.input_directory, header_.released_cursor);
   for (const uint64_t id : ids) {
     const auto entry = records_.find(id);
-    writer(id, entry == records_.end() ? std::nullopt : std::optional(entry->second));
+    const auto record = entry == records_.end() ? std::nullopt : std::optional(entry->second);
+    if (record && record->state == FileRecord::State::kPresent && record->tail.key != 0) {
+      writer(id | kTailFlag, record, record->tail);
+    } else {
+      writer(id, record);
+    }
   }
   Bytes commit = encode(static_cast<uint32_t>(payload.size()), compute_crc32c(payload));
   append_bytes(commit, payload);

@@ -47,6 +47,9 @@ struct FileRecord {
   bool may_have_grown = false;
   /// The packets before this one are sent or counted as dropped.
   uint64_t counted_packet_count = 0;
+  /// Of this content, or of an earlier one of the inode until this one is read to the file's end. The ledger stores it
+  /// after the other fields.
+  FileTail tail;
 
   template <class Archive>
   void serialize(Archive& archive) {

@@ -35,4 +35,18 @@ struct Fingerprint {
   }
 };
 
+/// The last bytes of an uncompressed capture. A file that still has them after another first packet is being
+/// overwritten in place.
+struct FileTail {
+  /// The capture's Fingerprint::get_key, or 0 if there is no tail.
+  uint64_t key = 0;
+  uint64_t end_offset = 0;
+  uint32_t checksum = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(key, end_offset, checksum);
+  }
+};
+
 }  // namespace eagerpipe

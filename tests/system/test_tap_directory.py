@@ -239,6 +239,35 @@ def test_preallocated_file_of_a_buffering_writer(cluster: Cluster, directory: Pa
     check_delivery(cluster, names)
 
 
+@pytest.mark.parametrize("is_followed", [False, True])
+@pytest.mark.parametrize("is_pcapng", [False, True])
+def test_file_that_is_overwritten_in_place(
+    cluster: Cluster, directory: Path, is_followed: bool, is_pcapng: bool
+) -> None:
+    """As by `rsync --inplace`, which truncates the file only at the end."""
+    path, names = directory / "ring0", []
+    path.touch()
+    tap = cluster.start("send", "--follow", "--flush-interval-ms", 20, directory) if is_followed else None
+    for lap, packet_count in enumerate((2000, 2000, 1500)):
+        lap_names = make_names(f"lap{lap}", packet_count)
+        records = [build_record(name, 1_700_000_000 + 60 * lap, is_pcapng) for name in lap_names]
+        content = (PCAPNG_HEADER if is_pcapng else PCAP_HEADER) + b"".join(records)
+        with path.open("r+b", buffering=0) as file:
+            for part in range(1, 4):
+                file.write(content[file.tell() : len(content) * part // 3])
+                if tap:
+                    wait_for_query(cluster, lap_names[packet_count * part // 3 - 100])
+                else:
+                    cluster.run("send", directory, check=False)
+            file.truncate()
+        names += lap_names
+        wait_for_query(cluster, names[-1]) if tap else cluster.run("send", directory)
+    if tap:
+        tap.terminate()
+        assert tap.wait(TIMEOUT_S) == 0
+    check_delivery(cluster, names)
+
+
 def test_wrong_block_length_costs_only_its_own_packet(cluster: Cluster, directory: Path) -> None:
     names = make_names("query", 100)
     blocks = [bytearray(build_record(name, is_pcapng=True)) for name in names]
