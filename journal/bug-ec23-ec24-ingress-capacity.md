@@ -1,6 +1,6 @@
 # EC23, EC24: ingress has no headroom, and its CPU overload starves heavy streams (open)
 
-**Found by.** A model developer, in an earlier round.
+**Found by.** A model developer, before 0.2.0.
 
 **EC24.** If the surviving ingress ports are nearly full, unaffected streams keep under 80% of their throughput. Ports show their capacity only while
 they are congested, so admission has no figure from which to keep headroom before a failure. No fix was attempted.

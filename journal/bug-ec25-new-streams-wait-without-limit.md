@@ -1,6 +1,6 @@
 # EC25, EC31, FS8: a new stream waits until an overload ends
 
-**Found by.** A model developer, in an earlier round. A model tester showed it for ingress.
+**Found by.** A model developer, before 0.2.0. A model tester showed it for ingress.
 
 **Symptom.** After a failure that left the survivors over 90% busy, new streams were refused for 10 to 29 s.
 

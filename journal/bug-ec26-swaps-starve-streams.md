@@ -1,8 +1,8 @@
 # EC26: an overload starves a stream on other seeds
 
-**Found by.** A model developer, in an earlier round.
+**Found by.** A model developer, before 0.2.0.
 
-**Symptom.** `AdmissionStarvesNoStream` stalled for 10 s on 18 of 60 seeds during this round.
+**Symptom.** `AdmissionStarvesNoStream` stalled for 10 s on 18 of 60 seeds during the work on 0.3.0.
 
 **Cause.** Not admission, which did not limit in the traced seed. The only partition changed its primary every 2 to 3 s, and each change
 discarded all unfinished chunks. Without planned moves, 0 of 60 seeds failed.

@@ -10,3 +10,5 @@
 
 **Test.** `test_idle_follower_leaves_an_isolated_primary`, and
 `test_reader_yields_served_partitions_and_then_reports_the_others`, whose partition has no running holder.
+That test also passes if every message restarts the deadline, so a second reader added
+`test_reader_times_out_on_a_partition_that_a_running_sink_refuses`.

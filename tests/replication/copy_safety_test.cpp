@@ -62,6 +62,18 @@ class CopySafetyTest : public testing::Test {
     cluster_.start_node(node);
   }
 
+  /// Nodes 2 and 3 become the holders, while node 1 is down with its copy.
+  void start_empty_branch() {
+    simulation_.run_for(200ms);
+    lose_disk(0);
+    cluster_.stop_node(1, false);
+    model_.partitions[0] = {};
+    cluster_.start_branch(0);
+    cluster_.assign(0, {cluster_.make_holder(2), cluster_.make_holder(3)});
+    cluster_.publish_map();
+    ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+  }
+
   bool wait_until_lost() {
     return cluster_.run_controller_until([this] { return cluster_.get_assignment(0).state == PartitionState::kLost; });
   }
@@ -669,14 +681,7 @@ class DivergedCopyTest : public CopySafetyTest {
  protected:
   void SetUp() override {
     CopySafetyTest::SetUp();
-    simulation_.run_for(200ms);
-    lose_disk(0);
-    cluster_.stop_node(1, false);
-    model_.partitions[0] = {};
-    cluster_.start_branch(0);
-    cluster_.assign(0, {cluster_.make_holder(2), cluster_.make_holder(3)});
-    cluster_.publish_map();
-    ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+    ASSERT_NO_FATAL_FAILURE(start_empty_branch());
     for (size_t i = 0; i < 2; ++i) {
       write_and_commit({.payload_bytes = 100});
     }
@@ -736,14 +741,7 @@ TEST_F(DivergedCopyTest, DivergedCopySurvivesARestartOfItsNode) {
 }
 
 TEST_F(CopySafetyTest, DivergedCopyLeavesAnEmptyPartitionActive) {
-  simulation_.run_for(200ms);
-  lose_disk(0);
-  cluster_.stop_node(1, false);
-  model_.partitions[0] = {};
-  cluster_.start_branch(0);
-  cluster_.assign(0, {cluster_.make_holder(2), cluster_.make_holder(3)});
-  cluster_.publish_map();
-  ASSERT_TRUE(cluster_.wait_until_fully_replicated());
+  ASSERT_NO_FATAL_FAILURE(start_empty_branch());
   cluster_.start_node(1);
   cluster_.run_controller_until([] { return false; }, 2s);
   EXPECT_EQ(cluster_.get_assignment(0).state, PartitionState::kActive);

@@ -106,6 +106,21 @@ TEST_F(LogStoreTest, StuckEntryAndOpenWriterPinNoSegment) {
   EXPECT_TRUE(has_payload(2, 2, 500'000));
 }
 
+TEST_F(LogStoreTest, StuckEntryAndOpenWriterAreCopiedOutOfMostlyDeadSegments) {
+  write_entry(1100);
+  {
+    PayloadWriter writer(*store_);
+    append_payload(writer, 2, 1100);
+    write_garbage(2 * kLimitBytes);
+    EXPECT_GE(store_->get_copied_bytes(), 2200U);
+    finish(writer, {});
+  }
+  ASSERT_TRUE(wait_until_durable());
+  restart();
+  EXPECT_TRUE(has_payload(1, 1, 1100));
+  EXPECT_TRUE(has_payload(2, 2, 1100));
+}
+
 TEST_F(LogStoreTest, KeepsWritingAtThePhysicalLimit) {
   while (store_->has_space(400'000 + 50'000, SpaceLimit::kPhysical)) {
     write_entry(20'000);

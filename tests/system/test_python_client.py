@@ -3,8 +3,10 @@
 import io
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from dataclasses import replace
 
 import eagerpipe
 import pytest
@@ -123,6 +125,26 @@ def test_connects_through_the_only_answering_port(start_cluster, monkeypatch):
         silent_server.setblocking(False)
         with closing(silent_server.accept()[0]) as connection:
             assert connection.recv(1), "the client has tried the silent port first"
+
+
+@pytest.mark.parametrize("stream_name", ["", "stream"])
+def test_reader_times_out_on_a_partition_that_a_running_sink_refuses(start_cluster, monkeypatch, stream_name):
+    """Neither the repeated PartitionsUnavailable nor the other partitions may restart the timeout."""
+    cluster = start_cluster(SMALL_CLUSTER)
+    cluster.wait_until_healthy()
+    client = eagerpipe.Cluster(cluster.directory, timeout_s=2)
+    fetch_map, deadline = client.fetch_map, time.monotonic() + TIMEOUT_S
+
+    def fetch_map_with_wrong_primary(credential_kind):
+        assert time.monotonic() < deadline, "the reader is still retrying"
+        cluster_map = fetch_map(credential_kind)
+        partitions, index = list(cluster_map.sink_partitions), cluster_map.get_partition("default", "stream")
+        partitions[index] = next(partition for partition in partitions if partition != partitions[index])
+        return replace(cluster_map, sink_partitions=partitions)
+
+    monkeypatch.setattr(client, "fetch_map", fetch_map_with_wrong_primary)
+    with pytest.raises(eagerpipe.Error, match="no progress for 2 s"):
+        list(eagerpipe.read_results(client, stream_name))
 
 
 def encode_open(name, tenant="default", generation=0xFFFFFFFF):

@@ -149,7 +149,8 @@ def test_abort_ends_a_stream_that_cannot_continue(start_cluster, capture):
     last_sequence = events[-1]["sequence"]
     expected = analyze(capture, "--chunk-bytes", 200_000)
     assert events[:-2] == [event for event in expected if event["sequence"] < last_sequence]
-    assert "aborted" in events[-2]["error"]["message"] and events[-1]["chunk"]["is_last"]
+    offset = sum(event["chunk"]["bytes"] for event in events[:-2] if event["event_type"] == "chunk")
+    assert f"aborted at offset {offset};" in events[-2]["error"]["message"] and events[-1]["chunk"]["is_last"]
     cluster.run("send", "--chunk-bytes", 200_000, capture)
     # The rerun sends exactly the packets that have no result.
     rerun = [event for event in cluster.read_results(2) if event["generation"] == 1]

@@ -149,6 +149,11 @@ TEST(PrefixVerifier, FindsNumberedFragmentInAnyGeneration) {
     EXPECT_EQ(verifier.add_fragment(fragment), Verdict::kUndecided);
   }
   EXPECT_EQ(verifier.finish(), Verdict::kSendRest);
+  // A live input never finishes, so the first fragment that no earlier sender had must decide.
+  const InputChunk new_fragment{.bytes = Bytes(100),
+                                .start = {.index = 4, .checksum = kBase + 4, .packet_count = 4},
+                                .end = {.index = 5, .offset = 100, .checksum = kBase + 5, .packet_count = 5}};
+  EXPECT_EQ(verifier.add_fragment(new_fragment), Verdict::kSendRest);
   EXPECT_EQ(verifier.get_match().generation, 4);
   EXPECT_EQ(verifier.get_match().position.index, 3);
 }
