@@ -117,8 +117,8 @@ Ingress::~Ingress() {
   }
 }
 
-bool Ingress::admit_quarantine() {
-  return admit_event(quarantine_rate_, kMaxQuarantinesPerSecond, context_.loop.get_time());
+bool Ingress::admit_quarantine(TenantUsage& tenant) const {
+  return admit_event(tenant.quarantine_rate, kMaxQuarantinesPerSecond, context_.loop.get_time());
 }
 
 bool Ingress::admit_preventive_isolation(const std::string& stage_role) {

@@ -56,8 +56,8 @@ class Ingress final : public Role, LogHandler {
   RecoverySlots& get_recovery_slots() { return recovery_slots_; }
   WaitList<StreamLog>& get_unwritten_records() { return unwritten_records_; }
   IngressCounters& get_counters() { return counters_; }
-  /// Limits the rate of quarantines, so that a broken stage does not discard whole streams at once.
-  bool admit_quarantine();
+  /// Limits the tenant's rate of quarantines, so that a broken stage does not discard whole streams at once.
+  bool admit_quarantine(TenantUsage& tenant) const;
   /// Limits the streams that one lost hop isolates without evidence, so that they need not wait for child processes.
   bool admit_preventive_isolation(const std::string& stage_role);
   /// No reroute avoids the path from a sink primary to this shard, so the partitions have to move.
@@ -169,7 +169,6 @@ class Ingress final : public Role, LogHandler {
   LinkCache sink_links_{context_, Service::kRoute, [] {}};
   Admission admission_;
   LogAdmission log_admission_;
-  RateMeter<10000> quarantine_rate_;
   RateMeter<10000> preventive_isolation_rate_;
   RecoverySlots recovery_slots_;
   TombstoneTable tombstones_;

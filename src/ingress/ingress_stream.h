@@ -25,6 +25,7 @@ struct TenantUsage {
   uint64_t retained_bytes = 0;
   /// The admitted bytes per second.
   RateMeter<2000> byte_rate;
+  RateMeter<10000> quarantine_rate;
   /// The streams whose sink has no space for the tenant.
   size_t sink_full_stream_count = 0;
 

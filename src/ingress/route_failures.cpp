@@ -53,7 +53,7 @@ void RouteController::handle_reset(const RouteReset& reset) {
   }
   ++ingress_.get_counters().reroute_counts.at(static_cast<size_t>(reset.cause));
   spdlog::debug("stream {:x} is rerouted: {}", log_.get_id(), reset.message);
-  if (action == Action::kQuarantine && ingress_.admit_quarantine()) {
+  if (action == Action::kQuarantine && ingress_.admit_quarantine(stream_.get_tenant_usage())) {
     quarantine_chunk(reset);
     return;
   }

@@ -317,6 +317,22 @@ TEST_F(StreamProgressTest, AbandonTimeoutSpansChangesOfThePrimary) {
   EXPECT_EQ(describe_stream()["state"], "finished");
 }
 
+using QuarantineRateTest = IngressFixture;
+
+TEST_F(QuarantineRateTest, FailingChunksOfAnotherTenantDelayNoQuarantine) {
+  schedule_.stages = {{.poison_interval = 1}};
+  for (int index = 0; index < 50; ++index) {
+    add_stream(20, 100).tenant = "other";
+  }
+  for (int index = 0; index < 5; ++index) {
+    add_stream(1, 100, {}, 20s);
+  }
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(20s);
+  EXPECT_TRUE(poll_until([&] { return history_->is_complete(false); }, 10s));
+}
+
 using StreamKnownIssue = IngressFixture;
 
 TEST_F(StreamKnownIssue, HangingChunkStallsItsStreamForUnder10Seconds) {
