@@ -25,6 +25,7 @@ constexpr uint64_t kFreeBytesPerRetainedByte = 32;
 constexpr uint64_t kMaxSmallTenantUsePercent = 126;
 constexpr uint64_t kMaxEmptyChunkUsePercent = 123;
 constexpr uint64_t kMaxReserveUsePercent = 120;
+constexpr uint64_t kCapacityPerVeryLargeStream = 8;
 constexpr uint64_t kMaxNewStreamUsePercent = 115;
 constexpr uint64_t kBackloggedNewStreamUsePercent = 90;
 /// A smaller share of the log's capacity does not count as a backlog.
@@ -248,8 +249,12 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
   if (may_exceed_capacity(stream, chunk_bytes)) {
     return {};
   }
+  // The end of a very large stream frees more than it takes from the small tenants.
+  const uint64_t max_percent = retained_bytes > usage.capacity_bytes / kCapacityPerVeryLargeStream
+                                   ? kMaxSmallTenantUsePercent
+                                   : kMaxReserveUsePercent;
   if (stream.get_routes().is_waiting_for_sink() ||
-      usage.used_bytes + chunk_bytes > usage.capacity_bytes / 100 * kMaxReserveUsePercent) {
+      usage.used_bytes + chunk_bytes > usage.capacity_bytes / 100 * max_percent) {
     return kLogFullReason;
   }
   if (!try_claim_reserve(stream, chunk_bytes) || !update_backoff(stream, usage)) {
@@ -287,6 +292,10 @@ bool LogAdmission::try_claim_reserve(const IngressStream& stream, uint64_t chunk
   // Streams whose checkpoints return all that they took can take turns, and the longer waits go first (P3).
   if (stream_id == user.stream_id && user.has_started && retained_bytes <= user.initial_bytes) {
     user = {};
+  }
+  // No checkpoint returns the state of a stream's first chunk, which is no reason to keep the reserve for good.
+  if (stream_id == user.stream_id && user.initial_bytes == 0) {
+    user.initial_bytes = retained_bytes;
   }
   if (stream_id != user.stream_id) {
     if (user.stream_id == 0 ? compute_relative_wait(stream, now) < 0.5 : retained_bytes <= user.retained_bytes) {

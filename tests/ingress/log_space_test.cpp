@@ -74,6 +74,20 @@ TEST_F(LogSpaceTest, StreamsWithConstantStateTakeTurnsAtTheReserve) {
   EXPECT_LT(to_seconds(history_->get_max_stall()), 10);
 }
 
+TEST_F(LogSpaceTest, StreamWhoseFirstChunkClaimsTheReserveGivesItBack) {
+  schedule_.stages = {{.snapshot_bytes = 500'000}};
+  // The checkpoints of these leave only the reserve for the last stream's first chunk.
+  for (int index = 0; index < 8; ++index) {
+    add_stream(2, 1'100'000, index == 0 ? 25s : 60s, index * 2s);
+  }
+  add_stream(60, 1'100'000, 500ms, 20s);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(35s);
+  const nlohmann::json request = {{"tenant", kDefaultTenant}, {"name", "stream0"}};
+  EXPECT_EQ(get_holder(kIngressRole, 0).send_role_request("streams", request)[0][0]["result_count"], 2);
+}
+
 TEST_F(LogSpaceTest, TurnsAtTheReserveOfANearlyFullLogNeedNoBackoff) {
   schedule_.stages = {{.snapshot_bytes = 150'000}};
   for (int index = 0; index < 30; ++index) {
@@ -96,8 +110,10 @@ TEST_F(LogSpaceTest, TenantContinuesAsSoonAsItsSinkHasSpaceAgain) {
   cluster_->start_load();
   cluster_->consumer.reset();
   simulation_.run_for(900ms);
-  const nlohmann::json log = get_holder(kSinkRole, 0).get_shard_statuses()[0]["log"];
-  ASSERT_GT(log["used_bytes"].get<double>(), 0.8 * log["capacity_bytes"].get<double>());
+  ASSERT_TRUE(wait_until([&] {
+    const nlohmann::json log = get_holder(kSinkRole, 0).get_shard_statuses()[0]["log"];
+    return log["used_bytes"].get<double>() > 0.8 * log["capacity_bytes"].get<double>();
+  }));
   cluster_->start_consumer();
   ASSERT_TRUE(wait_until([&] { return history_->is_complete(false); }));
   EXPECT_LT(to_seconds(history_->get_max_stall()), 1.5);
