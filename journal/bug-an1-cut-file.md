@@ -31,8 +31,10 @@ copy of the last 15 bytes was kept only for pcap. Each has a test of its own.
 
 **Remaining ambiguity.** After an aligned cut the bytes are a valid capture, so either reading can be wrong. A packet without
 a valid checksum that ends in a header of its own file's format, in the middle of its payload, gives an `error` event and a
-gap of those bytes. An aligned cut at a payload's start hides the next file's first packets:
-`KnownIssue.AlignedCutAtThePayloadStartCostsNoPacketOfTheNextFile` also shows that an intact capture has the same bytes.
+gap of those bytes. Files are sent from a payload's start, so a header there is a cut only if its packets are at least 1 s later than
+the packet that would carry them. A bound of 100 µs was tried first, and took `CaptureDamage.TransferOfACaptureIsNoDamage` for damage: a
+sender's clock can be that far ahead. Below 1 s no fix is possible, because an intact capture of a transfer has the same bytes, as
+`KnownIssue.AlignedCutWithoutAPauseCostsNoPacketOfTheNextFile` asserts.
 
 **Cost.** CPU seconds of `analyze`, median (range) of five alternating runs on a loaded machine. They include the other fixes
 of the built-in stages, and two readers; a node runs one. The search for aligned cuts is 18% of the first profile, with

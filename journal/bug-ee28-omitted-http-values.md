@@ -11,12 +11,18 @@ ends.
 **Fix.** The limit of 256 applies only if the client has acknowledged bytes that the capture lacks. Otherwise requests
 wait up to 8 MiB, in a list with a running size, so that the time for each stays constant.
 
-HTTP/2 keeps its limit of 256 waiting streams, because each response searches them. With 300 concurrent streams no request
-had a status: each response whose request had been released displaced the next request. Such a response is now dropped, so
-the newest 256 have theirs. `KnownIssue.EachOf300ConcurrentHttp2StreamsHasItsStatus` requires exactly that count.
+HTTP/2 first kept its limit of 256 waiting streams, because each response searched a list. They are now in a map, with the rule of
+HTTP/1.
 
-**No fix for the rest.** Lost HTTP/2 bytes can have added any entries to the compression table, and hide where the next
-frame starts, so later values would be guesses. The statuses of a busy flow cannot be told from those of a pipeline:
-`HttpPairing.OmitsStatusesOfAPipelineWhoseStartAndEndAreNotCaptured`.
+A gap ended an HTTP/2 direction, in the belief that later values would be guesses: lost bytes can have added any entries to the
+compression table. But indexes count from the newest entry, so those of entries that are added after the gap are right whatever was
+lost. The table is refilled with 128 empty entries, which decode as unknown fields and are omitted. They are the smallest possible, so no
+entry that the sender still has is evicted early. Decoding resumes at a segment that starts with a plausible frame and ends with it or
+continues with another, and its events have `inferred_boundary`. In the 120 default seeds of the loss test, requests with an event rose from
+7,881 to 7,917 of 8,314. No unmarked value was wrong in 10,000 new seeds of each generator.
 
-**Tests.** `HttpPairing.KeepsEveryStatusOfADeepPipeline`.
+**No fix for the rest.** A field that refers to a lost entry is not in the capture. The statuses of a busy flow cannot be told from those
+of a pipeline: `HttpPairing.OmitsStatusesOfAPipelineWhoseStartAndEndAreNotCaptured`.
+
+**Tests.** `HttpPairing.KeepsEveryStatusOfADeepPipeline`, `Http2.EachOf300ConcurrentHttp2StreamsHasItsStatus`,
+`Http2RequestAfterALostHeaderGivesAnEvent` and `ReportsOnlyKnownFieldsAfterAGap`.

@@ -27,9 +27,8 @@ bool needs_bytes(const ChunkBegin& begin, const ClusterMap& map) {
   if (!begin.chunk.is_quarantined) {
     return true;
   }
-  // An earlier stage may change the bytes. Those of the tap pass it by only while the parser has no header to lose.
   const std::optional<size_t> stage = find_capture_stage(map.pipelines.back());
-  return stage && !begin.bypass.includes_stage(*stage) && (*stage == 0 || begin.chunk.offset == 0);
+  return stage && !begin.bypass.includes_stage(*stage);
 }
 
 }  // namespace

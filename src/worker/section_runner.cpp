@@ -100,7 +100,7 @@ size_t SectionRunner::handle_data(const Slice& data, ChannelReceiver& input, Tur
       if (is_bypassed()) {
         break;
       }
-      if (precedes_capture_stage_ && chunk_.chunk.is_quarantined && chunk_.chunk.offset == 0) {
+      if (precedes_capture_stage_ && chunk_.chunk.is_quarantined) {
         output.add_data(data);
         break;
       }

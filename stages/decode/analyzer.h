@@ -60,6 +60,8 @@ struct FlowDescription {
     kHasTunnelEntropy = 32,
     /// The capture began at least kMinPauseNs before the flow, whose first payload is the client's.
     kStartsAfterPause = 64,
+    /// Only text after a loss has given the protocol, so HTTP at a later segment replaces it.
+    kIsProtocolUnconfirmed = 128,
   };
 
   FlowIdentity identity;

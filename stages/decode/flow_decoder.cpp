@@ -65,6 +65,9 @@ void FlowDecoder::process_payload(Direction direction, ByteView payload, bool ha
   if (is_tcp && (description_.partial_tls_header.size > 0 || payload.size() < kClientHelloStartBytes)) [[unlikely]] {
     detect_split_client_hello(direction, payload, context);
   }
+  if ((description_.flags & FlowDescription::kIsProtocolUnconfirmed) != 0) [[unlikely]] {
+    reconsider_protocol(payload, context);
+  }
   if (description_.phase == Phase::kDetecting) {
     detect(direction, payload, has_syn, context);
   } else {
@@ -163,6 +166,18 @@ void FlowDecoder::load(ByteReader& reader, uint8_t version) {
   }
 }
 
+void FlowDecoder::reconsider_protocol(ByteView payload, AnalyzerContext& context) {
+  if (detect_protocol_at_segment(description_.identity, payload).protocol == AppProtocol::kHttp) {
+    stop_analyzer(context);
+    description_.flags &= ~FlowDescription::kIsProtocolUnconfirmed;
+    description_.app_protocol = AppProtocol::kUnknown;
+    description_.phase = Phase::kDetecting;
+    PendingDetection& pending = set_analyzer<PendingDetection>();
+    pending.leave_start(kToServer);
+    pending.leave_start(kToClient);
+  }
+}
+
 void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, AnalyzerContext& context) {
   // Most flows are detected at their first payload, and never allocate this state.
   auto* const stored = std::get_if<std::unique_ptr<PendingDetection>>(&analyzer_);
@@ -189,8 +204,19 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
   Detection detection = is_at_start && !is_in_proxy_header && !start.empty()
                             ? ignore_body_text(detect_protocol(identity, start))
                             : Detection();
+  if (is_after_loss && identity.protocol == kTcp && may_be_body_text(identity, detection.protocol)) {
+    // These protocols end their lines with CRLF.
+    if (const size_t end = to_text(start).find('\n'); end != std::string_view::npos && start[end - 1] != '\r') {
+      detection = {};
+    } else {
+      description_.flags |= FlowDescription::kIsProtocolUnconfirmed;
+    }
+  }
   if (detection.protocol == AppProtocol::kUnknown && !is_in_proxy_header && (has_prefix || !is_at_start)) {
     detection = ignore_body_text(detect_protocol_at_segment(identity, payload));
+    if (detection.protocol == AppProtocol::kUnknown && pending.detect_tls_records(direction, payload)) {
+      detection.protocol = AppProtocol::kTls;
+    }
     if (detection.protocol != AppProtocol::kUnknown) {
       start = payload;
       pending.leave_start(direction);

@@ -114,6 +114,20 @@ bool HpackDecoder::decode_block(ByteView block, const FieldHandler& handle_field
   return true;
 }
 
+void HpackDecoder::forget_entries() {
+  // An empty entry is the smallest, so the table evicts nothing that the sender's table of the same size still has.
+  constexpr size_t kEmptyEntryBytes = 32;
+  Bytes block;
+  append_integer(block, kTableSizeUpdate, 0x1f, 0);
+  append_integer(
+      block, kTableSizeUpdate, 0x1f,
+      inflater_ ? nghttp2_hd_inflate_get_max_dynamic_table_size(inflater_.get()) : NGHTTP2_DEFAULT_HEADER_TABLE_SIZE);
+  for (size_t index = 0; index < NGHTTP2_DEFAULT_HEADER_TABLE_SIZE / kEmptyEntryBytes; ++index) {
+    block.insert(block.end(), {kIndexedLiteralWithNewName, 0, 0});
+  }
+  decode_block(block, [](std::string_view, std::string_view) {});
+}
+
 size_t HpackDecoder::get_buffered_bytes() const {
   // An entry takes more memory than the 32 bytes of overhead that HPACK counts for it.
   return inflater_ ? kInflaterBytes + 2 * nghttp2_hd_inflate_get_dynamic_table_size(inflater_.get()) : 0;

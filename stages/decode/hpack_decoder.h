@@ -19,6 +19,10 @@ class HpackDecoder {
   /// Calls `handle_field` for each field of the whole `block`. After a result of false, the table is unusable.
   bool decode_block(ByteView block, const FieldHandler& handle_field);
 
+  /// After lost blocks, which may have added any entries. Indexes count from the newest entry, so those of later
+  /// entries stay right. Earlier ones decode as fields with an empty name.
+  void forget_entries();
+
   size_t get_buffered_bytes() const;
 
   void save(ByteWriter& writer) const;

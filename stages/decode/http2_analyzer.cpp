@@ -11,9 +11,16 @@ constexpr std::string_view kPrefaceRest = "\r\nSM\r\n\r\n";
 constexpr size_t kFrameHeaderBytes = 9;
 /// Servers refuse far smaller header lists.
 constexpr size_t kMaxBlockBytes = 256U << 10;
-constexpr size_t kMaxExchangeCount = 256;
 
-enum FrameType : uint8_t { kHeadersFrame = 1, kSettingsFrame = 4, kPushPromiseFrame = 5, kContinuationFrame = 9 };
+enum FrameType : uint8_t {
+  kHeadersFrame = 1,
+  kSettingsFrame = 4,
+  kPushPromiseFrame = 5,
+  kPingFrame = 6,
+  kGoAwayFrame = 7,
+  kWindowUpdateFrame = 8,
+  kContinuationFrame = 9
+};
 enum FrameFlag : uint8_t { kEndHeadersFlag = 0x04, kPaddedFlag = 0x08, kPriorityFlag = 0x20 };
 
 struct FrameHeader {
@@ -24,6 +31,14 @@ struct FrameHeader {
 
   bool has_block_fragment() const {
     return type == kHeadersFrame || type == kPushPromiseFrame || type == kContinuationFrame;
+  }
+
+  /// Whether it has the type, flags, stream and size that a usual frame has.
+  bool is_plausible() const {
+    constexpr uint32_t kDefinedFlags = 0x2d;
+    const bool is_of_connection = type == kSettingsFrame || type == kPingFrame || type == kGoAwayFrame;
+    return type <= kContinuationFrame && (flags & ~kDefinedFlags) == 0 && payload_bytes <= 1U << 20 &&
+           (type == kWindowUpdateFrame || is_of_connection == (stream_id == 0));
   }
 };
 
@@ -37,7 +52,9 @@ class BlockReader {
  public:
   void add_field(Direction direction, std::string_view name, std::string_view value) {
     value = value.substr(0, LineReader::kMaxLineBytes);
-    if (direction == kToClient) {
+    if (name.empty()) {
+      has_unknown_field_ = true;
+    } else if (direction == kToClient) {
       if (name == ":status" && fields_.bytes.empty() && parse_integer<uint16_t>(value) >= 200) {
         append_field(fields_.bytes, FieldId::kHttpStatus, parse_integer<uint16_t>(value).value_or(0));
       } else if (!fields_.bytes.empty()) {
@@ -58,7 +75,7 @@ class BlockReader {
     }
   }
 
-  /// Empty for trailers and interim responses.
+  /// Empty for trailers and interim responses, and if the method or the path is a lost table entry.
   Bytes take_fields() {
     begin_request();
     return std::move(fields_.bytes);
@@ -69,13 +86,13 @@ class BlockReader {
  private:
   /// Returns false if the block is no request.
   bool begin_request() {
-    if (fields_.bytes.empty() && !method_.empty()) {
+    if (fields_.bytes.empty() && !method_.empty() && (!path_.empty() || !has_unknown_field_)) {
       fields_.add_request_line({method_, path_.empty() ? authority_ : path_, "HTTP/2"});
       if (!authority_.empty()) {
         fields_.add_request_field("host", authority_);
       }
     }
-    return !method_.empty();
+    return !fields_.bytes.empty();
   }
 
   std::string method_;
@@ -83,7 +100,13 @@ class BlockReader {
   std::string authority_;
   HttpFields fields_;
   bool has_login_ = false;
+  bool has_unknown_field_ = false;
 };
+
+size_t get_exchange_bytes(const Bytes& fields) {
+  constexpr size_t kOverheadBytes = 96;
+  return kOverheadBytes + std::max(fields.size(), HttpFields::kTypicalBytes);
+}
 
 }  // namespace
 
@@ -98,6 +121,14 @@ bool starts_with_http2_settings(ByteView bytes) {
          header.flags == 0 && header.stream_id == 0;
 }
 
+bool starts_with_http2_frames(ByteView bytes) {
+  const FrameHeader header = parse_frame_header(bytes);
+  const size_t end = kFrameHeaderBytes + header.payload_bytes;
+  return header.is_plausible() && header.type != kContinuationFrame &&
+         (end == bytes.size() ||
+          (end + kFrameHeaderBytes <= bytes.size() && parse_frame_header(bytes.subspan(end)).is_plausible()));
+}
+
 Http2Analyzer::Http2Analyzer() {
   sides_[kToServer].unused_bytes = kPrefaceRest.size();
 }
@@ -108,7 +139,12 @@ void Http2Analyzer::process(Direction direction, ByteView payload, bool& has_rep
     append_bytes(side.frame, take_prefix(payload, size - std::min(size, side.frame.size())));
     return side.frame.size() >= size;
   };
-  while (!side.is_stopped && !context.defer_if_full(payload)) {
+  if (side.is_searching && starts_with_http2_frames(payload)) {
+    side.is_searching = false;
+    side.has_loss = true;
+    side.decoder.forget_entries();
+  }
+  while (!side.is_searching && !context.defer_if_full(payload)) {
     side.unused_bytes -= take_prefix(payload, side.unused_bytes).size();
     if (side.frame.empty() && side.block_stream_id == 0) {
       side.block_time_ns = context.time_ns;
@@ -121,10 +157,10 @@ void Http2Analyzer::process(Direction direction, ByteView payload, bool& has_rep
     const bool is_in_order = side.block_stream_id == 0
                                  ? header.type != kContinuationFrame
                                  : header.type == kContinuationFrame && header.stream_id == side.block_stream_id;
-    bool is_readable = is_in_order;
+    bool is_readable = is_in_order && (!side.has_loss || header.is_plausible());
     if (!header.has_block_fragment()) {
       side.unused_bytes = header.payload_bytes;
-    } else if (!is_in_order || header.stream_id == 0 || side.block.size() + header.payload_bytes > kMaxBlockBytes) {
+    } else if (!is_readable || header.stream_id == 0 || side.block.size() + header.payload_bytes > kMaxBlockBytes) {
       is_readable = false;
     } else if (fill_frame(kFrameHeaderBytes + header.payload_bytes)) {
       is_readable = process_header_frame(direction, has_reported_login, context);
@@ -132,7 +168,7 @@ void Http2Analyzer::process(Direction direction, ByteView payload, bool& has_rep
       return;
     }
     if (!is_readable) {
-      stop_side(direction, context);
+      report_loss(direction, context);
     }
     side.frame = Bytes();
   }
@@ -142,25 +178,34 @@ void Http2Analyzer::skip(Direction direction, uint64_t gap_bytes, AnalyzerContex
   if (Side& side = sides_[direction]; gap_bytes <= side.unused_bytes) {
     side.unused_bytes -= gap_bytes;
   } else {
-    stop_side(direction, context);
+    report_loss(direction, context);
   }
 }
 
+void Http2Analyzer::lose_frames(Direction direction) {
+  Side& side = sides_[direction];
+  side = {.decoder = std::move(side.decoder), .is_searching = true, .has_loss = side.has_loss};
+}
+
+void Http2Analyzer::compare_positions(int64_t acknowledgment_number, int64_t response_end_sequence_number) {
+  if (first_acknowledgment_number_ == TcpPositionRecord::kUnknown) {
+    first_acknowledgment_number_ = acknowledgment_number;
+  }
+  lacks_responses_ = acknowledgment_number == TcpPositionRecord::kUnknown ||
+                     acknowledgment_number > std::max(response_end_sequence_number, first_acknowledgment_number_);
+}
+
 void Http2Analyzer::finish(AnalyzerContext& context) {
-  for (const Exchange& exchange : std::exchange(exchanges_, {})) {
-    if (exchange.is_request) {
-      context.emit_event(EventType::kHttp, exchange.fields, exchange.time_ns);
-    }
+  while (!exchanges_[kToServer].empty()) {
+    const Exchange request = take_exchange(kToServer, exchanges_[kToServer].begin());
+    context.emit_event(EventType::kHttp, request.fields, request.time_ns);
   }
 }
 
 size_t Http2Analyzer::get_buffered_bytes() const {
-  size_t size = sizeof *this;
+  size_t size = sizeof *this + exchange_bytes_;
   for (const Side& side : sides_) {
     size += side.frame.size() + side.block.size() + side.decoder.get_buffered_bytes();
-  }
-  for (const Exchange& exchange : exchanges_) {
-    size += sizeof exchange + std::max(exchange.fields.size(), HttpFields::kTypicalBytes);
   }
   return size;
 }
@@ -197,39 +242,62 @@ bool Http2Analyzer::process_block(Direction direction, bool& has_reported_login,
                     reader.take_fields()};
   // A pushed response has an even stream, and no request from the client.
   if (!exchange.fields.empty() && !side.is_block_promise && exchange.stream_id % 2 == 1) {
+    if (exchange.is_request && side.has_loss) {
+      append_inferred_boundary(exchange.fields, "request");
+    }
     add_exchange(std::move(exchange), context);
   }
   return true;
 }
 
 void Http2Analyzer::add_exchange(Exchange exchange, AnalyzerContext& context) {
-  const auto other = std::ranges::find_if(exchanges_, [&](const Exchange& waiting) {
-    return waiting.stream_id == exchange.stream_id && waiting.is_request != exchange.is_request;
-  });
-  if (other != exchanges_.end()) {
-    Exchange& request = exchange.is_request ? exchange : *other;
-    append_bytes(request.fields, exchange.is_request ? other->fields : exchange.fields);
+  const Direction direction = exchange.is_request ? kToServer : kToClient;
+  const Direction opposite = exchange.is_request ? kToClient : kToServer;
+  Exchanges& others = exchanges_[opposite];
+  if (const auto position = others.lower_bound(exchange.stream_id);
+      position != others.end() && position->first == exchange.stream_id) {
+    Exchange other = take_exchange(opposite, position);
+    Exchange& request = exchange.is_request ? exchange : other;
+    append_bytes(request.fields, exchange.is_request ? other.fields : exchange.fields);
+    if (sides_[kToClient].has_loss && !find_field(request.fields, FieldId::kHttpInferredBoundary)) {
+      append_inferred_boundary(request.fields, "response");
+    }
     context.emit_event(EventType::kHttp, request.fields, request.time_ns);
-    exchanges_.erase(other);
     return;
   }
-  // Clients open streams in ascending order. A response whose request is gone must not displace a waiting request.
-  if (!exchange.is_request && std::ranges::any_of(exchanges_, [&](const Exchange& waiting) {
-        return waiting.is_request && waiting.stream_id > exchange.stream_id;
-      })) {
-    return;
-  }
-  exchanges_.push_back(std::move(exchange));
-  if (const Exchange& oldest = exchanges_.front(); exchanges_.size() > kMaxExchangeCount) {
-    if (oldest.is_request) {
+  insert_exchange(std::move(exchange));
+  const Side& server = sides_[kToClient];
+  const bool may_wait_in_vain = direction == kToClient || lacks_responses_ || server.is_searching || server.has_loss;
+  if (exchanges_[direction].size() > kMaxWaitingCount && (may_wait_in_vain || exchange_bytes_ > kMaxPipelineBytes)) {
+    if (const Exchange oldest = take_exchange(direction, exchanges_[direction].begin()); oldest.is_request) {
       context.emit_event(EventType::kHttp, oldest.fields, oldest.time_ns);
     }
-    exchanges_.erase(exchanges_.begin());
   }
 }
 
-void Http2Analyzer::stop_side(Direction direction, AnalyzerContext& context) {
-  sides_[direction] = {.is_stopped = true};
+void Http2Analyzer::insert_exchange(Exchange exchange) {
+  exchange_bytes_ += get_exchange_bytes(exchange.fields);
+  const uint32_t stream_id = exchange.stream_id;
+  exchanges_[exchange.is_request ? kToServer : kToClient].emplace(stream_id, std::move(exchange));
+}
+
+Http2Analyzer::Exchange Http2Analyzer::take_exchange(Direction direction, Exchanges::iterator position) {
+  exchange_bytes_ -= get_exchange_bytes(position->second.fields);
+  return std::move(exchanges_[direction].extract(position).mapped());
+}
+
+std::vector<Http2Analyzer::Exchange> Http2Analyzer::list_exchanges() const {
+  std::vector<Exchange> list;
+  for (const Exchanges& exchanges : exchanges_) {
+    for (const auto& [stream_id, exchange] : exchanges) {
+      list.push_back(exchange);
+    }
+  }
+  return list;
+}
+
+void Http2Analyzer::report_loss(Direction direction, AnalyzerContext& context) {
+  lose_frames(direction);
   context.report_anomaly("http2.unreadable_headers");
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "stages/decode/hpack_decoder.h"
@@ -13,25 +14,39 @@ inline constexpr std::string_view kHttp2PrefaceLine = "PRI * HTTP/2.0";
 /// Whether `bytes` start with the header of a SETTINGS frame that can be a server's connection preface.
 bool starts_with_http2_settings(ByteView bytes);
 
+/// Whether `bytes` start with a whole frame that they end with, or that another frame's header follows.
+bool starts_with_http2_frames(ByteView bytes);
+
 /// Cleartext HTTP/2 (RFC 9113), from after kHttp2PrefaceLine and from the server's first frame. Emits one event for
-/// each request, when the response of its stream or the flow ends. A direction stops at a gap that is not within a
-/// frame's unused payload, because the gap may have changed the compression table.
+/// each request, when the response of its stream or the flow ends. After a gap that is not within a
+/// frame's unused payload, a direction resumes at a segment that starts with frames, without its earlier table entries.
 class Http2Analyzer {
  public:
   Http2Analyzer();
 
   void process(Direction direction, ByteView payload, bool& has_reported_login, AnalyzerContext& context);
   void skip(Direction direction, uint64_t gap_bytes, AnalyzerContext& context);
+  /// Bytes of `direction` were not read.
+  void lose_frames(Direction direction);
+  /// Precedes the client's payload: what its segment acknowledges, and where the server's captured bytes end.
+  void compare_positions(int64_t acknowledgment_number, int64_t response_end_sequence_number);
   void finish(AnalyzerContext& context);
   size_t get_buffered_bytes() const;
 
   template <class Archive>
-  void serialize(Archive& archive) {
+  void serialize(Archive& archive, uint8_t version) {
     for (Side& side : sides_) {
       archive(side.frame, side.block, side.decoder, side.unused_bytes, side.block_time_ns, side.block_stream_id,
-              side.is_block_promise, side.is_stopped);
+              side.is_block_promise, side.is_searching);
     }
-    archive(exchanges_);
+    std::vector<Exchange> exchanges = list_exchanges();
+    archive(exchanges);
+    if (version >= 5) {
+      archive(sides_[kToServer].has_loss, sides_[kToClient].has_loss, first_acknowledgment_number_);
+    }
+    if constexpr (Archive::is_loading::value) {
+      std::ranges::for_each(exchanges, [this](Exchange& exchange) { insert_exchange(std::move(exchange)); });
+    }
   }
 
  private:
@@ -47,7 +62,10 @@ class Http2Analyzer {
     /// 0 between blocks.
     uint32_t block_stream_id = 0;
     bool is_block_promise = false;
-    bool is_stopped = false;
+    /// The next frame's position is unknown.
+    bool is_searching = false;
+    /// It has been, so the direction's later values are inferred.
+    bool has_loss = false;
   };
 
   /// A stream of which only the request or only the response has been read.
@@ -63,15 +81,25 @@ class Http2Analyzer {
     }
   };
 
-  /// Both return false if the direction cannot be read further.
+  /// By stream. Clients open streams in ascending order.
+  using Exchanges = std::multimap<uint32_t, Exchange>;
+
+  /// Both return false if the frame cannot be read.
   bool process_header_frame(Direction direction, bool& has_reported_login, AnalyzerContext& context);
   bool process_block(Direction direction, bool& has_reported_login, AnalyzerContext& context);
   void add_exchange(Exchange exchange, AnalyzerContext& context);
-  void stop_side(Direction direction, AnalyzerContext& context);
+  void insert_exchange(Exchange exchange);
+  Exchange take_exchange(Direction direction, Exchanges::iterator position);
+  std::vector<Exchange> list_exchanges() const;
+  void report_loss(Direction direction, AnalyzerContext& context);
 
   std::array<Side, 2> sides_;
-  /// Oldest first.
-  std::vector<Exchange> exchanges_;
+  /// The requests and the responses that wait, and their memory.
+  std::array<Exchanges, 2> exchanges_;
+  size_t exchange_bytes_ = 0;
+  int64_t first_acknowledgment_number_ = TcpPositionRecord::kUnknown;
+  /// Of the current payload, so no part of a snapshot: the client has received bytes that the capture lacks.
+  bool lacks_responses_ = false;
 };
 
 }  // namespace eagerpipe

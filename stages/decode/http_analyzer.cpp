@@ -124,6 +124,9 @@ bool HttpAnalyzer::resume(Direction direction, ByteView payload, AnalyzerContext
     } else if (side.phase == Phase::kPossibleBody) {
       read_possible_body(direction, input, context);
     } else if (side.phase == Phase::kHttp2 && http2_) {
+      if (direction == kToServer) {
+        http2_->compare_positions(client_acknowledgment_number_, sides_[kToClient].end_sequence_number);
+      }
       http2_->process(direction, to_bytes(std::exchange(input, {})), has_reported_login_, context);
     } else {
       read_chunk_line(direction, input, context);
@@ -243,6 +246,15 @@ bool HttpAnalyzer::read_start_line(Direction direction, std::string_view& input,
       begin_http2(kToClient);
       return true;
     }
+    // A proxy's reply or the server's preface may precede it.
+    if (direction == kToClient && sides_[kToServer].phase == Phase::kHttp2 &&
+        starts_with_http2_frames(to_bytes(input))) {
+      begin_http2(kToClient);
+      if (side.message.preceding_loss != Loss::kNone) {
+        require_http2().lose_frames(kToClient);
+      }
+      return true;
+    }
     side.mark_start(input, context);
   }
   const auto line = side.lines.take_line(input, context.scratch.line);
@@ -325,7 +337,8 @@ void HttpAnalyzer::read_header_line(Direction direction, std::string_view& input
     close_open_field(direction, context);
   }
   if (line->empty()) {
-    direction == kToServer ? end_request_head(context) : end_response_head(context);
+    direction == kToServer ? end_request_head(context)
+                           : end_response_head(context.get_sequence_number(input.size()), context);
   } else if (input.empty() || starts_with_blank(input)) [[unlikely]] {
     side.open_field = trim_blanks(*line);
   } else {
@@ -405,9 +418,14 @@ bool HttpAnalyzer::begin_response(std::string_view line) {
 
 void HttpAnalyzer::begin_http2(Direction direction) {
   sides_[direction].phase = Phase::kHttp2;
+  require_http2();
+}
+
+Http2Analyzer& HttpAnalyzer::require_http2() {
   if (!http2_) {
     http2_ = std::make_unique<Http2Analyzer>();
   }
+  return *http2_;
 }
 
 void HttpAnalyzer::process_header_field(Direction direction, std::string_view line, AnalyzerContext& context) {
@@ -451,7 +469,7 @@ void HttpAnalyzer::end_request_head(AnalyzerContext& context) {
   }
 }
 
-void HttpAnalyzer::end_response_head(AnalyzerContext& context) {
+void HttpAnalyzer::end_response_head(int64_t end_sequence_number, AnalyzerContext& context) {
   using RequestKind = HttpMatcher::RequestKind;
   Side& side = sides_[kToClient];
   side.phase = Phase::kStartLine;
@@ -463,6 +481,10 @@ void HttpAnalyzer::end_response_head(AnalyzerContext& context) {
     return;
   }
   side.message.sequence_number = std::exchange(interim_sequence_number_, kUnknown);
+  const bool can_have_body = status_ != 204 && status_ != 304 && status_ != kSwitchingProtocolsStatus;
+  if (can_have_body && side.framing == Framing::kLength && end_sequence_number != kUnknown) {
+    side.message.body_end_sequence_number = static_cast<int64_t>(end_sequence_number + side.remaining_bytes);
+  }
   matcher_.add_response(take_head(side.message), context);
   const RequestKind request = matcher_.get_answered_request_kind();
   const bool is_tunnel = request == RequestKind::kConnect && status_ / 100 == 2;
@@ -471,7 +493,7 @@ void HttpAnalyzer::end_response_head(AnalyzerContext& context) {
     if (is_upgrade_to_http2_) {
       begin_http2(kToClient);
     }
-  } else if (status_ != 204 && status_ != 304 && request != RequestKind::kHead && !is_tunnel) {
+  } else if (can_have_body && request != RequestKind::kHead && !is_tunnel) {
     side.begin_body();
     if (request == RequestKind::kUnknown && side.phase != Phase::kStartLine) {
       side.phase = Phase::kPossibleBody;
@@ -487,7 +509,7 @@ void HttpAnalyzer::abandon_message(Direction direction, AnalyzerContext& context
     if (!starts_with_blank(side.lines.get_partial_line())) {
       close_open_field(direction, context);
     }
-    direction == kToServer ? end_request_head(context) : end_response_head(context);
+    direction == kToServer ? end_request_head(context) : end_response_head(kUnknown, context);
   }
   side.lines.clear();
   side.open_field = {};

@@ -2,8 +2,6 @@
 
 #include <memory>
 
-#include <cereal/types/memory.hpp>
-
 #include "stages/decode/http2_analyzer.h"
 #include "stages/decode/http_matcher.h"
 #include "stages/decode/line_reader.h"
@@ -37,7 +35,12 @@ class HttpAnalyzer : public AnalyzerDefaults {
               side.end_sequence_number, side.phase, side.framing, side.can_start_message);
     }
     matcher_.serialize(archive, version);
-    archive(http2_, interim_sequence_number_, status_, awaits_continue_, has_connect_request_, is_upgrade_to_http2_,
+    bool has_http2 = http2_ != nullptr;
+    archive(has_http2);
+    if (has_http2) {
+      require_http2().serialize(archive, version);
+    }
+    archive(interim_sequence_number_, status_, awaits_continue_, has_connect_request_, is_upgrade_to_http2_,
             has_reported_login_);
     if (version >= 3) {
       archive(client_acknowledgment_number_, is_before_first_segment_);
@@ -115,11 +118,13 @@ class HttpAnalyzer : public AnalyzerDefaults {
   bool begin_request(std::string_view line, AnalyzerContext& context);
   bool begin_response(std::string_view line);
   void begin_http2(Direction direction);
+  /// Creates `http2_` unless it exists.
+  Http2Analyzer& require_http2();
   void process_header_field(Direction direction, std::string_view line, AnalyzerContext& context);
   void close_open_field(Direction direction, AnalyzerContext& context);
   /// Passes the head to the matcher, and sets the phase for what follows it.
   void end_request_head(AnalyzerContext& context);
-  void end_response_head(AnalyzerContext& context);
+  void end_response_head(int64_t end_sequence_number, AnalyzerContext& context);
   /// Ends the current message where it is, because the rest cannot be read.
   void abandon_message(Direction direction, AnalyzerContext& context);
   Loss get_trailing_response_loss(const FlowSummary& summary, const FlowDescription& flow) const;

@@ -7,9 +7,6 @@
 namespace eagerpipe {
 namespace {
 
-/// Limits each queue. Requests whose responses the server has yet to send have kMaxPipelineBytes instead.
-constexpr size_t kMaxWaitingCount = 256;
-constexpr size_t kMaxPipelineBytes = 8U << 20;
 /// Bounds the delay of a busy connection's tentative events, which then lose their response fields.
 constexpr int64_t kMaxEventDelayNs = 10'000'000'000;
 /// A pause is conclusive if it lasts kMinPauseNs, and also this many times as long as the server took to respond.
@@ -45,10 +42,6 @@ HttpMatcher::RequestKind get_request_kind(const HttpMessage& request) {
 
 size_t get_request_bytes(const HttpMessage& request) {
   return sizeof request + std::max(request.fields.bytes.size(), HttpFields::kTypicalBytes);
-}
-
-void append_inferred_boundary(Bytes& fields, ListedName<kInferredBoundaryNames> message_name) {
-  append_field(fields, FieldId::kHttpInferredBoundary, message_name.text);
 }
 
 }  // namespace
@@ -135,7 +128,28 @@ void HttpMatcher::confirm_omitted_bodies() {
   }
 }
 
+void HttpMatcher::skip_body_text() {
+  while (body_end_sequence_number_ != TcpPositionRecord::kUnknown && !responses_.empty()) {
+    HttpMessage& response = responses_.front();
+    if (is_at_most(response.sequence_number, body_end_sequence_number_ - 1)) {
+      responses_.erase(responses_.begin());
+      has_skipped_body_text_ = true;
+      continue;
+    }
+    if (std::exchange(has_skipped_body_text_, false)) {
+      // That text can have announced a body that hides responses.
+      response.preceding_loss = response.sequence_number == body_end_sequence_number_
+                                    ? Loss::kNone
+                                    : std::max(response.preceding_loss, Loss::kPossible);
+      response.loss_sequence_number = body_end_sequence_number_;
+      response.follows_omitted_body = false;
+    }
+    body_end_sequence_number_ = TcpPositionRecord::kUnknown;
+  }
+}
+
 void HttpMatcher::match_messages(AnalyzerContext& context) {
+  skip_body_text();
   confirm_omitted_bodies();
   while (!requests_.empty() && !responses_.empty()) {
     const HttpMessage& request = requests_.front();
@@ -166,10 +180,14 @@ void HttpMatcher::match_messages(AnalyzerContext& context) {
     if (state_ == State::kAligned && responses_.size() == 1) {
       answered_request_kind_ = request_kind;
     }
+    if (state_ == State::kAligned && request_kind == RequestKind::kOther) {
+      body_end_sequence_number_ = response.body_end_sequence_number;
+    }
     complete_oldest_request(evidence, std::move(response.fields.bytes), context);
     answered_sequence_number_ = response.acknowledgment_number;
     is_head_answered_ = request_kind == RequestKind::kHead;
     responses_.erase(responses_.begin());
+    skip_body_text();
     confirm_omitted_bodies();
   }
 }

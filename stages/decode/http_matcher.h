@@ -41,6 +41,8 @@ struct HttpMessage {
   /// The only cause of preceding_loss is that the previous head announced a body, which may be this message. The other
   /// direction can still show that no body followed.
   bool follows_omitted_body = false;
+  /// Of a response with a Content-Length: where it ends unless it answers HEAD.
+  int64_t body_end_sequence_number = TcpPositionRecord::kUnknown;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -131,8 +133,10 @@ class HttpMatcher {
       archive(has_request_loss_, has_anchor_, answered_request_kind_);
     }
     if (version >= 5) {
-      archive(is_head_answered_);
-      const auto serialize_message = [&](HttpMessage& message) { archive(message.follows_omitted_body); };
+      archive(is_head_answered_, body_end_sequence_number_, has_skipped_body_text_);
+      const auto serialize_message = [&](HttpMessage& message) {
+        archive(message.follows_omitted_body, message.body_end_sequence_number);
+      };
       std::ranges::for_each(requests_, serialize_message);
       std::ranges::for_each(responses_, serialize_message);
     }
@@ -168,6 +172,9 @@ class HttpMatcher {
   void count_request_bytes();
   /// Withdraws the loss before each oldest message if the last pair shows that the announced body was not sent.
   void confirm_omitted_bodies();
+  /// Removes the oldest responses if they are text in the body of the last pair, whose request came too late to tell
+  /// the parser.
+  void skip_body_text();
   /// Decides on waiting messages until either kind runs out.
   void match_messages(AnalyzerContext& context);
   bool is_unverified(int64_t sequence_number) const {
@@ -205,6 +212,8 @@ class HttpMatcher {
   int64_t response_delay_ns_ = 0;
   /// What the last response that left responses_ acknowledges. Unknown if a request has gone unanswered since.
   int64_t answered_sequence_number_ = TcpPositionRecord::kUnknown;
+  /// Where the body of the last pair ends, until the next response is known.
+  int64_t body_end_sequence_number_ = TcpPositionRecord::kUnknown;
   /// The unmatched responses less the unanswered requests since the last pair.
   int64_t surplus_response_count_ = 0;
   /// Responses still to come for requests that were completed early because requests_ was full.
@@ -216,6 +225,7 @@ class HttpMatcher {
   /// A response to a lost request has come since the last completed request.
   bool has_unmatched_response_ = false;
   bool has_doubtful_event_ = false;
+  bool has_skipped_body_text_ = false;
   /// The last completed request was HEAD, and had a response.
   bool is_head_answered_ = false;
   /// A loss preceded some completed request, and some pair was an anchor. Neither is ever reset.

@@ -12,6 +12,14 @@ namespace eagerpipe {
 inline constexpr std::string_view kSimpleHttpVersion = "HTTP/0.9";
 inline constexpr std::string_view kHttp1VersionPrefix = "HTTP/1.";
 
+/// Limits each queue of a connection. Requests whose responses the server has yet to send have the size limit instead.
+inline constexpr size_t kMaxWaitingCount = 256;
+inline constexpr size_t kMaxPipelineBytes = 8U << 20;
+
+inline void append_inferred_boundary(Bytes& fields, ListedName<kInferredBoundaryNames> message_name) {
+  append_field(fields, FieldId::kHttpInferredBoundary, message_name.text);
+}
+
 struct RequestLine {
   std::string_view method;
   std::string_view url;

@@ -205,15 +205,18 @@ Detection detect_datagram(const FlowIdentity& flow, ByteView datagram) {
           get_datagram_direction(protocol, datagram)};
 }
 
-bool starts_with_tls_record(ByteView bytes) {
+/// Returns the size of the TLS record that `bytes` start with, or 0.
+size_t measure_tls_record(ByteView bytes) {
   constexpr uint32_t kMaxRecordBytes = (16U << 10) + 2048;
+  constexpr size_t kHeaderBytes = 5;
   WireReader reader(bytes);
   const uint32_t content_type = reader.read_integer(1);
   const uint32_t version = reader.read_integer(2);
   const uint32_t size = reader.read_integer(2);
   // Without a byte of content, this may be the start of a ClientHello.
-  return reader.has_remaining() && content_type >= 20 && content_type <= 23 && version >> 8 == 3 &&
-         (version & 0xff) <= 4 && size > 0 && size <= kMaxRecordBytes;
+  const bool is_record = reader.has_remaining() && content_type >= 20 && content_type <= 23 && version >> 8 == 3 &&
+                         (version & 0xff) <= 4 && size > 0 && size <= kMaxRecordBytes;
+  return is_record ? kHeaderBytes + size : 0;
 }
 
 }  // namespace
@@ -221,9 +224,6 @@ bool starts_with_tls_record(ByteView bytes) {
 Detection detect_protocol_at_segment(const FlowIdentity& flow, ByteView segment) {
   if (starts_with_client_hello(segment)) {
     return {kTls, kToServer};
-  }
-  if (starts_with_tls_record(segment)) {
-    return {kTls};
   }
   if (starts_with_http_request(to_text(segment))) {
     return {kHttp, kToServer};
@@ -255,6 +255,9 @@ Detection detect_protocol(const FlowIdentity& flow, ByteView bytes) {
   if (const Detection detection = detect_protocol_at_segment(flow, bytes); detection.protocol != kUnknown) {
     return detection;
   }
+  if (measure_tls_record(bytes) > 0) {
+    return {kTls};
+  }
   if (flow.is_midstream == 0 && starts_with_http2_settings(bytes)) {
     return {kHttp2};
   }
@@ -264,6 +267,27 @@ Detection detect_protocol(const FlowIdentity& flow, ByteView bytes) {
 
 bool has_line_detection(AppProtocol protocol) {
   return protocol == kSsh || protocol == kFtp || protocol == kSmtp || protocol == kPop3 || protocol == kImap;
+}
+
+bool may_be_body_text(const FlowIdentity& flow, AppProtocol protocol) {
+  return (protocol == kIrc || (has_line_detection(protocol) && protocol != kSsh)) &&
+         protocol != get_line_protocol(flow.server_port);
+}
+
+bool PendingDetection::detect_tls_records(Direction direction, ByteView segment) {
+  uint16_t& remaining_bytes = tls_record_bytes[direction];
+  // An unconfirmed record must not hide one that starts this segment.
+  const auto ends_at_boundary = [&](size_t size) {
+    return size > 0 && size <= segment.size() &&
+           (size == segment.size() || measure_tls_record(segment.subspan(size)) > 0);
+  };
+  const size_t record_bytes = measure_tls_record(segment);
+  if (ends_at_boundary(remaining_bytes) || ends_at_boundary(record_bytes)) {
+    return true;
+  }
+  remaining_bytes =
+      std::max<size_t>(record_bytes > 0 ? record_bytes : remaining_bytes, segment.size()) - segment.size();
+  return false;
 }
 
 bool PendingDetection::confirm_ssh_banner(Direction direction, std::string_view line, AppProtocol port_protocol) {

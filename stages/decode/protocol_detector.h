@@ -24,6 +24,9 @@ Detection detect_protocol_at_segment(const FlowIdentity& flow, ByteView segment)
 /// Whether PendingDetection::detect_in_lines can return `protocol`.
 bool has_line_detection(AppProtocol protocol);
 
+/// Whether the signature of `protocol` is ordinary text, and the server's port does not confirm it.
+bool may_be_body_text(const FlowIdentity& flow, AppProtocol protocol);
+
 /// The state of a flow whose protocol is not yet detected: the first bytes of each direction.
 struct PendingDetection : AnalyzerDefaults {
   static constexpr size_t kMaxPrefixBytes = 64;
@@ -44,6 +47,12 @@ struct PendingDetection : AnalyzerDefaults {
   /// A direction's last line, if that is an SSH banner that nothing has confirmed yet.
   std::array<std::string, 2> ssh_banners;
   LoginDetector login_detector;
+  /// The rest of what may be a TLS record.
+  std::array<uint16_t, 2> tls_record_bytes{};
+
+  /// For a later segment. One in three million starts like a TLS record by chance, so that record must also end with a
+  /// segment or before another record.
+  bool detect_tls_records(Direction direction, ByteView segment);
 
   /// Detects SSH or a protocol with logins at any line of the text that starts the TCP segment `payload`. The
   /// direction's prefix is then the bytes from that line on. After a loss a line may be part of a body, so the server's
@@ -73,6 +82,7 @@ struct PendingDetection : AnalyzerDefaults {
     lose_start(direction, is_past_start[direction] ? Loss::kPossible : Loss::kCertain);
     leave_start(direction);
     partial_lines[direction].clear();
+    tls_record_bytes[direction] = 0;
     return true;
   }
 
@@ -88,7 +98,7 @@ struct PendingDetection : AnalyzerDefaults {
       archive(losses, prefix_times_ns, prefix_acknowledgments);
     }
     if (version >= 5) {
-      archive(partial_lines, has_text[0], has_text[1], ssh_banners, login_detector);
+      archive(partial_lines, has_text[0], has_text[1], ssh_banners, login_detector, tls_record_bytes);
     } else {
       has_text = is_past_start;
       login_detector.has_other_text = is_past_start[kToServer];

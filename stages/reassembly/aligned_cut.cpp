@@ -42,8 +42,9 @@ size_t find_pcap_header(ByteView record) {
   return record.size();
 }
 
-/// Whether the packet's sender put the file header at `header` there.
-bool is_sent_as_payload(const CapturedPacket& captured, const uint8_t* header) {
+/// Whether the packet's sender put the file header at `header` there. Files are sent from a payload's start, but one
+/// that `is_later` than the packet, by more than clocks differ, cannot have existed then.
+bool is_sent_as_payload(const CapturedPacket& captured, const uint8_t* header, bool is_later) {
   constexpr size_t kUdpHeaderBytes = 8;
   DecodedPacket packet;
   if (decode_packet(captured.link_type, {captured.bytes, captured.wire_bytes}, packet) != DecodeStatus::kDecoded ||
@@ -52,7 +53,7 @@ bool is_sent_as_payload(const CapturedPacket& captured, const uint8_t* header) {
   }
   const ByteView payload = packet.payload.get_captured();
   const uint8_t* const transport = packet.protocol == kTcp ? packet.tcp_header : payload.data() - kUdpHeaderBytes;
-  return header == payload.data() || std::memcmp(header - 4, "\r\n\r\n", 4) == 0 ||
+  return (!is_later && (header == payload.data() || std::memcmp(header - 4, "\r\n\r\n", 4) == 0)) ||
          has_valid_checksum(packet, {transport, std::to_address(payload.end())});
 }
 
@@ -93,7 +94,9 @@ std::optional<bool> is_cut_at(const CaptureParser& parser, ByteView bytes, Captu
   const bool continues_inner_file =
       last_inner.time_ns == CapturedPacket::kNoTime ||
       (inner_interval_ns >= 0 && inner_interval_ns < kMaxOverlapNs + std::abs(if_intact.time_ns - outer.time_ns));
-  return continues_inner_file && !is_sent_as_payload(outer, &bytes[index]);
+  const bool is_later =
+      last_inner.time_ns != CapturedPacket::kNoTime && last_inner.time_ns - outer.time_ns >= kMaxOverlapNs;
+  return continues_inner_file && !is_sent_as_payload(outer, &bytes[index], is_later);
 }
 
 }  // namespace

@@ -52,6 +52,9 @@ class ReassemblyProcessor final : public StreamProcessor {
     }
     is_quarantined_ = chunk.is_quarantined;
     has_input_ = false;
+    // The tap's bytes have passed the earlier stages by. If those change them, they would replace a valid file header.
+    ignores_input_ = is_quarantined_ && reader_.get_input_bytes() != chunk.offset &&
+                     reader_.get_framer().get_format() != CaptureFormat::kUnknown;
     if (is_quarantined_) {
       emit_error(fmt::format("chunk {} ({} bytes at offset {}) made a stage fail and is quarantined", chunk.sequence,
                              chunk.byte_count, chunk.offset));
@@ -60,6 +63,9 @@ class ReassemblyProcessor final : public StreamProcessor {
 
   size_t process(ByteView input, StageOutput& output) override {
     context_.begin_call(input, output);
+    if (ignores_input_) [[unlikely]] {
+      return input.size();
+    }
     has_input_ = true;
     if (!context_.drain_backlog()) {
       return 0;
@@ -72,9 +78,9 @@ class ReassemblyProcessor final : public StreamProcessor {
   bool finish_chunk(const ChunkInfo& chunk, StageOutput& output) override {
     context_.begin_call({}, output);
     if (context_.drain_backlog() && !has_finished_chunk_) {
-      // A stage before this one gets no bytes of a quarantined chunk.
       if (is_quarantined_ && !has_input_ && chunk.byte_count > 0) {
-        reader_.skip_to(chunk.offset + chunk.byte_count);
+        has_input_ = true;
+        reader_.skip_to(reader_.get_input_bytes() + chunk.byte_count);
       }
       const InputState open_state = chunk.time_ns > 0 || is_quarantined_ ? InputState::kPaused : InputState::kOpen;
       if (ByteView input; !read_items(input, chunk.is_last ? InputState::kEnded : open_state, output)) {
@@ -283,6 +289,7 @@ class ReassemblyProcessor final : public StreamProcessor {
   bool has_finished_chunk_ = false;
   /// The current chunk gives only its file headers, its interfaces and its packets' times.
   bool is_quarantined_ : 1 = false;
+  bool ignores_input_ : 1 = false;
   bool has_input_ : 1 = false;
   /// The packets since the last file header, up to 2.
   uint8_t file_packet_count_ = 2;

@@ -100,14 +100,16 @@ bool is_stray_segment(const Flow& flow, Direction direction, uint64_t hole_bytes
 enum class PaddingVerdict : uint8_t { kUndecided, kPadding, kData };
 
 /// The first buffered segment may be padding. It is data if the sender continued after it or the receiver took it.
-PaddingVerdict judge_padding(const Flow& flow, Direction direction) {
+PaddingVerdict judge_padding(const Flow& flow, Direction direction, uint64_t clock_ns) {
   const auto& segments = flow.out_of_order[direction]->get_segments();
   const uint64_t fin_size = (flow.counters.directions[direction].tcp_flags & kFin) != 0 ? 1 : 0;
   uint64_t end = segments.begin()->first;
   size_t run_length = 0;
   for (const auto& [offset, segment] : segments) {
-    if (offset != end) {
-      return PaddingVerdict::kPadding;
+    if (offset != end) {  // The segment that fills this hole decides, unless the hole is about to become a gap.
+      const bool is_lost = get_acknowledged_offset(flow, direction) >= offset &&
+                           clock_ns - segment.arrival.clock_ns >= kCaptureReorderingNs;
+      return is_lost ? PaddingVerdict::kPadding : PaddingVerdict::kUndecided;
     }
     end += segment.size;
     if (segment.arrival.validity != Validity::kPossiblePadding || ++run_length > kMaxPaddingRunLength ||
@@ -314,7 +316,7 @@ void TcpReassembler::release_segments(Flow& flow, Direction direction, bool is_f
     const bool can_wait = !is_final && !is_over_limit;
     const bool has_waited = context_.get_clock_ns() - first.arrival.clock_ns >= kCaptureReorderingNs;
     if (first.arrival.validity == Validity::kPossiblePadding) {
-      const PaddingVerdict verdict = judge_padding(flow, direction);
+      const PaddingVerdict verdict = judge_padding(flow, direction, context_.get_clock_ns());
       if (verdict == PaddingVerdict::kUndecided && can_wait) {
         return;
       }

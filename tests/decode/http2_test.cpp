@@ -1,4 +1,5 @@
 #include "stages/decode/decode_stage.h"
+#include "tests/decode/capture_script.h"
 #include "tests/decode/conversation.h"
 #include "tests/decode/http_messages.h"
 
@@ -98,6 +99,74 @@ TEST(Http2, PausesWithinASegmentWhenTheOutputIsFull) {
   testing::StageDriver driver(*stage, {.full_output_bytes = 10'000});
   EXPECT_TRUE(driver.run_chunks(script.make_chunks()) == testing::StageDriver(*stage).run_chunks(script.make_chunks()));
   EXPECT_LT(driver.max_call_output_bytes, 50'000U);
+}
+
+TEST(Http2, Http2RequestAfterALostHeaderGivesAnEvent) {
+  const Events events = decode_flow(make_identity(kTcp, 80), {{kToServer, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"},
+                                                              {kToServer, make_http2_frame(1, 4, 3, "\x82\x84"), 11}});
+  EXPECT_EQ(select_events(events, "http").size(), 1U);
+}
+
+TEST(Http2, EachOf300ConcurrentHttp2StreamsHasItsStatus) {
+  constexpr int kStreamCount = 300;
+  std::string requests = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+  std::string responses;
+  for (int index = 0; index < kStreamCount; ++index) {
+    requests += make_http2_frame(1, 4, 2 * index + 1, "\x82\x84");
+    responses += make_http2_frame(1, 4, 2 * index + 1, "\x88");
+  }
+  const nlohmann::json statuses = collect_values(
+      decode_flow(make_identity(kTcp, 80), {{kToServer, requests}, {kToClient, responses}}), "http", "/http/status");
+  ASSERT_EQ(statuses.size(), kStreamCount);
+  EXPECT_EQ(std::count(statuses.begin(), statuses.end(), 200), kStreamCount);
+}
+
+TEST(Http2, ReportsOnlyKnownFieldsAfterAGap) {
+  // The lost block has added two entries, so index 62 is not the user agent any more.
+  const Events events = decode_flow(
+      make_identity(kTcp, 80),
+      {{kToServer, make_preface() + make_headers(1, "\x82\x84" + make_hpack_field(58, "old"))},
+       {kToServer, "the rest of a frame", 50},
+       {kToServer, make_headers(5, "\x82\xbf" + make_hpack_field(4, "/5") + "\xbf\xc1")},
+       {kToServer, make_headers(7, "\x82\xbe" + make_hpack_field(58, "new")) + make_headers(9, "\x82\xc1")},
+       {kToClient, make_settings() + make_headers(1, "\x88")},
+       {kToClient, make_http2_frame(kData, 0, 1, "body") + make_headers(5, "\x8d") + make_headers(7, "\xbe"), 20}});
+  EXPECT_EQ(collect_values(events, "http", "/http"), R"([
+    {"http_method": "GET", "url": "/", "protocol": "HTTP/2", "http_user_agent": "old", "status": 200},
+    {"http_method": "GET", "url": "/5", "protocol": "HTTP/2", "inferred_boundary": "request", "status": 404},
+    {"http_method": "GET", "url": "/5", "protocol": "HTTP/2", "http_user_agent": "new", "inferred_boundary": "request"}
+  ])"_json);
+}
+
+TEST(Http2, RequestsOfAOneWayCaptureDoNotAllWaitForItsEnd) {
+  testing::FlowScript flow(kTcp, 80);
+  flow.send(kToServer, make_preface());
+  for (uint32_t index = 0; index < 300; ++index) {
+    flow.send(kToServer, make_get(2 * index + 1, "/"));
+    flow.send(kToClient, make_headers(2 * index + 1, "\x88"));
+    flow.frames.pop_back();
+  }
+  const auto sequences =
+      collect_values(testing::analyze_capture(testing::encode_pcap(flow.frames)), "http", "/sequence");
+  ASSERT_EQ(sequences.size(), 300U);
+  EXPECT_LT(sequences.front(), sequences.back());
+}
+
+TEST(Http2, HasStatusesThroughAProxy) {
+  const Segment request{kToServer, make_preface() + make_get(1, "/1")};
+  const Segment settings{kToClient, make_http2_frame(kSettings, 0, 0, "")};
+  const Segment response{kToClient, make_http2_frame(kSettings, 1, 0, "") + make_headers(1, "\x8d")};
+  for (const auto& handshake : std::vector<std::vector<Segment>>{
+           {{kToServer, make_request("CONNECT a.test:80")}, {kToClient, make_response(200, "")}},
+           {{kToServer, "\5\1\0"s},
+            {kToClient, "\5\0"s},
+            {kToServer, "\5\1\0\1addr\0\x50"s},
+            {kToClient, "\5\0\0\1addr\0\0"s}}}) {
+    for (std::vector<Segment> segments : {std::vector{request, settings, response}, {settings, request, response}}) {
+      segments.insert(segments.begin(), handshake.begin(), handshake.end());
+      EXPECT_EQ(list_exchanges(decode_flow(make_identity(kTcp, 8080), segments)).back(), R"(["/1",404])"_json);
+    }
+  }
 }
 
 }  // namespace

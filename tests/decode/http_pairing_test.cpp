@@ -314,5 +314,33 @@ TEST(HttpPairing, KeepsTheStatusOfAnOpenConnectionThatIsIdleAtBothEndsOfTheCaptu
   EXPECT_EQ(list_statuses(flow.frames), "[401]"_json);
 }
 
+TEST(HttpPairing, BodyThatIsAResponseCostsNoStatusIfTheRequestsLag) {
+  const std::string body = make_response(500);
+  FlowScript flow(kTcp, 80);
+  const size_t index = flow.send(kToServer, make_request("GET /401") + make_request("GET /402"));
+  flow.send(kToClient,
+            make_response(401, "Content-Length: " + std::to_string(body.size()) + "\r\n") + body + make_response(402));
+  flow.close();
+  const auto list_statuses = [&] {
+    return collect_values(analyze_capture(encode_pcap(flow.frames)), "http", "/http/status");
+  };
+  ASSERT_EQ(list_statuses(), "[401, 402]"_json);
+  std::swap(flow.frames[index], flow.frames[index + 1]);
+  EXPECT_EQ(list_statuses(), "[401, 402]"_json);
+}
+
+TEST(HttpPairing, BodyThatSwallowsTheNextResponseGivesNoWrongStatus) {
+  const std::string hidden = make_response(402);
+  const std::string body = make_response(500, "Content-Length: " + std::to_string(hidden.size() + 1) + "\r\n") + "x";
+  FlowScript flow(kTcp, 80);
+  const size_t index =
+      flow.send(kToServer, make_request("GET /401") + make_request("GET /402") + make_request("GET /403"));
+  flow.send(kToClient, make_response(401, "Content-Length: " + std::to_string(body.size()) + "\r\n") + body + hidden +
+                           make_response(403));
+  std::swap(flow.close()[index], flow.frames[index + 1]);
+  EXPECT_EQ(collect_values(analyze_capture(encode_pcap(flow.frames)), "http", "/http/status"),
+            "[401, null, null]"_json);
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

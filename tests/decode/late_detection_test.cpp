@@ -190,5 +190,27 @@ TEST(LateDetection, FindsQuicAndDtlsAfterStun) {
   }
 }
 
+TEST(LateDetection, BodyAtTheStartOfACaptureHidesNoLaterRequest) {
+  FlowIdentity identity = make_identity(kTcp, 80);
+  identity.is_midstream = 1;
+  for (const std::string text : {"user guide\r\n", "+OK is the reply\r\n", "NICK said", "* OK to use\r\n"}) {
+    const Events events = decode_flow(identity, make_segments({"<" + text, ">" + make_request("GET /1")}));
+    EXPECT_EQ(collect_values(events, "http", "/http/url"), R"(["/1"])"_json) << text;
+    EXPECT_EQ(collect_values(events, "flow", "/app_proto"), R"(["http"])"_json) << text;
+  }
+  EXPECT_EQ(collect_values(decode_flow(identity, make_segments({"<user guide\n"})), "flow", "/app_proto"),
+            R"(["failed"])"_json);
+}
+
+TEST(LateDetection, TakesALaterSegmentForTlsOnlyIfItsRecordEndsAtABoundary) {
+  const auto detect_protocol = [](const std::string& rest) {
+    const auto segments = make_segments({"<" + std::string(100, '\x99'), "<\x17\3\3\0\x10"s + "12345678", "<" + rest});
+    return collect_values(decode_flow(make_identity(kTcp, 4444), segments), "flow", "/app_proto")[0];
+  };
+  EXPECT_EQ(detect_protocol("12345678 and more data"), "failed");
+  EXPECT_EQ(detect_protocol("12345678"), "tls");
+  EXPECT_EQ(detect_protocol("12345678\x17\3\3\x40\0 and more data"s), "tls");
+}
+
 }  // namespace
 }  // namespace eagerpipe

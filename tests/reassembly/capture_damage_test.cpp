@@ -211,5 +211,18 @@ TEST(CaptureDamage, PacketsAfterACutHeaderDoNotWaitForMoreInput) {
   }
 }
 
+TEST(CaptureDamage, AlignedCutAtThePayloadStartCostsNoPacketOfTheNextFile) {
+  PcapBuilder next;
+  const std::string next_start = next.advance(5).add(make_udp_frame("a", 41000)).bytes;
+  next.add(make_udp_frame("b", 41000));
+  PcapBuilder intact;
+  const std::string first = intact.add(make_udp_frame(next_start)).bytes;
+  const std::string capture = first.substr(0, first.size() - next_start.size()) + next.bytes;
+  // The same bytes are an intact capture only if a packet carries a file from its own future.
+  ASSERT_EQ(capture, intact.advance(5).add(make_udp_frame("b", 41000)).bytes);
+  const std::string payload = reassemble(capture).flows.at(1).payloads[kToServer];
+  EXPECT_EQ(payload, "ab");
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

@@ -158,5 +158,18 @@ TEST(Quarantine, FileHeaderOfAQuarantinedChunkAppliesToLaterChunks) {
   EXPECT_EQ(report.flows.at(0).payloads[kToServer], "intact");
 }
 
+TEST(Quarantine, FileHeaderThatPassesAStageWhichChangesSizesHasNoEffect) {
+  const std::string header = PcapBuilder().bytes;
+  const std::string record = PcapBuilder().add(make_udp_frame("intact")).bytes.substr(header.size());
+  // That stage converts the link type.
+  const std::string quarantined = PcapBuilder({.link_type = 113}).bytes;
+  const auto report =
+      reassemble({{{.byte_count = 30}, header},
+                  {{.sequence = 1, .offset = 30, .byte_count = 24, .is_quarantined = true}, quarantined},
+                  {{.sequence = 2, .offset = 54, .byte_count = 24, .is_quarantined = true}, quarantined},
+                  {{.sequence = 3, .offset = 78, .byte_count = 70, .is_last = true}, record}});
+  EXPECT_EQ(report.flows.at(0).payloads[kToServer], "intact");
+}
+
 }  // namespace
 }  // namespace eagerpipe::testing

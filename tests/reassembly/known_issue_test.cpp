@@ -30,15 +30,15 @@ TEST(KnownIssue, ConflictFarBehindTheNextByteIsCounted) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report.anomaly_counts.contains("stream.conflicting_overlap")), "conflicting");
 }
 
-TEST(KnownIssue, AlignedCutAtThePayloadStartCostsNoPacketOfTheNextFile) {
+TEST(KnownIssue, AlignedCutWithoutAPauseCostsNoPacketOfTheNextFile) {
   PcapBuilder next;
-  const std::string next_start = next.advance(5).add(make_udp_frame("a", 41000)).bytes;
+  const std::string next_start = next.add(make_udp_frame("a", 41000)).bytes;
   next.add(make_udp_frame("b", 41000));
   PcapBuilder intact;
   const std::string first = intact.add(make_udp_frame(next_start)).bytes;
   const std::string capture = first.substr(0, first.size() - next_start.size()) + next.bytes;
   // The same bytes are an intact capture of a file transfer.
-  ASSERT_EQ(capture, intact.advance(5).add(make_udp_frame("b", 41000)).bytes);
+  ASSERT_EQ(capture, intact.add(make_udp_frame("b", 41000)).bytes);
   const std::string payload = reassemble(capture).flows.at(1).payloads[kToServer];
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payload, "ab"), "Which is: \"b\"");
 }

@@ -92,6 +92,19 @@ TEST(Tcp, KeepsZeroBytesThatAreFollowedOrAcknowledged) {
                       make_zeros(4) + "ab" + make_zeros(1));
 }
 
+TEST(Tcp, KeepsZeroBytesWhoseSuccessorIsReordered) {
+  PcapBuilder pcap = open_connection();
+  pcap.add(make_tcp_frame(kToServer, kAck, 100, make_zeros(4))).add(make_data(106, "cd")).add(make_data(104, "ab"));
+  expect_client_bytes(reassemble(pcap.bytes).flows.at(0), make_zeros(4) + "abcd");
+}
+
+TEST(Tcp, DropsPaddingBeforeALostSegmentOnceThatIsAGap) {
+  PcapBuilder pcap = open_connection();
+  pcap.add(make_tcp_frame(kToServer, kAck, 100, make_zeros(4))).add(make_data(110, "ab"));
+  pcap.advance(2).add(make_tcp_frame(kToClient, kAck, 100, "", 112)).add(make_data(104, "missed"));
+  EXPECT_EQ(reassemble(pcap.bytes).flows.at(0).payloads[kToServer], "<10>ab");
+}
+
 TEST(Tcp, PrefersARetransmissionToASegmentWithAWrongChecksum) {
   PcapBuilder pcap;
   pcap.add(add_checksum(make_tcp_frame(kToServer, kSyn, 99))).add(make_tcp_frame(kToClient, kSyn | kAck, 99, "", 100));

@@ -6,8 +6,8 @@ from contextlib import suppress
 
 import eagerpipe
 import pytest
-from conftest import BUILD_DIRECTORY, SOURCE_DIRECTORY, run_eagerpipe, wait_until
-from numbered_packets import PCAP_HEADER, build_capture, build_record
+from conftest import SOURCE_DIRECTORY, run_eagerpipe, wait_until
+from numbered_packets import build_capture
 from stream_results import SMALL_CLUSTER, generate_capture
 from test_export_completeness import CHUNK_OPTIONS, recover_from_loss_of_sink_disks, send_until_result_count
 from test_stage_faults import format_config, wait_for_log_line
@@ -20,21 +20,6 @@ def mark_known_issue(reason: str) -> pytest.MarkDecorator:
 
 def format_stages(**types: object) -> str:
     return "".join(f'[[pipeline.stages]]\nrole = "{role}"\ntype = "{name}"\n' for role, name in types.items())
-
-
-@mark_known_issue("only a stream's first chunk passes a failing stage before reassembly")
-def test_later_file_header_passes_a_failing_stage_before_reassembly(start_cluster):
-    stages = {name: name for name in ("reassembly", "decode", "feature_extraction", "classification")}
-    cluster = start_cluster(
-        SMALL_CLUSTER + format_stages(poison=BUILD_DIRECTORY / "tests/libpoison_plugin.so", **stages)
-    )
-    header_of_other_link_type = PCAP_HEADER[:20] + (113).to_bytes(4, "little")
-    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "throw_finish") as tap:
-        for chunk in (header_of_other_link_type, b"", b"", build_capture(["quarantined"])):
-            tap.send_chunk(chunk)
-        tap.send_chunk(build_record("intact"), True)
-    if not cluster.read_results(1, "--event-type", "dns"):
-        pytest.fail("the query after the quarantined chunk has no event")
 
 
 @mark_known_issue("a new stream takes the newest pipeline version before its factory has returned")

@@ -99,6 +99,18 @@ def test_file_header_passes_a_failing_stage_before_reassembly(start_cluster):
     assert [event["dns"]["rrname"] for event in cluster.read_results(1, "--event-type", "dns")] == ["intact"]
 
 
+def test_later_file_header_passes_a_failing_stage_before_reassembly(start_cluster):
+    head, first, second, *rest = CONFIG.split("[[pipeline.stages]]")
+    cluster = start_cluster("[[pipeline.stages]]".join([head, second, first, *rest]))
+    header_of_other_link_type = PCAP_HEADER[:20] + (113).to_bytes(4, "little")
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), "throw_finish") as tap:
+        for chunk in (header_of_other_link_type, b"", b"", PCAP_HEADER + build_record("quarantined")):
+            tap.send_chunk(chunk)
+        tap.send_chunk(build_record("intact"), True)
+
+    assert [event["dns"]["rrname"] for event in cluster.read_results(1, "--event-type", "dns")] == ["intact"]
+
+
 def test_quarantine_works_in_nodes_that_inherit_an_ignored_sigchld(start_cluster, capture):
     cluster = start_cluster(CONFIG)
     cluster.kill(*(node["name"] for node in cluster.get_nodes("poison")))
