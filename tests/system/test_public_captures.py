@@ -2,20 +2,17 @@
 
 import shutil
 import subprocess
-import sys
 from collections import Counter
 from datetime import datetime
 
 import pytest
-from conftest import PROGRAM, SOURCE_DIRECTORY, parse_lines, run_eagerpipe
+from conftest import PROGRAM, parse_lines, run_eagerpipe
+from public_captures import PUBLIC_CAPTURES, check_expected_values, skip_without_corpus
 
-SHARED_DIRECTORY = SOURCE_DIRECTORY.parent / "shared"
-CAPTURE_DIRECTORY = SHARED_DIRECTORY / "captures"
-CAPTURES = sorted([*CAPTURE_DIRECTORY.glob("*.pcap"), *CAPTURE_DIRECTORY.glob("*.pcapng")])
 # The stage clamps timestamps to the year 2116. One capture has packets of the year 586524.
 MAX_TIME_US = 2**62 // 1000
 
-pytestmark = pytest.mark.skipif(not CAPTURES, reason=f"no captures in {CAPTURE_DIRECTORY}")
+pytestmark = skip_without_corpus
 
 
 def analyze_capture(capture, *options):
@@ -28,16 +25,14 @@ def remove_chunk_positions(events):
 
 @pytest.mark.parametrize("chunk_bytes", [1, 65_536, 4_000_000])
 def test_results_match_expected_values(chunk_bytes):
-    command = f"{PROGRAM} analyze --chunk-bytes {chunk_bytes} {{}}"
-    checker = SHARED_DIRECTORY / "tools/check_captures.py"
-    subprocess.run([sys.executable, checker, CAPTURE_DIRECTORY, "--command", command], check=True)
+    check_expected_values("--command", f"{PROGRAM} analyze --chunk-bytes {chunk_bytes} {{}}")
 
 
 def test_events_do_not_depend_on_chunk_size_or_payload_filter(tmp_path):
     config = tmp_path / "unfiltered.toml"
     stages = ['"reassembly"\nsettings.forward_payload = "all"', '"decode"', '"feature_extraction"', '"classification"']
     config.write_text("".join(f"[[pipeline.stages]]\ntype = {stage}\n" for stage in stages))
-    for capture in CAPTURES:
+    for capture in PUBLIC_CAPTURES:
         expected = remove_chunk_positions(analyze_capture(capture))
         assert remove_chunk_positions(analyze_capture(capture, "--chunk-bytes", "3000")) == expected, capture.name
         assert remove_chunk_positions(analyze_capture(capture, "--config", config)) == expected, capture.name
@@ -49,7 +44,7 @@ def parse_microseconds(timestamp):
 
 
 @pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
-@pytest.mark.parametrize("capture", CAPTURES, ids=lambda capture: capture.name)
+@pytest.mark.parametrize("capture", PUBLIC_CAPTURES, ids=lambda capture: capture.name)
 def test_flow_times_and_icmp_counts_match_tshark(capture):
     fields = ["-e", "frame.time_epoch", "-e", "frame.protocols", "-e", "communityid"]
     command = ["tshark", "-n", "-r", capture, "--enable-protocol", "communityid", "-T", "fields", *fields]

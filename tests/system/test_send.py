@@ -3,21 +3,17 @@
 import gzip
 import os
 import shutil
-import subprocess
-import sys
 import threading
 import time
 from pathlib import Path
 
 import pytest
-from conftest import SOURCE_DIRECTORY, ExitCode, parse_lines, wait_until
+from conftest import ExitCode, parse_lines, wait_until
+from public_captures import PUBLIC_CAPTURES, check_expected_values, skip_without_corpus
 from stream_results import SMALL_CLUSTER, analyze, generate_capture, get_chunks, group_by_stream, remove_positions
 
-SHARED_DIRECTORY = SOURCE_DIRECTORY.parent / "shared"
-PUBLIC_CAPTURES = sorted(path for path in SHARED_DIRECTORY.glob("captures/*") if path.suffix in (".pcap", ".pcapng"))
 
-
-@pytest.mark.skipif(not PUBLIC_CAPTURES, reason="the public captures are missing")
+@skip_without_corpus
 @pytest.mark.parametrize("chunk_bytes", [1000, 65_536, 4_000_000])
 def test_public_captures_equal_analyze_and_expected_values(cluster, tmp_path, chunk_bytes):
     cluster.run("send", "--chunk-bytes", chunk_bytes, *PUBLIC_CAPTURES)
@@ -27,8 +23,7 @@ def test_public_captures_equal_analyze_and_expected_values(cluster, tmp_path, ch
     for path in PUBLIC_CAPTURES:
         assert streams[path.name, 0] == analyze(path, "--chunk-bytes", chunk_bytes), path.name
     (tmp_path / "results.jsonl").write_text(lines)
-    checker = [sys.executable, SHARED_DIRECTORY / "tools/check_captures.py", SHARED_DIRECTORY / "captures"]
-    subprocess.run([*checker, "--results", tmp_path / "results.jsonl"], check=True)
+    check_expected_values("--results", tmp_path / "results.jsonl")
 
 
 def test_rerun_duplicates_nothing_and_restart_keeps_results(cluster, capture, tmp_path):
