@@ -8,6 +8,6 @@
 
 **Fix.** A rollback's notice has `wall_time_s`, and a reader then forgets the partition's stream positions. Input that a tap
 sends again after the restore is therefore exported again; a loss would be worse. Tying each position to content was not
-built.
+built. That was incomplete and repeated results, so [origins](bug-rz1-rz2-results-after-a-restore.md) have replaced it.
 
 **Test.** `test_stream_that_was_open_in_a_backup_is_exported`.

@@ -2,10 +2,14 @@
 
 **Found by.** A model tester.
 
-**Symptom.** `export` repeats the notice until the partition has a new result.
+**Symptom.** `export` repeated the notice until the partition had a new result.
 
-**Cause.** The notice's cursor is no result's index, so after the next start it looks rolled back too.
+**Cause.** The notice's cursor is no result's index, so after the next start it looked rolled back too.
 
-**Fix.** None yet; the sink would have to keep its earlier offsets.
+**Fix.** A partition logs the last 16 start indexes that it has given to readers. Logging every start was rejected: it costs an
+entry in each of 4,096 partitions, although hardly any start is a restore.
 
-**Test.** `test_restore_is_reported_once`, which is expected to fail.
+The same check hid a restore from a tenant's reader once another tenant's later results were deleted. It now considers only the
+gaps that the reader is told of.
+
+**Tests.** `test_restore_is_reported_once`, `RestoreIsReportedOnceThroughLaterStarts`, `DeletionOfAnotherTenantHidesNoRestore`.

@@ -71,7 +71,8 @@ struct ChunkResult {
 /// Reads each result once, and each stream's results in order.
 class Consumer {
  public:
-  /// By partition, the index of the last result that was read.
+  /// By partition, the index of the last result that was read. The keys from 2^30 on hold the positions of the streams,
+  /// by which the next Consumer omits the results that a recovery or a restore computes again.
   using Cursors = std::map<uint32_t, uint64_t>;
 
   enum class Start : uint8_t {

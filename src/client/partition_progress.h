@@ -10,18 +10,39 @@
 
 namespace eagerpipe {
 
-/// The reader has the results of a stream before `sequence`, and `byte_count` bytes of that one.
+/// Of the results of a stream that have one origin, the reader has those before `sequence`, and `byte_count` bytes of
+/// that one.
 struct ReadPosition {
   uint64_t stream_id = 0;
   uint64_t sequence = 0;
   uint64_t byte_count = 0;
   bool is_ended = false;
+  uint64_t origin_id = 0;
+  /// Of the tenant, name and generation; 0 if unknown.
+  uint64_t stream_hash = 0;
+  /// For `export`: how many other results have had the line keys of one of these, at most.
+  uint32_t key_reuse_count = 0;
 
+  bool is_of(const ResultHeader& header) const {
+    return stream_id == header.stream_id && origin_id == header.origin_id;
+  }
+
+  /// The fields of version 0.2.0. serialize_position_extensions has the others.
   template <class Archive>
   void serialize(Archive& archive) {
     archive(stream_id, sequence, byte_count, is_ended);
   }
 };
+
+/// It ends an encoding that has `positions` already.
+template <class Archive>
+void serialize_position_extensions(Archive& archive, std::vector<ReadPosition>& positions) {
+  for (ReadPosition& position : positions) {
+    serialize_appended(archive, position.origin_id, position.stream_hash, position.key_reuse_count);
+  }
+}
+
+uint64_t hash_stream(const StreamInfo& stream);
 
 /// The start of a line that the piece after `piece_index` continues. The sink may have deleted it.
 struct UnfinishedLine {
@@ -41,14 +62,17 @@ using UnfinishedLines = std::map<uint64_t, UnfinishedLine>;
 struct PartitionProgress {
   /// The entry index of the partition's cursor.
   uint64_t index = 0;
-  /// The open streams and the latest ended ones. After a recovery, ingress computes again the lost results of which it
-  /// had not yet heard. They get new indexes, so only these positions show that the reader already has them.
+  /// Of the open streams and the latest ended ones; the last has advanced last. After a recovery or a restore, ingress
+  /// computes lost results again. They get new indexes, so only these positions show that the reader already has them.
+  /// No loss makes a position wrong, because a chunk that is accepted afterwards has another origin (I15).
   std::vector<ReadPosition> streams;
   UnfinishedLines unfinished_lines;
 
   /// Records a result or a piece of `byte_count` bytes. Returns how many of its leading bytes the reader has.
   size_t add_result(const ResultHeader& header, size_t byte_count);
-  /// The sequence of the first result of a stream that the reader does not have completely; 0 if unknown.
+  /// Whether the reader has the whole result that `header` is of.
+  bool has_result(const ResultHeader& header) const;
+  /// The sequence of the result that the reader expects next of a stream; 0 if unknown.
   uint64_t get_next_sequence(uint64_t stream_id) const;
 };
 

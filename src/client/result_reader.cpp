@@ -88,7 +88,7 @@ void ResultReader::call_handler(const Handler& handler) {
 
 void ResultReader::on_result(const ResultHeader& header, ByteView lines) {
   PartitionProgress& progress = progress_[header.cursor.partition];
-  const bool is_repeated = header.sequence < progress.get_next_sequence(header.stream_id);
+  const bool is_repeated = progress.has_result(header);
   size_t known_bytes = progress.add_result(header, lines.size());
   // Another pipeline version may have computed the rest, whose lines end elsewhere.
   while (known_bytes > 0 && known_bytes < lines.size() && lines[known_bytes - 1] != '\n') {
@@ -101,9 +101,6 @@ void ResultReader::on_result(const ResultHeader& header, ByteView lines) {
 }
 
 void ResultReader::on_results_missing(const ResultsMissing& missing) {
-  if (missing.is_rollback()) {
-    progress_[missing.cursor.partition].streams.clear();
-  }
   ResultsMissing unread = missing;
   if (missing.cause == ResultsMissing::Cause::kLost) {
     unread.first_sequence =

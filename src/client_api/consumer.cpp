@@ -1,9 +1,11 @@
 #include <algorithm>
 #include <deque>
+#include <ranges>
 #include <utility>
 
 #include <fmt/format.h>
 
+#include "client/cursor_map.h"
 #include "client/result_reader.h"
 #include "client_api/background_loop.h"
 #include "client_api/clamp_duration.h"
@@ -29,7 +31,8 @@ Subscribe find_subscription(const ClusterMap& map, const std::string& name, cons
 
 std::vector<PartitionCursor> list_cursors(const Consumer::Cursors& cursors, const ClusterMap& map) {
   std::vector<PartitionCursor> list;
-  for (const auto& [partition, index] : cursors) {
+  for (const auto& [partition, index] :
+       std::ranges::subrange(cursors.begin(), cursors.lower_bound(kFirstPositionKey))) {
     if (partition >= map.sink_partitions.size()) {
       throw std::invalid_argument(fmt::format("a cursor names partition {}, but the cluster has {} partitions",
                                               partition, map.sink_partitions.size()));
@@ -54,6 +57,7 @@ class Consumer::Implementation {
             {.subscription = subscription, .start_cursors = list_cursors(cursors_, connection_->wait_for_map())},
             timeout, [this](const ResultHeader& header, std::optional<ByteView> lines) { add_result(header, lines); },
             [this](const ResultsMissing& missing) { add_missing_results(missing); }),
+        returned_progress_(load_positions()),
         background_loop_(*connection_, [this] { reader_.get_client().set_paused(!queue_.empty()); }) {}
 
   std::optional<ChunkResult> read_result(Duration max_wait) {
@@ -66,7 +70,7 @@ class Consumer::Implementation {
     bool has_run = false;
     reader_.run_until([&] {
       for (; !queue_.empty() && !queue_.front().result; queue_.pop_front()) {
-        advance_cursor(queue_.front().cursor);
+        advance_cursor(queue_.front().header.cursor);
       }
       return !queue_.empty() || (std::exchange(has_run, true) && reader_.is_caught_up() && loop.get_time() >= deadline);
     });
@@ -76,8 +80,9 @@ class Consumer::Implementation {
     }
     QueuedItem item = std::move(queue_.front());
     queue_.pop_front();
-    advance_cursor(item.cursor);
-    is_result_partial_ = item.is_partial;
+    returned_progress_[item.header.cursor.partition].add_result(item.header, item.result->lines.size());
+    advance_cursor(item.header.cursor);
+    is_result_partial_ = item.header.is_partial;
     return std::move(item.result);
   }
 
@@ -106,18 +111,27 @@ class Consumer::Implementation {
 
  private:
   struct QueuedItem {
-    PartitionCursor cursor;
+    ResultHeader header;
     /// Nothing if the cursor only passes missing or repeated results.
     std::optional<ChunkResult> result;
-    bool is_partial = false;
   };
 
+  /// Passes the positions in the given cursors to the reader, and returns them.
+  ProgressMap load_positions() {
+    for (const PartitionCursor& cursor : list_cursors(cursors_, connection_->get_map().get())) {
+      reader_.get_progress()[cursor.partition] = load_progress(cursor.partition, cursors_);
+    }
+    return reader_.get_progress();
+  }
+
   void advance_cursor(const PartitionCursor& cursor) {
-    cursors_[cursor.partition] = uncommitted_cursors_[cursor.partition] = cursor.index;
+    PartitionProgress& progress = returned_progress_[cursor.partition];
+    progress.index = uncommitted_cursors_[cursor.partition] = cursor.index;
+    store_progress(cursor.partition, progress, cursors_);
   }
 
   void add_result(const ResultHeader& header, std::optional<ByteView> lines) {
-    queue_.push_back({.cursor = header.cursor, .is_partial = header.is_partial});
+    queue_.push_back({header});
     if (lines) {
       queue_.back().result = {header.stream, header.sequence, header.is_last, std::string(to_text(*lines))};
     }
@@ -130,7 +144,7 @@ class Consumer::Implementation {
       missing_results_.pop_front();
     }
     if (missing.advances_cursor()) {
-      queue_.push_back({missing.cursor});
+      queue_.push_back({{.cursor = missing.cursor}});
     }
   }
 
@@ -143,6 +157,8 @@ class Consumer::Implementation {
   std::deque<QueuedItem> queue_;
   std::unique_ptr<ClusterConnection> connection_;
   ResultReader reader_;
+  /// The reader's own is ahead by the queue.
+  ProgressMap returned_progress_;
   BackgroundLoop background_loop_;
 };
 

@@ -50,6 +50,9 @@ struct State {
     archive(format_version, cluster_id, file_number, batch_name, cursors);
     serialize_appended(archive, stream_positions, open_batches, source);
     serialize_appended(archive, unfinished_lines);
+    for (auto& [partition, positions] : stream_positions) {
+      serialize_position_extensions(archive, positions);
+    }
   }
 };
 

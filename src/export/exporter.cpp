@@ -8,6 +8,7 @@
 
 #include "base/diagnostics.h"
 #include "client/result_reader.h"
+#include "export/line_keys.h"
 
 namespace eagerpipe {
 namespace {
@@ -100,7 +101,7 @@ class ExportJob {
             connection_, make_consumer_options(options, job_index, target.get_initial_state().partitions),
             is_once_ ? options.timeout : 0s,
             [this, &predecessors](const ResultHeader& header, std::optional<ByteView> lines) {
-              append(header, lines && !predecessors.has_exported(header) ? *lines : ByteView());
+              add_result(header, lines && !predecessors.has_exported(header) ? *lines : ByteView(), predecessors);
             },
             [this, &predecessors, &policy](const ResultsMissing& missing) {
               if (!predecessors.has_exported(missing.stream.tenant, missing.cursor)) {
@@ -142,6 +143,15 @@ class ExportJob {
 
   void schedule_commit(Duration delay) {
     commit_deadline_ = std::min(commit_deadline_.value_or(TimePoint::max()), connection_.get_loop().get_time() + delay);
+  }
+
+  void add_result(const ResultHeader& header, ByteView lines, const Predecessors& predecessors) {
+    const PartitionId partition = header.cursor.partition;
+    const uint64_t offset =
+        lines.empty() ? 0
+                      : reserve_event_index_offset(header, reader_.get_progress()[partition],
+                                                   predecessors.list_progress(header.stream.tenant, partition));
+    offset == 0 ? append(header, lines) : append(header, to_bytes(raise_event_indexes(lines, offset)));
   }
 
   void append(const ResultHeader& header, ByteView lines) {

@@ -19,6 +19,19 @@ namespace {
 constexpr BatchLimits kTransactionLimits{16U << 20, 500ms};
 constexpr size_t kCopyBufferBytes = 128U << 10;
 
+/// The column `stream_positions`.
+struct StoredPositions {
+  std::vector<ReadPosition> streams;
+  UnfinishedLines unfinished_lines;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(streams);
+    serialize_appended(archive, unfinished_lines);
+    serialize_position_extensions(archive, streams);
+  }
+};
+
 std::string format_cluster_id(uint64_t cluster_id) {
   return fmt::format("{:016x}", cluster_id);
 }
@@ -160,7 +173,7 @@ class PostgresqlTarget final : public ExportTarget {
         partitions.push_back(partition);
         indexes.push_back(progress.index);
         record_index(partition, progress.index);
-        const Bytes bytes = encode(progress.streams, progress.unfinished_lines);
+        const Bytes bytes = encode(StoredPositions{progress.streams, progress.unfinished_lines});
         positions.push_back(absl::BytesToHexString(std::string(to_text(bytes))));
       }
       const char* const statement =
@@ -194,9 +207,9 @@ class PostgresqlTarget final : public ExportTarget {
       progress.index = std::stoull(PQgetvalue(rows.get(), row, 1));
       if (PQgetisnull(rows.get(), row, 2) == 0) {
         const std::string bytes = absl::HexStringToBytes(PQgetvalue(rows.get(), row, 2));
-        ByteReader reader(to_bytes(bytes));
-        reader(progress.streams);
-        serialize_appended(reader, progress.unfinished_lines);
+        auto positions = decode<StoredPositions>(to_bytes(bytes));
+        progress.streams = std::move(positions.streams);
+        progress.unfinished_lines = std::move(positions.unfinished_lines);
       }
     }
   }

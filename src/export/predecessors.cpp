@@ -78,8 +78,7 @@ bool Predecessors::has_exported(const std::string& tenant, const PartitionCursor
 bool Predecessors::has_exported(const ResultHeader& header) const {
   return std::ranges::any_of(list_progress(header.stream.tenant, header.cursor.partition),
                              [&](const PartitionProgress* progress) {
-                               return header.cursor.index <= progress->index ||
-                                      header.sequence < progress->get_next_sequence(header.stream_id);
+                               return header.cursor.index <= progress->index || progress->has_result(header);
                              });
 }
 

@@ -27,10 +27,10 @@ class Predecessors {
   bool has_exported(const std::string& tenant, const PartitionCursor& cursor) const;
   /// Also true for a result that a recovery has repeated.
   bool has_exported(const ResultHeader& header) const;
-
- private:
+  /// How far each earlier consumer of `tenant` has come in `partition`.
   std::vector<const PartitionProgress*> list_progress(const std::string& tenant, PartitionId partition) const;
 
+ private:
   /// With their scopes.
   std::vector<std::pair<std::string, std::unique_ptr<ExportTarget>>> targets_;
 };

@@ -141,7 +141,8 @@ void RouteController::open_route() {
                  .isolated_stages = log_.get_record().isolated_stages,
                  .result_count = stream_.get_result_count(),
                  .keeps_healthy_hops = std::exchange(keeps_healthy_hops_, false),
-                 .analysis_revision = log_.get_record().analysis_revision};
+                 .analysis_revision = log_.get_record().analysis_revision,
+                 .origins = log_.list_origins()};
   if (const std::optional<NodeSelector::Choice> choice = choose_first_hop(open)) {
     move_request_ = {};
     route_ = std::make_unique<IngressRoute>(stream_, choice->shard, *choice->link, open);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "storage/log_space.h"
 
 namespace eagerpipe {
@@ -12,6 +13,15 @@ using Kind = IngressEntryKind;
 
 }  // namespace
 
+StreamLog::StreamLog(const ShardContext& context, ReplicatedLog& log, WaitList<StreamLog>& unwritten_records,
+                     PartitionId partition, uint64_t stream_id)
+    : context_(context),
+      log_(log),
+      unwritten_records_(unwritten_records),
+      partition_(partition),
+      id_(stream_id),
+      origin_id_(mix_bits(context.incarnation) + context.map.get().ingress_partitions[partition].history) {}
+
 void StreamLog::load_entry(const EntryView& entry) {
   if (entry.metadata.empty()) {
     return;
@@ -20,9 +30,13 @@ void StreamLog::load_entry(const EntryView& entry) {
     case Kind::kRecord:
       record_ = decode<StreamRecord>(entry.metadata);
       break;
-    case Kind::kChunk:
-      chunks_.push_back({decode<ChunkHeader>(entry.metadata), entry.index, log_.get_written_bytes(), {}});
+    case Kind::kChunk: {
+      auto chunk = decode<StoredChunk>(entry.metadata);
+      chunk.index = entry.index;
+      chunk.log_position = log_.get_written_bytes();
+      chunks_.push_back(chunk);
       break;
+    }
     case Kind::kCheckpoint: {
       ByteReader reader(entry.metadata);
       reader(checkpoint_, route_hint_);
@@ -116,6 +130,17 @@ const StoredChunk* StreamLog::find_chunk(uint64_t sequence) const {
   return index < chunks_.size() ? &chunks_[index] : nullptr;
 }
 
+std::vector<OriginRange> StreamLog::list_origins() const {
+  std::vector<OriginRange> origins;
+  for (size_t index = 0; index <= chunks_.size(); ++index) {
+    const uint64_t origin_id = index < chunks_.size() ? chunks_[index].origin_id : origin_id_;
+    if (origins.empty() || origins.back().origin_id != origin_id) {
+      origins.push_back({checkpoint_.position.next_sequence + index, origin_id});
+    }
+  }
+  return origins;
+}
+
 void StreamLog::prefetch_chunks() const {
   if (!chunks_.empty()) {
     chunks_.prefetch_slot(0);
@@ -204,6 +229,8 @@ bool StreamLog::truncate(uint64_t result_count, bool is_ended) {
   has_missing_chunks_ = false;
   appended_ = accepted_ = position;
   if (!is_ended) {
+    // The last chunk replaces an accepted one, whose result a reader can have had before a recovery of the sink.
+    origin_id_ = mix_bits(origin_id_);
     const ChunkInfo last{
         .sequence = result_count, .offset = position.byte_count, .is_last = true, .is_quarantined = true};
     start_chunk(std::move(chunk_writer), {last, position.stream_checksum});
@@ -270,15 +297,15 @@ bool StreamLog::begin_chunk(const ChunkHeader& header, SpaceClass space) {
 bool StreamLog::append_chunk(const ChunkHeader& header, const Slice& payload, SpaceClass space) {
   EAGERPIPE_CHECK(!is_receiving() && !appended_.is_closed && header.chunk.sequence == appended_.next_sequence &&
                   payload.size() == header.chunk.byte_count);
-  const uint64_t log_position = log_.get_written_bytes();
-  const EntryIndex index = log_.append_entry(
-      partition_, payload, {.key = get_key(Kind::kChunk), .metadata = encode_temporary(header)}, space);
-  if (index == 0) {
+  StoredChunk chunk{header, 0, log_.get_written_bytes(), context_.loop.get_time(), origin_id_};
+  chunk.index = log_.append_entry(partition_, payload,
+                                  {.key = get_key(Kind::kChunk), .metadata = encode_temporary(chunk)}, space);
+  if (chunk.index == 0) {
     return false;
   }
   context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kAdmission);
   context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kLogBuffer);
-  chunks_.push_back({header, index, log_position, context_.loop.get_time()});
+  chunks_.push_back(chunk);
   appended_ = chunks_.back().get_end_position();
   return true;
 }
@@ -287,7 +314,7 @@ void StreamLog::start_chunk(std::unique_ptr<EntryWriter> writer, const ChunkHead
   EAGERPIPE_CHECK(!is_receiving() && !appended_.is_closed && header.chunk.sequence == appended_.next_sequence);
   context_.tracer->end_wait(id_, header.chunk.sequence, WaitQueue::kAdmission);
   chunk_writer_ = std::move(writer);
-  chunks_.push_back({header, 0, log_.get_written_bytes(), context_.loop.get_time()});
+  chunks_.push_back({header, 0, log_.get_written_bytes(), context_.loop.get_time(), origin_id_});
   missing_bytes_ = header.chunk.byte_count;
   if (missing_bytes_ == 0) {
     finish_chunk();
@@ -304,7 +331,7 @@ void StreamLog::append_fragment(const Slice& fragment) {
 
 void StreamLog::finish_chunk() {
   StoredChunk& chunk = chunks_.back();
-  chunk.index = chunk_writer_->finish({.key = get_key(Kind::kChunk), .metadata = encode_temporary(chunk.header)});
+  chunk.index = chunk_writer_->finish({.key = get_key(Kind::kChunk), .metadata = encode_temporary(chunk)});
   chunk_writer_.reset();
   context_.tracer->end_wait(id_, appended_.next_sequence, WaitQueue::kLogBuffer);
   appended_ = chunk.get_end_position();

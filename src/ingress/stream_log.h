@@ -119,6 +119,14 @@ struct StoredChunk {
   /// ReplicatedLog::get_written_bytes when it began.
   uint64_t log_position = 0;
   TimePoint arrival_time;
+  /// See ResultHeader. It follows `header` in the entry's metadata since version 0.3.0.
+  uint64_t origin_id = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(header);
+    serialize_appended(archive, origin_id);
+  }
 
   StreamPosition get_end_position() const {
     return {header.chunk.sequence + 1, header.chunk.offset + header.chunk.byte_count, header.stream_checksum,
@@ -132,8 +140,7 @@ class StreamLog : public WaitListHook<> {
  public:
   /// The owner of `unwritten_records` calls write_record on its elements when the log becomes writable.
   StreamLog(const ShardContext& context, ReplicatedLog& log, WaitList<StreamLog>& unwritten_records,
-            PartitionId partition, uint64_t stream_id)
-      : context_(context), log_(log), unwritten_records_(unwritten_records), partition_(partition), id_(stream_id) {}
+            PartitionId partition, uint64_t stream_id);
 
   /// Takes the record of a finished stream that has no entries of its own. finish_loading follows.
   void load_record(const StreamRecord& record) { record_ = record; }
@@ -169,6 +176,8 @@ class StreamLog : public WaitListHook<> {
   bool awaits_truncation() const;
   /// Null if the chunk is before the checkpoint or has not begun.
   const StoredChunk* find_chunk(uint64_t sequence) const;
+  /// The origins of the chunks after the checkpoint, and of those that this object will append.
+  std::vector<OriginRange> list_origins() const;
   /// Starts loading the oldest chunk, the newest two, and the slot after them.
   void prefetch_chunks() const;
   bool is_receiving() const { return chunk_writer_ != nullptr; }
@@ -221,6 +230,9 @@ class StreamLog : public WaitListHook<> {
   WaitList<StreamLog>& unwritten_records_;
   PartitionId partition_;
   uint64_t id_;
+  /// Of new chunks. A log loses accepted chunks only while no process leads it, so the next one has another origin. A
+  /// process that has led it before has one too, because such a loss raises the partition's history.
+  uint64_t origin_id_;
   StreamRecord record_;
   Checkpoint checkpoint_;
   RouteHint route_hint_;

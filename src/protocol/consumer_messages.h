@@ -116,11 +116,15 @@ struct ResultHeader {
   uint64_t stream_id = 0;
   /// The size of the result's earlier pieces.
   uint64_t result_offset = 0;
+  /// Identifies the ingress process that accepted the chunk; 0 before version 0.3.0. After a restore or a recovery, a
+  /// stream can have another chunk with the same `sequence`, but never with the same origin too (I15).
+  uint64_t origin_id = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(cursor, stream, sequence, is_last, byte_count);
     serialize_appended(archive, piece_index, is_partial, continues_line, stream_id, result_offset);
+    serialize_appended(archive, origin_id);
   }
 };
 
@@ -152,8 +156,6 @@ struct ResultsMissing {
   int64_t wall_time_s = 0;
   uint64_t stream_id = 0;
 
-  /// The partition was restored from a backup and started at `wall_time_s`, so its streams can use sequences again.
-  bool is_rollback() const { return cause == Cause::kRecovered && wall_time_s != 0; }
   bool advances_cursor() const { return cause != Cause::kLost; }
 
   template <class Archive>

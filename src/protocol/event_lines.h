@@ -74,6 +74,14 @@ inline std::optional<uint64_t> find_integer_field(std::string_view line, std::st
                                                                                           : std::nullopt;
 }
 
+/// Replaces the first integer that follows `prefix` in `text` from `line_offset` on.
+inline void replace_integer_field(std::string& text, size_t line_offset, std::string_view prefix, uint64_t value) {
+  if (const size_t match = text.find(prefix, line_offset); match != std::string::npos) {
+    const size_t start = match + prefix.size();
+    text.replace(start, text.find_first_not_of(" 0123456789", start) - start, std::to_string(value));
+  }
+}
+
 inline std::optional<uint64_t> find_event_index(std::string_view line) {
   return find_integer_field(line, R"("event_index":)");
 }

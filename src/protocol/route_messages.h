@@ -75,6 +75,17 @@ struct StageBypass {
   }
 };
 
+/// The ResultHeader::origin_id of a stream's chunks from `first_sequence` to the next range.
+struct OriginRange {
+  uint64_t first_sequence = 0;
+  uint64_t origin_id = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(first_sequence, origin_id);
+  }
+};
+
 struct RouteOpen {
   static constexpr uint8_t kType = 1;
 
@@ -102,11 +113,13 @@ struct RouteOpen {
   bool keeps_healthy_hops = false;
   /// Of the code that has written the results after the checkpoint.
   uint32_t analysis_revision = kAnalysisRevision;
+  /// Of the chunks that the route can carry, in sequence order.
+  std::vector<OriginRange> origins;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects,
-            isolated_stages, result_count, keeps_healthy_hops, analysis_revision);
+            isolated_stages, result_count, keeps_healthy_hops, analysis_revision, origins);
   }
 };
 

@@ -9,13 +9,6 @@ namespace {
 
 constexpr size_t kFragmentBytes = 64U << 10;
 
-void replace_integer_field(std::string& text, size_t line_offset, std::string_view prefix, uint64_t value) {
-  if (const size_t match = text.find(prefix, line_offset); match != std::string::npos) {
-    const size_t start = match + prefix.size();
-    text.replace(start, text.find_first_not_of(" 0123456789", start) - start, std::to_string(value));
-  }
-}
-
 std::string describe_bypass(const ChunkInfo& chunk, const StageBypass& bypass) {
   if (bypass.kind == StageBypass::Kind::kAbort) {
     return fmt::format("the stream was aborted at offset {}; its remaining chunks and open flows are discarded",

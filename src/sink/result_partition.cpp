@@ -18,6 +18,7 @@ constexpr size_t kStreamCountPerFence = 3;
 /// A fence lists up to this many ended streams, and all partitions' lists take at most this part of a log's capacity.
 constexpr uint64_t kMaxEndedStreamCount = 64;
 constexpr uint64_t kEndedStreamsDivisor = 16;
+constexpr size_t kMaxNoticeCursorCount = 16;
 
 uint64_t get_log_bytes(uint64_t payload_bytes, size_t entry_count = 1) {
   return payload_bytes + entry_count * kEntryChargeBytes;
@@ -95,6 +96,8 @@ void ResultPartition::load_entry(const EntryView& entry) {
     ingress_history_ = std::max(ingress_history_, decode<uint64_t>(entry.metadata));
     ingress_recovery_index_ = entry.index;
     last_gap_index_ = std::max(last_gap_index_, entry.index);
+  } else if (kind == Kind::kNoticeCursors) {
+    notice_cursors_ = decode<std::vector<EntryIndex>>(entry.metadata);
   }
 }
 
@@ -229,7 +232,7 @@ const ResultRecord& ResultPartition::add_record(SinkStream& stream, const EntryV
   TenantResults& results = *stream.results;
   Records& records = results.records;
   const uint64_t offset = std::exchange(results.end_offset, results.end_offset + entry.payload_bytes);
-  records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset,
+  records.push_back({entry.index, &stream, result.position.sequence, offset, result.result_offset, result.origin_id,
                      static_cast<uint32_t>(entry.payload_bytes), result.wall_time_s, result.position.piece_index,
                      result.is_last, result.is_partial(), result.continues_line, follows_lost_results});
   set_unread_bytes(results, results.unread_bytes + get_log_bytes(entry.payload_bytes));
@@ -340,8 +343,8 @@ void ResultPartition::append_result(SinkStream& stream, EntryWriter& writer, uin
   record_appended(stream, entry, byte_count, cached_payload);
 }
 
-bool ResultPartition::append_whole_result(SinkStream& stream, const Slice& payload, bool is_last) {
-  ResultEntry entry{.is_last = is_last};
+bool ResultPartition::append_whole_result(SinkStream& stream, const Slice& payload, bool is_last, uint64_t origin_id) {
+  ResultEntry entry{.is_last = is_last, .origin_id = origin_id};
   if (log_.append_entry(id_, payload, make_result_header(stream, entry), choose_space_class(log_.get_usage(id_))) ==
       0) {
     return false;
@@ -399,19 +402,37 @@ std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& 
   return next;
 }
 
-bool ResultPartition::is_rolled_back(EntryIndex index) const {
-  // Any other cursor is that of a deleted result, of a notice or of a retained result. A trim of version 0.1.0 does not
-  // show which results were deleted.
-  return index > last_gap_index_ && describe_rollback(index - 1).cursor.index > index &&
-         std::ranges::none_of(trims_, [](const auto& trim) { return trim.second.tenant.empty(); });
+bool ResultPartition::is_rolled_back(const std::string& tenant, EntryIndex index) const {
+  if (index == 0 || index >= get_start_index(&PartitionInfo::index_offset) || find_next_gap(tenant, index)) {
+    return false;
+  }
+  // Any other cursor is that of a retained result, of the last deleted one or of a notice. A trim of version 0.1.0 does
+  // not show which results were deleted.
+  const ResultRecord* next = find_next_result(tenant, index - 1);
+  return (next == nullptr || next->index > index + 1) && index != recovery_index_ && index != ingress_recovery_index_ &&
+         std::ranges::count(notice_cursors_, index) == 0 && std::ranges::none_of(trims_, [&](const auto& trim) {
+           return trim.second.last_index == index || trim.second.tenant.empty();
+         });
 }
 
-ResultsMissing ResultPartition::describe_rollback(EntryIndex index) const {
-  const ResultRecord* next = find_next_result("", index);
-  return {.cause = ResultsMissing::Cause::kRecovered,
-          .cursor = {id_, std::min(get_start_index(&PartitionInfo::index_offset),
-                                   next == nullptr ? UINT64_MAX : next->index - 1)},
-          .wall_time_s = static_cast<int64_t>(context_.map.get().sink_partitions[id_].index_offset / (1s / 1us))};
+ResultsMissing ResultPartition::report_rollback(const std::string& tenant, EntryIndex index) {
+  const EntryIndex start_index = get_start_index(&PartitionInfo::index_offset);
+  const ResultRecord* next = find_next_result(tenant, index);
+  const std::optional<ResultsMissing> gap = find_next_gap(tenant, index);
+  const EntryIndex cursor =
+      std::min({start_index, next == nullptr ? UINT64_MAX : next->index - 1, gap ? gap->cursor.index - 1 : UINT64_MAX});
+  if (cursor == start_index && std::ranges::count(notice_cursors_, cursor) == 0) {
+    // If the log cannot take the entry, the notice can come again after the next start.
+    std::vector<EntryIndex> cursors = notice_cursors_;
+    if (cursors.size() == kMaxNoticeCursorCount) {
+      cursors.erase(cursors.begin());
+    }
+    cursors.push_back(cursor);
+    if (append_entry({.key = static_cast<uint64_t>(Kind::kNoticeCursors), .metadata = encode(cursors)}) != 0) {
+      notice_cursors_ = std::move(cursors);
+    }
+  }
+  return {.cause = ResultsMissing::Cause::kRecovered, .cursor = {id_, cursor}};
 }
 
 std::optional<ResultsMissing> ResultPartition::find_lost_results(const ResultRecord& result) const {

@@ -62,6 +62,7 @@ struct ResultRecord {
   /// The sum of byte_count over this tenant's earlier results.
   uint64_t tenant_offset;
   uint64_t result_offset;
+  uint64_t origin_id;
   uint32_t byte_count;
   uint32_t wall_time_s;
   uint32_t piece_index;
@@ -128,7 +129,7 @@ class ResultPartition : public WaitListHook<> {
   void append_result(SinkStream& stream, EntryWriter& writer, uint64_t byte_count, ResultEntry entry,
                      const Slice& cached_payload);
   /// Appends the stream's next result. Returns false if a holder is too full.
-  bool append_whole_result(SinkStream& stream, const Slice& payload, bool is_last);
+  bool append_whole_result(SinkStream& stream, const Slice& payload, bool is_last, uint64_t origin_id);
   /// Returns `payload` in Reserve::kForward, or nothing if that is full.
   Slice cache_payload(const Slice& payload) const;
 
@@ -138,11 +139,11 @@ class ResultPartition : public WaitListHook<> {
   const ResultRecord* find_next_result(const std::string& tenant, EntryIndex index) const;
   /// The deletion or recovery with the lowest cursor after `index`.
   std::optional<ResultsMissing> find_next_gap(const std::string& tenant, EntryIndex index) const;
-  /// Whether `index` is one that the partition has skipped at a start from its disks. A reader with that cursor has had
-  /// results that those disks lack, as after a restore from a backup.
-  bool is_rolled_back(EntryIndex index) const;
-  /// For such an index. The notice's cursor passes no result.
-  ResultsMissing describe_rollback(EntryIndex index) const;
+  /// Whether `index` is one that the partition has skipped at a start from its disks, and no gap follows it. A reader
+  /// with that cursor has had results that those disks lack, as after a restore from a backup.
+  bool is_rolled_back(const std::string& tenant, EntryIndex index) const;
+  /// Returns the notice for such an index. Its cursor passes no result of `tenant`, and is not rolled back.
+  ResultsMissing report_rollback(const std::string& tenant, EntryIndex index);
   /// The lost results of `result`'s stream that directly precede it.
   std::optional<ResultsMissing> find_lost_results(const ResultRecord& result) const;
   EntryIndex get_cursor(uint64_t consumer_id) const;
@@ -211,6 +212,8 @@ class ResultPartition : public WaitListHook<> {
   /// The ingress history in the newest appended entry, and the index of the newest committed one.
   uint64_t ingress_history_ = 0;
   EntryIndex ingress_recovery_index_ = 0;
+  /// The cursors of report_rollback that precede no result, oldest first.
+  std::vector<EntryIndex> notice_cursors_;
   /// When take_unrouted_streams continues, and from which identifier.
   TimePoint unrouted_scan_time_;
   uint64_t unrouted_scan_id_ = 0;

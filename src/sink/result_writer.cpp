@@ -35,12 +35,13 @@ size_t measure_line(const Slice& data) {
 }  // namespace
 
 ResultWriter::ResultWriter(const ShardContext& context, ReplicatedLog& log, ResultPartition& partition,
-                           SinkStream& stream, uint32_t pipeline_version)
+                           SinkStream& stream, uint32_t pipeline_version, std::vector<OriginRange> origins)
     : context_(context),
       log_(log),
       partition_(partition),
       stream_(stream),
       pipeline_version_(pipeline_version),
+      origins_(std::move(origins)),
       sequence_(stream.appended.sequence) {}
 
 ResultWriter::~ResultWriter() {
@@ -51,13 +52,18 @@ bool ResultWriter::append_whole_result(const ChunkInfo& chunk, const Slice& data
   if (is_stopped_ || chunk.sequence != sequence_ || sequence_ >= accepted_count_ ||
       stream_.appended != ResultPosition{sequence_} || data.size() > get_capacity_bytes() / kFragmentDivisor ||
       find_space_wait(SpaceRequest::kBeginPiece) != Wait::kNone || !log_.is_writable(partition_.get_id()) ||
-      !partition_.append_whole_result(stream_, data, chunk.is_last)) {
+      !partition_.append_whole_result(stream_, data, chunk.is_last, get_origin_id())) {
     return false;
   }
   context_.tracer->sample_chunk(stream_.id, chunk, WaitQueue::kLink, arrival_time);
   context_.tracer->end_wait(stream_.id, sequence_, WaitQueue::kAcceptMark);
   ++sequence_;
   return true;
+}
+
+uint64_t ResultWriter::get_origin_id() const {
+  const auto next = std::ranges::upper_bound(origins_, sequence_, {}, &OriginRange::first_sequence);
+  return next == origins_.begin() ? 0 : std::prev(next)->origin_id;
 }
 
 ResultPrefix ResultWriter::find_prefix(const ChunkInfo& chunk, bool follows_pieces) const {
@@ -127,8 +133,10 @@ ResultWriter::Wait ResultWriter::begin_piece() {
     return Wait::kWritableLog;
   }
   piece_.writer = log_.begin_entry(partition_.get_id(), 0, choose_space_class(log_.get_usage(partition_.get_id())));
-  piece_.entry = {
-      .position = {sequence_}, .continues_line = prefix_.ends_within_line, .result_offset = prefix_.get_end_offset()};
+  piece_.entry = {.position = {sequence_},
+                  .continues_line = prefix_.ends_within_line,
+                  .result_offset = prefix_.get_end_offset(),
+                  .origin_id = get_origin_id()};
   return piece_.writer == nullptr ? Wait::kStreamSpace : Wait::kNone;
 }
 

@@ -18,7 +18,7 @@ class ResultWriter {
   enum class Wait : uint8_t { kNone, kWritableLog, kAcceptMark, kStreamSpace, kTenantSpace };
 
   ResultWriter(const ShardContext& context, ReplicatedLog& log, ResultPartition& partition, SinkStream& stream,
-               uint32_t pipeline_version);
+               uint32_t pipeline_version, std::vector<OriginRange> origins);
   ResultWriter(const ResultWriter&) = delete;
   ResultWriter& operator=(const ResultWriter&) = delete;
   ~ResultWriter();
@@ -65,6 +65,8 @@ class ResultWriter {
 
   /// The size that the sizes of pieces are fractions of.
   uint64_t get_capacity_bytes() const;
+  /// Of result `sequence_`.
+  uint64_t get_origin_id() const;
   ResultPrefix find_prefix(const ChunkInfo& chunk, bool follows_pieces) const;
   void skip_stored_bytes(Slice& data);
   Wait begin_piece();
@@ -80,6 +82,7 @@ class ResultWriter {
   ResultPartition& partition_;
   SinkStream& stream_;
   const uint32_t pipeline_version_;
+  const std::vector<OriginRange> origins_;
   /// The sequence of the result that is being written, or of the next one that the stream lacks.
   uint64_t sequence_;
   /// The size at ingress of the chunk whose result is being written.

@@ -249,7 +249,7 @@ void Sink::end_lost_streams(ResultPartition& partition, const FinishedStreams& f
                             "ingress has lost the stream in a recovery; its remaining chunks and open flows are lost");
     Slice data = context_.pool.copy(Reserve::kOutput, to_bytes(text));
     // If the log cannot take the result now, a later query finds the stream again.
-    ResultWriter writer(context_, log_, partition, *stream, 0);
+    ResultWriter writer(context_, log_, partition, *stream, 0, {{.origin_id = context_.incarnation}});
     writer.set_accepted_count(chunk.sequence + 1);
     writer.begin_result(chunk);
     if (writer.append(data) == ResultWriter::Wait::kNone) {

@@ -24,6 +24,8 @@ enum class SinkEntryKind : uint8_t {
   kPartitionFence = 4,
   /// The metadata is a PartitionInfo::history of the ingress partition. Readers learn of that recovery at this index.
   kIngressRecovery = 5,
+  /// The metadata lists the latest start indexes that notices of a restore have given to readers as cursors.
+  kNoticeCursors = 6,
 };
 
 inline constexpr int kConsumerIdShift = 3;
@@ -118,6 +120,8 @@ struct ResultEntry {
   ResultPrefix prefix;
   /// Keeps the result readable if the stream's entry is lost. Entries before version 0.3.0 lack it.
   std::optional<StreamInfo> stream;
+  /// See ResultHeader.
+  uint64_t origin_id = 0;
 
   bool is_partial() const { return prefix.byte_count > 0; }
 
@@ -125,13 +129,17 @@ struct ResultEntry {
   void serialize(Archive& archive) {
     constexpr uint8_t kIsLast = 1;
     constexpr uint8_t kHasStream = 2;
-    uint8_t flags = (is_last ? kIsLast : 0) | (stream ? kHasStream : 0);
+    constexpr uint8_t kHasOrigin = 4;
+    uint8_t flags = (is_last ? kIsLast : 0) | (stream ? kHasStream : 0) | (origin_id != 0 ? kHasOrigin : 0);
     archive(stream_id, position.sequence, wall_time_s, flags);
     if constexpr (Archive::is_loading::value) {
       is_last = (flags & kIsLast) != 0;
     }
     if ((flags & kHasStream) != 0) {
       archive(stream ? *stream : stream.emplace());
+    }
+    if ((flags & kHasOrigin) != 0) {
+      archive(origin_id);
     }
     if (Archive::is_loading::value || position.piece_index > 0 || is_partial()) {
       serialize_appended(archive, position.piece_index, continues_line, result_offset, prefix);

@@ -209,7 +209,7 @@ bool SinkRoute::claim_stream() {
   partition_->set_route(stream, this);
   sink_.add_to_partition(*this);
   stream_ = &stream;
-  writer_.emplace(context, sink_.get_log(), *partition_, stream, open_->pipeline_version);
+  writer_.emplace(context, sink_.get_log(), *partition_, stream, open_->pipeline_version, std::move(open_->origins));
   return true;
 }
 

@@ -22,9 +22,9 @@ constexpr Duration kIsolationTimeout = 2s;
 constexpr Duration kActiveReadTimeout = 2s;
 
 ResultHeader make_result_header(PartitionId partition, const ResultRecord& result) {
-  return {{partition, result.index}, result.stream->info, result.sequence,   result.is_last,
-          result.byte_count,         result.piece_index,  result.is_partial, result.continues_line,
-          result.stream->id,         result.result_offset};
+  return {{partition, result.index}, result.stream->info,  result.sequence,   result.is_last,
+          result.byte_count,         result.piece_index,   result.is_partial, result.continues_line,
+          result.stream->id,         result.result_offset, result.origin_id};
 }
 
 }  // namespace
@@ -154,7 +154,7 @@ void Subscription::start_reading(const PartitionCursor& cursor) {
       request_.ignores_committed_cursors ? 0 : partition->get_cursor(request_.consumer_id);
   if (const EntryIndex index = std::max(cursor.index, committed_index); index > reader.position) {
     reader.position = index;
-    reader.is_rolled_back = request_.accepts_missing_results && partition->is_rolled_back(index);
+    reader.is_rolled_back = request_.accepts_missing_results && partition->is_rolled_back(request_.tenant, index);
   }
   reader.catch_up_index = partition->get_committed_index();
   queue_reader(cursor.partition, reader);
@@ -398,13 +398,13 @@ void Subscription::start_transfers() {
   }
 }
 
-std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(const ResultPartition& partition, Reader& reader) {
+std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultPartition& partition, Reader& reader) {
   const PartitionId id = partition.get_id();
   advance_time_ = sink_.get_context().loop.get_time();
   const ResultRecord* result = partition.find_next_result(request_.tenant, reader.position);
   std::optional<ResultsMissing> missing;
   if (std::exchange(reader.is_rolled_back, false)) {
-    missing = partition.describe_rollback(reader.position);
+    missing = partition.report_rollback(request_.tenant, reader.position);
   } else if (request_.accepts_missing_results) {
     missing = partition.find_next_gap(request_.tenant, reader.position);
   }

@@ -111,7 +111,7 @@ class Subscription final : LinkHandler, SenderHandler {
   void send_headers(const Transfer& transfer);
   void start_transfers();
   /// Moves `reader` past the partition's next result or gap. Returns what to send for it, which may be nothing.
-  std::unique_ptr<Transfer> advance_reader(const ResultPartition& partition, Reader& reader);
+  std::unique_ptr<Transfer> advance_reader(ResultPartition& partition, Reader& reader);
   void start_read(Transfer& transfer);
   template <class Message>
   void send_partition_list(std::set<PartitionId>& partitions);

@@ -13,3 +13,7 @@ set_target_properties(polling_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJE
 add_executable(tap_client tap_client.cpp)
 target_link_libraries(tap_client PRIVATE eagerpipe::client)
 set_target_properties(tap_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+add_executable(cursor_client cursor_client.cpp)
+target_link_libraries(cursor_client PRIVATE eagerpipe::client)
+set_target_properties(cursor_client PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

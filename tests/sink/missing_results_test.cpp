@@ -58,6 +58,15 @@ class MissingResultsTest : public SinkFixture {
     simulation_.run_for(100ms);
   }
 
+  void start_from_disks(EntryIndex index_offset) {
+    simulation_.run_for(1s);
+    readers_.clear();
+    log_.lose_partition();
+    log_.last_index = index_offset;
+    set_map(0, index_offset);
+    log_.acquire_partition();
+  }
+
   void recover_partition(const std::function<bool(EntryIndex)>& is_lost) {
     log_.lose_partition();
     std::erase_if(log_.entries, [&](const auto& entry) { return is_lost(entry.first); });
@@ -106,6 +115,44 @@ TEST_F(MissingResultsTest, CursorFromAfterABackupGetsANoticeAndEveryNewResult) {
   EXPECT_TRUE(read_retained_results({.start_cursors = {reader.missing_results[0].cursor}}).missing_results.empty());
   EXPECT_TRUE(read_retained_results({.start_cursors = {headers[1].cursor}}).missing_results.empty());
   EXPECT_TRUE(read_retained_results().missing_results.empty());
+}
+
+TEST_F(MissingResultsTest, RestoreIsReportedOnceThroughLaterStarts) {
+  start_from_disks(1000);
+  const PartitionCursor cursor = read_retained_results({.start_cursors = {{0, 5}}}).missing_results.at(0).cursor;
+  start_from_disks(2000);
+  store_results(0, 1);
+  start_from_disks(3000);
+  const RecordingReader& reader = read_retained_results({.start_cursors = {cursor}});
+  EXPECT_TRUE(reader.missing_results.empty());
+  EXPECT_EQ(reader.headers.size(), 1);
+}
+
+TEST_F(MissingResultsTest, DeletionOfAnotherTenantHidesNoRestore) {
+  start_from_disks(1000);
+  store_results(0, 1);
+  consume_results();
+  delete_committed_results();
+  const RecordingReader& reader =
+      read_retained_results({.subscription = {.tenant = "globex"}, .start_cursors = {{0, 5}}});
+  ASSERT_EQ(reader.missing_results.size(), 1);
+  EXPECT_EQ(reader.missing_results[0].cause, Cause::kRecovered);
+}
+
+TEST_F(MissingResultsTest, ResultsKeepTheOriginsOfTheirChunks) {
+  RouteOpen open = describe_route(1);
+  open.origins = {{0, 7}, {2, 9}};
+  ScriptedRoute& route = open_route(open);
+  for (uint64_t sequence = 0; sequence < 4; ++sequence) {
+    route.send_result({.sequence = sequence}, create_lines(sequence % 2 == 0 ? 100 : 20'000));
+  }
+  ASSERT_TRUE(wait_until([&] { return route.progress.committed_count == 4; }));
+  reload_partition();
+  const std::vector<ResultHeader> headers = read_retained_results().headers;
+  ASSERT_GE(headers.size(), 4);
+  for (const ResultHeader& header : headers) {
+    EXPECT_EQ(header.origin_id, header.sequence < 2 ? 7 : 9);
+  }
 }
 
 TEST_F(MissingResultsTest, ResultsOutlastTheLossOfTheirStreamsEntry) {

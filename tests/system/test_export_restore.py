@@ -67,14 +67,12 @@ def test_stream_that_was_open_in_a_backup_is_exported(restored_cluster, tmp_path
     assert [event["dns"]["rrname"] for event in events if "dns" in event] == ["first", "second", "third"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ingress cannot tell a restore from a restart")
 def test_restore_repeats_no_line_key(restored_cluster, tmp_path):
     send_and_export(restored_cluster, tmp_path / "output", "third")
     events = read_exported_files(tmp_path / "output")
     assert len({(event["generation"], event["sequence"], event["event_index"]) for event in events}) == len(events)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the notice's cursor is no result's index")
 def test_restore_is_reported_once(restored_cluster, tmp_path):
     export_once(restored_cluster, tmp_path / "output")
     restored_cluster.down()

@@ -8,8 +8,6 @@ import eagerpipe
 import pytest
 from conftest import SOURCE_DIRECTORY, run_eagerpipe, wait_until
 from numbered_packets import build_capture
-from stream_results import SMALL_CLUSTER, generate_capture
-from test_export_completeness import CHUNK_OPTIONS, recover_from_loss_of_sink_disks, send_until_result_count
 from test_stage_faults import format_config, wait_for_log_line
 from test_stream_requests import CONFIG, describe_stream, send_query
 
@@ -90,22 +88,3 @@ def test_plugin_builds_load_together_if_their_library_adds_a_symbol_version(tmp_
     if "BUILD_2" in result.stderr:
         pytest.fail(result.stderr)
     assert result.returncode == 0, result.stderr
-
-
-@mark_known_issue("a library reader's cursors do not hold the positions of the streams")
-def test_reader_that_restarts_with_its_cursors_gets_no_result_again_after_a_recovery(start_cluster, tmp_path):
-    cluster = start_cluster(SMALL_CLUSTER)
-    path, cursors = generate_capture(tmp_path / "open", 1_000_000), {}
-
-    def read_sequences() -> set[int]:
-        results = eagerpipe.read_results(eagerpipe.Cluster(cluster.directory), cursors=cursors, on_missing=print)
-        return {result.sequence for result in results}
-
-    send_until_result_count(cluster, path, 3)
-    earlier_sequences = read_sequences()
-    cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")))
-    recover_from_loss_of_sink_disks(cluster)
-    cluster.run("send", *CHUNK_OPTIONS, path)
-    cluster.read_results(1)
-    if repeated_sequences := earlier_sequences & read_sequences():
-        pytest.fail(f"the results {repeated_sequences} came again")

@@ -2,7 +2,6 @@
 
 import json
 import logging
-from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -10,13 +9,12 @@ from weakref import WeakKeyDictionary
 
 from .cluster import Cluster
 from .encoding import Error, Reader
+from .positions import PartitionPositions
 from .sink_links import SinkLinks
 from .transport import DATA_TYPE, Link, Message
 
 _SUBSCRIPTION_REFUSED, _RESULT_HEADER, _PARTITIONS_CAUGHT_UP, _PARTITIONS_UNAVAILABLE = range(5, 9)
 _RESULTS_MISSING = 9
-# Per partition. Ingress replays nothing of a stream once it has heard of its end.
-_MAX_ENDED_STREAM_COUNT = 8
 _MISSING_CAUSES = ("deleted", "recovered", "lost")
 
 
@@ -59,6 +57,7 @@ class _Header:
     continues_line: bool
     stream_id: int
     result_offset: int
+    origin_id: int
     received_bytes: bytearray
 
 
@@ -77,9 +76,7 @@ class _Subscription:
         self._headers: WeakKeyDictionary[Link, _Header] = WeakKeyDictionary()
         # The start of a line that was cut, by the stream name, generation, sequence and piece that continue it.
         self._unfinished_lines: dict[tuple[str, int, int, int], bytes] = {}
-        # By partition, each stream's sequence and result offset. A recovery repeats results with new cursors.
-        self._stream_positions: dict[int, dict[int, tuple[int, int]]] = defaultdict(dict)
-        self._ended_streams: dict[int, deque[int]] = defaultdict(deque)
+        self._positions: dict[int, PartitionPositions] = {}
 
     def is_caught_up(self) -> bool:
         return self._lagging_partitions <= self._reported_lost_partitions
@@ -110,8 +107,18 @@ class _Subscription:
             byte_count, piece_index, result.is_partial, continues_line, stream_id, offset = reader.read_numbers(
                 "QI??QQ"
             )
+            origin_id = 0 if reader.is_at_end() else reader.read_number("Q")
             self._headers[link] = _Header(
-                partition, index, result, byte_count, piece_index, continues_line, stream_id, offset, bytearray()
+                partition,
+                index,
+                result,
+                byte_count,
+                piece_index,
+                continues_line,
+                stream_id,
+                offset,
+                origin_id,
+                bytearray(),
             )
             self.links.mark_served(partition)
             return self._take_result(link)
@@ -128,10 +135,13 @@ class _Subscription:
         if index > self._cursors.get(partition, 0):
             tenant, stream_name = reader.read_string(), reader.read_string()
             self._on_missing(MissingResults(cause, partition, tenant, stream_name, *reader.read_numbers("IQQ")))
-            if cause == "recovered" and reader.read_number("q"):  # A restored stream can use its sequences again.
-                self._stream_positions.pop(partition, None)
             if cause != "lost":
-                self._cursors[partition] = index
+                self._get_positions(partition).advance_cursor(index)
+
+    def _get_positions(self, partition: int) -> PartitionPositions:
+        if partition not in self._positions:
+            self._positions[partition] = PartitionPositions(partition, self._cursors)
+        return self._positions[partition]
 
     def _take_result(self, link: Link) -> Result | None:
         header = self._headers[link]
@@ -140,21 +150,18 @@ class _Subscription:
         del self._headers[link]
         if (piece := self._remove_repeated_bytes(header)) is not None:
             header.result.lines = self._take_whole_lines(header, piece)
-        self._cursors[header.partition] = header.index
+        self._get_positions(header.partition).advance_cursor(header.index)
         return None if piece is None else header.result
 
     def _remove_repeated_bytes(self, header: _Header) -> bytes | None:
         """Returns None if the reader has had all of the piece."""
         result, piece = header.result, bytes(header.received_bytes)
-        position = self._stream_positions[header.partition].get(header.stream_id, (0, 0))
+        positions = self._get_positions(header.partition)
+        position = positions.get_position(header.stream_id, header.origin_id)
         end = (result.sequence, header.result_offset + len(piece)) if result.is_partial else (result.sequence + 1, 0)
         if end <= position:
             return None
-        self._stream_positions[header.partition][header.stream_id] = end
-        if result.is_last:
-            (ended_streams := self._ended_streams[header.partition]).append(header.stream_id)
-            if len(ended_streams) > _MAX_ENDED_STREAM_COUNT:
-                self._stream_positions[header.partition].pop(ended_streams.popleft(), None)
+        positions.advance_position(header.stream_id, header.origin_id, end, result.is_last)
         known_bytes = position[1] - header.result_offset if position[0] == result.sequence else 0
         return piece[known_bytes - 1 :].partition(b"\n")[2] if known_bytes > 0 else piece
 
@@ -193,8 +200,9 @@ def read_results(
     cursors: dict[int, int] | None = None,
     on_missing: Callable[[MissingResults], None] | None = None,
 ) -> Iterator[Result]:
-    """Yields the tenant's results after `cursors`, a partition's last index each, which it updates as it goes.
+    """Yields the tenant's results after `cursors`, which it updates as it goes.
 
+    `cursors` has each partition's last index, and under keys from 2**30 on, the positions of its streams.
     `on_missing` is called for results that the sink has deleted or lost. The default logs a warning.
     """
     on_missing = on_missing or _create_missing_results_logger()

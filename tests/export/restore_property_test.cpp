@@ -1,0 +1,153 @@
+// A model of one partition goes through seeded restores, recoveries and restarts, while its destination changes its
+// consumer. The destination must get each result that it is sent exactly once, under a line key of its own.
+#include <random>
+#include <set>
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "export/line_keys.h"
+#include "protocol/event_lines.h"
+
+namespace eagerpipe {
+namespace {
+
+struct ModelChunk {
+  uint64_t origin_id = 0;
+  /// Unique in a run.
+  uint64_t content = 0;
+};
+
+struct ModelResult {
+  ResultHeader header;
+  uint64_t content = 0;
+};
+
+struct ModelStream {
+  uint64_t id = 0;
+  std::vector<ModelChunk> chunks;
+  size_t result_count = 0;
+};
+
+/// What a backup contains.
+struct ModelDisks {
+  std::map<std::string, ModelStream> streams;
+  std::vector<ModelResult> results;
+};
+
+class Model {
+ public:
+  explicit Model(uint64_t seed) : random_(seed) {}
+
+  void run_step() {
+    const std::string name = std::to_string(random_() % 3);
+    ModelStream& stream = disks_.streams.try_emplace(name, ModelStream{++last_id_}).first->second;
+    const uint64_t choice = random_() % 100;
+    if (choice < 35) {
+      stream.chunks.push_back({origin_id_, ++last_id_});
+    } else if (choice < 65 && stream.result_count < stream.chunks.size()) {
+      const ModelChunk& chunk = stream.chunks[stream.result_count];
+      disks_.results.push_back({{.cursor = {0, ++last_id_},
+                                 .stream = {"acme", name},
+                                 .sequence = stream.result_count++,
+                                 .stream_id = stream.id,
+                                 .origin_id = chunk.origin_id},
+                                chunk.content});
+    } else if (choice < 85) {
+      export_results();
+    } else if (choice < 89) {
+      backups_.push_back(disks_);
+    } else if (choice < 93 && !backups_.empty()) {
+      disks_ = backups_[random_() % backups_.size()];
+      origin_id_ = ++last_id_;
+    } else if (choice < 96) {
+      lose_results();
+    } else if (choice < 98) {
+      origin_id_ = ++last_id_;
+    } else {
+      consumers_.emplace_back();
+    }
+  }
+
+ private:
+  /// Ingress computes them again from a checkpoint.
+  void lose_results() {
+    disks_.results.clear();
+    for (auto& [name, stream] : disks_.streams) {
+      stream.result_count = random_() % (stream.result_count + 1);
+    }
+  }
+
+  void export_results() {
+    PartitionProgress& progress = consumers_.back();
+    std::vector<const PartitionProgress*> predecessors;
+    for (size_t index = 0; index + 1 < consumers_.size(); ++index) {
+      predecessors.push_back(&consumers_[index]);
+    }
+    for (const auto& [header, content] : disks_.results) {
+      if (header.cursor.index <= progress.index) {
+        continue;
+      }
+      const bool is_known =
+          std::ranges::any_of(consumers_, [&](const auto& other) { return other.has_result(header); });
+      // A reader that has passed a lost result, and was told so, need not get it later.
+      const auto furthest = furthest_sequences_.find({header.stream_id, header.origin_id});
+      const bool is_passed = furthest != furthest_sequences_.end() && furthest->second > header.sequence;
+      ASSERT_EQ(is_known, contents_.contains(content) || is_passed) << "content " << content;
+      progress.add_result(header, 1);
+      progress.index = header.cursor.index;
+      if (!is_known) {
+        const uint64_t offset = reserve_event_index_offset(header, progress, predecessors);
+        ASSERT_TRUE(offset == 0 || !backups_.empty());
+        ASSERT_TRUE(keys_.emplace(header.stream.name, header.sequence, offset).second) << "content " << content;
+        contents_.insert(content);
+        furthest_sequences_[{header.stream_id, header.origin_id}] = header.sequence;
+      }
+    }
+  }
+
+  std::mt19937_64 random_;
+  uint64_t last_id_ = 0;
+  uint64_t origin_id_ = 0;
+  ModelDisks disks_;
+  std::vector<ModelDisks> backups_;
+  std::vector<PartitionProgress> consumers_{1};
+  std::set<uint64_t> contents_;
+  std::map<std::pair<uint64_t, uint64_t>, uint64_t> furthest_sequences_;
+  std::set<std::tuple<std::string, uint64_t, uint64_t>> keys_;
+};
+
+TEST(RestoreProperty, EachResultIsExportedOnceWithItsOwnLineKeys) {
+  for (uint64_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Model model(seed);
+    for (int step = 0; step < 200 && !HasFailure(); ++step) {
+      model.run_step();
+    }
+  }
+}
+
+TEST(LineKeys, PiecesAfterARestoreShareAnOffsetAndAnAbortAfterPiecesHasNone) {
+  PartitionProgress progress;
+  const auto add_piece = [&](uint64_t origin_id, uint32_t piece_index) {
+    const ResultHeader header{.piece_index = piece_index,
+                              .is_partial = true,
+                              .stream_id = 8,
+                              .result_offset = uint64_t{piece_index} * 10,
+                              .origin_id = origin_id};
+    progress.add_result(header, 10);
+    return reserve_event_index_offset(header, progress, {});
+  };
+  EXPECT_EQ(add_piece(1, 0), 0);
+  EXPECT_EQ(add_piece(2, 1), 0);
+  EXPECT_EQ(add_piece(3, 0), 10'000'000);
+  EXPECT_EQ(add_piece(3, 1), 10'000'000);
+}
+
+TEST(LineKeys, OnlyTheEventIndexChanges) {
+  EXPECT_EQ(raise_event_indexes(to_bytes("{\"sequence\":1,\"event_index\": 2}\n{\"a\":1}\n"), 100),
+            "{\"sequence\":1,\"event_index\":102}\n{\"a\":1}\n");
+}
+
+}  // namespace
+}  // namespace eagerpipe

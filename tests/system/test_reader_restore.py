@@ -1,0 +1,123 @@
+"""Every kind of reader gets each result once through restores and recoveries, although it restarts between them."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import eagerpipe
+import pytest
+from conftest import BUILD_DIRECTORY, Cluster, parse_lines
+from export_destinations import Database, read_exported_files, start_database
+from numbered_packets import build_capture, wait_for_query
+from stream_results import SMALL_CLUSTER, generate_capture
+from test_export_completeness import CHUNK_OPTIONS, recover_from_loss_of_sink_disks, send_until_result_count
+
+database = pytest.fixture(start_database, name="database")
+
+
+class Readers:
+    """Two exports and both libraries. Each read is a new process or object."""
+
+    def __init__(self, cluster: Cluster, directory: Path, server: Database) -> None:
+        self._cluster, self._directory, self._server = cluster, directory, server
+        self._consumer_names = {"files": directory / "output", "database": server.url}
+        self._python_cursors = "[]"
+        self._library_events: dict[str, list[dict[str, Any]]] = {"python": [], "c++": []}
+
+    def read_results(self) -> None:
+        for name, destination in self._consumer_names.items():
+            self._cluster.run("export", "--consumer", name, "--once", "--to", destination)
+        cursors = dict(json.loads(self._python_cursors))
+        for result in eagerpipe.read_results(eagerpipe.Cluster(self._cluster.directory), cursors=cursors):
+            self._library_events["python"] += result.parse_events()
+        self._python_cursors = json.dumps(list(cursors.items()))
+        command = [BUILD_DIRECTORY / "tests/cursor_client", self._cluster.directory, self._directory / "cursors"]
+        self._library_events["c++"] += parse_lines(subprocess.check_output(command, text=True, timeout=60))
+
+    def replace_consumers(self) -> None:
+        for name in self._consumer_names:
+            self._cluster.run("consumer", "delete", name)
+        self._consumer_names = {f"{name}-next": value for name, value in self._consumer_names.items()}
+
+    def check_queries(self, expected_names: list[str]) -> None:
+        exports = {"files": read_exported_files(self._directory / "output"), "database": self._server.read_events()}
+        for reader, events in (exports | self._library_events).items():
+            assert sorted(event["dns"]["rrname"] for event in events if "dns" in event) == expected_names, reader
+        for reader, events in exports.items():
+            keys = {(e["stream_name"], e["generation"], e["sequence"], e["event_index"]) for e in events}
+            assert len(keys) == len(events), reader
+
+
+def send_query(cluster: Cluster, query_name: str, stream_name: str = "open") -> None:
+    with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), stream_name) as tap:
+        tap.send_chunk(build_capture([query_name]))
+
+
+def restore_backup(cluster: Cluster, backup_directory: Path) -> None:
+    cluster.down()
+    shutil.rmtree(cluster.directory / "data")
+    shutil.copytree(backup_directory, cluster.directory / "data")
+    cluster.up()
+
+
+def lose_sink_disks(cluster: Cluster) -> None:
+    """Ingress restarts too, so it computes every result since its checkpoints again."""
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")))
+    recover_from_loss_of_sink_disks(cluster)
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "restore send restore send",
+        "restore+recover send recover send",
+        "restore replace send restore replace send",
+    ],
+)
+def test_each_result_arrives_once_through_restores_and_recoveries(start_cluster, tmp_path, database, steps):
+    cluster = start_cluster(SMALL_CLUSTER)
+    readers = Readers(cluster, tmp_path, database)
+    send_query(cluster, "stored")
+    wait_for_query(cluster, "stored")
+    # The backup has this chunk, and not its result.
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("classification")))
+    send_query(cluster, "pending")
+    cluster.down()
+    shutil.copytree(cluster.directory / "data", tmp_path / "backup")
+    cluster.up()
+    names = ["stored", "pending"]
+    for number, step in enumerate(["send", "send", *steps.split()]):
+        if step.startswith("restore"):
+            restore_backup(cluster, tmp_path / "backup")
+        if step.endswith("recover"):
+            lose_sink_disks(cluster)
+        if step == "replace":
+            readers.read_results()
+            readers.replace_consumers()
+        if step == "send":
+            # The backup has the first of these streams, and lacks the second.
+            for stream_name in ("open", "later"):
+                names.append(f"{stream_name}-{number}")
+                send_query(cluster, names[-1], stream_name)
+                wait_for_query(cluster, names[-1])
+            readers.read_results()
+            readers.check_queries(sorted(names))
+
+
+def test_reader_that_restarts_with_its_cursors_gets_no_result_again_after_a_recovery(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER)
+    path, cursors = generate_capture(tmp_path / "open", 1_000_000), {}
+
+    def read_sequences() -> set[int]:
+        results = eagerpipe.read_results(eagerpipe.Cluster(cluster.directory), cursors=cursors, on_missing=print)
+        return {result.sequence for result in results}
+
+    send_until_result_count(cluster, path, 3)
+    earlier_sequences = read_sequences()
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")))
+    recover_from_loss_of_sink_disks(cluster)
+    cluster.run("send", *CHUNK_OPTIONS, path)
+    cluster.read_results(1)
+    assert not earlier_sequences & read_sequences()
