@@ -13,7 +13,7 @@ covers once the sink has lost them, so the map of cursors now holds the position
 call for the positions was rejected, because existing programs would not make it. A checksum ties them to the index, so that a
 caller who lowers an index gets the results again.
 
-**Cost.** About six more entries per open stream, and for the last ended stream of each partition. A program that takes every key
+**Cost.** About seven more entries per open stream, and for the last ended stream of each partition. A program that takes every key
 for a partition must change.
 
 **Tests.** `test_running_readers_neither_repeat_nor_fail_after_a_recovery`, `test_reader_that_restarts_with_its_cursors_*`, `CursorMap`.

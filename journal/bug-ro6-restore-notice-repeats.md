@@ -9,7 +9,4 @@
 **Fix.** A partition logs the last 16 start indexes that it has given to readers. Logging every start was rejected: it costs an
 entry in each of 4,096 partitions, although hardly any start is a restore.
 
-The same check hid a restore from a tenant's reader once another tenant's later results were deleted. It now considers only the
-gaps that the reader is told of.
-
-**Tests.** `test_restore_is_reported_once`, `RestoreIsReportedOnceThroughLaterStarts`, `DeletionOfAnotherTenantHidesNoRestore`.
+**Tests.** `test_restore_is_reported_once`, `RestoreIsReportedOnceThroughLaterStarts`.

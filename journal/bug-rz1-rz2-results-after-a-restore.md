@@ -21,10 +21,10 @@ decides only at the reader's last result, which may never come again. One positi
 results when a later backup is restored after an earlier one. A new origin for each change of the primary would make the lists
 grow with every planned move.
 
-**Cost.** 8 bytes per chunk and result, in the logs and on the wire, and 20 per position in a destination.
+**Cost.** 8 bytes per chunk and result, in the logs and on the wire, and 28 per position in a destination.
 
 **Limits.** Input that a tap sends again is a new chunk, so it is delivered again, as after a recovery of ingress. Telling it from
-other input needs a hash of every earlier result. A reader keeps 32 origins of a stream and 8 ended streams of a partition; beyond
+other input needs a hash of every earlier result. A reader keeps 32 positions of a stream and 8 ended streams of a partition; beyond
 that it repeats, and never omits.
 
 **Tests.** `test_each_result_arrives_once_through_restores_and_recoveries` (both destinations and both libraries; all three cases

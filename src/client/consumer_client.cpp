@@ -1,6 +1,6 @@
 // A sink shard sends a partition's committed results without gaps, from a cursor that this client had reached. So a
-// result is new exactly if its index is above the cursor, whichever shard sent it, and even if that is no longer
-// primary.
+// result is new exactly if its index is above the cursor or in a skipped range, whichever shard sent it, and even if
+// that is no longer primary.
 #include "client/consumer_client.h"
 
 #include <algorithm>
@@ -155,6 +155,7 @@ ConsumerClient::ConsumerClient(EventLoop& loop, Transport& transport, MapView& m
       paused_commit_timer_(loop, [this] { repeat_unconfirmed_commits(); }),
       subscription_(map, [this] { assign_timer_.start_after(0s); }) {
   options_.subscription.accepts_missing_results = true;
+  options_.subscription.rereads_after_rollback = true;
   assign_timer_.start_after(0s);
 }
 
@@ -226,6 +227,7 @@ void ConsumerClient::select_partitions() {
   partitions_.resize(map.sink_partitions.size());
   for (size_t id = options_.reader_index; id < partitions_.size(); id += options_.reader_count) {
     partitions_[id].is_selected = !is_one_stream || id == stream_partition;
+    partitions_[id].is_start_unknown = filter.consumer_id != 0 && !filter.ignores_committed_cursors;
     lagging_partition_count_ += partitions_[id].is_selected ? 1 : 0;
   }
   for (const PartitionCursor& cursor : options_.start_cursors) {
@@ -236,6 +238,9 @@ void ConsumerClient::select_partitions() {
   }
   for (auto& [id, lines] : std::exchange(options_.unfinished_lines, {})) {
     partitions_.at(id).unfinished_lines = std::move(lines);
+  }
+  for (auto& [id, ranges] : std::exchange(options_.skipped_ranges, {})) {
+    partitions_.at(id).skipped_ranges = std::move(ranges);
   }
   if (lagging_partition_count_ == 0) {
     handler_.on_caught_up();
@@ -309,7 +314,7 @@ ConsumerClient::Partition& ConsumerClient::get_partition(PartitionId partition) 
 void ConsumerClient::deliver_result(ShardId shard, const ResultHeader& header, ByteView lines) {
   Partition& partition = get_partition(header.cursor.partition);
   partition.is_served |= partition.reader == shard;
-  if (header.cursor.index <= partition.delivered_index) {
+  if (partition.has_index(header.cursor.index)) {
     return;
   }
   if (header.is_partial || header.piece_index > 0) {
@@ -317,7 +322,7 @@ void ConsumerClient::deliver_result(ShardId shard, const ResultHeader& header, B
   } else {
     // A recovery may have lost the end of a line.
     partition.unfinished_lines.erase(header.stream_id);
-    advance_cursor(header.cursor);
+    advance_cursor(header.cursor, !partition.is_start_unknown);
     handler_.on_result(header, lines);
   }
 }
@@ -349,23 +354,24 @@ void ConsumerClient::deliver_piece(ResultHeader header, ByteView piece) {
   }
   header.byte_count = line_bytes;
   header.continues_line = false;
-  advance_cursor(header.cursor);
+  advance_cursor(header.cursor, !partitions_[header.cursor.partition].is_start_unknown);
   handler_.on_result(header, to_bytes(text.substr(0, line_bytes)));
 }
 
 void ConsumerClient::deliver_missing_results(const ResultsMissing& missing) {
-  if (missing.cursor.index <= get_partition(missing.cursor.partition).delivered_index) {
+  if (get_partition(missing.cursor.partition).has_index(missing.cursor.index)) {
     return;
   }
   if (missing.advances_cursor()) {
-    advance_cursor(missing.cursor);
+    advance_cursor(missing.cursor, missing.cause != ResultsMissing::Cause::kDeleted);
   }
   handler_.on_results_missing(missing);
 }
 
-void ConsumerClient::advance_cursor(const PartitionCursor& cursor) {
+void ConsumerClient::advance_cursor(const PartitionCursor& cursor, bool is_direct_successor) {
   Partition& partition = partitions_[cursor.partition];
-  partition.delivered_index = cursor.index;
+  record_read_index(partition.delivered_index, partition.skipped_ranges, cursor.index, is_direct_successor);
+  partition.is_start_unknown = false;
   if (!std::exchange(partition.has_advanced, true)) {
     advanced_partitions_.push_back(cursor.partition);
   }

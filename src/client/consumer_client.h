@@ -25,6 +25,8 @@ struct ConsumerOptions {
   std::vector<PartitionCursor> start_cursors;
   /// What get_unfinished_lines returned at those cursors.
   std::map<PartitionId, UnfinishedLines> unfinished_lines;
+  /// Likewise for get_skipped_ranges.
+  std::map<PartitionId, SkippedRanges> skipped_ranges;
 };
 
 /// A handler must not destroy its client.
@@ -59,6 +61,9 @@ class ConsumerClient {
   std::vector<PartitionCursor> take_advanced_cursors();
   /// What the client has received up to the partition's cursor, and has not delivered.
   const UnfinishedLines& get_unfinished_lines(PartitionId id) const { return partitions_.at(id).unfinished_lines; }
+  uint64_t get_cursor_index(PartitionId id) const { return partitions_.at(id).delivered_index; }
+  /// The indexes below that cursor which the client would still deliver.
+  const SkippedRanges& get_skipped_ranges(PartitionId id) const { return partitions_.at(id).skipped_ranges; }
   /// Lets the sink delete results up to `cursors`. The client repeats the request until the sink confirms it.
   void commit_cursors(const std::vector<PartitionCursor>& cursors);
   bool has_unconfirmed_commits() const;
@@ -87,6 +92,11 @@ class ConsumerClient {
     uint64_t requested_commit_index = 0;
     uint64_t confirmed_commit_index = 0;
     UnfinishedLines unfinished_lines;
+    SkippedRanges skipped_ranges;
+    /// The sink may start after the consumer's committed cursor, instead of `delivered_index`.
+    bool is_start_unknown = false;
+
+    bool has_index(uint64_t index) const { return is_index_read(delivered_index, skipped_ranges, index); }
   };
 
   void select_partitions();
@@ -98,7 +108,7 @@ class ConsumerClient {
   /// Delivers the whole lines of `piece`, after joining one that was cut.
   void deliver_piece(ResultHeader header, ByteView piece);
   void deliver_missing_results(const ResultsMissing& missing);
-  void advance_cursor(const PartitionCursor& cursor);
+  void advance_cursor(const PartitionCursor& cursor, bool is_direct_successor);
   void mark_caught_up(Partition& partition);
   void release_partition(Partition& partition);
   void drop_link(ShardId shard, std::string reason);

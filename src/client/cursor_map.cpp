@@ -12,16 +12,17 @@ constexpr uint32_t kKeyStep = 1U << 16;
 constexpr size_t kWordBytes = 6;
 /// Per partition. Callers store the whole map often, so it also has only the stream that ended last.
 constexpr size_t kMaxPositionCount = 64;
+constexpr size_t kMaxRangeCount = 4;
 
 struct StoredPosition : ReadPosition {
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(stream_id, origin_id, sequence, byte_count, is_ended);
+    archive(stream_id, origin_id, first_sequence, sequence, byte_count, is_ended);
   }
 };
 
-uint32_t compute_checksum(uint64_t index, const std::vector<StoredPosition>& positions) {
-  const Bytes bytes = encode(index, positions);
+uint32_t compute_checksum(uint64_t index, const std::vector<StoredPosition>& positions, const SkippedRanges& ranges) {
+  const Bytes bytes = encode(index, positions, ranges);
   return crc32_gzip_refl(0, bytes.data(), bytes.size());
 }
 
@@ -38,7 +39,12 @@ void store_progress(PartitionId partition, const PartitionProgress& progress, Cu
     }
   }
   std::ranges::reverse(positions);
-  Bytes bytes = positions.empty() ? Bytes() : encode(compute_checksum(progress.index, positions), positions);
+  const SkippedRanges& all_ranges = progress.skipped_ranges;
+  const SkippedRanges ranges(all_ranges.end() - static_cast<ptrdiff_t>(std::min(all_ranges.size(), kMaxRangeCount)),
+                             all_ranges.end());
+  Bytes bytes = positions.empty() && ranges.empty()
+                    ? Bytes()
+                    : encode(compute_checksum(progress.index, positions, ranges), positions, ranges);
   const size_t byte_count = bytes.size();
   bytes.resize(byte_count + sizeof(uint64_t));
   cursors[partition] = progress.index;
@@ -59,12 +65,14 @@ PartitionProgress load_progress(PartitionId partition, const CursorMap& cursors)
   }
   uint32_t checksum = 0;
   std::vector<StoredPosition> positions;
+  SkippedRanges ranges;
   try {
-    ByteReader{bytes}(checksum, positions);
+    ByteReader{bytes}(checksum, positions, ranges);
   } catch (const FormatError&) {
     return progress;
   }
-  if (checksum == compute_checksum(progress.index, positions)) {
+  if (checksum == compute_checksum(progress.index, positions, ranges)) {
+    progress.skipped_ranges = std::move(ranges);
     progress.streams.assign(positions.begin(), positions.end());
   }
   return progress;

@@ -11,8 +11,8 @@ namespace {
 /// Ingress hears of a stream's end within milliseconds, and replays nothing of it afterwards. So only the streams that
 /// ended last can come again, and a count bounds the state without a clock.
 constexpr size_t kMaxEndedStreamCount = 8;
-/// Per stream. It gets a new origin when its ingress primary restarts, or moves to a node that it has not had.
-constexpr ptrdiff_t kMaxOriginCount = 32;
+/// Per stream. It gets another position after a loss, and when another process becomes its ingress primary.
+constexpr ptrdiff_t kMaxPositionCount = 32;
 
 void end_stream(std::vector<ReadPosition>& positions, uint64_t stream_id) {
   for (ReadPosition& position :
@@ -44,20 +44,27 @@ size_t PartitionProgress::add_result(const ResultHeader& header, size_t byte_cou
   if (header.stream_id == 0) {
     return 0;
   }
-  const auto known = std::ranges::find_if(streams, [&](const auto& position) { return position.is_of(header); });
-  if (known == streams.end()) {
-    if (std::ranges::count(streams, header.stream_id, &ReadPosition::stream_id) >= kMaxOriginCount) {
+  if (has_result(header)) {
+    return byte_count;
+  }
+  const auto is_next = [&](const ReadPosition& position) {
+    return position.is_of(header) && position.sequence == header.sequence;
+  };
+  const auto known = std::ranges::max_element(
+      streams, {}, [&](const auto& position) { return std::pair(is_next(position), position.byte_count); });
+  if (known != streams.end() && is_next(*known)) {
+    std::rotate(known, known + 1, streams.end());
+  } else {
+    if (std::ranges::count(streams, header.stream_id, &ReadPosition::stream_id) >= kMaxPositionCount) {
       streams.erase(std::ranges::find(streams, header.stream_id, &ReadPosition::stream_id));
     }
-    streams.push_back(
-        {.stream_id = header.stream_id, .origin_id = header.origin_id, .stream_hash = hash_stream(header.stream)});
-  } else if (header.sequence < known->sequence) {
-    return byte_count;
-  } else {
-    std::rotate(known, known + 1, streams.end());
+    streams.push_back({.stream_id = header.stream_id,
+                       .origin_id = header.origin_id,
+                       .first_sequence = header.sequence,
+                       .stream_hash = hash_stream(header.stream)});
   }
   ReadPosition& position = streams.back();
-  const uint64_t stored_bytes = header.sequence == position.sequence ? position.byte_count : 0;
+  const uint64_t stored_bytes = position.byte_count;
   const uint64_t end_offset = header.result_offset + byte_count;
   position.sequence = header.sequence + (header.is_partial ? 0 : 1);
   position.byte_count = header.is_partial ? std::max(stored_bytes, end_offset) : 0;
@@ -69,8 +76,9 @@ size_t PartitionProgress::add_result(const ResultHeader& header, size_t byte_cou
 }
 
 bool PartitionProgress::has_result(const ResultHeader& header) const {
-  return std::ranges::any_of(
-      streams, [&](const auto& position) { return position.is_of(header) && header.sequence < position.sequence; });
+  return std::ranges::any_of(streams, [&](const auto& position) {
+    return position.is_of(header) && position.first_sequence <= header.sequence && header.sequence < position.sequence;
+  });
 }
 
 uint64_t PartitionProgress::get_next_sequence(uint64_t stream_id) const {

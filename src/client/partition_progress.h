@@ -6,18 +6,20 @@
 
 #include <cereal/types/map.hpp>
 
+#include "client/skipped_indexes.h"
 #include "protocol/consumer_messages.h"
 
 namespace eagerpipe {
 
-/// Of the results of a stream that have one origin, the reader has those before `sequence`, and `byte_count` bytes of
-/// that one.
+/// Of the results of a stream that have one origin, the reader has those from `first_sequence` and before
+/// `sequence`, and `byte_count` bytes of that one.
 struct ReadPosition {
   uint64_t stream_id = 0;
   uint64_t sequence = 0;
   uint64_t byte_count = 0;
   bool is_ended = false;
   uint64_t origin_id = 0;
+  uint64_t first_sequence = 0;
   /// Of the tenant, name and generation; 0 if unknown.
   uint64_t stream_hash = 0;
   /// For `export`: how many other results have had the line keys of one of these, at most.
@@ -38,7 +40,8 @@ struct ReadPosition {
 template <class Archive>
 void serialize_position_extensions(Archive& archive, std::vector<ReadPosition>& positions) {
   for (ReadPosition& position : positions) {
-    serialize_appended(archive, position.origin_id, position.stream_hash, position.key_reuse_count);
+    serialize_appended(archive, position.origin_id, position.first_sequence, position.stream_hash,
+                       position.key_reuse_count);
   }
 }
 
@@ -67,7 +70,9 @@ struct PartitionProgress {
   /// No loss makes a position wrong, because a chunk that is accepted afterwards has another origin (I15).
   std::vector<ReadPosition> streams;
   UnfinishedLines unfinished_lines;
+  SkippedRanges skipped_ranges;
 
+  bool has_index(uint64_t other_index) const { return is_index_read(index, skipped_ranges, other_index); }
   /// Records a result or a piece of `byte_count` bytes. Returns how many of its leading bytes the reader has.
   size_t add_result(const ResultHeader& header, size_t byte_count);
   /// Whether the reader has the whole result that `header` is of.

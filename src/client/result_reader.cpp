@@ -8,6 +8,20 @@
 #include "base/diagnostics.h"
 
 namespace eagerpipe {
+namespace {
+
+ConsumerOptions add_start(ConsumerOptions options, const ProgressMap& progress) {
+  for (const auto& [partition, partition_progress] : progress) {
+    options.start_cursors.push_back({partition, partition_progress.index});
+    if (partition % options.reader_count == options.reader_index) {
+      options.unfinished_lines[partition] = partition_progress.unfinished_lines;
+      options.skipped_ranges[partition] = partition_progress.skipped_ranges;
+    }
+  }
+  return options;
+}
+
+}  // namespace
 
 CredentialKind get_reader_kind(const ClientConfig& config, const std::string& tenant) {
   const bool needs_admin =
@@ -36,13 +50,16 @@ std::string describe_missing_results(const ResultsMissing& missing) {
 }
 
 ResultReader::ResultReader(ClusterConnection& connection, ConsumerOptions options, Duration timeout,
-                           ResultHandler handle_result, MissingResultsHandler handle_missing_results)
+                           ResultHandler handle_result, MissingResultsHandler handle_missing_results,
+                           ProgressMap progress)
     : connection_(connection),
       handle_result_(std::move(handle_result)),
       handle_missing_results_(std::move(handle_missing_results)),
-      client_(connection.get_loop(), connection.get_transport(), connection.get_map(), std::move(options), *this),
+      client_(connection.get_loop(), connection.get_transport(), connection.get_map(),
+              add_start(std::move(options), progress), *this),
       stall_monitor_(connection, timeout),
-      progress_timer_(connection.get_loop(), [this] { check_progress(); }) {
+      progress_timer_(connection.get_loop(), [this] { check_progress(); }),
+      progress_(std::move(progress)) {
   progress_timer_.start_periodic(100ms);
 }
 

@@ -25,9 +25,10 @@ class ResultReader final : private ConsumerHandler {
   using MissingResultsHandler = std::function<void(const ResultsMissing& missing)>;
 
   /// With a `timeout` of 0 it waits for unavailable partitions without limit. Without `handle_missing_results`, it
-  /// calls print_missing_results. No handler is called after one has thrown.
+  /// calls print_missing_results. No handler is called after one has thrown. It continues an earlier reader's
+  /// `progress`.
   ResultReader(ClusterConnection& connection, ConsumerOptions options, Duration timeout, ResultHandler handle_result,
-               MissingResultsHandler handle_missing_results = nullptr);
+               MissingResultsHandler handle_missing_results = nullptr, ProgressMap progress = {});
 
   /// Reads until `poll`, which is called after each batch of results and ten times a second, returns true. Throws what
   /// a callback throws, and Error.

@@ -42,6 +42,14 @@ std::vector<PartitionCursor> list_cursors(const Consumer::Cursors& cursors, cons
   return list;
 }
 
+ProgressMap load_partitions(const Consumer::Cursors& cursors, const ClusterMap& map) {
+  ProgressMap progress;
+  for (const PartitionCursor& cursor : list_cursors(cursors, map)) {
+    progress[cursor.partition] = load_progress(cursor.partition, cursors);
+  }
+  return progress;
+}
+
 }  // namespace
 
 class Consumer::Implementation {
@@ -52,12 +60,11 @@ class Consumer::Implementation {
         cursors_(cursors),
         uncommitted_cursors_(std::move(cursors)),
         connection_(std::move(connection)),
+        returned_progress_(load_partitions(cursors_, connection_->wait_for_map())),
         reader_(
-            *connection_,
-            {.subscription = subscription, .start_cursors = list_cursors(cursors_, connection_->wait_for_map())},
-            timeout, [this](const ResultHeader& header, std::optional<ByteView> lines) { add_result(header, lines); },
-            [this](const ResultsMissing& missing) { add_missing_results(missing); }),
-        returned_progress_(load_positions()),
+            *connection_, {.subscription = subscription}, timeout,
+            [this](const ResultHeader& header, std::optional<ByteView> lines) { add_result(header, lines); },
+            [this](const ResultsMissing& missing) { add_missing_results(missing); }, returned_progress_),
         background_loop_(*connection_, [this] { reader_.get_client().set_paused(!queue_.empty()); }) {}
 
   std::optional<ChunkResult> read_result(Duration max_wait) {
@@ -70,7 +77,7 @@ class Consumer::Implementation {
     bool has_run = false;
     reader_.run_until([&] {
       for (; !queue_.empty() && !queue_.front().result; queue_.pop_front()) {
-        advance_cursor(queue_.front().header.cursor);
+        advance_cursor(queue_.front());
       }
       return !queue_.empty() || (std::exchange(has_run, true) && reader_.is_caught_up() && loop.get_time() >= deadline);
     });
@@ -81,7 +88,7 @@ class Consumer::Implementation {
     QueuedItem item = std::move(queue_.front());
     queue_.pop_front();
     returned_progress_[item.header.cursor.partition].add_result(item.header, item.result->lines.size());
-    advance_cursor(item.header.cursor);
+    advance_cursor(item);
     is_result_partial_ = item.header.is_partial;
     return std::move(item.result);
   }
@@ -112,26 +119,29 @@ class Consumer::Implementation {
  private:
   struct QueuedItem {
     ResultHeader header;
+    /// Those of the partition after this item.
+    uint64_t cursor_index = 0;
+    SkippedRanges skipped_ranges;
     /// Nothing if the cursor only passes missing or repeated results.
     std::optional<ChunkResult> result;
   };
 
-  /// Passes the positions in the given cursors to the reader, and returns them.
-  ProgressMap load_positions() {
-    for (const PartitionCursor& cursor : list_cursors(cursors_, connection_->get_map().get())) {
-      reader_.get_progress()[cursor.partition] = load_progress(cursor.partition, cursors_);
-    }
-    return reader_.get_progress();
+  void advance_cursor(const QueuedItem& item) {
+    const PartitionId partition = item.header.cursor.partition;
+    PartitionProgress& progress = returned_progress_[partition];
+    progress.index = uncommitted_cursors_[partition] = item.cursor_index;
+    progress.skipped_ranges = item.skipped_ranges;
+    store_progress(partition, progress, cursors_);
   }
 
-  void advance_cursor(const PartitionCursor& cursor) {
-    PartitionProgress& progress = returned_progress_[cursor.partition];
-    progress.index = uncommitted_cursors_[cursor.partition] = cursor.index;
-    store_progress(cursor.partition, progress, cursors_);
+  void queue_item(const ResultHeader& header) {
+    const ConsumerClient& client = reader_.get_client();
+    const PartitionId partition = header.cursor.partition;
+    queue_.push_back({header, client.get_cursor_index(partition), client.get_skipped_ranges(partition)});
   }
 
   void add_result(const ResultHeader& header, std::optional<ByteView> lines) {
-    queue_.push_back({header});
+    queue_item(header);
     if (lines) {
       queue_.back().result = {header.stream, header.sequence, header.is_last, std::string(to_text(*lines))};
     }
@@ -144,7 +154,7 @@ class Consumer::Implementation {
       missing_results_.pop_front();
     }
     if (missing.advances_cursor()) {
-      queue_.push_back({{.cursor = missing.cursor}});
+      queue_item({.cursor = missing.cursor});
     }
   }
 
@@ -156,9 +166,9 @@ class Consumer::Implementation {
   /// What one iteration of the loop has received. The loop reads no more until this is empty.
   std::deque<QueuedItem> queue_;
   std::unique_ptr<ClusterConnection> connection_;
-  ResultReader reader_;
   /// The reader's own is ahead by the queue.
   ProgressMap returned_progress_;
+  ResultReader reader_;
   BackgroundLoop background_loop_;
 };
 

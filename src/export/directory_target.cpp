@@ -44,6 +44,7 @@ struct State {
   std::optional<ExportSource> source;
   // Format version 2 ends here.
   std::map<PartitionId, UnfinishedLines> unfinished_lines;
+  std::map<PartitionId, SkippedRanges> skipped_ranges;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -53,6 +54,7 @@ struct State {
     for (auto& [partition, positions] : stream_positions) {
       serialize_position_extensions(archive, positions);
     }
+    serialize_appended(archive, skipped_ranges);
   }
 };
 
@@ -137,7 +139,7 @@ class DirectoryTarget final : public ExportTarget {
     initial_state_.source = state_.source;
     for (const auto& [partition, index] : state_.cursors) {
       initial_state_.partitions[partition] = {index, state_.stream_positions[partition],
-                                              state_.unfinished_lines[partition]};
+                                              state_.unfinished_lines[partition], state_.skipped_ranges[partition]};
     }
   }
 
@@ -237,6 +239,7 @@ class DirectoryTarget final : public ExportTarget {
       state_.cursors[partition] = progress.index;
       state_.stream_positions[partition] = progress.streams;
       state_.unfinished_lines[partition] = progress.unfinished_lines;
+      state_.skipped_ranges[partition] = progress.skipped_ranges;
     }
     if (file) {
       state_.open_batches[file->get_path().filename()] = file->get_size();

@@ -76,16 +76,10 @@ class MissingResultsPolicy {
   std::atomic<bool> has_reported_recovery_ = false;
 };
 
-ConsumerOptions make_consumer_options(const ExportOptions& options, size_t job_index, const ProgressMap& progress) {
+ConsumerOptions make_consumer_options(const ExportOptions& options, size_t job_index) {
   ConsumerOptions consumer{options.subscription, job_index, options.job_count};
   // Only the destination knows what it has: it may be new, or restored from a backup.
   consumer.subscription.ignores_committed_cursors = true;
-  for (const auto& [partition, partition_progress] : progress) {
-    consumer.start_cursors.push_back({partition, partition_progress.index});
-    if (partition % options.job_count == job_index) {
-      consumer.unfinished_lines[partition] = partition_progress.unfinished_lines;
-    }
-  }
   return consumer;
 }
 
@@ -98,8 +92,7 @@ class ExportJob {
         writer_(target.create_writer({job_index, options.job_count})),
         connection_(config, options.credential_kind, options.timeout),
         reader_(
-            connection_, make_consumer_options(options, job_index, target.get_initial_state().partitions),
-            is_once_ ? options.timeout : 0s,
+            connection_, make_consumer_options(options, job_index), is_once_ ? options.timeout : 0s,
             [this, &predecessors](const ResultHeader& header, std::optional<ByteView> lines) {
               add_result(header, lines && !predecessors.has_exported(header) ? *lines : ByteView(), predecessors);
             },
@@ -108,9 +101,9 @@ class ExportJob {
                 policy.handle(missing, predecessors);
               }
               schedule_commit(kMaxCommitDelay);
-            }) {
+            },
+            target.get_initial_state().partitions) {
     connection_.get_map().update(options.initial_map);
-    reader_.get_progress() = target.get_initial_state().partitions;
   }
 
   void run(const std::atomic<bool>& is_stopping, std::atomic<uint64_t>& progress_count) {
@@ -175,7 +168,8 @@ class ExportJob {
     ProgressMap changes;
     for (const PartitionCursor& cursor : cursors) {
       changes[cursor.partition] = {cursor.index, reader_.get_progress()[cursor.partition].streams,
-                                   reader_.get_client().get_unfinished_lines(cursor.partition)};
+                                   reader_.get_client().get_unfinished_lines(cursor.partition),
+                                   reader_.get_client().get_skipped_ranges(cursor.partition)};
     }
     writer_->commit(changes, end);
     reader_.get_client().commit_cursors(cursors);

@@ -16,8 +16,9 @@ constexpr uint64_t kStepCount = INT32_MAX / kEventIndexStep;
 
 uint64_t reserve_event_index_offset(const ResultHeader& header, PartitionProgress& progress,
                                     std::vector<const PartitionProgress*> predecessors) {
-  const auto own = std::ranges::find_if(progress.streams, [&](const auto& position) { return position.is_of(header); });
-  if (own == progress.streams.end()) {
+  const auto own = std::ranges::find_if(progress.streams.rbegin(), progress.streams.rend(),
+                                        [&](const auto& position) { return position.is_of(header); });
+  if (own == progress.streams.rend()) {
     return 0;
   }
   // The sink itself numbers a result that follows the pieces of another, as after `stream abort`.
@@ -30,7 +31,7 @@ uint64_t reserve_event_index_offset(const ResultHeader& header, PartitionProgres
           other.stream_id == own->stream_id || (other.stream_hash != 0 && other.stream_hash == own->stream_hash);
       const bool has_sequence = other.sequence > header.sequence ||
                                 (other.sequence == header.sequence && other.byte_count > 0 && can_overlap_pieces);
-      if (is_same_generation && has_sequence && !other.is_of(header)) {
+      if (is_same_generation && other.first_sequence <= header.sequence && has_sequence && !other.is_of(header)) {
         reuse_count = std::max(reuse_count, other.key_reuse_count + 1);
       }
     }

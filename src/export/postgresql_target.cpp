@@ -20,15 +20,13 @@ constexpr BatchLimits kTransactionLimits{16U << 20, 500ms};
 constexpr size_t kCopyBufferBytes = 128U << 10;
 
 /// The column `stream_positions`.
-struct StoredPositions {
-  std::vector<ReadPosition> streams;
-  UnfinishedLines unfinished_lines;
-
+struct StoredPositions : PartitionProgress {
   template <class Archive>
   void serialize(Archive& archive) {
     archive(streams);
     serialize_appended(archive, unfinished_lines);
     serialize_position_extensions(archive, streams);
+    serialize_appended(archive, skipped_ranges);
   }
 };
 
@@ -173,7 +171,7 @@ class PostgresqlTarget final : public ExportTarget {
         partitions.push_back(partition);
         indexes.push_back(progress.index);
         record_index(partition, progress.index);
-        const Bytes bytes = encode(StoredPositions{progress.streams, progress.unfinished_lines});
+        const Bytes bytes = encode(StoredPositions{progress});
         positions.push_back(absl::BytesToHexString(std::string(to_text(bytes))));
       }
       const char* const statement =
@@ -204,13 +202,11 @@ class PostgresqlTarget final : public ExportTarget {
         {cluster_id_.c_str(), consumer_name_.c_str()});
     for (int row = 0; row < PQntuples(rows.get()); ++row) {
       PartitionProgress& progress = initial_state_.partitions[std::stoul(PQgetvalue(rows.get(), row, 0))];
-      progress.index = std::stoull(PQgetvalue(rows.get(), row, 1));
       if (PQgetisnull(rows.get(), row, 2) == 0) {
         const std::string bytes = absl::HexStringToBytes(PQgetvalue(rows.get(), row, 2));
-        auto positions = decode<StoredPositions>(to_bytes(bytes));
-        progress.streams = std::move(positions.streams);
-        progress.unfinished_lines = std::move(positions.unfinished_lines);
+        progress = decode<StoredPositions>(to_bytes(bytes));
       }
+      progress.index = std::stoull(PQgetvalue(rows.get(), row, 1));
     }
   }
 

@@ -72,13 +72,13 @@ bool Predecessors::includes_tenant(const std::string& tenant) const {
 
 bool Predecessors::has_exported(const std::string& tenant, const PartitionCursor& cursor) const {
   return std::ranges::any_of(list_progress(tenant, cursor.partition),
-                             [&](const PartitionProgress* progress) { return cursor.index <= progress->index; });
+                             [&](const PartitionProgress* progress) { return progress->has_index(cursor.index); });
 }
 
 bool Predecessors::has_exported(const ResultHeader& header) const {
   return std::ranges::any_of(list_progress(header.stream.tenant, header.cursor.partition),
                              [&](const PartitionProgress* progress) {
-                               return header.cursor.index <= progress->index || progress->has_result(header);
+                               return progress->has_index(header.cursor.index) || progress->has_result(header);
                              });
 }
 

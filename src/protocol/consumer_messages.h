@@ -38,12 +38,16 @@ struct Subscribe {
   bool ignores_committed_cursors = false;
   /// The client knows ResultsMissing. ConsumerClient sets this.
   bool accepts_missing_results = false;
+  /// After a cursor that is from other disks, the client gets the earlier results too, and discards those that it has.
+  /// ConsumerClient sets this.
+  bool rereads_after_rollback = false;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(consumer_id, tenant, stream_name);
     serialize_appended(archive, ignores_committed_cursors);
     serialize_appended(archive, accepts_missing_results);
+    serialize_appended(archive, rereads_after_rollback);
   }
 };
 

@@ -73,6 +73,7 @@ void ResultPartition::load_entry(const EntryView& entry) {
   if (entry.metadata.empty()) {
     if (kind == Kind::kTrim) {
       trims_.try_emplace(entry.key, TrimEntry{.last_index = entry.index});
+      old_trim_index_ = std::max(old_trim_index_, entry.index);
     }
   } else if (kind == Kind::kStream) {
     const auto state = decode<StreamEntry>(entry.metadata);
@@ -403,24 +404,21 @@ std::optional<ResultsMissing> ResultPartition::find_next_gap(const std::string& 
 }
 
 bool ResultPartition::is_rolled_back(const std::string& tenant, EntryIndex index) const {
-  if (index == 0 || index >= get_start_index(&PartitionInfo::index_offset) || find_next_gap(tenant, index)) {
+  if (index <= old_trim_index_ || index >= get_start_index(&PartitionInfo::index_offset)) {
     return false;
   }
-  // Any other cursor is that of a retained result, of the last deleted one or of a notice. A trim of version 0.1.0 does
-  // not show which results were deleted.
+  // Any other cursor is that of a retained result, of a notice or of a deleted result.
   const ResultRecord* next = find_next_result(tenant, index - 1);
   return (next == nullptr || next->index > index + 1) && index != recovery_index_ && index != ingress_recovery_index_ &&
          std::ranges::count(notice_cursors_, index) == 0 && std::ranges::none_of(trims_, [&](const auto& trim) {
-           return trim.second.last_index == index || trim.second.tenant.empty();
+           return index <= trim.second.last_index && (tenant.empty() || tenant == trim.second.tenant);
          });
 }
 
 ResultsMissing ResultPartition::report_rollback(const std::string& tenant, EntryIndex index) {
   const EntryIndex start_index = get_start_index(&PartitionInfo::index_offset);
   const ResultRecord* next = find_next_result(tenant, index);
-  const std::optional<ResultsMissing> gap = find_next_gap(tenant, index);
-  const EntryIndex cursor =
-      std::min({start_index, next == nullptr ? UINT64_MAX : next->index - 1, gap ? gap->cursor.index - 1 : UINT64_MAX});
+  const EntryIndex cursor = next == nullptr ? start_index : std::min(start_index, next->index - 1);
   if (cursor == start_index && std::ranges::count(notice_cursors_, cursor) == 0) {
     // If the log cannot take the entry, the notice can come again after the next start.
     std::vector<EntryIndex> cursors = notice_cursors_;

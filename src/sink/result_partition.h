@@ -139,10 +139,11 @@ class ResultPartition : public WaitListHook<> {
   const ResultRecord* find_next_result(const std::string& tenant, EntryIndex index) const;
   /// The deletion or recovery with the lowest cursor after `index`.
   std::optional<ResultsMissing> find_next_gap(const std::string& tenant, EntryIndex index) const;
-  /// Whether `index` is one that the partition has skipped at a start from its disks, and no gap follows it. A reader
-  /// with that cursor has had results that those disks lack, as after a restore from a backup.
+  /// Whether `index` is one that the partition has skipped at a start from its disks. A reader with that cursor has had
+  /// results that those disks lack, as after a restore from a backup, and may lack some with lower indexes.
   bool is_rolled_back(const std::string& tenant, EntryIndex index) const;
-  /// Returns the notice for such an index. Its cursor passes no result of `tenant`, and is not rolled back.
+  /// Returns the notice for such an index that no gap follows. Its cursor passes no result of `tenant`, and is not
+  /// rolled back.
   ResultsMissing report_rollback(const std::string& tenant, EntryIndex index);
   /// The lost results of `result`'s stream that directly precede it.
   std::optional<ResultsMissing> find_lost_results(const ResultRecord& result) const;
@@ -228,6 +229,8 @@ class ResultPartition : public WaitListHook<> {
   /// The newest trim of each tenant, by its tenant key.
   std::map<uint64_t, TrimEntry> trims_;
   TrimBlocks trim_blocks_;
+  /// The index of the newest trim of version 0.1.0, which may have deleted any earlier result.
+  EntryIndex old_trim_index_ = 0;
   /// The highest index of a trim or recovery. A reader from there on misses nothing.
   EntryIndex last_gap_index_ = 0;
   /// By the index of a result that follows lost ones, the first lost sequence.

@@ -152,9 +152,12 @@ void Subscription::start_reading(const PartitionCursor& cursor) {
   Reader& reader = readers_[cursor.partition];
   const EntryIndex committed_index =
       request_.ignores_committed_cursors ? 0 : partition->get_cursor(request_.consumer_id);
-  if (const EntryIndex index = std::max(cursor.index, committed_index); index > reader.position) {
-    reader.position = index;
-    reader.is_rolled_back = request_.accepts_missing_results && partition->is_rolled_back(request_.tenant, index);
+  if (const EntryIndex index = std::max(cursor.index, committed_index);
+      index > std::max(reader.position, reader.rolled_back_index)) {
+    const bool is_rolled_back = request_.accepts_missing_results && partition->is_rolled_back(request_.tenant, index);
+    reader.rolled_back_index = is_rolled_back ? index : 0;
+    reader.position =
+        is_rolled_back && request_.rereads_after_rollback ? std::max(reader.position, committed_index) : index;
   }
   reader.catch_up_index = partition->get_committed_index();
   queue_reader(cursor.partition, reader);
@@ -183,7 +186,9 @@ void Subscription::commit_cursor(const PartitionCursor& cursor) {
   const ResultPartition* partition = find_partition(cursor);
   if (partition == nullptr) {
     unavailable_partitions_.insert(cursor.partition);
-  } else if (cursor.index <= partition->get_cursor(request_.consumer_id)) {
+  } else if (cursor.index <= partition->get_cursor(request_.consumer_id) ||
+             // Such a cursor must not release results that its reader has yet to get. A notice replaces it.
+             partition->is_rolled_back(request_.tenant, cursor.index)) {
     committed_cursors_.cursors.push_back(cursor);
   } else if (PendingCursor& pending = pending_cursors_[cursor.partition]; cursor.index > pending.index) {
     pending = {.index = cursor.index};
@@ -403,12 +408,16 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
   advance_time_ = sink_.get_context().loop.get_time();
   const ResultRecord* result = partition.find_next_result(request_.tenant, reader.position);
   std::optional<ResultsMissing> missing;
-  if (std::exchange(reader.is_rolled_back, false)) {
-    missing = partition.report_rollback(request_.tenant, reader.position);
-  } else if (request_.accepts_missing_results) {
+  if (request_.accepts_missing_results) {
     missing = partition.find_next_gap(request_.tenant, reader.position);
   }
   const EntryIndex result_index = result == nullptr ? UINT64_MAX : result->index;
+  if (reader.rolled_back_index != 0 && !missing && result_index > reader.rolled_back_index) {
+    // If the reader has passed that index, a gap has told it.
+    if (const EntryIndex index = std::exchange(reader.rolled_back_index, 0); index >= reader.position) {
+      missing = partition.report_rollback(request_.tenant, index);
+    }
+  }
   const EntryIndex index = std::min(result_index, missing ? missing->cursor.index : UINT64_MAX);
   if (reader.catch_up_index && index > *reader.catch_up_index) {
     reader.catch_up_index.reset();

@@ -48,8 +48,8 @@ class Subscription final : LinkHandler, SenderHandler {
     /// The committed index when reading began, until the reader has passed it.
     std::optional<EntryIndex> catch_up_index;
     bool is_queued = false;
-    /// `position` is a cursor of results that the partition no longer has, and the consumer has not been told.
-    bool is_rolled_back = false;
+    /// Unless it is 0, the consumer's cursor, which is of results that the partition lacks. It has not been told.
+    EntryIndex rolled_back_index = 0;
   };
 
   /// A result that is being read. Those behind the first are read ahead, and wait in `bytes`.

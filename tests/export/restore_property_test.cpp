@@ -1,5 +1,6 @@
 // A model of one partition goes through seeded restores, recoveries and restarts, while its destination changes its
-// consumer. The destination must get each result that it is sent exactly once, under a line key of its own.
+// consumer. The destination must get each result that the sink has at any export exactly once, under a line key of its
+// own.
 #include <random>
 #include <set>
 
@@ -47,7 +48,7 @@ class Model {
       stream.chunks.push_back({origin_id_, ++last_id_});
     } else if (choice < 65 && stream.result_count < stream.chunks.size()) {
       const ModelChunk& chunk = stream.chunks[stream.result_count];
-      disks_.results.push_back({{.cursor = {0, ++last_id_},
+      disks_.results.push_back({{.cursor = {0, ++last_index_},
                                  .stream = {"acme", name},
                                  .sequence = stream.result_count++,
                                  .stream_id = stream.id,
@@ -57,10 +58,10 @@ class Model {
       export_results();
     } else if (choice < 89) {
       backups_.push_back(disks_);
-    } else if (choice < 93 && !backups_.empty()) {
+    } else if (choice < 93 && !backups_.empty() && start_from_disks()) {
       disks_ = backups_[random_() % backups_.size()];
       origin_id_ = ++last_id_;
-    } else if (choice < 96) {
+    } else if (choice < 96 && start_from_disks()) {
       lose_results();
     } else if (choice < 98) {
       origin_id_ = ++last_id_;
@@ -70,6 +71,12 @@ class Model {
   }
 
  private:
+  /// A destination remembers the indexes that 7 starts have skipped, besides those before the first.
+  bool start_from_disks() {
+    last_index_ += start_count_ < 7 ? 1'000'000 : 0;
+    return start_count_++ < 7;
+  }
+
   /// Ingress computes them again from a checkpoint.
   void lose_results() {
     disks_.results.clear();
@@ -85,35 +92,34 @@ class Model {
       predecessors.push_back(&consumers_[index]);
     }
     for (const auto& [header, content] : disks_.results) {
-      if (header.cursor.index <= progress.index) {
+      if (progress.has_index(header.cursor.index)) {
+        ASSERT_TRUE(contents_.contains(content)) << "content " << content;
         continue;
       }
-      const bool is_known =
-          std::ranges::any_of(consumers_, [&](const auto& other) { return other.has_result(header); });
-      // A reader that has passed a lost result, and was told so, need not get it later.
-      const auto furthest = furthest_sequences_.find({header.stream_id, header.origin_id});
-      const bool is_passed = furthest != furthest_sequences_.end() && furthest->second > header.sequence;
-      ASSERT_EQ(is_known, contents_.contains(content) || is_passed) << "content " << content;
+      const bool is_known = std::ranges::any_of(consumers_, [&](const auto& other) {
+        return other.has_index(header.cursor.index) || other.has_result(header);
+      });
+      ASSERT_EQ(is_known, contents_.contains(content)) << "content " << content;
       progress.add_result(header, 1);
-      progress.index = header.cursor.index;
+      record_read_index(progress.index, progress.skipped_ranges, header.cursor.index, true);
       if (!is_known) {
         const uint64_t offset = reserve_event_index_offset(header, progress, predecessors);
         ASSERT_TRUE(offset == 0 || !backups_.empty());
         ASSERT_TRUE(keys_.emplace(header.stream.name, header.sequence, offset).second) << "content " << content;
         contents_.insert(content);
-        furthest_sequences_[{header.stream_id, header.origin_id}] = header.sequence;
       }
     }
   }
 
   std::mt19937_64 random_;
   uint64_t last_id_ = 0;
+  uint64_t last_index_ = 1'000'000;
+  int start_count_ = 0;
   uint64_t origin_id_ = 0;
   ModelDisks disks_;
   std::vector<ModelDisks> backups_;
   std::vector<PartitionProgress> consumers_{1};
   std::set<uint64_t> contents_;
-  std::map<std::pair<uint64_t, uint64_t>, uint64_t> furthest_sequences_;
   std::set<std::tuple<std::string, uint64_t, uint64_t>> keys_;
 };
 

@@ -128,6 +128,35 @@ TEST_F(MissingResultsTest, RestoreIsReportedOnceThroughLaterStarts) {
   EXPECT_EQ(reader.headers.size(), 1);
 }
 
+TEST_F(MissingResultsTest, ReturnToLaterDisksDeliversTheirUnreadResults) {
+  store_results(0, 1);
+  const auto earlier_entries = log_.entries;
+  store_results(1, 2);
+  const PartitionCursor cursor = read_retained_results().headers.back().cursor;
+  store_results(2, 4);
+  const auto later_entries = log_.entries;
+  const auto restore_entries = [&](const auto& entries, EntryIndex index_offset) {
+    start_from_disks(index_offset);
+    log_.entries = entries;
+    reload_partition();
+  };
+  restore_entries(earlier_entries, 1'000'000);
+  ConsumerOptions options{.subscription = {kConsumerId, "acme", "", true}, .start_cursors = {cursor}};
+  const ConsumerClient& client = read_retained_results(options).client;
+  options.start_cursors[0].index = client.get_cursor_index(0);
+  options.skipped_ranges[0] = client.get_skipped_ranges(0);
+
+  restore_entries(later_entries, 2'000'000);
+  // This reader commits its cursor, and has not stored the results when the sink needs their space.
+  start_reader(options).client.set_paused(true);
+  delete_committed_results();
+  readers_.clear();
+  RecordingReader& reader = read_retained_results(options);
+  EXPECT_EQ(reader.texts["1"], "2\n3\n");
+  ASSERT_EQ(reader.missing_results.size(), 1);
+  EXPECT_EQ(reader.missing_results[0].cause, Cause::kRecovered);
+}
+
 TEST_F(MissingResultsTest, DeletionOfAnotherTenantHidesNoRestore) {
   start_from_disks(1000);
   store_results(0, 1);

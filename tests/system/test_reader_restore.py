@@ -55,6 +55,12 @@ def send_query(cluster: Cluster, query_name: str, stream_name: str = "open") -> 
         tap.send_chunk(build_capture([query_name]))
 
 
+def create_backup(cluster: Cluster, backup_directory: Path) -> None:
+    cluster.down()
+    shutil.copytree(cluster.directory / "data", backup_directory)
+    cluster.up()
+
+
 def restore_backup(cluster: Cluster, backup_directory: Path) -> None:
     cluster.down()
     shutil.rmtree(cluster.directory / "data")
@@ -84,9 +90,7 @@ def test_each_result_arrives_once_through_restores_and_recoveries(start_cluster,
     # The backup has this chunk, and not its result.
     cluster.kill(*(node["name"] for node in cluster.get_nodes("classification")))
     send_query(cluster, "pending")
-    cluster.down()
-    shutil.copytree(cluster.directory / "data", tmp_path / "backup")
-    cluster.up()
+    create_backup(cluster, tmp_path / "backup")
     names = ["stored", "pending"]
     for number, step in enumerate(["send", "send", *steps.split()]):
         if step.startswith("restore"):
@@ -104,6 +108,39 @@ def test_each_result_arrives_once_through_restores_and_recoveries(start_cluster,
                 wait_for_query(cluster, names[-1])
             readers.read_results()
             readers.check_queries(sorted(names))
+
+
+@pytest.mark.parametrize("step", ["restore"])
+def test_return_to_later_disks_delivers_their_unread_results(start_cluster, tmp_path, database, step):
+    cluster = start_cluster(SMALL_CLUSTER)
+    readers = Readers(cluster, tmp_path, database)
+    readers.read_results()
+    names = []
+
+    def send_queries(suffix: str) -> None:
+        for stream_name in ("open", suffix):
+            names.append(f"{stream_name}-{suffix}")
+            send_query(cluster, names[-1], stream_name)
+            wait_for_query(cluster, names[-1])
+
+    send_queries("first")
+    create_backup(cluster, tmp_path / "earlier")
+    send_queries("read")
+    readers.read_results()
+    send_queries("unread")
+    create_backup(cluster, tmp_path / "later")
+    if step == "restore":
+        restore_backup(cluster, tmp_path / "earlier")
+    else:
+        recover_from_loss_of_sink_disks(cluster)
+    send_queries("abandoned")
+    readers.read_results()
+    restore_backup(cluster, tmp_path / "later")
+    if step == "recover":
+        readers.replace_consumers()
+    send_queries("last")
+    readers.read_results()
+    readers.check_queries(sorted(names))
 
 
 def test_reader_that_restarts_with_its_cursors_gets_no_result_again_after_a_recovery(start_cluster, tmp_path):

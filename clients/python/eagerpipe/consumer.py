@@ -132,11 +132,11 @@ class _Subscription:
     def _handle_missing_results(self, reader: Reader) -> None:
         cause_index, partition, index, _ = reader.read_numbers("BHQQ")
         cause = _MISSING_CAUSES[cause_index]
-        if index > self._cursors.get(partition, 0):
+        if not self._get_positions(partition).has_index(index):
             tenant, stream_name = reader.read_string(), reader.read_string()
             self._on_missing(MissingResults(cause, partition, tenant, stream_name, *reader.read_numbers("IQQ")))
             if cause != "lost":
-                self._get_positions(partition).advance_cursor(index)
+                self._get_positions(partition).advance_cursor(index, cause == "deleted")
 
     def _get_positions(self, partition: int) -> PartitionPositions:
         if partition not in self._positions:
@@ -145,24 +145,24 @@ class _Subscription:
 
     def _take_result(self, link: Link) -> Result | None:
         header = self._headers[link]
-        if len(header.received_bytes) < header.byte_count or header.index <= self._cursors.get(header.partition, 0):
+        positions = self._get_positions(header.partition)
+        if len(header.received_bytes) < header.byte_count or positions.has_index(header.index):
             return None
         del self._headers[link]
         if (piece := self._remove_repeated_bytes(header)) is not None:
             header.result.lines = self._take_whole_lines(header, piece)
-        self._get_positions(header.partition).advance_cursor(header.index)
+        positions.advance_cursor(header.index)
         return None if piece is None else header.result
 
     def _remove_repeated_bytes(self, header: _Header) -> bytes | None:
         """Returns None if the reader has had all of the piece."""
         result, piece = header.result, bytes(header.received_bytes)
         positions = self._get_positions(header.partition)
-        position = positions.get_position(header.stream_id, header.origin_id)
         end = (result.sequence, header.result_offset + len(piece)) if result.is_partial else (result.sequence + 1, 0)
-        if end <= position:
+        known_end = positions.add_result(header.stream_id, header.origin_id, result.sequence, end, result.is_last)
+        if known_end is None:
             return None
-        positions.advance_position(header.stream_id, header.origin_id, end, result.is_last)
-        known_bytes = position[1] - header.result_offset if position[0] == result.sequence else 0
+        known_bytes = known_end - header.result_offset
         return piece[known_bytes - 1 :].partition(b"\n")[2] if known_bytes > 0 else piece
 
     def _take_whole_lines(self, header: _Header, piece: bytes) -> bytes:

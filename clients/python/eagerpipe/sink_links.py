@@ -21,7 +21,7 @@ class SinkLinks:
         self._cluster = cluster
         self._cursors = cursors
         self._subscription = (
-            pack("Q", 0) + pack_string(cluster.tenant) + pack_string(stream_name) + pack("??", False, True)
+            pack("Q", 0) + pack_string(cluster.tenant) + pack_string(stream_name) + pack("???", False, True, True)
         )
         self._fetch_map = partial(cluster.fetch_map, "consumer")
         self._map = cluster.run_with_retries(self._fetch_map)
