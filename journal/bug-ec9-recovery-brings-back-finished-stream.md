@@ -8,11 +8,14 @@ checkpoint, the sink refused its first result for good, because it expected resu
 **Cause.** The fence refuses only old epochs, and a recovered ingress has a new one.
 
 **Fix.** The fence entry lists the ends of the partition's last 64 released streams, which is 262,144 with the default
-partitions. An older stream continues at its checkpoint, and every reader gets the recovery notice.
+partitions. Every reader gets the recovery notice.
 
 **Cost.** A fence entry has up to 1 KiB more; all of them take at most a sixteenth of a log.
 
-**Open.** An older stream repeats its results after the checkpoint. A disk of any age can return, so no bounded list suffices.
+**Older streams.** A disk of any age can return, so no list suffices. A stream now has the epoch of its creation, and each fence an
+epoch before which every stream is in the partition or has finished. Ingress names its 32 oldest unfinished streams, and the first
+that the sink lacks limits that epoch. An unknown stream from before it has ended. Taking the age alone was rejected: a stream can be
+old and not have reached the sink, and its chunks would be discarded. A recovery of the sink voids the epoch, because it can lose
+any stream's entry; the readers' positions then omit the repeats.
 
-**Tests.** `MissingResultsTest.*ThatARecoveryBringsBack*`; `SinkKnownIssue.StreamThatARecoveryBringsBackAfterManyLaterOnesHasEnded`
-is expected to fail.
+**Tests.** `MissingResultsTest.*ThatARecoveryBringsBack*` and `*HasNotEnded`.

@@ -1,17 +1,22 @@
 #include "sim/cluster/durability_audit.h"
 
-#include "routing/cluster_map.h"
-#include "sim/runtime/simulation.h"
-
 namespace eagerpipe::sim {
+
+void DurabilityAudit::record_stored_map(const ClusterMap& map) {
+  for (size_t id = 0; id < map.sink_partitions.size(); ++id) {
+    if (const PartitionInfo& partition = map.sink_partitions[id]; partition.history != 0) {
+      recovery_indexes_.try_emplace(id, (partition.history << kHistoryIndexShift) + partition.history_offset);
+    }
+  }
+}
 
 void DurabilityAudit::record_durable_entry(std::string_view role, size_t node_index, const Entry& entry) {
   const EntryView view = entry.get_view();
   if (role == kSinkRole) {
-    constexpr EntryIndex kFirstIndexOffset = kWallTimeOffsetSeconds * (1s / 1us);
+    const auto recovery = recovery_indexes_.find(entry.fields.partition);
     // After a recovery, a stream's entry records the results that were given up as committed.
     if (const auto result = parse_last_recorded_result(view);
-        result && (view.index - kFirstIndexOffset) >> kHistoryIndexShift != 0) {
+        result && recovery != recovery_indexes_.end() && view.index > recovery->second) {
       for (uint64_t sequence = 0; sequence <= result->sequence; ++sequence) {
         result_holders_[{result->stream_id, sequence}].insert(node_index);
       }

@@ -42,7 +42,10 @@ class History : public ViolationLog {
     durability_.record_durable_entry(role, node_index, entry);
   }
   void record_created_consumer(const std::string& name) { maps_.record_created_consumer(name); }
-  void record_stored_map(const ClusterMap& map) { maps_.record_stored_map(map, simulation_.get_time()); }
+  void record_stored_map(const ClusterMap& map) {
+    maps_.record_stored_map(map, simulation_.get_time());
+    durability_.record_stored_map(map);
+  }
 
   /// The faults of `role` have exceeded the failure budget. From now on, a partition that a map shows as lost or
   /// recovered may lose what it had then, and the taps of its streams may be refused.

@@ -80,6 +80,20 @@ void start_branch(PartitionInfo& partition, const CopyPosition& winner) {
   partition.branch_id = compute_crc32c(encode(primary.shard, primary.incarnation, partition.epoch)) | 1U;
 }
 
+/// The index offset with which the partition's history continues at the wall time.
+uint64_t get_clock_offset(const PartitionInfo& partition, const RoleView& view) {
+  return view.index_offset - std::min(view.index_offset, partition.history << kHistoryIndexShift);
+}
+
+/// Its indexes follow the clock if that has advanced, so that a restored backup, which knows nothing of this history,
+/// continues above them. Otherwise they rise by the whole range of a history.
+void start_history(PartitionInfo& partition, const RoleView& view) {
+  const bool has_clock_advanced = get_clock_offset(partition, view) > partition.index_offset;
+  ++partition.history;
+  partition.history_offset = partition.index_offset =
+      has_clock_advanced ? get_clock_offset(partition, view) : partition.index_offset;
+}
+
 /// One pass over one role's partitions.
 class Repair {
  public:
@@ -373,8 +387,7 @@ class Repair {
       if (const std::optional<ShardId> restorer = shard.is_valid() ? shard : get_layout().choose_primary()) {
         move_to_front(partition, find_or_add_holder(partition, *restorer));
         if (partition.is_loss_accepted && !partition.is_restoring) {
-          ++partition.history;
-          partition.history_offset = partition.index_offset = std::max(partition.index_offset, view_.index_offset);
+          start_history(partition, view_);
         }
         partition.is_restoring = true;
       }
@@ -389,7 +402,7 @@ class Repair {
         holder.state = may_be_complete ? HolderState::kUnverified : HolderState::kBackfilling;
       }
       partition.holders[winner].state = HolderState::kComplete;
-      partition.index_offset = std::max(partition.index_offset, view_.index_offset);
+      partition.index_offset = std::max(partition.index_offset, get_clock_offset(partition, view_));
       move_to_front(partition, winner);
       start_branch(partition, winner_position);
       activate(id, partition, 0);

@@ -183,12 +183,20 @@ void Ingress::list_finished_streams(FinishedStreamsQuery query, ChannelReceiver&
   if (query.partition >= is_primary_.size() || !is_primary_[query.partition]) {
     return;
   }
-  std::erase_if(query.stream_ids, [this](uint64_t id) {
+  const auto is_unfinished = [](const StreamLog& log) { return !log.is_finished() || !log.is_committed(); };
+  std::erase_if(query.stream_ids, [&](uint64_t id) {
     const auto stream = streams_by_id_.find(id);
-    return stream != streams_by_id_.end() &&
-           !(stream->second->get_log().is_finished() && stream->second->get_log().is_committed());
+    return stream != streams_by_id_.end() && is_unfinished(stream->second->get_log());
   });
   FinishedStreams finished{create_stream_epoch(query.partition), std::move(query.stream_ids)};
+  std::vector<UnfinishedStream>& unfinished = finished.unfinished_streams;
+  for (const IngressStream* stream : streams_by_partition_[query.partition]) {
+    if (const StreamLog& log = stream->get_log(); is_unfinished(log)) {
+      unfinished.push_back({log.get_id(), log.get_record().creation_epoch});
+    }
+  }
+  std::ranges::sort(unfinished, {}, &UnfinishedStream::creation_epoch);
+  unfinished.resize(std::min(unfinished.size(), FinishedStreams::kMaxUnfinishedCount));
   if (context_.map.get().ingress_partitions[query.partition].history != 0 && !finished.stream_ids.empty()) {
     std::ranges::copy_if(finished.stream_ids, std::back_inserter(finished.unknown_stream_ids),
                          [this](uint64_t id) { return !streams_by_id_.contains(id); });

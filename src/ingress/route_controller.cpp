@@ -128,6 +128,7 @@ void RouteController::open_route() {
       !recovery_slot_.acquire(stream_.get_stall_start_time())) {
     return;
   }
+  const StreamPosition& appended = log_.get_appended_position();
   RouteOpen open{.partition = partition,
                  .stream_id = log_.get_id(),
                  .stream = log_.get_record().info,
@@ -142,7 +143,9 @@ void RouteController::open_route() {
                  .result_count = stream_.get_result_count(),
                  .keeps_healthy_hops = std::exchange(keeps_healthy_hops_, false),
                  .analysis_revision = log_.get_record().analysis_revision,
-                 .origins = log_.list_origins()};
+                 .origins = log_.list_origins(),
+                 .creation_epoch = log_.get_record().creation_epoch,
+                 .min_final_count = appended.next_sequence + (appended.is_closed ? 0 : 1)};
   if (const std::optional<NodeSelector::Choice> choice = choose_first_hop(open)) {
     move_request_ = {};
     route_ = std::make_unique<IngressRoute>(stream_, choice->shard, *choice->link, open);

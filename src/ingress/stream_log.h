@@ -53,6 +53,7 @@ struct StreamRecord {
   uint32_t analysis_revision = 0;
   /// How long the stream has had no tap; empty if one has opened it since.
   DurableClock::Reading disconnected_time;
+  StreamEpoch creation_epoch;
   InputMapping input_mapping;
 
   template <class Archive>
@@ -64,6 +65,7 @@ struct StreamRecord {
     // A record of version 0.2.0 ends here.
     serialize_appended(archive, analysis_revision, disconnected_time);
     serialize_appended(archive, input_mapping);
+    serialize_appended(archive, creation_epoch);
   }
 };
 

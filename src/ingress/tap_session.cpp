@@ -214,7 +214,8 @@ TapSession::Outcome TapSession::create_stream(const OpenStream& request, Partiti
                                          .session = request.session,
                                          .min_pipeline_version = context.map.get().pipelines.back().version,
                                          .creation_time_s = context.loop.get_wall_time_s(),
-                                         .analysis_revision = kAnalysisRevision});
+                                         .analysis_revision = kAnalysisRevision,
+                                         .creation_epoch = ingress_.create_stream_epoch(partition)});
   if (stream_ == nullptr) {
     return reply_busy(0, kLogFullReason);
   }

@@ -115,11 +115,16 @@ struct RouteOpen {
   uint32_t analysis_revision = kAnalysisRevision;
   /// Of the chunks that the route can carry, in sequence order.
   std::vector<OriginRange> origins;
+  /// When ingress created the stream; zero before version 0.3.0.
+  StreamEpoch creation_epoch;
+  /// The stream has at least this many results when it ends.
+  uint64_t min_final_count = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(partition, stream_id, stream, epoch, ingress, pipeline_version, map_version, byte_rate, hops, suspects,
-            isolated_stages, result_count, keeps_healthy_hops, analysis_revision, origins);
+            isolated_stages, result_count, keeps_healthy_hops, analysis_revision, origins, creation_epoch,
+            min_final_count);
   }
 };
 
@@ -369,18 +374,31 @@ struct FinishedStreamsQuery {
   }
 };
 
+struct UnfinishedStream {
+  uint64_t id = 0;
+  StreamEpoch creation_epoch;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(id, creation_epoch);
+  }
+};
+
 /// These streams get no route from `epoch` on. The answer of a former primary does not cover a stream of a later epoch.
 struct FinishedStreams {
   static constexpr uint8_t kType = 17;
+  static constexpr size_t kMaxUnfinishedCount = 32;
 
   StreamEpoch epoch;
   std::vector<uint64_t> stream_ids;
   /// After a recovery of the partition, those of them that have not even a tombstone.
   std::vector<uint64_t> unknown_stream_ids;
+  /// The partition's oldest, oldest first. It has no others unless this has kMaxUnfinishedCount.
+  std::vector<UnfinishedStream> unfinished_streams;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(epoch, stream_ids, unknown_stream_ids);
+    archive(epoch, stream_ids, unknown_stream_ids, unfinished_streams);
   }
 };
 

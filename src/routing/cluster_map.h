@@ -127,7 +127,7 @@ struct PartitionInfo {
   bool is_loss_accepted = false;
   /// At most one per shard, which may be in `holders` again. Empty once two running holders are complete.
   std::vector<RetiredHolder> retired_holders;
-  /// Of a sink partition: new indexes exceed the first of `history` by more than this. It is the wall time in
+  /// Of a sink partition: new indexes exceed the first of `history` by more than this. Their sum is the wall time in
   /// microseconds of the last start from disks, so disks that were restored from a backup reuse no cursor (I15).
   uint64_t index_offset = 0;
   /// The `index_offset` with which `history` began.

@@ -82,6 +82,7 @@ void ResultPartition::load_entry(const EntryView& entry) {
     stream.epoch = std::max(stream.epoch, state.epoch);
     stream.pipeline_version = std::max(stream.pipeline_version, state.pipeline_version);
     stream.first_index = state.first_index;
+    stream.has_entry = true;
     stream.logged = std::max(stream.logged, state.position);
     stream.expected.reset();
     advance_stream(stream, state.position, state.prefix, state.is_ended);
@@ -92,7 +93,9 @@ void ResultPartition::load_entry(const EntryView& entry) {
     load_trims(entry);
   } else if (kind == Kind::kPartitionFence) {
     auto fence = decode<FenceEntry>(entry.metadata);
-    fence_ = {std::max(fence_.epoch, fence.epoch), std::move(fence.ended_streams)};
+    fence_ = {std::max(fence_.epoch, fence.epoch), std::move(fence.ended_streams),
+              // A recovery may have lost the entry of any stream.
+              entry.index < recovery_index_ ? StreamEpoch{} : fence.known_creation_epoch};
   } else if (kind == Kind::kIngressRecovery) {
     ingress_history_ = std::max(ingress_history_, decode<uint64_t>(entry.metadata));
     ingress_recovery_index_ = entry.index;
@@ -283,6 +286,29 @@ SinkStream& ResultPartition::get_stream(uint64_t stream_id, const StreamInfo& in
   return stream;
 }
 
+SinkStream& ResultPartition::get_route_stream(const RouteOpen& open) {
+  const bool has_finished = find_stream(open.stream_id) == nullptr &&
+                            context_.map.get().ingress_partitions[id_].history != 0 &&
+                            open.creation_epoch < fence_.known_creation_epoch;
+  SinkStream& stream = get_stream(open.stream_id, open.stream);
+  if (has_finished && !stream.is_ended) {
+    advance_stream(stream, {open.min_final_count}, {}, true);
+  }
+  return stream;
+}
+
+StreamEpoch ResultPartition::find_known_creation_epoch(const FinishedStreams& finished) const {
+  const std::vector<UnfinishedStream>& unfinished = finished.unfinished_streams;
+  for (const UnfinishedStream& stream : unfinished) {
+    const auto known = streams_.find(stream.id);
+    // A failover forgets a stream that has no entry yet.
+    if (known == streams_.end() || !known->second.has_entry) {
+      return stream.creation_epoch;
+    }
+  }
+  return unfinished.size() < FinishedStreams::kMaxUnfinishedCount ? finished.epoch : unfinished.back().creation_epoch;
+}
+
 void ResultPartition::erase_stream(const SinkStream& stream) {
   stream.tenant->stream_entry_bytes -= get_stream_entry_bytes(stream.info);
   stream_entry_bytes_[stream.info.tenant] -= get_stream_entry_bytes(stream.info);
@@ -317,6 +343,7 @@ EntryIndex ResultPartition::append_stream_entry(SinkStream& stream) {
                                             stream.analysis_revision, stream.pipeline_version, stream.first_index});
   const EntryIndex index = append_entry({.key = stream.id, .metadata = metadata});
   stream.logged = index == 0 ? stream.logged : stream.appended;
+  stream.has_entry |= index != 0;
   return index;
 }
 
@@ -608,7 +635,8 @@ std::vector<uint64_t> ResultPartition::take_unrouted_streams(size_t max_count) {
 void ResultPartition::release_streams(const FinishedStreams& finished) {
   std::vector<const SinkStream*> streams;
   // A former ingress primary may still have a route for a stream that its successor has finished.
-  FenceEntry fence{std::max(fence_.epoch, StreamEpoch{finished.epoch.partition_epoch, 0}), fence_.ended_streams};
+  FenceEntry fence{std::max(fence_.epoch, StreamEpoch{finished.epoch.partition_epoch, 0}), fence_.ended_streams,
+                   std::max(fence_.known_creation_epoch, find_known_creation_epoch(finished))};
   for (const uint64_t stream_id : std::set(finished.stream_ids.begin(), finished.stream_ids.end())) {
     // A former ingress primary does not know the streams that its successor has created.
     if (const SinkStream* stream = find_stream(stream_id);

@@ -37,6 +37,8 @@ struct SinkStream : WaitListHook<> {
   /// The position after the newest result entry that this primary has seen. A result beyond it follows lost ones.
   std::optional<ResultPosition> expected;
   bool is_ended = false;
+  /// Its stream entry is in the log, committed or not.
+  bool has_entry = false;
   /// A route on this primary has compared its replay with the stored results.
   bool is_compared = false;
   /// Unless it is kAnalysisRevision, the next replay needs the stored results.
@@ -119,6 +121,8 @@ class ResultPartition : public WaitListHook<> {
   void prefetch_for_append() const { uncommitted_results_.prefetch_slot(uncommitted_results_.size()); }
   SinkStream* find_stream(uint64_t stream_id);
   SinkStream& get_stream(uint64_t stream_id, const StreamInfo& info);
+  /// Like get_stream. A new stream has ended if it is a released one that a recovery of ingress has brought back.
+  SinkStream& get_route_stream(const RouteOpen& open);
   size_t get_stream_count() const { return streams_.size(); }
   /// Routes up to this epoch are refused, whatever their stream.
   StreamEpoch get_fence() const { return fence_.epoch; }
@@ -190,6 +194,7 @@ class ResultPartition : public WaitListHook<> {
   /// The index up to which all of the tenant's consumers have committed; 0 if it has none.
   EntryIndex get_read_index(const TenantAccount& account) const;
   void set_unread_bytes(TenantResults& results, uint64_t unread_bytes);
+  StreamEpoch find_known_creation_epoch(const FinishedStreams& finished) const;
   void erase_stream(const SinkStream& stream);
   void update_idle_list(SinkStream& stream);
   EntryIndex append_entry(EntryHeader header);

@@ -176,11 +176,14 @@ struct FenceEntry {
   StreamEpoch epoch;
   /// The latest released streams, oldest first. A recovery of ingress can bring them back with a newer epoch.
   std::vector<EndedStream> ended_streams;
+  /// Each stream that ingress created before this epoch is in the partition, or has finished.
+  StreamEpoch known_creation_epoch;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(epoch);
     serialize_appended(archive, ended_streams);
+    serialize_appended(archive, known_creation_epoch);
   }
 };
 

@@ -193,7 +193,7 @@ bool SinkRoute::claim_stream() {
     reset_route("the sink's log is full", RouteReset::Cause::kSinkFull);
     return false;
   }
-  SinkStream& stream = partition_->get_stream(open_->stream_id, open_->stream);
+  SinkStream& stream = partition_->get_route_stream(*open_);
   if (stream.route != nullptr) {
     sink_.remove(*stream.route);
   }

@@ -181,6 +181,28 @@ TEST_F(PartitionRepairTest, HolderThatRestartsWithFewerShardsCountsAsErased) {
   EXPECT_EQ(get_state(), PartitionState::kLost);
 }
 
+TEST_F(PartitionRepairTest, RecoveryContinuesAtTheWallTimeIfThatHasAdvanced) {
+  constexpr uint64_t kHistoryIndexCount = uint64_t{1} << kHistoryIndexShift;
+  constexpr uint64_t kStartTime = 1000 * kHistoryIndexCount;
+  restart_both_holders();
+  report_position(0, CopyState::kEmpty, 0, 0, 0);
+  report_position(1, CopyState::kIncomplete, 1, 9, 8);
+  repair_until_stable();
+  run_step([this] { return !accept_partition_losses(make_view(), partitions).empty(); });
+  report_position(0, CopyState::kEmpty, 0, 0, 0);
+  report_position(1, CopyState::kIncomplete, 1, 9, 8);
+  partitions[0].index_offset = kStartTime;
+  for (const uint64_t time : {kStartTime - 1, kStartTime, kStartTime + 1'000'000}) {
+    std::vector<PartitionInfo> recovered = partitions;
+    RoleView view = make_view();
+    view.index_offset = time;
+    repair_partitions(view, recovered);
+    ASSERT_EQ(recovered[0].history, 1U);
+    EXPECT_EQ(kHistoryIndexCount + recovered[0].index_offset,
+              time > kStartTime ? time : kStartTime + kHistoryIndexCount);
+  }
+}
+
 TEST_F(PartitionRepairTest, StartFromDisksRaisesTheIndexOffset) {
   restart_both_holders();
   report_position(0, CopyState::kUsable, 1, 9, 8);

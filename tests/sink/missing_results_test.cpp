@@ -304,6 +304,34 @@ TEST_F(MissingResultsTest, ReleasedStreamThatARecoveryBringsBackHasEnded) {
   EXPECT_TRUE(attached.is_ended);
 }
 
+TEST_F(MissingResultsTest, StreamThatARecoveryBringsBackAfterManyLaterOnesHasEnded) {
+  finish_and_release_streams(100);
+  reload_partition();
+  recover_ingress();
+  RouteOpen open = describe_route(1);
+  open.min_final_count = 1;
+  const RouteAttached attached = open_route(open).attached.value();
+  EXPECT_TRUE(attached.is_ended);
+  EXPECT_EQ(attached.committed_count, 1);
+  EXPECT_FALSE(open_route(describe_route(101)).attached->is_ended);
+}
+
+TEST_F(MissingResultsTest, OldStreamThatNeverReachedTheSinkHasNotEnded) {
+  const RouteOpen open = describe_route(101);
+  unfinished_streams_ = {{open.stream_id, open.creation_epoch}};
+  finish_and_release_streams(100);
+  recover_ingress();
+  EXPECT_FALSE(open_route(describe_route(101)).attached->is_ended);
+}
+
+TEST_F(MissingResultsTest, StreamWhoseEntryARecoveryHasLostHasNotEnded) {
+  describe_route(101);
+  finish_and_release_streams(100);
+  recover_partition([](EntryIndex /*index*/) { return false; });
+  recover_ingress();
+  EXPECT_FALSE(open_route(describe_route(101)).attached->is_ended);
+}
+
 TEST_F(MissingResultsTest, ForgottenStreamThatARecoveryBringsBackContinuesAtItsCheckpoint) {
   recover_ingress();
   store_results(5, 6);
@@ -335,13 +363,6 @@ TEST_F(MissingResultsTest, DeletionsOfManyTenantsShareEntries) {
 }
 
 using SinkKnownIssue = MissingResultsTest;
-
-TEST_F(SinkKnownIssue, StreamThatARecoveryBringsBackAfterManyLaterOnesHasEnded) {
-  finish_and_release_streams(100);
-  recover_ingress();
-  const RouteAttached attached = open_route(describe_route(1)).attached.value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(attached.is_ended), "is_ended");
-}
 
 TEST_F(SinkKnownIssue, FormerTenantTakesNoLogSpace) {
   finish_and_release_streams(1);

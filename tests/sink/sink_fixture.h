@@ -166,10 +166,13 @@ class SinkFixture : public testing::Test, LinkHandler {
 
   /// Stream `number` has that number as its name.
   RouteOpen describe_route(uint64_t number, const std::string& tenant = "acme") {
+    const StreamEpoch creation_epoch =
+        creation_epochs_.try_emplace(number, StreamEpoch{1, ++epoch_counter_}).first->second;
     return {.stream_id = number * (kEntryKindMask + 1),
             .stream = {tenant, std::to_string(number)},
             .epoch = {1, ++epoch_counter_},
-            .ingress = kIngress};
+            .ingress = kIngress,
+            .creation_epoch = creation_epoch};
   }
 
   /// Returns when the route is attached or reset.
@@ -233,6 +236,7 @@ class SinkFixture : public testing::Test, LinkHandler {
   /// The streams that ingress reports as finished, and the epoch of its reports if that is not a new one.
   std::set<uint64_t> finished_stream_ids_;
   std::optional<StreamEpoch> report_epoch_;
+  std::vector<UnfinishedStream> unfinished_streams_;
 
  private:
   /// Reads the first message of a feedback channel.
@@ -259,7 +263,8 @@ class SinkFixture : public testing::Test, LinkHandler {
     if (item.type == FinishedStreamsQuery::kType) {
       std::vector<uint64_t> stream_ids = decode<FinishedStreamsQuery>(item.bytes.get_bytes()).stream_ids;
       std::erase_if(stream_ids, [this](uint64_t id) { return !finished_stream_ids_.contains(id); });
-      channel->reply(FinishedStreams{report_epoch_.value_or(StreamEpoch{1, ++epoch_counter_}), stream_ids});
+      channel->reply(FinishedStreams{
+          report_epoch_.value_or(StreamEpoch{1, ++epoch_counter_}), stream_ids, {}, unfinished_streams_});
       return;
     }
     const auto attached = decode<RouteAttached>(item.bytes.get_bytes());
@@ -274,6 +279,7 @@ class SinkFixture : public testing::Test, LinkHandler {
   void on_link_closed(const LinkError& /*error*/) override {}
 
   uint64_t epoch_counter_ = 0;
+  std::map<uint64_t, StreamEpoch> creation_epochs_;
   std::list<FeedbackAcceptor> acceptors_;
 };
 

@@ -110,7 +110,7 @@ def test_each_result_arrives_once_through_restores_and_recoveries(start_cluster,
             readers.check_queries(sorted(names))
 
 
-@pytest.mark.parametrize("step", ["restore"])
+@pytest.mark.parametrize("step", ["restore", "recover"])
 def test_return_to_later_disks_delivers_their_unread_results(start_cluster, tmp_path, database, step):
     cluster = start_cluster(SMALL_CLUSTER)
     readers = Readers(cluster, tmp_path, database)
