@@ -111,10 +111,16 @@ void run_export(const ExportCommandOptions& options) {
   const ExportSources other_sources = select_others(sources);
   const std::unique_ptr<ExportTarget> target = open_target(options, {map.cluster_id, consumer.name});
   check_scope(target->get_initial_state(), consumer.tenant);
-  const Predecessors predecessors(other_sources, [&](const std::string& name) {
+  const auto open_predecessor = [&](const std::string& name) {
     print_diagnostic("eagerpipe: skipping what consumer {} has exported to this destination\n", name);
     return open_target(options, {map.cluster_id, name, true});
-  });
+  };
+  // A directory's locks last, and may be refused. A database's epoch can be taken back by a predecessor that restarts,
+  // until that sees this consumer's source.
+  std::optional<Predecessors> predecessors;
+  if (!is_database(options.destination)) {
+    predecessors.emplace(other_sources, open_predecessor);
+  }
   if (consumer.id == 0) {
     consumer = AdminClient(config).create_consumer(consumer.name, consumer.tenant);
     print_diagnostic("eagerpipe: created consumer {} for {}; the sink keeps results for it until it is deleted\n",
@@ -126,9 +132,12 @@ void run_export(const ExportCommandOptions& options) {
   if (select_others(list_sources(options.destination, map.cluster_id)).size() > other_sources.size()) {
     throw Error(ExitCode::kFailure, "another consumer has begun to export to this destination; start the export again");
   }
+  if (!predecessors) {
+    predecessors.emplace(other_sources, open_predecessor);
+  }
   exporter.is_first_consumer = source.consumer_id == consumer.id;
   catch_stop_signals();
-  export_results(config, exporter, *target, predecessors, get_stop_flag());
+  export_results(config, exporter, *target, *predecessors, get_stop_flag());
 }
 
 const CommandRegistration kRegistration([](CLI::App& app) {

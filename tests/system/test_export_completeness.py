@@ -438,3 +438,24 @@ def test_exporter_probes_an_idle_database_connection(start_cluster):
             return next((row[5][3:] for row in rows if row[2] == f"0100007F:{port:04X}" and row[5][:2] == "02"), None)
 
         assert int(wait_until(find_keepalive_timer, "the connection is idle"), 16) <= 60 * os.sysconf("SC_CLK_TCK")
+
+
+def test_successor_excludes_an_exporter_that_restarts_while_its_consumer_is_created(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    expected = send_stream(cluster, "a")
+    export_once(cluster, database.url, "--tenant", "default")
+
+    def read_epoch(consumer: str) -> object:
+        return database.query(f"SELECT epoch FROM eagerpipe_exporters WHERE consumer = '{consumer}'")
+
+    cluster.send_signal("controller-0", signal.SIGSTOP)
+    cluster.start("export", "--consumer", "wide", "--to", database.url)
+    wait_until(lambda: read_epoch("wide"), "the successor has opened the database")
+    epoch = read_epoch("archive")
+    predecessor = cluster.start("export", "--consumer", "archive", "--to", database.url)
+    wait_until(lambda: read_epoch("archive") != epoch, "the predecessor has opened the database")
+    cluster.send_signal("controller-0", signal.SIGCONT)
+    expected += send_stream(cluster, "b")
+    assert predecessor.wait(TIMEOUT_S) in (1, ExitCode.USAGE)
+    wait_until(lambda: len(database.read_events()) >= len(expected), "the successor has exported the second stream")
+    assert database.read_events() == expected
