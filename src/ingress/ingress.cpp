@@ -306,31 +306,38 @@ void Ingress::destroy_stream(IngressStream& stream) {
   }
 }
 
-void Ingress::on_partition_acquired(PartitionId partition) {
-  is_primary_[partition] = true;
-  tombstones_.add_partition(partition);
-  std::vector<std::unique_ptr<IngressStream>> streams;
-  absl::flat_hash_map<uint64_t, IngressStream*> loading;
-  log_.visit_entries(partition, [&](const EntryView& entry) {
+bool Ingress::load_partition(PartitionId partition, size_t max_count) {
+  LoadingPartition& loading = loading_partitions_[partition];
+  return log_.visit_next_entries(partition, loading.index, max_count, [&](const EntryView& entry) {
     if (get_ingress_entry_kind(entry.key) == IngressEntryKind::kTombstones) {
-      tombstones_.load_block(partition, entry);
+      loading.tombstone_indexes.push_back(entry.index);
       return;
     }
     const uint64_t id = entry.key & ~kEntryKindMask;
-    IngressStream*& stream = loading[id];
+    IngressStream*& stream = loading.streams_by_id[id];
     if (stream == nullptr) {
-      stream = streams.emplace_back(std::make_unique<IngressStream>(*this, partition, id)).get();
+      stream = loading.streams.emplace_back(std::make_unique<IngressStream>(*this, partition, id)).get();
     }
     stream->get_log().load_entry(entry);
   });
+}
+
+void Ingress::on_partition_acquired(PartitionId partition) {
+  LoadingPartition loading = std::move(loading_partitions_.extract(partition).mapped());
+  is_primary_[partition] = true;
+  tombstones_.add_partition(partition);
+  for (EntryIndex index : loading.tombstone_indexes) {
+    log_.visit_next_entries(partition, --index, 1,
+                            [&](const EntryView& entry) { tombstones_.load_block(partition, entry); });
+  }
   tombstones_.visit_tombstones(partition, [&](const Tombstone& tombstone) {
     // Released entries of a finished stream have reappeared. Without a record, finish_loading releases them again.
-    if (const auto stream = loading.find(tombstone.stream_id);
-        stream != loading.end() && !stream->second->get_log().is_finished()) {
+    if (const auto stream = loading.streams_by_id.find(tombstone.stream_id);
+        stream != loading.streams_by_id.end() && !stream->second->get_log().is_finished()) {
       stream->second->get_log().load_record({});
     }
   });
-  for (std::unique_ptr<IngressStream>& stream : streams) {
+  for (std::unique_ptr<IngressStream>& stream : loading.streams) {
     if (stream->get_log().finish_loading()) {
       add_stream(std::move(stream)).recover();
     }

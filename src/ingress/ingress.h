@@ -110,6 +110,14 @@ class Ingress final : public Role, LogHandler {
     WaitList<TapSession> sessions;
   };
 
+  /// What load_partition has read. Nothing else refers to it until the partition is acquired.
+  struct LoadingPartition {
+    EntryIndex index = 0;
+    std::vector<std::unique_ptr<IngressStream>> streams;
+    absl::flat_hash_map<uint64_t, IngressStream*> streams_by_id;
+    std::vector<EntryIndex> tombstone_indexes;
+  };
+
   /// A part of a quarantined chunk that an administrator is reading.
   struct QuarantineRead {
     std::string request;
@@ -117,6 +125,8 @@ class Ingress final : public Role, LogHandler {
     std::optional<std::string> bytes;
   };
 
+  bool load_partition(PartitionId partition, size_t max_count) override;
+  void cancel_loading(PartitionId partition) override { loading_partitions_.erase(partition); }
   void on_partition_acquired(PartitionId partition) override;
   void on_partition_lost(PartitionId partition) override;
   void prefetch_for_commit(PartitionId partition, uint64_t key, size_t depth) const override;
@@ -186,6 +196,7 @@ class Ingress final : public Role, LogHandler {
   std::map<StreamName, std::unique_ptr<IngressStream>> streams_;
   absl::flat_hash_map<uint64_t, IngressStream*> streams_by_id_;
   std::vector<std::vector<IngressStream*>> streams_by_partition_;
+  std::map<PartitionId, LoadingPartition> loading_partitions_;
   QuarantineRead quarantine_read_;
 
   Task retry_task_;

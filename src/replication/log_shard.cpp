@@ -163,13 +163,19 @@ class MappedLogShard final : public LogShard {
     return store_.get_partition(partition).header.last_index + 1;
   }
 
-  void visit_entries(PartitionId partition, const std::function<void(const EntryView&)>& visitor) const override {
+  bool visit_next_entries(PartitionId partition, EntryIndex& index, size_t max_count,
+                          const EntryVisitor& visitor) const override {
     // The visitor may finish entries, which invalidates iterators.
     const PartitionCopy& copy = store_.get_partition(partition);
-    for (EntryPointer entry = copy.find_next_entry(0); entry && entry->fields.index <= copy.header.committed_index;
-         entry = copy.find_next_entry(entry->fields.index)) {
+    for (EntryPointer entry = copy.find_next_entry(index); entry && entry->fields.index <= copy.header.committed_index;
+         entry = copy.find_next_entry(index)) {
+      if (max_count-- == 0) {
+        return false;
+      }
+      index = entry->fields.index;
       visitor(entry->get_view());
     }
+    return true;
   }
 
   void prefetch_for_append(PartitionId partition, size_t depth) const override {

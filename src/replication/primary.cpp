@@ -22,8 +22,10 @@ void Primary::apply_assignment(PartitionId partition, const PartitionInfo* assig
     state.replicas.clear();
     if (assignment != nullptr) {
       start_epoch(partition, *assignment);
-    } else if (std::exchange(state, {}).is_acquired) {
+    } else if (const Partition previous = std::exchange(state, {}); previous.is_acquired) {
       handler_->on_partition_lost(partition);
+    } else if (previous.is_loading) {
+      handler_->cancel_loading(partition);
     }
   }
   for (size_t i = 0; i < state.replicas.size(); ++i) {
@@ -309,9 +311,17 @@ void Primary::advance_commit(PartitionId partition) {
 
 void Primary::queue_acquisition(PartitionId partition) {
   const auto acquire_partition = [this, partition, epoch = get_epoch(partition)](int64_t& budget) {
+    constexpr size_t kMaxLoadCount = StepQueue::kIterationBudget / StepQueue::kEntryChangeCost;
+    // The step of a later epoch continues the loading.
     if (get_epoch(partition) == epoch) {
-      budget -= StepQueue::kEntryChangeCost * static_cast<int64_t>(store_.get_partition(partition).get_entry_count());
-      partitions_[partition].is_acquired = true;
+      const size_t count = std::min(store_.get_partition(partition).get_entry_count(), kMaxLoadCount);
+      budget -= StepQueue::kEntryChangeCost * static_cast<int64_t>(count);
+      Partition& state = partitions_[partition];
+      state.is_loading = !handler_->load_partition(partition, kMaxLoadCount);
+      if (state.is_loading) {
+        return StepQueue::Result::kUnfinished;
+      }
+      state.is_acquired = true;
       handler_->on_partition_acquired(partition);
     }
     return StepQueue::Result::kDone;

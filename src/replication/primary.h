@@ -76,6 +76,8 @@ class Primary final : private FollowerLinkHandler {
     bool is_acquired = false;
     /// The tail is committed, and the role is told in a later step.
     bool is_acquisition_queued = false;
+    /// The role has read some of the entries.
+    bool is_loading = false;
     /// Null until this epoch's partition record is durable.
     std::optional<EntryIndex> durable_index;
     absl::InlinedVector<Replica, 1> replicas;

@@ -66,8 +66,13 @@ class LogHandler {
  public:
   virtual ~LogHandler() = default;
 
+  /// Precedes on_partition_acquired, once per iteration until it returns true. It reads the next `max_count` entries,
+  /// which do not change meanwhile. A longer iteration would delay the heartbeat, and so end the epoch (I14).
+  virtual bool load_partition(PartitionId /*partition*/, size_t /*max_count*/) { return true; }
+  /// Replaces on_partition_acquired if the partition is lost first.
+  virtual void cancel_loading(PartitionId /*partition*/) {}
   /// This shard has become the primary, and all entries that it holds are committed (I5). The calls for many
-  /// partitions are spread over iterations, here and in on_partition_lost, so each may visit its partition's entries.
+  /// partitions are spread over iterations, here and in on_partition_lost.
   virtual void on_partition_acquired(PartitionId partition) = 0;
   /// The callee destroys its writers and reads of the partition. Not called if only the backups change.
   virtual void on_partition_lost(PartitionId partition) = 0;
@@ -92,6 +97,16 @@ class ReplicatedLog {
 
   virtual void set_handler(LogHandler& handler) = 0;
 
+  using EntryVisitor = std::function<void(const EntryView&)>;
+  /// Visits up to `max_count` live committed entries after `index` in index order, and advances `index`. Returns
+  /// whether none is left.
+  virtual bool visit_next_entries(PartitionId partition, EntryIndex& index, size_t max_count,
+                                  const EntryVisitor& visitor) const = 0;
+  void visit_entries(PartitionId partition, const EntryVisitor& visitor) const {
+    EntryIndex index = 0;
+    visit_next_entries(partition, index, SIZE_MAX, visitor);
+  }
+
   // The following need a partition between on_partition_acquired and on_partition_lost.
 
   virtual uint32_t get_epoch(PartitionId partition) const = 0;
@@ -99,8 +114,6 @@ class ReplicatedLog {
   /// Leads to on_leadership_proved once it is certain that no successor of this primary had committed an entry at this
   /// call. A primary that is cut off never learns that it was replaced, so a reader needs this.
   virtual TimePoint request_leadership_proof(PartitionId partition) = 0;
-  /// Visits the live committed entries in index order.
-  virtual void visit_entries(PartitionId partition, const std::function<void(const EntryView&)>& visitor) const = 0;
   /// Loads the state that writing an entry needs, at depths 0 and 1; see base/prefetch.h.
   virtual void prefetch_for_append(PartitionId /*partition*/, size_t /*depth*/) const {}
   /// Whether the disk queue and the partition's other holders take one more fragment or entry now. A slow holder of

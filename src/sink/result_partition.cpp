@@ -48,10 +48,15 @@ ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log
       committed_index_(log.get_next_index(id) - 1),
       recovery_index_(
           context.map.get().sink_partitions[id].history == 0 ? 0 : get_start_index(&PartitionInfo::history_offset)),
-      last_gap_index_(recovery_index_) {
+      last_gap_index_(recovery_index_) {}
+
+bool ResultPartition::load_entries(size_t max_count) {
   // Results go last, because they need their streams' entries, which may follow them.
-  log.visit_entries(id, [this](const EntryView& entry) { load_entry(entry); });
-  log.visit_entries(id, [this](const EntryView& entry) { load_result(entry); });
+  if (!log_.visit_next_entries(id_, loaded_index_, max_count, [this](const EntryView& entry) { load_entry(entry); }) ||
+      !log_.visit_next_entries(id_, loaded_result_index_, max_count,
+                               [this](const EntryView& entry) { load_result(entry); })) {
+    return false;
+  }
   bound_old_trims();
   for (const auto& [key, trim] : trims_) {
     last_gap_index_ = std::max(last_gap_index_, trim.last_index);
@@ -61,6 +66,7 @@ ResultPartition::ResultPartition(const ShardContext& context, ReplicatedLog& log
     update_idle_list(stream);
   }
   update_accounts();
+  return true;
 }
 
 EntryIndex ResultPartition::get_start_index(uint64_t PartitionInfo::*offset) const {

@@ -104,8 +104,10 @@ class ResultPartition : public WaitListHook<> {
   /// The members that appending and committing a result use are within this many bytes.
   static constexpr size_t kHotBytes = 96;
 
-  /// Loads the live entries.
   ResultPartition(const ShardContext& context, ReplicatedLog& log, TenantAccounts& accounts, PartitionId id);
+
+  /// As LogHandler::load_partition. Until it has returned true, only `close` may be called.
+  bool load_entries(size_t max_count);
 
   PartitionId get_id() const { return id_; }
   /// Loads what the commit of the oldest uncommitted results needs; see base/prefetch.h.
@@ -214,6 +216,9 @@ class ResultPartition : public WaitListHook<> {
   EntryIndex committed_index_ = 0;
   /// The index at which the latest recovery has started a new history; 0 if there was none.
   EntryIndex recovery_index_ = 0;
+  /// How far the two passes of load_entries have come.
+  EntryIndex loaded_index_ = 0;
+  EntryIndex loaded_result_index_ = 0;
   FenceEntry fence_;
   /// The ingress history in the newest appended entry, and the index of the newest committed one.
   uint64_t ingress_history_ = 0;

@@ -98,8 +98,20 @@ void Sink::report_later(SinkRoute& route) {
   }
 }
 
+bool Sink::load_partition(PartitionId id, size_t max_count) {
+  std::unique_ptr<ResultPartition>& partition = loading_partitions_[id];
+  if (partition == nullptr) {
+    partition = std::make_unique<ResultPartition>(context_, log_, accounts_, id);
+  }
+  return partition->load_entries(max_count);
+}
+
+void Sink::cancel_loading(PartitionId id) {
+  discard_partition(std::move(loading_partitions_.extract(id).mapped()));
+}
+
 void Sink::on_partition_acquired(PartitionId id) {
-  partitions_[id] = std::make_unique<ResultPartition>(context_, log_, accounts_, id);
+  partitions_[id] = std::move(loading_partitions_.extract(id).mapped());
   partitions_[id]->record_ingress_recovery();
   retry_task_.schedule();
 }
@@ -110,8 +122,12 @@ void Sink::on_partition_lost(PartitionId id) {
   for (const auto& [subscription_id, subscription] : subscriptions_) {
     subscription->drop_partition(id);
   }
-  partitions_[id]->close();
-  lost_partitions_.push_back(std::move(partitions_[id]));
+  discard_partition(std::move(partitions_[id]));
+}
+
+void Sink::discard_partition(std::unique_ptr<ResultPartition> partition) {
+  partition->close();
+  lost_partitions_.push_back(std::move(partition));
   destroy_task_.schedule();
 }
 

@@ -42,6 +42,8 @@ class Sink final : public Role, LogHandler {
   void remove_subscription(uint64_t id) { subscriptions_.erase(id); }
 
  private:
+  bool load_partition(PartitionId id, size_t max_count) override;
+  void cancel_loading(PartitionId id) override;
   void on_partition_acquired(PartitionId id) override;
   void on_partition_lost(PartitionId id) override;
   void prefetch_for_commit(PartitionId id, uint64_t key, size_t depth) const override;
@@ -61,6 +63,7 @@ class Sink final : public Role, LogHandler {
   void query_finished_streams(ResultPartition& partition);
   /// Gives each stream that a recovery has taken from ingress a last result, so that its readers learn of the loss.
   void end_lost_streams(ResultPartition& partition, const FinishedStreams& finished);
+  void discard_partition(std::unique_ptr<ResultPartition> partition);
   void destroy_lost_partitions();
   nlohmann::json describe_status() const;
 
@@ -69,6 +72,7 @@ class Sink final : public Role, LogHandler {
   SinkSettings settings_;
   TenantAccounts accounts_;
   std::vector<std::unique_ptr<ResultPartition>> partitions_;
+  std::map<PartitionId, std::unique_ptr<ResultPartition>> loading_partitions_;
   /// The routes that have claimed a stream.
   std::vector<WaitList<SinkRoute, ResultPartition>> routes_by_partition_;
   /// Their destruction is spread over iterations, because it takes time in proportion to their results.

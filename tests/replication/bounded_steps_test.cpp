@@ -18,10 +18,16 @@ class CountingRole final : public LogHandler {
  public:
   explicit CountingRole(ReplicatedLog& log) : log_(log) { log.set_handler(*this); }
 
-  void on_partition_acquired(PartitionId partition) override {
-    log_.visit_entries(partition, [&](const EntryView& /*entry*/) { on_committed(partition, {}); });
+  bool load_partition(PartitionId partition, size_t max_count) override {
+    return log_.visit_next_entries(partition, loaded_indexes_[partition], max_count,
+                                   [&](const EntryView& /*entry*/) { on_committed(partition, {}); });
   }
-  void on_partition_lost(PartitionId partition) override { entry_count -= std::exchange(counts_[partition], 0); }
+  void cancel_loading(PartitionId partition) override { on_partition_lost(partition); }
+  void on_partition_acquired(PartitionId /*partition*/) override { ++acquisition_count; }
+  void on_partition_lost(PartitionId partition) override {
+    entry_count -= std::exchange(counts_[partition], 0);
+    loaded_indexes_.erase(partition);
+  }
   void on_committed(PartitionId partition, const EntryView& /*entry*/) override {
     ++counts_[partition];
     ++entry_count;
@@ -29,9 +35,11 @@ class CountingRole final : public LogHandler {
   void on_log_writable() override {}
 
   size_t entry_count = 0;
+  size_t acquisition_count = 0;
 
  private:
   ReplicatedLog& log_;
+  std::map<PartitionId, EntryIndex> loaded_indexes_;
   std::map<PartitionId, size_t> counts_;
 };
 
@@ -88,6 +96,28 @@ TEST_F(BoundedStepsTest, AcquiresManyPartitionsInSteps) {
   fill_partitions(1000);
   assign_all({cluster_->make_holder(1), cluster_->make_holder(0)});
   EXPECT_LE(measure_largest_step([this] { return roles_[1].entry_count; }, kEntryCount), kMaxChangedEntryCount + 100);
+}
+
+TEST_F(BoundedStepsTest, LoadsALargePartitionInStepsAcrossEpochs) {
+  fill_partitions(1);
+  const auto count_loaded_entries = [this] { return roles_[1].entry_count; };
+  const auto assign_at_once = [this](NodeId primary, NodeId backup) {
+    cluster_->assign(0, {cluster_->make_holder(primary), cluster_->make_holder(backup)});
+    cluster_->deliver_map(0);
+    cluster_->deliver_map(1);
+  };
+  assign_at_once(1, 0);
+  EXPECT_LE(measure_largest_step(count_loaded_entries, 2 * kMaxChangedEntryCount), kMaxChangedEntryCount);
+  assign_at_once(0, 1);
+  EXPECT_EQ(count_loaded_entries(), 0U);
+
+  assign_at_once(1, 0);
+  EXPECT_LE(measure_largest_step(count_loaded_entries, 2 * kMaxChangedEntryCount), kMaxChangedEntryCount);
+  assign_at_once(1, 0);
+  EXPECT_EQ(count_loaded_entries(), 2 * kMaxChangedEntryCount);
+  EXPECT_EQ(roles_[1].acquisition_count, 0U);
+  EXPECT_LE(measure_largest_step(count_loaded_entries, kEntryCount), kMaxChangedEntryCount);
+  EXPECT_EQ(roles_[1].acquisition_count, 1U);
 }
 
 TEST_F(BoundedStepsTest, LosesManyPartitionsInSteps) {

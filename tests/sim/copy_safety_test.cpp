@@ -104,6 +104,35 @@ TEST_F(ClusterCopySafetyTest, RestartDoesNotConcealTwoWipesBeforeTheFirstSynchro
   EXPECT_TRUE(wait_until([&] { return get_map().sink_partitions[0].state == PartitionState::kLost; }));
 }
 
+TEST_F(ClusterCopySafetyTest, NewPrimariesLoadPartitionsOfSeveralSteps) {
+  constexpr size_t kChunkCount = 9000;
+  add_stream(kChunkCount, 1);
+  start_cluster([](NodeConfig& config) { config.log.limit_bytes = 64U << 20; });
+  const auto set_stage_paused = [this](bool is_paused) {
+    for (const char* name : {"stage0-0", "stage0-1", "stage0-2"}) {
+      cluster_->get_node(name).set_paused(is_paused);
+    }
+  };
+  const auto replace_primary = [this](std::string_view role) {
+    SimulatedNode& primary = get_holder(role, 0);
+    primary.stop(false);
+    simulation_.run_for(3s);
+    primary.start();
+  };
+  // The chunks stay in ingress while the stage is paused, and the results in the sink while nobody reads them.
+  set_stage_paused(true);
+  cluster_->start_load();
+  cluster_->consumer.reset();
+  ASSERT_TRUE(wait_until([&] { return history_->is_accepted(0); }));
+  replace_primary(kIngressRole);
+  set_stage_paused(false);
+  simulation_.run_for(10s);
+  ASSERT_GT(get_holder(kSinkRole, 0).get_shard_statuses()[0]["log"]["entry_count"], kChunkCount);
+  replace_primary(kSinkRole);
+  cluster_->start_consumer();
+  EXPECT_TRUE(wait_for_all_results());
+}
+
 /// Both holders of a role return with snapshots of their running disks, which lack later commits of the same epoch.
 class OldDisksTest : public ScriptedClusterTest, public testing::WithParamInterface<std::string_view> {
  protected:

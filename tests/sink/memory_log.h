@@ -24,6 +24,9 @@ class MemoryLog final : public ReplicatedLog {
 
   void acquire_partition() {
     committed_index_ = last_index;
+    // In the smallest steps, so that every test covers their boundaries.
+    while (!handler_->load_partition(0, 1)) {
+    }
     handler_->on_partition_acquired(0);
   }
 
@@ -36,10 +39,14 @@ class MemoryLog final : public ReplicatedLog {
   uint32_t get_epoch(PartitionId /*partition*/) const override { return 1; }
   EntryIndex get_next_index(PartitionId /*partition*/) const override { return last_index + 1; }
 
-  void visit_entries(PartitionId /*partition*/, const std::function<void(const EntryView&)>& visitor) const override {
-    for (const auto& [index, entry] : entries) {
-      visitor({index, entry.key, entry.payload.size(), entry.metadata});
+  bool visit_next_entries(PartitionId /*partition*/, EntryIndex& index, size_t max_count,
+                          const EntryVisitor& visitor) const override {
+    auto entry = entries.upper_bound(index);
+    for (; entry != entries.end() && max_count-- > 0; ++entry) {
+      index = entry->first;
+      visitor({index, entry->second.key, entry->second.payload.size(), entry->second.metadata});
     }
+    return entry == entries.end();
   }
 
   TimePoint request_leadership_proof(PartitionId /*partition*/) override {
