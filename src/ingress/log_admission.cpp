@@ -47,6 +47,10 @@ uint64_t get_free_bytes(const LogUsage& usage) {
   return usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
 }
 
+uint64_t get_state_bytes(const TenantUsage& tenant) {
+  return tenant.retained_bytes - std::min(tenant.retained_bytes, tenant.backlog_bytes);
+}
+
 uint64_t get_unreserved_bytes(const ReplicatedLog& log) {
   return log.get_capacity_bytes() - get_state_reserve_bytes(log);
 }
@@ -134,10 +138,16 @@ nlohmann::json LogAdmission::describe_limited_tenants() const {
       tenants.push_back({{"tenant", tenant}, {"reason", blocked.reason}});
     }
   }
+  if (log_.get_used_bytes() <= log_.get_capacity_bytes()) {
+    return tenants;
+  }
+  // The tenants that have far less state than the largest are refused too, but are not the cause.
+  uint64_t min_state_bytes = log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
   for (const auto& [tenant, usage] : tenants_) {
-    const uint64_t state_bytes = usage->retained_bytes - std::min(usage->retained_bytes, usage->backlog_bytes);
-    if (log_.get_used_bytes() > log_.get_capacity_bytes() && !exceeds_blocked_share(blocked_.get_tenant(tenant)) &&
-        state_bytes > log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog) {
+    min_state_bytes = std::max(min_state_bytes, get_state_bytes(*usage) / 2);
+  }
+  for (const auto& [tenant, usage] : tenants_) {
+    if (get_state_bytes(*usage) > min_state_bytes && !exceeds_blocked_share(blocked_.get_tenant(tenant))) {
       tenants.push_back({{"tenant", tenant}, {"reason", kStateFillsLogReason}});
     }
   }

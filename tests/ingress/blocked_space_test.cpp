@@ -1,4 +1,6 @@
 // Log space that only a consumer, a tap or an operator can free is bounded, in virtual time.
+#include <gtest/gtest-spi.h>
+
 #include "tests/ingress/ingress_fixture.h"
 
 namespace eagerpipe::sim {
@@ -20,6 +22,15 @@ class BlockedSpaceTest : public IngressFixture {
     schedule_.roles[3].node_count = 2;
     for (int index = 0; index < 16 * 6; ++index) {
       add_stream(10, 100'000, {}, (1 + index / 6) * 3s).tenant = "tenant" + std::to_string(index / 6);
+    }
+  }
+
+  /// Their state together exceeds the log.
+  void add_open_streams_of_other_tenant(uint32_t snapshot_bytes) {
+    for (int index = 0; index < 40; ++index) {
+      StreamPlan& stream = add_stream(5, snapshot_bytes / 4, 100ms, 1s);
+      stream.chunks.back().due_time = 1h;
+      stream.tenant = "other";
     }
   }
 
@@ -107,11 +118,7 @@ TEST_F(BlockedSpaceTest, StateOfOpenStreamsLeavesSpaceForOtherTenantsAndForEmpty
   StreamPlan& quiet = add_stream(kFillTime / 1s + 10, 0, 1s);
   quiet.chunks.front().byte_count = snapshot_bytes;
   quiet.tenant = "other";
-  for (int index = 0; index < 40; ++index) {
-    StreamPlan& stream = add_stream(5, snapshot_bytes / 4, 100ms, 1s);
-    stream.chunks.back().due_time = 1h;
-    stream.tenant = "other";
-  }
+  add_open_streams_of_other_tenant(snapshot_bytes);
   add_stream(20, 4000, 1s, kFillTime - 20s);
   start_cluster();
   cluster_->start_load();
@@ -129,6 +136,23 @@ TEST_F(BlockedSpaceTest, StateOfOpenStreamsLeavesSpaceForOtherTenantsAndForEmpty
     quiet_count += streams.empty() ? 0 : streams[0]["accepted_count"].get<uint64_t>();
   }
   EXPECT_GT(quiet_count, kFillTime / 1s);
+}
+
+// A known issue: only a tenant that retains very little passes.
+TEST_F(BlockedSpaceTest, StateOfOpenStreamsLeavesAnotherTenantItsShare) {
+  const auto snapshot_bytes = static_cast<uint32_t>(schedule_.shard_log_limit_bytes / 24);
+  schedule_.stages = {{.snapshot_bytes = snapshot_bytes, .has_growing_snapshot = true}};
+  schedule_.partition_count = 1;
+  add_stream(20, snapshot_bytes).chunks.back().due_time = kFillTime;
+  add_open_streams_of_other_tenant(snapshot_bytes);
+  start_cluster();
+  cluster_->start_load();
+  simulation_.run_for(kFillTime + 10s);
+
+  const nlohmann::json tenants = get_holder(kIngressRole, 0).get_shard_statuses()[0]["role"]["limited_tenants"];
+  ASSERT_EQ(tenants.size(), 1);
+  EXPECT_EQ(tenants[0]["tenant"], "other");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(history_->is_complete(false)), "is_complete");
 }
 
 TEST_F(BlockedSpaceTest, StalledChunksThatFillTheLogAreAbandoned) {
