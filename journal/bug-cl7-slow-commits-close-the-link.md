@@ -11,6 +11,8 @@ discarded, and the next commit began before the new transfer could finish.
 
 **Cost.** A dead reader's link stays 30 s longer.
 
-**Limit.** A commit that outlasts this timeout still closes the link, and the result's transfer starts again.
+**Longer commits.** Any timeout can be outlasted, and a reader that is silent for good must lose its link. So the exporter now commits
+on a second thread, while its loop answers the sink and consumes nothing. That costs the start of a thread per commit. The expected failure
+`ReaderThatIsSilentFor40SecondsKeepsItsLink` asked for a longer timeout, so a test of the exporter with the same 40 s replaces it.
 
-**Test.** `TenantLimitsTest.ReaderThatIsSilentFor20SecondsKeepsItsLink`.
+**Tests.** `TenantLimitsTest.ReaderThatIsSilentFor20SecondsKeepsItsLink`, `test_exporter_keeps_its_links_during_a_commit_of_40_seconds`.

@@ -11,6 +11,8 @@ notices, which stop an exporter.
 
 **Cost.** A deletion writes up to 1 KiB.
 
-**Open.** The space of a former tenant is about a tenth, but is still never freed.
+**Open.** The space of a former tenant is about a tenth, but is still never freed. A former tenant can return with any cursor, and
+whether it has missed a result depends on its own last deleted index in that partition. So an exact notice needs that state; without it,
+the sink either hides a loss or stops complete exports. Both are worse than a log that needs a higher limit after thousands of tenants.
 
 **Tests.** `MissingResultsTest.DeletionsOfManyTenantsShareEntries`; `SinkKnownIssue.FormerTenantTakesNoLogSpace` is expected to fail.

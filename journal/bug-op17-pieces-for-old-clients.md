@@ -12,7 +12,11 @@ are worse than repeated keys, so it was reverted before any release had it. Ever
 
 **Rejected.** Refusing all such subscribers, because a client written for 0.2.0 may omit the fields too.
 
-**Not tried.** Reserving space to complete one result at a time, with no other result between its pieces. That still cannot
-join a result that exceeds the log.
+**No complete fix is possible.** A header announces the size of its message, so the sink would have to hold a whole result before it sends
+any of it. It cuts a result when it cannot hold it, and only the reader's commit frees that space. Joining only when space happens to
+suffice would be code for one old client, and would leave the usual cause of pieces.
+
+**Repair.** Only the column `event_index` is wrong, not the field in `event`. The upgrade of the tables of 0.1.0, which rewrites them
+anyway, now copies the field to the column. The test of that upgrade starts from wrong columns.
 
 **Test.** `PiecesKnownIssue.ReaderWithoutOptionalFieldsGetsWholeResults` is expected to fail.

@@ -1,5 +1,7 @@
 #include "client/result_reader.h"
 
+#include <future>
+#include <thread>
 #include <utility>
 
 #include <fmt/chrono.h>
@@ -70,6 +72,23 @@ void ResultReader::run_until(const std::function<bool()>& poll) {
     connection_.run();
   }
   is_waiting_ = false;
+}
+
+void ResultReader::run_paused(const std::function<void()>& work) {
+  is_paused_ = true;
+  client_.set_paused(true);
+  std::packaged_task task(work);
+  std::future<void> outcome = task.get_future();
+  const std::jthread thread([&] {
+    task();
+    connection_.stop();
+  });
+  while (outcome.wait_for(0s) != std::future_status::ready) {
+    connection_.run();
+  }
+  outcome.get();
+  client_.set_paused(false);
+  is_paused_ = false;
 }
 
 void ResultReader::check_no_partition_lost() const {
@@ -144,6 +163,9 @@ void ResultReader::on_refused(const std::string& message) {
 }
 
 void ResultReader::check_progress() {
+  if (is_paused_) {
+    return;
+  }
   std::string reason;
   if (const size_t count = client_.count_unavailable_partitions(); count > 0) {
     const std::string& error = client_.get_last_error();

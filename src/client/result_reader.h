@@ -33,6 +33,9 @@ class ResultReader final : private ConsumerHandler {
   /// Reads until `poll`, which is called after each batch of results and ten times a second, returns true. Throws what
   /// a callback throws, and Error.
   void run_until(const std::function<bool()>& poll);
+  /// Runs `work` on another thread, and meanwhile keeps the links open and calls no handler. Throws what `work` throws,
+  /// and Error. A handler must not call it.
+  void run_paused(const std::function<void()>& work);
   /// Throws Error (kUnavailable) if partitions are lost, so that some results are missing.
   void check_no_partition_lost() const;
 
@@ -72,6 +75,8 @@ class ResultReader final : private ConsumerHandler {
   bool has_reported_lost_partition_ = false;
   /// Only the time within run_until counts as waiting.
   bool is_waiting_ = false;
+  /// Within run_paused, no partition can show progress.
+  bool is_paused_ = false;
   ProgressMap progress_;
   std::set<ResultsMissing::Cause> printed_causes_;
 };

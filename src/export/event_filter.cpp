@@ -46,6 +46,11 @@ std::vector<std::string_view> list_built_in_event_types() {
 
 }  // namespace
 
+bool is_built_in_event_type(std::string_view event_type) {
+  static const std::vector<std::string_view> event_types = list_built_in_event_types();
+  return std::ranges::find(event_types, event_type) != event_types.end();
+}
+
 EventFilter::EventFilter(const EventFilterOptions& options)
     : event_types_(options.event_types),
       since_(parse_time_option(options.since, absl::InfinitePast())),
@@ -53,9 +58,8 @@ EventFilter::EventFilter(const EventFilterOptions& options)
   if (since_ >= until_) {
     throw Error(ExitCode::kUsage, fmt::format("--since {} is not before --until {}", options.since, options.until));
   }
-  std::ranges::copy_if(event_types_, std::back_inserter(unknown_event_types_), [](std::string_view event_type) {
-    return std::ranges::count(list_built_in_event_types(), event_type) == 0;
-  });
+  std::ranges::copy_if(event_types_, std::back_inserter(unknown_event_types_),
+                       [](std::string_view event_type) { return !is_built_in_event_type(event_type); });
   for (const std::string& host : options.hosts) {
     if (hosts_.emplace_back(parse_ip_address(host)).empty()) {
       throw Error(ExitCode::kUsage, fmt::format("{:?} is not an IPv4 or IPv6 address", host));

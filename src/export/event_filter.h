@@ -8,6 +8,8 @@
 
 namespace eagerpipe {
 
+bool is_built_in_event_type(std::string_view event_type);
+
 /// Selects result lines. An empty value selects all.
 struct EventFilterOptions {
   std::vector<std::string> event_types;

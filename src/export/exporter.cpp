@@ -114,7 +114,7 @@ class ExportJob {
       } else if (commit_deadline_ && get_time() >= *commit_deadline_) {
         commit(BatchEnd::kOpen);
       } else if (!commit_deadline_ && get_time() >= verification_time_) {
-        writer_->verify_state();
+        reader_.run_paused([this] { writer_->verify_state(); });
         verification_time_ = get_time() + kVerificationInterval;
       }
       return is_stopping || (is_once_ && reader_.is_caught_up());
@@ -159,7 +159,8 @@ class ExportJob {
     writer_->append(header, lines);
     batch_bytes_ += lines.size();
     if (batch_bytes_ >= limits_.byte_count) {
-      commit(BatchEnd::kComplete);
+      reader_.get_client().set_paused(true);
+      batch_deadline_ = get_time();
     }
   }
 
@@ -171,7 +172,8 @@ class ExportJob {
                                    reader_.get_client().get_unfinished_lines(cursor.partition),
                                    reader_.get_client().get_skipped_ranges(cursor.partition)};
     }
-    writer_->commit(changes, end);
+    // However long it takes, the transfers that have begun continue afterwards.
+    reader_.run_paused([&] { writer_->commit(changes, end); });
     reader_.get_client().commit_cursors(cursors);
     commit_deadline_.reset();
     if (end == BatchEnd::kComplete) {

@@ -19,6 +19,7 @@ struct Table {
 };
 
 // Exporters lock the tables in this order. ALTER TYPE fills the times without the dead rows that UPDATE would leave.
+// Release 0.1.0 numbered the rows of each piece of a result from 0.
 constexpr auto kTables = std::to_array<Table>({
     {"eagerpipe_events",
      R"(CREATE TABLE eagerpipe_events (
@@ -26,6 +27,8 @@ constexpr auto kTables = std::to_array<Table>({
           event_index integer NOT NULL, event_type text, timestamp timestamptz, event jsonb NOT NULL))",
      R"(ALTER TABLE eagerpipe_events ADD start_time timestamptz, ADD end_time timestamptz;
         ALTER TABLE eagerpipe_events
+          ALTER event_index TYPE integer
+            USING coalesce(substring(event->>'event_index' FROM '^[0-9]{1,9}$')::integer, event_index),
           ALTER start_time TYPE timestamptz USING coalesce((event->'flow'->>'start')::timestamptz, timestamp),
           ALTER end_time TYPE timestamptz USING coalesce((event->'flow'->>'end')::timestamptz, timestamp))",
      "end_time"},

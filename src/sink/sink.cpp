@@ -69,6 +69,10 @@ void Sink::apply_map() {
   }
   result_interval_ = std::min<Duration>(kResultIntervalPerShard * shard_count, kMaxResultInterval);
   const bool have_consumers_changed = accounts_.set_consumers(context_.map.get().consumers);
+  // The reader of a deleted consumer must not take the deletion of its results for one before the consumer existed.
+  for (auto subscription = subscriptions_.begin(); have_consumers_changed && subscription != subscriptions_.end();) {
+    (subscription++)->second->run_maintenance();
+  }
   for (const auto& partition : partitions_) {
     if (partition != nullptr) {
       partition->record_ingress_recovery();

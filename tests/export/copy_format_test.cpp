@@ -1,6 +1,5 @@
 #include "export/copy_format.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace eagerpipe {
@@ -24,11 +23,12 @@ TEST(CopyFormat, JsonWhitespaceIsNoDelimiter) {
 }
 
 // Release 0.2.0 stored such events of plugins. PostgreSQL refuses the number, and with it the whole COPY.
-TEST(KnownIssue, NumberBeyondTheRangeOfJsonbIsNotCopiedAsANumber) {
+TEST(CopyFormat, NumberBeyondTheRangeOfJsonbIsNotCopiedAsANumber) {
   const std::string line = R"({"event_type":"custom","custom":{"value":1e-99999}})";
   std::string row;
   append_json_column(row, line);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(row, line + '\n'), "1e-99999");
+  EXPECT_EQ(row, R"("{\\"event_type\\":\\"custom\\",\\"custom\\":{\\"value\\":1e-99999}}")"
+                 "\n");
 }
 
 }  // namespace

@@ -230,6 +230,13 @@ TEST_F(MissingResultsTest, DestinationBehindItsConsumerGetsRetainedResultsAgain)
   EXPECT_EQ(missing.committed_index, missing.cursor.index);
 }
 
+TEST_F(MissingResultsTest, ReaderOfADeletedConsumerIsRefusedBeforeAnyDeletion) {
+  read_retained_results({.subscription = {kConsumerId, "acme"}}).may_be_refused = true;
+  consumers_.clear();
+  set_map(0);
+  EXPECT_EQ(get_status()["subscription_count"], 0);
+}
+
 TEST_F(MissingResultsTest, TrimOfFirstReleaseIsReportedButNotToItsConsumer) {
   store_results(0, 3);
   const std::vector<ResultHeader> headers = consume_results();

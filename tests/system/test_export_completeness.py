@@ -18,6 +18,7 @@ database = pytest.fixture(start_database, name="database")
 CHUNK_OPTIONS = ("--chunk-bytes", 10_000)
 TABLES = ("eagerpipe_events", "eagerpipe_exporters", "eagerpipe_cursors")
 DOWNGRADE_TO_RELEASE_0_1_0 = """
+    UPDATE eagerpipe_events SET event_index = 0;
     ALTER TABLE eagerpipe_events DROP start_time, DROP end_time;
     ALTER TABLE eagerpipe_exporters DROP first_consumer_id, DROP tenant;
     ALTER TABLE eagerpipe_cursors DROP stream_positions"""

@@ -1,7 +1,6 @@
 // The clients of one tenant take all they can get, and another tenant's must still be served.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/transport/raw_client.h"
 #include "tests/transport/test_node.h"
@@ -91,19 +90,6 @@ TEST_F(TenantLimitsTest, ReaderThatIsSilentFor20SecondsKeepsItsLink) {
   ASSERT_FALSE(server.links.front().error.has_value());
   reader.process.resume();
   EXPECT_TRUE(simulation.run_until([&] { return reader.received_bytes == 10'000'000; }, 10s));
-}
-
-using ReaderLinkKnownIssue = TenantLimitsTest;
-
-// An exporter is silent during a database commit.
-TEST_F(ReaderLinkKnownIssue, ReaderThatIsSilentFor40SecondsKeepsItsLink) {
-  TestNode& reader = add_client("acme");
-  reader.connect(server, Service::kConsumer);
-  simulation.run_for(1s);
-  reader.process.pause();
-  server.links.front().open(1, 10'000'000);
-  simulation.run_for(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(server.links.front().error.has_value()), "error");
 }
 
 TEST_F(TenantLimitsTest, UnusedCreditLeavesInputMemoryToOthersAndIsTakenBack) {
