@@ -54,6 +54,9 @@ class PostgresqlTarget final : public ExportTarget {
     Database database(url_);
     prepare_schema(database);
     database.begin_transaction();
+    // New shared row locks overtake a waiting update, but not a waiting advisory lock.
+    database.execute("SELECT pg_advisory_xact_lock(hashtext($1), hashtext($2))",
+                     {cluster_id_.c_str(), consumer_name_.c_str()});
     const QueryResult exporter = database.execute(
         "INSERT INTO eagerpipe_exporters VALUES ($1, $2, $3) "
         "ON CONFLICT (cluster_id, consumer) DO UPDATE SET epoch = $3 RETURNING first_consumer_id, tenant",
@@ -137,7 +140,8 @@ class PostgresqlTarget final : public ExportTarget {
       const QueryResult exporter = database_.execute(
           "SELECT (SELECT coalesce(sum(entry_index), 0) % 18446744073709551616 FROM eagerpipe_cursors "
           "WHERE cluster_id = $1 AND consumer = $2 AND partition % $4 = $5) "
-          "FROM eagerpipe_exporters WHERE cluster_id = $1 AND consumer = $2 AND epoch = $3 FOR SHARE",
+          "FROM eagerpipe_exporters, pg_advisory_xact_lock_shared(hashtext($1), hashtext($2)) "
+          "WHERE cluster_id = $1 AND consumer = $2 AND epoch = $3 FOR SHARE OF eagerpipe_exporters",
           {target_.cluster_id_.c_str(), target_.consumer_name_.c_str(), target_.epoch_.c_str(),
            std::to_string(share_.count).c_str(), std::to_string(share_.index).c_str()});
       if (PQntuples(exporter.get()) == 0) {

@@ -1,10 +1,13 @@
 """Exports whose statements wait in PostgreSQL."""
 
 import time
+from contextlib import ExitStack
 
+import eagerpipe
 import pytest
 from conftest import Cluster, wait_until
 from export_destinations import Database, start_database
+from numbered_packets import build_capture
 from stream_results import SMALL_CLUSTER
 from test_export_completeness import export_once, send_stream, start_exporter
 
@@ -21,8 +24,8 @@ def block_inserts(server: Database) -> None:
     )
 
 
-def wait_for_blocked_statement(server: Database) -> None:
-    wait_until(lambda: server.query("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"), "a statement waits")
+def count_blocked_statements(server: Database) -> int:
+    return int(server.query("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
 
 
 def count_subscriptions(cluster: Cluster) -> int:
@@ -37,7 +40,7 @@ def test_exporter_keeps_its_links_during_a_commit_of_40_seconds(start_cluster, d
     start_exporter(cluster, database.url, "--jobs", 1)
     wait_until(lambda: count_subscriptions(cluster) == 3, "the exporter reads from each sink node")
     expected = send_stream(cluster, "a")
-    wait_for_blocked_statement(database)
+    wait_until(lambda: count_blocked_statements(database), "the commit waits")
     wait_until(lambda: count_subscriptions(cluster) == 3, "the other reader has left")
     deadline = time.monotonic() + 40
     while time.monotonic() < deadline:
@@ -45,3 +48,24 @@ def test_exporter_keeps_its_links_during_a_commit_of_40_seconds(start_cluster, d
         time.sleep(1)
     database.query("DELETE FROM blocker")
     wait_until(lambda: database.read_events() == expected, "the stream is exported")
+
+
+def test_new_exporter_takes_over_from_one_whose_slow_commits_overlap(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    export_once(cluster, database.url)
+    database.query(
+        "CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql AS "
+        "'BEGIN PERFORM pg_sleep(1 + random()); RETURN NULL; END'; "
+        "CREATE TRIGGER delay AFTER INSERT ON eagerpipe_cursors EXECUTE FUNCTION delay_commit()"
+    )
+    with ExitStack() as stack:
+        client = eagerpipe.Cluster(cluster.directory)
+        taps = [stack.enter_context(eagerpipe.Tap(client, f"stream-{number}")) for number in range(32)]
+
+        def send_queries() -> bool:
+            return all(tap.send_chunk(build_capture(["query"])) is None for tap in taps)
+
+        exporter = start_exporter(cluster, database.url)
+        wait_until(lambda: send_queries() and count_blocked_statements(database) > 4, "commits overlap")
+        start_exporter(cluster, database.url)
+        wait_until(lambda: send_queries() and exporter.poll() == 1, "the first exporter is replaced")
