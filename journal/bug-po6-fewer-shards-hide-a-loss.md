@@ -11,3 +11,6 @@ comparison ignores retired ones, so it never saw that the former shard was gone,
 **Cost.** None.
 
 **Test.** `PartitionRepairTest.HolderThatRestartsWithFewerShardsCountsAsErased`.
+
+PO8 has the same cause within the budget: with one such holder, the comparison did not wait for the intact, silent one
+(`SilentHolderIsAwaitedBesideOneWithFewerShards`).

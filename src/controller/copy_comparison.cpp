@@ -165,11 +165,33 @@ CopyVerdict compare_without_loss(const RoleView& view, const PartitionInfo& part
   return has_holes ? failure : CopyVerdict{kActivate, base.shard};
 }
 
+void hide_copy(ReportedCopy& copy) {
+  static const CopyPosition kUnknownPosition{.state = CopyState::kUnknown};
+  static const CopyPosition kDamagedPosition{.state = CopyState::kDamaged};
+  copy.position = copy.position->state == CopyState::kDamaged ? &kDamagedPosition : &kUnknownPosition;
+}
+
+/// The map makes every branch, so a later one than the map's shows that the map was restored. If only one copy has it,
+/// and a complete holder does not, that holder was restored too: the copy is the one that missed the restore.
+void hide_copy_beyond_map(const PartitionInfo& partition, std::span<ReportedCopy> copies) {
+  const auto get_branch = [](const ReportedCopy& copy) {
+    return copy.position == nullptr || copy.position->branches.empty() ? Branch{} : copy.position->branches.back();
+  };
+  const auto current = std::ranges::find_if(copies, [&](const ReportedCopy& copy) {
+    const auto holder = std::ranges::find(partition.holders, copy.shard, &Holder::shard);
+    return holder != partition.holders.end() && was_complete(*holder) && copy.position != nullptr &&
+           copy.position->state == CopyState::kUsable && copy.position->epoch >= partition.min_copy_epoch &&
+           get_branch(copy).id == partition.branch_id;
+  });
+  const auto is_later = [&](const ReportedCopy& copy) { return get_branch(copy).epoch > get_branch(*current).epoch; };
+  if (current != copies.end() && std::ranges::count_if(copies, is_later) == 1) {
+    hide_copy(*std::ranges::find_if(copies, is_later));
+  }
+}
+
 }  // namespace
 
 void hide_abandoned_copies(const PartitionInfo& partition, std::span<ReportedCopy> copies) {
-  static const CopyPosition kUnknownPosition{.state = CopyState::kUnknown};
-  static const CopyPosition kDamagedPosition{.state = CopyState::kDamaged};
   const auto get_rank = [&](const ReportedCopy& copy) {
     return copy.position != nullptr ? get_branch_rank(*copy.position, partition) : -1;
   };
@@ -177,9 +199,10 @@ void hide_abandoned_copies(const PartitionInfo& partition, std::span<ReportedCop
   for (ReportedCopy& copy : copies) {
     if (copy.position != nullptr && get_rank(copy) < get_rank(current) &&
         find_abandoned_fork(*copy.position, current.position->branches)) {
-      copy.position = copy.position->state == CopyState::kDamaged ? &kDamagedPosition : &kUnknownPosition;
+      hide_copy(copy);
     }
   }
+  hide_copy_beyond_map(partition, copies);
 }
 
 CopyVerdict compare_copies(const RoleView& view, const PartitionInfo& partition, std::span<const ReportedCopy> copies) {

@@ -28,14 +28,16 @@ std::string describe_upgrade_refusal(const Membership& membership) {
     const auto checkpoint = streams.checkpoint_counts.find(stream.first);
     return checkpoint != streams.checkpoint_counts.end() && checkpoint->second < stream.second;
   });
-  return count == 0 ? ""
-                    : fmt::format(
-                          "the upgrade is refused, and has changed no data: for {} open streams, the sink has deleted "
-                          "results that follow the last checkpoint, so events could be repeated or lost. Stop the "
-                          "consumers or the taps, run the previous release again for a minute, and then repeat the "
-                          "upgrade. If a "
-                          "stream is stuck there, `cluster recover --accept-data-loss` continues this upgrade",
-                          count);
+  return count == 0
+             ? ""
+             : fmt::format(
+                   "the upgrade is refused, and has changed no data: for {} open streams, the sink has deleted "
+                   "results that follow the last checkpoint, so events could be repeated or lost. Stop the taps, "
+                   "run the previous release again for a minute with its consumers, `stream close` each stream whose "
+                   "checkpoint_count is still below "
+                   "its result_count, and then repeat the upgrade. If a stream is stuck there, "
+                   "`cluster recover --accept-data-loss` continues this upgrade",
+                   count);
 }
 
 }  // namespace eagerpipe

@@ -62,6 +62,10 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, uint64_t limit
                    const LogOwner& owner)
     : LogStore(loop, pool, disk, recover_log(disk, owner), limit_bytes) {
   segments_.prepare_files(preallocated_bytes);
+  if (owner.identity != segments_.get_identity()) {
+    // The log may be of an earlier release, which must be able to read it if the cluster refuses the upgrade.
+    segments_.suspend_writes();
+  }
 }
 
 LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes)

@@ -68,6 +68,9 @@ void SegmentLog::set_identity(const LogIdentity& identity) {
   if (std::exchange(label_.identity, identity) != identity && header_.sequence != 0) {
     start_segment();
   }
+  if (std::exchange(are_writes_suspended_, false) && !batches_.empty()) {
+    submit_task_.schedule();
+  }
 }
 
 void SegmentLog::prepare_files(uint64_t preallocated_bytes) {
@@ -301,7 +304,7 @@ bool SegmentLog::should_delay_batch() const {
 }
 
 void SegmentLog::submit_batch() {
-  if (batches_.empty() || write_start_time_ || retry_timer_.is_active()) {
+  if (batches_.empty() || are_writes_suspended_ || write_start_time_ || retry_timer_.is_active()) {
     return;
   }
   if (should_delay_batch()) {

@@ -51,6 +51,8 @@ class SegmentLog {
   /// one file, which tells a log that was never written from a wiped one.
   void prepare_files(uint64_t preallocated_bytes);
 
+  /// Records are only queued until set_identity.
+  void suspend_writes() { are_writes_suspended_ = true; }
   /// The segments that are opened from now on name `identity`.
   void set_identity(const LogIdentity& identity);
   const LogIdentity& get_identity() const { return label_.identity; }
@@ -164,6 +166,7 @@ class SegmentLog {
   LogPosition durable_position_;
   std::deque<Batch> batches_;
   bool is_last_batch_open_ = false;
+  bool are_writes_suspended_ = false;
   /// It is written at the start of the next batch, or when it is full.
   RecordSummary summary_;
   /// The unused rest of the buffer that takes copied bytes. Its address is congruent to the log's end.

@@ -203,6 +203,17 @@ TEST_F(PartitionRepairTest, RecoveryContinuesAtTheWallTimeIfThatHasAdvanced) {
   }
 }
 
+TEST_F(PartitionRepairTest, SilentHolderIsAwaitedBesideOneWithFewerShards) {
+  partitions[0].holders[1].shard.index = 1;
+  stop_node(0);
+  restart_node(1);
+  repair();
+  report_position(1, CopyState::kEmpty, 0, 0, 0);
+  report_position(2, CopyState::kUsable, 1, 5, 5);
+  repair_until_stable();
+  EXPECT_EQ(get_state(), PartitionState::kWaiting);
+}
+
 TEST_F(PartitionRepairTest, StartFromDisksRaisesTheIndexOffset) {
   restart_both_holders();
   report_position(0, CopyState::kUsable, 1, 9, 8);

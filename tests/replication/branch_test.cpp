@@ -59,7 +59,7 @@ class BranchTest : public testing::Test {
   }
 
   /// Takes a backup, continues for `restart_count` restarts and `entry_count` entries, and restores the backup.
-  void abandon_branch(size_t restart_count, size_t entry_count) {
+  void abandon_branch(size_t restart_count, size_t entry_count, bool is_late_node_absent = false) {
     run_controller();
     const LogCluster::Backup backup = cluster_.create_backup();
     for (size_t i = 0; i < restart_count; ++i) {
@@ -70,6 +70,9 @@ class BranchTest : public testing::Test {
     late_image_ = cluster_.get_image(kLateNode);
     cluster_.restore_backup(backup);
     start_nodes();
+    if (is_late_node_absent) {
+      cluster_.stop_node(kLateNode, false);
+    }
     run_controller();
   }
 
@@ -185,6 +188,45 @@ TEST_F(BranchTest, AbandonedBranchWithoutEntriesNeitherWinsNorIsReported) {
   run_controller();
   expect_current_branch(4);
   EXPECT_EQ(cluster_.get_report(kLateNode).disk_error, "");
+}
+
+/// The parameter is the number of restarts before the backup, and of the abandoned branch.
+class AwaitedLateDiskTest : public BranchTest, public testing::WithParamInterface<std::tuple<size_t, size_t>> {};
+
+TEST_P(AwaitedLateDiskTest, DoesNotContinueThePartitionThatWaitsForIt) {
+  const auto [earlier_restart_count, restart_count] = GetParam();
+  for (size_t i = 0; i < earlier_restart_count; ++i) {
+    restart_nodes();
+  }
+  write_entries(3);
+  abandon_branch(restart_count, 5, true);
+  ASSERT_EQ(cluster_.get_assignment(0).state, PartitionState::kWaiting);
+  cluster_.get_image(kLateNode) = late_image_;
+  cluster_.start_node(kLateNode);
+  run_controller();
+  EXPECT_FALSE(has_been_lost_);
+  expect_current_branch(3);
+  expect_diverged_copy(8);
+}
+
+INSTANTIATE_TEST_SUITE_P(RestartCounts, AwaitedLateDiskTest,
+                         testing::Combine(testing::Values(0, 1), testing::Values(1, 3, 20)));
+
+TEST_F(BranchTest, BranchThatTwoDisksHaveContinuesUnderAnOlderMap) {
+  write_entries(3);
+  run_controller();
+  LogCluster::Backup backup = cluster_.create_backup();
+  restart_nodes();
+  write_entries(2);
+  const LogCluster::Backup current = cluster_.create_backup();
+  backup.images = current.images;
+  backup.expected_partitions = current.expected_partitions;
+  // As after a restore of etcd, whose leader skips the epochs that may have been used.
+  backup.assignments[0].epoch += 1000;
+  cluster_.restore_backup(backup);
+  start_nodes();
+  run_controller();
+  expect_current_branch(5);
 }
 
 TEST_F(BranchTest, RestartsWithoutASecondHolderAddOneBranch) {

@@ -33,6 +33,27 @@ TEST_F(LogIdentityTest, LogGetsAnIdentityAndRefusesEveryOtherWithoutAChange) {
   EXPECT_TRUE(has_payload(1, 1, 5000) && has_payload(2, 2, 5000));
 }
 
+TEST_F(LogIdentityTest, LogOfAnEarlierReleaseIsUnchangedUntilItGetsItsIdentity) {
+  const EntryPointer damaged_entry = write_entry(300'000);
+  write_entry(5000);
+  commit_all();
+  simulation_.run_for(2s);
+  // The next start wants to free the damaged segment at once.
+  flip_byte(damaged_entry->extents.front().position);
+  stop();
+  const auto files = image_.files;
+  disk_.emplace(loop_, image_);
+  store_.emplace(loop_, pool_, *disk_, kLimitBytes, 0, LogOwner{identity_});
+  simulation_.run_for(60s);
+  EXPECT_TRUE(image_.files == files);
+
+  store_->set_identity(identity_);
+  ASSERT_TRUE(wait_until_durable());
+  EXPECT_FALSE(image_.files == files);
+  restart_as(identity_);
+  EXPECT_TRUE(has_payload(2, 2, 5000));
+}
+
 TEST_F(LogIdentityTest, OneFileOfAnotherNodeIsRefused) {
   restart_as({1, "sink", "sink-1", 0});
   const LogPosition position = write_entry(5000)->record_position;
