@@ -25,3 +25,10 @@ silently dead tap after up to 35 s instead of 3.
 
 **Tests.** `SlowLinkTest`, `SlowNetworkTest`, `MapClientTest.ReceivesAMapWhoseTransferOutlastsEveryTimeout`,
 `LaggingPartitionsTest.PartitionsMoveForLoadOnlyAfterTheirLongTransfers`.
+
+**Later check on real processes.** Clients with default options ran in a network namespace, behind `tbf` with a 50 ms queue in both directions, or a
+delay line. All exited 0 with every byte accepted, or with the results of a local reader. Seconds, one run each on a loaded machine:
+
+| Link and input | `send` | C++ `Tap` | Python `send_file` | `results` | `export --once` | C++ `Consumer` | Python reader |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+TABLE

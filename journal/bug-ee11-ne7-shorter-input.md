@@ -7,7 +7,8 @@ exited 0.
 
 **Fix.** The refusal keeps the spool as a capture file, and a directory's reruns fail while that exists. The input is still
 not sent. Bounded checkpoints cannot fix that: for any set of them, an input that ends between two equals the generation as
-far as they tell. Sending it anyway repeated packets before (tap-input-ledger.md). Only a checksum per packet decides it. A
+far as they tell. Sending it anyway repeated packets before (tap-input-ledger.md). Only a checksum per packet decides it: an
+input that has the first k packets and one more asks whether that equals packet k + 1, for any k, so the state must grow with the packets. A
 pipe's start beyond the spool size is still discarded, and reported.
 
 **Cost.** A copy of the spool, until the user deletes it.

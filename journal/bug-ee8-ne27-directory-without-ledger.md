@@ -7,7 +7,10 @@ sent again on a new host.
 
 **Fix.** The content checksum of bug-ta1-restored-spool.md finds the accepted files through all generations. It fails if sent
 files are gone, or were interleaved by two writers; those directories are still repeated, with a notice. That needs the
-cluster to store fingerprints of single files, since a generation's 64 bits cannot hold them.
+cluster to store fingerprints of single files. No state of a bounded size can replace them: any subset of n files may have been sent, and
+a rerun that has only one of them must decide about that one, which takes at least n bits. The [InputMapping](bug-pe3-po4-incomplete-generations.md)
+could hold the checksum at the last file's start. That would pass the test below, but a ring has earlier files too, and skipping those
+uncompared would lose a late one.
 
 **Cost.** The first listing is compared before anything is sent.
 

@@ -8,8 +8,12 @@ and 64 of them gave up. A reader on 256 kb/s with TLS downloaded 9.5 MB for 1.1 
 **Fix.** The callers of one `Cluster` share a request, only its handshakes overlap, and a pause as long as a transfer follows it. The taps now
 finish in 99 s with 14 MB, and the reader in 55 s with 1.8 MB.
 
-**Limit.** A Python link's silence timeout is fixed at 3 s. Of 20 concurrent taps on 256 kb/s with TLS, 14 finish (none before); `send` delivers all 20.
+Of 20 concurrent taps on 256 kb/s with TLS, 14 then finished (none before). TCP's backoff exceeded the fixed silence timeout of 3 s, so that now doubles
+with each timeout of a call. All 20 finish, in 74 and 86 s.
+
+**Limit.** Each C++ `Tap` has a connection and a map of its own. Of 20 that start at once on that link, 13 to 16 give up, mostly because no node
+answers within the 10 s of a first contact. `send` delivers the 20 streams.
 
 **Cost.** A source that answers its handshake and then sends no map costs 3 s instead of 0.25 s.
 
-**Test.** `test_concurrent_taps_share_their_map_requests`.
+**Tests.** `test_concurrent_taps_share_their_map_requests`, `test_tap_outlasts_a_silence_that_recurs_on_every_link`.

@@ -10,3 +10,7 @@ use. A reservation after every lost link was rejected: it would delay each resta
 **Cost.** A tap that starts just after a failover waits up to 4 s.
 
 **Test.** `TapRestartTest.WaitingTapDoesNotTakeTheStreamAtAFailover`.
+
+**A later lead.** A model tester saw the rerun of a killed `send` wait 38 s for "another tap" across crashes of all nodes. In 12 runs, it
+finished 0.7 to 7.1 s after the cluster's last start: each start renews the reservation, so repeated crashes add up. Only the message was
+wrong, because no tap was sending. It now names the reservation.

@@ -309,7 +309,8 @@ void TapStream::handle_opened(const StreamOpened& opened) {
     request_.generation = is_opened_ ? request_.generation : kLatestGeneration;
     state_ = State::kOpenRefused;
     timer_.start_after(kNameInUseRetryDelay);
-    wait_reason_ = "another tap is sending a stream of this name";
+    wait_reason_ = opened.is_reserved ? "ingress waits a few seconds in case another tap of this name reconnects"
+                                      : "another tap is sending a stream of this name";
     if (!is_opened_) {
       handler_.on_name_in_use(opened);
     }

@@ -21,6 +21,7 @@ class OpeningTap final : private TapStreamHandler {
   }
   bool is_chunk_accepted() const { return is_chunk_accepted_; }
   void kill_process() { process_->process.kill(); }
+  const std::string& get_wait_reason() const { return streams_.back().get_wait_reason(); }
   size_t get_opened_count() const { return opened_count_; }
 
  private:
@@ -77,6 +78,7 @@ TEST_F(TapRestartTest, WaitingTapDoesNotTakeTheStreamAtAFailover) {
   execute_request("drain_node", {{"name", primary_name}});
   ASSERT_TRUE(wait_until([&] { return get_holder(kIngressRole, 0).get_name() == backup_name; }));
   simulation_.run_for(1500ms);
+  EXPECT_EQ(waiting_tap.get_wait_reason(), "ingress waits a few seconds in case another tap of this name reconnects");
   simulation_.get_fabric().set_blocked("running", backup_name, false);
   running_tap.send_chunk();
   EXPECT_TRUE(wait_until([&] { return running_tap.is_chunk_accepted(); }));

@@ -137,6 +137,21 @@ def test_chunk_may_take_longer_than_every_timeout(cluster):
     assert read_delivery(cluster).counts == Counter(names)
 
 
+def test_tap_outlasts_a_silence_that_recurs_on_every_link(cluster):
+    is_link_new = False
+
+    def delay_first_frame(data):
+        nonlocal is_link_new
+        is_delayed, is_link_new = is_link_new, data.startswith(b"EGPP")
+        time.sleep(3.5 if is_delayed else 0)
+        return data
+
+    client = eagerpipe.Cluster(cluster.directory, timeout_s=30)
+    add_proxy(client, Service.TAP, forward_response=delay_first_frame)
+    send_names(client, "stream", ["query"])
+    assert read_delivery(cluster).counts == {"query": 1}
+
+
 def test_open_tap_continues_without_its_seeds(cluster):
     client = eagerpipe.Cluster(cluster.directory, timeout_s=10)
     with eagerpipe.Tap(client, "stream") as tap, socket.socket() as refusing_socket:

@@ -12,12 +12,14 @@ from typing import BinaryIO, Self
 from .cluster import Cluster
 from .encoding import Error, Reader, pack, pack_string
 from .rerun import Generation, InputMapping, Position, find_accepted_prefix
-from .transport import DATA_TYPE, Link, Service
+from .transport import DATA_TYPE, SILENCE_TIMEOUT_S, Link, Service
 
 _OPEN_STREAM, _CHUNK_HEADER, _STREAM_OPENED, _CHUNKS_ACCEPTED, _BUSY, _STREAM_REFUSED = range(1, 7)
 _LATEST_GENERATION = 0xFFFFFFFF
 _CRC32_PAIR = 1
-_REPLY_TIMEOUT_S = 4.0
+# A reply may take this much longer than a silence.
+_REPLY_MARGIN_S = 1.0
+_MAX_SILENCE_TIMEOUT_S = 24.0
 _KEEPALIVE_INTERVAL_S = 0.2
 _FORK_SESSION_INCREMENT = 1 << 20
 
@@ -96,12 +98,18 @@ class Tap:
 
     def _run(self, action: Callable[[Link], bool]) -> None:
         """Repeats `action` on an open stream until it returns True. Each busy reply restarts the cluster's timeout."""
+        silence_timeout_s = SILENCE_TIMEOUT_S
 
         def attempt() -> bool:
+            nonlocal silence_timeout_s
             try:
                 link = self._link or self._connect()
+                link.silence_timeout_s = silence_timeout_s
                 return (self._is_open_on_link or self._open(link)) and action(link)
-            except BaseException:
+            except BaseException as error:
+                # TCP's backoff silences a congested link for seconds, and each new link starts the chunk again.
+                if self._link and isinstance(error, TimeoutError):
+                    silence_timeout_s = min(2 * silence_timeout_s, _MAX_SILENCE_TIMEOUT_S)
                 # No reply may stay on the link for a later call. A refusal closes the channel, also within a chunk.
                 replies = list(self._link.inbox) if self._link else []
                 self.disconnect()
@@ -222,7 +230,7 @@ def _check_refusal(reply_type: int, reader: Reader) -> None:
 
 def _wait_for_reply(link: Link) -> Reader | None:
     """Returns StreamOpened or ChunksAccepted; or None for Busy, after its delay."""
-    reply = link.wait_for_message(_REPLY_TIMEOUT_S)
+    reply = link.wait_for_message(link.silence_timeout_s + _REPLY_MARGIN_S)
     reader = Reader(reply.body)
     _check_refusal(reply.type, reader)
     if reply.type == _BUSY:

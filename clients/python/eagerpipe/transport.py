@@ -74,6 +74,7 @@ class Link:
 
     def __init__(self, address: Address, service: Service, credential: str, tls: ssl.SSLContext | None) -> None:
         self.address = address
+        self.silence_timeout_s = SILENCE_TIMEOUT_S
         self.inbox: deque[Message] = deque()
         self._end: Exception | None = None
         self._received_counts = {FrameKind.CONTROL: 0, FrameKind.DATA: 0}
@@ -155,7 +156,7 @@ class Link:
                 pass
             self._progress_time = self._receive_time if self._input else self._progress_time
         except _WOULD_BLOCK:
-            if time.monotonic() - self._receive_time > SILENCE_TIMEOUT_S:
+            if time.monotonic() - self._receive_time > self.silence_timeout_s:
                 raise TimeoutError("the node is silent") from None
         if time.monotonic() - self._send_time > PING_INTERVAL_S:
             self._send_frame(FrameKind.STATUS, flags=_PING)
