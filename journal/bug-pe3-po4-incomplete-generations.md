@@ -24,3 +24,12 @@ packet. Comparing the checksum after every record: a million records would match
 **Also fixed.** A query for a name without generations read beyond an empty list.
 
 **Tests.** tests/system/test_tap_incomplete_generations.py.
+
+**Found in the fix** by a model tester, each with a rerun that exited 0:
+
+| Find | Cause | Fix |
+| --- | --- | --- |
+| QT5: the abort left no byte | An empty generation has no head, so it seemed to be of another input | Only another first packet excludes it |
+| QT1: a recovery lost the whole generation | It was not listed, like one that has expired | Nothing has expired while the first generation of a recovery is listed |
+
+`test_rerun_reports_a_lost_first_generation` shows both. After a recovery, the rerun also reports a lost generation whose results had been stored.

@@ -19,3 +19,6 @@ fork handler would run in every `fork` before an `exec`, on objects that another
 **Cost.** A child's first call needs new connections.
 
 **Tests.** tests/system/test_library_fork.py; all five failed before.
+
+**QT4,** found by a model tester: a child's first call failed at once if the parent had been waiting for a partition at the fork, more than a
+timeout ago. The timeout now starts at that call. `StallMonitor.TimeoutStartsAgainAtTheFirstCallAfterAFork` shows it.

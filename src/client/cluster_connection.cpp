@@ -60,6 +60,7 @@ void ClusterConnection::run() {
 void ClusterConnection::reopen_after_fork() {
   loop_.release_inherited_descriptors();
   loop_.open_descriptors();
+  reopen_time_ = loop_.refresh_time();
   tcp_network_.get_resolver().restart_lookups();
 }
 

@@ -33,6 +33,8 @@ class ClusterConnection {
 
   /// In a forked process: leaves every socket to the parent. The links then fail, and their owners connect again.
   void reopen_after_fork();
+  /// Of the last such call. The loop has not run since the fork, so that time was no wait.
+  TimePoint get_reopen_time() const { return reopen_time_; }
 
   EpollLoop& get_loop() { return loop_; }
   BufferPool& get_pool() { return pool_; }
@@ -60,6 +62,7 @@ class ClusterConnection {
   MapClient map_client_;
   Duration first_contact_timeout_;
   Timer map_timeout_;
+  TimePoint reopen_time_;
 };
 
 }  // namespace eagerpipe

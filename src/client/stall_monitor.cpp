@@ -1,5 +1,6 @@
 #include "client/stall_monitor.h"
 
+#include <algorithm>
 #include <utility>
 
 #include <fmt/core.h>
@@ -30,6 +31,7 @@ void StallMonitor::update(const std::string& reason, bool may_time_out) {
   if (!was_waiting || !may_time_out) {
     deadline_ = now + timeout_;
   }
+  deadline_ = std::max(deadline_, connection_.get_reopen_time() + timeout_);
   const std::string missing_map = connection_.describe_missing_map();
   const std::string_view cause = connection_.is_cluster_empty() ? kEmptyClusterCause
                                  : missing_map.empty()          ? std::string_view(reason)

@@ -6,11 +6,9 @@
 #include <vector>
 
 #include "eagerpipe/serialization.h"
+#include "protocol/tap_messages.h"
 
 namespace eagerpipe {
-
-/// A recovery may have lost any generation of a name, so each PartitionInfo::history has its own range of this size.
-inline constexpr uint64_t kGenerationCountPerHistory = 1'000'000;
 
 /// The lowest unused generation of each name whose tombstones have expired in one partition. It has a bounded size, so
 /// names can share a floor, which is then the highest of theirs. This is stored data.

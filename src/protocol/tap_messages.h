@@ -12,6 +12,8 @@
 namespace eagerpipe {
 
 inline constexpr uint32_t kLatestGeneration = 0xffffffff;
+/// A recovery may have lost any generation of a name, so each PartitionInfo::history has its own range of this size.
+inline constexpr uint64_t kGenerationCountPerHistory = 1'000'000;
 
 /// How a tap computes ChunkHeader::stream_checksum.
 enum class StreamChecksumKind : uint8_t {

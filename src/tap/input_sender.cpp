@@ -286,7 +286,8 @@ void InputSender::apply_verdict(Verdict verdict) {
 }
 
 void InputSender::report_incomplete_generation() {
-  if (const std::optional<uint32_t> generation = verifier_->find_incomplete_generation()) {
+  if (const std::optional<uint32_t> generation =
+          verifier_->find_incomplete_generation(options_.earlier_match.record_offset)) {
     options_.report_failure({ExitCode::kUnavailable,
                              describe(fmt::format("generation {} lacks a part of this input, which was lost and is not "
                                                   "sent again, because the cluster has what follows it; {}",

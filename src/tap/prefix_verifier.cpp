@@ -27,6 +27,12 @@ bool validate_hint(GenerationHint& hint, const StreamPosition& position) {
   return have_equal_heads(hint.checksum, position.stream_checksum);
 }
 
+bool has_other_first_packet(const GenerationHint& hint, const InputChunk& fragment, uint64_t first_packet_end) {
+  return first_packet_end > 0 && hint.mapping.first_packet_end > 0 &&
+         (first_packet_end != hint.mapping.first_packet_end ||
+          static_cast<uint32_t>(fragment.compute_checksum_at(first_packet_end)) != hint.mapping.first_packet_checksum);
+}
+
 /// Whether the generation of `hint` cannot end after `fragment`, whose `first_packet_end` is given.
 bool excludes_later_match(const GenerationHint& hint, const InputChunk& fragment, uint64_t first_packet_end) {
   const uint64_t head_end = std::min<uint64_t>(hint.head.size(), fragment.end.offset);
@@ -38,9 +44,7 @@ bool excludes_later_match(const GenerationHint& hint, const InputChunk& fragment
                         extend_stream_checksum(0, 0, ByteView(hint.head).first(head_end)))) {
     return true;
   }
-  return first_packet_end > 0 && hint.mapping.first_packet_end > 0 &&
-         (first_packet_end != hint.mapping.first_packet_end ||
-          static_cast<uint32_t>(fragment.compute_checksum_at(first_packet_end)) != hint.mapping.first_packet_checksum);
+  return has_other_first_packet(hint, fragment, first_packet_end);
 }
 
 }  // namespace
@@ -167,6 +171,8 @@ void PrefixVerifier::remove_contradicted_candidates(const InputChunk& fragment) 
     preamble_bytes_ = metadata.preamble.size();
   }
   for (Generation& generation : generations_) {
+    generation.has_other_start |=
+        generation.hint && has_other_first_packet(*generation.hint, fragment, first_packet_end);
     generation.is_excluded = generation.is_excluded ||
                              (end_.offset >= kStreamHeadBytes && !has_equal_head(generation)) ||
                              (generation.hint && excludes_later_match(*generation.hint, fragment, first_packet_end));
@@ -298,7 +304,7 @@ bool PrefixVerifier::is_ledger_stale() const {
          });
 }
 
-std::optional<uint32_t> PrefixVerifier::find_incomplete_generation() const {
+std::optional<uint32_t> PrefixVerifier::find_incomplete_generation(uint64_t known_offset) const {
   if (!start_ || start_->offset > 0 || sent_end_.index > start_->index) {
     return std::nullopt;
   }
@@ -313,13 +319,23 @@ std::optional<uint32_t> PrefixVerifier::find_incomplete_generation() const {
   for (const Generation* generation : matches) {
     const InputMapping mapping = get_mapping(generation);
     const uint64_t end_offset = std::max(*generation->match_offset, mapping.start_offset);
-    const auto covers_end = [&](const Generation* other) {
-      return get_mapping(other).start_offset <= end_offset && end_offset < *other->match_offset;
+    const auto has_byte = [&](uint64_t offset) {
+      return offset < known_offset || std::ranges::any_of(matches, [&](const Generation* other) {
+               return get_mapping(other).start_offset <= offset && offset < *other->match_offset;
+             });
     };
     // An abort can end a generation before its gap.
-    if ((mapping.has_gap && end_offset == generation->position.byte_count + mapping.offset_difference) ||
-        (generation->has_lost_data && !generation->is_excluded && end_offset < match_.record_offset &&
-         std::ranges::none_of(matches, covers_end))) {
+    const bool has_gap = mapping.has_gap && end_offset == generation->position.byte_count + mapping.offset_difference;
+    // An empty generation matches every input, and has lost chunks only if it has a mapping.
+    const bool has_lost_end = generation->has_lost_data && !generation->has_other_start &&
+                              (generation->position.byte_count > 0 || mapping != InputMapping{}) &&
+                              end_offset < match_.record_offset && !has_byte(end_offset);
+    // A predecessor that is not listed has expired, unless the first generation after a recovery is still listed.
+    const uint64_t first_of_history = generation->generation / kGenerationCountPerHistory * kGenerationCountPerHistory;
+    const bool has_lost_start = first_of_history > 0 && mapping.start_offset > 0 &&
+                                generation->position.byte_count > 0 && !has_byte(mapping.start_offset - 1) &&
+                                std::ranges::count(generations_, first_of_history, &Generation::generation) > 0;
+    if (has_gap || has_lost_end || has_lost_start) {
       return generation->generation;
     }
   }

@@ -75,8 +75,9 @@ class PrefixVerifier {
   /// This host has sent the latest generation.
   bool has_latest_hint() const { return !generations_.empty() && generations_.back().is_from_this_host; }
   InputMapping get_latest_mapping() const { return generations_.back().hint.value_or(GenerationHint{}).mapping; }
-  /// For an input that is compared from its start: a generation that lacks a part of it, although the match is later.
-  std::optional<uint32_t> find_incomplete_generation() const;
+  /// For an input that is compared from its start: a generation before, in or after which a part of it is lost,
+  /// although the match is later. Another name may have the bytes before `known_offset`.
+  std::optional<uint32_t> find_incomplete_generation(uint64_t known_offset) const;
   /// The latest generation has lost accepted chunks of an input whose source has released all before `position`.
   bool has_lost_released_input(const InputPosition& position) const;
   /// What is known of the input before `position`, which a spool has released.
@@ -86,6 +87,8 @@ class PrefixVerifier {
   struct Generation : GenerationState {
     std::optional<GenerationHint> hint;
     bool is_from_this_host = false;
+    /// Its input had another first packet.
+    bool has_other_start = false;
     /// Where it ends in the input.
     std::optional<uint64_t> match_offset;
     /// The highest of its candidates so far.

@@ -11,7 +11,8 @@ from conftest import TIMEOUT_S, Cluster, ExitCode, wait_until
 from numbered_packets import build_capture, build_records, check_delivery, make_names, read_delivery, wait_for_query
 from stream_results import SMALL_CLUSTER
 from test_tap_identity import write_capture
-from test_tap_recovery import finish_tap, leave_spool, list_segments, start_tap, wait_for_message, write_input
+from test_tap_recovery import Tap, finish_tap, leave_spool, list_segments, start_tap, wait_for_message, write_input
+from test_tap_spool import wait_until_released
 
 
 @pytest.fixture
@@ -35,9 +36,12 @@ def damage_packet(tmp_path: Path, name: str) -> None:
     segment.write_bytes(segment.read_bytes().replace(name.encode(), name.upper().encode()))
 
 
-def abort_with_loss(cluster: Cluster, stream_name: str, add_input: Callable[[], object]) -> None:
-    """The chunks of `add_input` are accepted, and get no result."""
+def write_until_released(tap: Tap, tmp_path: Path, content: bytes, total_packet_count: int) -> None:
+    write_input(tap, content)
+    wait_until_released(tmp_path, total_packet_count)
 
+
+def accept_without_results(cluster: Cluster, add_input: Callable[[], object]) -> None:
     def count_accepted_bytes() -> int:
         return sum(s["accepted_bytes"] for s in json.loads(cluster.run("stream", "list", "--format", "json").stdout))
 
@@ -45,6 +49,10 @@ def abort_with_loss(cluster: Cluster, stream_name: str, add_input: Callable[[], 
     cluster.kill(*(node["name"] for node in cluster.get_nodes("decode")))
     add_input()
     wait_until(lambda: count_accepted_bytes() > accepted_bytes, "the input is accepted")
+
+
+def abort_with_loss(cluster: Cluster, stream_name: str, add_input: Callable[[], object]) -> None:
+    accept_without_results(cluster, add_input)
     cluster.run("stream", "abort", stream_name)
     cluster.up()
 
@@ -81,7 +89,7 @@ def test_rerun_after_an_abort_reports_the_lost_part(cluster: Cluster, tmp_path: 
     tap = start_tap(cluster)
     write_input(tap, build_capture(before))
     wait_for_query(cluster, before[-1])
-    abort_with_loss(cluster, "stdin", lambda: write_input(tap, build_records(lost)))
+    abort_with_loss(cluster, "stdin", lambda: write_until_released(tap, tmp_path, build_records(lost), 200))
     wait_for_message(tap, "next generation")
     write_input(tap, build_records(after))
     assert finish_tap(tap)[0] == ExitCode.UNAVAILABLE
@@ -90,6 +98,30 @@ def test_rerun_after_an_abort_reports_the_lost_part(cluster: Cluster, tmp_path: 
     exit_code, stderr = send_from_other_host(cluster, tmp_path, before + lost + after)
     assert (exit_code, "lacks a part of this input" in stderr) == (ExitCode.UNAVAILABLE, True)
     check_delivery(cluster, before + after, error_count=1)
+
+
+@pytest.mark.parametrize("is_recovery", [False, True])
+def test_rerun_reports_a_lost_first_generation(cluster: Cluster, tmp_path: Path, is_recovery: bool) -> None:
+    lost, after = make_names("lost", 100), make_names("after", 100)
+    tap = start_tap(cluster)
+    wait_until(lambda: "stdin" in cluster.run("stream", "list").stdout, "the stream is open")
+    if is_recovery:
+        accept_without_results(cluster, lambda: write_until_released(tap, tmp_path, build_capture(lost), 100))
+        cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")), lose_disk=True)
+        cluster.run("up", "--detach", check=False)
+        wait_for_message(tap, "accepted data is lost")
+        wait_until(
+            lambda: cluster.run("cluster", "recover", "--accept-data-loss", check=False).returncode == 0, "recovery"
+        )
+    else:
+        abort_with_loss(cluster, "stdin", lambda: write_until_released(tap, tmp_path, build_capture(lost), 100))
+    write_input(tap, build_records(after))
+    assert finish_tap(tap)[0] == ExitCode.UNAVAILABLE
+    with pytest.raises(eagerpipe.Error, match="has lost a part"):
+        send_with_python(cluster, lost + after)
+    exit_code, stderr = send_from_other_host(cluster, tmp_path, lost + after)
+    assert (exit_code, "lacks a part of this input" in stderr) == (ExitCode.UNAVAILABLE, True)
+    assert send_from_other_host(cluster, tmp_path, ["unrelated"])[0] == 0
 
 
 def test_directory_reports_that_an_abort_has_discarded_its_files(cluster: Cluster, tmp_path: Path) -> None:
@@ -123,3 +155,17 @@ def test_python_continues_a_generation_that_ends_in_a_drop(cluster: Cluster) -> 
     for count in (250, 300, 300):
         send_with_python(cluster, names[:count])
     check_delivery(cluster, names, dropped_count=1)
+
+
+def test_python_continues_a_short_generation_of_send(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 400)
+    send_with_python(cluster, names[:200])
+    tap = start_tap(cluster)
+    write_input(tap, build_capture(names[:205]))
+    wait_for_query(cluster, names[204])
+    tap.kill()
+    tap.wait()
+    for _ in range(2):
+        send_with_python(cluster, names)
+    assert send_from_other_host(cluster, tmp_path, names)[0] == 0
+    check_delivery(cluster, names)

@@ -10,6 +10,7 @@ from .drop_counters import DropCounters
 from .encoding import Error
 
 _HEAD_BYTES = 4096
+_GENERATION_COUNT_PER_HISTORY = 1_000_000
 _PCAP_HEADER_BYTES = 24
 _PCAP_RECORD_HEADER_BYTES = {0xA1B2C3D4: 16, 0xA1B23C4D: 16, 0xA1B2CD34: 24}
 _PCAPNG_MAGIC = 0x1A2B3C4D
@@ -55,8 +56,9 @@ class AcceptedPrefix(NamedTuple):
     end: int = 0
     generation: int | None = None
     missing_preamble: bytes = b""
-    # The generation's checksum includes a drop count, so no rerun could compare what is added to it.
-    ends_in_drop: bool = False
+    # No rerun could compare what this client adds to the generation: its checksum includes a drop count, or covers
+    # a head that ingress would extend, because the generation has less than one.
+    needs_next_generation: bool = False
 
 
 @dataclass(frozen=True, order=True)
@@ -94,12 +96,18 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
             ends_in_drop = position.checksum in map(_add_drop_to_checksum, checksums)
             if position.checksum not in checksums and not ends_in_drop:
                 continue
-            if end == mapped_end and (mapping.has_gap or (mapped and is_match_lost)):
+            if end == mapped_end and (
+                mapping.has_gap or (mapped and (is_match_lost or _follows_recovery(number, generations)))
+            ):
                 raise Error(
                     f"the stream has lost a part of the file before byte {end}, and has what follows; use another name"
                 )
             if end >= max(starts).offset and (prefix.end < size or prefix.generation is None):
-                prefix = AcceptedPrefix(end, number, start.preamble[position.byte_count :], ends_in_drop)
+                has_other_head = position.byte_count < _HEAD_BYTES and (
+                    position.checksum != _compute_checksum(file, start, position.byte_count)
+                )
+                missing_preamble = start.preamble[position.byte_count :]
+                prefix = AcceptedPrefix(end, number, missing_preamble, ends_in_drop or has_other_head)
                 is_match_lost = has_lost_data
             if end < size and (position.is_closed or number != generations[-1].number):
                 next_start = _skip_whole_records(file, start, end)
@@ -111,6 +119,12 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
             "the file starts like a longer input of this stream, so the two cannot be compared; use another name"
         )
     return prefix
+
+
+def _follows_recovery(number: int, generations: list[Generation]) -> bool:
+    """No generation has expired since a recovery, so that has lost any predecessor that is not listed."""
+    first_number = number - number % _GENERATION_COUNT_PER_HISTORY
+    return first_number > 0 and any(generation.number == first_number for generation in generations)
 
 
 def _has_equal_start(file: BinaryIO, size: int, mapping: InputMapping) -> bool:

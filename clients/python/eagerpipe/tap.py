@@ -19,7 +19,7 @@ _LATEST_GENERATION = 0xFFFFFFFF
 _CRC32_PAIR = 1
 # A reply may take this much longer than a silence.
 _REPLY_MARGIN_S = 1.0
-_MAX_SILENCE_TIMEOUT_S = 24.0
+_MAX_SILENCE_TIMEOUT_S = 12.0
 _KEEPALIVE_INTERVAL_S = 0.2
 _FORK_SESSION_INCREMENT = 1 << 20
 
@@ -179,7 +179,7 @@ def send_file(cluster: Cluster, name: str, file: BinaryIO, chunk_bytes: int = 1_
             generations.setdefault(tap.generation, Generation(tap.generation, tap.position, False))
             prefix = find_accepted_prefix(file, list(generations.values()))
             is_whole = prefix.end == file.seek(0, os.SEEK_END)
-            may_continue = not tap.position.is_closed and (is_whole or not prefix.ends_in_drop)
+            may_continue = not tap.position.is_closed and (is_whole or not prefix.needs_next_generation)
             if prefix.generation == tap.generation and may_continue:
                 break
             if prefix.generation is not None and is_whole:
