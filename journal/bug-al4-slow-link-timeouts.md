@@ -31,4 +31,8 @@ delay line. All exited 0 with every byte accepted, or with the results of a loca
 
 | Link and input | `send` | C++ `Tap` | Python `send_file` | `results` | `export --once` | C++ `Consumer` | Python reader |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-TABLE
+| 256 kb/s; 1.5 MB in, 0.5 MB out | 55 | 54 | 52 | 22 | 69 | 21 | 21 |
+| 20 Mb/s, 200 streams; 100 MB in, 18 MB out | 47 | 60 | 51 to 54 | 8 | 8 | 8 | 8 |
+| 600 ms round trip, TLS; 20 MB in, 0.8 MB out | 39 | 18 | 31 | 12 | 11 | 12 | 10 |
+
+Combinations of these found [Python's map requests](bug-python-map-requests.md).

@@ -9,11 +9,13 @@ and 64 of them gave up. A reader on 256 kb/s with TLS downloaded 9.5 MB for 1.1 
 finish in 99 s with 14 MB, and the reader in 55 s with 1.8 MB.
 
 Of 20 concurrent taps on 256 kb/s with TLS, 14 then finished (none before). TCP's backoff exceeded the fixed silence timeout of 3 s, so that now doubles
-with each timeout of a call. All 20 finish, in 74 and 86 s.
+with each timeout of a call. All 20 finish, in 74 to 87 s. With a limit of 24 s, the last of 200 taps on 20 Mb/s took 139 s, so it is 12 s. Then one of 400
+gave up, because the 60 s counted from its first failure. A link that has transferred a part of the chunk now restarts them, up to 8 times.
 
 **Limit.** Each C++ `Tap` has a connection and a map of its own. Of 20 that start at once on that link, 13 to 16 give up, mostly because no node
 answers within the 10 s of a first contact. `send` delivers the 20 streams.
 
 **Cost.** A source that answers its handshake and then sends no map costs 3 s instead of 0.25 s.
 
-**Tests.** `test_concurrent_taps_share_their_map_requests`, `test_tap_outlasts_a_silence_that_recurs_on_every_link`.
+**Tests.** `test_concurrent_taps_share_their_map_requests`, `test_tap_outlasts_a_silence_that_recurs_on_every_link`,
+`test_partial_transfers_are_progress_but_not_without_end`.

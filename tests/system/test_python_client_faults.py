@@ -8,7 +8,7 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, nullcontext, suppress
 
 import eagerpipe
 import pytest
@@ -150,6 +150,27 @@ def test_tap_outlasts_a_silence_that_recurs_on_every_link(cluster):
     add_proxy(client, Service.TAP, forward_response=delay_first_frame)
     send_names(client, "stream", ["query"])
     assert read_delivery(cluster).counts == {"query": 1}
+
+
+@pytest.mark.parametrize("failure_count", [6, 1000])
+def test_partial_transfers_are_progress_but_not_without_end(cluster, failure_count):
+    link_count = link_bytes = 0
+
+    def cut_links(data):
+        nonlocal link_count, link_bytes
+        link_count, link_bytes = (link_count + 1, 0) if data.startswith(b"EGPP") else (link_count, link_bytes)
+        link_bytes += len(data)
+        if link_bytes > 50_000 and link_count <= failure_count:
+            time.sleep(0.5)
+            raise ConnectionResetError
+        return data
+
+    client = eagerpipe.Cluster(cluster.directory)
+    add_proxy(client, Service.TAP, cut_links)
+    with eagerpipe.Tap(client, "stream") as tap:
+        client.timeout_s = 2
+        with pytest.raises(eagerpipe.Error, match="no progress") if failure_count > 6 else nullcontext():
+            tap.send_chunk(build_capture(make_names("query", 2000)))
 
 
 def test_open_tap_continues_without_its_seeds(cluster):

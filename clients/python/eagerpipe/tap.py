@@ -20,6 +20,8 @@ _CRC32_PAIR = 1
 # A reply may take this much longer than a silence.
 _REPLY_MARGIN_S = 1.0
 _MAX_SILENCE_TIMEOUT_S = 12.0
+# A chunk that every link cuts short must still time out.
+_MAX_PARTIAL_TRANSFER_COUNT = 8
 _KEEPALIVE_INTERVAL_S = 0.2
 _FORK_SESSION_INCREMENT = 1 << 20
 
@@ -97,11 +99,13 @@ class Tap:
         self._unconfirmed_end = None
 
     def _run(self, action: Callable[[Link], bool]) -> None:
-        """Repeats `action` on an open stream until it returns True. Each busy reply restarts the cluster's timeout."""
+        """Repeats `action` on an open stream until it returns True. Each busy reply restarts the cluster's timeout,
+        and so does a link that has transferred a part of the chunk."""
         silence_timeout_s = SILENCE_TIMEOUT_S
+        partial_transfer_count = 0
 
         def attempt() -> bool:
-            nonlocal silence_timeout_s
+            nonlocal silence_timeout_s, partial_transfer_count
             try:
                 link = self._link or self._connect()
                 link.silence_timeout_s = silence_timeout_s
@@ -110,11 +114,15 @@ class Tap:
                 # TCP's backoff silences a congested link for seconds, and each new link starts the chunk again.
                 if self._link and isinstance(error, TimeoutError):
                     silence_timeout_s = min(2 * silence_timeout_s, _MAX_SILENCE_TIMEOUT_S)
+                is_partial = self._is_open_on_link and self._link is not None and self._link.has_partial_transfer()
                 # No reply may stay on the link for a later call. A refusal closes the channel, also within a chunk.
                 replies = list(self._link.inbox) if self._link else []
                 self.disconnect()
                 for reply in replies:
                     _check_refusal(reply.type, Reader(reply.body))
+                if is_partial and isinstance(error, OSError) and partial_transfer_count < _MAX_PARTIAL_TRANSFER_COUNT:
+                    partial_transfer_count += 1
+                    return False
                 raise
 
         with self._lock:

@@ -103,6 +103,10 @@ class Link:
     def fileno(self) -> int:
         return self._socket.fileno()
 
+    def has_partial_transfer(self) -> bool:
+        """Whether the peer has acknowledged some data frames, but not all."""
+        return 0 < self._acknowledged_data_count < self._sent_counts[FrameKind.DATA]
+
     def send_message(self, message_type: int, body: bytes) -> None:
         self._send_record(RecordKind.MESSAGE, 0, message_type, body)
 
