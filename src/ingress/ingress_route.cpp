@@ -79,7 +79,9 @@ bool IngressRoute::begin_section() {
   const StreamLog& log = stream_.get_log();
   const bool has_barrier = is_checkpoint_due();
   is_after_chunk_ = false;
-  const StoredChunk* chunk = is_moving() || stream_.is_held(next_sequence_) ? nullptr : log.find_chunk(next_sequence_);
+  // A full sink needs the space of the compared results for a new one, so their checkpoint must come first.
+  const bool is_held = stream_.is_held(next_sequence_) || (barrier_ && is_at_end_of_comparison());
+  const StoredChunk* chunk = is_moving() || is_held ? nullptr : log.find_chunk(next_sequence_);
   if (!has_barrier && chunk == nullptr) {
     return false;
   }
@@ -88,7 +90,12 @@ bool IngressRoute::begin_section() {
     return false;
   }
   if (has_barrier) {
-    barrier_ = Barrier{{log.find_chunk(next_sequence_ - 1)->get_end_position(), log.get_pipeline_version()}};
+    const StoredChunk* previous = log.find_chunk(next_sequence_ - 1);
+    barrier_ =
+        Barrier{.checkpoint = {previous != nullptr ? previous->get_end_position() : log.get_checkpoint().position,
+                               log.get_pipeline_version()},
+                .ends_comparison = is_at_end_of_comparison()};
+    has_ended_comparison_ |= barrier_->ends_comparison;
     barrier_time_ = stream_.get_context().loop.get_time();
     barrier_sequence_ = next_sequence_;
     stage_times_.clear();
@@ -190,11 +197,20 @@ bool IngressRoute::is_moving() const {
   return controller_.get_state() == RouteState::kMoving;
 }
 
+bool IngressRoute::is_at_end_of_comparison() const {
+  return controller_.needs_comparison() && next_sequence_ == stream_.get_result_count();
+}
+
 bool IngressRoute::is_checkpoint_due() const {
   const StreamLog& stream_log = stream_.get_log();
   const Checkpoint& checkpoint = stream_log.get_checkpoint();
-  if (barrier_ || next_sequence_ == checkpoint.position.next_sequence) {
+  if (barrier_) {
     return false;
+  }
+  if (next_sequence_ == checkpoint.position.next_sequence) {
+    // The sink adds the events of the next result's stored pieces.
+    return is_at_end_of_comparison() && !has_ended_comparison_ && controller_.has_partial_result() &&
+           !stream_log.get_record().is_aborted && controller_.get_poison_detector().permits_barrier(next_sequence_);
   }
   const StreamPosition position = stream_log.find_chunk(next_sequence_ - 1)->get_end_position();
   if (position.is_closed || is_moving()) {
@@ -320,6 +336,7 @@ void IngressRoute::log_checkpoint() {
   } else {
     const double byte_rate = stream_.get_byte_rate();
     stream_.get_log().append_checkpoint(*barrier_->writer, checkpoint, {.byte_rate = byte_rate});
+    has_stored_comparison_ = barrier_->ends_comparison;
     stream_.update_tenant_usage();
     ++stream_.get_ingress().get_counters().checkpoint_count;
     stream_.get_ingress().get_counters().checkpoint_bytes += checkpoint.byte_count;

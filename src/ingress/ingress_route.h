@@ -22,6 +22,9 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   PartitionId get_partition() const;
   /// A barrier has followed the last chunk that was sent, and its checkpoint is stored or discarded.
   bool has_completed_barrier() const { return !barrier_ && barrier_sequence_ == get_begun_count(); }
+  bool has_pending_barrier() const { return barrier_.has_value(); }
+  /// The latest checkpoint is this route's, and has the sink's comparison of all that it had stored (I9).
+  bool has_stored_comparison() const { return has_stored_comparison_; }
   /// The number of the stream's chunks of which this route has sent any part, or that precede its checkpoint.
   uint64_t get_begun_count() const { return next_sequence_ + (section_ == ChunkBegin::kType ? 1 : 0); }
 
@@ -53,6 +56,7 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
     bool is_complete = false;
     /// When its section began to arrive.
     TimePoint arrival_time;
+    bool ends_comparison = false;
   };
 
   void on_writable() override { send_sections(); }
@@ -71,6 +75,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   void record_sent_bytes(size_t byte_count);
   void end_section();
   bool is_moving() const;
+  /// Whether other code has written the stream's results, and the next chunk is the first without a whole one.
+  bool is_at_end_of_comparison() const;
   bool is_checkpoint_due() const;
   /// Only more input frees a checkpoint, so one that is not clearly smaller than the entries that it releases may fill
   /// only half of the log.
@@ -110,6 +116,8 @@ class IngressRoute final : public WaitListHook<>, SenderHandler, ReceiverHandler
   uint32_t loaded_version_ = 0;
   uint32_t loaded_stage_count_ = 0;
   TimePoint progress_time_;
+  bool has_ended_comparison_ = false;
+  bool has_stored_comparison_ = false;
   bool is_after_chunk_ = false;
   bool is_out_of_credit_ = false;
 };

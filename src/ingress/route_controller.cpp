@@ -344,8 +344,9 @@ void RouteController::advance() {
   route_->send_sections();
   const StreamPosition& position = log_.get_accepted_position();
   // A suspended stream also ends its route if the log did not store the checkpoint. It then replays its chunks later.
-  const bool is_move_complete = route_->get_begun_count() == log_.get_checkpoint().position.next_sequence ||
-                                (is_suspended_ && route_->has_completed_barrier());
+  const bool is_move_complete =
+      (route_->get_begun_count() == log_.get_checkpoint().position.next_sequence && !route_->has_pending_barrier()) ||
+      (is_suspended_ && route_->has_completed_barrier());
   if (is_attached(state_) && position.is_closed && stream_.get_result_count() == position.next_sequence) {
     if (log_.append_tombstone(ingress_.get_tombstones().get_time_s(log_.get_partition()))) {
       stream_.get_cache().clear();
@@ -398,7 +399,8 @@ bool RouteController::has_pruned_pipeline() const {
 
 bool RouteController::is_at_checkpoint() const {
   const uint64_t sequence = log_.get_checkpoint().position.next_sequence;
-  return route_->get_begun_count() == sequence && stream_.get_result_count() == sequence && !has_partial_result_;
+  return route_->get_begun_count() == sequence && stream_.get_result_count() == sequence &&
+         (!has_partial_result_ || route_->has_stored_comparison());
 }
 
 bool RouteController::may_adopt_current_pipeline() const {

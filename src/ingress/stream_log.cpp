@@ -345,12 +345,14 @@ void StreamLog::abandon_chunk() {
 
 void StreamLog::append_checkpoint(EntryWriter& writer, Checkpoint checkpoint, const RouteHint& hint) {
   const uint64_t covered_count = checkpoint.position.next_sequence - checkpoint_.position.next_sequence;
-  EAGERPIPE_CHECK(covered_count > 0 && checkpoint.position.next_sequence <= accepted_.next_sequence &&
+  EAGERPIPE_CHECK(checkpoint.position.next_sequence >= checkpoint_.position.next_sequence &&
+                  checkpoint.position.next_sequence <= accepted_.next_sequence &&
                   checkpoint.pipeline_version == get_pipeline_version());
-  checkpoint.index = writer.finish({.key = get_key(Kind::kCheckpoint),
-                                    .metadata = encode(checkpoint, hint),
-                                    .releases = {make_chunk_release(chunks_[covered_count - 1].index + 1),
-                                                 {get_key(Kind::kCheckpoint), log_.get_next_index(partition_)}}});
+  checkpoint.index =
+      writer.finish({.key = get_key(Kind::kCheckpoint),
+                     .metadata = encode(checkpoint, hint),
+                     .releases = {make_chunk_release(covered_count == 0 ? 0 : chunks_[covered_count - 1].index + 1),
+                                  {get_key(Kind::kCheckpoint), log_.get_next_index(partition_)}}});
   checkpoint_ = checkpoint;
   for (uint64_t i = 0; i < covered_count; ++i) {
     chunks_.pop_front();

@@ -31,6 +31,14 @@ void cancel_counts(Counts& left, Counts& right) {
   }
 }
 
+bool can_cancel_packets(const Counts& left, const Counts& right) {
+  return (left[0][0] > 0 && right[0][0] > 0) || (left[1][0] > 0 && right[1][0] > 0);
+}
+
+bool have_equal_packet_counts(const Flow& left, const Flow& right) {
+  return left.counts[0][0] == right.counts[0][0] && left.counts[1][0] == right.counts[1][0];
+}
+
 bool have_common_offsets(const Flow& left, const Flow& right) {
   return left.first_offset <= right.last_offset && right.first_offset <= left.last_offset;
 }
@@ -38,11 +46,10 @@ bool have_common_offsets(const Flow& left, const Flow& right) {
 /// The parts of one connection follow each other, or are its two directions. A mirror's copies are concurrent, or
 /// equal.
 bool are_copies(const Flow& left, const Flow& right) {
-  const auto have_packets = [&](size_t sender) { return left.counts[sender][0] > 0 && right.counts[sender][0] > 0; };
   const auto have_equal_counts = [&](size_t sender) {
     return left.counts[sender][0] == right.counts[sender][0] && left.counts[sender][2] == right.counts[sender][2];
   };
-  return (have_common_offsets(left, right) && (have_packets(0) || have_packets(1))) ||
+  return (have_common_offsets(left, right) && can_cancel_packets(left.counts, right.counts)) ||
          (have_equal_counts(0) && have_equal_counts(1));
 }
 
@@ -77,17 +84,16 @@ std::string CountedPackets::format_rest(std::string_view line, const Overlap& ov
 
 void CountedPackets::add_flow(const Flow& stored) {
   flows_.emplace(std::array{stored.endpoints_hash, stored.last_offset}, stored);
-  end_times_us_[stored.flow_id] = stored.end_time_us;
 }
 
 std::optional<uint64_t> CountedPackets::remove_equal_flow(const Flow& flow) {
   const auto position = flows_.lower_bound({flow.endpoints_hash, flow.last_offset});
   if (position == flows_.end() || position->first != std::array{flow.endpoints_hash, flow.last_offset} ||
-      position->second.first_offset != flow.first_offset) {
+      position->second.first_offset != flow.first_offset || !have_equal_packet_counts(position->second, flow)) {
     return std::nullopt;
   }
   const uint64_t stored_id = position->second.flow_id;
-  erase_flow(position);
+  flows_.erase(position);
   return stored_id;
 }
 
@@ -130,25 +136,18 @@ bool CountedPackets::has_all_packets(const Flow& flow) const {
 CountedPackets::Overlap CountedPackets::remove_overlap(const Flow& flow) {
   Overlap overlap{.rest = flow.counts};
   for (const auto position : list_overlapping_flows(flow)) {
+    if (!overlap.stored_ids.empty() && !can_cancel_packets(overlap.rest, position->second.counts)) {
+      continue;
+    }
     Flow stored = position->second;
-    erase_flow(position);
+    flows_.erase(position);
     cancel_counts(overlap.rest, stored.counts);
     overlap.stored_ids.push_back(stored.flow_id);
-    if (stored.last_offset > flow.last_offset && stored.counts[0][0] + stored.counts[1][0] > 0) {
+    if (stored.counts[0][0] + stored.counts[1][0] > 0) {
       add_flow(stored);
     }
   }
   return overlap;
-}
-
-bool CountedPackets::ends_before(uint64_t stored_id, int64_t time_us) const {
-  const auto end = end_times_us_.find(stored_id);
-  return end != end_times_us_.end() && end->second < time_us;
-}
-
-void CountedPackets::erase_flow(Flows::const_iterator position) {
-  end_times_us_.erase(position->second.flow_id);
-  flows_.erase(position);
 }
 
 }  // namespace eagerpipe

@@ -28,12 +28,11 @@ class CountedPackets {
     uint64_t network_hash = 0;
     uint64_t first_offset = 0;
     uint64_t last_offset = 0;
-    int64_t end_time_us = 0;
     Counts counts{};
 
     template <class Archive>
     void serialize(Archive& archive) {
-      archive(flow_id, endpoints_hash, network_hash, first_offset, last_offset, end_time_us, counts);
+      archive(flow_id, endpoints_hash, network_hash, first_offset, last_offset, counts);
     }
   };
 
@@ -49,19 +48,17 @@ class CountedPackets {
   static std::string format_rest(std::string_view line, const Overlap& overlap);
 
   void add_flow(const Flow& stored);
-  /// Removes the stored event that has the first and the last packet of `flow`, and returns its identifier.
+  /// Removes the stored event that has the first and the last packet of `flow` and as many, and returns its identifier.
   std::optional<uint64_t> remove_equal_flow(const Flow& flow);
   bool has_all_packets(const Flow& flow) const;
-  /// The stored events keep only what they have counted of later flows.
+  /// The stored events keep the rest of their counts, because flows on reused ports can overlap.
   Overlap remove_overlap(const Flow& flow);
 
-  /// Whether the last packet of the stored flow precedes `time_us`.
-  bool ends_before(uint64_t stored_id, int64_t time_us) const;
   bool is_empty() const { return flows_.empty(); }
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(flows_, end_times_us_);
+    archive(flows_);
   }
 
  private:
@@ -69,11 +66,8 @@ class CountedPackets {
   using Flows = std::multimap<std::array<uint64_t, 2>, Flow>;
 
   std::vector<Flows::const_iterator> list_overlapping_flows(const Flow& flow) const;
-  void erase_flow(Flows::const_iterator position);
 
   Flows flows_;
-  /// By `flow_id`.
-  std::map<uint64_t, int64_t> end_times_us_;
 };
 
 }  // namespace eagerpipe

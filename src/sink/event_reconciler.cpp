@@ -78,7 +78,6 @@ std::optional<EventReconciler::Event> EventReconciler::parse_event(std::string_v
                   .network_hash = network_hash,
                   .first_offset = find_integer_field(line, R"("first_offset":)").value_or(key.position),
                   .last_offset = key.position,
-                  .end_time_us = time_us,
                   .counts = CountedPackets::parse_counts(line)};
   }
   return event;
@@ -92,7 +91,8 @@ void EventReconciler::add_stored_line(std::string_view line) {
     stored_events_.insert(event->key);
   }
   if (event && event->connection) {
-    flow_ids_.add_stored_flow(event->key.flow_id, *event->connection);
+    flow_ids_.add_stored_flow(event->key.flow_id, *event->connection,
+                              event->flow ? event->time_us : FlowIdMap::kEndTime);
   }
 }
 
@@ -109,18 +109,15 @@ void EventReconciler::finish_replay() {
 }
 
 std::optional<uint64_t> EventReconciler::translate_flow_id(std::string_view line) {
-  const std::optional<Event> event =
-      flow_ids_.is_empty() && counted_packets_.is_empty() ? std::nullopt : parse_event(line);
+  const std::optional<Event> event = flow_ids_.is_empty() ? std::nullopt : parse_event(line);
   if (!event || !event->connection) {
     return std::nullopt;
   }
   // A flow has one `flow` event, whatever the times are.
-  const int64_t time_us = event->flow ? INT64_MAX : event->time_us;
-  const uint64_t flow_id = flow_ids_.translate_id(event->key.flow_id, *event->connection, [&](uint64_t stored_id) {
-    return counted_packets_.ends_before(stored_id, time_us);
-  });
+  const uint64_t flow_id = flow_ids_.translate_id(event->key.flow_id, *event->connection,
+                                                  event->flow ? FlowIdMap::kEndTime : event->time_us);
   if (event->flow) {
-    flow_ids_.end_flow(event->key.flow_id);
+    flow_ids_.end_flow(event->key.flow_id, true);
   }
   return flow_id == event->key.flow_id ? std::nullopt : std::optional(flow_id);
 }
@@ -138,7 +135,6 @@ CountedPackets::Overlap EventReconciler::remove_overlap(const CountedPackets::Fl
   CountedPackets::Overlap overlap = counted_packets_.remove_overlap(flow);
   for (const uint64_t stored_id : overlap.stored_ids) {
     flow_ids_.add_pair(flow.flow_id, stored_id);
-    flow_ids_.claim_stored_flow(stored_id);
   }
   return overlap;
 }
@@ -146,13 +142,12 @@ CountedPackets::Overlap EventReconciler::remove_overlap(const CountedPackets::Fl
 bool EventReconciler::match_flow(const CountedPackets::Flow& flow, Match match) {
   if (const std::optional<uint64_t> stored_id = counted_packets_.remove_equal_flow(flow)) {
     flow_ids_.add_pair(flow.flow_id, *stored_id);
-    flow_ids_.claim_stored_flow(*stored_id);
   } else if (match == Match::kUpToPosition && counted_packets_.has_all_packets(flow)) {
     remove_overlap(flow);
   } else {
     return false;
   }
-  flow_ids_.end_flow(flow.flow_id);
+  flow_ids_.end_flow(flow.flow_id, false);
   return true;
 }
 

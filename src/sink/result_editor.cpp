@@ -1,5 +1,6 @@
 #include "sink/result_editor.h"
 
+#include <cereal/types/optional.hpp>
 #include <fmt/format.h>
 
 #include "sink/sink_events.h"
@@ -28,46 +29,86 @@ void ResultEditor::start_comparison(std::unique_ptr<StoredResultReader> reader) 
   comparison_end_ = stream_.committed;
 }
 
+void ResultEditor::restore_snapshot(ByteView snapshot) {
+  ByteReader reader(snapshot);
+  reader(pieces_);
+  reconciler_ = EventReconciler(reader.get_remaining());
+}
+
+Bytes ResultEditor::write_snapshot() const {
+  Bytes snapshot;
+  if (pieces_ || !reconciler_.is_empty()) {
+    snapshot = encode(pieces_);
+    append_bytes(snapshot, reconciler_.write_snapshot());
+  }
+  return snapshot;
+}
+
+StoredResultReader::Outcome ResultEditor::read_lines(uint64_t sequence) {
+  const uint64_t first_index = has_pieces(sequence) ? pieces_->next_event_index : 0;
+  const StoredResultReader::Outcome outcome = reader_->read_result(sequence, [&](std::string_view line) {
+    const uint64_t event_index = find_event_index(line).value_or(event_index_);
+    event_index_ = std::max(event_index_, event_index + 1);
+    if (event_index >= first_index) {
+      reconciler_.add_stored_line(line);
+    }
+  });
+  if (outcome == StoredResultReader::Outcome::kDeleted) {
+    reconciler_.count_deleted_result();
+  }
+  return outcome;
+}
+
+bool ResultEditor::read_stored_pieces() {
+  using Outcome = StoredResultReader::Outcome;
+  if (reader_ == nullptr || expects_stored_result_) {
+    return true;
+  }
+  const uint64_t sequence = comparison_end_.sequence;
+  // The replayed events must not be matched loosely with those of the pieces, which have no replay yet.
+  if (!std::exchange(has_finished_replay_, true)) {
+    reconciler_.finish_replay();
+  }
+  const uint64_t byte_count = stream_.prefix.get_end_offset();
+  if (comparison_end_.piece_index > 0 && !(has_pieces(sequence) && pieces_->byte_count == byte_count)) {
+    const Outcome outcome = read_lines(sequence);
+    if (outcome == Outcome::kPending) {
+      return false;
+    }
+    // Deleted pieces had fewer lines than bytes.
+    pieces_ = {sequence, byte_count, outcome == Outcome::kDeleted ? byte_count : event_index_};
+  }
+  reader_.reset();
+  return true;
+}
+
 bool ResultEditor::read_stored_result(uint64_t sequence) {
   using Outcome = StoredResultReader::Outcome;
-  const bool is_whole = reader_ != nullptr && sequence < comparison_end_.sequence;
-  if (!is_whole && !follows_pieces_) {
-    reconciler_.finish_replay();
-    follows_pieces_ = reader_ != nullptr && comparison_end_.piece_index > 0;
-    event_index_ = 0;
+  if (reader_ != nullptr && sequence < comparison_end_.sequence) {
+    expects_stored_result_ = sequence + 1 < comparison_end_.sequence;
+    const Outcome outcome = read_lines(sequence);
+    mode_ = outcome == Outcome::kComplete ? Mode::kCompare : Mode::kDiscard;
+    return outcome != Outcome::kPending;
   }
-  Outcome outcome = Outcome::kComplete;
-  if (is_whole || follows_pieces_) {
-    outcome = reader_->read_result(sequence, [this](std::string_view line) {
-      reconciler_.add_stored_line(line);
-      ++event_index_;
-    });
-  }
-  if (outcome == Outcome::kPending) {
+  if (!read_stored_pieces()) {
     return false;
   }
-  if (outcome == Outcome::kDeleted) {
-    reconciler_.count_deleted_result();
-    // The deleted pieces had fewer lines than bytes.
-    event_index_ = stream_.prefix.get_end_offset();
-  }
-  if (is_whole) {
-    mode_ = outcome == Outcome::kComplete ? Mode::kCompare : Mode::kDiscard;
-  } else {
-    mode_ = Mode::kWrite;
-    reader_.reset();
-    stream_.is_compared = true;
-  }
+  mode_ = Mode::kWrite;
+  stream_.is_compared = true;
   return true;
 }
 
 bool ResultEditor::begin_result(const ChunkBegin& begin) {
   const bool has_bypass = begin.bypass.kind != StageBypass::Kind::kNone;
-  if (!follows_pieces_) {
-    // Stored pieces have fewer lines than bytes, so no line key repeats.
-    event_index_ = writer_.get_other_variant_bytes(begin.chunk, has_bypass);
+  // Pieces after the compared ones are this code's, and are skipped like any others.
+  const bool follows_pieces =
+      has_bypass || (has_pieces(begin.chunk.sequence) && pieces_->byte_count == stream_.prefix.get_end_offset());
+  // Stored pieces have fewer lines than bytes, so no line key repeats.
+  event_index_ = writer_.get_other_variant_bytes(begin.chunk, follows_pieces);
+  if (has_pieces(begin.chunk.sequence) && pieces_->byte_count == event_index_) {
+    event_index_ = pieces_->next_event_index;
   }
-  const bool is_new = writer_.begin_result(begin.chunk, std::exchange(follows_pieces_, false) || has_bypass);
+  const bool is_new = writer_.begin_result(begin.chunk, follows_pieces);
   sequence_ = begin.chunk.sequence;
   if (mode_ == Mode::kWrite) {
     if (const uint64_t count = reconciler_.take_deleted_result_count(); count > 0) {
@@ -100,6 +141,8 @@ ResultEditor::Wait ResultEditor::append(Slice& data) {
 
 ResultEditor::Wait ResultEditor::finish_result(TimePoint arrival_time) {
   reconciler_.finish_result();
+  pieces_.reset();
+  event_index_ = 0;
   output_ += lines_.take_unfinished_line();
   const Wait wait = flush_output();
   return wait == Wait::kNone ? writer_.finish_result(arrival_time) : wait;

@@ -323,6 +323,7 @@ void ResultPartition::erase_stream(const SinkStream& stream) {
 
 void ResultPartition::set_route(SinkStream& stream, SinkRoute* route) {
   stream.route = route;
+  first_route_time_ = first_route_time_.value_or(context_.loop.get_time());
   update_idle_list(stream);
 }
 
@@ -548,11 +549,13 @@ size_t ResultPartition::release_results(Duration retention, EntryIndex max_index
 }
 
 bool ResultPartition::awaits_comparison(const SinkStream& stream) const {
-  // Results that were unread at an upgrade can fill the log. A stream without a route must not keep it full.
+  // Results that were unread at an upgrade can fill the log. A stream without a route must not keep it full while other
+  // streams have routes.
   constexpr Duration kFullLogTimeout = 1min;
   return stream.analysis_revision != kAnalysisRevision && !stream.is_ended &&
          (scale_retention(1h, log_.get_usage(id_)) > 0s ||
-          (!stream.is_compared && context_.loop.get_time() - load_time_ < kFullLogTimeout));
+          (!stream.is_compared && (stream.route != nullptr || !first_route_time_ ||
+                                   context_.loop.get_time() - *first_route_time_ < kFullLogTimeout)));
 }
 
 size_t ResultPartition::trim_results(const std::string& tenant, TenantResults& results, Duration retention,

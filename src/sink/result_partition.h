@@ -39,7 +39,7 @@ struct SinkStream : WaitListHook<> {
   bool is_ended = false;
   /// Its stream entry is in the log, committed or not.
   bool has_entry = false;
-  /// A route on this primary has compared its replay with the stored results.
+  /// A route on this primary has begun a new result. That precedes the comparison's checkpoint only if it has failed.
   bool is_compared = false;
   /// Unless it is kAnalysisRevision, the next replay needs the stored results.
   uint32_t analysis_revision = 0;
@@ -228,7 +228,7 @@ class ResultPartition : public WaitListHook<> {
   /// When take_unrouted_streams continues, and from which identifier.
   TimePoint unrouted_scan_time_;
   uint64_t unrouted_scan_id_ = 0;
-  TimePoint load_time_ = context_.loop.get_time();
+  std::optional<TimePoint> first_route_time_;
   /// In the order of their idle times.
   WaitList<SinkStream> idle_streams_;
   std::map<uint64_t, SinkStream> streams_;

@@ -327,6 +327,9 @@ bool SinkRoute::pass_checkpoint_item(const ChannelItem& item) {
     return false;
   }
   if (item.type == BarrierBegin::kType && editor_ != nullptr) {
+    if (!editor_->read_stored_pieces()) {
+      return false;
+    }
     snapshot_ = editor_->write_snapshot();
   }
   if (item.type == kDataType) {

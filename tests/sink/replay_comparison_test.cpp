@@ -92,6 +92,42 @@ TEST_F(ReplayComparisonTest, ResultContinuesAfterItsStoredPieces) {
   EXPECT_EQ(index, names.size() + 1);
 }
 
+TEST_F(ReplayComparisonTest, CheckpointReplacesTheStoredPieces) {
+  std::vector<int> names(log_.capacity_bytes / 500);
+  std::iota(names.begin(), names.end(), 0);
+  const auto remove_last_entry = [&] {
+    log_.lose_partition();
+    log_.entries.erase(std::prev(log_.entries.end()));
+    log_.acquire_partition();
+  };
+  replay_results({{names.begin(), names.begin() + std::ssize(names) / 2}}, R"(,"rrtype":"A")");
+  remove_last_entry();
+  ScriptedRoute& comparing_route = open_route_with_revision(0);
+  ASSERT_TRUE(comparing_route.attached->has_partial_result);
+  comparing_route.send_section(BarrierBegin{});
+  simulation_.run_for(1s);
+
+  // The first of these routes is cut off after further pieces.
+  for (const bool is_cut_off : {true, false}) {
+    ScriptedRoute& route = open_route_with_revision(kAnalysisRevision);
+    ASSERT_TRUE(route.attached->has_partial_result);
+    route.send_section(RestoreBegin{}, comparing_route.checkpoint);
+    route.send_result({}, format_result(0, names));
+    simulation_.run_for(1s);
+    if (is_cut_off) {
+      remove_last_entry();
+    }
+  }
+  std::istringstream lines(read_retained_results().texts["1"]);
+  size_t index = 0;
+  for (std::string line; std::getline(lines, line); ++index) {
+    const auto event = nlohmann::json::parse(line);
+    ASSERT_EQ(event["event_index"], index);
+    ASSERT_TRUE(index == names.size() || event["dns"]["rrname"] == std::to_string(index)) << line;
+  }
+  EXPECT_EQ(index, names.size() + 1);
+}
+
 TEST_F(ReplayComparisonTest, ResultsOutlastTheirRetentionUntilTheReplayIsExact) {
   start_reader();
   replay_results({{1}});
@@ -352,6 +388,28 @@ TEST(EventReconcilerTest, ContinuedFlowRepeatsNoAlertOrPacketOfEitherDirectionsV
   EXPECT_EQ(rest.at("flow")["excluded_flow_ids"], nlohmann::json({1, 2}));
   EXPECT_FALSE(rest.at("flow_payload")["toserver"].contains("sha256"));
   EXPECT_TRUE(reconciler.match_new_line(format_alert(20)));
+}
+
+TEST(EventReconcilerTest, OverlappingFlowsOnReusedPortsRepeatNoPacketOrIdentifier) {
+  const auto format_flow = [](int flow_id, int first_offset, int last_offset, int request_count, int reply_count) {
+    return fmt::format(R"({{"event_type":"flow","flow_id":{},"community_id":"1:a","flow":{{"pkts_toserver":{},)"
+                       R"("pkts_toclient":{},"first_offset":{},"last_offset":{}}},"flow_payload":{{}}}})",
+                       flow_id, request_count, reply_count, first_offset, last_offset);
+  };
+  // The old code gave the first connection's lagging replies to the second one.
+  EventReconciler reconciler;
+  reconciler.add_stored_line(format_flow(1, 10, 40, 6, 0));
+  reconciler.add_stored_line(format_flow(2, 50, 120, 6, 4));
+  ASSERT_TRUE(reconciler.match_new_line(format_flow(1, 10, 120, 6, 4)));
+  reconciler.finish_result();
+  const std::string line = format_flow(2, 50, 150, 6, 4);
+  ASSERT_FALSE(reconciler.match_new_line(line));
+  EXPECT_GT(reconciler.translate_flow_id(line), 2);
+  const auto rest = nlohmann::json::parse(reconciler.subtract_counted_packets(line).value_or(line));
+  EXPECT_EQ(rest["flow"]["pkts_toserver"], 0);
+  EXPECT_EQ(rest["flow"]["pkts_toclient"], 4);
+  reconciler.finish_result();
+  EXPECT_TRUE(reconciler.is_empty());
 }
 
 TEST(EventReconcilerTest, FlowWithLaterPacketsIsANewEvent) {

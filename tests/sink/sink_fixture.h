@@ -40,15 +40,19 @@ class ScriptedRoute final : SenderHandler, ReceiverHandler {
       append_bytes(items_.back().body, to_bytes(text));
     } else {
       items_.push_back({ChunkBegin::kType, encode(ChunkBegin{chunk})});
-      for (size_t offset = 0; offset < text.size(); offset += kFragmentBytes) {
-        const ByteView fragment = to_bytes(text.substr(offset, kFragmentBytes));
-        items_.push_back({kDataType, {fragment.begin(), fragment.end()}});
-      }
-      items_.push_back({SectionEnd::kType});
+      queue_data(to_bytes(text));
     }
     if (is_accepted) {
       accept_chunks(chunk.sequence + 1);
     }
+    on_writable();
+  }
+
+  /// Queues a barrier or a restore.
+  template <class Begin>
+  void send_section(const Begin& begin, ByteView data = {}) {
+    items_.push_back({Begin::kType, encode(begin)});
+    queue_data(data);
     on_writable();
   }
 
@@ -65,9 +69,20 @@ class ScriptedRoute final : SenderHandler, ReceiverHandler {
   std::optional<RouteAttached> attached;
   std::optional<RouteReset> reset;
   RouteProgress progress;
+  /// The data of its barriers.
+  Bytes checkpoint;
 
  private:
   static constexpr size_t kFragmentBytes = 4099;
+
+  /// Ends the section.
+  void queue_data(ByteView data) {
+    for (size_t offset = 0; offset < data.size(); offset += kFragmentBytes) {
+      const ByteView fragment = data.subspan(offset, std::min(kFragmentBytes, data.size() - offset));
+      items_.push_back({kDataType, {fragment.begin(), fragment.end()}});
+    }
+    items_.push_back({SectionEnd::kType});
+  }
 
   void on_writable() override {
     for (; !items_.empty() && output_->get_writable_bytes() > 0; items_.pop_front()) {
@@ -79,7 +94,11 @@ class ScriptedRoute final : SenderHandler, ReceiverHandler {
 
   void on_readable() override {
     while (const ChannelItem* item = feedback_->peek()) {
-      progress = decode<RouteProgress>(item->bytes.get_bytes());
+      if (item->type == RouteProgress::kType) {
+        progress = decode<RouteProgress>(item->bytes.get_bytes());
+      } else if (item->type == kDataType) {
+        append_bytes(checkpoint, item->bytes.get_bytes());
+      }
       feedback_->consume(item->bytes.size());
     }
   }
