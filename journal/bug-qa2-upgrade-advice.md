@@ -10,4 +10,5 @@ needs no replay.
 
 **Cost.** Such a stream's open flows end early.
 
-**Test.** With the builds of 0.1.0 and 0.2.0, the second upgrade was then accepted and repeated no event. CI has neither build.
+**Test.** With the build of 0.2.0, the second upgrade was then accepted and repeated no event. With 0.1.0, the closed streams still waited for
+space in the 16 MiB sink after 3 s, and the upgrade was refused again; that run did not wait longer. CI has neither build.
