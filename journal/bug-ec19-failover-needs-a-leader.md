@@ -6,7 +6,8 @@ failure budget. **It is open, and no fix keeps P1 and P2.**
 A partition has two holders. When one is silent, the other cannot tell a crash from a cut link. If each may choose a new backup by itself,
 a cut link gives two primaries that both acknowledge different chunks under one sequence number. So a change of the holders needs a
 majority of some fixed group. Letting the role's own nodes vote would be a second consensus system that can disagree with etcd, and that
-stalls in the same way without its majority. Continuing on one copy breaks P1.
+stalls in the same way without its majority. Asking only the new backup is not enough either: with four nodes each side of the cut finds one, and
+with three, a leader that the nodes cannot reach may have made the other choice. Continuing on one copy breaks P1.
 
 Two single faults used to leave a cluster without a useful leader, and no longer do:
 [a partly cut-off leader](bug-fs2-leader-partitioned-from-holders.md) and [a cut-off standby](bug-no5-cut-off-standby-takes-lead.md).

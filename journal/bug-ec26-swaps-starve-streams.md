@@ -16,5 +16,8 @@ left at least 17 failures each.
 Seed 59 now passes. Six seeds take 50 to 56 s, so that failure was probably the schedule's deadline of 60 s.
 
 The stall grows with the disks' latency, and needs a small log. At 300 ms per write, logs of the minimum size exceed 10 s on 3 of 3 seeds, and
-logs of 1 GiB stall for 3.7 s. That fits the earlier finding that writes wait while a small log is compacted. No fix was attempted.
+logs of 1 GiB stall for 3.7 s. A trace showed another cause than compaction. One write covers at most one segment, which is 128 KiB in such a log, so
+the cluster carries about 200 kB/s. A chunk then needs 5 s from its acceptance to its result, and admission refuses a stream for up to 7 s before that.
+Limiting the log's queue to two or three writes did not help: 4 and 4 of 8 seeds still exceeded 10 s, against 6 before. Writing several segments at once
+was not tried, because recovery relies on a batch being written only after all earlier ones are durable.
 `KnownIssue.SmallLogsOnSlowDisksKeepTheStallLimit` is expected to fail.

@@ -18,6 +18,9 @@ gap's end.
 unbounded as before. If that happens on both holders, no remaining byte shows whether they have lost the same entry.
 `cluster recover` merges them without loss: `KnownIssue.CopiesThatLackDifferentSegmentsContinueWithoutARecovery`.
 
+A range of indexes per partition in the next segment was rejected: compaction mixes old entries into every segment, so the two copies' ranges
+would overlap. Repeating each summary, partition record and drop record in another segment would work. It was not built.
+
 **Cost.** 22 bytes per entry, within its charge, and 20 per batch; segment format 3.
 
 **Tests.** `CopySafetyTest.CopiesThatHaveLostDifferentRecordsMakeOneCompleteCopy`,

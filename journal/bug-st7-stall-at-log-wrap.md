@@ -25,6 +25,26 @@ but the writers stop only at three. Once they had outrun the compactor, it copie
 Slowing one disk to 15 MB/s for 6 s at the wrap reproduced that (23.2 s): a sink stayed at 61 of 64 segments while it
 copied 200 MB, was impaired, and its backfills filled the other two logs. A segment with few records is now retained down
 to three free ones. With the slowed disk, three of four runs then stayed within 10 s. The fourth stalled for 12.0 s with
-under 60 MB copied per sink, so not for that reason; its cause is not isolated.
+under 60 MB copied per sink, so not for that reason.
 
-**Tests.** `RetainedSegmentTest`, `LogStoreTest.FullSegmentsAreRetainedAfterTheWritersHaveUsedAllFreeSegments`.
+**Third cause, open.** A scripted simulation with a limit on each disk's throughput reproduces it at full size: 18 to 31 s, and 22 s even without
+the slowdown. It is a feedback loop:
+
+1. The balancer's moves add about a third to the writes, and put unread results into the same segments as short-lived ones.
+2. At the wrap those segments must be copied, so a sink's writers reach the reserve and its delay rises to a second or two.
+3. Its weight falls or it is impaired. The backfills of its unread results take the other disks' spare throughput, mix their segments, and
+   fill their logs to 107% ([EC15](bug-ec15-backfill-does-not-fit.md)). They are the next outliers.
+4. Each move reopens its routes, and a route that waits for a saturated log times out after 3 s and starts again.
+
+Each attempt ran four timings of the slowdown at half size, which stalled for 11 to 31 s without a change.
+
+| Failed attempt | Stalls |
+| --- | --- |
+| No impairment for slowness if the node's copies do not fit elsewhere | 10 to 42 s. The weight alone moves the same copies. |
+| The compactor reads 1 MiB ahead instead of 128 KiB | 30 to 38 s |
+| Both | 22 to 55 s |
+| A route's first entry goes before the results that wait for the log | 19 to 41 s |
+
+What is left to try is to weigh a move by its stored bytes, or to write backfills and copies to segments of their own.
+
+**Tests.** `LogWrapKnownIssue` is expected to fail, and did with 16 of 16 timings. `RetainedSegmentTest`, `LogStoreTest.FullSegmentsAreRetainedAfterTheWritersHaveUsedAllFreeSegments`.

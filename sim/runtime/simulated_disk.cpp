@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/object_bytes.h"
 #include "runtime/random_delay.h"
 
 namespace eagerpipe {
@@ -171,7 +172,7 @@ void SimulatedDisk::remove_file(FileId file) {
 
 void SimulatedDisk::write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
                           std::function<void(std::error_code)> handler) {
-  start_write(file, offset, buffers, 0s, std::move(handler));
+  start_write(file, offset, buffers, queue_transfer(get_total_size(buffers)), std::move(handler));
 }
 
 void SimulatedDisk::start_write(FileId file, uint64_t offset, std::span<const ByteView> buffers,
@@ -197,7 +198,20 @@ void SimulatedDisk::read(std::span<DiskRead> reads, std::function<void()> handle
   EAGERPIPE_CHECK(!read_handler_);
   reads_ = reads;
   read_handler_ = std::move(handler);
-  read_timer_.start_after(draw_duration(read_latency_));
+  size_t byte_count = 0;
+  for (const DiskRead& read : reads) {
+    byte_count += read.destination.size();
+  }
+  read_timer_.start_after(draw_duration(read_latency_) + queue_transfer(byte_count));
+}
+
+Duration SimulatedDisk::queue_transfer(size_t byte_count) {
+  if (image_.bytes_per_s == 0) {
+    return 0s;
+  }
+  const std::chrono::duration<double> duration(static_cast<double>(byte_count) / image_.bytes_per_s);
+  transfer_end_time_ = std::max(transfer_end_time_, loop_.get_time()) + std::chrono::ceil<Duration>(duration);
+  return transfer_end_time_ - loop_.get_time();
 }
 
 void SimulatedDisk::cancel_operations() {

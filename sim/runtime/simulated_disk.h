@@ -32,6 +32,8 @@ class DiskImage {
   std::function<bool(FileId, uint64_t)> is_page_unreadable;
   /// While set, no read of a running process completes.
   bool are_reads_blocked = false;
+  /// What reads and writes share; 0 for no limit.
+  double bytes_per_s = 0;
   /// If set, these get the writer's own buffers, so that a test can corrupt its memory.
   std::function<void(std::span<const ByteView>)> before_write;
   std::function<void(std::span<const ByteView>)> after_write;
@@ -85,6 +87,8 @@ class SimulatedDisk : public Disk {
 
  private:
   Duration draw_duration(Duration latency);
+  /// Returns when the device will have transferred `byte_count` further bytes, counted from now.
+  Duration queue_transfer(size_t byte_count);
   void complete_write();
   void complete_read();
 
@@ -93,6 +97,7 @@ class SimulatedDisk : public Disk {
   const Duration write_latency_;
   const Duration read_latency_;
   DiskFaults faults_;
+  TimePoint transfer_end_time_;
   std::error_code write_error_;
   std::function<void(std::error_code)> write_handler_;
   std::span<DiskRead> reads_;

@@ -13,10 +13,16 @@ bool is_map_of_earlier_release(const ClusterMap& map) {
 bool has_upgrade_quorum(const ClusterMap& map, const Membership& membership) {
   const bool is_settled = membership.get_time_since_join() >= Membership::kSettlingTime;
   const auto is_reported = [&](const PartitionInfo& partition) {
-    const size_t answer_count = std::ranges::count_if(partition.holders, [&](const Holder& holder) {
-      return membership.find_queried_map(map.nodes[holder.shard.node].name).has_value();
-    });
-    return answer_count == partition.holders.size() || (answer_count > 0 && is_settled);
+    const auto find_answer = [&](const Holder& holder) {
+      return membership.find_queried_map(map.nodes[holder.shard.node].name);
+    };
+    // A node without a map has a new disk, and a backfilling one may lack the stream.
+    const auto is_witness = [&](const Holder& holder) {
+      return holder.state != HolderState::kBackfilling && find_answer(holder).value_or(MapIdentity{}).version > 0;
+    };
+    return std::ranges::all_of(partition.holders,
+                               [&](const Holder& holder) { return find_answer(holder).has_value(); }) ||
+           (is_settled && std::ranges::any_of(partition.holders, is_witness));
   };
   return std::ranges::all_of(map.ingress_partitions, is_reported) &&
          std::ranges::all_of(map.sink_partitions, is_reported);

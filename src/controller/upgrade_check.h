@@ -10,7 +10,8 @@ namespace eagerpipe {
 /// Whether no leader of this release has completed a term's start with `map`.
 bool is_map_of_earlier_release(const ClusterMap& map);
 
-/// Whether a holder of each partition has answered the leader's query, and the others have had time to.
+/// Whether all holders of each partition have answered the leader's query, or one with its data has and the others have
+/// had time to.
 bool has_upgrade_quorum(const ClusterMap& map, const Membership& membership);
 
 /// Why the upgrade is refused, judging by the nodes that have connected; empty if it is not.

@@ -54,6 +54,9 @@ TEST(KnownIssue, CopiesThatLackDifferentSegmentsContinueWithoutARecovery) {
     cluster.start_node(node);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.wait_until_fully_replicated()), "fully_replicated");
+  ASSERT_EQ(cluster.accept_losses().size(), 1U);
+  ASSERT_TRUE(cluster.wait_until_fully_replicated());
+  EXPECT_EQ(cluster.get_process(cluster.get_assignment(0).get_primary().node).log->get_status()["entry_count"], 10);
 }
 
 TEST(KnownIssue, NearlyFullLogsAreReplicatedAgainAfterOneOfThreeNodesFails) {

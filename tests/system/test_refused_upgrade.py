@@ -5,11 +5,13 @@ Run as a program with the build of 0.2.0, this module writes its two archives in
 
 import subprocess
 import sys
+import time
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 from conftest import SOURCE_DIRECTORY, TIMEOUT_S, Cluster, wait_until
+from node_processes import start_node, wipe_disks
 from stored_data import (
     CONFIG,
     export_results,
@@ -57,6 +59,20 @@ def test_refusal_changes_no_data_and_ends_at_a_recovery(start_cluster, tmp_path)
         assert up.wait(TIMEOUT_S) == 0
     (error,) = (event["error"] for event in finish_stream(cluster, directory) if event["event_type"] == "error")
     assert "were deleted before they could be compared" in error["message"]
+
+
+def test_holder_with_a_new_disk_does_not_end_the_wait_for_the_other(start_cluster, tmp_path):
+    cluster = start_cluster(CONFIG)
+    archive_path = ARCHIVE_DIRECTORY / REFUSED_ARCHIVE
+    with restore_archive(archive_path, cluster, tmp_path / "archive", "disks", should_start=False):
+        wipe_disks(cluster, ["sink-0"])
+        for name in set(list_node_names(cluster)) - {"sink-1"}:
+            start_node(cluster, name)
+        log_path = cluster.directory / "logs/controller-0.log"
+        wait_until(lambda: "a node has map version" in log_path.read_text(), "the leader has the old map")
+        time.sleep(4)  # Longer than the leader waits for a second holder.
+        start_node(cluster, "sink-1")
+        wait_until(lambda: "the upgrade is refused" in log_path.read_text(), "the leader refuses", timeout_s=20)
 
 
 def test_upgrade_after_the_named_step_has_each_event_once(start_cluster, tmp_path):
