@@ -1,7 +1,7 @@
 # Leads from the storage and operator tests
 
 Model testers listed these from the code or from one run. Those that were real have [their own](bug-large-partition-never-loads.md) entries. The rest
-were judged by reading, and not run.
+were judged by reading, except the last.
 
 | Lead | Finding |
 | --- | --- |
@@ -9,4 +9,4 @@ were judged by reading, and not run.
 | An impaired node counts as a replacement, so SIGTERM waits for `node.drain_timeout_s` | It may return meanwhile. The wait is bounded, and the node then exits with 1 and says to keep its disk. |
 | A drain chooses targets without checking their space | A full target is replaced or the move waits, and the draining node keeps its copy until the backfill ends. |
 | A copy of a running cluster's directory controls the original's processes | It does. It stops them cleanly, and loses nothing. |
-| A stored event with an invalid `flow.start` stops the upgrade of the PostgreSQL tables | Only a plugin can write one. The transaction fails with PostgreSQL's message, and changes nothing. |
+| A stored event with an invalid `flow.start` stops the upgrade of the PostgreSQL tables | Run, and real for a plugin's event with its own `flow` member. The upgrade now reads the same events and types as the exporter: `test_table_upgrade_takes_no_time_from_the_flow_member_of_a_plugin_event`. |

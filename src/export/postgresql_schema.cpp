@@ -19,6 +19,7 @@ struct Table {
 };
 
 // Exporters lock the tables in this order. ALTER TYPE fills the times without the dead rows that UPDATE would leave.
+// As in find_event_interval, a plugin's other events may have any `flow` member.
 // Release 0.1.0 numbered the rows of each piece of a result from 0.
 constexpr auto kTables = std::to_array<Table>({
     {"eagerpipe_events",
@@ -29,8 +30,12 @@ constexpr auto kTables = std::to_array<Table>({
         ALTER TABLE eagerpipe_events
           ALTER event_index TYPE integer
             USING coalesce(substring(event->>'event_index' FROM '^[0-9]{1,9}$')::integer, event_index),
-          ALTER start_time TYPE timestamptz USING coalesce((event->'flow'->>'start')::timestamptz, timestamp),
-          ALTER end_time TYPE timestamptz USING coalesce((event->'flow'->>'end')::timestamptz, timestamp))",
+          ALTER start_time TYPE timestamptz USING CASE
+            WHEN event_type IN ('flow', 'flow_update', 'alert') AND jsonb_typeof(event->'flow'->'start') = 'string'
+            THEN (event->'flow'->>'start')::timestamptz ELSE timestamp END,
+          ALTER end_time TYPE timestamptz USING CASE
+            WHEN event_type IN ('flow', 'flow_update', 'alert') AND jsonb_typeof(event->'flow'->'end') = 'string'
+            THEN (event->'flow'->>'end')::timestamptz ELSE timestamp END)",
      "end_time"},
     {"eagerpipe_exporters",
      R"(CREATE TABLE eagerpipe_exporters (

@@ -272,6 +272,20 @@ def test_role_without_create_exports_and_only_the_owner_upgrades_tables(start_cl
     assert database.read_events() == expected
 
 
+def test_table_upgrade_takes_no_time_from_the_flow_member_of_a_plugin_event(start_cluster, database):
+    cluster = start_cluster(SMALL_CLUSTER)
+    export_once(cluster, database.url)
+    database.query(DOWNGRADE_TO_RELEASE_0_1_0)
+    database.query(
+        "INSERT INTO eagerpipe_events VALUES "
+        """('default', 'a', 0, 0, 0, 'own', '2024-05-01Z', '{"flow": {"start": "first", "end": "last"}}'), """
+        """('default', 'a', 0, 0, 0, 'flow', '2024-05-01Z', '{"flow": {"start": 17, "end": 18}}')"""
+    )
+    export_once(cluster, database.url)
+    query = "SELECT count(*) FROM eagerpipe_events WHERE start_time = timestamp AND end_time = timestamp"
+    assert database.query(query) == "2\n"
+
+
 def start_exporter(cluster: Cluster, destination: object, *arguments: object) -> subprocess.Popen[str]:
     return cluster.start(
         "export", "--consumer", "archive", "--to", destination, *arguments, stderr=subprocess.PIPE, text=True
