@@ -33,3 +33,7 @@ packet. Comparing the checksum after every record: a million records would match
 | QT1: a recovery lost the whole generation | It was not listed, like one that has expired | Nothing has expired while the first generation of a recovery is listed |
 
 `test_rerun_reports_a_lost_first_generation` shows both. After a recovery, the rerun also reports a lost generation whose results had been stored.
+
+**QT7.** A directory's runs still exited 0 after a recovery had lost their last generation whole. The spool directory now has that generation's number and
+the partition's history. If the history has risen and the generation is not listed, the run exits 11. A generation that had expired before the
+recovery looks the same. `test_directory_reports_that_a_recovery_has_lost_its_files` shows it.

@@ -140,6 +140,8 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
 
   /// The partition in both roles; valid after on_opened.
   PartitionId get_partition() const { return partition_; }
+  /// That partition's PartitionInfo::history in ingress, which each recovery raises.
+  uint64_t get_history() const { return client_.map_.get().ingress_partitions[partition_].history; }
   /// The stream is open, and not refused.
   bool is_sending() const { return state_ == State::kSending; }
   /// What the stream last waited for, such as a busy reason or a link error. Empty since the last acceptance.

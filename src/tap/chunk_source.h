@@ -77,6 +77,8 @@ class ChunkSource {
   virtual void release(const InputPosition& /*position*/) {}
   /// What this and earlier processes have released, if the source remembers it.
   virtual InputPosition get_released_position() const { return {}; }
+  /// The source has lost that record, and takes its first remaining fragment for the next.
+  virtual bool is_released_position_guessed() const { return false; }
   /// Precedes the release of packets that the cluster has got from this source.
   virtual void record_acceptance() {}
 

@@ -25,6 +25,13 @@ Bytes read_small_file(const fs::path& path) {
   return bytes;
 }
 
+void write_small_file(const fs::path& path, ByteView bytes) {
+  std::error_code ignored;
+  fs::create_directories(path.parent_path(), ignored);
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  std::ignore = ::write(file.get(), bytes.data(), bytes.size());
+}
+
 uint64_t hash_text(const std::string& text) {
   return XXH64(text.data(), text.size(), 0);
 }
@@ -77,15 +84,26 @@ std::vector<GenerationHint> GenerationHintStore::load_hints(uint32_t generation)
 }
 
 void GenerationHintStore::save_hint(uint32_t generation, const GenerationHint& hint, bool is_live) const {
-  const fs::path path = get_path(generation, is_live);
-  std::error_code ignored;
-  fs::create_directories(path.parent_path(), ignored);
-  if (!is_live) {
+  if (std::error_code ignored; !is_live) {
     fs::remove(get_path(generation, true), ignored);
   }
-  const Bytes bytes = encode(stream_hash_ + generation, hint);
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  std::ignore = ::write(file.get(), bytes.data(), bytes.size());
+  write_small_file(get_path(generation, is_live), encode(stream_hash_ + generation, hint));
+}
+
+fs::path GenerationHintStore::get_last_generation_path() const {
+  return stream_directory_ / "hints-v1" / ("last-" + std::to_string(stream_hash_));
+}
+
+std::optional<LastGeneration> GenerationHintStore::load_last_generation() const {
+  try {
+    return decode<LastGeneration>(read_small_file(get_last_generation_path()));
+  } catch (const FormatError&) {  // There is none, or a crash has cut its write short.
+    return std::nullopt;
+  }
+}
+
+void GenerationHintStore::save_last_generation(const LastGeneration& last) const {
+  write_small_file(get_last_generation_path(), encode(last));
 }
 
 }  // namespace eagerpipe

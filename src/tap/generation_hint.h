@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,18 @@ struct GenerationHint {
   }
 };
 
+/// The generation to which a host has last sent a name's live input. Its layout is stored data.
+struct LastGeneration {
+  uint32_t generation = 0;
+  /// The latest history of the partition in which ingress has listed it.
+  uint64_t history = 0;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(generation, history);
+  }
+};
+
 /// The hints of one stream name in one cluster. PrefixVerifier validates each, so failures are ignored.
 class GenerationHintStore {
  public:
@@ -38,8 +51,11 @@ class GenerationHintStore {
 
   std::vector<GenerationHint> load_hints(uint32_t generation) const;
   void save_hint(uint32_t generation, const GenerationHint& hint, bool is_live) const;
+  std::optional<LastGeneration> load_last_generation() const;
+  void save_last_generation(const LastGeneration& last) const;
 
  private:
+  std::filesystem::path get_last_generation_path() const;
   std::filesystem::path get_path(uint32_t generation, bool is_live) const;
 
   std::filesystem::path stream_directory_;

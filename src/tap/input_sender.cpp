@@ -159,6 +159,27 @@ PrefixVerifier InputSender::create_verifier(const StreamOpened& opened) const {
           options_.is_directory, opened.input_mappings};
 }
 
+std::optional<uint32_t> InputSender::find_loss_of_released_input(const StreamOpened& opened) const {
+  const InputPosition released = source_.get_released_position();
+  if (released.packet_count == 0 || !options_.is_source_of_name) {
+    return std::nullopt;
+  }
+  const std::optional<LastGeneration> last = options_.hint_store.load_last_generation();
+  if (const uint32_t generation = last ? last->generation : opened.generation;
+      verifier_->has_lost_released_input(generation, released)) {
+    return generation;
+  }
+  // Without a recovery in between, a generation that is no longer listed has expired.
+  if (!last || last->history >= stream_->get_history()) {
+    return std::nullopt;
+  }
+  if (std::ranges::count(opened.generations, last->generation, &GenerationState::generation) == 0) {
+    return last->generation;
+  }
+  options_.hint_store.save_last_generation({last->generation, stream_->get_history()});
+  return std::nullopt;
+}
+
 void InputSender::start_verification(const StreamOpened& opened) {
   source_.rewind();
   if (opened.generations.empty() && !is_leaving_) {
@@ -167,12 +188,12 @@ void InputSender::start_verification(const StreamOpened& opened) {
     return;
   }
   verifier_ = create_verifier(opened);
-  if (verifier_->has_lost_released_input(source_.get_released_position()) && !options_.is_dry_run) {
+  if (const std::optional<uint32_t> lost = find_loss_of_released_input(opened)) {
     options_.report_failure(
         {ExitCode::kUnavailable,
          describe(fmt::format("generation {} has lost accepted data, which this tap has released and does not send "
                               "again; {}",
-                              opened.generations.back().generation, kLostDataAdvice))});
+                              *lost, kLostDataAdvice))});
   } else if (!opened.generations.empty() && opened.generations.back().has_lost_data) {
     Reporter::print_notice(describe(
         fmt::format("generation {} lost data; input after its first {} bytes is sent again where this tap still has it",
@@ -351,6 +372,12 @@ void InputSender::report_uncertainty() {
     Reporter::print_notice(
         describe("the ledger in --spool-directory is older than the cluster's stream, whose later bytes do not match "
                  "the files that the ledger lacks; those are sent, and any that the cluster already has is repeated"));
+  } else if (verifier_->is_position_unknown() && source_.is_released_position_guessed()) {
+    options_.report_failure(
+        {ExitCode::kFailure,
+         describe(fmt::format("the spool has lost its file `progress`, and no generation ends in it; "
+                              "up to {} earlier packets may be neither sent nor counted",
+                              source_.get_released_position().packet_count))});
   } else if (verifier_->is_position_unknown()) {
     Reporter::print_notice(
         describe("no generation of this name ends in the spool, so the spool is sent from its last "
@@ -428,6 +455,9 @@ void InputSender::save_hint() {
   if (hint_ != saved_hint_) {
     saved_hint_ = hint_;
     options_.hint_store.save_hint(generation_, hint_, options_.is_live);
+    if (options_.is_live) {
+      options_.hint_store.save_last_generation({generation_, stream_->get_history()});
+    }
   }
 }
 

@@ -79,6 +79,8 @@ class InputSender final : private TapStreamHandler {
     bool may_change_name = false;
     /// The sender opens no stream. It only releases what the name's generations have.
     bool only_compares = false;
+    /// What the source has released went to this name.
+    bool is_source_of_name = false;
     /// Needs `only_compares`. The source may be discarded, and kSent means that get_dry_run_result is valid.
     bool is_dry_run = false;
     std::optional<DryRunResult> dry_run_result;
@@ -135,6 +137,8 @@ class InputSender final : private TapStreamHandler {
   size_t send_chunk();
 
   void start_verification(const StreamOpened& opened);
+  /// The generation that an abort or a recovery has taken chunks from, which the source has released.
+  std::optional<uint32_t> find_loss_of_released_input(const StreamOpened& opened) const;
   PrefixVerifier create_verifier(const StreamOpened& opened) const;
   /// The source has no further fragment now.
   void handle_idle_source(bool is_full);

@@ -342,12 +342,13 @@ std::optional<uint32_t> PrefixVerifier::find_incomplete_generation(uint64_t know
   return std::nullopt;
 }
 
-bool PrefixVerifier::has_lost_released_input(const InputPosition& position) const {
-  if (generations_.empty() || !generations_.back().has_lost_data || position.packet_count == 0) {
+bool PrefixVerifier::has_lost_released_input(uint32_t generation, const InputPosition& position) const {
+  const auto state = std::ranges::find(generations_, generation, &Generation::generation);
+  if (state == generations_.end() || !state->has_lost_data) {
     return false;
   }
-  const StreamPosition& end = generations_.back().position;
-  const InputMapping mapping = get_latest_mapping();
+  const StreamPosition& end = state->position;
+  const InputMapping mapping = state->hint.value_or(GenerationHint{}).mapping;
   if (end.byte_count == 0) {
     return mapping != InputMapping{} && mapping.start_offset < position.offset;
   }

@@ -78,8 +78,8 @@ class PrefixVerifier {
   /// For an input that is compared from its start: a generation before, in or after which a part of it is lost,
   /// although the match is later. Another name may have the bytes before `known_offset`.
   std::optional<uint32_t> find_incomplete_generation(uint64_t known_offset) const;
-  /// The latest generation has lost accepted chunks of an input whose source has released all before `position`.
-  bool has_lost_released_input(const InputPosition& position) const;
+  /// `generation` is listed, and has lost accepted chunks of an input whose source has released all before `position`.
+  bool has_lost_released_input(uint32_t generation, const InputPosition& position) const;
   /// What is known of the input before `position`, which a spool has released.
   GenerationHint find_hint(const InputPosition& position) const;
 

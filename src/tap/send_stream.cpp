@@ -118,7 +118,7 @@ void SendStream::check_ledger(SendSession& session) {
   const std::string alternate_name = input_.has_default_name ? store_.load_alternate_name() : "";
   sender_name_ = alternate_name.empty() ? input_.stream_name : alternate_name;
   InputSender::Options options = create_options(sender_name_, &thread_->get_spool());
-  options.only_compares = is_comparing_ = has_sent_input_ = true;
+  options.only_compares = options.is_source_of_name = is_comparing_ = has_sent_input_ = true;
   sender_ = std::make_unique<InputSender>(session.client, session.scheduler, thread_->get_spool(), std::move(options));
 }
 
@@ -152,6 +152,7 @@ void SendStream::start_sender(SendSession& session, PendingSource* spool) {
   sender_name_ = !alternate_name.empty() && uses_alternate_name != is_comparing_ ? alternate_name : input_.stream_name;
   InputSender::Options options = create_options(sender_name_, spool);
   options.only_compares = is_comparing_;
+  options.is_source_of_name = !is_comparing_;
   has_sent_input_ |= thread_ != nullptr && spool == &thread_->get_spool();
   options.earlier_match = std::exchange(earlier_match_, std::nullopt).value_or(PrefixVerifier::Match{});
   options.may_change_name = uses_alternate_name && input_.live_input;

@@ -62,6 +62,7 @@ Spool::Spool(fs::path directory, Settings settings, const std::optional<Commit>&
   if (!has_progress && !segments_.empty()) {
     const auto first = SegmentReader(directory_, segments_.front()).find_header(0, segments_.front().size);
     progress_.released = first ? first->start : InputPosition{};
+    is_released_position_guessed_ = progress_.released.packet_count > 0;
   }
   if (!commit) {
     recover_end(has_progress);

@@ -103,6 +103,7 @@ class Spool final : public PendingSource {
   void rewind() override;
   void release(const InputPosition& position) override;
   InputPosition get_released_position() const override;
+  bool is_released_position_guessed() const override { return is_released_position_guessed_; }
   void record_acceptance() override;
   bool is_exhausted() const override;
   bool is_full() const override;
@@ -154,6 +155,7 @@ class Spool final : public PendingSource {
   FileDescriptor progress_file_;
   bool was_interrupted_ = false;
   bool was_accepted_ = false;
+  bool is_released_position_guessed_ = false;
   /// Set if a gap for an unknown number of packets follows recovered fragments that are missing: the end of those.
   std::optional<InputPosition> known_end_;
 

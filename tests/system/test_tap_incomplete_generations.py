@@ -51,6 +51,17 @@ def accept_without_results(cluster: Cluster, add_input: Callable[[], object]) ->
     wait_until(lambda: count_accepted_bytes() > accepted_bytes, "the input is accepted")
 
 
+def recover_from_loss_of_ingress(cluster: Cluster) -> None:
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")), lose_disk=True)
+    cluster.run("up", "--detach", check=False)
+    wait_until(lambda: "cluster recover" in cluster.run("status", check=False).stdout, "the partitions are lost")
+    wait_until(
+        lambda: cluster.run("cluster", "recover", "--accept-data-loss", check=False).returncode == 0,
+        "the partitions are recovered",
+    )
+    cluster.wait_until_healthy()
+
+
 def abort_with_loss(cluster: Cluster, stream_name: str, add_input: Callable[[], object]) -> None:
     accept_without_results(cluster, add_input)
     cluster.run("stream", "abort", stream_name)
@@ -107,12 +118,7 @@ def test_rerun_reports_a_lost_first_generation(cluster: Cluster, tmp_path: Path,
     wait_until(lambda: "stdin" in cluster.run("stream", "list").stdout, "the stream is open")
     if is_recovery:
         accept_without_results(cluster, lambda: write_until_released(tap, tmp_path, build_capture(lost), 100))
-        cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")), lose_disk=True)
-        cluster.run("up", "--detach", check=False)
-        wait_for_message(tap, "accepted data is lost")
-        wait_until(
-            lambda: cluster.run("cluster", "recover", "--accept-data-loss", check=False).returncode == 0, "recovery"
-        )
+        recover_from_loss_of_ingress(cluster)
     else:
         abort_with_loss(cluster, "stdin", lambda: write_until_released(tap, tmp_path, build_capture(lost), 100))
     write_input(tap, build_records(after))
@@ -143,6 +149,46 @@ def test_directory_reports_that_an_abort_has_discarded_its_files(cluster: Cluste
         assert (result.returncode, "has lost accepted data" in result.stderr) == (ExitCode.UNAVAILABLE, True)
     cluster.run("send", directory)
     check_delivery(cluster, names, error_count=1)
+
+
+def test_abort_of_another_input_does_not_fail_a_directory(cluster: Cluster, tmp_path: Path) -> None:
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    names = write_capture(directory, 0)
+    cluster.run("send", directory)
+    check_delivery(cluster, names)
+    (tmp_path / "other").write_bytes(build_capture(["other"]))
+    abort_with_loss(cluster, "captures", lambda: cluster.run("send", "--stream", "captures", tmp_path / "other"))
+    cluster.run("send", directory)
+
+
+def test_directory_reports_that_a_recovery_has_lost_its_files(cluster: Cluster, tmp_path: Path) -> None:
+    directory = tmp_path / "captures"
+    directory.mkdir()
+    write_capture(directory, 0)
+    accept_without_results(cluster, lambda: cluster.run("send", directory))
+    recover_from_loss_of_ingress(cluster)
+    for has_new_file in (False, True):
+        names = write_capture(directory, 1) if has_new_file else []
+        result = cluster.run("send", directory, check=False)
+        assert (result.returncode, "has lost accepted data" in result.stderr) == (ExitCode.UNAVAILABLE, True)
+    cluster.run("send", directory)
+    check_delivery(cluster, names)
+
+
+def test_spool_without_its_progress_and_first_segment_fails_the_run(cluster: Cluster, tmp_path: Path) -> None:
+    names = make_names("query", 5000)
+    tap = start_tap(cluster, "--spool-bytes", 1 << 20, flush_interval_ms=600_000)
+    write_input(tap, build_capture(names))
+    wait_until(lambda: list_segments(tmp_path, names[-1]), "the input is spooled")
+    tap.kill()
+    tap.wait()
+    (progress_path,) = (tmp_path / "state").rglob("progress")
+    progress_path.write_bytes(b"")
+    next(progress_path.parent.glob("0-*.spool")).unlink()
+    result = cluster.run("send", "-", input=build_capture(["next"]), text=False, check=False)
+    assert (result.returncode, b"has lost its file `progress`" in result.stderr) == (1, True)
+    assert {names[-1], "next"} <= read_delivery(cluster).counts.keys()
 
 
 def test_python_continues_a_generation_that_ends_in_a_drop(cluster: Cluster) -> None:
