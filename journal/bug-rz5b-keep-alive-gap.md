@@ -9,7 +9,8 @@ before a FIN is a gap. The test showed two more forms: a keep-alive with Etherne
 the zero byte of a keep-alive was payload.
 
 **Fix.** Before a direction's first data, any segment that is one byte ahead moves the start, unless a FIN explains that byte. A
-segment that may be a keep-alive does not move it back, and zero bytes without PSH do not set it.
+segment that may be a keep-alive does not move it back, and zero bytes without PSH are no data there. QA5 corrected
+the first version.
 
 **Cost.** If a capture starts with a segment of up to 6 zero bytes without PSH that are real data, the payload starts after them.
 

@@ -185,6 +185,10 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
   const FlowIdentity& identity = description_.identity;
   const auto other_direction = static_cast<Direction>(direction ^ 1);
   Bytes& prefix = pending.prefixes[direction];
+  // A single byte that starts the capture may be a keep-alive's, and must not become the start of a method.
+  if (prefix.size() == 1 && !has_syn && starts_with_unmistakable_request(to_text(payload))) {
+    prefix.clear();
+  }
   const bool has_prefix = !prefix.empty();
   if (has_prefix) {
     append_bytes(prefix, payload);

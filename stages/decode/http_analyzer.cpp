@@ -155,8 +155,15 @@ bool HttpAnalyzer::starts_tunneled_protocol(Direction direction, std::string_vie
     return false;
   }
   const size_t line_bytes = input.find('\n') + 1;
-  const AppProtocol protocol = login_detector_.add_line(direction, input.substr(0, line_bytes),
-                                                        get_line_protocol(tunnel_port_), context.time_ns);
+  const AppProtocol port_protocol = get_line_protocol(tunnel_port_);
+  AppProtocol protocol =
+      login_detector_.add_line(direction, input.substr(0, line_bytes), port_protocol, context.time_ns);
+  // After a greeting, the client's first command need not be in one segment.
+  if (protocol == AppProtocol::kUnknown && direction == kToServer && !starts_with_http_request(input)) {
+    const AppProtocol greeting_protocol = login_detector_.greeting_protocol;
+    protocol = greeting_protocol == AppProtocol::kFtp && port_protocol == AppProtocol::kSmtp ? port_protocol
+                                                                                             : greeting_protocol;
+  }
   has_reported_login_ = login_detector_.emit_earlier_login(protocol, context);
   context.tunneled_protocol = has_reported_login_ ? AppProtocol::kUnknown : protocol;
   return context.tunneled_protocol != AppProtocol::kUnknown;

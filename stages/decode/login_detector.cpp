@@ -40,7 +40,9 @@ ImapCommand parse_imap_command(std::string_view line) {
     return kNone;
   }
   if (is_one_of(command, {"LOGIN"})) {
-    return std::ranges::count(line, ' ') == 1 || line.ends_with('"') || line.ends_with('}') ? kLogin : kNone;
+    return std::ranges::count(line, ' ') == 1 || line.starts_with('"') || line.ends_with('"') || line.ends_with('}')
+               ? kLogin
+               : kNone;
   }
   if (is_one_of(command, {"AUTHENTICATE"})) {
     return is_cleartext_mechanism(line) ? kAuthenticate : kNone;
@@ -97,6 +99,9 @@ AppProtocol LoginDetector::add_line(Direction direction, std::string_view line, 
     if (is_confirmed(protocol) || is_plausible) {
       return protocol;
     }
+  }
+  if (starts_with_ignoring_case(line, "USER ") && (is_confirmed(kFtp) || is_confirmed(kPop3))) {
+    return is_confirmed(kPop3) ? kPop3 : kFtp;
   }
   const ImapCommand command = parse_imap_command(line);
   if (command == ImapCommand::kNone) {

@@ -103,10 +103,12 @@ void FlowTracker::resolve_candidates(Flow& flow, Predicate is_accepted) {
   // The predicate sees the flow as the candidates found it.
   std::vector<bool> verdicts;
   std::ranges::transform(candidates, std::back_inserter(verdicts), is_accepted);
+  bool has_next_connection = false;
   for (size_t index = 0; index < candidates.size(); ++index) {
     const CandidateSegment& candidate = candidates[index];
     const DecodedPacket packet = candidate.decode_segment();
-    if (add_beside_early_segments(flow, candidate.source_index, packet, candidate.origin, candidate.time_ns)) {
+    if (has_next_connection) {
+      add_disputed_segment(flow, candidate.source_index, packet, candidate.origin, candidate.time_ns);
       continue;
     }
     const Direction direction = flow.get_direction(candidate.source_index);
@@ -121,6 +123,7 @@ void FlowTracker::resolve_candidates(Flow& flow, Predicate is_accepted) {
         flow.tcp[direction].is_started = 0;
       } else {
         flow.ensure_extension().early_segments.push_back(candidate);
+        has_next_connection = true;
         continue;
       }
     }
@@ -146,8 +149,8 @@ void FlowTracker::add_disputed_segment(Flow& flow, uint8_t source_index, const D
     resolve_candidates(flow, [&](const CandidateSegment& candidate) {
       return get_verdict(candidate) == CandidateVerdict::kConfirmed || (accepts_each_syn && is_initial_syn(candidate));
     });
-    if (add_beside_early_segments(flow, source_index, packet, origin, time_ns)) {
-      return;
+    if (flow.has_waiting_segments()) {
+      return add_disputed_segment(flow, source_index, packet, origin, time_ns);
     }
   }
   const SegmentClass segment_class = classify_segment(flow, flow.get_direction(source_index), packet);

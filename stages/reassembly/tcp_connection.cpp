@@ -27,8 +27,14 @@ bool has_position(const Flow& flow, Direction direction) {
 
 /// Whether the SYN `packet` starts a direction that lags in the capture, and that the other one has acknowledged.
 bool is_acknowledged_syn(const Flow& flow, Direction direction, const DecodedPacket& packet) {
-  return flow.counters.directions[direction].packet_count == 0 && has_position(flow, direction) &&
-         flow.tcp[direction].base_sequence - get_data_sequence(packet) <= kMaxSequenceDistance;
+  const TcpDirection& tcp = flow.tcp[direction];
+  const DirectionCounters& sent = flow.counters.directions[direction];
+  if (sent.packet_count == 0) {
+    return has_position(flow, direction) && tcp.base_sequence - get_data_sequence(packet) <= kMaxSequenceDistance;
+  }
+  // It is a copy of the first SYN, and the data that the peer has acknowledged is still to come.
+  return (sent.tcp_flags & kAck) == 0 && tcp.base_sequence == get_data_sequence(packet) &&
+         tcp.acknowledged.lead_bytes > 0;
 }
 
 /// Whether a buffered segment starts at most kMaxSequenceDistance after `distance` from the direction's next byte.
@@ -73,13 +79,18 @@ SegmentClass classify_segment(const Flow& flow, Direction direction, const Decod
                            get_distance(flow, opposite, packet.acknowledgment_number)) >= kMaxWindowBytes;
     return is_foreign ? kCandidate : kCurrentConnection;
   }
-  if ((flags & (kSyn | kRst)) != kSyn) {
-    return kCurrentConnection;
-  }
   const TcpDirection& tcp = flow.tcp[direction];
+  if ((flags & (kSyn | kRst)) != kSyn) {
+    const bool has_only_refused = flow.is_reset != 0 && flow.counters.directions[direction].tcp_flags == (kRst | kAck);
+    const bool refuses_another_syn = flags == (kRst | kAck) && has_only_refused &&
+                                     flow.get_next_offset(get_opposite(direction)) == 0 &&
+                                     get_deviation(flow, get_opposite(direction), packet.acknowledgment_number) > 1;
+    return refuses_another_syn ? kNewConnection : kCurrentConnection;
+  }
   const bool has_other_start = tcp.is_started != 0 && tcp.base_sequence != get_data_sequence(packet);
-  if (flow.is_closed() && (flags == kSyn ? !is_acknowledged_syn(flow, direction, packet)
-                                         : has_other_start && !answers_own_syn(flow, direction, packet))) {
+  if (flow.is_closed() &&
+      (flags == kSyn ? !is_acknowledged_syn(flow, direction, packet)
+                     : (has_other_start || tcp.is_started == 0) && !answers_own_syn(flow, direction, packet))) {
     return kNewConnection;
   }
   return has_other_start ? kCandidate : kCurrentConnection;
@@ -103,7 +114,7 @@ CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candi
   const int64_t distance = static_cast<int32_t>(number - get_data_sequence(held));
   const int64_t deviation = get_deviation(flow, held_direction, number);
   const bool is_syn = (held.tcp_flags & kSyn) != 0;
-  if (is_syn && distance >= 0 && std::cmp_less_equal(distance, held.payload.get_size()) &&
+  if (is_syn && distance >= (is_reply ? 0 : -1) && std::cmp_less_equal(distance, held.payload.get_size()) &&
       (deviation > 0 || !is_current)) {
     return kConfirmed;
   }
@@ -121,12 +132,16 @@ bool answers_next_connection(const Flow& flow, const CandidateSegment& first, co
   const int64_t distance =
       static_cast<int32_t>(packet.acknowledgment_number - get_data_sequence(first.decode_segment()));
   // If both connections have the same numbers, the order in the capture decides.
-  if (const Direction direction = get_opposite(leading_direction); (packet.tcp_flags & kSyn) != 0) {
+  const Direction direction = get_opposite(leading_direction);
+  if ((packet.tcp_flags & kSyn) != 0) {
     return (has_acknowledgment && distance == 0) ||
            classify_segment(flow, direction, packet) != SegmentClass::kCurrentConnection ||
            !(answers_own_syn(flow, direction, packet) || is_acknowledged_syn(flow, direction, packet));
   }
-  return has_acknowledgment &&
+  // A fast sender's next connection can start within the numbers that this one still acknowledges.
+  const bool continues_direction =
+      flow.tcp[direction].is_started != 0 && get_deviation(flow, direction, packet.sequence_number) == 0;
+  return has_acknowledgment && !continues_direction &&
          std::abs(distance) <= get_deviation(flow, leading_direction, packet.acknowledgment_number);
 }
 
@@ -134,19 +149,26 @@ bool answers_next_connection(const Flow& flow, const CandidateSegment& first, co
 /// keep-alive, which is one byte early, or belonged to another connection.
 bool choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) {
   TcpDirection& tcp = flow.tcp[direction];
-  const int64_t distance = get_distance(flow, direction, get_data_sequence(packet));
-  const bool is_far = std::abs(distance) > kMaxSequenceDistance;
+  const size_t size = packet.payload.get_size();
   const bool has_seen_syn = (flow.counters.directions[direction].tcp_flags & kSyn) != 0;
-  const bool has_payload = packet.payload.get_size() > 0;
-  const bool may_be_keep_alive = !has_seen_syn && (packet.tcp_flags & kFin) == 0 && packet.may_have_padding_only();
-  if (may_be_keep_alive && (has_position(flow, direction) ? distance == -1 : has_payload)) {
-    return false;
-  }
-  const bool is_better_start = is_far        ? tcp.is_confirmed == 0
-                               : has_payload ? distance <= 1
-                                             : distance == 1 && tcp.has_fin == 0;
+  int64_t distance = get_distance(flow, direction, get_data_sequence(packet));
+  const bool is_far = std::abs(distance) > kMaxSequenceDistance;
+  // Until a direction starts, its position is the peer's, which can be ahead or behind in the capture. A keep-alive's
+  // byte can have any value, but one that is not 0 looks like data unless the sender itself has been past it.
+  const bool is_one_byte_early = has_position(flow, direction) && distance == -1;
+  const bool may_be_data =
+      tcp.is_started != 0 ? tcp.may_be_padded == 0 : has_position(flow, direction) && distance == 0;
+  const bool has_no_data = !has_seen_syn && (packet.tcp_flags & (kFin | kPsh)) == 0 &&
+                           (packet.may_have_padding_only() ? is_one_byte_early || (size > 0 && !may_be_data)
+                                                           : size == 1 && is_one_byte_early && tcp.is_started != 0);
+  const uint32_t skipped_bytes = has_no_data && (is_one_byte_early || size == 1) ? 1 : 0;
+  distance += skipped_bytes;
+  // The first segment may have been a keep-alive, or zeros that were no padding.
+  const int64_t max_distance = tcp.may_be_padded != 0 ? DecodedPacket::kMaxPaddingBytes : 1;
+  const bool is_better_start =
+      is_far ? tcp.is_confirmed == 0 : distance <= max_distance && (size > 0 || (distance > 0 && tcp.has_fin == 0));
   if (tcp.is_started != 0 && (has_seen_syn || !is_better_start)) {
-    return true;
+    return !has_no_data;
   }
   if (tcp.is_started == 0 || is_far) {
     tcp.is_confirmed = !is_far && has_position(flow, direction) ? 1 : 0;
@@ -155,12 +177,15 @@ bool choose_start(Flow& flow, Direction direction, const DecodedPacket& packet) 
   }
   tcp.shift_claims(distance);
   tcp.is_started = 1;
-  tcp.base_sequence = get_data_sequence(packet);
-  return true;
+  tcp.base_sequence = get_data_sequence(packet) + skipped_bytes;
+  return !has_no_data;
 }
 
 void record_reset(Flow& flow, Direction direction, const DecodedPacket& packet) {
   const TcpDirection& tcp = flow.tcp[direction];
+  if (TcpDirection& peer = flow.tcp[get_opposite(direction)]; peer.is_started == 0 && (packet.tcp_flags & kAck) != 0) {
+    peer.base_sequence = packet.acknowledgment_number;
+  }
   // A RST that answers a segment has that segment's acknowledgment number, which can be a window behind.
   const int64_t distance = get_unwrapped_distance(flow, direction, packet.sequence_number);
   const int64_t lead_bytes = std::max<int64_t>(tcp.sent.lead_bytes, tcp.acknowledged.lead_bytes);

@@ -43,7 +43,8 @@ CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candi
 /// current one.
 bool answers_next_connection(const Flow& flow, const CandidateSegment& first, const DecodedPacket& packet);
 
-/// Until the direction has data, sets the sequence number of its offset 0. Returns false if `packet` precedes that.
+/// Until the direction has data, sets the sequence number of its offset 0. Returns false for a keep-alive or
+/// padding before that.
 bool choose_start(Flow& flow, Direction direction, const DecodedPacket& packet);
 
 /// `packet` has the RST flag.

@@ -78,6 +78,9 @@ TEST(LateDetection, FindsALoginInsideConnectIfTheTargetPortOrTheGreetingConfirms
            {request, ">abcd LOGIN a b\r\n", response, "<* OK Ready\r\n", ">efgh LOGIN a c\r\n"},
            {request, ">abcd CAPABILITY\r\n", ">efgh LOGIN a b\r\n"},
            {request, response, "<* OK Ready\r\n", ">help me\n", ">first login a b\n"},
+           {request, response, "<+OK\r\n", ">USER a", ">\r\n", ">PASS b", ">\r\n"},
+           {">" + make_request("CONNECT a.test:21"), ">USER a b\r\n", ">PASS c\r\n"},
+           {">" + make_request("CONNECT a.test:143"), ">1 LOGIN \"a b\" c\r\n"},
            {request, response, "<220 Ready\r\n", ">user a\n", ">pass b\n"}}) {
     EXPECT_EQ(select_events(decode_flow(make_identity(kTcp, 3128), make_segments(messages)), "login").size(), 1U)
         << nlohmann::json(messages);
@@ -198,6 +201,9 @@ TEST(LateDetection, BodyAtTheStartOfACaptureHidesNoLaterRequest) {
     EXPECT_EQ(collect_values(events, "http", "/http/url"), R"(["/1"])"_json) << text;
     EXPECT_EQ(collect_values(events, "flow", "/app_proto"), R"(["http"])"_json) << text;
   }
+  EXPECT_EQ(list_exchanges(
+                decode_flow(identity, make_segments({">G", ">" + make_request("GET /1"), "<" + make_response(200)}))),
+            R"([["/1",200]])"_json);
   EXPECT_EQ(collect_values(decode_flow(identity, make_segments({"<user guide\n"})), "flow", "/app_proto"),
             R"(["failed"])"_json);
 }

@@ -30,6 +30,24 @@ TEST(KnownIssue, ConflictFarBehindTheNextByteIsCounted) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report.anomaly_counts.contains("stream.conflicting_overlap")), "conflicting");
 }
 
+// The sender of one byte of data and its receiver send the same segments.
+TEST(KnownIssue, NonzeroKeepAliveAtTheStartOfACaptureIsNoPayload) {
+  PcapBuilder pcap;
+  pcap.add(make_tcp_frame(kToServer, kAck, 99, "G", 500)).add(make_tcp_frame(kToClient, kAck, 500, "", 100));
+  const std::string payload = reassemble(pcap.bytes).flows.at(0).payloads[kToServer];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payload, ""), "Which is: \"G\"");
+}
+
+TEST(KnownIssue, LongLagOnReusedPortsMovesNoPacketToTheNextFlow) {
+  PcapBuilder pcap;
+  pcap.add(make_tcp_frame(kToServer, kSyn, 1000)).add(make_tcp_frame(kToServer, kRst, 1001));
+  pcap.add(make_tcp_frame(kToServer, kSyn, 0x50000000))
+      .advance(2)
+      .add(make_tcp_frame(kToClient, kSyn | kAck, 9000, "", 1001));
+  const uint64_t reply_count = reassemble(pcap.bytes).flows.at(0).counters.directions[kToClient].packet_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply_count, 1), "reply_count");
+}
+
 TEST(KnownIssue, AlignedCutWithoutAPauseCostsNoPacketOfTheNextFile) {
   PcapBuilder next;
   const std::string next_start = next.add(make_udp_frame("a", 41000)).bytes;

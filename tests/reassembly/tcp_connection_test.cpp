@@ -239,6 +239,15 @@ TEST(TcpConnection, LaggingSynBelongsToAConnectionThatIsAlreadyReset) {
               ElementsAre("ask|reply|0"));
 }
 
+TEST(TcpConnection, LaggingCopyOfASynBelongsToAConnectionThatIsAlreadyReset) {
+  std::vector<std::string> frames = Connection().exchange_messages().send_segment(kToClient, "", kRst | kAck).frames;
+  frames.insert(frames.begin(), std::string(frames.front()));
+  // The first copy precedes the server's packets.
+  std::vector<std::string> delayed = delay_direction({frames.begin() + 1, frames.end()}, kToServer, 10);
+  delayed.insert(delayed.begin(), frames.front());
+  EXPECT_THAT(describe_flows(reassemble_frames(delayed)), ElementsAre("ask|reply|0"));
+}
+
 TEST(TcpConnection, UnansweredSynOnReusedPortsHasItsOwnTimeout) {
   std::vector<std::string> frames = Connection().exchange_messages().close_connection().frames;
   const size_t pause_index = frames.size() + 1;
@@ -269,6 +278,82 @@ TEST(TcpConnection, KeepAlivesAtTheStartOfACaptureAreNoPayloadOrGap) {
       }
     }
   }
+}
+
+TEST(TcpConnection, KeepAliveAtTheStartOfACaptureBelongsToItsOwnConnection) {
+  const std::vector<std::string> next_frames = Connection(0x90000000, 0x20000000).exchange_messages().frames;
+  for (const std::string& payload : {make_zeros(1), make_zeros(6)}) {
+    for (const size_t lag_count : {0, 3}) {
+      std::vector<std::string> frames = delay_direction(
+          {make_tcp_frame(kToServer, kAck, 99, payload, 500), make_tcp_frame(kToClient, kAck, 500, "", 100),
+           make_tcp_frame(kToServer, kPsh | kAck, 100, "ask", 500), make_tcp_frame(kToClient, kAck, 500, "", 103)},
+          kToServer, lag_count);
+      EXPECT_THAT(describe_flows(reassemble_frames(frames)), ElementsAre("ask||0")) << payload.size() << lag_count;
+    }
+    std::vector<std::string> frames = next_frames;
+    frames.insert(frames.begin(), make_tcp_frame(kToServer, kAck, 99, payload, 500));
+    EXPECT_THAT(describe_flows(reassemble_frames(frames)), ElementsAre("||0", "ask|reply|0")) << payload.size();
+  }
+}
+
+TEST(TcpConnection, KeepAliveConfirmsTheSynBeforeIt) {
+  EXPECT_THAT(
+      describe_flows(reassemble_frames(
+          {make_tcp_frame(kToClient, kSyn | kAck, 9000, "", 1001), make_tcp_frame(kToClient, kAck, 9001, "first", 1001),
+           make_tcp_frame(kToClient, kSyn | kAck, 20'000, "", 5001), make_tcp_frame(kToClient, kAck, 20'000, "", 5001),
+           make_tcp_frame(kToClient, kAck, 20'001, "second", 5001)})),
+      ElementsAre("|first|0", "|second|0"));
+}
+
+TEST(TcpConnection, LaggingSynJoinsItsRefusal) {
+  std::vector<std::string> frames = Connection(0x90000000, 0x20000000).exchange_messages().frames;
+  frames.insert(frames.begin(),
+                {make_tcp_frame(kToServer, kSyn, 1000), make_tcp_frame(kToClient, kRst | kAck, 0, "", 1001)});
+  for (const size_t lag_count : {1, 3}) {
+    EXPECT_THAT(describe_flows(reassemble_frames(delay_direction(frames, kToServer, lag_count))),
+                ElementsAre("||0", "ask|reply|0"));
+  }
+}
+
+TEST(TcpConnection, EachRefusalIsAFlowIfTheSynsLag) {
+  std::vector<std::string> frames;
+  for (const uint32_t number : {1000, 900'000, 500'000}) {
+    frames.insert(frames.end(),
+                  {make_tcp_frame(kToServer, kSyn, number), make_tcp_frame(kToClient, kRst | kAck, 0, "", number + 1)});
+  }
+  for (const size_t lag_count : {0, 1, 3}) {
+    const auto report = reassemble_frames(delay_direction(frames, kToServer, lag_count));
+    ASSERT_EQ(report.flows.size(), 3) << lag_count;
+    for (const ReportedFlow& flow : report.flows) {
+      EXPECT_EQ(flow.counters.directions[kToServer].packet_count, 1) << lag_count;
+      EXPECT_EQ(flow.counters.directions[kToClient].packet_count, 1) << lag_count;
+    }
+  }
+}
+
+TEST(TcpConnection, RepeatedSynOfTheLastAttemptStaysInItsConnection) {
+  PcapBuilder pcap;
+  for (const uint32_t number : {0x10000000, 0x20000000, 0x30000000}) {
+    pcap.add(make_tcp_frame(kToServer, kSyn, number));
+  }
+  pcap.advance(1)
+      .add(make_tcp_frame(kToServer, kSyn, 0x30000000))
+      .add(make_tcp_frame(kToServer, kAck, 0x30000001, "ask", 1));
+  const auto report = reassemble(pcap.bytes);
+  ASSERT_THAT(describe_flows(report), ElementsAre("||0", "||0", "ask||0"));
+  EXPECT_EQ(report.flows[2].counters.directions[kToServer].packet_count, 3);
+}
+
+TEST(TcpConnection, LaggingDirectionKeepsItsConnectionIfTheNextOneStartsWithinItsNumbers) {
+  Connection first;
+  for (int index = 0; index < 4; ++index) {
+    first.exchange_messages();
+  }
+  std::vector<std::string> frames = first.close_connection().frames;
+  const Connection second = Connection(5000, 9004).exchange_messages();
+  frames.insert(frames.end(), second.frames.begin(), second.frames.end());
+  EXPECT_THAT(describe_flows(reassemble_frames(delay_direction(frames, kToServer, frames.size()))),
+              ElementsAre("askaskaskask|replyreplyreplyreply|0", "ask|reply|0"));
 }
 
 TEST(TcpConnection, EachUnansweredSynIsAFlow) {
