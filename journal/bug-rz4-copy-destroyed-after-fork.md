@@ -22,3 +22,9 @@ fork handler would run in every `fork` before an `exec`, on objects that another
 
 **QT4,** found by a model tester: a child's first call failed at once if the parent had been waiting for a partition at the fork, more than a
 timeout ago. The timeout now starts at that call. `StallMonitor.TimeoutStartsAgainAtTheFirstCallAfterAFork` shows it.
+
+**QT9,** found by a model tester: a forked Python tap sometimes hung with TLS. Losing connection attempts and the keepalive thread run between calls, and the child
+inherited a lock of OpenSSL from one. With four threads in handshakes, 5 of 474 children hung. Each link now calls OpenSSL only without blocking, and under a
+lock of its own that `os.fork` waits for. One lock for all links would serialize their I/O. That alone left 6 of 1,253 hanging, on the lock that
+OpenSSL takes when a thread exits, so the fork also waits for the library's exiting threads. Then none of 1,498 hung.
+`test_python_fork_waits_for_a_thread_inside_openssl` and `test_python_fork_waits_for_an_exiting_thread` show both.

@@ -42,6 +42,45 @@ sys.stdin.read()
 tap.send_chunk(b"", is_last=True)
 """
 
+PYTHON_HANDSHAKE = """
+import os, ssl, sys, threading, time
+import eagerpipe
+
+# This lock stands for OpenSSL's own.
+library_lock, is_locked = threading.Lock(), threading.Event()
+do_handshake = ssl.SSLSocket.do_handshake
+def do_slow_handshake(*arguments):
+    if not is_locked.is_set():
+        with library_lock:
+            is_locked.set()
+            time.sleep(0.5)
+    do_handshake(*arguments)
+ssl.SSLSocket.do_handshake = do_slow_handshake
+threading.Thread(target=eagerpipe.Cluster(sys.argv[1]).fetch_map, args=("tap",), daemon=True).start()
+is_locked.wait()
+if os.fork() == 0:
+    os._exit(library_lock.locked())
+os._exit(os.wait()[1] != 0)
+"""
+
+PYTHON_THREAD_EXIT = """
+import os, threading, time
+from eagerpipe.cluster import run_in_thread
+
+# As OpenSSL's, this thread-local state takes a lock at its thread's exit.
+library_lock, is_locked, thread_data = threading.Lock(), threading.Event(), threading.local()
+class ThreadState:
+    def __del__(self):
+        with library_lock:
+            is_locked.set()
+            time.sleep(0.2)
+run_in_thread(lambda: setattr(thread_data, "state", ThreadState()))
+is_locked.wait()
+if os.fork() == 0:
+    os._exit(library_lock.locked())
+os._exit(os.wait()[1] != 0)
+"""
+
 
 @pytest.fixture
 def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
@@ -104,3 +143,14 @@ def test_python_tap_continues_in_a_forked_process(cluster: Cluster, tmp_path: Pa
     client.communicate(timeout=TIMEOUT_S)
     assert client.returncode == 0
     check_delivery(cluster, ["before", "after"])
+
+
+def test_python_fork_waits_for_a_thread_inside_openssl(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(SMALL_CLUSTER.replace("[cluster]\n", "[cluster]\ntls = true\n"))
+    command = [sys.executable, "-c", PYTHON_HANDSHAKE, cluster.directory]
+    subprocess.run(command, cwd=Path(eagerpipe.__file__).parents[1], check=True, timeout=TIMEOUT_S)
+
+
+def test_python_fork_waits_for_an_exiting_thread() -> None:
+    command = [sys.executable, "-c", PYTHON_THREAD_EXIT]
+    subprocess.run(command, cwd=Path(eagerpipe.__file__).parents[1], check=True, timeout=TIMEOUT_S)

@@ -3,7 +3,6 @@
 import os
 import random
 import ssl
-import threading
 import time
 import tomllib
 import zlib
@@ -17,6 +16,7 @@ from typing import TypeVar
 
 from .crc32c import compute_crc32c
 from .encoding import Error, Reader, pack
+from .fork_locks import create_fork_lock, start_thread
 from .transport import SILENCE_TIMEOUT_S, Address, Link, Service
 
 T = TypeVar("T")
@@ -27,10 +27,6 @@ _ACTIVE, _LOST = 0, 2
 # A paused node or a dead port never answers. These bound the time for which it delays other attempts.
 _NEXT_ADDRESS_DELAY_S = 0.25
 _PRIMARY_CHECK_INTERVAL_S = 0.5
-
-# A forked process must not inherit it from a thread that holds it.
-_map_lock = threading.Lock()
-os.register_at_fork(before=_map_lock.acquire, after_in_parent=_map_lock.release, after_in_child=_map_lock.release)
 
 
 @dataclass(frozen=True)
@@ -71,6 +67,7 @@ class Cluster:
         tenant_credential = self._credentials.get("tap") or self._credentials.get("consumer")
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
         self._map = ClusterMap(0, [], [])
+        self._map_lock = create_fork_lock()
         self._map_requests: dict[tuple[int, str], Future[ClusterMap]] = {}
         self._next_map_time = 0.0
         self._tls = None
@@ -101,7 +98,7 @@ class Cluster:
 
     def fetch_map(self, credential_kind: str) -> ClusterMap:
         """Concurrent callers share one request, so that many taps do not fill a slow link with maps."""
-        with _map_lock:
+        with self._map_lock:
             key = (os.getpid(), credential_kind)  # A forked process has no thread for its parent's request.
             if (request := self._map_requests.get(key)) is None or request.done():
                 request = self._map_requests[key] = run_in_thread(partial(self._request_map, credential_kind))
@@ -126,7 +123,7 @@ class Cluster:
                     raise
         # Maps take at most half of the link's time.
         self._next_map_time = 2 * time.monotonic() - start_time
-        with _map_lock:
+        with self._map_lock:
             self._map = _decode_newer_snapshot(update, self._map.version) or self._map
             return self._map
 
@@ -196,7 +193,7 @@ def run_in_thread(function: Callable[[], T]) -> Future[T]:
         except Exception as error:
             future.set_exception(error)
 
-    threading.Thread(target=run, daemon=True).start()
+    start_thread(run)
     return future
 
 

@@ -11,6 +11,7 @@ from typing import BinaryIO, Self
 
 from .cluster import Cluster
 from .encoding import Error, Reader, pack, pack_string
+from .fork_locks import start_thread
 from .rerun import Generation, InputMapping, Position, find_accepted_prefix
 from .transport import DATA_TYPE, SILENCE_TIMEOUT_S, Link, Service
 
@@ -133,7 +134,7 @@ class Tap:
                 pass
             self._needs_keepalive = not self.position.is_closed
             if not self._has_thread:
-                threading.Thread(target=_run_keepalive, args=(weakref.ref(self),), daemon=True).start()
+                start_thread(partial(_run_keepalive, weakref.ref(self)))
                 self._has_thread = True
 
     def _handle_fork(self) -> None:

@@ -7,13 +7,16 @@ import ssl
 import struct
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from enum import IntEnum
-from typing import NamedTuple
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 from .crc32c import compute_crc32c
 from .encoding import Error, Reader, pack, pack_string
+from .fork_locks import create_fork_lock
 
+T = TypeVar("T")
 Address = tuple[str, int]
 
 PROTOCOL_VERSION = 1
@@ -85,15 +88,20 @@ class Link:
         self._input, self._output = bytearray(), bytearray()
         self._acknowledged_data_count = 0
         self._has_checksums = tls is None
+        # OpenSSL takes process-wide locks, so every call that may enter it is non-blocking and holds this.
+        self._socket_lock = create_fork_lock()
         self._socket = socket.create_connection(address, SILENCE_TIMEOUT_S)
         try:
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self._socket = tls.wrap_socket(self._socket) if tls else self._socket
+            self._socket.setblocking(False)
+            if tls:
+                with self._socket_lock:
+                    self._socket = tls_socket = tls.wrap_socket(self._socket, do_handshake_on_connect=False)
+                self._call_until_ready(tls_socket.do_handshake)
             self._shake_hands(service, credential)
         except BaseException:
             self.close()
             raise
-        self._socket.setblocking(False)
         self._receive_time = self._send_time = self._progress_time = time.monotonic()
         self._send_frame(FrameKind.STATUS)
 
@@ -196,7 +204,9 @@ class Link:
         hello = pack("QQIB?BBB", secrets.randbits(64), 0, 1, service, self._has_checksums, 0, 1, 0) + pack_string(
             credential
         )
-        self._socket.sendall(b"EGPP" + pack("HH", PROTOCOL_VERSION, len(hello)) + hello)
+        unsent = b"EGPP" + pack("HH", PROTOCOL_VERSION, len(hello)) + hello
+        while unsent:
+            unsent = unsent[self._call_until_ready(partial(self._socket.send, unsent), select.POLLOUT) :]
         magic, _, body_bytes = Reader(self._receive_exactly(8)).read_numbers("4sHH")
         if magic != b"EGPP":
             raise Error("the peer is not an eagerpipe node")
@@ -205,15 +215,29 @@ class Link:
         if status != 0:
             raise (Error if status == 1 else ConnectionError)(welcome.read_string())
 
+    def _call_until_ready(self, operation: Callable[[], T], events: int = select.POLLIN) -> T:
+        while True:
+            poller = select.poll()
+            try:
+                with self._socket_lock:
+                    return operation()
+            except _WOULD_BLOCK as error:
+                tls_events = select.POLLOUT if isinstance(error, ssl.SSLWantWriteError) else select.POLLIN
+                poller.register(self, events if isinstance(error, BlockingIOError) else tls_events)
+            if not poller.poll(1000 * SILENCE_TIMEOUT_S):
+                raise TimeoutError("the node does not answer the handshake")
+
     def _receive(self, max_bytes: int) -> bytes:
-        if not (data := self._socket.recv(max_bytes)):
+        with self._socket_lock:
+            data = self._socket.recv(max_bytes)
+        if not data:
             raise ConnectionError("the node closed the connection")
         return data
 
     def _receive_exactly(self, size: int) -> bytes:
         data = b""
         while len(data) < size:
-            data += self._receive(size - len(data))
+            data += self._call_until_ready(partial(self._receive, size - len(data)))
         return data
 
     def _handle_records(self, records: Reader) -> None:
@@ -272,8 +296,9 @@ class Link:
 
     def _flush_output(self) -> None:
         try:
-            while self._output:
-                del self._output[: self._socket.send(self._output)]
+            with self._socket_lock:
+                while self._output:
+                    del self._output[: self._socket.send(self._output)]
         except _WOULD_BLOCK:
             pass
         except OSError:  # Reading reports the failure, after the node's last messages.
