@@ -7,7 +7,7 @@ million segments of compressed data starts like a TLS record, which made a flow 
 
 **Cause.** Detection guessed once, and gave a segment after a loss, or any later one, the trust of a connection's first bytes.
 
-**Fix.** After a loss and without its port, a text signature needs CRLF, and an HTTP message at a later segment replaces it. A TLS record
+**Fix.** After a loss and without its port, a text signature from the server needs CRLF, and an HTTP message at a later segment replaces it. A TLS record
 at a later segment must end with a segment or before another record header.
 
 **Rejected.** Requiring the port after a late start loses the logins of a capture that lacks only the handshake.

@@ -175,6 +175,10 @@ void FlowDecoder::reconsider_protocol(ByteView payload, AnalyzerContext& context
     PendingDetection& pending = set_analyzer<PendingDetection>();
     pending.leave_start(kToServer);
     pending.leave_start(kToClient);
+  } else if (constexpr uint8_t kBothFlags = FlowDescription::kHasPayload << kToServer | FlowDescription::kHasPayload
+                                                                                            << kToClient;
+             (description_.flags & kBothFlags) == kBothFlags) {
+    description_.flags &= ~FlowDescription::kIsProtocolUnconfirmed;  // The peer of a body would answer in HTTP.
   }
 }
 
@@ -209,8 +213,9 @@ void FlowDecoder::detect(Direction direction, ByteView payload, bool has_syn, An
                             ? ignore_body_text(detect_protocol(identity, start))
                             : Detection();
   if (is_after_loss && identity.protocol == kTcp && may_be_body_text(identity, detection.protocol)) {
-    // These protocols end their lines with CRLF.
-    if (const size_t end = to_text(start).find('\n'); end != std::string_view::npos && start[end - 1] != '\r') {
+    // Only clients of these protocols end their lines without CR.
+    if (const size_t end = to_text(start).find('\n'); direction == kToClient && has_certain_server(identity, has_syn) &&
+                                                      end != std::string_view::npos && start[end - 1] != '\r') {
       detection = {};
     } else {
       description_.flags |= FlowDescription::kIsProtocolUnconfirmed;

@@ -53,7 +53,8 @@ class FlowDecoder {
   using Analyzer = PointerVariant<PendingDetection, DnsAnalyzer, HttpAnalyzer, LoginAnalyzer, QuicAnalyzer, SshAnalyzer,
                                   TlsAnalyzer, DtlsAnalyzer>;
 
-  /// Starts the detection again if `payload` starts an HTTP message.
+  /// Starts the detection again if `payload` starts an HTTP message. Any other answer of the peer confirms the
+  /// protocol.
   void reconsider_protocol(ByteView payload, AnalyzerContext& context);
   /// Analyzes the payload, and the bytes kept before it, if it reveals the protocol.
   void detect(Direction direction, ByteView payload, bool has_syn, AnalyzerContext& context);

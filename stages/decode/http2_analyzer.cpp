@@ -14,6 +14,7 @@ constexpr size_t kMaxBlockBytes = 256U << 10;
 
 enum FrameType : uint8_t {
   kHeadersFrame = 1,
+  kResetFrame = 3,
   kSettingsFrame = 4,
   kPushPromiseFrame = 5,
   kPingFrame = 6,
@@ -160,6 +161,9 @@ void Http2Analyzer::process(Direction direction, ByteView payload, bool& has_rep
     bool is_readable = is_in_order && (!side.has_loss || header.is_plausible());
     if (!header.has_block_fragment()) {
       side.unused_bytes = header.payload_bytes;
+      if (header.type == kResetFrame && is_readable) {
+        reset_stream(direction, header.stream_id, context);
+      }
     } else if (!is_readable || header.stream_id == 0 || side.block.size() + header.payload_bytes > kMaxBlockBytes) {
       is_readable = false;
     } else if (fill_frame(kFrameHeaderBytes + header.payload_bytes)) {
@@ -197,8 +201,7 @@ void Http2Analyzer::compare_positions(int64_t acknowledgment_number, int64_t res
 
 void Http2Analyzer::finish(AnalyzerContext& context) {
   while (!exchanges_[kToServer].empty()) {
-    const Exchange request = take_exchange(kToServer, exchanges_[kToServer].begin());
-    context.emit_event(EventType::kHttp, request.fields, request.time_ns);
+    release_exchange(kToServer, exchanges_[kToServer].begin(), context);
   }
 }
 
@@ -259,7 +262,8 @@ void Http2Analyzer::add_exchange(Exchange exchange, AnalyzerContext& context) {
     Exchange other = take_exchange(opposite, position);
     Exchange& request = exchange.is_request ? exchange : other;
     append_bytes(request.fields, exchange.is_request ? other.fields : exchange.fields);
-    if (sides_[kToClient].has_loss && !find_field(request.fields, FieldId::kHttpInferredBoundary)) {
+    const bool has_status = !(exchange.is_request ? other : exchange).fields.empty();
+    if (has_status && sides_[kToClient].has_loss && !find_field(request.fields, FieldId::kHttpInferredBoundary)) {
       append_inferred_boundary(request.fields, "response");
     }
     context.emit_event(EventType::kHttp, request.fields, request.time_ns);
@@ -269,9 +273,28 @@ void Http2Analyzer::add_exchange(Exchange exchange, AnalyzerContext& context) {
   const Side& server = sides_[kToClient];
   const bool may_wait_in_vain = direction == kToClient || lacks_responses_ || server.is_searching || server.has_loss;
   if (exchanges_[direction].size() > kMaxWaitingCount && (may_wait_in_vain || exchange_bytes_ > kMaxPipelineBytes)) {
-    if (const Exchange oldest = take_exchange(direction, exchanges_[direction].begin()); oldest.is_request) {
-      context.emit_event(EventType::kHttp, oldest.fields, oldest.time_ns);
-    }
+    release_exchange(direction, exchanges_[direction].begin(), context);
+  }
+}
+
+void Http2Analyzer::reset_stream(Direction direction, uint32_t stream_id, AnalyzerContext& context) {
+  if (direction == kToClient) {
+    add_exchange({.stream_id = stream_id}, context);
+    return;
+  }
+  // The response may already be on its way.
+  Exchanges& requests = exchanges_[kToServer];
+  if (requests.contains(stream_id)) {
+    cancelled_stream_ids_.insert(stream_id);
+  }
+  if (cancelled_stream_ids_.size() > kMaxWaitingCount) {
+    release_exchange(kToServer, requests.lower_bound(*cancelled_stream_ids_.begin()), context);
+  }
+}
+
+void Http2Analyzer::release_exchange(Direction direction, Exchanges::iterator position, AnalyzerContext& context) {
+  if (const Exchange exchange = take_exchange(direction, position); exchange.is_request) {
+    context.emit_event(EventType::kHttp, exchange.fields, exchange.time_ns);
   }
 }
 
@@ -282,6 +305,9 @@ void Http2Analyzer::insert_exchange(Exchange exchange) {
 }
 
 Http2Analyzer::Exchange Http2Analyzer::take_exchange(Direction direction, Exchanges::iterator position) {
+  if (direction == kToServer) {
+    cancelled_stream_ids_.erase(position->first);
+  }
   exchange_bytes_ -= get_exchange_bytes(position->second.fields);
   return std::move(exchanges_[direction].extract(position).mapped());
 }

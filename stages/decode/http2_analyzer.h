@@ -1,7 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
+
+#include <cereal/types/set.hpp>
 
 #include "stages/decode/hpack_decoder.h"
 #include "stages/decode/http_syntax.h"
@@ -42,10 +45,12 @@ class Http2Analyzer {
     std::vector<Exchange> exchanges = list_exchanges();
     archive(exchanges);
     if (version >= 5) {
-      archive(sides_[kToServer].has_loss, sides_[kToClient].has_loss, first_acknowledgment_number_);
+      archive(sides_[kToServer].has_loss, sides_[kToClient].has_loss, first_acknowledgment_number_,
+              cancelled_stream_ids_);
     }
     if constexpr (Archive::is_loading::value) {
       std::ranges::for_each(exchanges, [this](Exchange& exchange) { insert_exchange(std::move(exchange)); });
+      std::erase_if(cancelled_stream_ids_, [this](uint32_t id) { return !exchanges_[kToServer].contains(id); });
     }
   }
 
@@ -88,6 +93,10 @@ class Http2Analyzer {
   bool process_header_frame(Direction direction, bool& has_reported_login, AnalyzerContext& context);
   bool process_block(Direction direction, bool& has_reported_login, AnalyzerContext& context);
   void add_exchange(Exchange exchange, AnalyzerContext& context);
+  /// For a RST_STREAM frame.
+  void reset_stream(Direction direction, uint32_t stream_id, AnalyzerContext& context);
+  /// Ends the wait for the other half.
+  void release_exchange(Direction direction, Exchanges::iterator position, AnalyzerContext& context);
   void insert_exchange(Exchange exchange);
   Exchange take_exchange(Direction direction, Exchanges::iterator position);
   std::vector<Exchange> list_exchanges() const;
@@ -97,6 +106,8 @@ class Http2Analyzer {
   /// The requests and the responses that wait, and their memory.
   std::array<Exchanges, 2> exchanges_;
   size_t exchange_bytes_ = 0;
+  /// The waiting requests that the client has reset.
+  std::set<uint32_t> cancelled_stream_ids_;
   int64_t first_acknowledgment_number_ = TcpPositionRecord::kUnknown;
   /// Of the current payload, so no part of a snapshot: the client has received bytes that the capture lacks.
   bool lacks_responses_ = false;

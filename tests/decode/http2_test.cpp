@@ -169,5 +169,29 @@ TEST(Http2, HasStatusesThroughAProxy) {
   }
 }
 
+TEST(Http2, CancelledRequestsDoNotFillTheBuffer) {
+  constexpr uint32_t kStreamCount = 2000;
+  for (const Direction direction : {kToServer, kToClient}) {
+    RecordScript script;
+    const uint32_t flow = script.start_flow(make_identity(kTcp, 80));
+    script.add_payload(flow, kToServer, make_preface());
+    script.add_payload(flow, kToClient, make_settings());
+    for (uint32_t stream_id = 1; stream_id < 2 * kStreamCount; stream_id += 2) {
+      script.add_payload(flow, kToServer, make_get(stream_id, "/"));
+      if (stream_id + 1 == 2 * kStreamCount && direction == kToClient) {
+        break;
+      }
+      script.add_payload(flow, direction, make_http2_frame(3, 0, stream_id, "\0\0\0\x08"s));
+    }
+    // It crosses the client's last reset.
+    script.add_payload(flow, kToClient, make_headers(2 * kStreamCount - 1, "\x88"));
+    script.end_flow(flow);
+    const Events events = AnalysisPipeline({.decode = {{"max_buffered_bytes", 200'000}}}).run(script);
+    const nlohmann::json statuses = collect_values(events, "http", "/http/status");
+    EXPECT_EQ(statuses.size(), kStreamCount);
+    EXPECT_EQ(std::count(statuses.begin(), statuses.end(), 200), 1);
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe

@@ -218,5 +218,19 @@ TEST(LateDetection, TakesALaterSegmentForTlsOnlyIfItsRecordEndsAtABoundary) {
   EXPECT_EQ(detect_protocol("12345678\x17\3\3\x40\0 and more data"s), "tls");
 }
 
+TEST(LateDetection, KeepsTheProtocolOfADialogWithoutItsHandshake) {
+  FlowIdentity identity = make_identity(kTcp, 4444);
+  identity.is_midstream = 1;
+  for (const auto& [protocol, messages] : std::vector<std::pair<std::string, std::vector<std::string>>>{
+           {"irc", {">NICK bot\n", "<:irc.test 001 bot\r\n"}},
+           {"ftp", {">USER a\n", "<331 Password\r\n", ">PASS b\n"}},
+           {"smtp",
+            {"<220 ESMTP\r\n", ">EHLO a\r\nDATA\r\n", ">" + make_request("GET /"), ">.\r\nAUTH PLAIN AGEAYg==\r\n"}}}) {
+    const Events events = decode_flow(identity, make_segments(messages));
+    EXPECT_EQ(collect_values(events, "flow", "/app_proto")[0], protocol);
+    EXPECT_EQ(select_events(events, "login").size(), protocol == "irc" ? 0U : 1U) << protocol;
+  }
+}
+
 }  // namespace
 }  // namespace eagerpipe
