@@ -93,7 +93,10 @@ std::optional<RecordFilter::Record> RecordFilter::read_record(bool is_at_end) {
        reader_.read_item(input, state, item) || (state == InputState::kPaused && has_wrong_block_length() &&
                                                  reader_.read_item(input, InputState::kEnded, item));) {
     if (item.outcome && item.damage.empty()) {
-      return Record{item.offset, item.get_end_offset(), item.record.kind == CaptureFramer::Kind::kPcapPacket};
+      return Record{.offset = item.offset,
+                    .end_offset = item.get_end_offset(),
+                    .is_pcap_packet = item.record.kind == CaptureFramer::Kind::kPcapPacket,
+                    .is_packet = item.outcome == CaptureParser::Outcome::kPacket};
     }
     if (!has_skipped_) {
       return Record{item.offset, item.offset + std::max<uint64_t>(item.record.size, kHeaderBytes), false, item.damage,
@@ -136,6 +139,7 @@ ByteView RecordFilter::take_records(size_t max_bytes, bool is_at_end) {
     }
     size += end_offset - offset;
     returned_offset_ = end_offset;
+    last_packet_offset_ = next_record_->is_packet ? offset : last_packet_offset_;
   }
   return size == 0 ? ByteView() : get_bytes(returned_offset_ - size, returned_offset_);
 }

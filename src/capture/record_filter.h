@@ -23,6 +23,8 @@ class RecordFilter {
   /// next get_space. With `is_at_end`, the file has no further byte now.
   ByteView take_records(size_t max_bytes, bool is_at_end);
 
+  /// Where the last packet that was returned starts in the file.
+  uint64_t get_last_packet_offset() const { return last_packet_offset_; }
   /// Damage precedes the records that were returned last.
   bool follows_damage() const { return follows_damage_; }
   /// Further input is useless: the file is no capture, or has only the zeros of a preallocation left.
@@ -42,6 +44,7 @@ class RecordFilter {
     /// With `is_damaged`, this is the start of damage, and end_offset is what its header claims.
     std::string damage;
     bool is_damaged = false;
+    bool is_packet = false;
   };
 
   ByteView get_bytes(uint64_t offset, uint64_t end_offset) const {
@@ -64,6 +67,7 @@ class RecordFilter {
   /// The end of the last record that was returned, and of the last byte that is not 0.
   uint64_t returned_offset_ = 0;
   uint64_t nonzero_end_offset_ = 0;
+  uint64_t last_packet_offset_ = 0;
   /// has_wrong_block_length has found no block that ends at or before this offset.
   uint64_t searched_offset_ = 0;
   bool is_finished_ = false;

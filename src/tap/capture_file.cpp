@@ -11,9 +11,9 @@
 namespace eagerpipe {
 namespace {
 
-/// That of gzip is the longest.
-constexpr size_t kMaxTrailerBytes = 8;
-/// The high bytes of its size field.
+/// An empty gzip member ends in the most zeros.
+constexpr size_t kMaxTrailerBytes = 9;
+/// The high bytes of another member's size field.
 constexpr size_t kMaxTrailerZeroCount = 3;
 /// Above a block of zstd.
 constexpr size_t kMaxFinalOutputBytes = 256U << 10;
@@ -37,6 +37,11 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
   if (tail.key == 0 || tail.end_offset > size || content_.compute_tail_checksum(tail.end_offset) != tail.checksum) {
     return;
   }
+  const bool has_old_packets = content_.compute_tail_checksum(tail.header_end_offset) == tail.header_checksum;
+  // The file has grown beyond the old end, and the zeros of a pcapng block's trailing length.
+  if (!has_old_packets && tail.end_offset + sizeof(uint32_t) <= size) {
+    return;
+  }
   CaptureFile file(path_, FileDescriptor(::fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0)), read_bytes_, 1);
   uint64_t last_new_offset = 0;
   size_t early_count = 0;
@@ -46,12 +51,16 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
     const uint64_t packet_count = file.fingerprint_.packet_count;
     file.pass_bytes(record.size());
     if (file.fingerprint_.packet_count > packet_count) {
-      early_count = file.scanner_.get_time_ns() < file.scanner_.get_first_time_ns() ? early_count + 1 : 0;
-      last_new_offset = early_count == 0 ? offset : last_new_offset;
+      const int64_t time_ns = file.scanner_.get_time_ns();
+      const bool is_early = has_old_packets && time_ns <= tail.time_ns && time_ns < file.scanner_.get_first_time_ns();
+      early_count = is_early ? early_count + 1 : 0;
+      last_new_offset = is_early ? last_new_offset : offset;
     }
   }
-  // A writer that has changed what the search had read is not finished either.
-  if (file.fingerprint_.get_key() != tail.key && (early_count > 0 || file.is_overwritten())) {
+  // What is left of the old last packet is no record. A writer that has changed what the search had read is not
+  // finished either.
+  if (file.fingerprint_.get_key() != tail.key &&
+      (early_count > 0 || file.filter_.ends_inside_record() || file.is_overwritten())) {
     new_capture_end_ = last_new_offset;
   }
 }
@@ -60,7 +69,13 @@ std::optional<FileTail> CaptureFile::compute_tail() const {
   if (reader_.is_compressed() || fingerprint_.get_key() == 0 || new_capture_end_) {
     return std::nullopt;
   }
-  return FileTail{fingerprint_.get_key(), written_end_, content_.compute_tail_checksum(written_end_)};
+  const uint64_t header_end_offset = filter_.get_last_packet_offset() + ContentReader::kTailChecksumBytes;
+  return FileTail{.key = fingerprint_.get_key(),
+                  .end_offset = written_end_,
+                  .checksum = content_.compute_tail_checksum(written_end_),
+                  .header_end_offset = header_end_offset,
+                  .header_checksum = content_.compute_tail_checksum(header_end_offset),
+                  .time_ns = scanner_.get_time_ns()};
 }
 
 size_t CaptureFile::read_raw(MutableByteView destination) {

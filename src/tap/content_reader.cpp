@@ -13,7 +13,6 @@ namespace eagerpipe {
 namespace {
 
 constexpr size_t kSearchBytes = 256U << 10;
-constexpr size_t kTailChecksumBytes = 32;
 
 }  // namespace
 

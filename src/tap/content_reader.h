@@ -21,6 +21,7 @@ class ContentReader {
  public:
   /// check_overwritten compares so many of the first and of the last bytes that were read.
   static constexpr size_t kWindowBytes = 4096;
+  static constexpr size_t kTailChecksumBytes = 32;
 
   /// Reads `descriptor`, which must outlive it, from its start. Messages call the file `name`.
   ContentReader(std::string name, const FileDescriptor& descriptor) : name_(std::move(name)), descriptor_(descriptor) {}
@@ -33,7 +34,7 @@ class ContentReader {
   /// Looks ahead. Returns the offset after some byte that is not 0, preferably near `preferred_offset`, or nothing if
   /// there are only zeros up to `max_offset`. A writer that writes in order has finished all before that byte.
   std::optional<uint64_t> find_nonzero_end(uint64_t preferred_offset, uint64_t max_offset) const;
-  /// The CRC-32C of the last few bytes before `end_offset`, which may be anywhere in the file.
+  /// The CRC-32C of the kTailChecksumBytes before `end_offset`, which may be anywhere in the file.
   uint32_t compute_tail_checksum(uint64_t end_offset) const;
   /// Reads the file to tell whether it no longer has the bytes that were read.
   bool check_overwritten();

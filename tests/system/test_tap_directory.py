@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -266,6 +267,36 @@ def test_file_that_is_overwritten_in_place(
         tap.terminate()
         assert tap.wait(TIMEOUT_S) == 0
     check_delivery(cluster, names)
+
+
+def build_padded_capture(names: list[str], times_s: list[int], padding: bytes) -> bytes:
+    packets = [build_record(name)[16:] + padding for name in names]
+    records = (struct.pack("<4I", time_s, 0, len(p), len(p)) + p for time_s, p in zip(times_s, packets, strict=True))
+    return PCAP_HEADER + b"".join(records)
+
+
+@pytest.mark.parametrize("early_index", [1, 50])
+def test_truncated_file_with_an_equal_end_is_sent_whole(cluster: Cluster, directory: Path, early_index: int) -> None:
+    """Its clock steps back to the time of the old capture."""
+    laps = [make_names("lap0", 100), make_names("lap1", 100)]
+    times_s = [[1_700_000_100] * 100, [1_700_003_600] * early_index + [1_700_000_000] * (100 - early_index)]
+    for names, lap_times_s in zip(laps, times_s, strict=True):
+        (directory / "ring0").write_bytes(build_padded_capture(names, lap_times_s, b"padding" * 10))
+        cluster.run("send", directory)
+    check_delivery(cluster, laps[0] + laps[1])
+
+
+def test_writer_in_place_that_pauses_within_the_old_last_packet(cluster: Cluster, directory: Path) -> None:
+    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 11)
+    old_content = build_padded_capture(old_names, [1_700_000_000] * 10, b"o" * 1000)
+    content = build_padded_capture(names, [1_700_000_060] * 11, b"n" * 980)
+    path.write_bytes(old_content)
+    cluster.run("send", directory)
+    for size in (len(old_content) - 700, len(content)):
+        with path.open("r+b") as file:
+            file.write(content[:size])
+        cluster.run("send", directory, check=size == len(content))
+    check_delivery(cluster, old_names + names)
 
 
 def test_wrong_block_length_costs_only_its_own_packet(cluster: Cluster, directory: Path) -> None:

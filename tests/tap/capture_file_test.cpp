@@ -121,5 +121,14 @@ TEST_P(CaptureFileTest, FileWithItsFinalSizeIsReadWhole) {
   }
 }
 
+class GzipFileTest : public CaptureFileTest {};
+
+INSTANTIATE_TEST_SUITE_P(Formats, GzipFileTest, testing::Values(Format::kGzip));
+
+TEST_P(GzipFileTest, PreallocatedFileMayEndInAnEmptyMember) {
+  content += std::string("\x1f\x8b\x08\0\0\0\0\0\0\x03\x03", 11) + std::string(9, 0);
+  check_two_writes(content.size(), content.size() + 10'000);
+}
+
 }  // namespace
 }  // namespace eagerpipe
