@@ -52,6 +52,9 @@ class FairScheduler {
   /// Excess flows get `min_excess_percent` (1 to 99) of the bytes while live flows are also queued.
   explicit FairScheduler(uint64_t min_excess_percent) : min_excess_percent_(static_cast<int64_t>(min_excess_percent)) {}
 
+  /// The bytes that a flow of `weight` is due per round.
+  static constexpr uint64_t get_round_bytes(uint32_t weight) { return weight >> (kSecondShift - kRoundShift); }
+
   bool empty() const { return peek(TrafficClass::kLive) == nullptr && peek(TrafficClass::kExcess) == nullptr; }
   /// Excess flows have had less than their minimum share.
   bool is_excess_due() const { return excess_deficit_ > 0; }

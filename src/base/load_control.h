@@ -92,6 +92,8 @@ struct LoadControl {
   uint64_t min_excess_percent = 5;
   /// The same for ingress log writes. It is higher, because the chunks that wait for it are not yet safe.
   uint64_t min_excess_write_percent = 20;
+  /// While a queue that live traffic passes too is longer, excess traffic adds only its minimum share to it.
+  Duration max_excess_queue_delay = 100ms;
   /// A chunk that has waited longer in the ingress log is backlog, of which only the established rate is live traffic.
   Duration max_log_delay = 50ms;
   /// A stream whose oldest pending chunk is younger has caught up. A longer backlog at a saturated stage is an

@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.h"
+#include "base/load_control.h"
 
 namespace eagerpipe::transport {
 
@@ -69,6 +70,9 @@ void FrameSender::send_data_frames(FrameHeader& status) {
   const bool is_static = context_.settings.port_policy == TransportSettings::PortPolicy::kStaticHash;
   is_path_limited_ = false;
   for (size_t failure_count = 0; failure_count < (is_static ? paths_.size() : 1);) {
+    // No scheduler orders the links at a port, so its queue delays the live frames of all of them.
+    channels_.set_excess_paused(excess_frame_count_ > 0 &&
+                                std::min(network_delay_, last_network_delay_) > kLoadControl.max_excess_queue_delay);
     const std::optional<uint64_t> key = channels_.find_next_key();
     if (!key || is_out_of_credit()) {
       return;
@@ -87,6 +91,7 @@ void FrameSender::send_data_frames(FrameHeader& status) {
     }
     frame.control_dependency = control_window_.get_next_sequence();
     used_credit_ += frame.get_charge();
+    excess_frame_count_ += frame.has_excess_items ? 1 : 0;
     sent_bytes_ += frame.body_bytes;
     selector_.record_data_frame(*path, frame.body_bytes);
     const bool is_large = frame.body_bytes >= kMaxDataFrameBytes / 2;
@@ -170,6 +175,7 @@ void FrameSender::acknowledge(Window& window, uint64_t sequence, Deliveries& del
     control_charge_ -= frame.get_charge();
   } else {
     channels_.release_frame(frame.body_bytes);
+    excess_frame_count_ -= frame.has_excess_items ? 1 : 0;
     acknowledged_bytes_ += frame.body_bytes;
   }
   const size_t path_index = std::exchange(frame.path_index, OutgoingFrame::kNoPath);
@@ -221,7 +227,8 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answ
       frame_round_trip_ += (round_trip - frame_round_trip_) / 8;
     }
     estimator.record_delivery(now, delivery.queued_bytes, round_trip - get_base_round_trip());
-    network_delay_ += (round_trip - get_base_round_trip() - network_delay_) / 8;
+    last_network_delay_ = round_trip - get_base_round_trip();
+    network_delay_ += (last_network_delay_ - network_delay_) / 8;
     const Duration delay =
         std::max<Duration>((delivery.is_urgent ? now : answer_time - batch_interval_) - delivery.queue_time, 0s);
     queue_delay_ += (delay - queue_delay_) / 8;

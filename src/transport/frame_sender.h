@@ -133,7 +133,11 @@ class FrameSender {
   bool has_delay_sample_ = false;
   Duration batch_interval_{};
   Duration queue_delay_{};
+  /// An average, and its latest sample.
   Duration network_delay_{};
+  Duration last_network_delay_{};
+  /// The unacknowledged frames that have excess items.
+  size_t excess_frame_count_ = 0;
   uint64_t acknowledged_bytes_ = 0;
   /// Averages over recent frames. The initial time keeps one mistimed first frame from showing a high rate.
   double frame_bytes_ = 0;

@@ -105,7 +105,8 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     if (owner_ == nullptr) {
       return 0;
     }
-    const size_t bytes = std::min(get_queue_room_bytes(), owner_->get_room_bytes(get_share().get_class()));
+    const size_t bytes =
+        std::min(get_queue_room_bytes(), owner_->get_room_bytes(get_share().get_class(), get_granted_bytes()));
     if (bytes == 0) {
       is_notification_due_ = true;
       review_notification();
@@ -222,6 +223,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     room_request_->dequeue();
     if (get_queue_room_bytes() > 0) {
       is_notification_due_ = false;
+      grant_room();
       handler_.on_writable();
     }
   }
@@ -238,6 +240,24 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
 
  private:
   bool is_waiting_for_room() const { return room_request_ != nullptr && room_request_->is_queued(); }
+
+  size_t get_granted_bytes() const {
+    return room_request_ != nullptr && room_request_->grant_period == owner_->grant_period_
+               ? room_request_->granted_bytes
+               : 0;
+  }
+
+  void set_granted_bytes(size_t bytes) {
+    owner_->granted_bytes_ += bytes - get_granted_bytes();
+    room_request_->granted_bytes = bytes;
+    room_request_->grant_period = owner_->grant_period_;
+  }
+
+  /// The round ends before the producer has run and waits again, so one grant is a whole round's bytes.
+  void grant_room() {
+    const size_t bytes = std::max(FairScheduler<RoomRequest>::get_round_bytes(get_share().weight), kWakeBytes);
+    set_granted_bytes(get_share().is_excess ? std::min(bytes, get_queue_room_bytes()) : 0);
+  }
 
   uint64_t get_window_bytes() const { return owner_->stream_window_bytes_ * window_factor_; }
 
@@ -286,6 +306,7 @@ class OutboundChannels::Channel final : public ChannelSender, public FairFlow {
     if (room_request_ != nullptr) {
       owner_->room_requests_.reset_if_uncontended(*room_request_);
       owner_->room_requests_.charge(*room_request_, charge);
+      set_granted_bytes(get_granted_bytes() - std::min(get_granted_bytes(), charge));
     }
     if (is_queued()) {
       owner_->flush_task_.schedule();
@@ -432,10 +453,15 @@ void OutboundChannels::set_stream_window(uint64_t window_bytes) {
 
 /// A link may hold half of what is free, so a dead peer's link leaves two thirds of it to the others (I3). Excess
 /// traffic stops at half of that, which leaves room for live channels.
-size_t OutboundChannels::get_room_bytes(TrafficClass traffic_class) const {
+size_t OutboundChannels::get_room_bytes(TrafficClass traffic_class, size_t own_bytes) const {
   const size_t limit =
       context_.pool.get_available_bytes(Reserve::kOutput) / (traffic_class == TrafficClass::kLive ? 2 : 4);
   size_t room_bytes = compute_room(limit, get_held_bytes());
+  if (traffic_class == TrafficClass::kExcess && granted_bytes_ > 0) {
+    // Unused grants must not leave the link idle, and used ones must leave room for live channels.
+    room_bytes = std::max(compute_room(limit, get_held_bytes() + std::min(granted_bytes_, limit / 2)),
+                          std::min(own_bytes, compute_room(limit + limit / 2, get_held_bytes())));
+  }
   // A client's link may hold as much as its tenant has left.
   if (const TenantAccount* account = tenant_charge_.get_account()) {
     room_bytes =
@@ -448,9 +474,10 @@ size_t OutboundChannels::get_room_bytes(TrafficClass traffic_class) const {
 }
 
 /// The channels with a backlog share a part of the link's room, so that a newly active channel finds some.
+/// On a slow link a long queue would hold seconds of a channel that many streams share, in the order of arrival.
 size_t OutboundChannels::get_channel_queue_limit() const {
   const size_t share_bytes = context_.pool.get_share_bytes(Reserve::kOutput) / 8;
-  return std::clamp(share_bytes / (1 + ready_count_), kMinChannelQueueBytes,
+  return std::clamp(std::min(share_bytes / (1 + ready_count_), drain_meter_.get_bytes()), kMinChannelQueueBytes,
                     static_cast<size_t>(kMaxChannelQueueBytes * context_.get_lag_factor()));
 }
 
@@ -480,6 +507,11 @@ Duration OutboundChannels::tick(Duration elapsed) {
 }
 
 void OutboundChannels::notify_handlers() {
+  if (context_.loop.get_time() >= grant_expiry_time_) {
+    grant_expiry_time_ = context_.loop.get_time() + kTickInterval;
+    ++grant_period_;
+    granted_bytes_ = 0;
+  }
   // Excess first: it has room only while the live channels have much.
   for (const TrafficClass traffic_class : {TrafficClass::kExcess, TrafficClass::kLive}) {
     for (size_t count = get_room_bytes(traffic_class) / kWakeBytes + 1; count > 0; --count) {
@@ -495,7 +527,8 @@ void OutboundChannels::notify_handlers() {
 
 OutboundChannels::Channel* OutboundChannels::find_next_channel() const {
   // This link's spare capacity may be a port's that another link's live traffic needs.
-  return context_.recovery_pacer.can_send() || turns_.peek(TrafficClass::kLive) != nullptr ? turns_.peek() : nullptr;
+  const bool may_send_excess = context_.recovery_pacer.can_send() && !is_excess_paused_;
+  return may_send_excess || turns_.peek(TrafficClass::kLive) != nullptr ? turns_.peek() : nullptr;
 }
 
 void OutboundChannels::review_immediate_flush() {
@@ -537,6 +570,7 @@ OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_ch
       frame.has_live_items = true;
       frame.queue_time = std::min(frame.queue_time, channel->get_queue_time());
     }
+    frame.has_excess_items |= bytes > 0 && traffic_class == TrafficClass::kExcess;
     turns_.charge(*channel, bytes);
     context_.recovery_pacer.record_sent(traffic_class, bytes);
     // A channel that got only the end of the frame also starts the next one.
@@ -550,6 +584,7 @@ OutgoingFrame OutboundChannels::build_frame(size_t max_body_bytes, size_t max_ch
   }
   is_building_frame_ = false;
   has_backlog_ = ready_count_ > 0 || !batch_.empty();
+  drain_meter_.record_frame(frame.body_bytes, has_backlog_, context_.loop.get_time());
   frame_bytes_ += frame.body_bytes;
   update_tenant_charge();
   frame.batch_end = batch_.get_removed_count();

@@ -8,6 +8,7 @@
 #include "base/fair_scheduler.h"
 #include "transport/channel_table.h"
 #include "transport/control_queue.h"
+#include "transport/drain_meter.h"
 #include "transport/outgoing_frame.h"
 #include "transport/record_batch.h"
 #include "transport/shard_context.h"
@@ -39,6 +40,8 @@ class OutboundChannels {
   void apply_stream_credit(uint32_t id, const StreamCredit& credit);
   void set_stream_window(uint64_t window_bytes);
 
+  /// While paused, excess channels get only their minimum share of the frames that live ones need.
+  void set_excess_paused(bool is_paused) { is_excess_paused_ = is_paused; }
   /// The key of the channel whose turn it is, if any may send.
   std::optional<uint64_t> find_next_key();
   /// Takes items for a frame within both limits, from the channels that `filter` accepts. The frame may be empty.
@@ -76,9 +79,13 @@ class OutboundChannels {
   struct RoomRequest : FairFlow {
     explicit RoomRequest(Channel& channel) : channel(channel) {}
     Channel& channel;
+    /// The unused part of the room that it got with its last turn. It is void after `grant_period`.
+    size_t granted_bytes = 0;
+    uint64_t grant_period = 0;
   };
 
-  size_t get_room_bytes(TrafficClass traffic_class) const;
+  /// The room for a channel to which `own_bytes` of the granted room belong.
+  size_t get_room_bytes(TrafficClass traffic_class, size_t own_bytes = 0) const;
   size_t get_channel_queue_limit() const;
   Channel* find_next_channel() const;
   size_t get_queued_charge() const { return queued_charge_ + batch_.get_charge(); }
@@ -101,6 +108,11 @@ class OutboundChannels {
   size_t ready_count_ = 0;
   /// The channels that have stream credit and are owed on_writable. Scarce room is shared by weight, as the link is.
   FairScheduler<RoomRequest> room_requests_;
+  /// The room that is kept for woken excess channels. Otherwise it would look free until their producers have run, all
+  /// waiting channels would be woken for it, and they would get equal parts whatever their weights.
+  size_t granted_bytes_ = 0;
+  uint64_t grant_period_ = 0;
+  TimePoint grant_expiry_time_;
   /// Of the items in the channels' queues.
   size_t queued_charge_ = 0;
   size_t frame_bytes_ = 0;
@@ -108,7 +120,9 @@ class OutboundChannels {
   uint64_t delivered_frame_count_ = 0;
   uint64_t delivered_batch_end_ = 0;
   Duration blocked_duration_{};
+  DrainMeter drain_meter_;
   bool is_building_frame_ = false;
+  bool is_excess_paused_ = false;
   /// A channel was not writable since the last frame.
   bool has_waiting_producer_ = false;
   /// The last frame has left records, or items that have stream credit.

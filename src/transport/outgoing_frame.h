@@ -26,6 +26,7 @@ struct OutgoingFrame {
   uint64_t batch_end = 0;
   uint16_t record_count = 0;
   bool has_live_items = false;
+  bool has_excess_items = false;
   /// When its oldest item started to wait for the link.
   TimePoint queue_time;
 

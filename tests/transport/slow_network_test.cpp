@@ -164,5 +164,25 @@ TEST_F(SlowNetworkTest, EquallyCongestedPortsCarryNoDuplicates) {
   expect_no_link_error();
 }
 
+TEST_F(SlowNetworkTest, ExcessTrafficUsesASlowPortButKeepsItsQueueShort) {
+  TestNode& receiver = add_client(8);
+  for (uint64_t key = 0; key < 3; ++key) {
+    TestSender& sender = add_node({.port_count = 1}).connect(receiver).open(key);
+    sender.channel->set_share({.is_excess = true});
+    sender.send(kEndless);
+  }
+  simulation.run_for(5s);
+  EXPECT_GT(measure_mbit_s(simulation, 10s, [&] { return receiver.received_bytes; }), 0.9 * 8);
+  EXPECT_LT(to_seconds(nodes.back().links.front().link->get_network_delay()), 0.2);
+}
+
+TEST_F(SlowNetworkTest, ChannelQueuesLittleMoreThanASlowLinkSendsInASecond) {
+  TestNode& receiver = add_client(2);
+  TestSender& sender = add_node({.port_count = 1}).connect(receiver).open(0, kEndless);
+  simulation.run_for(10s);
+  EXPECT_GT(receiver.received_bytes, 2'000'000);
+  EXPECT_LT(sender.sent_bytes - receiver.received_bytes, 300'000);
+}
+
 }  // namespace
 }  // namespace eagerpipe
