@@ -76,9 +76,14 @@ void EntryChannel::run_transfers(absl::FunctionRef<bool(uint64_t)> may_start) {
   send_completed_reads();
   // Bytes are read only if they can be sent on arrival, so a follower that is blocked holds none of the read reserve.
   const size_t shared_limit_bytes = context_.pool.get_share_bytes(Reserve::kLogRead) / 2;
-  while ((requested_count_ < transfers_.size() || plan_transfer()) &&
-         sender_->get_writable_bytes() > reservation_.get_bytes() + requested_count_ * kEntryOverheadBytes &&
-         context_.in_flight_bytes <= shared_limit_bytes) {
+  const bool was_awaiting_room = std::exchange(is_transfer_awaiting_room_, false);
+  while (requested_count_ < transfers_.size() || plan_transfer()) {
+    const size_t writable_bytes = sender_->get_writable_bytes();
+    is_transfer_awaiting_room_ = writable_bytes == 0;
+    if (writable_bytes <= reservation_.get_bytes() + requested_count_ * kEntryOverheadBytes ||
+        context_.in_flight_bytes > shared_limit_bytes) {
+      break;
+    }
     Transfer& transfer = transfers_[requested_count_];
     if (transfer.entry && !transfer.is_obsolete() && transfer.requested_bytes == 0 &&
         !may_start(get_reservation_charge(transfer.entry->fields.payload_bytes))) {
@@ -91,6 +96,7 @@ void EntryChannel::run_transfers(absl::FunctionRef<bool(uint64_t)> may_start) {
       send_completed_reads();
     }
   }
+  context_.has_follower_unblocked |= was_awaiting_room && !is_transfer_awaiting_room_ && !is_backfill_;
 }
 
 bool EntryChannel::plan_transfer() {

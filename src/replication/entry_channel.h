@@ -64,7 +64,9 @@ class EntryChannel final : private SenderHandler {
                std::function<void()> on_closed);
   ~EntryChannel() override;
 
-  bool is_writable() { return sender_->get_writable_bytes() > 0; }
+  /// Queued entries go first. New ones would otherwise take all room of a saturated link, and the partitions of the
+  /// queued ones would commit nothing.
+  bool is_writable() { return !is_transfer_awaiting_room_ && sender_->get_writable_bytes() > 0; }
   /// The total charge of the SelectWriter messages sent.
   uint64_t get_sent_charge_bytes() const { return sent_charge_bytes_; }
 
@@ -133,6 +135,7 @@ class EntryChannel final : private SenderHandler {
   std::deque<Transfer> transfers_;
   /// The leading transfers that need no further read.
   size_t requested_count_ = 0;
+  bool is_transfer_awaiting_room_ = false;
   /// In the order of the transfers.
   std::deque<Read> reads_;
   /// The bytes of reads_.

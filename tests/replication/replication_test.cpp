@@ -300,5 +300,32 @@ TEST(LargeReplicationTest, ReplicatesAndBackfillsAnEntryOfEightTimesThePool) {
   EXPECT_EQ(cluster.get_model().failed_read_count, 0U);
 }
 
+TEST_F(ReplicationTest, EntryThatIsSentFromDiskPassesTheLiveEntriesOfASaturatedLink) {
+  cluster_.assign(1, {cluster_.make_holder(0), cluster_.make_holder(1)});
+  cluster_.publish_map();
+  simulation_.run_for(1s);
+  LogClient& client = cluster_.get_client(0);
+  client.write_entry(1, {.payload_bytes = 200'000, .pause_offset = 100'000});
+  simulation_.run_for(100ms);
+  // The follower loses the entry's first half.
+  simulation_.get_fabric().reset_connections(LogCluster::get_host_name(1));
+  simulation_.get_fabric().set_port(LogCluster::get_host_name(1), 0, {.rate_mbit_s = 10});
+  simulation_.run_for(1s);
+  const auto fill_link = [&] {
+    while (client.get_writer_count() < 2 && cluster_.get_process(0).log->is_writable(0)) {
+      client.write_entry(0, {.payload_bytes = 20'000});
+    }
+  };
+  fill_link();
+  client.resume_writers();
+  const EntryIndex committed_index = cluster_.get_model().partitions[1].committed_index;
+  EXPECT_TRUE(simulation_.run_until(
+      [&] {
+        fill_link();
+        return cluster_.get_model().partitions[1].committed_index > committed_index;
+      },
+      5s));
+}
+
 }  // namespace
 }  // namespace eagerpipe
