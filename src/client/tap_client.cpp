@@ -447,8 +447,17 @@ void TapStream::send_chunks() {
   }
 }
 
+bool TapStream::is_link_slow() const {
+  const auto entry = client_.links_.find(primary_);
+  return entry != client_.links_.end() && entry->second->link != nullptr &&
+         entry->second->link->get_queue_delay() > kMaxRetryHoldTime;
+}
+
 std::optional<ChunkHeader> TapStream::start_chunk() {
-  is_window_full_ = send_sequence_ - accepted_sequence_ >= client_.settings_.max_unaccepted_chunk_count;
+  // Ingress discards every chunk behind a refused one, and the next attempt has to wait for all of their bytes.
+  const uint64_t max_chunk_count =
+      held_chunk_count_ > 0 && is_link_slow() ? 1 : client_.settings_.max_unaccepted_chunk_count;
+  is_window_full_ = send_sequence_ - accepted_sequence_ >= max_chunk_count;
   if (is_window_full_ || (last_sequence_ && send_sequence_ > *last_sequence_) || channel_->get_writable_bytes() == 0) {
     return std::nullopt;
   }

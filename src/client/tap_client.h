@@ -177,6 +177,8 @@ class TapStream final : private SenderHandler, private TransferWindow::Sender {
   bool extend_reply_timeout();
 
   void send_chunks();
+  /// A busy reply would arrive after the hold time of the chunk's bytes.
+  bool is_link_slow() const;
   /// Returns the next chunk's header, or nothing if the stream must wait.
   std::optional<ChunkHeader> start_chunk();
   /// The bytes of the started chunk that pacing and credit admit now. If it is 0, a later call is arranged.

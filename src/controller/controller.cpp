@@ -309,6 +309,13 @@ RoleView Controller::update_role_view(LogRole& role) {
     downstream_overload_end_time_ = membership_.get_time() + kLoadControl.move_cooldown;
   }
   view.is_downstream_overloaded = membership_.get_time() < downstream_overload_end_time_;
+  if (role.name == kIngressRole) {
+    backlogged_partitions_.clear();
+    view.visit_reports([this](ShardId /*primary*/, const LogReport& report) {
+      backlogged_partitions_.insert(report.backlogged_partitions.begin(), report.backlogged_partitions.end());
+    });
+  }
+  view.backlogged_partitions = backlogged_partitions_;
   link_faults_.add_to_view(view);
   if (role.health.update(view, draft_.*role.partitions, get_exclusion_time(),
                          std::bind_front(&Controller::start_probe, this))) {

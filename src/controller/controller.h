@@ -160,6 +160,8 @@ class Controller : private MapStoreHandler {
   Membership membership_;
   std::array<LogRole, 2> roles_;
   LinkFaults link_faults_;
+  /// From the reports of ingress, for the views of both roles.
+  std::set<PartitionId> backlogged_partitions_;
   Duration downstream_overload_end_time_{};
   Phase phase_ = Phase::kStandby;
   Duration query_time_{};

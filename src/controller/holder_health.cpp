@@ -221,6 +221,10 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
     return;
   }
   const LogReport& report = observation.reports[shard.index];
+  if (view.is_overloaded && to_seconds(std::max(delay, report.last_write_duration)) * kLoadControl.outlier_ratio <
+                                to_seconds(delays.usual_delay)) {
+    view.underused_shards.insert(shard);
+  }
   const auto describe_delay = [delay = delay] { return fmt::format("it delays replication by {} ms", delay / 1ms); };
   if (!report.disk_error.empty()) {
     lower_weight(view, shard, 0, "its disk fails: " + report.disk_error);
@@ -241,7 +245,11 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
     // Less load shortens a queue, but not a write, so a long write leaves less capacity within `max_delay`.
     const double write_factor = to_seconds(delays.max_delay) / to_seconds(std::max(write_delay, delays.max_delay));
     // A shard with the capacity for more than a full share is not slow, and the balancer takes its excess.
-    if (served_share * write_factor > 1 + kLoadControl.imbalance_tolerance) {
+    // If the sink limits the input, the shard with the most demand serves least, because that fills its ports.
+    const double min_share = view.role == kSinkRole && view.is_overloaded && view.is_downstream_overloaded
+                                 ? kLoadControl.min_holder_weight * view.get_weight(shard)
+                                 : 1 + kLoadControl.imbalance_tolerance;
+    if (served_share * write_factor > min_share) {
       return;
     }
     slow_time = 0s;

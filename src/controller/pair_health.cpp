@@ -55,9 +55,8 @@ const RoleDelays::Link* PairHealth::update_slow_times(const RoleView& view, cons
     const auto previous = slow_times_.find({link.primary, link.follower});
     Duration time = previous == slow_times_.end() ? Duration::zero() : previous->second;
     // An overloaded role has no room for filler, which would then prolong the delay that it examines.
-    const bool is_slow =
-        link.delay > std::max<Duration>(delays.max_delay, view.is_overloaded ? kLoadControl.ejection_time : 0s) &&
-        view.get_pair_state(link.primary.node, link.follower.node) == PairState::kHealthy;
+    const bool is_slow = link.delay > (view.is_overloaded ? delays.stall_delay : delays.max_delay) &&
+                         view.get_pair_state(link.primary.node, link.follower.node) == PairState::kHealthy;
     time = is_slow ? std::min(time + elapsed, kLoadControl.ejection_time) : time - std::min(time, elapsed);
     if (time != 0s) {
       slow_times[{link.primary, link.follower}] = time;

@@ -6,6 +6,13 @@
 #include "base/load_control.h"
 
 namespace eagerpipe {
+namespace {
+
+bool is_slow(const RoleView& view, ShardId shard) {
+  return view.get_weight(shard) < 1 || view.congested_shards.contains(shard);
+}
+
+}  // namespace
 
 void PartitionBalancer::distrust_loads() {
   remaining_catch_up_time_ = kLoadControl.partition_smoothing_time / 2;
@@ -16,10 +23,14 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
   MovePlanner planner(view, partitions);
   planner.relieve_full_shards();
   planner.move_misplaced_partitions();
-  freeze_recently_swapped(partitions, planner);
+  freeze_costly_partitions(view, partitions, planner);
   // A new primary makes its streams replay, which takes the capacity that a stage lacks, and adds none that is needed.
   const bool is_stage_overloaded = view.is_downstream_overloaded && !view.lacks_capacity();
   lagging_partitions_.run_round(view, partitions, planner, remaining_catch_up_time_ > 0s || is_stage_overloaded);
+  // The same holds if every shard of the role is at its limit. Refusals then make the loads fluctuate, too.
+  const bool is_input_limited =
+      is_stage_overloaded ||
+      (view.is_overloaded && (view.is_downstream_overloaded || view.has_reported_overload(Overload::kIngress)));
   const Layout& layout = planner.get_layout();
   std::vector<ShardId> shards = layout.get_eligible_shards();
   if (shard_count_ != shards.size()) {
@@ -35,7 +46,8 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
       const double deviation = get_level(shard) - level;
       trigger.rest_time = planner.is_moving(shard) ? 0s : trigger.rest_time + kLoadControl.move_interval;
       update_trigger(trigger, view, shard, deviation, layout.compute_level(shard, direction, 1));
-      trigger.is_active &= !is_stage_overloaded || trigger.weight < 1 || view.congested_shards.contains(shard);
+      trigger.is_active &=
+          !is_input_limited || is_slow(view, shard) || (deviation < 0 && view.underused_shards.contains(shard));
       if (!trigger.is_active) {
         continue;
       }
@@ -58,16 +70,23 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
   return planner.has_moved();
 }
 
-void PartitionBalancer::freeze_recently_swapped(const std::vector<PartitionInfo>& partitions, MovePlanner& planner) {
+void PartitionBalancer::freeze_costly_partitions(const RoleView& view, const std::vector<PartitionInfo>& partitions,
+                                                 MovePlanner& planner) {
+  const bool has_unused_capacity = !view.underused_shards.empty() && view.has_reported_overload(Overload::kIngress);
   primary_cooldowns_.resize(partitions.size());
   for (size_t id = 0; id < partitions.size(); ++id) {
-    auto& [primary, cooldown] = primary_cooldowns_[id];
+    auto& [primary, cooldown, was_heavy] = primary_cooldowns_[id];
     const ShardId previous = std::exchange(primary, partitions[id].get_primary());
     cooldown -= std::min(cooldown, kLoadControl.move_interval);
-    if (previous.is_valid() && previous != primary && planner.is_heavy(id)) {
+    if (previous.is_valid() && previous != primary) {
       cooldown = kLoadControl.partition_smoothing_time;
+      was_heavy = planner.is_heavy(id);
     }
-    if (cooldown > 0s) {
+    const bool is_backlogged = view.backlogged_partitions.contains(id);
+    const auto is_slow_holder = [&](const Holder& holder) { return is_slow(view, holder.shard); };
+    if (cooldown > 0s
+            ? was_heavy || is_backlogged || view.is_overloaded
+            : is_backlogged && !has_unused_capacity && std::ranges::none_of(partitions[id].holders, is_slow_holder)) {
       planner.freeze_partition(id);
     }
   }

@@ -32,16 +32,26 @@ class PartitionBalancer {
     double previous_moved_level = 0;
   };
 
-  /// Each new primary discards the chunks in transfer and makes the streams replay, so frequent changes starve some.
-  void freeze_recently_swapped(const std::vector<PartitionInfo>& partitions, MovePlanner& planner);
+  struct PrimaryCooldown {
+    /// In the previous round.
+    ShardId primary;
+    /// For how much longer its latest change counts as recent.
+    Duration remaining_time{};
+    bool was_heavy = false;
+  };
+
+  /// Each new primary discards the chunks in transfer and makes the streams replay. That prolongs the stall of a
+  /// stream that is late already, and frequent changes starve some (P3).
+  void freeze_costly_partitions(const RoleView& view, const std::vector<PartitionInfo>& partitions,
+                                MovePlanner& planner);
   /// `granularity` is the level of one mean partition.
   void update_trigger(Trigger& trigger, const RoleView& view, ShardId shard, double deviation,
                       double granularity) const;
 
   std::array<std::map<ShardId, Trigger>, 2> triggers_;
   LaggingPartitions lagging_partitions_;
-  /// By partition: its primary in the previous round, and for how much longer it keeps that one.
-  std::vector<std::pair<ShardId, Duration>> primary_cooldowns_;
+  /// By partition.
+  std::vector<PrimaryCooldown> primary_cooldowns_;
   size_t shard_count_ = 0;
   Duration remaining_catch_up_time_{};
 };

@@ -88,6 +88,10 @@ struct RoleView {
   bool is_downstream_overloaded = false;
   /// By partition, the highest that a primary has reported to this leader. It may be empty.
   std::span<const uint64_t> committed_indexes;
+  /// While the role is overloaded, the shards whose delay is far below the usual one.
+  std::set<ShardId> underused_shards;
+  /// As LogReport::backlogged_partitions, of all ingress shards. It may have invalid identifiers.
+  std::set<PartitionId> backlogged_partitions;
 
   bool has_reported_overload(Overload overload) const {
     return std::ranges::any_of(observations, [overload](const NodeObservation& observation) {

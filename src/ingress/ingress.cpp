@@ -435,6 +435,11 @@ void Ingress::run_maintenance() {
       pack_count += is_packed ? 1 : 0;
       return is_packed;
     });
+    if (std::ranges::any_of(streams_by_partition_[id], &IngressStream::is_backlogged)) {
+      backlogged_partitions_.insert(id);
+    } else {
+      backlogged_partitions_.erase(id);
+    }
     if (is_primary_[id]) {
       tombstones_.maintain_partition(id);
     }

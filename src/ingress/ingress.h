@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -43,6 +44,9 @@ class Ingress final : public Role, LogHandler {
   nlohmann::json handle_request(std::string_view name, const nlohmann::json& arguments) override;
   std::string describe_impairment() const override;
   Overload get_overload() const override { return admission_.get_overload(); }
+  std::vector<PartitionId> list_backlogged_partitions() const override {
+    return {backlogged_partitions_.begin(), backlogged_partitions_.end()};
+  }
   PipelineUsage get_pipeline_usage() const override;
 
   const ShardContext& get_context() const { return context_; }
@@ -174,6 +178,8 @@ class Ingress final : public Role, LogHandler {
   uint64_t next_id_ = 0;
   uint64_t maintenance_count_ = 0;
   std::vector<bool> is_primary_;
+  /// As of each partition's latest maintenance.
+  std::set<PartitionId> backlogged_partitions_;
   Admission::TenantUsages tenant_usages_;
   NodeSelector selector_;
   LinkCache sink_links_{context_, Service::kRoute, [] {}};

@@ -285,8 +285,17 @@ void IngressStream::abandon_chunk() {
 }
 
 bool IngressStream::is_next_result_overdue_at_log() const {
-  return log_.is_receiving() && log_.get_appended_position().next_sequence == result_count_ &&
-         get_context().loop.get_time() - log_.find_chunk(result_count_)->arrival_time > kLoadControl.max_replay_time;
+  if (log_.get_appended_position().next_sequence != result_count_) {
+    return false;
+  }
+  const TimePoint start_time =
+      log_.is_receiving() ? std::min(tap_wait_time_, log_.find_chunk(result_count_)->arrival_time) : tap_wait_time_;
+  return get_context().loop.get_time() - std::max(start_time, result_time_) > kLoadControl.max_replay_time;
+}
+
+bool IngressStream::is_backlogged() const {
+  return result_count_ < log_.get_accepted_position().next_sequence &&
+         get_context().loop.get_time() - log_.find_chunk(result_count_)->arrival_time > kLoadControl.max_backlog_time;
 }
 
 void IngressStream::set_result_count(uint64_t result_count) {

@@ -85,7 +85,7 @@ class IngressStream {
   void abandon_chunk();
   /// The tap sends a backlog that a failure has caused, so the next chunks are excess traffic.
   void set_tap_catching_up(bool is_catching_up) { is_tap_catching_up_ = is_catching_up; }
-  /// The chunk of the next result is still being written, although it began LoadControl::max_replay_time ago.
+  /// The chunk of the next result is not in the log yet, although it arrived LoadControl::max_replay_time ago.
   bool is_next_result_overdue_at_log() const;
   void record_tap_wait(TimePoint start_time) { tap_wait_time_ = std::min(tap_wait_time_, start_time); }
 
@@ -113,6 +113,8 @@ class IngressStream {
   bool has_pending_chunk() const { return log_.find_chunk(result_count_) != nullptr; }
   /// The appended bytes without a result.
   uint64_t get_backlog_bytes() const;
+  /// An accepted chunk is older than LoadControl::max_backlog_time, and has no result.
+  bool is_backlogged() const;
   bool is_recovering() const { return is_recovering_; }
   const StreamRate& get_rate() const { return rate_; }
   StreamRate& get_rate() { return rate_; }

@@ -148,6 +148,7 @@ void RouteController::open_route() {
                  .min_final_count = appended.next_sequence + (appended.is_closed ? 0 : 1)};
   if (const std::optional<NodeSelector::Choice> choice = choose_first_hop(open)) {
     move_request_ = {};
+    initial_sink_ = map.sink_partitions[partition].get_primary();
     route_ = std::make_unique<IngressRoute>(stream_, choice->shard, *choice->link, open);
     transition(kOpening);
   }
@@ -270,6 +271,11 @@ void RouteController::run_maintenance() {
     }
     return;
   }
+  if (is_attached(state_) && has_sink_moved()) {
+    // The former primary may be too slow to close the route.
+    handle_reset({.message = "the sink partition has moved"});
+    return;
+  }
   const Duration stall_time = route_->get_stall_time();
   // A slow route or tap must not keep other streams from recovering.
   if (state_ == kReplaying &&
@@ -297,6 +303,11 @@ void RouteController::run_maintenance() {
   }
   review_lag();
   advance();
+}
+
+bool RouteController::has_sink_moved() const {
+  const ShardId primary = ingress_.get_context().map.get().sink_partitions[log_.get_partition()].get_primary();
+  return primary != hops_.back() && primary != initial_sink_;
 }
 
 void RouteController::review_lag() {

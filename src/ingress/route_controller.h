@@ -90,6 +90,7 @@ class RouteController {
   /// Returns false if it has replaced the route, because the stream cannot simply continue from its checkpoint.
   bool reconcile_with_sink(const RouteAttached& attached);
   void record_results(uint64_t result_count);
+  bool has_sink_moved() const;
   /// Asks for another first hop if the stream's backlog does not shrink.
   void review_lag();
   void finish_move();
@@ -132,6 +133,8 @@ class RouteController {
   RecoverySlots::Claim recovery_slot_;
 
   std::vector<ShardId> hops_;
+  /// The sink primary in this shard's map when the route opened. The last stage may have had a newer map.
+  ShardId initial_sink_;
   std::vector<ShardId> excluded_shards_;
   /// The nodes that the stream has left as slow since its last result.
   std::vector<NodeId> slow_nodes_;

@@ -463,11 +463,14 @@ TapSession::Outcome TapSession::wait_until_writable() {
   wait_start_time_ = wait_start_time_.value_or(ingress_.get_context().loop.get_time());
   if (stream_ != nullptr) {
     stream_->record_tap_wait(*wait_start_time_);
-    // A weight bounds the wait only while the log serves the sum of all weights, which a slow disk does not (P3).
-    // A session that waits for a congested backup must not hold back the round of the other partitions' sessions.
-    if (!get_share().is_excess && stream_->is_next_result_overdue_at_log() &&
-        !ingress_.get_admission().is_replication_congested(stream_->get_log().get_partition())) {
-      reset_virtual_time();
+    if (stream_->is_next_result_overdue_at_log()) {
+      // Excess chunks wait for as long as replication is congested, which may be the whole overload (P3).
+      set_share({get_share().weight, false});
+      // A weight bounds the wait only while the log serves the sum of all weights, which a slow disk does not.
+      // A session that waits for a congested backup must not hold back the round of the other partitions' sessions.
+      if (!ingress_.get_admission().is_replication_congested(stream_->get_log().get_partition())) {
+        reset_virtual_time();
+      }
     }
   }
   ingress_.retry_when_writable(*this);

@@ -84,6 +84,7 @@ LogReport Shard::get_report() const {
   LogReport report = log_ == nullptr ? LogReport{} : log_->get_report();
   report.role_error = role_->describe_impairment();
   report.overload = role_->get_overload();
+  report.backlogged_partitions = role_->list_backlogged_partitions();
   return report;
 }
 

@@ -163,6 +163,7 @@ void FollowerLink::on_message(MessageType type, ByteView body) {
     }
     const auto update = decode<FollowerUpdate>(*message);
     space_ = update.space;
+    sync_delay_ = update.sync_delay;
     handler_.on_update(*this, update);
   }
 }

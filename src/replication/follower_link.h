@@ -53,6 +53,8 @@ class FollowerLink final : private LinkHandler {
   /// Whether the live channel takes one more fragment.
   bool is_writable();
   Duration get_queue_delay() const { return link_->get_queue_delay(); }
+  /// As FollowerUpdate::sync_delay.
+  Duration get_sync_delay() const { return sync_delay_; }
   EntryChannel& get_live_channel() { return *live_channel_; }
   EntryChannel& get_backfill_channel();
   void run_transfers();
@@ -77,6 +79,7 @@ class FollowerLink final : private LinkHandler {
   const uint64_t incarnation_;
   const TrafficClass backfill_class_;
   TimePoint writable_time_;
+  Duration sync_delay_{};
   AcknowledgmentMeter acknowledgment_meter_;
 
   std::unique_ptr<Link> link_;

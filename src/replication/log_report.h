@@ -162,12 +162,15 @@ struct LogReport {
   std::vector<PartitionSize> blocked_partitions;
   std::vector<BlockedBackfill> blocked_backfills;
   Overload overload = Overload::kNone;
+  /// The ingress partitions in which a stream's results are late. A new primary of ingress or sink would discard the
+  /// stages' work on them.
+  std::vector<PartitionId> backlogged_partitions;
 
   template <class Archive>
   void serialize(Archive& archive) {
     archive(positions, synchronized_followers, follower_delays, corrupt_copies, disk_error, role_error, partition_loads,
             write_delay, last_write_duration, used_fraction, capacity_bytes, blocked_partitions, blocked_backfills,
-            overload);
+            overload, backlogged_partitions);
   }
 };
 

@@ -186,6 +186,9 @@ class MappedLogShard final : public LogShard {
   Duration get_replication_delay(PartitionId partition) const override {
     return primary_->get_replication_delay(partition);
   }
+  Duration get_replication_queue_delay(PartitionId partition) const override {
+    return primary_->get_replication_queue_delay(partition);
+  }
   TimePoint request_leadership_proof(PartitionId partition) override {
     return primary_->request_leadership_proof(partition);
   }

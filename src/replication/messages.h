@@ -12,7 +12,11 @@
 #include <optional>
 #include <vector>
 
+#include <cereal/cereal.hpp>
+#include <cereal/types/chrono.hpp>
+
 #include "base/identifiers.h"
+#include "base/time.h"
 #include "storage/branch_path.h"
 #include "storage/entry_header.h"
 #include "storage/index_gap.h"
@@ -278,10 +282,12 @@ struct FollowerUpdate {
   /// Sessions that have ended because an entry did not fit.
   std::vector<SessionIndex> rejections;
   std::vector<EpochCheck> confirmed_epochs;
+  /// How long the oldest of the latest acknowledgments has waited for the follower's disk.
+  Duration sync_delay{};
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(space, missing, acknowledgments, rejections, confirmed_epochs);
+    archive(space, missing, acknowledgments, rejections, confirmed_epochs, sync_delay);
   }
 };
 

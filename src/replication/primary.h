@@ -43,6 +43,7 @@ class Primary final : private FollowerLinkHandler {
   LogUsage get_usage(PartitionId partition) const;
   bool is_follower_stalled(PartitionId partition, Duration min_duration);
   Duration get_replication_delay(PartitionId partition) const;
+  Duration get_replication_queue_delay(PartitionId partition) const;
   /// The standing delay that more than half of the links in use reach. One slow follower of several cannot raise it.
   Duration get_follower_delay() const;
   bool has_space(PartitionId partition, uint64_t charge_bytes, SpaceClass space) const;

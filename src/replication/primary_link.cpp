@@ -94,7 +94,8 @@ class PrimaryLink::Channel final : private ReceiverHandler {
 };
 
 PrimaryLink::PrimaryLink(EventLoop& loop, LogStore& store, PrimaryLinkHandler& handler, std::unique_ptr<Link> link)
-    : store_(store),
+    : loop_(loop),
+      store_(store),
       handler_(handler),
       link_(std::move(link)),
       update_task_(loop, [this] { send_update(); }),
@@ -120,7 +121,7 @@ void PrimaryLink::send_proofs(const CopyClaims& proofs) {
 }
 
 void PrimaryLink::acknowledge_when_durable(const Acknowledgment& acknowledgment) {
-  unsynced_acknowledgments_.emplace_back(store_.get_segments().get_end_position(), acknowledgment);
+  unsynced_acknowledgments_.push_back({store_.get_segments().get_end_position(), loop_.get_time(), acknowledgment});
 }
 
 void PrimaryLink::send_update() {
@@ -141,8 +142,11 @@ void PrimaryLink::send_update() {
 void PrimaryLink::handle_disk_progress() {
   const LogPosition durable_position = store_.get_segments().get_durable_position();
   auto& acknowledgments = update_.acknowledgments;
-  while (!unsynced_acknowledgments_.empty() && unsynced_acknowledgments_.front().first <= durable_position) {
-    const Acknowledgment& acknowledgment = unsynced_acknowledgments_.front().second;
+  while (!unsynced_acknowledgments_.empty() && unsynced_acknowledgments_.front().position <= durable_position) {
+    const auto& [position, time, acknowledgment] = unsynced_acknowledgments_.front();
+    if (acknowledgments.empty()) {
+      update_.sync_delay = loop_.get_time() - time;
+    }
     if (!acknowledgments.empty() && acknowledgments.back().position.session == acknowledgment.position.session) {
       acknowledgments.pop_back();
     }

@@ -64,6 +64,13 @@ class PrimaryLink final : private LinkHandler {
   void finish_entry(ByteView message);
   void add_whole_entry(Slice message);
 
+  struct UnsyncedAcknowledgment {
+    LogPosition position;
+    TimePoint time;
+    Acknowledgment acknowledgment;
+  };
+
+  EventLoop& loop_;
   LogStore& store_;
   PrimaryLinkHandler& handler_;
   const std::unique_ptr<Link> link_;
@@ -74,7 +81,7 @@ class PrimaryLink final : private LinkHandler {
   std::map<PartitionId, Manifest> partial_manifests_;
   /// A writer that did not fit is absent.
   absl::btree_map<WriterId, std::unique_ptr<PayloadWriter>> writers_;
-  std::deque<std::pair<LogPosition, Acknowledgment>> unsynced_acknowledgments_;
+  std::deque<UnsyncedAcknowledgment> unsynced_acknowledgments_;
   FollowerUpdate update_;
   uint64_t received_charge_bytes_ = 0;
   uint64_t received_run_count_ = 0;

@@ -123,6 +123,8 @@ class ReplicatedLog {
   virtual bool is_follower_stalled(PartitionId partition, Duration min_duration) = 0;
   /// How long the partition's slowest other holder currently takes to acknowledge an entry.
   virtual Duration get_replication_delay(PartitionId /*partition*/) const { return {}; }
+  /// The part of that delay which the holder's disk does not explain.
+  virtual Duration get_replication_queue_delay(PartitionId /*partition*/) const { return {}; }
   /// Whether every holder of the partition has room for `byte_count` more bytes of SpaceClass::kData.
   virtual bool has_space(PartitionId partition, uint64_t byte_count) const = 0;
   /// Reserves log space for the entry and `payload_bytes`. Null if a holder is too full.

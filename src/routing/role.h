@@ -56,6 +56,8 @@ class Role {
   virtual Overload get_overload() const { return Overload::kNone; }
   /// Empty except for ingress.
   virtual PipelineUsage get_pipeline_usage() const { return {}; }
+  /// As LogReport::backlogged_partitions.
+  virtual std::vector<PartitionId> list_backlogged_partitions() const { return {}; }
 };
 
 }  // namespace eagerpipe

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/load_control.h"
 #include "base/prefetch.h"
 #include "sink/sink.h"
 
@@ -93,6 +94,8 @@ bool SinkRoute::process_input() {
     sink_.count_suspension();
   }
   if (wait_ == Wait::kWritableLog) {
+    // Another route would wait for the same log, after a replay.
+    record_partial_progress();
     sink_.retry_when_writable(*this);
   } else if (wait_ != Wait::kNone) {
     // The repeated report tells ingress that the route has not stalled.
@@ -233,6 +236,10 @@ bool SinkRoute::handle_item(const ChannelItem& item) {
   if (is_begin != (section_ == kDataType)) {
     throw FormatError("route item of type " + std::to_string(type) + " is out of order");
   }
+  if (type == ChunkBegin::kType && must_yield(item)) {
+    wait_ = Wait::kWritableLog;
+    return false;
+  }
   if (reader_.is_at_whole_chunk()) {
     const auto begin = decode<ChunkBegin>(item.bytes.get_bytes());
     is_result_held_ = writer_->awaits_accept_mark(begin.chunk.sequence);
@@ -254,6 +261,15 @@ bool SinkRoute::handle_item(const ChannelItem& item) {
   }
   section_ = type == SectionEnd::kType ? kDataType : section;
   return true;
+}
+
+bool SinkRoute::must_yield(const ChannelItem& item) const {
+  if (sink_.get_log().get_replication_queue_delay(partition_id_) <= kLoadControl.max_excess_queue_delay) {
+    return false;
+  }
+  const auto begin = decode<ChunkBegin>(item.bytes.get_bytes());
+  return begin.share.is_excess && begin.chunk.sequence >= stream_->appended.sequence &&
+         sink_.get_context().loop.get_time() - input_time_ < kLoadControl.max_replay_time;
 }
 
 bool SinkRoute::pass_result_item(const ChannelItem& item) {
@@ -312,9 +328,18 @@ void SinkRoute::read_restore_item(const ChannelItem& item) {
 void SinkRoute::record_arrival(bool is_section_begin) {
   has_consumed_input_ = true;
   input_time_ = sink_.get_context().loop.get_time();
-  if (is_section_begin || input_time_ - partial_progress_time_ >= kPartialProgressInterval) {
-    has_new_progress_ |= !is_section_begin;
+  if (is_section_begin) {
     partial_progress_time_ = input_time_;
+  } else {
+    record_partial_progress();
+  }
+}
+
+void SinkRoute::record_partial_progress() {
+  if (const TimePoint now = sink_.get_context().loop.get_time();
+      now - partial_progress_time_ >= kPartialProgressInterval) {
+    has_new_progress_ = true;
+    partial_progress_time_ = now;
   }
 }
 

@@ -60,6 +60,9 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   bool pass_checkpoint_item(const ChannelItem& item);
   bool send_snapshot();
 
+  /// The ChunkBegin `item` starts a new excess result, which would lengthen a replication queue that live results pass
+  /// too. It waits for at most LoadControl::max_replay_time (P3).
+  bool must_yield(const ChannelItem& item) const;
   void read_restore_item(const ChannelItem& item);
   /// Creates `editor_` unless it exists.
   ResultEditor& require_editor();
@@ -68,6 +71,7 @@ class SinkRoute final : public WaitListHook<>, public WaitListHook<ResultPartiti
   bool is_suspension_due() const;
   /// A result that takes seconds to arrive counts as progress. Otherwise ingress would reroute it and start again.
   void record_arrival(bool is_section_begin);
+  void record_partial_progress();
   void send_progress();
 
   Sink& sink_;

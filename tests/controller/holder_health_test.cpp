@@ -48,6 +48,7 @@ class HolderHealthTest : public RoleFixture {
   /// Returns the view of the last update.
   RoleView run_for(Duration duration) {
     const ProbeStarter start_probe = [this](ShardId shard, const ProbeRequest& /*request*/) {
+      ++probe_count;
       const double bytes_per_s = spare_rates.contains(shard.node) ? spare_rates.at(shard.node) : 1e9;
       return std::make_shared<std::optional<ProbeResult>>(ProbeResult{bytes_per_s, "it is slow"});
     };
@@ -87,6 +88,7 @@ class HolderHealthTest : public RoleFixture {
   HolderHealth health;
   /// What the probes of a node measure, if it is limited.
   std::map<NodeId, double> spare_rates;
+  int probe_count = 0;
   Duration now{};
 };
 
@@ -293,6 +295,18 @@ TEST_F(HolderHealthTest, ForgetsARemovedNode) {
   nodes[0].state = NodeState::kRemoved;
   run_for(0s);
   EXPECT_EQ(health.describe_impairment(0), "");
+}
+
+TEST_F(HolderHealthTest, OverloadedRoleGetsFillerOnlyForALinkThatHasStalled) {
+  start_role(4);
+  for (NodeId node = 0; node < 4; ++node) {
+    set_link_delay(node, 300ms);
+  }
+  set_link_delay(1, 1500ms, 2);
+  run_for(10s);
+  EXPECT_EQ(probe_count, 0);
+  set_link_delay(1, 3s, 2);
+  EXPECT_EQ(run_for(2s).get_pair_state(1, 2), PairState::kStalled);
 }
 
 }  // namespace

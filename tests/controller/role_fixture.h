@@ -37,6 +37,8 @@ class RoleFixture : public testing::Test {
     RoleView view{
         "ingress",     nodes,         std::vector<NodeObservation>(nodes.size()), &load, congested_shards, slow_pairs,
         is_overloaded, delayed_shards};
+    view.underused_shards = underused_shards;
+    view.backlogged_partitions = backlogged_partitions;
     for (size_t node = 0; node < nodes.size(); ++node) {
       if (nodes[node].is_running()) {
         view.observations[node] = {reports[node], !unconfirmed_nodes.contains(node), impaired_nodes.contains(node)};
@@ -145,6 +147,8 @@ class RoleFixture : public testing::Test {
   std::map<NodePair, PairState> slow_pairs;
   bool is_overloaded = false;
   std::set<ShardId> delayed_shards;
+  std::set<ShardId> underused_shards;
+  std::set<PartitionId> backlogged_partitions;
   std::set<NodeId> unconfirmed_nodes;
   std::set<NodeId> impaired_nodes;
   std::set<NodeId> replicating_nodes;

@@ -1,4 +1,4 @@
-// Open defects of load control. Each test asserts that its last check fails.
+// Stalls and false busy replies under high load. Each KnownIssue test asserts that its last check fails.
 #include <gtest/gtest-spi.h>
 
 #include "bench/check/report.h"
@@ -23,7 +23,7 @@ bench::Report run_patched_scenario(std::string_view patch, spdlog::level::level_
 }
 
 // The surviving feature_extraction ports are 91% busy.
-TEST(KnownIssue, FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit) {
+TEST(StallTest, FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit) {
   constexpr std::string_view kPatch = R"({
     "duration_s": 20, "ramp_s": 2, "partition_count": 256,
     "nodes": {
@@ -41,14 +41,13 @@ TEST(KnownIssue, FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit) {
     "faults": [
       {"at_s": 7, "action": "crash_node", "restart_after_s": 4, "target": {"roles": ["ingress", "reassembly",
        "decode", "feature_extraction", "classification", "sink"], "select": "busiest_never_failed"}}]})";
-  double stall_s = 0;
-  for (int seed_offset = 0; seed_offset < 8 && stall_s <= 10; ++seed_offset) {
-    stall_s = run_patched_scenario(kPatch, spdlog::level::off, seed_offset)["metrics"]["max_stall_s"];
+  for (int seed_offset = 0; seed_offset < 2; ++seed_offset) {
+    const double stall_s = run_patched_scenario(kPatch, spdlog::level::off, seed_offset)["metrics"]["max_stall_s"];
+    EXPECT_LE(stall_s, 10) << "seed offset " << seed_offset;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
 }
 
-TEST(KnownIssue, IngressCpuOverloadStarvesNoStream) {
+TEST(StallTest, IngressCpuOverloadStarvesNoStream) {
   const bench::Report report = run_patched_scenario(R"({
     "duration_s": 15, "drain_timeout_s": 60, "partition_count": 128,
     "nodes": {
@@ -61,7 +60,7 @@ TEST(KnownIssue, IngressCpuOverloadStarvesNoStream) {
        "nodes_per_role": 3}}]})");
   ASSERT_GT(report["metrics"]["busy_reply_count"], 0);
   const double stall_s = report["metrics"]["max_stall_s"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stall_s, 10), "stall_s");
+  EXPECT_LE(stall_s, 10);
 }
 
 // After both faults, the load is at most two thirds of each role's port capacity.

@@ -1,5 +1,4 @@
 // A surge gets busy replies, whichever resource it exceeds, and starves no stream.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "bench/check/report.h"
@@ -41,13 +40,12 @@ TEST(OverloadTest, SurgeBeyondStagePortsIsRefusedAndDelaysNoOtherTenant) {
   EXPECT_LT(groups["steady"]["p90_latency_ms"].get<double>(), 500);
 }
 
-TEST(OverloadKnownIssue, SurgeBeyondSinkPortsIsRefusedAndStallsNoOtherTenant) {
+TEST(OverloadTest, SurgeBeyondSinkPortsIsRefusedAndStallsNoOtherTenant) {
   const bench::Report groups = measure_groups(create_surge_scenario(R"({
     "nodes": {"sink": {"port_rates_mbit_s": [5]}}, "stages": {"costs": {"classification": {"result_bytes": 10000}}}})"));
   EXPECT_GT(groups["surge"]["busy_reply_count"], 0);
-  // The sink's throughput collapses below the demand of the first tenant alone.
   const double stall_s = groups["steady"]["max_stall_s"];
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 10), "stall_s");
+  EXPECT_LT(stall_s, 10);
 }
 
 TEST(OverloadTest, SurgeOfLargeChunksBeyondStageCpuStarvesNoStream) {

@@ -1,0 +1,59 @@
+// When the balancer withholds moves that would even out the load.
+#include "tests/controller/role_fixture.h"
+
+namespace eagerpipe {
+namespace {
+
+/// Node 3 has joined three nodes, and has no partition yet.
+class PartitionBalancerTest : public RoleFixture {
+ protected:
+  void SetUp() override {
+    start(3, 60);
+    add_node();
+  }
+
+  void run_rounds(Overload overload = Overload::kNone) {
+    for (int round = 0; round < 100; ++round) {
+      std::ranges::fill(reports, std::vector<LogReport>{{.overload = overload}});
+      report_followers_synchronized();
+      repair();
+      balance();
+    }
+  }
+
+  void mark_backlogged(PartitionId count) {
+    for (PartitionId id = 0; id < count; ++id) {
+      backlogged_partitions.insert(id);
+    }
+  }
+};
+
+TEST_F(PartitionBalancerTest, MovesOnlyThePartitionsWithoutABacklog) {
+  mark_backlogged(20);
+  const std::vector<PartitionInfo> before = partitions;
+  run_rounds();
+  EXPECT_TRUE(std::equal(before.begin(), before.begin() + 20, partitions.begin()));
+  EXPECT_GT(count_primaries()[3], 10);
+}
+
+TEST_F(PartitionBalancerTest, BackloggedPartitionsLeaveASlowNode) {
+  mark_backlogged(60);
+  weights[0] = 0.4;
+  run_rounds();
+  EXPECT_LT(count_primaries()[0], 12);
+}
+
+TEST_F(PartitionBalancerTest, InAnOverloadPartitionsMoveOnlyToAShardWithoutAQueue) {
+  is_overloaded = true;
+  const std::vector<PartitionInfo> before = partitions;
+  run_rounds(Overload::kIngress);
+  EXPECT_TRUE(partitions == before);
+
+  mark_backlogged(60);
+  underused_shards.insert({3, 0});
+  run_rounds(Overload::kIngress);
+  EXPECT_GT(count_primaries()[3], 10);
+}
+
+}  // namespace
+}  // namespace eagerpipe
