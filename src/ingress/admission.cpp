@@ -53,7 +53,8 @@ std::string_view Admission::check_new_stream(const std::string& tenant, Duration
   // After a failure, the open streams can take tens of seconds to catch up (P3). A refusal adds its retry delay.
   const bool is_overdue = wait_time + kLoadControl.max_retry_delay >= kLoadControl.max_refusal_time;
   const StageSummary stage = selector_.get_bottleneck();
-  const bool has_lost_headroom = stage.survivor_utilization == stage.utilization;
+  const bool has_lost_headroom =
+      stage.survivor_utilization == stage.utilization || stage.intact_survivor_utilization < 1;
   if (is_enabled_ && !is_below_share && stage.survivor_utilization >= 1 && !(is_overdue && has_lost_headroom)) {
     return "the pipeline has no headroom for a new stream";
   }

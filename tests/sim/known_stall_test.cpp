@@ -63,6 +63,21 @@ TEST(StallTest, IngressCpuOverloadStarvesNoStream) {
   EXPECT_LE(stall_s, 10);
 }
 
+// The other decoders are about 90% busy, so the stage could not lose one of them too.
+TEST(StallTest, NewStreamsOpenBesideAStageNodeWithSlowPorts) {
+  const bench::Report report = run_patched_scenario(R"({
+    "duration_s": 25, "partition_count": 128,
+    "nodes": {"decode": {"count": 4, "port_rates_mbit_s": [40]}},
+    "stages": {"costs": {"decode": {"ns_per_byte": 610}}},
+    "stream_classes": [
+      {"name": "small", "count": 200, "total_mbit_s": 40, "max_chunk_bytes": 128000, "flush_interval_ms": 1000},
+      {"name": "late", "count": 4, "total_mbit_s": 0.2, "max_chunk_bytes": 128000, "flush_interval_ms": 1000,
+       "mean_lifetime_s": 2}],
+    "faults": [
+      {"at_s": 3, "action": "set_port_rate", "rate_factor": 0.15, "target": {"roles": ["decode"], "select": "first"}}]})");
+  EXPECT_LE(report["metrics"]["max_stall_s"].get<double>(), 10);
+}
+
 // After both faults, the load is at most two thirds of each role's port capacity.
 TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
   const bench::Report report = run_patched_scenario(R"({
