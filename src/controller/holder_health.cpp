@@ -245,10 +245,12 @@ void HolderHealth::review_shard(RoleView& view, const std::vector<PartitionInfo>
     // Less load shortens a queue, but not a write, so a long write leaves less capacity within `max_delay`.
     const double write_factor = to_seconds(delays.max_delay) / to_seconds(std::max(write_delay, delays.max_delay));
     // A shard with the capacity for more than a full share is not slow, and the balancer takes its excess.
-    // If the sink limits the input, the shard with the most demand serves least, because that fills its ports.
-    const double min_share = view.role == kSinkRole && view.is_overloaded && view.is_downstream_overloaded
-                                 ? kLoadControl.min_holder_weight * view.get_weight(shard)
-                                 : 1 + kLoadControl.imbalance_tolerance;
+    // If all sink shards have a queue, the one with the most demand serves least, because that fills its ports.
+    const bool is_limiting_input =
+        view.role == kSinkRole && view.is_overloaded &&
+        to_seconds(delays.usual_delay) > kLoadControl.outlier_ratio * to_seconds(report.last_write_duration);
+    const double min_share = is_limiting_input ? kLoadControl.min_holder_weight * view.get_weight(shard)
+                                               : 1 + kLoadControl.imbalance_tolerance;
     if (served_share * write_factor > min_share) {
       return;
     }

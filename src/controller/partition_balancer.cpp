@@ -47,7 +47,7 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
       trigger.rest_time = planner.is_moving(shard) ? 0s : trigger.rest_time + kLoadControl.move_interval;
       update_trigger(trigger, view, shard, deviation, layout.compute_level(shard, direction, 1));
       trigger.is_active &=
-          !is_input_limited || is_slow(view, shard) || (deviation < 0 && view.underused_shards.contains(shard));
+          !is_input_limited || (deviation > 0 ? is_slow(view, shard) : view.underused_shards.contains(shard));
       if (!trigger.is_active) {
         continue;
       }
@@ -83,7 +83,11 @@ void PartitionBalancer::freeze_costly_partitions(const RoleView& view, const std
       was_heavy = planner.is_heavy(id);
     }
     const bool is_backlogged = view.backlogged_partitions.contains(id);
-    const auto is_slow_holder = [&](const Holder& holder) { return is_slow(view, holder.shard); };
+    const auto is_slow_holder = [&](const Holder& holder) {
+      // In an overload, each shard is an outlier in turn.
+      return view.is_overloaded ? view.get_weight(holder.shard) <= 2 * kLoadControl.min_holder_weight
+                                : is_slow(view, holder.shard);
+    };
     if (cooldown > 0s
             ? was_heavy || is_backlogged || view.is_overloaded
             : is_backlogged && !has_unused_capacity && std::ranges::none_of(partitions[id].holders, is_slow_holder)) {

@@ -361,10 +361,12 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
     begin.share.is_excess =
         is_recovering_ || is_tap_catching_up_ || !rate_.take_live_bytes(begin.chunk.byte_count, now);
   }
-  begin.share.is_excess |=
+  const bool must_yield =
       ingress_.get_routing_settings().is_recovery_paced && ingress_.get_admission().must_yield(*this);
+  begin.share.is_excess |= must_yield;
+  // The rate that a stream has established while it began an overload must not outweigh the older streams' replays.
   begin.share.weight = compute_weight(
-      rate_.get_established_rate() * (is_recovering_ ? kLoadControl.backlog_weight_factor : 1),
+      must_yield ? 0 : rate_.get_established_rate() * (is_recovering_ ? kLoadControl.backlog_weight_factor : 1),
       begin.chunk.byte_count +
           (routes_.has_failed_since_result() || begin.chunk.sequence < result_count_ ? get_replay_bytes() : 0));
   begin.chunk.is_quarantined = log_.is_quarantined(begin.chunk.sequence);
