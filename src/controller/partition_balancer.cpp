@@ -46,8 +46,10 @@ bool PartitionBalancer::run_round(const RoleView& view, std::vector<PartitionInf
       const double deviation = get_level(shard) - level;
       trigger.rest_time = planner.is_moving(shard) ? 0s : trigger.rest_time + kLoadControl.move_interval;
       update_trigger(trigger, view, shard, deviation, layout.compute_level(shard, direction, 1));
-      trigger.is_active &=
-          !is_input_limited || (deviation > 0 ? is_slow(view, shard) : view.underused_shards.contains(shard));
+      // A congested sink shard may be the overload. An ingress shard that is one reports that by itself.
+      const bool may_shed =
+          is_stage_overloaded && view.role == kIngressRole ? trigger.weight < 1 : is_slow(view, shard);
+      trigger.is_active &= !is_input_limited || (deviation > 0 ? may_shed : view.underused_shards.contains(shard));
       if (!trigger.is_active) {
         continue;
       }

@@ -38,6 +38,9 @@ class Admission {
 
   bool is_capacity_short() const { return has_shortage_ || limiter_.is_limiting(); }
   Overload get_overload() const;
+  bool is_tenant_above_share(const TenantUsage& tenant) const {
+    return tenants_.size() > 1 && !is_tenant_below_share(tenant);
+  }
   /// The stream has no backlog, and no chunk was admitted in its current refusal period. An overload does not refuse
   /// `chunk`.
   bool is_starved(const IngressStream& stream, const ChunkInfo& chunk) const;

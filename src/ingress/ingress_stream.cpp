@@ -364,9 +364,10 @@ ChunkBegin IngressStream::make_chunk_begin(const StoredChunk& chunk) {
   const bool must_yield =
       ingress_.get_routing_settings().is_recovery_paced && ingress_.get_admission().must_yield(*this);
   begin.share.is_excess |= must_yield;
-  // The rate that a stream has established while it began an overload must not outweigh the older streams' replays.
+  // The rate that a stream has established while it began an overload must not outweigh other tenants' replays.
+  const bool has_rate = !must_yield || !ingress_.get_admission().is_tenant_above_share(*tenant_usage_);
   begin.share.weight = compute_weight(
-      must_yield ? 0 : rate_.get_established_rate() * (is_recovering_ ? kLoadControl.backlog_weight_factor : 1),
+      has_rate ? rate_.get_established_rate() * (is_recovering_ ? kLoadControl.backlog_weight_factor : 1) : 0,
       begin.chunk.byte_count +
           (routes_.has_failed_since_result() || begin.chunk.sequence < result_count_ ? get_replay_bytes() : 0));
   begin.chunk.is_quarantined = log_.is_quarantined(begin.chunk.sequence);

@@ -25,7 +25,6 @@ TEST(MoveRemedyTest, StreamsLeaveALastStageNodeWhoseLinkToASinkKeepsTimingOut) {
                 "target": {"roles": ["classification", "sink"], "select": "busiest"}}]})");
 }
 
-// A congested shard may still shed a partition.
 TEST(MoveRemedyTest, BalancingPausesWhileAStageIsOverloaded) {
   expect_patched_scenario_passes(R"({
     "duration_s": 20, "drain_timeout_s": 60, "partition_count": 128, "faults": [],
@@ -34,7 +33,7 @@ TEST(MoveRemedyTest, BalancingPausesWhileAStageIsOverloaded) {
                         "flush_interval_ms": 1000},
                        {"name": "surge", "count": 20, "total_mbit_s": 110, "max_chunk_bytes": 4000000,
                         "flush_interval_ms": 1000, "tenant": "surge", "active_interval_s": [3, 20]}],
-    "pass_criteria": [{"metric": "partition_move_count", "interval_s": [8, 20], "max": 5}]})");
+    "pass_criteria": [{"metric": "partition_move_count", "interval_s": [8, 20], "max": 0}]})");
 }
 
 }  // namespace
