@@ -1,19 +1,32 @@
-# Generated scenarios still stall streams for over 10 s
+# Generated scenarios stalled streams for over 10 s
 
-**Found by** the simulator. **Open.**
+**Found by** the simulator. All figures are simulated. The main tools were a table per second of one stream's route state, and a log of
+its queue at every hop.
 
-After the fixes of resends, admission and slow paths, 3 of the seeds 9 to 120 exceed 10 s, and 19 miss the 80%. None loses a chunk, and none
-impairs a node for a slow path. Of eight earlier failures among the seeds 73000xx, only 7300013 was still above 10 s when last run.
+| Cause | How it showed | Fix | Test |
+| --- | --- | --- | --- |
+| Waiting channels were all woken for the same free memory, so they got equal parts of it whatever their weights | An elephant with a weight of 394 kB/s replayed at 50 kB/s | A woken excess channel holds one round's bytes until its producer has run | `FailoverOfEveryRoleUnderHighLoad` |
+| Balancing towards the restarted nodes changed the primaries of streams that were still replaying | Stalls of two or three replays | Ingress reports the partitions with late results, and both roles keep them | The same, and `PartitionBalancerTest` |
+| A stage node with 9% of its ports kept a small weight, so it did not count as lost, and admission kept headroom for another | New streams waited 16 s (seed 233), and 18 to 23 s in the reduction | Only a stage without slow nodes refuses a stream for over 4 s | `NewStreamsOpenBesideAStageNodeWithSlowPorts` |
+| A replaced sink primary with 1% of its ports took seconds to close its routes | Seed 84 | Ingress reroutes when its map names another primary | None of its own |
 
-| Seed | Stall in s | What is known |
-| --- | --- | --- |
-| 84 | 10.1 | Two of four sinks are faulty: one crashes, and one has 1% of its ports. Without the second it is 3.5 s. |
-| 99 | 14.9 | The crash of one node in every role alone gives 10.3 s; in ingress 2.8, in feature extraction 5.7, and in both 6.3. Ingress takes 900 chunks of backlog, and results return to the offered rate only after 7 s. Chunks wait in the queues of several stages. |
-| 27 | 10.3 | Four roles lose a node at 79% load, and a slow ingress node is replaced twice. Not minimized. |
-| 7300013 | 10.2 | Four roles lose a node at 79% load. Chunks wait for their replay. Not minimized. |
+In the reduction of seed 99, eight seeds stalled for 10.3 to 12.8 s before. With the first fix alone it was 6.9 to 13.0 s, with the second
+alone 7.6 to 11.2 s (three seeds), and with both 6.5 to 8.7 s.
 
-Seed 99 is within the failure budget. The probable cause is that the replays of several roles together take the survivors' spare
-capacity, and that no backlog moves to the restarted nodes. No fix for that was tried.
+| Tried and dropped | Result |
+| --- | --- |
+| Keeping only partitions whose stream has had no result for 1 s | Mean 7.7 instead of 7.0 s |
+| Moving late partitions whenever some shard has a far shorter delay | Mean 8.3 instead of 6.8 s |
+| Declining planned moves of a stalled stream | No gain, and worse in an overload of the sink |
+| A route timeout ten times as long | No gain |
 
-**Test.** `KnownIssue.FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit` is expected to fail. It is a scripted reduction of seed 99: one node of
-every role crashes, the surviving ports of one stage are 91% busy, and a heavy stream stalls for 12.7 s.
+**Cost.** A late partition is balanced only after it has caught up. The node protocol has three new fields.
+
+## Open
+
+- A sink that crashes while the other holder has 1% of its ports stalls for 10 to 11 s (seed 84): the only copy crosses that port. That is two
+  faulty nodes in one role.
+- In seed 265, a decoder whose CPU is 2.6 times slower uses 15 to 30% of its ports while the others' are full, and a stream stalls for 9.8 s. Why its weight is that low was not traced.
+- About one scenario in six still misses the 80%. Only seed 2 was examined: the ports of a stage's survivors stay above 95% for 15 s.
+  `KnownIssue.StreamsThatFourFaultsSpareKeepTheirThroughput` repeats it with further seeds until one misses, because a single run does so
+  by chance.

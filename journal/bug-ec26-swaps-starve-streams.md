@@ -21,3 +21,4 @@ the cluster carries about 200 kB/s. A chunk then needs 5 s from its acceptance t
 Limiting the log's queue to two or three writes did not help: 4 and 4 of 8 seeds still exceeded 10 s, against 6 before. Writing several segments at once
 was not tried, because recovery relies on a batch being written only after all earlier ones are durable.
 `KnownIssue.SmallLogsOnSlowDisksKeepTheStallLimit` is expected to fail.
+Since an overdue chunk becomes live traffic, 5 of 20 seeds stay under 10 s, so the test tries several.

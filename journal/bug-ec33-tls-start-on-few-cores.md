@@ -14,4 +14,5 @@ So it now takes 24 processes on one core with a costly key exchange, and the clu
 that gets no CPU for 1.5 s from one that hangs, which P3 requires it to replace. Both ways around that failed earlier: a grace period
 stalled streams for 29 s after a real fault, and a budget for handshakes multiplied their number. The key exchange stays the host's policy.
 
-There is no test, because the outcome depends on the machine's speed.
+The start itself depends on the machine's speed. `LoadKnownIssue.NodeWithoutCpuTimeForTwoSecondsKeepsItsPartition`, which is expected to fail,
+shows its mechanism in virtual time.

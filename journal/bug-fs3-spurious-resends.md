@@ -20,6 +20,7 @@ one port of the same total rate. Under 5% of the bytes are duplicates in that ti
 | Tried for that, in the simulator | Seeds under 80% |
 | --- | --- |
 | Windows of 500, 200, 100 and 50 ms of queue | 12, 15, 13 and 15 of 16 |
+| A channel's queue limited to 300 ms of its link (kept for another reason) | 9 of 12, against 10 |
 | A minimum recovery rate that follows the shard's rate, instead of 256 KiB per tick | 9 of 12, as without it |
 
 Most of the catching-up bytes on tap and replication links are classed as live, so no pacing in the transport reaches them.

@@ -11,6 +11,9 @@ or slow shards. A shortage of ingress itself starts the probe of a node that has
 In simulation the first scenario went from 218 moves and 29 s to 42 moves and 13 s; the rest is admission's part. In the second the spare
 returned 0.15 s after it was up, and real processes stalled for 7.1 s.
 
+The first test below was relaxed from no move to five for a while. In one of eight seeds, an ingress shard shed three partitions, which only the
+exemption of congested shards allowed. Ingress now needs a lowered weight for that, and 16 seeds move nothing.
+
 **Cost.** An imbalance of ingress or sink stays while a stage is overloaded.
 
 **Tests.** `MoveRemedyTest.BalancingPausesWhileAStageIsOverloaded`,

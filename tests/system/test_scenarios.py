@@ -41,8 +41,6 @@ def run_scenario(scenario: Path, directory: Path, *arguments: object) -> dict[st
     assert not report["failure_reasons"], output
     assert all("scheduling delay" in reason for reason in report["invalid_reasons"]), output
     assert result.returncode == (2 if report["invalid_reasons"] else 0)
-    if report["invalid_reasons"] and failed_metrics == {"min_unaffected_throughput_ratio"}:
-        pytest.skip(f"the load generator was late, so the throughput cannot be judged: {report['invalid_reasons']}")
     assert not failed_metrics, output
     return report
 
