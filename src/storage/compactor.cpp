@@ -70,8 +70,11 @@ std::optional<Compactor::Victim> Compactor::choose_victim() {
   if (segments_.get_segment_count() <= kSmallSegmentCount) {
     return std::nullopt;
   }
+  // Partition records are not among the live bytes, but freeing their segments early would only write them again.
+  const bool may_free_early = segments_.get_segment_count() >
+                              kSmallSegmentCount + store_.compute_max_header_bytes() / segments_.get_segment_bytes();
   const size_t sparse_bytes = segments_.get_segment_bytes() / kSparseDivisor;
-  if (is_head_durable && segments_.get_segment(head_sequence).live_bytes <= sparse_bytes) {
+  if (may_free_early && is_head_durable && segments_.get_segment(head_sequence).live_bytes <= sparse_bytes) {
     return Victim{head_sequence};
   }
   if (const uint64_t last_sequence = get_sequence(segments_.get_end_position()); searched_sequence_ != last_sequence) {

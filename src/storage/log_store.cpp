@@ -178,6 +178,12 @@ uint64_t LogStore::get_scrubbed_bytes() const {
   return scrubber_->get_scrubbed_bytes();
 }
 
+uint64_t LogStore::compute_max_header_bytes() const {
+  const size_t branch_count = compute_max_branch_count(limit_bytes_, std::max<size_t>(partitions_.size(), 1));
+  return partitions_.size() * (sizeof(RecordPrefix) + sizeof(PartitionRecord) + sizeof(SegmentGapRecord) +
+                               branch_count * sizeof(Branch) + RecordSummary::Item::kEncodedBytes);
+}
+
 void LogStore::write_partition_record(PartitionId partition) {
   PartitionCopy& copy = partitions_[partition];
   const CopyHeader& header = copy.header;

@@ -82,6 +82,8 @@ class LogStore {
 
   LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog log, uint64_t limit_bytes);
 
+  /// The space that one record of each partition can take.
+  uint64_t compute_max_header_bytes() const;
   void write_partition_record(PartitionId partition);
   /// Writes the record of a new entry, or moves that of an old one.
   void write_entry_record(Entry& entry);

@@ -246,6 +246,21 @@ TEST_F(LogStoreTest, LatestBranchesThatFitTheLimitSurviveARestart) {
   EXPECT_EQ(get_header(1), header);
 }
 
+TEST_F(LogStoreTest, IdleLogWithManySegmentsOfPartitionRecordsIsNotCompactedForever) {
+  constexpr size_t kPartitionCount = 32768;
+  store_->ensure_partition_count(kPartitionCount);
+  for (size_t partition = 0; partition < kPartitionCount; ++partition) {
+    store_->set_header(partition, {.epoch = 2, .branches = {{}, {1, 2, 0}}});
+    if (!store_->is_writable()) {
+      simulation_.run_for(10ms);
+    }
+  }
+  simulation_.run_for(2s);
+  const uint64_t written_bytes = store_->get_segments().get_written_bytes();
+  simulation_.run_for(100ms);
+  EXPECT_EQ(store_->get_segments().get_written_bytes(), written_bytes);
+}
+
 TEST_F(LogStoreTest, DamagedEntryRecordCostsOnlyThatEntry) {
   write_entry(100);
   const LogPosition position = write_entry(100)->record_position;
