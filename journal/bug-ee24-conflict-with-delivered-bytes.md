@@ -11,7 +11,10 @@ have taken the second.
 `stream.conflicting_overlap`. After the acknowledgment, the host has the first bytes.
 
 **Limits.** A capture cannot show which segment reached the host, so the result is marked and not corrected. A conflict with
-older unacknowledged bytes, or while flows hold 1/16 of `max_state_bytes`, stays undetected: a window can have 1 GiB.
+older unacknowledged bytes, or while flows hold 1/16 of `max_state_bytes`, stays undetected. No complete fix is possible:
+a retransmission can cover any part of the window, so hashes of segments cannot judge it and all unacknowledged bytes would have to be kept.
+A window can have 1 GiB, and a one-way capture acknowledges nothing. A higher limit was not tried; it would only move the boundary, and
+enlarge every checkpoint.
 
 **Test.** `TcpConnection.CountsARetransmissionThatDiffersFromUnacknowledgedBytes`;
 `KnownIssue.ConflictFarBehindTheNextByteIsCounted` shows the limit.

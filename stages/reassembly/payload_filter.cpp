@@ -66,6 +66,22 @@ std::optional<std::string_view> take_line(std::string_view& text) {
   return line;
 }
 
+// The decoder searches the body of a message whose start line it refuses, so these accept only what it surely does.
+
+/// `line` has at least 12 bytes, and starts with kHttpVersion.
+bool is_regular_status_line(std::string_view line) {
+  return line[8] == ' ' && line[9] != '0' &&
+         line.substr(9, 3).find_first_not_of("0123456789") == std::string_view::npos;
+}
+
+/// `line` has at least 12 bytes.
+bool is_regular_request_line(std::string_view line) {
+  const size_t method_bytes = line.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ");
+  return method_bytes >= 3 && method_bytes <= 20 && method_bytes + 10 < line.size() && line[method_bytes] == ' ' &&
+         line.find_first_of(" \t\r", method_bytes + 1) == line.size() - 9 &&
+         line.substr(line.size() - 8).starts_with(kHttpVersion);
+}
+
 struct HttpFraming {
   size_t head_bytes = 0;
   uint64_t body_bytes = 0;
@@ -80,7 +96,7 @@ std::optional<HttpFraming> parse_http_framing(std::string_view text) {
     return std::nullopt;
   }
   const bool is_response = start_line->starts_with(kHttpVersion);
-  if (!is_response && !start_line->substr(start_line->size() - 8).starts_with(kHttpVersion)) {
+  if (!(is_response ? is_regular_status_line(*start_line) : is_regular_request_line(*start_line))) {
     return std::nullopt;
   }
   constexpr std::string_view kContentLength = "content-length:";

@@ -4,10 +4,14 @@
 #include <functional>
 #include <map>
 #include <random>
+#include <set>
 #include <sstream>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "stages/decode/decode_stage.h"
+#include "stages/reassembly/reassembly_stage.h"
 #include "tests/decode/capture_script.h"
 #include "tests/decode/http_messages.h"
 #include "traffic/traffic_generator.h"
@@ -403,6 +407,46 @@ TEST(PacketLoss, ReorderingAfterTheHandshakeLosesNoRequestOrStatus) {
     EXPECT_EQ(nlohmann::json::diff(list_sorted_exchanges(frames), list_sorted_exchanges(reordered)).dump(), "[]")
         << "seed " << seed;
   }
+}
+
+/// Changes one byte in a tenth of the packets, and counts the events that depend on `forward_payload`.
+size_t count_filter_differences(uint64_t seed) {
+  constexpr size_t kPayloadOffset = 54;
+  static const auto kUnfiltered = create_reassembly_stage(R"({"forward_payload": "all"})");
+  static const auto kDecode = create_decode_stage("{}");
+  Frames frames = disturb_frames(ConversationGenerator(seed, {.has_http_in_bodies = seed % 5 == 0}).generate(), seed);
+  std::mt19937_64 random(seed);
+  for (TimedFrame& frame : frames) {
+    if (frame.bytes.size() > kPayloadOffset && random() % 10 == 0) {
+      const size_t offset = kPayloadOffset + random() % std::min<size_t>(frame.bytes.size() - kPayloadOffset, 150);
+      frame.bytes[offset] = random() % 2 == 0 ? " \t\r\n:19"[random() % 7] : static_cast<char>(random());
+    }
+  }
+  const auto list_lines = [](const Events& events) {
+    std::multiset<std::string> lines;
+    for (nlohmann::json event : events) {
+      event.erase("event_index");
+      lines.insert(event.dump());
+    }
+    return lines;
+  };
+  const std::string capture = encode_pcap(frames);
+  const auto records = StageDriver(*kDecode).run_chunks(StageDriver(*kUnfiltered).run_chunks(make_chunks(capture)));
+  std::vector<std::string> differences;
+  std::ranges::set_symmetric_difference(list_lines(classify_records(records)),
+                                        list_lines(analyze_capture_once(capture)), std::back_inserter(differences));
+  return differences.size();
+}
+
+TEST(PacketLoss, PayloadFilterChangesNoEventAfterADamagedStartLine) {
+  for (uint64_t seed = 0; seed < 120; ++seed) {
+    EXPECT_EQ(count_filter_differences(seed), 0U) << "seed " << seed;
+  }
+}
+
+TEST(KnownIssue, PayloadFilterCostsNoStatusOfADamagedCapture) {
+  const size_t difference_count = count_filter_differences(176);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(difference_count, 0U), "difference_count");
 }
 
 }  // namespace
