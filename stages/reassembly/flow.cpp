@@ -123,7 +123,8 @@ void count_interval(FlowCounters& counters, int64_t time_ns, bool is_first_inter
 void Flow::count_packet(Direction direction, const DecodedPacket& packet, const PacketOrigin& origin, int64_t time_ns) {
   DirectionCounters& sent = counters.directions[direction];
   const uint64_t earlier_count = sent.packet_count + counters.directions[get_opposite(direction)].packet_count;
-  if (earlier_count > 0) {
+  // A segment that has waited for its verdict splits an interval that is already counted.
+  if (earlier_count > 0 && origin.last_offset >= counters.last_offset) {
     count_interval(counters, time_ns, earlier_count == 1);
   }
   counters.start_ns = std::min(counters.start_ns, time_ns);

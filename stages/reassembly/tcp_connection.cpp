@@ -119,7 +119,8 @@ CandidateVerdict judge_candidate(const Flow& flow, const CandidateSegment& candi
     return kConfirmed;
   }
   if (deviation <= kMaxSequenceDistance) {
-    const bool may_lag = is_reply && is_syn && std::abs(time_ns - candidate.time_ns) < kCaptureReorderingNs;
+    const bool may_lag = is_reply && is_syn && !answers_own_syn(flow, held_direction, held) &&
+                         std::abs(time_ns - candidate.time_ns) < kCaptureReorderingNs;
     return is_current && (packet.tcp_flags & kSyn) == 0 && !may_lag ? kRejected : kUndecided;
   }
   // Stray segments come in runs, so only a reply confirms one.

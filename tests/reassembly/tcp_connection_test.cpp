@@ -143,6 +143,22 @@ TEST(TcpConnection, ClientChoosesAmongSynAcks) {
   }
 }
 
+TEST(TcpConnection, StraySynBeforeThePeersSegmentsGivesNoIntervalOfZero) {
+  for (const uint32_t acknowledgment_number : {1001, 700'000}) {
+    std::vector<std::string> frames = Connection().exchange_messages().frames;
+    frames.insert(frames.begin() + 3, make_tcp_frame(kToClient, kSyn | kAck, 8000, "", acknowledgment_number));
+    PcapBuilder pcap;
+    for (const std::string& frame : frames) {
+      pcap.add(frame).fraction += 1000;
+    }
+    const FlowCounters counters = reassemble(pcap.bytes).flows.at(0).counters;
+    EXPECT_EQ(counters.min_interval_us, 1000) << acknowledgment_number;
+    if (acknowledgment_number == 1001) {
+      EXPECT_EQ(counters.max_interval_us, 1000);
+    }
+  }
+}
+
 TEST(TcpConnection, ReusedPortsOfAnOpenFlowStartANewOne) {
   for (const ptrdiff_t missed_count : {0, 1, 2, 3}) {
     std::vector<std::string> frames = Connection().exchange_messages().frames;
