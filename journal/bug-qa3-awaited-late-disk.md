@@ -10,7 +10,7 @@ was allowed because a restored etcd can be older than the logs. RZ3's tests swap
 this map has promised. That copy is abandoned. A branch that two copies have still continues.
 
 **Limit.** After a snapshot of running nodes, the later disk has no other branch. It is then the same input as a current disk beside an old one,
-where it must win. The manual says to start such a node empty.
+where it must win. The manual says to start such a node empty. `BranchKnownIssue` is expected to fail.
 
 **Cost.** If etcd and every saved map lose a start from disks, and one holder returns with an old disk too, the current copy is reported as diverged.
 

@@ -1,6 +1,7 @@
 // I15: after a restore of the cluster from a backup, a disk of the abandoned branch neither replaces the entries that
 // are committed later, nor is dropped. The production controller makes every map.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "tests/replication/log_cluster.h"
@@ -211,6 +212,19 @@ TEST_P(AwaitedLateDiskTest, DoesNotContinueThePartitionThatWaitsForIt) {
 
 INSTANTIATE_TEST_SUITE_P(RestartCounts, AwaitedLateDiskTest,
                          testing::Combine(testing::Values(0, 1), testing::Values(1, 3, 20)));
+
+using BranchKnownIssue = BranchTest;
+
+TEST_F(BranchKnownIssue, AwaitedLateDiskLosesToASnapshotOfTheRunningCluster) {
+  write_entries(3);
+  abandon_branch(0, 5, true);
+  cluster_.get_image(kLateNode) = late_image_;
+  cluster_.start_node(kLateNode);
+  run_controller();
+  ASSERT_TRUE(cluster_.is_fully_replicated());
+  const size_t entry_count = count_entries(get_primary());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry_count, 3U), "entry_count");
+}
 
 TEST_F(BranchTest, BranchThatTwoDisksHaveContinuesUnderAnOlderMap) {
   write_entries(3);
