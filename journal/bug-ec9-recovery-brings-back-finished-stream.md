@@ -14,8 +14,8 @@ partitions. Every reader gets the recovery notice.
 
 **Older streams.** A disk of any age can return, so no list suffices. A stream now has the epoch of its creation, and each fence an
 epoch before which every stream is in the partition or has finished. Ingress names its 32 oldest unfinished streams, and the first
-that the sink lacks limits that epoch. An unknown stream from before it has ended. Taking the age alone was rejected: a stream can be
+that the sink lacks limits that epoch. An unknown stream from before it, and from before the recovery, has ended. Taking the age alone was rejected: a stream can be
 old and not have reached the sink, and its chunks would be discarded. A recovery of the sink voids the epoch, because it can lose
 any stream's entry; the readers' positions then omit the repeats.
 
-**Tests.** `MissingResultsTest.*ThatARecoveryBringsBack*` and `*HasNotEnded`.
+**Tests.** `MissingResultsTest.*ThatARecoveryBringsBack*` and `*HasNotEnded`, `test_old_ingress_disks_repeat_no_finished_stream`.

@@ -29,3 +29,4 @@ that it repeats, and never omits.
 
 **Tests.** `test_each_result_arrives_once_through_restores_and_recoveries` (both destinations and both libraries; all three cases
 fail without the fix), `RestoreProperty` (3,000 seeded histories), `ResultsKeepTheOriginsOfTheirChunks`.
+`test_input_that_is_sent_again_after_a_restore_is_exported_once` and `RestoreKnownIssue` are expected to fail.

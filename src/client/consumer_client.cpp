@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 80ms;
 constexpr Duration kPausedCommitInterval = 100ms;
+/// In later attempts to receive a result, only the bytes that no earlier one has reached count as progress.
+constexpr uint32_t kMaxAttemptCount = 3;
 constexpr size_t kMaxCursorsPerMessage = 4096;
 /// A result buffer that has grown beyond this is freed after use.
 constexpr size_t kMaxKeptBufferBytes = 4U << 20;
@@ -94,6 +96,9 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
     lines_.clear();
     if (type == ResultHeader::kType) {
       header_ = decode<ResultHeader>(body);
+      Transfer& transfer = client_.get_partition(header_->cursor.partition).transfer;
+      transfer = transfer.index == header_->cursor.index ? transfer : Transfer{header_->cursor.index};
+      ++transfer.attempt_count;
       if (header_->byte_count == 0) {
         read_data({});
       }
@@ -121,7 +126,10 @@ class ConsumerClient::SinkLink final : public LinkHandler, private ReceiverHandl
     if (!header_ || bytes.size() > header_->byte_count - lines_.size()) {
       throw FormatError("the sink sent bytes that belong to no result");
     }
-    client_.has_received_data_ = true;
+    Transfer& transfer = client_.get_partition(header_->cursor.partition).transfer;
+    const uint64_t byte_count = lines_.size() + bytes.size();
+    client_.has_received_data_ |= transfer.attempt_count <= kMaxAttemptCount || byte_count > transfer.max_byte_count;
+    transfer.max_byte_count = std::max(transfer.max_byte_count, byte_count);
     if (bytes.size() < header_->byte_count) {
       lines_.reserve(std::min(header_->byte_count, kMaxReservedBytes));
       append_bytes(lines_, bytes);
@@ -227,7 +235,6 @@ void ConsumerClient::select_partitions() {
   partitions_.resize(map.sink_partitions.size());
   for (size_t id = options_.reader_index; id < partitions_.size(); id += options_.reader_count) {
     partitions_[id].is_selected = !is_one_stream || id == stream_partition;
-    partitions_[id].is_start_unknown = filter.consumer_id != 0 && !filter.ignores_committed_cursors;
     lagging_partition_count_ += partitions_[id].is_selected ? 1 : 0;
   }
   for (const PartitionCursor& cursor : options_.start_cursors) {
@@ -322,7 +329,7 @@ void ConsumerClient::deliver_result(ShardId shard, const ResultHeader& header, B
   } else {
     // A recovery may have lost the end of a line.
     partition.unfinished_lines.erase(header.stream_id);
-    advance_cursor(header.cursor, !partition.is_start_unknown);
+    advance_cursor(header.cursor, true);
     handler_.on_result(header, lines);
   }
 }
@@ -354,7 +361,7 @@ void ConsumerClient::deliver_piece(ResultHeader header, ByteView piece) {
   }
   header.byte_count = line_bytes;
   header.continues_line = false;
-  advance_cursor(header.cursor, !partitions_[header.cursor.partition].is_start_unknown);
+  advance_cursor(header.cursor, true);
   handler_.on_result(header, to_bytes(text.substr(0, line_bytes)));
 }
 
@@ -371,7 +378,6 @@ void ConsumerClient::deliver_missing_results(const ResultsMissing& missing) {
 void ConsumerClient::advance_cursor(const PartitionCursor& cursor, bool is_direct_successor) {
   Partition& partition = partitions_[cursor.partition];
   record_read_index(partition.delivered_index, partition.skipped_ranges, cursor.index, is_direct_successor);
-  partition.is_start_unknown = false;
   if (!std::exchange(partition.has_advanced, true)) {
     advanced_partitions_.push_back(cursor.partition);
   }

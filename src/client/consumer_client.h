@@ -71,13 +71,20 @@ class ConsumerClient {
   /// Partitions, other than lost ones, that no sink shard is serving to this client now.
   size_t count_unavailable_partitions() const;
   size_t count_lost_partitions() const { return std::ranges::count_if(partitions_, &Partition::is_lost); }
-  /// Whether bytes of a result have arrived since the last call.
+  /// Whether bytes of a result have arrived since the last call, other than those of a transfer that keeps failing.
   bool take_transfer_progress() { return std::exchange(has_received_data_, false); }
   /// The last link error, for diagnostics.
   const std::string& get_last_error() const { return last_error_; }
 
  private:
   class SinkLink;
+
+  /// The attempts to receive one result, each of which starts at its first byte.
+  struct Transfer {
+    uint64_t index = 0;
+    uint32_t attempt_count = 0;
+    uint64_t max_byte_count = 0;
+  };
 
   struct Partition {
     bool is_selected = false;
@@ -93,8 +100,7 @@ class ConsumerClient {
     uint64_t confirmed_commit_index = 0;
     UnfinishedLines unfinished_lines;
     SkippedRanges skipped_ranges;
-    /// The sink may start after the consumer's committed cursor, instead of `delivered_index`.
-    bool is_start_unknown = false;
+    Transfer transfer;
 
     bool has_index(uint64_t index) const { return is_index_read(delivered_index, skipped_ranges, index); }
   };

@@ -129,6 +129,9 @@ void RouteController::open_route() {
     return;
   }
   const StreamPosition& appended = log_.get_appended_position();
+  const bool precedes_recovery =
+      map.ingress_partitions[partition].history != 0 &&
+      log_.get_record().creation_epoch.partition_epoch < map.ingress_partitions[partition].history_epoch;
   RouteOpen open{.partition = partition,
                  .stream_id = log_.get_id(),
                  .stream = log_.get_record().info,
@@ -145,7 +148,7 @@ void RouteController::open_route() {
                  .analysis_revision = log_.get_record().analysis_revision,
                  .origins = log_.list_origins(),
                  .creation_epoch = log_.get_record().creation_epoch,
-                 .min_final_count = appended.next_sequence + (appended.is_closed ? 0 : 1)};
+                 .min_final_count = precedes_recovery ? appended.next_sequence + (appended.is_closed ? 0 : 1) : 0};
   if (const std::optional<NodeSelector::Choice> choice = choose_first_hop(open)) {
     move_request_ = {};
     initial_sink_ = map.sink_partitions[partition].get_primary();

@@ -132,8 +132,11 @@ const StoredChunk* StreamLog::find_chunk(uint64_t sequence) const {
 
 std::vector<OriginRange> StreamLog::list_origins() const {
   std::vector<OriginRange> origins;
+  // They must fit into a message. With the current origin instead of their own, results can repeat but not be omitted.
+  constexpr size_t kMaxStoredOriginCount = 64;
   for (size_t index = 0; index <= chunks_.size(); ++index) {
-    const uint64_t origin_id = index < chunks_.size() ? chunks_[index].origin_id : origin_id_;
+    const uint64_t origin_id =
+        index < chunks_.size() && origins.size() < kMaxStoredOriginCount ? chunks_[index].origin_id : origin_id_;
     if (origins.empty() || origins.back().origin_id != origin_id) {
       origins.push_back({checkpoint_.position.next_sequence + index, origin_id});
     }

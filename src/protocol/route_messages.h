@@ -117,7 +117,8 @@ struct RouteOpen {
   std::vector<OriginRange> origins;
   /// When ingress created the stream; zero before version 0.3.0.
   StreamEpoch creation_epoch;
-  /// The stream has at least this many results when it ends.
+  /// If a recovery of ingress can have brought the stream back, it has at least this many results when it ends.
+  /// Otherwise 0.
   uint64_t min_final_count = 0;
 
   template <class Archive>

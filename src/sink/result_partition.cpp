@@ -293,8 +293,7 @@ SinkStream& ResultPartition::get_stream(uint64_t stream_id, const StreamInfo& in
 }
 
 SinkStream& ResultPartition::get_route_stream(const RouteOpen& open) {
-  const bool has_finished = find_stream(open.stream_id) == nullptr &&
-                            context_.map.get().ingress_partitions[id_].history != 0 &&
+  const bool has_finished = find_stream(open.stream_id) == nullptr && open.min_final_count != 0 &&
                             open.creation_epoch < fence_.known_creation_epoch;
   SinkStream& stream = get_stream(open.stream_id, open.stream);
   if (has_finished && !stream.is_ended) {

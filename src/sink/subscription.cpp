@@ -435,6 +435,11 @@ std::unique_ptr<Subscription::Transfer> Subscription::advance_reader(ResultParti
   if (is_result && !request_.stream_name.empty() && request_.stream_name != result->stream->info.name) {
     return nullptr;
   }
+  // A trim of version 0.1.0 has only an upper bound, which can be in a range that the reader has seen skipped.
+  if (!is_result && index < reader.rolled_back_index && missing->cause == ResultsMissing::Cause::kDeleted &&
+      missing->stream.tenant.empty()) {
+    return nullptr;
+  }
   auto transfer = std::make_unique<Transfer>(ResultHeader{.cursor = {id, index}});
   if (is_result) {
     transfer->header = make_result_header(id, *result);

@@ -61,6 +61,24 @@ TEST_F(ConsumerClientTest, DiscardsAbandonedResult) {
   EXPECT_EQ(consumer.count_unavailable_partitions(), 0);
 }
 
+TEST_F(ConsumerClientTest, TransferThatKeepsFailingIsNoProgress) {
+  const auto channel = accept_subscription(0, 0);
+  for (int attempt = 1; attempt <= 5; ++attempt) {
+    send_result(0, *channel, 1, "ab", 4);
+    EXPECT_EQ(consumer.take_transfer_progress(), attempt <= 3) << attempt;
+  }
+  send_result(0, *channel, 1, "abc", 4);
+  EXPECT_TRUE(consumer.take_transfer_progress());
+}
+
+TEST_F(ConsumerClientTest, NamedReaderRecordsTheIndexesBeforeItsFirstResult) {
+  const auto channel = accept_subscription(0, 0);
+  send_result(0, *channel, 2'000'000, "a\n");
+  send_result(0, *channel, 1'000'000, "b\n");
+  send_result(0, *channel, 1'000'000, "b\n");
+  EXPECT_EQ(delivered, "a\nb\n");
+}
+
 TEST_F(ConsumerClientTest, RepeatsUnconfirmedCommitAfterLinkLoss) {
   const auto channel = accept_subscription(0, 0);
   send_result(0, *channel, 5, "a\n");

@@ -5,6 +5,7 @@
 #include <set>
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "export/line_keys.h"
@@ -131,6 +132,15 @@ TEST(RestoreProperty, EachResultIsExportedOnceWithItsOwnLineKeys) {
       model.run_step();
     }
   }
+}
+
+TEST(RestoreKnownIssue, ResultOfAStreamWithManyLaterOnesIsRecognized) {
+  PartitionProgress progress;
+  const ResultHeader first{.is_last = true, .stream_id = 8};
+  for (ResultHeader header = first; header.stream_id < 100; header.stream_id += 8) {
+    progress.add_result(header, 1);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result(first)), "has_result");
 }
 
 TEST(LineKeys, PiecesAfterARestoreShareAnOffsetAndAnAbortAfterPiecesHasNone) {

@@ -58,6 +58,12 @@ class MissingResultsTest : public SinkFixture {
     simulation_.run_for(100ms);
   }
 
+  RouteAttached attach_recovered_stream(uint64_t number) {
+    RouteOpen open = describe_route(number);
+    open.min_final_count = 1;
+    return open_route(open).attached.value();
+  }
+
   void start_from_disks(EntryIndex index_offset) {
     simulation_.run_for(1s);
     readers_.clear();
@@ -249,6 +255,21 @@ TEST_F(MissingResultsTest, TrimOfFirstReleaseIsReportedButNotToItsConsumer) {
   EXPECT_TRUE(read_retained_results({.start_cursors = {headers[2].cursor}}).missing_results.empty());
 }
 
+TEST_F(MissingResultsTest, TrimOfFirstReleaseIsNotReportedAfterARestore) {
+  store_results(0, 3);
+  const EntryIndex last_deleted_index = consume_results().back().cursor.index;
+  delete_committed_results();
+  log_.entries.rbegin()->second.metadata.clear();
+  start_from_disks(1'000'000);
+  store_results(3, 4);
+  const EntryIndex next_index = consume_results().back().cursor.index;
+  start_from_disks(2'000'000);
+  const RecordingReader& reader = read_retained_results(
+      {.start_cursors = {{0, next_index + 100}}, .skipped_ranges = {{0, {{last_deleted_index, next_index}}}}});
+  ASSERT_EQ(reader.missing_results.size(), 1);
+  EXPECT_EQ(reader.missing_results[0].cause, Cause::kRecovered);
+}
+
 TEST_F(MissingResultsTest, RecoveryNamesTheLostResultsOfAStream) {
   store_results(0, 5);
   const std::vector<ResultHeader> headers = read_retained_results().headers;
@@ -315,12 +336,10 @@ TEST_F(MissingResultsTest, StreamThatARecoveryBringsBackAfterManyLaterOnesHasEnd
   finish_and_release_streams(100);
   reload_partition();
   recover_ingress();
-  RouteOpen open = describe_route(1);
-  open.min_final_count = 1;
-  const RouteAttached attached = open_route(open).attached.value();
+  const RouteAttached attached = attach_recovered_stream(1);
   EXPECT_TRUE(attached.is_ended);
   EXPECT_EQ(attached.committed_count, 1);
-  EXPECT_FALSE(open_route(describe_route(101)).attached->is_ended);
+  EXPECT_FALSE(attach_recovered_stream(101).is_ended);
 }
 
 TEST_F(MissingResultsTest, OldStreamThatNeverReachedTheSinkHasNotEnded) {
@@ -328,7 +347,7 @@ TEST_F(MissingResultsTest, OldStreamThatNeverReachedTheSinkHasNotEnded) {
   unfinished_streams_ = {{open.stream_id, open.creation_epoch}};
   finish_and_release_streams(100);
   recover_ingress();
-  EXPECT_FALSE(open_route(describe_route(101)).attached->is_ended);
+  EXPECT_FALSE(attach_recovered_stream(101).is_ended);
 }
 
 TEST_F(MissingResultsTest, StreamWhoseEntryARecoveryHasLostHasNotEnded) {
@@ -336,7 +355,7 @@ TEST_F(MissingResultsTest, StreamWhoseEntryARecoveryHasLostHasNotEnded) {
   finish_and_release_streams(100);
   recover_partition([](EntryIndex /*index*/) { return false; });
   recover_ingress();
-  EXPECT_FALSE(open_route(describe_route(101)).attached->is_ended);
+  EXPECT_FALSE(attach_recovered_stream(101).is_ended);
 }
 
 TEST_F(MissingResultsTest, ForgottenStreamThatARecoveryBringsBackContinuesAtItsCheckpoint) {

@@ -173,6 +173,27 @@ def test_partial_transfers_are_progress_but_not_without_end(cluster, failure_cou
             tap.send_chunk(build_capture(make_names("query", 2000)))
 
 
+def test_reader_times_out_on_a_result_that_never_arrives_whole(cluster):
+    link_count = link_bytes = 0
+
+    def cut_links(data):
+        nonlocal link_count, link_bytes
+        link_count, link_bytes = (link_count + 1, 0) if data.startswith(b"EGPP") else (link_count, link_bytes)
+        link_bytes += len(data)
+        if link_bytes > 200_000 and link_count <= 15:
+            time.sleep(0.5)
+            return bytes(len(data))
+        return data
+
+    client = eagerpipe.Cluster(cluster.directory)
+    send_names(client, "stream", make_names("query", 5000))
+    cluster.read_results(1)
+    add_proxy(client, Service.CONSUMER, forward_response=cut_links)
+    client.timeout_s = 2
+    with pytest.raises(eagerpipe.Error, match="no progress"):
+        list(eagerpipe.read_results(client, "stream"))
+
+
 def test_open_tap_continues_without_its_seeds(cluster):
     client = eagerpipe.Cluster(cluster.directory, timeout_s=10)
     with eagerpipe.Tap(client, "stream") as tap, socket.socket() as refusing_socket:

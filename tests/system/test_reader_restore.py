@@ -8,9 +8,9 @@ from typing import Any
 
 import eagerpipe
 import pytest
-from conftest import BUILD_DIRECTORY, Cluster, parse_lines
+from conftest import BUILD_DIRECTORY, Cluster, parse_lines, wait_until
 from export_destinations import Database, read_exported_files, start_database
-from numbered_packets import build_capture, wait_for_query
+from numbered_packets import build_capture, make_names, wait_for_query
 from stream_results import SMALL_CLUSTER, generate_capture
 from test_export_completeness import CHUNK_OPTIONS, recover_from_loss_of_sink_disks, send_until_result_count
 
@@ -50,9 +50,22 @@ class Readers:
             assert len(keys) == len(events), reader
 
 
-def send_query(cluster: Cluster, query_name: str, stream_name: str = "open") -> None:
+def send_query(cluster: Cluster, query_name: str, stream_name: str = "open", is_last: bool = False) -> None:
     with eagerpipe.Tap(eagerpipe.Cluster(cluster.directory), stream_name) as tap:
-        tap.send_chunk(build_capture([query_name]))
+        tap.send_chunk(build_capture([query_name]), is_last)
+
+
+def list_queries(directory: Path) -> list[str]:
+    return [event["dns"]["rrname"] for event in read_exported_files(directory) if "dns" in event]
+
+
+def count_stored_streams(cluster: Cluster) -> int:
+    statuses = [cluster.request(node["name"], "/shards/status", {}) for node in cluster.get_nodes("sink")]
+    return sum(shard["stored_stream_count"] for status in statuses for shard in status)
+
+
+def get_stream_state(cluster: Cluster, name: str) -> str:
+    return json.loads(cluster.run("stream", "describe", name).stdout)["state"]
 
 
 def create_backup(cluster: Cluster, backup_directory: Path) -> None:
@@ -141,6 +154,47 @@ def test_return_to_later_disks_delivers_their_unread_results(start_cluster, tmp_
     send_queries("last")
     readers.read_results()
     readers.check_queries(sorted(names))
+
+
+def test_old_ingress_disks_repeat_no_finished_stream(start_cluster, tmp_path):
+    config = SMALL_CLUSTER.replace("partition_count = 64", "partition_count = 1")
+    cluster = start_cluster(config, "--set", "sink.retention_s=0", "--set", "sink.tombstone_lifetime_s=1")
+    send_query(cluster, "first")
+    create_backup(cluster, tmp_path / "backup")
+    cluster.run("stream", "close", "open")
+    cluster.read_results(1)
+    cluster.start("export", "--consumer", "archive", "--to", tmp_path / "output", "--rotate-interval-s", 0.1)
+    wait_until(lambda: count_stored_streams(cluster) == 0, "the sink has forgotten the first stream")
+    names = make_names("later", 80)
+    for name in names:
+        send_query(cluster, name, name, is_last=True)
+    wait_until(lambda: count_stored_streams(cluster) == 0, "the sink has forgotten every stream")
+    cluster.kill(*(node["name"] for node in cluster.get_nodes("ingress")), lose_disk=True)
+    for node in cluster.get_nodes("ingress"):
+        directory = Path(node["data_directory"])
+        shutil.copytree(tmp_path / "backup" / directory.relative_to(cluster.directory / "data"), directory)
+    cluster.up()
+    wait_until(lambda: "empty, corrupt or old" in cluster.run("status", check=False).stdout, "the loss is known")
+    cluster.run("cluster", "recover", "--accept-data-loss")
+    cluster.run("stream", "close", "open")
+    wait_until(lambda: get_stream_state(cluster, "open") == "finished", "the stream has ended again")
+    send_query(cluster, "last", "last")
+    wait_until(lambda: "last" in list_queries(tmp_path / "output"), "a new stream is exported")
+    assert sorted(list_queries(tmp_path / "output")) == sorted(["first", *names, "last"])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a reader keeps no hash of each result")
+def test_input_that_is_sent_again_after_a_restore_is_exported_once(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER)
+    create_backup(cluster, tmp_path / "backup")
+    for is_restored in (False, True):
+        if is_restored:
+            restore_backup(cluster, tmp_path / "backup")
+        send_query(cluster, "query", is_last=True)
+        wait_for_query(cluster, "query")
+        cluster.run("export", "--consumer", "archive", "--once", "--to", tmp_path / "output")
+    if list_queries(tmp_path / "output") != ["query"]:
+        pytest.fail("the query is exported twice")
 
 
 def test_reader_that_restarts_with_its_cursors_gets_no_result_again_after_a_recovery(start_cluster, tmp_path):

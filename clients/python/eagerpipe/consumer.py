@@ -15,6 +15,8 @@ from .transport import DATA_TYPE, Link, Message
 
 _SUBSCRIPTION_REFUSED, _RESULT_HEADER, _PARTITIONS_CAUGHT_UP, _PARTITIONS_UNAVAILABLE = range(5, 9)
 _RESULTS_MISSING = 9
+# In later attempts to receive a result, only the bytes that no earlier one has reached count as progress.
+_MAX_ATTEMPT_COUNT = 3
 _MISSING_CAUSES = ("deleted", "recovered", "lost")
 
 
@@ -61,6 +63,15 @@ class _Header:
     received_bytes: bytearray
 
 
+@dataclass
+class _Transfer:
+    """The attempts to receive one result, each of which starts at its first byte."""
+
+    index: int
+    attempt_count: int = 0
+    max_byte_count: int = 0
+
+
 class _Subscription:
     """The cursors make a read exact through any failure."""
 
@@ -76,6 +87,7 @@ class _Subscription:
         self._headers: WeakKeyDictionary[Link, _Header] = WeakKeyDictionary()
         # The start of a line that was cut, by the stream name, generation, sequence and piece that continue it.
         self._unfinished_lines: dict[tuple[str, int, int, int], bytes] = {}
+        self._transfers: dict[int, _Transfer] = {}
         self._positions: dict[int, PartitionPositions] = {}
 
     def is_caught_up(self) -> bool:
@@ -120,14 +132,26 @@ class _Subscription:
                 origin_id,
                 bytearray(),
             )
-            self.links.mark_served(partition)
+            if partition not in self._transfers or self._transfers[partition].index != index:
+                self._transfers[partition] = _Transfer(index)
+            self._transfers[partition].attempt_count += 1
+            if self._transfers[partition].attempt_count <= _MAX_ATTEMPT_COUNT:
+                self.links.mark_served(partition)
             return self._take_result(link)
         elif message.type == _RESULTS_MISSING:
             self._handle_missing_results(reader)
         elif message.type == DATA_TYPE:
-            self._headers[link].received_bytes += message.body
+            self._add_data(link, message.body)
             return self._take_result(link)
         return None
+
+    def _add_data(self, link: Link, data: bytes) -> None:
+        header = self._headers[link]
+        header.received_bytes += data
+        transfer = self._transfers[header.partition]
+        if transfer.attempt_count <= _MAX_ATTEMPT_COUNT or len(header.received_bytes) > transfer.max_byte_count:
+            self.links.mark_delivering(link)
+        transfer.max_byte_count = max(transfer.max_byte_count, len(header.received_bytes))
 
     def _handle_missing_results(self, reader: Reader) -> None:
         cause_index, partition, index, _ = reader.read_numbers("BHQQ")

@@ -7,7 +7,7 @@ from functools import partial
 
 from .cluster import Cluster, ClusterMap, close_link, draw_retry_delay_s, run_in_thread
 from .encoding import pack, pack_string
-from .transport import DATA_TYPE, PING_INTERVAL_S, Address, Link, Message, Service
+from .transport import PING_INTERVAL_S, Address, Link, Message, Service
 
 _SUBSCRIBE, _READ_PARTITIONS = 1, 2
 _MAX_CURSOR_COUNT = 4096
@@ -51,6 +51,9 @@ class SinkLinks:
     def mark_served(self, partition: int) -> None:
         self._failure_times.pop(partition, None)
 
+    def mark_delivering(self, link: Link) -> None:
+        self._delivering_links.add(link)
+
     def release_partition(self, link: Link, partition: int) -> None:
         if self._readers.get(partition) is link:
             del self._readers[partition]
@@ -60,8 +63,6 @@ class SinkLinks:
         """Waits about a second at most."""
         for link in self._links.values():
             if link.inbox:
-                if link.inbox[0].type == DATA_TYPE:
-                    self._delivering_links.add(link)
                 return link, link.inbox.popleft()
         start_time = time.monotonic()
         if is_reconnecting := len(self._readers) < len(self.partitions):
