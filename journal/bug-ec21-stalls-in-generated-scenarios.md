@@ -30,3 +30,12 @@ alone 7.6 to 11.2 s (three seeds), and with both 6.5 to 8.7 s.
 - About one scenario in six still misses the 80%. Only seed 2 was examined: the ports of a stage's survivors stay above 95% for 15 s.
   `KnownIssue.StreamsThatFourFaultsSpareKeepTheirThroughput` repeats it with further seeds until one misses, because a single run does so
   by chance.
+
+## Result on fresh scenarios
+
+Seeds 9,300,001 to 9,300,200 were run once, without their references, so the p99 was not judged. None stalls a stream for over 10 s; the longest
+stalls are 9.9 and 9.7 s. 34 miss the 80%, and were not examined. None fails another criterion. Before these fixes, 3 of the seeds 1 to 120 exceeded
+10 s, and 22 missed the 80%.
+
+The elephants' p99 in `ingress_overload` (limit 250 ms) was 157 to 253 ms in five seeds before these fixes, and 164 to 472 ms after. One seed of each
+five misses the limit, so no single fix could be blamed. Release 0.2.0 was not run for comparison.

@@ -305,26 +305,24 @@ TEST_F(ReplicationTest, EntryThatIsSentFromDiskPassesTheLiveEntriesOfASaturatedL
   cluster_.publish_map();
   simulation_.run_for(1s);
   LogClient& client = cluster_.get_client(0);
-  client.write_entry(1, {.payload_bytes = 200'000, .pause_offset = 100'000});
+  client.write_entry(1, {.payload_bytes = 2'000'000, .pause_offset = 1'900'000});
   simulation_.run_for(100ms);
-  // The follower loses the entry's first half.
+  // The follower loses what it has of the entry.
   simulation_.get_fabric().reset_connections(LogCluster::get_host_name(1));
   simulation_.get_fabric().set_port(LogCluster::get_host_name(1), 0, {.rate_mbit_s = 10});
   simulation_.run_for(1s);
-  const auto fill_link = [&] {
-    while (client.get_writer_count() < 2 && cluster_.get_process(0).log->is_writable(0)) {
-      client.write_entry(0, {.payload_bytes = 20'000});
+  // On a shard that is short of CPU time, new input finds the link's room before the waiting channel is notified.
+  Timer input_timer(cluster_.get_process(0).process, [&] {
+    while (client.get_writer_count() < 2 && cluster_.get_process(0).log->is_writable(0) &&
+           client.write_entry(0, {.payload_bytes = 20'000, .releases = kEarlierEntries})) {
     }
-  };
-  fill_link();
+  });
+  simulation_.get_fabric().set_cpu(LogCluster::get_host_name(0), {.transfer_time = 2ms});
+  input_timer.start_periodic(1ms);
+  simulation_.run_for(2s);
   client.resume_writers();
-  const EntryIndex committed_index = cluster_.get_model().partitions[1].committed_index;
-  EXPECT_TRUE(simulation_.run_until(
-      [&] {
-        fill_link();
-        return cluster_.get_model().partitions[1].committed_index > committed_index;
-      },
-      5s));
+  const auto& partition = cluster_.get_model().partitions[1];
+  EXPECT_TRUE(simulation_.run_until([&] { return partition.committed_index > 0; }, 1s));
 }
 
 }  // namespace
