@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <deque>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include <fmt/format.h>
@@ -78,6 +79,7 @@ class Consumer::Implementation {
     reader_.run_until([&] {
       for (; !queue_.empty() && !queue_.front().result; queue_.pop_front()) {
         advance_cursor(queue_.front());
+        commit_replaced_cursor(queue_.front());
       }
       return !queue_.empty() || (std::exchange(has_run, true) && reader_.is_caught_up() && loop.get_time() >= deadline);
     });
@@ -89,6 +91,7 @@ class Consumer::Implementation {
     queue_.pop_front();
     returned_progress_[item.header.cursor.partition].add_result(item.header, item.result->lines.size());
     advance_cursor(item);
+    partitions_with_uncommitted_results_.insert(item.header.cursor.partition);
     is_result_partial_ = item.header.is_partial;
     return std::move(item.result);
   }
@@ -111,6 +114,7 @@ class Consumer::Implementation {
     connection_->get_loop().refresh_time();
     ConsumerClient& client = reader_.get_client();
     client.commit_cursors(list_cursors(std::exchange(uncommitted_cursors_, {}), connection_->get_map().get()));
+    partitions_with_uncommitted_results_.clear();
     client.set_paused(true);
     reader_.run_until([&] { return !client.has_unconfirmed_commits(); });
     reader_.check_no_partition_lost();
@@ -124,7 +128,16 @@ class Consumer::Implementation {
     SkippedRanges skipped_ranges;
     /// Nothing if the cursor only passes missing or repeated results.
     std::optional<ChunkResult> result;
+    bool is_recovery_notice = false;
   };
+
+  /// The sink does not store a cursor from before a restore, and a caller without a new result has no reason to commit.
+  void commit_replaced_cursor(const QueuedItem& item) {
+    const PartitionId partition = item.header.cursor.partition;
+    if (is_named_ && item.is_recovery_notice && !partitions_with_uncommitted_results_.contains(partition)) {
+      reader_.get_client().commit_cursors({{partition, item.cursor_index}});
+    }
+  }
 
   void advance_cursor(const QueuedItem& item) {
     const PartitionId partition = item.header.cursor.partition;
@@ -155,6 +168,7 @@ class Consumer::Implementation {
     }
     if (missing.advances_cursor()) {
       queue_item({.cursor = missing.cursor});
+      queue_.back().is_recovery_notice = missing.cause == ResultsMissing::Cause::kRecovered;
     }
   }
 
@@ -163,6 +177,7 @@ class Consumer::Implementation {
   std::deque<std::string> missing_results_;
   Cursors cursors_;
   Cursors uncommitted_cursors_;
+  std::set<PartitionId> partitions_with_uncommitted_results_;
   /// What one iteration of the loop has received. The loop reads no more until this is empty.
   std::deque<QueuedItem> queue_;
   std::unique_ptr<ClusterConnection> connection_;

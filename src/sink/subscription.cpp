@@ -188,7 +188,7 @@ void Subscription::commit_cursor(const PartitionCursor& cursor) {
     unavailable_partitions_.insert(cursor.partition);
   } else if (cursor.index <= partition->get_cursor(request_.consumer_id) ||
              // Such a cursor must not release results that its reader has yet to get. A notice replaces it.
-             partition->is_rolled_back(request_.tenant, cursor.index)) {
+             (request_.rereads_after_rollback && partition->is_rolled_back(request_.tenant, cursor.index))) {
     committed_cursors_.cursors.push_back(cursor);
   } else if (PendingCursor& pending = pending_cursors_[cursor.partition]; cursor.index > pending.index) {
     pending = {.index = cursor.index};

@@ -6,15 +6,15 @@
 #include "eagerpipe/client.h"
 
 int main(int argc, char** argv) try {
-  if (argc != 3) {
-    throw std::invalid_argument("usage: cursor_client CLUSTER CURSOR_FILE");
+  if (argc != 3 && argc != 4) {
+    throw std::invalid_argument("usage: cursor_client CLUSTER CURSOR_FILE [CONSUMER]");
   }
   eagerpipe::Consumer::Cursors cursors;
   std::ifstream input(argv[2]);
   for (uint32_t key = 0; input >> key;) {
     input >> cursors[key];
   }
-  eagerpipe::Consumer consumer({.cluster = argv[1]}, "", cursors);
+  eagerpipe::Consumer consumer({.cluster = argv[1]}, argc == 4 ? argv[3] : "", cursors);
   while (const auto result = consumer.read_result()) {
     std::cout << result->lines;
   }
