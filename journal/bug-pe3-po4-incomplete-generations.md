@@ -37,3 +37,6 @@ packet. Comparing the checksum after every record: a million records would match
 **QT7.** A directory's runs still exited 0 after a recovery had lost their last generation whole. The spool directory now has that generation's number and
 the partition's history. If the history has risen and the generation is not listed, the run exits 11. A generation that had expired before the
 recovery looks the same. `test_directory_reports_that_a_recovery_has_lost_its_files` shows it.
+
+**RB5.** QT1's rule reported a loss when a generation that had survived a recovery expired before its successor. The mapping now says whether the predecessor
+was listed when the generation began. `PrefixVerifier.PredecessorThatExpiresAfterARecoveryIsNoLoss` shows it.

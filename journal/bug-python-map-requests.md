@@ -19,3 +19,6 @@ answers within the 10 s of a first contact. `send` delivers the 20 streams.
 
 **Tests.** `test_concurrent_taps_share_their_map_requests`, `test_tap_outlasts_a_silence_that_recurs_on_every_link`,
 `test_partial_transfers_are_progress_but_not_without_end`.
+
+**Open (RB8),** found by a model tester: on 200 kb/s behind a tail-drop queue of 4 s, ingress closes each link of a Python tap before its chunk has arrived. The probable
+cause is that Python does not bound its unacknowledged bytes, as the C++ client does. No fix was tried. `test_tap_bounds_its_unacknowledged_bytes` is expected to fail.

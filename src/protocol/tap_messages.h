@@ -90,12 +90,17 @@ struct InputMapping {
   uint64_t offset_difference = 0;
   /// The checksum covers bytes after `start_offset` that the tap has lost.
   bool has_gap = false;
+  /// When the generation began, ingress listed one that ended at `start_offset`.
+  bool had_predecessor = false;
 
   bool operator==(const InputMapping&) const = default;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(first_packet_end, first_packet_checksum, start_offset, offset_difference, has_gap);
+    auto flags = static_cast<uint8_t>((has_gap ? 1 : 0) | (had_predecessor ? 2 : 0));
+    archive(first_packet_end, first_packet_checksum, start_offset, offset_difference, flags);
+    has_gap = (flags & 1) != 0;
+    had_predecessor = (flags & 2) != 0;
   }
 };
 

@@ -101,9 +101,12 @@ size_t CaptureFile::read_raw(MutableByteView destination) {
 }
 
 bool CaptureFile::is_preallocated() const {
+  // A packet's payload may be zeros, so those that end with the file's last record are no preallocation.
+  const bool is_payload = !reader_.is_compressed() && filter_.ends_in_valid_record() &&
+                          zero_end_ - written_end_ <= CaptureFramer::kMaxPlausibleBytes;
   // check_overwritten notices if fewer zeros are filled, provided that they were read.
   return new_capture_end_ || filter_.ends_in_zeros() || has_unwritten_frame_ ||
-         zero_end_ - written_end_ >= ContentReader::kWindowBytes ||
+         (zero_end_ - written_end_ >= ContentReader::kWindowBytes && !is_payload) ||
          (zero_end_ > written_end_ && content_.get_offset() < zero_end_);
 }
 

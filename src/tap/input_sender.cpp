@@ -294,6 +294,9 @@ void InputSender::apply_verdict(Verdict verdict) {
   hint_.mapping = continued.first_packet_end > 0 ? continued : hint_.mapping;
   hint_.mapping.start_offset = continued.start_offset;
   hint_.mapping.has_gap = continued.has_gap;
+  hint_.mapping.had_predecessor = is_continued && position_.byte_count > 0
+                                      ? continued.had_predecessor
+                                      : match.generation && match.record_offset > 0;
   resume_offset_ = is_continued ? match.offset : match.record_offset;
   resume_checksum_ = is_continued ? match.checksum : match.record_checksum;
   if (options_.earlier_match.record_offset > resume_offset_) {

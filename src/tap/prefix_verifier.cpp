@@ -330,9 +330,9 @@ std::optional<uint32_t> PrefixVerifier::find_incomplete_generation(uint64_t know
     const bool has_lost_end = generation->has_lost_data && !generation->has_other_start &&
                               (generation->position.byte_count > 0 || mapping != InputMapping{}) &&
                               end_offset < match_.record_offset && !has_byte(end_offset);
-    // A predecessor that is not listed has expired, unless the first generation after a recovery is still listed.
+    // A predecessor that is not listed has expired, unless it was missing from the start, soon after a recovery.
     const uint64_t first_of_history = generation->generation / kGenerationCountPerHistory * kGenerationCountPerHistory;
-    const bool has_lost_start = first_of_history > 0 && mapping.start_offset > 0 &&
+    const bool has_lost_start = first_of_history > 0 && mapping.start_offset > 0 && !mapping.had_predecessor &&
                                 generation->position.byte_count > 0 && !has_byte(mapping.start_offset - 1) &&
                                 std::ranges::count(generations_, first_of_history, &Generation::generation) > 0;
     if (has_gap || has_lost_end || has_lost_start) {

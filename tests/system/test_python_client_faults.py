@@ -292,3 +292,19 @@ def test_concurrent_taps_share_their_map_requests(cluster, monkeypatch):
     with ThreadPoolExecutor(20) as executor:
         list(executor.map(lambda index: eagerpipe.Tap(client, f"name{index}").disconnect(), range(20)))
     assert request_count < 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only credit limits what a Python link hands to TCP")
+def test_tap_bounds_its_unacknowledged_bytes(cluster, monkeypatch):
+    """A new link's burst overflows a slow uplink's queue, and ingress then times out during the retransmission."""
+    frame_sizes = []
+    send_frame = Link._send_frame
+
+    def record_frame(link, kind, body=b"", flags=0):
+        frame_sizes.append(len(body))
+        send_frame(link, kind, body, flags)
+
+    monkeypatch.setattr(Link, "_send_frame", record_frame)
+    send_names(eagerpipe.Cluster(cluster.directory), "stream", make_names("query", 5000))
+    # No acknowledgment has shown the link's rate before the first large frame.
+    assert next(size for size in frame_sizes if size > 1000) <= 32 << 10

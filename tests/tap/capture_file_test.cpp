@@ -121,6 +121,21 @@ TEST_P(CaptureFileTest, FileWithItsFinalSizeIsReadWhole) {
   }
 }
 
+class PcapFileTest : public CaptureFileTest {};
+
+INSTANTIATE_TEST_SUITE_P(Formats, PcapFileTest, testing::Values(Format::kPcap));
+
+TEST_P(PcapFileTest, PayloadOfZerosIsNoPreallocation) {
+  for (const size_t payload_bytes : {5000, 9000}) {
+    const std::string written =
+        content + encode_text(1'700'000'000U, 20U, 9000U, 9000U) + std::string(payload_bytes, 0);
+    std::ofstream(path) << written;
+    const auto file = open_file();
+    EXPECT_EQ(read_records(*file, written.size()), payload_bytes == 9000 ? written : content);
+    EXPECT_FALSE(file->is_preallocated());
+  }
+}
+
 class GzipFileTest : public CaptureFileTest {};
 
 INSTANTIATE_TEST_SUITE_P(Formats, GzipFileTest, testing::Values(Format::kGzip));

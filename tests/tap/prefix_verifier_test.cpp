@@ -66,6 +66,21 @@ Outcome verify(const std::vector<GenerationState>& generations, ByteView input, 
   }
 }
 
+TEST(PrefixVerifier, PredecessorThatExpiresAfterARecoveryIsNoLoss) {
+  const Bytes input = generate_capture(1);
+  const size_t start = find_record_end(input, 10'000);
+  const InputChunk chunk{
+      .bytes = input, .end = {1, input.size(), extend_stream_checksum(0, 0, input), 1}, .is_last = true};
+  for (const bool had_predecessor : {false, true}) {
+    const InputMapping mapping{
+        .start_offset = start, .offset_difference = start - kHeaderBytes, .had_predecessor = had_predecessor};
+    PrefixVerifier verifier({make_generation(kGenerationCountPerHistory, input, start, input.size())}, load_no_hints,
+                            false, {decode<InputMapping>(encode(mapping))});
+    EXPECT_EQ(verifier.add_fragment(chunk), Verdict::kComplete);
+    EXPECT_EQ(verifier.find_incomplete_generation(0).has_value(), !had_predecessor);
+  }
+}
+
 TEST(PrefixVerifier, ResumesInsideChunk) {
   const Bytes input = generate_capture(1);
   for (const size_t accepted_bytes : {0, 24, 4096, 9000, 10'001}) {

@@ -10,6 +10,7 @@ from .drop_counters import DropCounters
 from .encoding import Error
 
 _HEAD_BYTES = 4096
+_HAS_GAP, _HAD_PREDECESSOR = 1, 2
 _GENERATION_COUNT_PER_HISTORY = 1_000_000
 _PCAP_HEADER_BYTES = 24
 _PCAP_RECORD_HEADER_BYTES = {0xA1B2C3D4: 16, 0xA1B23C4D: 16, 0xA1B2CD34: 24}
@@ -40,7 +41,7 @@ class InputMapping(NamedTuple):
     first_packet_checksum: int = 0
     start_offset: int = 0
     offset_difference: int = 0
-    has_gap: bool = False
+    flags: int = 0
 
 
 class Generation(NamedTuple):
@@ -96,9 +97,8 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
             ends_in_drop = position.checksum in map(_add_drop_to_checksum, checksums)
             if position.checksum not in checksums and not ends_in_drop:
                 continue
-            if end == mapped_end and (
-                mapping.has_gap or (mapped and (is_match_lost or _follows_recovery(number, generations)))
-            ):
+            has_lost_start = not mapping.flags & _HAD_PREDECESSOR and _follows_recovery(number, generations)
+            if end == mapped_end and (mapping.flags & _HAS_GAP or (mapped and (is_match_lost or has_lost_start))):
                 raise Error(
                     f"the stream has lost a part of the file before byte {end}, and has what follows; use another name"
                 )
@@ -122,7 +122,7 @@ def find_accepted_prefix(file: BinaryIO, generations: list[Generation]) -> Accep
 
 
 def _follows_recovery(number: int, generations: list[Generation]) -> bool:
-    """No generation has expired since a recovery, so that has lost any predecessor that is not listed."""
+    """Whether the first generation after the recovery that precedes generation `number` is still listed."""
     first_number = number - number % _GENERATION_COUNT_PER_HISTORY
     return first_number > 0 and any(generation.number == first_number for generation in generations)
 

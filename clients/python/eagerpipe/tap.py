@@ -225,7 +225,7 @@ def _read_generations(opened: Reader) -> list[Generation]:
     for layout in "?I?":  # Version 0.2.0 ends within these fields.
         if not opened.is_at_end():
             opened.read_number(layout)
-    mappings = [] if opened.is_at_end() else opened.read_list(lambda: InputMapping(*opened.read_numbers("IIQQ?")))
+    mappings = [] if opened.is_at_end() else opened.read_list(lambda: InputMapping(*opened.read_numbers("IIQQB")))
     for index, mapping in enumerate(mappings):
         generations[index] = generations[index]._replace(mapping=mapping)
     return generations
