@@ -1,5 +1,6 @@
 #include "export/copy_format.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace eagerpipe {
@@ -29,6 +30,13 @@ TEST(CopyFormat, NumberBeyondTheRangeOfJsonbIsNotCopiedAsANumber) {
   append_json_column(row, line);
   EXPECT_EQ(row, R"("{\\"event_type\\":\\"custom\\",\\"custom\\":{\\"value\\":1e-99999}}")"
                  "\n");
+}
+
+TEST(CopyFormatKnownIssue, UnstorableNumberInABuiltInEventIsNotCopiedAsANumber) {
+  const std::string line = R"({"event_type":"dns","score":1e-99999})";
+  std::string row;
+  append_json_column(row, line);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(row, line + '\n'), "1e-99999");
 }
 
 }  // namespace

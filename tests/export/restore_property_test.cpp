@@ -143,6 +143,20 @@ TEST(RestoreKnownIssue, ResultOfAStreamWithManyLaterOnesIsRecognized) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result(first)), "has_result");
 }
 
+TEST(RestoreKnownIssue, ResultThatAnOldExporterHasStoredIsRecognized) {
+  // Version 0.2.0 stores no origin.
+  const PartitionProgress progress{.streams = {{.stream_id = 8, .sequence = 10}}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(progress.has_result({.sequence = 9, .stream_id = 8, .origin_id = 1})), "has_");
+}
+
+// Predecessors::has_exported asks this of a piece with a new index.
+TEST(RestoreKnownIssue, PieceThatAPredecessorHasStoredIsRecognized) {
+  PartitionProgress predecessor;
+  const ResultHeader piece{.byte_count = 40, .is_partial = true, .stream_id = 8};
+  predecessor.add_result(piece, piece.byte_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(predecessor.has_result(piece)), "has_result");
+}
+
 TEST(LineKeys, PiecesAfterARestoreShareAnOffsetAndAnAbortAfterPiecesHasNone) {
   PartitionProgress progress;
   const auto add_piece = [&](uint64_t origin_id, uint32_t piece_index) {

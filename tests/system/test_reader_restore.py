@@ -197,6 +197,29 @@ def test_input_that_is_sent_again_after_a_restore_is_exported_once(start_cluster
         pytest.fail("the query is exported twice")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a deletion passes a predecessor's skipped ranges")
+def test_successor_gets_the_unread_results_of_later_disks(start_cluster, tmp_path):
+    cluster = start_cluster(SMALL_CLUSTER, "--set", "sink.retention_s=0")
+    export = ("export", "--once", "--to", tmp_path / "output", "--consumer")
+    cluster.run(*export, "first")
+    create_backup(cluster, tmp_path / "earlier")
+    send_query(cluster, "unread")
+    wait_for_query(cluster, "unread")
+    create_backup(cluster, tmp_path / "later")
+    restore_backup(cluster, tmp_path / "earlier")
+    send_query(cluster, "abandoned")
+    wait_for_query(cluster, "abandoned")
+    cluster.run(*export, "first")
+    wait_until(lambda: not cluster.run("results").stdout, "the sink has deleted the exported results")
+    cluster.run("consumer", "delete", "first")
+    cluster.run(*export, "second")
+    restore_backup(cluster, tmp_path / "later")
+    cluster.run("consumer", "delete", "first")
+    cluster.run(*export, "second")
+    if "unread" not in list_queries(tmp_path / "output"):
+        pytest.fail("the unread query is not exported")
+
+
 def test_reader_that_restarts_with_its_cursors_gets_no_result_again_after_a_recovery(start_cluster, tmp_path):
     cluster = start_cluster(SMALL_CLUSTER)
     path, cursors = generate_capture(tmp_path / "open", 1_000_000), {}
