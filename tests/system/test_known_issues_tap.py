@@ -112,3 +112,15 @@ def test_replay_beside_a_live_connection_splits_no_flow(cluster: Cluster) -> Non
     tap.terminate()
     tap.wait(TIMEOUT_S)
     assert len(cluster.read_results(1, "--event-type", "flow")) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only earlier packet times mark the old capture's rest")
+def test_file_overwritten_in_place_within_a_microsecond(cluster: Cluster, directory: Path) -> None:
+    path, old_names, names = directory / "ring0", make_names("old", 200), make_names("new", 200)
+    path.write_bytes(build_capture(old_names))
+    cluster.run("send", directory)
+    for count in (100, 200):
+        with path.open("r+b") as file:
+            file.write(build_capture(names[:count]))
+        cluster.run("send", directory, check=False)
+    assert sorted(read_delivery(cluster).counts.elements()) == sorted(old_names + names)
