@@ -369,6 +369,16 @@ void ConsumerClient::deliver_missing_results(const ResultsMissing& missing) {
   if (get_partition(missing.cursor.partition).has_index(missing.cursor.index)) {
     return;
   }
+  if (missing.cause == ResultsMissing::Cause::kDeleted) {
+    Partition& partition = partitions_[missing.cursor.partition];
+    for (const SkippedRange& range : options_.predecessor_ranges[missing.cursor.partition]) {
+      const SkippedRange passed{std::max(range.previous_index, partition.delivered_index),
+                                std::min(range.next_index, missing.cursor.index)};
+      if (passed.previous_index < passed.next_index) {
+        partition.skipped_ranges.push_back(passed);
+      }
+    }
+  }
   if (missing.advances_cursor()) {
     advance_cursor(missing.cursor, missing.cause != ResultsMissing::Cause::kDeleted);
   }

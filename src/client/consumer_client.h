@@ -27,6 +27,9 @@ struct ConsumerOptions {
   std::map<PartitionId, UnfinishedLines> unfinished_lines;
   /// Likewise for get_skipped_ranges.
   std::map<PartitionId, SkippedRanges> skipped_ranges;
+  /// Those of an earlier reader of the same destination. A deletion hides them, so the client adopts those that it
+  /// passes.
+  std::map<PartitionId, SkippedRanges> predecessor_ranges;
 };
 
 /// A handler must not destroy its client.

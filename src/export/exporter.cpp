@@ -76,10 +76,12 @@ class MissingResultsPolicy {
   std::atomic<bool> has_reported_recovery_ = false;
 };
 
-ConsumerOptions make_consumer_options(const ExportOptions& options, size_t job_index) {
+ConsumerOptions make_consumer_options(const ExportOptions& options, size_t job_index,
+                                      const Predecessors& predecessors) {
   ConsumerOptions consumer{options.subscription, job_index, options.job_count};
   // Only the destination knows what it has: it may be new, or restored from a backup.
   consumer.subscription.ignores_committed_cursors = true;
+  consumer.predecessor_ranges = predecessors.list_skipped_ranges();
   return consumer;
 }
 
@@ -92,7 +94,7 @@ class ExportJob {
         writer_(target.create_writer({job_index, options.job_count})),
         connection_(config, options.credential_kind, options.timeout),
         reader_(
-            connection_, make_consumer_options(options, job_index), is_once_ ? options.timeout : 0s,
+            connection_, make_consumer_options(options, job_index, predecessors), is_once_ ? options.timeout : 0s,
             [this, &predecessors](const ResultHeader& header, std::optional<ByteView> lines) {
               add_result(header, lines && !predecessors.has_exported(header) ? *lines : ByteView(), predecessors);
             },

@@ -66,6 +66,20 @@ std::vector<const PartitionProgress*> Predecessors::list_progress(const std::str
   return list;
 }
 
+std::map<PartitionId, SkippedRanges> Predecessors::list_skipped_ranges() const {
+  std::map<PartitionId, SkippedRanges> ranges;
+  std::map<PartitionId, uint64_t> indexes;
+  for (const auto& [scope, target] : targets_) {
+    for (const auto& [partition, progress] : target->get_initial_state().partitions) {
+      if (progress.index > indexes[partition]) {
+        indexes[partition] = progress.index;
+        ranges[partition] = progress.skipped_ranges;
+      }
+    }
+  }
+  return ranges;
+}
+
 bool Predecessors::includes_tenant(const std::string& tenant) const {
   return std::ranges::any_of(targets_, [&](const auto& target) { return includes_scope(target.first, tenant); });
 }

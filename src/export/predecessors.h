@@ -29,6 +29,8 @@ class Predecessors {
   bool has_exported(const ResultHeader& header) const;
   /// How far each earlier consumer of `tenant` has come in `partition`.
   std::vector<const PartitionProgress*> list_progress(const std::string& tenant, PartitionId partition) const;
+  /// In each partition, those of the earlier consumer that has come furthest.
+  std::map<PartitionId, SkippedRanges> list_skipped_ranges() const;
 
  private:
   /// With their scopes.

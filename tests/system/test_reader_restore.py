@@ -197,7 +197,6 @@ def test_input_that_is_sent_again_after_a_restore_is_exported_once(start_cluster
         pytest.fail("the query is exported twice")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a deletion passes a predecessor's skipped ranges")
 def test_successor_gets_the_unread_results_of_later_disks(start_cluster, tmp_path):
     cluster = start_cluster(SMALL_CLUSTER, "--set", "sink.retention_s=0")
     export = ("export", "--once", "--to", tmp_path / "output", "--consumer")
@@ -216,8 +215,7 @@ def test_successor_gets_the_unread_results_of_later_disks(start_cluster, tmp_pat
     restore_backup(cluster, tmp_path / "later")
     cluster.run("consumer", "delete", "first")
     cluster.run(*export, "second")
-    if "unread" not in list_queries(tmp_path / "output"):
-        pytest.fail("the unread query is not exported")
+    assert list_queries(tmp_path / "output") == ["abandoned", "unread"]
 
 
 def test_reader_that_restarts_with_its_cursors_gets_no_result_again_after_a_recovery(start_cluster, tmp_path):
