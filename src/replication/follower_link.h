@@ -53,8 +53,8 @@ class FollowerLink final : private LinkHandler {
   /// Whether the live channel takes one more fragment.
   bool is_writable();
   Duration get_queue_delay() const { return link_->get_queue_delay(); }
-  /// As FollowerUpdate::sync_delay.
-  Duration get_sync_delay() const { return sync_delay_; }
+  /// How long an acknowledgment may take without a queue. With group commit an entry waits for up to two writes.
+  Duration get_base_delay() const { return 2 * sync_delay_ + (is_open() ? link_->get_base_round_trip() : 0s); }
   EntryChannel& get_live_channel() { return *live_channel_; }
   EntryChannel& get_backfill_channel();
   void run_transfers();

@@ -161,8 +161,7 @@ Duration Primary::get_replication_queue_delay(PartitionId partition) const {
   Duration delay{};
   for (const Replica& replica : partitions_[partition].replicas) {
     const Duration total_delay = replica.link->get_acknowledgment_meter().get_current_delay(context_.loop.get_time());
-    // With group commit, the next entry may wait twice as long for the disk.
-    delay = std::max(delay, total_delay - 2 * replica.link->get_sync_delay());
+    delay = std::max(delay, total_delay - replica.link->get_base_delay());
   }
   return delay;
 }

@@ -123,7 +123,7 @@ class ReplicatedLog {
   virtual bool is_follower_stalled(PartitionId partition, Duration min_duration) = 0;
   /// How long the partition's slowest other holder currently takes to acknowledge an entry.
   virtual Duration get_replication_delay(PartitionId /*partition*/) const { return {}; }
-  /// The part of that delay which the holder's disk does not explain.
+  /// The part of that delay which neither the holder's disk nor its distance explains.
   virtual Duration get_replication_queue_delay(PartitionId /*partition*/) const { return {}; }
   /// Whether every holder of the partition has room for `byte_count` more bytes of SpaceClass::kData.
   virtual bool has_space(PartitionId partition, uint64_t byte_count) const = 0;

@@ -219,6 +219,8 @@ class Link {
   /// How long recent frames have waited in the network: their round trip beyond the link's shortest, less the time for
   /// which either thread delayed the acknowledgment.
   virtual Duration get_network_delay() const = 0;
+  /// The link's shortest round trip.
+  virtual Duration get_base_round_trip() const = 0;
   /// The time since the oldest unacknowledged frame was sent. Unlike a queue delay, it includes no wait for credit.
   virtual Duration get_path_delay() const = 0;
   /// The bytes per second of recent frames over their round trips, times the ports that can send in parallel. A link

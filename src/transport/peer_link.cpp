@@ -63,6 +63,7 @@ class PeerLink::Handle final : public Link {
   Duration get_queue_delay() const override { return link_.sender_.get_queue_delay(); }
   Duration get_path_delay() const override { return link_.sender_.get_path_delay(); }
   Duration get_network_delay() const override { return link_.sender_.get_network_delay(); }
+  Duration get_base_round_trip() const override { return link_.sender_.get_base_round_trip(); }
   double get_burst_rate() const override { return link_.sender_.get_burst_rate(); }
   uint64_t take_acknowledged_bytes() override { return link_.sender_.take_acknowledged_bytes(); }
   size_t get_sender_count() const override { return link_.outbound_.get_channel_count(); }

@@ -63,6 +63,16 @@ TEST(StallTest, IngressCpuOverloadStarvesNoStream) {
   EXPECT_LE(stall_s, 10);
 }
 
+TEST(StallTest, StreamsCatchUpAlthoughTheSinksAreFarApart) {
+  const bench::Report report = run_patched_scenario(R"({
+    "duration_s": 20, "partition_count": 32, "nodes": {"sink": {"port_delay_ms": 60}},
+    "stream_classes": [{"name": "small", "count": 20, "total_mbit_s": 16, "max_chunk_bytes": 20000,
+                        "flush_interval_ms": 1000}],
+    "faults": [{"at_s": 3, "action": "pause_node", "duration_s": 3, "target": {"roles": ["decode"], "select": "first"}}],
+    "pass_criteria": [{"metric": "p99_latency_ms", "interval_s": [15, 20], "max": 1500}]})");
+  EXPECT_TRUE(report["passed"]) << bench::format_report(report);
+}
+
 // The other decoders are about 90% busy, so the stage could not lose one of them too.
 TEST(StallTest, NewStreamsOpenBesideAStageNodeWithSlowPorts) {
   const bench::Report report = run_patched_scenario(R"({
