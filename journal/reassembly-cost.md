@@ -28,7 +28,7 @@ store-forwarding stalls; the machine has no hardware counters to confirm it.
 | --- | --- | --- | --- |
 | The packet cursor in two registers instead of 24 bytes of memory | 500 MB of minimum-size packets | 1.29 to 1.49 s | 1.02 to 1.17 s |
 | Flow keys built and hashed as words | The same | 1.02 to 1.17 s | 0.57 to 0.97 s |
-| Prefetching flows and the next timers' table slots | 100 MB of one-packet flows; medians of two sessions | 1.30, 1.20 s | 1.17, 1.05 s |
+| Prefetching flows and the next timers' table slots | 100 MB of one-packet flows; medians of two series of runs | 1.30, 1.20 s | 1.17, 1.05 s |
 | The same | Mixed traffic | | no measurable change |
 
 The first two rows are three consecutive runs each; the others alternate 11 times. A wrong assumption: Debian's Abseil

@@ -41,7 +41,7 @@ TEST(StallTest, FailoverOfEveryRoleUnderHighLoadKeepsTheStallLimit) {
     "faults": [
       {"at_s": 7, "action": "crash_node", "restart_after_s": 4, "target": {"roles": ["ingress", "reassembly",
        "decode", "feature_extraction", "classification", "sink"], "select": "busiest_never_failed"}}]})";
-  for (int seed_offset = 0; seed_offset < 2; ++seed_offset) {
+  for (int seed_offset = 0; seed_offset < 8; ++seed_offset) {
     const double stall_s = run_patched_scenario(kPatch, spdlog::level::off, seed_offset)["metrics"]["max_stall_s"];
     EXPECT_LE(stall_s, 10) << "seed offset " << seed_offset;
   }

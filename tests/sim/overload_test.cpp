@@ -62,11 +62,13 @@ TEST(OverloadTest, SurgeBeyondSinkPortsIsRefusedAndStallsNoOtherTenantInMostRuns
 }
 
 TEST(OverloadKnownIssue, SurgeBeyondVerySlowSinkPortsStallsNoOtherTenant) {
-  double stall_s = 0;
-  for (int index = 0; index < 20 && stall_s < 10; ++index) {
-    stall_s = measure_stall_beyond_sink_ports_s(3, index);
+  for (const double port_rate_mbit_s : {3, 5}) {
+    double stall_s = 0;
+    for (int index = 0; index < 40 && stall_s < 10; ++index) {
+      stall_s = measure_stall_beyond_sink_ports_s(port_rate_mbit_s, index);
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 10), "stall_s");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(stall_s, 10), "stall_s");
 }
 
 TEST(OverloadTest, SurgeOfLargeChunksBeyondStageCpuStarvesNoStream) {
