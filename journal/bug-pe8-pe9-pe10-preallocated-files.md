@@ -16,7 +16,7 @@ zeros after a whole record are no packet.
 **Failed attempt.** Looking at the file's end first made the listing read there, for every new file.
 
 **Found in the fix** by a model tester (RB4): an empty gzip member ends in 9 zeros, not 8, which gave a false drop. RB7: a growing file whose packets end in
-4,096 zeros was read from its start at every listing. Zeros that end with the last record are now its payload (`PcapFileTest.PayloadOfZerosIsNoPreallocation`).
+4,096 zeros was read from its start at every listing. Zeros that end with the last record are now its payload (`PcapFileTest.OnlyAWholePayloadOfZerosIsNoPreallocation`).
 
 **Limit.** A pcap packet that ends in the zeros is either padded or half written. It waits for a later byte or the file's truncation, and is
 otherwise counted as dropped. If the file has its final size from the start, such a last packet cannot be told from a whole file's, and is sent.

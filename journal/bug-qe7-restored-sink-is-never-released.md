@@ -7,7 +7,7 @@
 **Cause.** The sink no longer stored a cursor from before a restore, and relied on the commit of the notice's cursor. A client of 0.1.0
 gets no notice, and the library's caller gets no result that it would commit.
 
-**Fix.** The sink stores that cursor for a client that does not reread. The library commits a notice's cursor itself, unless it has
-returned a result of that partition that the caller has not committed.
+**Fix.** The sink stores that cursor for a client that does not reread. If the sink lacks the caller's cursor, the library commits the
+notice's in its place, unless it has returned a result of that partition that the caller has not committed.
 
 **Test.** `test_library_consumer_without_a_new_result_releases_those_of_the_backup`. The client of 0.1.0 was checked only by the tester's script.

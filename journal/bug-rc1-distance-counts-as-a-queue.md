@@ -12,3 +12,5 @@ trip, so distance counted as a queue that no waiting shortens.
 **Not adopted.** Letting a route pass its whole window after each wait: in the overload for which the wait exists, those windows exceed the sink's capacity.
 
 **Test.** `StallTest.StreamsCatchUpAlthoughTheSinksAreFarApart`.
+
+**Limit.** If the round trip between sinks rises while their link is busy, its shortest one stays, and streams keep about three quarters of their rate.

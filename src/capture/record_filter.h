@@ -33,8 +33,6 @@ class RecordFilter {
   bool ends_in_damage() const { return has_skipped_ && !ends_in_zeros(); }
   bool ends_inside_record() const { return returned_offset_ < end_offset_; }
   bool ends_in_zeros() const;
-  /// The last bytes are of a record that was returned, or that claims more than there are.
-  bool ends_in_valid_record() const { return !next_record_ && !has_skipped_; }
   /// Describes the first damage; empty if there is none.
   std::string get_damage() const { return has_passed_damage_ || !ends_in_zeros() ? damage_ : ""; }
 

@@ -78,8 +78,8 @@ class Consumer::Implementation {
     bool has_run = false;
     reader_.run_until([&] {
       for (; !queue_.empty() && !queue_.front().result; queue_.pop_front()) {
-        advance_cursor(queue_.front());
         commit_replaced_cursor(queue_.front());
+        advance_cursor(queue_.front());
       }
       return !queue_.empty() || (std::exchange(has_run, true) && reader_.is_caught_up() && loop.get_time() >= deadline);
     });
@@ -128,13 +128,15 @@ class Consumer::Implementation {
     SkippedRanges skipped_ranges;
     /// Nothing if the cursor only passes missing or repeated results.
     std::optional<ChunkResult> result;
-    bool is_recovery_notice = false;
+    /// For the notice of a recovery or a restore, the consumer's cursor in the sink.
+    std::optional<uint64_t> committed_index;
   };
 
   /// The sink does not store a cursor from before a restore, and a caller without a new result has no reason to commit.
   void commit_replaced_cursor(const QueuedItem& item) {
     const PartitionId partition = item.header.cursor.partition;
-    if (is_named_ && item.is_recovery_notice && !partitions_with_uncommitted_results_.contains(partition)) {
+    if (is_named_ && item.committed_index && *item.committed_index < returned_progress_[partition].index &&
+        !partitions_with_uncommitted_results_.contains(partition)) {
       reader_.get_client().commit_cursors({{partition, item.cursor_index}});
     }
   }
@@ -168,7 +170,9 @@ class Consumer::Implementation {
     }
     if (missing.advances_cursor()) {
       queue_item({.cursor = missing.cursor});
-      queue_.back().is_recovery_notice = missing.cause == ResultsMissing::Cause::kRecovered;
+      if (missing.cause == ResultsMissing::Cause::kRecovered) {
+        queue_.back().committed_index = missing.committed_index;
+      }
     }
   }
 

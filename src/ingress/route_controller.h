@@ -37,8 +37,8 @@ class RouteController {
   bool is_waiting_for_sink() const { return is_waiting_for_sink_; }
   /// The stages have no memory for the stream's state, so its route ends once the accepted chunks have results.
   bool is_suspended() const { return is_suspended_; }
-  /// Other code may have written the results after the checkpoint, so the sink compares the replay with them (I9).
   bool has_partial_result() const { return has_partial_result_; }
+  /// Other code may have written the results after the checkpoint, so the sink compares the replay with them (I9).
   bool needs_comparison() const { return log_.get_record().analysis_revision != kAnalysisRevision; }
   /// The stream should take a checkpoint and move, to change its code or to end its isolation.
   bool needs_new_route() const;

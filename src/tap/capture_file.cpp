@@ -51,8 +51,7 @@ void CaptureFile::exclude_old_capture(const FileTail& tail, uint64_t size) {
     const uint64_t packet_count = file.fingerprint_.packet_count;
     file.pass_bytes(record.size());
     if (file.fingerprint_.packet_count > packet_count) {
-      const int64_t time_ns = file.scanner_.get_time_ns();
-      const bool is_early = has_old_packets && time_ns <= tail.time_ns && time_ns < file.scanner_.get_first_time_ns();
+      const bool is_early = has_old_packets && file.scanner_.get_time_ns() < file.scanner_.get_first_time_ns();
       early_count = is_early ? early_count + 1 : 0;
       last_new_offset = is_early ? last_new_offset : offset;
     }
@@ -74,8 +73,7 @@ std::optional<FileTail> CaptureFile::compute_tail() const {
                   .end_offset = written_end_,
                   .checksum = content_.compute_tail_checksum(written_end_),
                   .header_end_offset = header_end_offset,
-                  .header_checksum = content_.compute_tail_checksum(header_end_offset),
-                  .time_ns = scanner_.get_time_ns()};
+                  .header_checksum = content_.compute_tail_checksum(header_end_offset)};
 }
 
 size_t CaptureFile::read_raw(MutableByteView destination) {
@@ -102,7 +100,7 @@ size_t CaptureFile::read_raw(MutableByteView destination) {
 
 bool CaptureFile::is_preallocated() const {
   // A packet's payload may be zeros, so those that end with the file's last record are no preallocation.
-  const bool is_payload = !reader_.is_compressed() && filter_.ends_in_valid_record() &&
+  const bool is_payload = !reader_.is_compressed() && !filter_.ends_inside_record() &&
                           zero_end_ - written_end_ <= CaptureFramer::kMaxPlausibleBytes;
   // check_overwritten notices if fewer zeros are filled, provided that they were read.
   return new_capture_end_ || filter_.ends_in_zeros() || has_unwritten_frame_ ||

@@ -46,11 +46,10 @@ struct FileTail {
   /// Of the start of the last packet's record, whose time identifies the capture.
   uint64_t header_end_offset = 0;
   uint32_t header_checksum = 0;
-  int64_t time_ns = 0;
 
   template <class Archive>
   void serialize(Archive& archive) {
-    archive(key, end_offset, checksum, header_end_offset, header_checksum, time_ns);
+    archive(key, end_offset, checksum, header_end_offset, header_checksum);
   }
 };
 

@@ -72,7 +72,8 @@ void FrameSender::send_data_frames(FrameHeader& status) {
   for (size_t failure_count = 0; failure_count < (is_static ? paths_.size() : 1);) {
     // No scheduler orders the links at a port, so its queue delays the live frames of all of them.
     channels_.set_excess_paused(excess_frame_count_ > 0 &&
-                                std::min(network_delay_, last_network_delay_) > kLoadControl.max_excess_queue_delay);
+                                std::min(network_delay_, last_network_delay_) - lasting_delay_.get() >
+                                    kLoadControl.max_excess_queue_delay);
     const std::optional<uint64_t> key = channels_.find_next_key();
     if (!key || is_out_of_credit()) {
       return;
@@ -228,6 +229,7 @@ void FrameSender::record_deliveries(const Deliveries& deliveries, TimePoint answ
     }
     estimator.record_delivery(now, delivery.queued_bytes, round_trip - get_base_round_trip());
     last_network_delay_ = round_trip - get_base_round_trip();
+    lasting_delay_.record_sample(last_network_delay_, now);
     network_delay_ += (last_network_delay_ - network_delay_) / 8;
     const Duration delay =
         std::max<Duration>((delivery.is_urgent ? now : answer_time - batch_interval_) - delivery.queue_time, 0s);

@@ -6,6 +6,7 @@
 #include "transport/outbound_channels.h"
 #include "transport/outgoing_frame.h"
 #include "transport/path_selector.h"
+#include "transport/period_minimum.h"
 
 namespace eagerpipe::transport {
 
@@ -136,6 +137,8 @@ class FrameSender {
   /// An average, and its latest sample.
   Duration network_delay_{};
   Duration last_network_delay_{};
+  /// The part of it that no pause of excess traffic removes, as after a change of the network's route.
+  PeriodMinimum lasting_delay_;
   /// The unacknowledged frames that have excess items.
   size_t excess_frame_count_ = 0;
   uint64_t acknowledged_bytes_ = 0;

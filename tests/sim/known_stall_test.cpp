@@ -88,6 +88,22 @@ TEST(StallTest, NewStreamsOpenBesideAStageNodeWithSlowPorts) {
   EXPECT_LE(report["metrics"]["max_stall_s"].get<double>(), 10);
 }
 
+// The streams' results take under half of the ports of two sinks. Those of the bulk streams are retained.
+TEST(KnownIssue, BackfillOnSlowSinkPortsLetsStreamsCatchUp) {
+  const bench::Report report = run_patched_scenario(R"({
+    "duration_s": 70, "drain_timeout_s": 120, "partition_count": 32,
+    "nodes": {"sink": {"count": 3, "port_rates_mbit_s": [2, 2]}},
+    "stages": {"costs": {"classification": {"result_bytes": 1000}}},
+    "stream_classes": [
+      {"name": "small", "count": 30, "total_mbit_s": 24, "max_chunk_bytes": 20000, "flush_interval_ms": 1000},
+      {"name": "bulk", "count": 4, "total_mbit_s": 12, "max_chunk_bytes": 20000, "flush_interval_ms": 1000,
+       "active_interval_s": [0, 35]}],
+    "faults": [
+      {"at_s": 40, "action": "crash_node", "restart_after_s": 3, "target": {"roles": ["sink"], "select": "first"}}],
+    "pass_criteria": [{"metric": "p99_latency_ms", "max": 10000}]})");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report["passed"]), "passed");
+}
+
 // After both faults, the load is at most two thirds of each role's port capacity.
 TEST(KnownIssue, SlowNodesCauseNoBusyReplyWhileCapacitySuffices) {
   const bench::Report report = run_patched_scenario(R"({

@@ -1,5 +1,6 @@
 """After `fork`, either process can use a library's client, whatever the other does with its copy."""
 
+import pickle
 import subprocess
 import sys
 import time
@@ -154,3 +155,10 @@ def test_python_fork_waits_for_a_thread_inside_openssl(start_cluster: Callable[.
 def test_python_fork_waits_for_an_exiting_thread() -> None:
     command = [sys.executable, "-c", PYTHON_THREAD_EXIT]
     subprocess.run(command, cwd=Path(eagerpipe.__file__).parents[1], check=True, timeout=TIMEOUT_S)
+
+
+def test_python_cluster_can_be_passed_to_another_process(cluster: Cluster) -> None:
+    """`multiprocessing` pickles the arguments of its workers."""
+    with eagerpipe.Tap(pickle.loads(pickle.dumps(eagerpipe.Cluster(cluster.directory))), "site") as tap:
+        tap.send_chunk(build_capture(["query"]), True)
+    check_delivery(cluster, ["query"])

@@ -299,6 +299,17 @@ def test_writer_in_place_that_pauses_within_the_old_last_packet(cluster: Cluster
     check_delivery(cluster, old_names + names)
 
 
+def test_file_whose_last_packets_are_out_of_order_is_overwritten_in_place(cluster: Cluster, directory: Path) -> None:
+    path, old_names, names = directory / "ring0", make_names("old", 200), make_names("new", 200)
+    path.write_bytes(build_padded_capture(old_names, [1_700_000_000] * 198 + [1_700_000_002, 1_700_000_001], b""))
+    cluster.run("send", directory)
+    for count in (100, 200):
+        with path.open("r+b") as file:
+            file.write(build_padded_capture(names[:count], [1_700_000_060] * count, b""))
+        cluster.run("send", directory, check=count == 200)
+    check_delivery(cluster, old_names + names)
+
+
 def test_wrong_block_length_costs_only_its_own_packet(cluster: Cluster, directory: Path) -> None:
     names = make_names("query", 100)
     blocks = [bytearray(build_record(name, is_pcapng=True)) for name in names]

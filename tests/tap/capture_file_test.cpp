@@ -125,14 +125,15 @@ class PcapFileTest : public CaptureFileTest {};
 
 INSTANTIATE_TEST_SUITE_P(Formats, PcapFileTest, testing::Values(Format::kPcap));
 
-TEST_P(PcapFileTest, PayloadOfZerosIsNoPreallocation) {
+// An incomplete packet's zeros may be a step of a preallocation, of which an overwrite check sees only the last.
+TEST_P(PcapFileTest, OnlyAWholePayloadOfZerosIsNoPreallocation) {
   for (const size_t payload_bytes : {5000, 9000}) {
     const std::string written =
         content + encode_text(1'700'000'000U, 20U, 9000U, 9000U) + std::string(payload_bytes, 0);
     std::ofstream(path) << written;
     const auto file = open_file();
     EXPECT_EQ(read_records(*file, written.size()), payload_bytes == 9000 ? written : content);
-    EXPECT_FALSE(file->is_preallocated());
+    EXPECT_EQ(file->is_preallocated(), payload_bytes < 9000);
   }
 }
 

@@ -176,6 +176,21 @@ TEST_F(SlowNetworkTest, ExcessTrafficUsesASlowPortButKeepsItsQueueShort) {
   EXPECT_LT(to_seconds(nodes.back().links.front().link->get_network_delay()), 0.2);
 }
 
+TEST_F(SlowNetworkTest, ExcessTrafficContinuesAfterTheRoundTripHasRisen) {
+  const auto measure_rate_mbit_s = [&](bool is_excess) {
+    TestNode& receiver = add_client(100);
+    TestSender& sender = add_node({.port_count = 1}).connect(receiver).open(0);
+    sender.channel->set_share({.is_excess = is_excess});
+    sender.send(kEndless);
+    simulation.run_for(2s);
+    simulation.get_fabric().set_port(receiver.name, 0, {.rate_mbit_s = 100, .delay = 70ms});
+    simulation.run_for(15s);
+    return measure_mbit_s(simulation, 10s, [&] { return receiver.received_bytes; });
+  };
+  const double live_rate_mbit_s = measure_rate_mbit_s(false);
+  EXPECT_GT(measure_rate_mbit_s(true), 0.8 * live_rate_mbit_s);
+}
+
 TEST_F(SlowNetworkTest, ChannelQueuesLittleMoreThanASlowLinkSendsInASecond) {
   TestNode& receiver = add_client(2);
   TestSender& sender = add_node({.port_count = 1}).connect(receiver).open(0, kEndless);

@@ -28,6 +28,9 @@ _ACTIVE, _LOST = 0, 2
 _NEXT_ADDRESS_DELAY_S = 0.25
 _PRIMARY_CHECK_INTERVAL_S = 0.5
 
+# In an instance, it would keep a Cluster from being pickled.
+_map_lock = create_fork_lock()
+
 
 @dataclass(frozen=True)
 class Partition:
@@ -67,7 +70,6 @@ class Cluster:
         tenant_credential = self._credentials.get("tap") or self._credentials.get("consumer")
         self.tenant = tenant_credential.split(".")[2] if tenant_credential else "default"
         self._map = ClusterMap(0, [], [])
-        self._map_lock = create_fork_lock()
         self._map_requests: dict[tuple[int, str], Future[ClusterMap]] = {}
         self._next_map_time = 0.0
         self._tls = None
@@ -98,7 +100,7 @@ class Cluster:
 
     def fetch_map(self, credential_kind: str) -> ClusterMap:
         """Concurrent callers share one request, so that many taps do not fill a slow link with maps."""
-        with self._map_lock:
+        with _map_lock:
             key = (os.getpid(), credential_kind)  # A forked process has no thread for its parent's request.
             if (request := self._map_requests.get(key)) is None or request.done():
                 request = self._map_requests[key] = run_in_thread(partial(self._request_map, credential_kind))
@@ -123,7 +125,7 @@ class Cluster:
                     raise
         # Maps take at most half of the link's time.
         self._next_map_time = 2 * time.monotonic() - start_time
-        with self._map_lock:
+        with _map_lock:
             self._map = _decode_newer_snapshot(update, self._map.version) or self._map
             return self._map
 
