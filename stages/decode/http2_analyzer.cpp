@@ -279,7 +279,10 @@ void Http2Analyzer::add_exchange(Exchange exchange, AnalyzerContext& context) {
 
 void Http2Analyzer::reset_stream(Direction direction, uint32_t stream_id, AnalyzerContext& context) {
   if (direction == kToClient) {
-    add_exchange({.stream_id = stream_id}, context);
+    // A reset may also follow a complete response.
+    if (exchanges_[kToServer].contains(stream_id)) {
+      add_exchange({.stream_id = stream_id}, context);
+    }
     return;
   }
   // The response may already be on its way.

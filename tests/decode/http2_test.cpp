@@ -169,6 +169,24 @@ TEST(Http2, HasStatusesThroughAProxy) {
   }
 }
 
+// RFC 9113, section 8.1.
+TEST(Http2, ResetsAfterCompleteResponsesDoNotFillTheBuffer) {
+  constexpr uint32_t kStreamCount = 400;
+  RecordScript script;
+  const uint32_t flow = script.start_flow(make_identity(kTcp, 80));
+  script.add_payload(flow, kToServer, make_preface());
+  script.add_payload(flow, kToClient, make_settings());
+  for (uint32_t stream_id = 1; stream_id < 2 * kStreamCount; stream_id += 2) {
+    script.add_payload(flow, kToServer, make_get(stream_id, "/"));
+    script.add_payload(flow, kToClient,
+                       make_headers(stream_id, "\x88") + make_http2_frame(3, 0, stream_id, "\0\0\0\0"s));
+  }
+  script.end_flow(flow);
+  const Events events = AnalysisPipeline({.decode = {{"max_buffered_bytes", 100'000}}}).run(script);
+  const nlohmann::json statuses = collect_values(events, "http", "/http/status");
+  EXPECT_EQ(std::count(statuses.begin(), statuses.end(), 200), kStreamCount);
+}
+
 TEST(Http2, CancelledRequestsDoNotFillTheBuffer) {
   constexpr uint32_t kStreamCount = 2000;
   for (const Direction direction : {kToServer, kToClient}) {

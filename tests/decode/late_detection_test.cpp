@@ -218,6 +218,15 @@ TEST(LateDetection, TakesALaterSegmentForTlsOnlyIfItsRecordEndsAtABoundary) {
   EXPECT_EQ(detect_protocol("12345678\x17\3\3\x40\0 and more data"s), "tls");
 }
 
+// A known issue: any payload of the peer confirms the protocol that the body's text suggests.
+TEST(LateDetection, RequestAfterBodyTextAndASplitHead) {
+  FlowIdentity identity = make_identity(kTcp, 4444);
+  identity.is_midstream = 1;
+  const Events events = decode_flow(
+      identity, make_segments({">user guide\n", "<HT", "<TP/1.1 204 No Content\r\n\r\n", ">" + make_request("GET /")}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(select_events(events, "http").size(), 1), "select_events");
+}
+
 TEST(LateDetection, KeepsTheProtocolOfADialogWithoutItsHandshake) {
   FlowIdentity identity = make_identity(kTcp, 4444);
   identity.is_midstream = 1;

@@ -124,3 +124,16 @@ def test_file_overwritten_in_place_within_a_microsecond(cluster: Cluster, direct
             file.write(build_capture(names[:count]))
         cluster.run("send", directory, check=False)
     assert sorted(read_delivery(cluster).counts.elements()) == sorted(old_names + names)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new header and the old payload form a whole record")
+def test_in_place_writer_pauses_after_the_last_header(cluster: Cluster, directory: Path) -> None:
+    path, old_names, names = directory / "ring0", make_names("old", 10), make_names("new", 10)
+    path.write_bytes(build_capture(old_names))
+    cluster.run("send", directory)
+    content = PCAP_HEADER + b"".join(build_record(name, 1_700_000_060) for name in names)
+    for size in (len(content) - len(build_record(names[-1])) + 16, len(content)):
+        with path.open("r+b") as file:
+            file.write(content[:size])
+        cluster.run("send", directory, check=False)
+    assert sorted(read_delivery(cluster).counts.elements()) == sorted(old_names + names)
