@@ -1,15 +1,20 @@
-# QT3: one tenant's stage state still stalls a tenant of medium size (open)
+# QT3: one tenant's stage state stalled a tenant of medium size (partly fixed)
 
 **Found by** a model tester, as a rest of [PC2](bug-pc2-state-of-one-tenant-fills-log.md).
 
 **Symptom.** Beside 30 open streams with a port scan, 44 of another tenant's 60 streams stalled for over 10 s. `status` blamed both tenants.
 
-**Cause.** Nothing limits a tenant's state to a share of the log, and only a tenant below 1/32 of the capacity passes a full one.
+**Cause.** Only a tenant below 1/32 of the capacity passed a full log, although a larger one whose state is already stored needs only
+room for its chunks in flight.
 
-**Fix.** Only the blame: `status` names the tenants that have at least half the state of the largest.
+**Fix.** A small stream of a tenant that retains at most half of the largest tenant's state passes too, with one chunk in flight. `status`
+names only the tenants above that half. In the tester's scenario, the longest stall fell from 85 s to 1.8 s.
 
-**Not built.** A share that applies without a backlog, beyond which only the tenant's largest stream may claim the state reserve. That
-keeps files finishing. It is not enough by itself: a stream needs 32 times its retained bytes to be free, so the other tenant's streams
-would still take turns at the one reserve.
+**Still open.** A stream that retains over 1/32 of the capacity, or a tenant that grows by over 3% of it, still waits.
 
-**Test.** `BlockedSpaceTest.StateOfOpenStreamsLeavesAnotherTenantItsShare`, whose last check is expected to fail.
+**Rejected: a share of state per tenant.** State shrinks only with more input, and ingress cannot know whether a chunk adds state or
+ends flows. A tenant whose state peaks between its share and the capacity finishes today; with a share it would stop for good, beside free
+space. Letting larger streams pass would spend the reserve that lets one stream finish.
+
+**Tests.** `BlockedSpaceTest.StateOfOpenStreamsLeavesSpaceForTheSmallStreamsOfAMediumTenant`. For the rest,
+`StateOfOpenStreamsLeavesAnotherTenantItsShare`, whose last check is expected to fail.

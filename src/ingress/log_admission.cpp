@@ -23,7 +23,7 @@ constexpr uint64_t kFreeBytesPerRetainedByte = 32;
 /// backlog may still open streams. What lies above that stream's limit is for the chunks that must pass a log that
 /// is full of stage state.
 constexpr uint64_t kMaxSmallTenantUsePercent = 126;
-constexpr uint64_t kMaxEmptyChunkUsePercent = 123;
+constexpr uint64_t kMaxMinorStreamUsePercent = 123;
 constexpr uint64_t kMaxReserveUsePercent = 120;
 constexpr uint64_t kCapacityPerVeryLargeStream = 8;
 constexpr uint64_t kMaxNewStreamUsePercent = 115;
@@ -45,6 +45,10 @@ constexpr std::string_view kStateFullReason = "a stage has no memory for more st
 
 uint64_t get_free_bytes(const LogUsage& usage) {
   return usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
+}
+
+bool exceeds_percent(uint64_t used_bytes, uint64_t capacity_bytes, uint64_t percent) {
+  return used_bytes > capacity_bytes / 100 * percent;
 }
 
 uint64_t get_state_bytes(const TenantUsage& tenant) {
@@ -86,13 +90,14 @@ std::string_view LogAdmission::check_new_stream(const std::string& tenant, uint6
   if (const std::string_view reason = check_blocked_tenant(tenant, true); !reason.empty()) {
     return reason;
   }
-  const bool has_backlog = tenant_backlog_bytes > log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
   const auto usage = tenants_.find(tenant);
-  const bool is_small = usage == tenants_.end() || is_small_tenant(*usage->second);
-  const uint64_t max_percent = has_backlog ? kBackloggedNewStreamUsePercent
-                               : is_small  ? kMaxSmallTenantUsePercent
-                                           : kMaxNewStreamUsePercent;
-  if (log_.get_used_bytes() > log_.get_capacity_bytes() / 100 * max_percent) {
+  uint64_t max_percent = kMaxNewStreamUsePercent;
+  if (!is_negligible(tenant_backlog_bytes)) {
+    max_percent = kBackloggedNewStreamUsePercent;
+  } else if (usage == tenants_.end() || is_negligible(usage->second->retained_bytes)) {
+    max_percent = kMaxSmallTenantUsePercent;
+  }
+  if (exceeds_percent(log_.get_used_bytes(), log_.get_capacity_bytes(), max_percent)) {
     return kLogFullReason;
   }
   if (selector_.is_pipeline_full()) {
@@ -124,6 +129,10 @@ void LogAdmission::run_maintenance(const IngressStreams& streams) {
     blocked_ = {};
   } else if (const TimePoint now = context_.loop.get_time(); now >= next_measurement_time_) {
     next_measurement_time_ = now + kLoadControl.interval;
+    max_state_bytes_ = 0;
+    for (const auto& [name, tenant] : tenants_) {
+      max_state_bytes_ = std::max(max_state_bytes_, get_state_bytes(*tenant));
+    }
     blocked_.measure_streams(streams);
     if (exceeds_blocked_share(blocked_.get_total())) {
       blocked_.abandon_stalled_chunks(streams);
@@ -141,13 +150,8 @@ nlohmann::json LogAdmission::describe_limited_tenants() const {
   if (log_.get_used_bytes() <= log_.get_capacity_bytes()) {
     return tenants;
   }
-  // The tenants that have far less state than the largest are refused too, but are not the cause.
-  uint64_t min_state_bytes = log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
   for (const auto& [tenant, usage] : tenants_) {
-    min_state_bytes = std::max(min_state_bytes, get_state_bytes(*usage) / 2);
-  }
-  for (const auto& [tenant, usage] : tenants_) {
-    if (get_state_bytes(*usage) > min_state_bytes && !exceeds_blocked_share(blocked_.get_tenant(tenant))) {
+    if (has_major_state(*usage) && !exceeds_blocked_share(blocked_.get_tenant(tenant))) {
       tenants.push_back({{"tenant", tenant}, {"reason", kStateFillsLogReason}});
     }
   }
@@ -192,7 +196,7 @@ std::string_view LogAdmission::check_new_route(IngressStream& stream) const {
 }
 
 bool LogAdmission::is_log_nearly_full() const {
-  return log_.get_used_bytes() > log_.get_capacity_bytes() / 100 * kBackloggedNewStreamUsePercent;
+  return exceeds_percent(log_.get_used_bytes(), log_.get_capacity_bytes(), kBackloggedNewStreamUsePercent);
 }
 
 /// Any backlog may become blocked, which ingress learns only after it has accepted the chunks.
@@ -264,7 +268,7 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
                                    ? kMaxSmallTenantUsePercent
                                    : kMaxReserveUsePercent;
   if (stream.get_routes().is_waiting_for_sink() ||
-      usage.used_bytes + chunk_bytes > usage.capacity_bytes / 100 * max_percent) {
+      exceeds_percent(usage.used_bytes + chunk_bytes, usage.capacity_bytes, max_percent)) {
     return kLogFullReason;
   }
   if (!try_claim_reserve(stream, chunk_bytes) || !update_backoff(stream, usage)) {
@@ -274,19 +278,32 @@ std::string_view LogAdmission::check_retained_bytes(const IngressStream& stream,
   return {};
 }
 
-bool LogAdmission::is_small_tenant(const TenantUsage& tenant) const {
-  return tenant.retained_bytes <= log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
+bool LogAdmission::is_negligible(uint64_t byte_count) const {
+  return byte_count <= log_.get_capacity_bytes() / kCapacityPerNegligibleBacklog;
 }
 
-/// Another tenant's state must not stop a tenant that has little, nor the empty chunks that let flows time out.
+bool LogAdmission::has_major_state(const TenantUsage& tenant) const {
+  const uint64_t state_bytes = get_state_bytes(tenant);
+  return !is_negligible(state_bytes) && state_bytes > max_state_bytes_ / 2;
+}
+
+/// One tenant's state must not stop the small streams of a tenant that has far less, nor the empty chunks that let
+/// flows time out.
 bool LogAdmission::may_exceed_capacity(const IngressStream& stream, uint64_t chunk_bytes) const {
+  if (stream.has_pending_chunk() || stream.get_routes().is_waiting_for_sink()) {
+    return false;
+  }
   const LogUsage usage = log_.get_usage(stream.get_log().get_partition());
   const auto is_below = [&](uint64_t percent) {
-    return usage.used_bytes + chunk_bytes <= usage.capacity_bytes / 100 * percent;
+    return !exceeds_percent(usage.used_bytes + chunk_bytes, usage.capacity_bytes, percent);
   };
-  return !stream.has_pending_chunk() && !stream.get_routes().is_waiting_for_sink() &&
-         ((is_small_tenant(stream.get_tenant_usage()) && is_below(kMaxSmallTenantUsePercent)) ||
-          (chunk_bytes == 0 && is_below(kMaxEmptyChunkUsePercent)));
+  const TenantUsage& tenant = stream.get_tenant_usage();
+  if (is_negligible(tenant.retained_bytes)) {
+    return is_below(kMaxSmallTenantUsePercent);
+  }
+  const bool is_minor_stream =
+      is_negligible(stream.get_log().get_retained_bytes()) && tenant.retained_bytes <= max_state_bytes_ / 2;
+  return (chunk_bytes == 0 || is_minor_stream) && is_below(kMaxMinorStreamUsePercent);
 }
 
 /// What a stream retains may all be stage state, which only more input frees. Streams that shared the rest of the log
