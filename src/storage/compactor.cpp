@@ -92,35 +92,45 @@ std::optional<Compactor::Victim> Compactor::choose_victim() {
 
 std::optional<Compactor::Victim> Compactor::choose_emptiest_segment(bool is_head_durable) {
   const uint64_t head_sequence = segments_.get_head_sequence();
+  const Segment& head = segments_.get_segment(head_sequence);
+  // Partition records are copied too. A head that is full of them must not pass for the emptiest segment.
+  uint64_t head_header_bytes = 0;
+  uint64_t total_header_bytes = 0;
+  for (const PartitionCopy& copy : store_.partitions_) {
+    const uint64_t header_bytes = LogStore::compute_header_bytes(copy);
+    head_header_bytes += get_sequence(copy.record_position) == head_sequence ? header_bytes : 0;
+    total_header_bytes += header_bytes;
+  }
   std::optional<Victim> victim = is_head_durable ? std::optional(Victim{head_sequence}) : std::nullopt;
-  uint64_t live_bytes = is_head_durable ? segments_.get_segment(head_sequence).live_bytes : UINT64_MAX;
+  uint64_t live_bytes = is_head_durable ? head.live_bytes + head_header_bytes : UINT64_MAX;
   for (const auto& [sequence, segment] : segments_.get_retained_segments()) {
     if (segment.live_bytes < live_bytes) {
       victim = {sequence};
       live_bytes = segment.live_bytes;
     }
   }
-  const bool may_retain = is_head_durable && can_retain_segment(segments_.get_segment(head_sequence));
-  return may_retain && live_bytes > compute_mean_live_bytes() ? Victim{head_sequence, true} : victim;
+  const bool may_retain = is_head_durable && can_retain_segment(head, head_header_bytes);
+  const uint64_t mean_bytes = (sum_live_bytes() + total_header_bytes) / segments_.get_segment_count();
+  return may_retain && live_bytes > mean_bytes ? Victim{head_sequence, true} : victim;
 }
 
-bool Compactor::can_retain_segment(const Segment& segment) const {
+bool Compactor::can_retain_segment(const Segment& segment, uint64_t header_bytes) const {
   // Writers that have reached the reserve would otherwise wait until a whole run of full segments is copied.
   const bool has_few_records =
-      segment.entry_ids.size() * kEntryChargeBytes <= segments_.get_segment_bytes() / kFewRecordsDivisor;
+      segment.entry_ids.size() * kEntryChargeBytes + header_bytes <= segments_.get_segment_bytes() / kFewRecordsDivisor;
   const size_t min_free_count = has_few_records ? kReservedSegmentCount : kMinRetentionFreeSegmentCount;
   // A file that is larger than a segment is left from a higher limit.
   return segment.durable_bytes <= segments_.get_segment_bytes() &&
          segments_.get_max_segment_count() >= segments_.get_segment_count() + min_free_count;
 }
 
-uint64_t Compactor::compute_mean_live_bytes() const {
+uint64_t Compactor::sum_live_bytes() const {
   uint64_t live_bytes = 0;
   for (uint64_t sequence = segments_.find_next_sequence(0); sequence <= get_sequence(segments_.get_end_position());
        sequence = segments_.find_next_sequence(sequence + 1)) {
     live_bytes += segments_.get_segment(sequence).live_bytes;
   }
-  return live_bytes / segments_.get_segment_count();
+  return live_bytes;
 }
 
 void Compactor::plan_moves() {

@@ -46,8 +46,8 @@ class Compactor {
   std::optional<Victim> choose_victim();
   /// `is_head_durable` says whether the head may be chosen.
   std::optional<Victim> choose_emptiest_segment(bool is_head_durable);
-  bool can_retain_segment(const Segment& segment) const;
-  uint64_t compute_mean_live_bytes() const;
+  bool can_retain_segment(const Segment& segment, uint64_t header_bytes) const;
+  uint64_t sum_live_bytes() const;
   void plan_moves();
   void plan_entry(const EntryPointer& entry);
   void start_move(const Move& move);

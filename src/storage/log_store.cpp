@@ -15,6 +15,8 @@ namespace {
 /// A fragment is never split between segments, so this bounds the unused end of a segment.
 constexpr size_t kMinFragmentsPerSegment = 16;
 constexpr size_t kMaxSpareEntryCount = 8192;
+/// Partition records are not charged. This fraction of the limit is left for them above SpaceLimit::kPhysical.
+constexpr uint64_t kLimitBytesPerHeaderByte = 16;
 
 uint64_t get_charge(const Entry& entry) {
   return kEntryChargeBytes + entry.fields.metadata_bytes + get_payload_charge(entry.fields.payload_bytes);
@@ -22,6 +24,13 @@ uint64_t get_charge(const Entry& entry) {
 
 size_t get_record_bytes(const Entry& entry) {
   return sizeof(RecordPrefix) + sizeof(EntryRecord) + sizeof entry.fields + entry.tail.size();
+}
+
+/// Includes the record's item in a summary.
+size_t get_partition_record_bytes(size_t branch_count, bool has_holes) {
+  return sizeof(RecordPrefix) + sizeof(PartitionRecord) +
+         (has_holes || branch_count > 0 ? sizeof(SegmentGapRecord) : 0) + branch_count * sizeof(Branch) +
+         RecordSummary::Item::kEncodedBytes;
 }
 
 uint64_t sum_charges(const std::vector<PartitionCopy>& partitions) {
@@ -90,6 +99,7 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
     spdlog::error("the log is corrupt in segment {}; its partitions are restored from their other holders",
                   log.damaged_sequence);
   }
+  ensure_partition_count(partitions_.size());
   for (PartitionCopy& partition : partitions_) {
     for (const auto& [index, entry] : partition.get_entries()) {
       partition.used_bytes += get_charge(*entry);
@@ -109,6 +119,14 @@ LogStore::LogStore(EventLoop& loop, BufferPool& pool, Disk& disk, RecoveredLog l
 
 LogStore::~LogStore() {
   disk_.cancel_operations();
+}
+
+void LogStore::ensure_partition_count(size_t count) {
+  partitions_.resize(std::max(count, partitions_.size()));
+  // Otherwise the records of very many partitions could take the space that is promised to the entries.
+  const uint64_t header_bytes = compute_max_header_bytes();
+  segments_.set_max_bytes(limit_bytes_ + header_bytes -
+                          std::min(header_bytes, limit_bytes_ / kLimitBytesPerHeaderByte));
 }
 
 void LogStore::set_header(PartitionId partition, const CopyHeader& header) {
@@ -167,7 +185,8 @@ std::string LogStore::describe_disk_error() const {
 }
 
 uint64_t LogStore::get_wrap_bytes() const {
-  return (segments_.get_max_segment_count() - Compactor::kStartFreeSegmentCount - 1) * segments_.get_segment_bytes();
+  const size_t segment_bytes = segments_.get_segment_bytes();
+  return (limit_bytes_ / segment_bytes - Compactor::kStartFreeSegmentCount - 1) * segment_bytes;
 }
 
 uint64_t LogStore::get_copied_bytes() const {
@@ -180,8 +199,11 @@ uint64_t LogStore::get_scrubbed_bytes() const {
 
 uint64_t LogStore::compute_max_header_bytes() const {
   const size_t branch_count = compute_max_branch_count(limit_bytes_, std::max<size_t>(partitions_.size(), 1));
-  return partitions_.size() * (sizeof(RecordPrefix) + sizeof(PartitionRecord) + sizeof(SegmentGapRecord) +
-                               branch_count * sizeof(Branch) + RecordSummary::Item::kEncodedBytes);
+  return partitions_.size() * get_partition_record_bytes(branch_count, true);
+}
+
+uint64_t LogStore::compute_header_bytes(const PartitionCopy& copy) {
+  return copy.header == CopyHeader{} ? 0 : get_partition_record_bytes(copy.header.branches.size(), copy.has_holes());
 }
 
 void LogStore::write_partition_record(PartitionId partition) {

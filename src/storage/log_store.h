@@ -33,7 +33,7 @@ class LogStore {
   void set_progress_handler(std::function<void()> handler) { progress_handler_ = std::move(handler); }
   void set_identity(const LogIdentity& identity) { segments_.set_identity(identity); }
   /// Makes the partitions below `count` known. It invalidates references to partitions.
-  void ensure_partition_count(size_t count) { partitions_.resize(std::max(count, partitions_.size())); }
+  void ensure_partition_count(size_t count);
   size_t get_partition_count() const { return partitions_.size(); }
   const PartitionCopy& get_partition(PartitionId partition) const { return partitions_[partition]; }
 
@@ -84,6 +84,8 @@ class LogStore {
 
   /// The space that one record of each partition can take.
   uint64_t compute_max_header_bytes() const;
+  /// The space of the last record of `copy`, or 0 if compaction does not copy that record.
+  static uint64_t compute_header_bytes(const PartitionCopy& copy);
   void write_partition_record(PartitionId partition);
   /// Writes the record of a new entry, or moves that of an old one.
   void write_entry_record(Entry& entry);

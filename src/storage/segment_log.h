@@ -80,6 +80,8 @@ class SegmentLog {
   }
   size_t get_segment_count() const { return segments_.size() + retained_segments_.size(); }
   size_t get_max_segment_count() const { return max_segment_count_; }
+  /// Replaces the limit of the constructor, and keeps the size of a segment.
+  void set_max_bytes(uint64_t max_bytes) { max_segment_count_ = max_bytes / segment_bytes_; }
   size_t get_segment_bytes() const { return segment_bytes_; }
   uint64_t get_head_sequence() const { return head_sequence_; }
   /// By sequence number, which is below the head's.
@@ -144,7 +146,7 @@ class SegmentLog {
   /// A power of two; 1 unless writes are aligned.
   const size_t block_bytes_;
   const size_t segment_bytes_;
-  const size_t max_segment_count_;
+  size_t max_segment_count_;
   const std::function<void()> on_progress_;
 
   uint64_t head_sequence_;

@@ -261,6 +261,30 @@ TEST_F(LogStoreTest, IdleLogWithManySegmentsOfPartitionRecordsIsNotCompactedFore
   EXPECT_EQ(store_->get_segments().get_written_bytes(), written_bytes);
 }
 
+TEST_F(LogStoreTest, PartitionRecordsLeaveTheEntriesTheirSpace) {
+  constexpr size_t kPartitionCount = 32768;
+  store_->ensure_partition_count(kPartitionCount);
+  for (size_t partition = 0; partition < kPartitionCount; ++partition) {
+    ASSERT_TRUE(simulation_.run_until([&] { return store_->is_writable(); }));
+    store_->set_header(partition, {.epoch = 2, .branches = {{}, {1, 2, 0}}});
+  }
+  // Each segment gets garbage, which the compactor must prefer to the segments of partition records.
+  while (store_->has_space(100'000, SpaceLimit::kRelease)) {
+    ASSERT_TRUE(simulation_.run_until([&] { return store_->is_writable(); }, 2s));
+    write_entry(20'000);
+    write_entry(10'000, {.releases = {{0, get_header(1).last_index + 1}}}, 1);
+    commit_all(1);
+  }
+  for (int start = 0; start < 2; ++start) {
+    simulation_.run_for(5s);
+    const uint64_t written_bytes = store_->get_segments().get_written_bytes();
+    simulation_.run_for(100ms);
+    ASSERT_EQ(store_->get_segments().get_written_bytes(), written_bytes);
+    ASSERT_TRUE(store_->is_writable());
+    restart();
+  }
+}
+
 TEST_F(LogStoreTest, DamagedEntryRecordCostsOnlyThatEntry) {
   write_entry(100);
   const LogPosition position = write_entry(100)->record_position;
