@@ -357,8 +357,15 @@ bool Restorer::may_have_acknowledged(const Restore& restore, ShardId shard, cons
          (has_restarted && (manifest.is_erased || retired->is_erased));
 }
 
-/// The intact part of the tail commits before the role reads anything. No other copy can be activated without it,
-/// because all have offered their entries and none has the corrupt one intact.
+/// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed.
+bool Restorer::may_be_committed(const Restore& restore, const EntryFields& entry) const {
+  return std::ranges::any_of(get_assignment(entry.partition).list_copies(), [&](ShardId shard) {
+    return shard != context_.id && may_have_acknowledged(restore, shard, entry);
+  });
+}
+
+/// The tail commits before the role reads anything, as far as it releases its own corrupt entries. No other copy can be
+/// activated without it, because all have offered their entries and none has the corrupt one intact.
 std::set<EntryIndex> Restorer::list_corrupt_entries_that_tail_releases(PartitionId partition,
                                                                        const Restore& restore) const {
   const PartitionCopy& copy = store_.get_partition(partition);
@@ -368,15 +375,25 @@ std::set<EntryIndex> Restorer::list_corrupt_entries_that_tail_releases(Partition
       })) {
     return indexes;
   }
-  for (EntryPointer entry = copy.find_next_entry(copy.header.committed_index); entry && !entry->is_corrupt;
+  std::set<EntryIndex> released_indexes;
+  std::set<EntryIndex> unreleased_tail_indexes;
+  for (EntryPointer entry = copy.find_next_entry(copy.header.committed_index);
+       entry && (!entry->is_corrupt || may_be_committed(restore, entry->fields));
        entry = copy.find_next_entry(entry->fields.index)) {
+    if (entry->is_corrupt) {
+      unreleased_tail_indexes.insert(entry->fields.index);
+    }
     for (const EntryIndex index : copy.get_corrupt_indexes()) {
-      for (size_t i = 0; i < entry->fields.release_count && index <= copy.header.committed_index; ++i) {
+      for (size_t i = 0; i < entry->fields.release_count && index < entry->fields.index; ++i) {
         if (const Release release = entry->get_release(i);
             index < release.end_index && release.key == copy.find_entry(index)->fields.key) {
-          indexes.insert(index);
+          released_indexes.insert(index);
+          unreleased_tail_indexes.erase(index);
         }
       }
+    }
+    if (unreleased_tail_indexes.empty()) {
+      indexes.merge(released_indexes);
     }
   }
   return indexes;
@@ -388,8 +405,7 @@ void Restorer::start_verifier(PartitionId partition, Restore& restore) {
       [this, partition, &restore] { advance_restore(partition, restore); });
 }
 
-/// An entry commits on two listed copies, so one that no other shard has acknowledged is not committed. Only damage
-/// leaves a hole above the committed index, so another holder's old disk would be a second failure.
+/// Only damage leaves a hole above the committed index, so another holder's old disk would be a second failure.
 void Restorer::drop_uncommitted_damaged_tail(PartitionId partition, const Restore& restore) {
   const PartitionCopy& copy = store_.get_partition(partition);
   CopyHeader header = copy.header;
@@ -401,10 +417,7 @@ void Restorer::drop_uncommitted_damaged_tail(PartitionId partition, const Restor
   if (!copy.get_corrupt_indexes().empty() && *copy.get_corrupt_indexes().begin() < first_hole.index) {
     first_hole = copy.find_entry(*copy.get_corrupt_indexes().begin())->fields;
   }
-  if (first_hole.index > header.committed_index &&
-      std::ranges::none_of(get_assignment(partition).list_copies(), [&](ShardId shard) {
-        return shard != context_.id && may_have_acknowledged(restore, shard, first_hole);
-      })) {
+  if (first_hole.index > header.committed_index && !may_be_committed(restore, first_hole)) {
     report_unverified_truncation(restore, first_hole);
     header.last_index = first_hole.index - 1;
     header.gap = {};

@@ -92,6 +92,7 @@ class Restorer {
   StepQueue::Result finish_merge(PartitionId partition, Restore& restore, int64_t& budget);
   void drop_released_corrupt_entries(const Manifest& offer);
   bool may_have_acknowledged(const Restore& restore, ShardId shard, const EntryFields& entry) const;
+  bool may_be_committed(const Restore& restore, const EntryFields& entry) const;
   std::set<EntryIndex> list_corrupt_entries_that_tail_releases(PartitionId partition, const Restore& restore) const;
   void start_verifier(PartitionId partition, Restore& restore);
   void drop_uncommitted_damaged_tail(PartitionId partition, const Restore& restore);

@@ -80,7 +80,8 @@ class CopySafetyTest : public testing::Test {
 
   std::vector<EntryIndex> list_live_indexes() {
     std::vector<EntryIndex> indexes;
-    cluster_.get_process(get_primary()).log->visit_entries(0, [&](const EntryView& entry) {
+    EntryIndex index = 0;
+    cluster_.get_process(get_primary()).log->visit_next_entries(0, index, SIZE_MAX, [&](const EntryView& entry) {
       indexes.push_back(entry.index);
     });
     return indexes;
@@ -185,6 +186,54 @@ TEST_F(CopySafetyTest, DamagedEntryThatTheLastEntryReleasesIsNoLoss) {
   expect_two_complete_copies();
   EXPECT_THAT(list_live_indexes(), ElementsAre(2, 4, 6, 8, 10, 11));
 }
+
+TEST(ReleasedEntryTest, DamageInAReleasedEntryAfterARestartIsNoLoss) {
+  LogCluster cluster(1, 3, 1);
+  ASSERT_TRUE(cluster.get_client(0).write_entry(0, {.payload_bytes = 100'000}));
+  ASSERT_TRUE(cluster.wait_until_committed());
+  ASSERT_TRUE(cluster.get_client(0).write_entry(0, {.key = 1, .payload_bytes = 100}));
+  ASSERT_TRUE(cluster.get_client(0).write_entry(0, {.key = 1, .releases = kEarlierEntries}));
+  ASSERT_TRUE(cluster.wait_until_committed());
+  // The new session logs the commit of the release on the backup, but not on the primary.
+  cluster.get_simulation().get_fabric().reset_connections(LogCluster::get_host_name(1));
+  cluster.get_simulation().run_for(2s);
+  for (const NodeId node : {0, 1}) {
+    cluster.stop_node(node, false);
+    cluster.start_node(node);
+  }
+  ASSERT_TRUE(cluster.damage_payload(0, 2));
+  ASSERT_TRUE(cluster.wait_until_fully_replicated());
+  EXPECT_EQ(cluster.get_assignment(0).history, 0U);
+  for (const NodeId node : {0, 1}) {
+    EXPECT_EQ(cluster.get_process(node).log->get_status()["entry_count"], 2);
+  }
+}
+
+/// The parameter says whether the tail releases the second of its two damaged entries too.
+class DamagedTailTest : public CopySafetyTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(DamagedTailTest, IsALossUnlessItReleasesEachDamagedEntry) {
+  LogClient& client = cluster_.get_client(0);
+  ASSERT_TRUE(client.write_entry(0, {.key = 2, .payload_bytes = 100}));
+  ASSERT_TRUE(client.write_entry(0, {.key = 3, .payload_bytes = 100}));
+  ASSERT_TRUE(client.write_entry(0, {.key = 2, .releases = kEarlierEntries}));
+  ASSERT_TRUE(client.write_entry(0, {.key = 3, .releases = GetParam() ? kEarlierEntries : kNothing}));
+  ASSERT_TRUE(cluster_.wait_until_committed());
+  simulation_.run_for(2s);
+  for (const NodeId node : {0, 1}) {
+    cluster_.stop_node(node, false);
+    ASSERT_TRUE(cluster_.damage_payload(node, kEntryCount + 1));
+    ASSERT_TRUE(cluster_.damage_payload(node, kEntryCount + 2));
+    cluster_.start_node(node);
+  }
+  if (GetParam()) {
+    expect_two_complete_copies();
+  } else {
+    EXPECT_TRUE(wait_until_lost());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, DamagedTailTest, testing::Bool());
 
 TEST_F(SlowBackfillTest, RestoreAppliesTheSuffixsReleasesToThePrefix) {
   impair_node(1);

@@ -42,24 +42,6 @@ TEST(KnownIssue, TwoOldDisksAreDeclaredALoss) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_assignment(0).state, PartitionState::kLost), "kLost");
 }
 
-TEST(KnownIssue, DamageInAReleasedEntryAfterARestartIsNoLoss) {
-  LogCluster cluster(1, 3, 1);
-  write_entries(cluster, 0, 1);
-  ASSERT_TRUE(cluster.get_client(0).write_entry(0, {.key = 1, .payload_bytes = 100}));
-  ASSERT_TRUE(cluster.get_client(0).write_entry(0, {.key = 1, .releases = EntryPlan::Releases::kEarlierEntries}));
-  ASSERT_TRUE(cluster.wait_until_committed());
-  // The new session logs the commit of the release on the backup, but not on the primary.
-  cluster.get_simulation().get_fabric().reset_connections(LogCluster::get_host_name(1));
-  cluster.get_simulation().run_for(2s);
-  for (const NodeId node : {0, 1}) {
-    cluster.stop_node(node, false);
-    cluster.start_node(node);
-  }
-  ASSERT_TRUE(cluster.damage_payload(0, 2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.wait_until_fully_replicated()), "fully_replicated");
-  EXPECT_EQ(cluster.get_assignment(0).state, PartitionState::kLost);
-}
-
 TEST(KnownIssue, CopiesThatLackDifferentSegmentsContinueWithoutARecovery) {
   LogCluster cluster(1, 3, 1);
   write_entries(cluster, 0, 10);
