@@ -134,7 +134,6 @@ void Primary::apply_acknowledgment(const Acknowledgment& acknowledgment) {
   if (Replica* replica = find_replica(position.partition, position.session)) {
     replica->session->acknowledged_index = position.index;
     replica->session->is_complete = acknowledgment.is_complete;
-    replica->was_rejected = false;
     replica->link->get_acknowledgment_meter().record_acknowledgments(context_.loop.get_time());
     advance_commit(position.partition);
   }
@@ -189,7 +188,6 @@ void Primary::on_update(const FollowerLink& link, const FollowerUpdate& update) 
   for (const SessionIndex& rejection : update.rejections) {
     if (Replica* replica = find_replica(rejection.partition, rejection.session)) {
       end_session(replica->session);
-      replica->was_rejected = true;
     }
   }
   for (const auto& [partition, epoch, time_ns] : update.confirmed_epochs) {

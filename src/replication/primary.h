@@ -60,7 +60,6 @@ class Primary final : private FollowerLinkHandler {
     std::shared_ptr<Session> session;
     /// The map does not yet show that both have this epoch's entries.
     bool needs_report = false;
-    bool was_rejected = false;
     /// For how many ticks the follower has owed the acknowledgment of `probe_index`.
     EntryIndex probe_index = 0;
     uint32_t probe_tick_count = 0;

@@ -102,10 +102,6 @@ class ReplicatedLog {
   /// whether none is left.
   virtual bool visit_next_entries(PartitionId partition, EntryIndex& index, size_t max_count,
                                   const EntryVisitor& visitor) const = 0;
-  void visit_entries(PartitionId partition, const EntryVisitor& visitor) const {
-    EntryIndex index = 0;
-    visit_next_entries(partition, index, SIZE_MAX, visitor);
-  }
 
   // The following need a partition between on_partition_acquired and on_partition_lost.
 

@@ -49,7 +49,9 @@ class TombstoneTableTest : public testing::Test, LogHandler {
  private:
   void on_partition_acquired(PartitionId partition) override {
     table_.emplace(node_.process, log_, 1, kLifetime).add_partition(partition);
-    log_.visit_entries(partition, [&](const EntryView& entry) { table_->load_block(partition, entry); });
+    EntryIndex index = 0;
+    log_.visit_next_entries(partition, index, SIZE_MAX,
+                            [&](const EntryView& entry) { table_->load_block(partition, entry); });
   }
   void on_partition_lost(PartitionId partition) override { table_->drop_partition(partition); }
   void on_committed(PartitionId /*partition*/, const EntryView& /*entry*/) override {}

@@ -43,7 +43,8 @@ void LogClient::abandon_oldest_writer() {
 }
 
 void LogClient::read_entries(PartitionId partition) {
-  log_.visit_entries(partition, [&](const EntryView& entry) {
+  EntryIndex visited_index = 0;
+  log_.visit_next_entries(partition, visited_index, SIZE_MAX, [&](const EntryView& entry) {
     if (entry.payload_bytes > 0) {
       continue_read(reads_.insert(reads_.end(), {partition, entry.index, decode<uint64_t>(entry.metadata)}));
     }
@@ -58,7 +59,8 @@ void LogClient::on_partition_acquired(PartitionId partition) {
   const bool is_current = last_index >= expected.committed_index;
   std::set<EntryIndex> live_indexes;
   std::map<uint64_t, EntryIndex> first_indexes_by_key;
-  log_.visit_entries(partition, [&](const EntryView& entry) {
+  EntryIndex visited_index = 0;
+  log_.visit_next_entries(partition, visited_index, SIZE_MAX, [&](const EntryView& entry) {
     const LogModel::Attempt& attempt = record_commit(partition, entry);
     EXPECT_GE(first_indexes_by_key.try_emplace(entry.key, entry.index).first->second, attempt.release_end_index)
         << "an entry is live beside the entry that releases it";
